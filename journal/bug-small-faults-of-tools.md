@@ -11,6 +11,7 @@
 | `retire-keys` and `ratify`, given a former member's number, changed the newcomer that had its name. `floor` and `lost-key` took no number. | They found the stream by number, and the member by name. | Edits go by id. | the same, for the number; the types rule out the rest |
 | `lost-key`, as `sign` advised for a member that joined anew under its name, marked the newcomer. The log advised commands with a name that a newcomer had taken. | | `lost-key` goes by the roster before. Such a former member is called `NAME#ID`, which commands take. | `Proposals.TheLostKeyOfAMember…` |
 | `close`, `release`, `retire-keys` and `ratify` took a block from a node of another network. | They found the member by its name. | They fetch the node's roster, so all four need the operator's role. | `Naming.TakesNoBlockFromANodeOfAnotherNetwork` |
+| `close` ended a stream at a node that followed a rival roster, under which the member was still saving. We found that with the last. | It compared only the versions. | It compares the digests, as do `release` and `retire-keys`. | `Naming.DoesNotEndAStreamAtANodeThatFollowsARival` |
 | SIGHUP in a node's first 80 ms ended it, and systemd takes that for a clean exit (P60). | No program can block a signal before it is loaded. | The unit restarts it. | none: it needs a running systemd |
 | A dialler of another wire version logged only OpenSSL's words. | | It says which to upgrade. | none |
 

@@ -110,6 +110,19 @@ TEST_F(Naming, TakesNoBlockFromANodeOfAnotherNetwork) {
   }
 }
 
+// Under the roster that the node follows, node3 is still a member, and goes on saving.
+TEST_F(Naming, DoesNotEndAStreamAtANodeThatFollowsARival) {
+  ASSERT_EQ(network_.roster({"remove", "node3"}).exit_code, 0);
+  ledger::Roster rival = node::read_proposal(network_.proposal()).value();
+  std::filesystem::remove(network_.proposal());
+  change({"set", "node0", "--weight", "2"});
+  for (const std::size_t governor : {0, 1})
+    rival.sign(ledger::read_key_file(network_.governor_key(governor)).value());
+  ASSERT_EQ(node::write_proposal(network_.edited_roster(), rival), absl::OkStatus());
+
+  expect_refused(0, {"close", "node3"}, "follows a rival");
+}
+
 // No member could trace the way back from that block, so the one before it would not pass either.
 TEST_F(Naming, RatifiesNoBlockBeyondTheEnd) {
   submit("all", "one");

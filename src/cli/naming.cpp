@@ -19,17 +19,18 @@ struct Copy {
   v1::MemberStatus stream;
   MemberId origin{};
   ledger::Tip tip;
+  ledger::Digest roster{};  // that the node follows
 
   bool is_own() const { return stream.id() == node.member(); }
 };
 
 // Another network may have members of the same names and numbers.
-absl::Status check_network(const client::Node& node, const Roster& draft) {
+absl::StatusOr<ledger::Digest> ask_for_roster(const client::Node& node, const Roster& draft) {
   const absl::StatusOr<v1::GetRosterResponse> answer = node.roster();
   TALLYRUN_TRY(answer);
   const absl::StatusOr<Roster> its = ledger::parse_roster_toml(answer->roster_toml(), "the node's roster");
   TALLYRUN_TRY(its);
-  if (its->network == draft.network) return absl::OkStatus();
+  if (its->network == draft.network) return its->digest();
   return absl::FailedPreconditionError("the node belongs to another network");
 }
 
@@ -38,7 +39,8 @@ absl::StatusOr<Copy> ask_node(const Roster& draft, const Naming& naming) {
   TALLYRUN_TRY(node);
   const absl::StatusOr<v1::NodeStatus> status = node->status();
   if (!status.ok()) return naming.target.explain(status.status());
-  TALLYRUN_TRY(naming.target.explain(check_network(*node, draft)));
+  const absl::StatusOr<ledger::Digest> roster = ask_for_roster(*node, draft);
+  if (!roster.ok()) return naming.target.explain(roster.status());
   const absl::StatusOr<const v1::MemberStatus*> stream = find_member(*status, naming.member);
   TALLYRUN_TRY(stream);
   // No tip is not the beginning of the stream.
@@ -48,7 +50,7 @@ absl::StatusOr<Copy> ask_node(const Roster& draft, const Naming& naming) {
   }
   const absl::StatusOr<ledger::Tip> tip = rpc::from_message((*stream)->tip());
   TALLYRUN_TRY(tip);
-  return Copy{*status, **stream, member_at((*stream)->id()), *tip};
+  return Copy{*status, **stream, member_at((*stream)->id()), *tip, *roster};
 }
 
 absl::StatusOr<ledger::Position> ask_for_position(const Copy& copy, ledger::Sequence next,
@@ -60,11 +62,14 @@ absl::StatusOr<ledger::Position> ask_for_position(const Copy& copy, ledger::Sequ
 
 // Under an older roster, a stream might still grow unnoticed. Full disks are no obstacle, since the proposal
 // may be what empties them.
-absl::Status check_is_current(const v1::NodeStatus& node, const Roster& draft) {
+absl::Status check_is_current(const Copy& copy, const Roster& draft) {
+  const v1::NodeStatus& node = copy.node;
   const std::uint64_t version = draft.parent.roster ? draft.parent.roster->version : 0;
   if (node.roster_version() != version)
     return absl::FailedPreconditionError(
         fmt::format("the node must have roster {}; apply that first", version));
+  if (copy.roster != draft.parent.digest)
+    return absl::FailedPreconditionError(fmt::format("the node follows a rival of roster {}", version));
   if (!node.ready() && node.state() != "disk_full" && node.state() != "not_replicated")
     return absl::FailedPreconditionError(fmt::format("the node must be ready, but is {}", node.state()));
   return absl::OkStatus();
@@ -120,7 +125,7 @@ absl::Status check_others(const v1::CompareCopiesResponse& others, const Roster&
 // Shows that the node has all that the members in reach have, and brings the copy's tip up to date.
 absl::Status show_whole(Copy& copy, const Roster& draft, const Naming& naming) {
   constexpr Duration kTimeout = 3min;  // well over a lease of the largest network
-  TALLYRUN_TRY(check_is_current(copy.node, draft));
+  TALLYRUN_TRY(check_is_current(copy, draft));
   TALLYRUN_TRY(check_keeps_up(copy, naming));
   const absl::StatusOr<client::Node> node = naming.target.connect(kTimeout);
   TALLYRUN_TRY(node);
@@ -242,7 +247,7 @@ absl::Status close_stream(Roster& draft, const Naming& naming) {
 absl::Status release(Roster& draft, const Naming& naming) {
   const absl::StatusOr<Copy> copy = ask_node(draft, naming);
   TALLYRUN_TRY(copy);
-  TALLYRUN_TRY(check_is_current(copy->node, draft));
+  TALLYRUN_TRY(check_is_current(*copy, draft));
   if (!copy->stream.handed_over()) {
     return absl::FailedPreconditionError(fmt::format(
         "{} has not handed over its stream to this node yet; apply `roster leave` first, and see its status",
