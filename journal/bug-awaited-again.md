@@ -11,3 +11,5 @@
 **Test.** `Client.DoesNotAwaitAgain…`.
 
 **Cost.** None.
+
+An old receipt that was never confirmed at that level still ends every `await`, and must: a caller that repeats it until it succeeds would otherwise take a lost batch for held.

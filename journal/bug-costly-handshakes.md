@@ -6,9 +6,11 @@
 
 **Cause.** OpenSSL decodes every certificate before it checks any, which took 38 ms a handshake. [The lobby](bug-s5-idle-connections.md) shares out its places fairly, but the queue formed before it, in the kernel.
 
-**Fix.** The time of each visit that comes to nothing is charged to its address (`Waste`). All such addresses together get half of the thread, and one that is over its part is sent away unheard.
-Under the same flood a client now got in within 0.21 s.
+**Fix.** Addresses take turns at the thread, and a queue in the kernel that lasts for a second is taken into the lobby whole.
 
-**Tests.** `Lobby.SendsAMachineAwayUnheard…` and `Waste.…`.
+**A first fix was worse,** as a tester of it found. It charged failed handshakes to their address, and sent that away for a while. Sixty clients with an outdated certificate then locked out the honest ones on their
+machine, and so did a pause of the node. And junk behind a good certificate cost nothing. Turns punish nobody.
 
-**Cost.** A client that shares its address with such a flood is sent away too, for up to 20 s after it.
+**Test.** `Lobby.LetsNoMachineWait…`.
+
+**Cost.** If one machine's connections keep the queue standing for a second, those beyond the 128 places are closed, and must try again.

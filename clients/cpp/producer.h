@@ -45,6 +45,7 @@ class Producer {
   absl::StatusOr<ledger::Receipt> save(std::string payload);
   // Flushes, and waits within the node's timeout until every batch that got a receipt has spread so far.
   // NOT_FOUND: some were lost with the node's disk. OUT_OF_RANGE: some are too old to tell.
+  // These stay true, so asking again gives the same. To await only later batches, open another producer.
   absl::Status await(v1::Level level);
 
   std::size_t payload_bytes_max() const { return payload_bytes_max_; }

@@ -1,9 +1,19 @@
 #include "api/serving/lobby.h"
 
+#include <poll.h>
+#include <sys/socket.h>
+
 namespace tallyrun::api {
 namespace {
 
 constexpr Duration kAcceptPause = 100ms;
+constexpr Duration kTurn = 10ms;
+constexpr Duration kQueueTimeMax = 1s;
+
+bool has_queue(const Socket& listener) {
+  pollfd watch{.fd = listener.descriptor(), .events = POLLIN};
+  return poll(&watch, 1, 0) > 0;
+}
 
 }  // namespace
 
@@ -13,23 +23,37 @@ Lobby::Lobby(Loop& loop, std::vector<Socket> listeners, Rules rules)
 }
 
 void Lobby::watch(const Socket& listener) {
-  if (loop_.watch(listener.descriptor(), [this, &listener] { accept(listener); })) return;
+  const auto on_ready = [this, &listener, queued_since = kNever]() mutable {
+    accept(listener, queued_since);
+  };
+  if (loop_.watch(listener.descriptor(), on_ready)) return;
   loop_.after(kAcceptPause, [this, &listener] { watch(listener); });
 }
 
-// One in a round, so that those who are here go on between the newcomers.
-void Lobby::accept(const Socket& listener) {
+// One in a round, so that those who are here go on between the newcomers. But the kernel's queue knows no
+// turns, so one that lasts is taken in whole, and the places are shared out.
+void Lobby::accept(const Socket& listener, Instant& queued_since) {
+  const Instant now = Instant::clock::now();
+  const bool has_lasted = queued_since < now - kQueueTimeMax;
+  for (int left = has_lasted ? SOMAXCONN : 1; left > 0 && accept_one(listener);) --left;
+  queued_since = !has_lasted && has_queue(listener) ? std::min(queued_since, now) : kNever;
+}
+
+bool Lobby::accept_one(const Socket& listener) {
   absl::StatusOr<Accepted> accepted = accept_from(listener);
-  if (accepted.ok()) return enter(*std::move(accepted));
-  if (absl::IsNotFound(accepted.status())) return;
+  if (accepted.ok()) {
+    enter(*std::move(accepted));
+    return true;
+  }
+  if (absl::IsNotFound(accepted.status())) return false;
   rules_.on_accept_failed(accepted.status());
   loop_.forget(listener.descriptor());
   loop_.after(kAcceptPause, [this, &listener] { watch(listener); });
+  return false;
 }
 
 void Lobby::enter(Accepted accepted) {
-  if (waste_.is_excessive(accepted.source, Instant::clock::now())) return;
-  if (visitors_.size() >= rules_.places) send_away(least_deserving());
+  if (visitors_.size() >= rules_.places) leave(least_deserving());
   const auto place = visitors_.insert(
       visitors_.end(), {std::move(accepted), rules_.visit, Instant::clock::now() + rules_.visit_time_max});
   if (!loop_.watch(place->accepted.socket.descriptor(), [this, place] { advance(place); })) {
@@ -42,15 +66,23 @@ void Lobby::enter(Accepted accepted) {
 
 void Lobby::advance(Place place) {
   using enum Socket::Greeting;
+  Duration& turn = turn_of(place->accepted.source);
+  if (turn >= kTurn) return;  // its socket is still ready in the next round
   const Instant began = Instant::clock::now();
-  if (waste_.is_excessive(place->accepted.source, began)) return send_away(place);
   const Socket::Greeting step = place->visit(place->accepted.socket);
-  place->took += Instant::clock::now() - began;
+  turn += Instant::clock::now() - began;
   if (step == kDone) return rules_.on_done(leave(place));
-  if (step == kFailed) return send_away(place);
-  if (step == kUnheard) return;
-  place->heard = true;
-  loop_.watch_for(place->accepted.socket.descriptor(), step == kWantsToRead, step == kWantsToWrite);
+  if (step == kFailed) {
+    leave(place);
+  } else if (step != kUnheard) {
+    place->heard = true;
+    loop_.watch_for(place->accepted.socket.descriptor(), step == kWantsToRead, step == kWantsToWrite);
+  }
+}
+
+Duration& Lobby::turn_of(const std::string& source) {
+  if (turns_.empty()) loop_.post([this] { turns_.clear(); });
+  return turns_[source];
 }
 
 // Of the machine that holds the most places; one that has not been heard, if there is one; the oldest.
@@ -62,11 +94,6 @@ Lobby::Place Lobby::least_deserving() {
   });
 }
 
-void Lobby::send_away(Place place) {
-  waste_.add(place->accepted.source, place->took, Instant::clock::now());
-  leave(place);
-}
-
 Socket Lobby::leave(Place place) {
   Socket socket = std::move(place->accepted.socket);
   loop_.forget(socket.descriptor());
@@ -76,7 +103,7 @@ Socket Lobby::leave(Place place) {
 
 void Lobby::send_late_away() {
   const Instant now = Instant::clock::now();
-  while (!visitors_.empty() && visitors_.front().deadline <= now) send_away(visitors_.begin());
+  while (!visitors_.empty() && visitors_.front().deadline <= now) leave(visitors_.begin());
   timing_ = !visitors_.empty();
   if (timing_) loop_.after(visitors_.front().deadline - now, [this] { send_late_away(); });
 }

@@ -1,13 +1,14 @@
 // Where connections are while nobody vouches for them: in a TLS handshake, or for one HTTP request. Anybody
 // can come here, so the places and the time are few, and a newcomer always gets a place: those who merely
-// hold theirs cannot keep others out.
+// hold theirs cannot keep others out. One handshake can be made to cost a hundred honest ones, so the
+// machines that they come from take turns.
 #pragma once
 
 #include <list>
+#include <map>
 
 #include "api/serving/listener.h"
 #include "api/serving/loop.h"
-#include "api/serving/waste.h"
 
 namespace tallyrun::api {
 
@@ -36,24 +37,24 @@ class Lobby {
     Visit visit;
     Instant deadline;
     bool heard = false;  // its first message was whole, and made sense
-    Duration took{};
   };
   using Place = std::list<Visitor>::iterator;
 
   void watch(const Socket& listener);
-  void accept(const Socket& listener);
+  void accept(const Socket& listener, Instant& queued_since);
+  bool accept_one(const Socket& listener);
   void enter(Accepted accepted);
   void advance(Place place);
+  Duration& turn_of(const std::string& source);
   Place least_deserving();
-  void send_away(Place place);
   Socket leave(Place place);
   void send_late_away();
 
   Loop& loop_;
   const std::vector<Socket> listeners_;
   const Rules rules_;
-  std::list<Visitor> visitors_;  // the oldest first
-  Waste waste_{rules_.places};
+  std::list<Visitor> visitors_;            // the oldest first
+  std::map<std::string, Duration> turns_;  // what each machine has taken of this round of the loop
   bool timing_ = false;
 };
 

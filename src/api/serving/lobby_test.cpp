@@ -11,7 +11,7 @@
 namespace tallyrun::api {
 namespace {
 
-TEST(Lobby, SendsAMachineAwayUnheardWhileItsVisitsWasteTheThread) {
+TEST(Lobby, LetsNoMachineWaitBehindAllTheCostlyVisitsOfAnother) {
   constexpr int kWasters = 100;
   const std::uint16_t port = net::find_free_ports(1)->front();
   absl::StatusOr<std::vector<Socket>> listeners = listen_on("127.0.0.1:" + std::to_string(port));
@@ -45,22 +45,6 @@ TEST(Lobby, SendsAMachineAwayUnheardWhileItsVisitsWasteTheThread) {
   admitted.get_future().wait();
   loop.stop();
   EXPECT_LT(wasted, kWasters);
-}
-
-TEST(Waste, OfManyMachinesIsHalfOfTheTimeTogetherAndIsThenForgiven) {
-  Waste waste{128};
-  const Instant began{1h};
-  Instant now = began;
-  Duration wasted{};
-  for (int turn = 0; now < began + 100s; ++turn, now += 1ms) {
-    const std::string source = std::to_string(turn % 10);
-    if (waste.is_excessive(source, now)) continue;
-    waste.add(source, 40ms, now += 40ms);
-    wasted += 40ms;
-  }
-  EXPECT_NEAR(to_seconds(wasted), 50, 3);
-  EXPECT_FALSE(waste.is_excessive("another", now));
-  EXPECT_FALSE(waste.is_excessive("0", now + 2s));
 }
 
 }  // namespace
