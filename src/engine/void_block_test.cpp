@@ -419,11 +419,11 @@ class FalseCutoff : public testing::Test {
     return ledger::seal_block({network.roster->network, kOrigin, incarnation}, {}, {}, test_key(0),
                               {.numbers = ledger::SavedNumbers{}.digest()});
   }
-  void give(std::size_t member, ledger::Incarnation incarnation) {
-    const ledger::HashedBlock given = block(incarnation);
+  void give(std::size_t member, ledger::Incarnation incarnation) { give(member, block(incarnation), 0); }
+  void give(std::size_t member, const ledger::HashedBlock& given, Offset offset) {
     for (int round = 0; round < 30; ++round, network.run(200ms)) {
       multicast::TrainBuilder train{network.settings.multicast.datagram_bytes};
-      train.add_all({multicast::Leg::kFanOut, kOrigin, 0, given.bytes.view()});
+      train.add_all({multicast::Leg::kFanOut, kOrigin, offset, given.bytes.view()});
       network[member].on_datagram({kOrigin, train.finish().view(), network.now}, network.now);
     }
   }
@@ -477,6 +477,26 @@ TEST_F(FalseCutoff, DoesNotComeBackWhenTheKeyThatWithdrewItIsRetired) {
   show_certificate();
   network.run(10s);
   EXPECT_EQ(network.status(1).streams[0].tip, end);
+}
+
+// m1 has countersigned on a disk that it has lost since. m0 builds a void block on sound ones.
+TEST_F(FalseCutoff, TakesBackNoSoundBlockFromUnderAVoidOne) {
+  std::vector<ledger::Tip> tips{{}};
+  for (const ledger::Incarnation incarnation : {kNew, kNew, kNew, kOld, kOld}) {
+    const ledger::HashedBlock next =
+        ledger::seal_block({network.roster->network, kOrigin, incarnation}, tips.back(), {}, test_key(0),
+                           {.numbers = ledger::SavedNumbers{}.digest()});
+    give(1, next, tips.back().offset);
+    tips.push_back(next.tip_after(tips.back()));
+  }
+  ASSERT_EQ(network.status(1).streams[0].tip, tips[5]);
+  for (const std::size_t index : {1, 2, 3}) {
+    certificate.countersignatures[member_at(index)] =
+        test_key(index).sign(certificate.cutoff.digest_to_countersign(*network.roster, kOrigin));
+  }
+  show_certificate();
+  network.run(10s);
+  EXPECT_EQ(network.status(1).streams[0].tip, tips[3]);
 }
 
 // m0 has a cutoff countersigned, withdraws it under its first key, and m1 takes a block.

@@ -1,9 +1,23 @@
 #include "custody/checking/void_blocks.h"
 
+#include <numeric>
+
 #include "base/try.h"
 
 namespace tallyrun::custody {
 namespace {
+
+// Along an honest history incarnations never fall, so all blocks between a cutoff and a void one are void. A
+// hostile origin may have put sound ones there. This is the last before a void one, or else `low`.
+std::uint64_t last_sound(store::Archive& archive, MemberId origin, const Cutoffs& cutoffs, std::uint64_t low,
+                         std::uint64_t high) {
+  while (low + 1 < high) {
+    const std::uint64_t middle = std::midpoint(low, high);
+    const absl::StatusOr<store::StoredBlock> block = archive.read_block(origin, middle);
+    (block.ok() && !cutoffs.void_after(block->header.incarnation, middle) ? low : high) = middle;
+  }
+  return low;
+}
 
 // If the block at that height is void: the point from which the stream must be fetched again.
 absl::StatusOr<std::optional<ledger::Tip>> find_cut(store::Archive& archive, MemberId origin,
@@ -13,10 +27,12 @@ absl::StatusOr<std::optional<ledger::Tip>> find_cut(store::Archive& archive, Mem
   if (height <= extent.begin.height) return std::nullopt;
   const absl::StatusOr<store::StoredBlock> block = archive.read_block(origin, height);
   TALLYRUN_TRY(block);
-  const std::optional<std::uint64_t> last = cutoffs.void_after(block->header.incarnation, height);
-  if (!last) return std::nullopt;
-  if (*last <= extent.begin.height) return extent.begin;
-  const absl::StatusOr<store::StoredBlock> kept = archive.read_block(origin, *last);
+  const std::optional<std::uint64_t> cutoff = cutoffs.void_after(block->header.incarnation, height);
+  if (!cutoff) return std::nullopt;
+  const std::uint64_t last =
+      last_sound(archive, origin, cutoffs, std::max(*cutoff, extent.begin.height), height);
+  if (last == extent.begin.height) return extent.begin;
+  const absl::StatusOr<store::StoredBlock> kept = archive.read_block(origin, last);
   TALLYRUN_TRY(kept);
   const absl::StatusOr<ledger::Tip> tip = archive.tip_at(origin, kept->range().end);
   TALLYRUN_TRY(tip);
