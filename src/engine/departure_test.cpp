@@ -1,6 +1,7 @@
 // m3 saves a batch or two, and is removed.
 #include <gmock/gmock.h>
 
+#include "base/known_issue.h"
 #include "engine/test_network.h"
 #include "ledger/roster_codec.h"
 
@@ -171,6 +172,49 @@ TEST_F(Departure, DamageAcrossTheEndIsMendedThoughAnIntactBlockFollows) {
   ASSERT_EQ(network.status(0).streams.at(3).tip.height, 2);
   EXPECT_TRUE(network.run_until_read_to_end({1}, 3, {"a", "doomed before the end"}));
   EXPECT_EQ(network.status(1).streams.at(3).tip.height, 4);
+}
+
+// m3 dies, and is not removed. Only m1 has had its last batches.
+class DeadMember : public Departure {
+ protected:
+  void lose_at_m1(const std::vector<std::string>& last_batches) {
+    save(2, "doomed, but held by all", {0, 1, 2});
+    for (const std::size_t member : {0, 2}) network.kill(member);
+    for (std::size_t index = 0; index < last_batches.size(); ++index)
+      save(3 + index, last_batches[index], {1});
+    network.run(2s);
+    for (const std::size_t member : {1, 3}) network.kill(member);
+    store::MemoryFileSystem& disk = network.node(1).disk;
+    for (const auto& [path, size] : disk.files()) {
+      Bytes bytes(size);
+      ASSERT_TRUE(disk.open(path, store::Access::kRead).value()->read(0, bytes).ok());
+      const std::string_view text = as_text(bytes);
+      for (std::size_t at = text.find("doomed"); at != text.npos; at = text.find("doomed", at + 1))
+        disk.flip_bit(path, 8 * at);
+    }
+    for (const std::size_t member : {0, 1, 2}) network.start(member);
+  }
+  bool delivers_what_all_held() { return network.run_until_read({1}, 3, {"a", "doomed, but held by all"}); }
+};
+
+TEST_F(DeadMember, HasADamagedEndFetchedAgainAsFarAsPeersHaveIt) {
+  lose_at_m1({"doomed"});
+  EXPECT_TRUE(delivers_what_all_held());
+  EXPECT_TRUE(absl::IsUnavailable(network[1].delivery().fetch(member_at(3), 3).status()));
+  network.start(3);
+  EXPECT_TRUE(network.run_until_read({0, 1, 2}, 3, {"doomed"}, {3}));
+}
+
+using KnownIssueOfADeadMember = DeadMember;
+
+TEST_F(KnownIssueOfADeadMember, DamageIsMendedAsFarAsPeersHaveItThoughAnIntactBlockFollows) {
+  lose_at_m1({"doomed", "intact"});
+  EXPECTED_TO_FAIL(EXPECT_TRUE(delivers_what_all_held()));
+
+  // The remedy.
+  remove();
+  close_at(0);
+  EXPECT_TRUE(network.run_until_read_to_end({1}, 3, {"a", "doomed, but held by all"}));
 }
 
 TEST_F(Departure, DamageIsStillMended) {

@@ -1,0 +1,20 @@
+# Damage in a dead member's stream was not mended, though peers had most of it
+
+**Found by** a tester of the core, on real nodes.
+
+**How it showed.** An origin saved ten batches that all held, and an eleventh that reached one member, and died. That member lost the segment. Its readers got `DAMAGED` for all eleven, for as long as the origin was dead (P20, P25).
+
+**Cause.** Mending goes backwards from the end of the damage, and nobody had that.
+
+**Fix.** A node gives up damage at the end of its copy once nobody has supplied it, the origin is gone, and a peer's copy ends within it. It then fetches what peers have, with all checks.
+No intact byte is erased. Until it hears the origin again, it answers "cannot say yet" for the batches that it lacks.
+
+**Test.** `DeadMember.HasADamagedEndFetchedAgain…`.
+
+**Cost.** The node forgets the hash of its last block, as if it had lost its replicas, and says so with a `damage` alarm. Its readers then wait at the lost batch, like those of every other node.
+
+## What is left
+
+If an intact block that only this node has follows the damage, nothing is mended. Cutting the copy would erase a saved block.
+Mending from a peer's last block would take that peer's word for which history this copy had, and would skip the checks of validity.
+Removing the member and closing its stream gives the hash [to mend from](bug-short-copy-of-a-closed-stream.md#damage-across-the-end). The test is `KnownIssueOfADeadMember.…`.
