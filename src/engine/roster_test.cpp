@@ -291,6 +291,50 @@ TEST_F(RosterChange, AVoidRemovalIsUndoneAtTheNodesThatWereGivenItFirst) {
   EXPECT_TRUE(network.run_until_read({0, 1, 2}, 1, {"a", "b"}));
 }
 
+// Only the recovery quorum takes m2 off the void roster, and whoever passes the replacement on can drop a
+// signature.
+class StrippedReplacement : public RosterChange {
+ protected:
+  void SetUp() override {
+    RosterChange::SetUp();
+    std::vector<ledger::Governor> governors;
+    for (const std::size_t index : {0, 1, 2})
+      governors.push_back({"g" + std::to_string(index), test_key(index, kGovernorKey).public_key()});
+    ledger::Roster governed = *network.roster;
+    governed.governance = ledger::with_default_quorums(governors);
+    network.roster = network.enact(governed);
+    ledger::Roster mistake = ledger::child_of(network.roster);
+    replacement = mistake;
+    mistake.members[0].weight = 2;
+    ++replacement.version;
+    replacement.replaces = {mistake.digest()};
+    apply_at(2, mistake, 2);
+  }
+  void apply_at(std::size_t member, ledger::Roster roster, std::size_t signers) {
+    while (signers > 0) roster.sign(test_key(--signers, kGovernorKey));
+    ASSERT_TRUE(network[member].set_roster(std::make_shared<ledger::Roster>(roster), network.now).ok());
+  }
+  bool m2_follows_it() {
+    return network.run_until([&] { return network[2].roster()->version == replacement.version; });
+  }
+
+  ledger::Roster replacement;
+};
+
+TEST_F(StrippedReplacement, DoesNoHarmWhileOneMemberHasTheWholeOne) {
+  apply_at(0, replacement, 2);
+  apply_at(1, replacement, 3);
+  EXPECT_TRUE(m2_follows_it());
+}
+
+TEST_F(StrippedReplacement, IsMadeWholeByApplyingItAgain) {
+  for (const std::size_t member : {0, 1}) apply_at(member, replacement, 2);
+  ASSERT_TRUE(network.run_until([&] { return network.status(2).roster_conflict; }));
+  apply_at(0, replacement, 3);
+  EXPECT_TRUE(m2_follows_it());
+  EXPECT_FALSE(network.status(2).roster_conflict);
+}
+
 TEST_F(RosterChange, ANewMemberReadsAndIsRead) {
   network.save(0, 1, "a");
   next.members.push_back(test_member(3));

@@ -66,7 +66,7 @@ void Rosters::begin(const Shared& configured) {
 
 absl::Status Rosters::adopt(Shared roster, Instant now) {
   const Shared before = context_.roster;
-  if (roster->digest() == digest_) return absl::OkStatus();
+  if (roster->digest() == digest_) return add_signatures(roster->signatures, now);
   TALLYRUN_TRY(ledger::check_chain(*roster, *before));
   switch (ledger::standing_of(*roster, *before)) {
     case Standing::kForeign:
@@ -79,6 +79,12 @@ absl::Status Rosters::adopt(Shared roster, Instant now) {
     case Standing::kNewer:
       break;
   }
+  put_in_force(std::move(roster), now);
+  return absl::OkStatus();
+}
+
+void Rosters::put_in_force(Shared roster, Instant now) {
+  const Shared before = context_.roster;
   on_change_(std::move(roster), now);
   log_changes(*before);
   if (rival_ && ledger::standing_of(*rival_, *context_.roster) == Standing::kKnown) {
@@ -89,6 +95,16 @@ absl::Status Rosters::adopt(Shared roster, Instant now) {
   encode_chain();
   unstored_ = {kStores.begin(), kStores.end()};
   store_chain();
+}
+
+// The roster may have come without some that another member needs in order to leave a void one.
+absl::Status Rosters::add_signatures(const ledger::Signatures& signatures, Instant now) {
+  const auto is_known = [&](const auto& entry) { return context_.roster->is_signed_by(entry.first); };
+  if (std::ranges::all_of(signatures, is_known)) return absl::OkStatus();
+  const auto merged = std::make_shared<ledger::Roster>(*context_.roster);
+  merged->signatures.insert(signatures.begin(), signatures.end());
+  TALLYRUN_TRY(ledger::check_step(*merged));
+  put_in_force(merged, now);
   return absl::OkStatus();
 }
 

@@ -61,6 +61,8 @@ class Rosters {
   };
 
   void fetch(MemberId holder, Instant now);
+  void put_in_force(Shared roster, Instant now);
+  absl::Status add_signatures(const ledger::Signatures& signatures, Instant now);
   void log_changes(const ledger::Roster& before);
   absl::Status report_conflict(Shared rival);
   void call_the_expelled(Instant now);
