@@ -4,6 +4,7 @@
 
 **How it showed.** A majority held a batch. Its producer was revoked, its origin expelled, and one holder died. A member that had been away could not take the batch on the other holder's word alone,
 and soon called itself caught up. `roster close` there ended the stream before the batch.
+A tester of the operator's tools found the same at a node that was fetching a large batch after a pause. With `--trim` that batch was then erased everywhere.
 
 **Cause.** The commands judged a copy by what its node knew of itself: ready, not catching up, able to store. [Each](bug-healthy-too-soon.md) [earlier](bug-closing-at-full-disks.md) fix had added one more such sign.
 None of them shows that nobody has more.
@@ -20,4 +21,5 @@ Three siblings:
 **Tests.** `Naming.…` on real nodes, `Census.…`, and `Diagnosis.AndTheMetricsTellOfAFormerMembersStream`.
 
 **Cost.** One more method for operators. The commands take a heartbeat longer, and a lease if a member stays ahead or does not answer.
-The answers are unsigned, so a liar can make the governors use `--shorten`; so does a stream that has forked. What only silent members hold is still left out, with a warning.
+The answers are unsigned, so a liar can make the governors use `--shorten`; so does a stream that has forked, unless it is to be trimmed.
+What only silent members hold is still left out, with a warning. `--trim` would erase that, so beside a silent member it takes `--shorten` too.

@@ -69,6 +69,14 @@ TEST_F(Naming, DoesNotEndAStreamBeforeABatchThatIsBarredAtThatNode) {
   EXPECT_EQ(proposed().end->tip.next_sequence, 2);
 }
 
+TEST_F(Naming, HasNoStreamErasedUnaskedOfWhichASilentMemberMayHoldMore) {
+  for (const std::size_t member : {2, 3}) network_.stop(member, SIGKILL);
+  change({"remove", "node3"});
+  expect_refused(0, {"close", "node3", "--trim"}, "does not hear node2, and --trim");
+  std::filesystem::remove(network_.proposal());
+  insist(0, {"close", "node3", "--trim", "--shorten"});
+}
+
 TEST_F(Naming, DoesNotMoveANamedBlockToAnotherHistory) {
   submit("all", "one");
   submit("all", "two");

@@ -99,12 +99,18 @@ std::string names_of(const auto& members, const Roster& draft) {
 
 // It cannot wait for everybody: the machine whose key is to be retired may be gone, and any member could keep
 // silent.
-absl::Status check_others(const v1::CompareCopiesResponse& others, const Roster& draft,
+absl::Status check_others(const Copy& copy, const v1::CompareCopiesResponse& others, const Roster& draft,
                           const Naming& naming) {
   const std::string silent = names_of(others.silent(), draft);
   if (2 * std::ssize(others.silent()) >= std::ssize(draft.parent.roster->members))
     return absl::FailedPreconditionError(
         fmt::format("the node must hear a majority that has its roster, but does not hear {}", silent));
+  if (!silent.empty() && naming.trim && !naming.shorten) {
+    return absl::FailedPreconditionError(
+        fmt::format("the node does not hear {}, and --trim would erase for good what only they hold; wait "
+                    "for them, or give that up with --shorten",
+                    silent));
+  }
   if (!silent.empty()) {
     put("WARNING: the node does not hear {}. What only they hold of the stream is left out; if there is any, "
         "propose this again, at a node that has it.\n",
@@ -115,7 +121,8 @@ absl::Status check_others(const v1::CompareCopiesResponse& others, const Roster&
     if (members->empty()) continue;
     const std::string fact =
         fmt::format("by their own word, these hold {} of the stream: {}", what, names_of(*members, draft));
-    if (!naming.shorten)
+    // No copy of a forked stream is whole, and all of them are to go.
+    if (!naming.shorten && !(naming.trim && copy.stream.forked()))
       return absl::FailedPreconditionError(fact + "; ask one of them, or leave that out with --shorten");
     put("WARNING: {}. That is left out.\n", fact);
   }
@@ -134,7 +141,7 @@ absl::Status show_whole(Copy& copy, const Roster& draft, const Naming& naming) {
   const absl::StatusOr<ledger::Tip> tip = rpc::from_message(others->tip());
   TALLYRUN_TRY(tip);
   copy.tip = *tip;
-  return check_others(*others, draft, naming);
+  return check_others(copy, *others, draft, naming);
 }
 
 // That a copy is longer is not enough: an old disk may end in blocks that were lost, and replaced since. What
