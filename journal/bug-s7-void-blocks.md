@@ -49,9 +49,11 @@ Where a history has a roster that forgot a key, that origin's earlier cutoffs la
 
 ## What is left
 
-A copy that has not yet reached the governors' end is still cut by a late certificate, with an alarm, and the node then takes none of those blocks. It needs a hostile origin, an accomplice, and governors who
-name an end on that origin's word. To the node its copy looks like a backup with a lost block, which must be cut. Only the way back from the named end tells them apart, and only the expelled member serves that.
-Sparing every short copy would leave honest nodes on a void history instead. The mend is to go that way back through peers too, before cutting or refusing. It is not built.
+A copy that has not yet reached the governors' end is still cut by a late certificate, with an alarm, and its readers get an error. It needs a hostile origin, an accomplice, and governors who
+name an end on that origin's word. At first the node then took none of those blocks, for good. Now it takes a void block that it has shown to lead to the named end, by the way back from there, through the origin or any peer.
+So it gets all of them again. The tests are `LateCertificate.KeepsNoNodeFromTheEnd…`.
+
+The alarm remains. Until somebody supplies the end, such a copy looks just like a backup with a lost block, which must be cut. To spare it meanwhile would keep honest nodes delivering void batches.
 
 ## What cannot be mended
 

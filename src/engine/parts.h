@@ -73,8 +73,8 @@ struct Parts {
   custody::Revocations revocations{
       context,  outbox,   keeper,
       vouching, lineages, std::bind_front(&custody::Replicator::take_checked, &replicator)};
-  custody::Replicator replicator{context,     outbox,   keeper, states,          incarnation_ends,
-                                 revocations, vouching, feed,   events.on_growth};
+  custody::Replicator replicator{context,  outbox,      keeper,   states, incarnation_ends,
+                                 lineages, revocations, vouching, feed,   events.on_growth};
   custody::Fences fences{context, keeper, last_notes, agreement, replicator};
 
   custody::Spread spread{context, retries, saver};

@@ -726,6 +726,27 @@ TEST_F(LateCertificate, TakesNothingFromBeforeAnEndThatWasShortened) {
   EXPECT_EQ(held(), tips[0]);
 }
 
+TEST_F(LateCertificate, KeepsNoNodeFromTheEndThatTheOriginHandsOver) {
+  handed_max = 1;
+  close_at(tips[1]);
+  let_an_accomplice_show_it();
+  handed_max = 2;
+  EXPECT_TRUE(network.run_until([&] { return held() == tips[1]; }));
+}
+
+TEST_F(LateCertificate, KeepsNoNodeFromTheEndThatOnlyAPeerHas) {
+  network.passes = [](std::size_t from, std::size_t to, ByteView datagram) {
+    return to != 1 || (from != 0 && !carries_chunk(datagram));
+  };
+  close_at(tips[1]);
+  ASSERT_EQ(network.status(2).streams[0].tip, tips[1]);
+  handed_max = 0;
+  let_an_accomplice_show_it();
+  ASSERT_NE(held(), tips[1]);
+  network.passes = [](auto...) { return true; };
+  EXPECT_TRUE(network.run_until([&] { return held() == tips[1]; }));
+}
+
 TEST_F(LateCertificate, TakesNothingFromACopyThatIsOnItsWayToTheNamedEnd) {
   handed_max = 1;
   close_at(tips[1]);

@@ -71,6 +71,16 @@ bool Replicator::is_cut_off(const ledger::BlockHeader& block) const {
   return is_cut_off_in(keeper_.latest()) || is_cut_off_in(keeper_.stored());
 }
 
+// The governors may have closed a stream at such blocks before anybody knew that they were void. Then those
+// stand that lead to its end. If that is not known of this one, the stream is traced.
+bool Replicator::leads_to_end(const SignedBlock& block, Instant now) {
+  const MemberId origin = block.header.origin;
+  const ledger::Tip end = context_.last_tip_of(origin);
+  if (const ledger::Digest* hash = lineages_.ancestor(end, block.header.height)) return *hash == block.hash;
+  lineages_.trace(origin, taken(origin), end, now);
+  return false;
+}
+
 // One that its origin has signed, and that goes back to an older roster, is plainly flawed whatever the
 // voters say.
 bool Replicator::is_barred(const SignedBlock& block, Instant now) const {
@@ -152,7 +162,7 @@ std::optional<Replicator::Verdict> Replicator::take(MemberId origin, Checks::Che
     const ledger::Tip tip = blocks[count].tip_after(stream.taken);
     const ledger::Incarnation author = (adopted ? blocks.back() : blocks[count]).header.incarnation;
     const bool is_fenced = (!adopted && tip.offset > stream.gate.limit) || tip.offset > stream.end ||
-                           is_cut_off(blocks[count].header);
+                           (is_cut_off(blocks[count].header) && !leads_to_end(blocks[count], now));
     const std::optional<Offset> limit =
         is_fenced ? Offset{0} : ends_.limit(origin, author, stream.gate.incarnation, now);
     if (tip.offset > limit.value_or(0)) {

@@ -25,13 +25,14 @@ class Replicator {
   using OnGrowth = std::function<void(MemberId origin, const ledger::Tip& end)>;
 
   Replicator(const Context& context, Outbox& outbox, const Keeper& keeper, StreamStates& states,
-             IncarnationEnds& ends, Revocations& revocations, Vouching& vouching, Feed& feed,
-             OnGrowth on_growth)
+             IncarnationEnds& ends, Lineages& lineages, Revocations& revocations, Vouching& vouching,
+             Feed& feed, OnGrowth on_growth)
       : context_{context},
         outbox_{outbox},
         keeper_{keeper},
         states_{states},
         ends_{ends},
+        lineages_{lineages},
         revocations_{revocations},
         vouching_{vouching},
         feed_{feed},
@@ -127,6 +128,7 @@ class Replicator {
   }
 
   bool is_cut_off(const ledger::BlockHeader& block) const;
+  bool leads_to_end(const SignedBlock& block, Instant now);
   bool is_barred(const SignedBlock& block, Instant now) const;
   bool awaits_voters(MemberId origin, Instant now);
   // No verdict, if the rest of the check must wait for its origin's word.
@@ -145,6 +147,7 @@ class Replicator {
   const Keeper& keeper_;
   StreamStates& states_;
   IncarnationEnds& ends_;
+  Lineages& lineages_;
   Revocations& revocations_;
   Vouching& vouching_;
   Feed& feed_;

@@ -14,7 +14,7 @@ constexpr int kLeasesOfKeeping = 3;
 constexpr std::size_t kBytesThatBuyALease = 64 << 10;
 
 std::vector<ledger::Tip> named_blocks_of(const ledger::Member& member) {
-  std::vector<ledger::Tip> named;
+  std::vector<ledger::Tip> named{member.end.value().tip};
   for (const ledger::RetiredKey& retired : member.retired_keys) named.push_back(retired.last);
   for (const ledger::Producer& producer : member.producers) named.push_back(producer.ratified);
   std::erase(named, ledger::Tip{});
@@ -245,7 +245,9 @@ void Retrieval::on_proven(MemberId origin, const ledger::Tip& goal, std::optiona
   std::erase_if(blocks, [&](const streams::Extract& block) { return block.offset < search.held.offset; });
   search.is_astray = blocks.empty() || blocks.front().offset != search.held.offset ||
                      !ledger::parse_block_header(blocks.front().bytes.view()).value().follows(search.held);
-  if (!search.is_astray) replicator_.supply(std::move(blocks), now);
+  if (search.is_astray) return;
+  lineages_.learn(origin, search.path.front(), stretch->tips);
+  replicator_.supply(std::move(blocks), now);
 }
 
 }  // namespace tallyrun::custody

@@ -6,8 +6,8 @@
 // to the replicator, which judges it like any other. The noted hashes then lead forwards again. So a node
 // holds one stretch of a stream at a time, and stores nothing that does not lead to the named block.
 //
-// No trace can reach that member. So the way back also leaves the marks by which the blocks of a retired key
-// or a ratified producer pass: see lineages.h.
+// No trace can reach that member. So the way back also leaves the marks by which void blocks, and those of a
+// retired key or a ratified producer, pass: see lineages.h.
 //
 // Damage before that end is asked of the member too. The store takes only what its own hashes prove.
 //
@@ -34,7 +34,7 @@ class Retrieval {
   // Of a stream that lacks its end.
   struct Search {
     std::vector<ledger::Tip> path;   // from the named end backwards: where proven stretches end
-    std::vector<ledger::Tip> named;  // in retiring and ratifying, when the path was begun
+    std::vector<ledger::Tip> named;  // in closing, retiring and ratifying, when the path was begun
     ledger::Tip held;
     Instant begun_at;  // for this end, from this copy
     Instant ask_at;
