@@ -287,7 +287,11 @@ TEST_F(Departure, TheOperatorCanTrimTheStreamButNotBeforeANamedConsumerHasPassed
   for (const std::size_t reader : {0, 1}) {
     ASSERT_TRUE(network.run_until_trimmed(reader, 3, 2));
     EXPECT_EQ(read(reader), Reading(0, kOutOfRange));
-    EXPECT_TRUE(network.run_until([&] { return read(reader, {2}) == Reading(0, kNotFound); }));
+    // The wiped one says nothing of the end until it has heard that its roster is the newest.
+    if (reader == 1) {
+      ASSERT_TRUE(network.run_until([&] { return read(1, {2}) != Reading(0, kOk); }));
+    }
+    EXPECT_EQ(read(reader, {2}), Reading(0, kNotFound));
   }
   network.run(10s);
   EXPECT_EQ(read(2), Reading(1, kNotFound));
