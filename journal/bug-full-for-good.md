@@ -16,4 +16,4 @@ been out of somebody's reach for a lease. And waypoints keep their numbers only 
 **Tests.** `AFullMember.GetsRoomByAFloorAtWhatAllHavePassed`, `Trimming.GoesAsFarAsAConsumerHasReadThoughNoWaypointLiesThere` and `Waypoints.OfManyProducers…`.
 
 **Cost.** A walk reads what it then proposes to trim, 4 MB at a time. None is made while all keep up and the numbers are small. While a member or a consumer is
-more than a retention behind, the stream gets a floor about every lease, and not every sixteenth of the retention. A full member catches up by one diskful in each lease, [once the retention is over](bug-h9-full-disks.md).
+more than a retention behind, the stream gets a floor about every lease, and not every sixteenth of the retention. A full member catches up by one diskful in each lease and retention.

@@ -13,9 +13,6 @@ On btrfs that was no guarantee: another program, or a compaction, could take the
 `NOCOW` mark on 512 bytes, which live in the metadata; but all fifty with the mark on 4,096 bytes. So the manifest and the records are now kept so (`File::keep_in_place`). And btrfs hands out a removed
 segment's room only after its next transaction, so a store that is short of room forces one. A spare file that is deleted in need was the other way, but whatever filled the disk can take that room too.
 
-That btrfs holds 41 MB, where ext4 holds 110. So 130 MB took it three retentions, 92 s, since a node counted each batch's retention from when it got in. A node that is full now asks the voters how far the streams reach,
-and counts from when a weak quorum held a batch, still by its own clock (`src/custody/trimming/sightings.h`). The trial now ends within its 55 s: `ASmallDisk.…`. The cost falls on readers without a name at that node:
-while its disk is full, a batch that is older than the retention may stay for only a lease. They then get `TRIMMED`.
 A file system that can overwrite nothing in place, as ZFS, still needs room that is reserved for the store.
 
 **The tests.** `Archives.EmptyACopyOnWriteDiskThatSomethingElseHasFilled`, `Archives.DoSoAlsoIfTheirFilesWereCopiedThere`,
@@ -33,3 +30,14 @@ since the three seconds included the wait in that member's own queue. All were t
 A peer's allowance for questions is still one for both disks.
 
 **The cost.** On btrfs, a transaction for each segment that is removed while under 64 MiB are free. That room, one thread, and one `statvfs` for each append. No format changes.
+
+## What is left
+
+That btrfs holds 41 MB, where ext4 holds 110. So 130 MB take it three retentions, 92 s, since a node keeps each batch for one from when it got in. A btrfs of 186 MB gets through them within
+the 55 s that the trial allows, as ext4 does. The test is `KnownIssueOfASmallDisk.…`.
+
+**A fix that we undid.** A full node asked the voters how far the streams reached, and counted the retention from when a weak quorum had held a batch. The trial then ended in time.
+But a batch could be erased within seconds of its arrival, against P19 and P62, and all others erase it at the same floor. A second reader of the fix showed that on three real nodes with a retention of 30 s.
+A reader without a name, which read every 20 s at the full node, was told after batch 51 of 200 that the oldest was 143, and no node had those between any more. Without that fix it reads all 200.
+Waiting for the readers that are connected would not do: one that keeps its own cursor may be away for most of a retention, and no node knows of it.
+So the wait stays: `ASmallDisk.KeepsEachBatchForAReaderWithoutAName…`.

@@ -130,7 +130,6 @@ void Coordinator::tick(Instant now) {
   inbox_.tick();
 
   parts_.ages.tick(now);
-  parts_.sightings.tick(now);
   parts_.floor_fetcher.tick(now);
   parts_.trimmer.tick(now);
   if (service_.has_begun()) {

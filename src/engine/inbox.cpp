@@ -99,7 +99,6 @@ void Inbox::route(MemberId peer, const Message& message, Instant now) {
       [&](const HoldingsQuery& query) { parts_.handover.on_query(peer, query); },
       [&](const Holdings& holdings) {
         parts_.handover.on_holdings(peer, holdings);
-        parts_.sightings.on_holdings(peer, holdings);
         catch_up_.on_holdings(peer, holdings, now);
       },
       [&](const ReleasesQuery& query) {

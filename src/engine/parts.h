@@ -79,7 +79,6 @@ struct Parts {
 
   custody::Spread spread{context, retries, saver};
   custody::Ages ages{context, keeper};
-  custody::Sightings sightings{context, outbox, replicator};
   custody::Floors floors{context};
   custody::Releases releases{context, outbox, keeper, floors};
   custody::Consumers consumers{context, outbox, keeper, releases};
@@ -97,15 +96,11 @@ struct Parts {
                        floors,
                        std::bind_front(&Parts::endorse, this),
                        [this](const ledger::Seal& seal) { fork_detector.examine(seal.origin, seal); }};
-  custody::Trimmer trimmer{context,
-                           outbox,
-                           keeper,
-                           consumers,
-                           ages,
-                           sightings,
-                           floors,
-                           replicator,
-                           [this](const ledger::Checkpoint& floor) { fork_detector.on_stray_floor(floor); }};
+  custody::Trimmer trimmer{
+      context,    outbox,
+      keeper,     consumers,
+      ages,       floors,
+      replicator, [this](const ledger::Checkpoint& floor) { fork_detector.on_stray_floor(floor); }};
 
   custody::Mender mender{context, outbox, random, feed};
   custody::ForkDetector fork_detector{context,

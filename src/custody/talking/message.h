@@ -106,7 +106,7 @@ struct IncarnationEnd {
   bool operator==(const IncarnationEnd&) const = default;
 };
 
-// From a member that is leaving, catching up or full: "How much have you synced of these streams?"
+// From a member that is leaving or catching up: "How much have you synced of these streams?"
 struct HoldingsQuery {
   MemberId first{};
 

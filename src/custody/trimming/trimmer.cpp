@@ -58,7 +58,7 @@ void Trimmer::tick(Instant now) {
       if (has_waited || extent.begin == extent.end || ages_.has_short_memory()) jump(floor);
     } else if (floor.tip.height > extent.end.height) {
       on_other_history(floor, now);
-    } else if (may_trim(floor, now) || (has_waited && floor.tip.offset > extent.end.offset)) {
+    } else if (may_trim(floor) || (has_waited && floor.tip.offset > extent.end.offset)) {
       trim(floor, floor.tip.offset);
     } else if (has_waited) {
       outbox_.warn("damage",
@@ -80,10 +80,9 @@ bool Trimmer::have_consumers_passed(MemberId origin, ledger::Sequence next) cons
   return !memory_.keeper().latest().own.recovering && consumers_.passed(origin) >= next;
 }
 
-bool Trimmer::may_trim(const ledger::Checkpoint& floor, Instant now) const {
+bool Trimmer::may_trim(const ledger::Checkpoint& floor) const {
   if (!have_consumers_passed(floor.origin, floor.tip.next_sequence)) return false;
-  return floor.tip.height <= ages_.height_past_retention(floor.origin) ||
-         floor.tip.offset <= sightings_.past_retention(floor.origin, now) || ages_.has_short_memory() ||
+  return floor.tip.height <= ages_.height_past_retention(floor.origin) || ages_.has_short_memory() ||
          is_closed_at(floor);
 }
 

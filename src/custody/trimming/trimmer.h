@@ -4,7 +4,6 @@
 #include "custody/trimming/ages.h"
 #include "custody/trimming/consumers.h"
 #include "custody/trimming/floors.h"
-#include "custody/trimming/sightings.h"
 
 namespace tallyrun::custody {
 
@@ -12,7 +11,7 @@ namespace tallyrun::custody {
 //
 //   - It trims blocks that it holds once its named consumers have passed them, and its own retention is over.
 //     A node that is new or has recovered fetched blocks that were old already, so it takes the floor's word
-//     for their age. One whose disk is full counts it from when it first knew of them.
+//     for their age.
 //   - It jumps over blocks that it lacks, or has damaged, once they have not come for a lease. It does not
 //     wait if it holds no block of the stream, or is new or has recovered: the floor was then made without
 //     it, or on its word before it lost its disk, and the others have trimmed.
@@ -23,14 +22,13 @@ class Trimmer {
   using OnMismatch = std::function<void(const ledger::Checkpoint& floor)>;
 
   Trimmer(const Context& context, Outbox& outbox, Kept<&Memory::left_behind> memory,
-          const Consumers& consumers, const Ages& ages, const Sightings& sightings, const Floors& floors,
-          Replicator& replicator, OnMismatch on_mismatch)
+          const Consumers& consumers, const Ages& ages, const Floors& floors, Replicator& replicator,
+          OnMismatch on_mismatch)
       : context_{context},
         outbox_{outbox},
         memory_{memory},
         consumers_{consumers},
         ages_{ages},
-        sightings_{sightings},
         floors_{floors},
         replicator_{replicator},
         on_mismatch_{std::move(on_mismatch)} {}
@@ -45,7 +43,7 @@ class Trimmer {
 
   bool is_closed_at(const ledger::Checkpoint& floor) const;
   bool have_consumers_passed(MemberId origin, ledger::Sequence next) const;
-  bool may_trim(const ledger::Checkpoint& floor, Instant now) const;
+  bool may_trim(const ledger::Checkpoint& floor) const;
   void on_other_history(const ledger::Checkpoint& floor, Instant now);
   bool has_stalled(MemberId origin, std::uint64_t missing_bytes, Instant now);
   void trim(const ledger::Checkpoint& floor, Offset until);
@@ -58,7 +56,6 @@ class Trimmer {
   Kept<&Memory::left_behind> memory_;
   const Consumers& consumers_;
   const Ages& ages_;
-  const Sightings& sightings_;
   const Floors& floors_;
   Replicator& replicator_;
   const OnMismatch on_mismatch_;
