@@ -141,6 +141,7 @@ An L lost data or gave a wrong answer, an S was a crash or a security hole, and 
 | [a dead member's damage](bug-damage-of-a-dead-member.md) | It was not mended if it reached a block that only this node had. |
 | [a stripped signature](bug-stripped-signature.md) | Applying a roster again did not add the signatures that it had lost on its way. |
 | [the index](bug-index-outside-the-limit.md) | The store's index lies outside the memory limit. Open. |
+| [a stretched lease](bug-stretched-lease.md) | One member can nearly double every lease. Open. |
 | [the tools](bug-small-faults-of-tools.md) | `verify`, `doctor`, `consumer list` and some roster commands overlooked things. |
 | [full disks](bug-closing-at-full-disks.md) | A stream could not be closed where it had filled the disks, or was closed too early there. |
 | [moved back](bug-named-block-moved-back.md) | `ratify` or `retire-keys`, repeated at a node that lagged, took back what the governors had let stand. |

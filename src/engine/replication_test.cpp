@@ -1,6 +1,7 @@
 // Receipts stop when a majority has ceased to store the stream, and only then.
 #include <gmock/gmock.h>
 
+#include "base/known_issue.h"
 #include "custody/state/periods.h"
 #include "engine/test_network.h"
 
@@ -160,6 +161,43 @@ TEST(AnOrigin, GoesOnServingWhileOneBlockTakesSeveralLeasesToArrive) {
   }));
   EXPECT_EQ(network.state(0), State::kServing);
   EXPECT_GT(network.now - began, 20s);
+}
+
+// How long m0 goes on saving once it hears only m4. That declares that link, and all that it sends is that
+// late.
+Duration saving_beside(Rate link, Duration delay) {
+  TestNetwork network{5};
+  for (const std::size_t index : {0, 1, 2, 3}) network.start(index);
+  network.settings.multicast.uplink_hint = link;
+  network.start(4);
+  std::deque<std::tuple<Instant, std::size_t, Bytes>> held;
+  network.passes = [&](std::size_t from, std::size_t to, ByteView datagram) {
+    if (from == 4) held.emplace_back(network.now + delay, to, Bytes(datagram.begin(), datagram.end()));
+    for (; !held.empty() && std::get<Instant>(held.front()) <= network.now; held.pop_front()) {
+      const auto& [due, receiver, bytes] = held.front();
+      network[receiver].on_datagram({member_at(4), bytes, network.now}, network.now);
+    }
+    return from != 4;
+  };
+  network.run(30s);
+  network.save(0, 1, "a");
+
+  network.isolate({0, 4});
+  const Instant cut_at = network.now;
+  Duration last_receipt_after{};
+  for (std::uint64_t number = 2; number < 100 && !network.refusal(0, network.batch(0, number, "a"));
+       ++number) {
+    last_receipt_after = network.now - cut_at;
+    network.run(200ms);
+  }
+  return last_receipt_after;
+}
+
+TEST(KnownIssueOfTheLease, OneMemberCannotStretchIt) {
+  ASSERT_LE(saving_beside(Rate::megabits(100), 0s), 6s);
+  const Duration stretched = saving_beside(Rate::megabits(0.5), 950ms);
+  ASSERT_LE(stretched, 11200ms);
+  EXPECTED_TO_FAIL(EXPECT_LE(stretched, 7s));
 }
 
 // The small batches fit the origin's rate, but no peer can store them before the block that crawls.
