@@ -33,6 +33,7 @@ void Operator::attend(bool is_overdue) {
     if (!is_overdue || status.roster_version < world_.registry.roster()->version) continue;
     waive_holders_of_ruins(member, status);
     waive_liars(member, status);
+    press_withholder(member, status);
     for (const custody::StreamStatus& told : status.streams) name_block_if_stranded(told);
     move_stray_ruin_aside(member, status);
   }
@@ -124,6 +125,18 @@ void Operator::waive_liars(MemberId origin, const custody::Status& status) {
     faults_.waive(origin, liars);
 }
 
+// So can a member that alone has the next block of its stream, and withholds it. A waiver would give that
+// block up, so the member is made to hand it over.
+void Operator::press_withholder(MemberId origin, const custody::Status& status) {
+  const std::vector<Entry*>& chain = world_.chronicle.stream(origin).chain;
+  const std::uint64_t height = stream_in(status, origin).tip.height;
+  if (status.waiting_for.empty() || height >= chain.size()) return;
+  const std::vector<MemberId> holders = world_.oracle.holders_of(*chain[height]);
+  const bool is_withheld = holders.size() == 1 && std::ranges::count(status.waiting_for, holders[0]) > 0 &&
+                           world_.saboteur.zeal(holders[0], Vice::kWithholds) == 1;
+  if (world_.trace.limit(is_withheld, "the only copy of a tail was withheld")) world_.saboteur.reform();
+}
+
 // A start after a mere crash needs only half of its peers, of whom one knew its last run. But one that is new
 // or has lost its memory may be no witness, no answer can be compared where either side is damaged, and a
 // starter's own garbage may have spoiled what its peers keep. One that begins again, since a waived member is
@@ -178,9 +191,18 @@ const Entry* Operator::block_to_name(const custody::StreamStatus& told, const le
   return last;
 }
 
+// The oracle is not sure of a copy in a file that was damaged anywhere. The governors go by its node's word.
 std::size_t Operator::count_holders(const Entry& entry) {
+  const auto says_so = [&](Machine& machine) {
+    const custody::StreamStatus copy = stream_in(machine.status().custody, entry.origin());
+    const Entry* end = world_.chronicle.find_block(copy.tip);
+    return copy.damaged_bytes == 0 && copy.retained.begin <= entry.range().begin && end != nullptr &&
+           end->descends_from(entry);
+  };
   return std::ranges::count_if(suppliers_of(world_, entry.origin()), [&](MemberId member) {
-    return !world_.saboteur.controls(member) && world_.machine(member).holds(entry);
+    Machine& machine = world_.machine(member);
+    return !world_.saboteur.controls(member) &&
+           (machine.holds(entry) || (machine.has_bytes_of(entry) && says_so(machine)));
   });
 }
 

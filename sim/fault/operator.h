@@ -22,6 +22,7 @@ class Operator {
   void waive_holders_of_ruins(MemberId origin, const custody::Status& status);
   void move_stray_ruin_aside(MemberId origin, const custody::Status& status);
   void waive_liars(MemberId origin, const custody::Status& status);
+  void press_withholder(MemberId origin, const custody::Status& status);
   const Entry* block_to_name(const custody::StreamStatus& told, const ledger::Tip& named);
   std::size_t count_holders(const Entry& entry);
   void name_block_if_stranded(const custody::StreamStatus& told);
