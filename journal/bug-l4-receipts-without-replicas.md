@@ -27,6 +27,9 @@ A peer also counted as lacking nothing while saved blocks were not yet handed to
 The tests are `AnOrigin.GivesNoReceiptsBehindABlockThatIsUnderwayForOverALease` and `Receipts.StopBehindABlockThatIsNotForwarded`.
 The cost: after a block that takes over a lease, the next is admitted only once a majority has synced it and said so. Nothing behind it could have been delivered sooner.
 
+**Old news earned receipts.** **Found by** the fault simulator, seed 30028050. A peer stored two blocks, was cut off for 22 s, and lacked the next. Its first note afterwards showed more than its last, and so bought a lease.
+What a peer has stored between two notes is now dated no later than the second was due: `Receipts.DoNotBeginAgainWithLateNewsOfWhatAPeerStoredLongAgo`. After a cut, a peer that is behind thus counts from its next sync.
+
 **What is left.** Peers that get on, but more slowly than the origin saves, count as storing. [The receiver floor](the-receiver-floor.md) governs those.
 
 **Tests.** `Receipts.StopWhenThePeersDisksAreFullAndGoOnWhenOneHasRoom` and those beside it, and `AnOrigin.GoesOnServingWhileOneBlockTakesSeveralLeasesToArrive`. The fault simulator fills most

@@ -93,6 +93,21 @@ TEST_F(Receipts, DoNotBeginAgainWithEveryRestartOfAPeer) {
   }
 }
 
+TEST_F(Receipts, DoNotBeginAgainWithLateNewsOfWhatAPeerStoredLongAgo) {
+  network.kill(2);
+  bool is_heard = false;
+  network.passes = [&](std::size_t from, std::size_t, ByteView datagram) {
+    return from == 1 ? is_heard : as_text(datagram).find("bbbbbbbb") == std::string_view::npos;
+  };
+  network.save(0, 1, "a");
+  ASSERT_TRUE(network.run_until_read({1}, 0, {"a"}));
+  network.save(0, 2, std::string(100, 'b'));
+  network.run(3 * lease_of(network));
+
+  is_heard = true;
+  EXPECT_TRUE(network.refusal(0, network.batch(0, 3, "c")).has_value());
+}
+
 TEST_F(Receipts, GoOnWhileAMajorityStores) {
   fill_disk(2);
   save_until_refused();

@@ -87,11 +87,11 @@ Uptake::Word Spread::judge(const Peer& known, const Note& note, bool is_on_log) 
   using enum Uptake::Word;
   const ledger::Sequence saved = saver_.saved().next_sequence;
   // A peer that has more than this start adopted may give that up, once it is shown the next block.
-  if (note.held.next >= saved && (is_on_log || !saver_.has_saved())) return kStores;
-  if (is_on_log && known.on_log && note.held.next > known.on_log->next) return kStores;
+  if (note.held.next >= saved && (is_on_log || !saver_.has_saved())) return kLacksNothing;
   // Nothing is retained that it could lack.
-  if (context_.archive.extent(context_.self).begin.next_sequence >= saved) return kStores;
-  if (is_on_log && needs_next_block()) return kStores;
+  if (context_.archive.extent(context_.self).begin.next_sequence >= saved) return kLacksNothing;
+  if (is_on_log && needs_next_block()) return kLacksNothing;
+  if (is_on_log && known.on_log && note.held.next > known.on_log->next) return kHasStoredMore;
   const bool has_all_published = note.held.next >= saver_.published();
   return is_on_log && (note.underway || has_all_published) ? kUnderway : kStalled;
 }

@@ -12,23 +12,26 @@ namespace tallyrun::custody {
 // busy network from peers that are at fault.
 class Uptake {
  public:
-  enum class Word { kStalled, kUnderway, kStores };
+  enum class Word { kStalled, kUnderway, kHasStoredMore, kLacksNothing };
 
   explicit Uptake(const Context& context) : context_{context} {}
 
   void follow_roster() { count(); }
   void on_word(MemberId peer, Word word, Instant now) {
     Peer& known = peers_[peer];
+    const Instant was_due_at = std::exchange(known.spoke_at, now) + context_.periods.heartbeat;
+    const bool stores = word == Word::kHasStoredMore || word == Word::kLacksNothing;
     known.underway_since = word == Word::kUnderway ? std::min(known.underway_since, now) : kNever;
     // After every restart, a block is underway for a moment to a disk that will not take it.
-    if (word != Word::kStores && known.underway_since > now - context_.periods.heartbeat) {
+    if (!stores && known.underway_since > now - context_.periods.heartbeat) {
       known.stalled_since = std::min(known.stalled_since, now);
       return;
     }
     known.got_on_at = now;
     known.stalled_since = kNever;
-    if (word == Word::kStores) known.stored_at = now;
-    const Instant counted_at = word == Word::kStores ? majority_stored_at_ : majority_got_on_at_;
+    // After a silence, what it has stored since its last word may be as old as that.
+    if (stores) known.stored_at = word == Word::kHasStoredMore ? std::min(was_due_at, now) : now;
+    const Instant counted_at = stores ? majority_stored_at_ : majority_got_on_at_;
     if (counted_at < now - context_.periods.background()) count();
   }
 
@@ -48,7 +51,8 @@ class Uptake {
 
  private:
   struct Peer {
-    Instant stored_at = kLongAgo, got_on_at = kLongAgo, stalled_since = kNever, underway_since = kNever;
+    Instant spoke_at = kLongAgo, stored_at = kLongAgo, got_on_at = kLongAgo;
+    Instant stalled_since = kNever, underway_since = kNever;
   };
 
   Instant of_majority(Instant Peer::*time) const {
