@@ -19,6 +19,10 @@ The fault simulator has lost two excuses, a start to which no hub led and a netw
 **A fault in this fix,** found by a second reader. A member that falsely said it was overdue could make every member exchange keys with every other at once, which is
 what hubs are there to avoid. A forwarder now tries one new stranger in a heartbeat for each author: `Forwarder.TriesOneNewStrangerInAHeartbeatForAMemberThatSaysItIsOverdue`.
 
+**A hub that carried every heartbeat, and stored nothing.** **Found by** the fault simulator, seed 30107021. Cuts left a member one hub, a newcomer that could take no stream yet. It heard everybody through that one and kept its lease,
+so it never searched, and no stream reached it or left it. A member that reaches fewer than six hubs became one itself only while it missed somebody; now it does anyway, unless its host is too late to afford the keys:
+`Hubs.AreTooFewForAMemberThatReachesOneThoughItHearsEverybody`. A member whose six or more hubs all store nothing, and which is cut off from the rest, still waits (But 7).
+
 **The cost.** Heartbeats have a new flag. An overdue node's forwarded control traffic doubles. A searcher exchanges keys with every member that it reaches, so when a long cut
 heals, each member of the minority does. A member that falsely says that it is overdue can make others exchange keys, at that pace. We did not measure those among a thousand.
 

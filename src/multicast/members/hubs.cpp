@@ -93,9 +93,10 @@ HubElection::Census HubElection::take_census(Instant now) const {
 bool HubElection::is_needed(const Census& census, Rate load, bool may_meet, Instant now) const {
   // Without neighbours, the hubs that we hear of do not hear us, and are no help.
   if (census.hubs < fewest() || context_.neighbours.empty()) return true;
-  // After a cut, the few hubs that we reach may all lack a path to a member that we do not hear.
+  // After a cut, the few hubs that we reach may all lack a path to a member that we do not hear. And where
+  // they carry every heartbeat, they may still store nothing that we could fetch.
   const bool misses_some = census.live < static_cast<double>(context_.group.members.size());
-  if (misses_some && now >= probation_ends_ && census.hubs_reached < fewest()) return true;
+  if ((misses_some || may_meet) && now >= probation_ends_ && census.hubs_reached < fewest()) return true;
   if (!may_meet) return false;
   const Rate own = context_.report.uplink;
   const bool hubs_are_busy = load * census.live > census.of_hubs * kBusy;

@@ -7,17 +7,18 @@ namespace {
 
 constexpr Rate kUplink = Rate::megabits(100);
 
-// When Ann elects herself, if within five minutes, among 200 of whom `hubs` are hubs already.
-std::optional<Duration> becomes_hub(std::size_t hubs, Rate own_uplink, Rate load,
-                                    std::vector<MemberId> neighbours = {kBob}) {
+// When Ann elects herself, if within five minutes, among 200 of whom `hubs` are hubs already. She hears
+// everybody, and has a path to `reached` of the hubs.
+std::optional<Duration> becomes_hub(std::size_t hubs, Rate own_uplink, Rate load, std::size_t reached = 6) {
   TestContext context{200, kAnn};
   context.timing.heartbeat = 5s;
-  context.neighbours = std::move(neighbours);
   context.report.uplink = own_uplink;
   HubElection election{context, context.random};
   for (Instant now = kStart; now < kStart + 5min; now += 1s) {
+    context.neighbours.clear();
     for (std::size_t index = 1; index < context.peers.size(); ++index) {
       Peer& peer = context.peers[index];
+      if (index <= std::min(hubs, reached)) context.meet(peer.id, now);
       peer.reported = now;
       peer.report.uplink = kUplink;
       peer.hears_us = true;
@@ -59,7 +60,12 @@ TEST(Hubs, AreSeveralHoweverLargeEachIs) {
   EXPECT_FALSE(becomes_hub(6, kUplink / 100, Rate{}));
 }
 
-TEST(Hubs, CountOnlyIfOneOfThemHearsUs) { EXPECT_TRUE(becomes_hub(70, kUplink, Rate{}, {})); }
+TEST(Hubs, CountOnlyIfOneOfThemHearsUs) { EXPECT_TRUE(becomes_hub(70, kUplink, Rate{}, 0)); }
+
+// That one may carry all heartbeats, and yet store nothing.
+TEST(Hubs, AreTooFewForAMemberThatReachesOneThoughItHearsEverybody) {
+  EXPECT_TRUE(becomes_hub(70, kUplink, Rate{}, 1));
+}
 
 TEST(Hubs, GetHelpWhenTheyAreBusyButNotFromSmallUplinks) {
   const Rate load = kUplink * 70 / 200;
