@@ -13,6 +13,16 @@ No intact byte is erased. Until it hears the origin again, it answers "cannot sa
 
 **Cost.** The node forgets the hash of its last block, as if it had lost its replicas, and says so with a `damage` alarm. Its readers then wait at the lost batch, like those of every other node.
 
+## A spoiled table
+
+**Found by** a second reader of the fix, on real nodes.
+
+The fix did erase intact blocks. A bit flipped in the *table* of a finished segment while the node ran, and the store took all the blocks of that run for proven damage. The node gave them up,
+and with them the last copy of a batch that a majority had held (P5). Before the fix, a restart would have found them again.
+
+The store now searches the segment when a table turns out spoiled, as it does at a start, and only what it does not find there is damage. That costs one read of the segment for each such run.
+The test is `Damaged.ATableThatSpoils…`.
+
 ## What is left
 
 If an intact block that only this node has follows the damage, nothing is mended. Cutting the copy would erase a saved block.

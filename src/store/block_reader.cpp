@@ -48,7 +48,16 @@ absl::Status BlockReader::load_entries(Lookup& lookup) {
     run.entries = *std::move(entries);
     return checksum(bytes_of(run.entries)) == run.table_checksum ? absl::OkStatus() : damaged(lookup.origin);
   }();
-  return read.ok() ? read : note_failed_read(read, lookup, run.begin, run.end);
+  if (read.ok()) return read;
+  if (!is_damage(read) || !lookup.file) return note_failed_read(read, lookup, run.begin, run.end);
+  if (catalog_.on_table_spoiled(lookup)) search(run.segment, *lookup.file, {0, run.table_position});
+  return absl::AbortedError("the run is out of date");
+}
+
+void BlockReader::search(const std::shared_ptr<Segment>& segment, const SegmentFile& file, Range positions) {
+  const absl::StatusOr<std::uint64_t> size = file.file().size();
+  const absl::StatusOr<Scan> scan = size.ok() ? file.scan(positions.within({0, *size})) : size.status();
+  if (scan.ok()) catalog_.on_scanned(segment, positions, *scan);
 }
 
 absl::StatusOr<Record> BlockReader::load_record(Lookup& lookup, const Entry& entry, Cache cache) {
@@ -152,7 +161,9 @@ absl::Status BlockReader::walk_entries(MemberId origin, Scale scale, std::uint64
     if (from >= end.*scale) return absl::OkStatus();
     if (!lookup.run) return stop(lookup.may_be_unread ? unread(origin) : damaged(origin));
     if (history && history != lookup.history) return absl::OkStatus();
-    if (const absl::Status loaded = load_entries(lookup); !loaded.ok()) return stop(loaded);
+    const absl::Status loaded = load_entries(lookup);
+    if (absl::IsAborted(loaded)) continue;
+    if (!loaded.ok()) return stop(loaded);
     for (const Entry& entry : lookup.run->entries) {
       if (!lookup.run->has(entry) || entry.end().*scale <= from) continue;
       if (entry.end().offset > end.offset) return absl::OkStatus();
@@ -184,9 +195,7 @@ void BlockReader::retry() {
   for (const auto& [origin, range] : retries.blocks) check(origin, range);
   for (const auto& [segment, positions] : retries.positions) {
     const auto file = directory_.open_segment(segment->number, Access::kRead);
-    const absl::StatusOr<std::uint64_t> size = file.ok() ? (*file)->file().size() : file.status();
-    const absl::StatusOr<Scan> scan = size.ok() ? (*file)->scan(positions.within({0, *size})) : size.status();
-    if (scan.ok()) catalog_.on_scanned(segment, positions, *scan);
+    if (file.ok()) search(segment, **file, positions);
   }
 }
 

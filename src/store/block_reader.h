@@ -36,7 +36,9 @@ class BlockReader {
   void retry();
   const ledger::Tip& readable_end(const Extent& extent) const;
   absl::Status open_file(Lookup& lookup) const;
+  // ABORTED if the table has spoiled: the blocks must then be looked up again.
   absl::Status load_entries(Lookup& lookup);
+  void search(const std::shared_ptr<Segment>& segment, const SegmentFile& file, Range positions);
   absl::StatusOr<Record> load_record(Lookup& lookup, const Entry& entry, Cache cache);
   absl::StatusOr<Slice> load_part(Lookup& lookup, const Entry& entry, Range part);
   absl::StatusOr<std::shared_ptr<const RunningChecksums>> load_checksums(Lookup& lookup, const Entry& entry);

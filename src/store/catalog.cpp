@@ -340,6 +340,17 @@ void Catalog::on_damage(const Lookup& lookup, const Place& begin, const Place& e
   streams_[lookup.origin].erase(begin, end);
 }
 
+bool Catalog::on_table_spoiled(const Lookup& lookup) {
+  const std::lock_guard guard{mutex_};
+  const Run& run = *lookup.run;
+  if (!is_current(lookup, run.begin.offset)) return false;
+  run.segment->suspect = may_have_gaps_ = true;
+  run.segment->unread = {};
+  run.segment->unread.add({0, run.table_position});
+  streams_[lookup.origin].erase(run.begin, run.end);
+  return true;
+}
+
 Refusals::Refusal Catalog::on_refused(const Lookup& lookup, Range range) {
   const std::lock_guard guard{mutex_};
   StreamIndex& stream = streams_[lookup.origin];

@@ -95,6 +95,9 @@ class Catalog {
   void on_damage(const Lookup& lookup, const Place& begin, const Place& end);
   Refusals::Refusal on_refused(const Lookup& lookup, Range range);
   void on_read(const Lookup& lookup, Range range);
+  // That run's blocks may all be intact, so their gap is no damage until the segment has been searched.
+  // False if they have moved since.
+  bool on_table_spoiled(const Lookup& lookup);
   bool has_refusals() const;
   // Brings each refusal a step nearer to counting as damage.
   void count_round();

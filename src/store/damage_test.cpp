@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "store/audit.h"
+#include "store/entry.h"
 #include "store/test_streams.h"
 
 namespace tallyrun::store {
@@ -90,6 +91,15 @@ TEST_F(Damaged, TheLastSavedBlockIsNotTakenForATornTailIfACopyOfTheManifestIsSpo
     reopen();
     EXPECT_THAT(archive->damage(), ElementsAre(Damage{kSelf, own.range(3, 3)})) << copy;
   }
+}
+
+TEST_F(Damaged, ATableThatSpoilsWhileTheStoreIsOpenCostsNoBlock) {
+  save(peer, 3);
+  reopen();  // which gives the segment its table
+  const auto segment = segments("replicas").back();
+  disk.flip_bit(segment.path, 8 * (segment.size - sizeof(Entry)));
+  expect_whole(peer);
+  EXPECT_THAT(archive->damage(), ElementsAre());
 }
 
 TEST_F(Damaged, ATornTailIsCutAndIsNoDamage) {

@@ -17,7 +17,8 @@ struct Segment {
   bool suspect = false;
   // See Manifest::untouched.
   bool untouched = false;
-  // The positions that opening could not read. Any block that the store lacks may lie there.
+  // The positions that opening could not read, or whose table has spoiled. Any block that the store lacks may
+  // lie there.
   Refusals unread;
 };
 
