@@ -42,6 +42,7 @@ The `custody` record now keeps a few kilobytes of room, or a member whose disk i
 | **The first came back when a roster forgot the retired key.** (A tester of hostile members, on real nodes.) Dropping the key that signed the withdrawal did the same, and so did another order of the retired keys and back. A forgotten key could also become the present one again (P39). | The statements covered the present list of retired keys, and a hand-edited roster could put that list back. | They also cover each version that forgot or rearranged a key. Refusing such rosters would be simpler, but a node would then reject a history that it has stored. Only a return to an old key is refused, now by the whole chain; `review` warns of a forgotten one. | `EditedKeys.…`, `RosterChain.NeverReturnsToAKey…` |
 | **Honest ledgers differed, and no node reported the fork.** (The same tester, on real nodes.) | There was one hearing for each origin. The origin kept it busy with forks far beyond its stream, and had each made void just in time. | Each member that shows a fork has its own hearing, for up to eight origins at once. One that is open when another halts the stream waits, in case that halt is lifted. | `Decoy.…` |
 | A wiped member told its readers that sound batches were void, and erased them. (The fault simulator, seed 30051332.) | A hostile origin built a block of an old incarnation on new ones. The member cut its copy back to the cutoff, as if incarnations never fell. | It cuts after the last block that is not void. | `FalseCutoff.TakesBackNoSoundBlock…` |
+| **A wiped member kept a void block for good, and its ledger differed from the others' unreported.** (A second reader of that fix, on real nodes.) | A hostile origin put a sound block on top, and the member looked only at its last. The others, whose copy was shorter, saw the void block and dismissed it. | A member that is asked about a block that differs from its own asks back, so both see both seals. That costs one more question for each such answer. | `FalseCutoff.TakesBackAVoidBlock…` |
 
 The first costs something: a lost block is no longer void once *any* key of its origin has been retired since. Ranking each statement by its key would avoid that, for a field in each and a second order to reason about.
 The one about a void roster costs the same after any `roster replace` or `overrule`, and a recovery waits for a member that has not got that roster.

@@ -407,6 +407,12 @@ class FalseCutoff : public testing::Test {
     say({1, 2, 3}, CutoffNews{.cutoffs = {.is_final = {{certificate.cutoff, false}}}, .proposed = kNew});
     show_certificate();
   }
+  void countersign_for_all() {
+    for (const std::size_t index : {1, 2, 3}) {
+      certificate.countersignatures[member_at(index)] =
+          test_key(index).sign(certificate.cutoff.digest_to_countersign(*network.roster, kOrigin));
+    }
+  }
   void show_certificate() {
     say({1, 2, 3}, CutoffNews{.cutoffs = {.is_final = {{certificate.cutoff, true}}}});
   }
@@ -490,13 +496,26 @@ TEST_F(FalseCutoff, TakesBackNoSoundBlockFromUnderAVoidOne) {
     tips.push_back(next.tip_after(tips.back()));
   }
   ASSERT_EQ(network.status(1).streams[0].tip, tips[5]);
-  for (const std::size_t index : {1, 2, 3}) {
-    certificate.countersignatures[member_at(index)] =
-        test_key(index).sign(certificate.cutoff.digest_to_countersign(*network.roster, kOrigin));
-  }
+  countersign_for_all();
   show_certificate();
   network.run(10s);
   EXPECT_EQ(network.status(1).streams[0].tip, tips[3]);
+}
+
+// The same, but m0 builds a sound block on the void one, and gives the others a shorter history.
+TEST_F(FalseCutoff, TakesBackAVoidBlockFromUnderASoundOne) {
+  const ledger::Tip first = block(kOld).tip_after({});
+  give(1, kOld);
+  give(1,
+       ledger::seal_block({network.roster->network, kOrigin, kNew}, first, {}, test_key(0),
+                          {.numbers = ledger::SavedNumbers{}.digest()}),
+       first.offset);
+  ASSERT_EQ(network.status(1).streams[0].tip.height, 2);
+  countersign_for_all();
+  show_certificate();
+  for (const std::size_t index : {2, 3}) give(index, kNew);
+  EXPECT_TRUE(network.run_until([&] { return network.status(1).streams[0].tip.height == 0; }));
+  EXPECT_THAT(network.node(1).log, HasSubstr("it gives them up"));
 }
 
 // m0 has a cutoff countersigned, withdraws it under its first key, and m1 takes a block.

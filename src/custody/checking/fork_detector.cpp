@@ -101,15 +101,16 @@ void ForkDetector::on_chain_query(MemberId peer, ChainReply reply) {
       });
 }
 
-// Seals under a retired key travel as no proof, so each side of a difference must find it out for itself.
+// A void seal, or one under a retired key, travels as no proof, so each side of a difference must find it out
+// for itself.
 void ForkDetector::answer(MemberId peer, ChainReply reply) {
   const auto& [origin, landmark] = reply.query;
   // Not before the read, which may have found a block that came meanwhile.
   reply.reservation = vouching_.reservation(origin, landmark.height);
   outbox_.send(peer, reply);
-  if (!reply.instead || !has_retired_keys(origin)) return;
+  if (!reply.instead) return;
   if (landmark.hash != ledger::Digest{}) inquire(origin, peer, landmark.height);
-  look_for_excess(context_.self, *reply.instead);
+  if (has_retired_keys(origin)) look_for_excess(context_.self, *reply.instead);
 }
 
 // On the executor that appends, so that it sees all that was taken under an earlier roster.
