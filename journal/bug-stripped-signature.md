@@ -10,6 +10,8 @@ Applying the whole replacement again at any other node answered that it was in f
 **Fix.** It adds the signatures that an operator gives it for the roster in force. Peers need not pass them on: a node on a void roster asks each of them, so one whole copy is enough.
 Once a later roster is in force, apply the file at the node that is in conflict.
 
+A restart at first lost them again, if the node's roster file was the stripped copy; a second reader of the fix showed that in a test. A start now adds the stored signatures to the file's.
+
 **Tests.** `StrippedReplacement.…`.
 
 **Cost.** None. No format changed.

@@ -335,6 +335,16 @@ TEST_F(StrippedReplacement, IsMadeWholeByApplyingItAgain) {
   EXPECT_FALSE(network.status(2).roster_conflict);
 }
 
+TEST_F(StrippedReplacement, StaysWholeThoughItsFileIsTheStrippedOne) {
+  apply_at(0, replacement, 2);
+  network.roster = network[0].roster();
+  apply_at(0, replacement, 3);
+  network.run(1s);
+  network.kill(0);
+  network.start(0);
+  EXPECT_EQ(network[0].roster()->signatures.size(), 3);
+}
+
 TEST_F(RosterChange, ANewMemberReadsAndIsRead) {
   network.save(0, 1, "a");
   next.members.push_back(test_member(3));

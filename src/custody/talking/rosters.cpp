@@ -32,6 +32,18 @@ Rosters::Shared newest_stored(const Rosters::Shared& configured, std::span<const
   return newest;
 }
 
+// The file may lack signatures that were added later.
+Rosters::Shared with_stored_signatures(const Rosters::Shared& configured, std::span<const Bytes> records) {
+  if (!configured->parent.roster) return configured;
+  const auto merged = std::make_shared<ledger::Roster>(*configured);
+  for (const Bytes& record : records) {
+    const absl::StatusOr<Rosters::Shared> stored = ledger::parse_roster(record, configured->parent.roster);
+    if (stored.ok() && (*stored)->digest() == configured->digest())
+      merged->signatures.insert((*stored)->signatures.begin(), (*stored)->signatures.end());
+  }
+  return merged->signatures == configured->signatures ? configured : merged;
+}
+
 }  // namespace
 
 absl::Status Rosters::check_format(const store::Archive& archive) {
@@ -44,6 +56,7 @@ absl::Status Rosters::check_format(const store::Archive& archive) {
 
 Rosters::Shared Rosters::in_force(const Shared& configured, std::span<const Bytes> records) {
   const Shared stored = newest_stored(configured, records);
+  if (stored == configured) return with_stored_signatures(configured, records);
   return !stored || ledger::standing_of(*configured, *stored) == Standing::kNewer ? configured : stored;
 }
 
