@@ -38,6 +38,21 @@ kept them fenced off for good, since a start lets its stream spread only after a
 **Cost.** Any member now gets an answer to a `HoldingsQuery`, and not only one that is leaving; no format changes. A member that does not answer, or names more than it supplies, puts off `/readyz`
 by two leases. A hostile origin can put it off for as long as it sends, which before it could only [after lost disks](bug-h13-obstruction.md). So the operator can now waive such a stream: `EndlessOrigin.…`.
 
+## Time that was the node's own
+
+**Found by** a tester of the fixes, on real processes.
+
+A node that was paused for 8 s while it caught up was healthy at once, with 19 of 200 batches. By the multicast's clock, which leaves pauses out, it heard a majority. By the fences' all were silent, so the roll call
+closed with nobody asked. The end of a cut did the same to a holder that was heard last. And beside one live peer, a write or sync of 25 s counted as two leases in which nothing came.
+
+Now one clock, `src/engine/vigil.h`, measures all that waiting. It stands still while the node is paused, hears no majority, or has writes of which none ends. A stream also counts as arriving while it waits for this node
+to write, sync or judge it. And a holder that falls silent gets its two leases, where it had one. The tests are `Readiness.DoesNotComeWith…`, `Readiness.WaitsTwoLeasesForTheOnlyHolder` and `ReadinessOnAStalledDisk.…`.
+
+The same tester kept a stream fenced off with starts of 0.4 s, too short to adopt anything. A peer whose fence holds a block back now lets such a start go unheard for two exchanges, which is as safe as losing its notes.
+The fence then gives way as for a dead origin: `BesideAFailedStart.NorDoesOne…`.
+
+**Cost.** A node that cannot write or read back a stream of which others hold more stays unready. A start that follows a failed one may get such a peer's answer two exchanges later.
+
 ## What cannot be mended
 
 An origin says that it has saved a million batches, of which no other member has any, and they come at one a second.
@@ -46,5 +61,6 @@ An origin says that it has saved a million batches, of which no other member has
 2. It is hostile, and makes each as it goes. The node has caught up all along.
 
 The node sees the same in both. A seal on the last block does not help: a false one shows only when the stream gets there. So one of the two must go wrong. Going by the majority gave the first a wrong answer.
-Waiting costs the second only time, until the operator waives the stream: `KnownIssueOfAnEndlessOrigin`. Likewise, a few honest holders from whom not a byte comes for two leases look like liars, and count as out of reach.
+Waiting costs the second only time, until the operator waives the stream: `KnownIssueOfAnEndlessOrigin`. Likewise, a few honest holders from whom not a byte comes for two leases look like liars, and count as out of reach: `KnownIssueOfAMuteHolder`.
+A proof that the blocks exist would not help, since a hostile origin can sign one and keep it. To wait for ever would let any one member keep every node that starts unready.
 Either way the node never says that such a batch is missing.

@@ -16,14 +16,14 @@ bool CatchUp::is_behind(MemberId origin, Instant now) const {
   if (stream.end && stream.offered() == stream.end->next) return false;
   if (is_there(origin, now)) return roll_call_.is_open(origin);
   const auto below_floor = below_floor_at_.find(origin);
-  const Instant since = std::max({parts_.replicator.grew_at(origin), heard_majority_at_.value_or(now),
-                                  below_floor == below_floor_at_.end() ? kLongAgo : below_floor->second});
-  return now - since < context_.periods.lease() ||
-         (!was_ready_ && origin != context_.self && roll_call_.is_open(origin));
+  const Instant since = std::max(parts_.replicator.grew_at(origin),
+                                 below_floor == below_floor_at_.end() ? kLongAgo : below_floor->second);
+  return vigil_.is_within_lease(since) ||
+         ((!was_ready_ || stream.announced) && origin != context_.self && roll_call_.is_open(origin));
 }
 
 bool CatchUp::is_there(MemberId origin, Instant now) const {
-  return parts_.feed.stream(origin).announced ? !parts_.fences.is_silent(origin, now)
+  return parts_.feed.stream(origin).announced ? !vigil_.is_silent(origin)
                                               : parts_.multicast.is_live(origin, now);
 }
 
@@ -55,7 +55,7 @@ void CatchUp::tick(Instant now) {
   }
   if (!hears_majority) return;
   was_ready_ = was_ready_ || (parts_.startup.settled() && streams(now).empty());
-  call_roll(now);
+  if (vigil_.tick(now)) call_roll(now);
 }
 
 // Not at once: most origins that have not been heard by then are only a moment later than the majority.

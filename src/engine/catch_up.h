@@ -32,7 +32,8 @@ class CatchUp {
 
   Parts& parts_;
   const custody::Context& context_;
-  RollCall roll_call_{parts_};
+  Vigil vigil_{parts_};
+  RollCall roll_call_{parts_, vigil_};
   std::map<MemberId, Instant> below_floor_at_;  // last, by origin
   std::optional<Instant> started_at_, heard_majority_at_;
   bool has_lost_copies_ = false;

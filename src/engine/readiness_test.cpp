@@ -87,6 +87,83 @@ TEST_F(Readiness, DoesNotWaitForEverOnOneMembersBareWord) {
   EXPECT_TRUE(network.run_until([&] { return is_ready(); }));
 }
 
+TEST_F(Readiness, DoesNotComeWithAPause) {
+  save_with({1, 2, 3, 4});
+  restart();
+  network.run(5s);
+  // As SIGSTOP. It has a tick afterwards before it has heard anybody.
+  std::unique_ptr<Engine> paused = std::move(network.node(0).engine);
+  network.run(8s);
+  network.node(0).engine = std::move(paused);
+  network.isolate({0});
+  network.run(300ms);
+  network.heal();
+  ASSERT_TRUE(network.run_until([&] { return is_ready(); }));
+  EXPECT_TRUE(has_batch());
+}
+
+// After a cut, one member is always the last to be heard again.
+TEST_F(Readiness, DoesNotComeWithTheEndOfACut) {
+  save_with({4});
+  restart();
+  network.run(5s);
+  network.isolate({0});
+  network.run(15s);
+  network.isolate({4});
+  network.run(2s);
+  network.heal();
+  ASSERT_TRUE(network.run_until([&] { return is_ready(); }));
+  EXPECT_TRUE(has_batch());
+}
+
+TEST_F(Readiness, WaitsTwoLeasesForTheOnlyHolder) {
+  save_with({3, 4});
+  network.kill(4);
+  restart();
+  network.run(10s);
+  network.isolate({3});
+  network.run(7s);
+  network.heal();
+  ASSERT_TRUE(network.run_until([&] { return is_ready(); }));
+  EXPECT_TRUE(has_batch());
+}
+
+// Beside one live peer, which is no weak quorum.
+class ReadinessOnAStalledDisk : public testing::TestWithParam<custody::Executor> {};
+
+TEST_P(ReadinessOnAStalledDisk, DoesNotCome) {
+  TestNetwork network{3};
+  network.start_all();
+  network.kill(0);
+  network.save(1, 1, "a");
+  network.kill(2);
+  network.node(0).busy_executor = GetParam();
+  network.start(0);
+  network.run(40s);
+  ASSERT_FALSE(network[0].delivery().fetch(member_at(1), 1).ok());
+  EXPECT_TRUE(network[0].is_catching_up(network.now));
+
+  network.node(0).busy_executor.reset();
+  for (custody::Job& job : std::exchange(network.node(0).waiting, {})) network.node(0).post(job());
+  ASSERT_TRUE(network.run_until([&] { return !network[0].is_catching_up(network.now); }));
+  EXPECT_TRUE(network[0].delivery().fetch(member_at(1), 1).ok());
+}
+
+INSTANTIATE_TEST_SUITE_P(WriteAndSync, ReadinessOnAStalledDisk,
+                         testing::Values(custody::Executor::kReplicas, custody::Executor::kReplicaSync));
+
+class KnownIssueOfAMuteHolder : public Readiness {};
+
+TEST_F(KnownIssueOfAMuteHolder, ANodeWaitsForIt) {
+  save_with({3, 4});
+  network.kill(4);
+  network.passes = [](std::size_t, std::size_t, ByteView datagram) { return !carries_chunk(datagram); };
+  restart();
+  network.run(30s);
+  ASSERT_FALSE(has_batch());
+  EXPECTED_TO_FAIL(EXPECT_FALSE(is_ready()));
+}
+
 TEST_F(Readiness, IsNotLostToANewcomerThatHasNotStarted) {
   network.run(20s);
   ledger::Roster next = *network.roster;
@@ -122,6 +199,16 @@ TEST_F(BesideAFailedStart, ACrashLoopKeepsNobodyFromWhatOthersHold) {
     network.start(4);
     network.run(3s);
     network.kill(4);
+  }
+  EXPECT_TRUE(has_batch());
+}
+
+TEST_F(BesideAFailedStart, NorDoesOneWhoseStartsAreTooShortToAdoptAnything) {
+  for (int starts = 0; starts < 8; ++starts) {
+    network.start(4);
+    network.run(400ms);
+    network.kill(4);
+    network.run(2s);
   }
   EXPECT_TRUE(has_batch());
 }

@@ -19,7 +19,7 @@ void RollCall::watch(MemberId origin, bool is_there, bool is_below_floor, Instan
 
 void RollCall::tick(Instant now) {
   for (const auto& [origin, count] : counts_) {
-    if (count.words.empty() || may_find_more(origin, count, now)) continue;
+    if (count.words.empty() || may_find_more(origin, count)) continue;
     (is_announced(origin) || count.is_waived ? closed_for_good_ : closed_).insert(origin);
   }
   std::erase_if(counts_, [&](const auto& entry) { return !is_open(entry.first); });
@@ -39,11 +39,15 @@ bool RollCall::has_lasted(MemberId origin) const {
 bool RollCall::arrives(MemberId origin, Instant now) const {
   const custody::Replicator& replicator = parts_.replicator;
   const Instant lately = now - context_.periods.exchange();
-  if (replicator.grew_at(origin) > lately || replicator.is_underway(origin, now) ||
-      replicator.cannot_store(origin))
+  if (replicator.grew_at(origin) > lately || replicator.is_underway(origin, now) || awaits_disk(origin))
     return true;
   if (replicator.is_at_gate(origin)) return !parts_.keeper.latest().peer(origin).settled;
   return !replicator.flaw(origin) && parts_.multicast.has_gathered(origin, lately);
+}
+
+bool RollCall::awaits_disk(MemberId origin) const {
+  return !parts_.replicator.idle(origin) || !parts_.replicator.could_take(origin) ||
+         parts_.syncer.is_waiting(origin);
 }
 
 bool RollCall::holds_more(const Word& word, MemberId origin) const {
@@ -52,20 +56,19 @@ bool RollCall::holds_more(const Word& word, MemberId origin) const {
   return word.heard_at != kLongAgo && wanted > parts_.syncer.synced(origin).offset;
 }
 
-bool RollCall::may_find_more(MemberId origin, const Count& count, Instant now) const {
+bool RollCall::may_find_more(MemberId origin, const Count& count) const {
   // What the others hold may be another history.
   if (parts_.keeper.has_forked(origin) || parts_.feed.stream(origin).disputed) return false;
   const bool trusts_few = count.idle < patience() && !count.is_waived;
-  if (trusts_few && is_announced(origin) && !parts_.fences.is_silent(origin, now)) return true;
+  if (trusts_few && is_announced(origin)) return true;
   std::size_t voters = 0;
   for (const MemberId peer : context_.peers) {
-    if (parts_.fences.is_silent(peer, now)) continue;
     const Word& word = count.words[index_of(peer)];
+    if (trusts_few && holds_more(word, origin)) return true;
+    if (vigil_.is_silent(peer)) continue;
     const bool has_spoken = word.heard_at != kLongAgo || (peer == origin && is_announced(origin));
     if (!has_spoken && count.asking < patience()) return true;
-    if (!holds_more(word, origin)) continue;
-    if (trusts_few) return true;
-    if (context_.is_voter(peer)) ++voters;
+    if (holds_more(word, origin) && context_.is_voter(peer)) ++voters;
   }
   return voters >= context_.roster->weak_quorum();
 }

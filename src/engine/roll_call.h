@@ -4,18 +4,18 @@
 // be a lie, even the origin's, and stands for as long as the stream arrives.
 #pragma once
 
-#include "engine/parts.h"
+#include "engine/vigil.h"
 
 namespace tallyrun::engine {
 
 class RollCall {
  public:
-  explicit RollCall(Parts& parts) : parts_{parts}, context_{parts.context} {}
+  RollCall(Parts& parts, const Vigil& vigil) : parts_{parts}, context_{parts.context}, vigil_{vigil} {}
 
   // At each tick, for each stream that is behind. While its origin is there and it arrives, nobody is asked.
   void watch(MemberId origin, bool is_there, bool is_below_floor, Instant now);
   void forget(MemberId origin) { counts_.erase(origin); }
-  // Only while a majority is in touch: the silence of all says nothing about a stream.
+  // Like `watch`, only at the ticks that the vigil counts.
   void tick(Instant now);
   void on_holdings(MemberId peer, const custody::Holdings& holdings, Instant now);
 
@@ -40,12 +40,14 @@ class RollCall {
   Duration patience() const { return 2 * context_.periods.lease(); }
   bool is_announced(MemberId origin) const { return parts_.feed.stream(origin).announced.has_value(); }
   bool arrives(MemberId origin, Instant now) const;
+  bool awaits_disk(MemberId origin) const;
   bool holds_more(const Word& word, MemberId origin) const;
-  bool may_find_more(MemberId origin, const Count& count, Instant now) const;
+  bool may_find_more(MemberId origin, const Count& count) const;
   void ask_around(Instant now);
 
   Parts& parts_;
   const custody::Context& context_;
+  const Vigil& vigil_;
   std::map<MemberId, Count> counts_;  // by origin
   std::set<MemberId> closed_, closed_for_good_;
   MemberId ask_from_{};

@@ -21,6 +21,7 @@ void Fences::distrust(Instant now) {
 }
 
 void Fences::on_note(MemberId peer, const Note& note, Instant now) {
+  if (note.claim && puts_off(peer, *note.claim, now)) return;
   PeerMemory memory = memory_.latest().at(index_of(peer));
   at(peer).heard_at = now;
   at(peer).outbid = note.claim && !hear_claim(peer, *note.claim, memory, now);
@@ -34,6 +35,20 @@ void Fences::on_note(MemberId peer, const Note& note, Instant now) {
   if (memory == memory_.latest()[index_of(peer)]) return;
   const Periods& periods = context_.periods;
   memory_.change(now + (note.claim ? periods.heartbeat : periods.background()))[index_of(peer)] = memory;
+}
+
+// Each start of a crash loop would renew the fence, and may die before it has adopted anything. So while a
+// failed start holds blocks back, the next is not heard until it has had time for that. Until then it is as
+// if its notes were lost: it gets no answer, and does not break the silence.
+bool Fences::puts_off(MemberId peer, const Claim& claim, Instant now) {
+  const PeerMemory& memory = memory_.latest().at(index_of(peer));
+  if (memory.settled || !replicator_.is_at_gate(peer)) return false;
+  if (claim.settled || claim.adopted > memory.limit || claim.incarnation <= memory.promised) return false;
+  if (claim.incarnation > at(peer).put_off) {
+    at(peer).put_off = claim.incarnation;
+    at(peer).put_off_at = now;
+  }
+  return now - at(peer).put_off_at < 2 * context_.periods.exchange();
 }
 
 // Only their owner relies on them, so a signature is checked here only where one stands in another's way.

@@ -23,6 +23,7 @@ class Fences {
 
   // Fills in `promised`, `counter_synced`, `answer` and `kept`.
   void describe(MemberId peer, Note& note) const;
+  Instant heard_at(MemberId peer) const { return at(peer).heard_at; }
   bool is_silent(MemberId peer, Instant now) const;
   // This node holds more than the peer adopted, and cannot tell yet whether the peer wrote it since.
   bool in_doubt(MemberId peer) const { return at(peer).in_doubt; }
@@ -31,6 +32,8 @@ class Fences {
   struct Peer {
     Instant heard_at;
     Instant promise_heard_at;  // when the promised incarnation last spoke
+    ledger::Incarnation put_off = 0;
+    Instant put_off_at;
     bool in_doubt = false;
     bool outbid = false;                // its last claim was below the promise
     bool has_gone_back = false;         // its last attestation was below the one that is kept
@@ -40,6 +43,7 @@ class Fences {
 
   const Peer& at(MemberId peer) const { return peers_.at(index_of(peer)); }
   Peer& at(MemberId peer) { return peers_.at(index_of(peer)); }
+  [[nodiscard]] bool puts_off(MemberId peer, const Claim& claim, Instant now);
   [[nodiscard]] bool hear_claim(MemberId peer, const Claim& claim, PeerMemory& memory, Instant now);
   void keep(MemberId peer, const Attestation& attestation, bool in_service, PeerMemory& memory) const;
 
