@@ -7,6 +7,8 @@
 | A library's subscriber without `on_fault` failed at `INVALID`, and never handed out the last valid batches. | They came in the same response, and a reader looks at the faults first. | `INVALID` and `INCOMPLETE` wait for the next response. | `Validity.IsNotReportedTogetherWithTheBatchesBeforeIt` |
 | A reader of the oldest or of new batches got `OTHER_HISTORY` for a stream that was closed below its floor. | The API turns those starts into positions, and placed them beyond the end. | It places them at the end. | `Opening.PlacesNoReaderBeyondTheEndOfAStream` |
 
+The first fix left out `DAMAGED`, as a second reader showed on real nodes. Now whatever a read runs into waits too: `StreamFaults.DamageNotTogetherWithTheBatchesBeforeIt`.
+
 **Cost.** One more response.
 
 Two more of that tester's leads changed no code.

@@ -97,5 +97,32 @@ TEST_F(StreamFaults, DamageOnlyOnceNobodyMendsItAndThenTheStreamGoesOn) {
   expect_only(Kind::kDamaged);
 }
 
+// A reader looks at the faults first.
+TEST_F(StreamFaults, DamageNotTogetherWithTheBatchesBeforeIt) {
+  const Payloads saved{"a", "doomed", "c"};
+  network.start_all();
+  for (std::size_t index = 0; index < saved.size(); ++index) network.save(0, index + 1, saved[index]);
+  ASSERT_TRUE(network.run_until_read({2}, 0, saved));
+  network.run(3s);
+  network.kill(2);
+  store::MemoryFileSystem& disk = network.node(2).disk;
+  for (const auto& [path, size] : disk.files()) {
+    Bytes bytes(size);
+    ASSERT_TRUE(disk.open(path, store::Access::kRead).value()->read(0, bytes).ok());
+    if (const std::size_t at = as_text(bytes).find("doomed"); at != std::string_view::npos)
+      disk.flip_bit(path, 8 * at);
+  }
+  network.isolate({2});
+  network.start(2);
+  ASSERT_TRUE(network.run_until([&] { return !network.read_all(2).faults.empty(); }));
+
+  subscribe(2);
+  const custody::Reading first = subscription->read(SIZE_MAX).value();
+  EXPECT_EQ(first.runs.size(), 1);
+  EXPECT_THAT(first.faults, ElementsAre());
+  read();
+  EXPECT_THAT(faults, ElementsAre(std::pair{member_at(0), Kind::kDamaged}));
+}
+
 }  // namespace
 }  // namespace tallyrun::engine

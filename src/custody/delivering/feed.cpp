@@ -47,11 +47,8 @@ class Feed::Subscriber final : public Subscription {
       const std::optional<std::pair<MemberId, Stream>> changed = dequeue(/*or_sleep=*/reading.empty());
       if (!changed) break;
       if (stopped_.contains(changed->first)) continue;
-      const auto& [origin, stream] = *changed;
-      const std::size_t bytes_read = read_stream(origin, stream, bytes - std::min(bytes, total), reading);
-      total += bytes_read;
-      // A reader looks at the faults first, and may stop there. So this one waits for the next reading.
-      if (bytes_read > 0 && stream.is_held_up()) break;
+      total += read_stream(changed->first, changed->second, bytes - std::min(bytes, total), reading);
+      if (std::exchange(has_put_off_, false)) break;
     }
     if (!reading.empty()) return reading;
     TALLYRUN_TRY(failure_);
@@ -118,14 +115,15 @@ class Feed::Subscriber final : public Subscription {
     const absl::StatusOr<std::size_t> bytes_read =
         is_through ? 0 : reader.read(feed_.archive_, stream.offered(), bytes, reading.runs);
     if (!bytes_read.ok()) {
-      on_error(origin, stream, bytes_read.status(), reading);
+      if (!puts_off_fault(origin, reading)) on_error(origin, stream, bytes_read.status(), reading);
       return 0;
     }
     if (*bytes_read > 0) {
       for (const Kind passed : {Kind::kDamaged, Kind::kInvalid, Kind::kIncomplete})
         reported_.erase({origin, passed});
     }
-    if (*bytes_read > 0 && (reader.position().next < stream.offered() || stream.is_held_up())) {
+    if (stream.is_held_up() && puts_off_fault(origin, reading)) return *bytes_read;
+    if (*bytes_read > 0 && reader.position().next < stream.offered()) {
       const std::lock_guard lock{feed_.mutex_};
       enqueue(origin);
     } else if (stream.end && reader.position().next >= stream.end->next) {
@@ -139,6 +137,17 @@ class Feed::Subscriber final : public Subscription {
       report({origin, Kind::kIncomplete, *stream.incomplete}, reading);
     }
     return *bytes_read;
+  }
+
+  // A reader looks at the faults first, and may stop there. So one that follows batches of this reading waits
+  // for the next.
+  bool puts_off_fault(MemberId origin, const Reading& reading) {
+    const auto is_its = [&](const Run& run) { return run.block->header.origin == origin; };
+    if (std::ranges::none_of(reading.runs, is_its)) return false;
+    const std::lock_guard lock{feed_.mutex_};
+    enqueue(origin);
+    has_put_off_ = true;
+    return true;
   }
 
   void reach_end(MemberId origin, const StreamReader& reader, ledger::Position end, Reading& reading) {
@@ -196,6 +205,7 @@ class Feed::Subscriber final : public Subscription {
   std::set<MemberId> unended_;  // of those that were asked for by name
   absl::Status first_fault_, last_end_;
   absl::Status failure_;
+  bool has_put_off_ = false;
   // Under the feed's lock.
   MemberMap<Flags> flags_;
   std::deque<MemberId> changed_;
