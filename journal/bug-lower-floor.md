@@ -11,3 +11,14 @@
 **Test.** `LastResort.CallsNoBatchBelowItHeldAfterALowerFloor`.
 
 **Cost.** None.
+
+## A floor that the origin does not follow
+
+**Found by** a second reader of the fix, on real nodes.
+
+A member had skipped a batch at the floor of a rival roster, or of a void one. It named the end of its copy as usual, and Await said that all had the batch (P8, P30). For a majority, one disk could so pass for two.
+
+Its note already named that floor. The origin now counts no member that names a higher one than it knows, and a member that takes a floor back says so in the same field until its copy is whole.
+An origin whose own floor was void counts only members that have the roster which says so. The tests are `ForeignFloor.…`.
+
+**Cost.** Await does without such a member, also for later batches, since it answers for all earlier ones. Once any roster has been replaced or overruled, it does so while that member's copy has any damage. Saving goes on.

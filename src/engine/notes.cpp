@@ -66,6 +66,7 @@ custody::Note Notes::note_for(MemberId peer) const {
     note.proposal = parts_.proposer.proposal()->tip.height;
   const ledger::Tip& floor = parts_.floors.known(peer).checkpoint.tip;
   if (floor.height > heard.floor) note.floor_held = floor.height;
+  if (parts_.trimmer.is_taking_back(peer)) note.floor_held = std::max(floor.height, heard.floor) + 1;
   if (note.answer && floor.may_follow(parts_.replicator.taken(peer)))
     note.answer = {floor.offset, custody::Landmark::at(floor), note.answer->intact, note.answer->vouches};
   return note;

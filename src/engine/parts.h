@@ -77,9 +77,9 @@ struct Parts {
                                  lineages, revocations, vouching, feed,   events.on_growth};
   custody::Fences fences{context, keeper, last_notes, agreement, replicator};
 
-  custody::Spread spread{context, retries, saver};
-  custody::Ages ages{context, keeper};
   custody::Floors floors{context};
+  custody::Spread spread{context, retries, saver, floors};
+  custody::Ages ages{context, keeper};
   custody::Releases releases{context, outbox, keeper, floors};
   custody::Consumers consumers{context, outbox, keeper, releases};
   custody::EldersWord elders_word{context, ages, floors};

@@ -62,9 +62,10 @@ struct Note {
   ledger::Incarnation promised = 0;
   std::uint64_t counter_synced = 0;  // as attested by that incarnation
   ledger::Reach held{.next = 0};
-  ledger::Sequence consumed = 0;    // the first that is not, and at most `held`
-  bool underway = false;            // the block after `held` is on its way to the disk, however slowly
-  std::uint64_t floor_held = 0;     // its height, if that is more than the recipient has named
+  ledger::Sequence consumed = 0;  // the first that is not, and at most `held`
+  bool underway = false;          // the block after `held` is on its way to the disk, however slowly
+  // Its height, if that is more than the recipient has named. More than both while it takes a floor back.
+  std::uint64_t floor_held = 0;
   std::optional<Answer> answer;     // until the fence is settled
   std::optional<Attestation> kept;  // while the recipient starts, or has gone back
 

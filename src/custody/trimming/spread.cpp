@@ -34,12 +34,16 @@ bool is_on_log(const Context& context, ledger::Reach position) {
 
 void Spread::follow_roster() {
   // Members go by the highest floor of the chain, whatever came after it.
-  given_up_until_ = 0;
+  const ledger::Sequence given_up_before = std::exchange(given_up_until_, 0);
   for (const ledger::Roster* step : context_.roster->chain()) {
     const ledger::Member* self = step->find_present_or_former(context_.self);
     if (self == nullptr || self->floor.empty()) continue;
     const ledger::Checkpoint floor = ledger::parse_checkpoint(self->floor).value_or(ledger::Checkpoint{});
     given_up_until_ = std::max(given_up_until_, floor.tip.next_sequence);
+  }
+  if (given_up_until_ < given_up_before) {
+    floor_lowered_in_ = context_.roster->version;
+    for (auto& [id, peer] : peers_) peer.may_have_skipped = true;
   }
   uptake_.follow_roster();
   examined_.reset();
@@ -77,7 +81,11 @@ void Spread::credit(MemberId peer, const Note& note, bool is_on_log, Instant now
     known.progress = {};
     return;
   }
-  changed_ |= note.held.next > known.progress.held;
+  // A rival roster has floors of its own, and so has one that turns out void.
+  const bool may_have_skipped =
+      note.floor_held > floors_.height(context_.self) || note.roster_version < floor_lowered_in_;
+  changed_ |= note.held.next > known.progress.held || known.may_have_skipped;
+  known.may_have_skipped = may_have_skipped;
   known.progress = {note.consumed, note.held.next};
   known.on_log = note.held;
   held_by_any_ = std::max(held_by_any_, note.held.next);
@@ -148,7 +156,7 @@ void Spread::poll(Instant now) {
 
 ledger::Sequence Spread::held_by(std::size_t count, std::span<const MemberId> among) const {
   std::vector<ledger::Sequence> held{UINT64_MAX};
-  for (const MemberId peer : among) held.push_back(of(peer).held);
+  for (const MemberId peer : among) held.push_back(peers_.of(peer).may_have_skipped ? 0 : of(peer).held);
   const auto last = held.begin() + static_cast<std::ptrdiff_t>(count);
   std::ranges::nth_element(held, last, std::greater{});
   return *last;

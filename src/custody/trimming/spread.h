@@ -4,6 +4,7 @@
 
 #include "custody/saving/saver.h"
 #include "custody/talking/note.h"
+#include "custody/trimming/floors.h"
 #include "custody/trimming/uptake.h"
 
 namespace tallyrun::custody {
@@ -24,8 +25,8 @@ class Spread {
     Instant next_look(Instant now) const { return has_left ? std::min(deadline, now + 250ms) : deadline; }
   };
 
-  Spread(const Context& context, const RetryState& retries, const Saver& saver)
-      : context_{context}, retries_{retries}, saver_{saver} {}
+  Spread(const Context& context, const RetryState& retries, const Saver& saver, const Floors& floors)
+      : context_{context}, retries_{retries}, saver_{saver}, floors_{floors} {}
 
   void follow_roster();
   // `settled`: on this incarnation. Until then, what the peer holds may be of another history.
@@ -46,6 +47,7 @@ class Spread {
     Progress progress;
     std::optional<ledger::Reach> on_log;         // the last that it named, if that was
     bool looking_up = false, overtaken = false;  // by later news
+    bool may_have_skipped = false;               // up to a floor that this node does not go by
   };
   using Waiters = std::multimap<ledger::Sequence, Waiter>;
 
@@ -60,9 +62,11 @@ class Spread {
   const Context& context_;
   const RetryState& retries_;
   const Saver& saver_;
+  const Floors& floors_;
   MemberMap<Peer> peers_;
   Uptake uptake_{context_};
   ledger::Sequence held_by_any_ = 0, given_up_until_ = 0;
+  std::uint64_t floor_lowered_in_ = 0;   // a roster's version
   std::optional<ledger::Tip> examined_;  // the end of the log, when `is_stranded_` was found
   bool is_stranded_ = false;
   Waiters for_majority_, for_all_;

@@ -69,6 +69,18 @@ void Trimmer::tick(Instant now) {
   }
 }
 
+// The store does not tell what was taken back from other damage.
+bool Trimmer::is_taking_back(MemberId origin) const {
+  const bool lacks_some =
+      context_.archive.extent(origin).begin.height > floors_.height(origin) ||
+      std::ranges::count(context_.archive.proven_damage(), origin, &store::Damage::origin) > 0;
+  return lacks_some && was_a_roster_set_aside();
+}
+
+bool Trimmer::was_a_roster_set_aside() const {
+  return std::ranges::any_of(context_.roster->chain(), &ledger::Roster::skips_versions);
+}
+
 // By the governors' order to trim a removed member's stream.
 bool Trimmer::is_closed_at(const ledger::Checkpoint& floor) const {
   const ledger::StreamEnd* end = context_.end_of(floor.origin);
@@ -137,9 +149,7 @@ void Trimmer::trim(const ledger::Checkpoint& floor, Offset until) {
 // A replica of which nothing is left begins again. Otherwise what is missing counts as damage, to be mended.
 void Trimmer::take_back(MemberId origin, const ledger::Tip& floor, Instant now) {
   // If no roster was ever set aside, it is the record of the floors that is lost, and peers will supply that.
-  if (std::ranges::none_of(context_.roster->chain(), &ledger::Roster::skips_versions) ||
-      !replicator_.idle(origin))
-    return;
+  if (!was_a_roster_set_aside() || !replicator_.idle(origin)) return;
   const store::Extent extent = context_.archive.extent(origin);
   outbox_.warn("floor",
                fmt::format("the stream of {} was trimmed before batch {}, which the roster in force does not "

@@ -34,6 +34,8 @@ class Trimmer {
         on_mismatch_{std::move(on_mismatch)} {}
 
   void tick(Instant now);
+  // The copy may lack blocks above its floor that this node has never held.
+  bool is_taking_back(MemberId origin) const;
 
  private:
   struct Gap {
@@ -41,6 +43,7 @@ class Trimmer {
     Instant since;
   };
 
+  bool was_a_roster_set_aside() const;
   bool is_closed_at(const ledger::Checkpoint& floor) const;
   bool have_consumers_passed(MemberId origin, ledger::Sequence next) const;
   bool may_trim(const ledger::Checkpoint& floor) const;
