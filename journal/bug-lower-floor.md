@@ -22,3 +22,5 @@ Its note already named that floor. The origin now counts no member that names a 
 An origin whose own floor was void counts only members that have the roster which says so. The tests are `ForeignFloor.…`.
 
 **Cost.** Await does without such a member, also for later batches, since it answers for all earlier ones. Once any roster has been replaced or overruled, it does so while that member's copy has any damage. Saving goes on.
+
+`roster overrule` also dropped the loser's floor if the winner had any, however old. The losers then tried to fetch what may be gone. It now keeps the highest: `Overruling.KeepsTheHighestFloorOfEitherSide`.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "ledger/checkpoint.h"
 #include "ledger/roster_chain.h"
 #include "ledger/roster_changes.h"
 
@@ -61,6 +62,17 @@ void carry_later_blocks(Member& ours, const Member& theirs, const Member& shared
 void carry_end(Member& ours, const Member& theirs, bool was_member_of_both) {
   if (was_member_of_both && !(ours.end && theirs.end)) return ours.end.reset();
   if (!ours.end) ours.end = theirs.end;
+}
+
+// The other side went by the highest of its chain, and what lies below that may be gone.
+void carry_floor(Member& ours, const ledger::Roster& rival) {
+  const auto height_of = [](const Member& it) {
+    return ledger::parse_checkpoint(it.floor).value_or(ledger::Checkpoint{}).tip.height;
+  };
+  for (const ledger::Roster* step : rival.chain()) {
+    const Member* const theirs = step->find_present_or_former(ours.id);
+    if (theirs != nullptr && height_of(*theirs) > height_of(ours)) ours.floor = theirs->floor;
+  }
 }
 
 // What either side took for valid stays so. What either side revoked signs nothing from `version` on, and nor
@@ -160,7 +172,7 @@ absl::Status carry_over(ledger::Roster& draft, const ledger::Roster& rival) {
     const bool was_member_of_both =
         draft.find_present_or_former(ours.id) && (!before || shared.find(ours.id));
     if (shared.version != rival.version) carry_end(ours, *theirs, was_member_of_both);
-    if (ours.floor.empty()) ours.floor = theirs->floor;
+    carry_floor(ours, rival);
   }
   draft.members.clear();
   draft.former_members.clear();

@@ -285,6 +285,25 @@ TEST(Overruling, KeepsTheLaterOfTwoNamedBlocksUnlessOnlyTheWinnerHasMovedOne) {
                     kEarly);
 }
 
+TEST(Overruling, KeepsTheHighestFloorOfEitherSide) {
+  Roster first{.governance = ledger::with_default_quorums({{"governor", key_of("governor").public_key()}})};
+  ASSERT_TRUE(join(first, "east").ok() && join(first, "west").ok());
+  const Shared founded = enact(first);
+  const auto floor_at = [](std::uint64_t height) {
+    return ledger::Checkpoint{.tip = {1000 * height, height, height + 1, {1}}};
+  };
+  const auto with_floor = [&](const Shared& parent, std::uint64_t height) {
+    return edited(parent, [&](Roster& it) { return set_floor(it, floor_at(height)); });
+  };
+  const Shared low = with_floor(founded, 2), high = with_floor(founded, 3), lowered = with_floor(high, 1);
+  for (const auto& [winner, loser] : {std::pair{low, high}, {high, low}, {low, lowered}}) {
+    Roster draft = ledger::child_of(winner);
+    skip_past(draft, *loser);
+    ASSERT_EQ(carry_over(draft, *loser), absl::OkStatus());
+    EXPECT_EQ(draft.members[0].floor, encode(floor_at(3)));
+  }
+}
+
 TEST(Overruling, DoesNotEndAStreamThatMayHaveGoneOnAtTheWinners) {
   constexpr MemberId kWest{1};
   Roster first{.governance = ledger::with_default_quorums({{"governor", key_of("governor").public_key()}})};
