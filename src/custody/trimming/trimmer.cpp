@@ -37,8 +37,8 @@ absl::StatusOr<ledger::Tip> tip_after_damage(store::Archive& archive, MemberId o
 }  // namespace
 
 void Trimmer::tick(Instant now) {
+  damage_ = context_.archive.proven_damage();
   if (jobs_ > 0) return;
-  const std::vector<store::Damage> damage = context_.archive.proven_damage();
   for (const ledger::Member* member : context_.roster->everybody()) {
     const MemberId origin = member->id;
     const ledger::Checkpoint& floor = floors_.stored(origin).checkpoint;
@@ -49,10 +49,10 @@ void Trimmer::tick(Instant now) {
       gaps_.erase(origin);
       continue;
     }
-    const bool has_waited = has_stalled(origin, bytes_missing(floor, extent.end, damage), now);
+    const bool has_waited = has_stalled(origin, bytes_missing(floor, extent.end, damage_), now);
     if (floor.tip.may_follow(extent.end)) {
       // Nothing follows a closed stream's floor, so nobody loses by waiting for those who can still read.
-      const bool is_readable = extent.begin != extent.end && end_of_damage(floor, damage) == 0;
+      const bool is_readable = extent.begin != extent.end && end_of_damage(floor, damage_) == 0;
       if (is_closed_at(floor) && is_readable && !have_consumers_passed(origin, extent.end.next_sequence))
         continue;
       if (has_waited || extent.begin == extent.end || ages_.has_short_memory()) jump(floor);
@@ -64,16 +64,15 @@ void Trimmer::tick(Instant now) {
       outbox_.warn("damage",
                    fmt::format("giving up the stream of {} as far as its damage, which lies below the floor",
                                context_.name_of(origin)));
-      trim(floor, end_of_damage(floor, damage));
+      trim(floor, end_of_damage(floor, damage_));
     }
   }
 }
 
 // The store does not tell what was taken back from other damage.
 bool Trimmer::is_taking_back(MemberId origin) const {
-  const bool lacks_some =
-      context_.archive.extent(origin).begin.height > floors_.height(origin) ||
-      std::ranges::count(context_.archive.proven_damage(), origin, &store::Damage::origin) > 0;
+  const bool lacks_some = context_.archive.extent(origin).begin.height > floors_.height(origin) ||
+                          std::ranges::count(damage_, origin, &store::Damage::origin) > 0;
   return lacks_some && was_a_roster_set_aside();
 }
 
@@ -157,6 +156,7 @@ void Trimmer::take_back(MemberId origin, const ledger::Tip& floor, Instant now) 
                            context_.name_of(origin), extent.begin.next_sequence, floor.next_sequence));
   if (extent.begin == extent.end && origin != context_.self) return replicator_.jump(origin, floor, now);
   context_.archive.untrim(origin, floor);
+  damage_ = context_.archive.proven_damage();
 }
 
 void Trimmer::jump(const ledger::Checkpoint& floor) {

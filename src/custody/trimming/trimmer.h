@@ -62,6 +62,8 @@ class Trimmer {
   const Floors& floors_;
   Replicator& replicator_;
   const OnMismatch on_mismatch_;
+  std::vector<store::Damage> damage_ = context_.archive.proven_damage();  // as of the last tick
+
   std::map<MemberId, Gap> gaps_;  // by origin
   int jobs_ = 0;                  // in progress
 };
