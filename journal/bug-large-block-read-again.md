@@ -23,4 +23,7 @@ We first suspected the pace of requests, and let a member that is behind make up
 
 **Tests.** `LargeBlocks.…` and `SmallerBlocks.…`.
 
+**A fault in the fix.** **Found by** a tester of the fix, by reading. One lock kept two threads from checking the same block, so one read that hung held up every large block of its store.
+They now take turns for each block: `TheCheckOfALargeBlock.…`.
+
 **Cost.** No format changes. Each store keeps up to about a megabyte of checksums. A part costs the reading of the one or two pieces that it touches. Damage that comes after the first pass is found when its piece is read, or by the scrub.

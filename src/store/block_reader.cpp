@@ -105,8 +105,7 @@ absl::StatusOr<std::shared_ptr<const RunningChecksums>> BlockReader::load_checks
                                                                                     const Entry& entry) {
   const BlockCache::Key key{lookup.run->segment->number, entry.position};
   if (auto known = checksums_.get(key)) return known;
-  // Or each of the first requests for a block would read all of it.
-  const std::lock_guard turn{summing_mutex_};
+  const PieceChecksums::Turn turn{checksums_, key};
   if (auto known = checksums_.get(key)) return known;
   absl::StatusOr<RunningChecksums> found = lookup.file->check_record(entry);
   TALLYRUN_TRY(found);

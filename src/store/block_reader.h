@@ -49,7 +49,6 @@ class BlockReader {
   Catalog& catalog_;
   BlockCache& cache_;
   PieceChecksums checksums_;
-  std::mutex summing_mutex_;
   std::mutex scrub_mutex_;
   std::pair<MemberId, Offset> scrubbed_{};
 };

@@ -1,4 +1,7 @@
 // Peers fetch a large block in small parts, beside other reads and writes.
+#include <thread>
+
+#include "store/piece_checksums.h"
 #include "store/segment.h"
 #include "store/test_streams.h"
 
@@ -37,6 +40,20 @@ TEST_F(LargeBlocks, AreReadWholeOnlyOnceHoweverTheirPartsAreAskedFor) {
     }
     save(peer, 1);
   }
+}
+
+TEST(TheCheckOfALargeBlock, HoldsUpOthersOfThatBlockOnly) {
+  PieceChecksums checksums;
+  const BlockCache::Key hung{1, 0}, other{1, kBlockBytes};
+  std::optional<PieceChecksums::Turn> first{std::in_place, checksums, hung};
+  std::thread second{[&] {
+    const PieceChecksums::Turn turn{checksums, hung};
+    EXPECT_NE(checksums.get(hung), nullptr);
+  }};
+  std::thread{[&] { const PieceChecksums::Turn turn{checksums, other}; }}.join();
+  checksums.put(hung, std::make_shared<const RunningChecksums>());
+  first.reset();
+  second.join();
 }
 
 using SmallerBlocks = ArchiveFixture;

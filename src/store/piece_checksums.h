@@ -4,11 +4,13 @@
 // alone.
 #pragma once
 
+#include <condition_variable>
 #include <deque>
 #include <memory>
 #include <mutex>
 
 #include "absl/container/flat_hash_map.h"
+#include "absl/container/flat_hash_set.h"
 #include "store/block_cache.h"
 
 namespace tallyrun::store {
@@ -29,12 +31,35 @@ class PieceChecksums {
     for (; order_.size() > kBlocksMax; order_.pop_front()) blocks_.erase(order_.front());
   }
 
+  // One thread at a time for each block, or each of the first requests would read all of it. A read that
+  // hangs holds up no other block.
+  class Turn {
+   public:
+    Turn(PieceChecksums& all, BlockCache::Key key) : all_{all}, key_{key} {
+      std::unique_lock guard{all_.mutex_};
+      all_.turn_ended_.wait(guard, [&] { return all_.in_turn_.insert(key_).second; });
+    }
+    Turn(const Turn&) = delete;
+    Turn& operator=(const Turn&) = delete;
+    ~Turn() {
+      const std::lock_guard guard{all_.mutex_};
+      all_.in_turn_.erase(key_);
+      all_.turn_ended_.notify_all();
+    }
+
+   private:
+    PieceChecksums& all_;
+    const BlockCache::Key key_;
+  };
+
  private:
   static constexpr std::size_t kBlocksMax = 1024;  // of a kilobyte at most
 
   mutable std::mutex mutex_;
   absl::flat_hash_map<BlockCache::Key, std::shared_ptr<const RunningChecksums>> blocks_;
   std::deque<BlockCache::Key> order_;
+  absl::flat_hash_set<BlockCache::Key> in_turn_;
+  std::condition_variable turn_ended_;
 };
 
 }  // namespace tallyrun::store
