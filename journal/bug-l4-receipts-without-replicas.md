@@ -30,6 +30,19 @@ The cost: after a block that takes over a lease, the next is admitted only once 
 **Old news earned receipts.** **Found by** the fault simulator, seed 30028050. A peer stored two blocks, was cut off for 22 s, and lacked the next. Its first note afterwards showed more than its last, and so bought a lease.
 What a peer has stored between two notes is now dated no later than the second was due: `Receipts.DoNotBeginAgainWithLateNewsOfWhatAPeerStoredLongAgo`. After a cut, a peer that is behind thus counts from its next sync.
 
+## A large backlog
+
+**Found by** a tester of the fix, on real processes. It is open.
+
+Of three members one is dead, and another catches up on batches of 16 MB over 16 Mbit/s. An idle origin then refused batches of one byte for about 12 s of every 18, since its only peer synced nothing of its stream
+for that long. That breaks P18, and costs only time: `KnownIssueOfALargeBacklog`.
+
+We tried counting an underway block as stored if another member had synced it before. That took all 130 batches of the tester's run. But with the block arriving at ten datagrams a second, the origin gave 179 receipts in
+three minutes in which its only peer stored nothing, where it now stops after 5 s. That is this bug again, so we undid it. Counting syncs of other streams would not do either: each of these blocks takes over a lease, even alone.
+A fix needs peers that sync parts of a block, which changes the disk format and the notes.
+
+## The rest
+
 **What is left.** Peers that get on, but more slowly than the origin saves, count as storing. [The receiver floor](the-receiver-floor.md) governs those.
 
 **Tests.** `Receipts.StopWhenThePeersDisksAreFullAndGoOnWhenOneHasRoom` and those beside it, and `AnOrigin.GoesOnServingWhileOneBlockTakesSeveralLeasesToArrive`. The fault simulator fills most

@@ -178,6 +178,26 @@ TEST(AnOrigin, GoesOnServingWhileOneBlockTakesSeveralLeasesToArrive) {
   EXPECT_GT(network.now - began, 20s);
 }
 
+// m1 is needed for the majority, and catches up on a block that takes it several leases.
+TEST(KnownIssueOfALargeBacklog, AnIdleOriginGoesOnSaving) {
+  TestNetwork network{3};
+  network.start_all();
+  network.kill(1);
+  network.save(0, 1, std::string(3'000'000, 'a'));
+  ASSERT_TRUE(network.run_until([&] { return network[2].delivery().fetch(member_at(0), 1).ok(); }));
+  narrow_links(network, Rate::megabits(1));
+  network.start(1);
+  network.run(3s);
+  network.kill(2);
+  network.run(14s);
+  ASSERT_FALSE(network[1].delivery().fetch(member_at(0), 1).ok());
+  ASSERT_EQ(network.state(0), State::kServing);
+  const std::optional<Reason> refusal = network.refusal(0, network.batch(0, 2, "b"));
+  EXPECTED_TO_FAIL(EXPECT_EQ(refusal, std::nullopt));
+  ASSERT_TRUE(network.run_until([&] { return network[1].delivery().fetch(member_at(0), 1).ok(); }));
+  EXPECT_EQ(network.save(0, 2, "b").sequence, 2);
+}
+
 // How long m0 goes on saving once it hears only m4. That declares that link, and all that it sends is that
 // late.
 Duration saving_beside(Rate link, Duration delay) {
