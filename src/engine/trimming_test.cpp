@@ -432,9 +432,14 @@ TEST_F(KnownIssueOfASmallDisk, WaitsForTheRetentionOnceAndNotForEachDiskful) {
   EXPECT_TRUE(network.run_until([&] { return copy().next_sequence == kBatches + 1; }));
 }
 
-TEST(TwoFullMembers, CatchUpThoughEachHasFilledItsDiskWithAnotherStream) {
+// With large segments, what is trimmed of the smaller stream may never come free.
+class TwoFullMembers : public testing::TestWithParam<std::uint64_t> {};
+INSTANTIATE_TEST_SUITE_P(SegmentBytes, TwoFullMembers, testing::Values(4096, 300'000, 400'000, 500'000));
+
+TEST_P(TwoFullMembers, CatchUpThoughEachHasFilledItsDiskWithAnotherStream) {
   constexpr std::uint64_t kBatches = 110;
   TestNetwork network{5};
+  network.settings.store.segment_bytes = GetParam();
   network.set_retention(1s);
   network.start_all();
   network.run(3s);

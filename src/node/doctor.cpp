@@ -15,6 +15,7 @@
 #include "node/identity.h"
 #include "node/in_parallel.h"
 #include "store/opener.h"
+#include "store/room.h"
 
 namespace tallyrun::node {
 namespace {
@@ -99,8 +100,9 @@ absl::StatusOr<Duration> time_sync(const Path& directory) {
   return times[times.size() / 2];
 }
 
-// `intake` is the most that can come in to this store.
-Finding examine_disk(const std::string& subject, Path directory, Rate intake, Duration retention) {
+// `intake` is the most that can come in to this store, and `fill` the part of the disk that it may take.
+Finding examine_disk(const std::string& subject, Path directory, Rate intake, Duration retention,
+                     double fill) {
   struct statfs disk {};
   directory = std::filesystem::absolute(directory);
   while (statfs(directory.c_str(), &disk) != 0 && errno == ENOENT) directory = directory.parent_path();
@@ -114,7 +116,7 @@ Finding examine_disk(const std::string& subject, Path directory, Rate intake, Du
     return {Verdict::kWarning, subject, facts + "; this is memory, so move it to a real disk"};
   if (*sync > kSyncTimeMax)
     return {Verdict::kWarning, subject, facts + "; receipts will be slow, so use a faster disk"};
-  if (const double needed = intake.bytes_in(retention); needed > free_bytes) {
+  if (const double needed = intake.bytes_in(retention) / fill; needed > free_bytes) {
     return {
         Verdict::kWarning, subject,
         fmt::format("{}; a full link would need {:.0f} GB, so add space or shorten the roster's retention",
@@ -125,10 +127,11 @@ Finding examine_disk(const std::string& subject, Path directory, Rate intake, Du
 
 Finding examine_store(store::Store store, const Path& directory, Rate intake, const Identity& identity) {
   const std::string subject = store == store::Store::kOrigin ? "origin log" : "replicas";
+  const double fill = store == store::Store::kOrigin ? 1 : store::kReplicasFillAtLeast;
   const absl::Status is_ours = store::check_directory(
       store::posix_file_system(),
       {.directory = directory, .owner = {identity.roster->network, identity.self}, .store = store});
-  return is_ours.ok() ? examine_disk(subject, directory, intake, identity.roster->retention)
+  return is_ours.ok() ? examine_disk(subject, directory, intake, identity.roster->retention, fill)
                       : failure(subject, is_ours);
 }
 

@@ -11,6 +11,7 @@ namespace {
 // Bounds the entries in memory, about 2 MB, and the time that a restart spends on small records.
 constexpr std::size_t kSegmentRecordsMax = 32768;
 constexpr std::uint64_t kSegmentBytesMax = 1 << 30;
+constexpr std::uint64_t kPlenty = std::uint64_t{1} << 50;
 
 std::vector<Outgoing> prepare(Offset offset, std::span<const ledger::HashedBlock> blocks) {
   std::vector<Outgoing> prepared;
@@ -50,8 +51,10 @@ absl::Status Appender::restore(Offset offset, std::span<const ledger::HashedBloc
 
 absl::Status Appender::write(std::span<const Outgoing> blocks, const ledger::Tip* end) {
   TALLYRUN_TRY(directory_.latch.status());
-  TALLYRUN_TRY(check_free_bytes(blocks, /*is_copy=*/end == nullptr));
-  TALLYRUN_TRY(make_room());
+  // If the disk cannot be measured, the write will tell.
+  const Room room = measure_room(directory_.files.free_bytes(directory_.options.directory).value_or(kPlenty));
+  TALLYRUN_TRY(check_fit(blocks, /*is_copy=*/end == nullptr, room));
+  TALLYRUN_TRY(make_room(room));
   const std::shared_ptr<const Segment> active = catalog_.active();
   std::uint64_t position = active->size;
   if (const absl::Status written = active->file->write_records(position, blocks, spare_bytes_).status();
@@ -70,41 +73,32 @@ absl::Status Appender::write(std::span<const Outgoing> blocks, const ledger::Tip
   return absl::OkStatus();
 }
 
-// Blocks leave the last of a disk to the manifest and the records, without which nothing is trimmed: a record
-// may have to grow, and some file systems need room even to overwrite. Copies may take most of it, since
-// mending and compacting lead to more room.
-absl::Status Appender::check_free_bytes(std::span<const Outgoing> blocks, bool is_copy) const {
-  std::uint64_t needed = is_copy ? directory_.options.segment_bytes / 32
-                                 : directory_.bytes_set_aside(catalog_.usage().used_bytes);
-  if (!is_copy) needed += bytes_for_other_streams(blocks.front().block->header.origin);
-  for (const Outgoing& outgoing : blocks) needed += kRecordHeaderBytes + outgoing.block->bytes.size();
-  const std::string& directory = directory_.options.directory;
-  if (directory_.files.free_bytes(directory).value_or(needed) >= needed) return absl::OkStatus();
-  return absl::ResourceExhaustedError("no space left for blocks in " + directory);
+Room Appender::measure_room(std::uint64_t free_bytes) const {
+  return {directory_.options.store, directory_.options.segment_bytes, catalog_.usage().used_bytes, free_bytes,
+          catalog_.stream_count()};
 }
 
-// A stream is trimmed only as far as every member has it. Two members that had each filled a disk with
-// another stream would wait for each other for ever. So the more a stream has, the more it leaves to the
-// rest.
-std::uint64_t Appender::bytes_for_other_streams(MemberId origin) const {
-  if (directory_.options.store != Store::kReplicas) return 0;
-  const Extent extent = catalog_.extent(origin);
-  return (extent.end.offset - extent.begin.offset) / 16;
+absl::Status Appender::check_fit(std::span<const Outgoing> blocks, bool is_copy, const Room& room) const {
+  std::uint64_t bytes = 0;
+  for (const Outgoing& outgoing : blocks) bytes += kRecordHeaderBytes + outgoing.block->bytes.size();
+  const Extent extent = catalog_.extent(blocks.front().block->header.origin);
+  if (bytes <= (is_copy ? room.for_copies() : room.for_stream(extent.bytes()))) return absl::OkStatus();
+  return absl::ResourceExhaustedError("no space left for blocks in " + directory_.options.directory);
 }
 
 // About an eighth of the store keeps the files few, and what trimming leaves behind small. But a segment that
 // was a spare keeps that size, or the kernel would free its pages in one turn and clear new ones in the next.
-bool Appender::is_full(const Segment& active) const {
+bool Appender::is_full(const Segment& active, const Room& room) const {
   const std::uint64_t least = directory_.options.segment_bytes;
-  if (active_records_ >= kSegmentRecordsMax) return true;
+  if (active_records_ >= kSegmentRecordsMax || active.size >= room.segment_bytes_max()) return true;
   if (active.size < least) return false;
-  const std::uint64_t wanted = spare_bytes_ >= least ? spare_bytes_ : catalog_.usage().used_bytes / 8;
-  return active.size >= std::min({std::bit_floor(wanted), 64 * least, kSegmentBytesMax});
+  const std::uint64_t wanted = spare_bytes_ >= least ? spare_bytes_ : room.used_bytes / 8;
+  return active.size >= std::min(std::bit_floor(wanted), kSegmentBytesMax);
 }
 
-absl::Status Appender::make_room() {
+absl::Status Appender::make_room(const Room& room) {
   if (const std::shared_ptr<const Segment> active = catalog_.active()) {
-    if (!is_full(*active)) return absl::OkStatus();
+    if (!is_full(*active, room)) return absl::OkStatus();
     TALLYRUN_TRY(seal_active());
   }
   const std::uint64_t number = catalog_.next_segment();

@@ -5,6 +5,7 @@
 #include "store/block_cache.h"
 #include "store/catalog.h"
 #include "store/directory.h"
+#include "store/room.h"
 
 namespace tallyrun::store {
 
@@ -21,6 +22,8 @@ class Appender {
   // `history`.
   absl::Status restore(Offset offset, std::span<const ledger::HashedBlock> blocks, std::uint64_t history);
 
+  Room measure_room(std::uint64_t free_bytes) const;
+
   Pause pause() { return Pause{mutex_}; }
   Pause try_to_pause() { return Pause{mutex_, std::try_to_lock}; }
   // Ends a segment with its table. These two need a Pause.
@@ -29,10 +32,9 @@ class Appender {
 
  private:
   absl::Status write(std::span<const Outgoing> blocks, const ledger::Tip* end);
-  absl::Status check_free_bytes(std::span<const Outgoing> blocks, bool is_copy) const;
-  std::uint64_t bytes_for_other_streams(MemberId origin) const;
-  bool is_full(const Segment& active) const;
-  absl::Status make_room();
+  absl::Status check_fit(std::span<const Outgoing> blocks, bool is_copy, const Room& room) const;
+  bool is_full(const Segment& active, const Room& room) const;
+  absl::Status make_room(const Room& room);
 
   Directory& directory_;
   Catalog& catalog_;

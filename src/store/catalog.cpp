@@ -67,6 +67,18 @@ std::vector<MemberId> Catalog::origins() const {
   return origins;
 }
 
+std::size_t Catalog::stream_count() const {
+  const std::lock_guard guard{mutex_};
+  return streams_.size();
+}
+
+std::uint64_t Catalog::largest_stream_bytes() const {
+  const std::lock_guard guard{mutex_};
+  std::uint64_t largest = 0;
+  for (const auto& [origin, stream] : streams_) largest = std::max(largest, stream.extent.bytes());
+  return largest;
+}
+
 std::vector<Damage> Catalog::proven_damage() const {
   const std::lock_guard guard{mutex_};
   std::vector<Damage> gaps = find_gaps();
@@ -176,7 +188,8 @@ Catalog::Ranges Catalog::ranges_in(const std::set<std::uint64_t>& segments) cons
   return ranges;
 }
 
-std::optional<std::uint64_t> Catalog::sparsest_segment(std::uint64_t active_bytes_min) const {
+std::optional<std::uint64_t> Catalog::sparsest_segment(std::uint64_t room_bytes,
+                                                       std::uint64_t active_bytes_min) const {
   const std::lock_guard guard{mutex_};
   std::map<std::uint64_t, std::uint64_t> needed;
   for (const auto& [origin, stream] : streams_) {
@@ -187,7 +200,9 @@ std::optional<std::uint64_t> Catalog::sparsest_segment(std::uint64_t active_byte
   for (const auto& [number, bytes] : needed) {
     const Segment& segment = *segments_.at(number);
     const double share = static_cast<double>(bytes) / static_cast<double>(segment.size);
-    if (share >= share_least || (&segment == active_ && segment.size < active_bytes_min)) continue;
+    if (share >= share_least || bytes > room_bytes ||
+        (&segment == active_ && segment.size < active_bytes_min))
+      continue;
     sparsest = number;
     share_least = share;
   }

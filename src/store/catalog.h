@@ -47,10 +47,12 @@ class Catalog {
 
   Extent extent(MemberId origin) const;
   std::vector<MemberId> origins() const;
+  std::size_t stream_count() const;
+  std::uint64_t largest_stream_bytes() const;
   std::vector<Damage> proven_damage() const;
   std::vector<Damage> damage() const;
   std::vector<Damage> unreadable() const;
-  Usage usage() const;  // without the free bytes
+  Usage usage() const;  // without what depends on the free bytes
   // Changes with every cut.
   std::uint64_t history() const;
   Manifest manifest() const;
@@ -58,8 +60,10 @@ class Catalog {
   Offset first_intact(MemberId origin, Offset from) const;
   // What is not trimmed of the streams in these segments.
   Ranges ranges_in(const std::set<std::uint64_t>& segments) const;
-  // A segment that is at least half waste. The active one counts only from `active_bytes_min` on.
-  std::optional<std::uint64_t> sparsest_segment(std::uint64_t active_bytes_min) const;
+  // A segment that is at least half waste, and whose rest fits into `room_bytes`. The active one counts only
+  // from `active_bytes_min` on.
+  std::optional<std::uint64_t> sparsest_segment(std::uint64_t room_bytes,
+                                                std::uint64_t active_bytes_min) const;
 
   // Opening.
 

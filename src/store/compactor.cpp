@@ -33,11 +33,15 @@ absl::Status seal_if_active(Log& log, std::uint64_t segment) {
 
 absl::Status compact(Log& log, std::size_t bytes) {
   // While there is room, waiting is free: most segments soon empty by themselves.
-  if (const Usage now = log.usage(); now.free_bytes > now.used_bytes / 4) return absl::OkStatus();
+  const Usage usage = log.usage();
+  if (usage.room_bytes > usage.used_bytes / 8) return absl::OkStatus();
 
   const std::uint64_t history = log.catalog.history();
-  // Only a segment that is at least half waste, so that copying always frees more than it writes.
-  const std::optional<std::uint64_t> sparsest = log.catalog.sparsest_segment(log.options().segment_bytes / 4);
+  // Only a segment that is at least half waste, so that copying always frees more than it writes. And only
+  // one that can be emptied: a copy that stops half way takes the last room, and frees nothing.
+  const std::uint64_t room_bytes = log.appender.measure_room(usage.free_bytes).for_copies();
+  const std::optional<std::uint64_t> sparsest =
+      log.catalog.sparsest_segment(room_bytes, log.options().segment_bytes / 4);
   if (!sparsest) return absl::OkStatus();
   const Catalog::Ranges needed = log.catalog.ranges_in({*sparsest});
   TALLYRUN_TRY(seal_if_active(log, *sparsest));

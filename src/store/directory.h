@@ -28,12 +28,6 @@ struct Directory {
 
   std::string path_of(std::uint64_t segment) const { return options.directory + '/' + segment_name(segment); }
   std::uint64_t free_bytes() const { return files.free_bytes(options.directory).value_or(0); }
-  // What new blocks leave free. Btrfs reports megabytes as free that it cannot hand out, so all but the
-  // smallest stores leave more.
-  std::uint64_t bytes_set_aside(std::uint64_t used_bytes) const {
-    const std::uint64_t grown = std::max(used_bytes, options.segment_bytes) - options.segment_bytes;
-    return std::clamp(grown / 4, options.segment_bytes / 16, 2 * options.segment_bytes);
-  }
   absl::StatusOr<std::shared_ptr<const SegmentFile>> open_segment(std::uint64_t number, Access access) const {
     absl::StatusOr<std::unique_ptr<File>> file = files.open(path_of(number), access);
     TALLYRUN_TRY(file);

@@ -14,8 +14,8 @@ struct Log {
   Usage usage() const {
     Usage usage = catalog.usage();
     usage.free_bytes = directory.free_bytes();
-    usage.is_full =
-        usage.free_bytes < directory.bytes_set_aside(usage.used_bytes) + options().segment_bytes / 8;
+    usage.room_bytes = appender.measure_room(usage.free_bytes).until_full(catalog.largest_stream_bytes());
+    usage.is_full = usage.room_bytes < options().segment_bytes / 8;
     return usage;
   }
 

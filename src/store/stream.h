@@ -20,6 +20,8 @@ struct Extent {
   ledger::Tip begin;    // all before is trimmed
   ledger::Tip durable;  // all before survives a power loss
   ledger::Tip end;      // where the next block goes
+
+  std::uint64_t bytes() const { return end.offset - begin.offset; }
 };
 
 struct StoredBlock : ledger::Block {
@@ -40,6 +42,7 @@ struct Damage {
 struct Usage {
   std::uint64_t used_bytes = 0;
   std::uint64_t free_bytes = 0;  // of its disk
+  std::uint64_t room_bytes = 0;  // how much of that its largest stream may take
   std::size_t segments = 0;
   bool is_full = false;  // too little is left for blocks of an ordinary size
 };

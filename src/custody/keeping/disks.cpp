@@ -78,7 +78,7 @@ void Disks::report(Status& status) const {
   status.replica_free_bytes = replicas_.usage.free_bytes;
   for (const Gauge& gauge : {origin_, replicas_}) {
     if (gauge.growth.bytes_per_second < 1) continue;
-    const double seconds = static_cast<double>(gauge.usage.free_bytes) / gauge.growth.bytes_per_second;
+    const double seconds = static_cast<double>(gauge.usage.room_bytes) / gauge.growth.bytes_per_second;
     const Duration left = from_seconds(std::min(seconds, to_seconds(24h * 365)));
     status.full_in = std::min(status.full_in.value_or(left), left);
   }
