@@ -211,6 +211,32 @@ TEST_F(GreedyMember, AndItsFriendsCannotKeepManyLongRostersOpenNorPushOutAShortO
   EXPECT_LE(kept * kRosterBytes, custody::Downloads::kHeldBytesMax);
 }
 
+TEST_F(GreedyMember, IsNotMistakenForOneWhoseFloorIsAsLargeAsItsProducersMakeIt) {
+  constexpr std::size_t kFragmentBytes = 960, kFloorBytes = 10'000 * kFragmentBytes;
+  static_assert(kFloorBytes > custody::Downloads::kHeldBytesMax);
+  store::MemoryFileSystem disk;
+  const auto archive = store::Archive::open(disk, {}).value();
+  custody::Context context{.archive = *archive, .carrier = *liar, .workers = network.node(4)};
+  context.use(network.roster);
+  custody::Outbox outbox{*liar};
+  Random random{1};
+  custody::Downloads downloads{context, outbox, random};
+  using Kind = custody::Subject::Kind;
+  const std::vector<custody::Subject> subjects{
+      {Kind::kFloor, member_at(1)}, {Kind::kFloor, member_at(2)}, {Kind::kProposal, member_at(3)}};
+  for (const custody::Subject subject : subjects)
+    downloads.fetch(subject, subject.origin, kFloorBytes, network.now);
+
+  std::size_t whole = 0;
+  for (std::size_t from = 0; from < kFloorBytes; from += kFragmentBytes) {
+    for (const custody::Subject subject : subjects) {
+      const custody::Fragment fragment{subject, 1, kFloorBytes, from, Bytes(kFragmentBytes)};
+      whole += downloads.on_fragment(subject.origin, fragment, network.now) ? 1 : 0;
+    }
+  }
+  EXPECT_EQ(whole, subjects.size());
+}
+
 TEST(ANote, MayNameNoMoreConsumersThanANodeCanHave) {
   const custody::Attestation padded{.consumers =
                                         std::vector<custody::ConsumerTag>(custody::kConsumersMax + 1)};

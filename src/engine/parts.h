@@ -77,7 +77,7 @@ struct Parts {
                                  lineages, revocations, vouching, feed,   events.on_growth};
   custody::Fences fences{context, keeper, last_notes, agreement, replicator};
 
-  custody::Floors floors{context};
+  custody::Floors floors{context, outbox};
   custody::Spread spread{context, retries, saver, floors};
   custody::Ages ages{context, keeper};
   custody::Releases releases{context, outbox, keeper, floors};

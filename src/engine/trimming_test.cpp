@@ -290,6 +290,23 @@ TEST(FullDisk, ACheckpointThatItCouldNotStoreStillCountsInARecovery) {
   EXPECT_TRUE(network.run_until_read({1}, 0, {"b"}, {4}));
 }
 
+TEST(FullDisk, ThatTakesNoFloorSaysSo) {
+  TestNetwork network{2};
+  network.set_retention(1s);
+  network.start_all();
+  network.save(0, 1, "a");
+  ASSERT_TRUE(network.run_until_trimmed(0, 0, 2));
+  network.kill(1);
+  store::MemoryFileSystem& disk = network.node(1).disk;
+  for (const auto& [path, size] : disk.files()) {
+    if (path.starts_with("replicas")) disk.lose_file(path);
+  }
+  network.start(1);
+  disk.set_capacity(disk.used_bytes());
+  EXPECT_TRUE(network.run_until(
+      [&] { return network.node(1).log.find("cannot store the floors") != std::string::npos; }));
+}
+
 // The origin has trimmed, and m2 has not yet when m1 loses its disk. Once m1 and m2 then waited for each
 // other.
 TEST_F(Trimming, AWipedNodeThatReachesNoHolderOfItsGapGoesOnFromTheCheckpoint) {

@@ -12,7 +12,9 @@ namespace tallyrun::store {
 namespace {
 
 constexpr std::size_t kNameBytesMax = 80;
-constexpr std::size_t kValueBytesMax = 16 << 20;
+constexpr std::size_t kValueBytesMax = 1 << 30;
+// Few records ever need as much as they might.
+constexpr std::size_t kReservedBytesMax = 16 << 20;
 
 LogOptions options_of(const Settings& settings, Store store) {
   const bool origin = store == Store::kOrigin;
@@ -36,7 +38,7 @@ std::size_t count_for_one_append(std::span<const ledger::HashedBlock> blocks) {
 absl::Status check_record(std::string_view name, ByteView value) {
   if (!name.empty() && name.size() <= kNameBytesMax && value.size() <= kValueBytesMax)
     return absl::OkStatus();
-  return absl::InvalidArgumentError("a record needs a name of 1 to 80 bytes, and a value of at most 16 MiB");
+  return absl::InvalidArgumentError("a record needs a name of 1 to 80 bytes, and a value of at most 1 GiB");
 }
 
 }  // namespace
@@ -189,7 +191,7 @@ absl::Status Archive::reserve(std::string_view name, std::size_t value_bytes, St
   TALLYRUN_TRY(check_record(name, {}));
   TALLYRUN_TRY(failure(store));
   return parts_->log(store).directory.latch.note(
-      parts_->records(store).reserve(name, std::min(value_bytes, kValueBytesMax)));
+      parts_->records(store).reserve(name, std::min(value_bytes, kReservedBytesMax)));
 }
 
 absl::StatusOr<Bytes> Archive::get(std::string_view name, Store store) const {

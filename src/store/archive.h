@@ -124,7 +124,7 @@ class Archive {
 
   // Atomic, and durable when it returns: two small writes in place, each synced.
   absl::Status put(std::string_view name, ByteView value, Store store = Store::kOrigin);
-  // Afterwards, putting a value of up to this size needs no more of the disk.
+  // Afterwards, putting a value of up to this size, or 16 MiB, needs no more of the disk.
   absl::Status reserve(std::string_view name, std::size_t value_bytes, Store store);
   // From memory. NOT_FOUND if it was never put, and DATA_LOSS if both copies were damaged.
   absl::StatusOr<Bytes> get(std::string_view name, Store store = Store::kOrigin) const;

@@ -238,6 +238,14 @@ TEST(Mirror, OutlivesAnUnfinishedWriteAndThenAPowerLossInTheNext) {
   }
 }
 
+TEST_F(Archives, ARecordHoldsTheNumbersOfThousandsOfProducers) {
+  const Bytes floors(65 << 20, 7);
+  disk.set_capacity(UINT64_MAX);
+  ASSERT_OK(archive->put("floors", floors, Store::kReplicas));
+  reopen();
+  EXPECT_TRUE(archive->get("floors", Store::kReplicas).value_or(Bytes{}) == floors);
+}
+
 TEST_F(Archives, KeepRecordsUnderAnyName) {
   const std::string odd = "consumer/../Ü .0%41";
   ASSERT_OK(archive->put(odd, as_bytes("one")));

@@ -19,7 +19,7 @@ constexpr std::string_view kMagic = "TALY";
 constexpr const char* kNewSuffix = ".new";
 constexpr std::size_t kEnvelopeBytes = 24;
 constexpr std::size_t kFileBytesMin = 512;
-constexpr std::uint64_t kFileBytesMax = 64 << 20;
+constexpr std::uint64_t kFileBytesMax = std::uint64_t{2} << 30;
 
 struct Copy {
   std::uint32_t version = 0;

@@ -84,6 +84,19 @@ std::optional<Bytes> Downloads::on_fragment(MemberId peer, const Fragment& fragm
   return std::nullopt;
 }
 
+// The roster bounds a stream's checkpoint by its producers, so there is room for one of each besides.
+std::size_t Downloads::held_bytes_max() const {
+  std::size_t bytes = kHeldBytesMax;
+  std::optional<Subject> last;
+  for (const auto& [source, transfer] : transfers_) {
+    const Subject subject = source.first;
+    const bool is_checkpoint =
+        subject.kind == Subject::Kind::kFloor || subject.kind == Subject::Kind::kProposal;
+    if (std::exchange(last, subject) != subject && is_checkpoint) bytes += transfer.size_max;
+  }
+  return bytes;
+}
+
 // Liars could each keep documents open that never end. Whoever holds most loses its shortest, but
 // former members go first.
 void Downloads::keep_to_memory() {
@@ -93,7 +106,7 @@ void Downloads::keep_to_memory() {
     held[source.second] += transfer.bytes.size();
     total += transfer.bytes.size();
   }
-  while (total > kHeldBytesMax) {
+  while (total > held_bytes_max()) {
     auto& [greediest, bytes] = *std::ranges::max_element(held, {}, [&](const auto& it) {
       return std::pair{it.second > 0 && !context_.is_peer(it.first), it.second};
     });

@@ -11,7 +11,8 @@ namespace tallyrun::custody {
 // at a time.
 class Downloads {
  public:
-  // Of documents that are not whole yet. Twice the longest chain of rosters.
+  // Of documents that are not whole yet, besides one of each floor and proposal. Twice the longest chain of
+  // rosters.
   static constexpr std::size_t kHeldBytesMax = 8 << 20;
 
   Downloads(const Context& context, Outbox& outbox, Random& random)
@@ -43,6 +44,7 @@ class Downloads {
 
   void begin(Source source, const Transfer& fresh, Instant now);
   void ask(Source source, Transfer& transfer, Instant now);
+  std::size_t held_bytes_max() const;
   void keep_to_memory();
   void call_on_bystanders(Instant now);
 

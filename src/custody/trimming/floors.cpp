@@ -30,7 +30,7 @@ const ledger::Floor& floor_in(const Floors::Record& record, MemberId origin) {
 
 }  // namespace
 
-Floors::Floors(const Context& context) : context_{context} {
+Floors::Floors(const Context& context, Outbox& outbox) : context_{context}, outbox_{outbox} {
   for (const Store store : kStores) {
     const Bytes record = context.archive.get(kRecord, store).value_or(Bytes{});
     for (auto& [origin, floor] : parse_struct<Record>(record).value_or(Record{})) {
@@ -143,12 +143,16 @@ void Floors::write(Store store) {
       upkeep_of(store),
       [&archive = context_.archive, store, record = std::move(record), record_bytes_max] {
         set_room_aside(archive, store, record_bytes_max);
-        return !record.empty() && archive.put(kRecord, encode_struct(record), store).ok();
+        return record.empty() ? std::nullopt
+                              : std::optional{archive.put(kRecord, encode_struct(record), store)};
       },
-      [this, store, own_height, fresh = std::move(fresh)](bool is_written, Instant now) {
+      [this, store, own_height, fresh = std::move(fresh)](const std::optional<absl::Status>& written,
+                                                          Instant now) {
         writing_.erase(store);
         if (postponed_.erase(store) > 0) store_at_ = now;
-        if (!is_written) return;
+        if (!written) return;
+        note_outcome(store, *written);
+        if (!written->ok()) return;
         own_heights_[store] =
             fresh.contains(context_.self) ? fresh.at(context_.self).checkpoint.tip.height : own_height;
         for (const auto& [origin, floor] : fresh) {
@@ -156,6 +160,14 @@ void Floors::write(Store store) {
           if (unstored_.at(origin) == floor) unstored_.erase(origin);
         }
       });
+}
+
+void Floors::note_outcome(Store store, const absl::Status& written) {
+  if (written.ok()) {
+    failing_.erase(store);
+  } else if (failing_.insert(store).second) {
+    outbox_.alarm("disk", "cannot store the floors, and trims nothing without them: " + written.ToString());
+  }
 }
 
 }  // namespace tallyrun::custody

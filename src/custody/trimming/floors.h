@@ -3,6 +3,7 @@
 #include <set>
 
 #include "custody/state/context.h"
+#include "custody/talking/outbox.h"
 #include "ledger/floor.h"
 
 namespace tallyrun::custody {
@@ -17,7 +18,7 @@ class Floors {
  public:
   using Record = std::map<MemberId, ledger::Floor>;
 
-  explicit Floors(const Context& context);
+  Floors(const Context& context, Outbox& outbox);
 
   // The stored one, or the stream's beginning. Nothing is done with one before it is stored.
   const ledger::Floor& stored(MemberId origin) const;
@@ -42,12 +43,14 @@ class Floors {
   void countersign(ledger::Floor& floor) const;
   Record record_for(store::Store store) const;
   void write(store::Store store);
+  void note_outcome(store::Store store, const absl::Status& written);
 
   const Context& context_;
+  Outbox& outbox_;
   Record stored_, unstored_;  // the voters'
   Record ordered_;
   std::map<store::Store, std::uint64_t> own_heights_;  // of this node's floor in each record
-  std::set<store::Store> writing_, postponed_;
+  std::set<store::Store> writing_, postponed_, failing_;
   Instant store_at_ = kLongAgo;
 };
 

@@ -8,7 +8,6 @@ namespace {
 // The memory is written whole, every second, and a checkpoint grows with its producers' gaps. A waypoint that
 // finds no room does without its numbers, until it is proposed.
 constexpr std::size_t kWaypointBytesMax = 256 << 10;
-// Half of what a record can hold.
 constexpr std::size_t kReplayPointBytesMax = 8 << 20;
 
 }  // namespace
