@@ -2,6 +2,7 @@
 
 import bisect
 import itertools
+import math
 
 from .promise import promise
 from .record import REMOVES, Highest
@@ -12,9 +13,19 @@ PAUSE_MAX_S = 2  # Of a member that surely gets on.
 
 
 def stood_still(record, member, origin):
-    """Says of a time whether the member has, for a lease by then, stored nothing more of what the origin had saved."""
-    held = Highest((status["ended"], status["next"].get(origin, 0)) for status in record.ok("status", member))
-    return lambda time: held.by(time) == held.by(time - LEASE_MAX_S) <= record.saved[origin].by(time - LEASE_MAX_S)
+    """Says of an attempt whether the member stored nothing more of what the origin had saved, from a lease before it
+    began until it ended. Only the member's next status can tell of that end."""
+    statuses = sorted(record.ok("status", member), key=lambda status: status["began"])
+    held = Highest((status["ended"], status["next"].get(origin, 0)) for status in statuses)
+
+    def says(attempt):
+        since, ended = attempt["began"] - LEASE_MAX_S, attempt["ended"]
+        following = bisect.bisect_left(statuses, ended, key=lambda status: status["began"])
+        told = statuses[following]["ended"] if following < len(statuses) else math.inf
+        until = math.nextafter(min(told, ended + PAUSE_MAX_S), math.inf)
+        return held.by(until) == held.by(since) <= record.saved[origin].by(since)
+
+    return says
 
 
 @promise(63, "A node stops saving within a lease of a majority ceasing to store its stream")
@@ -25,7 +36,7 @@ def full_disks_refuse(record, expect):
             for attempt in record.all("submit", origin):
                 began = attempt["began"]
                 if attempt.get("new") and record.surely_during(fault, began - LEASE_MAX_S, attempt["ended"]):
-                    if 2 * sum(stands(began) for stands in stand_still) >= len(record.members):
+                    if 2 * sum(stands(attempt) for stands in stand_still) >= len(record.members):
                         expect(attempt["code"] != "OK", "saved where no majority can follow", attempt)
 
 

@@ -68,6 +68,13 @@ def broken_off(reader, code, consumer=""):
     return event("subscribe", 50, 0, reader=reader, code=code, consumer=consumer, cursor={})
 
 
+def storing_again(*times_and_nexts):
+    """Two disks are full when member 0 saves at 30 s. This is what one of them says afterwards."""
+    yield {**fault("full", 1, 12, 40), "members": [1, 2]}
+    yield from (status(time, member, state="disk_full", next={0: 1}) for time in (13, 29) for member in (1, 2))
+    yield from (status(time, 1, state="disk_full", next={0: held}) for time, held in times_and_nexts)
+
+
 def true_events():
     """Each member saves batches at 10, 20 and 30 seconds, and all read them a second later."""
     for origin in MEMBERS:
@@ -314,6 +321,8 @@ PLANTED = {
         *(63, {**fault("full", 1, 12, 40), "members": [1, 2]}),
         *(status(time, member, state="disk_full", next={0: 1}) for time in (13, 29) for member in (1, 2)),
     ),
+    "it saves before anybody stores again": (63, *storing_again((30.2, 1), (30.6, 2))),
+    "it saves, and much later somebody is seen to store": (63, *storing_again((33, 2))),
     "it does not say whom it awaits": (62, signal("1 is awaited"), status(65, 0, state="starting")),
     "it does not wait after a power loss": (62, start_that_waits("power_loss")),
     "a waiver outlasts its run": (39, start_that_waits("old_waiver")),
@@ -393,6 +402,9 @@ class VerdictTest(unittest.TestCase):
 
     def test_a_subscriber_may_keep_up(self):
         self.assertNotIn(67, broken(FOLLOWING, *(run(32, 0, origin, 3, [batch(origin, 3)], "follower") for origin in MEMBERS)))
+
+    def test_a_batch_may_be_saved_if_a_full_member_stores_again_while_it_waits(self):
+        self.assertNotIn(63, broken(*storing_again((30.2, 2))))
 
     def test_a_stream_that_stands_still_at_a_majority_is_not_replicated(self):
         behind = (sighting if sighting["member"] == 0 else {**sighting, "next": {0: 3}} for sighting in STEADY)
