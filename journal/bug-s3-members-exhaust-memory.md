@@ -34,7 +34,7 @@ An append of over 4 GB, which aborted, now goes in steps (`Appending.MoreThanASe
 | a reply with a seal | reads, a hash, a signature | the same, in a queue of its own |
 | a fork, confirmations, an endorsement, a digest | signatures | 36 for each heartbeat |
 | a request for a fragment | an encoding, 8 fragments | 1,024 for each heartbeat, and 246 kB of fragments |
-| fragments | an unfinished document | each document's largest size; 8 MiB for all, beyond which whoever holds most loses one; that is checked with every heartbeat too, since a sender that never filled a window got past it |
+| fragments | an unfinished document | each document's largest size; 8 MiB for all, [besides checkpoints](bug-large-checkpoints.md), beyond which whoever holds most loses one; that is checked with every heartbeat too, since a sender that never filled a window got past it |
 | a floor | its signatures are checked | once for each holder, stream and lease, in the holder's queue |
 | a proposal | the last one, and a read | one read for each origin at a time |
 | anything, after its removal | four messages a turn | only a request for rosters is heard, and answered at 64 kB/s |

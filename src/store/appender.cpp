@@ -74,8 +74,15 @@ absl::Status Appender::write(std::span<const Outgoing> blocks, const ledger::Tip
 }
 
 Room Appender::measure_room(std::uint64_t free_bytes) const {
-  return {directory_.options.store, directory_.options.segment_bytes, catalog_.usage().used_bytes, free_bytes,
-          catalog_.stream_count()};
+  Room room{.has_replicas = directory_.options.store == Store::kReplicas || neighbour_ != nullptr,
+            .segment_bytes = directory_.options.segment_bytes,
+            .free_bytes = free_bytes};
+  for (const Catalog* catalog : {&std::as_const(catalog_), neighbour_}) {
+    if (catalog == nullptr) continue;
+    room.used_bytes += catalog->usage().used_bytes;
+    room.streams += catalog->stream_count();
+  }
+  return room;
 }
 
 absl::Status Appender::check_fit(std::span<const Outgoing> blocks, bool is_copy, const Room& room) const {
@@ -92,7 +99,7 @@ bool Appender::is_full(const Segment& active, const Room& room) const {
   const std::uint64_t least = directory_.options.segment_bytes;
   if (active_records_ >= kSegmentRecordsMax || active.size >= room.segment_bytes_max()) return true;
   if (active.size < least) return false;
-  const std::uint64_t wanted = spare_bytes_ >= least ? spare_bytes_ : room.used_bytes / 8;
+  const std::uint64_t wanted = spare_bytes_ >= least ? spare_bytes_ : catalog_.usage().used_bytes / 8;
   return active.size >= std::min(std::bit_floor(wanted), kSegmentBytesMax);
 }
 

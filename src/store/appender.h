@@ -22,6 +22,8 @@ class Appender {
   // `history`.
   absl::Status restore(Offset offset, std::span<const ledger::HashedBlock> blocks, std::uint64_t history);
 
+  // The other store lies on the same disk. Only while opening.
+  void share_disk_with(const Catalog& neighbour) { neighbour_ = &neighbour; }
   Room measure_room(std::uint64_t free_bytes) const;
 
   Pause pause() { return Pause{mutex_}; }
@@ -40,6 +42,7 @@ class Appender {
   Catalog& catalog_;
   BlockCache& cache_;
   Spares& spares_;
+  const Catalog* neighbour_ = nullptr;
   std::mutex mutex_;
   std::size_t active_records_ = 0;
   std::uint64_t spare_bytes_ = 0;  // what the active segment had when it was begun

@@ -78,6 +78,10 @@ absl::StatusOr<std::unique_ptr<Archive>> Archive::open(FileSystem& files, const 
   TALLYRUN_TRY(origin);
   const absl::StatusOr<Findings> replicas = open_log(parts->replicas);
   TALLYRUN_TRY(replicas);
+  if (files.are_on_one_disk(settings.origin_directory, settings.replica_directory)) {
+    parts->origin.appender.share_disk_with(parts->replicas.catalog);
+    parts->replicas.appender.share_disk_with(parts->origin.catalog);
+  }
   parts->opening = {*origin, *replicas};
   TALLYRUN_TRY(parts->origin_records.load(Access::kWrite, parts->opening.origin.warnings));
   TALLYRUN_TRY(parts->replica_records.load(Access::kWrite, parts->opening.replicas.warnings));

@@ -54,6 +54,8 @@ class FileSystem {
   virtual absl::StatusOr<std::vector<std::string>> list(const std::string& directory) = 0;
 
   virtual absl::StatusOr<std::uint64_t> free_bytes(const std::string& directory) = 0;
+  // As far as it can tell.
+  virtual bool are_on_one_disk(const std::string& directory, const std::string& other) = 0;
   // Unpredictable on a real disk, and repeatable in a simulated one.
   virtual std::uint32_t entropy() = 0;
 };

@@ -22,6 +22,7 @@ class Bottomless final : public FileSystem {
   absl::StatusOr<std::uint64_t> free_bytes(const std::string& path) override {
     return files_.free_bytes(path);
   }
+  bool are_on_one_disk(const std::string&, const std::string&) override { return true; }
   std::uint32_t entropy() override { return files_.entropy(); }
 
  private:

@@ -14,8 +14,10 @@ struct Log {
   Usage usage() const {
     Usage usage = catalog.usage();
     usage.free_bytes = directory.free_bytes();
-    usage.room_bytes = appender.measure_room(usage.free_bytes).until_full(catalog.largest_stream_bytes());
-    usage.is_full = usage.room_bytes < options().segment_bytes / 8;
+    const Room room = appender.measure_room(usage.free_bytes);
+    const std::uint64_t largest = catalog.largest_stream_bytes();
+    usage.room_bytes = room.until_full(largest);
+    usage.is_full = room.for_stream(largest) < options().segment_bytes / 8;
     return usage;
   }
 

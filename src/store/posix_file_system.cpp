@@ -199,6 +199,13 @@ class PosixFileSystem final : public FileSystem {
     return std::uint64_t{facts.f_bavail} * facts.f_frsize;
   }
 
+  bool are_on_one_disk(const std::string& directory, const std::string& other) override {
+    struct stat first {};
+    struct stat second {};
+    return ::stat(directory.c_str(), &first) == 0 && ::stat(other.c_str(), &second) == 0 &&
+           first.st_dev == second.st_dev;
+  }
+
   std::uint32_t entropy() override { return std::random_device{}(); }
 };
 

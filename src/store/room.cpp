@@ -14,7 +14,7 @@ std::uint64_t Room::reserve() const { return (used_bytes + free_bytes) / 16; }
 
 std::uint64_t Room::segment_bytes_max() const {
   const std::uint64_t most = 64 * segment_bytes;
-  return store == Store::kOrigin ? most : std::min(reserve() / 4, most);
+  return has_replicas ? std::min(reserve() / 4, most) : most;
 }
 
 // New blocks leave the last of a disk to the manifest and the records, without which nothing is trimmed: a
@@ -23,7 +23,7 @@ std::uint64_t Room::segment_bytes_max() const {
 std::uint64_t Room::set_aside() const {
   const std::uint64_t grown = std::max(used_bytes, segment_bytes) - segment_bytes;
   const std::uint64_t for_records = std::clamp(grown / 4, segment_bytes / 16, 2 * segment_bytes);
-  return store == Store::kOrigin ? for_records : std::max(for_records, segment_bytes_max());
+  return has_replicas ? std::max(for_records, segment_bytes_max()) : for_records;
 }
 
 // They may take most of what is set aside, since mending and compacting lead to more room.
@@ -32,12 +32,12 @@ std::uint64_t Room::for_copies() const { return beyond(segment_bytes / 32); }
 // Those that grow into the reserve stop at a quarter of an equal share. With their waste, they take half of
 // it.
 std::uint64_t Room::for_stream(std::uint64_t held_bytes) const {
-  if (store == Store::kOrigin) return beyond(set_aside());
+  if (!has_replicas) return beyond(set_aside());
   return beyond(set_aside() + std::min(4 * streams * held_bytes, reserve()) + held_bytes / kOwnPart);
 }
 
 std::uint64_t Room::until_full(std::uint64_t held_bytes) const {
-  if (store == Store::kOrigin) return beyond(set_aside());
+  if (!has_replicas) return beyond(set_aside());
   return beyond(set_aside() + reserve() + held_bytes / kOwnPart) / (kOwnPart + 1) * kOwnPart;
 }
 

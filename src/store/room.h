@@ -1,4 +1,5 @@
-// How a store shares out its disk.
+// How the streams on one disk share it. If the origin log lies beside the replicas, its stream is one of
+// them.
 //
 // A stream is trimmed only as far as every member has it. So full members wait for each other for ever,
 // unless each can always take some more of a stream of which it has nothing. Three rules see to that:
@@ -11,8 +12,7 @@
 #pragma once
 
 #include <algorithm>
-
-#include "store/stream.h"
+#include <cstdint>
 
 namespace tallyrun::store {
 
@@ -21,7 +21,7 @@ inline constexpr double kReplicasFillAtLeast = 0.86;
 
 // As it was at one instant.
 struct Room {
-  Store store{};
+  bool has_replicas = false;
   std::uint64_t segment_bytes = 0;  // as in Settings
   std::uint64_t used_bytes = 0;
   std::uint64_t free_bytes = 0;

@@ -63,6 +63,14 @@ TEST_P(FullReplicas, CatchUpThoughTheyTakeWholeStreamsInOppositeOrders) {
     EXPECT_EQ(std::min(one.height(stream), other.height(stream)), stream.blocks.size());
 }
 
+TEST(Room, IsLeftForTheReplicasByAnOriginLogOnTheSameDisk) {
+  const TestStream others = make_streams(1, 1).front();
+  Replica replica{4096};
+  for (TestStream own{kSelf}; replica.archive->append(own.grow(1, 100)).ok();) continue;
+  EXPECT_TRUE(replica.archive->usage(Store::kOrigin).is_full);
+  EXPECT_TRUE(replica.take(others));
+}
+
 TEST(Room, ThatIsReportedIsWhatAStreamCanStillTake) {
   const TestStream stream = make_streams(1, kDiskBytes).front();
   Replica replica{4096};
