@@ -34,7 +34,7 @@ struct Replica {
 std::vector<TestStream> make_streams(std::size_t count, std::uint64_t bytes) {
   std::vector<TestStream> streams;
   while (streams.size() < count) {
-    TestStream& stream = streams.emplace_back(member_at(10 + streams.size()));
+    TestStream& stream = streams.emplace_back(TestStream{member_at(10 + streams.size())});
     while (stream.bytes.size() < bytes) stream.grow(1, 800);
   }
   return streams;
@@ -64,11 +64,12 @@ TEST_P(FullReplicas, CatchUpThoughTheyTakeWholeStreamsInOppositeOrders) {
 }
 
 TEST(Room, IsLeftForTheReplicasByAnOriginLogOnTheSameDisk) {
-  const TestStream others = make_streams(1, 1).front();
+  const std::vector<TestStream> others = make_streams(2, kDiskBytes / 4);
   Replica replica{4096};
+  while (replica.take(others[0])) continue;
   for (TestStream own{kSelf}; replica.archive->append(own.grow(1, 100)).ok();) continue;
   EXPECT_TRUE(replica.archive->usage(Store::kOrigin).is_full);
-  EXPECT_TRUE(replica.take(others));
+  EXPECT_TRUE(replica.take(others[1]));
 }
 
 TEST(Room, ThatIsReportedIsWhatAStreamCanStillTake) {
@@ -80,7 +81,7 @@ TEST(Room, ThatIsReportedIsWhatAStreamCanStillTake) {
 
   while (replica.take(stream)) continue;
   const Usage full = replica.archive->usage(Store::kReplicas);
-  EXPECT_NEAR(full.used_bytes, half.used_bytes + half.room_bytes, kDiskBytes / 100);
+  EXPECT_NEAR(full.used_bytes, half.used_bytes + half.room_bytes, 0.01 * kDiskBytes);
   EXPECT_LT(full.room_bytes, stream.blocks.back().bytes.size() + kRecordHeaderBytes);
   EXPECT_GT(full.used_bytes, kReplicasFillAtLeast * kDiskBytes);
 }
