@@ -34,7 +34,7 @@ A peer's allowance for questions is still one for both disks.
 ## What is left
 
 That btrfs holds 41 MB, where ext4 holds 110. So 130 MB take it three retentions, 92 s, since a node keeps each batch for one from when it got in. A btrfs of 186 MB gets through them within
-the 55 s that the trial allows, as ext4 does. The test is `KnownIssueOfASmallDisk.…`.
+the 55 s that the trial allows, as ext4 does. Those sizes were measured before [the reserve](bug-two-full-members.md) took its present size. The test is `KnownIssueOfASmallDisk.…`.
 
 **A fix that we undid.** A full node asked the voters how far the streams reached, and counted the retention from when a weak quorum had held a batch. The trial then ended in time.
 But a batch could be erased within seconds of its arrival, against P19 and P62, and all others erase it at the same floor. A second reader of the fix showed that on three real nodes with a retention of 30 s.
