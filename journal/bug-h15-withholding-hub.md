@@ -23,6 +23,10 @@ what hubs are there to avoid. A forwarder now tries one new stranger in a heartb
 so it never searched, and no stream reached it or left it. A member that reaches fewer than six hubs became one itself only while it missed somebody; now it does anyway, unless its host is too late to afford the keys:
 `Hubs.AreTooFewForAMemberThatReachesOneThoughItHearsEverybody`. A member whose six or more hubs all store nothing, and which is cut off from the rest, still waits (But 7).
 
+**Hubs that all supplied false blocks.** **Found by** the fault simulator, seeds 30146451 and, in `conspiracy`, 32001044. It draws one hub by lot where a real network draws twelve, and both of a member's hubs were liars.
+The member asked them in turn for ever, although the origin was within reach. After eight false blocks in one place it now asks the origin too, at the price of an exchange of keys:
+`Holders.IncludeAnOriginThatIsNoNeighbourOnceTheNeighboursKeepSupplyingFalseBlocks`. Not after mere refusals: those come with any overload, and a thousand members would then call one origin at once.
+
 **The cost.** Heartbeats have a new flag. An overdue node's forwarded control traffic doubles. A searcher exchanges keys with every member that it reaches, so when a long cut
 heals, each member of the minority does. A member that falsely says that it is overdue can make others exchange keys, at that pace. We did not measure those among a thousand.
 

@@ -24,6 +24,8 @@ class SoleSupplier {
   bool is_resting(MemberId member, const Timing& timing, Instant now) const {
     return member == last_ && now - last_left_ < term(timing);
   }
+  // So many have been tried for one block that none of them may be honest.
+  bool is_beset() const { return false_blocks_ >= kFalseBlocksMany; }
 
   // Before the next is chosen. One that was still at work may only have needed longer.
   void end_turn(const Timing& timing, Instant now) {
@@ -59,6 +61,7 @@ class SoleSupplier {
   }
   // The first may have been spoiled by those who came before it.
   void on_false_block(Instant now) {
+    false_blocks_ = std::min(false_blocks_ + 1, kFalseBlocksMany);
     if (std::exchange(has_failed_, true)) return dismiss(now);
     since_ = useful_at_ = now;
     reached_ = 0;
@@ -74,6 +77,7 @@ class SoleSupplier {
  private:
   static constexpr Offset kProgressMin = 1000;  // most of a datagram
   static constexpr int kDoublingsMax = 8;       // enough for the largest block at 0.15 Mbit/s
+  static constexpr int kFalseBlocksMany = 8;    // four turns
 
   void dismiss(Instant now) {
     if (!member_) return;
@@ -85,7 +89,7 @@ class SoleSupplier {
   Instant since_ = kLongAgo, useful_at_ = kLongAgo, last_left_ = kLongAgo;
   Offset reached_ = 0;
   bool has_supplied_ = false, has_failed_ = false;  // in this turn
-  int doublings_ = 0;
+  int doublings_ = 0, false_blocks_ = 0;
   bool was_too_short_ = false;
 };
 

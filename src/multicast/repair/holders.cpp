@@ -28,7 +28,7 @@ std::optional<MemberId> Holders::choose(const Need& need, const Gap& gap, Instan
 std::optional<MemberId> Holders::sole_supplier(const Need& need, Instant now) {
   const Timing& timing = context_.timing;
   SoleSupplier& sole = need.suppliers->sole();
-  if (const std::optional<MemberId> present = if_direct(sole.member(timing, now), now)) return present;
+  if (const std::optional<MemberId> present = if_askable(sole.member(timing, now), need, now)) return present;
   sole.end_turn(timing, now);
   std::optional<MemberId> next = surest(need, now);
   if (!next || !random_.chance(kOriginAsSole)) next = anyone();
@@ -65,8 +65,17 @@ std::optional<MemberId> Holders::if_direct(std::optional<MemberId> member, Insta
   return member && context_.is_direct(context_.peer(*member), now) ? member : std::nullopt;
 }
 
+// In a large network the neighbours are the hubs. If they supply only false blocks, it is worth exchanging
+// keys with the origin. A liar gains nothing by that but callers of its own.
+std::optional<MemberId> Holders::if_askable(std::optional<MemberId> member, const Need& need,
+                                            Instant now) const {
+  const bool is_last_hope = member == need.origin && need.suppliers->sole().is_beset() &&
+                            context_.is_live(context_.peer(need.origin), now);
+  return is_last_hope ? member : if_direct(member, now);
+}
+
 std::optional<MemberId> Holders::surest(const Need& need, Instant now) const {
-  return if_direct(need.origin, now) ? need.origin : if_direct(need.suppliers->claimant(), now);
+  return if_askable(need.origin, need, now) ? need.origin : if_direct(need.suppliers->claimant(), now);
 }
 
 std::optional<MemberId> Holders::propose(const Need& need, const Gap& gap, Instant now) {

@@ -52,6 +52,7 @@ class Holders {
  private:
   std::optional<MemberId> sole_supplier(const Need& need, Instant now);
   std::optional<MemberId> if_direct(std::optional<MemberId> member, Instant now) const;
+  std::optional<MemberId> if_askable(std::optional<MemberId> member, const Need& need, Instant now) const;
   // The origin, or else who says that it has the bytes.
   std::optional<MemberId> surest(const Need& need, Instant now) const;
   std::optional<MemberId> propose(const Need& need, const Gap& gap, Instant now);

@@ -24,5 +24,21 @@ TEST(Holders, ARemoteMemberAsksTwoAtOnceWhileDatagramsAreLostAndItHasRoom) {
   EXPECT_FALSE(second_to_bob(200ms, true, 0.9));
 }
 
+TEST(Holders, IncludeAnOriginThatIsNoNeighbourOnceTheNeighboursKeepSupplyingFalseBlocks) {
+  TestContext context{4, kAnn};
+  for (const MemberId hub : {kBob, kCarol}) context.meet(hub, kStart);
+  context.peer(kDave).reported = kStart;
+  Holders holders{context, context.random};
+  holders.on_group();
+  Suppliers suppliers;
+  const auto choose = [&] { return holders.choose({kDave, &suppliers, /*verified_only=*/true}, {}, kStart); };
+
+  int false_blocks = 0;
+  for (; false_blocks < 100 && choose() != kDave; ++false_blocks) suppliers.sole().on_false_block(kStart);
+  EXPECT_GE(false_blocks, 4) << "one liar must not make everybody exchange keys with an origin";
+  ASSERT_LT(false_blocks, 100);
+  EXPECT_EQ(choose(), kDave) << "it has its whole turn";
+}
+
 }  // namespace
 }  // namespace tallyrun::multicast
