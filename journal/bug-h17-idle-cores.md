@@ -69,6 +69,25 @@ Variants of `two-large-relays` in trial builds. The first three rows are at full
 | that, and at most 2 MB in a turn | 0.751 · 0.768 · 0.763 | 1,197 · 1,031 · 943 |
 | the same, and no limit | 0.806 · 0.769 · 0.500\* | 614 · 1,235 · 2,126 |
 
+## Two origins far from all their relays
+
+They carried 0.86 in the simulator, with the relays' uplinks an eighth idle. This is the network of [H6](bug-h6-unused-uplinks.md), undisturbed.
+
+**Cause.** Each relay's queue swung between nothing and 140 ms. An origin gives a chunk to the relay that will be soonest, and took the queue in the last receipt at its word. That moved about as much away from a relay as its queue held,
+a round trip late, and both origins did so together. We had suspected the limit on first hops' lead over a round, but without it the share was 0.859.
+
+**Fix.** In a full network an origin expects the relay's usual queue, the more so the farther away the relay is. The grant still answers to the latest queue, and a penalty counts in full.
+Leaving the queue out of the choice cured the swing too, but took the p99 of `five-continents` to 328 ms.
+
+| simulated, one run each: share; p99 in ms | before | after |
+| --- | --- | --- |
+| the two origins | 0.862; 402 | 0.947; 292 |
+| the same, with 200 ms between all | 0.865; 412 | 0.947; 304 |
+| `five-continents` | 0.940; 295 | 0.940; 296 |
+| `true-rates` | 0.955; 284 | 0.955; 284 |
+
+**Test.** `Promises.HoldForTwoOriginsFarFromAllTheirRelays`. **Cost.** No format changes. When a far relay's queue jumps, only its grant steers chunks away at once.
+
 ## What is left
 
 **The largest relay's one thread.** `two-large-relays` keeps the fourth promise in none of the five runs. All other uplinks are full. At 1.1 GB/s the engine's thread runs for 60% of the time and waits for a core for 25%,
@@ -77,8 +96,6 @@ In `true-rates` on those machines it waits for as long as it runs, and the share
 
 **`thousand` fills the machine.** With under three cores idle, its hubs are at times late by seconds: for up to half a minute when the load begins, and once by 1.6 s in the scored period. A lost tail still waits for a heartbeat while they are late.
 The stalls of 10 and 14 s at the end of the load did not recur. The lab asks all nodes for their status at once just then, which may have been the cause.
-
-**Two origins far from all their relays** carry 0.86 in the simulator, with the relays' uplinks an eighth idle. This is the network of [H6](bug-h6-unused-uplinks.md), undisturbed. It is not traced.
 
 **Small batches cannot reach 0.9.** The optimum counts payload, but every member must also receive each batch's signature of 64 bytes. Network 88's batches have 554 bytes on average, which leaves 0.896 before any header.
 Blocks' headers and heartbeats take a fifth of its uplinks besides, and one datagram takes two thirds of a round trip to reach all its members.

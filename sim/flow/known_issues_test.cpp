@@ -26,22 +26,6 @@ TEST_F(KnownIssue, AHealthyNetworkMissesItsOptimum) {
   EXPECTED_TO_FAIL(EXPECT_GT(figures["share_of_optimum"], 0.9));
 }
 
-// H17. The relays' uplinks are an eighth idle.
-TEST_F(KnownIssue, TwoOriginsFarFromAllTheirRelaysMissTheirOptimum) {
-  const absl::StatusOr<scenario::Scenario> network = scenario::parse(R"(
-      name = "far-relays"
-      seed = 1
-      warmup_s = 5
-      measure_s = 10
-      network = { regions = ["a", "b"], rtt_ms = [[60, 200], [200, 60]] }
-      load = { batch_bytes = [4096, 65536] }
-      sites = [{ count = 2, region = "a", uplink_mbit = 40, downlink_mbit = 100, offered_mb_s = 4 },
-               { count = 6, region = "b", uplink_mbit = 40, downlink_mbit = 100, offered_mb_s = 0 }])");
-  const Figures figures = play_it(network.value());
-  ASSERT_EQ(figures["violations"], 0);
-  EXPECTED_TO_FAIL(EXPECT_GT(figures["share_of_optimum"], 0.9));
-}
-
 // What is left of H4. With half that wait for a core, they carry it all.
 TEST_F(KnownIssue, HostsThatWaitLongForACoreThrottleALightLoad) {
   const absl::StatusOr<scenario::Scenario> network = scenario::parse(R"(

@@ -82,6 +82,21 @@ TEST_F(Promises, HoldAsBeforeWhenUplinksThatFellFarAreBack) {
   EXPECT_GT(play_it()["share_of_optimum"], 0.95 * undisturbed);
 }
 
+// All news of the relays' queues is equally old, so the origins would swing together.
+TEST_F(Promises, HoldForTwoOriginsFarFromAllTheirRelays) {
+  const absl::StatusOr<scenario::Scenario> far_relays = scenario::parse(R"(
+      name = "far-relays"
+      seed = 1
+      warmup_s = 5
+      measure_s = 10
+      network = { regions = ["a", "b"], rtt_ms = [[60, 200], [200, 60]] }
+      load = { batch_bytes = [4096, 65536] }
+      sites = [{ count = 2, region = "a", uplink_mbit = 40, downlink_mbit = 100, offered_mb_s = 4 },
+               { count = 6, region = "b", uplink_mbit = 40, downlink_mbit = 100, offered_mb_s = 0 }])");
+  network = far_relays.value();
+  expect_kept();
+}
+
 TEST_F(Promises, HoldForOriginsOfUnequalWeight) {
   network.sites[2].weight = 3;
   expect_kept();

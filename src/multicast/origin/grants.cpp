@@ -160,6 +160,15 @@ Duration Grants::own_queue(Instant now) const {
   return own_relay_.queue() + own_relay_.penalty(now) + (lacks_keys ? context_.timing.heartbeat : 0s);
 }
 
+// What a chunk will find there. Our news is a round trip old by then, and in a full network all origins have
+// acted on it meanwhile. If they took old news at its word, they would fill and empty each relay by turns.
+Duration Grants::queue_ahead(MemberId relay, const Route& route) const {
+  const Peer& peer = context_.peer(relay);
+  if (relays_.has_room) return queue_at(peer);
+  const double staleness = std::min(1.0, ratio(peer.path.round_trip(), context_.timing.round_trip_max));
+  return queue_at(peer) + scaled(route.queue_usual - peer.relay_queue, staleness);
+}
+
 std::optional<MemberId> Grants::shortest_of(Rate planned) const {
   std::optional<MemberId> shortest;
   Rate most;
@@ -183,8 +192,7 @@ MemberId Grants::quickest(Instant now) const {
   Duration soonest = Duration::max();
   for (const auto& [id, route] : routes_) {
     if (!route.usable) continue;
-    const Duration queue =
-        id == context_.self() ? kOwnQueueWeight * own_queue(now) : queue_at(context_.peer(id));
+    const Duration queue = id == context_.self() ? kOwnQueueWeight * own_queue(now) : queue_ahead(id, route);
     const Duration herd =
         (relays_.has_room ? kHerd : 0) * (route.capacity.time_for(route.burst.debt(now)) + route.queue_usual);
     const Duration arrival =

@@ -58,6 +58,7 @@ class Grants {
   // A relay has no send window until it is first used.
   bool is_usable(const Peer& relay, const SendWindow* window, Instant now) const;
   Duration own_queue(Instant now) const;
+  Duration queue_ahead(MemberId relay, const Route& route) const;
   Duration queue_target(const Standing& relay) const;
   Rate planned_part(const Standing& relay, double share) const;
   Rate unclaimed_part(const Standing& relay, Rate announced) const;
