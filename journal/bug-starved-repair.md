@@ -26,5 +26,33 @@ Seed 802 had [another cause](bug-h3-gathered-twice.md) too.
 **Cost.** No format changes. A late host may spend its retry budget twice, once on requests and once on the rest. The origins slow down for a starved member that is far behind, as far as the floor.
 `five-continents` and `crashes` are as before in the flow simulator: shares of 0.939 → 0.940 and 0.991 → 0.991, and 11.0 → 11.8 s to catch up (11.1 → 11.2 s with another seed).
 
-**What remains.** Where other programs keep the lateness near 80 ms, the hosts' limits of intake come and go, and [are seldom deep for long enough to be taken back](bug-h4-other-programs.md).
-Real nodes then carried 0.2 MB/s for some ten seconds at a time. With `--crowded 40`, seven simulated members carried a third of the 0.27 MB/s that they were offered, for a whole minute.
+## A wait for a core was taken for a backlog
+
+**Found by** the same tester, and again by a check of the promises.
+
+**How it showed.** Where other programs kept the lateness near 80 ms, real nodes carried 0.2 MB/s for some ten seconds at a time. Seven simulated members carried a third of a light load, for a whole minute.
+
+**Cause.** The limit of intake followed the *longest* waits of datagrams. On a busy host those are waits for a core, which no limit shortens. Each late heartbeat took the limit down to the little that had just passed,
+and it hardly climbed while the lateness stayed just under the threshold. It was seldom deep and late at once, so it was not [taken back](bug-h4-other-programs.md). And the narrowest of all members' limits held every origin.
+
+**Fix.** The intake follows only the part of the lateness that is a backlog: the *least* wait of a datagram in a heartbeat, and what blocks wait beyond the wait for a core. A host that catches up in every turn has none.
+Relaying less still follows the whole lateness.
+
+| | before | after |
+| --- | --- | --- |
+| simulated with `--crowded 40`, 0.28 MB/s offered, seeds 1 to 4: share | 0.27 · 0.39 · 0.38 · 0.42 | 0.99 · 1.00 · 1.00 · 1.00 |
+| the same with ten times the load, seed 1 | 0.06 | 0.40 |
+| seven real nodes on one core with 45 busy loops, for 40 s, one run: statuses that named a downlink as the limit | 131 of 615 | 0 of 607 |
+| there: the tenth percentile of the allowed rate; batches refused as `network_busy` | 0.04 MB/s; 1,013 | 2.0 MB/s; 393 |
+
+The check's stall of 124 s did not recur even before this fix: that episode took 23 s, and 22 s with it. Two faults in [reading](bug-large-block-read-again.md) and [fetching](bug-slow-when-scarce.md) had been mended meanwhile.
+The check's starved newcomer, behind 150 MB, took 105 s before and 107 s after, where it had taken 155. It fetches some 1.5 MB/s, on about as much of the core as one busy loop gets.
+
+**Tests.** `ACrowdedMachine.CarriesAllOfALightLoad`, `AHost.HasABacklog…`.
+
+**What failed.** Taking a deep limit back even while the host is punctual: 0.36.
+
+**Cost.** No format changes. Beside a busy program, a slow disk's queue may be longer by the wait for a core. Nodes that make each other late on one machine now only relay less, until one of them no longer keeps up.
+Simulated, `eight` on half a core is as before: shares of 0.57 to 0.62 over twenty seeds, and now 0.55 to 0.61.
+
+**What a busy host still costs.** It sends [only so far ahead](../docs/control.md#a-host-that-is-short-of-cpu) as a link's buffer bears, so with turns 40 ms apart its uplink stays mostly idle. We take the 0.40 above for that: without the limit on relaying it is 0.44.

@@ -44,6 +44,21 @@ TEST(ALargeNetwork, ThatLosesHalfOfItsCoresDoesNoMoreWorkForThatAndRecovers) {
   EXPECT_LT(slowest_ms, to_milliseconds(2 * record.scenario.round_trip_max()));
 }
 
+// The hosts are about as late as they tolerate, and now and then more, whatever they take in.
+TEST(ACrowdedMachine, CarriesAllOfALightLoad) {
+  const auto network = scenario::parse(R"(
+      name = "crowded"
+      seed = 1
+      warmup_s = 10
+      measure_s = 60
+      network = { regions = ["a"], rtt_ms = [[60]] }
+      load = { batch_bytes = [3000, 3000] }
+      sites = [{ count = 7, region = "a", uplink_mbit = 40, downlink_mbit = 80, offered_mb_s = 0.04 }])");
+  const Figures figures = score(play(network.value(), {.threads = 2, .crowded = 40ms}));
+  EXPECT_EQ(figures["violations"], 0);
+  EXPECT_GT(figures["share_of_optimum"], 0.9);
+}
+
 // Other programs make every turn late. The last member misses 30 s of a flood.
 TEST(ACrowdedMachine, LetsAMemberThatIsFarBehindCatchUpWithAFlood) {
 #ifdef __SANITIZE_ADDRESS__

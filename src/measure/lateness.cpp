@@ -17,6 +17,11 @@ constexpr Duration kStoringMemory = 2s;  // a slow disk stores nothing in most s
 
 }  // namespace
 
+void Lateness::on_read(Duration waited) {
+  span_.longest = std::max(span_.longest, waited);
+  reading_least_ = std::clamp<Duration>(waited, 0s, reading_least_.value_or(Duration::max()));
+}
+
 void Lateness::on_stored(Duration waited, Instant now) {
   span_.storing = std::clamp<Duration>(waited, 0s, span_.storing.value_or(Duration::max()));
   stored_at_ = now;
@@ -34,6 +39,7 @@ bool Lateness::poll(Instant now) {
   if (!span.storing) storing_ = 0s;
   usual_ += (std::min(span.longest, before_.longest) + storing_ - usual_) / kSpansToFollow;
   standing_ = std::min(standing_.value_or(usual_), usual_);
+  storing_least_ = std::min(storing_least_.value_or(storing_), storing_);
 
   const Duration credible = std::max(before_.longest, worst_ + worst_ / 2 + kFirstStep);
   const Duration faded = worst_ - std::max(worst_ / kSpansToFade, (worst_ - kLong) / kSpansToFadeIfLong);
@@ -42,6 +48,12 @@ bool Lateness::poll(Instant now) {
   return true;
 }
 
-Duration Lateness::take_standing() { return std::exchange(standing_, std::nullopt).value_or(usual_); }
+Lateness::Standing Lateness::take_standing() {
+  const Duration wait = std::exchange(standing_, std::nullopt).value_or(usual_);
+  const Duration reading = std::exchange(reading_least_, std::nullopt).value_or(0s);
+  // A block waits for a core too.
+  const Duration storing = std::exchange(storing_least_, std::nullopt).value_or(storing_) - worst_;
+  return {.wait = wait, .backlog = std::min(wait, reading + std::max<Duration>(storing, 0s))};
+}
 
 }  // namespace tallyrun::measure

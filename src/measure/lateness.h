@@ -11,16 +11,23 @@ namespace tallyrun::measure {
 
 class Lateness {
  public:
-  void on_read(Duration waited) { span_.longest = std::max(span_.longest, waited); }
+  void on_read(Duration waited);
   void on_stored(Duration waited, Instant now);
   // True if a span has ended, and the figures are new.
   bool poll(Instant now);
 
   // The longest wait of a datagram, on all but the worst occasions. It fades over seconds.
   Duration worst() const { return worst_; }
-  // The wait that has recurred in every span since the last call: the queue that stands, as in CoDel. A pause
-  // shows in only one span, and does not count.
-  Duration take_standing();
+
+  struct Standing {
+    // What has recurred in every span, as in CoDel. A pause shows in only one span, and does not count.
+    Duration wait;
+    // The part of it that is spent behind our own work. A host that only waits for a core then catches up
+    // with everything, so some datagram has hardly waited.
+    Duration backlog;
+  };
+  // Since the last call.
+  Standing take_standing();
 
  private:
   struct Span {
@@ -34,7 +41,7 @@ class Lateness {
   Instant span_ends_ = kLongAgo, stored_at_ = kLongAgo;
   Duration storing_{};
   Duration usual_{}, worst_{};
-  std::optional<Duration> standing_;
+  std::optional<Duration> standing_, reading_least_, storing_least_;
 };
 
 }  // namespace tallyrun::measure

@@ -41,10 +41,33 @@ TEST_F(AHost, HasAStandingQueueOnlyIfItWasLateThroughout) {
   run(1s, 40ms);
   lateness_.take_standing();
   run(1s, 40ms);
-  EXPECT_GT(lateness_.take_standing(), 38ms);
+  EXPECT_GT(lateness_.take_standing().wait, 38ms);
   run(1s, 0s);
   run(1s, 40ms);
-  EXPECT_LT(lateness_.take_standing(), 1ms);
+  EXPECT_LT(lateness_.take_standing().wait, 1ms);
+}
+
+TEST_F(AHost, HasABacklogOnlyIfItNeverCatchesUp) {
+  run(2s, 200ms);
+  lateness_.take_standing();
+  run(1s, 200ms);
+  EXPECT_EQ(lateness_.take_standing().backlog, 0s);
+  for (int i = 0; i < 100; ++i) read(200ms, 10ms);
+  EXPECT_GT(lateness_.take_standing().backlog, 198ms);
+}
+
+TEST_F(AHost, HasABacklogOfBlocksAsFarAsTheyWaitLongerThanForACore) {
+  const auto backlog_at = [&](Duration storing) {
+    Duration backlog;
+    for (int i = 0; i < 40; ++i) {
+      lateness_.on_stored(storing, now_);
+      run(50ms, 200ms);
+      backlog = lateness_.take_standing().backlog;
+    }
+    return backlog;
+  };
+  EXPECT_EQ(backlog_at(200ms), 0s);
+  EXPECT_EQ(backlog_at(500ms), 300ms);
 }
 
 }  // namespace

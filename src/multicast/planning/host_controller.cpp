@@ -87,7 +87,7 @@ void HostController::judge(std::uint64_t received_bytes, Instant now) {
   const auto rate = [&](std::uint64_t bytes) { return Rate::of(static_cast<double>(bytes), span); };
   const Rate received = rate(received_bytes - std::exchange(received_bytes_, received_bytes));
   const Rate stored = rate(std::exchange(stored_bytes_, 0));
-  const Duration standing = lateness_.take_standing();
+  const auto [standing, backlog] = lateness_.take_standing();
 
   const Report& own = context_.report;
   constexpr double kOutputMin = 0.15, kIntakeMin = 0.001;  // of the links
@@ -97,7 +97,8 @@ void HostController::judge(std::uint64_t received_bytes, Instant now) {
       scaled(Timing::lateness_tolerated(), 1 / stretch_for(timing.lateness_of_hubs, kStretchMax));
   output_.follow({span, standing, own.uplink_used, std::min(output_.rate(), own.uplink_used * kAboveUse)},
                  {tolerated, timing.news_delay(), own.uplink * kOutputMin, own.uplink});
-  intake_.follow({span, standing, received, stored},
+  // Taking in less shortens only a queue of what we took in, and nobody can make up for it.
+  intake_.follow({span, backlog, received, stored},
                  {Timing::lateness_harmful(), timing.news_delay(), own.downlink * kIntakeMin, own.downlink});
 }
 

@@ -5,7 +5,7 @@
 //   2. It saves work: turns, rounds and blocks grow, so that there are fewer.
 //   3. Its retries draw on a budget (state/retry_budget.h).
 //   4. It relays less, which others can make up for.
-//   5. It takes in less, which slows every origin.
+//   5. If it no longer keeps up, it takes in less, which slows every origin.
 //
 // The last two are taken back if they do not help (host_limit.h).
 // Rounds, blocks and retries cost their receivers, so those also follow the lateness that most hubs report.

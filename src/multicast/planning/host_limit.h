@@ -14,7 +14,7 @@ class HostLimit {
   // What the host did in one heartbeat.
   struct Reading {
     Duration span;
-    Duration standing;  // see measure::Lateness
+    Duration standing;  // the wait that this limit is to cure; see measure::Lateness
     Rate offered, passed;
   };
   struct Tuning {
