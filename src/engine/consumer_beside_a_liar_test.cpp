@@ -86,6 +86,34 @@ TEST_F(ConsumerBesideALiar, IsNotForgottenIfOneKeeperIsWipedAndTheOtherLies) {
   EXPECT_TRUE(absl::IsFailedPrecondition(network.resume(0, "ledger").status()));
 }
 
+// After a loss of power m0 needs three witnesses, and m3 is none. The liar answers truly, and then passes m0
+// a note that was meant for another member.
+TEST_F(ConsumerBesideALiar, IsNotDoubtedForANoteThatAnswersAnotherStart) {
+  network.start_all();
+  ASSERT_TRUE(network.commit(0, "ledger", {}).ok());
+  network.run(3s);
+  turn_hostile();
+  network.kill(0);
+  network.node(0).slate.clear();
+  network.wipe(3);
+  ledger::Incarnation claimed = 0;
+  network.node(4).on_liar_polled = [&](const multicast::Actions& actions) {
+    for (const auto& [peer, text] : actions.notes) {
+      const std::optional<custody::Note> heard = custody::parse_note(text);
+      if (index_of(peer) == 0 && heard && heard->claim) claimed = heard->claim->incarnation;
+    }
+  };
+  network.start(0);
+  network.run(3s);
+  network.tell(4, 0, {.promised = claimed, .answer = custody::Answer{.intact = true}});
+  network.run(1s);
+  network.tell(4, 0, {.promised = 7, .answer = custody::Answer{}});
+  network.run(1s);
+  network.start(3);
+  ASSERT_TRUE(network.run_until_serving(0));
+  EXPECT_TRUE(absl::IsNotFound(network.resume(0, "another").status()));
+}
+
 TEST_F(ConsumerBesideALiar, IsToldOfAHiddenFloorHoweverManyDisksAreLostInTurn) {
   sign_hidden_floor();
   claim_released(1);

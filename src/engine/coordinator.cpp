@@ -212,10 +212,10 @@ void Coordinator::on_note(MemberId peer, const custody::Note& note, Instant now)
   parts_.floor_fetcher.on_heard_of(context_.self, note.floor_held, peer, now);
   parts_.voter.on_note(peer, note, now);
   parts_.startup.on_note(peer, note, now);
-  if (!service_.has_begun()) parts_.recollection.on_note(peer, note);
-  if (parts_.recollection.take_rumour()) parts_.doubt_holds({custody::kAnyConsumer}, now);
   // A note that does not know of this start may be older than what was delivered before it.
   const bool is_fresh = note.promised == parts_.startup.incarnation();
+  if (!service_.has_begun()) parts_.recollection.on_note(peer, note, is_fresh);
+  if (parts_.recollection.take_rumour()) parts_.doubt_holds({custody::kAnyConsumer}, now);
   parts_.incarnation_ends.on_note(peer, note, (is_fresh || note.claim) && parts_.agreement.is_current(now),
                                   now);
   if (note.saved && is_fresh) parts_.feed.on_announced(peer, *note.saved);
@@ -225,6 +225,7 @@ void Coordinator::on_note(MemberId peer, const custody::Note& note, Instant now)
 
 void Coordinator::on_growth(MemberId origin, const ledger::Tip& end) {
   parts_.ages.on_end(origin, end.height);
+  parts_.retrieval.on_growth(origin, end);
   if (origin != context_.self) parts_.syncer.on_growth(origin);
 }
 

@@ -234,6 +234,18 @@ TEST_F(ClosedAhead, ReadersAreToldOfAnEndThatNobodySuppliesUntilTheGovernorsShor
   EXPECT_TRUE(absl::IsNotFound(network.read(1, 4).status()));
 }
 
+TEST_F(ClosedAhead, IsNoLongerCalledIncompleteFromTheMomentThatItsEndHasCome) {
+  begin(24h);
+  const History named = extend({}, {"a"});
+  close_at(named.tip);
+  expect_told_that_it_is_incomplete(0, "has supplied more");
+
+  answer_with(named);
+  ASSERT_TRUE(network.run_until([&] { return stream_at(0).tip == named.tip; }));
+  network.run(5ms);  // for the write's completion
+  EXPECT_FALSE(stream_at(0).incomplete);
+}
+
 TEST_F(ClosedAhead, ReadersAreToldIfWhatTheyHaveReadDoesNotLeadThere) {
   begin(24h);
   hand(kHonest, extend({}, {"pay m0"}));

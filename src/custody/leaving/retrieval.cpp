@@ -79,6 +79,13 @@ void Retrieval::follow(MemberId origin, Instant now) {
   feed_.set(origin, &Feed::Stream::incomplete, std::move(text));
 }
 
+// The complaint was about another copy, and readers must not be told it until the next tick.
+void Retrieval::on_growth(MemberId origin, const ledger::Tip& end) {
+  const auto found = searches_.find(origin);
+  if (found != searches_.end() && found->second.held != end)
+    feed_.set(origin, &Feed::Stream::incomplete, std::nullopt);
+}
+
 Duration Retrieval::patience(std::size_t bytes_arrived) const {
   return context_.periods.lease() *
          (kLeasesOfArrivals + static_cast<int>(bytes_arrived / kBytesThatBuyALease));

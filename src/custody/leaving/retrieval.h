@@ -28,6 +28,7 @@ class Retrieval {
 
   void on_part(MemberId former, const TailPart& part, Instant now);
   void on_chain_reply(MemberId peer, const ChainReply& reply);
+  void on_growth(MemberId origin, const ledger::Tip& end);
   void tick(Instant now);
 
  private:

@@ -2,9 +2,11 @@
 
 namespace tallyrun::custody {
 
-void Recollection::on_note(MemberId peer, const Note& note) {
+void Recollection::on_note(MemberId peer, const Note& note, bool is_fresh) {
   if (!note.answer) return;
   Testimony& testimony = testimonies_[peer];
+  if (testimony.is_fresh && !is_fresh) return;
+  testimony.is_fresh = is_fresh;
   testimony.intact = note.answer->intact;
   if (std::exchange(testimony.kept, note.kept) == note.kept) return;
   testimony.is_believed = !note.kept || believe(*note.kept);

@@ -15,7 +15,8 @@ class Recollection {
  public:
   Recollection(const Context& context, const OwnMemory& disk) : context_{context}, on_disk_{disk.counter} {}
 
-  void on_note(MemberId peer, const Note& note);
+  // `is_fresh`: it answers this start. No other note takes back what such a one has said.
+  void on_note(MemberId peer, const Note& note, bool is_fresh);
   // With kAnyConsumer, if there may have been others.
   std::set<ConsumerTag> consumers() const;
   // False if all who knew of a later commit than the disk's may have lost their memory, or have left.
@@ -26,7 +27,7 @@ class Recollection {
  private:
   struct Testimony {
     std::optional<Attestation> kept;
-    bool is_believed = true, intact = false;
+    bool is_believed = true, intact = false, is_fresh = false;
   };
 
   bool believe(const Attestation& attestation);
