@@ -23,3 +23,17 @@ Three siblings:
 **Cost.** One more method for operators. The commands take a heartbeat longer, and a lease if a member stays ahead or does not answer.
 The answers are unsigned, so a liar can make the governors use `--shorten`; so does a stream that has forked, unless it is to be trimmed.
 What only silent members hold is still left out, with a warning. `--trim` would erase that, so beside a silent member it takes `--shorten` too.
+
+## What the fix had missed
+
+**Found by** a tester of the fix, on real processes.
+
+- **`close --trim` moved an end on and erased the new batches in one step**, before any other member could take them. It now refuses, also with `--shorten` unless the stream is trimmed already. Test: `Erasure.IsNotOrdered…`.
+- **`overrule` put one side's order to trim on the other's later end**, which erased a batch that neither had meant. It now carries no such order. Test: `Erasure.IsNeverCarriedOver`.
+- **A dropped order still counted as a floor**, and no stream can go on from that: a node that began anew never got the batches beyond it. It now counts only while the roster in force has one. Test: `DroppedTrim.…`.
+- **A shorter history passed for a copy that lags**, so `close` hid batches that a majority held. Such a member is now asked about the block at which its copy should end. Test: `Census.TellsAShorterHistory…`.
+- **A repeated `retire-keys` asked nobody**, named a block of a dead history, and so halted a healthy member. Now it asks, and so does `ratify`. Test: `Naming.MovesNoRetirementOn…`.
+- **No command heeded what the node itself knew**: a fork, a dispute, damage, or a rival roster. All go through one check now. Test: `Naming.TakesNoBlockBesideAConflict…`.
+
+**Cost.** More cases take `--shorten`, or a second roster. After `overrule`, nodes may fetch a stream again that is then trimmed once more.
+A stream that is closed at a damaged copy all the same, or whose only copy is damaged later, can still stop untold at a node most of whose peers have that copy.

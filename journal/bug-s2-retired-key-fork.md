@@ -64,7 +64,17 @@ The `Retirement` stories, `Revocation.IsLiftedOnlyForTheBlocksThatTheGovernorsHa
   Test: `Retirement.IsMovedOnAtANodeThatIsNotReadyButHasMore`, on real nodes.
 - **The other members' readers were not told** of that stop, nor of one at a block whose key only a void roster had listed. Such a block looks like a relay's garbage. After a lease `dead_ends` asks the origin for its
   seal, and if no key stands for that, readers get `INVALID` and the log names the remedy. That costs a question in a lease for each stream that is stuck. Test: `Retirement.ThatComesTooEarly…`.
-- **They still were not told if the origin was gone** or on an empty disk, as after a lost key; a tester of the operator's tools found that. If the origin leaves the question unanswered for a lease, a peer's block
-  under a retired key now counts. So a member that has stolen that key can have a stream reported as `INVALID`, with its own name, while the origin is away. Test: `Retirement.ThatComesTooEarlyIsToldThoughTheOriginIsGone`.
+- **They still were not told if the origin was gone** or on an empty disk, as after a lost key; a tester of the operator's tools found that. If the origin leaves the question unanswered for a lease, a block
+  under a retired key now counts that a weak quorum shows. So it does at an origin on an empty disk, which went on recovering without a word; a tester of the fix found that. Tests: `EarlyRetirement.…`.
 - **Only the latest retirement could be moved.** If a member whose key was retired too early rotated again, `retire-keys` changed nothing, and its saved batch reached nobody. Proposed again, it now moves them all.
   Test: `RetiringKeys.AgainMovesThemAll…`.
+
+## A lone holder
+
+**Found by** a second reader of the fix.
+
+At first one peer's block was enough. So a member that had stolen the retired key could have readers told `INVALID` of an honest stream while its origin was away, where [the guarantees](../docs/guarantees.md) allow it only an alarm and a delay.
+It now takes a weak quorum. Test: `EarlyRetirement.OnOneMembersWordIsOnlyAnAlarm`.
+
+That leaves an honest lone holder, which sends just what such a thief sends. Every node logs its name and the remedy, and its own readers get `DISPUTED`; the others' readers wait untold.
+No rule can tell the two apart, and we chose the wait over the false report. `KnownIssueOfALoneHolder` shows it.

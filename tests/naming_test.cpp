@@ -45,6 +45,24 @@ class Naming : public testing::Test {
     network_.configure(member, [&](node::Config& config) { config.roster = network_.edited_roster(); });
     network_.start(member);
   }
+  // To the copy of a node that is stopped. Returns the tip before it.
+  ledger::Tip add_block_without_batches(std::size_t member) {
+    const node::Config& config = network_.member(member).config;
+    const ledger::NetworkId id = ledger::read_roster_file(config.roster)->network;
+    auto archive = store::Archive::open(store::posix_file_system(), {.owner = {id, member_at(member)},
+                                                                     .origin_directory = config.origin_log,
+                                                                     .replica_directory = config.replicas})
+                       .value();
+    const ledger::Tip read = archive->extent(MemberId{3}).end;
+    const ledger::BlockHeader last = archive->read_block(MemberId{3}, read.height)->header;
+    const ledger::SigningKey key =
+        ledger::read_key_file(network_.directory() / "node3" / "member.key").value();
+    EXPECT_EQ(
+        archive->append(ledger::seal_block({id, MemberId{3}, last.incarnation}, read, {}, key, last.terms)),
+        absl::OkStatus());
+    EXPECT_EQ(archive->sync(store::Store::kReplicas), absl::OkStatus());
+    return read;
+  }
   ledger::Member proposed() const {
     return *node::read_proposal(network_.proposal()).value().find_present_or_former(MemberId{3});
   }
@@ -131,6 +149,41 @@ TEST_F(Naming, DoesNotEndAStreamAtANodeThatFollowsARival) {
   expect_refused(0, {"close", "node3"}, "follows a rival");
 }
 
+// The copy of node0 gets a block that the others' copies contradict.
+TEST_F(Naming, MovesNoRetirementOnToAHistoryThatTheOthersDoNotHave) {
+  submit("all", "one");
+  network_.stop(0, SIGTERM);
+  submit("majority", "two");
+  network_.stop(3, SIGKILL);
+  add_block_without_batches(0);
+  ASSERT_EQ(network_.roster({"propose"}).exit_code, 0);
+  ledger::Roster draft = node::read_proposal(network_.proposal()).value();
+  draft.members[3].retired_keys = {{ledger::SigningKey{ledger::Seed{1}}.public_key()}};
+  ASSERT_EQ(node::write_proposal(network_.proposal(), draft), absl::OkStatus());
+  network_.start(0);
+
+  expect_refused(0, {"retire-keys", "node3", "--amend"}, "another history");
+  ASSERT_TRUE(eventually([&] { return network_.api(0).status()->members(3).forked(); }));
+  expect_refused(0, {"ratify", "node3", "producer", "--amend"}, "has forked");
+}
+
+// The rival may have let node3 go on saving.
+TEST_F(Naming, TakesNoBlockBesideAConflictUnlessTheGovernorsInsist) {
+  ASSERT_EQ(network_.roster({"set", "node0", "--weight", "2"}).exit_code, 0);
+  ledger::Roster rival = node::read_proposal(network_.proposal()).value();
+  std::filesystem::remove(network_.proposal());
+  ASSERT_EQ(network_.roster({"revoke-producer", "node3", "producer"}).exit_code, 0);
+  change({"remove", "node3", "--amend"});
+  for (const std::size_t governor : {0, 1})
+    rival.sign(ledger::read_key_file(network_.governor_key(governor)).value());
+  ASSERT_FALSE(network_.api(0).apply_roster(ledger::to_toml(rival)).ok());
+  ASSERT_TRUE(eventually([&] { return network_.api(0).status()->roster_conflict(); }));
+
+  expect_refused(0, {"close", "node3", "--trim"}, "a rival roster");
+  expect_refused(0, {"ratify", "node3", "producer"}, "a rival roster");
+  EXPECT_THAT(insist(0, {"close", "node3", "--shorten"}).output, HasSubstr("a rival roster"));
+}
+
 // No member could trace the way back from that block, so the one before it would not pass either.
 TEST_F(Naming, RatifiesNoBlockBeyondTheEnd) {
   submit("all", "one");
@@ -159,20 +212,7 @@ TEST_F(Naming, NamesTheLastBlockWithBatchesIfAHostileOriginHasSignedOneWithout) 
   network_.stop(3, SIGKILL);
   change({"remove", "node3"});
   network_.stop(0, SIGTERM);
-  const ledger::NetworkId id = ledger::read_roster_file(network_.edited_roster())->network;
-  const node::Config& config = network_.member(0).config;
-  auto archive = store::Archive::open(store::posix_file_system(), {.owner = {id, MemberId{0}},
-                                                                   .origin_directory = config.origin_log,
-                                                                   .replica_directory = config.replicas})
-                     .value();
-  const ledger::Tip read = archive->extent(MemberId{3}).end;
-  const ledger::BlockHeader last = archive->read_block(MemberId{3}, read.height)->header;
-  const ledger::SigningKey key = ledger::read_key_file(network_.directory() / "node3" / "member.key").value();
-  ASSERT_EQ(
-      archive->append(ledger::seal_block({id, MemberId{3}, last.incarnation}, read, {}, key, last.terms)),
-      absl::OkStatus());
-  ASSERT_EQ(archive->sync(store::Store::kReplicas), absl::OkStatus());
-  archive.reset();
+  const ledger::Tip read = add_block_without_batches(0);
   network_.start(0);
 
   insist(0, {"close", "node3"});

@@ -13,6 +13,12 @@ namespace {
 
 using ledger::Roster;
 
+enum class Purpose : std::uint8_t {
+  kToEnd,     // the stream
+  kToRetire,  // a key, whose later blocks then wait
+  kToLetPass  // blocks that wait. Their only holder may not be ready, and any progress will do
+};
+
 // What the node says of itself, and of its copy of the stream.
 struct Copy {
   v1::NodeStatus node;
@@ -97,14 +103,60 @@ std::string names_of(const auto& members, const Roster& draft) {
   return fmt::format("{}", fmt::join(names, ", "));
 }
 
+// Refuses for that reason, or only warns if the governors insist.
+absl::Status object(const std::string& fact, std::string_view advice, bool is_overridden) {
+  if (!is_overridden) return absl::FailedPreconditionError(fmt::format("{}; {}", fact, advice));
+  put("WARNING: {}. That is left out.\n", fact);
+  return absl::OkStatus();
+}
+
+// No copy of a forked stream is whole, and with --trim all of them are to go.
+bool may_leave_out(const Copy& copy, const Naming& naming) {
+  return naming.shorten || (naming.trim && copy.stream.forked());
+}
+
+// What the node itself knows against its copy. That it stops at an invalid block is nothing of the kind: so
+// may every copy, and the members say if theirs do not. And a dispute is what a retirement is moved to end.
+absl::Status check_is_sound(const Copy& copy, const Naming& naming, Purpose purpose) {
+  if (copy.node.roster_conflict()) {
+    TALLYRUN_TRY(object("the node knows of a rival roster, under which the stream may have gone on",
+                        "overrule that first, or leave it out with --shorten", naming.shorten));
+  }
+  if (copy.stream.forked()) {
+    TALLYRUN_TRY(object("the stream has forked, so members may have read another history",
+                        "choose the one that is to stand, and ask a node that has it, with --shorten",
+                        may_leave_out(copy, naming)));
+  }
+  if (copy.stream.disputed() && purpose == Purpose::kToEnd) {
+    TALLYRUN_TRY(object("the node's copy is disputed, so members may have read another history",
+                        "ask another node, or leave that out with --shorten", may_leave_out(copy, naming)));
+  }
+  if (copy.stream.damaged_bytes() > 0 && !naming.trim) {
+    TALLYRUN_TRY(object("the node's copy is damaged, so there may be a part that nobody can supply",
+                        "wait until it is mended, or ask another node, with --shorten if that has less",
+                        naming.shorten));
+  }
+  return absl::OkStatus();
+}
+
 // It cannot wait for everybody: the machine whose key is to be retired may be gone, and any member could keep
 // silent.
 absl::Status check_others(const Copy& copy, const v1::CompareCopiesResponse& others, const Roster& draft,
-                          const Naming& naming) {
+                          const Naming& naming, Purpose purpose) {
   const std::string silent = names_of(others.silent(), draft);
-  if (2 * std::ssize(others.silent()) >= std::ssize(draft.parent.roster->members))
+  if (purpose != Purpose::kToLetPass &&
+      2 * std::ssize(others.silent()) >= std::ssize(draft.parent.roster->members))
     return absl::FailedPreconditionError(
         fmt::format("the node must hear a majority that has its roster, but does not hear {}", silent));
+  for (const auto& [members, what] :
+       {std::pair{&others.ahead(), "more"}, std::pair{&others.astray(), "another history"}}) {
+    if (members->empty()) continue;
+    const bool is_harmless = purpose == Purpose::kToLetPass && members == &others.ahead();
+    TALLYRUN_TRY(object(
+        fmt::format("by their own word, these hold {} of the stream: {}", what, names_of(*members, draft)),
+        "ask one of them, or leave that out with --shorten", is_harmless || may_leave_out(copy, naming)));
+  }
+  // Last, so that this reason for --shorten hides no other.
   if (!silent.empty() && naming.trim && !naming.shorten) {
     return absl::FailedPreconditionError(
         fmt::format("the node does not hear {}, and --trim would erase for good what only they hold; wait "
@@ -116,24 +168,19 @@ absl::Status check_others(const Copy& copy, const v1::CompareCopiesResponse& oth
         "propose this again, at a node that has it.\n",
         silent);
   }
-  for (const auto& [members, what] :
-       {std::pair{&others.ahead(), "more"}, std::pair{&others.astray(), "another history"}}) {
-    if (members->empty()) continue;
-    const std::string fact =
-        fmt::format("by their own word, these hold {} of the stream: {}", what, names_of(*members, draft));
-    // No copy of a forked stream is whole, and all of them are to go.
-    if (!naming.shorten && !(naming.trim && copy.stream.forked()))
-      return absl::FailedPreconditionError(fact + "; ask one of them, or leave that out with --shorten");
-    put("WARNING: {}. That is left out.\n", fact);
-  }
   return absl::OkStatus();
 }
 
-// Shows that the node has all that the members in reach have, and brings the copy's tip up to date.
-absl::Status show_whole(Copy& copy, const Roster& draft, const Naming& naming) {
+// Shows that the copy is fit for the purpose, and brings its tip up to date.
+absl::Status show_fit(Copy& copy, const Roster& draft, const Naming& naming, Purpose purpose) {
   constexpr Duration kTimeout = 3min;  // well over a lease of the largest network
-  TALLYRUN_TRY(check_is_current(copy, draft));
-  TALLYRUN_TRY(check_keeps_up(copy, naming));
+  if (purpose != Purpose::kToLetPass) {
+    TALLYRUN_TRY(check_is_current(copy, draft));
+    TALLYRUN_TRY(check_keeps_up(copy, naming));
+  }
+  TALLYRUN_TRY(check_is_sound(copy, naming, purpose));
+  if (copy.is_own() && draft.find(copy.origin) == nullptr && purpose == Purpose::kToLetPass)
+    return absl::OkStatus();  // a removed member hears nobody
   const absl::StatusOr<client::Node> node = naming.target.connect(kTimeout);
   TALLYRUN_TRY(node);
   const absl::StatusOr<v1::CompareCopiesResponse> others = node->compare_copies(copy.origin);
@@ -141,7 +188,7 @@ absl::Status show_whole(Copy& copy, const Roster& draft, const Naming& naming) {
   const absl::StatusOr<ledger::Tip> tip = rpc::from_message(others->tip());
   TALLYRUN_TRY(tip);
   copy.tip = *tip;
-  return check_others(copy, *others, draft, naming);
+  return check_others(copy, *others, draft, naming, purpose);
 }
 
 // That a copy is longer is not enough: an old disk may end in blocks that were lost, and replaced since. What
@@ -196,7 +243,7 @@ absl::Status close_at(const Copy& copy, Roster& draft, const Naming& naming) {
 
 // A removed member's own node is never ready, and hears nobody. But it may be the only one to have the end.
 // Its disk may be old or empty, so its word can only add to what the members have.
-absl::Status close_at_its_own_node(const Copy& copy, const ledger::Member& member, Roster& draft,
+absl::Status close_at_its_own_node(Copy& copy, const ledger::Member& member, Roster& draft,
                                    const Naming& naming) {
   if (naming.trim)
     return absl::FailedPreconditionError(
@@ -207,6 +254,7 @@ absl::Status close_at_its_own_node(const Copy& copy, const ledger::Member& membe
                     "first, and then move the end on from here, with --amend",
                     member.name));
   }
+  TALLYRUN_TRY(show_fit(copy, draft, naming, Purpose::kToLetPass));
   TALLYRUN_TRY(check_leads_through(copy, member.end->position(), naming));
   put("WARNING: this is the word of {} itself, which may have signed more since its removal. All that leads "
       "to that end will be delivered, as long as its node runs until a member has it.\n",
@@ -218,15 +266,15 @@ absl::Status close_at_its_own_node(const Copy& copy, const ledger::Member& membe
 // node will do that has more: if only the origin has, it is not ready, since nobody stores its stream.
 absl::Status show_fit_for_retirement(Copy& copy, const ledger::Member& member, const Roster& draft,
                                      const Naming& naming) {
-  if (member.keys.size() > 1) return show_whole(copy, draft, naming);
+  if (member.keys.size() > 1) return show_fit(copy, draft, naming, Purpose::kToRetire);
   absl::Status keeps_all;
   bool moves_on = false;
   for (const ledger::RetiredKey& key : member.retired_keys) {
     keeps_all.Update(check_keeps(copy, key.last, naming));
     moves_on |= copy.tip.height > key.last.height;
   }
-  if (keeps_all.ok() && moves_on) return absl::OkStatus();
-  TALLYRUN_TRY(show_whole(copy, draft, naming));
+  if (keeps_all.ok() && moves_on) return show_fit(copy, draft, naming, Purpose::kToLetPass);
+  TALLYRUN_TRY(show_fit(copy, draft, naming, Purpose::kToRetire));
   return naming.shorten ? absl::OkStatus() : keeps_all;
 }
 
@@ -244,7 +292,7 @@ absl::Status close_stream(Roster& draft, const Naming& naming) {
                     (*member)->name));
   }
   if (copy->is_own()) return close_at_its_own_node(*copy, **member, draft, naming);
-  TALLYRUN_TRY(show_whole(*copy, draft, naming));
+  TALLYRUN_TRY(show_fit(*copy, draft, naming, Purpose::kToEnd));
   const std::optional<ledger::StreamEnd>& end = (*member)->end;
   if (end && copy->tip.offset >= end->tip.offset && !naming.shorten)
     TALLYRUN_TRY(check_leads_through(*copy, end->position(), naming));
@@ -259,6 +307,10 @@ absl::Status release(Roster& draft, const Naming& naming) {
     return absl::FailedPreconditionError(fmt::format(
         "{} has not handed over its stream to this node yet; apply `roster leave` first, and see its status",
         naming.member));
+  }
+  if (const absl::Status sound = check_is_sound(*copy, naming, Purpose::kToEnd); !sound.ok()) {
+    return absl::FailedPreconditionError(fmt::format(
+        "{} (that takes `roster remove`, and then `roster close`)", std::string{sound.message()}));
   }
   TALLYRUN_TRY(node::remove_member(draft, naming.member));
   return close_at(*copy, draft, naming);
@@ -285,10 +337,11 @@ absl::Status retire_keys(Roster& draft, const Naming& naming) {
 
 // The node need not be ready, nor have the latest roster: it is often the only one that has those blocks.
 absl::Status ratify(Roster& draft, const Naming& naming) {
-  const absl::StatusOr<Copy> copy = ask_node(draft, naming);
+  absl::StatusOr<Copy> copy = ask_node(draft, naming);
   TALLYRUN_TRY(copy);
   const absl::StatusOr<const ledger::Member*> member = origin_of(*copy, draft);
   TALLYRUN_TRY(member);
+  TALLYRUN_TRY(show_fit(*copy, draft, naming, Purpose::kToLetPass));
   for (const ledger::Producer& producer : (*member)->producers) {
     if (producer.name == naming.producer && !naming.shorten)
       TALLYRUN_TRY(check_keeps(*copy, producer.ratified, naming));

@@ -1,8 +1,9 @@
 // The changes that name a block of a stream, where one node's copy ends.
 //
-// A block that is named too early hides what follows. So each of them shows that the copy leads through what
-// the roster names already and, if it ends a stream or a key's use, that no member in reach holds more or
-// another history. Only `--shorten` does without that.
+// A block that is named too early hides what follows. One of a dead history halts the living one. So each of
+// them shows that the node knows nothing against its copy, that the copy leads through what the roster names
+// already, and that no member in reach holds another history or, if it ends a stream or a key's use, more. A
+// leaver's hand-over shows the last two. Only `--shorten` does without that.
 #pragma once
 
 #include "cli/target.h"

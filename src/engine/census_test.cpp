@@ -60,6 +60,19 @@ TEST_F(Census, NamesWhoHoldsAnotherHistoryOfTheSameLength) {
   EXPECT_THAT(compare().astray, ElementsAre(member_at(2)));
 }
 
+TEST_F(Census, TellsAShorterHistoryFromACopyThatLags) {
+  begin(1h);
+  network.passes = [](std::size_t, std::size_t, ByteView datagram) { return !carries_chunk(datagram); };
+  hand({0}, extend({}, {"a", "b"}));
+  hand({1}, extend({}, {"a"}));
+  hand({2}, extend({}, {"c"}));
+  hand({3}, extend({}, {"longer"}));
+  remove_origin();
+  const custody::Copies copies = compare();
+  EXPECT_THAT(copies.astray, ElementsAre(member_at(2), member_at(3)));
+  EXPECT_THAT(copies.silent, IsEmpty());
+}
+
 // The origin may still be saving with its help.
 TEST_F(Census, DoesNotCountAMemberThatLacksTheRoster) {
   begin(1h);

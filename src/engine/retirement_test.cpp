@@ -1,4 +1,5 @@
 // m4 gets a new key, and the governors retire its first.
+#include "base/known_issue.h"
 #include "custody/talking/rosters.h"
 #include "engine/test_hostile_origin.h"
 
@@ -312,21 +313,62 @@ TEST_F(Retirement, ThatComesTooEarlyIsToldToTheReadersOfThoseWhoLackTheRest) {
   EXPECT_THAT(network.read_all(0).faults, testing::IsEmpty());
 }
 
-TEST_F(Retirement, ThatComesTooEarlyIsToldThoughTheOriginIsGone) {
-  network.start_all();
-  network.save(4, 1, "a");
-  ASSERT_TRUE(network.run_until_read(kHonest, 4, {"a"}));
-  network.isolate({0, 4});
-  network.save(4, 2, "b");
-  ASSERT_TRUE(network.run_until_read({0}, 4, {"a", "b"}));
-  network.kill(4);
-  retire_at(stream_at(1).tip);
-  network.heal();
-  for (const std::size_t member : {1, 2, 3})
+// m4's machine is lost, and its key is retired before a batch that only some have.
+class EarlyRetirement : public Retirement {
+ protected:
+  void lose_origin(const Members& holders) {
+    network.start_all();
+    network.save(4, 1, "a");
+    ASSERT_TRUE(network.run_until_read(kHonest, 4, {"a"}));
+    Members side = holders;
+    side.push_back(4);
+    network.isolate(side);
+    network.save(4, 2, "b");
+    ASSERT_TRUE(network.run_until_read(holders, 4, {"a", "b"}));
+    network.kill(4);
+    retire_at(stream_at(1).tip);
+    network.heal();
+  }
+};
+
+TEST_F(EarlyRetirement, IsToldThoughTheOriginIsGone) {
+  lose_origin({0, 2});
+  for (const std::size_t member : {1, 3})
     ASSERT_TRUE(network.run_until([&] { return stream_at(member).invalid; })) << member;
 
   retire_at(stream_at(0).tip);
   EXPECT_TRUE(network.run_until_read(kHonest, 4, {"a", "b"}));
+}
+
+TEST_F(EarlyRetirement, IsToldByTheOriginThatCannotRecover) {
+  lose_origin({0, 2});
+  network.wipe(4);
+  network.start(4);
+  ASSERT_TRUE(network.run_until([&] { return stream_at(4).invalid; }));
+  EXPECT_THAT(network.node(4).log, HasSubstr("`tallyrun roster retire-keys m4` at the node of"));
+
+  retire_at(stream_at(0).tip);
+  EXPECT_TRUE(network.run_until_read({1, 3, 4}, 4, {"a", "b"}));
+  EXPECT_FALSE(stream_at(4).invalid);
+}
+
+// To the others, m0 is just like a member that has stolen the key.
+TEST_F(EarlyRetirement, OnOneMembersWordIsOnlyAnAlarm) {
+  lose_origin({0});
+  ASSERT_TRUE(run_until_logged(1, "`tallyrun roster retire-keys m4`, at the node of m0"));
+  network.run(60s);
+  EXPECT_THAT(network.read_all(1).faults, testing::IsEmpty());
+  EXPECT_TRUE(are_readers_told(0));
+
+  retire_at(stream_at(0).tip);
+  EXPECT_TRUE(network.run_until_read(kHonest, 4, {"a", "b"}));
+}
+
+using KnownIssueOfALoneHolder = EarlyRetirement;
+
+TEST_F(KnownIssueOfALoneHolder, TheOthersReadersAreToldThatTheStreamWaits) {
+  lose_origin({0});
+  EXPECTED_TO_FAIL(EXPECT_TRUE(network.run_until([&] { return !network.read_all(1).faults.empty(); })));
 }
 
 TEST(RetirementBetweenTwo, AtABlockThatIsLostLetsTheOriginRecoverTheRest) {

@@ -208,6 +208,32 @@ TEST(VoidTrim, IsUndoneFromTheRemovedMembersOwnLog) {
   EXPECT_TRUE(network.run_until_read_to_end({0, 1}, 2, {"a"}));
 }
 
+// The winner of a conflict had ordered it, and the roster that overrules ends the stream at the loser's
+// block.
+TEST(DroppedTrim, KeepsNoNodeFromTheBatchesBeyondIt) {
+  TestNetwork network{3};
+  network.start_all();
+  network.save(2, 1, "a");
+  ASSERT_TRUE(network.run_until_read({0, 1}, 2, {"a"}));
+  const ledger::Tip early = network.status(0).streams.at(2).tip;
+  network.kill(1);
+  network.save(2, 2, "b");
+  ASSERT_TRUE(network.run_until_read({0}, 2, {"a", "b"}));
+  ledger::Roster next = *network.roster;
+  next.former_members = {next.members.back()};
+  next.members.pop_back();
+  next.former_members[0].end = {early, /*trimmed=*/true};
+  ledger::Roster settled = ledger::child_of(network.enact(next));
+  settled.former_members[0].end = {network.status(0).streams.at(2).tip};
+  ++settled.version;
+  settled.sign(test_key(0, kGovernorKey));
+  network.roster = std::make_shared<ledger::Roster>(settled);
+  ASSERT_TRUE(network[0].set_roster(network.roster, network.now).ok());
+  network.start(1);
+  network.run(30s);
+  EXPECT_TRUE(network.run_until_read_to_end({0, 1}, 2, {"a", "b"}));
+}
+
 // m0's named consumer keeps its copy. The others, and the origin, trim at a floor that a void roster sets.
 TEST(VoidFloor, IsTakenBackAndWhatLiesAboveItIsKept) {
   TestNetwork network{4};

@@ -43,13 +43,21 @@ bool has_key_of_another(const Member& member, const ledger::Roster& draft) {
       draft.everybody(), [&](const Member* it) { return it->id != member.id && it->has_had(member.key()); });
 }
 
+// It cannot be undone, and those who ordered it knew only their own side.
+std::optional<ledger::StreamEnd> without_erasure(std::optional<ledger::StreamEnd> end) {
+  if (end) end->trimmed = false;
+  return end;
+}
+
+Member without_erasure(Member member) {
+  member.end = without_erasure(member.end);
+  return member;
+}
+
 // The other side may have delivered all that it has named since they parted.
 void carry_later_blocks(Member& ours, const Member& theirs, const Member& shared) {
-  if (theirs.end && theirs.end != shared.end && ours.end && theirs.end->tip.offset > ours.end->tip.offset) {
-    const bool was_trimmed = ours.end->trimmed;
-    ours.end = theirs.end;
-    ours.end->trimmed |= was_trimmed;
-  }
+  if (theirs.end && theirs.end != shared.end && ours.end && theirs.end->tip.offset > ours.end->tip.offset)
+    ours.end = without_erasure(theirs.end);
   for (const ledger::RetiredKey& their : theirs.retired_keys) {
     const auto our = std::ranges::find(ours.retired_keys, their.key, &ledger::RetiredKey::key);
     if (their.last.height > our->last.height && std::ranges::count(shared.retired_keys, their) == 0)
@@ -61,7 +69,7 @@ void carry_later_blocks(Member& ours, const Member& theirs, const Member& shared
 // other's.
 void carry_end(Member& ours, const Member& theirs, bool was_member_of_both) {
   if (was_member_of_both && !(ours.end && theirs.end)) return ours.end.reset();
-  if (!ours.end) ours.end = theirs.end;
+  if (!ours.end) ours.end = without_erasure(theirs.end);
 }
 
 // The other side went by the highest of its chain, and what lies below that may be gone.
@@ -135,7 +143,7 @@ absl::Status carry_over(ledger::Roster& draft, const ledger::Roster& rival) {
     TALLYRUN_TRY(carry_over(draft, *rival.parent.roster));
     for (const Member* theirs : rival.everybody()) {
       if (draft.find_present_or_former(theirs->id)) continue;
-      Member& ours = draft.former_members.emplace_back(*theirs);
+      Member& ours = draft.former_members.emplace_back(without_erasure(*theirs));
       if (has_key_of_another(ours, draft)) disown_keys(ours, draft.network);
     }
     draft.sort();
@@ -150,7 +158,7 @@ absl::Status carry_over(ledger::Roster& draft, const ledger::Roster& rival) {
   for (const Member& member : draft.former_members) former.insert(member.id);
   const ledger::Roster& shared = *ledger::common_ancestor(rival, draft);
   for (const Member* theirs : rival.everybody()) {
-    Member& ours = all.try_emplace(theirs->id, *theirs).first->second;
+    Member& ours = all.try_emplace(theirs->id, without_erasure(*theirs)).first->second;
     // If each branch gave the id to another newcomer, nobody can go on with it. What either has saved stays
     // valid.
     const bool is_another = ours.name != theirs->name;

@@ -347,6 +347,52 @@ TEST(Overruling, DoesNotKeepAnEndThatOneSideNamedWhileTheOtherLetTheMemberSave) 
   EXPECT_TRUE(end_after(closed, founded));
 }
 
+// Both sides have removed west, and name ends of its stream.
+class Erasure : public testing::Test {
+ protected:
+  static constexpr MemberId kWest{1};
+  static constexpr ledger::Tip kEarly{100, 1, 2, {1}}, kLate{200, 2, 3, {2}};
+
+  void SetUp() override {
+    Roster first{.governance = ledger::with_default_quorums({{"governor", key_of("governor").public_key()}})};
+    ASSERT_TRUE(join(first, "east").ok() && join(first, "west").ok());
+    removed = edited(enact(first), [](Roster& it) { return remove_member(it, "west"); });
+  }
+  Shared closed(const ledger::Tip& tip, bool trimmed) const {
+    return edited(removed, [&](Roster& it) { return close_stream(it, kWest, {tip, trimmed}, false); });
+  }
+
+  Shared removed;
+};
+
+TEST_F(Erasure, IsNotOrderedByTheRosterThatMovesTheEndOn) {
+  for (const bool may_shorten : {false, true}) {
+    Roster draft = ledger::child_of(closed(kEarly, false));
+    EXPECT_FALSE(close_stream(draft, kWest, {kLate, true}, may_shorten).ok());
+    EXPECT_TRUE(close_stream(draft, kWest, {kLate, false}, may_shorten).ok());
+    EXPECT_FALSE(close_stream(draft, kWest, {kLate, true}, may_shorten).ok());
+
+    draft = ledger::child_of(closed(kEarly, true));
+    EXPECT_EQ(close_stream(draft, kWest, {kLate, true}, may_shorten).ok(), may_shorten);
+  }
+  Roster draft = ledger::child_of(closed(kLate, false));
+  EXPECT_TRUE(close_stream(draft, kWest, {kLate, true}, false).ok());
+}
+
+TEST_F(Erasure, IsNeverCarriedOver) {
+  const auto end_after = [](const Shared& ours, const Shared& theirs) {
+    return edited(ours, [&](Roster& it) { return skip_past(it, *theirs), carry_over(it, *theirs); })
+        ->former_members.at(0)
+        .end;
+  };
+  const Shared open = edited(removed, [](Roster& it) { return change_member(it, "east", {.weight = 2}); });
+  const ledger::StreamEnd kept{kLate, false}, erased{kLate, true};
+  EXPECT_EQ(end_after(closed(kEarly, true), closed(kLate, false)), kept);
+  EXPECT_EQ(end_after(closed(kEarly, false), closed(kLate, true)), kept);
+  EXPECT_EQ(end_after(open, closed(kLate, true)), kept);
+  EXPECT_EQ(end_after(closed(kLate, true), closed(kEarly, false)), erased) << "the winner's own stays";
+}
+
 TEST(Overruling, KeepsWhatAVoidRostersProducerHasSignedAndLetsItSignNoMore) {
   Roster first{.governance = ledger::with_default_quorums({{"governor", key_of("governor").public_key()}})};
   ASSERT_TRUE(join(first, "east").ok());

@@ -19,6 +19,21 @@ absl::StatusOr<Named*> find_named(std::vector<Named>& all, std::string_view kind
 // The draft is not constant, so neither is what was found in it.
 ledger::Member* to_edit(const ledger::Member* member) { return const_cast<ledger::Member*>(member); }
 
+// No member could take what lies beyond the end in force, so nobody can have waited for its readers. Of a
+// stream that is erased already, the rest can only be given up too.
+absl::Status check_erases_nothing_new(const ledger::Roster& draft, MemberId former,
+                                      const ledger::StreamEnd& end, bool may_shorten) {
+  const ledger::Member* const before =
+      draft.parent.roster ? draft.parent.roster->find_present_or_former(former) : nullptr;
+  if (!end.trimmed || before == nullptr || !before->end || end.tip.offset <= before->end->tip.offset ||
+      (before->end->trimmed && may_shorten))
+    return absl::OkStatus();
+  return absl::FailedPreconditionError(fmt::format(
+      "--trim would erase what lies beyond the stream's end, which the other members could not take; {}",
+      before->end->trimmed ? "give that up with --shorten"
+                           : "close the stream without it, and trim in a later roster"));
+}
+
 }  // namespace
 
 absl::Status add_member(ledger::Roster& roster, ledger::Member entry) {
@@ -63,6 +78,7 @@ absl::Status close_stream(ledger::Roster& roster, MemberId former, const ledger:
     // A node that began at the trimmed end lacks the state against which later blocks are judged.
     if (member.end && member.end->trimmed && !end.trimmed)
       return absl::FailedPreconditionError("the stream is trimmed already; close it again only with --trim");
+    TALLYRUN_TRY(check_erases_nothing_new(roster, former, end, may_shorten));
     member.end = end;
     return absl::OkStatus();
   }

@@ -2,7 +2,9 @@
 //
 // Nothing that a node knows of itself shows that its copy is whole: the next block may be barred here, or
 // large and slow, or have reached only some. So each member's first answer counts, and the node gets a lease
-// to catch up with it. The answers are unsigned, and decide nothing: they are for people to read.
+// to catch up with it. A shorter copy may lag or be of another history, so its holder is then asked about
+// the block at which it should end. The answers are unsigned, and decide nothing: they are for people to
+// read.
 #pragma once
 
 #include <list>
@@ -26,7 +28,9 @@ class Census {
   struct Answer {
     Offset synced = 0;
     bool is_astray = false;
-    bool is_final = false;  // it was given under this node's roster, or a later one
+    bool is_final = false;            // it was given under this node's roster, or a later one
+    bool is_in_doubt = false;         // it has not shown that its copy is a part of this node's
+    std::optional<ChainQuery> check;  // which will tell
   };
   struct Count {
     ChainQuery query;
@@ -38,6 +42,7 @@ class Census {
   ledger::Tip tip_of(MemberId origin) const;
   Copies result_of(const Count& count) const;
   void ask(const Count& count);
+  void find_check(const ChainQuery& query, MemberId peer, Offset synced);
 
   const Context& context_;
   Outbox& outbox_;

@@ -2,21 +2,37 @@
 
 namespace tallyrun::custody {
 
-// A roster that lists the key may be on its way, so it asks only after a lease, and then once in each.
 void DeadEnds::tick(Instant now) {
   std::erase_if(stalls_, [&](const auto& entry) {
     return !is_stalled(entry.first) || entry.second.height != next_height(entry.first);
   });
-  for (const MemberId origin : context_.origins) {
-    if (!is_stalled(origin)) continue;
-    Stall& stall = stalls_.try_emplace(origin, Stall{next_height(origin), now}).first->second;
-    if (now - stall.since < context_.periods.lease()) continue;
-    stall = {stall.height, now, /*is_asked=*/true, /*is_origin_mute=*/stall.is_asked};
-    outbox_.send(origin, ChainQuery{origin, Landmark{stall.height}});
+  for (const MemberId origin : context_.origins) follow(origin, now);
+  follow(context_.self, now);
+}
+
+// A roster that lists the key may be on its way, so it asks only after a lease, and then once in each.
+void DeadEnds::follow(MemberId origin, Instant now) {
+  if (!is_stalled(origin)) return;
+  Stall& stall = stalls_.try_emplace(origin, Stall{next_height(origin), now}).first->second;
+  if (now - stall.since < context_.periods.lease()) return;
+  stall.since = now;
+  stall.is_origin_mute = std::exchange(stall.is_asked, true) || origin == context_.self;
+  const ChainQuery query{origin, Landmark{stall.height}};
+  if (origin != context_.self) outbox_.send(origin, query);
+  if (!stall.is_origin_mute || context_.roster->find_present_or_former(origin)->retired_keys.empty()) return;
+  for (const MemberId voter : context_.roster->voters()) {
+    if (voter != context_.self && voter != origin) outbox_.send(voter, query);
   }
 }
 
-// The fork detector asks peers at random for the next block of a stream that has a retired key.
+bool DeadEnds::is_believed(MemberId origin, MemberId holder) {
+  if (holder == origin) return true;
+  const auto stall = stalls_.find(origin);
+  if (stall == stalls_.end() || !context_.is_voter(holder)) return false;
+  stall->second.holders.insert(holder);
+  return stall->second.holders.size() >= context_.roster->weak_quorum();
+}
+
 void DeadEnds::on_chain_reply(MemberId peer, const ChainReply& reply) {
   const MemberId origin = reply.query.origin;
   const auto found = stalls_.find(origin);
@@ -38,7 +54,8 @@ void DeadEnds::examine(MemberId holder, const ledger::Seal& seal) {
       },
       [this, roster = context_.roster, holder, origin = seal.origin, height = seal.height](bool is_dead_end,
                                                                                            Instant) {
-        if (!is_dead_end || roster != context_.roster || !is_stalled(origin) || height != next_height(origin))
+        if (!is_dead_end || roster != context_.roster || !is_stalled(origin) ||
+            height != next_height(origin) || !is_believed(origin, holder))
           return;
         replicator_.set_flaw(
             origin,

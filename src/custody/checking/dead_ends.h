@@ -1,10 +1,12 @@
 // Finds the streams that go on with a block for which the roster has no key: that key was retired too early,
 // or only a void roster listed it. From a relay such a block looks like garbage, and is fetched again for
 // ever. So the origin is asked, whose word suffices, since it could as well stall its stream.
-// If it does not answer, as when it is gone, a peer's block counts that a retired key has signed.
+// If it does not answer, as when it is gone or is this node, a weak quorum must show a block that a retired
+// key has signed. Fewer may have stolen that key, and raise only an alarm: see dissent.h.
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "custody/delivering/replicator.h"
 
@@ -24,6 +26,7 @@ class DeadEnds {
     Instant since;
     bool is_asked = false;
     bool is_origin_mute = false;  // it has left the last question unanswered
+    std::set<MemberId> holders;   // the voters that have shown such a block
   };
 
   bool is_stalled(MemberId origin) const {
@@ -31,6 +34,8 @@ class DeadEnds {
   }
   std::uint64_t next_height(MemberId origin) const { return replicator_.taken(origin).height + 1; }
 
+  void follow(MemberId origin, Instant now);
+  bool is_believed(MemberId origin, MemberId holder);
   void examine(MemberId holder, const ledger::Seal& seal);
 
   const Context& context_;

@@ -14,15 +14,13 @@ constexpr int kRejectsInARow = 4;
 void Replicator::follow_roster(Instant now) {
   streams_.resize(std::max(streams_.size(), context_.id_limit));
   if (!std::exchange(at(context_.self).known, true)) restart(context_.self, now);
+  if (drop_amended_flaw(context_.self)) interrupt(context_.self, Verdict::kSeek, now);
   for (const MemberId origin : context_.origins) {
     Stream& stream = at(origin);
     const ledger::StreamEnd* closed = context_.end_of(origin);
     const Offset end = closed != nullptr ? closed->tip.offset : UINT64_MAX;
     const bool has_roster = stream.awaited_roster != 0 && stream.awaited_roster <= context_.roster->version;
-    // A roster that changes the origin's keys or producers may have mended the flaw.
-    const bool is_amended = stream.flaw && *stream.flawed_under->find_present_or_former(origin) !=
-                                               *context_.roster->find_present_or_former(origin);
-    if (is_amended) set_flaw(origin, std::nullopt);
+    const bool is_amended = drop_amended_flaw(origin);
     // What is held was verified under the last roster.
     if (stream.known && stream.end == end && !has_roster && !is_amended && !stream.hold) continue;
     stream.awaited_roster = 0;
@@ -202,6 +200,16 @@ void Replicator::await_roster(MemberId origin, std::uint64_t version) {
   outbox_.warn("roster", origin,
                fmt::format("the stream of {} waits for roster {}, which its next block names",
                            context_.name_of(origin), version));
+}
+
+// A roster that changes the origin's keys or producers may have mended it.
+bool Replicator::drop_amended_flaw(MemberId origin) {
+  const Stream& stream = at(origin);
+  if (!stream.flaw || *stream.flawed_under->find_present_or_former(origin) ==
+                          *context_.roster->find_present_or_former(origin))
+    return false;
+  set_flaw(origin, std::nullopt);
+  return true;
 }
 
 void Replicator::set_flaw(MemberId origin, ledger::BlockFlaw flaw) {

@@ -138,6 +138,7 @@ class Replicator {
   void await_roster(MemberId origin, std::uint64_t version);
   void append(MemberId origin, std::vector<ledger::HashedBlock> blocks, std::size_t charge);
   void on_written(MemberId origin, const absl::Status& status, Instant now);
+  bool drop_amended_flaw(MemberId origin);
   void interrupt(MemberId origin, Verdict verdict, Instant now);
   void conclude(MemberId origin, Instant now);
   void write_jump(MemberId origin, const Jump& jump);

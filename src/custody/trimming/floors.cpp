@@ -93,13 +93,19 @@ void Floors::follow_roster() {
   take_orders();
 }
 
+// A roster that overrules may drop that order. No stream can go on from its floor, which has no state.
+bool Floors::is_to_be_erased(MemberId origin) const {
+  const ledger::StreamEnd* end = context_.end_of(origin);
+  return origin != context_.self && end != nullptr && end->trimmed;
+}
+
 // From the whole chain, since what was given up under one roster does not come back with its successor.
 void Floors::take_orders() {
   ordered_.clear();
   for (const ledger::Roster* step : context_.roster->chain()) {
     for (const ledger::Member* member : step->everybody()) {
       const std::optional<ledger::StreamEnd>& end = member->end;
-      if (end && end->trimmed && member->id != context_.self) ordered_[member->id] = {{member->id, end->tip}};
+      if (end && end->trimmed && is_to_be_erased(member->id)) ordered_[member->id] = {{member->id, end->tip}};
       if (member->floor.empty()) continue;
       const absl::StatusOr<ledger::Checkpoint> decreed = ledger::parse_checkpoint(member->floor);
       if (decreed.ok() && decreed->is_sound(context_.network) &&

@@ -39,6 +39,7 @@ class Floors {
 
  private:
   const ledger::Floor& or_ordered(MemberId origin, const ledger::Floor& voted) const;
+  bool is_to_be_erased(MemberId origin) const;
   void take_orders();
   void countersign(ledger::Floor& floor) const;
   Record record_for(store::Store store) const;
