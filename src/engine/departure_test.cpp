@@ -217,6 +217,17 @@ TEST_F(KnownIssueOfADeadMember, DamageIsMendedAsFarAsPeersHaveItThoughAnIntactBl
   EXPECT_TRUE(network.run_until_read_to_end({1}, 3, {"a", "doomed, but held by all"}));
 }
 
+TEST_F(KnownIssueOfADeadMember, AnEndBehindTheOnlyPeersDamageIsCalledIncomplete) {
+  lose_at_m1({"doomed", "intact"});
+  remove();
+  network.kill(2);
+  close_at(1);
+  const auto stream = [&] { return network.status(0).streams.at(3); };
+  ASSERT_TRUE(network.run_until([&] { return network[0].roster()->former_members.at(0).end.has_value(); }));
+  ASSERT_EQ(stream().next_sequence, 3);
+  EXPECTED_TO_FAIL(EXPECT_TRUE(network.run_until([&] { return stream().incomplete; })));
+}
+
 TEST_F(Departure, DamageIsStillMended) {
   remove();
   network.kill(1);
