@@ -53,6 +53,9 @@ The fence then gives way as for a dead origin: `BesideAFailedStart.NorDoesOne…
 
 **Cost.** A node that cannot write or read back a stream of which others hold more stays unready. A start that follows a failed one may get such a peer's answer two exchanges later.
 
+A second reader found that this kept nodes unready for good, on real processes. A block waited at the fence of a failed start, and its only holder died. The holder's word now outlived its silence, and the block still counted as arriving.
+It does so only while its origin or a holder is heard: `Readiness.ComesThoughTheOnlyHolderDies…`.
+
 ## What cannot be mended
 
 An origin says that it has saved a million batches, of which no other member has any, and they come at one a second.

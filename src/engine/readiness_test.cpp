@@ -152,6 +152,22 @@ TEST_P(ReadinessOnAStalledDisk, DoesNotCome) {
 INSTANTIATE_TEST_SUITE_P(WriteAndSync, ReadinessOnAStalledDisk,
                          testing::Values(custody::Executor::kReplicas, custody::Executor::kReplicaSync));
 
+TEST_F(Readiness, ComesThoughTheOnlyHolderDiesWhileAFenceHoldsItsBlockBack) {
+  for (const std::size_t index : {0, 1, 2}) network.kill(index);
+  network.save(4, 1, "a");
+  ASSERT_TRUE(network.run_until_read({3}, 4, {"a"}));
+  for (const std::size_t index : {3, 4}) network.kill(index);
+  network.node(4).slate.clear();
+  for (const std::size_t index : {0, 1, 2, 4}) network.start(index);
+  network.run(1s);
+  network.kill(4);
+  network.start(3);
+  network.run(4s);
+  network.kill(3);
+  EXPECT_TRUE(network.run_until([&] { return is_ready(); }));
+  EXPECT_FALSE(has_batch());
+}
+
 class KnownIssueOfAMuteHolder : public Readiness {};
 
 TEST_F(KnownIssueOfAMuteHolder, ANodeWaitsForIt) {

@@ -9,7 +9,7 @@ void RollCall::watch(MemberId origin, bool is_there, bool is_below_floor, Instan
   Count& count = counts_[origin];
   const Duration step = context_.periods.heartbeat;
   count.age += step;
-  count.idle = is_below_floor || arrives(origin, now) ? Duration{} : count.idle + step;
+  count.idle = is_below_floor || arrives(origin, count, now) ? Duration{} : count.idle + step;
   const bool is_in_doubt =
       !is_there || !is_announced(origin) || count.idle > context_.periods.lease() || count.is_waived;
   if (count.words.empty() && !is_in_doubt) return;
@@ -34,15 +34,23 @@ bool RollCall::has_lasted(MemberId origin) const {
   return counts_.contains(origin) && counts_.at(origin).age > patience();
 }
 
-// A block that has been turned away is gathered again and again. One that waits at a fence, or for room, will
-// pass.
-bool RollCall::arrives(MemberId origin, Instant now) const {
+// A block that has been turned away is gathered again and again. One that waits for room will pass, and so
+// will one at a fence, while somebody is there to supply it.
+bool RollCall::arrives(MemberId origin, const Count& count, Instant now) const {
   const custody::Replicator& replicator = parts_.replicator;
   const Instant lately = now - context_.periods.exchange();
   if (replicator.grew_at(origin) > lately || replicator.is_underway(origin, now) || awaits_disk(origin))
     return true;
-  if (replicator.is_at_gate(origin)) return !parts_.keeper.latest().peer(origin).settled;
+  if (replicator.is_at_gate(origin))
+    return !parts_.keeper.latest().peer(origin).settled && has_supplier(origin, count);
   return !replicator.flaw(origin) && parts_.multicast.has_gathered(origin, lately);
+}
+
+bool RollCall::has_supplier(MemberId origin, const Count& count) const {
+  return std::ranges::any_of(context_.peers, [&](MemberId peer) {
+    const bool holds = index_of(peer) < count.words.size() && holds_more(count.words[index_of(peer)], origin);
+    return (holds || peer == origin) && !vigil_.is_silent(peer);
+  });
 }
 
 bool RollCall::awaits_disk(MemberId origin) const {

@@ -39,7 +39,8 @@ class RollCall {
 
   Duration patience() const { return 2 * context_.periods.lease(); }
   bool is_announced(MemberId origin) const { return parts_.feed.stream(origin).announced.has_value(); }
-  bool arrives(MemberId origin, Instant now) const;
+  bool arrives(MemberId origin, const Count& count, Instant now) const;
+  bool has_supplier(MemberId origin, const Count& count) const;
   bool awaits_disk(MemberId origin) const;
   bool holds_more(const Word& word, MemberId origin) const;
   bool may_find_more(MemberId origin, const Count& count) const;
