@@ -24,3 +24,18 @@ An origin whose own floor was void counts only members that have the roster whic
 **Cost.** Await does without such a member, also for later batches, since it answers for all earlier ones. Once any roster has been replaced or overruled, it does so while that member's copy has any damage. Saving goes on.
 
 `roster overrule` also dropped the loser's floor if the winner had any, however old. The losers then tried to fetch what may be gone. It now keeps the highest: `Overruling.KeepsTheHighestFloorOfEitherSide`.
+
+## A later receipt
+
+**Found by** a second reader of the fix, and shown on real nodes by a third.
+
+A member had skipped a batch at a floor that all followed. Await refused that batch, but said that all had the next, and so answered for both (P8). Our clients await only their last receipt.
+
+When a floor comes, the origin now notes each level that the batches below it are not known to have reached. For their incarnation that level is `OUT_OF_RANGE`: `SkippedBatch.…`.
+
+**Cost.** After such a floor, Await gives that level again only for batches saved after a restart of the origin. A restart forgets how far the old ones had spread, so their incarnation is then refused at both levels. Saving goes on.
+
+## What is left
+
+That refusal ends once the voters' floor is as high as the governors', since the floor may have given nothing up. So after a restart of the origin *and* a whole retention, an old receipt
+that is still retained again answers for a skipped batch, which by then all may erase. Telling the two apart would take a new record on the disk: `KnownIssueOfASkippedBatch`.

@@ -120,5 +120,68 @@ TEST_F(KnownIssueOfTheLastResort, HelpsAfterACrashThatFollowsTheBlockAtOnce) {
   EXPECT_TRUE(network.run_until_serving(0));
 }
 
+// A majority held m0's first batch, and m2 has skipped it at the governors' floor.
+class SkippedBatch : public testing::Test {
+ protected:
+  using enum custody::Level;
+
+  void SetUp() override {
+    network.set_retention(120s);
+    network.start_all();
+    network.kill(2);
+    ASSERT_EQ(await(network.save(0, 1, "a"), kHeldByMajority), absl::StatusCode::kOk);
+    ledger::Roster next = *network.roster;
+    next.members[0].floor = encode(network[0].checkpoint(member_at(0), /*at_end=*/true).value());
+    network.roster = network.enact(next);
+    ASSERT_TRUE(network[0].set_roster(network.roster, network.now).ok());
+    network.start(2);
+    ASSERT_TRUE(network.run_until_trimmed(2, 0, 2));
+  }
+  void restart_origin() {
+    network.kill(0);
+    network.start(0);
+    ASSERT_TRUE(network.run_until_serving(0));
+  }
+  // Once the voters' floor has passed the governors'.
+  ledger::Receipt save_a_retention_later() {
+    network.save(0, 2, "b");
+    network.run(100s);
+    const ledger::Receipt later = network.save(0, 3, "c");
+    EXPECT_TRUE(network.run_until_trimmed(0, 0, 3));
+    return later;
+  }
+  absl::StatusCode await(const ledger::Receipt& receipt, custody::Level level) {
+    std::optional<absl::Status> answer;
+    network[0].await(
+        receipt, level, network.now + 30s, [&](absl::Status it) { answer = it; }, network.now);
+    EXPECT_TRUE(network.run_until([&] { return answer.has_value(); }));
+    return answer.value().code();
+  }
+
+  TestNetwork network{3};
+};
+
+TEST_F(SkippedBatch, IsCoveredByNoLaterReceipt) {
+  const ledger::Receipt later = network.save(0, 2, "b");
+  EXPECT_EQ(await(later, kDeliveredToAll), absl::StatusCode::kOutOfRange);
+  EXPECT_EQ(await(later, kHeldByMajority), absl::StatusCode::kOk);
+
+  restart_origin();
+  EXPECT_EQ(await(later, kDeliveredToAll), absl::StatusCode::kOutOfRange);
+  EXPECT_EQ(await(network.save(0, 3, "c"), kDeliveredToAll), absl::StatusCode::kOk);
+}
+
+TEST_F(SkippedBatch, IsNotCoveredAfterARetention) {
+  EXPECT_EQ(await(save_a_retention_later(), kDeliveredToAll), absl::StatusCode::kOutOfRange);
+}
+
+class KnownIssueOfASkippedBatch : public SkippedBatch {};
+
+TEST_F(KnownIssueOfASkippedBatch, IsNotCoveredAfterARetentionAndARestart) {
+  const ledger::Receipt later = save_a_retention_later();
+  restart_origin();
+  EXPECTED_TO_FAIL(EXPECT_NE(await(later, kDeliveredToAll), absl::StatusCode::kOk));
+}
+
 }  // namespace
 }  // namespace tallyrun::engine

@@ -40,6 +40,7 @@ class Saver {
   Submission* find_saving(ledger::Number number);
 
   const ledger::Tip& saved() const { return saved_; }
+  ledger::Incarnation incarnation() const { return incarnation_; }
   // Of the block that ends before this sequence, if that is one of the latest.
   std::optional<ledger::Mark> mark_before(ledger::Sequence next) const;
   // Of all that is saved.

@@ -35,13 +35,22 @@ bool is_on_log(const Context& context, ledger::Reach position) {
 void Spread::follow_roster() {
   // Members go by the highest floor of the chain, whatever came after it.
   const ledger::Sequence given_up_before = std::exchange(given_up_until_, 0);
+  ledger::Incarnation last_given_up = 0;
   for (const ledger::Roster* step : context_.roster->chain()) {
     const ledger::Member* self = step->find_present_or_former(context_.self);
     if (self == nullptr || self->floor.empty()) continue;
     const ledger::Checkpoint floor = ledger::parse_checkpoint(self->floor).value_or(ledger::Checkpoint{});
     given_up_until_ = std::max(given_up_until_, floor.tip.next_sequence);
+    last_given_up = std::max(last_given_up, floor.seal.incarnation);
   }
-  if (given_up_until_ < given_up_before) {
+  if (given_up_until_ > given_up_before) {
+    // All had confirmed what lies below the voters' floor.
+    const ledger::Sequence confirmed =
+        floors_.is_ordered(context_.self) ? 0 : floors_.known(context_.self).checkpoint.tip.next_sequence;
+    if (std::max(confirmed, held_by_majority()) < given_up_until_) for_majority_.gap_in = last_given_up;
+    if (std::max(confirmed, held_by_all()) < given_up_until_) for_all_.gap_in = last_given_up;
+  } else if (given_up_until_ < given_up_before) {
+    for (Queue* queue : {&for_majority_, &for_all_}) queue->gap_in = std::min(queue->gap_in, last_given_up);
     floor_lowered_in_ = context_.roster->version;
     for (auto& [id, peer] : peers_) peer.may_have_skipped = true;
   }
@@ -119,20 +128,21 @@ bool Spread::needs_next_block() {
 }
 
 void Spread::await(const ledger::Receipt& receipt, Level level, Waiter waiter, Instant now) {
-  if (for_majority_.size() + for_all_.size() + lookups_ >= kWaitersMax) {
+  if (for_majority_.calls.size() + for_all_.calls.size() + lookups_ >= kWaitersMax) {
     return waiter.on_done(absl::ResourceExhaustedError("too many calls are waiting"));
   }
   ++lookups_;
   const auto read_log = [&context = context_, receipt, has_left = waiter.has_left] {
     return has_left && has_left() ? given_up() : match_in_log(context, receipt);
   };
-  auto on_match = [this, sequence = receipt.sequence, level, waiter = std::move(waiter)](
-                      const absl::Status& status, Instant now) mutable {
+  auto on_match = [this, receipt, level, waiter = std::move(waiter)](const absl::Status& status,
+                                                                     Instant now) mutable {
     --lookups_;
     if (!status.ok() || level == Level::kSaved) return waiter.on_done(status);
     expiry_ = std::min(expiry_, waiter.next_look(now));
     changed_ = true;
-    (level == Level::kHeldByMajority ? for_majority_ : for_all_).emplace(sequence, std::move(waiter));
+    Queue& queue = level == Level::kHeldByMajority ? for_majority_ : for_all_;
+    queue.calls.emplace(receipt.sequence, Queue::Call{receipt.incarnation, std::move(waiter)});
   };
   if (const ledger::Receipt* saved = retries_.receipt_at(receipt.sequence))
     return on_match(match(receipt, *saved), now);
@@ -141,10 +151,8 @@ void Spread::await(const ledger::Receipt& receipt, Level level, Waiter waiter, I
 
 void Spread::poll(Instant now) {
   if ((std::exchange(changed_, false) || now >= expiry_) && is_awaited()) {
-    // A member that is leaving may be gone at any moment, with its copy. Or it may stay after all.
-    release(for_majority_, std::min(held_by(context_.majority_peers(), context_.peers),
-                                    held_by(context_.majority_stayers(), context_.stayers)));
-    release(for_all_, held_by(context_.peers.size(), context_.peers));
+    release(for_majority_, held_by_majority());
+    release(for_all_, held_by_all());
   }
   if (now < expiry_) return;
   expiry_ = kNever;
@@ -162,26 +170,41 @@ ledger::Sequence Spread::held_by(std::size_t count, std::span<const MemberId> am
   return *last;
 }
 
-void Spread::release(Waiters& waiters, ledger::Sequence held) {
-  if (waiters.empty()) return;
-  const auto answer_before = [&](ledger::Sequence end, const absl::Status& status) {
-    while (!waiters.empty() && waiters.begin()->first < end)
-      waiters.extract(waiters.begin()).mapped().on_done(status);
-  };
-  // Members go on from the governors' floor without ever having held what lies below it.
-  if (waiters.begin()->first < given_up_until_)
-    answer_before(given_up_until_, absl::OutOfRangeError("the batch is below the governors' floor"));
-  answer_before(held, absl::OkStatus());
+// A member that is leaving may be gone at any moment, with its copy. Or it may stay after all.
+ledger::Sequence Spread::held_by_majority() const {
+  return std::min(held_by(context_.majority_peers(), context_.peers),
+                  held_by(context_.majority_stayers(), context_.stayers));
 }
 
-void Spread::expire(Waiters& waiters, Instant now) {
-  for (auto waiter = waiters.begin(); waiter != waiters.end();) {
-    if (waiter->second.has_left && waiter->second.has_left()) {
-      waiters.extract(waiter++).mapped().on_done(given_up());
-    } else if (waiter->second.deadline > now) {
-      expiry_ = std::min(expiry_, waiter++->second.next_look(now));
+// Members go on from the governors' floor without ever having held what lies below it. And a receipt answers
+// for the earlier ones of its incarnation.
+void Spread::release(Queue& queue, ledger::Sequence held) {
+  const auto answer_for = [&](ledger::Sequence sequence, ledger::Incarnation incarnation) {
+    if (sequence < given_up_until_) return absl::OutOfRangeError("the batch is below the governors' floor");
+    // Of an earlier run it cannot know. The voters' floor, once it is as high, is all members' word on that.
+    const bool is_confirmed = incarnation != saver_.incarnation() && !floors_.is_ordered(context_.self);
+    if (incarnation > queue.gap_in || is_confirmed) return absl::OkStatus();
+    return absl::OutOfRangeError(
+        "the batch has spread, but earlier ones of its incarnation are below the governors' floor, and may "
+        "not "
+        "have; a restart of the node begins a new incarnation");
+  };
+  while (!queue.calls.empty() && queue.calls.begin()->first < std::max(held, given_up_until_)) {
+    const auto call = queue.calls.extract(queue.calls.begin());
+    call.mapped().waiter.on_done(answer_for(call.key(), call.mapped().incarnation));
+  }
+}
+
+void Spread::expire(Queue& queue, Instant now) {
+  for (auto call = queue.calls.begin(); call != queue.calls.end();) {
+    const Waiter& waiter = call->second.waiter;
+    if (waiter.has_left && waiter.has_left()) {
+      queue.calls.extract(call++).mapped().waiter.on_done(given_up());
+    } else if (waiter.deadline > now) {
+      expiry_ = std::min(expiry_, waiter.next_look(now));
+      ++call;
     } else {
-      waiters.extract(waiter++).mapped().on_done(
+      queue.calls.extract(call++).mapped().waiter.on_done(
           absl::DeadlineExceededError("the batch has not spread so far yet"));
     }
   }

@@ -40,7 +40,7 @@ class Spread {
   // The first sequence that no other member has synced.
   ledger::Sequence held_by_any() const { return context_.peers.empty() ? UINT64_MAX : held_by_any_; }
   const Uptake& uptake() const { return uptake_; }
-  bool is_awaited() const { return !for_majority_.empty() || !for_all_.empty(); }
+  bool is_awaited() const { return !for_majority_.calls.empty() || !for_all_.calls.empty(); }
 
  private:
   struct Peer {
@@ -49,15 +49,25 @@ class Spread {
     bool looking_up = false, overtaken = false;  // by later news
     bool may_have_skipped = false;               // up to a floor that this node does not go by
   };
-  using Waiters = std::multimap<ledger::Sequence, Waiter>;
+  // Those who await one level.
+  struct Queue {
+    struct Call {
+      ledger::Incarnation incarnation = 0;
+      Waiter waiter;
+    };
+    std::multimap<ledger::Sequence, Call> calls;
+    ledger::Incarnation gap_in = 0;  // the last of which a batch may have been given up before it got so far
+  };
 
   void look_up(MemberId peer, const Note& note);
   void credit(MemberId peer, const Note& note, bool is_on_log, Instant now);
   Uptake::Word judge(const Peer& known, const Note& note, bool is_on_log);
   bool needs_next_block();
   ledger::Sequence held_by(std::size_t count, std::span<const MemberId> among) const;
-  void release(Waiters& waiters, ledger::Sequence held);
-  void expire(Waiters& waiters, Instant now);
+  ledger::Sequence held_by_majority() const;
+  ledger::Sequence held_by_all() const { return held_by(context_.peers.size(), context_.peers); }
+  void release(Queue& queue, ledger::Sequence held);
+  void expire(Queue& queue, Instant now);
 
   const Context& context_;
   const RetryState& retries_;
@@ -69,7 +79,7 @@ class Spread {
   std::uint64_t floor_lowered_in_ = 0;   // a roster's version
   std::optional<ledger::Tip> examined_;  // the end of the log, when `is_stranded_` was found
   bool is_stranded_ = false;
-  Waiters for_majority_, for_all_;
+  Queue for_majority_, for_all_;
   std::size_t lookups_ = 0;
   bool changed_ = false;
   Instant expiry_ = kNever;
