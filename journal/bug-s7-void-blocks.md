@@ -43,6 +43,7 @@ The `custody` record now keeps a few kilobytes of room, or a member whose disk i
 | **Honest ledgers differed, and no node reported the fork.** (The same tester, on real nodes.) | There was one hearing for each origin. The origin kept it busy with forks far beyond its stream, and had each made void just in time. | Each member that shows a fork has its own hearing, for up to eight origins at once. One that is open when another halts the stream waits, in case that halt is lifted. | `Decoy.…` |
 | A wiped member told its readers that sound batches were void, and erased them. (The fault simulator, seed 30051332.) | A hostile origin built a block of an old incarnation on new ones. The member cut its copy back to the cutoff, as if incarnations never fell. | It cuts after the last block that is not void. | `FalseCutoff.TakesBackNoSoundBlock…` |
 | **A wiped member kept a void block for good, and its ledger differed from the others' unreported.** (A second reader of that fix, on real nodes.) | A hostile origin put a sound block on top, and the member looked only at its last. The others, whose copy was shorter, saw the void block and dismissed it. | A member that is asked about a block that differs from its own asks back, so both see both seals. That costs one more question for each such answer. | `FalseCutoff.TakesBackAVoidBlock…` |
+| A failed read still had sound batches called void, and erased. (A second reader of the fix for seed 30051332.) | The search for the last sound block took one that it could not read for void, and all above it. | It reads down from the void block, and waits at one that it cannot read. Only damage that no peer has supplied is passed, which takes a lease. | `UnreadUnderAVoidBlock.…` |
 
 The first costs something: a lost block is no longer void once *any* key of its origin has been retired since. Ranking each statement by its key would avoid that, for a field in each and a second order to reason about.
 The one about a void roster costs the same after any `roster replace` or `overrule`, and a recovery waits for a member that has not got that roster.

@@ -502,7 +502,78 @@ TEST_F(FalseCutoff, TakesBackNoSoundBlockFromUnderAVoidOne) {
   EXPECT_EQ(network.status(1).streams[0].tip, tips[3]);
 }
 
-// The same, but m0 builds a sound block on the void one, and gives the others a shorter history.
+// m1 has been given such a history, and its disk does not give it one of the blocks.
+class UnreadUnderAVoidBlock : public FalseCutoff {
+ protected:
+  void give_history(const std::vector<ledger::Incarnation>& incarnations) {
+    for (const ledger::Incarnation incarnation : incarnations) {
+      const ledger::HashedBlock next =
+          ledger::seal_block({network.roster->network, kOrigin, incarnation}, tips.back(), {}, test_key(0),
+                             {.numbers = ledger::SavedNumbers{}.digest()});
+      give(1, next, tips.back().offset);
+      tips.push_back(next.tip_after(tips.back()));
+    }
+    ASSERT_EQ(network.status(1).streams[0].tip, tips.back());
+  }
+  // Or back again.
+  void flip_bit_in_block(std::uint64_t height) {
+    store::MemoryFileSystem& disk = network.node(1).disk;
+    for (const auto& [path, size] : disk.files()) {
+      if (!path.ends_with(".segment")) continue;
+      Bytes bytes(size);
+      ASSERT_TRUE(disk.open(path, store::Access::kRead).value()->read(0, bytes).ok());
+      const std::size_t at = as_text(bytes).find(as_text(tips[height].hash));
+      if (at != std::string_view::npos) disk.flip_bit(path, 8 * (at - 1));
+    }
+  }
+  void learn_of_the_cutoff_without_block(std::uint64_t height) {
+    network.kill(1);
+    flip_bit_in_block(height);
+    network.start(1);
+    countersign_for_all();
+    network.run(1s);
+    show_certificate();
+  }
+
+  std::vector<ledger::Tip> tips{{}};
+};
+
+TEST_F(UnreadUnderAVoidBlock, TakesNoSoundBlockAboveItAlong) {
+  give_history({kNew, kNew, kNew, kNew, kOld});
+  learn_of_the_cutoff_without_block(2);
+  network.run(30s);
+  EXPECT_EQ(network.status(1).streams[0].tip, tips[4]);
+}
+
+TEST_F(UnreadUnderAVoidBlock, IsNotTakenForVoidWhileItMayBeMended) {
+  give_history({kNew, kNew, kNew, kOld});
+  learn_of_the_cutoff_without_block(3);
+  flip_bit_in_block(3);
+  network.run(30s);
+  EXPECT_EQ(network.status(1).streams[0].tip, tips[3]);
+}
+
+TEST_F(UnreadUnderAVoidBlock, IsGivenUpIfNobodySuppliesIt) {
+  give_history({kOld, kOld, kOld});
+  learn_of_the_cutoff_without_block(1);
+  EXPECT_TRUE(network.run_until([&] { return network.status(1).streams[0].tip.height == 0; }));
+}
+
+using KnownIssueOfABuriedBlock = UnreadUnderAVoidBlock;
+
+TEST_F(KnownIssueOfABuriedBlock, IsGivenUpThoughNoPeerHoldsAnotherInItsPlace) {
+  give_history({kOld, kNew});
+  countersign_for_all();
+  show_certificate();
+  const auto is_given_up = [&] { return network.status(1).streams[0].tip.height == 0; };
+  EXPECTED_TO_FAIL(EXPECT_TRUE(network.run_until(is_given_up)));
+
+  // Until one does.
+  give(2, kNew);
+  EXPECT_TRUE(network.run_until(is_given_up));
+}
+
+// As above, but m0 builds a sound block on the void one, and gives the others a shorter history.
 TEST_F(FalseCutoff, TakesBackAVoidBlockFromUnderASoundOne) {
   const ledger::Tip first = block(kOld).tip_after({});
   give(1, kOld);

@@ -1,27 +1,36 @@
 #include "custody/checking/void_blocks.h"
 
-#include <numeric>
-
 #include "base/try.h"
 
 namespace tallyrun::custody {
 namespace {
 
+// Whether a read has shown all that the stream lacks to be gone or false.
+bool has_only_proven_damage(const store::Archive& archive, MemberId origin) {
+  const std::vector<store::Damage> proven = archive.proven_damage();
+  return std::ranges::all_of(archive.unreadable(), [&](const store::Damage& it) {
+    return it.origin != origin || std::ranges::count(proven, it) > 0;
+  });
+}
+
 // Along an honest history incarnations never fall, so all blocks between a cutoff and a void one are void. A
-// hostile origin may have put sound ones there. This is the last before a void one, or else `low`.
-std::uint64_t last_sound(store::Archive& archive, MemberId origin, const Cutoffs& cutoffs, std::uint64_t low,
-                         std::uint64_t high) {
-  while (low + 1 < high) {
-    const std::uint64_t middle = std::midpoint(low, high);
-    const absl::StatusOr<store::StoredBlock> block = archive.read_block(origin, middle);
-    (block.ok() && !cutoffs.void_after(block->header.incarnation, middle) ? low : high) = middle;
+// hostile origin may have put sound ones there. This is the last of them below `high`, or else `low`. A block
+// that cannot be read may be one, unless it is damaged and no peer has it, as none has a void one.
+absl::StatusOr<std::uint64_t> last_sound(store::Archive& archive, MemberId origin, const Cutoffs& cutoffs,
+                                         std::uint64_t low, std::uint64_t high, bool is_unmended) {
+  while (--high > low) {
+    const absl::StatusOr<store::StoredBlock> block = archive.read_block(origin, high);
+    if (absl::IsDataLoss(block.status()) && is_unmended && has_only_proven_damage(archive, origin)) continue;
+    TALLYRUN_TRY(block);
+    if (!cutoffs.void_after(block->header.incarnation, high)) return high;
   }
   return low;
 }
 
 // If the block at that height is void: the point from which the stream must be fetched again.
 absl::StatusOr<std::optional<ledger::Tip>> find_cut(store::Archive& archive, MemberId origin,
-                                                    const Cutoffs& cutoffs, std::uint64_t height) {
+                                                    const Cutoffs& cutoffs, std::uint64_t height,
+                                                    bool is_unmended) {
   const store::Extent extent = archive.extent(origin);
   height = std::min(height, extent.end.height);
   if (height <= extent.begin.height) return std::nullopt;
@@ -29,10 +38,11 @@ absl::StatusOr<std::optional<ledger::Tip>> find_cut(store::Archive& archive, Mem
   TALLYRUN_TRY(block);
   const std::optional<std::uint64_t> cutoff = cutoffs.void_after(block->header.incarnation, height);
   if (!cutoff) return std::nullopt;
-  const std::uint64_t last =
-      last_sound(archive, origin, cutoffs, std::max(*cutoff, extent.begin.height), height);
-  if (last == extent.begin.height) return extent.begin;
-  const absl::StatusOr<store::StoredBlock> kept = archive.read_block(origin, last);
+  const absl::StatusOr<std::uint64_t> last =
+      last_sound(archive, origin, cutoffs, std::max(*cutoff, extent.begin.height), height, is_unmended);
+  TALLYRUN_TRY(last);
+  if (*last == extent.begin.height) return extent.begin;
+  const absl::StatusOr<store::StoredBlock> kept = archive.read_block(origin, *last);
   TALLYRUN_TRY(kept);
   const absl::StatusOr<ledger::Tip> tip = archive.tip_at(origin, kept->range().end);
   TALLYRUN_TRY(tip);
@@ -98,8 +108,8 @@ void VoidBlocks::examine_replica(MemberId origin) {
   context_.run(
       context_.reads_of(origin),
       [&archive = context_.archive, origin, cutoffs = stream.seen, height = *stream.suspect,
-       named = context_.last_tip_of(origin)] {
-        const auto cut = find_cut(archive, origin, cutoffs, height);
+       named = context_.last_tip_of(origin), is_unmended = feed_.stream(origin).unmended] {
+        const auto cut = find_cut(archive, origin, cutoffs, height, is_unmended);
         return cut.ok() && *cut ? spare_named(archive, origin, **cut, named) : cut;
       },
       [this, origin, &stream, roster = context_.roster, taken = replicator_.taken(origin)](const auto& cut,
