@@ -190,22 +190,65 @@ class DeadMember : public Departure {
       ASSERT_TRUE(disk.open(path, store::Access::kRead).value()->read(0, bytes).ok());
       const std::string_view text = as_text(bytes);
       for (std::size_t at = text.find("doomed"); at != text.npos; at = text.find("doomed", at + 1))
-        disk.flip_bit(path, 8 * at);
+        flipped.emplace_back(path, 8 * at);
     }
+    for (const auto& [path, bit] : flipped) disk.flip_bit(path, bit);
     for (const std::size_t member : {0, 1, 2}) network.start(member);
   }
   bool delivers_what_all_held() { return network.run_until_read({1}, 3, {"a", "doomed, but held by all"}); }
+
+  std::vector<std::pair<std::string, std::uint64_t>> flipped;
 };
 
-TEST_F(DeadMember, HasADamagedEndFetchedAgainAsFarAsPeersHaveIt) {
-  lose_at_m1({"doomed"});
-  EXPECT_TRUE(delivers_what_all_held());
-  EXPECT_TRUE(absl::IsUnavailable(network[1].delivery().fetch(member_at(3), 3).status()));
-  network.start(3);
-  EXPECT_TRUE(network.run_until_read({0, 1, 2}, 3, {"doomed"}, {3}));
+// Nothing tells m1 that its disk will give the right bytes again.
+class PassingDamage : public DeadMember {
+ protected:
+  void SetUp() override {
+    DeadMember::SetUp();
+    lose_at_m1({"doomed"});
+  }
+  void let_it_pass() {
+    network.run(60s);
+    for (const auto& [path, bit] : flipped) network.node(1).disk.flip_bit(path, bit);
+    network.kill(1);
+    network.start(1);
+    network.run(5s);
+  }
+};
+
+TEST_F(PassingDamage, CostsNoBatchOfADeadMember) {
+  let_it_pass();
+  EXPECT_TRUE(network.run_until_read({0, 1, 2}, 3, {"a", "doomed, but held by all", "doomed"}));
+}
+
+TEST_F(PassingDamage, CostsNoBatchBeyondAnEndThatWasSetTooEarly) {
+  remove();
+  close_at(0);
+  EXPECT_TRUE(network.run_until_read_to_end({1}, 3, {"a", "doomed, but held by all"}));
+  let_it_pass();
+  close_at(1);
+  EXPECT_TRUE(network.run_until_read_to_end({0, 1, 2}, 3, {"a", "doomed, but held by all", "doomed"}));
+}
+
+TEST_F(PassingDamage, BeyondTheEndIsGivenUpWithTheStream) {
+  remove();
+  close_at(0);
+  network.run(60s);
+  ASSERT_GT(network.status(1).streams.at(3).damaged_bytes, 0);
+  close_at(0, /*trimmed=*/true);
+  EXPECT_TRUE(network.run_until([&] { return network.status(1).streams.at(3).damaged_bytes == 0; }));
 }
 
 using KnownIssueOfADeadMember = DeadMember;
+
+TEST_F(KnownIssueOfADeadMember, ADamagedEndIsMendedAsFarAsPeersHaveIt) {
+  lose_at_m1({"doomed"});
+  EXPECTED_TO_FAIL(EXPECT_TRUE(delivers_what_all_held()));
+
+  // One remedy.
+  network.start(3);
+  EXPECT_TRUE(network.run_until_read({0, 1, 2}, 3, {"a", "doomed, but held by all", "doomed"}));
+}
 
 TEST_F(KnownIssueOfADeadMember, DamageIsMendedAsFarAsPeersHaveItThoughAnIntactBlockFollows) {
   lose_at_m1({"doomed", "intact"});

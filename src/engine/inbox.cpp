@@ -145,7 +145,7 @@ void Inbox::on_chain_reply(MemberId peer, const ChainReply& reply, Instant now) 
   parts_.fences.on_chain_reply(peer, reply, now);
   parts_.voter.on_chain_reply(peer, reply);
   parts_.revocations.on_chain_reply(peer, reply, now);
-  parts_.fork_detector.on_chain_reply(peer, reply, now);
+  parts_.fork_detector.on_chain_reply(peer, reply);
   parts_.dead_ends.on_chain_reply(peer, reply);
   parts_.census.on_chain_reply(peer, reply);
   parts_.retrieval.on_chain_reply(peer, reply);

@@ -127,11 +127,13 @@ absl::Status Appender::seal_active() {
 }
 
 // A table only saves memory and time. On a full disk the segment goes without, and its entries stay in
-// memory.
+// memory. So does one with damage, which may pass.
 absl::Status Appender::seal(const std::shared_ptr<Segment>& segment) {
   const Table table = catalog_.table_of(segment);
+  const auto go_without = [&] { return fatal(segment->file->file().truncate(table.position)); };
+  if (catalog_.may_hide_blocks(*segment)) return go_without();
   const absl::StatusOr<std::uint64_t> size = segment->file->write_table(table);
-  if (absl::IsResourceExhausted(size.status())) return fatal(segment->file->file().truncate(table.position));
+  if (absl::IsResourceExhausted(size.status())) return go_without();
   TALLYRUN_TRY(size);
   TALLYRUN_TRY(fatal(segment->file->file().truncate(*size)));  // it may have been a longer spare
   catalog_.on_sealed(segment, table, *size);

@@ -1,6 +1,7 @@
 #include "store/catalog.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "store/checksum.h"
 
@@ -36,6 +37,10 @@ std::vector<std::pair<MemberId, Run>> runs_of(const Table& table, const std::sha
   }
   return runs;
 }
+
+// A disk may give wrong bytes, or lack a file, only for a while. Mostly damage lasts, and a search reads a
+// whole segment, so peers get the first turn and the waits double.
+bool is_time_to_search(std::uint64_t rounds) { return rounds >= 4 && std::has_single_bit(rounds); }
 
 // In order, and with neighbours made one.
 std::vector<Damage> joined(std::vector<Damage> holes) {
@@ -293,6 +298,11 @@ Table Catalog::table_of(const std::shared_ptr<Segment>& segment) const {
   return table;
 }
 
+bool Catalog::may_hide_blocks(const Segment& segment) const {
+  const std::lock_guard guard{mutex_};
+  return segment.rounds_since_damage && !find_gaps().empty();
+}
+
 void Catalog::index_table(const std::shared_ptr<Segment>& segment, const Table& table,
                           const std::function<bool(const Entry&)>& valid) {
   std::vector<std::pair<MemberId, Run>> runs = runs_of(table, segment, valid);
@@ -352,6 +362,7 @@ void Catalog::on_damage(const Lookup& lookup, const Place& begin, const Place& e
   const std::lock_guard guard{mutex_};
   if (!is_current(lookup, begin.offset)) return;
   lookup.run->segment->suspect = may_have_gaps_ = true;
+  lookup.run->segment->rounds_since_damage = 0;
   streams_[lookup.origin].erase(begin, end);
 }
 
@@ -360,6 +371,7 @@ bool Catalog::on_table_spoiled(const Lookup& lookup) {
   const Run& run = *lookup.run;
   if (!is_current(lookup, run.begin.offset)) return false;
   run.segment->suspect = may_have_gaps_ = true;
+  run.segment->rounds_since_damage = 0;
   run.segment->unread = {};
   run.segment->unread.add({0, run.table_position});
   streams_[lookup.origin].erase(run.begin, run.end);
@@ -403,13 +415,15 @@ Catalog::Retries Catalog::begin_round() {
     if (lacks_nothing) segment->unread = {};
     for (const Refusals::Refusal& it : segment->unread.all())
       retries.positions.emplace_back(segment, it.range);
+    if (!lacks_nothing && segment->rounds_since_damage && is_time_to_search(++*segment->rounds_since_damage))
+      retries.positions.emplace_back(segment, Range{0, segment->size});
   }
   return retries;
 }
 
 void Catalog::on_scanned(const std::shared_ptr<Segment>& segment, Range positions, const Scan& scan) {
   const std::lock_guard guard{mutex_};
-  if (!segments_.contains(segment->number) || segment->unread.all().empty()) return;
+  if (!segment->suspect) return;
   for (const Scanned& record : scan.records) {
     const Entry& entry = record.entry;
     const auto voids_it = [&](const Cut& cut) { return cut.voids(entry, segment->number); };
@@ -436,8 +450,10 @@ std::optional<Catalog::Commit> Catalog::prepare_commit() {
   for (const auto& [number, segment] : segments_) {
     if (std::exchange(segment->unsynced, false)) commit.unsynced.push_back(segment->file);
     if (segment.get() == active_) continue;
-    if (segment.use_count() == 1 && !(damaged && segment->suspect))
+    if (segment.use_count() == 1 && !(damaged && segment->suspect)) {
+      segment->suspect = false;  // or a search could put it to use again
       commit.unused_segments.push_back({number, segment->size});
+    }
     segment->file.reset();
   }
   commit.needs_all_copies = std::exchange(needs_all_copies_, false) || !commit.unused_segments.empty();

@@ -85,6 +85,8 @@ class Catalog {
   // They were written to the active segment. With `end`, they extend their stream to there.
   void on_written(std::span<const Outgoing> blocks, const ledger::Tip* end);
   Table table_of(const std::shared_ptr<Segment>& segment) const;
+  // Whether its table might leave out a block that the store lacks, and that a later opening could find.
+  bool may_hide_blocks(const Segment& segment) const;
   // From now on the `valid` entries are read from the table, and not kept in memory.
   void index_table(const std::shared_ptr<Segment>& segment, const Table& table,
                    const std::function<bool(const Entry&)>& valid);
@@ -106,7 +108,7 @@ class Catalog {
   // Brings each refusal a step nearer to counting as damage.
   void count_round();
   Retries begin_round();
-  // These positions, which opening could not read, have been scanned again.
+  // These positions of a suspect segment have been scanned again. What they have fills gaps.
   void on_scanned(const std::shared_ptr<Segment>& segment, Range positions, const Scan& scan);
   // Nothing if nothing has changed.
   std::optional<Commit> prepare_commit();

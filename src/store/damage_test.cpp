@@ -102,6 +102,64 @@ TEST_F(Damaged, ATableThatSpoilsWhileTheStoreIsOpenCostsNoBlock) {
   EXPECT_THAT(archive->damage(), ElementsAre());
 }
 
+// The disk gives wrong bytes for the first block, until the bit is flipped back.
+class DamagedForAWhile : public Damaged {
+ protected:
+  void SetUp() override {
+    Damaged::SetUp();
+    save(peer, 3);
+    flip();
+    ASSERT_TRUE(absl::IsDataLoss(archive->read_block(kPeer, 1).status()));
+  }
+  void flip() { disk.flip_bit(segments("replicas").front().path, 8 * 100); }
+  void scrub(int rounds) {
+    for (; rounds > 0; --rounds) scrub_both(*archive, 1000);
+  }
+};
+
+TEST_F(DamagedForAWhile, IsFoundAgainWithoutARestart) {
+  scrub(20);
+  flip();
+  scrub(20);
+  expect_whole(peer);
+}
+
+TEST_F(DamagedForAWhile, IsFoundAgainThoughItsSegmentWasFinishedMeanwhile) {
+  save(peer, 30);
+  flip();
+  reopen();
+  expect_whole(peer);
+}
+
+TEST_F(DamagedForAWhile, IsFoundAgainThoughTheStoreWasOpenedMeanwhile) {
+  reopen();
+  flip();
+  reopen();
+  expect_whole(peer);
+}
+
+TEST_F(DamagedForAWhile, DoesNotComeBackOnceItIsCutOff) {
+  TestStream other{MemberId{2}};
+  save(other, 1);  // which keeps the segment
+  ASSERT_OK(archive->cut(kPeer, {}));
+  peer.rewind(0);
+  save(peer, 3);
+  flip();
+  disk.flip_bit(segments("replicas").back().path, 8 * 100);
+  scrub(20);
+  EXPECT_THAT(archive->damage(), ElementsAre(Damage{kPeer, peer.range(1, 1)}));
+}
+
+TEST_F(Damaged, ASegmentThatWasAwayIsFoundAgain) {
+  save(peer, 30);
+  const std::string path = segments("replicas").front().path;
+  ASSERT_OK(disk.rename(path, path + ".away"));
+  ASSERT_TRUE(absl::IsDataLoss(archive->read_block(kPeer, 1).status()));
+  ASSERT_OK(disk.rename(path + ".away", path));
+  for (int round = 0; round < 20; ++round) scrub_both(*archive, 1000);
+  expect_whole(peer);
+}
+
 TEST_F(Damaged, ATornTailIsCutAndIsNoDamage) {
   save(own, 3);
   const std::uint64_t synced = segments("origin").back().size;

@@ -33,6 +33,12 @@ absl::Status write_again(File& file, Range range) {
   return absl::OkStatus();
 }
 
+std::uint64_t bytes_of_records(std::span<const Scanned> records) {
+  std::uint64_t bytes = 0;
+  for (const Scanned& record : records) bytes += kRecordHeaderBytes + record.entry.length;
+  return bytes;
+}
+
 // It reads all before it changes anything, and leaves as it is each segment of which a read has failed.
 class Opener {
  public:
@@ -186,6 +192,7 @@ class Opener {
     TALLYRUN_TRY(tail);
     segment->file = std::move(file);
     segment->suspect = true;
+    if (bytes_of_records(head->records) < std::min(synced, records_end)) segment->rounds_since_damage = 0;
     for (const Range unread : head->unread) segment->unread.add(unread);
     // A power loss can leave a sector unreadable, so the tail ends at the first that is.
     const std::uint64_t tail_end = tail->unread.empty() ? records_end : tail->unread.front().begin;

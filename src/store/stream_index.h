@@ -15,6 +15,8 @@ struct Segment {
   bool unsynced = false;
   // It may hold what somebody could still salvage, so it stays for as long as the store has damage.
   bool suspect = false;
+  // If reads have found damage in it: the rounds of the scrub since the last, while the store had gaps.
+  std::optional<std::uint64_t> rounds_since_damage;
   // See Manifest::untouched.
   bool untouched = false;
   // The positions that opening could not read, or whose table has spoiled. Any block that the store lacks may

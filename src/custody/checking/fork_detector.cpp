@@ -10,10 +10,9 @@ void ForkDetector::tick(Instant now) {
   damaged_.clear();
   for (const auto& [origin, range] : context_.archive.damage()) {
     damaged_.insert(origin);
-    // Damage is mended from its end, which nobody need have if the stream was closed before that.
+    // Nobody need have what lies beyond a closed stream. It may yet be wanted, until the order to trim.
     const ledger::StreamEnd* end = context_.end_of(origin);
-    if (end != nullptr && range.begin < end->tip.offset && end->tip.offset < range.end &&
-        feed_.stream(origin).unmended)
+    if (end != nullptr && end->trimmed && end->tip.offset < range.end && feed_.stream(origin).unmended)
       give_up_damaged_end(origin);
   }
   std::vector<MemberId> origins = context_.origins;
@@ -43,14 +42,10 @@ std::optional<MemberId> ForkDetector::whom_to_ask(MemberId origin, Instant now) 
   if (fetcher_.is_unproven(origin)) return context_.random_live_peer(random_, now);
   if (origin == context_.self) return std::nullopt;
   if (replicator_.is_complete(origin) && !damaged_.contains(origin)) return std::nullopt;
-  const bool is_there = !is_gone(origin, now);
-  if (is_there && fences_.in_doubt(origin)) return origin;
-  if (is_there && !replicator_.stuck(origin) && !damaged_.contains(origin)) return std::nullopt;
+  const bool is_gone = fences_.is_silent(origin, now) || !context_.is_peer(origin);
+  if (!is_gone && fences_.in_doubt(origin)) return origin;
+  if (!is_gone && !replicator_.stuck(origin) && !damaged_.contains(origin)) return std::nullopt;
   return context_.random_live_peer(random_, now);
-}
-
-bool ForkDetector::is_gone(MemberId origin, Instant now) const {
-  return fences_.is_silent(origin, now) || !context_.is_peer(origin);
 }
 
 bool ForkDetector::has_retired_keys(MemberId origin) const {
@@ -142,20 +137,7 @@ void ForkDetector::look_for_excess(MemberId holder, const ledger::Seal& seal) {
       });
 }
 
-// Whether the peer's copy ends within damage at the end of this one, which nobody has supplied and whose
-// origin is gone. Only fetching it anew, with all checks, then gets what that peer has.
-bool ForkDetector::ends_in_lost_damage(const ChainReply& reply, Instant now) const {
-  const MemberId origin = reply.query.origin;
-  if (origin == context_.self || !damaged_.contains(origin) || context_.end_of(origin) != nullptr ||
-      !is_gone(origin, now) || !feed_.stream(origin).unmended)
-    return false;
-  return std::ranges::any_of(context_.archive.proven_damage(), [&](const store::Damage& it) {
-    return it.origin == origin && it.range.end == context_.archive.extent(origin).end.offset &&
-           it.range.begin < reply.synced && reply.synced < it.range.end;
-  });
-}
-
-void ForkDetector::on_chain_reply(MemberId peer, const ChainReply& reply, Instant now) {
+void ForkDetector::on_chain_reply(MemberId peer, const ChainReply& reply) {
   const MemberId origin = reply.query.origin;
   dissent_.on_chain_reply(peer, reply);
   if (reply.instead && reply.instead->origin == origin) {
@@ -164,10 +146,6 @@ void ForkDetector::on_chain_reply(MemberId peer, const ChainReply& reply, Instan
       hear_dissent(peer, *reply.instead);
       look_for_excess(peer, *reply.instead);
     }
-  }
-  if (ends_in_lost_damage(reply, now)) {
-    feed_.set(origin, &Feed::Stream::announced, std::nullopt);  // it will lack batches that it has delivered
-    return give_up_damaged_end(origin);
   }
   const bool is_disowned = peer == origin && fences_.in_doubt(origin) && !reply.agrees && !reply.instead &&
                            reply.query.landmark.height <= context_.archive.extent(origin).end.height;

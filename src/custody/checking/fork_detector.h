@@ -36,7 +36,7 @@ class ForkDetector {
   void inquire(MemberId origin, MemberId peer, std::optional<std::uint64_t> height = std::nullopt);
   // Completes the reply, which has the query and what other parts know, and sends it.
   void on_chain_query(MemberId peer, ChainReply reply);
-  void on_chain_reply(MemberId peer, const ChainReply& reply, Instant now);
+  void on_chain_reply(MemberId peer, const ChainReply& reply);
   // Finds out whether a seal contradicts what this node has of that stream.
   void examine(MemberId witness, const ledger::Seal& other);
   // A true floor that is not on this node's chain shows a fork, even where two seals cannot prove it to
@@ -55,8 +55,6 @@ class ForkDetector {
   };
 
   Fork confess(Fork fork) const;
-  bool is_gone(MemberId origin, Instant now) const;
-  bool ends_in_lost_damage(const ChainReply& reply, Instant now) const;
   bool has_retired_keys(MemberId origin) const;
   void compare_ends(MemberId origin, MemberId peer);
   void answer(MemberId peer, ChainReply reply);
@@ -77,7 +75,7 @@ class ForkDetector {
   const Floors& floors_;
   const FloorFetcher& fetcher_;
   const OnContradiction on_contradiction_;
-  Feed& feed_;
+  const Feed& feed_;
   Dissent dissent_;
   std::size_t turn_ = 0;        // among the origins
   std::set<MemberId> damaged_;  // streams, as of the last tick

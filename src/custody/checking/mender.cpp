@@ -14,8 +14,8 @@ constexpr std::uint64_t kStepBytes = 1 << 20;
 
 }  // namespace
 
-// Nobody need have what lies beyond the end of a closed stream, so mending begins there. If the copy ends in
-// that damage, the fork detector gives it up instead.
+// Nobody need have what lies beyond the end of a closed stream, so mending begins there. The rest is not
+// given up: the damage may pass, and the governors may move the end.
 std::vector<store::Damage> Mender::holes() const {
   std::vector<store::Damage> holes = context_.archive.unreadable();
   std::erase_if(holes,
@@ -23,7 +23,6 @@ std::vector<store::Damage> Mender::holes() const {
   for (store::Damage& hole : holes) {
     const Offset end = context_.last_tip_of(hole.origin).offset;
     if (hole.range.begin < end && end < hole.range.end &&
-        hole.range.end < context_.archive.extent(hole.origin).end.offset &&
         std::ranges::count(context_.archive.proven_damage(), hole) > 0)
       hole.range.end = end;
   }
