@@ -57,6 +57,14 @@ So it gets all of them again. The tests are `LateCertificate.KeepsNoNodeFromTheE
 
 The alarm remains. Until somebody supplies the end, such a copy looks just like a backup with a lost block, which must be cut. To spare it meanwhile would keep honest nodes delivering void batches.
 
+### A buried block
+
+**Found by** a second reader of the fix. A hostile origin gives a wiped member a void block with a sound one on top. The member looks only at its last block, so it keeps both and is not told, until a peer holds another block at that height.
+No other ledger differs from its own meanwhile.
+
+We did not make it look at the first block after each cutoff. An honest origin that has gone back to its backup writes just such a history, and withdraws the cutoff. A liar could show the wiped member the certificate alone,
+and it would erase all that the origin has saved since, perhaps the last copy. The test is `KnownIssueOfABuriedBlock.…`.
+
 ## What cannot be mended
 
 - *After a waiver nothing is void.* Take a waived member that shows the lost block. In one run it is honest, has held the block all along, and its ledger has read it: all must be told.

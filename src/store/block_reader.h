@@ -23,7 +23,7 @@ class BlockReader {
   absl::StatusOr<std::vector<Slice>> read_parts(MemberId origin, Range range);
   // Reads from the disk the blocks that touch `range`, and says how far it came. A refusal ends it.
   Offset check(MemberId origin, Range range);
-  // Tries again all that the disk has refused, and checks the next `bytes`, going round all streams.
+  // Tries again what the disk has refused or spoiled, and checks the next `bytes`, going round all streams.
   void scrub(std::size_t bytes);
 
  private:
