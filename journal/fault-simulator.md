@@ -463,3 +463,39 @@ That was so at the end of these sweeps. Since [two](bug-slow-when-scarce.md) [fi
 
 Seven earlier fixes had no test at 88358b7. Each was switched off again, and each now fails one: `Replicator::wake`, the seal under a retired key in `Evidence`, the height that `Service` asks a late holder for,
 a node's own retired seal in `ForkDetector`, the gate and the suspension in `Replicator`, and the crumbs in `Reassembler::push_out_for`.
+
+## Seeds from 30,000,000
+
+Each seed ran once, while the product was being mended. Of 180,000, 11 failed. Another 20,500, from 32000000 on, were forced into each of the four profiles in turn, and 2 failed. Forced seeds are in italics below;
+*31900704* is of a separate run, and is not counted.
+
+| commit | seeds from | plain | failed | forced | failed |
+| --- | --- | --- | --- | --- | --- |
+| 9a8beec | 30000000 | 70,000 | 2 | | |
+| 038d031 | 30070000 | 44,000 | 4 | | |
+| 423dc50 | 30114000 | 12,000 | 1 | | |
+| 65445e3 | 30126000 | 16,000 | 0 | | |
+| d056499 | 30142000 | 26,000 | 4 | 10,000 | 1 |
+| cebe856 | 30168000 | 8,000 | 0 | | |
+| 19b9025 | 30176000 | 2,000 | 0 | 9,000 | 0 |
+| 2719a53 | 30178000 | 2,000 | 0 | 1,500 | 1 |
+
+Each was traced, and passes with its change. Seven showed six bugs in the product:
+
+| seeds | bug |
+| --- | --- |
+| 30051332 | [Sound batches were erased as void.](bug-s7-void-blocks.md) |
+| 30028050 | [Old news of a peer earned receipts.](bug-l4-receipts-without-replicas.md) |
+| 30161391; 30159535 | [A reader was told `INCOMPLETE` just too late; a stray note made a node doubt its cursors.](bug-found-by-new-seeds.md) |
+| 30107021; 30146451, *32001044* | [A member's only hub stored nothing; both of its hubs supplied false blocks.](bug-h15-withholding-hub.md) |
+
+The others changed the oracle or the operator:
+
+| seeds | change | why |
+| --- | --- | --- |
+| 30070404, 30111435, 30117250, *31900704* | The governors count a copy whose bytes are intact, and which its node reports as undamaged. | They counted only what the oracle is sure of, which is nothing in a damaged file. So they named one block in each roster until the time ran out, and even moved a retirement back. `roster ratify` names a node's last block. |
+| 30089450 | A member that alone has the next block of a recovering origin, and withholds all that it relays, is made to stop after 60 s. | But 17. Status must name it, and the whole stream must then arrive. |
+| 30149788 | A newcomer may take a false floor of a liar's stream, if all the members from before it have lied and no honest member has ever had a block of it. | That is [the elders' word](bug-h10-growth-after-a-trim.md), as the guarantees state it. The one honest elder had been expelled. A founder that had trimmed alone would look the same. |
+| *32007503* | A halted node that is recovering puts off erasing a closed stream, as any other that recovers. | Its state hid the recovery. As that never ends, its reader gets `INCOMPLETE`, and never `TRIMMED`. |
+
+29055101, of the sweep before, still runs out of time.
