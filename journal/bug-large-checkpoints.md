@@ -13,3 +13,16 @@ A node that cannot store its floors, for that or any other reason, logs an error
 **Tests.** `GreedyMember.IsNotMistakenFor…`, `….ARecordHoldsTheNumbers…` and `FullDisk.ThatTakesNoFloorSaysSo`.
 
 **Cost.** Liars can make a node hold 10 kB more for each producer in the roster. An older program takes a record of over 64 MiB for damaged.
+
+## Many holders of one large floor
+
+**Found by** a second reader of the fix.
+
+There was room for one copy of a floor, but a node asks one more holder in each exchange, in case the first is a liar. Once the copies outgrew the room, the longest was dropped, again and again.
+So a member that came late, or had lost its replicas, never got a floor of some megabytes that a dozen others offered.
+
+**Fix.** Where the copies of floors may not all fit, no further holder is asked while one that was drawn by lot fills a window in each exchange.
+
+**Test.** `GreedyMember.IsNotMistakenForEachOfMany…`.
+
+**Cost.** If the first to offer and the one that is drawn both lie, they can hold such a floor up for an exchange for each 8 kB that it may have. Then the lot is drawn again.

@@ -237,6 +237,39 @@ TEST_F(GreedyMember, IsNotMistakenForOneWhoseFloorIsAsLargeAsItsProducersMakeIt)
   EXPECT_EQ(whole, subjects.size());
 }
 
+TEST_F(GreedyMember, IsNotMistakenForEachOfManyWhoOfferTheSameLargeFloor) {
+  constexpr std::size_t kStepBytes = 200'000, kSteps = 100, kFloorBytes = kSteps * kStepBytes;
+  store::MemoryFileSystem disk;
+  const auto archive = store::Archive::open(disk, {}).value();
+  custody::Context context{.archive = *archive, .carrier = *liar, .workers = network.node(4)};
+  context.use(network.roster);
+  custody::Outbox outbox{*liar};
+  Random random{1};
+  custody::Downloads downloads{context, outbox, random};
+  const custody::Subject floor{custody::Subject::Kind::kFloor, member_at(1)};
+  custody::Fragment fragment{floor, 1, kFloorBytes, 0, Bytes(kStepBytes)};
+  Instant now = network.now;
+  // Backwards, so that only the step which is due is taken.
+  const auto send_one_step = [&](MemberId holder) {
+    for (std::size_t step = kSteps; step-- > 0;) {
+      fragment.from = step * kStepBytes;
+      if (downloads.on_fragment(holder, fragment, now)) return true;
+    }
+    return false;
+  };
+
+  // The first to offer it sends nothing at first.
+  bool is_whole = false;
+  for (std::size_t turn = 0; turn < 3 * kSteps && !is_whole; ++turn) {
+    for (std::size_t holder = 1; holder <= 4; ++holder) {
+      downloads.fetch(floor, member_at(holder), kFloorBytes, now);
+      if (holder > 1 || turn > 10) is_whole |= send_one_step(member_at(holder));
+    }
+    downloads.tick(now += context.periods.heartbeat);
+  }
+  EXPECT_TRUE(is_whole);
+}
+
 TEST(ANote, MayNameNoMoreConsumersThanANodeCanHave) {
   const custody::Attestation padded{.consumers =
                                         std::vector<custody::ConsumerTag>(custody::kConsumersMax + 1)};

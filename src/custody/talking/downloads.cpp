@@ -9,6 +9,10 @@ constexpr std::size_t kWindowBytes = 8 * kFragmentBytes;
 constexpr std::size_t kServedBytesMax = 32 * kWindowBytes;
 constexpr int kSilencesMax = 3;
 
+bool is_checkpoint(Subject subject) {
+  return subject.kind == Subject::Kind::kFloor || subject.kind == Subject::Kind::kProposal;
+}
+
 }  // namespace
 
 bool Downloads::fetch(Subject subject, MemberId holder, std::size_t size_max, Instant now,
@@ -46,9 +50,26 @@ void Downloads::call_on_bystanders(Instant now) {
     const auto& [since, offers] = entry.second;
     if (now - since < context_.periods.exchange()) return false;
     const auto drawn = std::next(offers.begin(), static_cast<std::ptrdiff_t>(random_.below(offers.size())));
-    if (context_.is_peer(drawn->first)) begin({entry.first, drawn->first}, drawn->second, now);
+    Transfer fresh = drawn->second;
+    fresh.is_drawn = true;
+    if (context_.is_peer(drawn->first) && !would_crowd_out(entry.first, fresh.size_max, now))
+      begin({entry.first, drawn->first}, fresh, now);
     return true;
   });
+}
+
+// Many copies of a large floor would push each other out before any is whole. So where they may not all fit,
+// one that was drawn is enough for as long as it gets on.
+bool Downloads::would_crowd_out(Subject subject, std::size_t size_max, Instant now) const {
+  if (!is_checkpoint(subject)) return false;
+  std::size_t bytes_max = size_max;
+  bool gets_on = false;
+  for (const auto& [source, transfer] : transfers_) {
+    if (is_checkpoint(source.first)) bytes_max += transfer.size_max;
+    gets_on |= source.first == subject && transfer.is_drawn &&
+               now < transfer.window_filled_at + context_.periods.exchange();
+  }
+  return gets_on && bytes_max > held_bytes_max();
 }
 
 void Downloads::serve(MemberId peer, const FragmentRequest& request, std::uint64_t version,
@@ -79,6 +100,7 @@ std::optional<Bytes> Downloads::on_fragment(MemberId peer, const Fragment& fragm
   if (transfer.bytes.size() >= fragment.size) return std::move(transfers_.extract(found).mapped().bytes);
   if (fragment.bytes.size() == kFragmentBytes) transfer.silences = 0;
   if (transfer.bytes.size() < transfer.asked_until) return std::nullopt;
+  transfer.window_filled_at = now;
   ask(found->first, transfer, now);
   keep_to_memory();
   return std::nullopt;
@@ -90,9 +112,7 @@ std::size_t Downloads::held_bytes_max() const {
   std::optional<Subject> last;
   for (const auto& [source, transfer] : transfers_) {
     const Subject subject = source.first;
-    const bool is_checkpoint =
-        subject.kind == Subject::Kind::kFloor || subject.kind == Subject::Kind::kProposal;
-    if (std::exchange(last, subject) != subject && is_checkpoint) bytes += transfer.size_max;
+    if (std::exchange(last, subject) != subject && is_checkpoint(subject)) bytes += transfer.size_max;
   }
   return bytes;
 }

@@ -33,7 +33,9 @@ class Downloads {
     Bytes bytes;
     std::size_t asked_until = 0;
     Instant asked_at;
+    Instant window_filled_at = kLongAgo;
     int silences = 0;
+    bool is_drawn = false;  // by lot, and not for having offered first
   };
   // Those who offered a subject while another was sending it, and what to ask of each.
   struct Bystanders {
@@ -47,6 +49,7 @@ class Downloads {
   std::size_t held_bytes_max() const;
   void keep_to_memory();
   void call_on_bystanders(Instant now);
+  bool would_crowd_out(Subject subject, std::size_t size_max, Instant now) const;
 
   const Context& context_;
   Outbox& outbox_;
