@@ -12,17 +12,32 @@ A node that cannot store its floors, for that or any other reason, logs an error
 
 **Tests.** `GreedyMember.IsNotMistakenFor…`, `….ARecordHoldsTheNumbers…` and `FullDisk.ThatTakesNoFloorSaysSo`.
 
-**Cost.** Liars can make a node hold 10 kB more for each producer in the roster. An older program takes a record of over 64 MiB for damaged.
+**Cost.** Some memory: [see below](#what-is-left). An older program takes a record of over 64 MiB for damaged.
 
 ## Many holders of one large floor
 
 **Found by** a second reader of the fix.
 
 There was room for one copy of a floor, but a node asks one more holder in each exchange, in case the first is a liar. Once the copies outgrew the room, the longest was dropped, again and again.
-So a member that came late, or had lost its replicas, never got a floor of some megabytes that a dozen others offered.
+That hits a member that has lost its disk, since all the others offer it its own floor. Among twelve members 100 ms apart, with 1,500 producers, it was still `recovering` after 140 s. With the fix it took 28 s.
 
 **Fix.** Where the copies of floors may not all fit, no further holder is asked while one that was drawn by lot fills a window in each exchange.
 
 **Test.** `GreedyMember.IsNotMistakenForEachOfMany…`.
 
 **Cost.** If the first to offer and the one that is drawn both lie, they can hold such a floor up for an exchange for each 8 kB that it may have. Then the lot is drawn again.
+
+## One liar filled the room of all streams
+
+**Found by** a second reader of the fix.
+
+Ten members had 5,000 idle producers each. One claimed a floor of every stream, and sent zeros. A node with a limit of 256 MB grew from 62 MB past that limit. With the fix it reaches 114 MB.
+
+**Fix.** No holder has room for more than one checkpoint besides the 8 MiB. It loses its shortest documents, so an honest holder of many large floors still gets them across, in turn.
+
+**Test.** `GreedyMember.CannotKeepALargeFloorOfEveryStreamOpen…`.
+
+## What is left
+
+A floor is checked only once it is whole, so each liar can make a node hold one that is as large as any stream's may be: 5 kB for each producer of that member. All liars together get 10 kB for each producer in the roster.
+A lower bound would refuse true floors again. `KnownIssueOfAFalseFloor.…` shows it.

@@ -1,5 +1,6 @@
 // Whatever a member makes a node hold or do is charged to it, until it is freed or done. Here m4 sends each
 // kind as fast as it likes, while the workers of m0 stand still.
+#include "base/known_issue.h"
 #include "custody/delivering/checks.h"
 #include "custody/talking/downloads.h"
 #include "engine/test_hostile_origin.h"
@@ -268,6 +269,53 @@ TEST_F(GreedyMember, IsNotMistakenForEachOfManyWhoOfferTheSameLargeFloor) {
     downloads.tick(now += context.periods.heartbeat);
   }
   EXPECT_TRUE(is_whole);
+}
+
+TEST_F(GreedyMember, CannotKeepALargeFloorOfEveryStreamOpenButMaySendThemInTurn) {
+  constexpr std::size_t kStepBytes = 200'000, kFloorBytes = 50 * kStepBytes;
+  store::MemoryFileSystem disk;
+  const auto archive = store::Archive::open(disk, {}).value();
+  custody::Context context{.archive = *archive, .carrier = *liar, .workers = network.node(4)};
+  context.use(network.roster);
+  custody::Outbox outbox{*liar};
+  Random random{1};
+  custody::Downloads downloads{context, outbox, random};
+  const auto floor_of = [](std::size_t origin) {
+    return custody::Subject{custody::Subject::Kind::kFloor, member_at(origin)};
+  };
+  for (std::size_t origin = 0; origin <= 4; ++origin)
+    downloads.fetch(floor_of(origin), kLiar, kFloorBytes, network.now);
+
+  std::size_t kept = 0;
+  for (std::size_t from = 0; from < kFloorBytes; from += kStepBytes) {
+    for (std::size_t origin = 0; origin <= 4; ++origin) {
+      const custody::Fragment fragment{floor_of(origin), 1, kFloorBytes, from, Bytes(kStepBytes)};
+      kept += downloads.on_fragment(kLiar, fragment, network.now) ? 1 : 0;
+    }
+  }
+  EXPECT_GT(kept, 0);
+  EXPECT_LE(kept * kFloorBytes, custody::Downloads::kHeldBytesMax + kFloorBytes);
+}
+
+using KnownIssueOfAFalseFloor = GreedyMember;
+
+TEST_F(KnownIssueOfAFalseFloor, ItStaysWithinTheMemoryLimit) {
+  constexpr std::size_t kStepBytes = 1 << 20, kFloorBytes = 32 * kStepBytes;
+  store::MemoryFileSystem disk;
+  const auto archive = store::Archive::open(disk, {}).value();
+  custody::Context context{.archive = *archive, .carrier = *liar, .workers = network.node(4)};
+  context.use(network.roster);
+  context.settings.memory_bytes = kFloorBytes / 2;
+  custody::Outbox outbox{*liar};
+  Random random{1};
+  custody::Downloads downloads{context, outbox, random};
+  const custody::Subject floor{custody::Subject::Kind::kFloor, member_at(1)};
+  ASSERT_TRUE(downloads.fetch(floor, kLiar, kFloorBytes, network.now));
+
+  std::optional<Bytes> held;
+  for (std::size_t from = 0; from < kFloorBytes; from += kStepBytes)
+    held = downloads.on_fragment(kLiar, {floor, 1, kFloorBytes, from, Bytes(kStepBytes)}, network.now);
+  EXPECTED_TO_FAIL(EXPECT_LE(held.value_or(Bytes{}).size(), context.settings.memory_bytes));
 }
 
 TEST(ANote, MayNameNoMoreConsumersThanANodeCanHave) {

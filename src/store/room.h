@@ -5,9 +5,8 @@
 // unless each can always take some more of a stream of which it has nothing. Three rules see to that:
 //
 //   1. A stream that has much leaves a reserve, and all that have little take only a part of it together.
-//   2. A segment is small beside the reserve. Compaction leaves at most half of each as waste, so most of
-//   what
-//      is trimmed in the reserve comes free again.
+//   2. A segment is small beside the reserve. Compaction leaves at most half of each as waste, so most
+//      of what is trimmed in the reserve comes free again.
 //   3. No new block takes the room that compaction needs to empty a segment.
 #pragma once
 

@@ -117,26 +117,36 @@ std::size_t Downloads::held_bytes_max() const {
   return bytes;
 }
 
-// Liars could each keep documents open that never end. Whoever holds most loses its shortest, but
-// former members go first.
+// Liars could each keep documents open that never end. No holder has room for more than one checkpoint
+// besides the common room. If all together hold too much, whoever holds most loses, but former members go
+// first.
 void Downloads::keep_to_memory() {
-  std::map<MemberId, std::size_t> held;
+  std::map<MemberId, std::size_t> held, checkpoint_max;
   std::size_t total = 0;
   for (const auto& [source, transfer] : transfers_) {
-    held[source.second] += transfer.bytes.size();
-    total += transfer.bytes.size();
+    const auto& [subject, holder] = source;
+    held[holder] += transfer.bytes.size();
+    if (is_checkpoint(subject)) checkpoint_max[holder] = std::max(checkpoint_max[holder], transfer.size_max);
+  }
+  for (auto& [holder, bytes] : held) {
+    while (bytes > kHeldBytesMax + checkpoint_max[holder]) bytes -= drop_shortest(holder);
+    total += bytes;
   }
   while (total > held_bytes_max()) {
     auto& [greediest, bytes] = *std::ranges::max_element(held, {}, [&](const auto& it) {
       return std::pair{it.second > 0 && !context_.is_peer(it.first), it.second};
     });
-    const auto shortest = std::ranges::min_element(transfers_, {}, [holder = greediest](const auto& it) {
-      return it.first.second == holder && !it.second.bytes.empty() ? it.second.bytes.size() : SIZE_MAX;
-    });
-    bytes -= shortest->second.bytes.size();
-    total -= shortest->second.bytes.size();
-    transfers_.erase(shortest);
+    const std::size_t freed = drop_shortest(greediest);
+    bytes -= freed;
+    total -= freed;
   }
+}
+
+std::size_t Downloads::drop_shortest(MemberId holder) {
+  const auto shortest = std::ranges::min_element(transfers_, {}, [holder](const auto& it) {
+    return it.first.second == holder && !it.second.bytes.empty() ? it.second.bytes.size() : SIZE_MAX;
+  });
+  return transfers_.extract(shortest).mapped().bytes.size();
 }
 
 void Downloads::tick(Instant now) {

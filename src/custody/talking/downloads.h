@@ -11,8 +11,8 @@ namespace tallyrun::custody {
 // at a time.
 class Downloads {
  public:
-  // Of documents that are not whole yet, besides one of each floor and proposal. Twice the longest chain of
-  // rosters.
+  // Of documents that are not whole yet, besides one of each floor and proposal, and of those one from each
+  // holder. Twice the longest chain of rosters.
   static constexpr std::size_t kHeldBytesMax = 8 << 20;
 
   Downloads(const Context& context, Outbox& outbox, Random& random)
@@ -48,6 +48,7 @@ class Downloads {
   void ask(Source source, Transfer& transfer, Instant now);
   std::size_t held_bytes_max() const;
   void keep_to_memory();
+  std::size_t drop_shortest(MemberId holder);  // the bytes that come free
   void call_on_bystanders(Instant now);
   bool would_crowd_out(Subject subject, std::size_t size_max, Instant now) const;
 
