@@ -185,6 +185,30 @@ TEST_F(ClosedAhead, DamageIsMendedFromTheExpelledMemberIfNoOtherHasThatPart) {
   EXPECT_TRUE(network.run_until_read_to_end(kHonest, 4, saved));
 }
 
+TEST_F(ClosedAhead, DamageAcrossTheEndIsMendedFromTheExpelledMemberThoughItLacksTheRest) {
+  network.start_all();
+  network.save(4, 1, "a");
+  network.run(2s);
+  const ledger::Tip end = stream_at(4).tip;
+  const auto before_the_rest = network.node(4).disk.snapshot();
+  network.save(4, 2, "b");
+  ASSERT_TRUE(network.run_until_read(kHonest, 4, {"a", "b"}));
+  close_at(end);
+  network.run(2s);
+  network.kill(4);
+  for (const std::size_t member : kHonest) {
+    network.kill(member);
+    for (const auto& [path, size] : network.node(member).disk.files()) {
+      if (path.starts_with("replicas") && path.ends_with(".segment"))
+        network.node(member).disk.lose_file(path);
+    }
+  }
+  network.rewind(4, *before_the_rest);
+  for (const std::size_t member : {0, 1, 2, 3, 4}) network.start(member);
+  ASSERT_GT(stream_at(0).damaged_bytes, end.offset);
+  EXPECT_TRUE(network.run_until_read_to_end(kHonest, 4, {"a"}));
+}
+
 TEST_F(ClosedAhead, NothingIsStoredThatDoesNotLeadToTheNamedBlock) {
   begin(24h);
   const History first = extend({}, {"pay m0"}), named = extend(first, {"b"});

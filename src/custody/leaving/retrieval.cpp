@@ -178,8 +178,12 @@ void Retrieval::begin_mending(Instant now) {
     if (origin == context_.self || end == nullptr || end->trimmed || range.begin >= end->tip.offset) continue;
     Instant& due_at = mend_at_.try_emplace(origin, now + context_.periods.exchange()).first->second;
     if (now < due_at || turns_.contains(origin)) continue;
-    const std::uint64_t bytes = std::min(kStretchBytes, range.size());
-    if (begin_turn(origin, {range.end - bytes, range.end}, std::nullopt, now))
+    // Even that member need not have what lies beyond the end. Only proven damage can be mended from there.
+    const bool is_proven =
+        std::ranges::count(context_.archive.proven_damage(), store::Damage{origin, range}) > 0;
+    const Offset until = is_proven ? std::min(range.end, end->tip.offset) : range.end;
+    const std::uint64_t bytes = std::min(kStretchBytes, until - range.begin);
+    if (begin_turn(origin, {until - bytes, until}, std::nullopt, now))
       due_at = now + 2 * context_.periods.lease();  // unless it gets somewhere
     return;
   }
