@@ -14,3 +14,24 @@ A damaged end is still given up if its origin has settled without it, or a signe
 
 **Cost.** No format changes. While damage lasts, its segment is read again at those times, and keeps up to 2 MB of entries in memory. A file that was away at a start is found only by the next.
 Damage beyond the end of a closed stream is reported until that stream is trimmed.
+
+## A cut that was forgotten
+
+**Found by** a second reader of the fix, on real nodes. A node started while a segment was away, and gave up a void batch that lay in it. The file came back, and one bit of the batch that had taken that place flipped.
+The node then delivered the void batch, between two true ones (P25).
+
+**Cause.** The manifest dropped a cut once no older segment was listed. **Fix.** No cut is dropped. While the store has no gaps, those that concern no listed segment are merged into one for each stream.
+**Test.** `Damaged.ASegmentThatWasAwayBringsBackNothingThatWasCutOff`. **Cost.** A few bytes of the manifest for each stream that was ever cut.
+
+## Mending that waited
+
+The same reader showed a fault of the third fix, in a test. A removed member was asked for the end of the damage, and not of its stream. If it alone had the part before the end, and lacked the rest, nothing was mended.
+It is now asked as peers are. The test is `ClosedAhead.DamageAcrossTheEndIsMendedFromTheExpelledMember…`.
+
+## Two histories
+
+**Found by** the same reader, on real nodes. A stream forked after a wrong waiver, and was closed on one history. A node with the other misread its last blocks, and mended one of them from the roster's hash.
+The blocks before that one then read right again. The node delivered the beginning of one history and the end of the other, and nobody reported the fork (P36).
+
+**Cause.** Mending checks that a block follows the one before it. A search or a start, which finds an old block again, does not check that the next follows it.
+This is open: `KnownIssueOfTwoHistories.…`.

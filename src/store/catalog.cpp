@@ -42,6 +42,19 @@ std::vector<std::pair<MemberId, Run>> runs_of(const Table& table, const std::sha
 // whole segment, so peers get the first turn and the waits double.
 bool is_time_to_search(std::uint64_t rounds) { return rounds >= 4 && std::has_single_bit(rounds); }
 
+// A segment that is away may come back, so no cut is ever forgotten. But if nothing before `oldest_segment`
+// is needed, one cut for each stream will do there.
+std::vector<Cut> merged(std::vector<Cut> cuts, std::uint64_t oldest_segment) {
+  const auto is_old = [&](const Cut& cut) { return cut.next_segment <= oldest_segment; };
+  std::map<MemberId, std::uint64_t> next_segments;
+  for (const Cut& cut : cuts) {
+    if (is_old(cut)) next_segments[cut.origin] = std::max(next_segments[cut.origin], cut.next_segment);
+  }
+  std::erase_if(cuts, is_old);
+  for (const auto& [origin, next_segment] : next_segments) cuts.push_back({origin, 0, next_segment});
+  return cuts;
+}
+
 // In order, and with neighbours made one.
 std::vector<Damage> joined(std::vector<Damage> holes) {
   std::ranges::sort(holes, {}, [](const Damage& it) { return std::pair{it.origin, it.range.begin}; });
@@ -442,11 +455,9 @@ void Catalog::on_scanned(const std::shared_ptr<Segment>& segment, Range position
 std::optional<Catalog::Commit> Catalog::prepare_commit() {
   const std::lock_guard guard{mutex_};
   if (!std::exchange(changed_, false)) return std::nullopt;
-  std::erase_if(cuts_, [&](const Cut& cut) {
-    return segments_.empty() || segments_.begin()->first >= cut.next_segment;
-  });
-  Commit commit{.names_changed = std::exchange(names_changed_, false), .manifest = make_manifest()};
   const bool damaged = !find_gaps().empty();
+  if (!damaged) cuts_ = merged(cuts_, segments_.empty() ? next_segment_ : segments_.begin()->first);
+  Commit commit{.names_changed = std::exchange(names_changed_, false), .manifest = make_manifest()};
   for (const auto& [number, segment] : segments_) {
     if (std::exchange(segment->unsynced, false)) commit.unsynced.push_back(segment->file);
     if (segment.get() == active_) continue;

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "base/known_issue.h"
 #include "store/audit.h"
 #include "store/entry.h"
 #include "store/test_streams.h"
@@ -160,6 +161,24 @@ TEST_F(Damaged, ASegmentThatWasAwayIsFoundAgain) {
   expect_whole(peer);
 }
 
+TEST_F(Damaged, ASegmentThatWasAwayBringsBackNothingThatWasCutOff) {
+  save(peer, 3);
+  const std::string path = segments("replicas").front().path;
+  archive.reset();
+  ASSERT_OK(disk.rename(path, path + ".away"));
+  reopen();
+  for (int cuts = 0; cuts < 2; ++cuts) {
+    ASSERT_OK(archive->cut(kPeer, {}));
+    peer.rewind(0);
+    save(peer, 3);
+  }
+  archive.reset();
+  disk.flip_bit(segments("replicas").front().path, 8 * 100);
+  ASSERT_OK(disk.rename(path + ".away", path));
+  reopen();
+  EXPECT_THAT(archive->damage(), ElementsAre(Damage{kPeer, peer.range(1, 1)}));
+}
+
 TEST_F(Damaged, ATornTailIsCutAndIsNoDamage) {
   save(own, 3);
   const std::uint64_t synced = segments("origin").back().size;
@@ -282,6 +301,28 @@ TEST_F(DamagedAcrossANamedTip, IsNotJoinedToAnotherHistoryOnEitherSide) {
   EXPECT_TRUE(absl::IsInvalidArgument(archive->mend(kPeer, peer.tips[4].offset, fifth, peer.tips[4])));
   EXPECT_THAT(archive->damage(),
               ElementsAre(Damage{kPeer, peer.range(2, 2)}, Damage{kPeer, peer.range(5, 5)}));
+}
+
+using KnownIssueOfTwoHistories = Damaged;
+
+// Blocks 2 to 4 are misread for a while, and the third of another history is named.
+TEST_F(KnownIssueOfTwoHistories, ABlockThatReadsRightAgainIsNotJoinedToTheNamedOne) {
+  save(peer, 1);
+  reopen();
+  save(peer, 3);
+  const std::string path = segments("replicas").back().path;
+  archive.reset();
+  ASSERT_OK(disk.rename(path, path + ".away"));
+  reopen();
+  peer.rewind(1);
+  while (peer.blocks.size() < 3) peer.grow();
+  ASSERT_OK(archive->mend(kPeer, peer.tips[2].offset, peer.slice(peer.range(3, 3)), peer.tips[3]));
+  ASSERT_OK(archive->sync(Store::kReplicas));
+  ASSERT_OK(disk.rename(path + ".away", path));
+  reopen();
+  const absl::StatusOr<StoredBlock> second = archive->read_block(kPeer, 2);
+  const absl::StatusOr<StoredBlock> third = archive->read_block(kPeer, 3);
+  EXPECTED_TO_FAIL(EXPECT_TRUE(!second.ok() || !third.ok() || third->header.previous == second->hash));
 }
 
 TEST_F(Damaged, ARecordWithBothCopiesSpoiledIsReportedAsLost) {

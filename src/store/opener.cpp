@@ -111,6 +111,10 @@ class Opener {
     log_.directory.salt = manifest->salt;
     log_.catalog.load(*manifest);
     manifest_ = *manifest;
+    // Every block is held against these, and most concern no segment that is here.
+    std::erase_if(manifest_.cuts, [&](const Cut& cut) {
+      return segments_.empty() || cut.next_segment <= segments_.begin()->first;
+    });
     copies_ = *found;
     return absl::OkStatus();
   }
