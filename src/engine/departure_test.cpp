@@ -244,6 +244,7 @@ using KnownIssueOfADeadMember = DeadMember;
 TEST_F(KnownIssueOfADeadMember, ADamagedEndIsMendedAsFarAsPeersHaveIt) {
   lose_at_m1({"doomed"});
   EXPECTED_TO_FAIL(EXPECT_TRUE(delivers_what_all_held()));
+  EXPECT_TRUE(absl::IsUnavailable(network[1].delivery().fetch(member_at(3), 3).status()));
 
   // One remedy.
   network.start(3);
