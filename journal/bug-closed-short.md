@@ -38,3 +38,13 @@ What only silent members hold is still left out, with a warning. `--trim` would 
 **Cost.** More cases take `--shorten`, or a second roster. After `overrule`, nodes may fetch a stream again that is then trimmed once more.
 A stream that is closed at a damaged copy all the same, or whose only copy is damaged later, can still stop untold at a node most of whose peers have that copy.
 That node cannot tell this from a starved path, on which it must not advise giving batches up. `KnownIssueOfADeadMember.AnEndBehind…` shows it.
+
+## What that fix had missed, and broken
+
+**Found by** a tester of that fix, on real processes.
+
+- **A node that heard nobody could still name a dead history**, with `retire-keys` or `ratify`, and so halt a healthy member. Without a majority both now take `--shorten`. Test: `Naming.RatifiesNothingUnasked…`.
+- **One damaged byte at an expelled member's own node kept its last batches from everybody.** Nobody mends it there, `close` refused the copy, and that node refused `--shorten`.
+  It now takes the flag, and still moves no end back. Test: `Naming.MovesAnEndOn…`.
+
+**Cost.** More cases take `--shorten`. If the damage is in the very block at which the stream is closed, that node cannot show its history, and the end stays.

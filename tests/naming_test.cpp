@@ -2,6 +2,8 @@
 #include <gmock/gmock.h>
 
 #include <csignal>
+#include <fstream>
+#include <sstream>
 
 #include "ledger/roster_file.h"
 #include "node/proposal.h"
@@ -62,6 +64,21 @@ class Naming : public testing::Test {
         absl::OkStatus());
     EXPECT_EQ(archive->sync(store::Store::kReplicas), absl::OkStatus());
     return read;
+  }
+  void damage_origin_log(std::size_t member, std::string_view payload) {
+    for (const auto& entry :
+         std::filesystem::recursive_directory_iterator{network_.member(member).config.origin_log}) {
+      if (!entry.is_regular_file()) continue;
+      std::fstream file{entry.path(), std::ios::in | std::ios::out | std::ios::binary};
+      const std::size_t at = (std::ostringstream{} << file.rdbuf()).view().find(payload);
+      if (at != std::string_view::npos) file.seekp(static_cast<std::streamoff>(at)).put('?');
+    }
+  }
+  void propose_end(const ledger::Tip& end) {
+    ASSERT_EQ(network_.roster({"propose"}).exit_code, 0);
+    ledger::Roster draft = node::read_proposal(network_.proposal()).value();
+    draft.former_members.at(0).end = {end};
+    ASSERT_EQ(node::write_proposal(network_.proposal(), draft), absl::OkStatus());
   }
   ledger::Member proposed() const {
     return *node::read_proposal(network_.proposal()).value().find_present_or_former(MemberId{3});
@@ -167,6 +184,36 @@ TEST_F(Naming, MovesNoRetirementOnToAHistoryThatTheOthersDoNotHave) {
   expect_refused(0, {"ratify", "node3", "producer", "--amend"}, "has forked");
 }
 
+TEST_F(Naming, RatifiesNothingUnaskedAtANodeThatHearsNoMajority) {
+  submit("all", "one");
+  change({"revoke-producer", "node3", "producer"});
+  for (const std::size_t member : {2, 3}) network_.stop(member, SIGKILL);
+  expect_refused(0, {"ratify", "node3", "producer"}, "wait for a majority");
+  std::filesystem::remove(network_.proposal());
+  insist(0, {"ratify", "node3", "producer", "--shorten"});
+}
+
+// All members have the block that is damaged, but none would send it to one that is removed.
+TEST_F(Naming, MovesAnEndOnAtTheMembersOwnNodeThoughItsCopyIsDamaged) {
+  submit("all", "the early batch");
+  submit("all", "two");
+  const ledger::Tip early = rpc::from_message(network_.api(3).status()->members(3).tip()).value();
+  submit("all", "last");
+  network_.stop(3, SIGTERM);
+  damage_origin_log(3, "the early batch");
+  change({"remove", "node3"});
+  propose_end(early);
+  restart_with_edited_roster(3);
+  ASSERT_TRUE(eventually([&] {
+    const absl::StatusOr<v1::NodeStatus> status = network_.api(3).status();
+    return status.ok() && status->former_members(0).damaged_bytes() > 0;
+  }));
+
+  expect_refused(3, {"close", "node3", "--amend"}, "is damaged");
+  insist(3, {"close", "node3", "--amend", "--shorten"}, "may have less");
+  EXPECT_EQ(proposed().end->tip.next_sequence, 4);
+}
+
 // The rival may have let node3 go on saving.
 TEST_F(Naming, TakesNoBlockBesideAConflictUnlessTheGovernorsInsist) {
   ASSERT_EQ(network_.roster({"set", "node0", "--weight", "2"}).exit_code, 0);
@@ -197,10 +244,7 @@ TEST_F(Naming, RatifiesNoBlockBeyondTheEnd) {
   absl::StatusOr<v1::NodeStatus> status;
   ASSERT_TRUE(eventually([&] { return (status = network_.api(0).status()).ok(); }));
   const ledger::Tip end = rpc::from_message(status->former_members(0).tip()).value();
-  ASSERT_EQ(network_.roster({"propose"}).exit_code, 0);
-  ledger::Roster draft = node::read_proposal(network_.proposal()).value();
-  draft.former_members.at(0).end = {end};
-  ASSERT_EQ(node::write_proposal(network_.proposal(), draft), absl::OkStatus());
+  propose_end(end);
 
   expect_refused(3, {"ratify", "node3", "producer", "--amend"}, "beyond the stream's end");
   insist(3, {"ratify", "node3", "producer", "--amend", "--shorten"});

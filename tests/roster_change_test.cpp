@@ -344,7 +344,9 @@ TEST(Retirement, IsMovedOnAtANodeThatIsNotReadyButHasMore) {
   network.stop(2, SIGKILL);
   network.start(1);
   ASSERT_TRUE(eventually([&] { return network.api(1).status().ok(); }));
-  EXPECT_THAT(retire_at(1).output, testing::HasSubstr("signs nothing after batch 1"));
+  EXPECT_THAT(retire_at(1).output, testing::HasSubstr("wait for a majority"));
+  EXPECT_THAT(network.roster({"retire-keys", "node1", "--shorten", "--node", node1}).output,
+              testing::HasSubstr("signs nothing after batch 1"));
 }
 
 TEST(LostRoster, IsNoReasonToDenyAMemberOrAProducer) {

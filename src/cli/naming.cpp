@@ -133,7 +133,7 @@ absl::Status check_is_sound(const Copy& copy, const Naming& naming, Purpose purp
   }
   if (copy.stream.damaged_bytes() > 0 && !naming.trim) {
     TALLYRUN_TRY(object("the node's copy is damaged, so there may be a part that nobody can supply",
-                        "wait until it is mended, or ask another node, with --shorten if that has less",
+                        "wait until it is mended, ask another node, or name it all the same with --shorten",
                         naming.shorten));
   }
   return absl::OkStatus();
@@ -144,8 +144,8 @@ absl::Status check_is_sound(const Copy& copy, const Naming& naming, Purpose purp
 absl::Status check_others(const Copy& copy, const v1::CompareCopiesResponse& others, const Roster& draft,
                           const Naming& naming, Purpose purpose) {
   const std::string silent = names_of(others.silent(), draft);
-  if (purpose != Purpose::kToLetPass &&
-      2 * std::ssize(others.silent()) >= std::ssize(draft.parent.roster->members))
+  const bool hears_majority = 2 * others.silent_size() < copy.node.members_size();
+  if (!hears_majority && purpose != Purpose::kToLetPass)
     return absl::FailedPreconditionError(
         fmt::format("the node must hear a majority that has its roster, but does not hear {}", silent));
   for (const auto& [members, what] :
@@ -156,7 +156,13 @@ absl::Status check_others(const Copy& copy, const v1::CompareCopiesResponse& oth
         fmt::format("by their own word, these hold {} of the stream: {}", what, names_of(*members, draft)),
         "ask one of them, or leave that out with --shorten", is_harmless || may_leave_out(copy, naming)));
   }
-  // Last, so that this reason for --shorten hides no other.
+  // Last, so that these reasons for --shorten hide no other.
+  if (!hears_majority && !naming.shorten) {
+    return absl::FailedPreconditionError(fmt::format(
+        "the node does not hear {}, and if they have another history, this would halt it; wait "
+        "for a majority or, if the stream has not gone on without this copy, insist with --shorten",
+        silent));
+  }
   if (!silent.empty() && naming.trim && !naming.shorten) {
     return absl::FailedPreconditionError(
         fmt::format("the node does not hear {}, and --trim would erase for good what only they hold; wait "
@@ -242,13 +248,14 @@ absl::Status close_at(const Copy& copy, Roster& draft, const Naming& naming) {
 }
 
 // A removed member's own node is never ready, and hears nobody. But it may be the only one to have the end.
-// Its disk may be old or empty, so its word can only add to what the members have.
+// Its disk may be old or empty, so its word can only add to what the members have, even with --shorten. That
+// still gets past damage, which nobody mends there.
 absl::Status close_at_its_own_node(Copy& copy, const ledger::Member& member, Roster& draft,
                                    const Naming& naming) {
   if (naming.trim)
     return absl::FailedPreconditionError(
         "--trim would erase what is not handed over yet; ask a member's node");
-  if (!member.end || naming.shorten) {
+  if (!member.end || (naming.shorten && copy.tip.offset < member.end->tip.offset)) {
     return absl::FailedPreconditionError(
         fmt::format("{} may have less than the members have delivered; close the stream at a member's node "
                     "first, and then move the end on from here, with --amend",
