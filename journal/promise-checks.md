@@ -375,3 +375,66 @@ Of what the second checker leaves out, they show P36, P37, P38 to P40, P42 to P4
 
 At a load of 79 to 105, 79 of 80 scripts showed nothing, and all ran. Those of hostile members are all that tried P46 and P47. **H9 on btrfs showed again**, which breaks P19 within the script's 55 s.
 The documents' commands worked as written (P59); those of `control.md` at a second try, since the simulator was missing from the build at first. The package was not tried.
+
+## At cebe856
+
+Every run here is of `cebe856`, so none shows what was mended later. No seed was played twice, and no run was cut short.
+No confirmed batch was lost beyond But 1, none was saved twice, and no ledgers differed.
+
+### The second checker
+
+It was the variant with the added checks and disks of 3 GB. It now removes `(lost)` where too few witnesses were left, as an operator would. In the first three runs the load rose from 57 to 400 within six minutes.
+
+| seed | members, round trip | load | receipts, faults | longest stall | P4: share of the optimum, p99 | broken, beyond Buts 1 and 3 |
+| --- | --- | --- | --- | --- | --- | --- |
+| 30201 | 5, 160 ms | 57 to 117 | 60,305, 201 | 28 s | **0.68, 7.6** | **P4** |
+| 30202 | 6, 2 ms | 57 to 164 | 54,773, 179 | 73 s | not checked | nothing |
+| 30203 | 7, 80 ms | 57 to 102 | 65,803, 204 | 35 s | **0.59, 13.8**, and **2.3** under a light load | **P4** |
+
+| | promises, in all three |
+| --- | --- |
+| broken, as no design can avoid | P1 (But 3; once in 30203 also because a connection broke before the receipt). P2 and P5c (But 1) |
+| kept | P3, P5a, P5b, P6 to P26, P28, P29, P31 to P35, P41, P50, P54 to P56, P60 |
+| not checked | P27, P30, P36 to P40, P42 to P49, P51 to P53, P57 to P59, P61 to P67 |
+
+**P4** was measured while the load rose, and we put it down to [the busy host](bug-starved-repair.md): the same two networks kept it in 30204 and 30206.
+Those and 30205 played only some episodes. A promise that is not named for them was not checked.
+
+| seed | members, round trip | load | episodes | broken | kept, besides those below |
+| --- | --- | --- | --- | --- | --- |
+| 30204 | 5, 160 ms | 86 to 85 | no faults | nothing | P4 (0.93, 1.1), P56 |
+| 30205 | 5, 160 ms | 86 to 71 | seven added ones, with 81 faults | **P56** | P21, P22, P40, P41, P66 |
+| 30206 | 7, 80 ms | 76 to 79 | no faults | nothing | P4 (0.92, 1.75), P56 |
+
+All three kept P1 to P3, P5 to P16, P18, P23 to P26, P28, P29, P31, P32, P34, P35, P50, P54, P55 and P60.
+
+**P56** in 30205: two nodes were healthy without the end of a dead origin's stream, whose only holder was cut off. No node can know of such batches.
+The trial of an origin that dies while it starts, which broke P56 at `9a8beec`, was played once and showed nothing. The member that was locked out got its roster.
+
+### The audit
+
+| seeds | parts of 14 | members | load | outcome |
+| --- | --- | --- | --- | --- |
+| 30211, 30212 | 3, 8 | 8, 5 | 57 to 401 | kept |
+| 30213, 30214 | 12, 14 | 6, 7 | 57 to 401 | **65 broken** in both |
+| 30215 to 30218 | 13, 1, 2, 9 | 8, 5, 6, 7 | 401 to 79 | kept |
+| 30219 to 30224 | 10, 11, 4 to 7 | 8, 5, 6, 7, 8, 5 | 128 to 39 | kept |
+| 30225 | 12 | 6 | 77 to 18 | kept |
+| 30226 | 14 | 7 | 77 to 39 | **15 broken** |
+
+They delivered 934,842 batches, and tried each of the 56 promises that the audit judges.
+
+- **65** was the audit's own. Paying across restarts took 65 and 88 s, with a retention of 15 s. The command and the C++ library then awaited the last receipt of each incarnation, and said that the first was trimmed, as the API allows.
+  The check knows no such cause. All 669 and 745 batches were in every member's ledger, once.
+- **15 is new, and breaks P22.** The governors had ratified a revoked producer's batches up to block 3589, and the stream had gone on. It then stood for 11 s at block 3517. For the last four, all six other nodes called it `INVALID`,
+  and asked for `roster ratify` again. It went on by itself, and nothing was lost. We saw it once; 30214 played the same episode without it.
+  By the code, `Revocations::objection` speaks a lease after a lost appeal, even while the stream is being traced back from the ratified block, unless a step of that trace succeeds. We did not find out why none did.
+
+Of what the second checker leaves out, they show P36 to P40, P42 to P44, P48, P49, P51, P52, P58, P61 to P64, P66 and P67 as kept, and parts of P27, P30, P45, P53, P57 and P65, with honest members.
+
+### The reproductions
+
+At a load of 57 to 400, 78 of 80 scripts showed nothing. Those of hostile members are all that tried P46 and P47. P59 was not checked.
+
+- **H9 on btrfs showed again**, which breaks P19 within the script's 55 s. It is the known issue [of a diskful at a time](bug-h9-full-disks.md#what-is-left): given longer, the node caught up after 91 s.
+- The script of payloads that slow a start could not run: no large segment was reused within its 75 s. At a load of 80 it ran, and showed nothing.
