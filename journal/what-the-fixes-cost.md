@@ -52,6 +52,17 @@ One run each of `697c841` on an idle machine that made 500,000 to 630,000 checks
 | [`two-large-relays`](bug-h17-idle-cores.md) | 0.958 | 0.912 | 345 | 7.8 |
 | `thousand`, none refused | 0.996 | 0.42 | 519 | 24.2 |
 
+One run each of `52e6ac1`, after a further hundred commits of fixes, on that machine. Its host took 3.5 cores away during the first, and 1.1 during the second.
+
+| scenario | share | worst origin | p99, ms | nodes' cores |
+| --- | --- | --- | --- | --- |
+| `five-continents` | 0.937 | 0.931 | **358** | 17.2 |
+| `true-rates` | 0.954 | 0.938 | **411** | 12.8 |
+| `two-large-relays` | 0.958 | 0.944 | 340 | 10.0 |
+| `thousand`, none refused | 0.994 | 0.41 | **2,398** | 25.6 |
+
+The shares are the same, but three runs were later, and all took more CPU. `thousand` left under two cores idle. We have not separated the host's part from that of the fixes.
+
 ### After the first fixes
 
 In turn on a fresh machine of 32 cores, with `--warmup 12 --measure 15`:
