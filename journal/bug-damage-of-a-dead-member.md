@@ -23,4 +23,4 @@ The test is `Damaged.ATableThatSpoils…`.
 
 Damage that reaches into blocks which only this node had is not mended while their origin is dead. Cutting the copy could erase a saved block.
 Mending from a peer's last block would take that peer's word for which history this copy had, and would skip the checks of validity.
-Removing the member and closing its stream gives the hash [to mend from](bug-short-copy-of-a-closed-stream.md#damage-across-the-end). The tests are `KnownIssueOfADeadMember.…`.
+Closing the stream [does not help](bug-short-copy-of-a-closed-stream.md#damage-across-the-end). Moving that node's replicas aside does. The tests are `KnownIssueOfADeadMember.…`.

@@ -8,12 +8,12 @@
 | --- | --- | --- |
 | The block left the index at the first bad read. The segment's table was written from the index, so no later start found it either. | While a store has gaps, it searches a segment again 4, 8, 16… seconds after it last found damage there. Such a segment gets no table, so each start searches it too. | `DamagedForAWhile.…`, `Damaged.ASegmentThatWasAway…` |
 | The damaged end of a dead member's stream was cut off. | That rule is gone. | `PassingDamage.CostsNoBatchOfADeadMember` |
-| So was a damaged end that reached across the end of a closed stream, which the governors may yet move. | It is mended [from the roster's hash](bug-short-copy-of-a-closed-stream.md#damage-across-the-end), and given up only once they have the stream trimmed. | `PassingDamage.CostsNoBatchBeyond…`, `PassingDamage.BeyondTheEnd…` |
+| So was a damaged end that reached across the end of a closed stream, which the governors may yet move. | It is given up only once they have the stream trimmed, and [stays unmended](bug-short-copy-of-a-closed-stream.md#damage-across-the-end) until then. | `PassingDamage.CostsNoBatchBeyond…`, `PassingDamage.BeyondTheEnd…` |
 
 A damaged end is still given up if its origin has settled without it, or a signed block or a floor stands in its place. There a fork's evidence is at stake, as But 16 says.
 
 **Cost.** No format changes. While damage lasts, its segment is read again at those times, and keeps up to 2 MB of entries in memory. A file that was away at a start is found only by the next.
-Damage beyond the end of a closed stream is reported until that stream is trimmed.
+Damage across the end of a closed stream is reported until that stream is trimmed.
 
 ## A cut that was forgotten
 
@@ -23,15 +23,12 @@ The node then delivered the void batch, between two true ones (P25).
 **Cause.** The manifest dropped a cut once no older segment was listed. **Fix.** No cut is dropped. While the store has no gaps, those that concern no listed segment are merged into one for each stream.
 **Test.** `Damaged.ASegmentThatWasAwayBringsBackNothingThatWasCutOff`. **Cost.** A few bytes of the manifest for each stream that was ever cut.
 
-## Mending that waited
-
-The same reader showed a fault of the third fix, in a test. A removed member was asked for the end of the damage, and not of its stream. If it alone had the part before the end, and lacked the rest, nothing was mended.
-It is now asked as peers are. The test is `ClosedAhead.DamageAcrossTheEndIsMendedFromTheExpelledMember…`.
-
 ## Two histories
 
 **Found by** the same reader, on real nodes. A stream forked after a wrong waiver, and was closed on one history. A node with the other misread its last blocks, and mended one of them from the roster's hash.
 The blocks before that one then read right again. The node delivered the beginning of one history and the end of the other, and nobody reported the fork (P36).
 
-**Cause.** Mending checks that a block follows the one before it. A search or a start, which finds an old block again, does not check that the next follows it.
-This is open: `KnownIssueOfTwoHistories.…`.
+**Cause.** A search or a start takes any block that it finds and that was not cut off. That is right only while all such blocks are of one history, and mending from the roster's hash wrote those of another among them.
+
+**Fix.** That mending is undone. A block is again restored only if the copy's own hashes lead to it. The other way, to check every seam at each search, start and read, was not built.
+**Test.** `ClosedAhead.BlocksThatReadRightAgain…`. **Cost.** [Damage across the end](bug-short-copy-of-a-closed-stream.md#damage-across-the-end) of a closed stream is a known issue again, also where a removed member has the bytes.

@@ -19,13 +19,11 @@ The test is `Departure.AReaderIsNotToldSoWhileTheRestIsArriving`.
 
 ## Damage across the end
 
-The same reader found a sibling of `Departure.DamageIsMendedUpToTheEndThoughNobodyHasWhatLayBeyond`. One node holds blocks beyond the end that the governors named, which no other member has, and the origin is gone.
-If one stretch of damage there reached across that end, and an intact block followed, it was never mended, although peers had all up to the end (P25). Readers of that node got `DAMAGED`.
+The same reader found this, and it is open. One node holds blocks beyond the end that the governors named, which no other member has, and the origin is gone.
+If one stretch of damage there reaches across that end, it is not mended, although peers have all up to the end (P25). Readers of that node get `DAMAGED`.
 
-**Cause.** Mending goes backwards from the end of the damage, and nobody has that part. Cutting the copy would erase the last copy of a saved block.
+**Cause.** Mending goes backwards from the end of the damage, and nobody has that part.
 
-**Fix.** Such damage is mended backwards from the roster's hash. That could join two histories in one copy. So in a closed stream the store closes a hole only with a block that follows the one before it.
+**Two fixes were undone**, since this bug costs only time. Cutting the copy [erased intact blocks](bug-passing-damage.md). Mending backwards from the roster's hash [joined two histories](bug-passing-damage.md#two-histories).
 
-**Tests.** `Departure.DamageAcrossTheEnd…` and `DamagedAcrossANamedTip.…`.
-
-**Cost.** Each step of mending a closed stream reads one more block. The part beyond the end stays damaged, and is reported, until the stream is trimmed.
+Moving that node's replicas aside ends the wait. The tests are `KnownIssueOfADeparture.…` and `KnownIssueOfAnExpelledMember.…`.

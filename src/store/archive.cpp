@@ -175,8 +175,8 @@ std::vector<Damage> Archive::proven_damage() const { return parts_->of_both(&Cat
 std::vector<Damage> Archive::damage() const { return parts_->of_both(&Catalog::damage); }
 std::vector<Damage> Archive::unreadable() const { return parts_->of_both(&Catalog::unreadable); }
 
-absl::Status Archive::mend(MemberId origin, Offset offset, const Slice& bytes, const ledger::Tip& named) {
-  return store::mend(parts_->log(origin), origin, offset, bytes, named);
+absl::Status Archive::mend(MemberId origin, Offset offset, const Slice& bytes) {
+  return store::mend(parts_->log(origin), origin, offset, bytes);
 }
 
 void Archive::scrub(Store store, std::size_t bytes) {

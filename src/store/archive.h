@@ -111,10 +111,7 @@ class Archive {
   // range, or as much of its end as can be fetched at once. Keeps the whole blocks that the hash chain
   // proves, from the end backwards. INVALID_ARGUMENT if there are none: ask another holder.
   // OK also if that range needs no mending any more.
-  // The bytes may also end at `named`, a tip that the caller trusts, within proven damage. That may be of
-  // another history than this copy, so pass it for every hole of that stream: none is then closed with blocks
-  // that do not follow what lies before it.
-  absl::Status mend(MemberId origin, Offset offset, const Slice& bytes, const ledger::Tip& named = {});
+  absl::Status mend(MemberId origin, Offset offset, const Slice& bytes);
   // Reads about this much from the disk, in search of damage. Goes round and round.
   // To be called about once a second: each call also tries again what the disk has refused.
   void scrub(Store store, std::size_t bytes);

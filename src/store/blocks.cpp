@@ -12,39 +12,16 @@ namespace {
 struct Wanted {
   std::uint64_t height = 0;
   ledger::Digest hash{};
-  ledger::Sequence next_sequence = 0;  // after the hole
 };
 
 absl::StatusOr<Wanted> wanted_before(Log& log, MemberId origin, Offset offset) {
   const Extent extent = log.catalog.extent(origin);
   for (const ledger::Tip& tip : {extent.end, extent.durable}) {
-    if (tip.offset == offset) return Wanted{tip.height, tip.hash, tip.next_sequence};
+    if (tip.offset == offset) return Wanted{tip.height, tip.hash};
   }
   const absl::StatusOr<StoredBlock> next = read_block(log, origin, &Place::offset, offset);
   TALLYRUN_TRY(next);
-  return Wanted{next->header.height - 1, next->header.previous, next->header.first_sequence};
-}
-
-std::optional<Range> hole_at(Log& log, MemberId origin, Offset end, bool may_go_on) {
-  for (const auto& [stream, range] : log.catalog.unreadable()) {
-    if (stream == origin && range.end == end) return range;
-  }
-  if (!may_go_on) return std::nullopt;
-  for (const auto& [stream, range] : log.catalog.proven_damage()) {
-    if (stream == origin && range.begin < end && end < range.end) return range;
-  }
-  return std::nullopt;
-}
-
-absl::Status astray() { return absl::InvalidArgumentError("these bytes are of another history"); }
-
-// Whether the block at `offset` can lie there, after what comes before its hole.
-absl::Status check_fits(Log& log, Offset hole_begin, Offset offset, const ledger::BlockHeader& block) {
-  const absl::StatusOr<ledger::Tip> before = tip_at(log, block.origin, hole_begin);
-  TALLYRUN_TRY(before);
-  const ledger::Tip begin{offset, block.height - 1, block.first_sequence};
-  return (offset == hole_begin ? block.follows(*before) : begin.may_follow(*before)) ? absl::OkStatus()
-                                                                                     : astray();
+  return Wanted{next->header.height - 1, next->header.previous};
 }
 
 std::optional<ledger::HashedBlock> as_wanted(const ledger::NetworkId& network, ByteView bytes,
@@ -141,20 +118,20 @@ absl::StatusOr<ledger::Tip> tip_at(Log& log, MemberId origin, Offset offset) {
 
 // A signature would prove only that the origin once signed a block, perhaps one that was fenced off since.
 // The hash in the next block proves that it is the very block that was lost.
-absl::Status mend(Log& log, MemberId origin, Offset offset, const Slice& bytes, const ledger::Tip& named) {
+// Not even the governors' hash will do: lost blocks may read right again, beside those of another history.
+absl::Status mend(Log& log, MemberId origin, Offset offset, const Slice& bytes) {
   const std::uint64_t history = log.catalog.history();
   const Offset end = offset + bytes.size();
-  const std::optional<Range> hole = hole_at(log, origin, end, /*may_go_on=*/end == named.offset);
-  if (!hole) return absl::OkStatus();
-  absl::StatusOr<Wanted> wanted = wanted_before(log, origin, hole->end);
+  const std::vector<Damage> damage = log.catalog.unreadable();
+  const auto hole = std::find_if(damage.begin(), damage.end(), [&](const Damage& candidate) {
+    return candidate.origin == origin && candidate.range.end == end;
+  });
+  if (hole == damage.end()) return absl::OkStatus();
+  absl::StatusOr<Wanted> wanted = wanted_before(log, origin, end);
   if (is_damage(wanted.status())) return absl::OkStatus();  // the hole has grown, or was trimmed
   TALLYRUN_TRY(wanted);
-  if (end != hole->end) {
-    if (wanted->height <= named.height || wanted->next_sequence < named.next_sequence) return astray();
-    wanted = Wanted{named.height, named.hash};
-  }
 
-  Slice rest = bytes.after(std::max(offset, hole->begin) - offset);
+  Slice rest = bytes.after(std::max(offset, hole->range.begin) - offset);
   Offset begin = end;
   std::vector<ledger::HashedBlock> blocks;
   // If the bytes begin with a block, as the hole does, nothing need be searched for.
@@ -174,7 +151,6 @@ absl::Status mend(Log& log, MemberId origin, Offset offset, const Slice& bytes, 
   }
   if (blocks.empty()) return absl::InvalidArgumentError("these are not the bytes that were lost");
   std::reverse(blocks.begin(), blocks.end());
-  if (named != ledger::Tip{}) TALLYRUN_TRY(check_fits(log, hole->begin, begin, blocks.front().header));
   return log.appender.restore(begin, blocks, history);
 }
 

@@ -1,6 +1,5 @@
 #include <gmock/gmock.h>
 
-#include "base/known_issue.h"
 #include "store/audit.h"
 #include "store/entry.h"
 #include "store/test_streams.h"
@@ -261,68 +260,6 @@ TEST_F(Damaged, AnotherSignedHistoryMendsNothing) {
   own.grow();
   EXPECT_TRUE(absl::IsInvalidArgument(archive->mend(kSelf, 0, own.slice(own.range(1, 3)))));
   EXPECT_THAT(archive->damage(), ElementsAre(Damage{kSelf, own.range(1, 3)}));
-}
-
-// Blocks 2 to 5 of 6 are lost, and the fourth is named.
-class DamagedAcrossANamedTip : public Damaged {
- protected:
-  void SetUp() override {
-    Damaged::SetUp();
-    for (const std::size_t blocks : {1, 4, 1}) {
-      save(peer, blocks);
-      reopen();
-    }
-    disk.lose_file(segments("replicas").at(1).path);
-    reopen();
-    ASSERT_THAT(archive->damage(), ElementsAre(Damage{kPeer, peer.range(2, 5)}));
-  }
-  absl::Status mend(std::uint64_t first, std::uint64_t last) {
-    const Range range = peer.range(first, last);
-    return archive->mend(kPeer, range.begin, peer.slice(range), peer.tips[4]);
-  }
-};
-
-TEST_F(DamagedAcrossANamedTip, IsMendedBackwardsFromThere) {
-  ASSERT_OK(mend(3, 4));
-  ASSERT_OK(mend(2, 2));
-  reopen();
-  EXPECT_THAT(archive->damage(), ElementsAre(Damage{kPeer, peer.range(5, 5)}));
-  ASSERT_OK(mend(5, 5));
-  expect_whole(peer);
-}
-
-TEST_F(DamagedAcrossANamedTip, IsNotJoinedToAnotherHistoryOnEitherSide) {
-  const Slice fifth = peer.slice(peer.range(5, 5));
-  peer.rewind(0);
-  while (peer.blocks.size() < 5) peer.grow();
-  EXPECT_TRUE(absl::IsInvalidArgument(mend(2, 4)));
-  ASSERT_OK(mend(3, 4));
-  EXPECT_TRUE(absl::IsInvalidArgument(mend(2, 2)));
-  EXPECT_TRUE(absl::IsInvalidArgument(archive->mend(kPeer, peer.tips[4].offset, fifth, peer.tips[4])));
-  EXPECT_THAT(archive->damage(),
-              ElementsAre(Damage{kPeer, peer.range(2, 2)}, Damage{kPeer, peer.range(5, 5)}));
-}
-
-using KnownIssueOfTwoHistories = Damaged;
-
-// Blocks 2 to 4 are misread for a while, and the third of another history is named.
-TEST_F(KnownIssueOfTwoHistories, ABlockThatReadsRightAgainIsNotJoinedToTheNamedOne) {
-  save(peer, 1);
-  reopen();
-  save(peer, 3);
-  const std::string path = segments("replicas").back().path;
-  archive.reset();
-  ASSERT_OK(disk.rename(path, path + ".away"));
-  reopen();
-  peer.rewind(1);
-  while (peer.blocks.size() < 3) peer.grow();
-  ASSERT_OK(archive->mend(kPeer, peer.tips[2].offset, peer.slice(peer.range(3, 3)), peer.tips[3]));
-  ASSERT_OK(archive->sync(Store::kReplicas));
-  ASSERT_OK(disk.rename(path + ".away", path));
-  reopen();
-  const absl::StatusOr<StoredBlock> second = archive->read_block(kPeer, 2);
-  const absl::StatusOr<StoredBlock> third = archive->read_block(kPeer, 3);
-  EXPECTED_TO_FAIL(EXPECT_TRUE(!second.ok() || !third.ok() || third->header.previous == second->hash));
 }
 
 TEST_F(Damaged, ARecordWithBothCopiesSpoiledIsReportedAsLost) {

@@ -14,24 +14,12 @@ constexpr std::uint64_t kStepBytes = 1 << 20;
 
 }  // namespace
 
-// Nobody need have what lies beyond the end of a closed stream, so mending begins there. The rest is not
-// given up: the damage may pass, and the governors may move the end.
-std::vector<store::Damage> Mender::holes() const {
-  std::vector<store::Damage> holes = context_.archive.unreadable();
-  std::erase_if(holes,
-                [&](const store::Damage& it) { return !context_.roster->find_present_or_former(it.origin); });
-  for (store::Damage& hole : holes) {
-    const Offset end = context_.last_tip_of(hole.origin).offset;
-    if (hole.range.begin < end && end < hole.range.end &&
-        std::ranges::count(context_.archive.proven_damage(), hole) > 0)
-      hole.range.end = end;
-  }
-  return holes;
-}
-
 void Mender::tick(Instant now) {
   feed_.retry_reads();
-  const std::vector<store::Damage> damage = holes();
+  std::vector<store::Damage> damage = context_.archive.unreadable();
+  std::erase_if(damage,
+                [&](const store::Damage& it) { return !context_.roster->find_present_or_former(it.origin); });
+
   if (damage.empty()) boundaries_.clear();
 
   // One that nobody can serve is given up after a while, so that the others get their turn.
@@ -64,9 +52,7 @@ void Mender::tick(Instant now) {
 
 // And not merely unreadable.
 bool Mender::is_damaged(MemberId origin, Range range) const {
-  return std::ranges::any_of(context_.archive.damage(), [&](const store::Damage& it) {
-    return it.origin == origin && it.range.within(range) == range;
-  });
+  return std::ranges::count(context_.archive.damage(), store::Damage{origin, range}) > 0;
 }
 
 void Mender::complain(MemberId origin, const Repair& repair) {
@@ -131,8 +117,8 @@ void Mender::on_refetched(streams::Extract extract, Instant now) {
   repair->second.writing = true;
   context_.run(
       upkeep_of(context_.archive.store_of(origin)),
-      [&archive = context_.archive, extract = std::move(extract), named = context_.last_tip_of(origin)] {
-        return archive.mend(extract.origin, extract.offset, extract.bytes, named);
+      [&archive = context_.archive, extract = std::move(extract)] {
+        return archive.mend(extract.origin, extract.offset, extract.bytes);
       },
       [this, origin](const absl::Status& status, Instant then) { on_mended(origin, status, then); });
 }

@@ -29,7 +29,6 @@ class Mender {
     std::uint64_t bytes_fetched = 0;  // when it was last given more time
   };
 
-  std::vector<store::Damage> holes() const;
   void fetch(MemberId origin, Repair& repair, std::uint64_t bytes, Instant now);
   void fetch(MemberId origin, Repair& repair, Range wanted, Instant now);
   void approach(MemberId origin, Repair& repair, Instant now);

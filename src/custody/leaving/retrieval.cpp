@@ -178,12 +178,8 @@ void Retrieval::begin_mending(Instant now) {
     if (origin == context_.self || end == nullptr || end->trimmed || range.begin >= end->tip.offset) continue;
     Instant& due_at = mend_at_.try_emplace(origin, now + context_.periods.exchange()).first->second;
     if (now < due_at || turns_.contains(origin)) continue;
-    // Even that member need not have what lies beyond the end. Only proven damage can be mended from there.
-    const bool is_proven =
-        std::ranges::count(context_.archive.proven_damage(), store::Damage{origin, range}) > 0;
-    const Offset until = is_proven ? std::min(range.end, end->tip.offset) : range.end;
-    const std::uint64_t bytes = std::min(kStretchBytes, until - range.begin);
-    if (begin_turn(origin, {until - bytes, until}, std::nullopt, now))
+    const std::uint64_t bytes = std::min(kStretchBytes, range.size());
+    if (begin_turn(origin, {range.end - bytes, range.end}, std::nullopt, now))
       due_at = now + 2 * context_.periods.lease();  // unless it gets somewhere
     return;
   }
@@ -193,8 +189,8 @@ void Retrieval::mend(streams::Extract bytes) {
   const MemberId origin = bytes.origin;
   context_.run(
       Executor::kReplicaUpkeep,
-      [&archive = context_.archive, bytes = std::move(bytes), named = context_.last_tip_of(origin)] {
-        return archive.mend(bytes.origin, bytes.offset, bytes.bytes, named);
+      [&archive = context_.archive, bytes = std::move(bytes)] {
+        return archive.mend(bytes.origin, bytes.offset, bytes.bytes);
       },
       [this, origin](const absl::Status& status, Instant now) {
         turns_.erase(origin);
