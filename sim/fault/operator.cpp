@@ -134,7 +134,8 @@ void Operator::press_withholder(MemberId origin, const custody::Status& status) 
   const std::vector<MemberId> holders = world_.oracle.holders_of(*chain[height]);
   const bool is_withheld = holders.size() == 1 && std::ranges::count(status.waiting_for, holders[0]) > 0 &&
                            world_.saboteur.zeal(holders[0], Vice::kWithholds) == 1;
-  if (world_.trace.limit(is_withheld, "the only copy of a tail was withheld")) world_.saboteur.reform();
+  if (world_.trace.limit(is_withheld, "the only copy of a tail was withheld"))
+    world_.saboteur.end(holders[0], Vice::kWithholds);
 }
 
 // A start after a mere crash needs only half of its peers, of whom one knew its last run. But one that is new

@@ -47,6 +47,8 @@ class Saboteur {
   // Adds to the member's vices. `zeal` is the part of its chances that it takes. Above 1, it makes itself
   // more.
   void corrupt(MemberId member, Vice vice, double zeal);
+  // Ends that one alone.
+  void end(MemberId member, Vice vice) { vices_.at(member).erase(vice); }
   // Ends everybody's.
   void reform();
 

@@ -152,15 +152,16 @@ void Oracle::check_trim(MemberId trimmer, const Entry& entry) {
   }
 }
 
-// Of a liar's stream, of which no honest member has ever had a block. Ids rise with each who joins.
+// Of a liar's stream, of which no honest member of today has ever had a block. Ids rise with each who joins.
 bool Oracle::has_only_hostile_elders(MemberId newcomer, MemberId origin) {
   const auto knows_better = [&](MemberId member) {
     const auto has_synced = [&](const Entry& it) { return it.synced_by.contains(member); };
     return !record(member).has_lied &&
            (member < newcomer || std::ranges::any_of(world_.chronicle.stream(origin).entries, has_synced));
   };
-  return record(origin).has_lied && record(newcomer).joined_at >= 0s &&
-         std::ranges::none_of(world_.members(), knows_better);
+  const std::vector<MemberId> members = world_.members();
+  return origin != newcomer && record(origin).has_lied && record(newcomer).joined_at >= 0s &&
+         std::ranges::min(members) < newcomer && std::ranges::none_of(members, knows_better);
 }
 
 bool Oracle::was_known_to_all(MemberId member, Moment moment) {
