@@ -47,4 +47,8 @@ That node cannot tell this from a starved path, on which it must not advise givi
 - **One damaged byte at an expelled member's own node kept its last batches from everybody.** Nobody mends it there, `close` refused the copy, and that node refused `--shorten`.
   It now takes the flag, and still moves no end back. Test: `Naming.MovesAnEndOn…`.
 
-**Cost.** More cases take `--shorten`. If the damage is in the very block at which the stream is closed, that node cannot show its history, and the end stays.
+**Cost.** More cases take `--shorten`.
+
+### What is left of that
+
+If the damage is in the very block at which the stream is closed, that node cannot show its history, and the end stays. `KnownIssueOfADamagedEnd.…` shows it. We have tried no fix.

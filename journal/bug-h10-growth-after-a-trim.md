@@ -25,3 +25,11 @@ The warning was lost because each copy of a lower floor that counted made the no
 
 **The cost.** The `custody` record lists the streams that the node has ever held. Such a stream waits until every member has answered. It still needs `tallyrun roster floor` if one never does,
 or if a newcomer loses its disk before enough signatures exist.
+
+## What is left
+
+**Found by** the fault simulator, seed 30149788, and a second reader of the rule that excuses it. The elders' word narrows P28, by which no group of under a third can hasten a trim.
+If all of a newcomer's elders are hostile, as a lone founder may be, they can have it begin at a floor that lies within the retention, and the newcomers' signatures then make that floor count.
+
+That takes a hostile origin too, and a stream of which no honest member holds anything, though an expelled one may. Such an origin could as well withhold those batches (But 19). Readers are told of the skip.
+Leaving every such floor to the governors would keep the promise, and bring this bug back. The test is `KnownIssueOfHostileElders.…`.

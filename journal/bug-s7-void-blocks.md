@@ -65,6 +65,11 @@ No other ledger differs from its own meanwhile.
 We did not make it look at the first block after each cutoff. An honest origin that has gone back to its backup writes just such a history, and withdraws the cutoff. A liar could show the wiped member the certificate alone,
 and it would erase all that the origin has saved since, perhaps the last copy. The test is `KnownIssueOfABuriedBlock.…`.
 
+### A damaged block
+
+**Found by** a developer, while mending the failed read above. The search for the last sound block passes damage that no peer has supplied for a lease, or an honest backup with a damaged void block would be stuck.
+So a damaged *sound* block under a hostile origin's void one is called void too, and given up. Its incarnation cannot be read, so the two look alike. The test is `KnownIssueOfADamagedBlock.…`.
+
 ## What cannot be mended
 
 - *After a waiver nothing is void.* Take a waived member that shows the lost block. In one run it is honest, has held the block all along, and its ledger has read it: all must be told.

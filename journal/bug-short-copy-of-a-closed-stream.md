@@ -27,3 +27,9 @@ If one stretch of damage there reaches across that end, it is not mended, althou
 **Two fixes were undone**, since this bug costs only time. Cutting the copy [erased intact blocks](bug-passing-damage.md). Mending backwards from the roster's hash [joined two histories](bug-passing-damage.md#two-histories).
 
 Moving that node's replicas aside ends the wait. The tests are `KnownIssueOfADeparture.…` and `KnownIssueOfAnExpelledMember.…`.
+
+## A halted node
+
+**Found by** the fault simulator, seed 32007503 of `growth`, and a second reader of the rule that excuses it. A node erases nothing while it recovers, since it may have lost a consumer.
+If its own stream has forked, that recovery never ends. So it keeps a closed stream against the governors' word (P29), and the readers of a short copy get `INCOMPLETE` for good, and never `TRIMMED`.
+No batch is lost or wrong, and such a member can go on only as a new one. We have tried no fix. The test is `KnownIssueOfAHaltedOrigin.…`.

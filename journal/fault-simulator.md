@@ -480,7 +480,8 @@ Each seed ran once, while the product was being mended. Of 180,000, 11 failed. A
 | 19b9025 | 30176000 | 2,000 | 0 | 9,000 | 0 |
 | 2719a53 | 30178000 | 2,000 | 0 | 1,500 | 1 |
 
-Each was traced, and passes with its change. Seven showed six bugs in the product:
+Each was traced, and all pass at b6de908, though a seed's run moves with the product. With its fix alone, 30051332 still failed: a wiped member gave up a block that was truly void. But 16 allows that,
+and the oracle has no rule for it, so a new seed can fail alike. Seven showed six bugs in the product:
 
 | seeds | bug |
 | --- | --- |
@@ -495,7 +496,7 @@ The others changed the oracle or the operator:
 | --- | --- | --- |
 | 30070404, 30111435, 30117250, *31900704* | The governors count a copy whose bytes are intact, and which its node reports as undamaged. | They counted only what the oracle is sure of, which is nothing in a damaged file. So they named one block in each roster until the time ran out, and even moved a retirement back. `roster ratify` names a node's last block. |
 | 30089450 | A member that alone has the next block of a recovering origin, and withholds all that it relays, is made to stop after 60 s. | But 17. Status must name it, and the whole stream must then arrive. |
-| 30149788 | A newcomer may take a false floor of a liar's stream, if all the members from before it have lied and no honest member has ever had a block of it. | That is [the elders' word](bug-h10-growth-after-a-trim.md), as the guarantees state it. The one honest elder had been expelled. A founder that had trimmed alone would look the same. |
-| *32007503* | A halted node that is recovering puts off erasing a closed stream, as any other that recovers. | Its state hid the recovery. As that never ends, its reader gets `INCOMPLETE`, and never `TRIMMED`. |
+| 30149788 | A newcomer may take a false floor of a liar's stream, if all the members from before it have lied and no honest member has ever had a block of it. | That is [the elders' word](bug-h10-growth-after-a-trim.md), as the guarantees state it. The one honest elder had been expelled. A founder that had trimmed alone would look the same. It narrows P28, and is a known issue. |
+| *32007503* | A halted node that is recovering puts off erasing a closed stream, as any other that recovers. | Its state hid the recovery. As that never ends, its reader gets `INCOMPLETE`, and never `TRIMMED`: a known issue. |
 
 29055101, of the sweep before, still runs out of time.

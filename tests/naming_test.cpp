@@ -5,6 +5,7 @@
 #include <fstream>
 #include <sstream>
 
+#include "base/known_issue.h"
 #include "ledger/roster_file.h"
 #include "node/proposal.h"
 #include "rpc/convert.h"
@@ -212,6 +213,27 @@ TEST_F(Naming, MovesAnEndOnAtTheMembersOwnNodeThoughItsCopyIsDamaged) {
   expect_refused(3, {"close", "node3", "--amend"}, "is damaged");
   insist(3, {"close", "node3", "--amend", "--shorten"}, "may have less");
   EXPECT_EQ(proposed().end->tip.next_sequence, 4);
+}
+
+using KnownIssueOfADamagedEnd = Naming;
+
+TEST_F(KnownIssueOfADamagedEnd, IsMovedOnAtTheMembersOwnNode) {
+  submit("all", "one");
+  submit("all", "the batch at the end");
+  const ledger::Tip early = rpc::from_message(network_.api(3).status()->members(3).tip()).value();
+  submit("all", "last");
+  network_.stop(3, SIGTERM);
+  damage_origin_log(3, "the batch at the end");
+  change({"remove", "node3"});
+  propose_end(early);
+  restart_with_edited_roster(3);
+  ASSERT_TRUE(eventually([&] {
+    const absl::StatusOr<v1::NodeStatus> status = network_.api(3).status();
+    return status.ok() && status->former_members(0).damaged_bytes() > 0;
+  }));
+
+  insist(3, {"close", "node3", "--amend", "--shorten"}, "does not go on from batch 2");
+  EXPECTED_TO_FAIL(EXPECT_EQ(proposed().end->tip.next_sequence, 4));
 }
 
 // The rival may have let node3 go on saving.

@@ -1,6 +1,7 @@
 // Floors that were signed before the network grew, and now have too few signatures.
 #include <gmock/gmock.h>
 
+#include "base/known_issue.h"
 #include "engine/test_network.h"
 #include "ledger/floor.h"
 
@@ -169,6 +170,29 @@ TEST(Growth, LetsNoLoneElderSignAwayWhatOnlyAnExpelledOriginHolds) {
     network.run(30s);
     EXPECT_EQ(network.status(2).streams.at(1).floor.next_sequence, has_origin_signed ? 2 : 1);
   }
+}
+
+// One of four is hostile, but it is the only founder. It keeps its batch from the newcomers.
+TEST(KnownIssueOfHostileElders, UnderAThirdHaveNoBatchSkippedWithinItsRetention) {
+  TestNetwork network{1};
+  network.start_all();
+  network.save(0, 1, "a");
+  ledger::Floor floor{network[0].checkpoint(member_at(0), false).value()};
+  ledger::Roster next = *network.roster;
+  while (next.members.size() < 4) next.members.push_back(test_member(next.members.size()));
+  ASSERT_TRUE(network[0].set_roster(network.roster = network.enact(next), network.now).ok());
+  network.passes = [](std::size_t, std::size_t, ByteView datagram) { return !carries_chunk(datagram); };
+  for (std::size_t joiner = 1; joiner < 4; ++joiner) {
+    network.add_node();
+    network.start(joiner);
+  }
+  ASSERT_TRUE(network.run_until_serving(1));
+  ASSERT_EQ(network.status(1).streams[0].floor.next_sequence, 1);
+
+  floor.signatures[member_at(0)] = test_key(0).sign(floor.checkpoint.digest(network.roster->network));
+  offer_floor(network, 1, floor);
+  network.run(30s);
+  EXPECTED_TO_FAIL(EXPECT_EQ(network.status(1).streams[0].floor.next_sequence, 1));
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 // settle, because m1 and m2 hold the other history.
 #include <gtest/gtest.h>
 
+#include "base/known_issue.h"
 #include "engine/test_network.h"
 
 namespace tallyrun::engine {
@@ -67,6 +68,26 @@ TEST_F(AHaltedOrigin, StillShowsAndDeliversWhatItHas) {
   network.run(5s);
   EXPECT_EQ(network.status(0).streams[0].next_sequence, 3);
   EXPECT_TRUE(network[0].delivery().fetch(member_at(0), 1).ok());
+}
+
+using KnownIssueOfAHaltedOrigin = AHaltedOrigin;
+
+// The other history has made it doubt its disk, and that recovery never ends.
+TEST_F(KnownIssueOfAHaltedOrigin, ErasesAClosedStreamAtTheGovernorsWord) {
+  network.start(0);
+  network.run(20s);
+  network.save(4, 1, "b");
+  ASSERT_TRUE(network.run_until_read({0, 1, 2, 3}, 4, {"b"}));
+  network.kill(4);
+  ledger::Roster next = *network.roster;
+  next.former_members.push_back(next.members.back());
+  next.members.pop_back();
+  ASSERT_TRUE(network[1].set_roster(network.enact(next), network.now).ok());
+  next.former_members[0].end = {network.status(1).streams.at(4).tip, /*trimmed=*/true};
+  ASSERT_TRUE(network[1].set_roster(network.enact(next), network.now).ok());
+  ASSERT_TRUE(network.run_until_trimmed(1, 4, 2));
+  ASSERT_TRUE(network.run_until([&] { return network.status(0).roster_version == next.version; }));
+  EXPECTED_TO_FAIL(EXPECT_TRUE(network.run_until_trimmed(0, 4, 2)));
 }
 
 }  // namespace

@@ -573,6 +573,15 @@ TEST_F(KnownIssueOfABuriedBlock, IsGivenUpThoughNoPeerHoldsAnotherInItsPlace) {
   EXPECT_TRUE(network.run_until(is_given_up));
 }
 
+using KnownIssueOfADamagedBlock = UnreadUnderAVoidBlock;
+
+TEST_F(KnownIssueOfADamagedBlock, IsNotTakenForVoidThoughNobodySuppliesIt) {
+  give_history({kNew, kNew, kNew, kOld});
+  learn_of_the_cutoff_without_block(3);
+  ASSERT_TRUE(network.run_until([&] { return network.status(1).streams[0].tip.height < 4; }));
+  EXPECTED_TO_FAIL(EXPECT_EQ(network.status(1).streams[0].tip.height, 3));
+}
+
 // As above, but m0 builds a sound block on the void one, and gives the others a shorter history.
 TEST_F(FalseCutoff, TakesBackAVoidBlockFromUnderASoundOne) {
   const ledger::Tip first = block(kOld).tip_after({});
