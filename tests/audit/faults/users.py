@@ -55,7 +55,12 @@ def pay_across_a_wipe(stage, client):
 
 
 def pay_across_restarts(stage, client):
-    """Batches are in doubt at each, and still every one must be saved once."""
+    """Batches are in doubt at each, and still every one must be saved once.
+
+    The client awaits its receipts at the end, which may be a retention later. A consumer at another node keeps them until then.
+    """
+    keeper = stage.random.choice(stage.others(client.member))
+    stage.operator.hold(keeper, "keeper", origin=client.member)
     with client.paying() as pay:
         pay()
         for trouble in 3 * (functools.partial(stage.down, "kill"), stage.without_power):
@@ -64,6 +69,7 @@ def pay_across_restarts(stage, client):
             with trouble(client.member):
                 pay(patience_s=0)
             stage.expect_progress()
+    stage.operator.abandon(keeper, "keeper")
 
 
 def pay_with_the_command(stage):
