@@ -1,4 +1,5 @@
 // Peers fetch a large block in small parts, beside other reads and writes.
+#include <future>
 #include <thread>
 
 #include "store/piece_checksums.h"
@@ -40,6 +41,25 @@ TEST_F(LargeBlocks, AreReadWholeOnlyOnceHoweverTheirPartsAreAskedFor) {
     }
     save(peer, 1);
   }
+}
+
+TEST_F(LargeBlocks, AreReadWhileTheFirstReadOfAnotherHangs) {
+  reopen();
+  const Offset second = peer.tips[1].offset;
+  expect_to_read(peer.range(3, 3));
+  std::future<void> other;
+  disk.set_trouble([&, hung = std::this_thread::get_id()](auto attempt, const std::string&) {
+    if (attempt == MemoryFileSystem::Attempt::kRead && std::this_thread::get_id() == hung) {
+      other = std::async(std::launch::async, [&] { expect_to_read({second, second + kPartBytes}); });
+      if (other.wait_for(std::chrono::minutes{2}) != std::future_status::ready)
+        return absl::UnavailableError("the other read waits for this one");
+    }
+    return absl::OkStatus();
+  });
+  expect_to_read({0, kPartBytes});
+  ASSERT_TRUE(other.valid());
+  other.get();
+  disk.set_trouble({});
 }
 
 TEST(TheCheckOfALargeBlock, HoldsUpOthersOfThatBlockOnly) {

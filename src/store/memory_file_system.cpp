@@ -86,8 +86,8 @@ class MemoryFileSystem::OpenFile final : public File {
   }
 
   absl::Status read(std::uint64_t position, MutableByteView to) override {
-    const std::lock_guard guard{disk_->mutex};
     TALLYRUN_TRY(disk_->allow(Attempt::kRead, path_));
+    const std::lock_guard guard{disk_->mutex};
     if (file_->has_bad_sector(position, to.size())) return absl::UnavailableError("cannot read " + path_);
     if (position + to.size() > file_->size()) return absl::OutOfRangeError(path_ + " ends too early");
     file_->read(position, to);

@@ -44,6 +44,7 @@ class MemoryFileSystem final : public FileSystem {
   // As on Linux, what a failed sync should have written stays readable, and no later sync writes it.
   void fail_syncs(bool failing);
   // Is asked before each read, and before each call that needs a descriptor. Its error is that call's.
+  // A read may hang in it, and others go on meanwhile. So set it only while nobody reads.
   enum class Attempt { kRead, kOpen };
   using Trouble = std::function<absl::Status(Attempt attempt, const std::string& path)>;
   void set_trouble(Trouble trouble);
