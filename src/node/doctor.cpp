@@ -100,39 +100,29 @@ absl::StatusOr<Duration> time_sync(const Path& directory) {
   return times[times.size() / 2];
 }
 
-// `intake` is the most that can come in to this store, and `fill` the part of the disk that it may take.
-Finding examine_disk(const std::string& subject, Path directory, Rate intake, Duration retention,
-                     double fill) {
+std::string subject_of(store::Store store) {
+  return store == store::Store::kOrigin ? "origin log" : "replicas";
+}
+
+absl::StatusOr<Disk> measure_disk(Path directory) {
   struct statfs disk {};
   directory = std::filesystem::absolute(directory);
   while (statfs(directory.c_str(), &disk) != 0 && errno == ENOENT) directory = directory.parent_path();
   const absl::StatusOr<Duration> sync = time_sync(directory);
-  if (!sync.ok()) return failure(subject, sync.status());
-
-  const double free_bytes = static_cast<double>(disk.f_bavail) * static_cast<double>(disk.f_bsize);
-  const std::string facts =
-      fmt::format("{:.1f} GB free, {:.1f} ms a sync", free_bytes / 1e9, ratio(*sync, 1ms));
-  if (disk.f_type == TMPFS_MAGIC)
-    return {Verdict::kWarning, subject, facts + "; this is memory, so move it to a real disk"};
-  if (*sync > kSyncTimeMax)
-    return {Verdict::kWarning, subject, facts + "; receipts will be slow, so use a faster disk"};
-  if (const double needed = intake.bytes_in(retention) / fill; needed > free_bytes) {
-    return {
-        Verdict::kWarning, subject,
-        fmt::format("{}; a full link would need {:.0f} GB, so add space or shorten the roster's retention",
-                    facts, needed / 1e9)};
-  }
-  return {Verdict::kFine, subject, facts};
+  if (!sync.ok()) return sync.status();
+  return Disk{.free_bytes = static_cast<double>(disk.f_bavail) * static_cast<double>(disk.f_bsize),
+              .sync_time = *sync,
+              .is_memory = disk.f_type == TMPFS_MAGIC};
 }
 
 Finding examine_store(store::Store store, const Path& directory, Rate intake, const Identity& identity) {
-  const std::string subject = store == store::Store::kOrigin ? "origin log" : "replicas";
-  const double fill = store == store::Store::kOrigin ? 1 : store::kReplicasFillAtLeast;
   const absl::Status is_ours = store::check_directory(
       store::posix_file_system(),
       {.directory = directory, .owner = {identity.roster->network, identity.self}, .store = store});
-  return is_ours.ok() ? examine_disk(subject, directory, intake, identity.roster->retention, fill)
-                      : failure(subject, is_ours);
+  if (!is_ours.ok()) return failure(subject_of(store), is_ours);
+  const absl::StatusOr<Disk> disk = measure_disk(directory);
+  return disk.ok() ? judge_disk(store, *disk, intake.bytes_in(identity.roster->retention))
+                   : failure(subject_of(store), disk.status());
 }
 
 Finding examine_socket_buffers(std::size_t wanted) {
@@ -179,6 +169,24 @@ Finding examine_path(const Config& config, const Identity& identity, const ledge
 }
 
 }  // namespace
+
+Finding judge_disk(store::Store store, const Disk& disk, double retained_bytes) {
+  const std::string subject = subject_of(store);
+  const std::string facts =
+      fmt::format("{:.1f} GB free, {:.1f} ms a sync", disk.free_bytes / 1e9, ratio(disk.sync_time, 1ms));
+  if (disk.is_memory)
+    return {Verdict::kWarning, subject, facts + "; this is memory, so move it to a real disk"};
+  if (disk.sync_time > kSyncTimeMax)
+    return {Verdict::kWarning, subject, facts + "; receipts will be slow, so use a faster disk"};
+  const double fill = store == store::Store::kOrigin ? 1 : store::kReplicasFillAtLeast;
+  if (const double needed = retained_bytes / fill; needed > disk.free_bytes) {
+    return {
+        Verdict::kWarning, subject,
+        fmt::format("{}; a full link would need {:.0f} GB, so add space or shorten the roster's retention",
+                    facts, needed / 1e9)};
+  }
+  return {Verdict::kFine, subject, facts};
+}
 
 std::vector<Finding> examine(const Path& config_file) {
   const absl::StatusOr<Config> config = load_config(config_file);

@@ -4,6 +4,9 @@
 #include <string>
 #include <vector>
 
+#include "base/time.h"
+#include "store/stream.h"
+
 namespace tallyrun::node {
 
 struct Finding {
@@ -12,6 +15,15 @@ struct Finding {
   std::string subject;
   std::string text;  // what was found, and what to do about it
 };
+
+struct Disk {
+  double free_bytes = 0;
+  Duration sync_time{};
+  bool is_memory = false;
+};
+
+// `retained_bytes` is the most that can come in to that store in one retention.
+Finding judge_disk(store::Store store, const Disk& disk, double retained_bytes);
 
 // Checks the configuration, the keys, the disks, the sockets, and TCP, UDP and the MTU to every peer.
 // The process must ignore SIGPIPE.
