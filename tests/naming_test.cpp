@@ -8,6 +8,7 @@
 #include "base/known_issue.h"
 #include "ledger/roster_file.h"
 #include "node/proposal.h"
+#include "node/roster_edits.h"
 #include "rpc/convert.h"
 #include "store/archive.h"
 #include "tests/network.h"
@@ -234,6 +235,47 @@ TEST_F(KnownIssueOfADamagedEnd, IsMovedOnAtTheMembersOwnNode) {
 
   insist(3, {"close", "node3", "--amend", "--shorten"}, "does not go on from batch 2");
   EXPECTED_TO_FAIL(EXPECT_EQ(proposed().end->tip.next_sequence, 4));
+}
+
+// The governors have retired node3's first key before the batch that it signed.
+class DisputedCopy : public Naming {
+ protected:
+  void SetUp() override {
+    Naming::SetUp();
+    submit("all", "one");
+    const std::string config = network_.member(3).config_file;
+    ASSERT_EQ(
+        tallyrun({"member", "rotate-key", "--config", config, "--proposal", network_.proposal()}).exit_code,
+        0);
+    enact();
+    ASSERT_EQ(network_.roster({"propose"}).exit_code, 0);
+    ledger::Roster draft = node::read_proposal(network_.proposal()).value();
+    ASSERT_EQ(node::retire_keys(draft, MemberId{3}, {}), absl::OkStatus());
+    ASSERT_EQ(node::write_proposal(network_.proposal(), draft), absl::OkStatus());
+    enact();
+    ASSERT_TRUE(eventually([&] { return network_.api(0).status()->members(3).disputed(); }));
+  }
+  void enact() {
+    ASSERT_EQ(network_.enact_proposal().exit_code, 0);
+    ASSERT_TRUE(network_.publish_roster(0));
+  }
+};
+
+TEST_F(DisputedCopy, EndsNoStreamUnlessTheGovernorsInsist) {
+  change({"remove", "node3"});
+  expect_refused(0, {"close", "node3"}, "is disputed");
+  std::filesystem::remove(network_.proposal());
+  EXPECT_THAT(insist(0, {"close", "node3", "--shorten"}).output, HasSubstr("is disputed"));
+}
+
+TEST_F(DisputedCopy, ReleasesNoMember) {
+  change({"leave", "node3"});
+  expect_refused(0, {"release", "node3"}, "takes `roster remove`");
+}
+
+TEST_F(DisputedCopy, StillMovesTheRetirementOn) {
+  insist(0, {"retire-keys", "node3"});
+  EXPECT_EQ(proposed().retired_keys.at(0).last.next_sequence, 2);
 }
 
 // The rival may have let node3 go on saving.
