@@ -45,10 +45,15 @@ That node cannot tell this from a starved path, on which it must not advise givi
 
 - **A node that heard nobody could still name a dead history**, with `retire-keys` or `ratify`, and so halt a healthy member. Without a majority both now take `--shorten`. Test: `Naming.RatifiesNothingUnasked…`.
 - **One damaged byte at an expelled member's own node kept its last batches from everybody.** Nobody mends it there, `close` refused the copy, and that node refused `--shorten`.
-  It now takes the flag, and still moves no end back. Test: `Naming.MovesAnEndOn…`.
+  It now takes the flag, and still moves no end back. Test: `DamagedOwnCopy.MovesAnEndOnIf…`.
 
 **Cost.** More cases take `--shorten`.
 
-### What is left of that
+### Damage in the block at the end
 
-If the damage is in the very block at which the stream is closed, that node cannot show its history, and the end stays. `KnownIssueOfADamagedEnd.…` shows it. We have tried no fix.
+If the damage was in the very block at which the stream was closed, that node could not show its history, and the end stayed.
+
+**Fix.** The next block names that one by its hash, so `GetPosition` answers from there. It does so only in the node's own stream: another origin might have put a block without batches in between.
+Nothing is written. If the next block is damaged too, the end still stays, and rightly, since no member could get past that block.
+
+**Tests.** `DamagedOwnCopy.MovesAnEndOnFrom…` on real nodes, and `ClosedAhead.TheExpelledMemberShows…`. **Cost.** None.

@@ -5,7 +5,6 @@
 #include <fstream>
 #include <sstream>
 
-#include "base/known_issue.h"
 #include "ledger/roster_file.h"
 #include "node/proposal.h"
 #include "node/roster_edits.h"
@@ -195,46 +194,45 @@ TEST_F(Naming, RatifiesNothingUnaskedAtANodeThatHearsNoMajority) {
   insist(0, {"ratify", "node3", "producer", "--shorten"});
 }
 
-// All members have the block that is damaged, but none would send it to one that is removed.
-TEST_F(Naming, MovesAnEndOnAtTheMembersOwnNodeThoughItsCopyIsDamaged) {
-  submit("all", "the early batch");
-  submit("all", "two");
-  const ledger::Tip early = rpc::from_message(network_.api(3).status()->members(3).tip()).value();
-  submit("all", "last");
-  network_.stop(3, SIGTERM);
-  damage_origin_log(3, "the early batch");
-  change({"remove", "node3"});
-  propose_end(early);
-  restart_with_edited_roster(3);
-  ASSERT_TRUE(eventually([&] {
-    const absl::StatusOr<v1::NodeStatus> status = network_.api(3).status();
-    return status.ok() && status->former_members(0).damaged_bytes() > 0;
-  }));
+// The end is proposed after the second of three batches. All members have the one that is damaged at node3,
+// but none would send it to a member that is removed.
+class DamagedOwnCopy : public Naming {
+ protected:
+  void expel_with_damage_in(std::string_view payload) {
+    submit("all", "the early batch");
+    submit("all", "the batch at the end");
+    const ledger::Tip early = rpc::from_message(network_.api(3).status()->members(3).tip()).value();
+    submit("all", "last");
+    network_.stop(3, SIGTERM);
+    damage_origin_log(3, payload);
+    change({"remove", "node3"});
+    propose_end(early);
+    restart_with_edited_roster(3);
+    ASSERT_TRUE(eventually([&] {
+      const absl::StatusOr<v1::NodeStatus> status = network_.api(3).status();
+      return status.ok() && status->former_members(0).damaged_bytes() > 0;
+    }));
+  }
+};
 
+TEST_F(DamagedOwnCopy, MovesAnEndOnIfTheGovernorsInsist) {
+  ASSERT_NO_FATAL_FAILURE(expel_with_damage_in("the early batch"));
   expect_refused(3, {"close", "node3", "--amend"}, "is damaged");
   insist(3, {"close", "node3", "--amend", "--shorten"}, "may have less");
   EXPECT_EQ(proposed().end->tip.next_sequence, 4);
 }
 
-using KnownIssueOfADamagedEnd = Naming;
-
-TEST_F(KnownIssueOfADamagedEnd, IsMovedOnAtTheMembersOwnNode) {
-  submit("all", "one");
-  submit("all", "the batch at the end");
-  const ledger::Tip early = rpc::from_message(network_.api(3).status()->members(3).tip()).value();
-  submit("all", "last");
-  network_.stop(3, SIGTERM);
-  damage_origin_log(3, "the batch at the end");
-  change({"remove", "node3"});
-  propose_end(early);
-  restart_with_edited_roster(3);
-  ASSERT_TRUE(eventually([&] {
-    const absl::StatusOr<v1::NodeStatus> status = network_.api(3).status();
-    return status.ok() && status->former_members(0).damaged_bytes() > 0;
-  }));
-
+TEST_F(DamagedOwnCopy, MovesAnEndOnFromTheVeryBlockThatIsDamagedButNotFromAnotherHistory) {
+  ASSERT_NO_FATAL_FAILURE(expel_with_damage_in("the batch at the end"));
+  ledger::Tip elsewhere = proposed().end->tip;
   insist(3, {"close", "node3", "--amend", "--shorten"}, "does not go on from batch 2");
-  EXPECTED_TO_FAIL(EXPECT_EQ(proposed().end->tip.next_sequence, 4));
+  EXPECT_EQ(proposed().end->tip.next_sequence, 4);
+
+  elsewhere.hash = {1};
+  elsewhere.mark = ledger::mark_of(elsewhere.hash);
+  std::filesystem::remove(network_.proposal());
+  propose_end(elsewhere);
+  expect_refused(3, {"close", "node3", "--amend", "--shorten"}, "it is of another history");
 }
 
 // The governors have retired node3's first key before the batch that it signed.

@@ -186,6 +186,34 @@ TEST_F(ClosedAhead, DamageIsMendedFromTheExpelledMemberIfNoOtherHasThatPart) {
   EXPECT_TRUE(network.run_until_read_to_end(kHonest, 4, saved));
 }
 
+TEST_F(ClosedAhead, TheExpelledMemberShowsItsHistoryAndHandsOverTheRestThoughTheBlockAtTheEndIsDamaged) {
+  network.start_all();
+  network.save(4, 1, "the batch at the end");
+  ASSERT_TRUE(network.run_until_read(kHonest, 4, {"the batch at the end"}));
+  const ledger::Tip early = stream_at(4).tip;
+  network.isolate({4});
+  network.save(4, 2, "b");
+  const ledger::Tip end = stream_at(4).tip;
+  close_at(early);
+  network.run(2s);
+  network.kill(4);
+  store::MemoryFileSystem& disk = network.node(4).disk;
+  for (const auto& [path, size] : disk.files()) {
+    Bytes bytes(size);
+    ASSERT_TRUE(disk.open(path, store::Access::kRead).value()->read(0, bytes).ok());
+    if (const std::size_t at = as_text(bytes).find("at the end"); at != std::string_view::npos)
+      disk.flip_bit(path, 8 * at);
+  }
+  network.start(4);
+  network.heal();
+  ASSERT_EQ(stream_at(4).damaged_bytes, early.offset);
+
+  EXPECT_EQ(network[4].delivery().position_before(kLiar, 2).value_or(ledger::Position{}),
+            ledger::Position::at(early));
+  close_at(end);
+  EXPECT_TRUE(network.run_until_read_to_end(kHonest, 4, {"the batch at the end", "b"}));
+}
+
 // m3 has another history than the named one, and for a while misreads all but its first block.
 TEST_F(ClosedAhead, BlocksThatReadRightAgainAreNotJoinedToTheNamedHistory) {
   begin(24h);

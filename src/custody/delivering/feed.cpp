@@ -239,7 +239,13 @@ absl::StatusOr<Run> Feed::fetch(MemberId origin, ledger::Sequence sequence) {
 absl::StatusOr<ledger::Position> Feed::position_before(MemberId origin, ledger::Sequence next) {
   const std::optional<ledger::Position> end = stream(origin).end;
   if (end && end->next == next && archive_.extent(origin).begin.next_sequence == next) return *end;
-  return custody::position_before(archive_, origin, next);
+  absl::StatusOr<ledger::Position> position = custody::position_before(archive_, origin, next);
+  if (!absl::IsDataLoss(position.status()) || archive_.store_of(origin) != store::Store::kOrigin)
+    return position;
+  // A block names the one before it. That has the batch, since this node writes no block without any.
+  const auto after = archive_.read_batches(origin, next, 1);
+  if (!after.ok() || after->empty() || after->front().header.first_sequence != next) return position;
+  return ledger::Position{next, after->front().header.previous};
 }
 
 void Feed::offer(MemberId origin, ledger::Sequence next) {

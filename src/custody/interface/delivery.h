@@ -72,7 +72,8 @@ class Delivery {
   // mending it, or it is not on two disks yet.
   virtual absl::StatusOr<Run> fetch(MemberId origin, ledger::Sequence sequence) = 0;
   // Where a reader of this node's copy would stand before that batch, whether or not that much is offered.
-  // OUT_OF_RANGE: trimmed. DATA_LOSS: the batch before is missing or damaged.
+  // OUT_OF_RANGE: trimmed. DATA_LOSS: the batch before is missing or damaged. In the node's own stream, the
+  // next block can stand in for a damaged one.
   virtual absl::StatusOr<ledger::Position> position_before(MemberId origin, ledger::Sequence next) = 0;
 };
 
