@@ -147,16 +147,22 @@ TEST_F(GreedyMember, HasOnlySoManyOfItsNotesHeardInAHeartbeat) {
   EXPECT_LT(promised, incarnation + 100);
 }
 
-TEST_F(GreedyMember, AndItsFriendsCannotKeepManyLongRostersOpenByNeverFillingAWindow) {
-  constexpr std::size_t kRosterBytes = 4 << 20, kFragmentBytes = 960;
+// Downloads on their own, without an engine.
+class GreedyHolder : public GreedyMember {
+ protected:
+  GreedyHolder() { context.use(network.roster); }
+
   store::MemoryFileSystem disk;
-  const auto archive = store::Archive::open(disk, {}).value();
+  const std::unique_ptr<store::Archive> archive = store::Archive::open(disk, {}).value();
   custody::Context context{.archive = *archive, .carrier = *liar, .workers = network.node(4)};
-  context.use(network.roster);
-  context.periods = {10ms, 10ms};
   custody::Outbox outbox{*liar};
   Random random{1};
   custody::Downloads downloads{context, outbox, random};
+};
+
+TEST_F(GreedyHolder, AndItsFriendsCannotKeepManyLongRostersOpenByNeverFillingAWindow) {
+  constexpr std::size_t kRosterBytes = 4 << 20, kFragmentBytes = 960;
+  context.periods = {10ms, 10ms};
   Instant now = network.now;
   std::map<std::size_t, std::size_t> sent;
   std::size_t kept = 0;
@@ -176,15 +182,8 @@ TEST_F(GreedyMember, AndItsFriendsCannotKeepManyLongRostersOpenByNeverFillingAWi
   EXPECT_LE(kept * kRosterBytes, custody::Downloads::kHeldBytesMax);
 }
 
-TEST_F(GreedyMember, AndItsFriendsCannotKeepManyLongRostersOpenNorPushOutAShortOne) {
+TEST_F(GreedyHolder, AndItsFriendsCannotKeepManyLongRostersOpenNorPushOutAShortOne) {
   constexpr std::size_t kRosterBytes = 4 << 20, kFragmentBytes = 960;
-  store::MemoryFileSystem disk;
-  const auto archive = store::Archive::open(disk, {}).value();
-  custody::Context context{.archive = *archive, .carrier = *liar, .workers = network.node(4)};
-  context.use(network.roster);
-  custody::Outbox outbox{*liar};
-  Random random{1};
-  custody::Downloads downloads{context, outbox, random};
   const custody::Subject roster;
   Instant now = network.now;
   std::map<std::size_t, std::size_t> sent;
@@ -212,16 +211,9 @@ TEST_F(GreedyMember, AndItsFriendsCannotKeepManyLongRostersOpenNorPushOutAShortO
   EXPECT_LE(kept * kRosterBytes, custody::Downloads::kHeldBytesMax);
 }
 
-TEST_F(GreedyMember, IsNotMistakenForOneWhoseFloorIsAsLargeAsItsProducersMakeIt) {
+TEST_F(GreedyHolder, IsNotMistakenForOneWhoseFloorIsAsLargeAsItsProducersMakeIt) {
   constexpr std::size_t kFragmentBytes = 960, kFloorBytes = 10'000 * kFragmentBytes;
   static_assert(kFloorBytes > custody::Downloads::kHeldBytesMax);
-  store::MemoryFileSystem disk;
-  const auto archive = store::Archive::open(disk, {}).value();
-  custody::Context context{.archive = *archive, .carrier = *liar, .workers = network.node(4)};
-  context.use(network.roster);
-  custody::Outbox outbox{*liar};
-  Random random{1};
-  custody::Downloads downloads{context, outbox, random};
   using Kind = custody::Subject::Kind;
   const std::vector<custody::Subject> subjects{
       {Kind::kFloor, member_at(1)}, {Kind::kFloor, member_at(2)}, {Kind::kProposal, member_at(3)}};
@@ -238,15 +230,8 @@ TEST_F(GreedyMember, IsNotMistakenForOneWhoseFloorIsAsLargeAsItsProducersMakeIt)
   EXPECT_EQ(whole, subjects.size());
 }
 
-TEST_F(GreedyMember, IsNotMistakenForEachOfManyWhoOfferTheSameLargeFloor) {
+TEST_F(GreedyHolder, IsNotMistakenForEachOfManyWhoOfferTheSameLargeFloor) {
   constexpr std::size_t kStepBytes = 200'000, kSteps = 100, kFloorBytes = kSteps * kStepBytes;
-  store::MemoryFileSystem disk;
-  const auto archive = store::Archive::open(disk, {}).value();
-  custody::Context context{.archive = *archive, .carrier = *liar, .workers = network.node(4)};
-  context.use(network.roster);
-  custody::Outbox outbox{*liar};
-  Random random{1};
-  custody::Downloads downloads{context, outbox, random};
   const custody::Subject floor{custody::Subject::Kind::kFloor, member_at(1)};
   custody::Fragment fragment{floor, 1, kFloorBytes, 0, Bytes(kStepBytes)};
   Instant now = network.now;
@@ -271,15 +256,8 @@ TEST_F(GreedyMember, IsNotMistakenForEachOfManyWhoOfferTheSameLargeFloor) {
   EXPECT_TRUE(is_whole);
 }
 
-TEST_F(GreedyMember, CannotKeepALargeFloorOfEveryStreamOpenButMaySendThemInTurn) {
+TEST_F(GreedyHolder, CannotKeepALargeFloorOfEveryStreamOpenButMaySendThemInTurn) {
   constexpr std::size_t kStepBytes = 200'000, kFloorBytes = 50 * kStepBytes;
-  store::MemoryFileSystem disk;
-  const auto archive = store::Archive::open(disk, {}).value();
-  custody::Context context{.archive = *archive, .carrier = *liar, .workers = network.node(4)};
-  context.use(network.roster);
-  custody::Outbox outbox{*liar};
-  Random random{1};
-  custody::Downloads downloads{context, outbox, random};
   const auto floor_of = [](std::size_t origin) {
     return custody::Subject{custody::Subject::Kind::kFloor, member_at(origin)};
   };
@@ -297,18 +275,11 @@ TEST_F(GreedyMember, CannotKeepALargeFloorOfEveryStreamOpenButMaySendThemInTurn)
   EXPECT_LE(kept * kFloorBytes, custody::Downloads::kHeldBytesMax + kFloorBytes);
 }
 
-using KnownIssueOfAFalseFloor = GreedyMember;
+using KnownIssueOfAFalseFloor = GreedyHolder;
 
 TEST_F(KnownIssueOfAFalseFloor, ItStaysWithinTheMemoryLimit) {
   constexpr std::size_t kStepBytes = 1 << 20, kFloorBytes = 32 * kStepBytes;
-  store::MemoryFileSystem disk;
-  const auto archive = store::Archive::open(disk, {}).value();
-  custody::Context context{.archive = *archive, .carrier = *liar, .workers = network.node(4)};
-  context.use(network.roster);
   context.settings.memory_bytes = kFloorBytes / 2;
-  custody::Outbox outbox{*liar};
-  Random random{1};
-  custody::Downloads downloads{context, outbox, random};
   const custody::Subject floor{custody::Subject::Kind::kFloor, member_at(1)};
   ASSERT_TRUE(downloads.fetch(floor, kLiar, kFloorBytes, network.now));
 
