@@ -23,6 +23,18 @@ void offer_floor(TestNetwork& network, std::size_t member, const ledger::Floor& 
   network.tell(0, member, {.floor = floor.checkpoint.tip.height});
 }
 
+// To a network that m0 has founded alone.
+void admit_three_who_get_no_blocks(TestNetwork& network) {
+  ledger::Roster next = *network.roster;
+  while (next.members.size() < 4) next.members.push_back(test_member(next.members.size()));
+  ASSERT_TRUE(network[0].set_roster(network.roster = network.enact(next), network.now).ok());
+  network.passes = [](std::size_t, std::size_t, ByteView datagram) { return !carries_chunk(datagram); };
+  for (std::size_t joiner = 1; joiner < 4; ++joiner) {
+    network.add_node();
+    network.start(joiner);
+  }
+}
+
 // With no word of the governors but the roster that adds them.
 TEST(Growth, PastAFloorsQuorumLetsTheNewcomersBeginThere) {
   TestNetwork network{2};
@@ -120,14 +132,7 @@ TEST(Growth, LetsNoNewcomerSignAwayWhatAnotherHolds) {
 TEST(Growth, LetsNoElderMakeANewcomerEraseItsOwnStream) {
   TestNetwork network{1};
   network.start_all();
-  ledger::Roster next = *network.roster;
-  while (next.members.size() < 4) next.members.push_back(test_member(next.members.size()));
-  ASSERT_TRUE(network[0].set_roster(network.roster = network.enact(next), network.now).ok());
-  network.passes = [](std::size_t, std::size_t, ByteView datagram) { return !carries_chunk(datagram); };
-  for (std::size_t joiner = 1; joiner < 4; ++joiner) {
-    network.add_node();
-    network.start(joiner);
-  }
+  admit_three_who_get_no_blocks(network);
   ASSERT_TRUE(network.run_until_serving(1));
   network.save(1, 1, "a");
 
@@ -178,14 +183,7 @@ TEST(KnownIssueOfHostileElders, UnderAThirdHaveNoBatchSkippedWithinItsRetention)
   network.start_all();
   network.save(0, 1, "a");
   ledger::Floor floor{network[0].checkpoint(member_at(0), false).value()};
-  ledger::Roster next = *network.roster;
-  while (next.members.size() < 4) next.members.push_back(test_member(next.members.size()));
-  ASSERT_TRUE(network[0].set_roster(network.roster = network.enact(next), network.now).ok());
-  network.passes = [](std::size_t, std::size_t, ByteView datagram) { return !carries_chunk(datagram); };
-  for (std::size_t joiner = 1; joiner < 4; ++joiner) {
-    network.add_node();
-    network.start(joiner);
-  }
+  admit_three_who_get_no_blocks(network);
   ASSERT_TRUE(network.run_until_serving(1));
   ASSERT_EQ(network.status(1).streams[0].floor.next_sequence, 1);
 
