@@ -457,68 +457,61 @@ class Rotation : public RosterChange {
 TEST_F(Rotation, ReachesItsMemberThoughThatWasDown) { rotate_while_away({1}, 0); }
 TEST_F(Rotation, ReachesTheOthersThoughTheyWereDown) { rotate_while_away({0, 2, 3}, 1); }
 
-// The parameter says whether the member that is away changes its own key too.
-class AbsentMember : public testing::TestWithParam<bool> {};
-INSTANTIATE_TEST_SUITE_P(Rotating, AbsentMember, testing::Bool());
-
-TEST_P(AbsentMember, GetsTheRostersThoughItKnowsNoPeersKeyAnyMore) {
-  Network network{3};
-  ASSERT_TRUE(network.start_all());
-  network.stop(2, SIGTERM);
-  // The others rewrite the file that all share.
-  network.configure(2, [&](node::Config& config) {
-    config.roster = network.directory() / "outdated.toml";
-    std::filesystem::copy_file(network.edited_roster(), config.roster);
-  });
-  const auto rotating = GetParam() ? std::vector<std::size_t>{2, 0, 1} : std::vector<std::size_t>{0, 1};
-  for (const std::size_t member : rotating) {
-    const std::string config = network.member(member).config_file;
-    ASSERT_EQ(
-        tallyrun({"member", "rotate-key", "--config", config, "--proposal", network.proposal()}).exit_code,
-        0);
-    ASSERT_EQ(network.enact_proposal().exit_code, 0);
-    ASSERT_TRUE(network.publish_roster(0));
-    ASSERT_TRUE(member == 2 || eventually([&] {
-                  return tallyrun({"member", "finish-rotation", "--config", config}).exit_code == 0;
-                }));
+// node2 is away, and keeps the first roster in its file.
+class AbsentMember : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(network_.start_all());
+    network_.stop(2, SIGTERM);
+    // The others rewrite the file that all share.
+    network_.configure(2, [&](node::Config& config) {
+      config.roster = network_.directory() / "outdated.toml";
+      std::filesystem::copy_file(network_.edited_roster(), config.roster);
+    });
   }
-  network.start(2);
-  EXPECT_TRUE(eventually([&] {
-    const absl::StatusOr<v1::NodeStatus> status = network.api(2).status();
-    return status.ok() && status->roster_version() == 1 + rotating.size() && status->ready();
-  }));
+  void rotate_keys(const std::vector<std::size_t>& members) {
+    for (const std::size_t member : members) {
+      const std::string config = network_.member(member).config_file;
+      ASSERT_EQ(
+          tallyrun({"member", "rotate-key", "--config", config, "--proposal", network_.proposal()}).exit_code,
+          0);
+      ASSERT_EQ(network_.enact_proposal().exit_code, 0);
+      ASSERT_TRUE(network_.publish_roster(0));
+      ASSERT_TRUE(member == 2 || eventually([&] {
+                    return tallyrun({"member", "finish-rotation", "--config", config}).exit_code == 0;
+                  }));
+    }
+  }
+  bool comes_back_under(std::uint64_t version) {
+    network_.start(2);
+    return eventually([&] {
+      const absl::StatusOr<v1::NodeStatus> status = network_.api(2).status();
+      return status.ok() && status->roster_version() == version && status->ready();
+    });
+  }
+
+  Network network_{3};
+};
+
+TEST_F(AbsentMember, GetsTheRostersThoughItKnowsNoPeersKeyAnyMore) {
+  ASSERT_NO_FATAL_FAILURE(rotate_keys({0, 1}));
+  EXPECT_TRUE(comes_back_under(3));
 }
 
-TEST(MemberWithARetiredKey, GetsTheRostersThoughEveryPeerHasAnotherKeyToo) {
-  Network network{3};
-  ASSERT_TRUE(network.start_all());
-  network.stop(2, SIGTERM);
-  network.configure(2, [&](node::Config& config) {
-    config.roster = network.directory() / "outdated.toml";
-    std::filesystem::copy_file(network.edited_roster(), config.roster);
-  });
-  for (const std::size_t member : {2, 0, 1}) {
-    const std::string config = network.member(member).config_file;
-    ASSERT_EQ(
-        tallyrun({"member", "rotate-key", "--config", config, "--proposal", network.proposal()}).exit_code,
-        0);
-    ASSERT_EQ(network.enact_proposal().exit_code, 0);
-    ASSERT_TRUE(network.publish_roster(0));
-    ASSERT_TRUE(member == 2 || eventually([&] {
-                  return tallyrun({"member", "finish-rotation", "--config", config}).exit_code == 0;
-                }));
-  }
+TEST_F(AbsentMember, GetsTheRostersThoughItHasANewKeyToo) {
+  ASSERT_NO_FATAL_FAILURE(rotate_keys({2, 0, 1}));
+  EXPECT_TRUE(comes_back_under(4));
+}
+
+TEST_F(AbsentMember, GetsTheRostersThoughItsOwnKeyIsRetired) {
+  ASSERT_NO_FATAL_FAILURE(rotate_keys({2, 0, 1}));
   ASSERT_TRUE(eventually([&] {
-    return network.roster({"retire-keys", "node2", "--node", network.member(0).config.api_listen})
+    return network_.roster({"retire-keys", "node2", "--node", network_.member(0).config.api_listen})
                .exit_code == 0;
   }));
-  ASSERT_EQ(network.enact_proposal().exit_code, 0);
-  ASSERT_TRUE(network.publish_roster(0));
-  network.start(2);
-  EXPECT_TRUE(eventually([&] {
-    const absl::StatusOr<v1::NodeStatus> status = network.api(2).status();
-    return status.ok() && status->roster_version() == 5 && status->ready();
-  }));
+  ASSERT_EQ(network_.enact_proposal().exit_code, 0);
+  ASSERT_TRUE(network_.publish_roster(0));
+  EXPECT_TRUE(comes_back_under(5));
 }
 
 TEST(MovedMember, SpreadsItsNewAddressThoughNoPeerCanReachIt) {
