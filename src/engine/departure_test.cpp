@@ -39,10 +39,7 @@ class Departure : public testing::Test {
     apply();
   }
   void move_replicas_aside(std::size_t member) {
-    network.kill(member);
-    for (const auto& [path, size] : network.node(member).disk.files()) {
-      if (path.starts_with("replicas")) network.node(member).disk.lose_file(path);
-    }
+    network.wipe_replicas(member);
     network.start(member);
   }
   // What a subscriber of that stream alone gets, and how its subscription ends.

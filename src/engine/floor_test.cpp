@@ -200,10 +200,7 @@ TEST_F(Floor, TakesANodePastReplicasThatItHasLostUnnoticed) {
   begin(2);
   network->save(0, 2, "b");
   for (const std::size_t node : {0, 1}) ASSERT_TRUE(network->run_until_trimmed(node, 0, 3));
-  network->kill(1);
-  for (const auto& [path, size] : network->node(1).disk.files()) {
-    if (path.starts_with("replicas")) network->node(1).disk.lose_file(path);
-  }
+  network->wipe_replicas(1);
   network->start(1);
   network->save(0, 3, "c");
   EXPECT_TRUE(network->run_until_read({1}, 0, {"c"}, {3}));

@@ -121,15 +121,7 @@ void expect_no_readiness_while_behind(const Members& wiped) {
     network.save(0, number, std::string(1000, 'a'));
   for (const std::size_t index : wiped) network.wipe(index);
   network.run(1s);
-  network.passes = [&, began_at = network.now](std::size_t, std::size_t, ByteView datagram) {
-    const auto allowed = static_cast<Offset>(2000 * ratio(network.now - began_at, 1s));
-    for (Reader in{datagram}; in.left() > 0;) {
-      const multicast::Frame frame = multicast::read_frame(in).value();
-      const auto* chunk = std::get_if<multicast::Chunk>(&frame);
-      if (chunk && chunk->offset > allowed) return false;
-    }
-    return true;
-  };
+  network.trickle(2000);
   for (const std::size_t index : {1, 2}) network.start(index);
   network.run(20s);
   for (const std::size_t index : {1, 2}) {

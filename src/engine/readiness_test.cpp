@@ -14,15 +14,7 @@ class Readiness : public testing::Test {
     network.isolate(holders);
     network.save(4, 1, std::string(80'000, 'a'));
     network.run(500ms);
-    network.passes = [this, began_at = network.now](std::size_t, std::size_t, ByteView datagram) {
-      const auto allowed = static_cast<Offset>(2000 * ratio(network.now - began_at, 1s));
-      for (Reader in{datagram}; in.left() > 0;) {
-        const multicast::Frame frame = multicast::read_frame(in).value();
-        const auto* chunk = std::get_if<multicast::Chunk>(&frame);
-        if (chunk && chunk->offset > allowed) return false;
-      }
-      return true;
-    };
+    network.trickle(2000);
     network.heal();
   }
   void restart() {

@@ -201,6 +201,12 @@ class TestNetwork {
     kill(index);
     node(index).disk.wipe();
   }
+  void wipe_replicas(std::size_t index) {
+    kill(index);
+    for (const auto& [path, size] : node(index).disk.files()) {
+      if (path.starts_with("replicas")) node(index).disk.lose_file(path);
+    }
+  }
   void rewind(std::size_t index, const store::MemoryFileSystem::Image& image) {
     kill(index);
     node(index).disk.restore(image);
@@ -208,6 +214,19 @@ class TestNetwork {
   // Nothing passes between these and the others.
   void isolate(const Members& side) { side_ = {side.begin(), side.end()}; }
   void heal() { side_.clear(); }
+  // From now on, the part of each stream that can pass grows from its beginning at this rate.
+  void trickle(Offset bytes_per_second) {
+    passes = [this, bytes_per_second, began_at = now](std::size_t, std::size_t, ByteView datagram) {
+      const auto allowed =
+          static_cast<Offset>(static_cast<double>(bytes_per_second) * ratio(now - began_at, 1s));
+      for (Reader in{datagram}; in.left() > 0;) {
+        const multicast::Frame frame = multicast::read_frame(in).value();
+        const auto* chunk = std::get_if<multicast::Chunk>(&frame);
+        if (chunk && chunk->offset > allowed) return false;
+      }
+      return true;
+    };
+  }
 
   void run(Duration span) {
     for (const Instant end = now + span; now < end;) step();

@@ -272,12 +272,9 @@ TEST(FullDisk, ACheckpointThatItCouldNotStoreStillCountsInARecovery) {
   for (std::uint64_t number = 1; number <= 3; ++number) network.save(0, number, "a");
   ASSERT_TRUE(network.run_until_trimmed(1, 0, 4));
   network.run(2s);
-  network.kill(1);
-  store::MemoryFileSystem& disk = network.node(1).disk;
-  for (const auto& [path, size] : disk.files()) {
-    if (path.starts_with("replicas")) disk.lose_file(path);
-  }
+  network.wipe_replicas(1);
   network.start(1);
+  store::MemoryFileSystem& disk = network.node(1).disk;
   disk.set_capacity(disk.used_bytes());
   network.run(10s);
   ASSERT_EQ(network.status(1).streams[0].next_sequence, 1);
@@ -296,12 +293,9 @@ TEST(FullDisk, ThatTakesNoFloorSaysSo) {
   network.start_all();
   network.save(0, 1, "a");
   ASSERT_TRUE(network.run_until_trimmed(0, 0, 2));
-  network.kill(1);
-  store::MemoryFileSystem& disk = network.node(1).disk;
-  for (const auto& [path, size] : disk.files()) {
-    if (path.starts_with("replicas")) disk.lose_file(path);
-  }
+  network.wipe_replicas(1);
   network.start(1);
+  store::MemoryFileSystem& disk = network.node(1).disk;
   disk.set_capacity(disk.used_bytes());
   EXPECT_TRUE(network.run_until(
       [&] { return network.node(1).log.find("cannot store the floors") != std::string::npos; }));
