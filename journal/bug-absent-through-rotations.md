@@ -10,7 +10,7 @@ while status advised waiving both peers. That breaks P40 and P20. Peers that hav
 **Fix.** Rosters prove themselves, so they need no known sender. A node whose key is refused [briefs](../docs/wire-format.md#briefings) that peer on a second connection, and the peer checks the steps as it would any member's.
 The side with the newer roster calls, since only it knows where the other is. Keeping old keys until everyone has the new one would have let one absent member stop a rotation.
 
-**Tests.** `Rotating/AbsentMember.GetsTheRostersThoughItKnowsNoPeersKeyAnyMore`, and `Briefing.…` and `Listener.…`.
+**Tests.** `AbsentMember.…`, and `Briefing.…` and `Listener.…`.
 
 **Cost.** A new exchange on the port for keys. Whoever knows the network's id, or has seen its server name in a key exchange, can make a node hold and check 32 KiB in each call, and 4 MiB every five seconds.
 
@@ -30,4 +30,4 @@ So a dialler that is behind the listener cannot tell, and sends its chain in vai
 The absent member shows the key of its own roster. If it went away before its own rotation reached it, and that key had been retired since, no peer briefed it, because a thief of the key would look the same.
 
 Now a retired key is briefed up to the roster that replaced it, and no further. The member then shows its next key, and gets the rest. A thief at that member's address learns only the rosters
-of the key's own time, and the one after. The tests are `Listener.WhoseKeyIsRetired…` and, on real nodes, `MemberWithARetiredKey.…`.
+of the key's own time, and the one after. The tests are `Listener.WhoseKeyIsRetired…` and, on real nodes, `AbsentMember.GetsTheRostersThoughItsOwnKeyIsRetired`.

@@ -10,7 +10,7 @@ And the records `floors` and `states`, which hold the numbers of all streams, we
 **Fix.** Besides the 8 MiB, there is room for one floor and one proposal of each stream, as large as its producers in the roster can make them. A record may have 1 GiB, which is the worst case of 200,000 producers.
 A node that cannot store its floors, for that or any other reason, logs an error. Without `states` it only starts more slowly.
 
-**Tests.** `GreedyMember.IsNotMistakenFor…`, `….ARecordHoldsTheNumbers…` and `FullDisk.ThatTakesNoFloorSaysSo`.
+**Tests.** `GreedyHolder.IsNotMistakenFor…`, `….ARecordHoldsTheNumbers…` and `FullDisk.ThatTakesNoFloorSaysSo`.
 
 **Cost.** Some memory: [see below](#what-is-left). An older program takes a record of over 64 MiB for damaged.
 
@@ -23,7 +23,7 @@ That hits a member that has lost its disk, since all the others offer it its own
 
 **Fix.** Where the copies of floors may not all fit, no further holder is asked while one that was drawn by lot fills a window in each exchange.
 
-**Test.** `GreedyMember.IsNotMistakenForEachOfMany…`.
+**Test.** `GreedyHolder.IsNotMistakenForEachOfMany…`.
 
 **Cost.** If the first to offer and the one that is drawn both lie, they can hold such a floor up for an exchange for each 8 kB that it may have. Then the lot is drawn again.
 
@@ -35,7 +35,7 @@ Ten members had 5,000 idle producers each. One claimed a floor of every stream, 
 
 **Fix.** No holder has room for more than one checkpoint besides the 8 MiB. It loses its shortest documents, so an honest holder of many large floors still gets them across, in turn.
 
-**Test.** `GreedyMember.CannotKeepALargeFloorOfEveryStreamOpen…`.
+**Test.** `GreedyHolder.CannotKeepALargeFloorOfEveryStreamOpen…`.
 
 ## What is left
 

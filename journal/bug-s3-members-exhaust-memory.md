@@ -47,7 +47,7 @@ about it, and for each subscriber, whose response then copied it twice more. Amo
 batches, which is more than fit into the megabyte at which an honest origin closes one, and a response is copied in pieces. That left 173 MB. The test is
 `Block.IsMalformedWithMoreBatchesThanANodeCanAffordToParse`. It narrows the format of blocks, but no honest node has written one that it refuses.
 
-**The tests.** `GreedyMember.…`, `Answers.…`, `Archives.HandOutBytesThatDoNotKeepTheirBlockAlive`,
+**The tests.** `GreedyMember.…`, `GreedyHolder.…`, `Answers.…`, `Archives.HandOutBytesThatDoNotKeepTheirBlockAlive`,
 `HostilePeer.CannotHandOverAMessageThatNoHonestOneCouldSend`, `SmallReassembler.CountsTheListOfABlocksSendersAsMemory` and
 `ANote.MayNameNoMoreConsumersThanANodeCanHave`.
 
