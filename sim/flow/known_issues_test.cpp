@@ -3,6 +3,7 @@
 #include "sim/flow/draw.h"
 #include "sim/flow/play.h"
 #include "sim/flow/score.h"
+#include "sim/flow/test_scenarios.h"
 
 namespace tallyrun::sim::flow {
 namespace {
@@ -28,15 +29,8 @@ TEST_F(KnownIssue, AHealthyNetworkMissesItsOptimum) {
 
 // What is left of H4. They carry all of a tenth of this load.
 TEST_F(KnownIssue, HostsThatWaitLongForACoreLeaveTheirUplinksIdle) {
-  const absl::StatusOr<scenario::Scenario> network = scenario::parse(R"(
-      name = "crowded"
-      seed = 1
-      warmup_s = 10
-      measure_s = 20
-      network = { regions = ["a"], rtt_ms = [[60]] }
-      load = { batch_bytes = [3000, 3000] }
-      sites = [{ count = 7, region = "a", uplink_mbit = 40, downlink_mbit = 80, offered_mb_s = 0.4 }])");
-  const Figures figures = score(play(network.value(), {.threads = 2, .crowded = 40ms}));
+  const Figures figures =
+      score(play(seven_alike(Rate::megabytes(0.4), 20s), {.threads = 2, .crowded = 40ms}));
   ASSERT_GT(figures["goodput_mb_s"], 0);
   EXPECTED_TO_FAIL(EXPECT_GT(figures["share_of_optimum"], 0.9));
 }

@@ -7,6 +7,7 @@
 #include "scenario/parse.h"
 #include "sim/flow/play.h"
 #include "sim/flow/score.h"
+#include "sim/flow/test_scenarios.h"
 
 namespace tallyrun::sim::flow {
 namespace {
@@ -46,15 +47,8 @@ TEST(ALargeNetwork, ThatLosesHalfOfItsCoresDoesNoMoreWorkForThatAndRecovers) {
 
 // The hosts are about as late as they tolerate, and now and then more, whatever they take in.
 TEST(ACrowdedMachine, CarriesAllOfALightLoad) {
-  const auto network = scenario::parse(R"(
-      name = "crowded"
-      seed = 1
-      warmup_s = 10
-      measure_s = 60
-      network = { regions = ["a"], rtt_ms = [[60]] }
-      load = { batch_bytes = [3000, 3000] }
-      sites = [{ count = 7, region = "a", uplink_mbit = 40, downlink_mbit = 80, offered_mb_s = 0.04 }])");
-  const Figures figures = score(play(network.value(), {.threads = 2, .crowded = 40ms}));
+  const Figures figures =
+      score(play(seven_alike(Rate::megabytes(0.04), 60s), {.threads = 2, .crowded = 40ms}));
   EXPECT_EQ(figures["violations"], 0);
   EXPECT_GT(figures["share_of_optimum"], 0.9);
 }
