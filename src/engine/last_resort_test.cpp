@@ -175,12 +175,19 @@ TEST_F(SkippedBatch, IsNotCoveredAfterARetention) {
   EXPECT_EQ(await(save_a_retention_later(), kDeliveredToAll), absl::StatusCode::kOutOfRange);
 }
 
-class KnownIssueOfASkippedBatch : public SkippedBatch {};
-
-TEST_F(KnownIssueOfASkippedBatch, IsNotCoveredAfterARetentionAndARestart) {
+TEST_F(SkippedBatch, IsNotCoveredAfterARetentionAndARestart) {
   const ledger::Receipt later = save_a_retention_later();
   restart_origin();
-  EXPECTED_TO_FAIL(EXPECT_NE(await(later, kDeliveredToAll), absl::StatusCode::kOk));
+  EXPECT_EQ(await(later, kDeliveredToAll), absl::StatusCode::kOutOfRange);
+  EXPECT_EQ(await(later, kHeldByMajority), absl::StatusCode::kOk);
+}
+
+TEST_F(SkippedBatch, IsNotCoveredAfterARetentionAndALostDisk) {
+  const ledger::Receipt later = save_a_retention_later();
+  ASSERT_TRUE(network.run_until_read({1, 2}, 0, {"c"}, {3}));
+  network.wipe(0);
+  restart_origin();
+  EXPECT_EQ(await(later, kDeliveredToAll), absl::StatusCode::kOutOfRange);
 }
 
 }  // namespace

@@ -33,24 +33,14 @@ bool is_on_log(const Context& context, ledger::Reach position) {
 }  // namespace
 
 void Spread::follow_roster() {
-  // Members go by the highest floor of the chain, whatever came after it.
-  const ledger::Sequence given_up_before = std::exchange(given_up_until_, 0);
-  ledger::Incarnation last_given_up = 0;
-  for (const ledger::Roster* step : context_.roster->chain()) {
-    const ledger::Member* self = step->find_present_or_former(context_.self);
-    if (self == nullptr || self->floor.empty()) continue;
-    const ledger::Checkpoint floor = ledger::parse_checkpoint(self->floor).value_or(ledger::Checkpoint{});
-    given_up_until_ = std::max(given_up_until_, floor.tip.next_sequence);
-    last_given_up = std::max(last_given_up, floor.seal.incarnation);
-  }
-  if (given_up_until_ > given_up_before) {
-    // All had confirmed what lies below the voters' floor.
-    const ledger::Sequence confirmed =
-        floors_.is_ordered(context_.self) ? 0 : floors_.known(context_.self).checkpoint.tip.next_sequence;
-    if (std::max(confirmed, held_by_majority()) < given_up_until_) for_majority_.gap_in = last_given_up;
-    if (std::max(confirmed, held_by_all()) < given_up_until_) for_all_.gap_in = last_given_up;
-  } else if (given_up_until_ < given_up_before) {
-    for (Queue* queue : {&for_majority_, &for_all_}) queue->gap_in = std::min(queue->gap_in, last_given_up);
+  // All had confirmed what lies below the voters' floor. But one that a start finds may have come later than
+  // the governors', and members confirm what they have skipped.
+  const bool is_confirmed = saver_.incarnation() != 0 && !floors_.is_ordered(context_.self);
+  const ledger::Sequence confirmed =
+      is_confirmed ? floors_.known(context_.self).checkpoint.tip.next_sequence : 0;
+  const ledger::Sequence given_up_before = given_up_.until();
+  given_up_.follow_roster({std::max(confirmed, held_by_majority()), std::max(confirmed, held_by_all())});
+  if (given_up_.until() < given_up_before) {
     floor_lowered_in_ = context_.roster->version;
     for (auto& [id, peer] : peers_) peer.may_have_skipped = true;
   }
@@ -97,7 +87,7 @@ void Spread::credit(MemberId peer, const Note& note, bool is_on_log, Instant now
   known.may_have_skipped = may_have_skipped;
   known.progress = {note.consumed, note.held.next};
   known.on_log = note.held;
-  held_by_any_ = std::max(held_by_any_, note.held.next);
+  if (!may_have_skipped) held_by_any_ = std::max(held_by_any_, note.held.next);
 }
 
 Uptake::Word Spread::judge(const Peer& known, const Note& note, bool is_on_log) {
@@ -176,20 +166,16 @@ ledger::Sequence Spread::held_by_majority() const {
                   held_by(context_.majority_stayers(), context_.stayers));
 }
 
-// Members go on from the governors' floor without ever having held what lies below it. And a receipt answers
-// for the earlier ones of its incarnation.
 void Spread::release(Queue& queue, ledger::Sequence held) {
   const auto answer_for = [&](ledger::Sequence sequence, ledger::Incarnation incarnation) {
-    if (sequence < given_up_until_) return absl::OutOfRangeError("the batch is below the governors' floor");
-    // Of an earlier run it cannot know. The voters' floor, once it is as high, is all members' word on that.
-    const bool is_confirmed = incarnation != saver_.incarnation() && !floors_.is_ordered(context_.self);
-    if (incarnation > queue.gap_in || is_confirmed) return absl::OkStatus();
+    if (sequence < given_up_.until()) return absl::OutOfRangeError("the batch is below the governors' floor");
+    if (!given_up_.has_gap(queue.level, incarnation)) return absl::OkStatus();
     return absl::OutOfRangeError(
         "the batch has spread, but earlier ones of its incarnation are below the governors' floor, and may "
         "not "
         "have; a restart of the node begins a new incarnation");
   };
-  while (!queue.calls.empty() && queue.calls.begin()->first < std::max(held, given_up_until_)) {
+  while (!queue.calls.empty() && queue.calls.begin()->first < std::max(held, given_up_.until())) {
     const auto call = queue.calls.extract(queue.calls.begin());
     call.mapped().waiter.on_done(answer_for(call.key(), call.mapped().incarnation));
   }

@@ -5,6 +5,7 @@
 #include "custody/saving/saver.h"
 #include "custody/talking/note.h"
 #include "custody/trimming/floors.h"
+#include "custody/trimming/given_up.h"
 #include "custody/trimming/uptake.h"
 
 namespace tallyrun::custody {
@@ -55,8 +56,8 @@ class Spread {
       ledger::Incarnation incarnation = 0;
       Waiter waiter;
     };
+    Level level;
     std::multimap<ledger::Sequence, Call> calls;
-    ledger::Incarnation gap_in = 0;  // the last of which a batch may have been given up before it got so far
   };
 
   void look_up(MemberId peer, const Note& note);
@@ -75,11 +76,12 @@ class Spread {
   const Floors& floors_;
   MemberMap<Peer> peers_;
   Uptake uptake_{context_};
-  ledger::Sequence held_by_any_ = 0, given_up_until_ = 0;
+  GivenUp given_up_{context_};
+  ledger::Sequence held_by_any_ = 0;
   std::uint64_t floor_lowered_in_ = 0;   // a roster's version
   std::optional<ledger::Tip> examined_;  // the end of the log, when `is_stranded_` was found
   bool is_stranded_ = false;
-  Queue for_majority_, for_all_;
+  Queue for_majority_{Level::kHeldByMajority}, for_all_{Level::kDeliveredToAll};
   std::size_t lookups_ = 0;
   bool changed_ = false;
   Instant expiry_ = kNever;

@@ -1,0 +1,48 @@
+#include "custody/trimming/given_up.h"
+
+#include "base/struct_codec.h"
+#include "ledger/checkpoint.h"
+
+namespace tallyrun::custody {
+namespace {
+
+constexpr std::string_view kRecord = "given-up";
+
+}  // namespace
+
+GivenUp::GivenUp(const Context& context) : context_{context}, record_{at_worst()} {
+  const std::optional<Record> stored = parse_struct<Record>(context.archive.get(kRecord).value_or(Bytes{}));
+  if (stored && stored->floor == record_.floor) record_ = *stored;
+}
+
+// Members go by the highest floor of the chain, whatever came after it.
+GivenUp::Record GivenUp::at_worst() const {
+  ledger::Tip highest;
+  ledger::Incarnation last = 0;
+  for (const ledger::Roster* step : context_.roster->chain()) {
+    const ledger::Member* self = step->find_present_or_former(context_.self);
+    if (self == nullptr || self->floor.empty()) continue;
+    const ledger::Checkpoint floor = ledger::parse_checkpoint(self->floor).value_or(ledger::Checkpoint{});
+    if (floor.tip.next_sequence > highest.next_sequence) highest = floor.tip;
+    last = std::max(last, floor.seal.incarnation);
+  }
+  return {highest, last, last};
+}
+
+void GivenUp::follow_roster(Reached reached) {
+  Record next = at_worst();
+  if (next.floor == record_.floor) return;
+  const auto is_spared = [&](ledger::Sequence spread) {
+    return next.floor.next_sequence <= std::max(spread, until());
+  };
+  if (is_spared(reached.majority))
+    next.gap_for_majority = std::min(next.gap_for_majority, record_.gap_for_majority);
+  if (is_spared(reached.all)) next.gap_for_all = std::min(next.gap_for_all, record_.gap_for_all);
+  record_ = next;
+  context_.run(
+      Executor::kSync,
+      [&archive = context_.archive, record = encode_struct(record_)] { return archive.put(kRecord, record); },
+      [](const absl::Status&, Instant) {});
+}
+
+}  // namespace tallyrun::custody

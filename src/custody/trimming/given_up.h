@@ -1,0 +1,43 @@
+#pragma once
+
+#include "custody/state/context.h"
+
+namespace tallyrun::custody {
+
+// What the governors' floors have given up of this node's stream. Members go on from such a floor without
+// ever having held what lies below it, and a receipt answers for the earlier ones of its incarnation.
+//
+// Only a node that is running when a floor comes can tell how far those batches had spread. It stores that.
+// A start that finds no record of that very floor assumes the worst, so a lost or old record is harmless.
+class GivenUp {
+ public:
+  // For each level, the first sequence that has not reached it.
+  struct Reached {
+    ledger::Sequence majority = 0, all = 0;
+  };
+
+  explicit GivenUp(const Context& context);
+
+  void follow_roster(Reached reached);
+
+  // The first sequence that is not given up.
+  ledger::Sequence until() const { return record_.floor.next_sequence; }
+  // Whether a batch of that incarnation may have been given up before it reached that level.
+  bool has_gap(Level level, ledger::Incarnation incarnation) const {
+    return incarnation <= (level == Level::kHeldByMajority ? record_.gap_for_majority : record_.gap_for_all);
+  }
+
+ private:
+  // The format on disk: see base/struct_codec.h.
+  struct Record {
+    ledger::Tip floor;
+    ledger::Incarnation gap_for_majority = 0, gap_for_all = 0;  // the last that has one
+  };
+
+  Record at_worst() const;
+
+  const Context& context_;
+  Record record_;
+};
+
+}  // namespace tallyrun::custody
