@@ -26,10 +26,18 @@ The warning was lost because each copy of a lower floor that counted made the no
 **The cost.** The `custody` record lists the streams that the node has ever held. Such a stream waits until every member has answered. It still needs `tallyrun roster floor` if one never does,
 or if a newcomer loses its disk before enough signatures exist.
 
-## What is left
+## Hostile elders
 
-**Found by** the fault simulator, seed 30149788, and a second reader of the rule that excuses it. The elders' word narrows P28, by which no group of under a third can hasten a trim.
-If all of a newcomer's elders are hostile, as a lone founder may be, they can have it begin at a floor that lies within the retention, and the newcomers' signatures then make that floor count.
+**Found by** the fault simulator, seed 30149788, and a second reader of the rule that then excused it. If all of a newcomer's elders were hostile, as a lone founder may be, they could have it begin at a floor
+within the retention, though they were under a third (P28). The newcomers' signatures then made that floor count.
 
-That takes a hostile origin too, and a stream of which no honest member holds anything, though an expelled one may. Such an origin could as well withhold those batches (But 19). Readers are told of the skip.
-Leaving every such floor to the governors would keep the promise, and bring this bug back. The test is `KnownIssueOfHostileElders.…`.
+**The fix.** The elders' word counts only if its signers are at least a third of the voters. Any more than one such signer are a weak quorum anyway, so what is left is the lone founder with one or two peers.
+The excuse is gone from the simulator.
+
+Waiting out the retention would not have done. Take an honest founder that trimmed a block before three members joined, and a hostile one that signs the same block and floor afterwards, and withholds the block.
+The newcomers see the same bytes for ever. They must skip in the first run, and must not in the second, where members have not synced that block and their consumers have not read it. Only the governors can tell.
+
+**The tests.** `Growth.LetsNoEldersUnderAThirdHaveABatchSkipped`, `Growth.ThatAtMostTriples…` and `Growth.ThatMoreThanTriples…`.
+
+**The cost.** If the voters grow to more than three times a floor's holders before any newcomer has that floor, the stream waits at the newcomers for `tallyrun roster floor`, which their logs name.
+That part of this bug is back, by choice. Growth by one member at a time, as the threat model asks, never meets it.

@@ -1,7 +1,6 @@
 // Floors that were signed before the network grew, and now have too few signatures.
 #include <gmock/gmock.h>
 
-#include "base/known_issue.h"
 #include "engine/test_network.h"
 #include "ledger/floor.h"
 
@@ -24,33 +23,52 @@ void offer_floor(TestNetwork& network, std::size_t member, const ledger::Floor& 
 }
 
 // To a network that m0 has founded alone.
-void admit_three_who_get_no_blocks(TestNetwork& network) {
+void admit_members_who_get_no_blocks(TestNetwork& network, std::size_t count) {
   ledger::Roster next = *network.roster;
-  while (next.members.size() < 4) next.members.push_back(test_member(next.members.size()));
+  while (next.members.size() <= count) next.members.push_back(test_member(next.members.size()));
   ASSERT_TRUE(network[0].set_roster(network.roster = network.enact(next), network.now).ok());
   network.passes = [](std::size_t, std::size_t, ByteView datagram) { return !carries_chunk(datagram); };
-  for (std::size_t joiner = 1; joiner < 4; ++joiner) {
+  for (std::size_t joiner = 1; joiner <= count; ++joiner) {
     network.add_node();
     network.start(joiner);
   }
 }
 
-// With no word of the governors but the roster that adds them.
-TEST(Growth, PastAFloorsQuorumLetsTheNewcomersBeginThere) {
-  TestNetwork network{2};
+// m0's first batch is trimmed before the network grows to each of these sizes.
+void grow_after_a_trim(TestNetwork& network, std::initializer_list<std::size_t> sizes) {
   network.set_retention(1s);
   network.start_all();
   network.save(0, 1, "a");
-  for (const std::size_t node : {0, 1}) ASSERT_TRUE(network.run_until_trimmed(node, 0, 2));
+  for (const std::size_t size : sizes) {
+    ledger::Roster next = *network.roster;
+    const std::size_t before = next.members.size();
+    for (std::size_t node = 0; node < before; ++node) ASSERT_TRUE(network.run_until_trimmed(node, 0, 2));
+    while (next.members.size() < size) next.members.push_back(test_member(next.members.size()));
+    ASSERT_TRUE(network[0].set_roster(network.roster = network.enact(next), network.now).ok());
+    for (std::size_t joiner = before; joiner < size; ++joiner) {
+      network.add_node();
+      network.start(joiner);
+    }
+  }
+}
+
+// With no word of the governors but the rosters that add them.
+TEST(Growth, ThatAtMostTriplesTheVotersLetsTheNewcomersBeginAtTheFloor) {
+  TestNetwork network{1};
+  grow_after_a_trim(network, {3, 9});
+  EXPECT_TRUE(network.run_until_trimmed(8, 0, 2));
+}
+
+TEST(Growth, ThatMoreThanTriplesThemGoesOnAtTheGovernorsWord) {
+  TestNetwork network{2};
+  grow_after_a_trim(network, {7});
+  network.run(30s);
+  EXPECT_TRUE(network.status(6).streams[0].floor_unproven);
+  EXPECT_THAT(network.node(6).log, testing::HasSubstr("tallyrun roster floor"));
 
   ledger::Roster next = *network.roster;
-  while (next.members.size() < 7) next.members.push_back(test_member(next.members.size()));
-  ASSERT_TRUE(network[0].set_roster(network.roster = network.enact(next), network.now).ok());
-  for (std::size_t joiner = 2; joiner < 7; ++joiner) {
-    network.add_node();
-    network.start(joiner);
-  }
-  ASSERT_TRUE(network.run_until([&] { return network.status(6).streams[0].floor_unproven; }));
+  next.members[0].floor = encode(network[1].checkpoint(member_at(0), false).value());
+  ASSERT_TRUE(network[0].set_roster(network.enact(next), network.now).ok());
   EXPECT_TRUE(network.run_until_trimmed(6, 0, 2));
 }
 
@@ -93,38 +111,32 @@ TEST(Growth, DoesNotMakeAWipedNodeTakeALoneFoundersFloorOnThatOneSignature) {
   EXPECT_EQ(network.status(1).streams[0].floor.next_sequence, 1) << "nor once it has recovered";
 }
 
-// The founders turn hostile once m2 holds m0's batch, and show m6, which comes last, a floor that passes it.
-// The same floor is taken if nobody holds the batch.
+// The founder turns hostile once m1 holds its batch, and shows m2 a floor that passes it. The same floor is
+// taken if nobody holds the batch.
 TEST(Growth, LetsNoNewcomerSignAwayWhatAnotherHolds) {
   for (const bool is_held : {true, false}) {
-    TestNetwork network{2};
+    TestNetwork network{1};
     network.start_all();
     network.save(0, 1, "a");
     ledger::Floor floor{network[0].checkpoint(member_at(0), false).value()};
     ledger::Roster next = *network.roster;
-    while (next.members.size() < 7) next.members.push_back(test_member(next.members.size()));
+    while (next.members.size() < 3) next.members.push_back(test_member(next.members.size()));
     ASSERT_TRUE(network[0].set_roster(network.roster = network.enact(next), network.now).ok());
     network.passes = [&](std::size_t, std::size_t to, ByteView datagram) {
-      for (Reader in{datagram}; to >= (is_held ? 3 : 2) && in.left() > 0;) {
-        if (std::holds_alternative<multicast::Chunk>(multicast::read_frame(in).value())) return false;
-      }
-      return true;
+      return to < (is_held ? 2 : 1) || !carries_chunk(datagram);
     };
-    for (std::size_t joiner = 2; joiner < 7; ++joiner) {
+    for (const std::size_t joiner : {1, 2}) {
       network.add_node();
       network.start(joiner);
     }
     network.run(10s);
-    ASSERT_EQ(network.status(2).streams[0].next_sequence, is_held ? 2 : 1);
-    ASSERT_EQ(network.status(6).streams[0].next_sequence, 1);
+    ASSERT_EQ(network.status(1).streams[0].next_sequence, is_held ? 2 : 1);
+    ASSERT_EQ(network.status(2).streams[0].next_sequence, 1);
 
-    for (const std::size_t founder : {0, 1}) {
-      floor.signatures[member_at(founder)] =
-          test_key(founder).sign(floor.checkpoint.digest(network.roster->network));
-    }
-    offer_floor(network, 6, floor);
+    floor.signatures[member_at(0)] = test_key(0).sign(floor.checkpoint.digest(network.roster->network));
+    offer_floor(network, 2, floor);
     network.run(30s);
-    EXPECT_EQ(network.status(6).streams[0].floor.next_sequence, is_held ? 1 : 2);
+    EXPECT_EQ(network.status(2).streams[0].floor.next_sequence, is_held ? 1 : 2);
   }
 }
 
@@ -132,7 +144,7 @@ TEST(Growth, LetsNoNewcomerSignAwayWhatAnotherHolds) {
 TEST(Growth, LetsNoElderMakeANewcomerEraseItsOwnStream) {
   TestNetwork network{1};
   network.start_all();
-  admit_three_who_get_no_blocks(network);
+  admit_members_who_get_no_blocks(network, 2);
   ASSERT_TRUE(network.run_until_serving(1));
   network.save(1, 1, "a");
 
@@ -154,11 +166,11 @@ TEST(Growth, LetsNoLoneElderSignAwayWhatOnlyAnExpelledOriginHolds) {
     network.kill(1);
     network.passes = [](std::size_t, std::size_t, ByteView datagram) { return !carries_chunk(datagram); };
     ledger::Roster next = *network.roster;
-    while (next.members.size() < 5) next.members.push_back(test_member(next.members.size()));
+    while (next.members.size() < 4) next.members.push_back(test_member(next.members.size()));
     next.former_members.push_back(next.members[1]);
     next.members.erase(next.members.begin() + 1);
     ASSERT_TRUE(network[0].set_roster(network.roster = network.enact(next), network.now).ok());
-    for (std::size_t joiner = 2; joiner < 5; ++joiner) {
+    for (std::size_t joiner = 2; joiner < 4; ++joiner) {
       network.add_node();
       network.start(joiner);
     }
@@ -178,19 +190,19 @@ TEST(Growth, LetsNoLoneElderSignAwayWhatOnlyAnExpelledOriginHolds) {
 }
 
 // One of four is hostile, but it is the only founder. It keeps its batch from the newcomers.
-TEST(KnownIssueOfHostileElders, UnderAThirdHaveNoBatchSkippedWithinItsRetention) {
+TEST(Growth, LetsNoEldersUnderAThirdHaveABatchSkipped) {
   TestNetwork network{1};
   network.start_all();
   network.save(0, 1, "a");
   ledger::Floor floor{network[0].checkpoint(member_at(0), false).value()};
-  admit_three_who_get_no_blocks(network);
+  admit_members_who_get_no_blocks(network, 3);
   ASSERT_TRUE(network.run_until_serving(1));
   ASSERT_EQ(network.status(1).streams[0].floor.next_sequence, 1);
 
   floor.signatures[member_at(0)] = test_key(0).sign(floor.checkpoint.digest(network.roster->network));
   offer_floor(network, 1, floor);
   network.run(30s);
-  EXPECTED_TO_FAIL(EXPECT_EQ(network.status(1).streams[0].floor.next_sequence, 1));
+  EXPECT_EQ(network.status(1).streams[0].floor.next_sequence, 1);
 }
 
 }  // namespace

@@ -107,7 +107,6 @@ class Oracle {
   void check_extent(MemberId member, const custody::StreamStatus& told);
   const Entry* check_floor(MemberId member, const custody::StreamStatus& told);
   void check_trim(MemberId trimmer, const Entry& entry);
-  bool has_only_hostile_elders(MemberId newcomer, MemberId origin);
   bool was_known_to_all(MemberId member, Moment moment);
   void check_erased(MemberId member, const custody::StreamStatus& told);
   void check_kept(MemberId member, const custody::StreamStatus& told, const Entry* end);

@@ -130,8 +130,6 @@ void Oracle::check_trim(MemberId trimmer, const Entry& entry) {
   const MemberId origin = entry.origin();
   trace.count("repair: a block trimmed");
   trace.say(Detail::kBatches, "{} has trimmed block {} of {}", trimmer, entry.height(), origin);
-  if (trace.limit(has_only_hostile_elders(trimmer, origin), "a newcomer had only liars' word for a floor"))
-    return;
   trace.expect(world_.timeline.now() - entry.sealed_at >= scaled(world_.setup.retention, 0.99),
                "no early trim", "{} trims block {} of {} within its retention", trimmer, entry.height(),
                origin);
@@ -150,18 +148,6 @@ void Oracle::check_trim(MemberId trimmer, const Entry& entry) {
                  "{} trims block {} of {}, which the named consumer at {} has not passed", trimmer,
                  entry.height(), origin, home);
   }
-}
-
-// Of a liar's stream, of which no honest member of today has ever had a block. Ids rise with each who joins.
-bool Oracle::has_only_hostile_elders(MemberId newcomer, MemberId origin) {
-  const auto knows_better = [&](MemberId member) {
-    const auto has_synced = [&](const Entry& it) { return it.synced_by.contains(member); };
-    return !record(member).has_lied &&
-           (member < newcomer || std::ranges::any_of(world_.chronicle.stream(origin).entries, has_synced));
-  };
-  const std::vector<MemberId> members = world_.members();
-  return origin != newcomer && record(origin).has_lied && record(newcomer).joined_at >= 0s &&
-         std::ranges::min(members) < newcomer && std::ranges::none_of(members, knows_better);
 }
 
 bool Oracle::was_known_to_all(MemberId member, Moment moment) {

@@ -10,6 +10,7 @@ bool EldersWord::is_signed_by_all_elders(const ledger::Floor& floor) const {
 }
 
 void EldersWord::on_shown(const ledger::Floor& floor) {
+  if (3 * floor.signatures.size() < context_.roster->voters().size()) return;
   if (context_.is_founder() || !context_.is_voter(context_.self) || !is_signed_by_all_elders(floor)) return;
   if (floor.checkpoint.origin == context_.self) return;  // of which it knows best
   ledger::Floor& known = candidates_[floor.checkpoint.origin].floor;

@@ -6,13 +6,17 @@
 
 namespace tallyrun::custody {
 
-// A network can grow until all who hold a floor are under a weak quorum. A voter that has joined since begins
-// at that floor all the same, and so adds its signature, if nobody is left who could know better:
+// The floor of a founder that was alone has one signature, and needs two once it has company. Among up to
+// three voters, none is hostile if under a third are. So a voter that has joined since begins at that floor
+// all the same, and adds its signature, if nobody is left who could know better:
 //
 //   - every voter that was there before it has signed the floor;
 //   - every other member has signed it, or says that it holds nothing of the stream;
 //   - a removed origin has signed it, since it may be the only one to hold the stream;
 //   - the stream is not its own, it has never held any of it, and has lost no disk that may have.
+//
+// Among more, too few signatures may all be hostile, and nothing shows that the floor is older than the
+// growth.
 class EldersWord {
  public:
   EldersWord(const Context& context, const Ages& ages, Floors& floors)
