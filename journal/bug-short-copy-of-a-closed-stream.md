@@ -30,6 +30,9 @@ Moving that node's replicas aside ends the wait. The tests are `KnownIssueOfADep
 
 ## A halted node
 
-**Found by** the fault simulator, seed 32007503 of `growth`, and a second reader of the rule that excuses it. A node erases nothing while it recovers, since it may have lost a consumer.
-If its own stream has forked, that recovery never ends. So it keeps a closed stream against the governors' word (P29), and the readers of a short copy get `INCOMPLETE` for good, and never `TRIMMED`.
-No batch is lost or wrong, and such a member can go on only as a new one. We have tried no fix. The test is `KnownIssueOfAHaltedOrigin.…`.
+**Found by** the fault simulator, seed 32007503 of `growth`, and a second reader of the rule that excuses it. A node erased nothing while it recovered, since it may have lost a consumer.
+If its own stream has forked, that recovery never ends. So it kept a closed stream against the governors' word (P29), and the readers of a short copy got `INCOMPLETE` for good, and never `TRIMMED`.
+
+**The fix.** Once every member has answered or is waived, a halted node takes its consumers from their word, as at the end of a recovery. It then erases what those have passed.
+If it may have lost some, it lists `(lost)`, which the operator can now remove there. That call answers `UNAVAILABLE`, since no majority confirms anything of a halted start, but it takes effect until the next start.
+The simulator's excuse is gone. The tests are `AHaltedOrigin.ErasesAClosedStream…` and `AHaltedOriginThatHadAConsumer.…`.

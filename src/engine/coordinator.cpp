@@ -129,6 +129,7 @@ void Coordinator::tick(Instant now) {
   catch_up_.tick(now);
   inbox_.tick();
 
+  recollect_if_halted(now);
   parts_.ages.tick(now);
   parts_.floor_fetcher.tick(now);
   parts_.trimmer.tick(now);
@@ -141,6 +142,15 @@ void Coordinator::tick(Instant now) {
   }
   if (!service_.knows_log()) offer_own_stream_while_waiting();
   tell_of_absent(now);
+}
+
+// The recovery of a stream that has forked may never end, and the erasing of others need not wait for it.
+void Coordinator::recollect_if_halted(Instant now) {
+  if (parts_.consumers.are_known() || !parts_.keeper.has_forked(context_.self) ||
+      !parts_.startup.has_heard_everybody(now))
+    return;
+  parts_.doubt_holds(parts_.recollection.consumers(), now);
+  parts_.consumers.on_recollected();
 }
 
 void Coordinator::tell_of_absent(Instant now) {

@@ -28,6 +28,7 @@ class Coordinator {
   void offer_own_stream();
   void offer_own_stream_while_waiting();
   void tick(Instant now);
+  void recollect_if_halted(Instant now);
   void tell_of_absent(Instant now);
   void serve(multicast::Read read);
   void on_note(MemberId peer, const custody::Note& note, Instant now);

@@ -106,7 +106,7 @@ absl::Status Engine::enrol(const std::string& consumer, const ledger::Cursor& cu
 }
 
 void Engine::remove_consumer(const std::string& consumer, custody::OnDone on_done, Instant now) {
-  if (!coordinator_->service().has_begun())
+  if (!coordinator_->service().has_begun() && !parts_.consumers.is_recollected())
     return on_done(absl::UnavailableError("the node does not know yet which consumers it has had"));
   parts_.consumers.remove(consumer, std::move(on_done), now);
 }

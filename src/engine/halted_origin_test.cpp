@@ -2,7 +2,6 @@
 // settle, because m1 and m2 hold the other history.
 #include <gtest/gtest.h>
 
-#include "base/known_issue.h"
 #include "engine/test_network.h"
 
 namespace tallyrun::engine {
@@ -12,6 +11,7 @@ using custody::Reason;
 
 class AHaltedOrigin : public testing::Test {
  protected:
+  virtual void before_the_fork() {}
   void SetUp() override {
     network.start_all();
     receipt = network.save(0, 1, "a");
@@ -24,12 +24,33 @@ class AHaltedOrigin : public testing::Test {
     network.start(0);
     ASSERT_TRUE(network[0].waive({member_at(1), member_at(2)}, network.now).ok());
     ASSERT_TRUE(network.run_until_serving(0));
+    remove_stand_in();
+    before_the_fork();
     network.save(0, 4, "another");
     network.run(1s);
     network.heal();
     ASSERT_TRUE(network.run_until([&] { return network.state(0) == custody::State::kHalted; }));
     network.run(2s);
     network.kill(0);
+  }
+
+  void remove_stand_in() {
+    network[0].remove_consumer(
+        std::string{custody::kLostConsumers}, [](const absl::Status&) {}, network.now);
+  }
+  // m4 saves a batch, and the governors have its stream erased.
+  void order_erasure() {
+    network.save(4, 1, "b");
+    ASSERT_TRUE(network.run_until_read({0, 1, 2, 3}, 4, {"b"}));
+    network.kill(4);
+    ledger::Roster next = *network.roster;
+    next.former_members.push_back(next.members.back());
+    next.members.pop_back();
+    ASSERT_TRUE(network[1].set_roster(network.enact(next), network.now).ok());
+    next.former_members[0].end = {network.status(1).streams.at(4).tip, /*trimmed=*/true};
+    ASSERT_TRUE(network[1].set_roster(network.enact(next), network.now).ok());
+    ASSERT_TRUE(network.run_until_trimmed(1, 4, 2));
+    ASSERT_TRUE(network.run_until([&] { return network.status(0).roster_version == next.version; }));
   }
 
   TestNetwork network{5};
@@ -70,24 +91,26 @@ TEST_F(AHaltedOrigin, StillShowsAndDeliversWhatItHas) {
   EXPECT_TRUE(network[0].delivery().fetch(member_at(0), 1).ok());
 }
 
-using KnownIssueOfAHaltedOrigin = AHaltedOrigin;
-
 // The other history has made it doubt its disk, and that recovery never ends.
-TEST_F(KnownIssueOfAHaltedOrigin, ErasesAClosedStreamAtTheGovernorsWord) {
+TEST_F(AHaltedOrigin, ErasesAClosedStreamAtTheGovernorsWord) {
   network.start(0);
   network.run(20s);
-  network.save(4, 1, "b");
-  ASSERT_TRUE(network.run_until_read({0, 1, 2, 3}, 4, {"b"}));
-  network.kill(4);
-  ledger::Roster next = *network.roster;
-  next.former_members.push_back(next.members.back());
-  next.members.pop_back();
-  ASSERT_TRUE(network[1].set_roster(network.enact(next), network.now).ok());
-  next.former_members[0].end = {network.status(1).streams.at(4).tip, /*trimmed=*/true};
-  ASSERT_TRUE(network[1].set_roster(network.enact(next), network.now).ok());
-  ASSERT_TRUE(network.run_until_trimmed(1, 4, 2));
-  ASSERT_TRUE(network.run_until([&] { return network.status(0).roster_version == next.version; }));
-  EXPECTED_TO_FAIL(EXPECT_TRUE(network.run_until_trimmed(0, 4, 2)));
+  order_erasure();
+  EXPECT_TRUE(network.run_until_trimmed(0, 4, 2)) << network.node(0).log;
+}
+
+class AHaltedOriginThatHadAConsumer : public AHaltedOrigin {
+  void before_the_fork() override { ASSERT_TRUE(network.commit(0, "ledger", {}).ok()); }
+};
+
+TEST_F(AHaltedOriginThatHadAConsumer, KeepsAClosedStreamUntilTheOperatorRemovesThat) {
+  network.wipe(0);
+  network.start(0);
+  network.run(20s);
+  order_erasure();
+  EXPECT_FALSE(network.run_until_trimmed(0, 4, 2));
+  remove_stand_in();
+  EXPECT_TRUE(network.run_until_trimmed(0, 4, 2));
 }
 
 }  // namespace

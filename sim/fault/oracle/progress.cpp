@@ -95,17 +95,13 @@ const Entry* end_of(World& world, MemberId origin) {
 bool spares_closed_stream(World& world, const custody::Status& status, MemberId origin,
                           const Subscriber& reader) {
   const std::optional<ledger::StreamEnd>& end = world.registry.roster()->find_present_or_former(origin)->end;
-  // The state of a node whose own stream has forked does not show its recovery.
-  const bool recovers =
-      status.state == custody::State::kRecovering ||
-      (status.state == custody::State::kHalted && world.oracle.record(reader.home()).is_recovering);
-  if (!end || !end->trimmed || (status.state > custody::State::kRecovering && !recovers)) return false;
+  if (!end || !end->trimmed || status.state > custody::State::kRecovering) return false;
   const bool has_stand_in = std::ranges::count(world.machine(reader.home()).engine().consumers(),
                                                custody::kLostConsumers, &custody::Consumer::name) > 0;
   const custody::StreamStatus told = stream_in(status, origin);
   const ledger::Sequence next = reader.position(origin).next;
-  return (has_stand_in || recovers) && !told.retained.empty() && told.incomplete &&
-         next >= told.tip.next_sequence && next < end->tip.next_sequence;
+  return (has_stand_in || status.state == custody::State::kRecovering) && !told.retained.empty() &&
+         told.incomplete && next >= told.tip.next_sequence && next < end->tip.next_sequence;
 }
 
 std::string lack_of_delivery(World& world, const Statuses& statuses, MemberId origin, ledger::Sequence end) {

@@ -231,6 +231,11 @@ bool Startup::needs_everybody(const Survey::Tally& tally) const {
   return recovering() || context_.settings.restart_needs_everyone || !continuity_.is_last(tally.vouchers);
 }
 
+bool Startup::has_heard_everybody(Instant now) const {
+  const Survey::Tally tally = survey_.tally(now);
+  return tally.silent.empty() && tally.with_newer_roster.empty();
+}
+
 // Nobody remembers this node, and nobody would if it had a past. Its roster may even be too old to name those
 // who do.
 bool Startup::has_no_past() const {

@@ -96,6 +96,8 @@ class Startup {
   // Of the last block that it has adopted.
   const ledger::Seal& seal() const { return replay_.seal(); }
   bool awaits(MemberId peer) const { return phase_ == Phase::kSurveying && !survey_.has_heard(peer); }
+  // Each member has answered this start, or is waived, and none has a newer roster.
+  bool has_heard_everybody(Instant now) const;
   Hindrance hindrance(Instant now) const;
 
  private:

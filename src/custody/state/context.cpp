@@ -26,6 +26,10 @@ std::size_t Context::majority_stayers() const {
   return std::min(stayers.size() / 2 + 1, stayers.size());
 }
 
+bool Context::was_a_roster_set_aside() const {
+  return std::ranges::any_of(roster->chain(), &ledger::Roster::skips_versions);
+}
+
 bool Context::is_leaving(MemberId member) const {
   const ledger::Member* entry = roster->find(member);
   return entry != nullptr && entry->leaving;

@@ -42,6 +42,8 @@ struct Context {
   std::size_t majority_peers() const { return (peers.size() + 1) / 2; }
   // How many stayers make a majority of the members that are not leaving, with this node if it is one.
   std::size_t majority_stayers() const;
+  // Replaced or overruled, ever.
+  bool was_a_roster_set_aside() const;
   bool is_leaving(MemberId member) const;
   bool is_founder() const;
   // The other founders or, of a member that joined later, those who were there before it. Some may have left.

@@ -227,6 +227,7 @@ std::vector<Consumer> Consumers::list() const {
 
 void Consumers::on_start_repeated() {
   recent_.clear();
+  is_recollected_ = false;
   for (Change& change : std::exchange(unconfirmed_, {}))
     change.on_done(absl::UnavailableError("the node no longer knows whether its disk is current"));
 }

@@ -36,6 +36,11 @@ class Consumers {
   void on_start_repeated();
   // The disk was old or empty, and peers remember these consumers.
   void on_recovered(const std::set<ConsumerTag>& remembered, Instant now);
+  // That has been done, though the recovery goes on.
+  void on_recollected() { is_recollected_ = true; }
+  bool is_recollected() const { return is_recollected_; }
+  // Until then a node that recovers cannot tell whether it has lost any.
+  bool are_known() const { return is_recollected_ || !memory_.keeper().latest().own.recovering; }
 
   // Of those that are stored.
   std::vector<ConsumerTag> tags() const;
@@ -70,7 +75,7 @@ class Consumers {
   std::map<std::string, Recent> recent_;
   std::deque<Change> unconfirmed_;
   std::uint64_t confirmed_ = 0;  // zero until a majority has heard this start
-  bool hurry_ = false;
+  bool hurry_ = false, is_recollected_ = false;
 };
 
 }  // namespace tallyrun::custody

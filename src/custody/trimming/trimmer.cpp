@@ -73,11 +73,7 @@ void Trimmer::tick(Instant now) {
 bool Trimmer::is_taking_back(MemberId origin) const {
   const bool lacks_some = context_.archive.extent(origin).begin.height > floors_.height(origin) ||
                           std::ranges::count(damage_, origin, &store::Damage::origin) > 0;
-  return lacks_some && was_a_roster_set_aside();
-}
-
-bool Trimmer::was_a_roster_set_aside() const {
-  return std::ranges::any_of(context_.roster->chain(), &ledger::Roster::skips_versions);
+  return lacks_some && context_.was_a_roster_set_aside();
 }
 
 // By the governors' order to trim a removed member's stream.
@@ -86,9 +82,8 @@ bool Trimmer::is_closed_at(const ledger::Checkpoint& floor) const {
   return end != nullptr && end->trimmed && end->tip == floor.tip;
 }
 
-// While it recovers, a node cannot tell whether it has lost consumers.
 bool Trimmer::have_consumers_passed(MemberId origin, ledger::Sequence next) const {
-  return !memory_.keeper().latest().own.recovering && consumers_.passed(origin) >= next;
+  return consumers_.are_known() && consumers_.passed(origin) >= next;
 }
 
 bool Trimmer::may_trim(const ledger::Checkpoint& floor) const {
@@ -148,7 +143,7 @@ void Trimmer::trim(const ledger::Checkpoint& floor, Offset until) {
 // A replica of which nothing is left begins again. Otherwise what is missing counts as damage, to be mended.
 void Trimmer::take_back(MemberId origin, const ledger::Tip& floor, Instant now) {
   // If no roster was ever set aside, it is the record of the floors that is lost, and peers will supply that.
-  if (!was_a_roster_set_aside() || !replicator_.idle(origin)) return;
+  if (!context_.was_a_roster_set_aside() || !replicator_.idle(origin)) return;
   const store::Extent extent = context_.archive.extent(origin);
   outbox_.warn("floor",
                fmt::format("the stream of {} was trimmed before batch {}, which the roster in force does not "

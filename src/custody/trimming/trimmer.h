@@ -43,7 +43,6 @@ class Trimmer {
     Instant since;
   };
 
-  bool was_a_roster_set_aside() const;
   bool is_closed_at(const ledger::Checkpoint& floor) const;
   bool have_consumers_passed(MemberId origin, ledger::Sequence next) const;
   bool may_trim(const ledger::Checkpoint& floor) const;
