@@ -35,7 +35,27 @@ When a floor comes, the origin now notes each level that the batches below it ar
 
 **Cost.** After such a floor, Await gives that level again only for batches saved after a restart of the origin. A restart forgets how far the old ones had spread, so their incarnation is then refused at both levels. Saving goes on.
 
-## What is left
+## After a restart and a retention
 
-That refusal ends once the voters' floor is as high as the governors', since the floor may have given nothing up. So after a restart of the origin *and* a whole retention, an old receipt
-that is still retained again answers for a skipped batch, which by then all may erase. Telling the two apart would take a new record on the disk: `KnownIssueOfASkippedBatch`.
+That refusal ended once the voters' floor was as high as the governors', since the floor might have given nothing up. So after a restart of the origin *and* a whole retention, an old receipt again answered for a skipped batch.
+
+The origin now stores what it found when the floor came, in the record `given-up`. A start without a record of that very floor refuses both levels for that incarnation, so no lost, old or unwritten record can make an answer wrong.
+The test is `SkippedBatch.IsNotCoveredAfterARetentionAndARestart`, and `…AndALostDisk`.
+
+**Cost.** One more small record, written once for each such floor. The disk keeps its version: a store without the record is valid, and an earlier build ignores it.
+An origin that was down when the floor came, or has lost its log since, refuses those levels for that one incarnation for good, even if nothing was skipped.
+
+## A foreign floor, again
+
+**Found by** a second reader of the fix, by reading, and by the author of the last.
+
+- The origin's own ledger read a batch that was on one disk, since a member that had skipped it at a rival's floor counted as the second. It no longer counts.
+- Such a member still confirmed the origin's proposals, as did one that had yet to fetch what a void floor made it skip. After a retention the voters' floor passed the gap, all erased the batch (P28), and Await said OK.
+  It now confirms nothing of that stream until the origin names its floor, or the gap is filled.
+- A jump only moved the beginning of the copy. When a void floor was taken back, a restart found the blocks from before the jump again, even those of another history, and readers got both histories as one stream (P2).
+  A jump now records a cut.
+
+The tests are `ForeignFloor.…OnOneDisk`, `ForeignFloor.…AfterARetention` and `AVoidFloor.BringsBackNoBlockOfAnotherHistory`.
+
+**Cost.** A stream is not trimmed while a member is in that state; if nobody has the gap, that takes `roster floor`. Once any roster has been set aside, the same holds while the first block of a copy is damaged.
+A jump over a copy that had blocks writes the manifest once more, and ends a segment.

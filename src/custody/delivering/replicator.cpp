@@ -9,6 +9,19 @@ namespace {
 // After this many, fetching again is unlikely to help soon: the roster may be old, or the stream forked.
 constexpr int kRejectsInARow = 4;
 
+// What the replica has held need not lead to that tip, and must not come back if the jump is taken back. So
+// it is cut. A disk that is too full for that is trimmed first.
+absl::Status skip_to(store::Archive& archive, MemberId origin, const ledger::Tip& tip) {
+  const bool has_held_any = archive.extent(origin).end.offset > 0;
+  if (has_held_any) {
+    if (absl::Status status = archive.reset(origin, tip); !absl::IsResourceExhausted(status)) return status;
+  }
+  archive.trim(origin, tip);
+  // Or a crash would leave the blocks that follow on the disk, with nothing that leads to them.
+  TALLYRUN_TRY(archive.sync(store::Store::kReplicas));
+  return has_held_any ? archive.reset(origin, tip) : absl::OkStatus();
+}
+
 }  // namespace
 
 void Replicator::follow_roster(Instant now) {
@@ -348,9 +361,7 @@ void Replicator::write_jump(MemberId origin, const Jump& jump) {
           return archive.reset(origin, jump.to);
         if (jump.is_cut && before_damaged_end(archive, origin) != jump.to) return absl::OkStatus();
         if (jump.to.offset < archive.extent(origin).end.offset) return archive.cut(origin, jump.to);
-        // Or a crash would leave the blocks that follow on the disk, with nothing that leads to them.
-        archive.trim(origin, jump.to);
-        return archive.sync(store::Store::kReplicas);
+        return skip_to(archive, origin, jump.to);
       },
       [this, origin](const absl::Status& status, Instant now) { on_written(origin, status, now); });
 }

@@ -9,6 +9,7 @@ void Voter::on_note(MemberId origin, const Note& note, Instant now) {
   if (note.claim &&
       std::exchange(members_[origin].incarnation, note.claim->incarnation) != note.claim->incarnation)
     forget_confirmations_of(origin);
+  members_[origin].floor = note.floor;
   const std::uint64_t height = note.claim ? 0 : note.proposal;
   const auto held = proposals_.find(origin);
   if (held != proposals_.end() && held->second.checkpoint.tip.height == height) return;
@@ -78,9 +79,23 @@ bool Voter::is_floor_already(const Proposal& proposal) const {
   return floors_.known(origin).checkpoint == proposal.checkpoint && !floors_.is_ordered(origin);
 }
 
+// At the floor of a rival roster, or of a void one. What was taken back is mended from its end.
+bool Voter::has_skipped_alone(MemberId origin) const {
+  const std::uint64_t floor = floors_.height(origin);
+  if (context_.is_peer(origin) && floors_.is_ordered(origin) && members_.of(origin).floor < floor)
+    return true;
+  const ledger::Tip begin = context_.archive.extent(origin).begin;
+  const auto is_at_begin = [&](const store::Damage& it) {
+    return it.origin == origin && it.range.begin == begin.offset;
+  };
+  return begin.height >= floor &&
+         (begin.height > floor || std::ranges::any_of(context_.archive.proven_damage(), is_at_begin)) &&
+         context_.was_a_roster_set_aside();
+}
+
 // A stream that has forked is evidence, and stays as it is.
 ledger::Sequence Voter::releasable(MemberId origin) const {
-  if (keeper_.has_forked(origin)) return 0;
+  if (keeper_.has_forked(origin) || has_skipped_alone(origin)) return 0;
   return std::min(context_.archive.extent(origin).durable.next_sequence, consumers_.passed(origin));
 }
 

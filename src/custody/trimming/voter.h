@@ -13,7 +13,7 @@ namespace tallyrun::custody {
 //
 //   - Every member confirms a proposal that lies on the chain that it has synced, once its named consumers
 //     have passed it, and it has stored that it releases those batches. It releases nothing while a member is
-//     away.
+//     away, or past what it has skipped without the origin.
 //   - A voter endorses it once every member has confirmed it, and the voter has held it for the retention.
 //
 // Nothing else is stored. After a restart the proposals are fetched and the members are asked again.
@@ -67,6 +67,7 @@ class Voter {
   };
   struct Member {
     ledger::Incarnation incarnation = 0;  // the last that it has claimed
+    std::uint64_t floor = 0;              // the height that it names
     Instant away_until = kLongAgo;
   };
   struct Overdue {
@@ -78,6 +79,7 @@ class Voter {
   void release(MemberId origin, ledger::Sequence next, Instant now);
   void forget_confirmations_of(MemberId member);
   void compare_with_chain(Proposal& proposal);
+  bool has_skipped_alone(MemberId origin) const;
   ledger::Sequence releasable(MemberId origin) const;
   bool is_floor_already(const Proposal& proposal) const;
   bool confirms(const Proposal& proposal) const;
