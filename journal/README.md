@@ -151,6 +151,7 @@ An L lost data or gave a wrong answer, an S was a crash or a security hole, and 
 | [full for good](bug-full-for-good.md) | A full replica disk was never trimmed, since no waypoint lay within it. Waypoints outgrew their record. |
 | [no floor past damage](bug-no-floor-past-damage.md) | After a restart, no node could make the governors' floor above a recent damaged block. |
 | [starved repair](bug-starved-repair.md) | A host that was short of CPU hardly fetched, and the origins did not slow down for it. |
+| [a thousand syncs](bug-thousand-syncs.md) | The fix for L6 wrote 200 kB for each block among a thousand members, and `thousand` refused batches. |
 | [a large block read again](bug-large-block-read-again.md) | Holders read a whole block of 16 MiB for every part that was asked of it. |
 | [slow when scarce](bug-slow-when-scarce.md) | On a narrow link or with little memory, a member fetched far more slowly than it could. |
 | [own stream unoffered](bug-own-stream-unoffered.md) | A node that restarted alone offered none of its own stream. A removed one answered no retry. |

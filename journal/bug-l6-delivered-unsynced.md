@@ -9,7 +9,7 @@
 
 **Fix.** A node offers others' streams as far as it has synced them, and its own as far as a peer says that it has. The `Syncer` begins a
 sync as soon as a replica grows, on a thread of its own, so that it queues behind neither appends nor the origin log's disk. What comes during one sync shares the next,
-and two begin no closer than a 32nd of the largest round trip. A note confirms only what is offered.
+and two begin no closer than a 32nd of the largest round trip ([more among many members](bug-thousand-syncs.md)). A note confirms only what is offered.
 
 **Tests.** `ALedger.HasReadOnlyWhatOutlivesAPowerLossAndOneDisk`, at the origin and at a peer. The fault simulator has the rule "only synced batches delivered".
 

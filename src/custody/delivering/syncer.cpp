@@ -12,7 +12,7 @@ void Syncer::on_growth(MemberId origin) {
 void Syncer::poll(Instant now) {
   if (now < next_deadline()) return;
   syncing_ = true;
-  not_before_ = now + context_.periods.between_replica_syncs();
+  not_before_ = now + context_.periods.between_replica_syncs(context_.roster->members.size());
   context_.run(
       Executor::kReplicaSync, [&archive = context_.archive] { return archive.sync(store::Store::kReplicas); },
       [this](const absl::Status& status, Instant then) {

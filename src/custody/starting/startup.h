@@ -151,7 +151,7 @@ class Startup {
   Evidence evidence_{context_, memory_.latest()};
   const bool follows_failed_start_ = incarnation() != continuity_.run();
   ledger::Sequence held_ = 0;
-  std::map<MemberId, Presence> presences_;
+  MemberMap<Presence> presences_;
   std::set<ledger::Incarnation> bids_;
   std::set<MemberId> overruled_;
   std::set<MemberId> late_witnesses_;  // each may make the node begin again only once

@@ -19,8 +19,12 @@ struct Periods {
   Duration background() const { return std::max<Duration>(1s, 2 * heartbeat); }
   // Between writes of the memory, and between notes, that somebody waits for: 31 ms.
   Duration hurried() const { return heartbeat / 8; }
-  // Every delivery waits for one, and may take two round trips in all: 9 ms.
-  Duration between_replica_syncs() const { return round_trip / 32; }
+  // Every delivery waits for one, and may take two round trips in all: 9 ms. Each writes the end of every
+  // stream anew, so among many members they are rarer: a fifth of a round trip apart among a thousand.
+  Duration between_replica_syncs(std::size_t members) const {
+    constexpr int kFewMembers = 160;
+    return round_trip / 32 * std::max(kFewMembers, static_cast<int>(members)) / kFewMembers;
+  }
   // For a question and its answer, even if only heartbeats carry them: 1.1 s.
   Duration exchange() const { return 2 * heartbeat + 2 * round_trip; }
   // Twice what a renewal takes, which is a rise, a peer's sync and an exchange: 6 s.
