@@ -169,6 +169,7 @@ An L lost data or gave a wrong answer, an S was a crash or a security hole, and 
 | [awaited again](bug-awaited-again.md) | A C++ producer's `await` failed for ever once an old receipt was trimmed. |
 | [a name that followed late](bug-name-followed-late.md) | A node that had moved behind its DNS name stayed cut off for up to an hour. |
 | [a lower floor](bug-lower-floor.md) | After a second, lower floor, or that of a rival or void roster, Await called a batch held that a member had given up. |
+| [a queued trim](bug-queued-trim.md) | A trim that waited for a slow disk erased what a new consumer held. |
 | [a void producer](bug-void-producer.md) | The saved batch of a void roster's producer stayed invalid after `overrule`. |
 | [silent rivals](bug-silent-rivals.md) | Two sides that had removed each other went on apart, and reported no conflict. |
 | [a fault before its batches](bug-fault-before-its-batches.md) | A subscriber failed at `INVALID` before it had handed out the last valid batches. |

@@ -168,6 +168,30 @@ TEST_F(Floor, IsNotTrimmedBeforeANodesOwnNewConsumerHasPassedIt) {
   EXPECT_EQ(network->status(1).streams[0].first_sequence, 3);
 }
 
+TEST_F(Floor, IsNotTrimmedPastAConsumerThatComesWhileTheTrimWaitsForTheDisk) {
+  begin(3);
+  const auto enrol = [&](const std::string& name, ledger::Sequence next) {
+    return (*network)[2].enrol(name, {{{member_at(0), {next}}}}, custody::Scope::kAllStreams, network->now);
+  };
+  network->save(0, 2, "b");
+  ASSERT_TRUE(network->run_until([&] { return network->status(0).streams[0].floor.height == 2; }));
+  ASSERT_TRUE(enrol("first", 2).ok());
+  ASSERT_TRUE(network->run_until([&] { return network->status(2).streams[0].floor.height == 2; }));
+  TestNetwork::Node& node = network->node(2);
+  node.busy_executor = custody::Executor::kReplicaUpkeep;
+  ASSERT_TRUE(enrol("first", 3).ok());
+  network->run(3s);
+  ASSERT_EQ(network->status(2).streams[0].first_sequence, 2);
+
+  ASSERT_TRUE(enrol("second", 2).ok());
+  node.busy_executor.reset();
+  for (custody::Job& job : std::exchange(node.waiting, {})) node.post(job());
+  network->run(3s);
+  EXPECT_EQ(network->read(2, 0, {2}).value_or(Payloads{}), Payloads{"b"});
+  ASSERT_TRUE(enrol("second", 3).ok());
+  EXPECT_TRUE(network->run_until_trimmed(2, 0, 3));
+}
+
 TEST(DamageBelowTheFloor, CostsALateConsumerNoBatchAfterIt) {
   TestNetwork network{3};
   network.set_retention(1s);

@@ -34,6 +34,20 @@ absl::StatusOr<ledger::Tip> tip_after_damage(store::Archive& archive, MemberId o
                      ledger::mark_of(next.previous)};
 }
 
+// Where the copy is to begin: at the floor, or where its damage ends if that is before. NOT_FOUND if the
+// floor is of another history. After any other failure, a later tick asks again.
+absl::StatusOr<ledger::Tip> find_beginning(store::Archive& archive, MemberId origin, const ledger::Tip& floor,
+                                           Offset until) {
+  const absl::Status astray = absl::NotFoundError("the floor does not lie on the copy");
+  if (floor.offset > archive.extent(origin).end.offset) return astray;
+  const absl::StatusOr<ledger::Tip> held = archive.tip_at(origin, floor.offset);
+  if (absl::IsUnavailable(held.status())) return held;
+  if (held.ok() ? *held != floor : !absl::IsDataLoss(held.status())) return astray;
+  const auto begin = until < floor.offset ? tip_after_damage(archive, origin, until) : floor;
+  if (absl::IsUnavailable(begin.status()) || absl::IsDataLoss(begin.status())) return begin;
+  return begin.value_or(floor);
+}
+
 }  // namespace
 
 void Trimmer::tick(Instant now) {
@@ -51,20 +65,17 @@ void Trimmer::tick(Instant now) {
     }
     const bool has_waited = has_stalled(origin, bytes_missing(floor, extent.end, damage_), now);
     if (floor.tip.may_follow(extent.end)) {
-      // Nothing follows a closed stream's floor, so nobody loses by waiting for those who can still read.
-      const bool is_readable = extent.begin != extent.end && end_of_damage(floor, damage_) == 0;
-      if (is_closed_at(floor) && is_readable && !have_consumers_passed(origin, extent.end.next_sequence))
-        continue;
+      if (is_still_read(floor)) continue;
       if (has_waited || extent.begin == extent.end || ages_.has_short_memory()) jump(floor);
     } else if (floor.tip.height > extent.end.height) {
       on_other_history(floor, now);
     } else if (may_trim(floor) || (has_waited && floor.tip.offset > extent.end.offset)) {
-      trim(floor, floor.tip.offset);
+      trim(floor, floor.tip.offset, Cause::kAge);
     } else if (has_waited) {
       outbox_.warn("damage",
                    fmt::format("giving up the stream of {} as far as its damage, which lies below the floor",
                                context_.name_of(origin)));
-      trim(floor, end_of_damage(floor, damage_));
+      trim(floor, end_of_damage(floor, damage_), Cause::kDamage);
     }
   }
 }
@@ -84,6 +95,13 @@ bool Trimmer::is_closed_at(const ledger::Checkpoint& floor) const {
 
 bool Trimmer::have_consumers_passed(MemberId origin, ledger::Sequence next) const {
   return consumers_.are_known() && consumers_.passed(origin) >= next;
+}
+
+// Nothing follows a closed stream's floor, so nobody loses by waiting for those who can still read.
+bool Trimmer::is_still_read(const ledger::Checkpoint& floor) const {
+  const store::Extent extent = context_.archive.extent(floor.origin);
+  const bool is_readable = extent.begin != extent.end && end_of_damage(floor, damage_) == 0;
+  return is_closed_at(floor) && is_readable && !have_consumers_passed(floor.origin, extent.end.next_sequence);
 }
 
 bool Trimmer::may_trim(const ledger::Checkpoint& floor) const {
@@ -120,23 +138,24 @@ bool Trimmer::has_stalled(MemberId origin, std::uint64_t missing_bytes, Instant 
   return fetched < due;
 }
 
-void Trimmer::trim(const ledger::Checkpoint& floor, Offset until) {
+// The job only looks. While it waits for the disk, a consumer may come, or the floor may go with its roster.
+void Trimmer::trim(const ledger::Checkpoint& floor, Offset until, Cause cause) {
   ++jobs_;
   context_.run(
       upkeep_of(context_.archive.store_of(floor.origin)),
       [&archive = context_.archive, origin = floor.origin, tip = floor.tip, until] {
-        if (tip.offset > archive.extent(origin).end.offset) return false;
-        const absl::StatusOr<ledger::Tip> held = archive.tip_at(origin, tip.offset);
-        if (absl::IsUnavailable(held.status())) return true;  // a later tick asks again
-        if (held.ok() ? *held != tip : !absl::IsDataLoss(held.status())) return false;
-        const auto begin = until < tip.offset ? tip_after_damage(archive, origin, until) : tip;
-        if (!absl::IsUnavailable(begin.status()) && !absl::IsDataLoss(begin.status()))
-          archive.trim(origin, begin.value_or(tip));
-        return true;
+        return find_beginning(archive, origin, tip, until);
       },
-      [this, floor](bool may_fit, Instant now) {
+      [this, floor, cause](const absl::StatusOr<ledger::Tip>& begin, Instant now) {
         --jobs_;
-        if (!may_fit) on_other_history(floor, now);
+        const MemberId origin = floor.origin;
+        if (floors_.stored(origin).checkpoint.tip.height < floor.tip.height) return;
+        if (absl::IsNotFound(begin.status())) return on_other_history(floor, now);
+        if (!begin.ok() || begin->offset > context_.archive.extent(origin).end.offset) return;
+        const bool is_given_up = cause == Cause::kDamage &&
+                                 end_of_damage(floor, context_.archive.proven_damage()) >= begin->offset;
+        if (is_given_up || have_consumers_passed(origin, floor.tip.next_sequence))
+          context_.archive.trim(origin, *begin);
       });
 }
 
@@ -171,7 +190,7 @@ void Trimmer::go_on_from(const ledger::Checkpoint& floor, const absl::StatusOr<l
   if (last.ok() && Fork{*last, floor.seal}.is_proven(*context_.roster)) return on_mismatch_(floor);
   const MemberId origin = floor.origin;
   const ledger::Tip end = context_.archive.extent(origin).end;
-  if (!floor.tip.may_follow(end) || !replicator_.idle(origin)) return;
+  if (!floor.tip.may_follow(end) || !replicator_.idle(origin) || is_still_read(floor)) return;
   // Only a recovery may move the end of the node's own log.
   const Keeper& keeper = memory_.keeper();
   if (origin == context_.self && !(keeper.latest().own.recovering && keeper.stored().own.recovering)) return;

@@ -38,6 +38,7 @@ class Trimmer {
   bool is_taking_back(MemberId origin) const;
 
  private:
+  enum class Cause { kAge, kDamage };
   struct Gap {
     std::uint64_t missing_bytes = 0;
     Instant since;
@@ -45,10 +46,11 @@ class Trimmer {
 
   bool is_closed_at(const ledger::Checkpoint& floor) const;
   bool have_consumers_passed(MemberId origin, ledger::Sequence next) const;
+  bool is_still_read(const ledger::Checkpoint& floor) const;
   bool may_trim(const ledger::Checkpoint& floor) const;
   void on_other_history(const ledger::Checkpoint& floor, Instant now);
   bool has_stalled(MemberId origin, std::uint64_t missing_bytes, Instant now);
-  void trim(const ledger::Checkpoint& floor, Offset until);
+  void trim(const ledger::Checkpoint& floor, Offset until, Cause cause);
   void take_back(MemberId origin, const ledger::Tip& floor, Instant now);
   void jump(const ledger::Checkpoint& floor);
   void go_on_from(const ledger::Checkpoint& floor, const absl::StatusOr<ledger::Seal>& last, Instant now);
