@@ -142,7 +142,7 @@ An L lost data or gave a wrong answer, an S was a crash or a security hole, and 
 | [passing damage](bug-passing-damage.md) | A disk that misread for a while cost intact blocks. It could also join two histories of a forked stream. |
 | [a stripped signature](bug-stripped-signature.md) | Applying a roster again did not add the signatures that it had lost on its way. |
 | [the index](bug-index-outside-the-limit.md) | The store's index lies outside the memory limit. Open. |
-| [a stretched lease](bug-stretched-lease.md) | One member can nearly double every lease. Open. |
+| [a stretched lease](bug-stretched-lease.md) | One member could nearly double the time for which a node saved without a majority. |
 | [the tools](bug-small-faults-of-tools.md) | `verify`, `doctor`, `consumer list` and some roster commands overlooked things. |
 | [full disks](bug-closing-at-full-disks.md) | A stream could not be closed where it had filled the disks, or was closed too early there. |
 | [moved back](bug-named-block-moved-back.md) | `ratify` or `retire-keys`, repeated at a node that lagged, took back what the governors had let stand. |

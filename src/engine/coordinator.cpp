@@ -105,7 +105,9 @@ void Coordinator::offer_own_stream_while_waiting() {
 }
 
 void Coordinator::tick(Instant now) {
-  parts_.context.periods = {parts_.multicast.heartbeat_period(), parts_.multicast.round_trip_max()};
+  parts_.context.periods = {parts_.multicast.heartbeat_period(), parts_.multicast.round_trip_max(),
+                            parts_.multicast.heartbeat_period_vouched(now),
+                            parts_.multicast.round_trip_vouched(now)};
   tick_at_ = now + context_.periods.heartbeat;
   parts_.replicator.tick(now);
   parts_.states.tick(now);

@@ -113,7 +113,9 @@ void Notes::on_synced() {
 
 void Notes::update_headline(Instant now) {
   const custody::Periods& periods = context_.periods;
-  const bool lease_is_short = !service_.has_begun() || now - service_.renewal().at > periods.lease() * 3 / 4;
+  // Where the own lease is the shorter, a hurried renewal has just as long.
+  const Duration hurry_after = periods.own_lease() - periods.lease() / 4;
+  const bool lease_is_short = !service_.has_begun() || now - service_.renewal().at > hurry_after;
   // When a large network is founded all start together, and hurrying would only be a storm.
   const bool founding = parts_.is_first_start && periods.heartbeat > 1s && !service_.was_leased();
   parts_.multicast.set_overdue(lease_is_short && !founding);

@@ -198,41 +198,48 @@ TEST(KnownIssueOfALargeBacklog, AnIdleOriginGoesOnSaving) {
   EXPECT_EQ(network.save(0, 2, "b").sequence, 2);
 }
 
-// How long m0 goes on saving once it hears only m4. That declares that link, and all that it sends is that
-// late.
-Duration saving_beside(Rate link, Duration delay) {
-  TestNetwork network{5};
-  for (const std::size_t index : {0, 1, 2, 3}) network.start(index);
-  network.settings.multicast.uplink_hint = link;
-  network.start(4);
-  std::deque<std::tuple<Instant, std::size_t, Bytes>> held;
-  network.passes = [&](std::size_t from, std::size_t to, ByteView datagram) {
-    if (from == 4) held.emplace_back(network.now + delay, to, Bytes(datagram.begin(), datagram.end()));
-    for (; !held.empty() && std::get<Instant>(held.front()) <= network.now; held.pop_front()) {
-      const auto& [due, receiver, bytes] = held.front();
-      network[receiver].on_datagram({member_at(4), bytes, network.now}, network.now);
-    }
-    return from != 4;
-  };
-  network.run(30s);
-  network.save(0, 1, "a");
-
-  network.isolate({0, 4});
-  const Instant cut_at = network.now;
-  Duration last_receipt_after{};
-  for (std::uint64_t number = 2; number < 100 && !network.refusal(0, network.batch(0, number, "a"));
-       ++number) {
-    last_receipt_after = network.now - cut_at;
-    network.run(200ms);
+// m4 is far away and on a narrow link, or feigns that.
+class BesideAFarMember : public testing::Test {
+ protected:
+  void SetUp() override {
+    for (const std::size_t index : {0, 1, 2, 3}) network.start(index);
+    network.settings.multicast.uplink_hint = Rate::megabits(0.5);
+    network.start(4);
+    network.make_late(4);
+    network.run(30s);
+    ASSERT_GT(lease_of(network), 10s);
   }
-  return last_receipt_after;
+  // For how long that member gives receipts, up to a minute.
+  Duration time_of_saving(std::size_t origin) {
+    const Instant began = network.now;
+    Duration last_receipt_after{};
+    while (last_receipt_after < 1min &&
+           !network.refusal(origin, network.batch(origin, ++numbers[origin], std::string(1000, 'a')))) {
+      last_receipt_after = network.now - began;
+      network.run(200ms);
+    }
+    return last_receipt_after;
+  }
+
+  TestNetwork network{5};
+  std::map<std::size_t, std::uint64_t> numbers;
+};
+
+TEST_F(BesideAFarMember, ANodeThatHearsOnlyThatOneSavesNoLonger) {
+  network.save(0, ++numbers[0], "a");
+  network.isolate({0, 4});
+  EXPECT_LE(time_of_saving(0), 6200ms);
 }
 
-TEST(KnownIssueOfTheLease, OneMemberCannotStretchIt) {
-  ASSERT_LE(saving_beside(Rate::megabits(100), 0s), 6s);
-  const Duration stretched = saving_beside(Rate::megabits(0.5), 950ms);
-  ASSERT_LE(stretched, 11200ms);
-  EXPECTED_TO_FAIL(EXPECT_LE(stretched, 7s));
+TEST_F(BesideAFarMember, ANodeWhoseStreamOnlyThatOneStoresSavesNoLonger) {
+  for (const std::size_t peer : {1, 2, 3}) network.node(peer).slow_executor = custody::Executor::kReplicas;
+  EXPECT_LE(time_of_saving(0), 6200ms);
+}
+
+TEST_F(BesideAFarMember, AllGoOnSavingThoughItIsNeededForTheMajority) {
+  for (const std::size_t peer : {2, 3}) network.kill(peer);
+  EXPECT_GE(time_of_saving(0), 1min);
+  EXPECT_GE(time_of_saving(4), 1min);
 }
 
 // The small batches fit the origin's rate, but no peer can store them before the block that crawls.

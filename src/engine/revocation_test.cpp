@@ -38,6 +38,18 @@ TEST_F(Revocation, BindsAStolenNode) {
   expect_thief_stopped(before, {"a"});
 }
 
+TEST_F(Revocation, BindsNoLaterIfTheThiefFeignsToBeFarAway) {
+  begin(24h);
+  network.make_late(4);
+  network.run(30s);
+  revoke();
+  network.run(kBound);
+  // Its appeal is waited out for longer.
+  const History theft = extend({}, {"pay the thief"});
+  for (const Instant end = network.now + 5s; network.now < end;) hand(kHonest, theft);
+  expect_thief_stopped({}, {});
+}
+
 TEST_F(Revocation, IsNotReopenedByALaterRosterOrARestart) {
   begin(24h);
   revoke();

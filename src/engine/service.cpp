@@ -108,12 +108,12 @@ State Service::state(Instant now) const {
   if (self->leaving) return State::kLeaving;
   if (lacks_own_roster()) return State::kStarting;
   if (parts_.saver.disk_full(now) || parts_.disks.is_nearly_full()) return State::kDiskFull;
-  if (now - renewal().at <= context_.periods.lease()) {
+  if (now - renewal().at <= context_.periods.own_lease()) {
     if (parts_.spread.uptake().majority_gets_on(now)) return State::kServing;
     return now - term_->began_at < context_.periods.lease() / 2 ? State::kStarting : State::kNotReplicated;
   }
   // A rise of the counter waits for the write before it and then for its own, and may take half the lease.
-  if (2 * parts_.keeper.write_time(now) > context_.periods.lease() / 2) return State::kDiskSlow;
+  if (2 * parts_.keeper.write_time(now) > context_.periods.own_lease() / 2) return State::kDiskSlow;
   return term_->was_leased ? State::kNoMajority : State::kStarting;
 }
 

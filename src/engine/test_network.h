@@ -211,6 +211,18 @@ class TestNetwork {
     kill(index);
     node(index).disk.restore(image);
   }
+  // All that this member sends is nearly a second late.
+  void make_late(std::size_t index) {
+    passes = [this, index, held = std::deque<std::tuple<Instant, std::size_t, Bytes>>{}](
+                 std::size_t from, std::size_t to, ByteView datagram) mutable {
+      if (from == index) held.emplace_back(now + 950ms, to, Bytes(datagram.begin(), datagram.end()));
+      for (; !held.empty() && std::get<Instant>(held.front()) <= now; held.pop_front()) {
+        const auto& [due, receiver, bytes] = held.front();
+        if (node(receiver).engine) (*this)[receiver].on_datagram({member_at(index), bytes, now}, now);
+      }
+      return from != index;
+    };
+  }
   // Nothing passes between these and the others.
   void isolate(const Members& side) { side_ = {side.begin(), side.end()}; }
   void heal() { side_.clear(); }

@@ -165,6 +165,20 @@ Duration Multicast::heartbeat_period() const { return parts_->context.timing.hea
 
 Duration Multicast::round_trip_max() const { return parts_->context.timing.round_trip_max; }
 
+Duration Multicast::heartbeat_period_vouched(Instant now) const {
+  const Context& context = parts_->context;
+  const auto affordable = [&](const Report& report) {
+    return multicast::heartbeat_period(context.group.members.size(),
+                                       std::min(report.uplink, report.downlink));
+  };
+  return std::max(affordable(context.report),
+                  context.vouched([&](const Peer& peer) { return affordable(peer.report); }, now));
+}
+
+Duration Multicast::round_trip_vouched(Instant now) const {
+  return parts_->context.vouched([](const Peer& peer) { return peer.path.round_trip(); }, now);
+}
+
 std::vector<MemberId> Multicast::absent_members(Instant now) const {
   std::vector<MemberId> absent;
   for (const Peer& peer : parts_->context.peers) {

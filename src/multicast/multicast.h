@@ -72,6 +72,9 @@ class Multicast final : public streams::Carrier {
   Duration heartbeat_period() const;
   // The largest round trip in the network, as far as it is known.
   Duration round_trip_max() const;
+  // The same two without the slowest peers, as many as may be lying.
+  Duration heartbeat_period_vouched(Instant now) const;
+  Duration round_trip_vouched(Instant now) const;
   // The live members that take in less than the receiver floor, in order. This node may be among them.
   std::vector<MemberId> absent_members(Instant now) const;
 

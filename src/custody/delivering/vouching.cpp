@@ -34,7 +34,7 @@ Vouching::Vouching(const Context& context) : context_{context} {
 // are for its last blocks to spread.
 Instant Vouching::grace_ends_at() const {
   constexpr int kLeasesOfGrace = 3;
-  return renewed_at_ + kLeasesOfGrace * context_.periods.lease();
+  return renewed_at_ + kLeasesOfGrace * context_.periods.own_lease();
 }
 
 void Vouching::on_taken(MemberId origin, std::uint64_t height, Instant now) {

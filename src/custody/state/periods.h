@@ -6,7 +6,7 @@
 
 namespace tallyrun::custody {
 
-// Every period of custody, from the two that the multicast measures. The figures in the comments are for
+// Every period of custody, from those that the multicast measures. The figures in the comments are for
 // a small network that spans the world.
 struct Periods {
   // Trimming goes in steps, so it lags the retention by up to one of them.
@@ -14,6 +14,9 @@ struct Periods {
 
   Duration heartbeat = 250ms;
   Duration round_trip{};
+  // One member can stretch those two, but not these.
+  Duration heartbeat_vouched = heartbeat;
+  Duration round_trip_vouched = round_trip;
 
   // Between syncs that nobody waits for, and between rises of the counter: 1 s.
   Duration background() const { return std::max<Duration>(1s, 2 * heartbeat); }
@@ -27,8 +30,16 @@ struct Periods {
   }
   // For a question and its answer, even if only heartbeats carry them: 1.1 s.
   Duration exchange() const { return 2 * heartbeat + 2 * round_trip; }
-  // Twice what a renewal takes, which is a rise, a peer's sync and an exchange: 6 s.
+  // Twice what a renewal takes, which is a rise, a peer's sync and an exchange: 6 s. It allows for the
+  // slowest member, so this is the one to wait out.
   Duration lease() const { return 2 * (2 * background() + exchange()); }
+  // The one to act under. It is never shorter than in a network that spans the world, unless all leases are.
+  // That is still enough for one renewal by the slowest member that there can be.
+  Duration own_lease() const {
+    constexpr Duration kAcrossTheWorld = 300ms;
+    return std::min(lease(),
+                    Periods{heartbeat_vouched, std::max(round_trip_vouched, kAcrossTheWorld)}.lease());
+  }
   // Between a stream's checkpoints: 4 s or more. Each costs every node a few kilobytes and a weak quorum of
   // signature checks. So a node gets two in a heartbeat however many members there are, unless the stream
   // has grown by so much that the cost is nothing beside it.

@@ -35,16 +35,20 @@ class Uptake {
     if (counted_at < now - context_.periods.background()) count();
   }
 
-  bool majority_stores(Instant now) const { return majority_stored_at_ >= now - context_.periods.lease(); }
-  bool majority_gets_on(Instant now) const { return majority_got_on_at_ >= now - context_.periods.lease(); }
+  bool majority_stores(Instant now) const {
+    return majority_stored_at_ >= now - context_.periods.own_lease();
+  }
+  bool majority_gets_on(Instant now) const {
+    return majority_got_on_at_ >= now - context_.periods.own_lease();
+  }
   // By its own notes, and for long enough to tell the operator.
   bool has_stalled(MemberId peer, Instant now) const {
-    return peers_.of(peer).stalled_since < now - context_.periods.lease() / 2;
+    return peers_.of(peer).stalled_since < now - context_.periods.own_lease() / 2;
   }
   std::vector<MemberId> not_storing(Instant now) const {
     std::vector<MemberId> peers = context_.peers;
     std::erase_if(peers, [&](MemberId peer) {
-      return peers_.of(peer).got_on_at >= now - context_.periods.lease() / 2;
+      return peers_.of(peer).got_on_at >= now - context_.periods.own_lease() / 2;
     });
     return peers;
   }
