@@ -37,7 +37,18 @@ Ten members had 5,000 idle producers each. One claimed a floor of every stream, 
 
 **Test.** `GreedyHolder.CannotKeepALargeFloorOfEveryStreamOpen…`.
 
+## A false floor was held whole
+
+A floor was checked only once it was whole, so each liar could still make a node hold one as large as any stream's may be: 5 kB for each producer of that member, though all were idle.
+
+**Fix.** A checkpoint beyond a stream's share of 8 MiB is pulled twice. The first time it is only skimmed (`src/ledger/skimmer.h`): each producer's numbers are hashed and dropped, and the seal at the end must name them.
+From then on there is room for as much as that origin has signed, and a quarter more. No format changes, since the seal's digest was one of digests already.
+
+**Tests.** `LargeFloor.…`. The older tests of large floors now show a true checkpoint first.
+
+**Cost.** After a start, the first large floor or proposal of a stream takes twice as long, and so does one that has grown by over a quarter. Large is over 70 kB among sixty, and over 7 kB among a thousand.
+
 ## What is left
 
-A floor is checked only once it is whole, so each liar can make a node hold one that is as large as any stream's may be: 5 kB for each producer of that member. All liars together get 10 kB for each producer in the roster.
-A lower bound would refuse true floors again. `KnownIssueOfAFalseFloor.…` shows it.
+True numbers still lie outside the limit, in a stream's state and in its floors, and a hostile origin can sign as many as its own producers could have. `KnownIssueOfManyProducers.…` shows it.
+To refuse them would stop a valid stream. They would have to be kept on the disk, where every block's check would look them up. That was not built.

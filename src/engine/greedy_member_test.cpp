@@ -11,6 +11,35 @@ namespace {
 
 using custody::Executor;
 
+// With at least so many bytes of numbers, under a seal by that member's key.
+ledger::Checkpoint large_checkpoint(const ledger::NetworkId& network, MemberId origin, std::size_t bytes,
+                                    MemberId signer) {
+  ledger::Checkpoint checkpoint{.origin = origin, .seal = {.origin = origin, .height = 1}};
+  Writer writer{checkpoint.producers};
+  for (std::uint64_t producer = 0; checkpoint.producers.size() < bytes; ++producer) {
+    for (const std::uint64_t field : {producer, std::uint64_t{0}, ledger::SavedNumbers::kRunsMax})
+      writer.varint(field);
+    for (std::size_t field = 0; field < 2 * ledger::SavedNumbers::kRunsMax; ++field)
+      writer.varint(std::uint64_t{1} << 50);
+  }
+  checkpoint.seal.terms.numbers = ledger::SavedNumbers::parse(checkpoint.producers).value().digest();
+  checkpoint.seal.signature = test_key(index_of(signer)).sign(checkpoint.seal.digest(network));
+  return checkpoint;
+}
+
+// Sends it once, to a transfer that has begun.
+std::optional<Bytes> send_document(custody::Downloads& downloads, custody::Subject subject, MemberId holder,
+                                   ByteView document, Instant now) {
+  constexpr std::size_t kFragmentBytes = 960;
+  std::optional<Bytes> whole;
+  for (std::size_t from = 0; from < document.size(); from += kFragmentBytes) {
+    const ByteView part = document.subspan(from, std::min(kFragmentBytes, document.size() - from));
+    whole =
+        downloads.on_fragment(holder, {subject, 1, document.size(), from, {part.begin(), part.end()}}, now);
+  }
+  return whole;
+}
+
 class GreedyMember : public HostileOrigin {
  protected:
   GreedyMember() { begin(1h); }
@@ -152,6 +181,15 @@ class GreedyHolder : public GreedyMember {
  protected:
   GreedyHolder() { context.use(network.roster); }
 
+  // That origin's checkpoints truly are so large.
+  void show_proposal(MemberId origin, std::size_t bytes) {
+    const custody::Subject subject{custody::Subject::Kind::kProposal, origin};
+    const Bytes proposal = encode(large_checkpoint(context.network, origin, bytes, origin));
+    downloads.fetch(subject, origin, proposal.size(), network.now);
+    send_document(downloads, subject, origin, proposal, network.now);
+    ASSERT_TRUE(send_document(downloads, subject, origin, proposal, {}) == proposal);
+  }
+
   store::MemoryFileSystem disk;
   const std::unique_ptr<store::Archive> archive = store::Archive::open(disk, {}).value();
   custody::Context context{.archive = *archive, .carrier = *liar, .workers = network.node(4)};
@@ -217,6 +255,7 @@ TEST_F(GreedyHolder, IsNotMistakenForOneWhoseFloorIsAsLargeAsItsProducersMakeIt)
   using Kind = custody::Subject::Kind;
   const std::vector<custody::Subject> subjects{
       {Kind::kFloor, member_at(1)}, {Kind::kFloor, member_at(2)}, {Kind::kProposal, member_at(3)}};
+  for (const custody::Subject subject : subjects) show_proposal(subject.origin, kFloorBytes);
   for (const custody::Subject subject : subjects)
     downloads.fetch(subject, subject.origin, kFloorBytes, network.now);
 
@@ -233,6 +272,7 @@ TEST_F(GreedyHolder, IsNotMistakenForOneWhoseFloorIsAsLargeAsItsProducersMakeIt)
 TEST_F(GreedyHolder, IsNotMistakenForEachOfManyWhoOfferTheSameLargeFloor) {
   constexpr std::size_t kStepBytes = 200'000, kSteps = 100, kFloorBytes = kSteps * kStepBytes;
   const custody::Subject floor{custody::Subject::Kind::kFloor, member_at(1)};
+  show_proposal(floor.origin, kFloorBytes);
   custody::Fragment fragment{floor, 1, kFloorBytes, 0, Bytes(kStepBytes)};
   Instant now = network.now;
   // Backwards, so that only the step which is due is taken.
@@ -261,6 +301,7 @@ TEST_F(GreedyHolder, CannotKeepALargeFloorOfEveryStreamOpenButMaySendThemInTurn)
   const auto floor_of = [](std::size_t origin) {
     return custody::Subject{custody::Subject::Kind::kFloor, member_at(origin)};
   };
+  for (std::size_t origin = 0; origin <= 4; ++origin) show_proposal(member_at(origin), kFloorBytes);
   for (std::size_t origin = 0; origin <= 4; ++origin)
     downloads.fetch(floor_of(origin), kLiar, kFloorBytes, network.now);
 
@@ -275,18 +316,54 @@ TEST_F(GreedyHolder, CannotKeepALargeFloorOfEveryStreamOpenButMaySendThemInTurn)
   EXPECT_LE(kept * kFloorBytes, custody::Downloads::kHeldBytesMax + kFloorBytes);
 }
 
-using KnownIssueOfAFalseFloor = GreedyHolder;
+// m4 offers a floor of m1, whose producers could make it far larger than the memory.
+class LargeFloor : public GreedyHolder {
+ protected:
+  static constexpr MemberId kOrigin = member_at(1);
+  static constexpr std::size_t kFloorBytes = 4 << 20;
 
-TEST_F(KnownIssueOfAFalseFloor, ItStaysWithinTheMemoryLimit) {
-  constexpr std::size_t kStepBytes = 1 << 20, kFloorBytes = 32 * kStepBytes;
-  context.settings.memory_bytes = kFloorBytes / 2;
-  const custody::Subject floor{custody::Subject::Kind::kFloor, member_at(1)};
-  ASSERT_TRUE(downloads.fetch(floor, kLiar, kFloorBytes, network.now));
+  LargeFloor() { context.settings.memory_bytes = kFloorBytes / 2; }
+  ledger::Floor floor_by(MemberId signer, std::size_t bytes = kFloorBytes) const {
+    return {large_checkpoint(context.network, kOrigin, bytes, signer), {{signer, {}}}};
+  }
+  // As often as it takes an honest holder.
+  Bytes offer(ByteView document) {
+    const custody::Subject subject{custody::Subject::Kind::kFloor, kOrigin};
+    for (sendings = 1; sendings <= 2; ++sendings) {
+      downloads.fetch(subject, kLiar, 100 * kFloorBytes, network.now);
+      if (auto whole = send_document(downloads, subject, kLiar, document, network.now)) return *whole;
+    }
+    return {};
+  }
 
-  std::optional<Bytes> held;
-  for (std::size_t from = 0; from < kFloorBytes; from += kStepBytes)
-    held = downloads.on_fragment(kLiar, {floor, 1, kFloorBytes, from, Bytes(kStepBytes)}, network.now);
-  EXPECTED_TO_FAIL(EXPECT_LE(held.value_or(Bytes{}).size(), context.settings.memory_bytes));
+  int sendings = 0;
+};
+
+TEST_F(LargeFloor, IsNotHeldUnlessItsOriginHasSignedItsNumbers) {
+  EXPECT_EQ(offer(Bytes(kFloorBytes)).size(), 0);
+  EXPECT_EQ(offer(Bytes(kFloorBytes, 0xff)).size(), 0);
+  EXPECT_EQ(offer(encode(floor_by(kLiar))).size(), 0);
+  ledger::Floor inflated = floor_by(kOrigin);
+  inflated.checkpoint.seal = floor_by(kOrigin, 1000).checkpoint.seal;
+  EXPECT_EQ(offer(encode(inflated)).size(), 0);
+  Bytes padded = encode(floor_by(kOrigin, 1000));
+  padded.resize(kFloorBytes);
+  EXPECT_EQ(offer(padded).size(), 0);
+}
+
+TEST_F(LargeFloor, ComesTwiceAndTheNextOnlyOnce) {
+  const Bytes first = encode(floor_by(kOrigin)), next = encode(floor_by(kOrigin, kFloorBytes * 9 / 8));
+  EXPECT_TRUE(offer(first) == first);
+  EXPECT_EQ(sendings, 2);
+  EXPECT_TRUE(offer(next) == next);
+  EXPECT_EQ(sendings, 1);
+}
+
+using KnownIssueOfManyProducers = LargeFloor;
+
+TEST_F(KnownIssueOfManyProducers, TheirNumbersStayWithinTheMemoryLimit) {
+  const Bytes held = offer(encode(floor_by(kOrigin)));
+  EXPECTED_TO_FAIL(EXPECT_LE(held.size(), context.settings.memory_bytes));
 }
 
 TEST(ANote, MayNameNoMoreConsumersThanANodeCanHave) {

@@ -83,6 +83,15 @@ Digest SavedNumbers::digest() const {
   return hasher.finish();
 }
 
+ByteView SavedNumbers::skip_producer(Reader& reader) {
+  Reader ahead = reader;
+  ahead.varint();  // its id
+  ahead.varint();  // what is forgotten
+  for (std::uint64_t left = 2 * ahead.varint(kRunsMax); left > 0; --left) ahead.varint();
+  if (!ahead.ok()) reader.fail();
+  return reader.bytes(reader.left() - ahead.left());
+}
+
 std::optional<SavedNumbers> SavedNumbers::parse(ByteView bytes) {
   SavedNumbers numbers;
   Reader reader{bytes};

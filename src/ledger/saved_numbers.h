@@ -32,6 +32,8 @@ class SavedNumbers {
 
   Bytes encode() const;
   static std::optional<SavedNumbers> parse(ByteView bytes);
+  // The bytes of the next producer in an encoding. The digest is that of their digests.
+  static ByteView skip_producer(Reader& reader);
   // Hashes again only the producers that have changed. Not for two threads at once.
   Digest digest() const;
   bool operator==(const SavedNumbers&) const = default;

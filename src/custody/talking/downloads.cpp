@@ -1,5 +1,7 @@
 #include "custody/talking/downloads.h"
 
+#include "ledger/floor.h"
+
 namespace tallyrun::custody {
 namespace {
 
@@ -32,15 +34,15 @@ bool Downloads::fetch(Subject subject, MemberId holder, std::size_t size_max, In
   return is_new;
 }
 
-void Downloads::begin(Source source, const Transfer& fresh, Instant now) {
-  const auto [transfer, is_new] = transfers_.try_emplace(source, fresh);
+void Downloads::begin(Source source, Transfer fresh, Instant now) {
+  const auto [transfer, is_new] = transfers_.try_emplace(source, std::move(fresh));
   if (is_new) ask(source, transfer->second, now);
 }
 
 void Downloads::ask(Source source, Transfer& transfer, Instant now) {
-  transfer.asked_until = transfer.bytes.size() + kWindowBytes;
+  transfer.asked_until = transfer.received + kWindowBytes;
   transfer.asked_at = now;
-  outbox_.send(source.second, FragmentRequest{source.first, transfer.bytes.size(), transfer.since});
+  outbox_.send(source.second, FragmentRequest{source.first, transfer.received, transfer.since});
 }
 
 // A liar could send for ever, or always be the first to offer. So one of the others is drawn by lot, several
@@ -50,10 +52,9 @@ void Downloads::call_on_bystanders(Instant now) {
     const auto& [since, offers] = entry.second;
     if (now - since < context_.periods.exchange()) return false;
     const auto drawn = std::next(offers.begin(), static_cast<std::ptrdiff_t>(random_.below(offers.size())));
-    Transfer fresh = drawn->second;
-    fresh.is_drawn = true;
-    if (context_.is_peer(drawn->first) && !would_crowd_out(entry.first, fresh.size_max, now))
-      begin({entry.first, drawn->first}, fresh, now);
+    const auto& [holder, offer] = *drawn;
+    if (context_.is_peer(holder) && !would_crowd_out(entry.first, offer.size_max, now))
+      begin({entry.first, holder}, {.size_max = offer.size_max, .since = offer.since, .is_drawn = true}, now);
     return true;
   });
 }
@@ -62,14 +63,16 @@ void Downloads::call_on_bystanders(Instant now) {
 // one that was drawn is enough for as long as it gets on.
 bool Downloads::would_crowd_out(Subject subject, std::size_t size_max, Instant now) const {
   if (!is_checkpoint(subject)) return false;
-  std::size_t bytes_max = size_max;
+  std::size_t further_copies_bytes = size_max;
   bool gets_on = false;
+  std::optional<Subject> last;
   for (const auto& [source, transfer] : transfers_) {
-    if (is_checkpoint(source.first)) bytes_max += transfer.size_max;
+    if (std::exchange(last, source.first) == source.first && is_checkpoint(source.first))
+      further_copies_bytes += transfer.size_max;
     gets_on |= source.first == subject && transfer.is_drawn &&
                now < transfer.window_filled_at + context_.periods.exchange();
   }
-  return gets_on && bytes_max > held_bytes_max();
+  return gets_on && further_copies_bytes > kHeldBytesMax;
 }
 
 void Downloads::serve(MemberId peer, const FragmentRequest& request, std::uint64_t version,
@@ -88,31 +91,63 @@ std::optional<Bytes> Downloads::on_fragment(MemberId peer, const Fragment& fragm
   const auto found = transfers_.find({fragment.subject, peer});
   if (found == transfers_.end()) return std::nullopt;
   Transfer& transfer = found->second;
-  if (fragment.from != transfer.bytes.size() || fragment.size > transfer.size_max ||
+  if (fragment.from != transfer.received || fragment.size > transfer.size_max ||
       fragment.from + fragment.bytes.size() > fragment.size)
     return std::nullopt;
   if (fragment.from > 0 && fragment.version != transfer.version) {
     transfers_.erase(found);
     return std::nullopt;
   }
+  if (!transfer.skimmer && fragment.size > room_for(fragment.subject, transfer))
+    transfer.skimmer.emplace(/*is_in_floor=*/fragment.subject.kind == Subject::Kind::kFloor);
   transfer.version = fragment.version;
+  transfer.received += fragment.bytes.size();
   transfer.bytes.insert(transfer.bytes.end(), fragment.bytes.begin(), fragment.bytes.end());
-  if (transfer.bytes.size() >= fragment.size) return std::move(transfers_.extract(found).mapped().bytes);
+  const bool is_last = transfer.received >= fragment.size;
+  if (transfer.skimmer) transfer.skimmer->skim(transfer.bytes, is_last);
+  if (is_last) {
+    Transfer ended = std::move(transfers_.extract(found).mapped());
+    if (!ended.skimmer) return std::move(ended.bytes);
+    on_skimmed({fragment.subject, peer}, ended, now);
+    return std::nullopt;
+  }
   if (fragment.bytes.size() == kFragmentBytes) transfer.silences = 0;
-  if (transfer.bytes.size() < transfer.asked_until) return std::nullopt;
+  if (transfer.received < transfer.asked_until) return std::nullopt;
   transfer.window_filled_at = now;
   ask(found->first, transfer, now);
   keep_to_memory();
   return std::nullopt;
 }
 
-// The roster bounds a stream's checkpoint by its producers, so there is room for one of each besides.
+void Downloads::on_skimmed(Source source, const Transfer& skimmed, Instant now) {
+  const MemberId origin = source.first.origin;
+  const ledger::Member* member = context_.roster->find_present_or_former(origin);
+  const std::optional<ledger::Seal>& seal = skimmed.skimmer->seal();
+  if (member == nullptr || !seal || !seal->signed_by(context_.network, member->keys_at(seal->height))) {
+    ++outbox_.counters.malformed_messages;
+    return;
+  }
+  signed_bytes_[origin] = std::max(signed_bytes_.of(origin), skimmed.skimmer->numbers_bytes());
+  begin(source, {.size_max = skimmed.size_max, .window_filled_at = now, .is_drawn = skimmed.is_drawn}, now);
+}
+
+// A stream's numbers may have grown by a quarter meanwhile.
+std::size_t Downloads::room_for(Subject subject, const Transfer& transfer) const {
+  if (!is_checkpoint(subject)) return transfer.size_max;
+  constexpr std::size_t kLeast =
+      ledger::kCheckpointOverheadMax + ledger::kVotersMax * ledger::kFloorBytesPerSignature;
+  const std::size_t on_trust = std::max(kLeast, kHeldBytesMax / (2 * context_.id_limit));
+  return std::min(transfer.size_max, on_trust + signed_bytes_.of(subject.origin) * 5 / 4);
+}
+
+// There is room for one floor and one proposal of each stream besides.
 std::size_t Downloads::held_bytes_max() const {
   std::size_t bytes = kHeldBytesMax;
   std::optional<Subject> last;
   for (const auto& [source, transfer] : transfers_) {
     const Subject subject = source.first;
-    if (std::exchange(last, subject) != subject && is_checkpoint(subject)) bytes += transfer.size_max;
+    if (std::exchange(last, subject) != subject && is_checkpoint(subject))
+      bytes += room_for(subject, transfer);
   }
   return bytes;
 }
@@ -126,7 +161,8 @@ void Downloads::keep_to_memory() {
   for (const auto& [source, transfer] : transfers_) {
     const auto& [subject, holder] = source;
     held[holder] += transfer.bytes.size();
-    if (is_checkpoint(subject)) checkpoint_max[holder] = std::max(checkpoint_max[holder], transfer.size_max);
+    if (is_checkpoint(subject))
+      checkpoint_max[holder] = std::max(checkpoint_max[holder], room_for(subject, transfer));
   }
   for (auto& [holder, bytes] : held) {
     while (bytes > kHeldBytesMax + checkpoint_max[holder]) bytes -= drop_shortest(holder);

@@ -2,13 +2,18 @@
 
 #include <map>
 
+#include "base/member_map.h"
 #include "custody/state/context.h"
 #include "custody/talking/outbox.h"
+#include "ledger/skimmer.h"
 
 namespace tallyrun::custody {
 
 // Carries rosters, floors and proposals in messages. The one who lacks a document pulls it, a few fragments
 // at a time.
+//
+// A checkpoint can be checked only at its end, and may be huge. So one that is larger than its origin is
+// known to have signed is pulled twice: it is first only skimmed, to see that signature.
 class Downloads {
  public:
   // Of documents that are not whole yet, besides one of each floor and proposal, and of those one from each
@@ -30,7 +35,9 @@ class Downloads {
     std::size_t size_max = 0;
     std::uint64_t since = 0;  // as in FragmentRequest
     std::uint64_t version = 0;
-    Bytes bytes;
+    std::size_t received = 0;
+    Bytes bytes;  // all of those, unless they are skimmed
+    std::optional<ledger::Skimmer> skimmer;
     std::size_t asked_until = 0;
     Instant asked_at;
     Instant window_filled_at = kLongAgo;
@@ -44,8 +51,11 @@ class Downloads {
   };
   using Source = std::pair<Subject, MemberId>;
 
-  void begin(Source source, const Transfer& fresh, Instant now);
+  void begin(Source source, Transfer fresh, Instant now);
   void ask(Source source, Transfer& transfer, Instant now);
+  void on_skimmed(Source source, const Transfer& skimmed, Instant now);
+  // The largest that it keeps as it comes.
+  std::size_t room_for(Subject subject, const Transfer& transfer) const;
   std::size_t held_bytes_max() const;
   void keep_to_memory();
   std::size_t drop_shortest(MemberId holder);  // the bytes that come free
@@ -57,6 +67,7 @@ class Downloads {
   Random& random_;
   std::map<Source, Transfer> transfers_;
   std::map<Subject, Bystanders> bystanders_;
+  MemberMap<std::size_t> signed_bytes_;  // by origin: the most numbers that were skimmed under its seal
   std::map<MemberId, std::size_t> served_bytes_;  // since the last tick
 };
 
