@@ -21,13 +21,17 @@ what hubs are there to avoid. A forwarder now tries one new stranger in a heartb
 
 **A hub that carried every heartbeat, and stored nothing.** **Found by** the fault simulator, seed 30107021. Cuts left a member one hub, a newcomer that could take no stream yet. It heard everybody through that one and kept its lease,
 so it never searched, and no stream reached it or left it. A member that reaches fewer than six hubs became one itself only while it missed somebody; now it does anyway, unless its host is too late to afford the keys:
-`Hubs.AreTooFewForAMemberThatReachesOneThoughItHearsEverybody`. A member whose six or more hubs all store nothing, and which is cut off from the rest, still waits (But 7).
+`Hubs.AreTooFewForAMemberThatReachesOneThoughItHearsEverybody`.
 
 **Hubs that all supplied false blocks.** **Found by** the fault simulator, seeds 30146451 and, in `conspiracy`, 32001044. It draws one hub by lot where a real network draws twelve, and both of a member's hubs were liars.
 The member asked them in turn for ever, although the origin was within reach. After eight false blocks in one place it now asks the origin too, at the price of an exchange of keys:
-`Holders.IncludeAnOriginThatIsNoNeighbourOnceTheNeighboursKeepSupplyingFalseBlocks`. Not after mere refusals: those come with any overload, and a thousand members would then call one origin at once.
+`Holders.IncludeAnOriginThatIsNoNeighbourOnceTheNeighboursKeepSupplyingFalseBlocks`. Not after a few refusals: those come with any overload, and a thousand members would then call one origin at once.
 
 **The cost.** Heartbeats have a new flag. An overdue node's forwarded control traffic doubles. A searcher exchanges keys with every member that it reaches, so when a long cut
 heals, each member of the minority does. A member that falsely says that it is overdue can make others exchange keys, at that pace. We did not measure those among a thousand.
 
 **What is left.** A control message still crosses only one other member (But 7). In a network of over 250 members, one that has had no lease since its very first start is not counted as overdue, since all are founded at once.
+
+**Hubs that all supplied nothing.** **Found by** a reader of those two fixes. A member whose six or more hubs carried every heartbeat, and no byte of a stream, waited for ever, although the origin was within reach.
+After fifty attempts at the same bytes it now asks the origin too, and goes on doing so until a hub supplies some again: `ChainOfPaths.ToAnOriginThatIsNoHub…`. Hubs, and so all members of a small network, ask as before.
+An origin that announces bytes and supplies none is so called by every member, once. If the origin is dead too, only other members that are no hubs may have the bytes, and they are not tried (But 7).

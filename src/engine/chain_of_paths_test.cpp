@@ -59,6 +59,19 @@ TEST_F(ChainOfPaths, ThroughAMemberThatIsNoHubServesAStartThatNeedsEveryone) {
   EXPECT_TRUE(network.run_until_serving(starter));
 }
 
+// They carry every heartbeat, so nothing is overdue and nobody searches.
+TEST_F(ChainOfPaths, ToAnOriginThatIsNoHubServesAMemberToWhichNoHubSuppliesAnything) {
+  const std::size_t reader = others[0], origin = others[1];
+  network.passes = [&](std::size_t from, std::size_t to, ByteView datagram) {
+    return to != reader || from == origin || !carries_chunk(datagram);
+  };
+  const Payloads payloads{"a", std::string(300'000, 'b')};
+  for (std::size_t index = 0; index < payloads.size(); ++index)
+    network.save(origin, index + 1, payloads[index]);
+  EXPECT_TRUE(network.run_until_read({reader}, origin, payloads));
+  EXPECT_FALSE(is_hub(reader) || is_hub(origin));
+}
+
 TEST_F(ChainOfPaths, IsNoLongerSearchedForOnceTheCutHasHealed) {
   const std::size_t starter = others[0], witness = others[1];
   network.kill(witness);

@@ -53,6 +53,8 @@ class Suppliers {
 
   // Who last said that it has more than we do.
   std::optional<MemberId> claimant() const { return claimant_; }
+  // Who last answered with bytes that were missing.
+  std::optional<MemberId> latest() const { return latest_; }
   // If a holder has lacked a large range since then, few may have the stream. This is who last had some.
   std::optional<MemberId> scarce_source(Instant since) const {
     return lacked_at_ > since ? latest_ : std::nullopt;

@@ -65,11 +65,14 @@ std::optional<MemberId> Holders::if_direct(std::optional<MemberId> member, Insta
   return member && context_.is_direct(context_.peer(*member), now) ? member : std::nullopt;
 }
 
-// In a large network the neighbours are the hubs. If they supply only false blocks, it is worth exchanging
-// keys with the origin. A liar gains nothing by that but callers of its own.
+// In a large network the neighbours are the hubs. If they supply only false blocks, or none, it is worth
+// exchanging keys with the origin, which is then asked until they supply some again. A liar gains nothing by
+// that but callers of its own.
 std::optional<MemberId> Holders::if_askable(std::optional<MemberId> member, const Need& need,
                                             Instant now) const {
-  const bool is_last_hope = member == need.origin && need.suppliers->sole().is_beset() &&
+  const bool is_starved =
+      !context_.report.is_hub() && (need.is_hopeless || need.suppliers->latest() == need.origin);
+  const bool is_last_hope = member == need.origin && (is_starved || need.suppliers->sole().is_beset()) &&
                             context_.is_live(context_.peer(need.origin), now);
   return is_last_hope ? member : if_direct(member, now);
 }
@@ -83,7 +86,7 @@ std::optional<MemberId> Holders::propose(const Need& need, const Gap& gap, Insta
   if (if_direct(gap.holder, now) && backlog(*gap.holder, now) < context_.timing.round_trip_max)
     return gap.holder;
   // Asking the neighbours first for every part of a stream that few have would get hardly any.
-  const std::optional<MemberId> source = if_direct(need.suppliers->scarce_source(lately), now);
+  const std::optional<MemberId> source = if_askable(need.suppliers->scarce_source(lately), need, now);
   if (source && source != gap.asked &&
       (gap.attempts == 1 || (gap.attempts == 0 && random_.chance(kScarceSourceFirst))))
     return source;

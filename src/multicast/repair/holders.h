@@ -22,6 +22,7 @@ class Holders {
     MemberId origin{};
     Suppliers* suppliers = nullptr;
     bool verified_only = false;
+    bool is_hopeless = false;  // the neighbours have been asked for these bytes so often
   };
 
   Holders(const Context& context, Random& random) : context_{context}, random_{random} {}

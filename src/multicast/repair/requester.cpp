@@ -22,6 +22,8 @@ constexpr double kRequestCost = 1, kAnswerGain = 3;
 // Behind a gap that this many could not fill, asking for more would only be refused too.
 constexpr int kAttemptsInVain = 4;
 constexpr std::size_t kDatagramsBeyondVain = 64;
+// Not sooner, or any overload would send a thousand members to one origin.
+constexpr int kAttemptsHopeless = 50;
 // Waits grow with the attempts: after a refusal to a round trip in so many steps, and for an answer so many
 // times.
 constexpr int kBackOffSteps = 12, kSlacksMax = 5;
@@ -207,6 +209,7 @@ bool Requester::ask(const Want& want, Gap gap, Instant now) {
   if (gap.asked) holders_.burden(*gap.asked, timing.timeout_penalty(), now);
   Holders::Need need = want.need;
   need.verified_only = gap.range.begin < want.wary_end;
+  need.is_hopeless = gap.attempts >= kAttemptsHopeless;
   const std::optional<MemberId> holder = holders_.choose(need, gap, now);
   // Asking a holder that keeps refusing would only fill its uplink with refusals.
   // Nor may what nobody supplies keep a holder so busy that a backlog is never asked of it.
