@@ -16,8 +16,16 @@ Status names a copy that cannot be read.
 **Cost.** A node that receives anything writes one more record a second, which is two syncs of the replicas' disk; before, it did so only from 16 MiB a second on. A record above 256 kB is written less
 often. The record `states` has another layout; an old one is ignored.
 
-## What is left
+## A crash before the snapshot
 
 If every holder crashes between taking the block and its next snapshot, and every copy is damaged before it is read again, nothing says which numbers the block used: later seals
-have only their digest. To close that, each sync that a delivery waits for would have to write the record too. A floor with other numbers would let a batch be saved twice.
-The command says so now, and `KnownIssueOfTheLastResort` shows it.
+have only their digest. But a digest can check a guess. The node now supposes that each producer counted up to its first batch in the next intact block, and that the other lost batches are one producer's.
+If that block's seal agrees, it goes on from there: `LastResort.HelpsAfterACrashThatFollowsTheBlockAtOnce`.
+
+**Cost.** While no guess fits, the node tries again at every tick, with a bounded effort.
+
+## What is left
+
+The guess fails if the numbers have gaps, if two producers of the lost batches have none in the next block, or if no block follows. The disks then do not have the numbers, and a floor with others would let a batch be saved twice.
+To close that, each sync that a delivery waits for would have to write the record too: five syncs for three, of a record that a hostile origin can make megabytes long. We have not built that.
+No intact batch is lost meanwhile, and the command says why it refuses. `KnownIssueOfTheLastResort` shows it.

@@ -15,6 +15,19 @@ class LastResort : public testing::Test {
     for (std::size_t index = 0; index < payloads.size(); ++index) network.save(0, index + 1, payloads[index]);
     ASSERT_TRUE(network.run_until_read({0, 1}, 0, payloads));
   }
+  // m1 dies before its next snapshot.
+  void crash_after_saving(std::uint64_t doomed) {
+    network.start_all();
+    network.kill(2);
+    network.node(1).slow_executor = custody::Executor::kReplicaUpkeep;
+    network.save(0, 1, "a");
+    network.run(2s);
+    network.save(0, doomed, kDoomed);
+    network.save(0, 3, "c");
+    ASSERT_TRUE(network.run_until_read({0, 1}, 0, {"a", kDoomed, "c"}));
+    network.kill(1);
+    network.node(1).slow_executor.reset();
+  }
   void spoil(std::size_t index) {
     store::MemoryFileSystem& disk = network.node(index).disk;
     for (const auto& [path, size] : disk.files()) {
@@ -96,20 +109,16 @@ TEST_F(LastResort, CallsNoBatchBelowItHeldAfterALowerFloor) {
   EXPECT_EQ(*answer, absl::OutOfRangeError("the batch is below the governors' floor"));
 }
 
-// Only the damaged block says which numbers it used, and m1 dies before its next snapshot.
+TEST_F(LastResort, HelpsAfterACrashThatFollowsTheBlockAtOnce) {
+  crash_after_saving(/*doomed=*/2);
+  expect_floor_to_help();
+}
+
+// Only the damaged block says which number it used.
 class KnownIssueOfTheLastResort : public LastResort {};
 
-TEST_F(KnownIssueOfTheLastResort, HelpsAfterACrashThatFollowsTheBlockAtOnce) {
-  network.start_all();
-  network.kill(2);
-  network.node(1).slow_executor = custody::Executor::kReplicaUpkeep;
-  network.save(0, 1, "a");
-  network.run(2s);
-  network.save(0, 2, kDoomed);
-  network.save(0, 3, "c");
-  ASSERT_TRUE(network.run_until_read({0, 1}, 0, {"a", kDoomed, "c"}));
-  network.kill(1);
-  network.node(1).slow_executor.reset();
+TEST_F(KnownIssueOfTheLastResort, HelpsAfterSuchACrashIfTheNumbersHaveGaps) {
+  crash_after_saving(/*doomed=*/0x5eed'0000'0bad);
   const absl::StatusOr<ledger::Checkpoint> floor = spoil_and_ask_for_a_floor();
   EXPECTED_TO_FAIL(EXPECT_TRUE(floor.ok()));
 

@@ -2,6 +2,7 @@
 #include "custody/delivering/stream_states.h"
 
 #include "base/struct_codec.h"
+#include "custody/delivering/guess.h"
 #include "custody/delivering/walk.h"
 
 namespace tallyrun::custody {
@@ -14,11 +15,15 @@ constexpr std::string_view kRecord = "states";
 constexpr std::size_t kBytesPerPeriod = 256 << 10;
 
 // From the first that lies on the stream, which may have been cut or trimmed since a snapshot was taken.
-absl::StatusOr<ledger::Checkpoint> walk_from_any(const Context& context, const Checkpoints& bases,
-                                                 Offset end) {
+absl::StatusOr<ledger::Checkpoint> walk_from_any(const Context& context, const Checkpoints& bases, Offset end,
+                                                 std::span<const ledger::ProducerId> producers) {
   for (const ledger::Checkpoint& base : bases) {
     absl::StatusOr<ledger::Checkpoint> reached =
         walk(context.archive, context.network, base, {.offset = end});
+    if (absl::IsDataLoss(reached.status())) {
+      const auto guessed = guess_past_damage(context.archive, context.network, base, producers);
+      if (guessed && guessed->tip.offset <= end) return *guessed;
+    }
     if (reached.ok() ? reached->tip != base.tip : !absl::IsNotFound(reached.status())) return reached;
   }
   return absl::NotFoundError("no checkpoint lies on the stream");
@@ -86,11 +91,13 @@ void StreamStates::rebuild(MemberId origin, Checkpoints bases) {
     if (stream.state) return;
   }
   stream.replaying = true;
+  std::vector<ledger::ProducerId> producers;
+  if (const ledger::Member* member = context_.roster->find_present_or_former(origin))
+    std::ranges::transform(member->producers, std::back_inserter(producers), &ledger::Producer::id);
   context_.run(
       context_.reads_of(origin),
-      [&context = context_, bases = std::move(bases), end = stream.end->offset] {
-        return walk_from_any(context, bases, end);
-      },
+      [&context = context_, bases = std::move(bases), end = stream.end->offset,
+       producers = std::move(producers)] { return walk_from_any(context, bases, end, producers); },
       [this, &stream, origin, end = *stream.end](absl::StatusOr<ledger::Checkpoint> reached, Instant now) {
         stream.replaying = false;
         if (stream.end != end || !reached.ok()) return;  // the next tick begins again

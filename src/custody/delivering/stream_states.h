@@ -8,9 +8,9 @@ namespace tallyrun::custody {
 
 // The state of each stream at its end, against which the next block is judged.
 //
-// It follows from a floor and the blocks after it. That can be hours of traffic, and no walk crosses a block
-// of which no copy is intact. So a snapshot is stored about every second in which a stream has grown, and at
-// a stop.
+// It follows from a floor and the blocks after it. That can be hours of traffic, and a walk crosses a block
+// of which no copy is intact only by a guess. So a snapshot is stored about every second in which a stream
+// has grown, and at a stop.
 class StreamStates {
  public:
   using FloorOf = std::function<ledger::Checkpoint(MemberId origin)>;
