@@ -43,13 +43,14 @@ TEST_F(LargeBlocks, AreReadWholeOnlyOnceHoweverTheirPartsAreAskedFor) {
   }
 }
 
-TEST_F(LargeBlocks, AreReadWhileTheFirstReadOfAnotherHangs) {
+// The third read is within the block; the first is of the segment's table.
+TEST_F(LargeBlocks, AreReadWhileTheCheckOfAnotherHangs) {
   reopen();
   const Offset second = peer.tips[1].offset;
-  expect_to_read(peer.range(3, 3));
   std::future<void> other;
+  int reads = 0;
   disk.set_trouble([&, hung = std::this_thread::get_id()](auto attempt, const std::string&) {
-    if (attempt == MemoryFileSystem::Attempt::kRead && std::this_thread::get_id() == hung) {
+    if (attempt == MemoryFileSystem::Attempt::kRead && std::this_thread::get_id() == hung && ++reads == 3) {
       other = std::async(std::launch::async, [&] { expect_to_read({second, second + kPartBytes}); });
       if (other.wait_for(std::chrono::minutes{2}) != std::future_status::ready)
         return absl::UnavailableError("the other read waits for this one");
