@@ -22,5 +22,10 @@ With the least memory that a real node may have, that is 84 MB/s at a round trip
 
 **Cost.** No format changes. A full narrow downlink may hold a queue of two datagrams. In the flow simulator, `five-continents` and `true-rates` keep their figures.
 
-**What is left.** 29055101 still runs out of time, now beside a liar. Its links of half a megabit lose 19%, and carry about 10 kB/s of the streams. That is more than the tenth that is promised, but too little for that seed's load in 120 s.
+## What is left
+
+29055101 still runs out of time, now beside a liar. Its links of half a megabit lose 19%, and carry about 10 kB/s of the streams. That is more than the tenth that is promised, but too little for that seed's load in 120 s.
 Part of the rest goes to [blocks that are fetched in vain](bug-h5-large-batches.md#what-is-left).
+
+A seed replays only with the build that ran it, so `KnownIssueOfNarrowLossyLinks.…` plays such links without the liar. Four members carry 29% of what gets through, for a burst of 200 kB each.
+Without any loss they carry 35% of the link, so most of this is [what H17 left](bug-h17-idle-cores.md#what-is-left) on narrow links. It costs only time, and no fix was built.

@@ -1,4 +1,5 @@
 // A member that has lost its replicas fetches them again, with little of a link or of memory.
+#include "base/known_issue.h"
 #include "sim/fault/test_world.h"
 
 namespace tallyrun::sim::fault {
@@ -47,6 +48,32 @@ TEST(AHolderWithLittleMemory, IsAskedNoFasterThanItCanAnswer) {
         Rate::megabits(100);
   }
   EXPECT_LT(seconds_to_fetch_again(setup), 20);  // two datagrams in each round trip would take 70
+}
+
+// The links of seed 29055101, without its liar. Each member saves batches for the three others.
+TEST(KnownIssueOfNarrowLossyLinks, CarryHalfOfWhatGetsThrough) {
+  constexpr std::size_t kMembers = 4, kBatchesOfAProducer = 4;
+  const Rate link = Rate::megabits(0.5);
+  fault::Setup setup = plain_setup(kMembers);
+  setup.load.payload_bytes_max = kBatchBytes;
+  setup.weather.loss = 0.19;
+  for (std::size_t index = 0; index < setup.sites.size(); ++index) {
+    multicast::Settings& settings = setup.settings[index].multicast;
+    setup.sites[index].uplink = setup.sites[index].downlink = settings.uplink_hint = settings.downlink_hint =
+        link;
+  }
+  TestWorld world{setup};
+  world.network.set_weather(setup.weather);
+  const Moment began = world.timeline.now();
+  for (Producer& producer : world.producers) {
+    for (std::size_t batch = 0; batch < kBatchesOfAProducer; ++batch) producer.produce_one(kBatchBytes);
+  }
+  world.settle();
+  constexpr double kBytesOnALink =
+      (kMembers - 1) * Registry::kProducersOfMember * kBatchesOfAProducer * kBatchBytes;
+  const double room = (1 - setup.weather.loss) * link.bytes_in(world.timeline.now() - began);
+  ASSERT_GT(kBytesOnALink / room, 0.1);
+  EXPECTED_TO_FAIL(EXPECT_GT(kBytesOnALink / room, 0.5));
 }
 
 }  // namespace
