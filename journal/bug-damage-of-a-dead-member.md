@@ -23,4 +23,4 @@ The test is `Damaged.ATableThatSpoils…`.
 
 Damage that reaches into blocks which only this node had is not mended while their origin is dead. Cutting the copy could erase a saved block.
 Mending from a peer's last block would take that peer's word for which history this copy had, and would skip the checks of validity.
-Closing the stream [does not help](bug-short-copy-of-a-closed-stream.md#damage-across-the-end). Moving that node's replicas aside does. The tests are `KnownIssueOfADeadMember.…`.
+Even a second copy, in a place of its own, would need a hash to trust, which only closing the stream gives. As it is, that [does not help](bug-short-copy-of-a-closed-stream.md#damage-across-the-end). Moving that node's replicas aside does. The tests are `KnownIssueOfADeadMember.…`.

@@ -28,6 +28,16 @@ If one stretch of damage there reaches across that end, it is not mended, althou
 
 Moving that node's replicas aside ends the wait. The tests are `KnownIssueOfADeparture.…` and `KnownIssueOfAnExpelledMember.…`.
 
+The fault simulator does not excuse it. `KnownIssueOfDamageAcrossAnEnd.…` tells the story with faults that seeds draw, and the oracle finds a lack of progress. So a new seed can fail by it, as 29516310 once did.
+
+**Why the copy cannot be mended in place.** Take two runs in which a node has lost the segment around the end. In one, it had the named history. In the other, the stream had forked, the node alone had the other side, and the file comes back.
+The node sees the same in both: its blocks before the hole, and the hash of its last one, which only the lost blocks could link to the end. Writing the named blocks into the hole is right in the first run. In the second it hides the only copy of saved batches, or joins two histories.
+The header of a record has its block's hash, and would tell the runs apart. But a stretch of damage that spans two blocks has taken the header between them, and a lost file has taken all.
+
+**What would be safe** is a second copy of that part, in a place of its own, from which readers are served while the first stays as it is. That was weighed, and not built. The part may be a whole segment, of up to 512 MB, so it cannot be kept in memory.
+On disk it is a store with two copies of one stream. Reading, serving peers, comparing histories, trimming, the sharing of room, `verify`, and the governors' commands would each have to choose between them, and the choice changes when the end moves or the file returns.
+Each of the two smaller fixes lost or mixed batches, and this bug only stops one node's readers, and tells them. Moving its replicas aside does the same by hand.
+
 ## A halted node
 
 **Found by** the fault simulator, seed 32007503 of `growth`, and a second reader of the rule that excuses it. A node erased nothing while it recovered, since it may have lost a consumer.

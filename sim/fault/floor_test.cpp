@@ -1,4 +1,5 @@
 // Stories that seeds once told about trimming and damage.
+#include "base/known_issue.h"
 #include "sim/fault/operator.h"
 #include "sim/fault/test_world.h"
 
@@ -29,6 +30,25 @@ TEST(Floor, ThatIsOnItsWayWhenItsOriginIsWipedIsNotTakenForTheNewHistory) {
     world.save(kOrigin, 10, 2s);
     world.settle();
   }
+}
+
+// The oracle does not excuse this, so a seed that draws it fails.
+TEST(KnownIssueOfDamageAcrossAnEnd, LeavesNoLackOfProgress) {
+  TestWorld world{plain_setup(4)};
+  const ledger::Tip end = world.chronicle.stream(kOrigin).end()->tip;
+  for (const MemberId member : {kThird, MemberId{3}}) world.faults.kill(member, 2s);
+  world.save(kOrigin, 1);
+  world.run_for(1s);
+  ASSERT_GT(stream_in(world.status(kPeer), kOrigin).tip.height, end.height);
+  world.faults.kill_for_good(kOrigin);
+  world.lose_segments(kPeer, Disks::kReplicas);
+  world.run_for(3s);
+  world.registry.dismiss(kOrigin, ledger::StreamEnd{end});
+  world.faults.spread_roster();
+  world.subscribers.emplace_back(world, world.machine(kPeer), Subscriber::Kind::kAuditor);
+  world.run_for(60s);
+  ASSERT_EQ(lack_of_progress(world, kOrigin), "");
+  EXPECTED_TO_FAIL(EXPECT_EQ(lack_of_progress(world), ""));
 }
 
 // Once members that had all lost their disks took a liar's word that its new blocks were trimmed.
