@@ -141,7 +141,7 @@ An L lost data or gave a wrong answer, an S was a crash or a security hole, and 
 | [a dead member's damage](bug-damage-of-a-dead-member.md) | It is not mended if it reaches a block that only this node had. Open. |
 | [passing damage](bug-passing-damage.md) | A disk that misread for a while cost intact blocks. It could also join two histories of a forked stream. |
 | [a stripped signature](bug-stripped-signature.md) | Applying a roster again did not add the signatures that it had lost on its way. |
-| [the index](bug-index-outside-the-limit.md) | The store's index lies outside the memory limit. Open. |
+| [the index](bug-index-outside-the-limit.md) | The store's index lies outside the memory limit. It now thins as it grows; among many busy origins it is still open. |
 | [a stretched lease](bug-stretched-lease.md) | One member could nearly double the time for which a node saved without a majority. |
 | [the tools](bug-small-faults-of-tools.md) | `verify`, `doctor`, `consumer list` and some roster commands overlooked things. |
 | [full disks](bug-closing-at-full-disks.md) | A stream could not be closed where it had filled the disks, or was closed too early there. |

@@ -12,7 +12,7 @@ Only the last was built; the others fell on paper.
 
 - **A file for each origin.** No index is needed, but each background sync becomes a thousand.
 - **Every block's entry in memory.** At 40 bytes a block and 2,000 blocks a second, that is 288 MB an hour.
-- **A table at the end of each full segment.** Memory holds one 104-byte *run* for up to 128 consecutive blocks of a stream
+- **A table at the end of each full segment.** Memory holds one 104-byte *run* for up to 128 consecutive blocks of a stream, or [more in a large store](bug-index-outside-the-limit.md),
   in a segment, and a read of old data costs one more small read.
 
 The index is small, not constant: at least one run for each stream in each segment. Segments grow with their store to slow

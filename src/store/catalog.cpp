@@ -17,12 +17,13 @@ std::uint64_t bytes_needed(const Run& run, const Extent& extent) {
 
 // The table's `valid` entries, as runs that leave them on the disk.
 std::vector<std::pair<MemberId, Run>> runs_of(const Table& table, const std::shared_ptr<Segment>& segment,
-                                              const std::function<bool(const Entry&)>& valid) {
+                                              const std::function<bool(const Entry&)>& valid,
+                                              std::size_t entries_max) {
   std::vector<std::pair<MemberId, Run>> runs;
   for (std::size_t first = 0, count = 1; first < table.entries.size(); first += count, count = 1) {
     const std::span<const Entry> rest = std::span{table.entries}.subspan(first);
     if (!valid(rest[0])) continue;
-    while (count < std::min(rest.size(), Run::kEntriesMax) && rest[count].origin() == rest[0].origin() &&
+    while (count < std::min(rest.size(), entries_max) && rest[count].origin() == rest[0].origin() &&
            rest[count].begin == rest[count - 1].end() && valid(rest[count])) {
       ++count;
     }
@@ -316,9 +317,18 @@ bool Catalog::may_hide_blocks(const Segment& segment) const {
   return segment.rounds_since_damage && !find_gaps().empty();
 }
 
+// A read loads all the entries of its run, so short runs cost memory and long ones time. Both grow as the
+// root of the number of blocks, until a run is all that its stream has in a segment.
+std::size_t Catalog::run_length() const {
+  const std::lock_guard guard{mutex_};
+  std::size_t runs = 0;
+  for (const auto& [origin, stream] : streams_) runs += stream.runs().size();
+  return std::max(Run::kEntriesMax, runs / 2);
+}
+
 void Catalog::index_table(const std::shared_ptr<Segment>& segment, const Table& table,
                           const std::function<bool(const Entry&)>& valid) {
-  std::vector<std::pair<MemberId, Run>> runs = runs_of(table, segment, valid);
+  std::vector<std::pair<MemberId, Run>> runs = runs_of(table, segment, valid, run_length());
   const std::lock_guard guard{mutex_};
   for (auto& [origin, run] : runs) streams_[origin].insert(std::move(run));
 }

@@ -116,6 +116,9 @@ class Catalog {
   std::uint64_t take_bytes_written();
 
  private:
+  // Of the next that leave their entries on the disk.
+  std::size_t run_length() const;
+
   // These need the lock.
   Manifest make_manifest() const;
   std::vector<Damage> find_gaps() const;

@@ -27,7 +27,7 @@ struct Segment {
 // Consecutive blocks of one stream in one segment. Once the segment has a table, their entries stay
 // on the disk, so the index needs memory for each run and not for each block.
 struct Run {
-  static constexpr std::size_t kEntriesMax = 128;
+  static constexpr std::size_t kEntriesMax = 128;  // in memory; a table may give it more
 
   Place begin;  // entries outside these two are void
   Place end;
