@@ -39,8 +39,9 @@ and costs a start that waits one more write.
 
 A peer still ceased to vouch if it missed five starts in a row, and the one that it had heard last was not the last that the disk knew to be vouched for. No note has room for more starts. So 384 earlier ones
 are now kept beside the mark, and after so long a loop a start lets each peer speak first, and names the start that this peer knows: `LongCrashLoop.…`. That costs such a start a heartbeat, or two exchanges if the peer
-has looped too, and then one of the two may still not vouch. A boot forgets those starts, and a page holds no more, which `KnownIssueOfACrashLoop` shows. Two starts from copies of one disk differ only in their random bits,
-so no shorter record than the list can tell a disk's own starts from another's.
+has looped too, and then one of the two may still not vouch. A boot forgot those starts, and a page held no more. So all of them now also go to a record of their own, `attempts`, until a start settles.
+A copy of the disk may have that list, but it names only starts that never settled, and so no run: `OldCopy.FromALongCrashLoop…`. From the sixth start of a loop on, each costs one more write, of up to ten bytes for each start so far.
+An older program ignores the record.
 
 ## What cannot be mended
 

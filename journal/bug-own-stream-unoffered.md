@@ -28,6 +28,9 @@ A log that may be old now only confirms what it has, and all else gets `UNAVAILA
 After a loss of power, what was first offered in the last second waits for a peer. To close that, each delivery of the node's own stream would wait for one more sync of its disk.
 `KnownIssueOfAllPeersDown` shows it.
 
-We tried that: the node offered only what its memory had stored. It mends the test. But with 200 batches in turn on simulated disks that sync at once, the node's jobs rose from 432 to 637, since the whole memory is then written
+No fix can do without that sync. In one run a batch is logged, a peer syncs it, the node offers it, and the power fails before its next write. In another the batch is logged, and never leaves.
+The disks are the same, and no peer answers. The second must not offer the batch, which is on one disk, so neither can the first.
+
+We tried the sync: the node offered only what its memory had stored. It mends the test. But with 200 batches in turn on simulated disks that sync at once, the node's jobs rose from 432 to 637, since the whole memory is then written
 up to 32 times a second beside the log, and its own deliveries took 31 ms in place of 28. A real disk adds its sync to each. Worse, a slow or failed origin disk would then keep from the node's own ledger batches that every other ledger has,
 and `Await` for all would have to wait with it. That is a commoner fault than this one, in which the node answers "not offered yet" and nothing false. So we undid it.

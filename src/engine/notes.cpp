@@ -73,7 +73,7 @@ custody::Note Notes::note_for(MemberId peer) const {
 }
 
 void Notes::name_last_heard(custody::Claim& claim, ledger::Incarnation promised) const {
-  if (std::ranges::count(parts_.continuity.earlier_attempts(), promised) == 0) return;
+  if (!std::ranges::binary_search(parts_.continuity.earlier_attempts(), promised)) return;
   claim.attempts.resize(std::min(claim.attempts.size(), custody::Claim::kAttemptsMax - 1));
   claim.attempts.push_back(promised);
 }

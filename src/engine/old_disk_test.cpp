@@ -404,7 +404,7 @@ TEST_F(CrashLoop, WithMoreUnheardStartsThanAClaimNamesNeedsOnlyAMajority) {
 }
 
 // The last start that m1 has heard dies before it learns that, and then m1 misses some.
-void loop_unheard(TestNetwork& network, int starts) {
+void loop_unheard(TestNetwork& network, int starts, bool ends_with_reboot = false) {
   network.start_all();
   network.kill(2);
   network.kill(0);
@@ -417,6 +417,10 @@ void loop_unheard(TestNetwork& network, int starts) {
     network.start(0);
     network.run(100ms);
   }
+  if (ends_with_reboot) {
+    network.stop(0);
+    lose_power(network, 0);
+  }
   network.kill(0);
   network.run(100ms);
   network.passes = [](auto...) { return true; };
@@ -425,7 +429,7 @@ void loop_unheard(TestNetwork& network, int starts) {
 }
 
 TEST(LongCrashLoop, NeedsOnlyAMajority) {
-  for (const int starts : {5, 388}) {
+  for (const int starts : {5, 388, 400, 1000}) {
     TestNetwork network{3};
     loop_unheard(network, starts);
     EXPECT_TRUE(network.run_until_serving(0)) << starts;
@@ -446,14 +450,28 @@ TEST(LongCrashLoop, OfAllEndsThoughEachLetsTheOthersSpeakFirst) {
   for (const std::size_t index : {0, 1, 2}) EXPECT_TRUE(network.run_until_serving(index));
 }
 
-TEST(KnownIssueOfACrashLoop, NeedsOnlyAMajority) {
-  TestNetwork network{3};
-  loop_unheard(network, 400);
-  const bool serves = network.run_until_serving(0);
-  EXPECTED_TO_FAIL(EXPECT_TRUE(serves));
-
-  ASSERT_TRUE(network[0].waive({member_at(2)}, network.now).ok());
+TEST(LongCrashLoop, NeedsOnlyAMajorityAfterAPlannedReboot) {
+  TestNetwork network{4};
+  loop_unheard(network, 10, /*ends_with_reboot=*/true);
   EXPECT_TRUE(network.run_until_serving(0));
+}
+
+// The copy has the list of the loop's starts, but the run that ended the loop is not among them.
+TEST_F(OldCopy, FromALongCrashLoopWaitsForTheHolder) {
+  network.start_all();
+  network.isolate({0});
+  for (int starts = 0; starts < 10; ++starts) {
+    network.kill(0);
+    network.start(0);
+    network.run(100ms);
+  }
+  network.stop(0);
+  const Image image = copy();
+  network.heal();
+  network.start(0);
+  save_and_swap_peers();
+  boot_and_restore(image);
+  expect_wait_for_the_holder(network);
 }
 
 // m0 has a batch that all hold, and one that has not left it.

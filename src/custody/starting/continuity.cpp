@@ -3,20 +3,45 @@
 #include "custody/talking/note.h"
 
 namespace tallyrun::custody {
+namespace {
+
+constexpr std::string_view kRecord = "attempts";
+constexpr std::size_t kAttemptsOnSlateMax = 384;  // of up to ten bytes each
+
+}  // namespace
 
 Continuity::Continuity(const Context& context, Kept<&Memory::continuity> memory, Slate slate)
     : context_{context}, memory_{memory}, slate_{std::move(slate)} {
   if (std::exchange(memory_.change(kNever).stopped, false)) proof_ = Proof::kStop;
+  const auto stored = parse_struct<Overflow>(context.archive.get(kRecord).value_or(Bytes{}));
+  if (stored && stored->run == run()) overflow_ = *stored;
   Reader reader{slate_.found};
   const Mark mark = read_struct<Mark>(reader);
-  Overflow overflow = reader.left() > 0 ? read_struct<Overflow>(reader) : Overflow{};
+  const Overflow overflow = reader.left() > 0 ? read_struct<Overflow>(reader) : Overflow{};
   if (!reader.done()) return;
   // A later start on this machine shows that the disk is old, though those whom it waived cannot know.
   if (mark.incarnation > memory_.keeper().stored().own.incarnation) proof_ = Proof::kNone;
   if (!fits(mark)) return;
   proof_ = mark.proof;
   shared_ = std::max(shared_, mark.shared);
-  if (overflow.run == run()) overflow_ = std::move(overflow);
+  if (overflow.run != run()) return;
+  for (const ledger::Incarnation attempt : overflow.attempts) add_earlier(attempt);
+}
+
+void Continuity::add_earlier(ledger::Incarnation attempt) {
+  overflow_.run = run();
+  if (overflow_.attempts.empty() || attempt > overflow_.attempts.back())
+    overflow_.attempts.push_back(attempt);
+}
+
+// Ahead of the memory's next write. If it fails, some peer may not vouch, which costs only time.
+void Continuity::store_overflow() const {
+  context_.run(
+      Executor::kSync,
+      [&archive = context_.archive, record = encode_struct(overflow_)] {
+        return archive.put(kRecord, record);
+      },
+      [](const absl::Status&, Instant) {});
 }
 
 bool Continuity::fits(const Mark& mark) const {
@@ -53,11 +78,9 @@ void Continuity::on_superseded(ledger::Incarnation incarnation) {
   std::vector<ledger::Incarnation>& attempts = memory_.change(kNever).attempts;
   attempts.push_back(incarnation);
   if (attempts.size() < Claim::kAttemptsMax) return;
-  constexpr std::size_t kOverflowMax = 384;  // of up to ten bytes each, on the slate
-  overflow_.run = run();
-  overflow_.attempts.push_back(attempts.front());
+  add_earlier(attempts.front());
   attempts.erase(attempts.begin());
-  if (overflow_.attempts.size() > kOverflowMax) overflow_.attempts.erase(overflow_.attempts.begin());
+  store_overflow();
 }
 
 // A start that settles at once needs no write for this.
@@ -69,7 +92,7 @@ void Continuity::on_vouched_for(ledger::Incarnation incarnation, Instant now) {
 void Continuity::on_settled(ledger::Incarnation incarnation, Instant now) {
   shared_ = std::min(shared_, context_.archive.extent(context_.self).end.next_sequence);
   memory_.change(now) = {.run = incarnation, .shared = shared_};
-  overflow_ = {};
+  if (!std::exchange(overflow_, {}).attempts.empty()) store_overflow();
   is_settling_ = true;
 }
 
@@ -101,7 +124,10 @@ void Continuity::update_mark() {
   if (std::exchange(written_, mark) == mark) return;
   Bytes bytes = encode_struct(mark);
   Writer writer{bytes};
-  if (!overflow_.attempts.empty()) write_struct(writer, overflow_);
+  const auto latest_attempts =
+      std::span{overflow_.attempts}.last(std::min(overflow_.attempts.size(), kAttemptsOnSlateMax));
+  if (!latest_attempts.empty())
+    write_struct(writer, Overflow{overflow_.run, {latest_attempts.begin(), latest_attempts.end()}});
   slate_.write(bytes);
 }
 

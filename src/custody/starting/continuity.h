@@ -19,7 +19,7 @@ class Continuity {
   ledger::Incarnation run() const { return memory_.latest().run; }
   // The starts of this disk since then that a peer may have heard last. Any number may have gone unheard.
   std::vector<ledger::Incarnation> attempts() const;
-  // Those of a long crash loop that the disk, and a claim, have no room for. They are kept beside the mark.
+  // Those of a long crash loop that the memory, and a claim, have no room for. In order.
   const std::vector<ledger::Incarnation>& earlier_attempts() const { return overflow_.attempts; }
   // The first sequence of its own stream that the node has never offered, as far as the disk and the mark
   // say.
@@ -61,13 +61,15 @@ class Continuity {
     bool operator==(const Mark&) const = default;
   };
 
-  // Follows the mark, if there are any.
+  // It has a record of its own. For a disk that is full, the latest also follow the mark, if there are any.
   struct Overflow {
     ledger::Incarnation run = 0;
     std::vector<ledger::Incarnation> attempts;
   };
 
   bool fits(const Mark& mark) const;
+  void add_earlier(ledger::Incarnation attempt);
+  void store_overflow() const;
 
   const Context& context_;
   Kept<&Memory::continuity> memory_;
