@@ -74,7 +74,11 @@ The `Retirement` stories, `Revocation.IsLiftedOnlyForTheBlocksThatTheGovernorsHa
 **Found by** a second reader of the fix.
 
 At first one peer's block was enough. So a member that had stolen the retired key could have readers told `INVALID` of an honest stream while its origin was away, where [the guarantees](../docs/guarantees.md) allow it only an alarm and a delay.
-It now takes a weak quorum. Test: `EarlyRetirement.OnOneMembersWordIsOnlyAnAlarm`.
+`INVALID` now takes a weak quorum. That left an honest lone holder, which sends just what such a thief sends: every node logged the remedy, but the others' readers waited untold.
 
-That leaves an honest lone holder, which sends just what such a thief sends. Every node logs its name and the remedy, and its own readers get `DISPUTED`; the others' readers wait untold.
-No rule can tell the two apart, and we chose the wait over the false report. `KnownIssueOfALoneHolder` shows it.
+No rule can tell the two apart, so the readers are now told what is true of both: the stream is `DISPUTED`, which stops nothing. That takes a member that shows the next block, an origin that leaves the question unanswered,
+a lease in which no weak quorum joins that member, and a copy that ends just where the key was retired. It passes when the origin answers, the stream grows or is closed, or that member is removed.
+
+**Tests.** `EarlyRetirement.OnOneMembersWordIsToldButStopsNothing`, `StolenKey.…`.
+
+**Cost.** A thief of a retired key can raise that fault, which names it, while the origin is away and has saved nothing since the retirement. The shipped subscribers fail at it, unless they are given `on_fault`.

@@ -34,7 +34,7 @@ The `custody` record now keeps a few kilobytes of room, or a member whose disk i
 | **Every member erased a batch that it had delivered, took another in its place, and halted nothing.** | A hostile origin signed a cutoff with its present key, and withdrew it with an older one. When that key was retired, the members forgot the withdrawal, and it showed the cutoff again. | What an origin signs of its cutoffs covers its retired keys, so all of it lapses together. | `FalseCutoff.DoesNotComeBackWhenTheKeyThatWithdrewItIsRetired` |
 | **Among honest members, a restored peer halted a stream alone, for good.** | Another member had retired a key, so the certificate could not be checked, although all others knew it. | A weak quorum's word makes a cutoff final too. | `LostBlock.IsVoidThoughAKeyThatCountersignedIsRetired` |
 | A thief's forgery kept an origin from ever recovering, also after the key was retired. | The origin had withdrawn a cutoff of the highest incarnation under its present key, and had to outbid that. | As the first. | `Cutoffs.ThatAThiefHasSignedHoldUpNoRecoveryOnceItsKeyIsRetired` |
-| Members erased the end that the governors had named for an expelled origin. | No promise binds the governors, so the members took it. Then an accomplice showed the certificate. | A copy that reaches the named end stays, up to there. For others see [below](#what-is-left). | `FalseCutoff.TakesNoBlockBackThatTheGovernorsHaveNamed`, `LateCertificate.…` |
+| Members erased the end that the governors had named for an expelled origin. | No promise binds the governors, so the members took it. Then an accomplice showed the certificate. | A copy that reaches the named end stays, up to there. For others see [below](#a-late-certificate). | `FalseCutoff.TakesNoBlockBackThatTheGovernorsHaveNamed`, `LateCertificate.…` |
 | A crash could make a delivered block void again. | The block was taken before its withdrawal was stored. | It waits for that. | `FalseCutoff.BindsUntilItsWithdrawalIsStored` |
 | Certificates lay outside the memory limit: 66 kB a recovery among a thousand, held twice. | Nothing bounded their sum. | A node keeps its own, and 2 MB of others'. For the rest it gives its word. | `Cutoffs.AreFinalAtAMemberThatHasNoRoomForTheirCertificates` |
 | A damaged record of certificates was never mended, so `verify` failed for good. (A tester of the core found this one.) | The node wanted only those of cutoffs that were not final. | It empties the record, and fetches them again. | `LostBlock.IsVoidOnACertificateThatWasDamagedAndFetchedAgain` |
@@ -49,26 +49,38 @@ The first costs something: a lost block is no longer void once *any* key of its 
 The one about a void roster costs the same after any `roster replace` or `overrule`, and a recovery waits for a member that has not got that roster.
 Where a history has a roster that forgot a key, that origin's earlier cutoffs lapse, and its next recovery needs this fix at every member. No other digest has changed.
 
-## What is left
+## A late certificate
 
-A copy that has not yet reached the governors' end is still cut by a late certificate, with an alarm, and its readers get an error. It needs a hostile origin, an accomplice, and governors who
-name an end on that origin's word. At first the node then took none of those blocks, for good. Now it takes a void block that it has shown to lead to the named end, by the way back from there, through the origin or any peer.
-So it gets all of them again. The tests are `LateCertificate.KeepsNoNodeFromTheEnd…`.
+The governors close an expelled member's stream at blocks that it has had countersigned as void, and an accomplice shows that only then. A copy that had not yet reached the end was cut, and its readers were told to take back batches that stand.
+At first the node then took none of those blocks, for good; next it fetched them again, by the way back from the named end.
 
-The alarm remains. Until somebody supplies the end, such a copy looks just like a backup with a lost block, which must be cut. To spare it meanwhile would keep honest nodes delivering void batches.
+Until somebody supplies that end, such a copy looks just like a backup with a lost block. So now the node says neither. It keeps the blocks, tells its readers `DISPUTED`, and traces the end back to its copy, through any peer or the origin.
+It gives up just those blocks that the hashes show not to lead there. **Tests.** `LateCertificate.…`, `LostBlock.IsVoidThoughItsStreamIsClosedFurtherOn`.
 
-### A buried block
+**Cost.** A backup with a lost block of a closed stream is disputed before it is cut, and fetches the rest of that stream twice. If nobody has the end, it stays disputed until the governors shorten the stream.
 
-**Found by** a second reader of the fix. A hostile origin gives a wiped member a void block with a sound one on top. The member looks only at its last block, so it keeps both and is not told, until a peer holds another block at that height.
-No other ledger differs from its own meanwhile.
+## A buried block
 
-We did not make it look at the first block after each cutoff. An honest origin that has gone back to its backup writes just such a history, and withdraws the cutoff. A liar could show the wiped member the certificate alone,
-and it would erase all that the origin has saved since, perhaps the last copy. The test is `KnownIssueOfABuriedBlock.…`.
+**Found by** a second reader of the fix. A hostile origin gave a wiped member a void block with a sound one on top. The member looked only at its last block, so it delivered both and was not told, until a peer held another block at that height.
 
-### A damaged block
+**Fix.** `buried_blocks` reads through what a node holds above each final cutoff, once in a run. If the cutoff's own incarnation has built on a void block, that is a plain lie, and the block is given up.
 
-**Found by** a developer, while mending the failed read above. The search for the last sound block passes damage that no peer has supplied for a lease, or an honest backup with a damaged void block would be stuck.
-So a damaged *sound* block under a hostile origin's void one is called void too, and given up. Its incarnation cannot be read, so the two look alike. The test is `KnownIssueOfADamagedBlock.…`.
+If a later incarnation has, it must not be erased. An honest origin that has gone back to its backup writes just such a history, and withdraws the cutoff. A liar can show the wiped member the certificate alone, while the origin is away.
+The member sees the same in both runs, and in the second it may hold the last copy of all that was saved since. So it asks every peer for the withdrawal, and after a lease without one it raises an alarm and its readers get `DISPUTED`.
+That ends with a withdrawal, with another block in that place, or when the node has all of the closed stream. **Tests.** `BuriedBlock.…`.
+
+**Cost.** After each start a node reads again what it retains of the streams that have had a recovery, at 256 kB in a heartbeat for all of them together. The block right after a cutoff comes first.
+One that a hostile origin has put between sound ones is found only when the search gets there, and not while damage lies before it.
+
+## A damaged block
+
+**Found by** a developer, while mending the failed read above. The search for the last sound block passed damage that no peer had supplied for a lease, or an honest backup with a damaged void block would have been stuck.
+So a damaged *sound* block under a hostile origin's void one was called void too, and given up.
+
+**Fix.** A damaged block goes only with a void one that lies below it. Otherwise the cut is made above it, with the hash that the void block names. The copy then ends in damage, as if nothing had followed, and that is given up
+on the origin's word or for another block in its place. **Tests.** `UnreadUnderAVoidBlock.…`, `DamagedLostBlock.…`.
+
+**Cost.** If a backup's first lost block is damaged, the origin is gone and no peer has another there, that node's readers stay at `DAMAGED`. They already did if it was the only one.
 
 ## What cannot be mended
 

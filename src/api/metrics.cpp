@@ -108,7 +108,7 @@ void add_stream(Metrics& metrics, const v1::MemberStatus& member, const std::str
     metrics.add("member_" + name, help, value, {{"member", label}});
   };
   add("forked", "Whether it has signed two histories.", member.forked());
-  add("disputed", "Whether only a retired key stands behind this copy of its stream, and another differs.",
+  add("disputed", "Whether members may have read different batches of its stream, with no fork proven.",
       member.disputed());
   add("invalid", "Whether its stream stops at a block that breaks the rules.", member.invalid());
   add("incomplete", "Whether its stream is closed at an end that nobody supplies.", member.incomplete());

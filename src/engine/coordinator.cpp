@@ -125,6 +125,7 @@ void Coordinator::tick(Instant now) {
   parts_.hearings.tick(now);
   lift_void_halts(now);
   parts_.void_blocks.tick(service_.has_begun() ? std::optional{parts_.startup.incarnation()} : std::nullopt);
+  parts_.buried_blocks.tick(now);
   parts_.handover.tick();
   parts_.retrieval.tick(now);
   disputes_.tick(now);

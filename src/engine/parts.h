@@ -2,6 +2,7 @@
 // callback.
 #pragma once
 
+#include "custody/checking/buried_blocks.h"
 #include "custody/checking/census.h"
 #include "custody/checking/dead_ends.h"
 #include "custody/checking/hearings.h"
@@ -114,10 +115,11 @@ struct Parts {
                                       floor_fetcher,
                                       feed,
                                       events.on_contradiction};
-  custody::DeadEnds dead_ends{context, outbox, replicator};
+  custody::DeadEnds dead_ends{context, outbox, replicator, feed};
   custody::Census census{context, outbox, last_notes};
   custody::CutoffBook cutoffs{context, outbox, random, keeper, downloads, replicator, floors};
-  custody::VoidBlocks void_blocks{context, outbox, keeper, cutoffs, replicator, feed};
+  custody::VoidBlocks void_blocks{context, outbox, keeper, cutoffs, lineages, replicator, feed};
+  custody::BuriedBlocks buried_blocks{context, outbox, keeper, cutoffs, void_blocks, replicator, feed};
   custody::Hearings hearings{context, outbox, keeper, cutoffs, void_blocks, events.on_fork};
   custody::Recollection recollection{context, keeper.latest().own};
   custody::Startup startup{context,

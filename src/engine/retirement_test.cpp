@@ -1,5 +1,4 @@
 // m4 gets a new key, and the governors retire its first.
-#include "base/known_issue.h"
 #include "custody/talking/rosters.h"
 #include "engine/test_hostile_origin.h"
 
@@ -353,22 +352,65 @@ TEST_F(EarlyRetirement, IsToldByTheOriginThatCannotRecover) {
 }
 
 // To the others, m0 is just like a member that has stolen the key.
-TEST_F(EarlyRetirement, OnOneMembersWordIsOnlyAnAlarm) {
+TEST_F(EarlyRetirement, OnOneMembersWordIsToldButStopsNothing) {
   lose_origin({0});
   ASSERT_TRUE(run_until_logged(1, "`tallyrun roster retire-keys m4`, at the node of m0"));
   network.run(60s);
-  EXPECT_THAT(network.read_all(1).faults, testing::IsEmpty());
-  EXPECT_TRUE(are_readers_told(0));
+  for (const std::size_t member : kHonest) {
+    EXPECT_TRUE(are_readers_told(member)) << member;
+    EXPECT_FALSE(stream_at(member).invalid || stream_at(member).forked) << member;
+  }
 
   retire_at(stream_at(0).tip);
   EXPECT_TRUE(network.run_until_read(kHonest, 4, {"a", "b"}));
+  EXPECT_THAT(network.read_all(1).faults, testing::IsEmpty());
 }
 
-using KnownIssueOfALoneHolder = EarlyRetirement;
+// m0 has stolen the retired key, and offers a next block while m4 is away.
+class StolenKey : public Retirement {
+ protected:
+  void SetUp() override {
+    network.start_all();
+    retire_at({});
+  }
+  void forge_while_the_origin_is_away() {
+    network.kill(4);
+    const ledger::Tip end = stream_at(1).tip;
+    const ledger::HashedBlock forged =
+        seal_block({network.roster->network, kLiar, 1ULL << 62}, end, {}, test_key(4));
+    multicast::Multicast& thief = network.turn_liar(0);
+    network.node(0).on_liar_polled = [&thief, seal = forged.seal()](const multicast::Actions& actions) {
+      for (const auto& [peer, text] : actions.messages) {
+        const custody::Message message = custody::parse_message(text).value();
+        const auto* query = std::get_if<custody::ChainQuery>(&message);
+        if (query && query->origin == kLiar && query->landmark.height == seal.height)
+          thief.send_message(peer,
+                             encode(custody::Message{custody::ChainReply{.query = *query, .instead = seal}}));
+      }
+    };
+    for (int round = 0; round < 60; ++round, network.run(1s)) {
+      Bytes datagram;
+      Writer writer{datagram};
+      write_frame(writer, multicast::Chunk{multicast::Leg::kFanOut, kLiar, end.offset, forged.bytes.view()});
+      network[1].on_datagram({kLiar, datagram, network.now}, network.now);
+    }
+  }
+};
 
-TEST_F(KnownIssueOfALoneHolder, TheOthersReadersAreToldThatTheStreamWaits) {
-  lose_origin({0});
-  EXPECTED_TO_FAIL(EXPECT_TRUE(network.run_until([&] { return !network.read_all(1).faults.empty(); })));
+TEST_F(StolenKey, DisputesAStreamOnlyUntilItsOriginIsBack) {
+  forge_while_the_origin_is_away();
+  ASSERT_TRUE(are_readers_told(1));
+  network.start(4);
+  EXPECT_TRUE(network.run_until([&] { return !stream_at(1).disputed; }));
+  network.save(4, 1, "a");
+  EXPECT_TRUE(network.run_until_read({1, 2, 3}, 4, {"a"}));
+}
+
+TEST_F(StolenKey, DisputesNoStreamThatHasGoneOnUnderThePresentKey) {
+  network.save(4, 1, "a");
+  ASSERT_TRUE(network.run_until_read(kHonest, 4, {"a"}));
+  forge_while_the_origin_is_away();
+  EXPECT_THAT(network.read_all(1).faults, testing::IsEmpty());
 }
 
 TEST(RetirementBetweenTwo, AtABlockThatIsLostLetsTheOriginRecoverTheRest) {

@@ -66,7 +66,9 @@ bool RollCall::holds_more(const Word& word, MemberId origin) const {
 
 bool RollCall::may_find_more(MemberId origin, const Count& count) const {
   // What the others hold may be another history.
-  if (parts_.keeper.has_forked(origin) || parts_.feed.stream(origin).disputed) return false;
+  if (parts_.keeper.has_forked(origin) ||
+      parts_.feed.stream(origin).disputes.contains(custody::Feed::Ground::kRetiredKey))
+    return false;
   const bool trusts_few = count.idle < patience() && !count.is_waived;
   if (trusts_few && is_announced(origin)) return true;
   std::size_t voters = 0;

@@ -1,7 +1,6 @@
 // A block that a recovery has gone on without, by the word of every member, is void wherever it turns up.
 #include <gmock/gmock.h>
 
-#include "base/known_issue.h"
 #include "engine/test_network.h"
 #include "ledger/roster_chain.h"
 #include "multicast/wire/train_builder.h"
@@ -28,6 +27,23 @@ bool carries(ByteView datagram) {
 void expect_no_fork(TestNetwork& network, const Members& members) {
   for (const std::size_t index : members)
     EXPECT_THAT(network.node(index).log, Not(HasSubstr("two histories"))) << index;
+}
+
+bool is_told_of_dispute(TestNetwork& network, std::size_t member) {
+  const std::vector<custody::StreamFault> faults = network.read_all(member).faults;
+  return network.status(member).streams[0].disputed && faults.size() == 1 &&
+         faults[0].kind == custody::StreamFault::Kind::kDisputed;
+}
+
+// Or back again.
+void flip_bit_before(store::MemoryFileSystem& disk, std::string_view text) {
+  for (const auto& [path, size] : disk.files()) {
+    if (!path.ends_with(".segment")) continue;
+    Bytes bytes(size);
+    ASSERT_TRUE(disk.open(path, store::Access::kRead).value()->read(0, bytes).ok());
+    const std::size_t at = as_text(bytes).find(text);
+    if (at != std::string_view::npos) disk.flip_bit(path, 8 * (at - 1));
+  }
 }
 
 // Gives the roster to m1, which passes it on.
@@ -97,6 +113,23 @@ TEST_F(LostBlock, IsVoidThoughItsOriginIsGone) {
   restore(1);
   EXPECT_TRUE(network.run_until_read({1}, 0, {"b"}));
   expect_no_fork(network, {1, 2});
+}
+
+// Only a peer can show that it does not lead to the end.
+TEST_F(LostBlock, IsVoidThoughItsStreamIsClosedFurtherOn) {
+  replace_it();
+  network.save(0, 3, "c");
+  ASSERT_TRUE(network.run_until_read({1, 2}, 0, {"b", "c"}));
+  network.kill(0);
+  enact(network, [&](ledger::Roster& roster) {
+    roster.former_members = {roster.members.front()};
+    roster.members.erase(roster.members.begin());
+    roster.former_members[0].end = {network.status(2).streams[0].tip};
+  });
+  restore(1);
+  ASSERT_TRUE(network.run_until([&] { return network.status(1).streams[0].tip.height == 2; }));
+  EXPECT_TRUE(network.run_until_read_to_end({1}, 0, {"b", "c"}));
+  EXPECT_FALSE(network.status(1).streams[0].disputed);
 }
 
 TEST_F(LostBlock, IsVoidThoughAllHaveStartedAgain) {
@@ -365,6 +398,29 @@ TEST(KeptSeal, OfALostBlockHaltsNothing) {
   EXPECT_TRUE(network.run_until_read({0, 1, 2}, 0, {"a", "b"}));
 }
 
+// The backup has two lost blocks, and the first is damaged, so that nothing shows it to be void.
+TEST(DamagedLostBlock, IsGivenUpOnItsOriginsWord) {
+  TestNetwork network{3};
+  network.start_all();
+  network.run(2s);
+  network.isolate({2});
+  network.save(0, 1, "damaged");
+  network.save(0, 2, "lost");
+  network.run(2s);
+  const Image backup = network.node(1).disk.snapshot();
+  for (const std::size_t index : {0, 1}) network.wipe(index);
+  network.heal();
+  for (const std::size_t index : {0, 1}) network.start(index);
+  ASSERT_TRUE(network.run_until_serving(0));
+  network.rewind(1, *backup);
+  flip_bit_before(network.node(1).disk, "damaged");
+  network.start(1);
+  EXPECT_TRUE(network.run_until([&] { return network.status(1).streams[0].tip.height == 0; }));
+  network.save(0, 3, "a");
+  EXPECT_TRUE(network.run_until_read({1, 2}, 0, {"a"}));
+  expect_no_fork(network, {0, 1, 2});
+}
+
 // m0 is hostile. It would have m1 read an empty block and the others a second one, and then call the first
 // void.
 class FalseCutoff : public testing::Test {
@@ -515,16 +571,8 @@ class UnreadUnderAVoidBlock : public FalseCutoff {
     }
     ASSERT_EQ(network.status(1).streams[0].tip, tips.back());
   }
-  // Or back again.
   void flip_bit_in_block(std::uint64_t height) {
-    store::MemoryFileSystem& disk = network.node(1).disk;
-    for (const auto& [path, size] : disk.files()) {
-      if (!path.ends_with(".segment")) continue;
-      Bytes bytes(size);
-      ASSERT_TRUE(disk.open(path, store::Access::kRead).value()->read(0, bytes).ok());
-      const std::size_t at = as_text(bytes).find(as_text(tips[height].hash));
-      if (at != std::string_view::npos) disk.flip_bit(path, 8 * (at - 1));
-    }
+    flip_bit_before(network.node(1).disk, as_text(tips[height].hash));
   }
   void learn_of_the_cutoff_without_block(std::uint64_t height) {
     network.kill(1);
@@ -553,33 +601,79 @@ TEST_F(UnreadUnderAVoidBlock, IsNotTakenForVoidWhileItMayBeMended) {
   EXPECT_EQ(network.status(1).streams[0].tip, tips[3]);
 }
 
-TEST_F(UnreadUnderAVoidBlock, IsGivenUpIfNobodySuppliesIt) {
-  give_history({kOld, kOld, kOld});
-  learn_of_the_cutoff_without_block(1);
-  EXPECT_TRUE(network.run_until([&] { return network.status(1).streams[0].tip.height == 0; }));
-}
-
-using KnownIssueOfABuriedBlock = UnreadUnderAVoidBlock;
-
-TEST_F(KnownIssueOfABuriedBlock, IsGivenUpThoughNoPeerHoldsAnotherInItsPlace) {
-  give_history({kOld, kNew});
-  countersign_for_all();
-  show_certificate();
-  const auto is_given_up = [&] { return network.status(1).streams[0].tip.height == 0; };
-  EXPECTED_TO_FAIL(EXPECT_TRUE(network.run_until(is_given_up)));
-
-  // Until one does.
-  give(2, kNew);
-  EXPECT_TRUE(network.run_until(is_given_up));
-}
-
-using KnownIssueOfADamagedBlock = UnreadUnderAVoidBlock;
-
-TEST_F(KnownIssueOfADamagedBlock, IsNotTakenForVoidThoughNobodySuppliesIt) {
+TEST_F(UnreadUnderAVoidBlock, IsNotTakenForVoidThoughNobodySuppliesIt) {
   give_history({kNew, kNew, kNew, kOld});
   learn_of_the_cutoff_without_block(3);
   ASSERT_TRUE(network.run_until([&] { return network.status(1).streams[0].tip.height < 4; }));
-  EXPECTED_TO_FAIL(EXPECT_EQ(network.status(1).streams[0].tip.height, 3));
+  network.run(30s);
+  EXPECT_EQ(network.status(1).streams[0].tip.hash, tips[3].hash);
+}
+
+TEST_F(UnreadUnderAVoidBlock, IsGivenUpWithAVoidBlockBelowIt) {
+  give_history({kOld, kOld, kOld});
+  learn_of_the_cutoff_without_block(2);
+  EXPECT_TRUE(network.run_until([&] { return network.status(1).streams[0].tip.height == 0; }));
+}
+
+// Until then it may be sound.
+TEST_F(UnreadUnderAVoidBlock, IsGivenUpOnceAPeerHasAnotherInItsPlace) {
+  give_history({kOld, kOld, kOld});
+  learn_of_the_cutoff_without_block(1);
+  ASSERT_TRUE(network.run_until([&] { return network.status(1).streams[0].tip.height == 1; }));
+  give(2, kNew);
+  EXPECT_TRUE(network.run_until([&] { return network.status(1).streams[0].tip.height == 0; }));
+}
+
+// No peer holds another block in its place.
+class BuriedBlock : public UnreadUnderAVoidBlock {
+ protected:
+  static constexpr ledger::Incarnation kLater = 2 * kNew;
+
+  void bury(const std::vector<ledger::Incarnation>& incarnations) {
+    give_history(incarnations);
+    countersign_for_all();
+    show_certificate();
+  }
+  ledger::Tip held() { return network.status(1).streams[0].tip; }
+};
+
+TEST_F(BuriedBlock, IsGivenUpIfTheVeryRecoveryHasBuiltOnIt) {
+  bury({kOld, kNew});
+  EXPECT_TRUE(network.run_until([&] { return held().height == 0; }));
+}
+
+TEST_F(BuriedBlock, IsFoundBetweenSoundOnes) {
+  bury({kNew, kNew, kOld, kNew});
+  EXPECT_TRUE(network.run_until([&] { return held() == tips[2]; }));
+}
+
+// An honest origin writes that history when it goes back to its backup.
+TEST_F(BuriedBlock, UnderALaterStartIsKeptButDisputedUntilTheCutoffIsWithdrawn) {
+  bury({kOld, kLater});
+  ASSERT_TRUE(network.run_until([&] { return is_told_of_dispute(network, 1); }));
+  network.kill(1);
+  network.start(1);
+  ASSERT_TRUE(network.run_until([&] { return is_told_of_dispute(network, 1); }));
+  withdraw({1});
+  EXPECT_FALSE(network.status(1).streams[0].disputed);
+  EXPECT_EQ(held(), tips[2]);
+}
+
+TEST_F(BuriedBlock, IsNotDisputedIfAnyPeerHasTheWithdrawal) {
+  give_history({kOld, kLater});
+  withdraw({3});
+  countersign_for_all();
+  say({1}, CutoffNews{.cutoffs = {.is_final = {{certificate.cutoff, true}}}});
+  EXPECT_FALSE(network.run_until([&] { return network.status(1).streams[0].disputed; }));
+  EXPECT_EQ(held(), tips[2]);
+}
+
+TEST_F(BuriedBlock, UnderALaterStartIsGivenUpOnceAPeerHasAnotherInItsPlace) {
+  bury({kOld, kLater});
+  ASSERT_TRUE(network.run_until([&] { return is_told_of_dispute(network, 1); }));
+  give(2, kNew);
+  EXPECT_TRUE(
+      network.run_until([&] { return held().height == 0 && !network.status(1).streams[0].disputed; }));
 }
 
 // As above, but m0 builds a sound block on the void one, and gives the others a shorter history.
@@ -851,7 +945,36 @@ TEST_F(LateCertificate, TakesNothingFromACopyThatIsOnItsWayToTheNamedEnd) {
   close_at(tips[1]);
   ASSERT_EQ(held(), tips[0]);
   let_an_accomplice_show_it();
-  EXPECTED_TO_FAIL(EXPECT_EQ(held(), tips[0]));
+  EXPECT_EQ(held(), tips[0]);
+  EXPECT_TRUE(is_told_of_dispute(network, 1));
+
+  handed_max = 2;
+  EXPECT_TRUE(network.run_until([&] { return held() == tips[1] && !network.status(1).streams[0].disputed; }));
+  EXPECT_THAT(network.node(1).log, Not(HasSubstr("gives them up")));
+}
+
+// m1 has been handed two blocks. The governors then name a history that shares only the first.
+TEST_F(LateCertificate, TakesOnlyWhatDoesNotLeadToTheNamedEnd) {
+  close_at(tips[1]);
+  ASSERT_EQ(held(), tips[1]);
+  blocks.pop_back();
+  ledger::Tip end = tips[0];
+  for (handed_max = 1; blocks.size() < 3; end = blocks.back().tip_after(end)) {
+    blocks.push_back(ledger::seal_block({network.roster->network, kOrigin, kOld + 1}, end, {}, test_key(0),
+                                        {.numbers = ledger::SavedNumbers{}.digest()}));
+  }
+  for (const std::size_t index : {2, 3}) network.wipe(index);
+  close_at(end);
+  let_an_accomplice_show_it();
+  ASSERT_EQ(held(), tips[1]);
+
+  handed_max = 3;
+  ledger::Tip shortest = held();
+  EXPECT_TRUE(network.run_until([&] {
+    if (held().height < shortest.height) shortest = held();
+    return held() == end;
+  }));
+  EXPECT_EQ(shortest, tips[0]);
 }
 
 }  // namespace

@@ -4,7 +4,10 @@ namespace tallyrun::custody {
 
 void DeadEnds::tick(Instant now) {
   std::erase_if(stalls_, [&](const auto& entry) {
-    return !is_stalled(entry.first) || entry.second.height != next_height(entry.first);
+    const auto& [origin, stall] = entry;
+    const bool is_over = !is_stalled(origin) || stall.height != next_height(origin);
+    feed_.set_dispute(origin, Feed::Ground::kLoneHolder, is_over ? std::nullopt : complaint(origin, stall));
+    return is_over;
   });
   for (const MemberId origin : context_.origins) follow(origin, now);
   follow(context_.self, now);
@@ -16,6 +19,7 @@ void DeadEnds::follow(MemberId origin, Instant now) {
   Stall& stall = stalls_.try_emplace(origin, Stall{next_height(origin), now}).first->second;
   if (now - stall.since < context_.periods.lease()) return;
   stall.since = now;
+  stall.is_outnumbered = !stall.holders.empty();
   stall.is_origin_mute = std::exchange(stall.is_asked, true) || origin == context_.self;
   const ChainQuery query{origin, Landmark{stall.height}};
   if (origin != context_.self) outbox_.send(origin, query);
@@ -25,12 +29,29 @@ void DeadEnds::follow(MemberId origin, Instant now) {
   }
 }
 
+std::optional<std::string> DeadEnds::complaint(MemberId origin, const Stall& stall) const {
+  if (!stall.is_origin_mute || !stall.is_outnumbered) return std::nullopt;
+  const auto holder = std::ranges::find_if(stall.holders, [&](MemberId it) { return context_.is_peer(it); });
+  const auto is_retired_there = [&](const ledger::RetiredKey& it) {
+    return it.last.height + 1 == stall.height;
+  };
+  if (holder == stall.holders.end() ||
+      std::ranges::none_of(context_.roster->find_present_or_former(origin)->retired_keys, is_retired_there))
+    return std::nullopt;
+  return fmt::format(
+      "{0} shows a next block of {1} under a retired key, and {1} does not answer; if it is genuine, the "
+      "stream waits here for `tallyrun roster retire-keys {1}` at the node of {0}",
+      context_.name_of(*holder), context_.name_of(origin));
+}
+
 bool DeadEnds::is_believed(MemberId origin, MemberId holder) {
   if (holder == origin) return true;
   const auto stall = stalls_.find(origin);
-  if (stall == stalls_.end() || !context_.is_voter(holder)) return false;
-  stall->second.holders.insert(holder);
-  return stall->second.holders.size() >= context_.roster->weak_quorum();
+  if (stall == stalls_.end()) return false;
+  std::set<MemberId>& holders = stall->second.holders;
+  holders.insert(holder);
+  const auto voters = std::ranges::count_if(holders, [&](MemberId it) { return context_.is_voter(it); });
+  return std::cmp_greater_equal(voters, context_.roster->weak_quorum());
 }
 
 void DeadEnds::on_chain_reply(MemberId peer, const ChainReply& reply) {

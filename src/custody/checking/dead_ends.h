@@ -2,7 +2,8 @@
 // or only a void roster listed it. From a relay such a block looks like garbage, and is fetched again for
 // ever. So the origin is asked, whose word suffices, since it could as well stall its stream.
 // If it does not answer, as when it is gone or is this node, a weak quorum must show a block that a retired
-// key has signed. Fewer may have stolen that key, and raise only an alarm: see dissent.h.
+// key has signed. Fewer may have stolen that key, so on their word the copy is only disputed, which stops
+// nothing, and only while it ends just where the key was retired.
 #pragma once
 
 #include <map>
@@ -14,8 +15,8 @@ namespace tallyrun::custody {
 
 class DeadEnds {
  public:
-  DeadEnds(const Context& context, Outbox& outbox, Replicator& replicator)
-      : context_{context}, outbox_{outbox}, replicator_{replicator} {}
+  DeadEnds(const Context& context, Outbox& outbox, Replicator& replicator, Feed& feed)
+      : context_{context}, outbox_{outbox}, replicator_{replicator}, feed_{feed} {}
 
   void on_chain_reply(MemberId peer, const ChainReply& reply);
   void tick(Instant now);
@@ -26,7 +27,8 @@ class DeadEnds {
     Instant since;
     bool is_asked = false;
     bool is_origin_mute = false;  // it has left the last question unanswered
-    std::set<MemberId> holders;   // the voters that have shown such a block
+    std::set<MemberId> holders;   // the peers that have shown such a block
+    bool is_outnumbered = false;  // the voters have had a lease to join them
   };
 
   bool is_stalled(MemberId origin) const {
@@ -35,12 +37,14 @@ class DeadEnds {
   std::uint64_t next_height(MemberId origin) const { return replicator_.taken(origin).height + 1; }
 
   void follow(MemberId origin, Instant now);
+  std::optional<std::string> complaint(MemberId origin, const Stall& stall) const;
   bool is_believed(MemberId origin, MemberId holder);
   void examine(MemberId holder, const ledger::Seal& seal);
 
   const Context& context_;
   Outbox& outbox_;
   Replicator& replicator_;
+  Feed& feed_;
   std::map<MemberId, Stall> stalls_;
 };
 

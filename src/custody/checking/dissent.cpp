@@ -103,8 +103,7 @@ std::optional<std::string> Dissent::complaint(MemberId origin, Instant now) {
 void Dissent::tick(Instant now) {
   for (auto& [origin, dispute] : cases_) {
     if (dispute.doubt) ask_who_is_ahead(origin, *dispute.doubt, now);
-    std::optional<std::string> text = complaint(origin, now);
-    if (text != feed_.stream(origin).disputed) feed_.set(origin, &Feed::Stream::disputed, std::move(text));
+    feed_.set_dispute(origin, Feed::Ground::kRetiredKey, complaint(origin, now));
   }
 }
 

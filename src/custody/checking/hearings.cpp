@@ -80,7 +80,7 @@ bool Hearings::decide(const Hearing& hearing, Instant now) {
 void Hearings::dismiss(const Fork& fork) {
   const MemberId origin = fork.one.origin;
   const ledger::Seal& lost = book_.is_void(fork.one) ? fork.one : fork.other;
-  void_blocks_.look_for(lost);
+  void_blocks_.look_for(origin, lost.height);
   if (!logged_.insert(origin).second) return;
   outbox_.warn("void",
                fmt::format("block {} of incarnation {} of {} has turned up, which a recovery has gone on "

@@ -1,64 +1,10 @@
 #include "custody/checking/void_blocks.h"
 
 #include "base/try.h"
+#include "custody/checking/void_tail.h"
 
 namespace tallyrun::custody {
 namespace {
-
-// Whether a read has shown all that the stream lacks to be gone or false.
-bool has_only_proven_damage(const store::Archive& archive, MemberId origin) {
-  const std::vector<store::Damage> proven = archive.proven_damage();
-  return std::ranges::all_of(archive.unreadable(), [&](const store::Damage& it) {
-    return it.origin != origin || std::ranges::count(proven, it) > 0;
-  });
-}
-
-// Along an honest history incarnations never fall, so all blocks between a cutoff and a void one are void. A
-// hostile origin may have put sound ones there. This is the last of them below `high`, or else `low`. A block
-// that cannot be read may be one, unless it is damaged and no peer has it, as none has a void one.
-absl::StatusOr<std::uint64_t> last_sound(store::Archive& archive, MemberId origin, const Cutoffs& cutoffs,
-                                         std::uint64_t low, std::uint64_t high, bool is_unmended) {
-  while (--high > low) {
-    const absl::StatusOr<store::StoredBlock> block = archive.read_block(origin, high);
-    if (absl::IsDataLoss(block.status()) && is_unmended && has_only_proven_damage(archive, origin)) continue;
-    TALLYRUN_TRY(block);
-    if (!cutoffs.void_after(block->header.incarnation, high)) return high;
-  }
-  return low;
-}
-
-// If the block at that height is void: the point from which the stream must be fetched again.
-absl::StatusOr<std::optional<ledger::Tip>> find_cut(store::Archive& archive, MemberId origin,
-                                                    const Cutoffs& cutoffs, std::uint64_t height,
-                                                    bool is_unmended) {
-  const store::Extent extent = archive.extent(origin);
-  height = std::min(height, extent.end.height);
-  if (height <= extent.begin.height) return std::nullopt;
-  const absl::StatusOr<store::StoredBlock> block = archive.read_block(origin, height);
-  TALLYRUN_TRY(block);
-  const std::optional<std::uint64_t> cutoff = cutoffs.void_after(block->header.incarnation, height);
-  if (!cutoff) return std::nullopt;
-  const absl::StatusOr<std::uint64_t> last =
-      last_sound(archive, origin, cutoffs, std::max(*cutoff, extent.begin.height), height, is_unmended);
-  TALLYRUN_TRY(last);
-  if (*last == extent.begin.height) return extent.begin;
-  const absl::StatusOr<store::StoredBlock> kept = archive.read_block(origin, *last);
-  TALLYRUN_TRY(kept);
-  const absl::StatusOr<ledger::Tip> tip = archive.tip_at(origin, kept->range().end);
-  TALLYRUN_TRY(tip);
-  return *tip;
-}
-
-// No promise kept this node from taking what the governors have named, so no certificate takes that back.
-absl::StatusOr<std::optional<ledger::Tip>> spare_named(store::Archive& archive, MemberId origin,
-                                                       const ledger::Tip& cut, const ledger::Tip& named) {
-  const ledger::Tip end = archive.extent(origin).end;
-  if (named == end) return std::nullopt;
-  if (named.offset <= cut.offset || named.offset >= end.offset) return cut;
-  const absl::StatusOr<ledger::Tip> held = archive.tip_at(origin, named.offset);
-  if (absl::IsUnavailable(held.status())) return held.status();
-  return held.ok() && *held == named ? named : cut;
-}
 
 // The incarnation of the last cutoff that excludes a block which the run has adopted, or will write.
 absl::StatusOr<ledger::Incarnation> find_overridden(store::Archive& archive, MemberId self,
@@ -80,9 +26,9 @@ absl::StatusOr<ledger::Incarnation> find_overridden(store::Archive& archive, Mem
 
 }  // namespace
 
-void VoidBlocks::look_for(const ledger::Seal& seal) {
-  if (seal.origin != context_.self && seal.height <= replicator_.taken(seal.origin).height)
-    streams_[seal.origin].suspect = seal.height;
+void VoidBlocks::look_for(MemberId origin, std::uint64_t height) {
+  if (origin != context_.self && height <= replicator_.taken(origin).height)
+    streams_[origin].suspect = height;
 }
 
 void VoidBlocks::tick(std::optional<ledger::Incarnation> run) {
@@ -105,22 +51,41 @@ void VoidBlocks::examine_replica(MemberId origin) {
   Stream& stream = streams_[origin];
   if (!replicator_.idle(origin) && context_.archive.extent(origin).end.height < *stream.suspect) return;
   stream.is_reading = true;
+  VoidTail::Question question{origin, *stream.suspect, stream.seen,
+                              lineages_.ancestors(context_.last_tip_of(origin)),
+                              feed_.stream(origin).unmended};
   context_.run(
       context_.reads_of(origin),
-      [&archive = context_.archive, origin, cutoffs = stream.seen, height = *stream.suspect,
-       named = context_.last_tip_of(origin), is_unmended = feed_.stream(origin).unmended] {
-        const auto cut = find_cut(archive, origin, cutoffs, height, is_unmended);
-        return cut.ok() && *cut ? spare_named(archive, origin, **cut, named) : cut;
+      [&archive = context_.archive, question = std::move(question)] {
+        return find_void_tail(archive, question);
       },
-      [this, origin, &stream, roster = context_.roster, taken = replicator_.taken(origin)](const auto& cut,
-                                                                                           Instant now) {
+      [this, origin, &stream, roster = context_.roster, taken = replicator_.taken(origin),
+       height = *stream.suspect](const absl::StatusOr<VoidTail>& tail, Instant now) {
         stream.is_reading = false;
-        if (!cut.ok() || roster != context_.roster) return;
-        if (!*cut) return stream.suspect.reset();
+        if (!tail.ok() || roster != context_.roster || stream.suspect != height) return;
         const bool is_unchanged =
             replicator_.idle(origin) && replicator_.taken(origin) == taken && book_.of(origin) == stream.seen;
-        if (is_unchanged) give_up(origin, **cut, now);
+        if (!tail->cut && !tail->unproven) stream.suspect.reset();
+        // That a lower block stands says nothing of those above.
+        if (!stream.suspect && stream.is_unproven && height < taken.height) {
+          stream.suspect = taken.height;
+          return;
+        }
+        await_proof(origin, tail->unproven, now);
+        if (tail->cut && is_unchanged) give_up(origin, *tail->cut, now);
       });
+}
+
+void VoidBlocks::await_proof(MemberId origin, const std::optional<ledger::Tip>& after, Instant now) {
+  streams_[origin].is_unproven = after.has_value();
+  lineages_.doubt(origin, after ? std::optional{after->height} : std::nullopt);
+  if (!after) return void(feed_.set_dispute(origin, Feed::Ground::kUnprovenEnd, std::nullopt));
+  lineages_.trace(origin, *after, context_.last_tip_of(origin), now);
+  const std::string text = fmt::format(
+      "a recovery of {} has gone on without the batches that this node holds from {} on; they stand only if "
+      "they lead to the end that the roster names, and nobody has supplied that yet",
+      context_.name_of(origin), after->next_sequence);
+  if (feed_.set_dispute(origin, Feed::Ground::kUnprovenEnd, text)) outbox_.warn("void", origin, text);
 }
 
 void VoidBlocks::give_up(MemberId origin, const ledger::Tip& after, Instant now) {

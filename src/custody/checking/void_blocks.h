@@ -11,16 +11,17 @@ namespace tallyrun::custody {
 class VoidBlocks {
  public:
   VoidBlocks(const Context& context, Outbox& outbox, const Keeper& keeper, CutoffBook& book,
-             Replicator& replicator, Feed& feed)
+             Lineages& lineages, Replicator& replicator, Feed& feed)
       : context_{context},
         outbox_{outbox},
         keeper_{keeper},
         book_{book},
+        lineages_{lineages},
         replicator_{replicator},
         feed_{feed} {}
 
-  // This node may hold that block, which is void.
-  void look_for(const ledger::Seal& seal);
+  // This node may hold a void block there.
+  void look_for(MemberId origin, std::uint64_t height);
   // `run` is the node's incarnation, if it has settled.
   void tick(std::optional<ledger::Incarnation> run);
 
@@ -29,9 +30,11 @@ class VoidBlocks {
     Cutoffs seen;
     std::optional<std::uint64_t> suspect;  // the height of the block to look at
     bool is_reading = false;
+    bool is_unproven = false;  // it holds void blocks that may lead to the end of a closed stream
   };
 
   void examine_replica(MemberId origin);
+  void await_proof(MemberId origin, const std::optional<ledger::Tip>& after, Instant now);
   void give_up(MemberId origin, const ledger::Tip& after, Instant now);
   void examine_log(ledger::Incarnation run);
 
@@ -39,6 +42,7 @@ class VoidBlocks {
   Outbox& outbox_;
   const Keeper& keeper_;
   CutoffBook& book_;
+  Lineages& lineages_;
   Replicator& replicator_;
   Feed& feed_;
   std::map<MemberId, Stream> streams_;

@@ -109,8 +109,11 @@ class Feed::Subscriber final : public Subscription {
       return fmt::format("member {} has signed two histories", index_of(origin));
     };
     if (forked) report({origin, Kind::kForked, fork_text()}, reading);
-    if (stream.disputed && !stream.forked) report({origin, Kind::kDisputed, *stream.disputed}, reading);
-    if (!stream.disputed) reported_.erase({origin, Kind::kDisputed});
+    if (stream.disputes.empty()) {
+      reported_.erase({origin, Kind::kDisputed});
+    } else if (!stream.forked) {
+      report({origin, Kind::kDisputed, stream.disputes.begin()->second}, reading);
+    }
 
     const absl::StatusOr<std::size_t> bytes_read =
         is_through ? 0 : reader.read(feed_.archive_, stream.offered(), bytes, reading.runs);
@@ -260,6 +263,18 @@ void Feed::take_back(MemberId origin, ledger::Sequence from) {
   stream.taken_back_from = from;
   ++stream.take_backs;
   tell_subscribers(origin);
+}
+
+bool Feed::set_dispute(MemberId origin, Ground ground, std::optional<std::string> text) {
+  const std::lock_guard lock{mutex_};
+  const bool is_news = streams_.of(origin).disputes.contains(ground) != text.has_value();
+  if (text) {
+    streams_[origin].disputes[ground] = *std::move(text);
+  } else if (is_news) {
+    streams_[origin].disputes.erase(ground);
+  }
+  if (is_news) tell_subscribers(origin);
+  return is_news;
 }
 
 // An origin that has lost its disk may go on with less than it once announced.

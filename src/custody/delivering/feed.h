@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <map>
 #include <mutex>
 #include <set>
 
@@ -13,6 +14,9 @@ namespace tallyrun::custody {
 // Tells subscribers how far each stream may be read. They do the reading themselves, from the archive.
 class Feed final : public Delivery {
  public:
+  // On which a copy is disputed. Each has one writer.
+  enum class Ground { kRetiredKey, kBuriedBlock, kUnprovenEnd, kLoneHolder };
+
   struct Stream {
     ledger::Sequence next = 0;  // the batches before it may be read
     // After a start, a node may lack batches that it once delivered: its disk may be an old copy, or may have
@@ -23,12 +27,12 @@ class Feed final : public Delivery {
     std::uint64_t take_backs = 0;
     ledger::Sequence taken_back_from = 0;
     bool forked = false;
-    bool unmended = false;                  // the last attempt to mend damage has failed
-    std::optional<std::string> invalid;     // what is wrong with the block after those that are offered
-    ledger::Sequence invalid_from = 0;      // what comes before that is on its way to the readers
-    std::optional<std::string> incomplete;  // why the roster's end has not been reached
-    std::optional<std::string> disputed;    // why other members may have another history
-    std::optional<ledger::Position> end;    // by the roster
+    bool unmended = false;                   // the last attempt to mend damage has failed
+    std::optional<std::string> invalid;      // what is wrong with the block after those that are offered
+    ledger::Sequence invalid_from = 0;       // what comes before that is on its way to the readers
+    std::optional<std::string> incomplete;   // why the roster's end has not been reached
+    std::map<Ground, std::string> disputes;  // why other members may have read something else
+    std::optional<ledger::Position> end;     // by the roster
 
     ledger::Sequence offered() const { return end ? std::min(next, end->next) : next; }
     bool is_held_up() const { return invalid || incomplete; }
@@ -53,6 +57,8 @@ class Feed final : public Delivery {
     streams_[origin].*field = std::move(value);
     tell_subscribers(origin);
   }
+  // True if that is news.
+  bool set_dispute(MemberId origin, Ground ground, std::optional<std::string> text);
   void set_recovered(bool recovered) { recovered_ = recovered; }
   // Until then nobody is told that a stream has ended: the node may have lost a roster that moves the end.
   void trust_ends();

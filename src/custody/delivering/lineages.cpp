@@ -51,6 +51,12 @@ const ledger::Digest* Lineages::ancestor(const ledger::Tip& named, std::uint64_t
   return found == lineage->second.ancestors.end() ? nullptr : &found->second.hash;
 }
 
+Lineages::Ancestors Lineages::ancestors(const ledger::Tip& named) const {
+  Ancestors known = lineages_.contains(named.hash) ? lineages_.at(named.hash).ancestors : Ancestors{};
+  known.emplace(named.height, named);
+  return known;
+}
+
 Lineages::Lineage& Lineages::lineage_of(MemberId origin, const ledger::Tip& named) {
   return lineages_.try_emplace(named.hash, Lineage{origin, {{named.height, named}}}).first->second;
 }
@@ -127,7 +133,9 @@ void Lineages::on_step(MemberId origin, std::span<const ledger::Tip> tips, Insta
 }
 
 void Lineages::tick() {
-  const auto height_held = [&](MemberId origin) { return context_.archive.extent(origin).end.height; };
+  const auto height_held = [&](MemberId origin) {
+    return doubted_above_.of(origin).value_or(context_.archive.extent(origin).end.height);
+  };
   for (auto& [hash, lineage] : lineages_) {
     lineage.ancestors.erase(lineage.ancestors.begin(),
                             lineage.ancestors.upper_bound(height_held(lineage.origin)));

@@ -8,12 +8,14 @@
 
 #include <map>
 
+#include "base/member_map.h"
 #include "custody/state/context.h"
 
 namespace tallyrun::custody {
 
 class Lineages {
  public:
+  using Ancestors = std::map<std::uint64_t, ledger::Tip>;  // by height
   using OnProgress = std::function<void(MemberId origin, Instant now)>;
 
   Lineages(const Context& context, OnProgress on_progress)
@@ -21,6 +23,8 @@ class Lineages {
 
   // The hash of the block of that height which leads to `named`, or is it. Null if that is not known yet.
   const ledger::Digest* ancestor(const ledger::Tip& named, std::uint64_t height) const;
+  // All that are known, with `named` itself.
+  Ancestors ancestors(const ledger::Tip& named) const;
   // Takes the tips after the blocks of an unbroken chain. True if more of them are now known to be ancestors.
   bool learn(MemberId origin, const ledger::Tip& named, std::span<const ledger::Tip> chain);
   // Likewise, but it keeps only the first, as a mark.
@@ -28,13 +32,15 @@ class Lineages {
   // From the nearest known ancestor back to there, unless a trace of that stream is under way.
   void trace(MemberId origin, const ledger::Tip& from, const ledger::Tip& named, Instant now);
   void on_refetched(const streams::Extract& extract);
-  // Forgets what the node's copies have passed.
+  // The node's copy may not lead to a named block, above that height. Nothing if it is not in doubt.
+  void doubt(MemberId origin, std::optional<std::uint64_t> height) { doubted_above_[origin] = height; }
+  // Forgets what the node's copies have passed, unless that is in doubt.
   void tick();
 
  private:
   struct Lineage {
     MemberId origin{};
-    std::map<std::uint64_t, ledger::Tip> ancestors;  // by height
+    Ancestors ancestors;
   };
   struct Trace {
     ledger::Tip named, from, reached;
@@ -52,6 +58,7 @@ class Lineages {
   const OnProgress on_progress_;
   std::map<ledger::Digest, Lineage> lineages_;  // by the hash of the named block
   std::map<MemberId, Trace> traces_;
+  MemberMap<std::optional<std::uint64_t>> doubted_above_;
 };
 
 }  // namespace tallyrun::custody

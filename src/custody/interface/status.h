@@ -45,7 +45,7 @@ struct StreamStatus {
   bool floor_unproven = false;  // a member has shown a higher floor, which too few voters have signed
   bool fenced = false;          // its origin has restarted, and not yet said where it goes on
   bool forked = false;
-  bool disputed = false;            // only a retired key stands behind this copy, and another differs
+  bool disputed = false;            // members may have read different batches, though no fork is proven
   bool handed_over = false;         // its origin is leaving, and this is all of it
   bool invalid = false;             // its next block breaks the rules
   bool incomplete = false;          // it is closed, and its end has not come

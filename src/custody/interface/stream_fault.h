@@ -18,7 +18,7 @@ struct StreamFault {
     kInvalid,  // the origin has signed a block that breaks the rules, so the node takes nothing from there on
     kIncomplete,  // the roster ends the stream further on, and nobody has supplied the blocks that lead there
     // This stops nothing.
-    kDisputed,  // only a retired key stands behind the node's copy, and another member's differs
+    kDisputed,  // members may have read different batches, though no fork is proven
   };
 
   MemberId origin{};

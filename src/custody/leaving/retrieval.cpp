@@ -252,9 +252,8 @@ void Retrieval::on_proven(MemberId origin, const ledger::Tip& goal, std::optiona
   std::erase_if(blocks, [&](const streams::Extract& block) { return block.offset < search.held.offset; });
   search.is_astray = blocks.empty() || blocks.front().offset != search.held.offset ||
                      !ledger::parse_block_header(blocks.front().bytes.view()).value().follows(search.held);
-  if (search.is_astray) return;
   lineages_.learn(origin, search.path.front(), stretch->tips);
-  replicator_.supply(std::move(blocks), now);
+  if (!search.is_astray) replicator_.supply(std::move(blocks), now);
 }
 
 }  // namespace tallyrun::custody

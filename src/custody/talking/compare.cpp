@@ -35,4 +35,14 @@ std::optional<ledger::Tip> before_damaged_end(store::Archive& archive, MemberId 
   return std::nullopt;
 }
 
+absl::StatusOr<ledger::Tip> tip_after_damage(store::Archive& archive, MemberId origin, Offset offset) {
+  const auto blocks = archive.read_blocks(origin, offset, 1);
+  if (!blocks.ok()) return blocks.status();
+  if (blocks->empty() || blocks->front().offset != offset)
+    return absl::NotFoundError("no block begins there");
+  const ledger::BlockHeader& next = blocks->front().header;
+  return ledger::Tip{offset, next.height - 1, next.first_sequence, next.previous,
+                     ledger::mark_of(next.previous)};
+}
+
 }  // namespace tallyrun::custody

@@ -27,5 +27,7 @@ std::optional<ledger::Seal> seal_at(store::Archive& archive, const ledger::Netwo
 
 // If the stream ends in damage: the point before it. It reads the disk.
 std::optional<ledger::Tip> before_damaged_end(store::Archive& archive, MemberId origin);
+// The next block says where a lost one ended. The mark is right only if that one had batches.
+absl::StatusOr<ledger::Tip> tip_after_damage(store::Archive& archive, MemberId origin, Offset offset);
 
 }  // namespace tallyrun::custody

@@ -23,17 +23,6 @@ Offset end_of_damage(const ledger::Checkpoint& floor, std::span<const store::Dam
   return end;
 }
 
-// The next block says where the lost one ended.
-absl::StatusOr<ledger::Tip> tip_after_damage(store::Archive& archive, MemberId origin, Offset offset) {
-  const auto blocks = archive.read_blocks(origin, offset, 1);
-  if (!blocks.ok()) return blocks.status();
-  if (blocks->empty() || blocks->front().offset != offset)
-    return absl::NotFoundError("no block begins there");
-  const ledger::BlockHeader& next = blocks->front().header;
-  return ledger::Tip{offset, next.height - 1, next.first_sequence, next.previous,
-                     ledger::mark_of(next.previous)};
-}
-
 // Where the copy is to begin: at the floor, or where its damage ends if that is before. NOT_FOUND if the
 // floor is of another history. After any other failure, a later tick asks again.
 absl::StatusOr<ledger::Tip> find_beginning(store::Archive& archive, MemberId origin, const ledger::Tip& floor,
