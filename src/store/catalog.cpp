@@ -168,7 +168,8 @@ Manifest Catalog::manifest() const {
 Manifest Catalog::make_manifest() const {
   Manifest manifest{.open_segment = active_ ? active_->number : next_segment_,
                     .synced_bytes = active_ ? active_->size : 0,
-                    .cuts = cuts_};
+                    .cuts = cuts_,
+                    .untouched = absent_};
   manifest.streams.reserve(streams_.size());
   for (const auto& [origin, stream] : streams_) manifest.streams.emplace_back(origin, stream.extent);
   for (const auto& [number, segment] : segments_) {
@@ -233,6 +234,16 @@ void Catalog::load(const Manifest& manifest) {
   cuts_ = manifest.cuts;
   next_segment_ = std::max(next_segment_, manifest.open_segment + 1);
   for (const auto& [origin, extent] : manifest.streams) streams_[origin].extent = extent;
+}
+
+// One of which nothing was synced has usually never been begun, so only the latest of those are kept.
+void Catalog::add_absent(std::uint64_t segment, std::uint64_t size) {
+  constexpr std::ptrdiff_t kEmptyMax = 64;
+  const std::lock_guard guard{mutex_};
+  absent_[segment] = size;
+  const auto is_empty = [](const auto& entry) { return entry.second == 0; };
+  if (std::ranges::count_if(absent_, is_empty) > kEmptyMax)
+    absent_.erase(std::ranges::find_if(absent_, is_empty));
 }
 
 void Catalog::add_segment(const std::shared_ptr<Segment>& segment) {

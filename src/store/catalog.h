@@ -68,6 +68,8 @@ class Catalog {
   // Opening.
 
   void load(const Manifest& manifest);
+  // Should that segment come back, what it has beyond this size is void.
+  void add_absent(std::uint64_t segment, std::uint64_t size);
   void add_segment(const std::shared_ptr<Segment>& segment);
   // A block that a scan has found. With `end`, it lies past the manifest, and its stream now ends there.
   void add_block(const Entry& entry, const std::shared_ptr<Segment>& segment, const ledger::Tip* end);
@@ -133,6 +135,7 @@ class Catalog {
   Segment* active_ = nullptr;
   std::uint64_t next_segment_ = 1;
   std::vector<Cut> cuts_;
+  std::map<std::uint64_t, std::uint64_t> absent_;  // unfinished segments, and their sizes
   std::uint64_t history_ = 0;
   std::uint64_t bytes_written_ = 0;
   bool changed_ = false;

@@ -178,6 +178,32 @@ TEST_F(Damaged, ASegmentThatWasAwayBringsBackNothingThatWasCutOff) {
   EXPECT_THAT(archive->damage(), ElementsAre(Damage{kPeer, peer.range(1, 1)}));
 }
 
+// The segment is away while another block takes the place of its last, which is then damaged.
+class AwayWithAnUnsyncedBlock : public Damaged {
+ protected:
+  void expect_it_not_to_stand_in(std::uint64_t synced_blocks) {
+    save(own, synced_blocks);
+    ASSERT_OK(archive->append(own.grow()));
+    const std::string path = segments("origin").front().path;
+    archive.reset();
+    ASSERT_OK(disk.rename(path, path + ".away"));
+    reopen();
+    own.rewind(synced_blocks);
+    save(own, 2);
+    archive.reset();
+    disk.flip_bit(segments("origin").front().path, 8 * 100);
+    ASSERT_OK(disk.rename(path + ".away", path));
+    reopen();
+    EXPECT_THAT(archive->damage(),
+                ElementsAre(Damage{kSelf, own.range(synced_blocks + 1, synced_blocks + 1)}));
+    mend_all();
+    expect_whole(own);
+  }
+};
+
+TEST_F(AwayWithAnUnsyncedBlock, BringsBackOnlyWhatWasSynced) { expect_it_not_to_stand_in(2); }
+TEST_F(AwayWithAnUnsyncedBlock, BringsBackNothingIfNothingWasSynced) { expect_it_not_to_stand_in(0); }
+
 TEST_F(Damaged, ATornTailIsCutAndIsNoDamage) {
   save(own, 3);
   const std::uint64_t synced = segments("origin").back().size;

@@ -30,8 +30,8 @@ struct Manifest {
   std::uint64_t synced_bytes = 0;
   std::vector<std::pair<MemberId, Extent>> streams;  // each durable to its end
   std::vector<Cut> cuts;
-  // Unfinished segments that a start has left as they were, because it could not read all of them, and their
-  // sizes. What lies beyond was never acknowledged, and is void.
+  // Unfinished segments that a start has left as they were, because they were absent or it could not read all
+  // of them, and their sizes. What lies beyond was never acknowledged, and is void.
   std::map<std::uint64_t, std::uint64_t> untouched;
 
   // The most that one more stream and one more cut can add to the encoding.

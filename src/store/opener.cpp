@@ -116,7 +116,20 @@ class Opener {
       return segments_.empty() || cut.next_segment <= segments_.begin()->first;
     });
     copies_ = *found;
+    note_absent_segments();
     return absl::OkStatus();
+  }
+
+  // Each sync writes two copies of the manifest. If those may both be missing here, so may its promises.
+  bool may_manifest_be_old() const { return copies_.unread.size() + copies_.spoiled.size() > 1; }
+
+  // Other blocks will take the places of those that were never synced, and the segment may come back.
+  void note_absent_segments() {
+    std::map<std::uint64_t, std::uint64_t> unfinished = manifest_.untouched;
+    if (!may_manifest_be_old()) unfinished.emplace(manifest_.open_segment, manifest_.synced_bytes);
+    for (const auto& [number, size] : unfinished) {
+      if (!segments_.contains(number)) log_.catalog.add_absent(number, size);
+    }
   }
 
   // Without a manifest nobody can say which blocks were cut off. Replicas can be fetched again, but the
@@ -224,11 +237,9 @@ class Opener {
     return kept;
   }
 
-  // Each sync writes two copies of the manifest. If those may both be missing here, so may its promises.
   absl::Status check_tail() const {
-    const bool may_be_old = copies_.unread.size() + copies_.spoiled.size() > 1;
     const bool may_learn_more = is_tail_unread_ || (findings_.torn_bytes > 0 && !copies_.unread.empty());
-    if (!may_be_old || !may_learn_more) return absl::OkStatus();
+    if (!may_manifest_be_old() || !may_learn_more) return absl::OkStatus();
     return absl::UnavailableError(
         fmt::format("cannot read enough of {} to tell whether its last bytes were confirmed; nothing was "
                     "changed, so start again once the disk works",

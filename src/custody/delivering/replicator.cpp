@@ -357,8 +357,10 @@ void Replicator::write_jump(MemberId origin, const Jump& jump) {
   context_.run(
       jump.is_cut ? Executor::kReplicaUpkeep : executor_of(origin),  // where damage is mended
       [&archive = context_.archive, origin, own = origin == context_.self, jump] {
-        if (own || jump.to.offset < archive.extent(origin).begin.offset)
-          return archive.reset(origin, jump.to);
+        const store::Extent held = archive.extent(origin);
+        // A mere trim could be taken back, and a start would then find the blocks of another history again.
+        const bool leaves_blocks = !jump.is_cut && held.end.height > 0 && jump.to.offset >= held.end.offset;
+        if (own || leaves_blocks || jump.to.offset < held.begin.offset) return archive.reset(origin, jump.to);
         if (jump.is_cut && before_damaged_end(archive, origin) != jump.to) return absl::OkStatus();
         if (jump.to.offset < archive.extent(origin).end.offset) return archive.cut(origin, jump.to);
         return skip_to(archive, origin, jump.to);
