@@ -481,7 +481,8 @@ Each seed ran once, while the product was being mended. Of 180,000, 11 failed. A
 | 2719a53 | 30178000 | 2,000 | 0 | 1,500 | 1 |
 
 Each was traced, and all pass at b6de908, though a seed's run moves with the product. With its fix alone, 30051332 still failed: a wiped member gave up a block that was truly void. But 16 allows that,
-and the oracle has no rule for it, so a new seed can fail alike. Seven showed six bugs in the product:
+and the oracle had no rule for it. It now has: the block must lie beyond a recovery of its origin, the member must have lost its disk or joined since that began and have taken the block afterwards,
+and it must have raised the alarm. Seven showed six bugs in the product:
 
 | seeds | bug |
 | --- | --- |

@@ -183,16 +183,7 @@ bool Subscriber::is_true(const custody::StreamFault& fault) const {
       return end && is_astray(ledger::Position::at(end->tip),
                               world_.chronicle.find_block(told_of(fault.origin).tip));
     case Kind::kDisputed:
-      return std::ranges::any_of(
-          machine_.engine().roster()->find_present_or_former(fault.origin)->retired_keys,
-          [&](const ledger::RetiredKey& retired) {
-            return stream.has_branches() || stream.has_stray_seal ||
-                   std::ranges::any_of(stream.entries, [&](const Entry& entry) {
-                     return entry.height() > retired.last.height &&
-                            (fault.origin == home() || entry.stored_at.contains(home()) || entry.trimmed) &&
-                            entry.block.signed_by({&retired.key, 1});
-                   });
-          });
+      return is_disputable(fault.origin);
     case Kind::kInvalid:
       break;
   }
@@ -224,6 +215,30 @@ bool Subscriber::is_true(const custody::StreamFault& fault) const {
          world_.trace.limit(is_next(is_retired), "too few could vouch for a block under a retired key") ||
          world_.trace.limit(is_next([&](const Entry& it) { return is_revoked(it) && may_lack_vouchers(it); }),
                             "too few could vouch for a revoked producer's block");
+}
+
+// By a block under a retired key that the node has, or lacks next, or by a void one that it has taken.
+bool Subscriber::is_disputable(MemberId origin) const {
+  const Stream& stream = world_.chronicle.stream(origin);
+  const auto is_held = [&](const Entry& entry) {
+    return origin == home() || entry.stored_at.contains(home()) || entry.trimmed;
+  };
+  const auto is_in_doubt = [&](const ledger::RetiredKey& retired) {
+    const bool ends_there = told_of(origin).tip.height == retired.last.height;
+    return stream.has_branches() || stream.has_stray_seal ||
+           std::ranges::any_of(stream.entries, [&](const Entry& entry) {
+             return entry.height() > retired.last.height && (is_held(entry) || ends_there) &&
+                    entry.block.signed_by({&retired.key, 1});
+           });
+  };
+  const auto voids_its_copy = [&](const Record::Cutoff& cutoff) {
+    return std::ranges::any_of(stream.entries, [&](const Entry& entry) {
+      return cutoff.excludes(entry) && entry.stored_at.contains(home());
+    });
+  };
+  return std::ranges::any_of(machine_.engine().roster()->find_present_or_former(origin)->retired_keys,
+                             is_in_doubt) ||
+         std::ranges::any_of(world_.oracle.record(origin).cutoffs, voids_its_copy);
 }
 
 // At some time of late too few voters were there to vouch for it.

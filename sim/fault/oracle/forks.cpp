@@ -64,8 +64,8 @@ bool Oracle::may_replace(const Entry& lost, const std::vector<MemberId>& holders
 bool Oracle::is_void(const Entry& entry) {
   const Record& origin = record(entry.origin());
   const auto excludes_it = [&](const Record::Cutoff& cutoff) {
-    return entry.block.header.incarnation < cutoff.incarnation && entry.height() > cutoff.height &&
-           origin.harmed_at < cutoff.at && cutoff.roster_version == world_.registry.roster()->version;
+    return cutoff.excludes(entry) && origin.harmed_at < cutoff.at &&
+           cutoff.roster_version == world_.registry.roster()->version;
   };
   return origin.is_truthful() && !origin.dead && std::ranges::any_of(origin.cutoffs, excludes_it) &&
          !have_all_forgotten(entry);

@@ -74,7 +74,11 @@ struct Record {
   struct Cutoff {
     ledger::Incarnation incarnation = 0;
     std::uint64_t height = 0, roster_version = 0;
-    Moment at;
+    Moment began, at;
+
+    bool excludes(const Entry& entry) const {
+      return entry.block.header.incarnation < incarnation && entry.height() > height;
+    }
   };
   std::vector<Cutoff> cutoffs;
 
@@ -84,6 +88,7 @@ struct Record {
   Duration lease_max = custody::Periods{}.lease();
   bool has_complained = false;    // with a notice of severity error
   std::set<MemberId> jumps_told;  // the streams in which it has logged a jump, until that is seen
+  std::set<MemberId> voids_told;  // those of which it has said that it gives up void batches
   std::map<Moment, std::shared_ptr<const ledger::Roster>> rosters;  // since when it has had each
   struct Extent {
     Offset begin = 0, synced = 0;

@@ -175,13 +175,25 @@ void Oracle::check_erased(MemberId member, const custody::StreamStatus& told) {
   }
 }
 
+// The block is void, and the member took it only after that recovery, when it had lost or never given its
+// promise.
+bool Oracle::took_void_block_unbound(MemberId member, const Entry& entry) {
+  const Moment unbound_at = std::max(record(member).forgot_at(), record(member).joined_at);
+  return std::ranges::any_of(record(entry.origin()).cutoffs, [&](const Record::Cutoff& cutoff) {
+    return cutoff.excludes(entry) && cutoff.began < unbound_at && unbound_at < entry.stored_at.at(member);
+  });
+}
+
 // What it has kept must be part of the history that it now has. A jump cannot compare the two, and says so.
 void Oracle::check_kept(MemberId member, const custody::StreamStatus& told, const Entry* end) {
+  const bool has_told_of_void = record(member).voids_told.contains(told.origin);
   std::set<const Entry*> history;
   for (const Entry* entry = end; entry != nullptr; entry = entry->parent) history.insert(entry);
   for (Entry& entry : world_.chronicle.stream(told.origin).entries) {
     if (history.contains(&entry) || !has_kept(member, entry)) continue;
+    const bool is_void = has_told_of_void && took_void_block_unbound(member, entry);
     entry.stored_at.erase(member);
+    if (world_.trace.limit(is_void, "a member without its promise took a void block")) continue;
     // A power loss came before all that leads to it was synced, or before its mending was.
     const Record::Extent& before = record(member).extents[told.origin];
     if (entry.tip.offset > before.synced || (before.is_damaged && record(member).has_complained)) continue;

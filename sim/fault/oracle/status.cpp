@@ -26,6 +26,9 @@ void Oracle::on_notice(MemberId member, const custody::Notice& notice) {
   for (const Machine& origin : world_.machines) {
     if (notice.topic == "jump" && notice.text.starts_with(fmt::format("the stream of {} ", origin.id())))
       record(member).jumps_told.insert(origin.id());
+    if (notice.text.find(fmt::format(" of {} that a recovery of that member", origin.id())) !=
+        std::string::npos)
+      record(member).voids_told.insert(origin.id());
   }
   record(member).is_recovering |= notice.text.starts_with("the disk is empty, old or damaged");
   if (notice.topic == "start") on_settled(member, notice.text);
@@ -82,7 +85,8 @@ void Oracle::on_settled(MemberId member, std::string_view text) {
   own.next_start = Record::Start::kMayNeedAll;  // until it has stored this
   if (own.is_recovering && !own.has_waived) {
     const ledger::Tip end = stream_in(world_.machine(member).status().custody, member).tip;
-    own.cutoffs.push_back({own.incarnation, end.height, roster.version, own.settled_at});
+    own.cutoffs.push_back(
+        {own.incarnation, end.height, roster.version, world_.machine(member).started_at(), own.settled_at});
   }
   if (std::exchange(own.is_recovering, false)) own.recovered_in = world_.machine(member).started_at();
 }
