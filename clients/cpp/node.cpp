@@ -109,14 +109,14 @@ absl::Status Node::commit(const std::string& consumer, const ledger::Cursor& cur
   return call(channel_, timeout_, &v1::Delivery::Stub::Commit, request).status();
 }
 
-absl::StatusOr<std::map<std::string, ledger::Cursor>> Node::consumers() const {
+absl::StatusOr<std::map<std::string, ConsumerCursor>> Node::consumers() const {
   const auto response = call(channel_, timeout_, &v1::Delivery::Stub::ListConsumers, {});
   TALLYRUN_TRY(response);
-  std::map<std::string, ledger::Cursor> consumers;
+  std::map<std::string, ConsumerCursor> consumers;
   for (const auto& consumer : response->consumers()) {
     absl::StatusOr<ledger::Cursor> cursor = rpc::from_message(consumer.cursor());
     TALLYRUN_TRY(cursor);
-    consumers.emplace(consumer.name(), *std::move(cursor));
+    consumers.emplace(consumer.name(), ConsumerCursor{*std::move(cursor), consumer.only_these_streams()});
   }
   return consumers;
 }

@@ -21,6 +21,12 @@ struct Endpoint {
   std::filesystem::path tls_ca, tls_certificate, tls_key;
 };
 
+struct ConsumerCursor : ledger::Cursor {
+  bool only_these_streams = false;
+
+  bool holds(MemberId origin) const { return !only_these_streams || positions.contains(origin); }
+};
+
 // Cheap to copy, and safe to use from any thread. It connects when needed, and again after every break.
 class Node {
  public:
@@ -38,7 +44,7 @@ class Node {
   // `only_these_streams`.
   absl::Status commit(const std::string& consumer, const ledger::Cursor& cursor,
                       bool only_these_streams = false) const;
-  absl::StatusOr<std::map<std::string, ledger::Cursor>> consumers() const;
+  absl::StatusOr<std::map<std::string, ConsumerCursor>> consumers() const;
   absl::Status remove_consumer(const std::string& consumer) const;
 
   absl::Status waive(const std::vector<MemberId>& members) const;

@@ -1,9 +1,13 @@
 #include "clients/cpp/pipeline.h"
 
+#include "absl/strings/numbers.h"
+#include "absl/strings/str_cat.h"
 #include "rpc/convert.h"
 
 namespace tallyrun::client {
 namespace {
+
+constexpr absl::string_view kNumberInDoubt = "tallyrun/number-in-doubt";
 
 // Whether the batch can never be saved under its number, and so may safely take another. The key's last user
 // may have had batches under way when we asked for its last number, even with the same payload. What is
@@ -16,8 +20,19 @@ bool is_number_lost(const v1::Outcome& outcome, bool in_doubt) {
 
 }  // namespace
 
+std::optional<std::uint64_t> number_in_doubt(const absl::Status& answer) {
+  const auto text = answer.GetPayload(kNumberInDoubt);
+  std::uint64_t number = 0;
+  return text && absl::SimpleAtoi(std::string{*text}, &number) ? std::optional{number} : std::nullopt;
+}
+
 void Pipeline::Entry::fail(const absl::Status& why) const {
-  done(in_doubt ? absl::UnknownError("an attempt may have saved it; " + std::string{why.message()}) : why);
+  if (!in_doubt) return done(why);
+  const std::string number = std::to_string(request.batch().producer_sequence());
+  absl::Status unknown = absl::UnknownError(
+      absl::StrCat("an attempt may have saved it, as number ", number, "; ", why.message()));
+  unknown.SetPayload(kNumberInDoubt, absl::Cord{number});
+  done(unknown);
 }
 
 Pipeline::Pipeline(const Node& node, const ledger::SigningKey& key, v1::Identity identity,
@@ -46,28 +61,36 @@ Pipeline::~Pipeline() {
   for (auto& [sequence, entry] : unsent_) entry.fail(absl::CancelledError("the producer was destroyed"));
 }
 
-void Pipeline::submit(std::string payload, Producer::Done done) {
-  Entry entry{.deadline = Instant::clock::now() + patience_, .done = std::move(done)};
+void Pipeline::submit(std::optional<std::uint64_t> number, std::string payload, Producer::Done done) {
+  Entry entry{
+      .deadline = Instant::clock::now() + patience_, .done = std::move(done), .in_doubt = number.has_value()};
   entry.request.mutable_batch()->set_payload(std::move(payload));
-  loop_.post([this, entry = std::move(entry)]() mutable {
+  loop_.post([this, number, entry = std::move(entry)]() mutable {
+    if (number && (sent_.contains(*number) || unsent_.contains(*number))) {
+      entry.request.mutable_batch()->set_producer_sequence(*number);
+      return entry.fail(
+          absl::FailedPreconditionError("a batch of that number is under way; repeat it later"));
+    }
     // gRPC would end the whole call over a far too large one.
     if (entry.request.batch().payload().size() <= identity_.payload_bytes_max())
-      return enqueue(std::move(entry));
+      return enqueue(std::move(entry), number);
     entry.done(absl::InvalidArgumentError("a batch has at most " +
                                           std::to_string(identity_.payload_bytes_max()) + " bytes"));
   });
 }
 
-void Pipeline::enqueue(Entry entry) {
+void Pipeline::enqueue(Entry entry, std::optional<std::uint64_t> number) {
+  const std::uint64_t sequence = number.value_or(sequence_last_ + 1);
+  sequence_last_ = std::max(sequence_last_, sequence);
   v1::Batch& batch = *entry.request.mutable_batch();
   batch.set_producer(static_cast<std::uint32_t>(producer_));
-  batch.set_producer_sequence(++sequence_last_);
+  batch.set_producer_sequence(sequence);
   const Slice borrowed{nullptr, as_bytes(batch.payload())};
-  entry.digest = ledger::batch_digest(network_, member_at(identity_.member()),
-                                      {producer_, sequence_last_, {}, borrowed});
+  entry.digest =
+      ledger::batch_digest(network_, member_at(identity_.member()), {producer_, sequence, {}, borrowed});
   const ledger::Signature signature = key_.sign(entry.digest);
   batch.set_signature(signature.data(), signature.size());
-  unsent_.emplace(sequence_last_, std::move(entry));
+  unsent_.emplace(sequence, std::move(entry));
   write();
 }
 
@@ -132,7 +155,8 @@ void Pipeline::on_outcome(const v1::Outcome& outcome) {
   if (!outcome.has_receipt()) return on_refusal(std::move(answered), outcome.refusal());
   const absl::StatusOr<ledger::Receipt> receipt = rpc::from_message(outcome.receipt());
   if (receipt.ok() && receipt->digest == entry.digest) return entry.done(receipt);
-  entry.done(absl::UnknownError("the node's receipt is for another batch"));
+  entry.in_doubt = true;
+  entry.fail(absl::InternalError("the node's receipt is for another batch"));
 }
 
 void Pipeline::on_refusal(Entries::node_type answered, const v1::Refusal& refusal) {

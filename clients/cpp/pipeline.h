@@ -15,8 +15,8 @@ class Pipeline {
            ledger::ProducerId producer, const ProducerOptions& options);
   ~Pipeline();
 
-  // From any thread. All else happens on the loop's.
-  void submit(std::string payload, Producer::Done done);
+  // From any thread. All else happens on the loop's. With a number, an earlier attempt is in doubt.
+  void submit(std::optional<std::uint64_t> number, std::string payload, Producer::Done done);
 
  private:
   struct Entry {
@@ -47,7 +47,7 @@ class Pipeline {
     grpc::Status status;
   };
 
-  void enqueue(Entry entry);
+  void enqueue(Entry entry, std::optional<std::uint64_t> number = {});
   void connect();
   void greet();
   void read();

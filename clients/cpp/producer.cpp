@@ -54,14 +54,20 @@ Producer::Producer(const Node& node, const ledger::SigningKey& key, const v1::Id
 
 Producer::~Producer() = default;
 
-void Producer::submit(std::string payload, Done done) {
+void Producer::submit(std::string payload, Done done) { send({}, std::move(payload), std::move(done)); }
+
+void Producer::repeat(std::uint64_t number, std::string payload, Done done) {
+  send(number, std::move(payload), std::move(done));
+}
+
+void Producer::send(std::optional<std::uint64_t> number, std::string payload, Done done) {
   const std::size_t bytes = payload.size() + kBatchOverhead;
   std::unique_lock lock{mutex_};
   answered_.wait(lock, [&] { return unanswered_bytes_ == 0 || unanswered_bytes_ + bytes <= window_bytes_; });
   unanswered_bytes_ += bytes;
   lock.unlock();
 
-  pipeline_->submit(std::move(payload), [this, bytes, done = std::move(done)](auto answer) {
+  pipeline_->submit(number, std::move(payload), [this, bytes, done = std::move(done)](auto answer) {
     if (answer.ok()) remember(*answer);
     done(std::move(answer));
     const std::lock_guard guard{mutex_};

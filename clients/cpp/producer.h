@@ -21,13 +21,16 @@ struct ProducerOptions {
   std::size_t window_bytes = 32 << 20;
 };
 
+// Of a batch whose answer was UNKNOWN.
+std::optional<std::uint64_t> number_in_doubt(const absl::Status& answer);
+
 // Only one Producer may use a key at a time. Batches are saved in the order of submission, except that a
 // refused batch may be overtaken; to rule that out, flush between batches.
 class Producer {
  public:
   // Called once for each batch, on the producer's thread; it must not block. There are three answers:
   //   - a receipt: the batch is saved;
-  //   - UNKNOWN: an attempt may have saved it, and the producer could not find out;
+  //   - UNKNOWN: an attempt may have saved it, and the producer could not find out. See `repeat`;
   //   - any other error: it is not saved, and will not be. RESOURCE_EXHAUSTED means that patience ran out.
   using Done = std::function<void(absl::StatusOr<ledger::Receipt>)>;
 
@@ -39,6 +42,9 @@ class Producer {
 
   // From any thread.
   void submit(std::string payload, Done done);
+  // Asks again for a batch that was UNKNOWN, under the number that it had, so that it is not saved twice. Do
+  // so before the key signs an equal payload, whose receipt could pass for this one's.
+  void repeat(std::uint64_t number, std::string payload, Done done);
   // Waits until every batch is answered.
   void flush();
   // Submits, and waits for the answer.
@@ -59,6 +65,7 @@ class Producer {
   Producer(const Node& node, const ledger::SigningKey& key, const v1::Identity& identity,
            ledger::ProducerId producer, const ProducerOptions& options);
 
+  void send(std::optional<std::uint64_t> number, std::string payload, Done done);
   void remember(const ledger::Receipt& receipt);
 
   const Node node_;

@@ -40,16 +40,25 @@ def apply(database, batch: tallyrun.Batch):
     database.execute("INSERT OR REPLACE INTO cursor VALUES (?, ?, ?)", (batch.origin, next_sequence, digest))
 
 
+def has_kept_our_place(node: tallyrun.Node) -> bool:
+    return any(consumer.name == CONSUMER and not consumer.rewound for consumer in node.consumers())
+
+
 def check_nothing_is_missed(node: tallyrun.Node, cursor: tallyrun.Cursor):
     """A ledger that cannot start must not name itself to the node, for the whole network would then wait for it."""
+    told = None
     while True:
         try:
             status = node.status()
-            # Until then, a node on an empty disk does not know what is trimmed.
-            if status.ready or cursor:
+            # Until then, a node on an empty or old disk does not know what is trimmed.
+            if status.ready or has_kept_our_place(node):
                 break
+            waiting = f"it is {status.state}"
         except tallyrun.Error as error:
-            print(f"waiting for the node: {error}", file=sys.stderr)
+            waiting = str(error)
+        if waiting != told:
+            print(f"waiting for the node: {waiting}", file=sys.stderr)
+        told = waiting
         time.sleep(0.2)
     for member in [*status.members, *status.former_members]:
         if cursor.get(member.id, tallyrun.Position(1)).next_sequence < member.first_sequence:

@@ -109,6 +109,7 @@ v1::ListConsumersResponse list_consumers(const engine::Engine& engine) {
     added.set_name(consumer.name);
     *added.mutable_cursor() = rpc::to_message(consumer.cursor);
     added.set_rewound(consumer.rewound);
+    added.set_only_these_streams(consumer.only_these_streams);
   }
   return response;
 }

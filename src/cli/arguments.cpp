@@ -7,8 +7,10 @@
 namespace tallyrun::cli {
 namespace {
 
-// No argument can hold this. At the end of one, it keeps the parser from seeing its own syntax there.
+// No argument can hold this. At either end of one, it keeps the parser from seeing its own syntax there.
 constexpr char kShield = '\0';
+// In place of "--", which the parser may take for the end of a command. It only ends an option's values.
+constexpr const char* kEndOfOptions = "--end-of-options";
 
 std::string shield(std::string word) {
   if (word.ends_with(']') || word == "++") word += kShield;
@@ -21,7 +23,7 @@ bool asks_for_help(std::string_view word) { return word == "-h" || word == "--he
 // These return what is wrong with a word, as CLI11's validators do.
 
 std::string unshield(std::string& word) {
-  if (word.ends_with(kShield)) word.pop_back();
+  std::erase(word, kShield);
   return word.empty() ? "must not be empty" : "";
 }
 
@@ -45,6 +47,7 @@ void guard(CLI::App& command) {
     if (option->get_type_name().starts_with("FLOAT")) option->transform({check_finite, ""});
     option->transform({unshield, ""});
   }
+  command.add_flag(kEndOfOptions)->group("");
   // After one command, the name of another is a word like any other.
   command.require_subcommand(command.get_require_subcommand_min(), 1);
   for (CLI::App* subcommand : command.get_subcommands({})) guard(*subcommand);
@@ -55,7 +58,16 @@ void guard(CLI::App& command) {
 void parse_verbatim(CLI::App& program, std::span<char*> arguments) {
   guard(program);
   std::vector<std::string> last_first;
-  std::transform(arguments.rbegin(), arguments.rend(), std::back_inserter(last_first), shield);
+  bool have_options_ended = false;
+  for (const std::string word : arguments) {
+    if (have_options_ended) {
+      last_first.push_back(kShield + word + kShield);
+    } else {
+      have_options_ended = word == "--";
+      last_first.push_back(have_options_ended ? kEndOfOptions : shield(word));
+    }
+  }
+  std::ranges::reverse(last_first);
   try {
     program.parse(last_first);
   } catch (const CLI::CallForHelp&) {

@@ -11,9 +11,17 @@ Committer::Committer(client::Node node, std::string consumer, bool only_these_st
       only_these_streams_{only_these_streams},
       thread_{[this](const std::stop_token& stop) { keep_committing(stop); }} {}
 
-void Committer::advance_to(ledger::Cursor cursor) {
+void Committer::add_unread_streams(const ledger::Cursor& start) {
   const std::lock_guard lock{mutex_};
-  due_ = std::move(cursor);
+  cursor_.positions.insert(start.positions.begin(), start.positions.end());
+  is_due_ = true;
+  changed_.notify_one();
+}
+
+void Committer::advance(MemberId origin, const ledger::Position& position) {
+  const std::lock_guard lock{mutex_};
+  cursor_.positions[origin] = position;
+  is_due_ = true;
   changed_.notify_one();
 }
 
@@ -24,14 +32,15 @@ absl::Status Committer::finish() {
 
 void Committer::keep_committing(const std::stop_token& stop) {
   std::unique_lock lock{mutex_};
-  while (changed_.wait(lock, stop, [&] { return due_.has_value(); })) {
-    ledger::Cursor cursor = *std::exchange(due_, std::nullopt);
+  while (changed_.wait(lock, stop, [&] { return is_due_; })) {
+    const ledger::Cursor cursor = cursor_;
+    is_due_ = false;
     lock.unlock();
     outcome_ = commit(cursor);
     lock.lock();
     if (outcome_.ok()) continue;
     if (stop.stop_requested()) return;
-    if (!due_) due_ = std::move(cursor);
+    is_due_ = true;
     changed_.wait_for(lock, stop, 1s, [] { return false; });
   }
 }

@@ -14,8 +14,9 @@ class Committer {
  public:
   Committer(client::Node node, std::string consumer, bool only_these_streams);
 
-  // Commits `cursor` soon, or a later one in its place, and tries until the node confirms it.
-  void advance_to(ledger::Cursor cursor);
+  // After either, it soon commits the cursor as it then is, and tries until the node confirms it.
+  void add_unread_streams(const ledger::Cursor& start);
+  void advance(MemberId origin, const ledger::Position& position);
   // Waits until the last cursor is confirmed, or one more attempt has failed.
   absl::Status finish();
 
@@ -30,7 +31,8 @@ class Committer {
 
   std::mutex mutex_;
   std::condition_variable_any changed_;
-  std::optional<ledger::Cursor> due_;
+  ledger::Cursor cursor_;
+  bool is_due_ = false;
   absl::Status outcome_;  // of the last attempt
   std::jthread thread_;
 };

@@ -1,9 +1,12 @@
 #include "cli/hand_over.h"
 
 #include <fcntl.h>
+#include <linux/sockios.h>
 #include <poll.h>
 #include <sys/ioctl.h>
+#include <sys/socket.h>
 
+#include <algorithm>
 #include <thread>
 
 #include "base/time.h"
@@ -11,19 +14,40 @@
 namespace tallyrun::cli {
 namespace {
 
-bool is_empty(int pipe) {
+bool is_empty(int output, unsigned long how_much_is_unread) {
   int unread = 0;
-  return ioctl(pipe, FIONREAD, &unread) == 0 && unread == 0;
+  return ioctl(output, how_much_is_unread, &unread) == 0 && unread == 0;
 }
 
-bool is_drained(int pipe) {
+bool has_option(int socket, int option, int wanted) {
+  int value = 0;
+  socklen_t size = sizeof value;
+  return getsockopt(socket, SOL_SOCKET, option, &value, &size) == 0 && value == wanted;
+}
+
+bool is_pipe_drained(int pipe) {
   // A pipe of the least size is writable only when it is empty, so that poll does the waiting.
   const bool is_narrow = fcntl(pipe, F_SETPIPE_SZ, 1) >= 0;
-  for (pollfd watch{.fd = pipe, .events = POLLOUT}; !is_empty(pipe); poll(&watch, 1, -1)) {
+  for (pollfd watch{.fd = pipe, .events = POLLOUT}; !is_empty(pipe, FIONREAD); poll(&watch, 1, -1)) {
     if ((watch.revents & (POLLERR | POLLNVAL)) != 0) return false;
     if (!is_narrow) std::this_thread::sleep_for(1ms);
   }
   return true;
+}
+
+// A reader that closes its end empties it too, but then leaves an error at this one.
+bool is_socket_drained(int socket) {
+  Duration pause = 20us;
+  for (pollfd watch{.fd = socket}; !is_empty(socket, SIOCOUTQ) && poll(&watch, 1, 0) <= 0;) {
+    std::this_thread::sleep_for(pause);
+    pause = std::min<Duration>(2 * pause, 10ms);
+  }
+  return is_empty(socket, SIOCOUTQ) && has_option(socket, SO_ERROR, 0);
+}
+
+bool is_drained(int output) {
+  if (fcntl(output, F_GETPIPE_SZ) >= 0) return is_pipe_drained(output);
+  return !has_option(output, SO_DOMAIN, AF_UNIX) || is_socket_drained(output);
 }
 
 }  // namespace
@@ -31,8 +55,7 @@ bool is_drained(int pipe) {
 absl::Status hand_over(std::FILE* output) {
   if (std::fflush(output) != 0 || std::ferror(output) != 0)
     return absl::UnavailableError("cannot write the output");
-  const bool is_pipe = fcntl(fileno(output), F_GETPIPE_SZ) >= 0;
-  if (is_pipe && !is_drained(fileno(output))) return absl::UnavailableError("the output's reader has gone");
+  if (!is_drained(fileno(output))) return absl::UnavailableError("the output's reader has gone");
   return absl::OkStatus();
 }
 

@@ -31,6 +31,7 @@ absl::StatusOr<std::vector<std::string>> read_payloads(const Input& input, std::
 
 absl::Status for_each_line(std::size_t bytes_max, const Input::Use& use) {
   std::string line;
+  std::size_t place = 1;
   for (bool open = true; open;) {
     std::string piece;
     const absl::StatusOr<bool> more = read_more(STDIN_FILENO, kStandardInput, piece);
@@ -41,8 +42,9 @@ absl::Status for_each_line(std::size_t bytes_max, const Input::Use& use) {
       if (letter != '\n') {
         line += letter;
         if (line.size() > bytes_max) return check_size(line.size(), bytes_max, "a line");
-      } else if (!line.empty()) {
-        TALLYRUN_TRY(use(std::exchange(line, {})));
+      } else {
+        if (!line.empty()) TALLYRUN_TRY(use(place, std::exchange(line, {})));
+        ++place;
       }
     }
   }
@@ -55,7 +57,8 @@ absl::Status Input::for_each(std::size_t bytes_max, const Use& use) const {
   if (lines) return for_each_line(bytes_max, use);
   absl::StatusOr<std::vector<std::string>> payloads = read_payloads(*this, bytes_max);
   TALLYRUN_TRY(payloads);
-  for (std::string& payload : *payloads) TALLYRUN_TRY(use(std::move(payload)));
+  std::size_t place = 0;
+  for (std::string& payload : *payloads) TALLYRUN_TRY(use(++place, std::move(payload)));
   return absl::OkStatus();
 }
 

@@ -12,7 +12,8 @@ namespace tallyrun::cli {
 
 // One of the three, or else all of standard input.
 struct Input {
-  using Use = std::function<absl::Status(std::string payload)>;
+  // `place` counts from 1, and counts empty lines too.
+  using Use = std::function<absl::Status(std::size_t place, std::string payload)>;
 
   std::vector<std::string> texts;
   std::vector<std::filesystem::path> files;

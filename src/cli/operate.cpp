@@ -26,12 +26,14 @@ absl::Status run_waive(const Options& options) {
   return members.ok() ? node->waive(*members) : members.status();
 }
 
-std::uint64_t batches_unread(const ledger::Cursor& cursor, const v1::NodeStatus& status) {
+std::uint64_t batches_unread(const client::ConsumerCursor& cursor, const v1::NodeStatus& status) {
   std::uint64_t unread = 0;
   for (const auto* members : {&status.members(), &status.former_members()}) {
-    for (const v1::MemberStatus& member : *members)
-      unread +=
-          member.next_sequence() - std::min(member.next_sequence(), cursor.of(member_at(member.id())).next);
+    for (const v1::MemberStatus& member : *members) {
+      const MemberId origin = member_at(member.id());
+      if (!cursor.holds(origin)) continue;
+      unread += member.next_sequence() - std::min(member.next_sequence(), cursor.of(origin).next);
+    }
   }
   return unread;
 }

@@ -23,9 +23,15 @@ struct Options {
   Target target;
   std::filesystem::path key;
   Input input;
+  std::uint64_t repeated = 0;
   std::string wait = "saved";
   double timeout_seconds = 30;
   bool json = false;
+};
+
+struct Answer {
+  std::size_t place = 0;  // in the input
+  absl::StatusOr<ledger::Receipt> outcome;
 };
 
 // Prints the answers in the order of the input, since only its place says whose receipt a line is.
@@ -35,11 +41,12 @@ class Answers {
       : printer_{printer}, origin_{std::move(origin)}, json_{json} {}
 
   // A batch that is sent again is answered after later ones.
-  void add(std::size_t index, const absl::StatusOr<ledger::Receipt>& answer) {
-    early_.emplace(index, answer);
+  void add(std::size_t index, Answer answer) {
+    early_.emplace(index, std::move(answer));
     while (const auto next = early_.extract(told_)) {
       ++told_;
-      next.mapped().ok() ? tell(*next.mapped()) : tell(next.mapped().status());
+      const auto& [place, outcome] = next.mapped();
+      outcome.ok() ? tell(*outcome) : tell(place, outcome.status());
     }
   }
 
@@ -63,10 +70,10 @@ class Answers {
     printer_.print(stdout, line + '\n');
   }
 
-  void tell(const absl::Status& failure) {
+  void tell(std::size_t place, const absl::Status& failure) {
     const bool is_unknown = absl::IsUnknown(failure);
     ++(is_unknown ? unknown_ : refused_);
-    const std::string line = fmt::format("input {}: {}: {}\n", told_, is_unknown ? "unknown" : "not saved",
+    const std::string line = fmt::format("input {}: {}: {}\n", place, is_unknown ? "unknown" : "not saved",
                                          std::string{failure.message()});
     printer_.print(stderr, line);
   }
@@ -74,7 +81,7 @@ class Answers {
   Printer& printer_;
   const std::string origin_;
   const bool json_;
-  std::map<std::size_t, absl::StatusOr<ledger::Receipt>> early_;
+  std::map<std::size_t, Answer> early_;
   std::size_t told_ = 0, refused_ = 0, unknown_ = 0;
 };
 
@@ -97,22 +104,25 @@ absl::Status save_all(const Options& options, const std::string& origin, client:
   constexpr std::size_t kUnprintedMax = 10'000;
   Printer printer;
   Answers answers{printer, origin, options.json};
-  std::size_t count = 0;
-  const absl::Status read = options.input.for_each(producer.payload_bytes_max(), [&](std::string payload) {
+  std::size_t count = 0, last_place = 0;
+  const auto save = [&](std::size_t place, std::string payload) {
     printer.await_backlog(kUnprintedMax);
     // Lines may come for ever.
     if (options.input.lines && printer.has_failed(stdout))
       return absl::AbortedError("the receipts cannot be printed");
-    producer.submit(std::move(payload),
-                    [&, index = count++](const auto& answer) { answers.add(index, answer); });
+    last_place = place;
+    auto done = [&, place, index = count++](const auto& outcome) { answers.add(index, {place, outcome}); };
+    options.repeated == 0 ? producer.submit(std::move(payload), done)
+                          : producer.repeat(options.repeated, std::move(payload), done);
     return absl::OkStatus();
-  });
+  };
+  const absl::Status read = options.input.for_each(producer.payload_bytes_max(), save);
   producer.flush();
   printer.await_backlog(0);
   if (read.ok()) return answers.verdict();
-  const absl::Status unread =
-      absl::InvalidArgumentError(fmt::format("{}; nothing is saved{}", std::string{read.message()},
-                                             count == 0 ? "" : fmt::format(" from input {} on", count + 1)));
+  const absl::Status unread = absl::InvalidArgumentError(
+      fmt::format("{}; nothing is saved{}", std::string{read.message()},
+                  count == 0 ? "" : fmt::format(" from input {} on", last_place + 1)));
   return with_exit_status(answers.exit_status_of_failure(), unread);
 }
 
@@ -129,6 +139,8 @@ absl::Status await_spread(client::Producer& producer, v1::Level level) {
 }
 
 absl::Status run_submit(const Options& options) {
+  if (options.repeated != 0 && options.input.texts.size() + options.input.files.size() > 1)
+    return absl::InvalidArgumentError("--repeat takes one batch");
   const Duration timeout = from_seconds(options.timeout_seconds);
   const Instant deadline = Instant::clock::now() + timeout;
   const absl::StatusOr<std::filesystem::path> key_file = find_key_file(options);
@@ -165,10 +177,15 @@ void add_submit(Commands& commands) {
   CLI::Option* files = command.add_option("--file", options.input.files, "A file that is one batch")
                            ->check(CLI::ExistingFile)
                            ->excludes(texts);
+  CLI::Option* lines = command
+                           .add_flag("--lines", options.input.lines,
+                                     "Each line of standard input is one batch, unless it is empty")
+                           ->excludes(texts, files);
   command
-      .add_flag("--lines", options.input.lines,
-                "Each line of standard input is one batch, unless it is empty")
-      ->excludes(texts, files);
+      .add_option("--repeat", options.repeated,
+                  "The number of one batch whose outcome was unknown; it is not saved twice")
+      ->check(CLI::PositiveNumber)
+      ->excludes(lines);
   command.add_option("--key", options.key,
                      "The producer's key; with --config, that of `init` or `up` is found");
   command.add_option("--wait", options.wait, "Also wait until a majority, or all, hold the batches")
@@ -182,7 +199,7 @@ void add_submit(Commands& commands) {
   options.target.add_flags(command);
   command.footer(
       "Exit status 0: all is saved, and has spread as asked. 1: what has no receipt is not saved.\n"
-      "2: it is unknown whether some batch is saved; look in the stream before you submit it again.\n"
+      "2: it is unknown whether some batch is saved; submit it again only with --repeat.\n"
       "3: all is saved, but the wait ran out, or the receipts could not be printed.");
 }
 

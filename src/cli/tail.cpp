@@ -75,15 +75,15 @@ absl::StatusOr<v1::SubscribeRequest> request_for(const Options& options, const v
   return request;
 }
 
-// Prints at most `left` batches, and moves `printed` past those that have reached the reader.
+// Prints at most `left` batches, and commits those that have reached the reader.
 absl::Status print(const Options& options, const v1::NodeStatus& status,
-                   const v1::SubscribeResponse& response, std::uint64_t& left, ledger::Cursor& printed) {
+                   const v1::SubscribeResponse& response, std::uint64_t& left, Committer& committer) {
   for (const v1::Run& run : response.runs()) {
     for (int index = 0; index < run.batches_size() && left > 0; ++index, --left) {
       print(options, status, run, index);
       if (options.consumer.empty()) continue;
       TALLYRUN_TRY(hand_over(stdout));
-      printed.positions[member_at(run.origin())] = rpc::position_after(run, index + 1);
+      committer.advance(member_at(run.origin()), rpc::position_after(run, index + 1));
     }
   }
   const bool is_written = std::fflush(stdout) == 0 && std::ferror(stdout) == 0;
@@ -92,17 +92,12 @@ absl::Status print(const Options& options, const v1::NodeStatus& status,
 
 absl::Status follow(const Options& options, const v1::NodeStatus& status, client::Subscriber& subscriber,
                     Committer& committer) {
-  ledger::Cursor printed;
   for (std::uint64_t left = options.count; left > 0;) {
     const absl::StatusOr<v1::SubscribeResponse> response = subscriber.next();
     TALLYRUN_TRY(response);
-    const absl::Status written = print(options, status, *response, left, printed);
-    if (!options.consumer.empty()) {
-      // Every stream, since the node may have lost those that have not moved.
-      printed.positions.insert(subscriber.start().positions.begin(), subscriber.start().positions.end());
-      committer.advance_to(printed);
-    }
-    TALLYRUN_TRY(written);
+    // Every stream, since the node may have lost those that have not moved.
+    if (!options.consumer.empty()) committer.add_unread_streams(subscriber.start());
+    TALLYRUN_TRY(print(options, status, *response, left, committer));
   }
   return absl::OkStatus();
 }

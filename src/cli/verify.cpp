@@ -41,6 +41,7 @@ bool is_part_of_store(const fs::path& file) {
 
 absl::StatusOr<std::set<std::string>> find_stores(const std::string& directory) {
   std::set<std::string> stores;
+  std::vector<fs::path> named_origin;
   std::error_code error, ignored;
   std::set<fs::path> entered{fs::canonical(directory, ignored)};
   for (fs::recursive_directory_iterator
@@ -52,10 +53,15 @@ absl::StatusOr<std::set<std::string>> find_stores(const std::string& directory) 
     if (entry->is_symlink(ignored) && !entry->exists(ignored))
       return absl::NotFoundError(path.string() + " leads nowhere; is its disk mounted?");
     if (!entry->is_directory(ignored)) continue;
+    if (path.filename() == "origin") named_origin.push_back(path);
     if (path.filename() == "lost+found" || !entered.insert(fs::canonical(path, ignored)).second)
       entry.disable_recursion_pending();
   }
   if (error) return absl::ErrnoToStatus(error.value(), "cannot search " + directory);
+  // An origin log that has lost every file is no store any more, but must not be passed over.
+  for (const fs::path& origin : named_origin) {
+    if (stores.contains(origin.parent_path() / "replicas")) stores.insert(origin);
+  }
   if (stores.empty()) return absl::NotFoundError("no origin log or replica store in " + directory);
   return stores;
 }

@@ -64,6 +64,14 @@ TEST_F(Command, TailReadsOnWhileItsCommitIsOnItsWay) {
       [&] { return must(client(0).consumers()).at("audit").positions.at(member(0).id).next == 301; }));
 }
 
+TEST_F(Command, ListsAsUnreadOnlyWhatAConsumerHolds) {
+  start_network(2);
+  ASSERT_EQ(command(0, "submit one two --wait all").exit_code, 0);
+  ASSERT_EQ(command(1, "submit three four --wait all").exit_code, 0);
+  EXPECT_EQ(command(0, "tail --raw --count 1 --origin node1 --consumer audit").output, "three\n");
+  EXPECT_EQ(command(0, "consumer list").output, "audit: 1 batches unread\n");
+}
+
 TEST_F(Command, TailSaysThatItsConsumerIsOneTooMany) {
   start_network(1);
   for (int count = 0; count < 64; ++count)

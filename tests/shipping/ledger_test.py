@@ -12,7 +12,7 @@ from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 
-from network import PATIENCE, REPOSITORY, Process, eventually, lay_out, start
+from network import PATIENCE, PROGRAM, REPOSITORY, Process, eventually, lay_out, run, start
 from tallyrun import Producer
 from tallyrun.v1.delivery_pb2 import ListConsumersRequest
 
@@ -122,6 +122,35 @@ class ExampleLedger(unittest.TestCase):
         self.assertEqual(ended.returncode, 1)
         self.assertIn("cannot go on without skipping", ended.stderr)
         self.assertEqual(list(consumers_at(member)), [])
+
+    def test_a_backup_that_is_too_old_fails_also_beside_a_node_that_is_recovering(self):
+        origin, reader = start(lay_out(self, 2, "--retention", "1 s"))
+        ledger, producer = Ledger(self, reader), Producer(origin.node, origin.key)
+        self.addCleanup(producer.close)
+        ledger.start()
+        eventually(lambda: consumers_at(reader), "the ledger to name itself")
+        producer.submit(b"alice 1/bob 1").result(PATIENCE)
+        eventually(lambda: ledger.applied() == {0: 1}, "the first transfer")
+        ledger.stop()
+        reader.stop()
+        shutil.rmtree(reader.home / "data")
+        start([reader])
+        eventually(lambda: consumers_at(reader), "the stand-in")
+        run(PROGRAM, "consumer", "remove", "(lost)", "--config", reader.config)
+        producer.submit(b"alice 1/bob 2").result(PATIENCE)
+        eventually(lambda: origin.node.status().members[0].first_sequence == 3, "trimming")
+
+        origin.stop()
+        reader.stop()
+        shutil.rmtree(reader.home / "data")
+        reader.start()
+        command = [sys.executable, SCRIPT, ledger.database, "--node", reader.address]
+        late = self.enterContext(subprocess.Popen(command, stderr=subprocess.PIPE, text=True))
+        self.addCleanup(late.kill)
+        self.assertIn("waiting for the node: it is", next(line for line in late.stderr if "it is" in line or "ALARM" in line))
+        origin.start()
+        self.assertEqual(late.wait(PATIENCE), 1)
+        self.assertNotIn("ledger", [consumer.name for consumer in consumers_at(reader)])
 
     def kill_at_random(self, draw):
         for turn in range(ROUNDS):

@@ -47,6 +47,10 @@ class Input(SubmitTest):
         run(*self.command(self.member, "--", "--json", "-h"))
         self.assertEqual(self.stream_of(self.member), [*texts, "--json", "-h"])
 
+    def test_the_end_of_the_options_may_come_after_a_text(self):
+        run(*self.command(self.member, "a", "--", "--version", "--", "-h"))
+        self.assertEqual(self.stream_of(self.member), ["a", "--version", "--", "-h"])
+
     def test_other_arguments_mean_what_they_say_too(self):
         file = scratch(self) / "[a,b]"
         file.write_text("from a file")
@@ -103,6 +107,10 @@ class Input(SubmitTest):
         os.close(sink)
         self.assertEqual(process.wait(PATIENCE), 0)
         self.assertEqual(self.stream_of(self.member), ["first", "pay B 1000", "last"])
+
+    def test_empty_lines_count_when_it_says_where_to_go_on(self):
+        lines = "a\n\n\nb\n" + "x" * (17 << 20)
+        self.assertIn("from input 5 on", run(*self.command(self.member, "--lines"), input=lines, expect=NOT_SAVED))
 
     def test_nothing_is_saved_of_input_that_is_at_fault(self):
         good, empty = scratch(self) / "good", scratch(self) / "empty"
@@ -168,6 +176,26 @@ class Outcome(SubmitTest):
         member.send(signal.SIGSTOP)
         print("in doubt", file=process.stdin)
         self.assertEqual(self.end(process), UNKNOWN)
+
+    def test_a_batch_in_doubt_is_saved_once_if_it_is_repeated_under_its_number(self):
+        (member,) = start(lay_out(self, 1))
+        process = self.begin(self.command(member, "--lines", timeout=10), stderr=PIPE)
+        self.save(process, "first")
+        member.send(signal.SIGSTOP)
+        print("\nin doubt", file=process.stdin)
+        self.assertEqual(self.end(process), UNKNOWN)
+        self.assertIn("input 3: unknown: an attempt may have saved it, as number 2;", process.stderr.read())
+        member.send(signal.SIGCONT)
+        for _ in range(2):
+            self.assertIn("saved as batch 2 ", run(*self.command(member, "--repeat", "2", "in doubt")))
+        self.assertEqual(self.stream_of(member), ["first", "in doubt"])
+
+    def test_a_repeated_batch_whose_number_went_to_another_is_saved_under_a_new_one(self):
+        (member,) = start(lay_out(self, 1))
+        run(*self.command(member, "another"))
+        run(*self.command(member, "--repeat", "1", "pay", "and more"), expect=NOT_SAVED)
+        run(*self.command(member, "--repeat", "1", "pay"))
+        self.assertEqual(self.stream_of(member), ["another", "pay"])
 
     def test_receipts_that_cannot_be_written_are_no_success(self):
         (member,) = start(lay_out(self, 1))

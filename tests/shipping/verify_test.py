@@ -47,6 +47,12 @@ class Verify(unittest.TestCase):
         (moved / "lost+found" / "manifest.0").touch()
         self.assertEqual(set(self.verify(expect=0)), {"origin", "replicas"})
 
+    def test_an_origin_log_that_has_lost_every_file_is_not_passed_over(self):
+        self.member.stop()
+        for file in (self.data / "origin").iterdir():
+            file.unlink()
+        self.assertFalse(self.verify(expect=1)["origin"]["intact"])
+
     def test_a_link_that_leads_nowhere_is_not_passed_over(self):
         self.member.stop()
         (self.data / "replicas").rename(self.member.home / "elsewhere")

@@ -104,6 +104,9 @@ class Node:
         )
         self._call(self.delivery.Commit, request)
 
+    def consumers(self) -> "list[delivery_pb2.ListConsumersResponse.Consumer]":
+        return list(self._call(self.delivery.ListConsumers, delivery_pb2.ListConsumersRequest()).consumers)
+
     def close(self):
         """After its producers and subscribers are closed."""
         self._channel.close()

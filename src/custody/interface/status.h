@@ -62,6 +62,7 @@ struct Consumer {
   ledger::Cursor cursor;
   // The disk was lost or rewound, or may have been, and it has not committed every stream since.
   bool rewound = false;
+  bool only_these_streams = false;
 };
 
 // Stands in for the named consumers that were lost with a disk. It holds back all trimming until they

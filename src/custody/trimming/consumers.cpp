@@ -220,7 +220,7 @@ std::vector<Consumer> Consumers::list() const {
   for (const auto& [name, consumer] : memory_.stored().named) {
     const bool rewound =
         std::ranges::any_of(consumer.in_doubt, std::bind_front(is_in_scope, std::cref(consumer)));
-    consumers.push_back({name, consumer.cursor, rewound});
+    consumers.push_back({name, consumer.cursor, rewound, consumer.scope == Scope::kNamedStreams});
   }
   return consumers;
 }

@@ -1,0 +1,11 @@
+# `consumer list`, `verify` and the example ledger misled
+
+**Found by** a tester of the clients, and one of the operator's tools.
+
+| how it showed | cause | fix | test |
+| --- | --- | --- | --- |
+| `consumer list` gave a current consumer of one stream thousands of unread batches, so beside a full disk the wrong one would be removed. | It counted the streams that the consumer does not hold. | `ListConsumers` says whether a consumer holds only some. | `Command.ListsAsUnreadOnlyWhatAConsumerHolds` |
+| `verify` exited with 0 though every file of the origin log was gone. | It audited only directories with a store's files. | An `origin` beside `replicas` is audited too. | `test_an_origin_log_that_has_lost_every_file…` |
+| The example ledger started from too old a backup if its node was recovering, and then held back trimming for good. | With any cursor it believed the node at once, which on an empty disk does not know what is trimmed. | It does so only if the node has kept its consumer, and otherwise waits until that is ready. | `test_a_backup_that_is_too_old_fails…` |
+
+**Cost.** One field more in the API. After a lost disk the example waits for its node's recovery.
