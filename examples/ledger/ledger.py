@@ -51,7 +51,7 @@ def check_nothing_is_missed(node: tallyrun.Node, cursor: tallyrun.Cursor):
         try:
             status = node.status()
             # Until then, a node on an empty or old disk does not know what is trimmed.
-            if status.ready or has_kept_our_place(node):
+            if status.state == "serving" or has_kept_our_place(node):
                 break
             waiting = f"it is {status.state}"
         except tallyrun.Error as error:

@@ -87,7 +87,7 @@ std::string explain(const Parts& parts, const Service& service, const Notes& not
       if (const auto lost = status.beyond_end) {
         return fmt::format(
             "this member was removed, and its stream is closed; its batches {} to {} lie beyond the end, and "
-            "will not be delivered",
+            "are delivered only if the governors move it; a member that had them before may have read them",
             lost->first, lost->last);
       }
       return parts.context.end_of(parts.context.self) != nullptr
