@@ -428,7 +428,7 @@ They delivered 934,842 batches, and tried each of the 56 promises that the audit
   The check knows no such cause. All 669 and 745 batches were in every member's ledger, once.
 - **15 is new, and breaks P22.** The governors had ratified a revoked producer's batches up to block 3589, and the stream had gone on. It then stood for 11 s at block 3517. For the last four, all six other nodes called it `INVALID`,
   and asked for `roster ratify` again. It went on by itself, and nothing was lost. We saw it once; 30214 played the same episode without it.
-  By the code, `Revocations::objection` speaks a lease after a lost appeal, even while the stream is being traced back from the ratified block, unless a step of that trace succeeds. We did not find out why none did.
+  By the code, `Revocations::objection` speaks a lease after a lost appeal, even while the stream is being traced back from the ratified block, unless a step of that trace succeeds. [It has been mended since](bug-invalid-after-ratifying.md).
 
 Of what the second checker leaves out, they show P36 to P40, P42 to P44, P48, P49, P51, P52, P58, P61 to P64, P66 and P67 as kept, and parts of P27, P30, P45, P53, P57 and P65, with honest members.
 

@@ -115,7 +115,7 @@ void Coordinator::tick(Instant now) {
   parts_.downloads.tick(now);
   parts_.rosters.tick(now);
   parts_.agreement.tick(now);
-  parts_.lineages.tick();
+  parts_.lineages.tick(now);
   parts_.vouching.tick(now);
   parts_.revocations.tick(now);
   parts_.fork_detector.tick(now);

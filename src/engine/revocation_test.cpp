@@ -425,6 +425,57 @@ TEST(LostReplicas, AreFetchedAgainThoughAProducerWasRevokedAndOnlyTheOriginIsThe
   EXPECT_TRUE(network.run_until_serving(0));
 }
 
+// Six members fetch them from m0, whose link is too narrow to bring them a megabyte within a lease.
+TEST(RatifiedBatches, AreNotCalledInvalidWhileTheirOnlyHolderIsBusy) {
+  constexpr Rate kLink = Rate::megabits(10);
+  const Members others{1, 2, 3, 4, 5, 6};
+  TestNetwork network{7};
+  network.settings.multicast.uplink_hint = network.settings.multicast.downlink_hint = kLink;
+  network.start_all();
+  for (std::uint64_t number = 1; number <= 100; ++number)
+    network.save(0, number, std::string(number <= 30 ? 500 : 70'000, 'a'));
+  ledger::Roster next = *network.roster;
+  next.members[0].producers[0].revoked_in = 2;
+  ASSERT_TRUE(network[0].set_roster(network.roster = network.enact(next), network.now).ok());
+  network.run(25s);
+  for (const std::size_t member : others) network.wipe(member);
+  for (const std::size_t member : others) network.start(member);
+  const auto is_invalid = [&](std::size_t member) { return network.status(member).streams[0].invalid; };
+  ASSERT_TRUE(network.run_until([&] { return std::ranges::all_of(others, is_invalid); }));
+
+  network.passes = [&, busy_until = kLongAgo](std::size_t from, std::size_t, ByteView datagram) mutable {
+    if (from != 0 || !carries_chunk(datagram)) return true;
+    if (busy_until > network.now + 50ms) return false;
+    busy_until = std::max(busy_until, network.now) + kLink.time_for(static_cast<double>(datagram.size()));
+    return true;
+  };
+  const ledger::Tip end = next.members[0].producers[0].ratified = network.status(0).streams[0].tip;
+  ASSERT_TRUE(network[1].set_roster(network.enact(next), network.now).ok());
+  const auto has_all = [&](std::size_t member) { return network.status(member).streams[0].tip == end; };
+  network.run(1s);
+  for (const Instant late = network.now + 5min; !std::ranges::all_of(others, has_all); network.run(50ms)) {
+    ASSERT_TRUE(std::ranges::none_of(others, is_invalid));
+    ASSERT_LT(network.now, late);
+  }
+}
+
+TEST_F(Revocation, IsReportedAfterAllIfTheRatifiedBlockIsClaimedButNotSupplied) {
+  begin(24h);
+  revoke();
+  network.run(kBound);
+  enact([&](ledger::Producer& producer) { producer.ratified = extend({}, {"a", "b", "c"}).tip; });
+  network.node(4).on_liar_polled = [this](const multicast::Actions& actions) {
+    for (const auto& [peer, text] : actions.messages) {
+      const custody::Message message = custody::parse_message(text).value();
+      if (const auto* query = std::get_if<custody::ChainQuery>(&message))
+        liar->send_message(peer, encode(custody::ChainReply{.query = *query, .agrees = true}));
+    }
+  };
+  const History theft = extend({}, {"pay the thief"});
+  for (const Instant end = network.now + 4 * kBound; network.now < end;) hand(kHonest, theft);
+  expect_thief_stopped({}, {});
+}
+
 // A thief with both of the origin's keys would show it the same.
 TEST(KnownIssueOfAnEmptyDisk, GetsAnOldBlockOfARevokedProducerThoughOnlyItsOriginIsThere) {
   TestNetwork network{3};

@@ -8,6 +8,8 @@ namespace {
 constexpr std::uint64_t kStepBytes = 1 << 20;
 // Each try has another supplier. After so many, the node's copy may be of another history.
 constexpr int kFailuresMax = 8;
+// Where many trace at one holder, a step takes longer than a lease. So much of it is a sign of progress.
+constexpr std::uint64_t kProgressBytesMin = 16 << 10;
 
 // The block that ends `bytes`, if it is the one before `tip`. Its beginning is where a length and a header
 // fit. A payload or a liar can imitate those, so only a few places are worth hashing.
@@ -94,6 +96,8 @@ void Lineages::fetch(MemberId origin, Trace& trace, std::uint64_t bytes, Instant
   const Offset end = trace.reached.offset;
   bytes = std::min({bytes, end - trace.from.offset, std::uint64_t{context_.settings.block_bytes_max()}});
   trace.wanted = {end - bytes, end};
+  trace.got_on_at = now;
+  trace.bytes_then = 0;
   context_.carrier.refetch(origin, trace.wanted, now);
 }
 
@@ -115,9 +119,11 @@ void Lineages::on_step(MemberId origin, std::span<const ledger::Tip> tips, Insta
   trace.is_checking = false;
   // Either the supplier lied, or the block is longer than what was asked for.
   if (tips.empty()) {
-    if (++trace.failures == kFailuresMax) return void(traces_.erase(origin));
-    return fetch(origin, trace, 2 * trace.wanted.size(), now);
+    if (++trace.failures < kFailuresMax) return fetch(origin, trace, 2 * trace.wanted.size(), now);
+    lineage_of(origin, trace.named).has_failed = true;
+    return void(traces_.erase(origin));
   }
+  lineage_of(origin, trace.named).has_failed = false;
   trace.failures = 0;
   trace.reached = tips.back();
   const bool has_arrived = !trace.reached.may_follow(trace.from);
@@ -132,7 +138,21 @@ void Lineages::on_step(MemberId origin, std::span<const ledger::Tip> tips, Insta
   on_progress_(origin, now);
 }
 
-void Lineages::tick() {
+// Bytes prove nothing until their step is whole, so a liar's count only until the trace has failed.
+bool Lineages::has_got_on(MemberId origin, Instant since) const {
+  const auto trace = traces_.find(origin);
+  if (trace == traces_.end() || trace->second.got_on_at <= since) return false;
+  const auto lineage = lineages_.find(trace->second.named.hash);
+  return lineage != lineages_.end() && !lineage->second.has_failed;
+}
+
+void Lineages::tick(Instant now) {
+  for (auto& [origin, trace] : traces_) {
+    const std::uint64_t bytes = context_.carrier.bytes_refetched(origin, trace.wanted);
+    if (bytes < trace.bytes_then + kProgressBytesMin) continue;
+    trace.got_on_at = now;
+    trace.bytes_then = bytes;
+  }
   const auto height_held = [&](MemberId origin) {
     return doubted_above_.of(origin).value_or(context_.archive.extent(origin).end.height);
   };

@@ -32,21 +32,26 @@ class Lineages {
   // From the nearest known ancestor back to there, unless a trace of that stream is under way.
   void trace(MemberId origin, const ledger::Tip& from, const ledger::Tip& named, Instant now);
   void on_refetched(const streams::Extract& extract);
+  // Whether a trace of that stream has begun, or got further, since then.
+  bool has_got_on(MemberId origin, Instant since) const;
   // The node's copy may not lead to a named block, above that height. Nothing if it is not in doubt.
   void doubt(MemberId origin, std::optional<std::uint64_t> height) { doubted_above_[origin] = height; }
   // Forgets what the node's copies have passed, unless that is in doubt.
-  void tick();
+  void tick(Instant now);
 
  private:
   struct Lineage {
     MemberId origin{};
     Ancestors ancestors;
+    bool has_failed = false;  // a trace was given up, and no step has been proven since
   };
   struct Trace {
     ledger::Tip named, from, reached;
     Range wanted;      // which ends where it has `reached`
     int failures = 0;  // in a row
     bool is_checking = false;
+    Instant got_on_at;
+    std::uint64_t bytes_then = 0;  // of what is wanted
   };
 
   bool is_ancestor(const ledger::Tip& named, const ledger::Tip& tip) const;

@@ -3,6 +3,12 @@
 #include <bit>
 
 namespace tallyrun::custody {
+namespace {
+
+// All may be fetching from the only holder, and a trace comes last there. Or it lies, and supplies nothing.
+constexpr int kLeasesForABusyHolder = 10;
+
+}  // namespace
 
 void Revocations::follow_roster() {
   binds_from_.try_emplace(context_.roster->version, vouching_.grace_ends_at());
@@ -80,7 +86,17 @@ bool Revocations::appeal(const ledger::Tip& taken, Chain chain, Instant now) {
   if (appeal.ends_at != kNever) return true;
   appeal.ends_at = now + context_.periods.exchange();
   ask(origin, appeal);
+  ask_who_holds(origin, first.value().named, appeal);
   return true;
+}
+
+void Revocations::ask_who_holds(MemberId origin, const ledger::Tip& named, Appeal& appeal) {
+  if (std::exchange(appeal.named, Landmark::at(named)) != Landmark::at(named)) appeal.is_named_held = false;
+  if (appeal.is_named_held || named.height <= appeal.chain.front().height) return;
+  for (const MemberId peer : context_.peers) {
+    if (peer == origin || context_.roster->find(peer)->voter)
+      outbox_.send(peer, ChainQuery{origin, appeal.named});
+  }
 }
 
 void Revocations::on_traced(MemberId origin, Instant now) {
@@ -104,6 +120,7 @@ void Revocations::on_chain_reply(MemberId peer, const ChainReply& reply, Instant
   const Landmark& block = reply.query.landmark;
   const auto found = appeals_.find(origin);
   if (found == appeals_.end() || !reply.agrees) return;
+  found->second.is_named_held |= block == found->second.named;
   if (reply.reservation != 0 && vouching_.is_outdated(origin, reply.reservation)) return;
   Appeal& appeal = found->second;
   const auto is_appealed = [&](const Landmark& it) { return std::ranges::binary_search(appeal.chain, it); };
@@ -165,6 +182,9 @@ ledger::BlockFlaw Revocations::objection(const SignedBlock& block, Instant now) 
   const auto appeal = appeals_.find(block.header.origin);
   if (appeal == appeals_.end() || now - appeal->second.first_lost_at.value_or(now) < context_.periods.lease())
     return std::nullopt;
+  const Duration patience =
+      context_.periods.lease() * (appeal->second.is_named_held ? kLeasesForABusyHolder : 1);
+  if (lineages_.has_got_on(block.header.origin, now - patience)) return std::nullopt;
   const std::string name = context_.name_of(block.header.origin);
   if (const ledger::Producer* producer = bars(block, now).value().producer) {
     return fmt::format(

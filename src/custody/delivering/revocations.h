@@ -50,7 +50,8 @@ class Revocations {
   // Asks the voters about what is still barred of such a chain. True until the verdict; false once, after one
   // against.
   [[nodiscard]] bool appeal(const ledger::Tip& taken, Chain chain, Instant now);
-  // Why the stream stops at a barred block, once the voters have had a lease to get it.
+  // Why the stream stops at a barred block, once the voters have had a lease to get it, and no trace may yet
+  // let it pass.
   ledger::BlockFlaw objection(const SignedBlock& block, Instant now) const;
   void on_chain_reply(MemberId peer, const ChainReply& reply, Instant now);
   // A trace of that stream has got further, so there is no cause for alarm yet.
@@ -66,12 +67,15 @@ class Revocations {
     Instant ends_at = kNever;  // unless it is open
     bool is_lost = false;
     std::optional<Instant> first_lost_at;
+    Landmark named;              // by the first bar
+    bool is_named_held = false;  // by some member's word
     std::set<Landmark> cleared;  // by those that were won, and not taken yet
   };
 
   bool hangs_on_retired_key(const SignedBlock& block) const;
   bool leads_to(const ledger::Tip& named, const SignedBlock& block) const;
   void ask(MemberId origin, Appeal& appeal);
+  void ask_who_holds(MemberId origin, const ledger::Tip& named, Appeal& appeal);
   ledger::Tip once_held(MemberId origin) const;
   void remember_what_is_held();
 
