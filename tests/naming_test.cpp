@@ -113,6 +113,31 @@ TEST_F(Naming, HasNoStreamErasedUnaskedOfWhichASilentMemberMayHoldMore) {
   insist(0, {"close", "node3", "--trim", "--shorten"});
 }
 
+// The word of node1 alone does not get the batch past the revocation, so node0 lacks it.
+TEST_F(Naming, HasNoStreamErasedUnaskedOfWhichAMemberLacksAPart) {
+  network_.stop(0, SIGTERM);
+  submit("majority", "confirmed");
+  network_.stop(3, SIGKILL);
+  change({"revoke-producer", "node3", "producer"}, 1);
+  change({"remove", "node3"}, 1);
+  network_.stop(2, SIGKILL);
+  restart_with_edited_roster(0);
+
+  expect_refused(1, {"close", "node3", "--trim"}, "would never get it: node0");
+}
+
+// The roster's end lies further on, and a member is silent.
+TEST_F(Naming, ListsEveryLossThatOneFlagAccepts) {
+  for (const std::size_t member : {2, 3}) network_.stop(member, SIGKILL);
+  change({"remove", "node3"});
+  propose_end({100, 1, 2, {1}, ledger::mark_of({1})});
+  const auto both = testing::AllOf(HasSubstr("erase for good"), HasSubstr("closed at a later point"));
+  const Ran refused = insist(0, {"close", "node3", "--amend", "--trim"}, "erase for good");
+  EXPECT_NE(refused.exit_code, 0);
+  EXPECT_THAT(refused.output, both);
+  EXPECT_THAT(insist(0, {"close", "node3", "--amend", "--trim", "--shorten"}).output, both);
+}
+
 TEST_F(Naming, DoesNotMoveANamedBlockToAnotherHistory) {
   submit("all", "one");
   submit("all", "two");

@@ -92,6 +92,7 @@ v1::CompareCopiesResponse to_message(const custody::Copies& copies) {
   for (const MemberId member : copies.ahead) response.add_ahead(index_of(member));
   for (const MemberId member : copies.astray) response.add_astray(index_of(member));
   for (const MemberId member : copies.silent) response.add_silent(index_of(member));
+  for (const MemberId member : copies.behind) response.add_behind(index_of(member));
   return response;
 }
 

@@ -26,8 +26,13 @@ struct Copy {
   MemberId origin{};
   ledger::Tip tip;
   ledger::Digest roster{};  // that the node follows
+  // What naming it would give up, each as "the fact; the advice".
+  std::vector<std::string> losses;
 
   bool is_own() const { return stream.id() == node.member(); }
+  void lose_unless(const absl::Status& status) {
+    if (!status.ok()) losses.emplace_back(status.message());
+  }
 };
 
 // Another network may have members of the same names and numbers.
@@ -82,15 +87,15 @@ absl::Status check_is_current(const Copy& copy, const Roster& draft) {
 }
 
 // The others cannot show what none of them has got yet, or could store.
-absl::Status check_keeps_up(const Copy& copy, const Naming& naming) {
+absl::Status check_keeps_up(Copy& copy) {
   for (const v1::MemberStatus& member : copy.node.members()) {
     if (member.id() == copy.node.member() && member.catching_up())
       return absl::FailedPreconditionError("the node is catching up, so it may not have the whole stream");
   }
   if (std::ranges::count(copy.node.catching_up_on(), copy.stream.id()) > 0)
     return absl::FailedPreconditionError("the node is catching up on that stream; try again");
-  if (copy.node.replicas_unwritable() && !copy.is_own() && !naming.shorten) {
-    return absl::FailedPreconditionError(
+  if (copy.node.replicas_unwritable() && !copy.is_own()) {
+    copy.losses.emplace_back(
         "the node cannot store the others' streams, so it may lack batches that are delivered; ask another "
         "or, if none can, the one that has the most, with --shorten");
   }
@@ -103,45 +108,44 @@ std::string names_of(const auto& members, const Roster& draft) {
   return fmt::format("{}", fmt::join(names, ", "));
 }
 
-// Refuses for that reason, or only warns if the governors insist.
-absl::Status object(const std::string& fact, std::string_view advice, bool is_overridden) {
-  if (!is_overridden) return absl::FailedPreconditionError(fmt::format("{}; {}", fact, advice));
-  put("WARNING: {}. That is left out.\n", fact);
-  return absl::OkStatus();
+void warn_of(std::string_view loss) {
+  put("WARNING: {}. That is left out.\n", loss.substr(0, loss.find("; ")));
 }
 
 // No copy of a forked stream is whole, and with --trim all of them are to go.
-bool may_leave_out(const Copy& copy, const Naming& naming) {
-  return naming.shorten || (naming.trim && copy.stream.forked());
+void lose_of_a_history(Copy& copy, const Naming& naming, std::string loss) {
+  if (naming.trim && copy.stream.forked()) return warn_of(loss);
+  copy.losses.push_back(std::move(loss));
 }
 
 // What the node itself knows against its copy. That it stops at an invalid block is nothing of the kind: so
 // may every copy, and the members say if theirs do not. And a dispute is what a retirement is moved to end.
-absl::Status check_is_sound(const Copy& copy, const Naming& naming, Purpose purpose) {
+void note_flaws(Copy& copy, const Naming& naming, Purpose purpose) {
   if (copy.node.roster_conflict()) {
-    TALLYRUN_TRY(object("the node knows of a rival roster, under which the stream may have gone on",
-                        "overrule that first, or leave it out with --shorten", naming.shorten));
+    copy.losses.emplace_back(
+        "the node knows of a rival roster, under which the stream may have gone on; "
+        "overrule that first, or leave it out with --shorten");
   }
   if (copy.stream.forked()) {
-    TALLYRUN_TRY(object("the stream has forked, so members may have read another history",
-                        "choose the one that is to stand, and ask a node that has it, with --shorten",
-                        may_leave_out(copy, naming)));
+    lose_of_a_history(copy, naming,
+                      "the stream has forked, so members may have read another history; "
+                      "choose the one that is to stand, and ask a node that has it, with --shorten");
   }
   if (copy.stream.disputed() && purpose == Purpose::kToEnd) {
-    TALLYRUN_TRY(object("the node's copy is disputed, so members may have read another history",
-                        "ask another node, or leave that out with --shorten", may_leave_out(copy, naming)));
+    lose_of_a_history(copy, naming,
+                      "the node's copy is disputed, so members may have read another history; "
+                      "ask another node, or leave that out with --shorten");
   }
   if (copy.stream.damaged_bytes() > 0 && !naming.trim) {
-    TALLYRUN_TRY(object("the node's copy is damaged, so there may be a part that nobody can supply",
-                        "wait until it is mended, ask another node, or name it all the same with --shorten",
-                        naming.shorten));
+    copy.losses.emplace_back(
+        "the node's copy is damaged, so there may be a part that nobody can supply; "
+        "wait until it is mended, ask another node, or name it all the same with --shorten");
   }
-  return absl::OkStatus();
 }
 
 // It cannot wait for everybody: the machine whose key is to be retired may be gone, and any member could keep
 // silent.
-absl::Status check_others(const Copy& copy, const v1::CompareCopiesResponse& others, const Roster& draft,
+absl::Status check_others(Copy& copy, const v1::CompareCopiesResponse& others, const Roster& draft,
                           const Naming& naming, Purpose purpose) {
   const std::string silent = names_of(others.silent(), draft);
   const bool hears_majority = 2 * others.silent_size() < copy.node.members_size();
@@ -151,25 +155,32 @@ absl::Status check_others(const Copy& copy, const v1::CompareCopiesResponse& oth
   for (const auto& [members, what] :
        {std::pair{&others.ahead(), "more"}, std::pair{&others.astray(), "another history"}}) {
     if (members->empty()) continue;
+    const std::string loss = fmt::format(
+        "by their own word, these hold {} of the stream: {}; ask one of them, or leave that out with "
+        "--shorten",
+        what, names_of(*members, draft));
     const bool is_harmless = purpose == Purpose::kToLetPass && members == &others.ahead();
-    TALLYRUN_TRY(object(
-        fmt::format("by their own word, these hold {} of the stream: {}", what, names_of(*members, draft)),
-        "ask one of them, or leave that out with --shorten", is_harmless || may_leave_out(copy, naming)));
+    is_harmless ? warn_of(loss) : lose_of_a_history(copy, naming, loss);
   }
-  // Last, so that these reasons for --shorten hide no other.
-  if (!hears_majority && !naming.shorten) {
-    return absl::FailedPreconditionError(fmt::format(
+  if (naming.trim && others.behind_size() > 0) {
+    lose_of_a_history(copy, naming,
+                      fmt::format("--trim would erase for good what these have not got yet, so their readers "
+                                  "would never get it: {}; close the stream without it "
+                                  "and trim once they have caught up, or give that up with --shorten",
+                                  names_of(others.behind(), draft)));
+  }
+  if (!hears_majority) {
+    copy.losses.push_back(fmt::format(
         "the node does not hear {}, and if they have another history, this would halt it; wait "
         "for a majority or, if the stream has not gone on without this copy, insist with --shorten",
         silent));
-  }
-  if (!silent.empty() && naming.trim && !naming.shorten) {
-    return absl::FailedPreconditionError(
-        fmt::format("the node does not hear {}, and --trim would erase for good what only they hold; wait "
+  } else if (!silent.empty() && naming.trim) {
+    copy.losses.push_back(
+        fmt::format("the node does not hear {}, and --trim would erase for good what only they hold, and "
+                    "what they lack; wait "
                     "for them, or give that up with --shorten",
                     silent));
-  }
-  if (!silent.empty()) {
+  } else if (!silent.empty()) {
     put("WARNING: the node does not hear {}. What only they hold of the stream is left out; if there is any, "
         "propose this again, at a node that has it.\n",
         silent);
@@ -182,9 +193,9 @@ absl::Status show_fit(Copy& copy, const Roster& draft, const Naming& naming, Pur
   constexpr Duration kTimeout = 3min;  // well over a lease of the largest network
   if (purpose != Purpose::kToLetPass) {
     TALLYRUN_TRY(check_is_current(copy, draft));
-    TALLYRUN_TRY(check_keeps_up(copy, naming));
+    TALLYRUN_TRY(check_keeps_up(copy));
   }
-  TALLYRUN_TRY(check_is_sound(copy, naming, purpose));
+  note_flaws(copy, naming, purpose);
   if (copy.is_own() && draft.find(copy.origin) == nullptr && purpose == Purpose::kToLetPass)
     return absl::OkStatus();  // a removed member hears nobody
   const absl::StatusOr<client::Node> node = naming.target.connect(kTimeout);
@@ -220,14 +231,11 @@ absl::Status check_keeps(const Copy& copy, const ledger::Tip& named, const Namin
 
 // What is ratified or retired passes by the way back from the named block. No member takes one beyond the end
 // of its stream, so none could show that way.
-absl::StatusOr<ledger::Tip> tip_within_end(const Copy& copy, const ledger::Member& member,
-                                           const Naming& naming) {
+absl::StatusOr<ledger::Tip> tip_within_end(Copy& copy, const ledger::Member& member, const Naming& naming) {
   if (!member.end || copy.tip.offset <= member.end->tip.offset) return copy.tip;
-  if (!naming.shorten) {
-    return absl::FailedPreconditionError(
-        "the node's copy goes on beyond the stream's end; move the end there first with `roster close`, or "
-        "name only the end with --shorten");
-  }
+  copy.losses.emplace_back(
+      "the node's copy goes on beyond the stream's end; move the end there first with `roster close`, or "
+      "name only the end with --shorten");
   TALLYRUN_TRY(check_leads_through(copy, member.end->position(), naming));
   return member.end->tip;
 }
@@ -237,14 +245,18 @@ absl::StatusOr<const ledger::Member*> origin_of(const Copy& copy, const Roster& 
   return absl::NotFoundError("the roster has no member " + copy.stream.name());
 }
 
-absl::Status close_at(const Copy& copy, Roster& draft, const Naming& naming) {
+absl::Status close_at(Copy& copy, Roster& draft, const Naming& naming) {
   ledger::StreamEnd end{copy.tip, naming.trim};
   if (copy.tip.mark != ledger::mark_of(copy.tip.hash)) {
     const absl::StatusOr<ledger::Position> last = ask_for_position(copy, copy.tip.next_sequence, naming);
     TALLYRUN_TRY(last);
     end.last_read = last->hash;
   }
-  return node::close_stream(draft, copy.origin, end, naming.shorten);
+  const absl::Status keeps_all = node::close_stream(draft, copy.origin, end, /*may_shorten=*/false);
+  if (keeps_all.ok()) return keeps_all;
+  TALLYRUN_TRY(node::close_stream(draft, copy.origin, end, /*may_shorten=*/true));
+  copy.lose_unless(keeps_all);
+  return absl::OkStatus();
 }
 
 // A removed member's own node is never ready, and hears nobody. But it may be the only one to have the end.
@@ -281,52 +293,43 @@ absl::Status show_fit_for_retirement(Copy& copy, const ledger::Member& member, c
     moves_on |= copy.tip.height > key.last.height;
   }
   if (keeps_all.ok() && moves_on) return show_fit(copy, draft, naming, Purpose::kToLetPass);
-  TALLYRUN_TRY(show_fit(copy, draft, naming, Purpose::kToRetire));
-  return naming.shorten ? absl::OkStatus() : keeps_all;
+  copy.lose_unless(keeps_all);
+  return show_fit(copy, draft, naming, Purpose::kToRetire);
 }
 
-}  // namespace
-
-absl::Status close_stream(Roster& draft, const Naming& naming) {
-  absl::StatusOr<Copy> copy = ask_node(draft, naming);
-  TALLYRUN_TRY(copy);
-  const absl::StatusOr<const ledger::Member*> member = origin_of(*copy, draft);
+absl::Status close_there(Copy& copy, Roster& draft, const Naming& naming) {
+  const absl::StatusOr<const ledger::Member*> member = origin_of(copy, draft);
   TALLYRUN_TRY(member);
-  if (draft.parent.roster == nullptr || draft.parent.roster->find(copy->origin) != nullptr) {
+  if (draft.parent.roster == nullptr || draft.parent.roster->find(copy.origin) != nullptr) {
     return absl::FailedPreconditionError(
         fmt::format("{} is still a member, and may still save; apply its removal first, and close its stream "
                     "in the next proposal",
                     (*member)->name));
   }
-  if (copy->is_own()) return close_at_its_own_node(*copy, **member, draft, naming);
-  TALLYRUN_TRY(show_fit(*copy, draft, naming, Purpose::kToEnd));
+  if (copy.is_own()) return close_at_its_own_node(copy, **member, draft, naming);
+  TALLYRUN_TRY(show_fit(copy, draft, naming, Purpose::kToEnd));
   const std::optional<ledger::StreamEnd>& end = (*member)->end;
-  if (end && copy->tip.offset >= end->tip.offset && !naming.shorten)
-    TALLYRUN_TRY(check_leads_through(*copy, end->position(), naming));
-  return close_at(*copy, draft, naming);
+  if (end && copy.tip.offset >= end->tip.offset)
+    copy.lose_unless(check_leads_through(copy, end->position(), naming));
+  return close_at(copy, draft, naming);
 }
 
-absl::Status release(Roster& draft, const Naming& naming) {
-  const absl::StatusOr<Copy> copy = ask_node(draft, naming);
-  TALLYRUN_TRY(copy);
-  TALLYRUN_TRY(check_is_current(*copy, draft));
-  if (!copy->stream.handed_over()) {
+absl::Status release_there(Copy& copy, Roster& draft, const Naming& naming) {
+  TALLYRUN_TRY(check_is_current(copy, draft));
+  if (!copy.stream.handed_over()) {
     return absl::FailedPreconditionError(fmt::format(
         "{} has not handed over its stream to this node yet; apply `roster leave` first, and see its status",
         naming.member));
   }
-  if (const absl::Status sound = check_is_sound(*copy, naming, Purpose::kToEnd); !sound.ok()) {
-    return absl::FailedPreconditionError(fmt::format(
-        "{} (that takes `roster remove`, and then `roster close`)", std::string{sound.message()}));
-  }
+  note_flaws(copy, naming, Purpose::kToEnd);
+  if (!copy.losses.empty())
+    return absl::FailedPreconditionError("that takes `roster remove`, and then `roster close`");
   TALLYRUN_TRY(node::remove_member(draft, naming.member));
-  return close_at(*copy, draft, naming);
+  return close_at(copy, draft, naming);
 }
 
-absl::Status retire_keys(Roster& draft, const Naming& naming) {
-  absl::StatusOr<Copy> copy = ask_node(draft, naming);
-  TALLYRUN_TRY(copy);
-  const absl::StatusOr<const ledger::Member*> found = origin_of(*copy, draft);
+absl::Status retire_there(Copy& copy, Roster& draft, const Naming& naming) {
+  const absl::StatusOr<const ledger::Member*> found = origin_of(copy, draft);
   TALLYRUN_TRY(found);
   const ledger::Member& member = **found;
   const ledger::Member* const before = draft.parent.roster ? draft.parent.roster->find(member.id) : nullptr;
@@ -336,26 +339,46 @@ absl::Status retire_keys(Roster& draft, const Naming& naming) {
                     "the old one in the next proposal",
                     member.name));
   }
-  TALLYRUN_TRY(show_fit_for_retirement(*copy, member, draft, naming));
-  const absl::StatusOr<ledger::Tip> last = tip_within_end(*copy, member, naming);
+  TALLYRUN_TRY(show_fit_for_retirement(copy, member, draft, naming));
+  const absl::StatusOr<ledger::Tip> last = tip_within_end(copy, member, naming);
   TALLYRUN_TRY(last);
   return node::retire_keys(draft, member.id, *last);
 }
 
 // The node need not be ready, nor have the latest roster: it is often the only one that has those blocks.
-absl::Status ratify(Roster& draft, const Naming& naming) {
+absl::Status ratify_there(Copy& copy, Roster& draft, const Naming& naming) {
+  const absl::StatusOr<const ledger::Member*> member = origin_of(copy, draft);
+  TALLYRUN_TRY(member);
+  TALLYRUN_TRY(show_fit(copy, draft, naming, Purpose::kToLetPass));
+  for (const ledger::Producer& producer : (*member)->producers) {
+    if (producer.name == naming.producer) copy.lose_unless(check_keeps(copy, producer.ratified, naming));
+  }
+  const absl::StatusOr<ledger::Tip> last = tip_within_end(copy, **member, naming);
+  TALLYRUN_TRY(last);
+  return node::ratify_producer(draft, copy.origin, naming.producer, *last);
+}
+
+// `--shorten` accepts all losses at once. So a refusal lists them all, and so do the warnings.
+absl::Status name_with(absl::Status (*edit)(Copy&, Roster&, const Naming&), Roster& draft,
+                       const Naming& naming) {
   absl::StatusOr<Copy> copy = ask_node(draft, naming);
   TALLYRUN_TRY(copy);
-  const absl::StatusOr<const ledger::Member*> member = origin_of(*copy, draft);
-  TALLYRUN_TRY(member);
-  TALLYRUN_TRY(show_fit(*copy, draft, naming, Purpose::kToLetPass));
-  for (const ledger::Producer& producer : (*member)->producers) {
-    if (producer.name == naming.producer && !naming.shorten)
-      TALLYRUN_TRY(check_keeps(*copy, producer.ratified, naming));
-  }
-  const absl::StatusOr<ledger::Tip> last = tip_within_end(*copy, **member, naming);
-  TALLYRUN_TRY(last);
-  return node::ratify_producer(draft, copy->origin, naming.producer, *last);
+  const absl::Status outcome = edit(*copy, draft, naming);
+  if (naming.shorten && outcome.ok()) std::ranges::for_each(copy->losses, warn_of);
+  if (naming.shorten || copy->losses.empty()) return outcome;
+  copy->lose_unless(outcome);
+  return absl::FailedPreconditionError(fmt::format("{}", fmt::join(copy->losses, "\nalso: ")));
 }
+
+}  // namespace
+
+absl::Status close_stream(Roster& draft, const Naming& naming) {
+  return name_with(close_there, draft, naming);
+}
+absl::Status release(Roster& draft, const Naming& naming) { return name_with(release_there, draft, naming); }
+absl::Status retire_keys(Roster& draft, const Naming& naming) {
+  return name_with(retire_there, draft, naming);
+}
+absl::Status ratify(Roster& draft, const Naming& naming) { return name_with(ratify_there, draft, naming); }
 
 }  // namespace tallyrun::cli

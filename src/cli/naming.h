@@ -3,7 +3,8 @@
 // A block that is named too early hides what follows. One of a dead history halts the living one. So each of
 // them shows that the node knows nothing against its copy, that the copy leads through what the roster names
 // already, and that no member in reach holds another history or, if it ends a stream or a key's use, more. A
-// leaver's hand-over shows the last two. Only `--shorten` does without that.
+// leaver's hand-over shows the last two. Only `--shorten` does without that, and every loss that it
+// accepts is listed.
 #pragma once
 
 #include "cli/target.h"

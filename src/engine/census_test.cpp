@@ -70,6 +70,7 @@ TEST_F(Census, TellsAShorterHistoryFromACopyThatLags) {
   remove_origin();
   const custody::Copies copies = compare();
   EXPECT_THAT(copies.astray, ElementsAre(member_at(2), member_at(3)));
+  EXPECT_THAT(copies.behind, ElementsAre(member_at(1)));
   EXPECT_THAT(copies.silent, IsEmpty());
 }
 

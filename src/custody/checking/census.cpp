@@ -74,6 +74,8 @@ Copies Census::result_of(const Count& count) const {
       copies.ahead.push_back(peer);
     } else if (!answer.is_final || answer.is_in_doubt) {
       copies.silent.push_back(peer);
+    } else if (answer.synced < copies.tip.offset) {
+      copies.behind.push_back(peer);
     }
   }
   return copies;

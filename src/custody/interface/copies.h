@@ -14,6 +14,7 @@ struct Copies {
   std::vector<MemberId> ahead;   // they had more when they were asked than it has now
   std::vector<MemberId> astray;  // they hold another history
   std::vector<MemberId> silent;  // they have not answered, or may still take blocks under an older roster
+  std::vector<MemberId> behind;  // they hold only a part of it
 };
 
 using OnCopies = absl::AnyInvocable<void(absl::StatusOr<Copies>)>;
