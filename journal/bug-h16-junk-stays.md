@@ -88,10 +88,21 @@ Now an end that one side lacks stays only if the member was removed before they 
 
 **Cost.** It narrows P39. The encoding is the same, but an older node refuses that roster, and logs `"north" must keep its name`. So upgrade every node before such a conflict is overruled.
 
-## What is left
+## One id, and one of the two void
 
-*A void newcomer.* If south's roster is void, north keeps the id and the name: or whoever completes a withdrawn proposal could expel a member. A node that holds a batch of south's
-reports the stream as `DISPUTED`, but still offers it under north's name. The test is `KnownIssueOfTwoNewcomers.…`.
+**Found by** a second reader of the fix.
+
+**How it showed.** If south's roster was void, north kept the id and the name. A node that held a batch of south's offered it as north's, beside `DISPUTED`, and north could not start.
+
+**Cause.** North was spared, so that whoever completes a withdrawn proposal could not have a member expelled. That bought availability with a wrong answer.
+
+**Fix.** `overrule` removes such an id under both names, as it does for any rival. Nodes that have the replacement still ignore the void roster, so that takes the recovery quorum, and is needed only if a node has followed it.
+
+**Test.** `TwoNewcomers.LeaveItWithBothNamesAlsoIfOneIsAVoidRosters`.
+
+**Cost.** North must join anew, also if south has saved nothing.
+
+## What is left
 
 *An old retry of a rival producer* gets `OUT_OF_RANGE`, which saves nothing, in place of `ALREADY_EXISTS`. A checkpoint lists the used numbers by the producer's id, and not by key. So once the batch is trimmed,
 a node that has lost its disk sees the same whichever of the two has saved it, and `ALREADY_EXISTS` would be false for the other. Only another format of checkpoints could tell. The test is `KnownIssueOfRivalProducers.…`.

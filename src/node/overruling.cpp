@@ -104,6 +104,34 @@ void carry_producers(Member& ours, std::span<const ledger::Producer> theirs, std
   std::ranges::sort(ours.producers, {}, &ledger::Producer::id);
 }
 
+// Readers know a stream by its member's name, and nobody can tell which of two newcomers has saved under an
+// id.
+void give_up_shared_ids(ledger::Roster& draft, const ledger::Roster& void_rival) {
+  for (const Member& theirs : void_rival.members) {
+    const Member* const found = draft.find_present_or_former(theirs.id);
+    if (void_rival.parent.roster->find_present_or_former(theirs.id) != nullptr || found == nullptr ||
+        found->name == theirs.name || found->has_had(theirs.key()))
+      continue;
+    Member ours = *found;
+    for (auto* list : {&draft.members, &draft.former_members}) std::erase(*list, ours);
+    ours.name = ledger::name_for_both(ours.name, theirs.name);
+    ours.leaving = false;
+    draft.former_members.push_back(std::move(ours));
+    draft.sort();
+  }
+}
+
+absl::Status fit_members(ledger::Roster& draft) {
+  if (draft.members.empty()) {
+    return absl::FailedPreconditionError(
+        "between them the rivals have removed every member, for good; propose a newcomer with `tallyrun "
+        "roster add`, and overrule with --amend");
+  }
+  draft.sort();
+  draft.fit_voters();
+  return absl::OkStatus();
+}
+
 // The member may have saved batches under the void roster, and those must stay valid. No more than that.
 void carry_void_signers(Member& ours, const ledger::Roster& rival, std::uint64_t version) {
   const Member* const theirs = rival.find(ours.id);
@@ -141,12 +169,13 @@ void skip_past(ledger::Roster& draft, const ledger::Roster& rival) {
 absl::Status carry_over(ledger::Roster& draft, const ledger::Roster& rival) {
   if (ledger::is_void(rival, draft)) {
     TALLYRUN_TRY(carry_over(draft, *rival.parent.roster));
+    give_up_shared_ids(draft, rival);
     for (const Member* theirs : rival.everybody()) {
       if (draft.find_present_or_former(theirs->id)) continue;
       Member& ours = draft.former_members.emplace_back(without_erasure(*theirs));
       if (has_key_of_another(ours, draft)) disown_keys(ours, draft.network);
     }
-    draft.sort();
+    TALLYRUN_TRY(fit_members(draft));
     for (auto* list : {&draft.members, &draft.former_members}) {
       for (Member& ours : *list) carry_void_signers(ours, rival, draft.version);
     }
@@ -186,13 +215,7 @@ absl::Status carry_over(ledger::Roster& draft, const ledger::Roster& rival) {
   draft.former_members.clear();
   for (const auto& [id, member] : all)
     (former.contains(id) ? draft.former_members : draft.members).push_back(member);
-  if (draft.members.empty()) {
-    return absl::FailedPreconditionError(
-        "between them the rivals have removed every member, for good; propose a newcomer with `tallyrun "
-        "roster add`, and overrule with --amend");
-  }
-  draft.sort();
-  draft.fit_voters();
+  TALLYRUN_TRY(fit_members(draft));
   return ledger::check_keeps_revocations(rival, draft);
 }
 

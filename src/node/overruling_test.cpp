@@ -2,7 +2,6 @@
 
 #include <gmock/gmock.h>
 
-#include "base/known_issue.h"
 #include "ledger/governance.h"
 #include "ledger/roster_chain.h"
 #include "ledger/roster_codec.h"
@@ -142,7 +141,7 @@ TEST(Overruling, KeepsValidWhatEitherOfTwoNewcomersWithOneIdHasSigned) {
     const Shared settled =
         edited(ours, [&](Roster& it) { return skip_past(it, *theirs), carry_over(it, *theirs); });
     EXPECT_EQ(ledger::standing_of(*settled, *theirs), ledger::Standing::kNewer);
-    EXPECT_EQ(settled->find(MemberId{1}) != nullptr, is_void);
+    EXPECT_EQ(settled->find(MemberId{1}), nullptr);
     const ledger::Member& shared = *settled->find_present_or_former(MemberId{1});
     for (const Shared& side : {ours, theirs}) {
       const ledger::Member& was = side->members[1];
@@ -191,13 +190,14 @@ TEST_F(TwoNewcomers, AreTheOnlyCauseForWhichARosterMayRename) {
   }
 }
 
-using KnownIssueOfTwoNewcomers = TwoNewcomers;
-
-TEST_F(KnownIssueOfTwoNewcomers, AVoidOnesBatchesAreNotReadUnderTheOthersName) {
+TEST_F(TwoNewcomers, LeaveItWithBothNamesAlsoIfOneIsAVoidRosters) {
   const Shared settled =
       overrule(edited(founded, [&](Roster& it) { return replace(it, *theirs), join(it, "north"); }));
   ASSERT_TRUE(settled->find_present_or_former(MemberId{1})->has_had(key_of("south").public_key()));
-  EXPECTED_TO_FAIL(EXPECT_NE(settled->name_of(MemberId{1}), "north"));
+  EXPECT_EQ(settled->name_of(MemberId{1}), "north-or-south");
+  EXPECT_EQ(settled->find(MemberId{1}), nullptr);
+  EXPECT_EQ(ledger::standing_of(*settled, *theirs), ledger::Standing::kNewer);
+  EXPECT_EQ(overrule(settled)->name_of(MemberId{1}), "north-or-south");
 }
 
 // The losing side has gone on since its roster was fetched, and east signs with its next key there.
