@@ -269,6 +269,34 @@ TEST_F(GreedyHolder, IsNotMistakenForOneWhoseFloorIsAsLargeAsItsProducersMakeIt)
   EXPECT_EQ(whole, subjects.size());
 }
 
+// They are so far away that one window comes in each heartbeat.
+TEST_F(GreedyHolder, IsNotMistakenForEachOfManyWhoOfferTheSameLongRoster) {
+  constexpr std::size_t kMembers = 60, kWindowBytes = 8 * std::size_t{960}, kWindows = 250;
+  ledger::Roster large = *network.roster;
+  while (large.members.size() < kMembers) large.members.push_back(test_member(large.members.size()));
+  context.use(std::make_shared<ledger::Roster>(large));
+  custody::Fragment fragment{{}, 2, kWindows * kWindowBytes, 0, Bytes(kWindowBytes)};
+  Instant now = network.now;
+  // Backwards, so that only the window which is due is taken.
+  const auto send_one_window = [&](MemberId holder) {
+    for (std::size_t window = kWindows; window-- > 0;) {
+      fragment.from = window * kWindowBytes;
+      if (downloads.on_fragment(holder, fragment, now)) return true;
+    }
+    return false;
+  };
+
+  bool is_whole = false;
+  for (std::size_t turn = 0; turn < 2 * kWindows && !is_whole; ++turn) {
+    for (const MemberId holder : context.peers) {
+      downloads.fetch({}, holder, 4 << 20, now);
+      is_whole |= send_one_window(holder);
+    }
+    downloads.tick(now += context.periods.heartbeat);
+  }
+  EXPECT_TRUE(is_whole);
+}
+
 TEST_F(GreedyHolder, IsNotMistakenForEachOfManyWhoOfferTheSameLargeFloor) {
   constexpr std::size_t kStepBytes = 200'000, kSteps = 100, kFloorBytes = kSteps * kStepBytes;
   const custody::Subject floor{custody::Subject::Kind::kFloor, member_at(1)};

@@ -53,10 +53,25 @@ void Downloads::call_on_bystanders(Instant now) {
     if (now - since < context_.periods.exchange()) return false;
     const auto drawn = std::next(offers.begin(), static_cast<std::ptrdiff_t>(random_.below(offers.size())));
     const auto& [holder, offer] = *drawn;
+    const bool is_spared = may_spare(entry.first, now);
     if (context_.is_peer(holder) && !would_crowd_out(entry.first, offer.size_max, now))
-      begin({entry.first, holder}, {.size_max = offer.size_max, .since = offer.since, .is_drawn = true}, now);
+      begin({entry.first, holder},
+            {.size_max = offer.size_max, .since = offer.since, .is_drawn = true, .is_spared = is_spared},
+            now);
     return true;
   });
+}
+
+// Many copies of a long chain of rosters would push each other out before any is whole. But the drawing must
+// go on, or a liar could hold off a short one. So one that was drawn is spared, for as long as it gets on.
+bool Downloads::may_spare(Subject subject, Instant now) {
+  if (subject.kind != Subject::Kind::kRoster) return false;
+  bool is_taken = false;
+  for (auto& [source, transfer] : transfers_) {
+    transfer.is_spared &= now < transfer.window_filled_at + context_.periods.lease();
+    is_taken |= transfer.is_spared;
+  }
+  return !is_taken;
 }
 
 // Many copies of a large floor would push each other out before any is whole. So where they may not all fit,
@@ -160,7 +175,7 @@ void Downloads::keep_to_memory() {
   std::size_t total = 0;
   for (const auto& [source, transfer] : transfers_) {
     const auto& [subject, holder] = source;
-    held[holder] += transfer.bytes.size();
+    (transfer.is_spared ? total : held[holder]) += transfer.bytes.size();
     if (is_checkpoint(subject))
       checkpoint_max[holder] = std::max(checkpoint_max[holder], room_for(subject, transfer));
   }
@@ -180,7 +195,9 @@ void Downloads::keep_to_memory() {
 
 std::size_t Downloads::drop_shortest(MemberId holder) {
   const auto shortest = std::ranges::min_element(transfers_, {}, [holder](const auto& it) {
-    return it.first.second == holder && !it.second.bytes.empty() ? it.second.bytes.size() : SIZE_MAX;
+    const Transfer& transfer = it.second;
+    const bool may_go = it.first.second == holder && !transfer.bytes.empty() && !transfer.is_spared;
+    return may_go ? transfer.bytes.size() : SIZE_MAX;
   });
   return transfers_.extract(shortest).mapped().bytes.size();
 }

@@ -42,7 +42,8 @@ class Downloads {
     Instant asked_at;
     Instant window_filled_at = kLongAgo;
     int silences = 0;
-    bool is_drawn = false;  // by lot, and not for having offered first
+    bool is_drawn = false;   // by lot, and not for having offered first
+    bool is_spared = false;  // when memory is short
   };
   // Those who offered a subject while another was sending it, and what to ask of each.
   struct Bystanders {
@@ -57,6 +58,7 @@ class Downloads {
   // The largest that it keeps as it comes.
   std::size_t room_for(Subject subject, const Transfer& transfer) const;
   std::size_t held_bytes_max() const;
+  bool may_spare(Subject subject, Instant now);
   void keep_to_memory();
   std::size_t drop_shortest(MemberId holder);  // the bytes that come free
   void call_on_bystanders(Instant now);
