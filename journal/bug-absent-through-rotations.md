@@ -29,5 +29,10 @@ So a dialler that is behind the listener cannot tell, and sends its chain in vai
 
 The absent member shows the key of its own roster. If it went away before its own rotation reached it, and that key had been retired since, no peer briefed it, because a thief of the key would look the same.
 
-Now a retired key is briefed up to the roster that replaced it, and no further. The member then shows its next key, and gets the rest. A thief at that member's address learns only the rosters
-of the key's own time, and the one after. The tests are `Listener.WhoseKeyIsRetired…` and, on real nodes, `AbsentMember.GetsTheRostersThoughItsOwnKeyIsRetired`.
+At first a retired key was then briefed up to the roster that replaced it. That let a thief at the member's address read rosters, against P45, and is undone.
+
+But the member holds something that no thief of the old key does: the next key, which it made for its rotation. So once a listener has had its key refused, it shows either of its keys in a briefing,
+by lot. A retired key gets nothing. A node that holds only that could not take part under the newer roster anyway.
+
+The tests are `OutdatedListener.…` and, on real nodes, `MemberWithARetiredKey.…`. The cost: while `member.key.next` is there, half of the briefings may fail, and each is tried again after five seconds.
+An absent node of an earlier release shows only its old key, and needs the newest roster file and a SIGHUP.

@@ -13,6 +13,12 @@
 
 **Cost.** An expelled member that is dead is dialled, and logged as `dial_failed`, until its stream is closed.
 
+## Both had closed those streams
+
+The sides then stayed silent again. Now a former member is told until its stream is trimmed, which is as long as keys are exchanged with it. Once the stream is closed, dials that fail are neither logged nor counted.
+The cost is one dial a lease, from each member to each such former one. The test is `RivalsThatRemoveEachOther.AreReportedOnceBothHaveClosedThoseStreams`.
+
 ## What is left
 
-If both sides have also closed those streams before they can talk, they stay silent. To cover that, every node would have to go on dialling all who have ever left. `KnownIssueOfRivalsThatRemoveEachOther.…` shows it.
+If the streams are trimmed too before the sides can talk, they stay silent. A node then sees just what it would if those members had left for good, and their keys and addresses were now strangers'.
+Whatever it said to them to show its roster, it would say to outsiders, and for ever. P45 forbids that. `KnownIssueOfRivalsThatRemoveEachOther.…` shows it.

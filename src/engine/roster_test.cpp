@@ -240,10 +240,15 @@ TEST_F(RivalsThatRemoveEachOther, AreReportedOnBothSides) {
   EXPECT_TRUE(all_report_it());
 }
 
+TEST_F(RivalsThatRemoveEachOther, AreReportedOnceBothHaveClosedThoseStreams) {
+  part(ledger::StreamEnd{});
+  EXPECT_TRUE(all_report_it());
+}
+
 using KnownIssueOfRivalsThatRemoveEachOther = RivalsThatRemoveEachOther;
 
-TEST_F(KnownIssueOfRivalsThatRemoveEachOther, AreReportedOnceBothHaveClosedThoseStreams) {
-  part(ledger::StreamEnd{});
+TEST_F(KnownIssueOfRivalsThatRemoveEachOther, AreReportedOnceBothHaveHadThoseStreamsErased) {
+  part(ledger::StreamEnd{.trimmed = true});
   EXPECTED_TO_FAIL(EXPECT_TRUE(all_report_it()));
 }
 

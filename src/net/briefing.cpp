@@ -25,16 +25,6 @@ Bytes encode_standing(const ledger::Roster& roster) {
   return standing_with(salt, roster.network, roster.digest());
 }
 
-const ledger::Roster* last_open_to(MemberId member, const ledger::PublicKey& key,
-                                   const ledger::Roster& roster) {
-  if (std::ranges::count(roster.keys_of(member), key) > 0) return &roster;
-  for (const ledger::Roster* step = &roster; step->parent.roster; step = step->parent.roster.get()) {
-    const std::span<const ledger::PublicKey> before = step->parent.roster->keys_of(member);
-    if (!before.empty() && before.front() == key) return step;
-  }
-  return nullptr;
-}
-
 Bytes briefing_for(ByteView standing, const ledger::Roster& roster) {
   const auto is_listeners = [&](const ledger::Digest& digest) {
     return std::ranges::equal(standing, standing_with(standing.first(kSaltBytes), roster.network, digest));

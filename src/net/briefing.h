@@ -19,12 +19,7 @@ inline constexpr std::size_t kShortBriefingBytes = 32 << 10;
 
 // Says which roster this is only to those who have it.
 Bytes encode_standing(const ledger::Roster& roster);
-// The last roster of that chain which whoever has that key of the member may see. A retired key may be a
-// thief's, and gets only as far as the roster that replaces it: the member then shows its next. Null if the
-// key was never in force in this chain.
-const ledger::Roster* last_open_to(MemberId member, const ledger::PublicKey& key,
-                                   const ledger::Roster& roster);
-// The answer to a standing, with its length. It is empty if `roster` is the same.
+// The answer to that, with its length. It is empty if `roster` is the same.
 Bytes briefing_for(ByteView standing, const ledger::Roster& roster);
 // Zero also if it is more than any briefing has.
 std::size_t decode_length(ByteView length);

@@ -146,14 +146,33 @@ TEST_F(Listener, ParsesNoHelloThatNamesHundredsOfAuthorities) {
   ERR_clear_error();
 }
 
-TEST_F(Listener, WhoseKeyIsRetiredIsBriefedOnlyUpToTheRosterThatReplacesIt) {
-  Roster rotated = ledger::child_of(first);
-  rotated.members[0].keys = {key_of("next").public_key()};
-  rotated.members[0].retired_keys = {{key_of("member").public_key(), {}}};
-  const Shared next = signed_by("governor", std::move(rotated));
-  ASSERT_EQ(ledger::check_step(*next), absl::OkStatus());
-  ASSERT_EQ(brief_as_a_stranger(child(next)), absl::OkStatus());
-  expect_it_to_take(next);
+// Its roster's key is retired in a later one, and gives way to `successor`.
+class OutdatedListener : public Listener {
+ protected:
+  Shared retired_for(std::string_view successor) const {
+    Roster rotated = ledger::child_of(first);
+    rotated.members[0].keys = {key_of(successor).public_key()};
+    rotated.members[0].retired_keys = {{key_of("member").public_key(), {}}};
+    Roster later = ledger::child_of(signed_by("governor", std::move(rotated)));
+    later.sign(key_of("governor"));
+    return std::make_shared<const Roster>(std::move(later));
+  }
+  bool is_ever_briefed(const Shared& roster) {
+    for (int attempt = 0; attempt < 200; ++attempt) {
+      if (brief_as_a_stranger(roster).ok()) return true;
+    }
+    return false;
+  }
+};
+
+TEST_F(OutdatedListener, IsBriefedUnderItsNextKey) {
+  const Shared newest = retired_for("next");
+  ASSERT_TRUE(is_ever_briefed(newest));
+  expect_it_to_take(newest);
+}
+
+TEST_F(OutdatedListener, ReadsNoRosterWithOnlyTheRetiredKey) {
+  EXPECT_FALSE(is_ever_briefed(retired_for("a key that the thief lacks")));
 }
 
 }  // namespace

@@ -33,17 +33,17 @@ void Handshake::dial(MemberId peer, std::uint8_t key_number) {
 }
 
 void Handshake::brief(MemberId peer, std::shared_ptr<const ledger::Roster> roster) {
-  call(peer, Purpose::kBriefing, [this, peer, roster = std::move(roster)] {
-    hear(kStandingBytes, [this, peer, roster] {
-      const ledger::Roster* const open = last_open_to(peer, tls_->peer_key(), *roster);
-      Bytes briefing = open != nullptr ? briefing_for(heard_, *open) : Bytes{};
+  call(peer, Purpose::kBriefing, [this, roster = std::move(roster)] {
+    hear(kStandingBytes, [this, roster] {
+      Bytes briefing = briefing_for(heard_, *roster);
       if (briefing.empty()) return end(absl::OkStatus());
       say(std::move(briefing), [this] { end(absl::OkStatus()); });
     });
   });
 }
 
-void Handshake::answer(bool reaches_ipv6) {
+void Handshake::answer(bool reaches_ipv6, std::shared_ptr<const TlsContext> briefed_as) {
+  briefed_as_ = std::move(briefed_as);
   start_tls(std::nullopt, Purpose::kKeys, [this, reaches_ipv6] {
     if (tls_->purpose() == Purpose::kBriefing) return accept_briefing();
     hear(1,
@@ -121,6 +121,7 @@ void Handshake::start_tls(std::optional<MemberId> dialled, Purpose purpose, Then
   if (error) return end(absl::UnavailableError(error.message()));
   allow(kExchangeTime);
   tls_.emplace(context_, socket_.native_handle(), dialled, purpose);
+  tls_->be_briefed_as(briefed_as_);
   repeat([this] { return tls_->negotiate(); }, std::move(then));
 }
 

@@ -37,7 +37,8 @@ class Handshake : public std::enable_shared_from_this<Handshake> {
   void dial(MemberId peer, std::uint8_t key_number);
   void brief(MemberId peer, std::shared_ptr<const ledger::Roster> roster);
   // The socket must be connected. `reaches_ipv6`: whether our datagrams can go to such an address.
-  void answer(bool reaches_ipv6);
+  // `briefed_as`: the identity to show in a briefing, if it is another.
+  void answer(bool reaches_ipv6, std::shared_ptr<const TlsContext> briefed_as = nullptr);
   void end(const absl::Status& outcome);
 
   bool named_network() const { return tls_ && tls_->named_network(); }
@@ -60,6 +61,7 @@ class Handshake : public std::enable_shared_from_this<Handshake> {
   asio::ip::tcp::socket socket_;
   asio::steady_timer deadline_;
   const std::shared_ptr<const TlsContext> context_;
+  std::shared_ptr<const TlsContext> briefed_as_;
   const Observer observer_;
   std::optional<TlsConnection> tls_;
   std::vector<Endpoint> endpoints_;  // the peer's, most promising first

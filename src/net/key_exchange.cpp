@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 #include <netinet/tcp.h>
+#include <openssl/rand.h>
 
 #include <asio/ip/v6_only.hpp>
 #include <asio/post.hpp>
@@ -19,6 +20,12 @@ using Tcp = asio::ip::tcp;
 constexpr Duration kBriefingPause = 5s;
 
 Instant now() { return std::chrono::steady_clock::now(); }
+
+bool toss() {
+  std::uint8_t byte = 0;
+  TALLYRUN_CHECK(RAND_bytes(&byte, 1) == 1);
+  return byte % 2 == 0;
+}
 
 // OpenSSL writes to sockets with plain write().
 void block_broken_pipes() {
@@ -144,6 +151,7 @@ void KeyExchange::on_dial_ended(MemberId peer, const absl::Status& outcome) {
   const ledger::Member* const member = tls_->roster().find(peer);
   if (outcome.ok() || member == nullptr) return;
   if (absl::IsUnauthenticated(outcome)) brief(peer);
+  if (member->end) return;  // it is only called in case it follows a rival, and is expected to be gone
   ++counters_.dials_failed;
   complain_("dial_failed",
             fmt::format("{} at {}: {}", member->name, member->address, std::string{outcome.message()}));
@@ -188,6 +196,7 @@ void KeyExchange::call_back_the_silent() {
   constexpr Duration kPause = 250ms;  // anybody can call
   if (now() - called_back_at_ < kPause) return;
   called_back_at_ = now();
+  prepare_other_key();
   dial_the_silent();
 }
 
@@ -248,7 +257,9 @@ void KeyExchange::answer(Tcp::socket socket) {
   };
   const auto handshake = std::make_shared<Handshake>(std::move(socket), tls_, observer(on_ended));
   caller->handshake = handshake;
-  handshake->answer(reaches_ipv6_);
+  // The key in force here may have been retired since, and the other may never have come into force. It is
+  // drawn by lot, for a stranger could take every second turn.
+  handshake->answer(reaches_ipv6_, toss() ? other_tls_ : nullptr);
 }
 
 bool KeyExchange::is_a_members(const asio::ip::address& address) const {

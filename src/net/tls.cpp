@@ -74,6 +74,12 @@ struct TlsConnection::Callbacks {
     return SSL_TLSEXT_ERR_ALERT_FATAL;
   }
 
+  static void show(const TlsContext& identity, SSL* ssl) {
+    const SSL_CTX* const context = identity.context_.get();
+    TALLYRUN_CHECK(SSL_use_cert_and_key(ssl, SSL_CTX_get0_certificate(context),
+                                        SSL_CTX_get0_privatekey(context), nullptr, /*override=*/1) == 1);
+  }
+
   static int choose_version(SSL* ssl, const unsigned char** chosen, unsigned char* chosen_size,
                             const unsigned char* offered, unsigned offered_size, void*) {
     for (const Purpose purpose : {Purpose::kKeys, Purpose::kBriefing}) {
@@ -82,6 +88,7 @@ struct TlsConnection::Callbacks {
                                 offered, offered_size) != OPENSSL_NPN_NEGOTIATED)
         continue;
       owner(ssl).purpose_ = purpose;
+      if (purpose == Purpose::kBriefing && owner(ssl).briefed_as_) show(*owner(ssl).briefed_as_, ssl);
       return SSL_TLSEXT_ERR_OK;
     }
     owner(ssl).failure_ = kNoCommonVersion;
@@ -119,14 +126,13 @@ struct TlsConnection::Callbacks {
     if (is_briefing && !connection.dialled_) return 1;
     if (member == nullptr) {
       connection.failure_ = "its key is not in the roster";
-    } else if (member->key() != *key && !is_briefing) {
+    } else if (is_briefing ? std::ranges::count(member->keys, *key) == 0 : member->key() != *key) {
       connection.rosters_differ_ = true;
       connection.failure_ = fmt::format("it shows a key that {} has given up", member->name);
     } else if (connection.dialled_ && member->id != *connection.dialled_) {
       connection.failure_ = fmt::format("{} answers there; correct the roster's address", member->name);
     } else {
       connection.peer_ = member;
-      connection.peer_key_ = *key;
       return 1;
     }
     X509_STORE_CTX_set_error(store, X509_V_ERR_CERT_REJECTED);

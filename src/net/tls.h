@@ -37,7 +37,7 @@ class TlsContext {
 class TlsConnection {
  public:
   enum class Step { kDone, kWantsRead, kWantsWrite, kFailed };
-  // In a briefing the server accepts a stranger, and the client any key that the member has had.
+  // In a briefing the server accepts a stranger, and the client any key of the member that is not retired.
   enum class Purpose { kKeys, kBriefing };
 
   // With `dialled` it is the client and accepts only that member; without, the server and accepts any, for
@@ -45,6 +45,9 @@ class TlsConnection {
   TlsConnection(std::shared_ptr<const TlsContext> context, int descriptor, std::optional<MemberId> dialled,
                 Purpose purpose = Purpose::kKeys);
   TlsConnection(const TlsConnection&) = delete;
+
+  // Before a server negotiates: should the client come to brief it, it shows that identity instead.
+  void be_briefed_as(std::shared_ptr<const TlsContext> other) { briefed_as_ = std::move(other); }
 
   Step negotiate();
   Step write(ByteView bytes);
@@ -60,8 +63,6 @@ class TlsConnection {
 
   // After negotiate.
   Purpose purpose() const { return purpose_; }
-  // The server knows none in a briefing.
-  const ledger::PublicKey& peer_key() const { return peer_key_; }
   // These two are only for an exchange of keys.
   const ledger::Member& peer() const { return *peer_; }
   std::shared_ptr<Session> export_session(std::uint8_t key_number, const Endpoint& endpoint) const;
@@ -72,10 +73,10 @@ class TlsConnection {
   Step step_for(int result);
 
   const std::shared_ptr<const TlsContext> context_;
+  std::shared_ptr<const TlsContext> briefed_as_;
   const std::optional<MemberId> dialled_;
   const std::unique_ptr<ssl_st, void (*)(ssl_st*)> ssl_;
   const ledger::Member* peer_ = nullptr;
-  ledger::PublicKey peer_key_{};
   Purpose purpose_;
   std::uint64_t bytes_read_ = 0;  // of plain text
   bool named_network_ = false;

@@ -210,11 +210,13 @@ void Rosters::tick(Instant now) {
 }
 
 // One of them may follow a rival that has removed this node. Then neither would write to the other.
+// Once its stream is trimmed it is an outsider, with which no keys are exchanged.
 void Rosters::call_the_expelled(Instant now) {
   if (now < call_at_ || context_.roster->find(context_.self) == nullptr) return;
   call_at_ = now + context_.periods.lease();
   for (const ledger::Member& former : context_.roster->former_members) {
-    if (!former.end) outbox_.send(former.id, RosterDigest{context_.roster->version, digest_});
+    if (!former.end || !former.end->trimmed)
+      outbox_.send(former.id, RosterDigest{context_.roster->version, digest_});
   }
 }
 
