@@ -174,6 +174,9 @@ An L lost data or gave a wrong answer, an S was a crash or a security hole, and 
 | [a lower floor](bug-lower-floor.md) | After a second, lower floor, or that of a rival or void roster, Await called a batch held that a member had given up. |
 | [a queued trim](bug-queued-trim.md) | A trim that waited for a slow disk erased what a new consumer held. |
 | [a void producer](bug-void-producer.md) | The saved batch of a void roster's producer stayed invalid after `overrule`. |
+| [invalid after ratifying](bug-invalid-after-ratifying.md) | Readers were told `INVALID` while a node was still tracing back from the ratified block. |
+| [losses unseen](bug-losses-unseen.md) | `close --trim` erased what a live member lacked, and `--shorten` accepted losses that nobody had been shown. |
+| [a long chain](bug-long-chain.md) | Copies of a long chain of rosters pushed each other out of memory, so that none arrived. |
 | [silent rivals](bug-silent-rivals.md) | Two sides that had removed each other went on apart, and reported no conflict. |
 | [a fault before its batches](bug-fault-before-its-batches.md) | A subscriber failed at `INVALID` before it had handed out the last valid batches. |
 | [others](bug-found-by-new-seeds.md) | New seeds of the fault simulator found more, most of them in these fixes. |
