@@ -102,7 +102,26 @@ Now an end that one side lacks stays only if the member was removed before they 
 
 **Cost.** North must join anew, also if south has saved nothing.
 
+## Two producers no longer get one id
+
+**Found by** a developer, who looked for siblings of the wrong code below.
+
+**How it showed.** A void roster's producer had saved, and the replacement added another. That one was told that its first batch was already saved. Between rivals, an old retry got `OUT_OF_RANGE`.
+
+**Cause.** `roster add-producer` counted on from the last id, so both branches took the same, and with it the used numbers.
+
+**Fix.** For a member that is in force, the id follows from the key's hash. Two keys share one about once in two million times.
+
+**Tests.** `TwoProducers.…`.
+
+**Cost.** Such a producer's batches take two bytes more.
+
 ## What is left
+
+Two producers can still have one id: by hand, by an earlier release, or if rivals gave one id to their members.
+
+*If one is a void roster's,* a node leaves that roster without `overrule`, and keeps no trace of the key. The other producer inherits its numbers, so "already saved" can be false. A node could refuse to leave, but
+whoever completes a withdrawn proposal could then keep its producer alive there. We have not built that. The test is `KnownIssueOfAVoidProducer.…`.
 
 *An old retry of a rival producer* gets `OUT_OF_RANGE`, which saves nothing, in place of `ALREADY_EXISTS`. A checkpoint lists the used numbers by the producer's id, and not by key. So once the batch is trimmed,
 a node that has lost its disk sees the same whichever of the two has saved it, and `ALREADY_EXISTS` would be false for the other. Only another format of checkpoints could tell. The test is `KnownIssueOfRivalProducers.…`.

@@ -497,6 +497,32 @@ TEST(KnownIssueOfAnEmptyDisk, GetsAnOldBlockOfARevokedProducerThoughOnlyItsOrigi
   EXPECT_TRUE(network.run_until_read({1}, 0, {"a"}));
 }
 
+// To m1 it looks just as if it had been paused, and had taken a thief's block long after the revocation.
+TEST(KnownIssueOfAHolderWithoutALease, VouchesForWhatItTookBeforeTheRevocation) {
+  TestNetwork network{3};
+  network.start_all();
+  network.kill(2);
+  network.kill(1);
+  network.node(1).slate.clear();
+  network.node(1).disk.lose_power();
+  network.start(1);
+  ASSERT_TRUE(network.run_until_serving(0));
+  network.save(0, 1, "a");
+  ASSERT_TRUE(network.run_until_read({1}, 0, {"a"}));
+  ledger::Roster next = *network.roster;
+  next.members[0].producers[0].revoked_in = 2;
+  ASSERT_TRUE(network[0].set_roster(network.roster = network.enact(next), network.now).ok());
+  network.run(25s);
+
+  network.start(2);
+  const bool is_delivered = network.run_until_read({2}, 0, {"a"});
+  EXPECTED_TO_FAIL(EXPECT_TRUE(is_delivered));
+
+  next.members[0].producers[0].ratified = network.status(0).streams[0].tip;
+  ASSERT_TRUE(network[0].set_roster(network.enact(next), network.now).ok());
+  EXPECT_TRUE(network.run_until_read({2}, 0, {"a"}));
+}
+
 TEST(LastTwoMembers, TakeEachOthersWordOnAFormerMembersRevokedProducer) {
   TestNetwork network{3};
   network.start_all();

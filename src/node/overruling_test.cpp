@@ -26,6 +26,13 @@ absl::Status join(Roster& roster, const std::string& name) {
                              .producers = {{.name = "desk", .key = key_of(name + "/desk").public_key()}}});
 }
 
+// With the same id on either side, as an earlier release or an edit by hand gives it.
+absl::Status add_second_producer(Roster& roster, const std::string& name) {
+  roster.members[0].producers.push_back(
+      {ledger::ProducerId{1}, name, key_of(name).public_key(), roster.version});
+  return absl::OkStatus();
+}
+
 // The only governor is a recovery quorum, so it need not ask the members.
 Shared enact(Roster roster) {
   for (const std::string& name : ledger::approval_of(roster).members_missing)
@@ -48,19 +55,19 @@ TEST(Overruling, SettlesAConflictBetweenAnyTwoChangesAndKeepsWhatEitherRevoked) 
   const auto rotate = [](Roster& it, const char* key) {
     return change_member(it, "east", {.key = key_of(key).public_key()});
   };
-  const std::vector<Edit> edits{
-      [](Roster& it) { return change_member(it, "east", {.weight = 2}); },
-      [](Roster& it) { return remove_member(it, "east"); },
-      [](Roster& it) { return revoke_producer(it, "east", "desk"); },
-      [](Roster& it) { return add_producer(it, "east", "one", key_of("one").public_key()); },
-      [](Roster& it) { return add_producer(it, "east", "two", key_of("two").public_key()); },
-      [](Roster& it) { return join(it, "north"); },
-      [](Roster& it) { return join(it, "south"); },
-      [&](Roster& it) { return rotate(it, "next"); },
-      [&](Roster& it) {
-        return rotate(it, "other").ok() ? retire_keys(it, MemberId{0}, {1000, 5, 6, {1}})
-                                        : absl::UnknownError("");
-      }};
+  const std::vector<Edit> edits{[](Roster& it) { return change_member(it, "east", {.weight = 2}); },
+                                [](Roster& it) { return remove_member(it, "east"); },
+                                [](Roster& it) { return revoke_producer(it, "east", "desk"); },
+                                [](Roster& it) { return add_second_producer(it, "one"); },
+                                [](Roster& it) { return add_second_producer(it, "two"); },
+                                [](Roster& it) { return join(it, "north"); },
+                                [](Roster& it) { return join(it, "south"); },
+                                [&](Roster& it) { return rotate(it, "next"); },
+                                [&](Roster& it) {
+                                  return rotate(it, "other").ok()
+                                             ? retire_keys(it, MemberId{0}, {1000, 5, 6, {1}})
+                                             : absl::UnknownError("");
+                                }};
   for (std::size_t i = 0; i < edits.size(); ++i) {
     for (std::size_t j = 0; j < edits.size(); ++j) {
       if (i == j) continue;
@@ -398,12 +405,11 @@ TEST(Overruling, KeepsWhatAVoidRostersProducerHasSignedAndLetsItSignNoMore) {
   ASSERT_TRUE(join(first, "east").ok());
   const Shared founded = enact(first);
   const ledger::PublicKey key = key_of("void").public_key();
-  const Shared revived = edited(founded, [&](Roster& it) { return add_producer(it, "east", "void", key); });
+  const Shared revived = edited(founded, [&](Roster& it) { return add_second_producer(it, "void"); });
   for (const std::string instead : {"", "void", "other"}) {
     const Shared replacement = edited(founded, [&](Roster& it) {
       replace(it, *revived);
-      return instead.empty() ? absl::OkStatus()
-                             : add_producer(it, "east", instead, key_of(instead).public_key());
+      return instead.empty() ? absl::OkStatus() : add_second_producer(it, instead);
     });
     const Shared settled =
         edited(replacement, [&](Roster& it) { return skip_past(it, *revived), carry_over(it, *revived); });

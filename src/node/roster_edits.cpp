@@ -19,6 +19,19 @@ absl::StatusOr<Named*> find_named(std::vector<Named>& all, std::string_view kind
 // The draft is not constant, so neither is what was found in it.
 ledger::Member* to_edit(const ledger::Member* member) { return const_cast<ledger::Member*>(member); }
 
+// An id stands for the numbers that were used under it. A rival or void roster may give the member a producer
+// too, and counting on would give both the same. So it follows from the key, and takes three bytes in a
+// block.
+ledger::ProducerId id_for_producer(const ledger::Roster& draft, const ledger::Member& member,
+                                   const ledger::PublicKey& key) {
+  constexpr std::uint32_t kIds = 1 << 21;
+  const bool is_newcomer = !draft.parent.roster || draft.parent.roster->find(member.id) == nullptr;
+  const ledger::Digest digest = ledger::sha256(key);
+  std::uint32_t number = is_newcomer ? 0 : Reader{digest}.fixed<std::uint32_t>() % kIds;
+  while (member.find(ledger::ProducerId{number}) != nullptr) ++number;
+  return ledger::ProducerId{number};
+}
+
 // No member could take what lies beyond the end in force, so nobody can have waited for its readers. Of a
 // stream that is erased already, the rest can only be given up too.
 absl::Status check_erases_nothing_new(const ledger::Roster& draft, MemberId former,
@@ -120,8 +133,9 @@ absl::Status add_producer(ledger::Roster& roster, std::string_view member, std::
     return absl::AlreadyExistsError(
         fmt::format(R"({} has a producer "{}" already; choose another name)", member, name));
   }
-  const std::uint32_t number = producers.empty() ? 0 : static_cast<std::uint32_t>(producers.back().id) + 1;
-  producers.push_back({ledger::ProducerId{number}, std::move(name), key, roster.version});
+  const ledger::ProducerId id = id_for_producer(roster, **found, key);
+  producers.insert(std::ranges::upper_bound(producers, id, {}, &ledger::Producer::id),
+                   {id, std::move(name), key, roster.version});
   return absl::OkStatus();
 }
 

@@ -1,4 +1,5 @@
 // A withdrawn roster comes into force at m0 alone, and the producer that it adds has a batch saved there.
+#include "base/known_issue.h"
 #include "engine/test_network.h"
 #include "ledger/roster_chain.h"
 #include "node/overruling.h"
@@ -15,6 +16,14 @@ std::shared_ptr<const ledger::Roster> enact(ledger::Roster draft) {
   return std::make_shared<const ledger::Roster>(std::move(draft));
 }
 
+// Of the producer that this roster has added to m0.
+ledger::Batch first_batch(const ledger::Roster& roster, const ledger::SigningKey& key, std::string payload) {
+  const ledger::Batch batch{.producer = roster.members[0].producers.back().id,
+                            .producer_sequence = 1,
+                            .payload = Slice::adopt(std::move(payload))};
+  return sign_batch(roster.network, member_at(0), batch, key).batch;
+}
+
 TEST(VoidProducer, HasItsSavedBatchDeliveredOnceItsRosterIsOverruled) {
   engine::TestNetwork network{4};
   network.start_all();
@@ -28,9 +37,7 @@ TEST(VoidProducer, HasItsSavedBatchDeliveredOnceItsRosterIsOverruled) {
 
   ASSERT_EQ(network[1].set_roster(replacement, network.now), absl::OkStatus());
   ASSERT_EQ(network[0].set_roster(withdrawn, network.now), absl::OkStatus());
-  const ledger::Batch batch{
-      .producer = ledger::ProducerId{1}, .producer_sequence = 1, .payload = Slice::adopt(std::string{"a"})};
-  const engine::Reply reply = network.offer(0, sign_batch(draft.network, member_at(0), batch, key).batch);
+  const engine::Reply reply = network.offer(0, first_batch(*withdrawn, key, "a"));
   network.run(60s);
   ASSERT_TRUE(std::holds_alternative<custody::Saved>(reply->value()));
   ASSERT_TRUE(network.status(1).streams[0].invalid);
@@ -40,6 +47,57 @@ TEST(VoidProducer, HasItsSavedBatchDeliveredOnceItsRosterIsOverruled) {
   ASSERT_EQ(carry_over(draft, *withdrawn), absl::OkStatus());
   ASSERT_EQ(network[1].set_roster(enact(draft), network.now), absl::OkStatus());
   EXPECT_TRUE(network.run_until_read({0, 1, 2, 3}, 0, {"a"})) << network.node(1).log;
+}
+
+// m0 has saved a batch of the loser's producer, and has forgotten its receipt.
+class TwoProducers : public testing::Test {
+ protected:
+  void SetUp() override {
+    network.set_retention(10s);
+    network.start_all();
+    ledger::Roster draft = winner = ledger::child_of(network.roster);
+    ASSERT_EQ(add_producer(draft, "m0", "loser", losers_key.public_key()), absl::OkStatus());
+    loser = enact(draft);
+    ASSERT_EQ(network[0].set_roster(loser, network.now), absl::OkStatus());
+    ASSERT_EQ(network.refusal(0, first_batch(*loser, losers_key, "a")), std::nullopt);
+    ASSERT_TRUE(network.run_until_trimmed(0, 0, 2));
+    network.stop(0);
+    network.start(0);
+    ASSERT_TRUE(network.run_until_serving(0));
+  }
+
+  engine::TestNetwork network{3};
+  const ledger::SigningKey losers_key = test_key(0, 8), winners_key = test_key(0, 9);
+  std::shared_ptr<const ledger::Roster> loser;
+  ledger::Roster winner;
+};
+
+TEST_F(TwoProducers, DoNotShareTheirNumbersIfOneIsAVoidRosters) {
+  replace(winner, *loser);
+  ASSERT_EQ(add_producer(winner, "m0", "winner", winners_key.public_key()), absl::OkStatus());
+  ASSERT_EQ(network[0].set_roster(enact(winner), network.now), absl::OkStatus());
+  EXPECT_EQ(network.refusal(0, first_batch(winner, winners_key, "b")), std::nullopt);
+}
+
+TEST_F(TwoProducers, OfRivalRostersEachGetTheirOwnAnswer) {
+  ASSERT_EQ(add_producer(winner, "m0", "winner", winners_key.public_key()), absl::OkStatus());
+  ledger::Roster settled = ledger::child_of(enact(winner));
+  skip_past(settled, *loser);
+  ASSERT_EQ(carry_over(settled, *loser), absl::OkStatus());
+  ASSERT_EQ(network[0].set_roster(enact(settled), network.now), absl::OkStatus());
+  EXPECT_EQ(network.refusal(0, first_batch(*loser, losers_key, "a")), custody::Reason::kAlreadySaved);
+  EXPECT_EQ(network.refusal(0, first_batch(winner, winners_key, "b")), std::nullopt);
+}
+
+using KnownIssueOfAVoidProducer = TwoProducers;
+
+TEST_F(KnownIssueOfAVoidProducer, DoesNotLeaveItsNumbersToOneThatIsGivenItsIdByHand) {
+  replace(winner, *loser);
+  winner.members[0].producers.push_back(
+      {loser->members[0].producers.back().id, "winner", winners_key.public_key(), winner.version});
+  ASSERT_EQ(network[0].set_roster(enact(winner), network.now), absl::OkStatus());
+  const std::optional<custody::Reason> answer = network.refusal(0, first_batch(winner, winners_key, "b"));
+  EXPECTED_TO_FAIL(EXPECT_NE(answer, custody::Reason::kAlreadySaved));
 }
 
 }  // namespace
