@@ -169,6 +169,7 @@ An L lost data or gave a wrong answer, an S was a crash or a security hole, and 
 | [a read on the API's thread](bug-read-on-the-api-thread.md) | A hung disk, or a reader's cursors, froze receipts, status and `/livez`. |
 | [two full members](bug-two-full-members.md) | Each had filled its disk with another stream, and nothing was ever trimmed again. |
 | [large checkpoints](bug-large-checkpoints.md) | A stream with thousands of producers was never trimmed, and nothing said why. |
+| [damaged elsewhere](bug-damaged-elsewhere.md) | A member that lacked a block of which every copy was damaged told nobody, and called itself healthy. |
 | [awaited again](bug-awaited-again.md) | A C++ producer's `await` failed for ever once an old receipt was trimmed. |
 | [a name that followed late](bug-name-followed-late.md) | A node that had moved behind its DNS name stayed cut off for up to an hour. |
 | [a lower floor](bug-lower-floor.md) | After a second, lower floor, or that of a rival or void roster, Await called a batch held that a member had given up. |

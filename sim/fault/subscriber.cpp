@@ -161,6 +161,22 @@ bool Subscriber::is_beyond_promises(MemberId origin) const {
   return world_.oracle.record(home()).has_lied && world_.oracle.record(origin).has_lied;
 }
 
+// A block follows the node's copy, and the disks of its origin or of a third of the voters have come to harm.
+bool Subscriber::is_damaged_elsewhere(MemberId origin) const {
+  if (world_.oracle.record(origin).has_lied) return true;
+  const auto is_next = [height = told_of(origin).tip.height + 1](const Entry& it) {
+    return it.height() == height;
+  };
+  const auto may_say_so = [&](const Machine& it) {
+    const Record& record = world_.oracle.record(it.id());
+    return it.id() != home() && (record.was_ever_harmed() || record.has_lied);
+  };
+  return std::ranges::any_of(world_.chronicle.stream(origin).entries, is_next) &&
+         (may_say_so(world_.machine(origin)) ||
+          3 * std::ranges::count_if(world_.machines, may_say_so) >=
+              std::ranges::distance(machine_.engine().roster()->voters()));
+}
+
 bool Subscriber::is_true(const custody::StreamFault& fault) const {
   using Kind = custody::StreamFault::Kind;
   const Stream& stream = world_.chronicle.stream(fault.origin);
@@ -180,8 +196,9 @@ bool Subscriber::is_true(const custody::StreamFault& fault) const {
     case Kind::kDamaged:
       return told_of(fault.origin).damaged_bytes > 0 && own.was_ever_harmed();
     case Kind::kIncomplete:
-      return end && is_astray(ledger::Position::at(end->tip),
-                              world_.chronicle.find_block(told_of(fault.origin).tip));
+      if (!end) return is_damaged_elsewhere(fault.origin);
+      return is_astray(ledger::Position::at(end->tip),
+                       world_.chronicle.find_block(told_of(fault.origin).tip));
     case Kind::kDisputed:
       return is_disputable(fault.origin);
     case Kind::kInvalid:

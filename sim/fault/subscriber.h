@@ -38,6 +38,7 @@ class Subscriber {
 
   bool is_forgotten(const Confirmation& commit) const;
   bool is_beyond_promises(MemberId origin) const;
+  bool is_damaged_elsewhere(MemberId origin) const;
   bool is_true(const custody::StreamFault& fault) const;
   bool is_disputable(MemberId origin) const;
   bool may_lack_vouchers(const Entry& entry) const;

@@ -111,7 +111,7 @@ void add_stream(Metrics& metrics, const v1::MemberStatus& member, const std::str
   add("disputed", "Whether members may have read different batches of its stream, with no fork proven.",
       member.disputed());
   add("invalid", "Whether its stream stops at a block that breaks the rules.", member.invalid());
-  add("incomplete", "Whether its stream is closed at an end that nobody supplies.", member.incomplete());
+  add("incomplete", "Whether its stream goes further, and nobody supplies the rest.", member.incomplete());
   add("damaged_bytes", "What is being fetched again of its stream.", member.damaged_bytes());
   add("next_sequence", "The first batch of its stream that is not here.", member.next_sequence());
 }

@@ -120,6 +120,7 @@ void Coordinator::tick(Instant now) {
   parts_.revocations.tick(now);
   parts_.fork_detector.tick(now);
   parts_.dead_ends.tick(now);
+  parts_.remote_damage.tick(now);
   parts_.census.tick(now);
   parts_.cutoffs.tick(now);
   parts_.hearings.tick(now);

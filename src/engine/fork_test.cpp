@@ -68,6 +68,27 @@ TEST_P(WaivedHolder, OtherwiseForksAndEveryMemberHaltsTheStreamLoudly) {
   EXPECT_EQ(network.refusal(0, network.batch(0, 5, "c")), Reason::kHalted);
 }
 
+// m2 has less than the halted origin says that it has saved.
+TEST(AMemberWithTheShorterSideOfAFork, GetsReady) {
+  TestNetwork network{3};
+  network.start_all();
+  network.save(0, 1, "a");
+  ASSERT_TRUE(network.run_until_read({2}, 0, {"a"}));
+  network.isolate({2});
+  for (const std::size_t index : {0, 1}) network.wipe(index);
+  for (const std::size_t index : {0, 1}) {
+    network.start(index);
+    ASSERT_TRUE(network[index].waive({member_at(2)}, network.now).ok());
+  }
+  ASSERT_TRUE(network.run_until_serving(0));
+  for (std::uint64_t number = 2; number <= 4; ++number) network.save(0, number, "b");
+  network.kill(2);
+  network.heal();
+  network.start(2);
+  ASSERT_TRUE(network.run_until([&] { return network.status(2).streams[0].forked; }));
+  EXPECT_TRUE(network.run_until([&] { return !network[2].is_catching_up(network.now); }));
+}
+
 // Only m2 has m0's five blocks, and some of them are damaged. The operator tells m0 to do without m2, and m0
 // saves one block. So there is no height at which both can show a block.
 class WaivedRuin : public testing::Test {

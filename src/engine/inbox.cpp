@@ -147,6 +147,7 @@ void Inbox::on_chain_reply(MemberId peer, const ChainReply& reply, Instant now) 
   parts_.revocations.on_chain_reply(peer, reply, now);
   parts_.fork_detector.on_chain_reply(peer, reply);
   parts_.dead_ends.on_chain_reply(peer, reply);
+  parts_.remote_damage.on_chain_reply(peer, reply, now);
   parts_.census.on_chain_reply(peer, reply);
   parts_.retrieval.on_chain_reply(peer, reply);
   disputes_.on_chain_reply(peer, reply, now);

@@ -7,6 +7,15 @@
 namespace tallyrun::engine {
 namespace {
 
+void spoil_text(store::MemoryFileSystem& disk, std::string_view text) {
+  for (const auto& [path, size] : disk.files()) {
+    Bytes bytes(size);
+    ASSERT_TRUE(disk.open(path, store::Access::kRead).value()->read(0, bytes).ok());
+    if (const std::size_t at = as_text(bytes).find(text); at != std::string_view::npos)
+      disk.flip_bit(path, 8 * at);
+  }
+}
+
 class LastResort : public testing::Test {
  protected:
   void save(const Payloads& payloads) {
@@ -28,15 +37,7 @@ class LastResort : public testing::Test {
     network.kill(1);
     network.node(1).slow_executor.reset();
   }
-  void spoil(std::size_t index) {
-    store::MemoryFileSystem& disk = network.node(index).disk;
-    for (const auto& [path, size] : disk.files()) {
-      Bytes bytes(size);
-      ASSERT_TRUE(disk.open(path, store::Access::kRead).value()->read(0, bytes).ok());
-      if (const std::size_t at = as_text(bytes).find(kDoomed); at != std::string_view::npos)
-        disk.flip_bit(path, 8 * at);
-    }
-  }
+  void spoil(std::size_t index) { spoil_text(network.node(index).disk, kDoomed); }
   absl::StatusOr<ledger::Checkpoint> spoil_and_ask_for_a_floor() {
     network.kill(0);
     for (const std::size_t index : {0, 1}) spoil(index);
@@ -58,6 +59,86 @@ class LastResort : public testing::Test {
   static constexpr const char* kDoomed = "this batch is doomed";
   TestNetwork network{3};
 };
+
+// m2 has never had that block.
+class DamagedEverywhere : public LastResort {
+ protected:
+  void spoil_and_restart() {
+    for (const std::size_t index : {0, 1}) network.stop(index);
+    for (const std::size_t index : {0, 1}) {
+      spoil(index);
+      network.start(index);
+    }
+  }
+  void expect_report() {
+    ASSERT_TRUE(network.run_until([&] { return !network.read_all(2).faults.empty(); }));
+    EXPECT_EQ(network.read_all(2).faults[0].kind, custody::StreamFault::Kind::kIncomplete);
+    EXPECT_TRUE(network.status(2).streams[0].incomplete);
+    EXPECT_THAT(network.node(2).log, testing::HasSubstr("tallyrun roster floor"));
+  }
+  void expect_to_stay_unready() {
+    network.start(2);
+    EXPECT_FALSE(network.run_until([&] {
+      return network.state(2) == custody::State::kServing && !network[2].is_catching_up(network.now);
+    }));
+  }
+};
+
+TEST_F(DamagedEverywhere, IsReportedAndKeepsANodeUnreadyUntilItIsGivenUp) {
+  save({"a", kDoomed, "c"});
+  spoil_and_restart();
+  expect_to_stay_unready();
+  expect_report();
+
+  ledger::Roster next = *network.roster;
+  next.members[0].floor = encode(network[1].checkpoint(member_at(0), /*at_end=*/true).value());
+  ASSERT_TRUE(network[1].set_roster(network.enact(next), network.now).ok());
+  EXPECT_TRUE(network.run_until(
+      [&] { return !network[2].is_catching_up(network.now) && !network.status(2).streams[0].incomplete; }));
+}
+
+TEST_F(DamagedEverywhere, AtTheEndKeepsANodeUnreadyUntilItIsWaived) {
+  save({"a", kDoomed});
+  spoil_and_restart();
+  expect_to_stay_unready();
+  ASSERT_EQ(network[2].waive({member_at(0)}, network.now), absl::OkStatus());
+  EXPECT_TRUE(network.run_until([&] { return !network[2].is_catching_up(network.now); }));
+  expect_report();
+}
+
+TEST_F(DamagedEverywhere, IsReportedByANodeThatWasOnlyCutOff) {
+  network.start_all();
+  network.isolate({2});
+  network.save(0, 1, kDoomed);
+  network.save(0, 2, "b");
+  ASSERT_TRUE(network.run_until_read({1}, 0, {kDoomed, "b"}));
+  spoil_and_restart();
+  network.run(10s);
+  network.heal();
+  expect_report();
+}
+
+TEST(ADeadOriginsDamagedBlock, IsReportedOnTheWordOfAWeakQuorumButNotOfOneMember) {
+  for (const Members& holders : {Members{1}, Members{1, 2}}) {
+    TestNetwork network{5};
+    network.start_all();
+    for (std::size_t index = holders.back() + 1; index < 5; ++index) network.kill(index);
+    network.save(0, 1, "doomed");
+    ASSERT_TRUE(network.run_until_read(holders, 0, {"doomed"}));
+    network.kill(0);
+    for (const std::size_t index : holders) {
+      network.stop(index);
+      spoil_text(network.node(index).disk, "doomed");
+    }
+    for (std::size_t index = 1; index < 5; ++index) network.start(index);
+    const bool is_ready = network.run_until([&] {
+      return network.state(4) == custody::State::kServing && !network[4].is_catching_up(network.now);
+    });
+    network.run(20s);
+    EXPECT_EQ(is_ready, holders.size() == 1);
+    EXPECT_EQ(network.read_all(4).faults.empty(), holders.size() == 1);
+  }
+}
 
 TEST_F(LastResort, HelpsAfterAStop) {
   save({"a", kDoomed, "c"});

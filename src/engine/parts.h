@@ -7,6 +7,7 @@
 #include "custody/checking/dead_ends.h"
 #include "custody/checking/hearings.h"
 #include "custody/checking/mender.h"
+#include "custody/checking/remote_damage.h"
 #include "custody/delivering/syncer.h"
 #include "custody/keeping/disks.h"
 #include "custody/leaving/handover.h"
@@ -116,6 +117,7 @@ struct Parts {
                                       feed,
                                       events.on_contradiction};
   custody::DeadEnds dead_ends{context, outbox, replicator, feed};
+  custody::RemoteDamage remote_damage{context, outbox, random, replicator, floors, feed};
   custody::Census census{context, outbox, last_notes};
   custody::CutoffBook cutoffs{context, outbox, random, keeper, downloads, replicator, floors};
   custody::VoidBlocks void_blocks{context, outbox, keeper, cutoffs, lineages, replicator, feed};

@@ -10,8 +10,8 @@ void RollCall::watch(MemberId origin, bool is_there, bool is_below_floor, Instan
   const Duration step = context_.periods.heartbeat;
   count.age += step;
   count.idle = is_below_floor || arrives(origin, count, now) ? Duration{} : count.idle + step;
-  const bool is_in_doubt =
-      !is_there || !is_announced(origin) || count.idle > context_.periods.lease() || count.is_waived;
+  const bool is_in_doubt = !is_there || !is_announced(origin) || count.idle > context_.periods.lease() ||
+                           count.is_waived || parts_.keeper.has_forked(origin);
   if (count.words.empty() && !is_in_doubt) return;
   count.words.resize(context_.id_limit);
   count.asking += step;
@@ -19,7 +19,7 @@ void RollCall::watch(MemberId origin, bool is_there, bool is_below_floor, Instan
 
 void RollCall::tick(Instant now) {
   for (const auto& [origin, count] : counts_) {
-    if (count.words.empty() || may_find_more(origin, count)) continue;
+    if (count.words.empty() || may_find_more(origin, count, now)) continue;
     (is_announced(origin) || count.is_waived ? closed_for_good_ : closed_).insert(origin);
   }
   std::erase_if(counts_, [&](const auto& entry) { return !is_open(entry.first); });
@@ -27,7 +27,8 @@ void RollCall::tick(Instant now) {
 }
 
 bool RollCall::is_open(MemberId origin) const {
-  return !is_closed_for_good(origin) && (!closed_.contains(origin) || is_announced(origin));
+  return !is_closed_for_good(origin) &&
+         (!closed_.contains(origin) || is_announced(origin) || parts_.remote_damage.is_vouched_for(origin));
 }
 
 bool RollCall::has_lasted(MemberId origin) const {
@@ -64,11 +65,14 @@ bool RollCall::holds_more(const Word& word, MemberId origin) const {
   return word.heard_at != kLongAgo && wanted > parts_.syncer.synced(origin).offset;
 }
 
-bool RollCall::may_find_more(MemberId origin, const Count& count) const {
+bool RollCall::may_find_more(MemberId origin, const Count& count, Instant now) const {
   // What the others hold may be another history.
   if (parts_.keeper.has_forked(origin) ||
       parts_.feed.stream(origin).disputes.contains(custody::Feed::Ground::kRetiredKey))
     return false;
+  // Holdings end at any damage, and that takes a moment to find once the stream has stopped.
+  const bool has_just_grown = parts_.replicator.grew_at(origin) > now - 3 * context_.periods.exchange();
+  if ((has_just_grown || parts_.remote_damage.is_vouched_for(origin)) && !count.is_waived) return true;
   const bool trusts_few = count.idle < patience() && !count.is_waived;
   if (trusts_few && is_announced(origin)) return true;
   std::size_t voters = 0;

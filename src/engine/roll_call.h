@@ -43,7 +43,7 @@ class RollCall {
   bool has_supplier(MemberId origin, const Count& count) const;
   bool awaits_disk(MemberId origin) const;
   bool holds_more(const Word& word, MemberId origin) const;
-  bool may_find_more(MemberId origin, const Count& count) const;
+  bool may_find_more(MemberId origin, const Count& count, Instant now) const;
   void ask_around(Instant now);
 
   Parts& parts_;

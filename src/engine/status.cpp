@@ -29,7 +29,7 @@ custody::StreamStatus stream_status(const Parts& parts, const Service& service, 
       .disputed = !parts.feed.stream(origin).disputes.empty(),
       .handed_over = own ? notes.says_final() : parts.handover.holds_all_of(origin),
       .invalid = parts.replicator.flaw(origin).has_value(),
-      .incomplete = parts.feed.stream(origin).incomplete.has_value(),
+      .incomplete = parts.feed.stream(origin).incomplete || parts.feed.stream(origin).damaged_elsewhere,
       .reserved = parts.vouching.reservation(origin, extent.end.height) != 0};
   if (const auto found = parts.voter.pinned_by().find(origin); found != parts.voter.pinned_by().end()) {
     constexpr std::size_t kNamesMax = 4;

@@ -138,6 +138,9 @@ class Feed::Subscriber final : public Subscription {
         report({origin, Kind::kInvalid, *stream.invalid}, reading);
     } else if (stream.incomplete) {
       report({origin, Kind::kIncomplete, *stream.incomplete}, reading);
+    } else if (const auto& gap = stream.damaged_elsewhere;
+               gap && gap->before == std::max(stream.next, ledger::kFirstSequence)) {
+      report({origin, Kind::kIncomplete, gap->why}, reading);
     }
     return *bytes_read;
   }

@@ -18,6 +18,11 @@ class Feed final : public Delivery {
   enum class Ground { kRetiredKey, kBuriedBlock, kUnprovenEnd, kLoneHolder };
 
   struct Stream {
+    struct Stop {
+      ledger::Sequence before = 0;
+      std::string why;
+    };
+
     ledger::Sequence next = 0;  // the batches before it may be read
     // After a start, a node may lack batches that it once delivered: its disk may be an old copy, or may have
     // lost what was not synced. It cannot tell from the disk. So it is behind until it holds all that the
@@ -33,9 +38,10 @@ class Feed final : public Delivery {
     std::optional<std::string> incomplete;   // why the roster's end has not been reached
     std::map<Ground, std::string> disputes;  // why other members may have read something else
     std::optional<ledger::Position> end;     // by the roster
+    std::optional<Stop> damaged_elsewhere;   // at a block that this node has never had
 
     ledger::Sequence offered() const { return end ? std::min(next, end->next) : next; }
-    bool is_held_up() const { return invalid || incomplete; }
+    bool is_held_up() const { return invalid || incomplete || damaged_elsewhere; }
     bool is_behind() const { return !announced || std::max(next, ledger::kFirstSequence) < *announced; }
   };
 

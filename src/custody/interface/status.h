@@ -48,7 +48,7 @@ struct StreamStatus {
   bool disputed = false;            // members may have read different batches, though no fork is proven
   bool handed_over = false;         // its origin is leaving, and this is all of it
   bool invalid = false;             // its next block breaks the rules
-  bool incomplete = false;          // it is closed, and its end has not come
+  bool incomplete = false;          // it goes further, and nobody supplies that
   bool reserved = false;            // it took the end without knowing whether it had missed a revocation
   std::vector<MemberId> pinned_by;  // the first few
   std::uint64_t damaged_bytes = 0;  // being fetched again

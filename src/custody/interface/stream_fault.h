@@ -16,7 +16,7 @@ struct StreamFault {
     // These may pass, and then the stream goes on.
     kDamaged,  // the next block is damaged, and no member has supplied it yet
     kInvalid,  // the origin has signed a block that breaks the rules, so the node takes nothing from there on
-    kIncomplete,  // the roster ends the stream further on, and nobody has supplied the blocks that lead there
+    kIncomplete,  // the stream is known to go further, and nobody has supplied the next block
     // This stops nothing.
     kDisputed,  // members may have read different batches, though no fork is proven
   };

@@ -1,0 +1,98 @@
+#include "custody/checking/remote_damage.h"
+
+namespace tallyrun::custody {
+
+// And for no cause that is reported otherwise.
+bool RemoteDamage::stands_still(MemberId origin, Instant now) const {
+  const Feed::Stream stream = feed_.stream(origin);
+  return !stream.end && !stream.forked && stream.disputes.empty() && !stream.invalid &&
+         !replicator_.is_at_gate(origin) && !replicator_.is_underway(origin, now) &&
+         floors_.height(origin) <= replicator_.taken(origin).height;
+}
+
+RemoteDamage::Gap& RemoteDamage::gap_of(MemberId origin, Instant now) {
+  return gaps_.try_emplace(origin, Gap{replicator_.taken(origin), now, now + context_.periods.exchange()})
+      .first->second;
+}
+
+// Among three that is one. It must do, since an origin with a damaged log may not get far enough to answer.
+bool RemoteDamage::is_vouched_for(MemberId origin) const {
+  const auto is_voter = [&](MemberId peer) { return context_.is_voter(peer); };
+  const auto gap = gaps_.find(origin);
+  return gap != gaps_.end() && !gap->second.damaged_at.empty() &&
+         3 * std::ranges::count_if(gap->second.damaged_at, is_voter) >=
+             std::ranges::distance(context_.roster->voters());
+}
+
+void RemoteDamage::on_chain_reply(MemberId peer, const ChainReply& reply, Instant now) {
+  const auto& [origin, landmark] = reply.query;
+  if (origin == context_.self || !context_.is_peer(peer)) return;
+  const bool holds_more = reply.synced > replicator_.taken(origin).offset;
+  if (!holds_more && !gaps_.contains(origin)) return;
+  Gap& gap = gap_of(origin, now);
+  gap.is_named |= holds_more;
+  if (holds_more) gap.ask_at = std::min(gap.ask_at, now + context_.periods.lease());
+  if (landmark != Landmark{gap.after.height + 1}) return;
+  // For a damaged block, a peer shows the seal of its last, if that is intact.
+  const bool is_shown = reply.instead && reply.instead->height <= landmark.height;
+  if (!holds_more || is_shown || reply.floor >= landmark.height) {
+    gap.damaged_at.erase(peer);
+    // To show it costs a read, and it may be long in coming.
+    if (is_shown && gap.drawn == peer && gap.damaged_at.empty())
+      gap.ask_at = std::max(gap.ask_at, now + context_.periods.lease());
+  } else if (gap.damaged_at.insert(peer).second && gap.damaged_at.size() == 1) {
+    gap.ask_at = gap.damaged_since = now;
+  }
+  if (gap.drawn == peer) gap.drawn.reset();
+}
+
+void RemoteDamage::tick(Instant now) {
+  std::erase_if(gaps_, [&](const auto& entry) {
+    const auto& [origin, gap] = entry;
+    const bool is_over = gap.after != replicator_.taken(origin) || !stands_still(origin, now) ||
+                         !(gap.is_named || feed_.stream(origin).is_behind());
+    if (is_over && feed_.stream(origin).damaged_elsewhere)
+      feed_.set(origin, &Feed::Stream::damaged_elsewhere, std::nullopt);
+    return is_over;
+  });
+  for (const MemberId origin : context_.origins) {
+    if (feed_.stream(origin).is_behind() && stands_still(origin, now)) gap_of(origin, now);
+  }
+  for (const auto& [origin, gap] : gaps_) report(origin, gap, now);
+  // One in a tick, however many a liar makes up.
+  const auto next = std::ranges::min_element(gaps_, {}, [](const auto& it) { return it.second.ask_at; });
+  if (next != gaps_.end() && next->second.ask_at <= now) ask(next->first, next->second, now);
+}
+
+void RemoteDamage::ask(MemberId origin, Gap& gap, Instant now) {
+  const ChainQuery query{origin, Landmark{gap.after.height + 1}};
+  if (gap.damaged_at.empty()) {
+    // Ever less often, since there may be no such block.
+    gap.ask_at = now + (now - gap.since) / 4;
+    gap.drawn = context_.random_live_peer(random_, now);
+    if (gap.drawn) outbox_.send(*gap.drawn, query);
+    return;
+  }
+  gap.ask_at = now + context_.periods.lease();
+  for (const MemberId peer : context_.peers) {
+    if (peer == origin || context_.is_voter(peer)) outbox_.send(peer, query);
+  }
+}
+
+// Not before the holders have had time to mend it.
+void RemoteDamage::report(MemberId origin, const Gap& gap, Instant now) {
+  const bool is_known = gap.damaged_since < now - context_.periods.lease() &&
+                        (gap.damaged_at.contains(origin) || is_vouched_for(origin));
+  if (is_known == feed_.stream(origin).damaged_elsewhere.has_value()) return;
+  if (!is_known) return feed_.set(origin, &Feed::Stream::damaged_elsewhere, std::nullopt);
+  const std::vector<MemberId> holders{gap.damaged_at.begin(), gap.damaged_at.end()};
+  std::string text = fmt::format(
+      "the stream of {} stops before batch {}: that is damaged at {}, and no member has supplied it yet; if "
+      "none has it, the governors can give it up with `tallyrun roster floor`, at one of those nodes",
+      context_.name_of(origin), gap.after.next_sequence, context_.names_of(holders));
+  outbox_.alarm("damage", origin, text);
+  feed_.set(origin, &Feed::Stream::damaged_elsewhere,
+            Feed::Stream::Stop{gap.after.next_sequence, std::move(text)});
+}
+
+}  // namespace tallyrun::custody
