@@ -46,6 +46,9 @@ From then on there is room for as much as that origin has signed, and a quarter 
 
 **Tests.** `LargeFloor.…`. The older tests of large floors now show a true checkpoint first.
 
+**A fault in that fix. Found by** a second reader of it. A true floor with padding passed the skim, stayed too large, and was pulled again without end. Where a member has some 1,600 producers, a liar that was once drawn
+so kept out every honest holder of that stream's floors. A holder's turn now ends after the second pull: `LargeFloor.ThatIsPadded…`.
+
 **Cost.** After a start, the first large floor or proposal of a stream takes twice as long, and so does one that has grown by over a quarter. Large is over 70 kB among sixty, and over 7 kB among a thousand.
 
 ## What is left

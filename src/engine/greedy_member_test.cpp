@@ -387,6 +387,27 @@ TEST_F(LargeFloor, ComesTwiceAndTheNextOnlyOnce) {
   EXPECT_EQ(sendings, 1);
 }
 
+// It has a true seal, but stays too large to be kept. And while one that was drawn gets on, no other is.
+TEST_F(LargeFloor, ThatIsPaddedCannotHoldOffTheTrueOneForEver) {
+  const custody::Subject subject{custody::Subject::Kind::kFloor, kOrigin};
+  const Bytes floor = encode(floor_by(kOrigin, 1000));
+  Bytes padded = floor;
+  padded.resize(kFloorBytes);
+  Instant now = network.now;
+  downloads.fetch(subject, kOrigin, 100 * kFloorBytes, now);
+  downloads.fetch(subject, kLiar, 100 * kFloorBytes, now);
+  downloads.tick(now += context.periods.exchange());
+
+  bool is_whole = false;
+  for (int turn = 0; turn < 20 && !is_whole; ++turn) {
+    send_document(downloads, subject, kLiar, padded, now);
+    downloads.fetch(subject, member_at(2), 100 * kFloorBytes, now);
+    downloads.tick(now += context.periods.heartbeat);
+    is_whole = send_document(downloads, subject, member_at(2), floor, now) == floor;
+  }
+  EXPECT_TRUE(is_whole);
+}
+
 using KnownIssueOfManyProducers = LargeFloor;
 
 TEST_F(KnownIssueOfManyProducers, TheirNumbersStayWithinTheMemoryLimit) {

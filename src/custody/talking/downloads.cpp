@@ -143,7 +143,14 @@ void Downloads::on_skimmed(Source source, const Transfer& skimmed, Instant now) 
     return;
   }
   signed_bytes_[origin] = std::max(signed_bytes_.of(origin), skimmed.skimmer->numbers_bytes());
-  begin(source, {.size_max = skimmed.size_max, .window_filled_at = now, .is_drawn = skimmed.is_drawn}, now);
+  // One that is padded stays too large, and its holder would keep its turn for ever.
+  if (skimmed.follows_skim) return;
+  begin(source,
+        {.size_max = skimmed.size_max,
+         .window_filled_at = now,
+         .is_drawn = skimmed.is_drawn,
+         .follows_skim = true},
+        now);
 }
 
 // A stream's numbers may have grown by a quarter meanwhile.

@@ -44,6 +44,7 @@ class Downloads {
     int silences = 0;
     bool is_drawn = false;   // by lot, and not for having offered first
     bool is_spared = false;  // when memory is short
+    bool follows_skim = false;
   };
   // Those who offered a subject while another was sending it, and what to ask of each.
   struct Bystanders {
