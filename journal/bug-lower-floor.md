@@ -24,6 +24,7 @@ An origin whose own floor was void counts only members that have the roster whic
 **Cost.** Await does without such a member, also for later batches, since it answers for all earlier ones. Once any roster has been replaced or overruled, it does so while that member's copy has any damage. Saving goes on.
 
 `roster overrule` also dropped the loser's floor if the winner had any, however old. The losers then tried to fetch what may be gone. It now keeps the highest: `Overruling.KeepsTheHighestFloorOfEitherSide`.
+That one could lie beyond the end of the stream, where no node goes by it, and so hide a lower one that counts. Such a floor is now listed as dropped: `…WithinTheEnd`.
 
 ## A later receipt
 

@@ -72,14 +72,19 @@ void carry_end(Member& ours, const Member& theirs, bool was_member_of_both) {
   if (!ours.end) ours.end = without_erasure(theirs.end);
 }
 
-// The other side went by the highest of its chain, and what lies below that may be gone.
+// The other side went by the highest of its chain, and what lies below that may be gone. No node goes by a
+// floor beyond the end.
 void carry_floor(Member& ours, const ledger::Roster& rival) {
-  const auto height_of = [](const Member& it) {
-    return ledger::parse_checkpoint(it.floor).value_or(ledger::Checkpoint{}).tip.height;
+  const auto floor_of = [](const Member& it) {
+    return ledger::parse_checkpoint(it.floor).value_or(ledger::Checkpoint{}).tip;
   };
   for (const ledger::Roster* step : rival.chain()) {
     const Member* const theirs = step->find_present_or_former(ours.id);
-    if (theirs != nullptr && height_of(*theirs) > height_of(ours)) ours.floor = theirs->floor;
+    if (theirs == nullptr) continue;
+    const ledger::Tip floor = floor_of(*theirs);
+    const auto ends_before = [&](const Member& it) { return it.end && it.end->tip.offset < floor.offset; };
+    if (floor.height > floor_of(ours).height && !ends_before(ours) && !ends_before(*theirs))
+      ours.floor = theirs->floor;
   }
 }
 

@@ -311,6 +311,27 @@ TEST(Overruling, KeepsTheHighestFloorOfEitherSide) {
   }
 }
 
+// No node goes by a floor beyond the end.
+TEST(Overruling, KeepsTheHighestFloorWithinTheEnd) {
+  constexpr MemberId kWest{1};
+  Roster first{.governance = ledger::with_default_quorums({{"governor", key_of("governor").public_key()}})};
+  ASSERT_TRUE(join(first, "east").ok() && join(first, "west").ok());
+  const Shared removed = edited(enact(first), [](Roster& it) { return remove_member(it, "west"); });
+  const auto floor_at = [](std::uint64_t height) {
+    return ledger::Checkpoint{kWest, {1000 * height, height, height + 1, {1}}};
+  };
+  const Shared closed = edited(
+      removed, [&](Roster& it) { return close_stream(it, kWest, {floor_at(2).tip}, /*may_shorten=*/false); });
+  Shared loser = removed;
+  for (const std::uint64_t height : {1, 3})
+    loser = edited(loser, [&](Roster& it) { return set_floor(it, floor_at(height)); });
+
+  Roster draft = ledger::child_of(closed);
+  skip_past(draft, *loser);
+  ASSERT_EQ(carry_over(draft, *loser), absl::OkStatus());
+  EXPECT_EQ(draft.former_members[0].floor, encode(floor_at(1)));
+}
+
 TEST(Overruling, DoesNotEndAStreamThatMayHaveGoneOnAtTheWinners) {
   constexpr MemberId kWest{1};
   Roster first{.governance = ledger::with_default_quorums({{"governor", key_of("governor").public_key()}})};
