@@ -192,6 +192,51 @@ TEST_F(Floor, IsNotTrimmedPastAConsumerThatComesWhileTheTrimWaitsForTheDisk) {
   EXPECT_TRUE(network->run_until_trimmed(2, 0, 3));
 }
 
+// The newcomer hears of the fork before it has the floor, so its empty copy never gets there.
+TEST_F(Floor, OfAForkedStreamFailsNoCommitOfAnother) {
+  begin(4);
+  const auto seal_of = [&](std::uint8_t content) {
+    ledger::Seal seal{member_at(0), network->status(0).incarnation, 2, {content}};
+    seal.signature = test_key(0).sign(seal.digest(network->roster->network));
+    return seal;
+  };
+  const custody::Fork fork{seal_of(1), seal_of(2)};
+  network->turn_liar(0).send_message(member_at(1), encode(custody::Message{fork}));
+  ASSERT_TRUE(network->run_until([&] { return network->status(2).streams[0].forked; }));
+  network->passes = [&](std::size_t from, std::size_t, ByteView datagram) {
+    const auto asks_for_floor = [](const custody::Message& message) {
+      const auto* request = std::get_if<custody::FragmentRequest>(&message);
+      return request != nullptr && request->subject.kind == custody::Subject::Kind::kFloor;
+    };
+    return from != 4 || std::ranges::none_of(messages_in(datagram), asks_for_floor) ||
+           network->status(4).streams[0].forked;
+  };
+  enact(1, [](ledger::Roster& roster) { roster.members.push_back(test_member(4)); });
+  network->add_node();
+  network->start(4);
+  ASSERT_TRUE(network->run_until_serving(4));
+  network->run(30s);
+  ASSERT_EQ(network->status(4).streams[0].first_sequence, 1);
+  EXPECT_EQ(network->commit(4, "ledger", {{{member_at(1), {}}}}), absl::OkStatus());
+}
+
+TEST(TheRecordOfFloors, IsWrittenAgainIfBothCopiesAreSpoiled) {
+  TestNetwork network{2};
+  network.start_all();
+  network.run(3s);
+  network.kill(0);
+  for (const auto& [path, size] : network.node(0).disk.files()) {
+    if (path.find("record-floors") != std::string::npos) network.node(0).disk.flip_bit(path, 80);
+  }
+  for (const bool is_spoiled : {true, false}) {
+    network.node(0).log.clear();
+    network.start(0);
+    network.run(5s);
+    network.kill(0);
+    EXPECT_EQ(network.node(0).log.find("record-floors") != std::string::npos, is_spoiled);
+  }
+}
+
 TEST(DamageBelowTheFloor, CostsALateConsumerNoBatchAfterIt) {
   TestNetwork network{3};
   network.set_retention(1s);

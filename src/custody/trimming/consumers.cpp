@@ -85,7 +85,8 @@ absl::Status Consumers::check(const std::string& name, const ledger::Cursor& cur
   return absl::OkStatus();
 }
 
-// A stream that is trimmed already, and that the commit does not name, is no news: its reader gets a fault.
+// A stream that is trimmed already or has forked, and that the commit does not name, is no news: its reader
+// gets a fault.
 absl::Status Consumers::check_hold(const std::string& name, const ledger::Cursor& committed) const {
   if (!releases_.can_hold())
     return absl::UnavailableError("too few voters have said how far the streams may be trimmed already");
@@ -95,8 +96,9 @@ absl::Status Consumers::check_hold(const std::string& name, const ledger::Cursor
     const std::optional<ledger::Sequence> hold = hold_of(found->second, origin);
     const ledger::Sequence safe_from = releases_.holds_from(origin);
     if (!hold || *hold >= safe_from || found->second.in_doubt.contains(origin)) continue;
-    if (!committed.positions.contains(origin) && *hold < context_.archive.extent(origin).begin.next_sequence)
-      continue;
+    const bool is_reported =
+        *hold < context_.archive.extent(origin).begin.next_sequence || memory_.keeper().has_forked(origin);
+    if (is_reported && !committed.positions.contains(origin)) continue;
     return absl::OutOfRangeError(fmt::format(
         "'{}' is stored, but comes too late to hold the stream of {} before batch {}: the members "
         "have trimmed that, or may",

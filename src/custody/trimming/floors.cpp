@@ -17,7 +17,8 @@ constexpr std::array kStores{Store::kOrigin, Store::kReplicas};
 void set_room_aside(store::Archive& archive, Store store, std::size_t record_bytes_max) {
   const std::size_t affordable = std::max<std::size_t>(32'000, archive.usage(store).used_bytes / 4);
   // A blank copy cannot stand in for a twin that the disk will not read.
-  if (absl::IsNotFound(archive.get(kRecord, store).status()))
+  if (const absl::Status found = archive.get(kRecord, store).status();
+      absl::IsNotFound(found) || absl::IsDataLoss(found))
     archive.put(kRecord, encode_struct(Floors::Record{}), store).IgnoreError();
   archive.reserve(kRecord, std::min(record_bytes_max, affordable), store).IgnoreError();
 }

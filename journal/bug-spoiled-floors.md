@@ -1,0 +1,13 @@
+# A spoiled record of floors was not written again
+
+**Found by** a tester of the operator's tools.
+
+**How it showed.** Both copies of `floors` were damaged. Until the next trim, `verify` went on failing, and said that a running node mends that (P25).
+
+**Cause.** The node wrote a blank record only where there was none.
+
+**Fix.** It also does where both copies are spoiled. The floors come back from the other store and from peers, as before.
+
+**Test.** `TheRecordOfFloors.IsWrittenAgainIfBothCopiesAreSpoiled`.
+
+**Cost.** None.
