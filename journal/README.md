@@ -174,6 +174,9 @@ An L lost data or gave a wrong answer, an S was a crash or a security hole, and 
 | [a name that followed late](bug-name-followed-late.md) | A node that had moved behind its DNS name stayed cut off for up to an hour. |
 | [a lower floor](bug-lower-floor.md) | After a second, lower floor, or that of a rival or void roster, Await called a batch held that a member had given up. |
 | [a queued trim](bug-queued-trim.md) | A trim that waited for a slow disk erased what a new consumer held. |
+| [an unchecked floor](bug-floor-unchecked.md) | `roster floor` at an origin erased saved batches that only it had, or halted it. |
+| [commits after a fork](bug-commits-after-a-fork.md) | A forked stream made a new consumer's commits of other streams fail for good. |
+| [spoiled floors](bug-spoiled-floors.md) | A record of floors with both copies damaged was not mended. |
 | [a void producer](bug-void-producer.md) | The saved batch of a void roster's producer stayed invalid after `overrule`. |
 | [invalid after ratifying](bug-invalid-after-ratifying.md) | Readers were told `INVALID` while a node was still tracing back from the ratified block. |
 | [losses unseen](bug-losses-unseen.md) | `close --trim` erased what a live member lacked, and `--shorten` accepted losses that nobody had been shown. |

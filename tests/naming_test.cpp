@@ -210,6 +210,35 @@ TEST_F(Naming, MovesNoRetirementOnToAHistoryThatTheOthersDoNotHave) {
   expect_refused(0, {"ratify", "node3", "producer", "--amend"}, "has forked");
 }
 
+// The copy of node0 gets a block that the others' copies contradict.
+TEST_F(Naming, PutsNoFloorOnAHistoryThatTheOthersDoNotHave) {
+  submit("all", "one");
+  network_.stop(0, SIGTERM);
+  submit("majority", "two");
+  network_.stop(3, SIGKILL);
+  add_block_without_batches(0);
+  network_.start(0);
+  ASSERT_TRUE(eventually([&] {
+    const absl::StatusOr<v1::NodeStatus> status = network_.api(1).status();
+    return status.ok() && status->members(3).forked();
+  }));
+
+  expect_refused(1, {"floor", "node3"}, "has forked");
+  std::filesystem::remove(network_.proposal());
+  EXPECT_THAT(insist(1, {"floor", "node3", "--shorten"}).output, HasSubstr("WARNING"));
+}
+
+TEST_F(Naming, PutsNoFloorUnaskedAtAnEndThatOnlyTheOriginHas) {
+  network_.stop(0, SIGTERM);
+  submit("majority", "one");
+  for (const std::size_t member : {1, 2}) network_.stop(member, SIGKILL);
+  ASSERT_TRUE(eventually([&] { return !network_.api(3).status()->ready(); }));
+
+  expect_refused(3, {"floor", "node3"}, "tallyrun resubmit");
+  std::filesystem::remove(network_.proposal());
+  insist(3, {"floor", "node3", "--shorten"});
+}
+
 TEST_F(Naming, RatifiesNothingUnaskedAtANodeThatHearsNoMajority) {
   submit("all", "one");
   change({"revoke-producer", "node3", "producer"});

@@ -14,9 +14,10 @@ namespace {
 using ledger::Roster;
 
 enum class Purpose : std::uint8_t {
-  kToEnd,     // the stream
-  kToRetire,  // a key, whose later blocks then wait
-  kToLetPass  // blocks that wait. Their only holder may not be ready, and any progress will do
+  kToEnd,      // the stream
+  kToRetire,   // a key, whose later blocks then wait
+  kToLetPass,  // blocks that wait. Their only holder may not be ready, and any progress will do
+  kToGiveUp    // what lies before. The copy may well be damaged, and most members gone
 };
 
 // What the node says of itself, and of its copy of the stream.
@@ -131,12 +132,12 @@ void note_flaws(Copy& copy, const Naming& naming, Purpose purpose) {
                       "the stream has forked, so members may have read another history; "
                       "choose the one that is to stand, and ask a node that has it, with --shorten");
   }
-  if (copy.stream.disputed() && purpose == Purpose::kToEnd) {
+  if (copy.stream.disputed() && (purpose == Purpose::kToEnd || purpose == Purpose::kToGiveUp)) {
     lose_of_a_history(copy, naming,
                       "the node's copy is disputed, so members may have read another history; "
                       "ask another node, or leave that out with --shorten");
   }
-  if (copy.stream.damaged_bytes() > 0 && !naming.trim) {
+  if (copy.stream.damaged_bytes() > 0 && !naming.trim && purpose != Purpose::kToGiveUp) {
     copy.losses.emplace_back(
         "the node's copy is damaged, so there may be a part that nobody can supply; "
         "wait until it is mended, ask another node, or name it all the same with --shorten");
@@ -188,9 +189,17 @@ absl::Status check_others(Copy& copy, const v1::CompareCopiesResponse& others, c
   return absl::OkStatus();
 }
 
+absl::StatusOr<v1::CompareCopiesResponse> compare_copies(const Copy& copy, const Naming& naming) {
+  constexpr Duration kTimeout = 3min;  // well over a lease of the largest network
+  const absl::StatusOr<client::Node> node = naming.target.connect(kTimeout);
+  TALLYRUN_TRY(node);
+  absl::StatusOr<v1::CompareCopiesResponse> others = node->compare_copies(copy.origin);
+  if (!others.ok()) return naming.target.explain(others.status());
+  return others;
+}
+
 // Shows that the copy is fit for the purpose, and brings its tip up to date.
 absl::Status show_fit(Copy& copy, const Roster& draft, const Naming& naming, Purpose purpose) {
-  constexpr Duration kTimeout = 3min;  // well over a lease of the largest network
   if (purpose != Purpose::kToLetPass) {
     TALLYRUN_TRY(check_is_current(copy, draft));
     TALLYRUN_TRY(check_keeps_up(copy));
@@ -198,10 +207,8 @@ absl::Status show_fit(Copy& copy, const Roster& draft, const Naming& naming, Pur
   note_flaws(copy, naming, purpose);
   if (copy.is_own() && draft.find(copy.origin) == nullptr && purpose == Purpose::kToLetPass)
     return absl::OkStatus();  // a removed member hears nobody
-  const absl::StatusOr<client::Node> node = naming.target.connect(kTimeout);
-  TALLYRUN_TRY(node);
-  const absl::StatusOr<v1::CompareCopiesResponse> others = node->compare_copies(copy.origin);
-  if (!others.ok()) return naming.target.explain(others.status());
+  const absl::StatusOr<v1::CompareCopiesResponse> others = compare_copies(copy, naming);
+  TALLYRUN_TRY(others);
   const absl::StatusOr<ledger::Tip> tip = rpc::from_message(others->tip());
   TALLYRUN_TRY(tip);
   copy.tip = *tip;
@@ -358,6 +365,55 @@ absl::Status ratify_there(Copy& copy, Roster& draft, const Naming& naming) {
   return node::ratify_producer(draft, copy.origin, naming.producer, *last);
 }
 
+// Such batches would be erased undelivered, or turn out lost and be replaced.
+bool may_only_origin_have(const Copy& copy, const ledger::Tip& floor) {
+  const auto holds_all = [&](const v1::MemberStatus& it) {
+    return it.id() != copy.node.member() && it.live() && it.own_bytes_unheld() == 0;
+  };
+  const bool is_at_end =
+      floor.height >= copy.tip.height && floor.next_sequence > copy.stream.first_sequence();
+  return copy.is_own() && is_at_end &&
+         (copy.node.state() != "serving" || std::ranges::none_of(copy.node.members(), holds_all));
+}
+
+// A floor halts whoever has another history. Nothing beyond it is lost, so it matters not who has more.
+absl::Status show_fit_for_floor(Copy& copy, const ledger::Tip& floor, const Roster& draft,
+                                const Naming& naming) {
+  note_flaws(copy, naming, Purpose::kToGiveUp);
+  if (may_only_origin_have(copy, floor)) {
+    copy.losses.emplace_back(
+        "only the origin may have its last batches, and a floor would erase them undelivered; ask a member "
+        "that has them or, if none does, move the origin log aside and give it to `tallyrun resubmit`, or "
+        "give them up with --shorten");
+  }
+  const absl::StatusOr<v1::CompareCopiesResponse> others = compare_copies(copy, naming);
+  TALLYRUN_TRY(others);
+  if (!others->astray().empty()) {
+    copy.losses.push_back(
+        fmt::format("by their own word, these hold another history: {}; ask one of them, or leave that out "
+                    "with --shorten",
+                    names_of(others->astray(), draft)));
+  }
+  if (!others->silent().empty()) {
+    put("WARNING: the node does not hear {}. If they have another history, this halts the stream.\n",
+        names_of(others->silent(), draft));
+  }
+  return absl::OkStatus();
+}
+
+// The node need not be ready: the floor may be just what it waits for.
+absl::Status set_floor_there(Copy& copy, Roster& draft, const Naming& naming) {
+  const absl::StatusOr<client::Node> node = naming.target.connect();
+  TALLYRUN_TRY(node);
+  const absl::StatusOr<v1::GetCheckpointResponse> answer = node->checkpoint(copy.origin, naming.at_end);
+  if (!answer.ok()) return naming.target.explain(answer.status());
+  const absl::StatusOr<ledger::Checkpoint> floor = ledger::parse_checkpoint(as_bytes(answer->checkpoint()));
+  if (!floor.ok() || floor->origin != copy.origin || !floor->is_sound(draft.network))
+    return absl::DataLossError("the node's answer is no checkpoint of that stream in this network");
+  TALLYRUN_TRY(show_fit_for_floor(copy, floor->tip, draft, naming));
+  return node::set_floor(draft, *floor);
+}
+
 // `--shorten` accepts all losses at once. So a refusal lists them all, and so do the warnings.
 absl::Status name_with(absl::Status (*edit)(Copy&, Roster&, const Naming&), Roster& draft,
                        const Naming& naming) {
@@ -378,6 +434,9 @@ absl::Status close_stream(Roster& draft, const Naming& naming) {
 absl::Status release(Roster& draft, const Naming& naming) { return name_with(release_there, draft, naming); }
 absl::Status retire_keys(Roster& draft, const Naming& naming) {
   return name_with(retire_there, draft, naming);
+}
+absl::Status set_floor(Roster& draft, const Naming& naming) {
+  return name_with(set_floor_there, draft, naming);
 }
 absl::Status ratify(Roster& draft, const Naming& naming) { return name_with(ratify_there, draft, naming); }
 

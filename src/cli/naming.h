@@ -18,11 +18,13 @@ struct Naming {
   std::string producer;
   bool trim = false;
   bool shorten = false;
+  bool at_end = false;
 };
 
 absl::Status close_stream(ledger::Roster& draft, const Naming& naming);
 absl::Status release(ledger::Roster& draft, const Naming& naming);
 absl::Status retire_keys(ledger::Roster& draft, const Naming& naming);
+absl::Status set_floor(ledger::Roster& draft, const Naming& naming);
 absl::Status ratify(ledger::Roster& draft, const Naming& naming);
 
 }  // namespace tallyrun::cli

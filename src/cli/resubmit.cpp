@@ -8,6 +8,8 @@
 #include "cli/doubts.h"
 #include "cli/put.h"
 #include "cli/target.h"
+#include "ledger/checkpoint.h"
+#include "ledger/roster_file.h"
 #include "rpc/convert.h"
 #include "store/salvage.h"
 
@@ -21,12 +23,29 @@ struct Options {
   double timeout_seconds = 60;
 };
 
+// The first sequence of that stream which no governors' floor has given up.
+absl::StatusOr<ledger::Sequence> given_up_until(const client::Node& node, MemberId origin) {
+  const absl::StatusOr<v1::GetRosterResponse> answer = node.roster();
+  TALLYRUN_TRY(answer);
+  const absl::StatusOr<ledger::Roster> roster =
+      ledger::parse_roster_toml(answer->roster_toml(), "the node's roster");
+  TALLYRUN_TRY(roster);
+  ledger::Sequence until = ledger::kFirstSequence;
+  for (const ledger::Roster* step : roster->chain()) {
+    if (const ledger::Member* member = step->find_present_or_former(origin))
+      until = std::max(
+          until, ledger::parse_checkpoint(member->floor).value_or(ledger::Checkpoint{}).tip.next_sequence);
+  }
+  return until;
+}
+
 class Resubmitter {
  public:
   Resubmitter(const Options& options, const client::Node& node)
       : options_{options}, node_{node}, stub_{v1::Submission::NewStub(node.channel())}, doubts_{node} {}
 
   absl::Status offer(const store::StoredBlock& block) {
+    origin_ = block.header.origin;
     ledger::Sequence sequence = block.header.first_sequence;
     for (const ledger::Batch& batch : block.batches) {
       if (sequence >= options_.from) TALLYRUN_TRY(offer(batch, sequence));
@@ -40,10 +59,8 @@ class Resubmitter {
     for (const auto& [old_sequence, finding] : std::exchange(doubts_, Doubts{node_}).look_up()) {
       if (finding == Doubts::Finding::kSaved) ++saved_;
       if (finding == Doubts::Finding::kOther) refuse(old_sequence, "another batch is saved under its number");
-      if (finding == Doubts::Finding::kUnknown) {
-        ++unknown_;
-        put("batch {} may be missing: its number is old, and was not found in the stream\n", old_sequence);
-      }
+      if (finding == Doubts::Finding::kUnknown)
+        miss(old_sequence, "its number is old, and was not found in the stream");
     }
   }
 
@@ -55,6 +72,11 @@ class Resubmitter {
   void refuse(ledger::Sequence old_sequence, const std::string& why) {
     ++refused_;
     put("batch {} is refused: {}\n", old_sequence, why);
+  }
+
+  void miss(ledger::Sequence old_sequence, std::string_view why) {
+    ++unknown_;
+    put("batch {} may be missing: {}\n", old_sequence, why);
   }
 
   static bool may_pass(const grpc::Status& status) {
@@ -83,11 +105,21 @@ class Resubmitter {
           fmt::format("batch {} has no answer yet ({}); keep the directory, and run this again", old_sequence,
                       status.error_message()));
     }
-    if (status.ok()) {
+    const bool is_old =
+        status.error_code() == grpc::ALREADY_EXISTS || status.error_code() == grpc::OUT_OF_RANGE;
+    // Only now, since a node that is starting may lack the roster.
+    if (!given_up_until_) {
+      const absl::StatusOr<ledger::Sequence> until = given_up_until(node_, origin_);
+      TALLYRUN_TRY(until);
+      given_up_until_ = *until;
+    }
+    if (status.ok() ? receipt.sequence() < given_up_until_ : is_old && old_sequence < given_up_until_) {
+      miss(old_sequence, "it lies below the governors' floor");
+    } else if (status.ok()) {
       ++saved_;
       if (receipt.sequence() != old_sequence)
         put("batch {} is now batch {}\n", old_sequence, receipt.sequence());
-    } else if (status.error_code() == grpc::ALREADY_EXISTS || status.error_code() == grpc::OUT_OF_RANGE) {
+    } else if (is_old) {
       doubts_.add(batch, old_sequence);
     } else {
       refuse(old_sequence, status.error_message());
@@ -99,6 +131,8 @@ class Resubmitter {
   const client::Node& node_;
   std::unique_ptr<v1::Submission::Stub> stub_;
   Doubts doubts_;
+  MemberId origin_{};
+  std::optional<ledger::Sequence> given_up_until_;
   std::uint64_t saved_ = 0, refused_ = 0, unknown_ = 0;
 };
 

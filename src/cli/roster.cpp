@@ -28,7 +28,6 @@ struct Options : Naming {
   std::optional<std::string> key;
   Duration retention{};
   std::optional<bool> voter;
-  bool at_end = false;
   bool amend = false;
 };
 
@@ -75,20 +74,6 @@ const ledger::Member* find_in(const Roster& roster, const std::string& name) {
   const auto found =
       std::ranges::find_if(all, [&](const auto* it) { return is_number_of(name, it->name, it->id); });
   return found == all.end() ? nullptr : *found;
-}
-
-// The node need not be ready: the floor may be just what it waits for.
-absl::Status set_floor(Roster& roster, const Options& options) {
-  const ledger::Member* const member = find_in(roster, options.member);
-  if (member == nullptr) return absl::NotFoundError("the roster has no member " + options.member);
-  const absl::StatusOr<client::Node> node = options.target.connect();
-  TALLYRUN_TRY(node);
-  const absl::StatusOr<v1::GetCheckpointResponse> answer = node->checkpoint(member->id, options.at_end);
-  if (!answer.ok()) return options.target.explain(answer.status());
-  const absl::StatusOr<ledger::Checkpoint> floor = ledger::parse_checkpoint(as_bytes(answer->checkpoint()));
-  if (floor.ok() && floor->origin == member->id && floor->is_sound(roster.network))
-    return node::set_floor(roster, *floor);
-  return absl::DataLossError("the node's answer is no checkpoint of that stream in this network");
 }
 
 absl::Status set(Roster& roster, const Options& options) {
@@ -310,6 +295,11 @@ void add_roster(Commands& commands) {
     // Lets a stream go on that has a gap above the node's floor; nothing was measured. Off, since it gives up
     // more than the floor does. For a gap that nobody can supply: journal/bug-h10-growth-after-a-trim.md.
     command.add_flag("--at-end", options.at_end, "Take the end of the node's copy, even if it has a floor");
+    // Lets the governors choose between histories; nothing was measured. Off, since a floor halts every
+    // member that has another. For a member that only claims to, or an origin whose batches are not wanted:
+    // journal/bug-floor-unchecked.md.
+    command.add_flag("--shorten", options.shorten,
+                     "Give up what only the origin has, or pass over another history or a rival roster");
     options.target.add_flags(command);
   }
   offer_for_member("lost-key", "Let the recovery quorum sign in place of a member", edit<declare_key_lost>);

@@ -159,6 +159,44 @@ TEST_F(LastResort, HelpsIfTheDamagedBlockIsTheLast) {
   expect_floor_to_help();
 }
 
+TEST_F(LastResort, IsNotTheAdviceWhereOnlyTheOriginHasTheBatchesBehindTheDamage) {
+  network.start_all();
+  network.isolate({0});
+  network.save(0, 1, kDoomed);
+  network.save(0, 2, "b");
+  spoil(0);
+  network.run(10s);
+  network.heal();
+  EXPECT_TRUE(
+      network.run_until([&] { return network.status(0).detail.find("resubmit") != std::string::npos; }));
+  network.run(30s);
+  EXPECT_THAT(network.node(0).log, testing::HasSubstr("tallyrun resubmit"));
+}
+
+// The floor is of blocks that were lost, and replaced since.
+TEST_F(LastResort, ThatHaltsTheOriginLeavesItItsLog) {
+  network.start_all();
+  network.isolate({0});
+  for (const std::uint64_t number : {1, 2, 3}) network.save(0, number, "lost");
+  ledger::Roster next = *network.roster;
+  next.members[0].floor = encode(network[0].checkpoint(member_at(0), /*at_end=*/true).value());
+  network.wipe(0);
+  network.run(1s);
+  network.heal();
+  network.start(0);
+  ASSERT_TRUE(network.run_until_serving(0));
+  for (const std::uint64_t number : {2, 3}) network.save(0, number, "saved again");
+  ASSERT_TRUE(network[0].set_roster(network.enact(next), network.now).ok());
+  ASSERT_TRUE(network.run_until([&] { return network.state(0) == custody::State::kHalted; }));
+  network.run(10s);
+  const Range kept = network.status(0).streams[0].retained;
+
+  network.stop(0);
+  network.start(0);
+  network.run(30s);
+  EXPECT_EQ(network.status(0).streams[0].retained, kept) << network.node(0).log;
+}
+
 // The second was made at a node that had neither the first nor as much of the stream.
 TEST_F(LastResort, CallsNoBatchBelowItHeldAfterALowerFloor) {
   network.start_all();

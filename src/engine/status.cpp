@@ -66,6 +66,11 @@ std::string explain(const Parts& parts, const Service& service, const Notes& not
     case State::kNoMajority:
       return "fewer than half of the other members have answered lately, so saving is not safe";
     case State::kNotReplicated:
+      if (std::ranges::count(parts.archive->damage(), parts.context.self, &store::Damage::origin) > 0) {
+        return "its log is damaged, and too few members still store its stream; if none has the damaged "
+               "part, move "
+               "the origin log aside, restart, and give the old log to `tallyrun resubmit`";
+      }
       return "too few members still store this node's stream; see the status of " +
              parts.context.names_of(parts.spread.uptake().not_storing(now));
     case State::kDiskSlow:

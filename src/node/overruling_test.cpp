@@ -330,6 +330,7 @@ TEST(Overruling, KeepsTheHighestFloorWithinTheEnd) {
   skip_past(draft, *loser);
   ASSERT_EQ(carry_over(draft, *loser), absl::OkStatus());
   EXPECT_EQ(draft.former_members[0].floor, encode(floor_at(1)));
+  EXPECT_TRUE(absl::IsFailedPrecondition(set_floor(draft, floor_at(3))));
 }
 
 TEST(Overruling, DoesNotEndAStreamThatMayHaveGoneOnAtTheWinners) {

@@ -164,6 +164,12 @@ absl::Status ratify_producer(ledger::Roster& roster, MemberId member, std::strin
 absl::Status set_floor(ledger::Roster& roster, const ledger::Checkpoint& floor) {
   ledger::Member* const member = to_edit(roster.find_present_or_former(floor.origin));
   if (!member) return absl::NotFoundError("the checkpoint is of a stream that the roster lacks");
+  if (member->end && floor.tip.offset > member->end->tip.offset) {
+    return absl::FailedPreconditionError(
+        "the floor would lie beyond the stream's end, where no node goes by it; ask another node, or move "
+        "the end "
+        "there first with `roster close`");
+  }
   member->floor = encode(floor);
   return absl::OkStatus();
 }

@@ -88,6 +88,17 @@ class Resubmit(unittest.TestCase):
         start([origin])
         run(PROGRAM, "resubmit", aside, "--config", origin.config)
 
+    def test_what_the_governors_have_given_up_does_not(self):
+        (origin,) = start(lay_out(self, 1))
+        run(PROGRAM, "submit", "--config", origin.config, "first", "second")
+        aside = shutil.copytree(origin.home / "data/origin", origin.home / "aside")
+        home, node = origin.home.parent, ("--config", origin.config)
+        run(PROGRAM, "roster", "floor", "node0", "--shorten", *node, cwd=home)
+        run(PROGRAM, "roster", "sign", "--yes", "--key", *(home / "governors").glob("*.key"), cwd=home)
+        run(PROGRAM, "roster", "apply", *node, cwd=home)
+        run(PROGRAM, "submit", *node, "third")
+        self.assertIn("2 may be missing", run(PROGRAM, "resubmit", aside, *node, expect=1))
+
 
 if __name__ == "__main__":
     unittest.main()

@@ -57,13 +57,19 @@ bool Mender::is_damaged(MemberId origin, Range range) const {
 
 void Mender::complain(MemberId origin, const Repair& repair) {
   const bool damaged = is_damaged(origin, repair.damage);
-  outbox_.alarm(
-      "damage", origin,
-      fmt::format("no member has yet supplied the {} bytes {} to {} of the stream of {}; {}",
-                  damaged ? "damaged" : "unreadable", repair.wanted.begin, repair.wanted.end,
-                  context_.name_of(origin),
-                  damaged ? "if none has them, the governors can give them up with `tallyrun roster floor`"
-                          : "they may be intact here, so look after the disk"));
+  const std::string_view advice =
+      !damaged ? "they may be intact here, so look after the disk"
+      : origin == context_.self
+          ? "if no member has the batches behind them either, move the origin log aside, restart, and give "
+            "the old "
+            "log to `tallyrun resubmit`. Otherwise the governors can give them up with `tallyrun roster "
+            "floor`, at "
+            "such a member"
+          : "if none has them, the governors can give them up with `tallyrun roster floor`";
+  outbox_.alarm("damage", origin,
+                fmt::format("no member has yet supplied the {} bytes {} to {} of the stream of {}; {}",
+                            damaged ? "damaged" : "unreadable", repair.wanted.begin, repair.wanted.end,
+                            context_.name_of(origin), advice));
 }
 
 // Only whole blocks can be kept, so on a slow path giving up would mean never to finish.

@@ -135,7 +135,9 @@ bool Startup::yields(const Fork& fork, Instant now) {
   const bool is_retired = !fork.other.signed_by(context_.network, context_.roster->keys_of(context_.self));
   if (may_doubt() && (evidence_.add(fork.other) || is_retired))
     doubt("a later start has gone on without this disk's last blocks", now);
-  if (phase_ != Phase::kSurveying || !recovering()) return false;
+  // The log of a stream that has forked is evidence, and may be the only copy of its history.
+  if (phase_ != Phase::kSurveying || !recovering() || memory_.keeper().has_forked(context_.self))
+    return false;
   if (!replicator_.idle(context_.self) || !memory_.stored().recovering) return true;
   // It yields only once, but other comparisons with the same blocks may have been under way.
   if (yielded_) return yielded_ == fork.one.incarnation;

@@ -112,7 +112,8 @@ def sign_a_floor_of_a_lost_history(stage):
     with stage.isolated(guest):
         stage.linger(3, 4)
         has_a_tail = host.height(guest) > max(other.height(guest) for other in stage.hosts)
-        host.ask("roster", "floor", f"member{guest}", "--at-end", "--proposal", forger.proposal).check_returncode()
+        proposal = "--proposal", forger.proposal
+        host.ask("roster", "floor", f"member{guest}", "--at-end", "--shorten", *proposal).check_returncode()
         height = host.height(guest)
         with stage.fault("wipe", [guest], host.stop, host.start):
             host.wipe()
