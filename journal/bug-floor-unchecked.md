@@ -12,7 +12,7 @@
 - `floor` refuses an origin's own end unless a peer has all of it, and a node that knows of a fork, a dispute, a rival roster or a member with another history. `--shorten` insists. It refuses a floor beyond a closed end.
 - The origin's log and status name `resubmit`.
 - `resubmit` says of each batch below a governors' floor that it may be missing, and exits with 1.
-- A halted node keeps its log.
+- A halted node keeps its log. If the floor is the other history's and the log is whole, it answers retries from that; if the log is trimmed too, it says `UNAVAILABLE`.
 
 **Tests.** `Naming.PutsNoFloor…`, `LastResort.IsNotTheAdvice…`, `LastResort.ThatHaltsTheOriginLeavesItItsLog`, and `test_what_the_governors_have_given_up_does_not`.
 

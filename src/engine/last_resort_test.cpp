@@ -194,7 +194,8 @@ TEST_F(LastResort, ThatHaltsTheOriginLeavesItItsLog) {
   network.stop(0);
   network.start(0);
   network.run(30s);
-  EXPECT_EQ(network.status(0).streams[0].retained, kept) << network.node(0).log;
+  EXPECT_EQ(network.status(0).streams[0].retained, kept);
+  EXPECT_EQ(network.save(0, 3, "saved again").sequence, 2);
 }
 
 // The second was made at a node that had neither the first nor as much of the stream.

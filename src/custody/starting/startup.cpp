@@ -175,7 +175,8 @@ void Startup::stop(Instant now) {
 }
 
 void Startup::poll(Instant now) {
-  const std::uint64_t floor_height = floor().tip.height;
+  // After a fork it may be the other history's, which says nothing about this disk.
+  const std::uint64_t floor_height = memory_.keeper().has_forked(context_.self) ? 0 : floor().tip.height;
   if (std::exchange(floor_seen_, floor_height) != floor_height && floor_height > end().height && may_doubt())
     doubt("the floor of this node's stream lies beyond its log", now);
   if (phase_ == Phase::kStoring && memory_.stored().counter == memory_.latest().counter)
@@ -200,7 +201,13 @@ void Startup::survey(Instant now) {
   if (!replicator_.idle(context_.self)) return;
   inquire(tally, now);
   confirm(tally);
-  if (!stands_on_floor()) return;
+  if (!stands_on_floor()) {
+    // After a fork it may never, and a log that is whole can answer retries without one.
+    if (memory_.keeper().has_forked(context_.self) &&
+        context_.archive.extent(context_.self).begin.offset == 0)
+      std::ignore = replay_.advance({}, end().offset, now);
+    return;
+  }
   // An absent member or damage may hold the start up for ever, and the log must not depend on this disk
   // alone. Half of the peers would know of a run that has gone on without its last blocks.
   const bool is_vouched_for =
