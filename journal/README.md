@@ -139,6 +139,7 @@ An L lost data or gave a wrong answer, an S was a crash or a security hole, and 
 | [slow ends of a producer](bug-slow-ends.md) | A slow link or a slow reader of receipts made saved batches unknown, and the Python producer was slow to return. |
 | [a short copy of a closed stream](bug-short-copy-of-a-closed-stream.md) | Its readers waited in silence while the copy was kept for another consumer. Damage across its end is not mended: that is open. |
 | [a dead member's damage](bug-damage-of-a-dead-member.md) | It is not mended if it reaches a block that only this node had. Open. |
+| [a log that came back](bug-log-that-came-back.md) | A node erased saved batches from its own log, after one start without its disk. |
 | [passing damage](bug-passing-damage.md) | A disk that misread for a while cost intact blocks. A store could also join two histories of a stream. |
 | [a stripped signature](bug-stripped-signature.md) | Applying a roster again did not add the signatures that it had lost on its way. |
 | [the index](bug-index-outside-the-limit.md) | The store's index lies outside the memory limit. It now thins as it grows; among many busy origins it is still open. |

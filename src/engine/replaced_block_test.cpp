@@ -4,6 +4,7 @@
 
 #include "engine/test_network.h"
 #include "multicast/wire/train_builder.h"
+#include "store/salvage.h"
 
 namespace tallyrun::engine {
 namespace {
@@ -45,6 +46,16 @@ class ReplacedBlock : public testing::Test {
     EXPECT_EQ(network.read(1, 0).value(), Payloads{});
     network.passes = [](auto...) { return true; };
     EXPECT_TRUE(network.run_until_read({1}, 0, {"the true one"}));
+  }
+  // What `resubmit` finds at m0.
+  Payloads salvaged() {
+    Payloads payloads;
+    const auto on_block = [&](const store::StoredBlock& block) {
+      for (const ledger::Batch& batch : block.batches) payloads.emplace_back(as_text(batch.payload.view()));
+      return absl::OkStatus();
+    };
+    store::salvage(network.node(0).disk, "origin", {on_block}).IgnoreError();
+    return payloads;
   }
 
   TestNetwork network{4};
@@ -110,6 +121,16 @@ TEST_F(ReplacedBlock, IsNotServedByItsOriginOnALiarsWord) {
                  {.promised = network.status(0).incarnation, .answer = custody::Answer{.end = 1 << 20}});
   EXPECT_EQ(network.state(0), custody::State::kRecovering);
   EXPECT_EQ(network.read(1, 0).value(), Payloads{});
+}
+
+TEST_F(ReplacedBlock, OnADiskThatComesBackIsKeptForResubmitting) {
+  network.passes = [](auto...) { return true; };
+  network.rewind(0, *backup);
+  network.start(0);
+  ASSERT_TRUE(network.run_until_read({0}, 0, {"the true one"}));
+  network.run(5s);
+  EXPECT_EQ(salvaged(), Payloads{"lost"});
+  EXPECT_NE(network.node(0).log.find("`tallyrun resubmit`"), std::string::npos);
 }
 
 // Each peer's seal is compared with the old disk, and some results come only after that has given way.

@@ -135,6 +135,10 @@ absl::Status Archive::reset(MemberId origin, const ledger::Tip& tip) {
   return parts_->log(origin).committer.cut(origin, tip, Keep::kNothing);
 }
 
+absl::Status Archive::set_aside(const ledger::Tip& tip) {
+  return parts_->origin.committer.cut(parts_->origin.options().owner.member, tip, Keep::kOrphans);
+}
+
 void Archive::trim(MemberId origin, const ledger::Tip& tip) { parts_->log(origin).catalog.trim(origin, tip); }
 
 void Archive::untrim(MemberId origin, const ledger::Tip& tip) {

@@ -69,6 +69,8 @@ class Archive {
   absl::Status cut(MemberId origin, const ledger::Tip& tip);
   // Forgets the whole stream, which then begins and ends at `tip`, wherever that lies. Syncs its store.
   absl::Status reset(MemberId origin, const ledger::Tip& tip);
+  // Resets the node's own stream, and keeps the segments that it had as orphans: see orphans.h.
+  absl::Status set_aside(const ledger::Tip& tip);
   // Forgets all before a checkpoint's tip. If that lies past the end, the stream jumps there. An old
   // tip is ignored. Touches no disk: the next sync makes it durable.
   void trim(MemberId origin, const ledger::Tip& tip);

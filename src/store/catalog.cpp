@@ -357,9 +357,9 @@ void Catalog::cut(MemberId origin, const ledger::Tip& tip, Keep keep) {
   const Place from = keep == Keep::kBefore ? Place::at(tip) : Place{};
   stream.erase_from(from);
   stream.extent.end = tip;
-  if (keep == Keep::kNothing || stream.extent.begin.offset > tip.offset) stream.extent.begin = tip;
+  if (keep != Keep::kBefore || stream.extent.begin.offset > tip.offset) stream.extent.begin = tip;
   stream.extent.durable = tip;
-  cuts_.push_back({origin, from.offset, next_segment_});
+  cuts_.push_back({origin, keep == Keep::kOrphans ? Cut::kSetAside : from.offset, next_segment_});
   ++history_;
   changed_ = needs_all_copies_ = true;
 }
@@ -484,11 +484,14 @@ std::optional<Catalog::Commit> Catalog::prepare_commit() {
     if (segment.get() == active_) continue;
     if (segment.use_count() == 1 && !(damaged && segment->suspect)) {
       segment->suspect = false;  // or a search could put it to use again
-      commit.unused_segments.push_back({number, segment->size});
+      const bool is_kept =
+          std::ranges::any_of(cuts_, [&, its = number](const Cut& cut) { return cut.sets_aside(its); });
+      is_kept ? commit.orphans.push_back(number) : commit.unused_segments.push_back({number, segment->size});
     }
     segment->file.reset();
   }
-  commit.needs_all_copies = std::exchange(needs_all_copies_, false) || !commit.unused_segments.empty();
+  commit.needs_all_copies =
+      std::exchange(needs_all_copies_, false) || !commit.unused_segments.empty() || !commit.orphans.empty();
   return commit;
 }
 
@@ -500,7 +503,8 @@ void Catalog::on_commit_ended(const Commit& commit, bool succeeded) {
   }
   for (const auto& [origin, extent] : commit.manifest.streams) streams_[origin].extent.durable = extent.end;
   for (const auto& [number, size] : commit.unused_segments) segments_.erase(number);
-  names_changed_ = names_changed_ || !commit.unused_segments.empty();
+  for (const std::uint64_t number : commit.orphans) segments_.erase(number);
+  names_changed_ = names_changed_ || !commit.unused_segments.empty() || !commit.orphans.empty();
 }
 
 std::uint64_t Catalog::take_bytes_written() {

@@ -14,7 +14,7 @@
 namespace tallyrun::store {
 
 // What is left of a stream that is cut.
-enum class Keep { kBefore, kNothing };
+enum class Keep { kBefore, kNothing, kOrphans };
 
 class Catalog {
  public:
@@ -40,6 +40,7 @@ class Catalog {
     Manifest manifest;  // without what only the Directory knows
     bool needs_all_copies = false;
     std::vector<Spares::Unused> unused_segments;
+    std::vector<std::uint64_t> orphans;  // unused too, but to be kept
   };
   using Ranges = std::vector<std::pair<MemberId, Range>>;
 

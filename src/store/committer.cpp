@@ -1,5 +1,7 @@
 #include "store/committer.h"
 
+#include "store/orphans.h"
+
 namespace tallyrun::store {
 namespace {
 
@@ -79,6 +81,7 @@ absl::Status Committer::carry_out(const Catalog::Commit& commit) {
   if (commit.names_changed) TALLYRUN_TRY(directory_.files.sync_directory(directory_.options.directory));
   TALLYRUN_TRY(manifest_file_.write(encode(commit.manifest),
                                     commit.needs_all_copies ? kManifestCopies : kManifestCopiesInEachSync));
+  TALLYRUN_TRY(make_orphans(directory_.files, directory_.options.directory, commit.orphans));
   return spares_.retire(commit.unused_segments);
 }
 

@@ -9,6 +9,9 @@ namespace tallyrun::store {
 
 // Segments are never rewritten, so blocks that were cut off stay in them. This says that they are void.
 struct Cut {
+  // No block is that short, so this offset voids all, as 0 does. It says that the segments are to be kept.
+  static constexpr Offset kSetAside = 1;
+
   MemberId origin{};
   Offset offset = 0;               // blocks that end after it,
   std::uint64_t next_segment = 0;  // in segments before this one
@@ -16,6 +19,7 @@ struct Cut {
   bool voids(const Entry& entry, std::uint64_t segment) const {
     return entry.origin() == origin && segment < next_segment && entry.end().offset > offset;
   }
+  bool sets_aside(std::uint64_t segment) const { return offset == kSetAside && segment < next_segment; }
 };
 
 // What a store must hold, written after each sync of its segments. Whatever the manifest promises and the

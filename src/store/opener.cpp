@@ -87,7 +87,6 @@ class Opener {
     TALLYRUN_TRY(names);
     for (const std::string& name : *names) {
       if (Spares::is_spare(name)) spares_.push_back(name);
-      last_loss_ = std::max(last_loss_, loss_number(name));
       const std::optional<std::uint64_t> number = segment_number(name);
       if (!number) continue;
       segments_[*number] = std::make_shared<Segment>(Segment{.number = *number});
@@ -139,17 +138,16 @@ class Opener {
     log_.directory.salt = files_.entropy();
     if (absl::IsNotFound(reason) && segments_.empty()) return absl::OkStatus();
     const bool keep = options_.store == Store::kOrigin;
-    const std::string suffix = fmt::format("{}{:08x}", kOrphanInfix, last_loss_ + 1);
     const std::string fate =
-        keep ? fmt::format("kept as *{}, and `tallyrun resubmit {}` saves again what only they hold", suffix,
-                           options_.directory)
+        keep ? fmt::format("kept as *{}*, and `tallyrun resubmit {}` saves again what only they hold",
+                           kOrphanInfix, options_.directory)
              : "removed";
     findings_.warnings.push_back(fmt::format("{} has lost its manifest, and begins anew; its segments are {}",
                                              options_.directory, fate));
-    for (const auto& [number, segment] : std::exchange(segments_, {})) {
-      const std::string path = log_.directory.path_of(number);
-      TALLYRUN_TRY(keep ? files_.rename(path, path + suffix) : files_.remove(path));
-    }
+    std::vector<std::uint64_t> numbers;
+    for (const auto& [number, segment] : std::exchange(segments_, {})) numbers.push_back(number);
+    if (keep) return make_orphans(files_, options_.directory, numbers);
+    for (const std::uint64_t number : numbers) TALLYRUN_TRY(files_.remove(log_.directory.path_of(number)));
     return absl::OkStatus();
   }
 
@@ -299,8 +297,7 @@ class Opener {
   Findings findings_;
   std::map<std::uint64_t, std::shared_ptr<Segment>> segments_;
   std::vector<std::string> spares_;
-  std::uint64_t last_loss_ = 0;  // of which orphans are left
-  Mirror::Found copies_;         // of the manifest
+  Mirror::Found copies_;  // of the manifest
   Manifest manifest_;
   std::vector<Unfinished> unfinished_;
   bool is_tail_unread_ = false;

@@ -1,5 +1,7 @@
 #include "store/orphans.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <charconv>
 
@@ -32,14 +34,31 @@ bool is_one_record(const Scan& scan, std::uint64_t size) {
   return scan.records.size() == 1 && size < 2 * kRecordHeaderBytes + scan.records.front().entry.length;
 }
 
-}  // namespace
-
+// Zero for any other file.
 std::uint64_t loss_number(std::string_view name) {
   const std::size_t infix = name.find(kOrphanInfix);
   if (infix == std::string_view::npos) return 0;
   std::uint64_t number = 0;
   std::from_chars(name.data() + infix + kOrphanInfix.size(), name.data() + name.size(), number, 16);
   return number;
+}
+
+}  // namespace
+
+absl::Status make_orphans(FileSystem& files, const std::string& directory,
+                          std::span<const std::uint64_t> segments) {
+  if (segments.empty()) return absl::OkStatus();
+  const absl::StatusOr<std::vector<std::string>> names = files.list(directory);
+  TALLYRUN_TRY(names);
+  std::uint64_t last_loss = 0;
+  for (const std::string& name : *names) last_loss = std::max(last_loss, loss_number(name));
+  for (const std::uint64_t number : segments) {
+    const std::string path = directory + '/' + segment_name(number);
+    const absl::Status renamed =
+        files.rename(path, fmt::format("{}{}{:08x}", path, kOrphanInfix, last_loss + 1));
+    if (!absl::IsNotFound(renamed)) TALLYRUN_TRY(renamed);
+  }
+  return absl::OkStatus();
 }
 
 absl::Status salvage_orphans(FileSystem& files, const Orphans& orphans, const Salvager& salvager,

@@ -1,5 +1,6 @@
-// Segments whose manifest is lost. Nobody can say which of their blocks were trimmed, cut off or never
-// confirmed, so no node goes by them. But they may hold the only copy of a batch.
+// Segments whose manifest is lost, or whose stream has gone on without them. Nobody can say which of their
+// blocks were trimmed, cut off or never confirmed, so no node goes by them. But they may hold the only copy
+// of a batch.
 #pragma once
 
 #include <map>
@@ -8,10 +9,11 @@
 
 namespace tallyrun::store {
 
-// A start appends this to their names, and then eight hexadecimal digits that rise from one loss to the next.
+// This is appended to their names, and then eight hexadecimal digits that rise from one loss to the next.
 inline constexpr std::string_view kOrphanInfix = ".lost-";
-// Zero for any other file.
-std::uint64_t loss_number(std::string_view name);
+// Renames those of these segments that are there, as one loss.
+absl::Status make_orphans(FileSystem& files, const std::string& directory,
+                          std::span<const std::uint64_t> segments);
 
 // The paths of one log's segments, by their numbers.
 using Orphans = std::map<std::uint64_t, std::string>;

@@ -44,6 +44,31 @@ TEST_F(Orphans, AreReadBeforeAndAfterAStartHasSetThemAside) {
   EXPECT_EQ(found.damaged_bytes + found.unread_bytes, 0);
 }
 
+TEST_F(Orphans, AreMadeOfALogThatIsSetAsideWhereverTheProcessDies) {
+  for (int block = 0; block < 3; ++block) ASSERT_OK(archive->append(own.grow(1, 3000)));
+  ASSERT_OK(archive->sync(Store::kOrigin));
+  archive.reset();
+  const auto image = disk.snapshot();
+  bool has_died = true;
+  for (std::uint64_t changes = 0; has_died; ++changes) {
+    SCOPED_TRACE(changes);
+    disk.restore(*image);
+    reopen();
+    disk.die_after(changes);
+    archive->set_aside({}).IgnoreError();
+    has_died = disk.dead();
+    archive.reset();
+    disk.lose_power();
+    reopen();
+    ASSERT_TRUE(has_died || archive->extent(kSelf).end == ledger::Tip{});
+    EXPECT_THAT(archive->damage(), ElementsAre());
+    archive.reset();
+    std::vector<std::uint64_t> kept = heights();
+    std::erase(kept, kBreak);
+    EXPECT_THAT(kept, testing::UnorderedElementsAre(1, 2, 3));
+  }
+}
+
 TEST_F(Orphans, OfSeveralLossesAreReadInTheOrderOfThose) {
   std::vector<std::uint64_t> expected;
   for (int blocks = 1; blocks <= 12; ++blocks) {

@@ -313,6 +313,11 @@ void Replicator::jump(MemberId origin, const ledger::Tip& tip, Instant now) {
   interrupt(origin, Verdict::kSeek, now);
 }
 
+void Replicator::set_log_aside(const ledger::Tip& tip, Instant now) {
+  at(context_.self).jump = Jump{.to = tip, .keeps_files = true};
+  interrupt(context_.self, Verdict::kSeek, now);
+}
+
 void Replicator::cut(MemberId origin, const ledger::Tip& tip, Instant now) {
   at(origin).jump = Jump{.to = tip, .is_cut = true};
   interrupt(origin, Verdict::kSeek, now);
@@ -357,10 +362,9 @@ void Replicator::write_jump(MemberId origin, const Jump& jump) {
   context_.run(
       jump.is_cut ? Executor::kReplicaUpkeep : executor_of(origin),  // where damage is mended
       [&archive = context_.archive, origin, own = origin == context_.self, jump] {
-        const store::Extent held = archive.extent(origin);
-        // A mere trim could be taken back, and a start would then find the blocks of another history again.
-        const bool leaves_blocks = !jump.is_cut && held.end.height > 0 && jump.to.offset >= held.end.offset;
-        if (own || leaves_blocks || jump.to.offset < held.begin.offset) return archive.reset(origin, jump.to);
+        if (jump.keeps_files) return archive.set_aside(jump.to);
+        if (own || jump.to.offset < archive.extent(origin).begin.offset)
+          return archive.reset(origin, jump.to);
         if (jump.is_cut && before_damaged_end(archive, origin) != jump.to) return absl::OkStatus();
         if (jump.to.offset < archive.extent(origin).end.offset) return archive.cut(origin, jump.to);
         return skip_to(archive, origin, jump.to);

@@ -61,6 +61,8 @@ class Replicator {
   }
   // Forgets the whole stream, and goes on from `tip`. Going back, a replica keeps what lies before it.
   void jump(MemberId origin, const ledger::Tip& tip, Instant now);
+  // Likewise for the node's own stream, whose segments are kept for `resubmit`.
+  void set_log_aside(const ledger::Tip& tip, Instant now);
   // Gives up what a replica has past `tip`, if all of that is still damaged when its turn comes.
   void cut(MemberId origin, const ledger::Tip& tip, Instant now);
 
@@ -97,7 +99,7 @@ class Replicator {
   };
   struct Jump {
     ledger::Tip to;
-    bool is_cut = false;
+    bool is_cut = false, keeps_files = false;
   };
   struct Stream {
     bool known = false, open = false, paused = false;
