@@ -50,6 +50,7 @@ From then on there is room for as much as that origin has signed, and a quarter 
 so kept out every honest holder of that stream's floors. A holder's turn now ends after the second pull: `LargeFloor.ThatIsPadded…`.
 
 **Cost.** After a start, the first large floor or proposal of a stream takes twice as long, and so does one that has grown by over a quarter. Large is over 70 kB among sixty, and over 7 kB among a thousand.
+Among the twelve members above, in one run each, all had trimmed after 239 s in place of 112, and the wiped one had its floor after 56 s in place of 30. The liar among ten now takes a node to 79 MB.
 
 ## What is left
 
