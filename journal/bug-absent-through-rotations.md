@@ -34,5 +34,5 @@ At first a retired key was then briefed up to the roster that replaced it. That 
 But the member holds something that no thief of the old key does: the next key, which it made for its rotation. So once a listener has had its key refused, it shows either of its keys in a briefing,
 by lot. A retired key gets nothing. A node that holds only that could not take part under the newer roster anyway.
 
-The tests are `OutdatedListener.…` and, on real nodes, `MemberWithARetiredKey.…`. The cost: while `member.key.next` is there, half of the briefings may fail, and each is tried again after five seconds.
+The tests are `OutdatedListener.…` and, on real nodes, `AbsentMember.GetsTheRostersThoughItsOwnKeyIsRetired`. The cost: while `member.key.next` is there, half of the briefings may fail, and each is tried again after five seconds.
 An absent node of an earlier release shows only its old key, and needs the newest roster file and a SIGHUP.
