@@ -438,3 +438,69 @@ At a load of 57 to 400, 78 of 80 scripts showed nothing. Those of hostile member
 
 - **H9 on btrfs showed again**, which breaks P19 within the script's 55 s. It is the known issue [of a diskful at a time](bug-h9-full-disks.md#what-is-left): given longer, the node caught up after 91 s.
 - The script of payloads that slow a start could not run: no large segment was reused within its 75 s. At a load of 80 it ran, and showed nothing.
+
+## At 343851b
+
+Every run here is of `343851b`, so none shows what was mended later. The load was 90 to 690, and mostly above 200.
+No confirmed batch was lost beyond But 1, none was saved twice, and no ledgers differed.
+
+| | promises, over all that follows |
+| --- | --- |
+| broken, as no design can avoid | P1 (But 3; once also because a connection broke before the receipt). P2 and P5c (But 1) |
+| broken, and new | **P22**, **P54** and **P56**: see the three bugs below |
+| broken by known issues | P4 and once P53 (busy host), P17 (last second), P19 (a diskful at a time), P56 (the only holder was cut off) |
+| kept | P3, P5a, P5b, P6 to P16, P18, P20, P21, P23 to P52, P55, P57 to P67 |
+| not checked | P4 and P53 at real rates or among many members; P46 and P47 with several liars; P59 under a running systemd. Most known issues were left to their tests |
+
+### The second checker
+
+Each seed was played in two halves, which together have all 26 episodes.
+
+| seed | members, round trip | receipts, faults | longest stall | P4: share of the optimum, p99 | broken, beyond Buts 1 and 3 |
+| --- | --- | --- | --- | --- | --- |
+| 33001 | 6, 160 ms | 46,049, 175 | 29 s | **0.72, 10.3** | **P4** |
+| 33002 | 7, 2 ms | 59,435, 208 | 94 s | not checked | nothing |
+| 33003 | 5, 80 ms | 52,089, 175 | 53 s | **0.62, 9.6** | **P4** |
+| 33101 | 7, 160 ms | 52,545, 184 | 43 s | **0.24, 26.7** | **P4** |
+| 33102 | 5, 2 ms | 40,898, 187 | 27 s | not checked | nothing |
+| 33103 | 6, 80 ms | 53,309, 187 | 74 s | **0.30, 42.7** | **P4** |
+
+- **P4** was also measured alone, seven times. Five of those runs broke it, at 0.48 to 0.69, under a load of 120 to 245. Two kept it (0.93; p99 1.88 and 1.73), as the load fell to about 100.
+  An earlier build that ran beside three of them did no better, so we put it down to [the busy host](bug-starved-repair.md).
+- **The 94 s**: a member that heard a single peer got nothing of that peer's stream, in which there was a batch of 2.7 MB, and for 40 s nothing of the others. Seven tries to repeat it took 27 s at most. We do not know the cause.
+- 33005 and 33006 played the faults behind known issues. They broke **P17** and **P56** as those say, and kept P18 after crash loops and P27 at a wiped member.
+
+### The audit
+
+All 14 parts were played twice, with seeds 33011 to 33024 and 33111 to 33124, among 5 to 8 members. They delivered 909,196 batches, and tried each of the 56 promises that the audit judges. All six breaks were the audit's own.
+
+| seeds | its promise | cause |
+| --- | --- | --- |
+| 33014, 33112, 33118 | 65 | as at `cebe856`: a client awaited a receipt that was trimmed |
+| 33022, 33117 | 11 | `fall_below_the_floor` wants the ledgers level on the narrow member's stream, which goes on growing. In 33022 none was ever more than 7.1 s behind |
+| 33014 | 15 | a commit just behind the governors' floor got `OUT_OF_RANGE`, as the API says, and the check allows a commit no such answer |
+
+### Added checks
+
+| promise | what was played | outcome |
+| --- | --- | --- |
+| P27, P65 | a revocation amid kills, and wipes after it; batches that come three leases late, and `roster ratify` | kept |
+| P30, P65 | a newcomer at the voters' floor; a block without an intact copy, and `roster floor` | kept, but see the first bug |
+| P45 | tens of thousands of replayed, altered, spliced and reflected datagrams, and a flood of connections, under load and across a restart | kept |
+| P46, P47 | one member of five tells seven kinds of lie, and is then removed | kept |
+| P53 | weights of 1, 2 and 4; two members without a direct path | kept twice. **Broken** in 33104, at a load that rose to 480: 557, 443 and 712 kB/s |
+| P57 | `doctor` with ten faults, `verify` with random damage, and five bad configurations | kept. In 33104 `verify` passed a flipped bit in the oldest segment; it does so, rightly, for batches that are trimmed |
+| P59 | the documents' commands, and the packages in a scratch root | kept |
+| P5, P13, P25, P28, P29, P31, P35 | at random, among 2 to 6 members with quiet streams: over 1,300 stores swapped, emptied or put back; damage on all disks at once; damage to an only copy that passes | kept |
+| P7, P12 to P15 | producers' numbers in any order, with gaps and rivals, across kills and wipes | kept |
+
+Three bugs were found by these and by reading. None loses a batch, and each was repeated on real nodes, with a control.
+
+- Where every copy of a block was damaged, [the member that lacked it](bug-damaged-elsewhere.md) told its readers nothing, and called everybody current (P22, P54, P56).
+- After a fork, [a new consumer's commits](bug-commits-after-a-fork.md) of the other streams failed for good at about half of the new or wiped members (P22).
+- After a fork, the members with the shorter side [stayed `catching_up`](bug-healthy-too-soon.md) for as long as the halted origin ran (P22).
+
+### The reproductions
+
+78 of 80 scripts showed nothing. **H9 on btrfs showed again**, and that of payloads that slow a start could not run, in two tries.
+The 32 of hostile members were played a second time, at a load of up to 480. One then passed its limit of 1.5 s for a batch, and two could not run. At a load of 260 none of the three showed anything.
