@@ -12,3 +12,13 @@ and deleted the segments, which held the only copy of those batches (P5).
 **Tests.** `ReplacedBlock.OnADiskThatComesBack…`, `Orphans.AreMadeOfALogThatIsSetAside…`.
 
 **Cost.** The whole old log stays until the operator deletes it, and `verify` exits with 1 meanwhile. On a disk that is over half full the recovery may wait for that room. The alarm names only where the old log ends: the node has not looked for where the two part.
+
+## After a trim
+
+**Found by** the developer of that fix, in a test. If the disk came back only after the stream had been trimmed beyond it, no seal contradicted it. The node jumped to the floor, and deleted the same batches.
+Before such a jump it now asks its peers for its cutoffs, which delays that recovery by about a second and up to a lease, and keeps the log if one excludes its last block. The test is `LateDisk.…`.
+
+## What is left
+
+A recovery that has waived a member leaves no cutoff, and one can lapse or go unheard. Such a late disk then looks like any old copy whose batches were all delivered and trimmed, and is erased with a warning.
+Keeping every such log would mend that, and have `verify` fail after each restored backup. That was not built. The test is `KnownIssueOfALateDisk.…`.

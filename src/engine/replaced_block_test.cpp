@@ -2,12 +2,24 @@
 // the first, and plays it to m1, which lacks the second.
 #include <gtest/gtest.h>
 
+#include "base/known_issue.h"
 #include "engine/test_network.h"
 #include "multicast/wire/train_builder.h"
 #include "store/salvage.h"
 
 namespace tallyrun::engine {
 namespace {
+
+// What `resubmit` finds at m0.
+Payloads salvaged(TestNetwork& network) {
+  Payloads payloads;
+  const auto on_block = [&](const store::StoredBlock& block) {
+    for (const ledger::Batch& batch : block.batches) payloads.emplace_back(as_text(batch.payload.view()));
+    return absl::OkStatus();
+  };
+  store::salvage(network.node(0).disk, "origin", {on_block}).IgnoreError();
+  return payloads;
+}
 
 class ReplacedBlock : public testing::Test {
  protected:
@@ -46,16 +58,6 @@ class ReplacedBlock : public testing::Test {
     EXPECT_EQ(network.read(1, 0).value(), Payloads{});
     network.passes = [](auto...) { return true; };
     EXPECT_TRUE(network.run_until_read({1}, 0, {"the true one"}));
-  }
-  // What `resubmit` finds at m0.
-  Payloads salvaged() {
-    Payloads payloads;
-    const auto on_block = [&](const store::StoredBlock& block) {
-      for (const ledger::Batch& batch : block.batches) payloads.emplace_back(as_text(batch.payload.view()));
-      return absl::OkStatus();
-    };
-    store::salvage(network.node(0).disk, "origin", {on_block}).IgnoreError();
-    return payloads;
   }
 
   TestNetwork network{4};
@@ -129,8 +131,47 @@ TEST_F(ReplacedBlock, OnADiskThatComesBackIsKeptForResubmitting) {
   network.start(0);
   ASSERT_TRUE(network.run_until_read({0}, 0, {"the true one"}));
   network.run(5s);
-  EXPECT_EQ(salvaged(), Payloads{"lost"});
+  EXPECT_EQ(salvaged(network), Payloads{"lost"});
   EXPECT_NE(network.node(0).log.find("`tallyrun resubmit`"), std::string::npos);
+}
+
+// m0's first disk comes back only after the stream has been trimmed beyond it.
+Payloads salvaged_from_a_late_disk(bool waives) {
+  TestNetwork network{3};
+  network.set_retention(1s);
+  network.start_all();
+  network.run(2s);
+  network.isolate({0});
+  network.save(0, 1, "lost");
+  const auto backup = network.node(0).disk.snapshot();
+  network.wipe(0);
+  if (waives) network.kill(2);
+  network.run(1s);
+  network.heal();
+  network.start(0);
+  EXPECT_TRUE(!waives || network[0].waive({member_at(2)}, network.now).ok());
+  EXPECT_TRUE(network.run_until_serving(0));
+  for (std::uint64_t number = 2; number <= 4; ++number) network.save(0, number, "a");
+  if (waives) {
+    network.start(2);
+    network[0].remove_consumer(
+        "(lost)", [](const absl::Status&) {}, network.now);
+  }
+  for (const std::size_t member : {1, 2}) EXPECT_TRUE(network.run_until_trimmed(member, 0, 4));
+  network.rewind(0, *backup);
+  network.start(0);
+  EXPECT_TRUE(network.run_until_serving(0));
+  network.run(5s);
+  return salvaged(network);
+}
+
+TEST(LateDisk, IsKeptForResubmitting) {
+  EXPECT_EQ(salvaged_from_a_late_disk(/*waives=*/false), Payloads{"lost"});
+}
+
+TEST(KnownIssueOfALateDisk, IsKeptForResubmittingAfterAWaiver) {
+  const Payloads payloads = salvaged_from_a_late_disk(/*waives=*/true);
+  EXPECTED_TO_FAIL(EXPECT_EQ(payloads, Payloads{"lost"}));
 }
 
 // Each peer's seal is compared with the old disk, and some results come only after that has given way.

@@ -61,7 +61,7 @@ class Replicator {
   }
   // Forgets the whole stream, and goes on from `tip`. Going back, a replica keeps what lies before it.
   void jump(MemberId origin, const ledger::Tip& tip, Instant now);
-  // Likewise for the node's own stream, whose segments are kept for `resubmit`.
+  // Likewise for the node's own stream, whose segments are kept for `resubmit`, with an alarm.
   void set_log_aside(const ledger::Tip& tip, Instant now);
   // Gives up what a replica has past `tip`, if all of that is still damaged when its turn comes.
   void cut(MemberId origin, const ledger::Tip& tip, Instant now);

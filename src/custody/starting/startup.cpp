@@ -142,12 +142,6 @@ bool Startup::yields(const Fork& fork, Instant now) {
   // It yields only once, but other comparisons with the same blocks may have been under way.
   if (yielded_) return yielded_ == fork.one.incarnation;
   yielded_ = fork.one.incarnation;
-  outbox_.alarm(
-      "recovery",
-      fmt::format("the old disk ends in blocks that the stream went on without, the last before batch "
-                  "{}: fetching the log anew; the old segments are kept as *.lost-*, and `tallyrun "
-                  "resubmit` of the origin log's directory saves again what only they hold",
-                  context_.archive.extent(context_.self).end.next_sequence));
   replicator_.set_log_aside(floors_.stored(context_.self).checkpoint.tip, now);
   replay_.forget();
   survey_.forget();
