@@ -46,3 +46,6 @@ Checking the hashes at each seam would not have been enough: a block that lies b
 
 **Cost.** No format changes. The manifest also lists up to 64 segments that were never begun. What an earlier release has jumped over is not cut off afterwards.
 A segment is not listed if two copies of the manifest were spoiled at that start, since its tail may then have been confirmed.
+
+**Found by** a second reader of the fix: so nearly every start lengthened the manifest, and on a full disk one of them could fail to open the store (P19). Such a start now forgets the oldest segments that were never begun,
+until the manifest fits, if need be also the one that it would have added. **Test.** `Archives.OpenAgainAndAgain…`.

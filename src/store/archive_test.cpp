@@ -116,6 +116,22 @@ TEST_F(Archives, LoseNothingToAFullDiskAndGoOnOnceTrimmed) {
   expect_whole(own);
 }
 
+// The more streams, the less room is left in the manifest's files.
+TEST_F(Archives, OpenAgainAndAgainOnADiskThatSomethingElseHasFilled) {
+  for (std::size_t member = 1; member <= 6; ++member) {
+    disk.set_capacity(UINT64_MAX);
+    TestStream stream{member_at(member)};
+    save(stream, 1);
+    reopen();
+    const auto image = disk.snapshot();
+    disk.set_capacity(disk.used_bytes());
+    for (int start = 0; start < 70; ++start) ASSERT_NO_FATAL_FAILURE(reopen()) << member << ' ' << start;
+    archive.reset();
+    disk.restore(*image);
+    reopen();
+  }
+}
+
 TEST_F(Archives, LeaveTheLastOfADiskToRecords) {
   settings.segment_bytes = 1 << 20;
   reopen();

@@ -56,6 +56,8 @@ std::vector<Cut> merged(std::vector<Cut> cuts, std::uint64_t oldest_segment) {
   return cuts;
 }
 
+bool is_unsynced(const std::pair<const std::uint64_t, std::uint64_t>& absent) { return absent.second == 0; }
+
 // In order, and with neighbours made one.
 std::vector<Damage> joined(std::vector<Damage> holes) {
   std::ranges::sort(holes, {}, [](const Damage& it) { return std::pair{it.origin, it.range.begin}; });
@@ -241,9 +243,16 @@ void Catalog::add_absent(std::uint64_t segment, std::uint64_t size) {
   constexpr std::ptrdiff_t kEmptyMax = 64;
   const std::lock_guard guard{mutex_};
   absent_[segment] = size;
-  const auto is_empty = [](const auto& entry) { return entry.second == 0; };
-  if (std::ranges::count_if(absent_, is_empty) > kEmptyMax)
-    absent_.erase(std::ranges::find_if(absent_, is_empty));
+  if (std::ranges::count_if(absent_, is_unsynced) > kEmptyMax)
+    absent_.erase(std::ranges::find_if(absent_, is_unsynced));
+}
+
+bool Catalog::forget_an_absent() {
+  const std::lock_guard guard{mutex_};
+  const auto oldest = std::ranges::find_if(absent_, is_unsynced);
+  if (oldest == absent_.end()) return false;
+  absent_.erase(oldest);
+  return true;
 }
 
 void Catalog::add_segment(const std::shared_ptr<Segment>& segment) {

@@ -71,6 +71,8 @@ class Catalog {
   void load(const Manifest& manifest);
   // Should that segment come back, what it has beyond this size is void.
   void add_absent(std::uint64_t segment, std::uint64_t size);
+  // The oldest of which nothing was synced. False if there is none.
+  bool forget_an_absent();
   void add_segment(const std::shared_ptr<Segment>& segment);
   // A block that a scan has found. With `end`, it lies past the manifest, and its stream now ends there.
   void add_block(const Entry& entry, const std::shared_ptr<Segment>& segment, const ledger::Tip* end);

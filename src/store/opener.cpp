@@ -55,7 +55,7 @@ class Opener {
     log_.catalog.finish_opening(orphaned_);
     check_newest_segments();
     segments_.clear();  // a segment stays for as long as anybody holds it
-    if (writable()) TALLYRUN_TRY(log_.committer.sync());
+    if (writable()) TALLYRUN_TRY(sync());
     return std::move(findings_);
   }
 
@@ -256,6 +256,14 @@ class Opener {
       if (is_read) TALLYRUN_TRY(log_.appender.seal(segment));
     }
     return absl::OkStatus();
+  }
+
+  // Nearly every start lists one more absent segment, for which a full disk may have no room.
+  absl::Status sync() {
+    absl::Status status = log_.committer.sync();
+    while (absl::IsResourceExhausted(status) && log_.catalog.forget_an_absent())
+      status = log_.committer.sync();
+    return status;
   }
 
   bool is_cut(const Entry& entry, const Segment& segment) const {
