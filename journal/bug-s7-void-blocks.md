@@ -59,6 +59,8 @@ It gives up just those blocks that the hashes show not to lead there. **Tests.**
 
 **Cost.** A backup with a lost block of a closed stream is disputed before it is cut, and fetches the rest of that stream twice. If nobody has the end, it stays disputed until the governors shorten the stream.
 
+**Found by** a second reader of the fix: if a floor then stood on the void blocks, the dispute lasted until a restart. It now ends there. **Test.** `LateCertificate.DisputesNothingOnceAFloor…`.
+
 ## A buried block
 
 **Found by** a second reader of the fix. A hostile origin gave a wiped member a void block with a sound one on top. The member looked only at its last block, so it delivered both and was not told, until a peer held another block at that height.
@@ -70,7 +72,9 @@ The member sees the same in both runs, and in the second it may hold the last co
 That ends with a withdrawal, with another block in that place, or when the node has all of the closed stream. **Tests.** `BuriedBlock.…`.
 
 **Cost.** After each start a node reads again what it retains of the streams that have had a recovery, at 256 kB in a heartbeat for all of them together. The block right after a cutoff comes first.
-One that a hostile origin has put between sound ones is found only when the search gets there, and not while damage lies before it.
+One that a hostile origin has put between sound ones is found only when the search gets there.
+
+**Found by** a second reader of the fix: the search stopped at damage, so a reader beyond that got a void block untold. It now passes the damage, and returns to it in the end. **Tests.** `BuriedBlock.IsFoundBehindDamage`, `…OnceItReadsRightAgain`.
 
 ## A damaged block
 

@@ -647,6 +647,22 @@ TEST_F(BuriedBlock, IsFoundBetweenSoundOnes) {
   EXPECT_TRUE(network.run_until([&] { return held() == tips[2]; }));
 }
 
+TEST_F(BuriedBlock, IsFoundBehindDamage) {
+  give_history({kNew, kNew, kOld, kNew});
+  learn_of_the_cutoff_without_block(1);
+  EXPECT_TRUE(network.run_until([&] { return held() == tips[2]; }));
+}
+
+TEST_F(BuriedBlock, IsFoundOnceItReadsRightAgain) {
+  give_history({kNew, kOld, kNew});
+  learn_of_the_cutoff_without_block(2);
+  network.run(10s);
+  ASSERT_EQ(held(), tips[3]);
+  flip_bit_in_block(2);
+  network.run(60s);
+  EXPECT_TRUE(network.run_until([&] { return held() == tips[1]; }));
+}
+
 // An honest origin writes that history when it goes back to its backup.
 TEST_F(BuriedBlock, UnderALaterStartIsKeptButDisputedUntilTheCutoffIsWithdrawn) {
   bury({kOld, kLater});
@@ -951,6 +967,25 @@ TEST_F(LateCertificate, TakesNothingFromACopyThatIsOnItsWayToTheNamedEnd) {
   handed_max = 2;
   EXPECT_TRUE(network.run_until([&] { return held() == tips[1] && !network.status(1).streams[0].disputed; }));
   EXPECT_THAT(network.node(1).log, Not(HasSubstr("gives them up")));
+}
+
+TEST_F(LateCertificate, DisputesNothingOnceAFloorStandsOnTheVoidBlocks) {
+  const ledger::NetworkId& id = network.roster->network;
+  const ledger::HashedBatch batch =
+      sign_batch(id, kOrigin, network.batch(0, 1, "a"), test_key(0, kProducerKey));
+  ledger::SavedNumbers numbers;
+  numbers.add(number_of(batch.batch));
+  blocks[1] = ledger::seal_block({id, kOrigin, kOld}, tips[0], {&batch, 1}, test_key(0),
+                                 {.numbers = numbers.digest()});
+  tips[1] = blocks[1].tip_after(tips[0]);
+  handed_max = 1;
+  close_at(tips[1]);
+  let_an_accomplice_show_it();
+  ASSERT_TRUE(is_told_of_dispute(network, 1));
+  const ledger::Checkpoint floor{kOrigin, tips[1], numbers.encode(), blocks[1].seal()};
+  enact(network, [&](ledger::Roster& roster) { roster.former_members[0].floor = encode(floor); });
+  ASSERT_TRUE(network.run_until([&] { return held() == tips[1]; }));
+  EXPECT_TRUE(network.run_until([&] { return !network.status(1).streams[0].disputed; }));
 }
 
 // m1 has been handed two blocks. The governors then name a history that shares only the first.

@@ -55,6 +55,15 @@ absl::StatusOr<BuriedBlocks::Step> BuriedBlocks::search(store::Archive& archive,
   return Step{from + blocks->size()};
 }
 
+void BuriedBlocks::move_on(Search& search, std::uint64_t next, Instant now) {
+  search.is_found = search.is_disputed = false;
+  search.due_at = now;
+  search.next = next;
+  if (next <= search.last || search.passed == 0) return;
+  search.next = std::exchange(search.passed, 0);
+  search.has_returned = true;
+}
+
 void BuriedBlocks::on_step(const Key& key, const absl::StatusOr<Step>& step, Instant now) {
   is_reading_ = false;
   if (!searches_.contains(key)) return;
@@ -62,11 +71,12 @@ void BuriedBlocks::on_step(const Key& key, const absl::StatusOr<Step>& step, Ins
   const MemberId origin = key.first;
   search.last = std::min(search.last, replicator_.taken(origin).height);
   search.due_at = now + context_.periods.lease();
-  if (!step.ok() && search.next <= search.last) return;
-  if (!step.ok() || !step->is_found) {
-    search = {step.ok() ? step->next : search.next, search.last, now};
-    return;
+  if (!step.ok() && search.next <= search.last) {
+    if (!absl::IsDataLoss(step.status()) || search.is_found || search.has_returned) return;
+    if (search.passed == 0) search.passed = search.next;
+    return move_on(search, search.next + 1, now);
   }
+  if (!step.ok() || !step->is_found) return move_on(search, step.ok() ? step->next : search.next, now);
   search.next = step->next;
   search.is_disputed = std::exchange(search.is_found, true);
   if (step->is_own_work) void_blocks_.look_for(origin, search.next);

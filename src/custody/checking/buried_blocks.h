@@ -29,6 +29,8 @@ class BuriedBlocks {
   struct Search {
     std::uint64_t next = 0, last = 0;  // heights; whatever was taken after `last` has passed the cutoff
     Instant due_at = kLongAgo;
+    std::uint64_t passed = 0;  // the first block that could not be read, to which it returns in the end
+    bool has_returned = false;
     bool is_found = false;     // the block at `next`, which is then read again once in a lease
     bool is_disputed = false;  // it is still there, and everybody has been asked
   };
@@ -39,6 +41,7 @@ class BuriedBlocks {
   };
 
   static absl::StatusOr<Step> search(store::Archive& archive, const Key& key, std::uint64_t from);
+  static void move_on(Search& search, std::uint64_t next, Instant now);
   bool is_void_above(const Key& key) const;
   void on_step(const Key& key, const absl::StatusOr<Step>& step, Instant now);
   void tell_readers(MemberId origin);

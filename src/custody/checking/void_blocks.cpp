@@ -42,8 +42,11 @@ void VoidBlocks::tick(std::optional<ledger::Incarnation> run) {
       continue;
     }
     if (has_changed) stream.suspect = replicator_.taken(origin).height;
-    // What a halted stream holds is evidence.
-    if (stream.suspect && !keeper_.has_forked(origin) && !book_.is_refuted(origin)) examine_replica(origin);
+    if (book_.is_refuted(origin)) {
+      end_doubt(origin);
+    } else if (stream.suspect && !keeper_.has_forked(origin)) {  // what a halted stream holds is evidence
+      examine_replica(origin);
+    }
   }
 }
 
@@ -71,20 +74,25 @@ void VoidBlocks::examine_replica(MemberId origin) {
           stream.suspect = taken.height;
           return;
         }
-        await_proof(origin, tail->unproven, now);
+        tail->unproven ? await_proof(origin, *tail->unproven, now) : end_doubt(origin);
         if (tail->cut && is_unchanged) give_up(origin, *tail->cut, now);
       });
 }
 
-void VoidBlocks::await_proof(MemberId origin, const std::optional<ledger::Tip>& after, Instant now) {
-  streams_[origin].is_unproven = after.has_value();
-  lineages_.doubt(origin, after ? std::optional{after->height} : std::nullopt);
-  if (!after) return void(feed_.set_dispute(origin, Feed::Ground::kUnprovenEnd, std::nullopt));
-  lineages_.trace(origin, *after, context_.last_tip_of(origin), now);
+void VoidBlocks::end_doubt(MemberId origin) {
+  streams_[origin].is_unproven = false;
+  lineages_.doubt(origin, std::nullopt);
+  feed_.set_dispute(origin, Feed::Ground::kUnprovenEnd, std::nullopt);
+}
+
+void VoidBlocks::await_proof(MemberId origin, const ledger::Tip& after, Instant now) {
+  streams_[origin].is_unproven = true;
+  lineages_.doubt(origin, after.height);
+  lineages_.trace(origin, after, context_.last_tip_of(origin), now);
   const std::string text = fmt::format(
       "a recovery of {} has gone on without the batches that this node holds from {} on; they stand only if "
       "they lead to the end that the roster names, and nobody has supplied that yet",
-      context_.name_of(origin), after->next_sequence);
+      context_.name_of(origin), after.next_sequence);
   if (feed_.set_dispute(origin, Feed::Ground::kUnprovenEnd, text)) outbox_.warn("void", origin, text);
 }
 

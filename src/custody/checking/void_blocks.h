@@ -34,7 +34,8 @@ class VoidBlocks {
   };
 
   void examine_replica(MemberId origin);
-  void await_proof(MemberId origin, const std::optional<ledger::Tip>& after, Instant now);
+  void end_doubt(MemberId origin);
+  void await_proof(MemberId origin, const ledger::Tip& after, Instant now);
   void give_up(MemberId origin, const ledger::Tip& after, Instant now);
   void examine_log(ledger::Incarnation run);
 
