@@ -45,6 +45,7 @@ The test is `SkippedBatch.IsNotCoveredAfterARetentionAndARestart`, and `…AndAL
 
 **Cost.** One more small record, written once for each such floor. The disk keeps its version: a store without the record is valid, and an earlier build ignores it.
 An origin that was down when the floor came, or has lost its log since, refuses those levels for that one incarnation for good, even if nothing was skipped.
+The refusal says that the batch itself has spread. The audit's client asked again for ever, after `sign a floor` had wiped the origin, and now takes that answer as final.
 
 ## A foreign floor, again
 

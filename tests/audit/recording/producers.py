@@ -27,7 +27,8 @@ async def wait_for(node, receipt, level):
     request = submission_pb2.AwaitRequest(receipt=receipt, level=LEVELS[level])
     with node.call("await", receipt=describe(receipt), level=level) as call:
         await node.submission.Await(request, timeout=CALL_TIMEOUT_S)
-    return call["code"]
+    # That is final: a governors' floor may have given up earlier batches of its incarnation.
+    return "SPREAD" if call.get("message", "").startswith("the batch has spread") else call["code"]
 
 
 class Hasty:
@@ -98,9 +99,9 @@ class Careful:
 
     async def _secure(self, batch, level, wait_ms=0):
         while receipt := await self._submitter.insist(batch, wait_ms=wait_ms, gapless=True):
-            while (code := await wait_for(self._node, receipt, level)) not in ("OK", "NOT_FOUND"):
+            while (code := await wait_for(self._node, receipt, level)) not in ("OK", "SPREAD", "NOT_FOUND"):
                 await asyncio.sleep(0.2)
-            if code == "OK":
+            if code != "NOT_FOUND":
                 return
             await asyncio.sleep(0.2)
 
