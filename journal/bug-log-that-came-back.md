@@ -16,9 +16,10 @@ and deleted the segments, which held the only copy of those batches (P5).
 ## After a trim
 
 **Found by** the developer of that fix, in a test. If the disk came back only after the stream had been trimmed beyond it, no seal contradicted it. The node jumped to the floor, and deleted the same batches.
-Before such a jump it now asks its peers for its cutoffs, which delays that recovery by about a second and up to a lease, and keeps the log if one excludes its last block. The test is `LateDisk.…`.
 
-## What is left
+A first fix kept the log only if a cutoff excluded its last block. But a recovery that has waived a member leaves no cutoff, and one can lapse or go unheard. Such a disk looks like any old copy whose batches were all delivered and trimmed.
 
-A recovery that has waived a member leaves no cutoff, and one can lapse or go unheard. Such a late disk then looks like any old copy whose batches were all delivered and trimmed, and is erased with a warning.
-Keeping every such log would mend that, and have `verify` fail after each restored backup. That was not built. The test is `KnownIssueOfALateDisk.…`.
+**Fix.** So the jump keeps every log, unless one run wrote both its last block and the floor's, or a peer has just supplied that block. The audit's operator deletes those files at a member that it has rewound. **Tests.** `LateDisk.…`.
+
+**Cost.** A backup that is older than the retention and than a restart is kept too, though it may hold nothing that was lost, and `verify` exits with 1 until the operator deletes it.
+Of a batch whose number is taken and trimmed, `resubmit` can only say that it may be missing.

@@ -2,7 +2,6 @@
 // the first, and plays it to m1, which lacks the second.
 #include <gtest/gtest.h>
 
-#include "base/known_issue.h"
 #include "engine/test_network.h"
 #include "multicast/wire/train_builder.h"
 #include "store/salvage.h"
@@ -169,9 +168,36 @@ TEST(LateDisk, IsKeptForResubmitting) {
   EXPECT_EQ(salvaged_from_a_late_disk(/*waives=*/false), Payloads{"lost"});
 }
 
-TEST(KnownIssueOfALateDisk, IsKeptForResubmittingAfterAWaiver) {
-  const Payloads payloads = salvaged_from_a_late_disk(/*waives=*/true);
-  EXPECTED_TO_FAIL(EXPECT_EQ(payloads, Payloads{"lost"}));
+TEST(LateDisk, IsKeptForResubmittingAfterAWaiver) {
+  EXPECT_EQ(salvaged_from_a_late_disk(/*waives=*/true), Payloads{"lost"});
+}
+
+TEST(LateDisk, IsNotWhatARecoveryHasFetchedBeforeAFloorCame) {
+  TestNetwork network{3};
+  network.start_all();
+  network.save(0, 1, "a");
+  const Offset first_end = network.status(0).streams[0].tip.offset;
+  network.kill(0);
+  network.start(0);
+  ASSERT_TRUE(network.run_until_serving(0));
+  network.save(0, 2, std::string(10'000, 'b'));
+  ASSERT_TRUE(network.run_until([&] { return network.status(1).streams[0].tip.height == 2; }));
+  ledger::Roster next = *network.roster;
+  next.members[0].floor = encode(network[0].checkpoint(member_at(0), /*at_end=*/true).value());
+  network.wipe(0);
+  network.passes = [](std::size_t, std::size_t, ByteView datagram) {
+    for (Reader in{datagram}; in.left() > 0;) {
+      const multicast::Frame frame = multicast::read_frame(in).value();
+      if (const auto* chunk = std::get_if<multicast::Chunk>(&frame); chunk && chunk->offset > 5000)
+        return false;
+    }
+    return true;
+  };
+  network.start(0);
+  ASSERT_TRUE(network.run_until([&] { return network.status(0).streams[0].tip.offset == first_end; }));
+  ASSERT_TRUE(network[0].set_roster(network.enact(next), network.now).ok());
+  ASSERT_TRUE(network.run_until_trimmed(0, 0, 3));
+  EXPECT_EQ(network.node(0).log.find("`tallyrun resubmit`"), std::string::npos);
 }
 
 // Each peer's seal is compared with the old disk, and some results come only after that has given way.

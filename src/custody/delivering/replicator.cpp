@@ -316,8 +316,8 @@ void Replicator::jump(MemberId origin, const ledger::Tip& tip, Instant now) {
 void Replicator::set_log_aside(const ledger::Tip& tip, Instant now) {
   outbox_.alarm(
       "recovery",
-      fmt::format("the old disk ends in blocks that the stream went on without, the last before batch "
-                  "{}: fetching the log anew; the old segments are kept as *.lost-*, and `tallyrun "
+      fmt::format("the old disk ends in blocks that the stream may have gone on without, the last before "
+                  "batch {}: fetching the log anew; the old segments are kept as *.lost-*, and `tallyrun "
                   "resubmit` of the origin log's directory saves again what only they hold",
                   context_.archive.extent(context_.self).end.next_sequence));
   at(context_.self).jump = Jump{.to = tip, .keeps_files = true};

@@ -172,15 +172,6 @@ void Trimmer::jump(const ledger::Checkpoint& floor) {
       std::bind_front(&Trimmer::go_on_from, this, floor));
 }
 
-// Only a cutoff can still show that the stream went on without the end of an old log, and that disk has none.
-bool Trimmer::has_asked_for_cutoffs(Instant now) {
-  if (!asked_for_cutoffs_at_) asked_for_cutoffs_at_ = now;
-  if (now - *asked_for_cutoffs_at_ > context_.periods.exchange()) return true;
-  for (const MemberId peer : context_.peers)
-    outbox_.send(peer, CutoffNews{context_.self, {}, /*wants_reply=*/true});
-  return false;
-}
-
 void Trimmer::go_on_from(const ledger::Checkpoint& floor, const absl::StatusOr<ledger::Seal>& last,
                          Instant now) {
   --jobs_;
@@ -192,12 +183,7 @@ void Trimmer::go_on_from(const ledger::Checkpoint& floor, const absl::StatusOr<l
   // Only a recovery may move the end of the node's own log.
   const Keeper& keeper = memory_.keeper();
   if (origin == context_.self && !(keeper.latest().own.recovering && keeper.stored().own.recovering)) return;
-  const bool may_be_lost =
-      origin == context_.self && last.ok() && last->incarnation != floor.seal.incarnation;
-  if (may_be_lost && !has_asked_for_cutoffs(now)) return;
   if (last.ok()) memory_.change(now)[origin] = *last;
-  if (may_be_lost && keeper.latest().cutoffs_of(origin).exclude(last->incarnation, last->height))
-    return replicator_.set_log_aside(floor.tip, now);
   if (end.height > 0) {
     outbox_.warn(
         "jump", origin,
@@ -205,6 +191,11 @@ void Trimmer::go_on_from(const ledger::Checkpoint& floor, const absl::StatusOr<l
                     "cannot be verified against that history any more",
                     context_.name_of(origin), floor.tip.next_sequence, end.next_sequence));
   }
+  // Unless one run wrote both, nothing shows any more that the stream went on from the end of an old log.
+  const bool is_old_log = origin == context_.self && context_.archive.extent(origin).bytes() > 0 &&
+                          replicator_.grew_at(origin) == kLongAgo;
+  if (is_old_log && !(last.ok() && last->incarnation == floor.seal.incarnation))
+    return replicator_.set_log_aside(floor.tip, now);
   replicator_.jump(origin, floor.tip, now);
 }
 

@@ -53,7 +53,6 @@ class Trimmer {
   void trim(const ledger::Checkpoint& floor, Offset until, Cause cause);
   void take_back(MemberId origin, const ledger::Tip& floor, Instant now);
   void jump(const ledger::Checkpoint& floor);
-  bool has_asked_for_cutoffs(Instant now);
   void go_on_from(const ledger::Checkpoint& floor, const absl::StatusOr<ledger::Seal>& last, Instant now);
 
   const Context& context_;
@@ -68,7 +67,6 @@ class Trimmer {
 
   std::map<MemberId, Gap> gaps_;  // by origin
   int jobs_ = 0;                  // in progress
-  std::optional<Instant> asked_for_cutoffs_at_;
 };
 
 }  // namespace tallyrun::custody
