@@ -13,3 +13,10 @@ The messages counted batches and not lines. After a text, the parser took `--` f
 **Tests.** In `submit_test.py`: `test_a_batch_in_doubt_is_saved_once…`, `test_a_repeated_batch_whose_number…`, `test_empty_lines_count…` and `test_the_end_of_the_options…`.
 
 **Cost.** One option and two functions more.
+
+## A repeat that reached no node
+
+**Found by** a second reader of other fixes, on real nodes.
+
+While the node was down, starting or halted, `submit --repeat` of a saved batch exited with 1, "not saved, and will not be". Whoever then submitted it anew paid twice.
+Every failure before the node's answer had that status, which is true only of a first attempt. A repeat now exits with 2: `test_a_repeat_that_reaches_no_node…`.

@@ -120,6 +120,7 @@ absl::Status save_all(const Options& options, const std::string& origin, client:
   producer.flush();
   printer.await_backlog(0);
   if (read.ok()) return answers.verdict();
+  if (options.repeated != 0) return read;
   const absl::Status unread = absl::InvalidArgumentError(
       fmt::format("{}; nothing is saved{}", std::string{read.message()},
                   count == 0 ? "" : fmt::format(" from input {} on", last_place + 1)));
@@ -138,9 +139,7 @@ absl::Status await_spread(client::Producer& producer, v1::Level level) {
           "saved, but not yet spread that far ({}); `tallyrun status` shows who is behind", why)));
 }
 
-absl::Status run_submit(const Options& options) {
-  if (options.repeated != 0 && options.input.texts.size() + options.input.files.size() > 1)
-    return absl::InvalidArgumentError("--repeat takes one batch");
+absl::Status submit(const Options& options) {
   const Duration timeout = from_seconds(options.timeout_seconds);
   const Instant deadline = Instant::clock::now() + timeout;
   const absl::StatusOr<std::filesystem::path> key_file = find_key_file(options);
@@ -166,6 +165,18 @@ absl::Status run_submit(const Options& options) {
   if (std::ferror(stdout) == 0) return absl::OkStatus();
   return with_exit_status(
       kExitSavedOnly, absl::UnavailableError("saved, but the receipts cannot be written to standard output"));
+}
+
+// A batch that is repeated may be saved already, so only the node's answer can call it unsaved.
+absl::Status run_submit(const Options& options) {
+  if (options.repeated == 0) return submit(options);
+  if (options.input.texts.size() + options.input.files.size() > 1)
+    return absl::InvalidArgumentError("--repeat takes one batch");
+  const absl::Status outcome = submit(options);
+  if (outcome.ok() || outcome.GetPayload(kExitStatusPayload)) return outcome;
+  return with_exit_status(kExitUnknown,
+                          absl::UnknownError(fmt::format("{}; it is still unknown whether number {} is saved",
+                                                         std::string{outcome.message()}, options.repeated)));
 }
 
 }  // namespace

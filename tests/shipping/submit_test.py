@@ -190,6 +190,14 @@ class Outcome(SubmitTest):
             self.assertIn("saved as batch 2 ", run(*self.command(member, "--repeat", "2", "in doubt")))
         self.assertEqual(self.stream_of(member), ["first", "in doubt"])
 
+    def test_a_repeat_that_reaches_no_node_leaves_the_outcome_unknown(self):
+        (member,) = start(lay_out(self, 1))
+        run(*self.command(member, "pay"))
+        run(*self.command(member, "--repeat", "1", "--key", "missing", "pay"), expect=UNKNOWN)
+        member.send(signal.SIGSTOP)
+        run(*self.command(member, "--repeat", "1", "pay", timeout=1), expect=UNKNOWN)
+        member.send(signal.SIGCONT)
+
     def test_a_repeated_batch_whose_number_went_to_another_is_saved_under_a_new_one(self):
         (member,) = start(lay_out(self, 1))
         run(*self.command(member, "another"))
