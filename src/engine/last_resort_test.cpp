@@ -311,6 +311,20 @@ TEST_F(SkippedBatch, IsNotCoveredAfterARetentionAndARestart) {
   EXPECT_EQ(await(later, kHeldByMajority), absl::StatusCode::kOk);
 }
 
+TEST_F(SkippedBatch, IsNotCoveredOnceItsRecordWasSpoiledAndWrittenAgain) {
+  const ledger::Receipt later = save_a_retention_later();
+  TestNetwork::Node& origin = network.node(0);
+  for (const auto& [path, size] : origin.disk.files()) {
+    if (path.find("record-given-up") != std::string::npos) origin.disk.flip_bit(path, 80);
+  }
+  for (const bool is_spoiled : {true, false}) {
+    origin.log.clear();
+    restart_origin();
+    EXPECT_EQ(origin.log.find("record-given-up") != std::string::npos, is_spoiled);
+    EXPECT_EQ(await(later, kDeliveredToAll), absl::StatusCode::kOutOfRange);
+  }
+}
+
 TEST_F(SkippedBatch, IsNotCoveredAfterARetentionAndALostDisk) {
   const ledger::Receipt later = save_a_retention_later();
   ASSERT_TRUE(network.run_until_read({1, 2}, 0, {"c"}, {3}));

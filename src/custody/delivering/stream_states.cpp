@@ -33,7 +33,7 @@ absl::StatusOr<ledger::Checkpoint> walk_from_any(const Context& context, const C
 
 StreamStates::StreamStates(const Context& context, FloorOf floor_of, OnRebuilt on_rebuilt)
     : context_{context}, floor_of_{std::move(floor_of)}, on_rebuilt_{std::move(on_rebuilt)} {
-  const Bytes record = context.archive.get(kRecord, store::Store::kReplicas).value_or(Bytes{});
+  const Bytes record = context.recall(kRecord, store::Store::kReplicas);
   for (const ledger::Checkpoint& snapshot : parse_struct<Checkpoints>(record).value_or(Checkpoints{}))
     streams_[snapshot.origin].snapshots.push_back(snapshot);
 }

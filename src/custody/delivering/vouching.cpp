@@ -20,7 +20,7 @@ std::size_t count_withdrawn(const ledger::Roster* roster, MemberId origin) {
 }  // namespace
 
 Vouching::Vouching(const Context& context) : context_{context} {
-  const Bytes record = context.archive.get(kRecord, store::Store::kReplicas).value_or(Bytes{});
+  const Bytes record = context.recall(kRecord, store::Store::kReplicas);
   for (Reader reader{record}; reader.left() > 0;) {
     const MemberId origin = member_at(reader.varint(UINT16_MAX));
     Reservation reservation{reader.varint(), reader.varint(), reader.varint()};

@@ -13,7 +13,7 @@ constexpr std::size_t kAttemptsOnSlateMax = 384;  // of up to ten bytes each
 Continuity::Continuity(const Context& context, Kept<&Memory::continuity> memory, Slate slate)
     : context_{context}, memory_{memory}, slate_{std::move(slate)} {
   if (std::exchange(memory_.change(kNever).stopped, false)) proof_ = Proof::kStop;
-  const auto stored = parse_struct<Overflow>(context.archive.get(kRecord).value_or(Bytes{}));
+  const auto stored = parse_struct<Overflow>(context.recall(kRecord, store::Store::kOrigin));
   if (stored && stored->run == run()) overflow_ = *stored;
   Reader reader{slate_.found};
   const Mark mark = read_struct<Mark>(reader);

@@ -26,6 +26,12 @@ std::size_t Context::majority_stayers() const {
   return std::min(stayers.size() / 2 + 1, stayers.size());
 }
 
+Bytes Context::recall(std::string_view record, store::Store store) const {
+  const absl::StatusOr<Bytes> found = archive.get(record, store);
+  if (absl::IsDataLoss(found.status())) archive.put(record, {}, store).IgnoreError();
+  return found.value_or(Bytes{});
+}
+
 bool Context::was_a_roster_set_aside() const {
   return std::ranges::any_of(roster->chain(), &ledger::Roster::skips_versions);
 }

@@ -42,6 +42,9 @@ struct Context {
   std::size_t majority_peers() const { return (peers.size() + 1) / 2; }
   // How many stayers make a majority of the members that are not leaving, with this node if it is one.
   std::size_t majority_stayers() const;
+  // For a start: a record that the node can do without. One that is spoiled is made blank, or the store would
+  // count as damaged until its next write, which may never come.
+  Bytes recall(std::string_view record, store::Store store) const;
   // Replaced or overruled, ever.
   bool was_a_roster_set_aside() const;
   bool is_leaving(MemberId member) const;

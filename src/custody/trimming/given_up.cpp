@@ -11,7 +11,7 @@ constexpr std::string_view kRecord = "given-up";
 }  // namespace
 
 GivenUp::GivenUp(const Context& context) : context_{context}, record_{at_worst()} {
-  const std::optional<Record> stored = parse_struct<Record>(context.archive.get(kRecord).value_or(Bytes{}));
+  const std::optional<Record> stored = parse_struct<Record>(context.recall(kRecord, store::Store::kOrigin));
   if (stored && stored->floor == record_.floor) record_ = *stored;
 }
 
