@@ -86,9 +86,10 @@ def progress(events, demand):
     ledgers = [ledger_ends(events, member, demand["ended"]) for member in (*demand["present"], *demand.get("waiting", ()))]
     for origin in events.members:
         ends = [ledger[origin] for ledger in ledgers]
-        if origin in demand["present"]:
-            new = first_new_sequence(events, origin, demand)
-            yield True, new and min(ends) >= new, f"{origin} saved {new}, ledgers have {ends}"
+        new = first_new_sequence(events, origin, demand)
+        is_present = origin in demand["present"]
+        if is_present or (new and origin in demand.get("heard", ())):  # A stream that grows need never be level.
+            yield is_present, new and min(ends) >= new, f"{origin} saved {new}, ledgers have {ends}"
         else:
             yield False, min(ends) == max(ends), f"of {origin}, ledgers have {ends}"
 

@@ -170,6 +170,7 @@ REVOKED = roster("revoke", 35, origin=0, producer=0)
 FOLLOWING = {**demand(25, 35, []), "event": "following", "member": 0}
 NOT_REPLICATED = refused(50, batch(0, 4), reason="not_replicated")
 STEADY = tuple(status(time, member, next={0: 4}) for time in range(35, 55) for member in MEMBERS)
+HEARD = {**demand(35, 45, [1, 2]), "heard": [0]}
 PLANTED = {
     "a saved batch vanishes": (1, LOST),
     "it vanishes with the power": (1, LOST, fault("power_loss", 0, 41, 42)),
@@ -202,6 +203,9 @@ PLANTED = {
     "nothing is saved meanwhile": (10, demand(12, 18, MEMBERS)),
     "nothing is delivered meanwhile": (10, demand(15, 20.5, MEMBERS)),
     "uneven": (11, run(40, 1, 0, 4, [batch(0, 4)]), demand(25, 45, [1, 2])),
+    "what a heard member saves does not spread": (11, saved(40, 0, 4, new=True), HEARD),
+    "it reaches only one": (11, saved(40, 0, 4, new=True), run(41, 1, 0, 4, [batch(0, 4)]), HEARD),
+    "it saves nothing, and is uneven": (11, run(40, 1, 0, 4, [batch(0, 4)]), HEARD),
     "a repeat": (12, run(50, 0, 1, 3, [batch(1, 3)])),
     "a gap": (12, run(28, 0, 1, 4, [batch(1, 4)], reader="named")),
     "the cursor is ignored": (12, start(50, 3, cursor={0: 2})),
@@ -396,6 +400,10 @@ class VerdictTest(unittest.TestCase):
     def test_trimming_may_go_on_once_a_stand_in_is_removed(self):
         removed, trimmed = event("abandon", 40, 1, consumer="(lost)"), status(65, 0, first=dict.fromkeys(MEMBERS, 3))
         self.assertEqual(broken(HELD, removed, *TRIMMING, trimmed), set())
+
+    def test_a_stream_that_grows_need_not_be_level(self):
+        ahead = run(41, 1, 0, 4, [batch(0, 4), batch(0, 5)]), run(41, 2, 0, 4, [batch(0, 4)])
+        self.assertNotIn(11, broken(saved(40, 0, 4, new=True), *ahead, HEARD))
 
     def test_rates_may_be_in_proportion(self):
         self.assertNotIn(68, broken(*shares(heavy=3000, light=1100, capped=100)))

@@ -280,7 +280,7 @@ def fall_below_the_floor(stage):
     stage.recorders[flooder].send_signal(signal.SIGUSR2)
     with stage.narrowed(member):
         stage.expect_signal(f"{member} is absent", others)
-        stage.expect_progress(member)
+        stage.expect("demand", present=others, heard=[member])
         stage.recorders[flooder].send_signal(signal.SIGUSR2)
         with stage.down("wipe_replicas", member):
             stage.hosts[member].wipe("replicas")
