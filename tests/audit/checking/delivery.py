@@ -7,6 +7,7 @@ from .record import LOSES_OWN_STREAM, Highest, Place
 from .spreading import ledger_ends
 
 BREAKS = {"OK", "UNAVAILABLE", "CANCELLED", "DEADLINE_EXCEEDED", "ABANDONED"}
+SOME_SECONDS = 3
 
 
 @promise(2, "There is one history: no reader anywhere sees a batch that is later replaced")
@@ -59,6 +60,24 @@ def everyone_gets_everything(record, expect):
         expect(all(ends) and read == ends, f"the streams end at {ends}", (member, read))
 
 
+def is_behind_a_floor(record, commit):
+    """One that the governors had signed by then, beyond what the consumers had let go."""
+    return any(
+        floor["began"] - record.skew_s <= commit["ended"] and commit["cursor"].get(floor["origin"], 1) < floor["first"]
+        for floor in record.all("floor")
+    )
+
+
+def is_being_mended(record, fault):
+    """From some seconds after its node's disk was damaged, until every ledger has read on."""
+    time, skew_s = fault["ended"], record.skew_s
+    for damage in record.faults({"damage"}, fault["member"]):
+        went_on = min((d["ended"] for d in record.all("demand") if d["began"] >= damage["ended"]), default=0)
+        if damage["lifted"] + SOME_SECONDS - skew_s <= time <= went_on + skew_s:
+            return True
+    return False
+
+
 @promise(15, "A reader gets an error only for a cause")
 def errors_are_true(record, expect):
     for call in record.all("subscribe"):
@@ -75,11 +94,13 @@ def errors_are_true(record, expect):
     for fault in record.all("stream_fault"):
         unprotected = fault["reader"] in ("browser", "sweeper", "historian")
         late = fault["kind"] == "KIND_INVALID" and record.awaited_ratifying(fault)
-        expect(late or (fault["kind"] == "KIND_TRIMMED" and unprotected), "no cause", fault)
+        damaged = fault["kind"] == "KIND_DAMAGED" and is_being_mended(record, fault)
+        expect(late or damaged or (fault["kind"] == "KIND_TRIMMED" and unprotected), "no cause", fault)
     for call in record.all("fetch"):
         expect(call["code"] in BREAKS | {"NOT_FOUND", "OUT_OF_RANGE"}, "no cause", call)
     for call in record.all("commit"):
-        expect(call["code"] in BREAKS, "no cause", call)
+        too_late = call["code"] == "OUT_OF_RANGE" and is_behind_a_floor(record, call)
+        expect(call["code"] in BREAKS or too_late, "no cause", call)
 
 
 @promise(16, "A named consumer resumes where it committed, or is told that its cursor is lost")

@@ -130,6 +130,14 @@ def invalid(time, origin=0):
     return event("stream_fault", time, 1, reader="ledger", origin=origin, kind="KIND_INVALID")
 
 
+def damaged(time):
+    return {**invalid(time), "kind": "KIND_DAMAGED"}
+
+
+def too_late(time, position):
+    return {**commit(time, position), "code": "OUT_OF_RANGE"}
+
+
 def departure(state):
     return {**demand(60, 70, [0]), "event": "departure", "origin": 3, "state": state}
 
@@ -171,6 +179,8 @@ FOLLOWING = {**demand(25, 35, []), "event": "following", "member": 0}
 NOT_REPLICATED = refused(50, batch(0, 4), reason="not_replicated")
 STEADY = tuple(status(time, member, next={0: 4}) for time in range(35, 55) for member in MEMBERS)
 HEARD = {**demand(35, 45, [1, 2]), "heard": [0]}
+FLOOR = {**demand(40, 40, []), "event": "floor", "origin": 0, "first": 3}
+DAMAGE = fault("damage", 1, 40, 41), demand(41, 55, [1])
 PLANTED = {
     "a saved batch vanishes": (1, LOST),
     "it vanishes with the power": (1, LOST, fault("power_loss", 0, 41, 42)),
@@ -213,6 +223,13 @@ PLANTED = {
     "only one has it": (14, LOST, run(50, 0, 0, 4, [batch(0, 4)])),
     "a ledger is trimmed away": (15, broken_off("ledger", "OUT_OF_RANGE")),
     "a cursor is lost for no reason": (15, broken_off("named", "FAILED_PRECONDITION", "named")),
+    "a commit is too late for no cause": (15, too_late(50, 3)),
+    "it is too late before the floor is signed": (15, FLOOR, too_late(35, 2)),
+    "it is too late at the floor": (15, FLOOR, too_late(50, 3)),
+    "a sound copy is called damaged": (15, damaged(50)),
+    "another node's damage is reported": (15, *DAMAGE, {**damaged(50), "member": 2}),
+    "damage is reported at once": (15, *DAMAGE, damaged(42)),
+    "it is reported after all have read on": (15, *DAMAGE, damaged(60)),
     "a commit is forgotten": (16, start(50, 1)),
     "a consumer skips": (16, start(50, 4)),
     "trimmed too young": (17, status(30, 1, first={0: 3})),
@@ -404,6 +421,12 @@ class VerdictTest(unittest.TestCase):
     def test_a_stream_that_grows_need_not_be_level(self):
         ahead = run(41, 1, 0, 4, [batch(0, 4), batch(0, 5)]), run(41, 2, 0, 4, [batch(0, 4)])
         self.assertNotIn(11, broken(saved(40, 0, 4, new=True), *ahead, HEARD))
+
+    def test_a_commit_may_be_too_late_for_a_floor_of_the_governors(self):
+        self.assertNotIn(15, broken(FLOOR, too_late(50, 2)))
+
+    def test_damage_may_be_reported_while_it_is_mended(self):
+        self.assertNotIn(15, broken(*DAMAGE, damaged(50)))
 
     def test_rates_may_be_in_proportion(self):
         self.assertNotIn(68, broken(*shares(heavy=3000, light=1100, capped=100)))

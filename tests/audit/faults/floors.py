@@ -1,5 +1,6 @@
 """Stories about what is trimmed and what must stay: floors, consumers' holds, and revoked producers' batches."""
 
+import re
 import time
 
 from founding import GOVERNORS, RETENTION_S
@@ -115,11 +116,13 @@ def sign_a_floor_of_a_lost_history(stage):
         proposal = "--proposal", forger.proposal
         host.ask("roster", "floor", f"member{guest}", "--at-end", "--shorten", *proposal).check_returncode()
         height = host.height(guest)
+        (last,) = re.findall(r"gets a floor after batch (\d+)", forger.run("roster", "review"))
         with stage.fault("wipe", [guest], host.stop, host.start):
             host.wipe()
     stage.wait_until(lambda: all(other.height(guest) > height for other in stage.hosts))
     if has_a_tail:
         stage.note("forking", origin=guest)
+        stage.note("floor", origin=guest, first=int(last) + 1, began=time.time())
         operator.enact(forger.proposal, "floor", guest)
         expect_a_fork(stage, guest, "floor")
     operator.destroy(guest)
