@@ -33,9 +33,9 @@ At 343851b, with a load of 60 to 390 on 32 cores. A whole run has 79 episodes, a
 | 807 | 1 to 29 | kept | kept |
 | 811 | 1 to 28; in another run, 62 to 76 | kept; the second was cut off, and has **68 broken** | kept |
 
-No seed played episodes 30 to 41, 55 to 61 or 77 to 79 in its order. The old breaks did not show. The new ones were seen once each, at a load above 300, and are not traced or fixed:
+No seed played episodes 30 to 41, 55 to 61 or 77 to 79 in its order. The old breaks did not show. The new ones were seen once each, at a load above 300:
 
-- **15.** Seven seconds after its stores were damaged, a node had got too little of one step of mending within a lease. Its ledger was told `DAMAGED` for two seconds, and then went on. The API allows that; the audit expects mending to be quicker.
-- **68.** For two minutes, an origin of weight 3 saved 131 MB and one of weight 1 saved 103. That may be [the busy host](bug-starved-repair.md), where the hosts and not the links set the rates.
+- **15.** Seven seconds after its stores were damaged, a node had got too little of one step of mending within a lease. Its ledger was told `DAMAGED` for two seconds, and then went on. The API says so, and the check was wrong to know no cause for it. It now knows that one, at that node and until every ledger has read on.
+- **68.** For two minutes, an origin of weight 3 saved 131 MB and one of weight 1 saved 103. [Simulated busy hosts do the same](bug-starved-repair.md#weights-on-a-busy-host), and the check stays as it is.
 
 That second run of 811 ended in its 77th episode, because it was started from a copy of the audit without the documents. Its clients never finished, so 1, 14, 19 and 42 show as broken, and it says nothing of those.

@@ -56,3 +56,41 @@ The check's starved newcomer, behind 150 MB, took 105 s before and 107 s after, 
 Simulated, `eight` on half a core is as before: shares of 0.57 to 0.62 over twenty seeds, and now 0.55 to 0.61.
 
 **What a busy host still costs.** It sends [only so far ahead](../docs/control.md#a-host-that-is-short-of-cpu) as a link's buffer bears, so with turns 40 ms apart its uplink stays mostly idle. We take the 0.40 above for that: without the limit on relaying it is 0.44.
+
+## Weights on a busy host
+
+**Found by** the audit, with seed 811, and by a check of the promises, each on a machine with ten times more work than cores. It is open.
+
+**How it showed.** For two minutes an origin of weight 3 saved 131 MB and one of weight 1 saved 103, and both were often `network_busy`. Together they had about 2 MB/s, on links of 5.
+
+**Cause.** Weights act only through the rates that the plan allows, and the plan goes by the links. Busy hosts carry less than that, and what they do carry is not shared by weight.
+Eight simulated members, two of which flood, are allowed rates of 3 to 1 at every wait below.
+
+| mean wait for a core, in ms | 0 | 10 | 20 | 40 |
+| --- | --- | --- | --- | --- |
+| saved by weight 3, against weight 1 | 3.00 | 1.21 | 1.50 | 1.46 |
+
+The audit's record has no figures of lateness, so that this was its cause is an inference. No fix was tried.
+
+**Test.** `KnownIssue.HostsThatWaitForACoreDoNotShareByWeight`, which is expected to fail.
+
+## A single peer on a busy host
+
+**Found by** a check of the promises, with seed 33002. It is open.
+
+**How it showed.** A member that heard one peer took 94 s to deliver a new batch of that peer's stream. That stream had a batch of 2.7 MB next, but no stream fared well: for 40 s the member received about 0.1 MB/s,
+and completed hardly a block of any other member. The peer's uplink was mostly idle. All came in the end.
+
+**Cause,** in the flow simulator, with seven members that offer 0.05 MB/s each. With waits of 40 ms, the one holder answers two requests in five with *busy*. Each such answer counts as a backlog at that holder,
+so that others are asked first, and no new gap is asked of a holder with a backlog. Here there are no others. The real record has no counts of requests, so that this was its cause is an inference.
+
+| the longest delay, in seconds, with seeds 1 and 2 | waits of 40 ms | of 100 ms |
+| --- | --- | --- |
+| hearing all peers | 1.1 · 0.7 | 7.4 · 9.5 |
+| hearing one | 12 · 17 | 34 · 48 |
+| and requests have no budget for lateness | 19 · 11 | 63 · 50 |
+| and new gaps are asked for whatever the holder's backlog | 2.6 · 2.8 | 45 · 49 |
+
+**What failed.** The last two rows are the two attempts. The second helps only the milder case, and takes away what keeps a thousand members from flooding one holder. Neither was kept.
+
+**Test.** `KnownIssue.HostsThatWaitLongForACoreFallBehindThroughASinglePeer`, which is expected to fail.

@@ -467,7 +467,7 @@ Each seed was played in two halves, which together have all 26 episodes.
 
 - **P4** was also measured alone, seven times. Five of those runs broke it, at 0.48 to 0.69, under a load of 120 to 245. Two kept it (0.93; p99 1.88 and 1.73), as the load fell to about 100.
   An earlier build that ran beside three of them did no better, so we put it down to [the busy host](bug-starved-repair.md).
-- **The 94 s**: a member that heard a single peer got nothing of that peer's stream, in which there was a batch of 2.7 MB, and for 40 s nothing of the others. Seven tries to repeat it took 27 s at most. We do not know the cause.
+- **The 94 s**: a member that heard a single peer got nothing of that peer's stream, in which there was a batch of 2.7 MB, and for 40 s nothing of the others. Seven tries to repeat it took 27 s at most. [Simulated busy hosts stall likewise](bug-starved-repair.md#a-single-peer-on-a-busy-host).
 - 33005 and 33006 played the faults behind known issues. They broke **P17** and **P56** as those say, and kept P18 after crash loops and P27 at a wiped member.
 
 ### The audit
@@ -479,6 +479,9 @@ All 14 parts were played twice, with seeds 33011 to 33024 and 33111 to 33124, am
 | 33014, 33112, 33118 | 65 | as at `cebe856`: a client awaited a receipt that was trimmed |
 | 33022, 33117 | 11 | `fall_below_the_floor` wants the ledgers level on the narrow member's stream, which goes on growing. In 33022 none was ever more than 7.1 s behind |
 | 33014 | 15 | a commit just behind the governors' floor got `OUT_OF_RANGE`, as the API says, and the check allows a commit no such answer |
+
+Both checks were then replaced. Of a narrow member that goes on saving, every ledger must read a new batch; if it saves none, they must be level as before. A commit may be too late only behind a floor that the governors have signed by then.
+The three records pass once the narrow member and the floor are declared in them, as the episodes now do.
 
 ### Added checks
 

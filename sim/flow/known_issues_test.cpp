@@ -35,5 +35,52 @@ TEST_F(KnownIssue, HostsThatWaitLongForACoreLeaveTheirUplinksIdle) {
   EXPECTED_TO_FAIL(EXPECT_GT(figures["share_of_optimum"], 0.9));
 }
 
+// The plan's rates follow the weights, but such hosts reach none of them.
+TEST_F(KnownIssue, HostsThatWaitForACoreDoNotShareByWeight) {
+  scenario::Scenario network = scenario::parse(R"(
+      name = "weights"
+      seed = 1
+      warmup_s = 10
+      measure_s = 15
+      network = { regions = ["a"], rtt_ms = [[2]] }
+      load = { batch_bytes = [1000, 200000] }
+      sites = [{ count = 8, region = "a", uplink_mbit = 40, downlink_mbit = 40, offered_mb_s = 0.03 }])")
+                                   .value();
+  network.sites[0].offered = network.sites[1].offered = Rate::megabytes(8);
+  network.sites[0].weight = 3;
+  const auto bytes_saved = [&](const SiteRecord& site) {
+    double bytes = 0;
+    for (const Block& block : site.blocks) {
+      if (block.saved_at >= network.warmup && block.saved_at < network.load_end())
+        bytes += static_cast<double>(block.batch_bytes);
+    }
+    return bytes;
+  };
+  const auto heavy_to_light = [&](Duration crowded) {
+    const Record record = play(network, {.threads = 2, .crowded = crowded});
+    return bytes_saved(record.sites[0]) / bytes_saved(record.sites[1]);
+  };
+  ASSERT_GT(heavy_to_light(0ms), 2.5);
+  EXPECTED_TO_FAIL(EXPECT_GT(heavy_to_light(20ms), 2.5));
+}
+
+// That peer is often too busy to answer, and each time it is spared for a while, as if others could be asked.
+TEST_F(KnownIssue, HostsThatWaitLongForACoreFallBehindThroughASinglePeer) {
+  scenario::Scenario network = scenario::parse(R"(
+      name = "one peer"
+      seed = 1
+      warmup_s = 5
+      measure_s = 60
+      network = { regions = ["a"], rtt_ms = [[2]] }
+      load = { batch_bytes = [300, 8000] }
+      sites = [{ count = 7, region = "a", uplink_mbit = 40, downlink_mbit = 80, offered_mb_s = 0.05 }]
+      events = [{ at_s = 5, for_s = 60, do = "cut", sites = [1, 2, 3, 5, 6], from = [4], one_way = true }])")
+                                   .value();
+  ASSERT_LT(play_it(network)["max_ms"], 4000);
+  const Figures figures = score(play(network, {.threads = 2, .crowded = 40ms}));
+  ASSERT_EQ(figures["violations"], 0);
+  EXPECTED_TO_FAIL(EXPECT_LT(figures["max_ms"], 4000));
+}
+
 }  // namespace
 }  // namespace tallyrun::sim::flow
