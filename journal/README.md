@@ -74,7 +74,7 @@ before any code. To begin, read the first three.
 
 ## Bugs
 
-One entry for each bug that was mended after 88358b7: how it showed, its cause, the fix, its test, and what the fix cost.
+One entry for each bug that was found at 88358b7 or since: how it showed, its cause, the fix, its test, and what the fix cost.
 An L lost data or gave a wrong answer, an S was a crash or a security hole, and an H was a hang. The open ones are in [the README](../README.md#known-issues).
 [What the fixes cost](what-the-fixes-cost.md) sums them up, in speed, availability and formats.
 
@@ -121,15 +121,15 @@ An L lost data or gave a wrong answer, an S was a crash or a security hole, and 
 | [H7](bug-h7-slow-reader.md) | A slow reader never got past a large batch, and kept the node from stopping. |
 | [H8](bug-h8-payloads-against-the-store.md) | A payload could keep its block from being mended, or slow the others' starts. |
 | [H9](bug-h9-full-disks.md) | Full disks never emptied, and one disk stopped the other. |
-| [H10](bug-h10-growth-after-a-trim.md) | Growth after a trim stopped a stream. |
+| [H10](bug-h10-growth-after-a-trim.md) | Growth after a trim stopped a stream. Under the first fix, hostile elders could have a newcomer skip batches. |
 | [H11](bug-h11-withheld-streams.md) | A member withheld an honest stream: by a false length, as its sole supplier, or by a flapping queue. |
 | [H12](bug-h12-members-occupy-threads.md) | A member occupied another's threads, with as little as 10 kB/s. |
 | [H13](bug-h13-obstruction.md) | A member held up a recovery in spite of waivers, and kept a restarted node unready. |
 | [H14](bug-h14-false-echoes.md) | One liar of five pinned every uplink. |
 | [H15](bug-h15-withholding-hub.md) | A hostile hub interrupted saving, and under cuts a chain of paths was not found. |
-| [H16](bug-h16-junk-stays.md) | `close --trim` erased a stream at one node only. Rival rosters stopped a stream for good. |
+| [H16](bug-h16-junk-stays.md) | `close --trim` erased a stream at one node only. Rival rosters stopped a stream for good, and gave two members or producers one id. |
 | [H17](bug-h17-idle-cores.md) | Healthy networks missed their optimum, with cores idle. |
-| [H19](bug-h19-audit-kills-its-client.md) | The audit killed its own client with an early signal. |
+| [H19](bug-h19-audit-kills-its-client.md) | The audit killed its own client with an early signal, and had other faults of its own. |
 | [absent through rotations](bug-absent-through-rotations.md) | A member that was away while all its peers rotated their keys was locked out. |
 | [a moved member](bug-moved-member.md) | A new address that was applied at the moved member's own node never spread. |
 | [healthy too soon](bug-healthy-too-soon.md) | A node called itself healthy with nothing of a dead member's stream, and a stream was closed there. |
@@ -159,7 +159,7 @@ An L lost data or gave a wrong answer, an S was a crash or a security hole, and 
 | [a large block read again](bug-large-block-read-again.md) | Holders read a whole block of 16 MiB for every part that was asked of it. |
 | [slow when scarce](bug-slow-when-scarce.md) | On a narrow link or with little memory, a member fetched far more slowly than it could. |
 | [own stream unoffered](bug-own-stream-unoffered.md) | A node that restarted alone offered none of its own stream. A removed one answered no retry. |
-| [revoked, then refetched](bug-revoked-then-refetched.md) | A member that had lost its replicas called an honest origin's old block invalid. |
+| [revoked, then refetched](bug-revoked-then-refetched.md) | A member that had lost its replicas called an honest origin's old block invalid. Two such cases are open. |
 | [a roster confirmed early](bug-roster-confirmed-early.md) | `roster apply` answered before the roster was on a disk. |
 | [calls that failed](bug-calls-that-failed.md) | Python's first call after a restart failed, and clients without a role could take all slots. |
 | [a stop on a slow disk](bug-stop-on-a-slow-disk.md) | A SIGTERM that was not stored made the next start wait for every member. |
@@ -169,7 +169,7 @@ An L lost data or gave a wrong answer, an S was a crash or a security hole, and 
 | [costly handshakes](bug-costly-handshakes.md) | One outsider kept every new client out of the API. |
 | [a read on the API's thread](bug-read-on-the-api-thread.md) | A hung disk, or a reader's cursors, froze receipts, status and `/livez`. |
 | [two full members](bug-two-full-members.md) | Each had filled its disk with another stream, and nothing was ever trimmed again. |
-| [large checkpoints](bug-large-checkpoints.md) | A stream with thousands of producers was never trimmed, and nothing said why. |
+| [large checkpoints](bug-large-checkpoints.md) | A stream with thousands of producers was never trimmed, and nothing said why. A liar could make a node hold a false floor whole. |
 | [damaged elsewhere](bug-damaged-elsewhere.md) | A member that lacked a block of which every copy was damaged told nobody, and called itself healthy. |
 | [awaited again](bug-awaited-again.md) | A C++ producer's `await` failed for ever once an old receipt was trimmed. |
 | [a name that followed late](bug-name-followed-late.md) | A node that had moved behind its DNS name stayed cut off for up to an hour. |
@@ -177,7 +177,7 @@ An L lost data or gave a wrong answer, an S was a crash or a security hole, and 
 | [a queued trim](bug-queued-trim.md) | A trim that waited for a slow disk erased what a new consumer held. |
 | [an unchecked floor](bug-floor-unchecked.md) | `roster floor` at an origin erased saved batches that only it had, or halted it. |
 | [commits after a fork](bug-commits-after-a-fork.md) | A forked stream made a new consumer's commits of other streams fail for good. |
-| [spoiled floors](bug-spoiled-floors.md) | A record of floors with both copies damaged was not mended. |
+| [spoiled floors](bug-spoiled-floors.md) | A record with both copies damaged, of floors or another, was not mended. |
 | [a void producer](bug-void-producer.md) | The saved batch of a void roster's producer stayed invalid after `overrule`. |
 | [invalid after ratifying](bug-invalid-after-ratifying.md) | Readers were told `INVALID` while a node was still tracing back from the ratified block. |
 | [losses unseen](bug-losses-unseen.md) | `close --trim` erased what a live member lacked, and `--shorten` accepted losses that nobody had been shown. |
@@ -203,4 +203,5 @@ An L lost data or gave a wrong answer, an S was a crash or a security hole, and 
 | [Seeing "durable" from outside](lab-durability.md) | How is a missing sync caught? |
 | [Intervals, not instants](lab-sightings.md) | How can late clients prove an order? |
 
-[trade-off-runs.csv](trade-off-runs.csv) has the simulated runs behind the choices of relays, repair and stalls.
+[trade-off-runs.csv](trade-off-runs.csv) has the simulated runs behind the choices of relays, repair and stalls, and
+[mechanism-runs.csv](mechanism-runs.csv) those in which a mechanism was switched off.

@@ -58,6 +58,7 @@ It does so only while its origin or a holder is heard: `Readiness.ComesThoughThe
 
 A tester of the promises found a node unready for good beside a halted origin that had saved more. A forked stream takes no block, which looked like a wait for the node's own disk, so the roll call that would have given it up never began.
 It now begins at once: `AMemberWithTheShorterSideOfAFork.GetsReady`.
+The cost, by the code: that roll call closes for good, so if the halt is lifted later, the node stays healthy while it catches up on that stream.
 
 ## What cannot be mended
 
@@ -70,3 +71,4 @@ The node sees the same in both. A seal on the last block does not help: a false 
 Waiting costs the second only time, until the operator waives the stream: `KnownIssueOfAnEndlessOrigin`. Likewise, a few honest holders from whom not a byte comes for two leases look like liars, and count as out of reach: `KnownIssueOfAMuteHolder`.
 A proof that the blocks exist would not help, since a hostile origin can sign one and keep it. To wait for ever would let any one member keep every node that starts unready.
 Either way the node never says that such a batch is missing.
+An origin that keeps saving and never says how much it has saved holds a node up in the same way, and takes the same waiver.

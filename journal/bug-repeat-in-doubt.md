@@ -19,4 +19,4 @@ The messages counted batches and not lines. After a text, the parser took `--` f
 **Found by** a second reader of other fixes, on real nodes.
 
 While the node was down, starting or halted, `submit --repeat` of a saved batch exited with 1, "not saved, and will not be". Whoever then submitted it anew paid twice.
-Every failure before the node's answer had that status, which is true only of a first attempt. A repeat now exits with 2: `test_a_repeat_that_reaches_no_node…`.
+Every failure before the node's answer had that status, which is true only of a first attempt. A repeat now exits with 2: `test_a_repeat_that_reaches_no_node…`. That costs nothing.

@@ -46,3 +46,5 @@ If its own stream has forked, that recovery never ends. So it kept a closed stre
 **The fix.** Once every member has answered or is waived, a halted node takes its consumers from their word, as at the end of a recovery. It then erases what those have passed.
 If it may have lost some, it lists `(lost)`, which the operator can now remove there. That call answers `UNAVAILABLE`, since no majority confirms anything of a halted start, but it takes effect until the next start.
 The simulator's excuse is gone. The tests are `AHaltedOrigin.ErasesAClosedStream…` and `AHaltedOriginThatHadAConsumer.…`.
+
+**Cost.** No format changes. Beside a dead member it takes a waiver, and `(lost)` must be removed again after each start.

@@ -17,4 +17,4 @@
 **Found by** a second reader of the fix, on real nodes.
 
 The record `given-up` stayed spoiled too, and for good, since only a new floor writes it. A start now makes each record blank that is spoiled and that it can do without: that one,
-`states`, `reservations`, and the starts of a crash loop. It went on without them before. The test is `SkippedBatch.IsNotCoveredOnceItsRecordWasSpoiled…`.
+`states`, `reservations`, and the starts of a crash loop. It went on without them before. The test is `SkippedBatch.IsNotCoveredOnceItsRecordWasSpoiled…`. It costs one write at that start.

@@ -16,3 +16,5 @@ It is not cut below 6.2 s, which still covers one renewal by the slowest member 
 
 **Cost.** Where such a member is needed for the majority, fewer heartbeats may be lost before saving pauses. If it is honest and its producer is revoked, its last blocks have 19 s to spread, and not 34,
 before they need the voters' or the governors' word. Among three members, none may be hostile, so none is left out. A member that truly is far from all others keeps its long lease.
+
+**What stays.** One member can still stretch the leases for which a node only waits (But 26). A shorter wait would end before the own lease of an honest member that is that far.

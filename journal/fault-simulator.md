@@ -497,7 +497,7 @@ The others changed the oracle or the operator:
 | --- | --- | --- |
 | 30070404, 30111435, 30117250, *31900704* | The governors count a copy whose bytes are intact, and which its node reports as undamaged. | They counted only what the oracle is sure of, which is nothing in a damaged file. So they named one block in each roster until the time ran out, and even moved a retirement back. `roster ratify` names a node's last block. |
 | 30089450 | A member that alone has the next block of a recovering origin, and withholds all that it relays, is made to stop after 60 s. | But 17. Status must name it, and the whole stream must then arrive. |
-| 30149788 | A newcomer may take a false floor of a liar's stream, if all the members from before it have lied and no honest member has ever had a block of it. | That is [the elders' word](bug-h10-growth-after-a-trim.md), as the guarantees state it. The one honest elder had been expelled. A founder that had trimmed alone would look the same. It narrows P28, and is a known issue. It has since been [fixed](bug-h10-growth-after-a-trim.md#hostile-elders), and the excuse is gone. |
+| 30149788 | A newcomer may take a false floor of a liar's stream, if all the members from before it have lied and no honest member has ever had a block of it. | That is [the elders' word](bug-h10-growth-after-a-trim.md), as the guarantees state it. The one honest elder had been expelled. A founder that had trimmed alone would look the same. It narrowed P28. It has since been [fixed](bug-h10-growth-after-a-trim.md#hostile-elders), and the excuse is gone. |
 | *32007503* | A halted node that is recovering puts off erasing a closed stream, as any other that recovers. | Its state hid the recovery. As that never ends, its reader gets `INCOMPLETE`, and never `TRIMMED`. That is [fixed](bug-short-copy-of-a-closed-stream.md#a-halted-node), and the excuse is gone. |
 
 29055101, of the sweep before, still runs out of time.

@@ -4,24 +4,76 @@
 
 ## Availability
 
+**Starts, and saving**
+
 - After a loss of power, or on a copied disk, a node saves only once every member has answered or is waived ([L1](bug-l1-old-disk.md)).
 - After a planned stop and a reboot, a node of a network of odd size needs one peer more than a majority, or a waiver. P18 promised that a majority would do ([L1](bug-l1-old-disk.md)).
-- A recovery waits for every member's countersignature, or a waiver ([S7](bug-s7-void-blocks.md)).
-- Beside a dead member, a node is healthy up to a lease later, though it saves as soon ([healthy too soon](bug-healthy-too-soon.md)).
-- A memory limit below 256 MB is refused, where it was 64, and the default is 384 MB. The limit also caps the threads ([S4](bug-s4-clients-exhaust-memory.md)).
-- A large block may wait at its origin, on one disk, for its turn ([H5](bug-h5-large-batches.md)).
-- Trimming pauses after any start, and while two members cannot hear each other ([L12](bug-l12-consumer-skips.md)).
-- After a loss of power, a node doubts its named cursors if too many peers have lost their disks meanwhile: among three, one ([new seeds](bug-found-by-new-seeds.md)).
-- `finish-rotation` needs a majority in reach ([H1](bug-h1-rotation-lock-out.md)), and `roster apply` a disk that takes the roster ([confirmed early](bug-roster-confirmed-early.md)).
+- A recovery waits for every member's countersignature, or a waiver ([S7](bug-s7-void-blocks.md)). A member that comes back may have to be waived again ([L5](bug-l5-returning-holder.md)).
+- A node that nobody remembers waits for its operator ([L14](bug-l14-no-past.md)). A halted one that has lost its disk may answer retries with `UNAVAILABLE` for good ([L7](bug-l7-halted-origin.md)).
+- An old log is kept until the operator deletes it. `verify` fails meanwhile, and the recovery may wait for that room ([a log that came back](bug-log-that-came-back.md)).
+- An origin refuses once a majority has ceased to store its stream, and behind a block that takes it over a lease ([L4](bug-l4-receipts-without-replicas.md)).
+- Where a far member is needed for the majority, fewer heartbeats may be lost before saving pauses ([a stretched lease](bug-stretched-lease.md)).
+- A large block may wait at its origin, on one disk, for its turn ([H5](bug-h5-large-batches.md)). Origins slow down for a starved member, as far as the floor ([starved repair](bug-starved-repair.md)).
+- Among three, while one leaves, a majority takes both others ([L3](bug-l3-planned-removal.md)).
+- After a governors' floor, `Await` may refuse a level for a whole incarnation, even if nothing was skipped ([a lower floor](bug-lower-floor.md)).
 - On a slow disk a stop can take 20 seconds more ([a stop on a slow disk](bug-stop-on-a-slow-disk.md)).
-- An origin refuses once a majority has ceased to store its stream ([L4](bug-l4-receipts-without-replicas.md)).
-- After a lost disk, trimming may wait for an operator to remove `(lost)` ([L10](bug-l10-partial-commit.md), [L11](bug-l11-forgotten-consumers.md)).
-- A node takes at most 511 clients' connections ([S5](bug-s5-idle-connections.md)), and runs of `submit` with one key take turns ([L9](bug-l9-false-outcomes.md)).
+
+**Health, and reading**
+
+- Beside a dead member, a node is healthy up to a lease later, and beside a liar two, though it saves as soon. A hostile origin can keep it unready until it is waived ([healthy too soon](bug-healthy-too-soon.md)),
+  and so does a block that is damaged at all who had it ([damaged elsewhere](bug-damaged-elsewhere.md)).
+- A node whose replicas' disk cannot sync delivers no more of the others' streams ([L6](bug-l6-delivered-unsynced.md)).
+- After a start, `oldest` and `new` may wait for three leases ([where reading begins](bug-where-reading-begins.md)), and no stream's end is told without a majority ([an outdated end](bug-outdated-end.md)).
+  A first run says `UNAVAILABLE` where it said `NOT_FOUND` ([L17](bug-l17-not-found.md)).
+- After a loss of power, a node doubts its named cursors if too many peers have lost their disks meanwhile: among three, one ([new seeds](bug-found-by-new-seeds.md)).
+- A thief of a retired key can have readers told `DISPUTED` while the origin is away, and the shipped subscribers fail at that without `on_fault` ([S2](bug-s2-retired-key-fork.md)).
+- A copy with a void block may stay `DISPUTED`, or `DAMAGED`, until its origin or the governors speak ([S7](bug-s7-void-blocks.md)). Damage across the end of a closed stream is not mended ([passing damage](bug-passing-damage.md)).
+- A liar can put off the report that nobody supplies a ratified block ([invalid after ratifying](bug-invalid-after-ratifying.md)).
+- A page of a table that the disk refuses makes more blocks unreadable, until they are mended ([the index](bug-index-outside-the-limit.md)).
+
+**Trimming**
+
+- It pauses after any start, and while two members cannot hear each other ([L12](bug-l12-consumer-skips.md)).
+- After a lost disk, it may wait for an operator to remove `(lost)` ([L10](bug-l10-partial-commit.md), [L11](bug-l11-forgotten-consumers.md)). A start that waits removes no consumer ([removed too soon](bug-removed-too-soon.md)).
+- It waits for a member that has skipped at a rival's or a void floor ([a lower floor](bug-lower-floor.md)).
+- The first large floor after a start takes twice as long to fetch ([large checkpoints](bug-large-checkpoints.md)).
+- The replicas' disk counts as full with a sixteenth to a seventh still free ([two full members](bug-two-full-members.md)).
+
+**The governors**
+
+- If the voters more than triple at once, a trimmed stream waits at the newcomers for `roster floor`. P41 promised that it would not ([H10](bug-h10-growth-after-a-trim.md#hostile-elders)).
+- A revoked producer's late blocks need the voters' or the governors' word sooner ([S6](bug-s6-paused-voter.md)): a far origin's after 19 s, not 34 ([a stretched lease](bug-stretched-lease.md)).
+  So may blocks under a retired key ([S2](bug-s2-retired-key-fork.md), [S8](bug-s8-silent-member.md)).
+- Commands that name a block first ask the members, for up to a lease, and more cases take `--shorten` or a second roster ([closed short](bug-closed-short.md), [losses unseen](bug-losses-unseen.md), [an unchecked floor](bug-floor-unchecked.md), [full disks](bug-closing-at-full-disks.md)).
+- Two members or producers that rival or void rosters gave one id must both be added anew ([H16](bug-h16-junk-stays.md)).
+- `finish-rotation` needs a majority in reach ([H1](bug-h1-rotation-lock-out.md)), and `roster apply` a disk that takes the roster ([confirmed early](bug-roster-confirmed-early.md)).
+- During a rotation, half of the briefings of an absent member may fail, and are repeated ([absent through rotations](bug-absent-through-rotations.md)). A liar can hold up a very long chain of rosters for 550 leases ([a long chain](bug-long-chain.md)).
+- A former member is dialled once a lease until its stream is trimmed ([silent rivals](bug-silent-rivals.md)).
+
+**Clients, and memory**
+
+- A memory limit below 256 MB is refused, where it was 64, and the default is 384 MB. The limit also caps the threads ([S4](bug-s4-clients-exhaust-memory.md)).
+- A node takes at most 511 clients' connections ([S5](bug-s5-idle-connections.md)), and none whose hello names many authorities ([bloated hellos](bug-bloated-hellos.md)). A new `tls_client_ca` makes all connect again ([S11](bug-s11-reload.md)).
+- Runs of `submit` with one key take turns ([L9](bug-l9-false-outcomes.md)), and texts, `--file` and `--lines` exclude each other ([L8](bug-l8-other-content.md)).
+- Into a Unix socket, `tail --consumer` writes one batch at a time ([tail into a socket](bug-tail-into-a-socket.md)). After a kill it repeats a few seconds ([a tail that lags](bug-tail-that-lags.md)).
+- Producers wait for `resubmit` ([L19](bug-l19-advice.md)), which needs every role ([an unchecked floor](bug-floor-unchecked.md)). After a lost disk the example ledger waits for its node's recovery ([tools that misled](bug-tools-that-misled.md)).
 
 ## Formats
 
 The wire is at version 7, the disk at 5 and the roster at 4. Older ones are refused, and nothing converts them. A block has at most 16,384 batches. In the API a cursor's `mark` has become its `hash`.
 The port for keys also takes [briefings](bug-absent-through-rotations.md), from anybody.
+
+Later fixes kept those numbers, and only added:
+
+| where | what | an earlier release, by its code |
+| --- | --- | --- |
+| disk | the optional records [`attempts`](bug-l1-old-disk.md) and [`given-up`](bug-lower-floor.md#after-a-restart-and-a-retention) | ignores them |
+| disk | a cut at offset 1, which [keeps the segments](bug-log-that-came-back.md) | takes it for a cut of all, and removes those that are not renamed yet |
+| disk | the manifest lists [absent segments, and a jump as a cut](bug-passing-damage.md#two-more-ways-to-a-mixed-copy) | reads both; what it has jumped over itself is not cut afterwards |
+| disk | [records of over 64 MiB](bug-large-checkpoints.md) | takes them for damaged |
+| roster | [one id under two names](bug-h16-junk-stays.md#one-id-two-names) | refuses that roster, so upgrade first |
+| roster | [a producer's id follows from its key](bug-h16-junk-stays.md#two-producers-no-longer-get-one-id), which adds two bytes to a batch | takes it |
+| API | [`behind`](bug-losses-unseen.md) in `CompareCopies`, and [`only_these_streams`](bug-tools-that-misled.md) in `ListConsumers` | leaves them empty |
 
 ## Speed
 
