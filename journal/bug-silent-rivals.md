@@ -18,7 +18,10 @@
 The sides then stayed silent again. Now a former member is told until its stream is trimmed, which is as long as keys are exchanged with it. Once the stream is closed, dials that fail are neither logged nor counted.
 The cost is one dial a lease, from each member to each such former one. The test is `RivalsThatRemoveEachOther.AreReportedOnceBothHaveClosedThoseStreams`.
 
+A tester of the fix let an expelled member come back as a newcomer, at its old address. That node was called in the former one's name, and warned every five seconds that a peer's roster lacked its key.
+So those calls end once the stream is closed and a present member has the address. The test is `FormerMember.IsCalledNoMore…`.
+
 ## What is left
 
-If the streams are trimmed too before the sides can talk, they stay silent. A node then sees just what it would if those members had left for good, and their keys and addresses were now strangers'.
+If the streams are trimmed too, or the addresses given to others, before the sides can talk, they stay silent. A node then sees just what it would if those members had left for good, and their keys and addresses were now strangers'.
 Whatever it said to them to show its roster, it would say to outsiders, and for ever. P45 forbids that. `KnownIssueOfRivalsThatRemoveEachOther.…` shows it.

@@ -252,6 +252,28 @@ TEST_F(KnownIssueOfRivalsThatRemoveEachOther, AreReportedOnceBothHaveHadThoseStr
   EXPECTED_TO_FAIL(EXPECT_TRUE(all_report_it()));
 }
 
+TEST(FormerMember, IsCalledNoMoreOnceItsStreamIsClosedAndAnotherHasItsAddress) {
+  TestNetwork network{4};
+  network.start_all();
+  ledger::Roster next = *network.roster;
+  next.former_members = {next.members.back()};
+  next.former_members[0].end = ledger::StreamEnd{};
+  next.members.pop_back();
+  network.kill(3);
+  bool is_called = false;
+  network.passes = [&](std::size_t, std::size_t to, ByteView) { return is_called |= to == 3, true; };
+  const auto is_called_under = [&](ledger::Roster& roster) {
+    EXPECT_EQ(network[0].set_roster(network.enact(roster), network.now), absl::OkStatus());
+    network.run(20s);
+    is_called = false;
+    network.run(60s);
+    return is_called;
+  };
+  EXPECT_TRUE(is_called_under(next));
+  next.members[2].address = next.former_members[0].address;
+  EXPECT_FALSE(is_called_under(next));
+}
+
 TEST(RosterConflictOfOne, IsSoonKnownToAllAndToAMemberThatRestarts) {
   constexpr std::size_t kSize = 20;
   TestNetwork network{kSize};

@@ -210,12 +210,15 @@ void Rosters::tick(Instant now) {
 }
 
 // One of them may follow a rival that has removed this node. Then neither would write to the other.
-// Once its stream is trimmed it is an outsider, with which no keys are exchanged.
+// Once its stream is trimmed it is an outsider, with which no keys are exchanged. A newcomer at its address
+// would take each call for a refusal of its own key.
 void Rosters::call_the_expelled(Instant now) {
   if (now < call_at_ || context_.roster->find(context_.self) == nullptr) return;
   call_at_ = now + context_.periods.lease();
   for (const ledger::Member& former : context_.roster->former_members) {
-    if (!former.end || !former.end->trimmed)
+    const bool has_made_way =
+        std::ranges::count(context_.roster->members, former.address, &ledger::Member::address) > 0;
+    if (!former.end || (!former.end->trimmed && !has_made_way))
       outbox_.send(former.id, RosterDigest{context_.roster->version, digest_});
   }
 }
