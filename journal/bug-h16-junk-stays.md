@@ -116,12 +116,26 @@ Now an end that one side lacks stays only if the member was removed before they 
 
 **Cost.** Such a producer's batches take two bytes more.
 
+## A void producer's numbers
+
+**How it showed.** By hand, or by an earlier release, a void roster and the chain in force gave one id to two keys. The second producer got `ALREADY_EXISTS` for a batch that was never saved.
+
+**Cause.** A node leaves a void roster without `overrule`, and kept no trace of its keys.
+
+**Fix.** The node notes every key that it has known under an id of its own, in the new record `producers`. Where there are two, it says that it cannot tell. A lost or old disk forgets that record.
+So a node that has ever recovered says the same of every added producer whose id does not follow from its key, if any proposal was ever replaced.
+
+**Tests.** `TwoProducersWithOneId.…`.
+
+**Cost.** After a lost disk, such a producer's old retries get `OUT_OF_RANGE` also where no id was shared. Those that still have their receipt get that. `Describe` still gives the highest number used under the id, from which the producer must go on.
+
 ## What is left
 
 Two producers can still have one id: by hand, by an earlier release, or if rivals gave one id to their members.
 
-*If one is a void roster's,* a node leaves that roster without `overrule`, and keeps no trace of the key. The other producer inherits its numbers, so "already saved" can be false. A node could refuse to leave, but
-whoever completes a withdrawn proposal could then keep its producer alive there. We have not built that. The test is `KnownIssueOfAVoidProducer.…`.
+*A void newcomer's producer.* Those that a member joins with are numbered from 0. If a void roster and its replacement admit the same member with different ones, only its disk knows. Once that is lost, the node sees the same
+checkpoint and chain as an ordinary newcomer does in a network that has ever replaced a proposal. No answer is exact for both. `OUT_OF_RANGE` would be honest, but every such newcomer would get it, against P14, so they are spared,
+and "already saved" can be false. So it can if a node left the void roster under an earlier release, which noted no keys. The test is `KnownIssueOfAVoidProducer.…`.
 
 *An old retry of a rival producer* gets `OUT_OF_RANGE`, which saves nothing, in place of `ALREADY_EXISTS`. A checkpoint lists the used numbers by the producer's id, and not by key. So once the batch is trimmed,
 a node that has lost its disk sees the same whichever of the two has saved it, and `ALREADY_EXISTS` would be false for the other. Only another format of checkpoints could tell. The test is `KnownIssueOfRivalProducers.…`.

@@ -37,6 +37,7 @@ Parts::Events Coordinator::events() {
 
 void Coordinator::follow_roster(Instant now) {
   parts_.multicast.set_group(parts_.group(), now);
+  parts_.shared_ids.follow_roster();
   service_.follow_roster();
   parts_.revocations.follow_roster();
   parts_.spread.follow_roster();
@@ -114,6 +115,7 @@ void Coordinator::tick(Instant now) {
   parts_.mender.tick(now);
   parts_.downloads.tick(now);
   parts_.rosters.tick(now);
+  parts_.shared_ids.tick();
   parts_.agreement.tick(now);
   parts_.lineages.tick(now);
   parts_.vouching.tick(now);

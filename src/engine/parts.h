@@ -61,7 +61,8 @@ struct Parts {
 
   custody::RetryState retries{0};
   custody::Saver saver{context, outbox, retries};
-  custody::Triage triage{context, outbox, random, retries, saver};
+  custody::SharedIds shared_ids{context, keeper};
+  custody::Triage triage{context, outbox, random, retries, shared_ids, saver};
   custody::Drafter drafter{context, triage, saver};
 
   custody::Feed feed{*archive};

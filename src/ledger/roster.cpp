@@ -97,6 +97,12 @@ std::optional<std::string> flaw_of(const Governance& governance) {
 
 const Producer* Member::find(ProducerId producer) const { return find_by_id(producers, producer); }
 
+ProducerId producer_id_of(const PublicKey& key) {
+  constexpr std::uint32_t kIds = 1 << 21;
+  const Digest digest = sha256(key);
+  return ProducerId{Reader{digest}.fixed<std::uint32_t>() % kIds};
+}
+
 std::vector<PublicKey> Member::keys_at(std::uint64_t height) const {
   std::vector<PublicKey> good = keys;
   for (const RetiredKey& retired : retired_keys) {

@@ -38,6 +38,10 @@ struct Producer {
   bool operator==(const Producer&) const = default;
 };
 
+// An id stands for the numbers that were used under it. A rival or void roster may give the member a producer
+// too, and counting on would give both the same. This one takes three bytes in a block.
+ProducerId producer_id_of(const PublicKey& key);
+
 // It stands only for the blocks that lead to `last`, and proves no fork.
 struct RetiredKey {
   PublicKey key{};

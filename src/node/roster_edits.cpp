@@ -19,15 +19,10 @@ absl::StatusOr<Named*> find_named(std::vector<Named>& all, std::string_view kind
 // The draft is not constant, so neither is what was found in it.
 ledger::Member* to_edit(const ledger::Member* member) { return const_cast<ledger::Member*>(member); }
 
-// An id stands for the numbers that were used under it. A rival or void roster may give the member a producer
-// too, and counting on would give both the same. So it follows from the key, and takes three bytes in a
-// block.
 ledger::ProducerId id_for_producer(const ledger::Roster& draft, const ledger::Member& member,
                                    const ledger::PublicKey& key) {
-  constexpr std::uint32_t kIds = 1 << 21;
   const bool is_newcomer = !draft.parent.roster || draft.parent.roster->find(member.id) == nullptr;
-  const ledger::Digest digest = ledger::sha256(key);
-  std::uint32_t number = is_newcomer ? 0 : Reader{digest}.fixed<std::uint32_t>() % kIds;
+  std::uint32_t number = is_newcomer ? 0 : static_cast<std::uint32_t>(ledger::producer_id_of(key));
   while (member.find(ledger::ProducerId{number}) != nullptr) ++number;
   return ledger::ProducerId{number};
 }

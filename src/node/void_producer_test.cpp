@@ -89,14 +89,88 @@ TEST_F(TwoProducers, OfRivalRostersEachGetTheirOwnAnswer) {
   EXPECT_EQ(network.refusal(0, first_batch(winner, winners_key, "b")), std::nullopt);
 }
 
-using KnownIssueOfAVoidProducer = TwoProducers;
+// As by hand, or by an earlier release.
+class TwoProducersWithOneId : public TwoProducers {
+ protected:
+  void give_the_winner_its_id() {
+    winner.members[0].producers.push_back(
+        {loser->members[0].producers.back().id, "winner", winners_key.public_key(), winner.version});
+    ASSERT_EQ(network[0].set_roster(network.roster = enact(winner), network.now), absl::OkStatus());
+  }
+  std::optional<custody::Reason> answer() {
+    return network.refusal(0, first_batch(winner, winners_key, "b"));
+  }
+};
 
-TEST_F(KnownIssueOfAVoidProducer, DoesNotLeaveItsNumbersToOneThatIsGivenItsIdByHand) {
+TEST_F(TwoProducersWithOneId, AreNotToldThatTheOthersNumberIsSaved) {
   replace(winner, *loser);
-  winner.members[0].producers.push_back(
-      {loser->members[0].producers.back().id, "winner", winners_key.public_key(), winner.version});
-  ASSERT_EQ(network[0].set_roster(enact(winner), network.now), absl::OkStatus());
-  const std::optional<custody::Reason> answer = network.refusal(0, first_batch(winner, winners_key, "b"));
+  give_the_winner_its_id();
+  EXPECT_EQ(answer(), custody::Reason::kTooOld);
+
+  network.run(5s);
+  for (const bool loses_its_disks : {false, true, false}) {
+    network.stop(0);
+    if (loses_its_disks) network.wipe(0);
+    network.start(0);
+    ASSERT_TRUE(network.run_until_serving(0));
+    EXPECT_EQ(answer(), custody::Reason::kTooOld);
+  }
+}
+
+TEST_F(TwoProducersWithOneId, AreToldApartAlsoIfTheSecondComesInALaterRoster) {
+  replace(winner, *loser);
+  const std::shared_ptr<const ledger::Roster> replacement = enact(winner);
+  ASSERT_EQ(network[0].set_roster(replacement, network.now), absl::OkStatus());
+  network.stop(0);
+  network.start(0);
+  ASSERT_TRUE(network.run_until_serving(0));
+  winner = ledger::child_of(replacement);
+  give_the_winner_its_id();
+  EXPECT_EQ(answer(), custody::Reason::kTooOld);
+}
+
+TEST_F(TwoProducers, AreStillToldWhatIsSavedAfterAWithdrawalAndALostDisk) {
+  ledger::Roster next = ledger::child_of(loser);
+  replace(next, ledger::Digest{1});
+  ASSERT_EQ(network[0].set_roster(network.roster = enact(next), network.now), absl::OkStatus());
+  network.run(5s);
+  network.wipe(0);
+  network.start(0);
+  ASSERT_TRUE(network.run_until_serving(0));
+  EXPECT_EQ(network.refusal(0, first_batch(*loser, losers_key, "a")), custody::Reason::kAlreadySaved);
+}
+
+// A void roster admits m3 with one producer, and its replacement admits it with another.
+TEST(KnownIssueOfAVoidProducer, DoesNotLeaveItsNumbersToThatOfTheSameNewcomerOnceItsDiskIsLost) {
+  engine::TestNetwork network{3};
+  network.set_retention(10s);
+  network.start_all();
+  ledger::Roster winner = ledger::child_of(network.roster);
+  winner.members.push_back(engine::test_member(3));
+  winner.fit_voters();
+  network.roster = enact(winner);
+  ASSERT_EQ(network[0].set_roster(network.roster, network.now), absl::OkStatus());
+  network.add_node();
+  network.start(3);
+  ASSERT_TRUE(network.run_until_serving(3));
+  network.save(3, 1, "a");
+  ASSERT_TRUE(network.run_until_trimmed(3, 3, 2));
+
+  const ledger::SigningKey key = test_key(3, 9);
+  winner.members[3].producers[0].key = key.public_key();
+  replace(winner, *network.roster);
+  ASSERT_EQ(network[0].set_roster(network.roster = enact(winner), network.now), absl::OkStatus());
+  network.run(5s);
+  const auto answer_after_a_start = [&] {
+    network.start(3);
+    EXPECT_TRUE(network.run_until_serving(3));
+    const ledger::Batch batch{.producer_sequence = 1, .payload = Slice::adopt(std::string{"b"})};
+    return network.refusal(3, sign_batch(winner.network, member_at(3), batch, key).batch);
+  };
+  network.stop(3);
+  EXPECT_EQ(answer_after_a_start(), custody::Reason::kTooOld);
+  network.wipe(3);
+  const std::optional<custody::Reason> answer = answer_after_a_start();
   EXPECTED_TO_FAIL(EXPECT_NE(answer, custody::Reason::kAlreadySaved));
 }
 

@@ -89,7 +89,7 @@ struct Snapshot {
 // Retention is counted in the time for which the node has run, over all runs, since the wall clock may step.
 struct AgeMemory {
   Duration uptime{};
-  Duration recovered_at{};          // the uptime at the end of the last recovery
+  Duration recovered_at{};          // the uptime at the end of the last recovery; zero if there was none
   std::vector<Snapshot> snapshots;  // the oldest first
   std::set<MemberId> ever_held;     // the streams of which it has had a block, or may have on a lost disk
 

@@ -109,7 +109,7 @@ void Triage::answer_retry(Submission submission) {
   if (receipt == nullptr && known == ledger::Known::kSaved) {
     // Of producers that have shared an id, nobody can tell which has used the number.
     const ledger::Producer* producer = producer_of(submission.batch);
-    const bool is_its_own = producer == nullptr || producer->rival_keys.empty();
+    const bool is_its_own = producer == nullptr || !shared_ids_.may_be_shared(*producer);
     return refuse(std::move(submission), is_its_own ? Reason::kAlreadySaved : Reason::kTooOld);
   }
   // What this side of a fork has not saved, the other may have.

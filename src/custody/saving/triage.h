@@ -1,6 +1,7 @@
 #pragma once
 
 #include "custody/saving/saver.h"
+#include "custody/saving/shared_ids.h"
 #include "custody/saving/waiting_room.h"
 
 namespace tallyrun::custody {
@@ -29,8 +30,14 @@ class Triage {
     bool may_be_old = false;
   };
 
-  Triage(const Context& context, Outbox& outbox, Random& random, const RetryState& retries, Saver& saver)
-      : context_{context}, outbox_{outbox}, random_{random}, retries_{retries}, saver_{saver} {}
+  Triage(const Context& context, Outbox& outbox, Random& random, const RetryState& retries,
+         const SharedIds& shared_ids, Saver& saver)
+      : context_{context},
+        outbox_{outbox},
+        random_{random},
+        retries_{retries},
+        shared_ids_{shared_ids},
+        saver_{saver} {}
 
   // Before submit, and before the Drafter is polled.
   void set_door(Door door);
@@ -62,6 +69,7 @@ class Triage {
   Outbox& outbox_;
   Random& random_;
   const RetryState& retries_;
+  const SharedIds& shared_ids_;
   Saver& saver_;
   Door door_;
   WaitingRoom room_;

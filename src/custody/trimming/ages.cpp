@@ -14,7 +14,7 @@ void Ages::tick(Instant now) {
 
 void Ages::on_recovered(Instant now) {
   AgeMemory& memory = memory_.change(now);
-  memory.recovered_at = memory.uptime;
+  memory.recovered_at = memory.uptime = std::max(memory.uptime, Duration{1});
   for (const ledger::Member* member : context_.roster->everybody()) memory.ever_held.insert(member->id);
 }
 

@@ -1,0 +1,60 @@
+#include "custody/saving/shared_ids.h"
+
+#include "base/struct_codec.h"
+
+namespace tallyrun::custody {
+namespace {
+
+constexpr std::string_view kRecord = "producers";
+
+}  // namespace
+
+SharedIds::SharedIds(const Context& context, const Keeper& keeper)
+    : context_{context},
+      keeper_{keeper},
+      keys_{parse_struct<Keys>(context.archive.get(kRecord).value_or(Bytes{})).value_or(Keys{})} {}
+
+// The ids of the first roster are the same on every branch.
+void SharedIds::follow_roster() {
+  const ledger::Member* const self = context_.roster->find_present_or_former(context_.self);
+  if (self == nullptr) return;
+  const ledger::Member* const founder = context_.roster->chain().front()->find(context_.self);
+  for (const ledger::Producer& producer : self->producers) {
+    if (founder == nullptr || founder->find(producer.id) == nullptr)
+      is_unstored_ |= keys_[producer.id].insert(ledger::sha256(producer.key)).second;
+  }
+  tick();
+}
+
+// On the executor that appends to the log, so that a key is on the disk before any batch of it.
+void SharedIds::tick() {
+  if (!std::exchange(is_unstored_, false)) return;
+  context_.run(
+      Executor::kOriginLog,
+      [&archive = context_.archive, record = encode_struct(keys_)] { return archive.put(kRecord, record); },
+      [this](const absl::Status& status, Instant) { is_unstored_ |= absl::IsResourceExhausted(status); });
+}
+
+bool SharedIds::may_be_shared(const ledger::Producer& producer) const {
+  const auto known = keys_.find(producer.id);
+  return !producer.rival_keys.empty() || (known != keys_.end() && known->second.size() > 1) ||
+         (may_have_forgotten() && may_be_void_rosters_too(producer));
+}
+
+bool SharedIds::may_have_forgotten() const {
+  const Memory& memory = keeper_.latest();
+  return memory.own.recovering || memory.ages.recovered_at > Duration{};
+}
+
+// Nothing is known of a void roster but its digest. It had no cause to take an id that follows from another's
+// key. Those that a member has joined with are spared: a void roster would have had to admit it too.
+bool SharedIds::may_be_void_rosters_too(const ledger::Producer& producer) const {
+  const std::vector<const ledger::Roster*> chain = context_.roster->chain();
+  const auto had_joined = [&](const ledger::Roster* step) {
+    return step->version < producer.added_in && step->find(context_.self) != nullptr;
+  };
+  return producer.id != ledger::producer_id_of(producer.key) && std::ranges::any_of(chain, had_joined) &&
+         std::ranges::any_of(chain, [](const ledger::Roster* step) { return !step->replaces.empty(); });
+}
+
+}  // namespace tallyrun::custody
