@@ -172,6 +172,58 @@ TEST(LateDisk, IsKeptForResubmittingAfterAWaiver) {
   EXPECT_EQ(salvaged_from_a_late_disk(/*waives=*/true), Payloads{"lost"});
 }
 
+// m0 recovers, saves, and is paused. A second network, which runs exactly as the first, stays at that moment.
+TEST(LateDisk, IsKeptByAPausedProcessThatHadOnceFetchedItsLog) {
+  TestNetwork network{3}, paused{3};
+  for (TestNetwork* each : {&network, &paused}) {
+    each->set_retention(20s);
+    each->start_all();
+    each->save(0, 1, "a");
+    each->run(2s);
+    each->wipe(0);
+    each->start(0);
+    ASSERT_TRUE(each->run_until_serving(0));
+    each->run(2s);
+    each->isolate({0});
+    each->save(0, 2, "lost");
+  }
+  network.wipe(0);
+  network.run(1s);
+  network.heal();
+  network.start(0);
+  ASSERT_TRUE(network.run_until_serving(0));
+  for (std::uint64_t number = 3; number <= 5; ++number) network.save(0, number, "b");
+  network.run(30s);
+  for (const std::size_t member : {1, 2}) ASSERT_TRUE(network.run_until_trimmed(member, 0, 5));
+  paused.kill(1);
+  paused.kill(2);
+  paused.run(10s);
+  paused.heal();
+  for (const std::size_t member : {1, 2}) {
+    paused.rewind(member, *network.node(member).disk.snapshot());
+    paused.start(member);
+  }
+  ASSERT_TRUE(paused.run_until_trimmed(0, 0, 5));
+  paused.run(5s);
+  EXPECT_EQ(salvaged(paused), (Payloads{"a", "lost"}));
+}
+
+TEST(LateDisk, IsNotKeptIfTheRunThatWroteItWroteTheFloorToo) {
+  TestNetwork network{3};
+  network.set_retention(1s);
+  network.start_all();
+  network.run(2s);
+  network.save(0, 1, "delivered");
+  const auto backup = network.node(0).disk.snapshot();
+  for (std::uint64_t number = 2; number <= 4; ++number) network.save(0, number, "a");
+  for (const std::size_t member : {1, 2}) ASSERT_TRUE(network.run_until_trimmed(member, 0, 5));
+  network.rewind(0, *backup);
+  network.start(0);
+  ASSERT_TRUE(network.run_until_serving(0));
+  network.run(5s);
+  EXPECT_EQ(salvaged(network), Payloads{});
+}
+
 TEST(LateDisk, IsNotWhatARecoveryHasFetchedBeforeAFloorCame) {
   TestNetwork network{3};
   network.start_all();

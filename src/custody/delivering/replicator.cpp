@@ -258,6 +258,7 @@ void Replicator::append(MemberId origin, std::vector<ledger::HashedBlock> blocks
         if (status.ok()) {
           at(origin).pauses = 0;
           at(origin).grew_at = now;
+          at(origin).grew_to = end.offset;
           outbox_.counters.batches_received += batches;
           outbox_.counters.bytes_received += bytes;
           context_.carrier.accept(origin, end.offset, now);

@@ -87,6 +87,8 @@ class Replicator {
   // disk.
   bool is_underway(MemberId origin, Instant now) const;
   Instant grew_at(MemberId origin) const { return at(origin).grew_at; }
+  // The end of the last block that a peer has supplied to this process.
+  Offset grew_to(MemberId origin) const { return at(origin).grew_to; }
   bool cannot_store(MemberId origin) const { return at(origin).last_write_failed; }
 
  private:
@@ -106,6 +108,7 @@ class Replicator {
     bool can_judge = false;  // more blocks are wanted, and the state that they must follow is known
     int pauses = 0;          // since a block was last stored
     Instant resume_at, grew_at = kLongAgo;
+    Offset grew_to = 0;
     Gate gate;
     Offset end = UINT64_MAX;  // by the roster
     ledger::Tip taken;

@@ -193,7 +193,7 @@ void Trimmer::go_on_from(const ledger::Checkpoint& floor, const absl::StatusOr<l
   }
   // Unless one run wrote both, nothing shows any more that the stream went on from the end of an old log.
   const bool is_old_log = origin == context_.self && context_.archive.extent(origin).bytes() > 0 &&
-                          replicator_.grew_at(origin) == kLongAgo;
+                          replicator_.grew_to(origin) != end.offset;
   if (is_old_log && !(last.ok() && last->incarnation == floor.seal.incarnation))
     return replicator_.set_log_aside(floor.tip, now);
   replicator_.jump(origin, floor.tip, now);
