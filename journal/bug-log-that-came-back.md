@@ -11,7 +11,7 @@ and deleted the segments, which held the only copy of those batches (P5).
 
 **Tests.** `ReplacedBlock.OnADiskThatComesBack…`, `Orphans.AreMadeOfALogThatIsSetAside…`.
 
-**Cost.** The whole old log stays until the operator deletes it, and `verify` exits with 1 meanwhile. On a disk that is over half full the recovery may wait for that room. The alarm names only where the old log ends: the node has not looked for where the two part.
+**Cost.** The whole old log stays until the operator deletes it. On a disk that is over half full the recovery may wait for that room. The alarm names only where the old log ends: the node has not looked for where the two part.
 
 ## After a trim
 
@@ -19,7 +19,13 @@ and deleted the segments, which held the only copy of those batches (P5).
 
 A first fix kept the log only if a cutoff excluded its last block. But a recovery that has waived a member leaves no cutoff, and one can lapse or go unheard. Such a disk looks like any old copy whose batches were all delivered and trimmed.
 
-**Fix.** So the jump keeps every log, unless one run wrote both its last block and the floor's, or a peer has just supplied that block. The audit's operator deletes those files at a member that it has rewound. **Tests.** `LateDisk.…`.
+**Fix.** So the jump keeps every log, unless one run wrote both its last block and the floor's, or a peer has just supplied that block. **Tests.** `LateDisk.…`.
 
-**Cost.** A backup that is older than the retention and than a restart is kept too, though it may hold nothing that was lost, and `verify` exits with 1 until the operator deletes it.
+**Cost.** A backup that is older than the retention and than a restart is kept too, though it may hold nothing that was lost, and takes room until the operator deletes it.
 Of a batch whose number is taken and trimmed, `resubmit` can only say that it may be missing.
+
+**Found by** a second reader of that fix: "just supplied" was taken to mean any block in the life of the process. One that had recovered, saved, and then been paused while its member went on elsewhere still erased its log.
+Now it must be the log's last block: `LateDisk.IsKeptByAPausedProcess…`.
+
+Since any backup may be kept, such files end in `.aside`, and are a warning at each start and a note of `verify`: nothing in them is lost or false. A lost manifest's files still fail it. If the disk is full, `status` names them.
+The test is `Damaged.ALogThatWasSetAsideWhole…`. On three real nodes, with and without a waiver and on a full disk, `resubmit` was run twice, and every node delivered each of the two batches once.

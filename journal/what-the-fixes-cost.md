@@ -10,7 +10,7 @@
 - After a planned stop and a reboot, a node of a network of odd size needs one peer more than a majority, or a waiver. P18 promised that a majority would do ([L1](bug-l1-old-disk.md)).
 - A recovery waits for every member's countersignature, or a waiver ([S7](bug-s7-void-blocks.md)). A member that comes back may have to be waived again ([L5](bug-l5-returning-holder.md)).
 - A node that nobody remembers waits for its operator ([L14](bug-l14-no-past.md)). A halted one that has lost its disk may answer retries with `UNAVAILABLE` for good ([L7](bug-l7-halted-origin.md)).
-- An old log is kept until the operator deletes it. `verify` fails meanwhile, and the recovery may wait for that room ([a log that came back](bug-log-that-came-back.md)).
+- An old log is kept until the operator deletes it. Each start warns of it, and the recovery may wait for that room ([a log that came back](bug-log-that-came-back.md)).
 - An origin refuses once a majority has ceased to store its stream, and behind a block that takes it over a lease ([L4](bug-l4-receipts-without-replicas.md)).
 - Where a far member is needed for the majority, fewer heartbeats may be lost before saving pauses ([a stretched lease](bug-stretched-lease.md)).
 - A large block may wait at its origin, on one disk, for its turn ([H5](bug-h5-large-batches.md)). Origins slow down for a starved member, as far as the floor ([starved repair](bug-starved-repair.md)).

@@ -77,7 +77,8 @@ std::string explain(const Parts& parts, const Service& service, const Notes& not
       return fmt::format("a sync of the origin log's disk takes {:.1f} s, too long for saving to be safe",
                          to_seconds(parts.keeper.write_time(now)));
     case State::kDiskFull:
-      return "the origin log's disk is full; see who pins the log, or make room";
+      return "the origin log's disk is full; see who pins the log, or make room, as by moving any *.lost-* "
+             "files away";
     case State::kDiskFailed:
       return "the origin log's disk has failed; repair or replace it, and restart the node";
     case State::kHalted:

@@ -135,10 +135,13 @@ absl::Status audit_records(FileSystem& files, const std::string& directory, Audi
   return absl::OkStatus();
 }
 
+// Of those that were set aside, the opening has made a note.
 absl::Status look_for_orphans(FileSystem& files, const std::string& directory, Audit& audit) {
   const absl::StatusOr<std::vector<std::string>> names = files.list(directory);
   TALLYRUN_TRY(names);
-  const auto is_orphan = [](const std::string& name) { return name.find(kOrphanInfix) != name.npos; };
+  const auto is_orphan = [](const std::string& name) {
+    return name.find(kOrphanInfix) != name.npos && !name.ends_with(kAsideSuffix);
+  };
   if (std::ranges::none_of(*names, is_orphan)) return absl::OkStatus();
   audit.problems.push_back(fmt::format(
       "the segments *{}* may hold batches that the stream lacks; give this directory to `tallyrun "

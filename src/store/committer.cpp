@@ -81,7 +81,7 @@ absl::Status Committer::carry_out(const Catalog::Commit& commit) {
   if (commit.names_changed) TALLYRUN_TRY(directory_.files.sync_directory(directory_.options.directory));
   TALLYRUN_TRY(manifest_file_.write(encode(commit.manifest),
                                     commit.needs_all_copies ? kManifestCopies : kManifestCopiesInEachSync));
-  TALLYRUN_TRY(make_orphans(directory_.files, directory_.options.directory, commit.orphans));
+  TALLYRUN_TRY(make_orphans(directory_.files, directory_.options.directory, commit.orphans, kAsideSuffix));
   return spares_.retire(commit.unused_segments);
 }
 

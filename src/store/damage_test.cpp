@@ -305,6 +305,14 @@ TEST_F(Damaged, AnOriginLogWithoutItsManifestIsSetAsideAndNotRemoved) {
   EXPECT_GE(disk.used_bytes(), used);
 }
 
+TEST_F(Damaged, ALogThatWasSetAsideWholeIsToldAtEachStartButFailsNoAudit) {
+  save(own, 1);
+  ASSERT_OK(archive->set_aside({}));
+  EXPECT_THAT(problems(own.key, own.key), ElementsAre());
+  reopen();
+  EXPECT_THAT(archive->opening().origin.warnings, ElementsAre(HasSubstr("`tallyrun resubmit origin`")));
+}
+
 TEST_F(Damaged, AnAuditNamesDamageAndFalseSignatures) {
   save(own, 1);
   EXPECT_THAT(problems(own.key, own.key), ElementsAre());

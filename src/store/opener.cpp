@@ -85,6 +85,12 @@ class Opener {
   absl::Status list_files() {
     const absl::StatusOr<std::vector<std::string>> names = files_.list(options_.directory);
     TALLYRUN_TRY(names);
+    if (std::ranges::any_of(*names, [](const std::string& name) { return name.ends_with(kAsideSuffix); })) {
+      findings_.warnings.push_back(
+          fmt::format("an old log is kept as *{0}*{1}, and takes room until it is deleted; it may hold "
+                      "batches that the stream lacks, which `tallyrun resubmit {2}` saves again",
+                      kOrphanInfix, kAsideSuffix, options_.directory));
+    }
     for (const std::string& name : *names) {
       if (Spares::is_spare(name)) spares_.push_back(name);
       const std::optional<std::uint64_t> number = segment_number(name);

@@ -46,7 +46,7 @@ std::uint64_t loss_number(std::string_view name) {
 }  // namespace
 
 absl::Status make_orphans(FileSystem& files, const std::string& directory,
-                          std::span<const std::uint64_t> segments) {
+                          std::span<const std::uint64_t> segments, std::string_view suffix) {
   if (segments.empty()) return absl::OkStatus();
   const absl::StatusOr<std::vector<std::string>> names = files.list(directory);
   TALLYRUN_TRY(names);
@@ -55,7 +55,7 @@ absl::Status make_orphans(FileSystem& files, const std::string& directory,
   for (const std::uint64_t number : segments) {
     const std::string path = directory + '/' + segment_name(number);
     const absl::Status renamed =
-        files.rename(path, fmt::format("{}{}{:08x}", path, kOrphanInfix, last_loss + 1));
+        files.rename(path, fmt::format("{}{}{:08x}{}", path, kOrphanInfix, last_loss + 1, suffix));
     if (!absl::IsNotFound(renamed)) TALLYRUN_TRY(renamed);
   }
   return absl::OkStatus();

@@ -395,6 +395,8 @@ Hindrance Startup::hindrance(Instant now) const {
         "its floor is lost, and no member has it; move the origin log aside, restart, and give the old "
         "log to `tallyrun resubmit`, which saves again the batches that no other member holds"};
   }
+  if (replicator_.cannot_store(context_.self))
+    return {"the origin log's disk takes no more; if it is full, move any *.lost-* files to another disk"};
   if (awaits_missing && !tally.ahead.empty()) return blame("fetching its own stream from", tally.missing());
   if (has_no_past()) {
     return {

@@ -38,7 +38,6 @@ class Host:
         }
         self.credentials = folder / "api.crt", folder / "api.key"
         self._process = self._started_at = self._open_files = None
-        self._was_rewound = False
         self._disk.mkdir()
         self.set_clock(0)
         self._until_reboot.mkdir()
@@ -139,9 +138,6 @@ class Host:
         def contents():
             return {file: hashlib.sha256(file.read_bytes()).digest() for file in self.files()}
 
-        if self._was_rewound:  # A node sets an old copy's log aside, for its operator to delete.
-            for file in self.data.glob("origin/*.lost-*"):
-                file.unlink()
         before = contents()
         answer = self._tallyrun("verify", self.data, "--roster", self._network / "roster.toml")
         said = (answer.stdout + answer.stderr)[-600:]
@@ -183,7 +179,6 @@ class Host:
     def rewind(self):
         self.wipe()
         shutil.copytree(self._disk / "copy", self.data)
-        self._was_rewound = True
 
     def resize_disk(self, full):
         size = shutil.disk_usage(self._disk).used + (2 << 20) if full else DISK_BYTES
