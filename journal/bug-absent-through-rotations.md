@@ -36,3 +36,16 @@ by lot. A retired key gets nothing. A node that holds only that could not take p
 
 The tests are `OutdatedListener.…` and, on real nodes, `AbsentMember.GetsTheRostersThoughItsOwnKeyIsRetired`. The cost: while `member.key.next` is there, half of the briefings may fail, and each is tried again after five seconds.
 An absent node of an earlier release shows only its old key, and needs the newest roster file and a SIGHUP.
+
+## All its peers had moved
+
+**Found by** a tester of upgrades, on real processes.
+
+A member lost its disk, and started with a roster file in which no peer's address was right any more. It called in vain. The peers still had sessions with it, and so would have called only to renew those,
+up to an hour later. Status advised waiving them all. Peers that have all joined since that file are in the same position.
+
+**Fix.** A node that has ever moved, or is no founder, dials a peer that has fallen silent, until one exchange succeeds. The briefing does the rest. Any other node can be called under every roster.
+
+**Tests.** `KeyringWithASilentPeer.…` and, on real nodes, `MovedMember.FindsAPeer…`.
+
+**Cost.** The member waits 15 seconds or more. Such nodes dial a dead peer, and log that, as they would after a restart. A peer that only listens costs one exchange each time that it falls silent.

@@ -526,6 +526,34 @@ TEST(MovedMember, SpreadsItsNewAddressThoughNoPeerCanReachIt) {
   EXPECT_TRUE(network.publish_roster(2));
 }
 
+// It calls where nobody listens any more, and its peer still has a session with it.
+TEST(MovedMember, FindsAPeerThatHasLostItsDiskAndKnowsOnlyTheOldAddress) {
+  Network network{2};
+  ASSERT_TRUE(network.start_all());
+  const std::filesystem::path outdated = network.directory() / "outdated.toml";
+  std::filesystem::copy_file(network.edited_roster(), outdated);
+  const auto is_ready_under_new_roster = [&](std::size_t member) {
+    const absl::StatusOr<v1::NodeStatus> status = network.api(member).status();
+    return status.ok() && status->roster_version() == 2 && status->ready();
+  };
+  const std::string address = free_address();
+  ASSERT_EQ(network.edit_roster({"set", "node0", "--address", address}).exit_code, 0);
+  ASSERT_TRUE(network.publish_roster(0));
+  network.stop(0, SIGTERM);
+  network.configure(0, [&](node::Config& config) { config.listen = address; });
+  network.start(0);
+  ASSERT_TRUE(eventually([&] { return is_ready_under_new_roster(0) && is_ready_under_new_roster(1); }));
+  ASSERT_EQ(tallyrun({"submit", "--config", network.member(1).config_file, "--wait", "all", "a"}).exit_code,
+            0);
+
+  network.stop(1, SIGKILL);
+  std::filesystem::remove_all(network.member(1).config.origin_log);
+  std::filesystem::remove_all(network.member(1).config.replicas);
+  network.configure(1, [&](node::Config& config) { config.roster = outdated; });
+  network.start(1);
+  EXPECT_TRUE(eventually([&] { return is_ready_under_new_roster(1); }));
+}
+
 // It should refuse: without the old key, the member reaches nobody until another is given that roster.
 TEST(OldKey, IsNotDestroyedUntilAMajorityAcceptsTheNext) {
   Network network{4};

@@ -21,6 +21,14 @@ constexpr Duration kBriefingPause = 5s;
 
 Instant now() { return std::chrono::steady_clock::now(); }
 
+bool has_moved_or_joined(MemberId member, const ledger::Roster& roster) {
+  const ledger::Member* const present = roster.find(member);
+  return present != nullptr && std::ranges::any_of(roster.chain(), [&](const ledger::Roster* step) {
+           const ledger::Member* const earlier = step->find(member);
+           return earlier == nullptr || earlier->address != present->address;
+         });
+}
+
 bool toss() {
   std::uint8_t byte = 0;
   TALLYRUN_CHECK(RAND_bytes(&byte, 1) == 1);
@@ -102,6 +110,7 @@ void KeyExchange::dial(MemberId peer) {
 
 void KeyExchange::adopt(std::shared_ptr<const ledger::Roster> roster, const ledger::SigningKey& key) {
   roster_ = std::move(roster);
+  if (has_moved_or_joined(self_, *roster_)) keyring_.may_be_unknown();
   roster = with_former_members(*roster_, self_);
   for (const ledger::Member& before : tls_ ? tls_->roster().members : std::span<const ledger::Member>{}) {
     const ledger::Member* const after = roster->find(before.id);

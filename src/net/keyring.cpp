@@ -44,6 +44,11 @@ void Keyring::identity_changed(MemberId peer, Instant now) {
   }
 }
 
+void Keyring::may_be_unknown() {
+  const std::lock_guard lock{mutex_};
+  may_be_unknown_ = true;
+}
+
 void Keyring::located(MemberId peer, const std::vector<Endpoint>& endpoints) {
   const std::lock_guard lock{mutex_};
   for (Held& held : entry(peer).sessions) {
@@ -59,7 +64,8 @@ std::shared_ptr<Session> Keyring::for_sealing(MemberId id, Instant now) {
                                    [](const Held& held) { return held.confirmed; });
   const bool usable = newest != peer->sessions.rend() && now < newest->expires_at &&
                       newest->session->datagrams_sealed < kDatagramsMax;
-  if (!usable || now >= newest->renew_at || newest->session->datagrams_sealed >= kRenewAfterDatagrams) {
+  if (!usable || now >= newest->renew_at || newest->session->datagrams_sealed >= kRenewAfterDatagrams ||
+      has_fallen_silent(*peer, now)) {
     want(id, *peer, now);
   }
   return usable ? newest->session : nullptr;
@@ -80,6 +86,7 @@ void Keyring::heard(const Session& session, Instant now) {
   if (held == peer.sessions.end()) return;
   held->confirmed = true;
   peer.trusted_until = now + kDoubtAfter;
+  peer.unanswered = Unanswered{};
   if (now > held->added_at + kGrace) peer.sessions.erase(peer.sessions.begin(), held);
 }
 
@@ -127,6 +134,7 @@ void Keyring::confirm(const Session& session) {
   if (held == peer.sessions.end() || session.key_number == kProbeKeyNumber) return;
   held->confirmed = true;
   peer.trusted_until = std::max(peer.trusted_until, held->added_at + kDoubtAfter);
+  peer.unanswered.reset();
   peer.wanted = false;
   peer.dial_pause = kDialPauseMin;
 }
@@ -146,6 +154,14 @@ Keyring::Peer& Keyring::entry(MemberId id) {
 
 Keyring::Peer* Keyring::find(MemberId id) {
   return index_of(id) < peers_.size() && peers_[index_of(id)].member ? &peers_[index_of(id)] : nullptr;
+}
+
+// Counts one more sending.
+bool Keyring::has_fallen_silent(Peer& peer, Instant now) const {
+  if (!may_be_unknown_ || !peer.unanswered) return false;
+  auto& [since, sendings] = *peer.unanswered;
+  since = std::min(since, now);
+  return ++sendings >= kSilentAfterSendings && now - since >= kSilentAfter;
 }
 
 void Keyring::want(MemberId id, Peer& peer, Instant now) {

@@ -6,6 +6,7 @@
 
 #include <functional>
 #include <mutex>
+#include <optional>
 #include <vector>
 
 #include "base/random.h"
@@ -23,6 +24,9 @@ class Keyring {
   static constexpr Duration kGrace = 30s;
   // Unreadable datagrams in a peer's name are ignored while readable ones came more lately than this.
   static constexpr Duration kDoubtAfter = 3s;
+  // A peer has fallen silent once it has been sent to so often, and for so long, without a word from it.
+  static constexpr std::uint64_t kSilentAfterSendings = 16;
+  static constexpr Duration kSilentAfter = 15s;
   static constexpr Duration kDialPauseMin = 100ms;
   static constexpr Duration kDialPauseMax = 2s;
 
@@ -34,6 +38,9 @@ class Keyring {
   void dismiss(MemberId peer);
   void address_changed(MemberId peer);
   void identity_changed(MemberId peer, Instant now);
+  // Some earlier roster lacks this node's address, so a peer that starts with that one cannot call here.
+  // From now on, a peer that falls silent is dialled until an exchange succeeds.
+  void may_be_unknown();
   // Where the peer's name leads now. A session that sends elsewhere is renewed.
   void located(MemberId peer, const std::vector<Endpoint>& endpoints);
 
@@ -62,10 +69,16 @@ class Keyring {
     Instant expires_at = kNever;
     bool confirmed = false;
   };
+  // What has been sent since a peer was last heard.
+  struct Unanswered {
+    Instant since = kNever;
+    std::uint64_t sendings = 0;
+  };
   struct Peer {
     bool member = false;
     std::vector<Held> sessions;  // oldest first
     Instant trusted_until = kLongAgo;
+    std::optional<Unanswered> unanswered;  // none, if it has not been heard since the last exchange
     bool wanted = false;
     bool dialling = false;
     Instant dial_not_before = kLongAgo;
@@ -74,6 +87,7 @@ class Keyring {
 
   Peer& entry(MemberId id);
   Peer* find(MemberId id);
+  bool has_fallen_silent(Peer& peer, Instant now) const;
   void want(MemberId id, Peer& peer, Instant now);
 
   const MemberId self_;
@@ -81,6 +95,7 @@ class Keyring {
   std::mutex mutex_;
   Random random_;
   std::vector<Peer> peers_;
+  bool may_be_unknown_ = false;
 };
 
 }  // namespace tallyrun::net

@@ -90,6 +90,45 @@ TEST_F(KeyringTest, ForgeriesCauseNoDialWhileThePeerIsHeard) {
   EXPECT_EQ(dials_, 1);
 }
 
+class KeyringWithASilentPeer : public KeyringTest {
+ protected:
+  KeyringWithASilentPeer() { keyring_.heard(*session_, now_); }
+
+  void send_for(Duration span, Duration pause = 250ms) {
+    for (const Instant end = now_ + span; now_ < end; now_ += pause) EXPECT_NE(sealing(), nullptr);
+  }
+
+  const std::shared_ptr<Session> session_ = add(2);
+};
+
+TEST_F(KeyringWithASilentPeer, LeavesTheCallToItIfEveryRosterHasThisNodesAddress) {
+  send_for(5min);
+  EXPECT_EQ(dials_, 0);
+}
+
+TEST_F(KeyringWithASilentPeer, DialsUntilOneExchangeHasSucceeded) {
+  keyring_.may_be_unknown();
+  send_for(Keyring::kSilentAfter + 1s);
+  EXPECT_EQ(dials_, 1);
+  keyring_.dial_ended(kPeer, false, now_);
+  send_for(1s);
+  EXPECT_EQ(dials_, 2);
+  add(4);
+  keyring_.dial_ended(kPeer, true, now_);
+  send_for(5min);
+  EXPECT_EQ(dials_, 2);
+}
+
+TEST_F(KeyringWithASilentPeer, DoesNotDialOneThatAnswersOrIsSeldomSentTo) {
+  keyring_.may_be_unknown();
+  for (int answers = 0; answers < 10; ++answers) {
+    send_for(Keyring::kSilentAfter - 1s);
+    keyring_.heard(*session_, now_);
+  }
+  send_for(10min, 1min);
+  EXPECT_EQ(dials_, 0);
+}
+
 TEST_F(KeyringTest, RenewsOnlyASessionThatThePeersNameNoLongerLeadsTo) {
   const auto session = add(2);
   const Endpoint elsewhere{asio::ip::address_v4::loopback(), 1};
