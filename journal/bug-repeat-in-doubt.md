@@ -12,6 +12,10 @@ The messages counted batches and not lines. After a text, the parser took `--` f
 
 **Tests.** In `submit_test.py`: `test_a_batch_in_doubt_is_saved_once…`, `test_a_repeated_batch_whose_number…`, `test_empty_lines_count…` and `test_the_end_of_the_options…`.
 
+**Faults in the fix.** A second reader found that a repeat whose input could not be read exited with 1, "not saved", as did the one below.
+`Producer::repeat` said the same of a payload above the limit (`Client.RepeatsAnUnknownBatchUnderItsNumberInDoubt`).
+And the word that stands in for `--` became a consumer's name, was swallowed if it was given, and cut messages short (`test_what_stands_in_for_the_end…`).
+
 **Cost.** One option and two functions more.
 
 ## A repeat that reached no node

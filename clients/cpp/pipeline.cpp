@@ -65,22 +65,22 @@ void Pipeline::submit(std::optional<std::uint64_t> number, std::string payload, 
   Entry entry{
       .deadline = Instant::clock::now() + patience_, .done = std::move(done), .in_doubt = number.has_value()};
   entry.request.mutable_batch()->set_payload(std::move(payload));
+  if (number) entry.request.mutable_batch()->set_producer_sequence(*number);
   loop_.post([this, number, entry = std::move(entry)]() mutable {
     if (number && (sent_.contains(*number) || unsent_.contains(*number))) {
-      entry.request.mutable_batch()->set_producer_sequence(*number);
       return entry.fail(
           absl::FailedPreconditionError("a batch of that number is under way; repeat it later"));
     }
     // gRPC would end the whole call over a far too large one.
     if (entry.request.batch().payload().size() <= identity_.payload_bytes_max())
       return enqueue(std::move(entry), number);
-    entry.done(absl::InvalidArgumentError("a batch has at most " +
+    entry.fail(absl::InvalidArgumentError("a batch has at most " +
                                           std::to_string(identity_.payload_bytes_max()) + " bytes"));
   });
 }
 
 void Pipeline::enqueue(Entry entry, std::optional<std::uint64_t> number) {
-  const std::uint64_t sequence = number.value_or(sequence_last_ + 1);
+  const std::uint64_t sequence = number ? *number : ++sequence_last_;
   sequence_last_ = std::max(sequence_last_, sequence);
   v1::Batch& batch = *entry.request.mutable_batch();
   batch.set_producer(static_cast<std::uint32_t>(producer_));

@@ -11,7 +11,9 @@ import sys
 import threading
 import time
 
+import grpc
 import tallyrun
+from tallyrun.v1.delivery_pb2 import SubscribeRequest
 
 CONSUMER = "ledger"
 TRANSFER = re.compile(rb"(\w+) (\d+/\w+) (\d{1,9})")
@@ -44,14 +46,25 @@ def has_kept_our_place(node: tallyrun.Node) -> bool:
     return any(consumer.name == CONSUMER and not consumer.rewound for consumer in node.consumers())
 
 
+def knows_what_is_trimmed(node: tallyrun.Node) -> bool:
+    """On an empty or old disk it does not at first. Until it does, it begins no subscription at the oldest batches."""
+    call = node.delivery.Subscribe(SubscribeRequest(start="START_OLDEST"), timeout=node.timeout)
+    try:
+        return next(call).HasField("start")
+    except grpc.RpcError:
+        return False
+    finally:
+        call.cancel()
+
+
 def check_nothing_is_missed(node: tallyrun.Node, cursor: tallyrun.Cursor):
     """A ledger that cannot start must not name itself to the node, for the whole network would then wait for it."""
     told = None
     while True:
         try:
+            can_tell = has_kept_our_place(node) or knows_what_is_trimmed(node)
             status = node.status()
-            # Until then, a node on an empty or old disk does not know what is trimmed.
-            if status.state == "serving" or has_kept_our_place(node):
+            if can_tell:
                 break
             waiting = f"it is {status.state}"
         except tallyrun.Error as error:

@@ -13,7 +13,7 @@ constexpr char kShield = '\0';
 constexpr const char* kEndOfOptions = "--end-of-options";
 
 std::string shield(std::string word) {
-  if (word.ends_with(']') || word == "++") word += kShield;
+  if (word.ends_with(']') || word == "++" || word.ends_with(kEndOfOptions)) word += kShield;
   return word;
 }
 
@@ -23,6 +23,7 @@ bool asks_for_help(std::string_view word) { return word == "-h" || word == "--he
 // These return what is wrong with a word, as CLI11's validators do.
 
 std::string unshield(std::string& word) {
+  if (word == kEndOfOptions) word = "--";  // as an option's value
   std::erase(word, kShield);
   return word.empty() ? "must not be empty" : "";
 }
@@ -73,6 +74,11 @@ void parse_verbatim(CLI::App& program, std::span<char*> arguments) {
   } catch (const CLI::CallForHelp&) {
     if (std::ranges::any_of(arguments, asks_for_help)) throw;
     throw CLI::ExtrasError{"a text that begins with a dash needs -- before it", CLI::ExitCodes::ExtrasError};
+  } catch (const CLI::ExtrasError&) {
+    // A shield would cut the message short.
+    std::vector<std::string> extras = program.remaining(/*recurse=*/true);
+    for (std::string& word : extras) unshield(word);
+    throw CLI::ExtrasError{extras};
   }
 }
 

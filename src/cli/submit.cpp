@@ -131,7 +131,7 @@ absl::Status await_spread(client::Producer& producer, v1::Level level) {
   const absl::Status spread = producer.await(level);
   if (spread.ok()) return spread;
   const std::string why{spread.message()};
-  if (absl::IsNotFound(spread) || absl::IsOutOfRange(spread))
+  if (absl::IsNotFound(spread) || absl::IsOutOfRange(spread) || absl::IsFailedPrecondition(spread))
     return with_exit_status(kExitUnknown, absl::DataLossError("some of these receipts may be void: " + why));
   return with_exit_status(
       kExitSavedOnly,
@@ -172,8 +172,9 @@ absl::Status run_submit(const Options& options) {
   if (options.repeated == 0) return submit(options);
   if (options.input.texts.size() + options.input.files.size() > 1)
     return absl::InvalidArgumentError("--repeat takes one batch");
-  const absl::Status outcome = submit(options);
-  if (outcome.ok() || outcome.GetPayload(kExitStatusPayload)) return outcome;
+  absl::Status outcome = submit(options);
+  const bool is_verdict = absl::IsAborted(outcome);
+  if (is_verdict || exit_status_of(outcome) != 1) return outcome;
   return with_exit_status(kExitUnknown,
                           absl::UnknownError(fmt::format("{}; it is still unknown whether number {} is saved",
                                                          std::string{outcome.message()}, options.repeated)));

@@ -1,5 +1,6 @@
 #include <csignal>
 #include <nlohmann/json.hpp>
+#include <thread>
 
 #include "absl/strings/ascii.h"
 #include "absl/strings/escaping.h"
@@ -102,10 +103,24 @@ absl::Status follow(const Options& options, const v1::NodeStatus& status, client
   return absl::OkStatus();
 }
 
+// A node that recovers may have an old roster, in which a name is still that of a former member.
+absl::StatusOr<v1::NodeStatus> await_names(const Options& options, const client::Node& node) {
+  const auto is_number = [](const std::string& word) {
+    return std::ranges::all_of(word, absl::ascii_isdigit);
+  };
+  for (bool told = false;; told = true) {
+    absl::StatusOr<v1::NodeStatus> status = options.target.await_status(node, kNever);
+    if (!status.ok() || status->state() != "recovering" || std::ranges::all_of(options.origins, is_number))
+      return status;
+    if (!told) put(stderr, "tallyrun: waiting: the node is recovering, and its roster may be an old one\n");
+    std::this_thread::sleep_for(100ms);
+  }
+}
+
 absl::Status run_tail(const Options& options) {
   const absl::StatusOr<client::Node> node = options.target.connect();
   TALLYRUN_TRY(node);
-  const absl::StatusOr<v1::NodeStatus> status = options.target.await_status(*node, kNever);
+  const absl::StatusOr<v1::NodeStatus> status = await_names(options, *node);
   TALLYRUN_TRY(status);
   const absl::StatusOr<v1::SubscribeRequest> request = request_for(options, *status);
   TALLYRUN_TRY(request);

@@ -301,6 +301,24 @@ TEST_F(Consumer, ThatWasLostCanBeRemovedByItsName) {
   EXPECT_TRUE(absl::IsNotFound(resume(2)));
 }
 
+TEST_F(Consumer, IsNotSaidToBeGoneBeforeItsRemovalIsConfirmed) {
+  begin(3);
+  commit(2, {});
+  const auto remove = [&] {
+    std::optional<absl::Status> answer;
+    (*network)[2].remove_consumer(
+        "ledger", [&](absl::Status status) { answer = std::move(status); }, network->now);
+    EXPECT_TRUE(network->run_until([&] { return answer.has_value(); }));
+    return answer.value().code();
+  };
+  network->isolate({2});
+  EXPECT_EQ(remove(), absl::StatusCode::kUnavailable);
+  EXPECT_EQ(remove(), absl::StatusCode::kUnavailable);
+  network->heal();
+  ASSERT_TRUE(network->run_until_serving(2));
+  EXPECT_EQ(remove(), absl::StatusCode::kNotFound);
+}
+
 // m1 holds the batch back, so there is no floor. But m2 has agreed to one.
 TEST_F(Consumer, IsToldIfItsNodeHasAgreedToTrimWhatItWouldHold) {
   begin(3);

@@ -78,11 +78,16 @@ void Engine::await(const ledger::Receipt& receipt, custody::Level level, Instant
                    custody::OnDone on_done, Instant now, std::function<bool()> has_left) {
   if (!coordinator_->service().has_begun())
     return on_done(absl::UnavailableError("the node has not recovered yet"));
+  auto answer = [this, on_done = std::move(on_done)](const absl::Status& status) mutable {
+    if (!absl::IsNotFound(status) || !parts_.keeper.has_forked(parts_.context.self)) return on_done(status);
+    on_done(absl::FailedPreconditionError(
+        "this member's stream has forked, and the other history may have the batch"));
+  };
   if (receipt.origin != parts_.context.self || receipt.sequence < ledger::kFirstSequence ||
       receipt.sequence >= parts_.saver.saved().next_sequence) {
-    return on_done(absl::NotFoundError("this node has saved no such batch"));
+    return answer(absl::NotFoundError("this node has saved no such batch"));
   }
-  parts_.spread.await(receipt, level, {deadline, std::move(on_done), std::move(has_left)}, now);
+  parts_.spread.await(receipt, level, {deadline, std::move(answer), std::move(has_left)}, now);
 }
 
 absl::StatusOr<std::uint64_t> Engine::high_water(ledger::ProducerId producer) const {

@@ -73,6 +73,7 @@ class Engine {
   // Neither hashes nor copies the payload. A batch that is not admitted by `deadline` is refused.
   void submit(ledger::Batch batch, Instant deadline, custody::OnOutcome on_outcome, Instant now);
   // NOT_FOUND: this node has saved no such batch. DEADLINE_EXCEEDED. RESOURCE_EXHAUSTED: too many wait.
+  // FAILED_PRECONDITION: its stream has forked, and this history lacks the batch.
   // CANCELLED: soon after `has_left`, which any thread may ask, has said that the caller waits no more.
   void await(const ledger::Receipt& receipt, custody::Level level, Instant deadline, custody::OnDone on_done,
              Instant now, std::function<bool()> has_left = nullptr);

@@ -12,12 +12,14 @@ using custody::Reason;
 class AHaltedOrigin : public testing::Test {
  protected:
   virtual void before_the_fork() {}
+  virtual void before_the_restart() {}
   void SetUp() override {
     network.start_all();
     receipt = network.save(0, 1, "a");
     ASSERT_TRUE(network.run_until_read({1, 2, 3, 4}, 0, {"a"}));
     network.isolate({0, 1, 2});
-    for (const std::uint64_t number : {2, 3}) network.save(0, number, "one history");
+    for (const std::uint64_t number : {2, 3})
+      of_one_history.push_back(network.save(0, number, "one history"));
     ASSERT_TRUE(network.run_until_read({1, 2}, 0, {"a", "one history", "one history"}));
     network.wipe(0);
     network.isolate({1, 2});
@@ -31,6 +33,7 @@ class AHaltedOrigin : public testing::Test {
     network.heal();
     ASSERT_TRUE(network.run_until([&] { return network.state(0) == custody::State::kHalted; }));
     network.run(2s);
+    before_the_restart();
     network.kill(0);
   }
 
@@ -55,6 +58,7 @@ class AHaltedOrigin : public testing::Test {
 
   TestNetwork network{5};
   ledger::Receipt receipt;
+  std::vector<ledger::Receipt> of_one_history;
 };
 
 TEST_F(AHaltedOrigin, AnswersARetryFromItsLogWithoutAnyPeer) {
@@ -97,6 +101,22 @@ TEST_F(AHaltedOrigin, ErasesAClosedStreamAtTheGovernorsWord) {
   network.run(20s);
   order_erasure();
   EXPECT_TRUE(network.run_until_trimmed(0, 4, 2)) << network.node(0).log;
+}
+
+class AnOriginThatHasJustHalted : public AHaltedOrigin {
+  void before_the_restart() override {
+    const auto note = [this](const absl::Status& answer) { answers.push_back(answer.code()); };
+    for (const ledger::Receipt& given : of_one_history)
+      network[0].await(given, custody::Level::kSaved, network.now + 1s, note, network.now);
+    network.run(2s);
+  }
+
+ protected:
+  std::vector<absl::StatusCode> answers;
+};
+
+TEST_F(AnOriginThatHasJustHalted, DoesNotDenyTheReceiptsOfItsOtherHistory) {
+  EXPECT_EQ(answers, std::vector(2, absl::StatusCode::kFailedPrecondition));
 }
 
 class AHaltedOriginThatHadAConsumer : public AHaltedOrigin {

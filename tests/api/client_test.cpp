@@ -225,6 +225,35 @@ TEST_F(Client, CallsABatchInDoubtUnknownWhateverEndsIt) {
   start(0);
   const absl::Status status = answer.get_future().get();
   EXPECT_TRUE(absl::IsUnknown(status)) << status;
+  EXPECT_EQ(client::number_in_doubt(status), 2);
+}
+
+TEST_F(Client, RepeatsAnUnknownBatchUnderItsNumberInDoubt) {
+  start_network(1);
+  const auto key = must(ledger::read_key_file(member(0).producer_key));
+  ASSERT_TRUE(submit(0, signed_request(0, 41, "first")).ok());
+  auto hasty = must(client::Producer::open(client(0), key, {.patience = 1s, .patience_in_doubt = 1s}));
+  const auto repeat = [](client::Producer& sender, std::uint64_t number, std::string payload) {
+    absl::StatusOr<ledger::Receipt> answer;
+    sender.repeat(number, std::move(payload), [&](auto outcome) { answer = std::move(outcome); });
+    sender.flush();
+    return answer;
+  };
+  const std::string too_large(hasty->payload_bytes_max() + 1, 'x');
+  EXPECT_EQ(client::number_in_doubt(hasty->save(too_large).status()), std::nullopt);
+  // The limit may have been higher at the first attempt.
+  EXPECT_EQ(client::number_in_doubt(repeat(*hasty, 7, too_large).status()), 7);
+
+  process(0).signal(SIGSTOP);
+  ASSERT_EQ(::waitpid(process(0).id(), nullptr, WUNTRACED), process(0).id());
+  const absl::Status unknown = repeat(*hasty, 42, "in doubt").status();
+  EXPECT_TRUE(absl::IsUnknown(unknown)) << unknown;
+  EXPECT_EQ(client::number_in_doubt(unknown), 42);
+  hasty.reset();
+  process(0).signal(SIGCONT);
+
+  for (int count = 0; count < 2; ++count) EXPECT_EQ(must(repeat(*producer(0), 42, "in doubt")).sequence, 2);
+  EXPECT_EQ(must(producer(0)->save("next")).sequence, 3);
 }
 
 TEST_F(Client, ShowsItsBatchesToNoOtherNodeAtTheAddress) {

@@ -152,6 +152,24 @@ class ExampleLedger(unittest.TestCase):
         self.assertEqual(late.wait(PATIENCE), 1)
         self.assertNotIn("ledger", [consumer.name for consumer in consumers_at(reader)])
 
+    def test_it_goes_on_after_a_lost_disk_though_its_node_cannot_save(self):
+        """Until the ledger commits nobody trims, so a node with a full disk would never be ready for it."""
+        origin, reader = start(lay_out(self, 2))
+        ledger = Ledger(self, reader)
+        pay_one = [PROGRAM, "submit", "--config", origin.config, "--wait", "all", "alice 1/bob 1"]
+        ledger.start()
+        run(*pay_one)
+        eventually(lambda: ledger.applied() == {0: 1}, "the first transfer")
+        ledger.stop()
+        reader.stop()
+        shutil.rmtree(reader.home / "data")
+        start([reader])
+        run(*pay_one)
+        origin.stop()
+        eventually(lambda: not reader.node.status().ready, "the lease to end")
+        ledger.start()
+        eventually(lambda: ledger.applied() == {0: 2}, "the second transfer")
+
     def kill_at_random(self, draw):
         for turn in range(ROUNDS):
             member, ledger = self.members[turn % MEMBERS], self.ledgers[turn % MEMBERS]

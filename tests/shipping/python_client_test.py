@@ -384,6 +384,14 @@ class Reading(ClientTest):
         with self.assertRaisesRegex(CursorError, "other_history"):
             next(self.subscriber(member, {0: Position(2, b"x" * 32)}))
 
+    def test_a_subscriber_that_has_failed_does_not_pass_for_one_that_has_ended(self):
+        (member,) = start(lay_out(self, 1))
+        self.save(member, b"1", b"2")
+        subscriber = self.subscriber(member, {0: Position(2, b"x" * 32)})
+        for _ in range(2):
+            with self.assertRaisesRegex(CursorError, "other_history"):
+                list(subscriber)
+
     def test_one_streams_fault_is_told_once_and_the_others_go_on(self):
         astray, other = start(lay_out(self, 2))
         self.save(astray, b"1", b"2")

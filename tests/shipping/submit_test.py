@@ -51,6 +51,13 @@ class Input(SubmitTest):
         run(*self.command(self.member, "a", "--", "--version", "--", "-h"))
         self.assertEqual(self.stream_of(self.member), ["a", "--version", "--", "-h"])
 
+    def test_what_stands_in_for_the_end_of_the_options_does_not_show(self):
+        run(*self.command(self.member, "a", "--end-of-options"), expect=109)
+        self.assertIn("expected: stray", run(PROGRAM, "status", "--", "stray", expect=109))
+        run(*self.command(self.member, "a"))
+        run(PROGRAM, "tail", "--config", self.member.config, "--count", "1", "--consumer", "--")
+        self.assertEqual([consumer.name for consumer in self.member.node.consumers()], ["--"])
+
     def test_other_arguments_mean_what_they_say_too(self):
         file = scratch(self) / "[a,b]"
         file.write_text("from a file")
@@ -194,6 +201,7 @@ class Outcome(SubmitTest):
         (member,) = start(lay_out(self, 1))
         run(*self.command(member, "pay"))
         run(*self.command(member, "--repeat", "1", "--key", "missing", "pay"), expect=UNKNOWN)
+        run(*self.command(member, "--repeat", "1"), input="", expect=UNKNOWN)
         member.send(signal.SIGSTOP)
         run(*self.command(member, "--repeat", "1", "pay", timeout=1), expect=UNKNOWN)
         member.send(signal.SIGCONT)

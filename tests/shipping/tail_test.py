@@ -1,11 +1,13 @@
-"""`tallyrun tail --consumer` commits what its reader has taken: no more, and not much later."""
+"""`tallyrun tail --consumer` commits what its reader has taken: no more, and not much later. It reads whom it is told to."""
 
 import os
+import shutil
 import socket
 import subprocess
+import tomllib
 import unittest
 
-from network import PATIENCE, PROGRAM, eventually, lay_out, run, start
+from network import PATIENCE, PROGRAM, Process, eventually, lay_out, run, start
 
 
 class Tail(unittest.TestCase):
@@ -40,6 +42,50 @@ class Tail(unittest.TestCase):
             self.assertEqual(source.recv(2, socket.MSG_PEEK), b"b\n")
         self.assertEqual(process.wait(PATIENCE), 1)
         self.assertEqual(self.committed(), 1)
+
+
+class Names(unittest.TestCase):
+    def test_a_name_is_not_looked_up_in_the_old_roster_of_a_wiped_node(self):
+        peer, reader, former = start(lay_out(self, 3))
+        root, heir_home = peer.home.parent, peer.home.parent / "heir"
+        shutil.copy(root / "roster.toml", reader.home)
+        reader.config.write_text(reader.config.read_text().replace("../roster.toml", "roster.toml"))
+        run(PROGRAM, "submit", "--config", former.config, "--wait", "all", "former")
+        former.stop()
+
+        def tallyrun(*words):
+            return run(PROGRAM, *words, cwd=root)
+
+        def enact(*change, signers=()):
+            tallyrun("roster", *change)
+            for key in (*signers, "governors/a.key", "governors/b.key"):
+                tallyrun("roster", "sign", "--yes", "--key", key)
+            tallyrun("roster", "apply", "--config", peer.config)
+
+        address = tomllib.loads((root / "roster.toml").read_text())["member"][2]["address"]
+        producer = "desk=" + tallyrun("keygen", "desk.key").strip()
+        enact("remove", "node2")
+        addresses = ["--address", address, "--api", former.address]
+        tallyrun("member", "create", "heir", "--name", "node2", *addresses, "--producer", producer)
+        enact("add", "heir/entry.toml", signers=["node2/member.key"])
+        shutil.copy(root / "roster.toml", heir_home)
+        tallyrun("member", "format", "--config", "heir/node.toml")
+        heir = Process(self, heir_home / "node.log", PROGRAM, "node", "--config", heir_home / "node.toml")
+        heir.start()
+        tallyrun("submit", "--node", former.address, "--timeout", PATIENCE, "--key", "desk.key", "--wait", "all", "heir")
+
+        peer.stop()
+        heir.stop()
+        reader.stop()
+        shutil.rmtree(reader.home / "data")
+        reader.start()
+        command = [PROGRAM, "tail", "--raw", "--count", "1", "--origin", "node2", "--config", reader.config]
+        tail = self.enterContext(subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True))
+        self.addCleanup(tail.kill)
+        next(line for line in tail.stderr if "recovering" in line)
+        peer.start()
+        heir.start()
+        self.assertEqual(tail.communicate(timeout=PATIENCE)[0], "heir\n")
 
 
 if __name__ == "__main__":

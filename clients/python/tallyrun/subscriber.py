@@ -39,6 +39,7 @@ class Subscriber:
 
     When one stream stops or forks, `on_fault` is called with a StreamFault, and the others go on. Without `on_fault`
     it is raised, so that it cannot go unnoticed. CursorError is raised when the subscription as a whole cannot go on.
+    What has been raised once is raised again.
     """
 
     def __init__(
@@ -64,13 +65,21 @@ class Subscriber:
         self._closed = threading.Event()
         self._call = None
         self._started = False
+        self._failure = None
         self._batches = self._follow()
 
     def __iter__(self):
         return self
 
     def __next__(self) -> list[Batch]:
-        return next(self._batches)
+        # A generator that has raised would seem to have come to its end.
+        if self._failure:
+            raise self._failure
+        try:
+            return next(self._batches)
+        except BaseException as failure:
+            self._failure = failure
+            raise
 
     def close(self):
         """Ends the iteration; from any thread."""

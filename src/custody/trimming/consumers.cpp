@@ -150,11 +150,18 @@ void Consumers::remove(const std::string& name, OnDone on_done, Instant now) {
     recent_.erase(name);
   } else if (memory.lost.contains(tag_of(name))) {
     memory_.change(now).lost.erase(tag_of(name));
-  } else {
+  } else if (last_removal_ <= confirmed_) {
     return on_done(not_found(name));
+  } else {
+    // That may have been of this name, and a crash could take it back.
+    auto on_confirmed = [name, on_done = std::move(on_done)](const absl::Status& status) mutable {
+      on_done(status.ok() ? not_found(name) : status);
+    };
+    return await(last_removal_, /*holds=*/false, std::move(on_confirmed), now);
   }
   hurry_ = true;
-  await(next_counter(), /*holds=*/false, std::move(on_done), now);
+  last_removal_ = next_counter();
+  await(last_removal_, /*holds=*/false, std::move(on_done), now);
 }
 
 void Consumers::resume(const std::string& name, const Interest& interest, OnResumed on_resumed, Instant now) {
@@ -229,6 +236,7 @@ std::vector<Consumer> Consumers::list() const {
 
 void Consumers::on_start_repeated() {
   recent_.clear();
+  last_removal_ = 0;
   is_recollected_ = false;
   for (Change& change : std::exchange(unconfirmed_, {}))
     change.on_done(absl::UnavailableError("the node no longer knows whether its disk is current"));

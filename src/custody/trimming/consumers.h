@@ -74,7 +74,8 @@ class Consumers {
   const Releases& releases_;
   std::map<std::string, Recent> recent_;
   std::deque<Change> unconfirmed_;
-  std::uint64_t confirmed_ = 0;  // zero until a majority has heard this start
+  std::uint64_t confirmed_ = 0;     // zero until a majority has heard this start
+  std::uint64_t last_removal_ = 0;  // the counter that confirms it
   bool hurry_ = false, is_recollected_ = false;
 };
 
