@@ -145,9 +145,9 @@ class ExampleLedger(unittest.TestCase):
         shutil.rmtree(reader.home / "data")
         reader.start()
         command = [sys.executable, SCRIPT, ledger.database, "--node", reader.address]
-        late = self.enterContext(subprocess.Popen(command, stderr=subprocess.PIPE, text=True))
+        late = self.enterContext(subprocess.Popen(command, stderr=self.enterContext(ledger.log.open("w"))))
         self.addCleanup(late.kill)
-        self.assertIn("waiting for the node: it is", next(line for line in late.stderr if "it is" in line or "ALARM" in line))
+        eventually(lambda: "waiting for the node: it is" in ledger.log.read_text(), "the ledger to wait")
         origin.start()
         self.assertEqual(late.wait(PATIENCE), 1)
         self.assertNotIn("ledger", [consumer.name for consumer in consumers_at(reader)])
