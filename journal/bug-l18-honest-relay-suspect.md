@@ -17,7 +17,10 @@ origin's next block, and the others showed them as *suspect* for good. A hostile
 
 The fault simulator's oracle no longer excuses any charge against an honest member.
 
+Fault seed 33019902 later showed that "since it sent them" was judged by their arrival, with a second to spare. A repair of the lost history came three seconds after its sender's restart.
+The keys of a run stay open for 30 seconds, so bytes that come within those are no proof now.
+
 **The tests.** `FalseBytes.…`, `Framing.…`, and `HostileMember.IsNamedForAltering` for the other side.
 
-**The cost.** A member that alters is named a few seconds later. One that alters only what it relays, and serves true repairs, or that will not say which history it holds, is only
+**The cost.** A member that alters is named a few seconds later. In the half minute after a restart it is not named. One that alters only what it relays, and serves true repairs, or that will not say which history it holds, is only
 *strained*. The status has a new field, `false_chunks`.

@@ -42,6 +42,17 @@ TEST_F(FalseBytes, ThatWereSentAsVerifiedAreProofIfTheSenderHoldsTheSameHistory)
   EXPECT_EQ(ann.status_of(kBob).altered_chunks, 1);
 }
 
+// They may have been on their way since before he lost his disk.
+TEST_F(FalseBytes, ProveNothingWhileADatagramOfTheSendersLastRunCanStillBeOpened) {
+  ++ann.run_of_peers;
+  ann.run(20s);
+  pass_through_bob(Leg::kRepair);
+  ann.run(1s);
+  for (const Dispute& dispute : std::exchange(ann.disputes, {})) ann.node.uphold(dispute, ann.now);
+  ann.run(20s);
+  EXPECT_EQ(ann.status_of(kBob).altered_chunks, 0);
+}
+
 TEST_F(FalseBytes, ProveNothingIfTheirStreamTurnsOutToHaveTwoHistories) {
   pass_through_bob(Leg::kRepair);
   ann.run(1s);

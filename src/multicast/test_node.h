@@ -111,6 +111,7 @@ class TestNode {
   std::vector<Rate> planned;      // through Ann
   std::vector<std::size_t> mtus;  // of the paths from Ann
   std::set<MemberId> followers;
+  std::uint32_t run_of_peers = 0;
   std::function<void(MemberId, Probe::Echo&)> forge = [](MemberId, Probe::Echo&) {};
   std::vector<Train> trains;
   std::vector<Extract> candidates;
@@ -125,7 +126,8 @@ class TestNode {
     ++serial_;
     for (std::size_t peer = 1; peer < reports.size(); ++peer)
       hear(member_at(peer),
-           {ControlMessage{.body = encode(Heartbeat{.serial = serial_,
+           {ControlMessage{.body = encode(Heartbeat{.run = run_of_peers,
+                                                    .serial = serial_,
                                                     .report = reports[peer],
                                                     .planned = planned[peer],
                                                     .datagram_largest = std::exchange(largest_[peer], 0),

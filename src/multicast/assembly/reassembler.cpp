@@ -304,12 +304,12 @@ void Reassembler::blame(MemberId origin, const Source& source, Instant now) {
 }
 
 // A member that has lost its disk may have sent from one history, and hold another now. So one run of it must
-// have done both, which only a heartbeat after its reply can show. Datagrams outlive their run a little.
+// have done both, which only a heartbeat after its reply can show.
 void Reassembler::judge_accused(Instant now) {
   std::erase_if(accusations_, [&](const auto& entry) {
     const auto& [dispute, sent_at, upheld_at, chunks] = entry.second;
     const Peer& accused = context_.peer(dispute.peer);
-    if (accused.restarted + context_.timing.liveness() > sent_at) return true;
+    if (accused.restarted + context_.timing.last_run_heard() > sent_at) return true;
     if (accused.reported > upheld_at) {
       conduct_.of(dispute.peer).on_altered(chunks);
       return true;

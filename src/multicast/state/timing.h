@@ -164,6 +164,7 @@ struct Timing {
   Duration liveness() const { return 4 * heartbeat + round_trip_max; }  // three heartbeats may be lost
   Duration most_heard() const { return heartbeat * 3 / 4; }  // by then, most members' heartbeats have come
   Duration settling() const { return 3 * liveness(); }  // until all have noticed a start, a cut or its end
+  Duration last_run_heard() const { return 30s + liveness(); }  // while the transport keeps the old keys
   Duration price_discovery() const { return heartbeat + news_delay(); }  // to hear the prices and set ours
   Duration first_meetings() const { return trips(6); }  // two key exchanges with the farthest member
   Duration equally_near() const { return trips(1, 50); }
