@@ -130,7 +130,7 @@ An L lost data or gave a wrong answer, an S was a crash or a security hole, and 
 | [H16](bug-h16-junk-stays.md) | `close --trim` erased a stream at one node only. Rival rosters stopped a stream for good, and gave two members or producers one id. |
 | [H17](bug-h17-idle-cores.md) | Healthy networks missed their optimum, with cores idle. |
 | [H19](bug-h19-audit-kills-its-client.md) | The audit killed its own client with an early signal, and had other faults of its own. |
-| [absent through rotations](bug-absent-through-rotations.md) | A member that was away while all its peers rotated their keys was locked out. |
+| [absent through rotations](bug-absent-through-rotations.md) | A member that was away while all its peers rotated their keys, or moved, was locked out. |
 | [a moved member](bug-moved-member.md) | A new address that was applied at the moved member's own node never spread. |
 | [healthy too soon](bug-healthy-too-soon.md) | A node called itself healthy with nothing of a dead member's stream, and a stream was closed there. |
 | [where reading begins](bug-where-reading-begins.md) | `oldest` and `new` meant sequence 1 on a new or wiped node, and were refused while a start waited. |

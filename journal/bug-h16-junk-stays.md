@@ -118,6 +118,8 @@ Now an end that one side lacks stays only if the member was removed before they 
 
 ## A void producer's numbers
 
+**Found by** the same developer, as what that fix had left.
+
 **How it showed.** By hand, or by an earlier release, a void roster and the chain in force gave one id to two keys. The second producer got `ALREADY_EXISTS` for a batch that was never saved.
 
 **Cause.** A node leaves a void roster without `overrule`, and kept no trace of its keys.

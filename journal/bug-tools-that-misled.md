@@ -10,4 +10,4 @@
 | With the first form of that fix, the example did not go on after a lost disk while its node could not save. A second reader found that. | It waited for `serving`, which a node without a majority or with a full disk is not. | It waits only until a subscription at `START_OLDEST` begins. | `test_it_goes_on_after_a_lost_disk…` |
 | An expelled node said that its last batch "will not be delivered". It was signed anew, the end was moved on, and ledgers read both. | The node cannot know what a silent member has read, or what the governors will do. | The sentence and the guide say so. | none; it is a wording |
 
-**Cost.** One field more in the API. After a lost disk the example waits for its node's recovery.
+**Cost.** One field more in the API. After a lost disk the example waits until its node knows where the streams begin.

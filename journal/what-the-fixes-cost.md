@@ -16,6 +16,7 @@
 - A large block may wait at its origin, on one disk, for its turn ([H5](bug-h5-large-batches.md)). Origins slow down for a starved member, as far as the floor ([starved repair](bug-starved-repair.md)).
 - Among three, while one leaves, a majority takes both others ([L3](bug-l3-planned-removal.md)).
 - After a governors' floor, `Await` may refuse a level for a whole incarnation, even if nothing was skipped ([a lower floor](bug-lower-floor.md)).
+- After a lost disk, some producers' old retries get `OUT_OF_RANGE` in place of `ALREADY_EXISTS`, if any proposal was ever replaced. P14 promised that only after 256 gaps ([H16](bug-h16-junk-stays.md#a-void-producers-numbers)).
 - On a slow disk a stop can take 20 seconds more ([a stop on a slow disk](bug-stop-on-a-slow-disk.md)).
 
 **Health, and reading**
@@ -48,15 +49,15 @@
 - Two members or producers that rival or void rosters gave one id must both be added anew ([H16](bug-h16-junk-stays.md)).
 - `finish-rotation` needs a majority in reach ([H1](bug-h1-rotation-lock-out.md)), and `roster apply` a disk that takes the roster ([confirmed early](bug-roster-confirmed-early.md)).
 - During a rotation, half of the briefings of an absent member may fail, and are repeated ([absent through rotations](bug-absent-through-rotations.md)). A liar can hold up a very long chain of rosters for 550 leases ([a long chain](bug-long-chain.md)).
-- A former member is dialled once a lease until its stream is trimmed ([silent rivals](bug-silent-rivals.md)).
+- A former member is dialled once a lease until its stream is trimmed ([silent rivals](bug-silent-rivals.md)). A node that has moved or joined dials a peer that falls silent ([all its peers had moved](bug-absent-through-rotations.md#all-its-peers-had-moved)).
 
 **Clients, and memory**
 
 - A memory limit below 256 MB is refused, where it was 64, and the default is 384 MB. The limit also caps the threads ([S4](bug-s4-clients-exhaust-memory.md)).
 - A node takes at most 511 clients' connections ([S5](bug-s5-idle-connections.md)), and none whose hello names many authorities ([bloated hellos](bug-bloated-hellos.md)). A new `tls_client_ca` makes all connect again ([S11](bug-s11-reload.md)).
 - Runs of `submit` with one key take turns ([L9](bug-l9-false-outcomes.md)), and texts, `--file` and `--lines` exclude each other ([L8](bug-l8-other-content.md)).
-- Into a Unix socket, `tail --consumer` writes one batch at a time ([tail into a socket](bug-tail-into-a-socket.md)). After a kill it repeats a few seconds ([a tail that lags](bug-tail-that-lags.md)).
-- Producers wait for `resubmit` ([L19](bug-l19-advice.md)), which needs every role ([an unchecked floor](bug-floor-unchecked.md)). After a lost disk the example ledger waits for its node's recovery ([tools that misled](bug-tools-that-misled.md)).
+- Into a Unix socket, `tail --consumer` writes one batch at a time ([tail into a socket](bug-tail-into-a-socket.md)). After a kill it repeats a few seconds ([a tail that lags](bug-tail-that-lags.md)). During a recovery it needs a member's number ([answers too sure](bug-answers-too-sure.md)).
+- Producers wait for `resubmit` ([L19](bug-l19-advice.md)), which needs every role ([an unchecked floor](bug-floor-unchecked.md)). After a lost disk the example ledger waits until its node knows where the streams begin ([tools that misled](bug-tools-that-misled.md)).
 
 ## Formats
 
@@ -67,7 +68,7 @@ Later fixes kept those numbers, and only added:
 
 | where | what | an earlier release, by its code |
 | --- | --- | --- |
-| disk | the optional records [`attempts`](bug-l1-old-disk.md) and [`given-up`](bug-lower-floor.md#after-a-restart-and-a-retention) | ignores them |
+| disk | the optional records [`attempts`](bug-l1-old-disk.md), [`given-up`](bug-lower-floor.md#after-a-restart-and-a-retention) and [`producers`](bug-h16-junk-stays.md#a-void-producers-numbers) | ignores them |
 | disk | a cut at offset 1, which [keeps the segments](bug-log-that-came-back.md) | takes it for a cut of all, and removes those that are not renamed yet |
 | disk | the manifest lists [absent segments, and a jump as a cut](bug-passing-damage.md#two-more-ways-to-a-mixed-copy) | reads both; what it has jumped over itself is not cut afterwards |
 | disk | [records of over 64 MiB](bug-large-checkpoints.md) | takes them for damaged |
