@@ -17,4 +17,15 @@
 **Found by** a second reader of the fix, on real nodes.
 
 The record `given-up` stayed spoiled too, and for good, since only a new floor writes it. A start now makes each record blank that is spoiled and that it can do without: that one,
-`states`, `reservations`, and the starts of a crash loop. It went on without them before. The test is `SkippedBatch.IsNotCoveredOnceItsRecordWasSpoiled…`. It costs one write at that start.
+`states`, and the starts of a crash loop. It went on without them before. The test is `SkippedBatch.IsNotCoveredOnceItsRecordWasSpoiled…`. It costs one write at that start.
+
+## Two that a node cannot do without
+
+**Found by** a second reader of that fix, in tests of the engine.
+
+With `reservations` spoiled, a voter that had been cut off vouched for a thief's payment after a revocation, and all took it. With `producers` spoiled, a producer was told that a number was saved which only a void roster's had used.
+Both records only ever take something back, so a blank one claims too much. A start now reserves every block that it holds, as if taken under the first roster, and notes that it has forgotten keys, as after a lost disk.
+
+**Tests.** `Revocation.BindsThoughACutOffVotersRecord…`, `TwoProducersWithOneId.AreToldApartThough…`; for the blank ones, `LongCrashLoop.WhoseRecordIsSpoiled…` and `ASpoiledRecord.…`.
+
+**Cost.** Such a voter does not count for a stream that has ever had a revocation or a retirement, until what it then held is trimmed.

@@ -237,6 +237,30 @@ TEST(TheRecordOfFloors, IsWrittenAgainIfBothCopiesAreSpoiled) {
   }
 }
 
+// No snapshot gets to the disk meanwhile.
+TEST(ASpoiledRecord, OfStatesIsMadeBlankAtOnceAndTheStreamGoesOn) {
+  TestNetwork network{2};
+  network.start_all();
+  network.save(1, 1, "a");
+  network.run(3s);
+  network.node(0).spoil_record("states");
+  for (const bool is_spoiled : {true, false}) {
+    network.kill(0);
+    network.node(0).log.clear();
+    network.node(0).busy_executor = custody::Executor::kReplicaUpkeep;
+    network.start(0);
+    network.run(100ms);
+    network.node(0).waiting.clear();
+    EXPECT_EQ(network.node(0).log.find("record-states") != std::string::npos, is_spoiled);
+  }
+  network.kill(0);
+  network.node(0).busy_executor.reset();
+  network.start(0);
+  ASSERT_TRUE(network.run_until_serving(1));
+  network.save(1, 2, "b");
+  EXPECT_TRUE(network.run_until_read({0}, 1, {"a", "b"}));
+}
+
 TEST(DamageBelowTheFloor, CostsALateConsumerNoBatchAfterIt) {
   TestNetwork network{3};
   network.set_retention(1s);

@@ -456,6 +456,20 @@ TEST(LongCrashLoop, NeedsOnlyAMajorityAfterAPlannedReboot) {
   EXPECT_TRUE(network.run_until_serving(0));
 }
 
+TEST(LongCrashLoop, WhoseRecordIsSpoiledLaterLeavesNoDamage) {
+  TestNetwork network{3};
+  loop_unheard(network, 10);
+  ASSERT_TRUE(network.run_until_serving(0));
+  network.node(0).spoil_record("attempts");
+  for (const bool is_spoiled : {true, false}) {
+    network.kill(0);
+    network.node(0).log.clear();
+    network.start(0);
+    ASSERT_TRUE(network.run_until_serving(0));
+    EXPECT_EQ(network.node(0).log.find("record-attempts") != std::string::npos, is_spoiled);
+  }
+}
+
 // The copy has the list of the loop's starts, but the run that ended the loop is not among them.
 TEST_F(OldCopy, FromALongCrashLoopWaitsForTheHolder) {
   network.start_all();

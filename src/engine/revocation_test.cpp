@@ -203,6 +203,28 @@ TEST_F(Revocation, BindsThoughACutOffVoterLosesItsOriginLog) {
   for (const std::size_t member : {0, 2, 3}) EXPECT_EQ(stream_at(member).next_sequence, 1) << member;
 }
 
+TEST_F(Revocation, BindsThoughACutOffVotersRecordOfThatIsSpoiled) {
+  begin(24h);
+  network.isolate({1, 4});
+  revoke();
+  network.run(kBound + 5s);
+  const History theft = extend({}, {"pay the thief"});
+  hand({1}, theft);
+  ASSERT_TRUE(network.run_until_read({1}, 4, {"pay the thief"}));
+  network.run(1s);
+  network.node(1).spoil_record("reservations");
+  network.roster = network[0].roster();
+  network.heal();
+  for (const bool is_spoiled : {true, false}) {
+    network.kill(1);
+    network.node(1).log.clear();
+    network.start(1);
+    for (const Instant end = network.now + 20s; network.now < end;) hand({0, 2, 3}, theft);
+    for (const std::size_t member : {0, 2, 3}) EXPECT_EQ(stream_at(member).next_sequence, 1) << member;
+    EXPECT_EQ(network.node(1).log.find("record-reservations") != std::string::npos, is_spoiled);
+  }
+}
+
 TEST_F(Revocation, LetsAVoterVouchOnceItKnowsThatItMissedNone) {
   begin(24h);
   network.isolate({1, 4});

@@ -64,6 +64,12 @@ class TestNetwork {
       (executor == slow_executor ? hanging : completions).push_back(job());
     }
     void post(custody::Completion completion) override { completions.push_back(std::move(completion)); }
+    // Every copy.
+    void spoil_record(const std::string& name) {
+      for (const auto& [path, size] : disk.files()) {
+        if (path.find("record-" + name) != std::string::npos) disk.flip_bit(path, 80);
+      }
+    }
 
     store::MemoryFileSystem disk;
     Bytes slate;  // which a boot empties

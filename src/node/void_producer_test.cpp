@@ -117,6 +117,21 @@ TEST_F(TwoProducersWithOneId, AreNotToldThatTheOthersNumberIsSaved) {
   }
 }
 
+TEST_F(TwoProducersWithOneId, AreToldApartThoughTheRecordOfTheirKeysIsSpoiled) {
+  replace(winner, *loser);
+  give_the_winner_its_id();
+  network.run(5s);
+  network.node(0).spoil_record("producers");
+  for (const bool is_spoiled : {true, false}) {
+    network.stop(0);
+    network.node(0).log.clear();
+    network.start(0);
+    ASSERT_TRUE(network.run_until_serving(0));
+    EXPECT_EQ(network.node(0).log.find("record-producers") != std::string::npos, is_spoiled);
+    EXPECT_EQ(answer(), custody::Reason::kTooOld);
+  }
+}
+
 TEST_F(TwoProducersWithOneId, AreToldApartAlsoIfTheSecondComesInALaterRoster) {
   replace(winner, *loser);
   const std::shared_ptr<const ledger::Roster> replacement = enact(winner);

@@ -20,7 +20,9 @@ std::size_t count_withdrawn(const ledger::Roster* roster, MemberId origin) {
 }  // namespace
 
 Vouching::Vouching(const Context& context) : context_{context} {
-  const Bytes record = context.recall(kRecord, store::Store::kReplicas);
+  const absl::StatusOr<Bytes> found = context.archive.get(kRecord, store::Store::kReplicas);
+  if (absl::IsDataLoss(found.status())) reserve_all();
+  const Bytes record = found.value_or(Bytes{});
   for (Reader reader{record}; reader.left() > 0;) {
     const MemberId origin = member_at(reader.varint(UINT16_MAX));
     Reservation reservation{reader.varint(), reader.varint(), reader.varint()};
@@ -28,6 +30,16 @@ Vouching::Vouching(const Context& context) : context_{context} {
     if (reservation.last == 0) reservation.last = context.archive.extent(origin).end.height;
     reservations_[origin] = reservation;
   }
+}
+
+// Without the record, any block may have been taken under any roster.
+void Vouching::reserve_all() {
+  for (const MemberId origin : context_.archive.origins()) {
+    const store::Extent extent = context_.archive.extent(origin);
+    if (origin != context_.self && extent.begin != extent.end)
+      reservations_[origin] = {.roster_version = 1, .first = 1, .last = extent.end.height};
+  }
+  on_changed();
 }
 
 // An origin's lease is not renewed by members with a newer roster. That takes one lease, and the other two

@@ -38,6 +38,7 @@ class Vouching {
     std::uint64_t first = 0, last = 0;  // their heights
   };
 
+  void reserve_all();
   void on_changed();
 
   const Context& context_;

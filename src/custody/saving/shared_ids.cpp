@@ -9,10 +9,11 @@ constexpr std::string_view kRecord = "producers";
 
 }  // namespace
 
-SharedIds::SharedIds(const Context& context, const Keeper& keeper)
-    : context_{context},
-      keeper_{keeper},
-      keys_{parse_struct<Keys>(context.archive.get(kRecord).value_or(Bytes{})).value_or(Keys{})} {}
+SharedIds::SharedIds(const Context& context, const Keeper& keeper) : context_{context}, keeper_{keeper} {
+  const absl::StatusOr<Bytes> found = context.archive.get(kRecord);
+  is_unstored_ = absl::IsDataLoss(found.status());
+  record_ = parse_struct<Record>(found.value_or(Bytes{})).value_or(Record{.was_spoiled = is_unstored_});
+}
 
 // The ids of the first roster are the same on every branch.
 void SharedIds::follow_roster() {
@@ -21,7 +22,7 @@ void SharedIds::follow_roster() {
   const ledger::Member* const founder = context_.roster->chain().front()->find(context_.self);
   for (const ledger::Producer& producer : self->producers) {
     if (founder == nullptr || founder->find(producer.id) == nullptr)
-      is_unstored_ |= keys_[producer.id].insert(ledger::sha256(producer.key)).second;
+      is_unstored_ |= record_.keys[producer.id].insert(ledger::sha256(producer.key)).second;
   }
   tick();
 }
@@ -31,19 +32,19 @@ void SharedIds::tick() {
   if (!std::exchange(is_unstored_, false)) return;
   context_.run(
       Executor::kOriginLog,
-      [&archive = context_.archive, record = encode_struct(keys_)] { return archive.put(kRecord, record); },
+      [&archive = context_.archive, record = encode_struct(record_)] { return archive.put(kRecord, record); },
       [this](const absl::Status& status, Instant) { is_unstored_ |= absl::IsResourceExhausted(status); });
 }
 
 bool SharedIds::may_be_shared(const ledger::Producer& producer) const {
-  const auto known = keys_.find(producer.id);
-  return !producer.rival_keys.empty() || (known != keys_.end() && known->second.size() > 1) ||
+  const auto known = record_.keys.find(producer.id);
+  return !producer.rival_keys.empty() || (known != record_.keys.end() && known->second.size() > 1) ||
          (may_have_forgotten() && may_be_void_rosters_too(producer));
 }
 
 bool SharedIds::may_have_forgotten() const {
   const Memory& memory = keeper_.latest();
-  return memory.own.recovering || memory.ages.recovered_at > Duration{};
+  return record_.was_spoiled || memory.own.recovering || memory.ages.recovered_at > Duration{};
 }
 
 // Nothing is known of a void roster but its digest. It had no cause to take an id that follows from another's

@@ -18,15 +18,18 @@ class SharedIds {
   bool may_be_shared(const ledger::Producer& producer) const;
 
  private:
-  // By their hashes. The format on disk: see base/struct_codec.h.
-  using Keys = std::map<ledger::ProducerId, std::set<ledger::Digest>>;
+  // The format on disk: see base/struct_codec.h.
+  struct Record {
+    std::map<ledger::ProducerId, std::set<ledger::Digest>> keys;  // by their hashes
+    bool was_spoiled = false;                                     // ever
+  };
 
   bool may_have_forgotten() const;
   bool may_be_void_rosters_too(const ledger::Producer& producer) const;
 
   const Context& context_;
   const Keeper& keeper_;
-  Keys keys_;
+  Record record_;
   bool is_unstored_ = false;
 };
 
