@@ -61,10 +61,11 @@ def everyone_gets_everything(record, expect):
 
 
 def is_behind_a_floor(record, commit):
-    """One that the governors had signed by then, beyond what the consumers had let go."""
+    """One that the governors had signed by then, beyond what the consumers had let go, of the stream that the error names."""
     return any(
         floor["began"] - record.skew_s <= commit["ended"] and commit["cursor"].get(floor["origin"], 1) < floor["first"]
         for floor in record.all("floor")
+        if f"the stream of member{floor['origin']} " in commit["message"]
     )
 
 

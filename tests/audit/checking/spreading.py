@@ -17,13 +17,26 @@ def out_of_reach(record, wait):
     return members & set(record.members)
 
 
+def is_confirmed(wait):
+    """An error may say so too, if it cannot speak for the earlier batches of the incarnation."""
+    return wait["code"] == "OK" or wait.get("message", "").startswith("the batch has spread")
+
+
+def follows_a_floor(record, wait):
+    """One that the governors had signed for its stream."""
+    floors = (roster for roster in record.all("roster") if (roster["change"], roster["origin"]) == ("floor", wait["member"]))
+    return any(floor["began"] - record.skew_s <= wait["ended"] for floor in floors)
+
+
 @promise(8, "What a majority holds is never lost")
 def a_majority_is_a_majority(record, expect):
     for wait in record.all("await"):
         lasted = record.lasted(wait["receipt"])
+        if "the governors' floor" in wait.get("message", ""):
+            expect(follows_a_floor(record, wait), "the governors have signed no floor", wait)
         if wait["code"] == "NOT_FOUND":
             expect(not lasted, "a saved batch was denied", wait)
-        elif wait["code"] == "OK":
+        elif is_confirmed(wait):
             expect(lasted, "confirmed, and then lost", wait)
             too_few = lasted and 2 * len(out_of_reach(record, wait)) >= len(record.members)
             expect(not too_few, "no majority can have had it", wait)
@@ -42,7 +55,7 @@ def denials(record, member):
 
 @promise(9, "Delivered to all means on every member's disk")
 def all_is_all(record, expect):
-    waits = [wait for wait in record.ok("await") if wait["level"] == "all"]
+    waits = [wait for wait in record.all("await") if is_confirmed(wait) and wait["level"] == "all"]
     for wait in waits:
         expect(not out_of_reach(record, wait), "a member cannot have had it", wait)
     confirmed = {

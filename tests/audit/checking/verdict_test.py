@@ -134,8 +134,9 @@ def damaged(time):
     return {**invalid(time), "kind": "KIND_DAMAGED"}
 
 
-def too_late(time, position):
-    return {**commit(time, position), "code": "OUT_OF_RANGE"}
+def too_late(time, position, origin=0):
+    message = f"'named' is stored, but comes too late to hold the stream of member{origin} before batch 3"
+    return {**commit(time, position), "code": "OUT_OF_RANGE", "message": message}
 
 
 def departure(state):
@@ -180,6 +181,8 @@ NOT_REPLICATED = refused(50, batch(0, 4), reason="not_replicated")
 STEADY = tuple(status(time, member, next={0: 4}) for time in range(35, 55) for member in MEMBERS)
 HEARD = {**demand(35, 45, [1, 2]), "heard": [0]}
 FLOOR = {**demand(40, 40, []), "event": "floor", "origin": 0, "first": 3}
+SIGNED = roster("floor", 25, origin=0)
+SPREAD = {"code": "OUT_OF_RANGE", "message": "the batch has spread, but earlier ones are below the governors' floor"}
 DAMAGE = fault("damage", 1, 40, 41), demand(41, 55, [1])
 PLANTED = {
     "a saved batch vanishes": (1, LOST),
@@ -207,6 +210,9 @@ PLANTED = {
     "a majority loses it": (8, LOST, wait(41, 4), fault("wipe", 0, 42, 43)),
     "a majority of one": (8, wait(32, 3), fault("isolate", 0, 29, 33)),
     "a saved batch is denied": (8, wait(32, 3, code="NOT_FOUND")),
+    "it is said to have spread, and is lost": (8, LOST, SIGNED, wait(41, 4, **SPREAD), fault("wipe", 0, 42, 43)),
+    "a floor is made up": (8, wait(32, 3, **SPREAD)),
+    "spread to all but the dead one": (9, SIGNED, wait(32, 3, "all", **SPREAD), fault("kill", 2, 29, 33)),
     "all but the dead one": (9, fault("kill", 2, 9, 13)),
     "all, but not synced": (9, fault("power_loss", 2, 14, 15), status(16, 2, next={0: 1})),
     "all, but not to be fetched": (9, event("fetch", 16, 2, origin=0, sequence=1, code="NOT_FOUND")),
@@ -226,6 +232,7 @@ PLANTED = {
     "a commit is too late for no cause": (15, too_late(50, 3)),
     "it is too late before the floor is signed": (15, FLOOR, too_late(35, 2)),
     "it is too late at the floor": (15, FLOOR, too_late(50, 3)),
+    "it is too late for another stream": (15, FLOOR, too_late(50, 2, origin=1)),
     "a sound copy is called damaged": (15, damaged(50)),
     "another node's damage is reported": (15, *DAMAGE, {**damaged(50), "member": 2}),
     "damage is reported at once": (15, *DAMAGE, damaged(42)),
@@ -424,6 +431,9 @@ class VerdictTest(unittest.TestCase):
 
     def test_a_commit_may_be_too_late_for_a_floor_of_the_governors(self):
         self.assertNotIn(15, broken(FLOOR, too_late(50, 2)))
+
+    def test_a_batch_may_have_spread_across_a_floor(self):
+        self.assertFalse({8, 9} & broken(SIGNED, wait(32, 3, **SPREAD)))
 
     def test_damage_may_be_reported_while_it_is_mended(self):
         self.assertNotIn(15, broken(*DAMAGE, damaged(50)))

@@ -25,12 +25,13 @@ async def stream_ends(node):
 async def hold(folder, member, address, journal, consumer, ahead, only):
     """Commits a consumer that never reads: at the streams' present ends, or so far ahead that it holds nothing back.
 
-    It names every stream, or only one.
+    It names every stream, or only one. If that makes a new consumer, it holds no other.
     """
     node = Node(folder, member, address, journal)
     ends = [(origin, end) for origin, end in (await stream_ends(node)).items() if only in (None, origin)]
     positions = (types_pb2.Position(origin=origin, next_sequence=FAR_AHEAD if ahead else end) for origin, end in ends)
-    request = delivery_pb2.CommitRequest(consumer=consumer, cursor=types_pb2.Cursor(positions=positions))
+    cursor = types_pb2.Cursor(positions=positions)
+    request = delivery_pb2.CommitRequest(consumer=consumer, cursor=cursor, only_these_streams=only is not None)
     async with asyncio.timeout(PATIENCE_S):
         while True:
             with node.call("hold", consumer=consumer, cursor=describe(request.cursor)) as call:
