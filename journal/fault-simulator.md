@@ -501,3 +501,7 @@ The others changed the oracle or the operator:
 | *32007503* | A halted node that is recovering puts off erasing a closed stream, as any other that recovers. | Its state hid the recovery. As that never ends, its reader gets `INCOMPLETE`, and never `TRIMMED`. That is [fixed](bug-short-copy-of-a-closed-stream.md#a-halted-node), and the excuse is gone. |
 
 29055101, of the sweep before, still runs out of time.
+
+A second reader tightened three rules. An alarm excuses only the void batches that it names. `DISPUTED` needs a void block under a sound one or in a closed stream, or else an origin that may be away.
+`INCOMPLETE` needs damage of the very next block. Seeds 1..2000 and 34000000..34003999 pass. Of 34004000..34007999 with `--profile disasters`, 34004800 and 34006909 fail, as with the old rules, by
+[damage across an end](bug-short-copy-of-a-closed-stream.md#damage-across-the-end). In those 10,000 the rule for `INCOMPLETE` was met by 52 seeds, and the new cases of the other two by none.

@@ -161,20 +161,41 @@ bool Subscriber::is_beyond_promises(MemberId origin) const {
   return world_.oracle.record(home()).has_lied && world_.oracle.record(origin).has_lied;
 }
 
-// A block follows the node's copy, and the disks of its origin or of a third of the voters have come to harm.
+// What a node knows of a peer may be that old: it waits for up to a lease to ask again, which takes another.
+Moment Subscriber::lately() const {
+  return world_.timeline.now() - 3 * world_.oracle.record(home()).lease_max;
+}
+
+bool Subscriber::may_have_missed(MemberId peer) const {
+  return std::ranges::any_of(std::array{home(), peer}, [&](MemberId member) {
+    const Record& record = world_.oracle.record(member);
+    return !world_.machine(member).is_up() || record.hostile ||
+           record.was_disturbed(lately(), world_.timeline.now());
+  });
+}
+
+// The peer once had the block, on a disk that has come to harm. It may lack it, or have when last heard.
+bool Subscriber::is_damaged_at(MemberId peer, const Entry& entry) const {
+  const Record& record = world_.oracle.record(peer);
+  const Moment harmed_at = peer == entry.origin() ? record.harmed_at : record.replicas_harmed_at;
+  if (!entry.synced_by.contains(peer) || harmed_at < 0s) return false;
+  const auto stored = entry.stored_at.find(peer);
+  return !world_.machine(peer).holds(entry) || stored == entry.stored_at.end() || stored->second > lately() ||
+         may_have_missed(peer);
+}
+
+// The block that follows the node's copy is damaged at its origin, or at a third of the voters.
 bool Subscriber::is_damaged_elsewhere(MemberId origin) const {
   if (world_.oracle.record(origin).has_lied) return true;
-  const auto is_next = [height = told_of(origin).tip.height + 1](const Entry& it) {
-    return it.height() == height;
+  const std::uint64_t next = told_of(origin).tip.height + 1;
+  const auto may_say_so = [&](MemberId peer) {
+    return peer != home() &&
+           std::ranges::any_of(world_.chronicle.stream(origin).entries, [&](const Entry& it) {
+             return it.height() == next && (world_.oracle.record(peer).has_lied || is_damaged_at(peer, it));
+           });
   };
-  const auto may_say_so = [&](const Machine& it) {
-    const Record& record = world_.oracle.record(it.id());
-    return it.id() != home() && (record.was_ever_harmed() || record.has_lied);
-  };
-  return std::ranges::any_of(world_.chronicle.stream(origin).entries, is_next) &&
-         (may_say_so(world_.machine(origin)) ||
-          3 * std::ranges::count_if(world_.machines, may_say_so) >=
-              std::ranges::distance(machine_.engine().roster()->voters()));
+  const auto& voters = machine_.engine().roster()->voters();
+  return may_say_so(origin) || 3 * std::ranges::count_if(voters, may_say_so) >= std::ranges::distance(voters);
 }
 
 bool Subscriber::is_true(const custody::StreamFault& fault) const {
@@ -200,7 +221,7 @@ bool Subscriber::is_true(const custody::StreamFault& fault) const {
       return is_astray(ledger::Position::at(end->tip),
                        world_.chronicle.find_block(told_of(fault.origin).tip));
     case Kind::kDisputed:
-      return is_disputable(fault.origin);
+      return is_key_in_doubt(fault.origin) || must_keep_void_block(fault.origin);
     case Kind::kInvalid:
       break;
   }
@@ -234,35 +255,42 @@ bool Subscriber::is_true(const custody::StreamFault& fault) const {
                             "too few could vouch for a revoked producer's block");
 }
 
-// By a block under a retired key that the node has, or lacks next, or by a void one that it has taken.
-bool Subscriber::is_disputable(MemberId origin) const {
+// The node has a block under a retired key. Or a peer has the next, and the origin cannot be asked about it.
+bool Subscriber::is_key_in_doubt(MemberId origin) const {
   const Stream& stream = world_.chronicle.stream(origin);
   const auto is_held = [&](const Entry& entry) {
     return origin == home() || entry.stored_at.contains(home()) || entry.trimmed;
   };
   const auto is_in_doubt = [&](const ledger::RetiredKey& retired) {
-    const bool ends_there = told_of(origin).tip.height == retired.last.height;
+    const bool waits_there = told_of(origin).tip.height == retired.last.height && may_have_missed(origin);
     return stream.has_branches() || stream.has_stray_seal ||
            std::ranges::any_of(stream.entries, [&](const Entry& entry) {
-             return entry.height() > retired.last.height && (is_held(entry) || ends_there) &&
+             const bool is_awaited = waits_there && entry.height() == retired.last.height + 1;
+             return entry.height() > retired.last.height && (is_held(entry) || is_awaited) &&
                     entry.block.signed_by({&retired.key, 1});
            });
   };
-  const auto voids_its_copy = [&](const Record::Cutoff& cutoff) {
-    return std::ranges::any_of(stream.entries, [&](const Entry& entry) {
-      return cutoff.excludes(entry) && entry.stored_at.contains(home());
+  return std::ranges::any_of(machine_.engine().roster()->find_present_or_former(origin)->retired_keys,
+                             is_in_doubt);
+}
+
+// Its copy has a void block that it may not give up: a sound one lies above it, or the stream is closed.
+bool Subscriber::must_keep_void_block(MemberId origin) const {
+  const bool is_closed = machine_.engine().roster()->find_present_or_former(origin)->end.has_value();
+  const auto is_stored = [&](const Entry& entry) { return entry.stored_at.contains(home()); };
+  const auto binds_it = [&](const Record::Cutoff& cutoff) {
+    return std::ranges::any_of(world_.chronicle.stream(origin).entries, [&](const Entry& entry) {
+      if (!is_stored(entry)) return false;
+      return cutoff.excludes(entry) ? is_closed : entry.parent != nullptr && cutoff.excludes(*entry.parent);
     });
   };
-  return std::ranges::any_of(machine_.engine().roster()->find_present_or_former(origin)->retired_keys,
-                             is_in_doubt) ||
-         std::ranges::any_of(world_.oracle.record(origin).cutoffs, voids_its_copy);
+  return origin != home() && std::ranges::any_of(world_.oracle.record(origin).cutoffs, binds_it);
 }
 
 // At some time of late too few voters were there to vouch for it.
 bool Subscriber::may_lack_vouchers(const Entry& entry) const {
   const ledger::Roster& roster = *machine_.roster();
-  // After a verdict, a node waits for up to a lease before it appeals again, which takes another.
-  const Moment now = world_.timeline.now(), since = now - 3 * world_.oracle.record(home()).lease_max;
+  const Moment now = world_.timeline.now(), since = lately();
   const auto is_there = [&](MemberId member) {
     const Record& record = world_.oracle.record(member);
     return world_.machine(member).is_up() && !record.hostile && !record.was_disturbed(since, now);

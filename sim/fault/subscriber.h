@@ -38,9 +38,13 @@ class Subscriber {
 
   bool is_forgotten(const Confirmation& commit) const;
   bool is_beyond_promises(MemberId origin) const;
+  Moment lately() const;
+  bool may_have_missed(MemberId peer) const;
+  bool is_damaged_at(MemberId peer, const Entry& entry) const;
   bool is_damaged_elsewhere(MemberId origin) const;
   bool is_true(const custody::StreamFault& fault) const;
-  bool is_disputable(MemberId origin) const;
+  bool is_key_in_doubt(MemberId origin) const;
+  bool must_keep_void_block(MemberId origin) const;
   bool may_lack_vouchers(const Entry& entry) const;
   custody::StreamStatus told_of(MemberId origin) const;
   void connect_soon();

@@ -111,6 +111,7 @@ class Oracle {
   void check_erased(MemberId member, const custody::StreamStatus& told);
   void check_kept(MemberId member, const custody::StreamStatus& told, const Entry* end);
   bool took_void_block_unbound(MemberId member, const Entry& entry);
+  bool has_retracted(MemberId member, const Entry& entry);
   bool has_kept(MemberId member, const Entry& entry);
 
   // Those who had to hold the block, and whom no roster has removed since.

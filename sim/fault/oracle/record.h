@@ -88,7 +88,13 @@ struct Record {
   Duration lease_max = custody::Periods{}.lease();
   bool has_complained = false;    // with a notice of severity error
   std::set<MemberId> jumps_told;  // the streams in which it has logged a jump, until that is seen
-  std::set<MemberId> voids_told;  // those of which it has said that it gives up void batches
+  // It has said that it gives up these batches as void.
+  struct Retraction {
+    MemberId origin{};
+    ledger::Sequence first = 0, last = 0;
+    Moment at;
+  };
+  std::vector<Retraction> retractions;
   std::map<Moment, std::shared_ptr<const ledger::Roster>> rosters;  // since when it has had each
   struct Extent {
     Offset begin = 0, synced = 0;

@@ -184,14 +184,21 @@ bool Oracle::took_void_block_unbound(MemberId member, const Entry& entry) {
   });
 }
 
+// Since it last took the block, it has raised an alarm that names all its batches.
+bool Oracle::has_retracted(MemberId member, const Entry& entry) {
+  return std::ranges::any_of(record(member).retractions, [&](const Record::Retraction& it) {
+    return it.origin == entry.origin() && it.at >= entry.stored_at.at(member) &&
+           it.first <= entry.block.header.first_sequence && entry.tip.next_sequence <= it.last + 1;
+  });
+}
+
 // What it has kept must be part of the history that it now has. A jump cannot compare the two, and says so.
 void Oracle::check_kept(MemberId member, const custody::StreamStatus& told, const Entry* end) {
-  const bool has_told_of_void = record(member).voids_told.contains(told.origin);
   std::set<const Entry*> history;
   for (const Entry* entry = end; entry != nullptr; entry = entry->parent) history.insert(entry);
   for (Entry& entry : world_.chronicle.stream(told.origin).entries) {
     if (history.contains(&entry) || !has_kept(member, entry)) continue;
-    const bool is_void = has_told_of_void && took_void_block_unbound(member, entry);
+    const bool is_void = has_retracted(member, entry) && took_void_block_unbound(member, entry);
     entry.stored_at.erase(member);
     if (world_.trace.limit(is_void, "a member without its promise took a void block")) continue;
     // A power loss came before all that leads to it was synced, or before its mending was.

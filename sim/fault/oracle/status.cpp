@@ -3,6 +3,13 @@
 #include "sim/fault/world.h"
 
 namespace tallyrun::sim::fault {
+namespace {
+
+std::uint64_t number_after(std::string_view words, std::string_view text) {
+  return std::stoull(std::string{text.substr(text.find(words) + words.size())});
+}
+
+}  // namespace
 
 void Oracle::on_roster(MemberId member, std::shared_ptr<const ledger::Roster> roster) {
   const Moment now = world_.timeline.now();
@@ -26,9 +33,10 @@ void Oracle::on_notice(MemberId member, const custody::Notice& notice) {
   for (const Machine& origin : world_.machines) {
     if (notice.topic == "jump" && notice.text.starts_with(fmt::format("the stream of {} ", origin.id())))
       record(member).jumps_told.insert(origin.id());
-    if (notice.text.find(fmt::format(" of {} that a recovery of that member", origin.id())) !=
-        std::string::npos)
-      record(member).voids_told.insert(origin.id());
+    const std::string_view text = notice.text;
+    if (text.find(fmt::format(" of {} that a recovery of that member", origin.id())) == text.npos) continue;
+    record(member).retractions.push_back(
+        {origin.id(), number_after("batches ", text), number_after(" to ", text), world_.timeline.now()});
   }
   record(member).is_recovering |= notice.text.starts_with("the disk is empty, old or damaged");
   if (notice.topic == "start") on_settled(member, notice.text);
@@ -48,7 +56,7 @@ void Oracle::on_work(MemberId member, std::uint64_t bytes) {
 // or with the first few of them.
 void Oracle::on_settled(MemberId member, std::string_view text) {
   Record& own = record(member);
-  own.incarnation = std::stoull(std::string{text.substr(text.find(' '))});
+  own.incarnation = number_after(" ", text);
   own.settled_at = world_.timeline.now();
   for (const auto& [peer, at] : own.waivers) own.waived_at[peer] = at;
   // A void roster that removes a member does what a waiver does.
