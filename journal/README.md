@@ -155,6 +155,7 @@ An L lost data or gave a wrong answer, an S was a crash or a security hole, and 
 | [repeat in doubt](bug-repeat-in-doubt.md) | "Look in the stream, then submit it again" saved a payment twice. Two other messages of `submit` misled. |
 | [tools that misled](bug-tools-that-misled.md) | `consumer list` blamed a current consumer, `verify` passed a lost origin log, and the example began from too old a backup. |
 | [answers too sure](bug-answers-too-sure.md) | A halted origin denied a delivered batch, `tail` took a name from an old roster, and two smaller ones. |
+| [old manifest renewed](bug-old-manifest-renewed.md) | Read errors in two starts in a row made a node void its last saved block. |
 | [starved repair](bug-starved-repair.md) | A host that was short of CPU hardly fetched, and the origins did not slow down for it. |
 | [a thousand syncs](bug-thousand-syncs.md) | The fix for L6 wrote 200 kB for each block among a thousand members, and `thousand` refused batches. |
 | [a large block read again](bug-large-block-read-again.md) | Holders read a whole block of 16 MiB for every part that was asked of it. |

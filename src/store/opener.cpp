@@ -252,8 +252,10 @@ class Opener {
 
   absl::Status put_right() {
     for (const std::string& spare : spares_) TALLYRUN_TRY(files_.remove(options_.directory + '/' + spare));
-    // Or such a copy might be read again later, and promise what is cut off below.
-    if (!copies_.unread.empty()) TALLYRUN_TRY(log_.committer.renew_manifest(copies_.value));
+    // Or such a copy might be read again later, and promise what is cut off below. But an old manifest must
+    // not be made to look current, and nothing is cut off beside one.
+    if (!copies_.unread.empty() && !may_manifest_be_old())
+      TALLYRUN_TRY(log_.committer.renew_manifest(copies_.value));
     for (const auto& [segment, unsynced, is_read] : std::exchange(unfinished_, {})) {
       if (is_read) TALLYRUN_TRY(segment->file->file().truncate(unsynced.end));
       TALLYRUN_TRY(write_again(segment->file->file(), unsynced));

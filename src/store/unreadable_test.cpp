@@ -192,6 +192,33 @@ TEST_F(Unreadable, TwoUnreadCopiesOfTheManifestDoNotMakeATornTailOfADamagedBlock
   }
 }
 
+// The second start believes the manifest that it finds, so the first must leave no old one that looks
+// current.
+TEST_F(Unreadable, AStartThatBreaksOffBesideTwoUnreadCopiesOfTheManifestCostsTheNextNothing) {
+  save(own, 3);
+  archive.reset();
+  const auto image = disk.snapshot();
+  for (const std::string spared : {"0", "1", "2"}) {
+    for (int reads = 0, left = -1; left < 0 && !HasFailure(); ++reads) {
+      SCOPED_TRACE(testing::Message{} << "copy " << spared << ", and " << reads << " reads");
+      archive.reset();
+      disk.restore(*image);
+      left = reads;
+      disk.set_trouble([&](Attempt attempt, const std::string& path) {
+        if (attempt != Attempt::kRead || !path.starts_with("origin/")) return absl::OkStatus();
+        const bool fails = path.ends_with(".segment") ? --left < 0 : !path.ends_with(spared);
+        return fails ? absl::UnavailableError(path) : absl::OkStatus();
+      });
+      Archive::open(disk, settings).IgnoreError();
+      fail(Attempt::kRead, ".segment");
+      Archive::open(disk, settings).IgnoreError();
+      heal();
+      reopen();
+      expect_whole(own);
+    }
+  }
+}
+
 TEST_F(Unreadable, TwoSpoiledCopiesOfTheManifestDoNotMakeATornTailOfAnUnreadBlock) {
   save(own, 3);
   archive.reset();
