@@ -179,7 +179,7 @@ An L lost data or gave a wrong answer, an S was a crash or a security hole, and 
 | [a queued trim](bug-queued-trim.md) | A trim that waited for a slow disk erased what a new consumer held. |
 | [an unchecked floor](bug-floor-unchecked.md) | `roster floor` at an origin erased saved batches that only it had, or halted it. |
 | [commits after a fork](bug-commits-after-a-fork.md) | A forked stream made a new consumer's commits of other streams fail for good. |
-| [spoiled floors](bug-spoiled-floors.md) | A record with both copies damaged, of floors or another, was not mended. |
+| [spoiled floors](bug-spoiled-floors.md) | A record with both copies damaged, of floors or another, was not mended. Two others, taken for blank, gave wrong answers. |
 | [a void producer](bug-void-producer.md) | The saved batch of a void roster's producer stayed invalid after `overrule`. |
 | [invalid after ratifying](bug-invalid-after-ratifying.md) | Readers were told `INVALID` while a node was still tracing back from the ratified block. |
 | [losses unseen](bug-losses-unseen.md) | `close --trim` erased what a live member lacked, and `--shorten` accepted losses that nobody had been shown. |

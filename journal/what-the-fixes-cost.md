@@ -30,6 +30,7 @@
 - A thief of a retired key can have readers told `DISPUTED` while the origin is away, and the shipped subscribers fail at that without `on_fault` ([S2](bug-s2-retired-key-fork.md)).
 - A copy with a void block may stay `DISPUTED`, or `DAMAGED`, until its origin or the governors speak ([S7](bug-s7-void-blocks.md)). Damage across the end of a closed stream is not mended ([passing damage](bug-passing-damage.md)).
 - A liar can put off the report that nobody supplies a ratified block ([invalid after ratifying](bug-invalid-after-ratifying.md)).
+- A member that alters chunks is named later, and not within half a minute of its restart ([L18](bug-l18-honest-relay-suspect.md)).
 - A page of a table that the disk refuses makes more blocks unreadable, until they are mended ([the index](bug-index-outside-the-limit.md)).
 
 **Trimming**
@@ -45,10 +46,11 @@
 - If the voters more than triple at once, a trimmed stream waits at the newcomers for `roster floor`. P41 promised that it would not ([H10](bug-h10-growth-after-a-trim.md#hostile-elders)).
 - A revoked producer's late blocks need the voters' or the governors' word sooner ([S6](bug-s6-paused-voter.md)): a far origin's after 19 s, not 34 ([a stretched lease](bug-stretched-lease.md)).
   So may blocks under a retired key ([S2](bug-s2-retired-key-fork.md), [S8](bug-s8-silent-member.md)).
+  A voter whose record of reservations was spoiled does not count for such streams, until what it then held is trimmed ([spoiled floors](bug-spoiled-floors.md#two-that-a-node-cannot-do-without)).
 - Commands that name a block first ask the members, for up to a lease, and more cases take `--shorten` or a second roster ([closed short](bug-closed-short.md), [losses unseen](bug-losses-unseen.md), [an unchecked floor](bug-floor-unchecked.md), [full disks](bug-closing-at-full-disks.md)).
 - Two members or producers that rival or void rosters gave one id must both be added anew ([H16](bug-h16-junk-stays.md)).
 - `finish-rotation` needs a majority in reach ([H1](bug-h1-rotation-lock-out.md)), and `roster apply` a disk that takes the roster ([confirmed early](bug-roster-confirmed-early.md)).
-- During a rotation, half of the briefings of an absent member may fail, and are repeated ([absent through rotations](bug-absent-through-rotations.md)). A liar can hold up a very long chain of rosters for 550 leases ([a long chain](bug-long-chain.md)).
+- During a rotation, half of the briefings of an absent member may fail, and are repeated. One of an earlier release whose key is retired needs the newest roster file ([absent through rotations](bug-absent-through-rotations.md)). A liar can hold up a very long chain of rosters for 550 leases ([a long chain](bug-long-chain.md)).
 - A former member is dialled once a lease until its stream is trimmed ([silent rivals](bug-silent-rivals.md)). A node that has moved or joined dials a peer that falls silent ([all its peers had moved](bug-absent-through-rotations.md#all-its-peers-had-moved)).
 
 **Clients, and memory**
@@ -74,7 +76,7 @@ Later fixes kept those numbers, and only added:
 | disk | [records of over 64 MiB](bug-large-checkpoints.md) | takes them for damaged |
 | roster | [one id under two names](bug-h16-junk-stays.md#one-id-two-names) | refuses that roster, so upgrade first |
 | roster | [a producer's id follows from its key](bug-h16-junk-stays.md#two-producers-no-longer-get-one-id), which adds two bytes to a batch | takes it |
-| API | [`behind`](bug-losses-unseen.md) in `CompareCopies`, and [`only_these_streams`](bug-tools-that-misled.md) in `ListConsumers` | leaves them empty |
+| API | [`behind`](bug-losses-unseen.md) in `CompareCopies`, and [`only_these_streams`](bug-tools-that-misled.md) in `ListConsumers` | leaves them empty, so finish an upgrade before `close --trim` |
 
 ## Speed
 
