@@ -48,6 +48,17 @@ class Naming : public testing::Test {
     network_.configure(member, [&](node::Config& config) { config.roster = network_.edited_roster(); });
     network_.start(member);
   }
+  // Of those in reach only node1 has that batch of node3, and its word alone does not get it past the
+  // revocation.
+  void bar_a_batch_at_node0() {
+    network_.stop(0, SIGTERM);
+    submit("majority", "confirmed");
+    network_.stop(3, SIGKILL);
+    change({"revoke-producer", "node3", "producer"}, 1);
+    change({"remove", "node3"}, 1);
+    network_.stop(2, SIGKILL);
+    restart_with_edited_roster(0);
+  }
   // To the copy of a node that is stopped. Returns the tip before it.
   ledger::Tip add_block_without_batches(std::size_t member) {
     const node::Config& config = network_.member(member).config;
@@ -88,16 +99,8 @@ class Naming : public testing::Test {
   Network network_{4};
 };
 
-// Of those in reach only node1 has the batch, and its word alone does not get it past the revocation.
 TEST_F(Naming, DoesNotEndAStreamBeforeABatchThatIsBarredAtThatNode) {
-  network_.stop(0, SIGTERM);
-  submit("majority", "confirmed");
-  network_.stop(3, SIGKILL);
-  change({"revoke-producer", "node3", "producer"}, 1);
-  change({"remove", "node3"}, 1);
-  network_.stop(2, SIGKILL);
-  restart_with_edited_roster(0);
-
+  bar_a_batch_at_node0();
   expect_refused(0, {"close", "node3"}, "hold more of the stream: node1");
   std::filesystem::remove(network_.proposal());
   EXPECT_THAT(insist(0, {"close", "node3", "--shorten"}).output, HasSubstr("node1. That is left out"));
@@ -113,16 +116,8 @@ TEST_F(Naming, HasNoStreamErasedUnaskedOfWhichASilentMemberMayHoldMore) {
   insist(0, {"close", "node3", "--trim", "--shorten"});
 }
 
-// The word of node1 alone does not get the batch past the revocation, so node0 lacks it.
 TEST_F(Naming, HasNoStreamErasedUnaskedOfWhichAMemberLacksAPart) {
-  network_.stop(0, SIGTERM);
-  submit("majority", "confirmed");
-  network_.stop(3, SIGKILL);
-  change({"revoke-producer", "node3", "producer"}, 1);
-  change({"remove", "node3"}, 1);
-  network_.stop(2, SIGKILL);
-  restart_with_edited_roster(0);
-
+  bar_a_batch_at_node0();
   expect_refused(1, {"close", "node3", "--trim"}, "would never get it: node0");
 }
 

@@ -9,6 +9,17 @@ namespace {
 using custody::Reason;
 using testing::HasSubstr;
 
+// Of three members, m0 and m1 lose their disks, and waive m2, which is cut off.
+void begin_anew_without_m2(TestNetwork& network) {
+  network.isolate({2});
+  for (const std::size_t index : {0, 1}) network.wipe(index);
+  for (const std::size_t index : {0, 1}) {
+    network.start(index);
+    ASSERT_TRUE(network[index].waive({member_at(2)}, network.now).ok());
+  }
+  ASSERT_TRUE(network.run_until_serving(0));
+}
+
 // Only m2 remembers m0's stream, and the operator tells m0 to do without m2. The parameters are whether that
 // stream is trimmed, and how often m0 had started before.
 class WaivedHolder : public testing::TestWithParam<std::tuple<bool, int>> {
@@ -24,13 +35,7 @@ class WaivedHolder : public testing::TestWithParam<std::tuple<bool, int>> {
     for (std::uint64_t number = 1; number <= 3; ++number) network.save(0, number, "a");
     ASSERT_TRUE(trimmed() ? network.run_until_trimmed(2, 0, 4)
                           : network.run_until_read({2}, 0, {"a", "a", "a"}));
-    network.isolate({2});
-    for (const std::size_t index : {0, 1}) network.wipe(index);
-    for (const std::size_t index : {0, 1}) {
-      network.start(index);
-      ASSERT_TRUE(network[index].waive({member_at(2)}, network.now).ok());
-    }
-    ASSERT_TRUE(network.run_until_serving(0));
+    begin_anew_without_m2(network);
   }
   static bool trimmed() { return std::get<bool>(GetParam()); }
 
@@ -74,13 +79,7 @@ TEST(AMemberWithTheShorterSideOfAFork, GetsReady) {
   network.start_all();
   network.save(0, 1, "a");
   ASSERT_TRUE(network.run_until_read({2}, 0, {"a"}));
-  network.isolate({2});
-  for (const std::size_t index : {0, 1}) network.wipe(index);
-  for (const std::size_t index : {0, 1}) {
-    network.start(index);
-    ASSERT_TRUE(network[index].waive({member_at(2)}, network.now).ok());
-  }
-  ASSERT_TRUE(network.run_until_serving(0));
+  ASSERT_NO_FATAL_FAILURE(begin_anew_without_m2(network));
   for (std::uint64_t number = 2; number <= 4; ++number) network.save(0, number, "b");
   network.kill(2);
   network.heal();
