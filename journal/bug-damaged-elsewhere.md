@@ -15,4 +15,10 @@ and its status and log say why. No format changes.
 
 **Cost.** At most one round of questions in a heartbeat. Beside an origin that is starting, readiness may come three exchanges later. A hostile origin can have its own stream reported.
 
-**Its limits.** Fewer holders look like liars, as [mute ones](bug-healthy-too-soon.md#what-cannot-be-mended) do. The first peer is drawn by lot, so where the origin does not answer and few have had the block, a node may be healthy before it finds one.
+**Its limits.** Fewer holders look like liars, as [mute ones](bug-healthy-too-soon.md#what-cannot-be-mended) do.
+
+## What is left
+
+The first peer is drawn by lot, so where the origin does not answer and few have had the block, a node may be healthy before it finds one. That breaks P56: `KnownIssueOfDamageAtAFew`.
+In the engine's test network, with three holders among eight live members, it happened in 1 start of 60 beside a dead origin, and in 2 of 30 beside an expelled one. Each start reported the damage in the end.
+Asking every voter before the roll call closes might mend it. We have not built that.

@@ -34,4 +34,9 @@ heals, each member of the minority does. A member that falsely says that it is o
 
 **Hubs that all supplied nothing.** **Found by** a reader of those two fixes. A member whose six or more hubs carried every heartbeat, and no byte of a stream, waited for ever, although the origin was within reach.
 After fifty attempts at the same bytes it now asks the origin too, and goes on doing so until a hub supplies some again: `ChainOfPaths.ToAnOriginThatIsNoHub…`. Hubs, and so all members of a small network, ask as before.
-An origin that announces bytes and supplies none is so called by every member, once. If the origin is dead too, only other members that are no hubs may have the bytes, and they are not tried (But 7).
+An origin that announces bytes and supplies none is so called by every member, once.
+
+### What is left of that
+
+If the origin is dead too, only other members that are no hubs may have the bytes. They are not tried, so the member waits until a hub has them. That breaks P20: `KnownIssueOfEmptyHubs`.
+Asking such members in turn, at the pace of a search, might mend it. We have not built that.

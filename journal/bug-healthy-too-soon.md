@@ -71,4 +71,5 @@ The node sees the same in both. A seal on the last block does not help: a false 
 Waiting costs the second only time, until the operator waives the stream: `KnownIssueOfAnEndlessOrigin`. Likewise, a few honest holders from whom not a byte comes for two leases look like liars, and count as out of reach: `KnownIssueOfAMuteHolder`.
 A proof that the blocks exist would not help, since a hostile origin can sign one and keep it. To wait for ever would let any one member keep every node that starts unready.
 Either way the node never says that such a batch is missing.
-An origin that keeps saving and never says how much it has saved holds a node up in the same way, and takes the same waiver.
+An origin that keeps saving and never says how much it has saved holds a node up in the same way, though that node has all of its batches, and takes the same waiver: `KnownIssueOfAReticentOrigin`.
+The two runs above do not show that this one cannot be mended. It came with [the search for damage elsewhere](bug-damaged-elsewhere.md), for which a stream that has just grown keeps the roll call open.

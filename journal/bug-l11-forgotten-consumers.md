@@ -32,3 +32,11 @@ sixty eleven. The node still recovers and saves by itself, and no governor is ne
 
 Among five, restore an old copy of a disk, wipe one keeper of its later note, and let the other show the earlier one. The node then hears just what it hears after a loss of power
 on its current disk, if one hostile member pretends to be wiped. It cannot doubt in the first run without doubting in the second, and no member may make a node doubt a current disk (But 14).
+
+### What is left
+
+**Found by** a second reader of the fixes, on real processes.
+
+If one roster more than doubles the members, the newcomers that start first get `(lost)`, although their disks were only just formatted. Too few of that roster's members have run before to be witnesses.
+Nobody trims until an operator removes it at each, which breaks P29 and loses nothing: `KnownIssueOfManyNewcomers`. In the engine's test network it happened from 1 member to 3, 2 to 5, 3 to 7, 4 to 9 and 5 to 11, and with one newcomer fewer in none of them.
+We have built no fix.

@@ -18,3 +18,4 @@ It is not cut below 6.2 s, which still covers one renewal by the slowest member 
 before they need the voters' or the governors' word. Among three members, none may be hostile, so none is left out. A member that truly is far from all others keeps its long lease.
 
 **What stays.** One member can still stretch the leases for which a node only waits (But 26). A shorter wait would end before the own lease of an honest member that is that far.
+That breaks none of the frozen promises: the three that count in leases, P17, P27 and P42, go by a node's own.

@@ -1,4 +1,5 @@
 // Lasting cuts in a network that elects its hubs leave only paths which nobody has had a reason to try.
+#include "base/known_issue.h"
 #include "engine/test_network.h"
 
 namespace tallyrun::engine {
@@ -80,6 +81,26 @@ TEST_F(ChainOfPaths, IsNoLongerSearchedForOnceTheCutHasHealed) {
   ASSERT_TRUE(network.run_until([&] { return is_hub(starter); }));
   network.start(witness);
   EXPECT_TRUE(network.run_until([&] { return !is_hub(starter); }));
+}
+
+class KnownIssueOfEmptyHubs : public ChainOfPaths {};
+
+TEST_F(KnownIssueOfEmptyHubs, AMemberGetsADeadOriginsBatchFromAHolderThatIsNoHub) {
+  const std::size_t reader = others[0], origin = others[1], holder = others[2];
+  Members supplied{holder};
+  network.passes = [&](std::size_t, std::size_t to, ByteView datagram) {
+    return std::ranges::count(supplied, to) > 0 || !carries_chunk(datagram);
+  };
+  network.save(origin, 1, "a");
+  ASSERT_TRUE(network.run_until_read({holder}, origin, {"a"}));
+  network.kill(origin);
+  supplied.push_back(reader);
+  const bool has_read = network.run_until_read({reader}, origin, {"a"});
+  ASSERT_FALSE(is_hub(reader) || is_hub(holder));
+  EXPECTED_TO_FAIL(EXPECT_TRUE(has_read));
+
+  supplied.insert(supplied.end(), hubs.begin(), hubs.end());
+  EXPECT_TRUE(network.run_until_read({reader}, origin, {"a"}));
 }
 
 }  // namespace

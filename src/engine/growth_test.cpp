@@ -1,6 +1,7 @@
 // Floors that were signed before the network grew, and now have too few signatures.
 #include <gmock/gmock.h>
 
+#include "base/known_issue.h"
 #include "engine/test_network.h"
 #include "ledger/floor.h"
 
@@ -57,6 +58,26 @@ TEST(Growth, ThatAtMostTriplesTheVotersLetsTheNewcomersBeginAtTheFloor) {
   TestNetwork network{1};
   grow_after_a_trim(network, {3, 9});
   EXPECT_TRUE(network.run_until_trimmed(8, 0, 2));
+}
+
+TEST(Growth, ThatDoublesTheMembersHoldsBackNoTrimming) {
+  TestNetwork network{2};
+  grow_after_a_trim(network, {4});
+  network.save(0, 2, "b");
+  EXPECT_TRUE(network.run_until_trimmed(0, 0, 3));
+}
+
+// m2 starts first, and hears of too few who have run before. It has never had a consumer.
+TEST(KnownIssueOfManyNewcomers, GrowthThatMoreThanDoublesTheMembersHoldsBackNoTrimming) {
+  TestNetwork network{2};
+  grow_after_a_trim(network, {5});
+  network.save(0, 2, "b");
+  const bool has_trimmed = network.run_until_trimmed(0, 0, 3);
+  EXPECTED_TO_FAIL(EXPECT_TRUE(has_trimmed));
+
+  network[2].remove_consumer(
+      std::string{custody::kLostConsumers}, [](const absl::Status&) {}, network.now);
+  EXPECT_TRUE(network.run_until_trimmed(0, 0, 3));
 }
 
 TEST(Growth, ThatMoreThanTriplesThemGoesOnAtTheGovernorsWord) {

@@ -118,19 +118,25 @@ TEST_F(DamagedEverywhere, IsReportedByANodeThatWasOnlyCutOff) {
   expect_report();
 }
 
+// Only the holders, which are m1 and the next, have had that block of m0. All but m0 then start.
+void spoil_a_dead_origins_block(TestNetwork& network, const Members& holders) {
+  const std::size_t size = network.roster->members.size();
+  network.start_all();
+  for (std::size_t index = holders.back() + 1; index < size; ++index) network.kill(index);
+  network.save(0, 1, "doomed");
+  ASSERT_TRUE(network.run_until_read(holders, 0, {"doomed"}));
+  network.kill(0);
+  for (const std::size_t index : holders) {
+    network.stop(index);
+    spoil_text(network.node(index).disk, "doomed");
+  }
+  for (std::size_t index = 1; index < size; ++index) network.start(index);
+}
+
 TEST(ADeadOriginsDamagedBlock, IsReportedOnTheWordOfAWeakQuorumButNotOfOneMember) {
   for (const Members& holders : {Members{1}, Members{1, 2}}) {
     TestNetwork network{5};
-    network.start_all();
-    for (std::size_t index = holders.back() + 1; index < 5; ++index) network.kill(index);
-    network.save(0, 1, "doomed");
-    ASSERT_TRUE(network.run_until_read(holders, 0, {"doomed"}));
-    network.kill(0);
-    for (const std::size_t index : holders) {
-      network.stop(index);
-      spoil_text(network.node(index).disk, "doomed");
-    }
-    for (std::size_t index = 1; index < 5; ++index) network.start(index);
+    ASSERT_NO_FATAL_FAILURE(spoil_a_dead_origins_block(network, holders));
     const bool is_ready = network.run_until([&] {
       return network.state(4) == custody::State::kServing && !network[4].is_catching_up(network.now);
     });
@@ -138,6 +144,30 @@ TEST(ADeadOriginsDamagedBlock, IsReportedOnTheWordOfAWeakQuorumButNotOfOneMember
     EXPECT_EQ(is_ready, holders.size() == 1);
     EXPECT_EQ(network.read_all(4).faults.empty(), holders.size() == 1);
   }
+}
+
+// A weak quorum had that block, and the origin is expelled. In some starts every lot falls on the others.
+TEST(KnownIssueOfDamageAtAFew, NoStartIsReadyWithoutThatBlock) {
+  TestNetwork network{7};
+  ASSERT_NO_FATAL_FAILURE(spoil_a_dead_origins_block(network, {1, 2}));
+  ledger::Roster next = *network.roster;
+  next.former_members.push_back(next.members[0]);
+  next.members.erase(next.members.begin());
+  next.fit_voters();
+  ASSERT_EQ(next.weak_quorum(), 2);
+  ASSERT_TRUE(network[1].set_roster(network.roster = network.enact(next), network.now).ok());
+  ASSERT_TRUE(network.run_until_serving(6));
+
+  bool was_ready = false;
+  for (int starts = 0; starts < 500 && !was_ready; ++starts) {
+    network.stop(6);
+    network.start(6);
+    ASSERT_TRUE(network.run_until([&] {
+      was_ready |= network.state(6) == custody::State::kServing && !network[6].is_catching_up(network.now);
+      return !network.read_all(6).faults.empty();
+    }));
+  }
+  EXPECTED_TO_FAIL(EXPECT_FALSE(was_ready));
 }
 
 TEST_F(LastResort, HelpsAfterAStop) {

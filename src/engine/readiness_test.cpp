@@ -231,7 +231,7 @@ class EndlessOrigin : public HostileOrigin {
         const std::optional<custody::Note> heard = custody::parse_note(text);
         if (!heard || !heard->claim) continue;
         network.tell(4, index_of(peer),
-                     {.saved = 1'000'000,
+                     {.saved = said_to_be_saved,
                       .promised = heard->claim->incarnation,
                       .answer = custody::Answer{.intact = true}});
       }
@@ -248,6 +248,7 @@ class EndlessOrigin : public HostileOrigin {
     }
   }
 
+  std::optional<ledger::Sequence> said_to_be_saved = 1'000'000;
   History history;
 };
 
@@ -264,6 +265,22 @@ class KnownIssueOfAnEndlessOrigin : public EndlessOrigin {};
 TEST_F(KnownIssueOfAnEndlessOrigin, ANodeGetsReadyByItself) {
   send_for(60s);
   EXPECTED_TO_FAIL(EXPECT_FALSE(network[0].is_catching_up(network.now)));
+}
+
+// It never says how much it has saved.
+class KnownIssueOfAReticentOrigin : public EndlessOrigin {
+ protected:
+  KnownIssueOfAReticentOrigin() { said_to_be_saved.reset(); }
+};
+
+TEST_F(KnownIssueOfAReticentOrigin, ANodeThatHasAllItsBatchesGetsReadyByItself) {
+  send_for(60s);
+  ASSERT_EQ(stream_at(0).next_sequence, history.tip.next_sequence);
+  EXPECTED_TO_FAIL(EXPECT_FALSE(network[0].is_catching_up(network.now)));
+
+  ASSERT_EQ(network[0].waive({kLiar}, network.now), absl::OkStatus());
+  send_for(4s);
+  EXPECT_FALSE(network[0].is_catching_up(network.now));
 }
 
 }  // namespace
