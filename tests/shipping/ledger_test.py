@@ -148,6 +148,7 @@ class ExampleLedger(unittest.TestCase):
         late = self.enterContext(subprocess.Popen(command, stderr=self.enterContext(ledger.log.open("w"))))
         self.addCleanup(late.kill)
         eventually(lambda: "waiting for the node: it is" in ledger.log.read_text(), "the ledger to wait")
+        self.assertNotIn("ALARM", ledger.log.read_text())
         origin.start()
         self.assertEqual(late.wait(PATIENCE), 1)
         self.assertNotIn("ledger", [consumer.name for consumer in consumers_at(reader)])
