@@ -15,6 +15,20 @@ class Revocation : public HostileOrigin {
   void revoke() {
     enact([&](ledger::Producer& producer) { producer.revoked_in = network[0].roster()->version + 1; });
   }
+  History have_a_cut_off_voter_take_a_theft() {
+    begin(24h);
+    network.isolate({1, 4});
+    revoke();
+    network.run(kBound + 5s);
+    History theft = extend({}, {"pay the thief"});
+    hand({1}, theft);
+    EXPECT_TRUE(network.run_until_read({1}, 4, {"pay the thief"}));
+    return theft;
+  }
+  void expect_the_others_to_refuse(const History& theft) {
+    for (const Instant end = network.now + 20s; network.now < end;) hand({0, 2, 3}, theft);
+    for (const std::size_t member : {0, 2, 3}) EXPECT_EQ(stream_at(member).next_sequence, 1) << member;
+  }
   // A thief has the node's key and the producer's, and goes on naming the roster before.
   void expect_thief_stopped(const History& before, const Payloads& payloads) {
     const History theft = extend(before, {"pay the thief"});
@@ -116,13 +130,7 @@ TEST_F(Revocation, BindsAtANodeThatWasPausedMeanwhile) {
 class CutOffVoter : public Revocation, public testing::WithParamInterface<bool> {};
 
 TEST_P(CutOffVoter, DoesNotVouchForWhatItTookMeanwhile) {
-  begin(24h);
-  network.isolate({1, 4});
-  revoke();
-  network.run(kBound + 5s);
-  const History theft = extend({}, {"pay the thief"});
-  hand({1}, theft);
-  ASSERT_TRUE(network.run_until_read({1}, 4, {"pay the thief"}));
+  const History theft = have_a_cut_off_voter_take_a_theft();
   if (const bool restarts = GetParam(); restarts) {
     network.run(1s);
     network.kill(1);
@@ -130,8 +138,7 @@ TEST_P(CutOffVoter, DoesNotVouchForWhatItTookMeanwhile) {
     network.start(1);
   }
   network.heal();
-  for (const Instant end = network.now + 20s; network.now < end;) hand({0, 2, 3}, theft);
-  for (const std::size_t member : {0, 2, 3}) EXPECT_EQ(stream_at(member).next_sequence, 1) << member;
+  expect_the_others_to_refuse(theft);
 }
 INSTANTIATE_TEST_SUITE_P(AlsoAfterARestart, CutOffVoter, testing::Bool());
 
@@ -180,18 +187,11 @@ TEST_F(Revocation, BindsThoughACutOffVoterCrashesAsItTakesABlock) {
   network.roster = network[0].roster();
   network.start(1);
   network.heal();
-  for (const Instant end = network.now + 20s; network.now < end;) hand({0, 2, 3}, theft);
-  for (const std::size_t member : {0, 2, 3}) EXPECT_EQ(stream_at(member).next_sequence, 1) << member;
+  expect_the_others_to_refuse(theft);
 }
 
 TEST_F(Revocation, BindsThoughACutOffVoterLosesItsOriginLog) {
-  begin(24h);
-  network.isolate({1, 4});
-  revoke();
-  network.run(kBound + 5s);
-  const History theft = extend({}, {"pay the thief"});
-  hand({1}, theft);
-  ASSERT_TRUE(network.run_until_read({1}, 4, {"pay the thief"}));
+  const History theft = have_a_cut_off_voter_take_a_theft();
   network.kill(1);
   for (const auto& [path, size] : network.node(1).disk.files()) {
     if (path.starts_with("origin/")) network.node(1).disk.lose_file(path);
@@ -199,18 +199,11 @@ TEST_F(Revocation, BindsThoughACutOffVoterLosesItsOriginLog) {
   network.roster = network[0].roster();
   network.start(1);
   network.heal();
-  for (const Instant end = network.now + 20s; network.now < end;) hand({0, 2, 3}, theft);
-  for (const std::size_t member : {0, 2, 3}) EXPECT_EQ(stream_at(member).next_sequence, 1) << member;
+  expect_the_others_to_refuse(theft);
 }
 
 TEST_F(Revocation, BindsThoughACutOffVotersRecordOfThatIsSpoiled) {
-  begin(24h);
-  network.isolate({1, 4});
-  revoke();
-  network.run(kBound + 5s);
-  const History theft = extend({}, {"pay the thief"});
-  hand({1}, theft);
-  ASSERT_TRUE(network.run_until_read({1}, 4, {"pay the thief"}));
+  const History theft = have_a_cut_off_voter_take_a_theft();
   network.run(1s);
   network.node(1).spoil_record("reservations");
   network.roster = network[0].roster();
@@ -219,8 +212,7 @@ TEST_F(Revocation, BindsThoughACutOffVotersRecordOfThatIsSpoiled) {
     network.kill(1);
     network.node(1).log.clear();
     network.start(1);
-    for (const Instant end = network.now + 20s; network.now < end;) hand({0, 2, 3}, theft);
-    for (const std::size_t member : {0, 2, 3}) EXPECT_EQ(stream_at(member).next_sequence, 1) << member;
+    expect_the_others_to_refuse(theft);
     EXPECT_EQ(network.node(1).log.find("record-reservations") != std::string::npos, is_spoiled);
   }
 }
