@@ -12,3 +12,12 @@ and then the start broke off. The second start saw three copies that agreed, cou
 **Test.** `Unreadable.AStartThatBreaksOffBesideTwoUnreadCopies…`, which breaks the first start off at every read.
 
 **Cost.** None.
+
+## A record that went back
+
+**Found by** a second reader of the fix, in tests of the store. It has not been shown on real processes, nor what a client would see of it.
+
+A crash leaves a record's new value in only one copy. A start writes what it finds to both, but went on if it lacked the room or a descriptor for that. Its run then acted on one value,
+and a later start that could read only the other copy got the other. Now a start goes on without that write only if no twin can hold another value. The tests are `HalfWrittenRecord.…`.
+
+**Cost.** On a disk that is quite full, a record's copy that cannot be read keeps the node from starting until there is room to replace it, as one of the manifest already did.

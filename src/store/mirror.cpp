@@ -111,6 +111,8 @@ absl::StatusOr<Mirror::Found> Mirror::read() {
   if (generation_ == 0 && last_is_blank) return absl::NotFoundError(path(0) + " was never written");
   if (generation_ == 0)
     return absl::DataLossError(fmt::format("{} are all damaged", fmt::join(found.spoiled, ", ")));
+  found.has_older =
+      std::ranges::any_of(generations, [&](std::uint64_t it) { return it != 0 && it != generation_; });
   oldest_ = std::min_element(generations.begin(), generations.end()) - generations.begin();
   return found;
 }

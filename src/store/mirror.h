@@ -19,6 +19,7 @@ class Mirror {
     Bytes value;                       // the newest
     std::vector<std::string> spoiled;  // copies that are torn, damaged or missing
     std::vector<std::string> unread;   // the disk has refused, so they may be whole, and newer
+    bool has_older = false;            // some whole copy is of an earlier write
   };
   // Comes before any write. NOT_FOUND if no write ever finished, DATA_LOSS if every copy is spoiled,
   // UNAVAILABLE if none is whole but some are unread, and FAILED_PRECONDITION for another format.

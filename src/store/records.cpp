@@ -64,9 +64,10 @@ absl::Status Records::load(Access access, std::vector<std::string>& warnings) {
     values_[name] = found->value;
     // Also when the copies agree: the last run may have died, or failed, before the second was durable.
     if (access == Access::kRead) continue;
-    if (absl::Status renewed = mirror(name).write_all(found->value); !absl::IsResourceExhausted(renewed)) {
-      TALLYRUN_TRY(renewed);
-    }
+    const absl::Status renewed = mirror(name).write_all(found->value);
+    // A run acts on this value, so no twin may be left that could give the next start another.
+    const bool may_differ = found->has_older || !found->unread.empty();
+    if (may_differ || !absl::IsResourceExhausted(renewed)) TALLYRUN_TRY(renewed);
   }
   return absl::OkStatus();
 }

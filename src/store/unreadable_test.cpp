@@ -219,6 +219,62 @@ TEST_F(Unreadable, AStartThatBreaksOffBesideTwoUnreadCopiesOfTheManifestCostsThe
   }
 }
 
+// A write has reached only the first copy. A run acts on whichever value it finds.
+class HalfWrittenRecord : public Unreadable {
+ protected:
+  void SetUp() override {
+    reopen();
+    const auto before = save_a_little();
+    const auto is_new = [&](const char* copy) {
+      return as_text(contents()[copy]).find("newer") != std::string_view::npos;
+    };
+    for (std::uint64_t changes = 0;
+         !is_new("origin/record-state.0") && !is_new("origin/record-state.1") && !HasFailure(); ++changes) {
+      disk.restore(*before);
+      reopen();
+      disk.die_after(changes);
+      ASSERT_FALSE(archive->put("state", as_bytes("newer")).ok());
+      archive.reset();
+      disk.revive();
+    }
+    image = disk.snapshot();
+  }
+
+  // The first of two starts meets the trouble that has been set.
+  void expect_one_value(const std::string& unread_later) {
+    absl::StatusOr<Bytes> first = absl::UnavailableError("no start");
+    if (const auto opened = Archive::open(disk, settings); opened.ok()) first = (*opened)->get("state");
+    disk.set_capacity(UINT64_MAX);
+    fail(Attempt::kRead, unread_later);
+    reopen();
+    const Bytes second = archive->get("state").value();
+    EXPECT_EQ(as_text(first.value_or(second)), as_text(second));
+    archive.reset();
+    disk.restore(*image);
+  }
+
+  std::shared_ptr<const MemoryFileSystem::Image> image;
+};
+
+TEST_F(HalfWrittenRecord, KeepsItsValueAfterAStartOnAFullDiskThatCouldNotReadACopy) {
+  for (const auto& [unread, unread_later] : {std::pair{"state.0", "state.1"}, {"state.1", "state.0"}}) {
+    disk.set_capacity(disk.used_bytes());
+    fail(Attempt::kRead, unread);
+    expect_one_value(unread_later);
+  }
+}
+
+TEST_F(HalfWrittenRecord, KeepsItsValueAfterAStartThatLackedADescriptor) {
+  for (const char* unread_later : {"state.0", "state.1"}) {
+    for (int spared = 0, left = 0; left == 0 && !HasFailure(); ++spared) {
+      SCOPED_TRACE(spared);
+      const auto to_fail = fail_after(spared, 1, absl::StatusCode::kResourceExhausted);
+      expect_one_value(unread_later);
+      left = *to_fail;
+    }
+  }
+}
+
 TEST_F(Unreadable, TwoSpoiledCopiesOfTheManifestDoNotMakeATornTailOfAnUnreadBlock) {
   save(own, 3);
   archive.reset();
