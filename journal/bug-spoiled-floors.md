@@ -29,3 +29,16 @@ Both records only ever take something back, so a blank one claims too much. A st
 **Tests.** `Revocation.BindsThoughACutOffVotersRecord…`, `TwoProducersWithOneId.AreToldApartThough…`; for the blank ones, `LongCrashLoop.WhoseRecordIsSpoiled…` and `ASpoiledRecord.…`.
 
 **Cost.** Such a voter does not count for a stream that has ever had a revocation or a retirement, until what it then held is trimmed.
+
+## Copies that are missing
+
+**Found by** a second reader of that fix, in tests of the store and of the engine.
+
+A record with its first copy spoiled and its second missing passed for one that was never written. But the first write makes both files before it fills either, so that is now a loss.
+And with both files of `reservations` gone, the voter vouched for the theft again. A node now notes in its origin log that it has written that record, and takes its absence for a loss.
+
+**Tests.** `Damaged.ARecordWithOneCopySpoiledAndTheOtherGone…`, `Revocation.BindsThoughACutOffVotersRecordOfThatIsGone`.
+
+**Cost.** One more optional record, `has-reserved`, written once. Replicas that are restored from before their first reservation now pay the cost above.
+
+No start can miss a record of which no file is left on either disk. That goes for `reservations` together with its trace, and for `producers`.

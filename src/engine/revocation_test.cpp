@@ -217,6 +217,19 @@ TEST_F(Revocation, BindsThoughACutOffVotersRecordOfThatIsSpoiled) {
   }
 }
 
+TEST_F(Revocation, BindsThoughACutOffVotersRecordOfThatIsGone) {
+  const History theft = have_a_cut_off_voter_take_a_theft();
+  network.run(1s);
+  network.kill(1);
+  for (const auto& [path, size] : network.node(1).disk.files()) {
+    if (path.find("record-reservations") != std::string::npos) network.node(1).disk.lose_file(path);
+  }
+  network.roster = network[0].roster();
+  network.heal();
+  network.start(1);
+  expect_the_others_to_refuse(theft);
+}
+
 TEST_F(Revocation, LetsAVoterVouchOnceItKnowsThatItMissedNone) {
   begin(24h);
   network.isolate({1, 4});

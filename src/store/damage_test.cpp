@@ -295,6 +295,20 @@ TEST_F(Damaged, ARecordWithBothCopiesSpoiledIsReportedAsLost) {
   EXPECT_TRUE(absl::IsDataLoss(archive->get("state").status()));
 }
 
+TEST_F(Damaged, ARecordWithOneCopySpoiledAndTheOtherGoneIsReportedAsLost) {
+  save_a_little();
+  archive.reset();
+  const auto image = disk.snapshot();
+  for (const auto& [spoiled, gone] : {std::pair{"0", "1"}, {"1", "0"}}) {
+    archive.reset();
+    disk.restore(*image);
+    disk.flip_bit(std::string{"origin/record-state."} + spoiled, 170);
+    disk.lose_file(std::string{"origin/record-state."} + gone);
+    reopen();
+    EXPECT_TRUE(absl::IsDataLoss(archive->get("state").status())) << spoiled;
+  }
+}
+
 TEST_F(Damaged, AnOriginLogWithoutItsManifestIsSetAsideAndNotRemoved) {
   save_a_little();
   for (const char* copy : {"0", "1", "2"}) disk.lose_file(std::string{"origin/manifest."} + copy);

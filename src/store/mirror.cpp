@@ -80,7 +80,7 @@ absl::StatusOr<Bytes> read_file(FileSystem& files, const std::string& path) {
 absl::StatusOr<Mirror::Found> Mirror::read() {
   Found found;
   std::vector<std::uint64_t> generations(copies_);
-  bool last_is_blank = false;
+  bool has_bytes = false, is_unfinished = false;
   absl::Status refusal;
   for (unsigned index = 0; index < copies_; ++index) {
     const absl::StatusOr<Bytes> bytes = read_file(files_, path(index));
@@ -91,7 +91,9 @@ absl::StatusOr<Mirror::Found> Mirror::read() {
       continue;
     }
     if (!bytes.ok() && !is_damage(bytes.status())) return bytes.status();
-    last_is_blank = bytes.ok() && std::count(bytes->begin(), bytes->end(), 0) == std::ssize(*bytes);
+    const bool is_blank = bytes.ok() && std::count(bytes->begin(), bytes->end(), 0) == std::ssize(*bytes);
+    has_bytes |= !is_blank;
+    is_unfinished = is_blank && !(bytes->empty() && has_bytes);
     const std::optional<Copy> copy = bytes.ok() ? parse_copy(*bytes) : std::nullopt;
     if (!copy) {
       found.spoiled.push_back(path(index));
@@ -107,8 +109,8 @@ absl::StatusOr<Mirror::Found> Mirror::read() {
         fmt::format("{}, and no other copy is whole; nothing was changed, so start again once the disk works",
                     std::string{refusal.message()}));
   }
-  // The first write reaches the last copy only when the others are whole.
-  if (generation_ == 0 && last_is_blank) return absl::NotFoundError(path(0) + " was never written");
+  // The first write fills every file with zeros, and reaches the last copy only when the others are whole.
+  if (generation_ == 0 && is_unfinished) return absl::NotFoundError(path(0) + " was never written");
   if (generation_ == 0)
     return absl::DataLossError(fmt::format("{} are all damaged", fmt::join(found.spoiled, ", ")));
   found.has_older =

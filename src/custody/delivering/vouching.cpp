@@ -7,6 +7,8 @@ namespace tallyrun::custody {
 namespace {
 
 constexpr std::string_view kRecord = "reservations";
+// Empty, and in the origin log: the other has been written, and so is lost if it is not there.
+constexpr std::string_view kTrace = "has-reserved";
 
 std::size_t count_withdrawn(const ledger::Roster* roster, MemberId origin) {
   const ledger::Member* member = roster != nullptr ? roster->find_present_or_former(origin) : nullptr;
@@ -19,9 +21,10 @@ std::size_t count_withdrawn(const ledger::Roster* roster, MemberId origin) {
 
 }  // namespace
 
-Vouching::Vouching(const Context& context) : context_{context} {
+Vouching::Vouching(const Context& context)
+    : context_{context}, has_trace_{!absl::IsNotFound(context.archive.get(kTrace).status())} {
   const absl::StatusOr<Bytes> found = context.archive.get(kRecord, store::Store::kReplicas);
-  if (absl::IsDataLoss(found.status())) reserve_all();
+  if (absl::IsDataLoss(found.status()) || (!found.ok() && has_trace_)) reserve_all();
   const Bytes record = found.value_or(Bytes{});
   for (Reader reader{record}; reader.left() > 0;) {
     const MemberId origin = member_at(reader.varint(UINT16_MAX));
@@ -86,6 +89,15 @@ absl::Status Vouching::store() {
   return absl::OkStatus();
 }
 
+void Vouching::leave_trace() {
+  if (has_trace_ || reservations_.empty() || !context_.archive.get(kRecord, store::Store::kReplicas).ok())
+    return;
+  has_trace_ = true;
+  context_.run(
+      Executor::kSync, [&archive = context_.archive] { return archive.put(kTrace, {}); },
+      [this](const absl::Status& status, Instant) { has_trace_ = !absl::IsResourceExhausted(status); });
+}
+
 // A block stands for all before it, so the reservation has no end.
 std::uint64_t Vouching::reservation(MemberId origin, std::uint64_t height) const {
   const auto found = reservations_.find(origin);
@@ -109,6 +121,7 @@ void Vouching::tick(Instant now) {
   const bool has_new_roster =
       std::exchange(roster_version_, context_.roster->version) != context_.roster->version;
   if (std::erase_if(reservations_, is_lifted) > 0 || (has_new_roster && !reservations_.empty())) on_changed();
+  leave_trace();
   if (const std::lock_guard lock{mutex_}; !unstored_ || std::exchange(is_storing_, true)) return;
   context_.run(
       Executor::kReplicas, [this] { return store(); },

@@ -40,8 +40,10 @@ class Vouching {
 
   void reserve_all();
   void on_changed();
+  void leave_trace();
 
   const Context& context_;
+  bool has_trace_;
   std::map<MemberId, Reservation> reservations_;
   Instant renewed_at_ = kLongAgo;
   std::uint64_t roster_version_ = 0;  // as of the last tick
