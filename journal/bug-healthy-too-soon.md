@@ -60,6 +60,14 @@ A tester of the promises found a node unready for good beside a halted origin th
 It now begins at once: `AMemberWithTheShorterSideOfAFork.GetsReady`.
 The cost, by the code: that roll call closes for good, so if the halt is lifted later, the node stays healthy while it catches up on that stream.
 
+## A roll call during the start
+
+**Found by** the last check of the promises, with seed 35006.
+
+A wiped node waited for a dead voter, and so did a stream of its, at a revoked producer's block. The roll call took that stream's standstill for its end. When the voter came back,
+the node was healthy at once, with none of 101 batches. Now no roll is called for a stream whose origin has given its word until the start has settled: `AWipedNode.IsNotReadyWithout…`.
+**Cost.** After a long start, a stream that truly has stopped keeps the node unready for two or three leases more.
+
 ## What cannot be mended
 
 An origin says that it has saved a million batches, of which no other member has any, and they come at one a second.

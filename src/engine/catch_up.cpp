@@ -62,7 +62,9 @@ void CatchUp::tick(Instant now) {
 void CatchUp::call_roll(Instant now) {
   if (now - *heard_majority_at_ < context_.periods.lease() / 2) return;
   for (const MemberId origin : context_.origins) {
-    if (is_behind(origin, now)) {
+    // A stream may stand still for lack of the very members that the start waits for.
+    const bool is_too_early = !parts_.startup.settled() && parts_.feed.stream(origin).announced;
+    if (is_behind(origin, now) && !is_too_early) {
       roll_call_.watch(origin, is_there(origin, now), is_below_floor(origin), now);
     } else {
       roll_call_.forget(origin);

@@ -503,9 +503,7 @@ TEST_F(Revocation, IsReportedAfterAllIfTheRatifiedBlockIsClaimedButNotSupplied) 
   expect_thief_stopped({}, {});
 }
 
-// A thief with both of the origin's keys would show it the same.
-TEST(KnownIssueOfAnEmptyDisk, GetsAnOldBlockOfARevokedProducerThoughOnlyItsOriginIsThere) {
-  TestNetwork network{3};
+void wipe_after_a_revocation(TestNetwork& network) {
   network.start_all();
   network.save(0, 1, "a");
   ASSERT_TRUE(network.run_until_read({1, 2}, 0, {"a"}));
@@ -517,11 +515,30 @@ TEST(KnownIssueOfAnEmptyDisk, GetsAnOldBlockOfARevokedProducerThoughOnlyItsOrigi
   network.kill(2);
   network.wipe(1);
   network.start(1);
+}
+
+// A thief with both of the origin's keys would show it the same.
+TEST(KnownIssueOfAnEmptyDisk, GetsAnOldBlockOfARevokedProducerThoughOnlyItsOriginIsThere) {
+  TestNetwork network{3};
+  ASSERT_NO_FATAL_FAILURE(wipe_after_a_revocation(network));
   const bool is_delivered = network.run_until_read({1}, 0, {"a"});
   EXPECTED_TO_FAIL(EXPECT_TRUE(is_delivered));
 
   network.start(2);
   EXPECT_TRUE(network.run_until_read({1}, 0, {"a"}));
+}
+
+// The voter's return ends both its recovery and the wait for vouchers.
+TEST(AWipedNode, IsNotReadyWithoutAStreamThatStoodAtARevokedProducersBlock) {
+  TestNetwork network{3};
+  ASSERT_NO_FATAL_FAILURE(wipe_after_a_revocation(network));
+  network.run(40s);
+  network.start(2);
+  ASSERT_TRUE(network.run_until([&] {
+    return network[1].state(network.now) == custody::State::kServing &&
+           !network[1].is_catching_up(network.now);
+  }));
+  EXPECT_TRUE(network[1].delivery().fetch(member_at(0), 1).ok());
 }
 
 // To m1 it looks just as if it had been paused, and had taken a thief's block long after the revocation.
