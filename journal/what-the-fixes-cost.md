@@ -84,7 +84,32 @@ A save takes three syncs in place of two ([L2](bug-l2-read-errors.md)), and deli
 A node that receives anything writes one more record a second ([the last resort](bug-no-floor-past-damage.md)).
 Each disk has its own upkeep, which goes round a disk at rest every two seconds in place of one, so an idle node hands over no more jobs than before.
 
-All runs are `tallyrun-lab run scenarios/NAME.toml` with seed 1. None had a violation, and the lab was valid in all. Dots part the runs.
+All runs are `tallyrun-lab run scenarios/NAME.toml`, with seed 1 unless it is said. None had a violation, and the lab was valid in all. Dots part the runs.
+
+### In the end
+
+`294ea39d` is the final code but for three small fixes of starts. In turn on a fresh machine of 32 cores, which made 346,000 to 442,000 signature checks a second. In the first round its host withheld one to three cores.
+
+| scenario | commit | share | worst origin | p99, ms | nodes' cores |
+| --- | --- | --- | --- | --- | --- |
+| `five-continents` | `88358b7` | 0.937 · 0.936 · 0.936 | 0.928 · 0.925 · 0.930 | 356 · 320 · 308 | 15.6 · 15.0 · 14.2 |
+| | `294ea39d` | 0.937 · 0.937 · 0.935 | 0.930 · 0.929 · 0.925 | 348 · 311 · 323 | 17.1 · 16.4 · 16.9 |
+| `true-rates` | `88358b7` | 0.71 · 0.73 · 0.71 | 0.67 · 0.69 · 0.66 | 410 · 441 · 398 | 15.1 · 16.0 · 16.7 |
+| | `294ea39d` | 0.68 · 0.74 · 0.73 | 0.64 · 0.70 · 0.69 | **550 · 513 · 454** | 14.8 · 16.2 · 16.7 |
+
+So the fixes cost `five-continents` an eighth more CPU, and nothing else. `true-rates` misses the fourth promise on that machine with either commit. Its share is the same, and its p99 was 56 to 140 ms worse in each round.
+
+`294ea39d` on the development machine, idle, which made 430,000 to 585,000 checks a second. Its host was uneven: in most runs the lab itself was late for 0.2 to 0.4% of the packets, where that is usually 0.01 to 0.03%.
+
+| scenario | share | worst origin | p99, ms | nodes' cores |
+| --- | --- | --- | --- | --- |
+| `five-continents` | 0.936 | 0.924 | 331 | 14.9 |
+| `true-rates` | 0.932 | 0.897 | **942** | 11.1 |
+| [`two-large-relays`](bug-h17-idle-cores.md), seeds 1 to 5 | 0.950 · 0.954 · 0.957 · 0.957 · 0.957 | 0.932 · 0.937 · 0.943 · 0.941 · 0.944 | **610** · 422 · 344 · **665** · 449 | 9.0 · 8.4 · 9.1 · 8.6 · 8.8 |
+| `thousand`, none refused | 0.991 | 0.00 | **802** | 24.9 |
+
+Two round trips are 600 ms, so `true-rates` missed the promise in that run, and `two-large-relays` kept it in three of five.
+`thousand` had a p99 of 486 ms at `88358b7`. At `343851b` it had refused 325 and 408 batches in two runs, with a p99 of 12 and 11 s, until [its syncs were made rarer](bug-thousand-syncs.md). It still leaves only three cores idle.
 
 ### After the later fixes
 
