@@ -507,3 +507,67 @@ Three bugs were found by these and by reading. None loses a batch, and each was 
 
 78 of 80 scripts showed nothing. **H9 on btrfs showed again**, and that of payloads that slow a start could not run, in two tries.
 The 32 of hostile members were played a second time, at a load of up to 480. One then passed its limit of 1.5 s for a batch, and two could not run. At a load of 260 none of the three showed anything.
+
+## At 6bbfdea1, the last check
+
+Every run here is of `6bbfdea1`, except those [after the last fixes](#after-the-last-fixes). The load was 20 to 27 while P4 was measured alone, and then mostly 100 to 215.
+No confirmed batch was lost beyond But 1, none was saved twice, and no ledgers differed.
+
+| | promises, over all that follows |
+| --- | --- |
+| broken, as no design can avoid | P1 (But 3). P2 and P5c (But 1) |
+| broken, and new | **P5b** and **P56**: healthy without a stream that had stopped, since mended in part. **P2** and **P18**: a large block took minutes to mend. **P62**, by a second or two |
+| broken by known issues | P2, P4, P18 and P53 (busy host), P17 (last second), P19 (a diskful at a time), P22, P26 and P27 (revoked), P56 (mute holder) |
+| broken, much as But 14 admits | P34, which the second checker files under P22 |
+| kept | P3, P5a, P6 to P16, P20, P21, P23 to P25, P28 to P33, P35 to P52, P54, P55, P57 to P61, P63 to P67. P4 on a quiet machine |
+| not checked | P4 and P53 at real rates or among many members; P46 and P47 with several liars; P59 under a running systemd. Most known issues were left to their tests, so *kept* does not deny them |
+
+### The second checker
+
+| seed | members, round trip | receipts, faults | longest stall | P4: share of the optimum, p99 | broken, beyond Buts 1 and 3 |
+| --- | --- | --- | --- | --- | --- |
+| 35007, P4 alone | 5, 80 ms | 9,122, 0 | 1 s | 0.93, 1.59 | nothing |
+| 35008, P4 alone | 6, 160 ms | 9,075, 0 | 1 s | 0.93, 1.05 | nothing |
+| 35001 | 5, 160 ms | 66,296, 194 | 39 s | **0.80, 2.41** | **P4** |
+| 35002 | 6, 2 ms | 57,226, 195 | 89 s | not checked | nothing |
+| 35003 | 7, 80 ms | 76,720, 200 | **121 s** | **0.75, 7.18** | **P2**, **P4**, **P18** |
+| 35004, added episodes | 5, 80 ms | 24,267, 57 | 9 s | not checked | **P53** |
+| 35005, known issues | 5, 160 ms | 12,035, 105 | | not checked | **P17**, **P56** |
+| 35006, known issues | 3, 2 ms | 4,437, 19 | | not checked | **P5b**, **P22**, **P26**, **P27**, **P34**, **P56** |
+
+- **The 121 s**: a member joined under a flood, while all eight shared one core with twenty busy loops. It fell behind by up to 23 MB of a stream, and was level 2.4 s after they ended.
+- **P53**: weights of 1, 2 and 4 got 750, 1,283 and 2,185 kB/s. We put that, the 121 s and P4 down to [the busy host](bug-starved-repair.md).
+- **P5b and P56 in 35006**: a wiped member's copy stopped at a revoked producer's block while a voter was dead, which is known. When the voter returned, the member was healthy at once, with 5 of the 388 batches that it had delivered.
+  A script repeated it three times of three, and not in two runs without the revocation. [It has been mended in part](bug-healthy-too-soon.md#a-roll-call-during-the-start).
+- **P34 in 35006**: among three, a member lost its disk, and another its power 3 s later. The second doubted its current cursors, and got `(lost)`. But 14 admits that of a disk that is lost *during* the loss of power.
+
+### The audit
+
+All 14 parts were played once, with seeds 35011 to 35024, among 5 to 8 members. They delivered 780,727 batches, and tried each of the 56 promises that the audit judges. Twelve kept every one. Both breaks are new, and open.
+
+| seed | its promise | what happened | cause, by reading |
+| --- | --- | --- | --- |
+| 35021 | 10 | A replica's block of 16 MiB was damaged. Mending had not ended when the node was killed 123 s later, and then took 203 s. Its ledger stood still on that stream meanwhile, and was told of no fault. | `Mender` doubles its step from 4 kB, and fetches all of it each time: up to three times the block. Among four members under a light load that took 18 to 21 s, in three runs. We have not shown where the rest went; the load was 120 to 215. |
+| 35013 | 40 | Two members that had been killed in their first retention, of 15 s, still followed the floors at once after 16 and 17 s of running time. They had held those batches for 11.5 to 14.2 s of it. By the clock nothing went early. | A kill loses the uptime that was not yet stored, so a node takes itself for new a little longer. |
+
+### Added checks and reproductions
+
+The added checks of `343851b` were played again with seed 35001, and kept their promises, but for P53 above. The test of the packages could not run, since the manual had not been built.
+The check of revocations had raised a false alarm at the late receipt of a batch that was in doubt at a kill. It now allows that for the last batch alone, from a run that had saved before the revocation and has ended.
+Twelve more runs of its first part, seeds 35101 to 35112, passed a stricter rule, and none needed that allowance.
+
+78 of 80 reproductions showed nothing. **H9 on btrfs showed again.** So did **H4**, with a batch refused for 58 s, perhaps because other runs were being starved on the same core. In a second run, at a load of about 200, the batch was saved after 10 s.
+
+### After the last fixes
+
+`090475df` has three more fixes, and got a shorter check, at a load of 40 to 100.
+
+| what was played | outcome |
+| --- | --- |
+| the script of 35006, three times | kept |
+| the same, but the dead voter is waived, once | **P5b and P56 broken**: the member is healthy while its copy stands at the revoked producer's block, with none of 101 batches, and while it then catches up. That is open |
+| the second checker, 35201: the episodes of 35006 | P5b and P56 kept. **P22**, **P26**, **P27** and **P34** broken as before, with 10 s between the lost disk and the loss of power |
+| the second checker, 35202: seven episodes of chaos, damage and lost disks | kept, beyond But 1 |
+| the audit, 35211 to 35213: parts 5, 1 and 14 | kept |
+| revocations, floors, swapped disks, scattered damage, and the packages | kept |
+| the 21 reproductions of the stores and of custody | only H9 on btrfs showed |
