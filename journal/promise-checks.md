@@ -548,7 +548,7 @@ All 14 parts were played once, with seeds 35011 to 35024, among 5 to 8 members. 
 | seed | its promise | what happened | cause, by reading |
 | --- | --- | --- | --- |
 | 35021 | 10 | A replica's block of 16 MiB was damaged. Mending had not ended when the node was killed 123 s later, and then took 203 s. Its ledger stood still on that stream meanwhile, and was told of no fault. | `Mender` doubles its step from 4 kB, and fetches all of it each time: up to three times the block. Among four members under a light load that took 18 to 21 s, in three runs. We have not shown where the rest went; the load was 120 to 215. |
-| 35013 | 40 | Two members that had been killed in their first retention, of 15 s, still followed the floors at once after 16 and 17 s of running time. They had held those batches for 11.5 to 14.2 s of it. By the clock nothing went early. | A kill loses the uptime that was not yet stored, so a node takes itself for new a little longer. |
+| 35013 | 40 | Two members that had been killed in their first retention, of 15 s, still followed the floors at once after 16 and 17 s of running time. One had held a batch for only 11.5 s of it. By the clock nothing went early. | A kill loses the uptime that was not yet stored, so a node takes itself for new a little longer. |
 
 ### Added checks and reproductions
 
