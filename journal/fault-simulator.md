@@ -505,3 +505,27 @@ The others changed the oracle or the operator:
 A second reader tightened three rules. An alarm excuses only the void batches that it names. `DISPUTED` needs a void block under a sound one or in a closed stream, or else an origin that may be away.
 `INCOMPLETE` needs damage of the very next block. Seeds 1..2000 and 34000000..34003999 pass. Of 34004000..34007999 with `--profile disasters`, 34004800 and 34006909 fail, as with the old rules, by
 [damage across an end](bug-short-copy-of-a-closed-stream.md#damage-across-the-end). In those 10,000 the rule for `INCOMPLETE` was met by 52 seeds, and the new cases of the other two by none.
+
+## Seeds from 33,000,000
+
+Each seed ran once, while the product was being mended. Of 98,000, 6 failed. The last two fixes of the store's records came after these commits.
+
+| commit | seeds from | seeds | failed |
+| --- | --- | --- | --- |
+| 0e252a4 | 33000000 | 22,000 | 1 |
+| 17dd422 | 33022000 | 28,000 | 2 |
+| 715d372 | 33050000 | 20,000 | 1 |
+| 294ea39 | 33070000 | 28,000 | 2 |
+
+Each was traced. The seeds in italics are of separate runs with `--profile disasters`, and are not counted: the two above, and one of 35000000..35002999 at 0d126f8.
+
+| seeds | cause | now |
+| --- | --- | --- |
+| 33019902 | [An honest member was charged with altering](bug-l18-honest-relay-suspect.md), for a late repair from before it lost its disk. | fixed |
+| 33030916 | [A start made an old manifest look current](bug-old-manifest-renewed.md), and the next voided a saved block. | fixed |
+| 33040159, 33061608, *34004800, 34006909* | [Damage across an end.](bug-short-copy-of-a-closed-stream.md#damage-across-the-end) | a known issue |
+| 33083890, 33092687, *35001013* | A node had not yet heard that the network had grown, and a liar was one of the three voters of its roster. On that one's word it told its readers `INCOMPLETE` of a sound stream. | unchanged |
+
+Among three voters one must be believed about damage, or nobody might ever be told of it, and the guarantees assume that under a third are hostile. The adversary keeps to that only in the newest roster.
+The oracle goes by the node's own, but asks that the block exists, which in two seeds it did not. In 33092687 the error reached a reader 20 ms after the newer roster had come.
+We neither held the adversary back nor excused more, so a new seed can fail in this way.
