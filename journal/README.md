@@ -90,7 +90,7 @@ An L lost data or gave a wrong answer, an S was a crash or a security hole, and 
 | [L8](bug-l8-other-content.md) | `submit` saved other content than it was given. |
 | [L9](bug-l9-false-outcomes.md) | The command and the libraries reported outcomes that were false. |
 | [L10](bug-l10-partial-commit.md) | After a lost disk, a commit of one stream hid the loss of the others. |
-| [L11](bug-l11-forgotten-consumers.md) | A wiped node forgot its consumers in silence. |
+| [L11](bug-l11-forgotten-consumers.md) | A wiped node forgot its consumers in silence. Two cases of a needless `(lost)` are open. |
 | [L12](bug-l12-consumer-skips.md) | A consumer skipped, repeated, or was trimmed past. |
 | [L13](bug-l13-no-tip.md) | `roster close --amend` and `retire-keys --amend` used block 0. |
 | [L14](bug-l14-no-past.md) | Members that had all lost their disks began again at sequence 1, unasked. |
@@ -132,7 +132,7 @@ An L lost data or gave a wrong answer, an S was a crash or a security hole, and 
 | [H19](bug-h19-audit-kills-its-client.md) | The audit killed its own client with an early signal, and had other faults of its own. |
 | [absent through rotations](bug-absent-through-rotations.md) | A member that was away while all its peers rotated their keys, or moved, was locked out. |
 | [a moved member](bug-moved-member.md) | A new address that was applied at the moved member's own node never spread. |
-| [healthy too soon](bug-healthy-too-soon.md) | A node called itself healthy with nothing of a dead member's stream, and a stream was closed there. |
+| [healthy too soon](bug-healthy-too-soon.md) | A node called itself healthy with nothing of a dead member's stream, and a stream was closed there. A case after a waiver is open. |
 | [where reading begins](bug-where-reading-begins.md) | `oldest` and `new` meant sequence 1 on a new or wiped node, and were refused while a start waited. |
 | [a widened consumer](bug-widened-consumer.md) | After a wipe, a commit turned a consumer of some streams into one of all. |
 | [removed too soon](bug-removed-too-soon.md) | A consumer that was removed during a recovery came back as `(lost)`. |
@@ -156,7 +156,7 @@ An L lost data or gave a wrong answer, an S was a crash or a security hole, and 
 | [tools that misled](bug-tools-that-misled.md) | `consumer list` blamed a current consumer, `verify` passed a lost origin log, and the example began from too old a backup. |
 | [answers too sure](bug-answers-too-sure.md) | A halted origin denied a delivered batch, `tail` took a name from an old roster, and two smaller ones. |
 | [old manifest renewed](bug-old-manifest-renewed.md) | Read errors in two starts in a row made a node void its last saved block. |
-| [starved repair](bug-starved-repair.md) | A host that was short of CPU hardly fetched, and the origins did not slow down for it. |
+| [starved repair](bug-starved-repair.md) | A host that was short of CPU hardly fetched, and the origins did not slow down for it. A large block that was mended late is open. |
 | [a thousand syncs](bug-thousand-syncs.md) | The fix for L6 wrote 200 kB for each block among a thousand members, and `thousand` refused batches. |
 | [a large block read again](bug-large-block-read-again.md) | Holders read a whole block of 16 MiB for every part that was asked of it. |
 | [slow when scarce](bug-slow-when-scarce.md) | On a narrow link or with little memory, a member fetched far more slowly than it could. |
@@ -186,6 +186,7 @@ An L lost data or gave a wrong answer, an S was a crash or a security hole, and 
 | [a long chain](bug-long-chain.md) | Copies of a long chain of rosters pushed each other out of memory, so that none arrived. |
 | [silent rivals](bug-silent-rivals.md) | Two sides that had removed each other went on apart, and reported no conflict. |
 | [a fault before its batches](bug-fault-before-its-batches.md) | A subscriber failed at `INVALID` before it had handed out the last valid batches. |
+| [lost uptime](bug-lost-uptime.md) | A node that was killed counted as new beyond its first retention. That is open. |
 | [others](bug-found-by-new-seeds.md) | New seeds of the fault simulator found more, most of them in these fixes. |
 
 ## Finding out

@@ -68,6 +68,14 @@ A wiped node waited for a dead voter, and so did a stream of its, at a revoked p
 the node was healthy at once, with none of 101 batches. Now no roll is called for a stream whose origin has given its word until the start has settled: `AWipedNode.IsNotReadyWithout…`.
 **Cost.** After a long start, a stream that truly has stopped keeps the node unready for two or three leases more.
 
+### After a waiver
+
+**Found by** the same check, on real processes. It is open.
+
+If the operator waives the dead voter, the start settles while the stream still stands at that block. The roll call then takes the standstill for the stream's end, as before, and closes for good.
+The node was healthy with none of 101 batches, and stayed so while it caught up after the voter's return. That breaks P56 and P5b. No fix was tried.
+The test is `KnownIssueOfAnEmptyDisk.IsNotReadyWithoutThatStreamOnceTheDeadVoterIsWaived`, which is expected to fail.
+
 ## What cannot be mended
 
 An origin says that it has saved a million batches, of which no other member has any, and they come at one a second.

@@ -40,3 +40,16 @@ on its current disk, if one hostile member pretends to be wiped. It cannot doubt
 If one roster more than doubles the members, the newcomers that start first get `(lost)`, although their disks were only just formatted. Too few of that roster's members have run before to be witnesses.
 Nobody trims until an operator removes it at each, which breaks P29 and loses nothing: `KnownIssueOfManyNewcomers`. In the engine's test network it happened from 1 member to 3, 2 to 5, 3 to 7, 4 to 9 and 5 to 11, and with one newcomer fewer in none of them.
 We have built no fix.
+
+### A peer that was wiped before
+
+**Found by** the last check of the promises, with seeds 35006 and 35201. It is open.
+
+**How it showed.** Among three, one member lost its disk, and another its power 3 s later, or 10 s in the second run. That one's disk was current, but it listed `(lost)`. This breaks P34: But 14 admits it only of a disk that is lost *during* the loss of power.
+It costs errors and trimming until an operator acts, and no data.
+
+**Cause.** A wiped peer is a witness again only once it has stored an attestation that the node made *in service* (`Fences::keep`). After a loss of power among three, both peers must be witnesses (`Recollection::would_know_of_old_disk`).
+So what counts is not when the disk was lost, but whether the peer has heard the node serve since. In the first run the node had been killed before the peer was back. In the second the peer was back for half a second before that kill, and was cut off.
+In the engine's test network, half a second in touch was enough, and a peer that stayed down left the doubt after any of the gaps that we tried, up to 10 s.
+
+**Test.** `KnownIssueOfAWitness`, which is expected to fail. No fix was tried. By reading, the node hears just what it would hear on an old copy of its disk, whose later commit only that peer had kept.

@@ -94,3 +94,11 @@ so that others are asked first, and no new gap is asked of a holder with a backl
 **What failed.** The last two rows are the two attempts. The second helps only the milder case, and takes away what keeps a thousand members from flooding one holder. Neither was kept.
 
 **Test.** `KnownIssue.HostsThatWaitLongForACoreFallBehindThroughASinglePeer`, which is expected to fail.
+
+## A large block that was mended late
+
+**Found by** the audit, with seed 35021, at a load of 120 to 215. It is open.
+
+**How it showed.** A replica's block of 16 MiB was damaged. Mending had not ended when the node was killed 123 s later, and then took 203 s. Its ledger stood still on that stream, and was told of no fault. That breaks P2 and P18.
+
+**Cause.** Not shown. `Mender` fetches up to three times the block, which took 18 to 21 s under a light load. That the busy host took the rest is an inference. It was seen once, has no test of its own, and no fix was tried.

@@ -539,7 +539,7 @@ No confirmed batch was lost beyond But 1, none was saved twice, and no ledgers d
 - **P53**: weights of 1, 2 and 4 got 750, 1,283 and 2,185 kB/s. We put that, the 121 s and P4 down to [the busy host](bug-starved-repair.md).
 - **P5b and P56 in 35006**: a wiped member's copy stopped at a revoked producer's block while a voter was dead, which is known. When the voter returned, the member was healthy at once, with 5 of the 388 batches that it had delivered.
   A script repeated it three times of three, and not in two runs without the revocation. [It has been mended in part](bug-healthy-too-soon.md#a-roll-call-during-the-start).
-- **P34 in 35006**: among three, a member lost its disk, and another its power 3 s later. The second doubted its current cursors, and got `(lost)`. But 14 admits that of a disk that is lost *during* the loss of power.
+- **P34 in 35006**: among three, a member lost its disk, and another its power 3 s later. The second doubted its current cursors, and got `(lost)`. But 14 admits that of a disk that is lost *during* the loss of power, so [this is open](bug-l11-forgotten-consumers.md#a-peer-that-was-wiped-before).
 
 ### The audit
 

@@ -1,6 +1,7 @@
 // A named consumer resumes at its confirmed commit, or gets an error. Nothing that it holds is trimmed.
 #include <gmock/gmock.h>
 
+#include "base/known_issue.h"
 #include "engine/test_network.h"
 
 namespace tallyrun::engine {
@@ -409,6 +410,35 @@ TEST_F(Consumer, IsNotHandedACursorThatAKillTakesBack) {
   restart(1);
   EXPECT_EQ(network->resume(1, "ledger").value(), before);
   EXPECT_EQ(before.of(member_at(0)).next, 3);
+}
+
+class KnownIssueOfAWitness : public Consumer {
+ protected:
+  // m2 loses its disk, and m1 its power ten seconds later.
+  absl::Status resume_after_both_losses(bool is_peer_back_in_between) {
+    begin(3);
+    commit(1, at({{0, 1}}));
+    network->wipe(2);
+    if (is_peer_back_in_between) network->start(2);
+    network->run(10s);
+    network->kill(1);
+    network->node(1).slate.clear();
+    network->node(1).disk.lose_power();
+    if (!is_peer_back_in_between) network->start(2);
+    restart(1);
+    return resume(1);
+  }
+};
+
+TEST_F(KnownIssueOfAWitness, ThatWasWipedBeforeALossOfPowerCastsNoDoubtOnACurrentDisk) {
+  EXPECT_EQ(resume_after_both_losses(/*is_peer_back_in_between=*/true), absl::OkStatus());
+  const absl::Status resumed = resume_after_both_losses(/*is_peer_back_in_between=*/false);
+  EXPECTED_TO_FAIL(EXPECT_EQ(resumed, absl::OkStatus()));
+  EXPECT_EQ((*network)[1].consumers().at(0).name, custody::kLostConsumers);
+
+  // The remedy.
+  commit(1, at({{0, 1}, {1, 1}, {2, 1}}));
+  EXPECT_EQ(resume(1), absl::OkStatus());
 }
 
 }  // namespace

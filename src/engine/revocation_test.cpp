@@ -541,6 +541,21 @@ TEST(AWipedNode, IsNotReadyWithoutAStreamThatStoodAtARevokedProducersBlock) {
   EXPECT_TRUE(network[1].delivery().fetch(member_at(0), 1).ok());
 }
 
+// The waiver ends its recovery, but not the wait for vouchers.
+TEST(KnownIssueOfAnEmptyDisk, IsNotReadyWithoutThatStreamOnceTheDeadVoterIsWaived) {
+  TestNetwork network{3};
+  ASSERT_NO_FATAL_FAILURE(wipe_after_a_revocation(network));
+  network.run(3s);
+  ASSERT_TRUE(network[1].waive({member_at(2)}, network.now).ok());
+  ASSERT_TRUE(network.run_until_serving(1));
+  network.run(35s);
+  const bool has_batch = network[1].delivery().fetch(member_at(0), 1).ok();
+  EXPECTED_TO_FAIL(EXPECT_TRUE(has_batch || network[1].is_catching_up(network.now)));
+
+  network.start(2);
+  EXPECT_TRUE(network.run_until_read({1}, 0, {"a"}));
+}
+
 // To m1 it looks just as if it had been paused, and had taken a thief's block long after the revocation.
 TEST(KnownIssueOfAHolderWithoutALease, VouchesForWhatItTookBeforeTheRevocation) {
   TestNetwork network{3};

@@ -176,6 +176,37 @@ TEST(WipedMember, DoesNotKeepOldBlocksForAWholeRetentionMore) {
   EXPECT_EQ(network.status(2).streams[0].first_sequence, 2);
 }
 
+// m2 runs for longer than a retention, in that many spells. Then it gets a batch, and is away for a
+// retention.
+bool keeps_a_batch_that_it_has_held_briefly(int spells) {
+  constexpr Duration kRetention = 15s;
+  TestNetwork network{3};
+  network.set_retention(kRetention);
+  network.start_all();
+  network.node(2).log.clear();
+  for (int spell = 0; spell < spells; ++spell) {
+    network.run((kRetention + 3s) / spells);
+    network.kill(2);
+    network.start(2);
+  }
+  network.save(0, 1, "a");
+  EXPECT_TRUE(network.run_until_read({2}, 0, {"a"}));
+  network.run(2s);
+  network.kill(2);
+  network.run(kRetention);
+  network.start(2);
+  network.run(5s);
+  EXPECT_EQ(network.status(0).streams[0].first_sequence, 2);
+  EXPECT_THAT(network.node(2).log, testing::Not(testing::HasSubstr("the disk is empty, old or damaged")));
+  return network.status(2).streams[0].first_sequence == 1;
+}
+
+TEST(KnownIssueOfLostUptime, KillsDoNotKeepANodeNewBeyondItsFirstRetention) {
+  EXPECT_TRUE(keeps_a_batch_that_it_has_held_briefly(1));
+  const bool is_kept = keeps_a_batch_that_it_has_held_briefly(18);
+  EXPECTED_TO_FAIL(EXPECT_TRUE(is_kept));
+}
+
 TEST(Rewind, InANetworkOfTwoGetsPastWhatTheOriginHasTrimmedAndSaysSo) {
   TestNetwork network{2};
   network.set_retention(1ms);
