@@ -111,6 +111,15 @@ So the fixes cost `five-continents` an eighth more CPU, and nothing else. `true-
 Two round trips are 600 ms, so `true-rates` missed the promise in that run, and `two-large-relays` kept it in three of five.
 `thousand` had a p99 of 486 ms at `88358b7`. At `343851b` it had refused 325 and 408 batches in two runs, with a p99 of 12 and 11 s, until [its syncs were made rarer](bug-thousand-syncs.md). It still leaves only three cores idle.
 
+To tell the host's part from that of the fixes, `true-rates` was then run in turn with the final code, on that machine. Its host was still uneven, and withheld more from `88358b7` (0.7 · 1.3 · 1.8 cores) than from `d42f30a5` (0.4 · 0.2 · 0.4).
+
+| commit | share | worst origin | p99, ms | nodes' cores |
+| --- | --- | --- | --- | --- |
+| `88358b7` | 0.851 · 0.792 · 0.851 | 0.77 · 0.74 · 0.82 | **800 · 787 · 658** | 14.2 · 14.2 · 13.9 |
+| `d42f30a5` | 0.938 · 0.875 · 0.948 | 0.89 · 0.86 · 0.92 | **679 · 964 · 704** | 14.6 · 15.3 · 14.2 |
+
+Both missed the promise in all three, so these runs show no loss by the fixes. Nor do they show that the final code keeps it on a steady host, as `697c841` and `52e6ac1` did.
+
 ### After the later fixes
 
 In turn on a fresh machine of 32 cores, at full length. It made 337,000 to 422,000 signature checks a second. During the first round of `88358b7` the host withheld up to four cores.
