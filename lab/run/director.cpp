@@ -83,7 +83,7 @@ void Director::follow_paths(const Event& event, std::size_t from, std::span<cons
   const std::vector<scenario::Path> paths = scenario_.paths_from(from, time);
   for (const std::size_t to : destinations) {
     emulator_.set_cut(from, to, paths[to].cut);
-    emulator_.set_path(from, to, paths[to].delay, paths[to].loss);
+    emulator_.set_path(from, to, paths[to].delay, paths[to].loss, paths[to].jitter);
     if (event.path_rate) emulator_.limit_path(from, to, paths[to].rate);
   }
 }

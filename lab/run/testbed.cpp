@@ -22,6 +22,7 @@ wan::Topology topology_of(const scenario::Scenario& scenario) {
       .loss_burst = scenario.network.loss_burst,
       .jitter = scenario.network.jitter,
       .jitter_in_order = scenario.network.jitter_in_order,
+      .coalesced_max = scenario.network.coalesced_max,
       .seed = scenario.seed};
   for (const scenario::Site& site : scenario.sites)
     topology.sites.push_back({site.uplink, site.downlink, site.mtu});

@@ -117,9 +117,10 @@ void Emulator::set_cut(std::size_t from, std::size_t to, bool cut) {
   parts_->network.path(from, to).cut = cut;
 }
 
-void Emulator::set_path(std::size_t from, std::size_t to, Duration delay, double loss) {
+void Emulator::set_path(std::size_t from, std::size_t to, Duration delay, double loss, Duration jitter) {
   parts_->network.path(from, to).delay = delay;
   parts_->network.path(from, to).loss = loss;
+  parts_->network.path(from, to).jitter = jitter;
 }
 
 void Emulator::limit_path(std::size_t from, std::size_t to, Rate rate) {

@@ -30,7 +30,7 @@ class Emulator {
   // A path is one direction of a pair. A cut also takes the packets that are in the core.
   void set_cut(std::size_t from, std::size_t to, bool cut);
   // Packets in the core keep the delay that they had.
-  void set_path(std::size_t from, std::size_t to, Duration delay, double loss);
+  void set_path(std::size_t from, std::size_t to, Duration delay, double loss, Duration jitter);
   // Congests the core: the path gets a drop-tail queue of its own. kUnlimited lifts the limit.
   void limit_path(std::size_t from, std::size_t to, Rate rate);
 

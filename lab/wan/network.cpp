@@ -19,7 +19,7 @@ Network::Network(const Topology& topology)
       mtu_{static_cast<std::size_t>(topology.mtu)},
       loss_burst_{topology.loss_burst},
       jitter_in_order_{topology.jitter_in_order},
-      jitter_{topology.jitter},
+      coalesced_max_{topology.coalesced_max},
       paths_(topology.sites.size() * topology.sites.size()) {
   Random seeds{topology.seed};
   for (const Access& access : topology.sites) {
@@ -31,6 +31,7 @@ Network::Network(const Topology& topology)
     for (std::size_t to = 0; to < uplinks_.size(); ++to) {
       path(from, to).delay = topology.one_way_delay(from, to);
       path(from, to).loss = topology.loss;
+      path(from, to).jitter = topology.jitter;
       path(from, to).mtu = std::min(topology.sites[from].mtu, topology.sites[to].mtu);
     }
   }
@@ -59,13 +60,13 @@ void Network::send(std::size_t from, Packet packet, Instant earliest, Instant no
 }
 
 std::size_t Network::segments_together(std::size_t from, std::size_t to, const Packet& packet) {
-  if (packet.segments() == 1 || jitter_.load() > 0s) return 1;
+  if (packet.segments() == 1 || path(from, to).jitter.load() > 0s) return 1;
   // The last segment is smaller than the others, and may be the only one that fits.
   if (packet.wire_bytes_a_segment() > path(from, to).mtu) return 1;
   const Link* bottleneck = path(from, to).bottleneck;
   const Rate slowest =
       std::min({uplinks_[from].rate(), downlinks_[to].rate(), bottleneck ? bottleneck->rate() : kUnlimited});
-  return std::max<std::size_t>(1, slowest.bytes_in(kGrain) / packet.wire_bytes_a_segment());
+  return std::clamp<std::size_t>(slowest.bytes_in(kGrain) / packet.wire_bytes_a_segment(), 1, coalesced_max_);
 }
 
 void Network::cross_core(Flight flight, std::vector<Flight>& flights) {
@@ -77,7 +78,7 @@ void Network::cross_core(Flight flight, std::vector<Flight>& flights) {
     flight.due = *left;
   }
   Random& random = dice_[flight.from].random;
-  Instant due = flight.due + way.delay.load() + random.up_to(jitter_);
+  Instant due = flight.due + way.delay.load() + random.up_to(way.jitter);
   if (jitter_in_order_) due = std::max(due, way.last_due);
   const double loss = way.loss;
   for (Packet& rest = flight.packet; rest.segments() > 0;) {

@@ -20,6 +20,7 @@ class Network {
   struct Path {
     std::atomic<Duration> delay{};
     std::atomic<double> loss = 0;
+    std::atomic<Duration> jitter{};
     std::atomic<Link*> bottleneck = nullptr;
     std::atomic<bool> cut = false;
     // Only for the thread that sends.
@@ -43,7 +44,9 @@ class Network {
   void set_loss(double chance) {
     for (Path& each : paths_) each.loss = chance;
   }
-  void set_jitter(Duration most) { jitter_ = most; }
+  void set_jitter(Duration most) {
+    for (Path& each : paths_) each.jitter = most;
+  }
 
  private:
   struct alignas(64) Dice {
@@ -57,7 +60,7 @@ class Network {
   std::size_t mtu_;
   double loss_burst_;
   bool jitter_in_order_;
-  std::atomic<Duration> jitter_;
+  std::size_t coalesced_max_;
   std::deque<Link> uplinks_;
   std::deque<Link> downlinks_;
   std::vector<Dice> dice_;  // One for each sender, so that its losses follow from the seed.

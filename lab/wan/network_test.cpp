@@ -58,6 +58,16 @@ TEST(Network, APacketTakesBothLinksAndTheDelay) {
   EXPECT_NEAR(trial.arrivals().at(0), 1 + 100 + 2, 0.001);
 }
 
+TEST(Network, NoMoreSegmentsArriveTogetherThanACardWouldCoalesce) {
+  Topology topology = three_sites(Rate::megabits(10000), Rate::megabits(10000));
+  topology.coalesced_max = 4;
+  Trial trial{topology};
+  trial.send(10);
+  std::vector<std::size_t> sizes;
+  for (const Flight& flight : trial.flights) sizes.push_back(flight.packet.segments());
+  EXPECT_EQ(sizes, (std::vector<std::size_t>{4, 4, 2}));
+}
+
 TEST(Network, OffloadedSegmentsArriveAsSinglePacketsWould) {
   for (const double uplink : {2, 20, 200, 1000, 10000}) {
     for (const double downlink : {2, 200, 10000}) {

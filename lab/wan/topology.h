@@ -22,11 +22,12 @@ struct Topology {
   std::vector<Access> sites;
   std::function<Duration(std::size_t from, std::size_t to)> one_way_delay;
   int mtu = 1500;
-  Duration buffer = 50ms;        // Of each drop-tail queue, at its current rate.
-  double loss = 0;               // The chance, from 0 to 1, that the core loses a packet.
-  double loss_burst = 1;         // The mean number of packets in a run of losses.
-  Duration jitter{};             // The most extra delay in the core.
-  bool jitter_in_order = false;  // A packet also waits for those before it on its path.
+  Duration buffer = 50ms;                // Of each drop-tail queue, at its current rate.
+  double loss = 0;                       // The chance, from 0 to 1, that the core loses a packet.
+  double loss_burst = 1;                 // The mean number of packets in a run of losses.
+  Duration jitter{};                     // The most extra delay in the core.
+  bool jitter_in_order = false;          // A packet also waits for those before it on its path.
+  std::size_t coalesced_max = SIZE_MAX;  // Segments that reach a site in one frame.
   std::uint64_t seed = 1;
 };
 

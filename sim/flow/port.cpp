@@ -89,7 +89,7 @@ std::optional<Duration> Port::cross(Path& path, std::size_t bytes, Duration now)
   if (path.cut || bytes > path.mtu) return std::nullopt;
   const std::optional<Duration> passed = path.rate == kUnlimited ? now : path.bottleneck.pass(bytes, now);
   if (!passed || path.losses.loses_next(path.loss, network.loss_burst, random_)) return std::nullopt;
-  const Duration arrival = *passed + std::max(core_.window(), path.delay) + random_.up_to(network.jitter);
+  const Duration arrival = *passed + std::max(core_.window(), path.delay) + random_.up_to(path.jitter);
   return path.last_arrival = network.jitter_in_order ? std::max(arrival, path.last_arrival) : arrival;
 }
 

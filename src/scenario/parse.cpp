@@ -30,6 +30,8 @@ Network parse_network(Fields fields) {
       .loss_burst = fields.number("loss_burst", {.least = 1}, 1),
       .jitter = milliseconds(fields.number("jitter_ms", kTime, 0)),
       .jitter_in_order = fields.flag("jitter_in_order"),
+      .coalesced_max =
+          static_cast<std::size_t>(fields.number("coalesced_max", {1, kCoalescedMax, true}, kCoalescedMax)),
       .regions = fields.texts("regions"),
   };
   bool square = true;
@@ -113,9 +115,10 @@ void parse_set_link(Fields& fields, Event& event) {
 void parse_set_path(Fields& fields, Event& event) {
   if (fields.has("extra_rtt_ms")) event.extra_round_trip = milliseconds(fields.number("extra_rtt_ms", kTime));
   if (fields.has("loss_percent")) event.loss = fields.number("loss_percent", kPercent) / 100;
+  if (fields.has("jitter_ms")) event.jitter = milliseconds(fields.number("jitter_ms", kTime));
   if (fields.has("rate_mbit")) event.path_rate = Rate::megabits(fields.number("rate_mbit", kPositive));
-  if (!event.extra_round_trip && !event.loss && !event.path_rate)
-    fields.complain("do", "needs extra_rtt_ms, loss_percent or rate_mbit");
+  if (!event.extra_round_trip && !event.loss && !event.jitter && !event.path_rate)
+    fields.complain("do", "needs extra_rtt_ms, loss_percent, jitter_ms or rate_mbit");
 }
 
 void parse_from(Fields& fields, std::size_t site_count, Event& event) {

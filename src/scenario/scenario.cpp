@@ -79,6 +79,7 @@ std::vector<Path> Scenario::paths_from(std::size_t site, Duration time) const {
   for (std::size_t to = 0; to < sites.size(); ++to) {
     paths.push_back({.delay = round_trip(site, to) / 2,
                      .loss = network.loss,
+                     .jitter = network.jitter,
                      .mtu = std::min({network.mtu, sites[site].mtu, sites[to].mtu})});
   }
   const auto apply = [&](const Event& event, const std::vector<std::size_t>& destinations) {
@@ -87,6 +88,7 @@ std::vector<Path> Scenario::paths_from(std::size_t site, Duration time) const {
       path.cut |= event.action == Action::kCut;
       if (event.extra_round_trip) path.delay = (round_trip(site, to) + *event.extra_round_trip) / 2;
       path.loss = event.loss.value_or(path.loss);
+      path.jitter = event.jitter.value_or(path.jitter);
       path.rate = event.path_rate.value_or(path.rate);
     }
   };

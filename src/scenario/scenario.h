@@ -12,6 +12,9 @@
 
 namespace tallyrun::scenario {
 
+// The most datagrams that Linux coalesces.
+inline constexpr std::size_t kCoalescedMax = 64;
+
 struct Network {
   std::size_t mtu = 1500;
   Duration buffer = 50ms;
@@ -19,6 +22,7 @@ struct Network {
   double loss_burst = 1;  // the mean number of packets in a run of losses
   Duration jitter{};
   bool jitter_in_order = false;
+  std::size_t coalesced_max = kCoalescedMax;  // datagrams that reach a node in one read
   std::vector<std::string> regions;
   std::vector<std::vector<Duration>> round_trips;  // by region
 };
@@ -43,6 +47,7 @@ struct Site {
 struct Path {
   Duration delay{};
   double loss = 0;
+  Duration jitter{};
   Rate rate = kUnlimited;
   std::size_t mtu = 0;
   bool cut = false;
@@ -80,6 +85,7 @@ struct Event {
   bool one_way = false;                  // cut
   std::optional<Duration> extra_round_trip;  // set_path
   std::optional<double> loss;                // set_path
+  std::optional<Duration> jitter;            // set_path
   std::optional<Rate> path_rate;             // set_path
   Duration sync_delay{};                     // slow_disk
 

@@ -80,6 +80,7 @@ TEST(Parse, NamesTheLineAndKeyOfAMistake) {
   EXPECT_THAT(complaint("region = \"na\"", "region = \"mars\""), HasSubstr("file:16: `region`"));
   EXPECT_THAT(complaint(", [500, 500, 1]", ""), HasSubstr("file:6: `rtt_ms`"));
   EXPECT_THAT(complaint("[100, 10000]", "[100, 10]"), HasSubstr("file:8: `batch_bytes`"));
+  EXPECT_THAT(complaint("[load]", "coalesced_max = 0\n[load]"), HasSubstr("file:7: `coalesced_max`"));
   EXPECT_THAT(complaint("[load]", "[load"), HasSubstr("file:7:"));
   EXPECT_THAT(event_complaint("do = 'melt'\nsites = [0]"), HasSubstr("`do` must be one of"));
   EXPECT_THAT(event_complaint("do = 'kill'\nsites = [3]"), HasSubstr("`sites`"));
@@ -126,6 +127,15 @@ TEST(Scenario, ChangesPathsBothWaysAndCountsTheLongestRoundTripThatAPairEverHas)
   EXPECT_EQ(scenario.round_trip_max(), 120ms);
   EXPECT_FALSE(scenario.events[0].is_fault());
   EXPECT_EQ(scale(scenario, 2).events[1].path_rate, Rate::megabits(6));
+}
+
+TEST(Scenario, ReplacesTheJitterOfOnlyTheChangedPaths) {
+  Scenario scenario = with("[[events]]\nat_s = 0\nfor_s = 5\ndo = 'set_path'\nsites = [2]\njitter_ms = 0\n");
+  scenario.network.jitter = 8ms;
+  EXPECT_EQ(scenario.paths_from(0, 10s)[2].jitter, 0ms);
+  EXPECT_EQ(scenario.paths_from(2, 10s)[0].jitter, 0ms);
+  EXPECT_EQ(scenario.paths_from(0, 10s)[1].jitter, 8ms);
+  EXPECT_EQ(scenario.paths_from(0, 15s)[2].jitter, 8ms);
 }
 
 TEST(Scenario, LimitsOnlyThePathsToAndFromASiteWithASmallerMtu) {
