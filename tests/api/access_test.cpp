@@ -60,6 +60,24 @@ class Access : public Nodes {
   }
 };
 
+TEST_F(Access, WithoutTlsServesNoOtherUserOfTheMachine) {
+  if (geteuid() != 0) GTEST_SKIP() << "only root can run a command as another user";
+  start_network(1);
+  ASSERT_EQ(command(0, "submit secret").exit_code, 0);
+  // The program may lie in a folder that only root can enter.
+  const auto as_nobody = [&](const std::string& arguments) {
+    return shell(fmt::format("setpriv --reuid 65534 --regid 65534 --clear-groups /dev/fd/9 {} --node {} 9<{}",
+                             arguments, member(0).config.api_listen, TALLYRUN_PROGRAM));
+  };
+  for (const char* arguments : {"tail --count 1", "waive node0", "consumer remove ledger"}) {
+    const Ran ran = as_nobody(arguments);
+    EXPECT_NE(ran.exit_code, 0) << arguments;
+    EXPECT_THAT(ran.output, testing::HasSubstr("add user 65534 to group")) << arguments;
+    EXPECT_THAT(ran.output, testing::Not(testing::HasSubstr("secret")));
+  }
+  EXPECT_EQ(as_nobody("status").exit_code, 0);
+}
+
 TEST_F(Access, WithTlsLetsInOnlyCertifiedClients) {
   network_.emplace(1);
   certify("authority");

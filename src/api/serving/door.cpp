@@ -2,7 +2,19 @@
 
 #include <future>
 
+#include "api/serving/local_user.h"
+
 namespace tallyrun::api {
+namespace {
+
+// Other users share one name, so that together they get no more seats than one client.
+Client local_client_at(const Socket& socket) {
+  const absl::StatusOr<uid_t> user = peer_user_of(socket.descriptor());
+  const absl::Status trusted = user.ok() ? check_user_or_group(*user) : user.status();
+  return {trusted.ok() ? "" : "another user", trusted};
+}
+
+}  // namespace
 
 Door::Door(Loop& loop, std::vector<Socket> listeners, Hall& hall, Settings settings)
     : loop_{loop},
@@ -20,8 +32,9 @@ Door::Door(Loop& loop, std::vector<Socket> listeners, Hall& hall, Settings setti
 }
 
 void Door::admit(Socket socket) {
-  const bool has_name = !socket.client().empty();
-  if (std::shared_ptr<Seat> seat = seats_.take(std::move(socket)))
+  Client client = tls_.context ? Client{socket.client()} : local_client_at(socket);
+  const bool has_name = !client.name.empty();
+  if (std::shared_ptr<Seat> seat = seats_.take(std::move(socket), std::move(client)))
     return Connection::serve(hall_, std::move(seat));
   constexpr std::string_view kWhy = "all connections are in use";
   has_name ? complain_("client_turned_away", std::string{kWhy}) : on_shut(kWhy);
@@ -41,7 +54,7 @@ void Door::change_access(Tls tls, const Roles& roles) {
     tls_ = std::move(tls);
     if (other_authorities) lobby_.send_all_away();
     seats_.hang_up_on(
-        [&](const std::string& client) { return other_authorities || roles.gives_less(client, before); });
+        [&](const Client& client) { return other_authorities || roles.gives_less(client, before); });
     changed->set_value();
   });
   done.wait();

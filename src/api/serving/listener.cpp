@@ -1,6 +1,7 @@
 #include "api/serving/listener.h"
 
 #include <netinet/tcp.h>
+#include <sys/stat.h>
 #include <sys/un.h>
 
 #include "absl/strings/strip.h"
@@ -80,7 +81,9 @@ absl::StatusOr<std::vector<Socket>> listen_on_path(const std::string& path) {
     std::filesystem::remove(path, ignored);
 
   std::vector<Socket> sockets;
-  if (!begin_listening(sockets.emplace_back(open_socket(AF_UNIX)), named, sizeof address)) return failure();
+  if (!begin_listening(sockets.emplace_back(open_socket(AF_UNIX)), named, sizeof address) ||
+      chmod(path.c_str(), 0660) != 0)
+    return failure();
   return sockets;
 }
 

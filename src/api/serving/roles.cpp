@@ -2,12 +2,20 @@
 
 #include <fmt/core.h>
 
-namespace tallyrun::api {
+#include <algorithm>
 
-absl::Status Roles::check(std::string_view client, Role role) const {
+namespace tallyrun::api {
+namespace {
+
+constexpr Role kRoles[] = {Role::kSubmitter, Role::kReader, Role::kOperator};
+
+}  // namespace
+
+absl::Status Roles::check(const Client& client, Role role) const {
   const auto require = [&](const auto& names, std::string_view list) {
-    if (empty() || names.contains(client)) return absl::OkStatus();
-    return absl::PermissionDeniedError(fmt::format(R"("{}" is not among this node's api.{})", client, list));
+    if (empty() || names.contains(client.name)) return client.trusted;
+    return absl::PermissionDeniedError(
+        fmt::format(R"("{}" is not among this node's api.{})", client.name, list));
   };
   switch (role) {
     case Role::kSubmitter:
@@ -22,15 +30,13 @@ absl::Status Roles::check(std::string_view client, Role role) const {
   return absl::OkStatus();
 }
 
-bool Roles::gives_any(std::string_view client) const {
-  return empty() || submitters.contains(client) || readers.contains(client) || operators.contains(client);
+bool Roles::gives_any(const Client& client) const {
+  return std::ranges::any_of(kRoles, [&](Role role) { return check(client, role).ok(); });
 }
 
-bool Roles::gives_less(std::string_view client, const Roles& than) const {
-  for (const Role role : {Role::kSubmitter, Role::kReader, Role::kOperator}) {
-    if (than.check(client, role).ok() && !check(client, role).ok()) return true;
-  }
-  return false;
+bool Roles::gives_less(const Client& client, const Roles& than) const {
+  return std::ranges::any_of(
+      kRoles, [&](Role role) { return than.check(client, role).ok() && !check(client, role).ok(); });
 }
 
 }  // namespace tallyrun::api

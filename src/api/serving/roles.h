@@ -1,4 +1,5 @@
-// Who may make which calls, by the common names in the clients' certificates.
+// Who may make which calls: with TLS by the common names in the clients' certificates, and without it by
+// the user that the client runs as.
 #pragma once
 
 #include <set>
@@ -11,14 +12,19 @@ namespace tallyrun::api {
 
 enum class Role { kAnyone, kSubmitter, kReader, kOperator };
 
-// If all are empty, whoever may connect may do everything.
+struct Client {
+  std::string name;      // the common name in its certificate, if it has one
+  absl::Status trusted;  // or why it has no role at all
+};
+
+// If all are empty, every trusted client may do everything.
 struct Roles {
   std::set<std::string, std::less<>> submitters, readers, operators;
 
   bool empty() const { return submitters.empty() && readers.empty() && operators.empty(); }
-  absl::Status check(std::string_view client, Role role) const;
-  bool gives_any(std::string_view client) const;
-  bool gives_less(std::string_view client, const Roles& than) const;
+  absl::Status check(const Client& client, Role role) const;
+  bool gives_any(const Client& client) const;
+  bool gives_less(const Client& client, const Roles& than) const;
 };
 
 }  // namespace tallyrun::api

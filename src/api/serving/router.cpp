@@ -28,13 +28,13 @@ Roles Router::enforce(Roles roles) {
   return std::exchange(roles_, std::move(roles));
 }
 
-absl::StatusOr<Router::Admission> Router::admit(std::string_view path, const std::string& client) {
+absl::StatusOr<Router::Admission> Router::admit(std::string_view path, const Client& client) {
   const auto found = entries_.find(path);
   if (found == entries_.end()) return absl::UnimplementedError("no such method");
   const Entry& entry = found->second;
   const std::lock_guard lock{roles_mutex_};
   TALLYRUN_TRY(roles_.check(client, entry.route.role));
-  Budget::Charge slot = take_slot(entry, client, roles_.gives_any(client));
+  Budget::Charge slot = take_slot(entry, client.name, roles_.gives_any(client));
   if (!slot) return absl::UnavailableError("too many calls of " + found->first);
   return Admission{entry.route, entry.handler, std::move(slot)};
 }

@@ -34,7 +34,7 @@ class Router {
   const std::set<std::string>& services() const { return services_; }
   // Returns the roles that held before.
   Roles enforce(Roles roles);
-  absl::StatusOr<Admission> admit(std::string_view path, const std::string& client);
+  absl::StatusOr<Admission> admit(std::string_view path, const Client& client);
   bool has_calls();
 
  private:

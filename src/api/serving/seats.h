@@ -4,6 +4,7 @@
 
 #include <atomic>
 
+#include "api/serving/roles.h"
 #include "api/serving/socket.h"
 #include "base/time.h"
 
@@ -11,10 +12,10 @@ namespace tallyrun::api {
 
 // It is taken for as long as its descriptor is open.
 struct Seat {
-  explicit Seat(Socket greeted) : socket{std::move(greeted)}, client{socket.client()} {}
+  Seat(Socket greeted, Client caller) : socket{std::move(greeted)}, client{std::move(caller)} {}
 
   Socket socket;
-  const std::string client;
+  const Client client;
   std::atomic<Instant> idle_since = Instant::clock::now();  // kNever while it has a call
 };
 
@@ -25,8 +26,8 @@ class Seats {
 
   // When all are taken, the client that has the most gives one up: the one that has been idle longest, or
   // else its newest. Null if that would end a call of a client that has no more than the newcomer would.
-  std::shared_ptr<Seat> take(Socket socket);
-  void hang_up_on(const std::function<bool(const std::string& client)>& is_unwelcome);
+  std::shared_ptr<Seat> take(Socket socket, Client client);
+  void hang_up_on(const std::function<bool(const Client&)>& is_unwelcome);
 
  private:
   using Place = std::vector<std::weak_ptr<Seat>>::iterator;

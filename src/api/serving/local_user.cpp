@@ -1,0 +1,115 @@
+#include "api/serving/local_user.h"
+
+#include <fmt/core.h>
+#include <grp.h>
+#include <linux/inet_diag.h>
+#include <linux/netlink.h>
+#include <linux/sock_diag.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <pwd.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <climits>
+#include <cstring>
+#include <vector>
+
+#include "api/serving/socket.h"
+
+namespace tallyrun::api {
+namespace {
+
+union Address {
+  sockaddr any;
+  sockaddr_in v4;
+  sockaddr_in6 v6;
+  sockaddr_storage largest;
+};
+
+absl::Status unknown_user(int error) {
+  return absl::PermissionDeniedError(fmt::format(
+      "the node cannot tell which user is calling ({}); call it from its own machine, on a Unix socket, or "
+      "with TLS",
+      std::system_category().message(error)));
+}
+
+void copy_end(const Address& address, __be32 (&host)[4], __be16& port) {
+  if (address.any.sa_family == AF_INET) {
+    host[0] = address.v4.sin_addr.s_addr;
+    port = address.v4.sin_port;
+  } else {
+    std::memcpy(host, &address.v6.sin6_addr, sizeof host);
+    port = address.v6.sin6_port;
+  }
+}
+
+// See sock_diag(7).
+absl::StatusOr<uid_t> owner_of_tcp_socket(const Address& from, const Address& to) {
+  struct {
+    nlmsghdr header;
+    inet_diag_req_v2 socket;
+  } question{{.nlmsg_len = sizeof question, .nlmsg_type = SOCK_DIAG_BY_FAMILY, .nlmsg_flags = NLM_F_REQUEST},
+             {.sdiag_family = static_cast<__u8>(from.any.sa_family),
+              .sdiag_protocol = IPPROTO_TCP,
+              .id = {.idiag_cookie = {INET_DIAG_NOCOOKIE, INET_DIAG_NOCOOKIE}}}};
+  copy_end(from, question.socket.id.idiag_src, question.socket.id.idiag_sport);
+  copy_end(to, question.socket.id.idiag_dst, question.socket.id.idiag_dport);
+
+  struct {
+    nlmsghdr header;
+    union {
+      inet_diag_msg socket;
+      nlmsgerr failure;
+    };
+  } answer{};
+  // The kernel answers before `send` returns.
+  const Socket kernel{socket(AF_NETLINK, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, NETLINK_SOCK_DIAG)};
+  if (kernel.descriptor() < 0 || send(kernel.descriptor(), &question, sizeof question, 0) < 0 ||
+      recv(kernel.descriptor(), &answer, sizeof answer, 0) < 0)
+    return unknown_user(errno);
+  if (answer.header.nlmsg_type != SOCK_DIAG_BY_FAMILY) return unknown_user(-answer.failure.error);
+  // A socket that its process has closed has no inode, and is reported as root's. One that is gone is
+  // answered for by any listener on its port.
+  if (answer.socket.idiag_state != TCP_ESTABLISHED || answer.socket.idiag_inode == 0)
+    return unknown_user(ENOTCONN);
+  return answer.socket.idiag_uid;
+}
+
+bool is_in_group(uid_t user, gid_t group) {
+  passwd entry{}, *found = nullptr;
+  std::array<char, 16 << 10> strings{};
+  getpwuid_r(user, &entry, strings.data(), strings.size(), &found);
+  if (found == nullptr) return false;
+  int count = NGROUPS_MAX;
+  std::vector<gid_t> groups(count);
+  return getgrouplist(entry.pw_name, entry.pw_gid, groups.data(), &count) > 0 &&
+         std::count(groups.begin(), groups.begin() + count, group) > 0;
+}
+
+}  // namespace
+
+absl::StatusOr<uid_t> peer_user_of(int descriptor) {
+  Address ours{}, theirs{};
+  socklen_t our_size = sizeof ours, their_size = sizeof theirs;
+  if (getsockname(descriptor, &ours.any, &our_size) != 0 ||
+      getpeername(descriptor, &theirs.any, &their_size) != 0)
+    return unknown_user(errno);
+  if (ours.any.sa_family != AF_UNIX) return owner_of_tcp_socket(theirs, ours);
+
+  ucred peer{};
+  socklen_t size = sizeof peer;
+  if (getsockopt(descriptor, SOL_SOCKET, SO_PEERCRED, &peer, &size) != 0) return unknown_user(errno);
+  return peer.uid;
+}
+
+absl::Status check_user_or_group(uid_t user) {
+  if (user == 0 || user == geteuid() || is_in_group(user, getegid())) return absl::OkStatus();
+  return absl::PermissionDeniedError(
+      fmt::format("without TLS the node serves only its own user and group; add user {} to group {}, or give "
+                  "it a client certificate",
+                  user, getegid()));
+}
+
+}  // namespace tallyrun::api
