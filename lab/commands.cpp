@@ -22,6 +22,9 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr const char* kCoalescedHelp = "The most datagrams that reach a node in one read";
+const CLI::Range kCoalescedRange{std::size_t{1}, scenario::kCoalescedMax};
+
 struct Arguments {
   fs::path scenario, history, json, html, faults, program;
   Setup setup;
@@ -156,6 +159,7 @@ void add_run_options(CLI::App& command, Arguments& arguments) {
   add_scenario_options(command, arguments);
   add_report_options(command, arguments);
   add_interference_options(command, options.interference);
+  command.add_option("--coalesced", arguments.setup.coalesced_max, kCoalescedHelp)->check(kCoalescedRange);
   const auto confine = [&options](const std::tuple<int, double, double>& given) {
     const auto [cores, at_s, for_s] = given;
     options.confinement = {std::max(cores, 1), from_seconds(at_s), from_seconds(for_s)};

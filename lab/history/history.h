@@ -100,6 +100,7 @@ struct SiteHistory {
   std::vector<Failure> failures;
   std::vector<PlanMove> plan_moves;
   std::vector<Usage> usage;
+  std::vector<std::uint64_t> disk_bytes;  // taken each second, at all sites together
 };
 
 // How much of some work was done more than 10 ms late.

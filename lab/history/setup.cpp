@@ -24,6 +24,7 @@ absl::StatusOr<scenario::Scenario> scenario_of(const Setup& setup) {
   if (!parsed.ok()) return parsed;
   scenario::Scenario scenario = scenario::scale(*std::move(parsed), setup.scale);
   scenario.seed = setup.seed.value_or(scenario.seed);
+  scenario.network.coalesced_max = setup.coalesced_max.value_or(scenario.network.coalesced_max);
   for (scenario::Site& site : scenario.sites) site.offered = site.offered * setup.load_factor;
   for (scenario::Event& event : scenario.events) event.offered = event.offered * setup.load_factor;
   retime(scenario, setup.warmup_s ? from_seconds(*setup.warmup_s) : scenario.warmup,

@@ -15,6 +15,7 @@ struct Setup {
   double scale = 1;        // of rates and batch sizes
   double load_factor = 1;  // of offered rates
   std::optional<double> warmup_s, measure_s;
+  std::optional<std::size_t> coalesced_max;
   std::string system = "tallyrun";
   std::string storage;
 

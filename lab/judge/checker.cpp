@@ -44,7 +44,7 @@ class Checker {
       const Fate& fate = fates_.all()[*index];
       const auto holder = holders_.try_emplace({delivery.origin, delivery.sequence}, delivery.serial).first;
       if (holder->second != delivery.serial) wrong("two_batches_one_sequence");
-      if (fate.has_receipt() && fate.offer->sequence != delivery.sequence)
+      if (fate.has_receipt() && !fate.moved_with_disk && fate.offer->sequence != delivery.sequence)
         wrong("sequence_not_as_in_receipt");
     }
   }
@@ -79,6 +79,7 @@ class Checker {
   }
 
   void check_everywhere(const Fate& fate) {
+    report_.moved_with_disk += fate.moved_with_disk ? 1 : 0;
     if (fate.lost_with_disk) {
       ++report_.lost_with_disk;
     } else if (fate.delivered == kNotYet) {

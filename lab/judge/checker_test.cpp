@@ -144,6 +144,39 @@ TEST(Checker, AllowsALossOnlyWhereADiskWasDestroyedAfterTheReceipt) {
   }
 }
 
+// Batch 50 of site 0 loses its place to a fault, and is saved again after all the others.
+ExampleRun run_with_move(const std::string& event) {
+  ExampleRun run{"{for_s = 0.01, " + event + "}"};
+  Delivery moved = *run.delivery(0, 0, 50);
+  moved.sequence = ExampleRun::kBatches;
+  moved.seen = ExampleRun::seen_at(12s - 1ms);
+  run.drop(0, 50, 2);
+  for (SiteHistory& site : run.history.sites) site.deliveries.push_back(moved);
+  return run;
+}
+
+TEST(Checker, AllowsAMoveOnlyOfWhatNobodyHadReadWhenItsDiskWasDestroyed) {
+  const std::map<std::string, bool> allowed{{R"(at_s = 3.05, do = "wipe", sites = [0])", true},
+                                            {R"(at_s = 3.05, do = "rollback", age_s = 1, sites = [0])", true},
+                                            {R"(at_s = 10, do = "wipe", sites = [0])", false},
+                                            {R"(at_s = 3.05, do = "wipe", sites = [1])", false},
+                                            {R"(at_s = 3.05, do = "power_loss", sites = [0])", false}};
+  for (const auto& [event, is_allowed] : allowed) {
+    const ExampleRun run = run_with_move(event);
+    EXPECT_EQ(found_in(run), (is_allowed ? Kinds{} : Kinds{{"sequence_not_as_in_receipt", 3}})) << event;
+    EXPECT_EQ(run.report().moved_with_disk, is_allowed ? 1 : 0) << event;
+  }
+}
+
+TEST(Checker, AllowsAMoveOnlyOnceAndToTheSamePlaceEverywhere) {
+  ExampleRun differing = run_with_move(R"(at_s = 3.05, do = "wipe", sites = [0])"), twice = differing;
+  ++differing.history.sites[1].deliveries.back().sequence;
+  EXPECT_EQ(found_in(differing)["sequence_not_as_in_receipt"], 3);
+  for (SiteHistory& site : twice.history.sites)
+    ++site.deliveries.emplace_back(site.deliveries.back()).sequence;
+  EXPECT_EQ(found_in(twice)["duplicate"], 3);
+}
+
 TEST(Checker, AllowsNoLossOfWhatAnotherSiteHad) {
   ExampleRun run{R"({at_s = 9.95, do = "wipe", sites = [0]})"};
   run.withhold(2, 0, 119);

@@ -21,7 +21,11 @@ Fates::Fates(const scenario::Scenario& scenario, const History& history)
     firsts_.push_back(fates_.size());
   }
   join_deliveries();
-  for (Fate& fate : fates_) fate.lost_with_disk = fate.saved() && !fate.seen_by_peer() && destroyed(fate);
+  for (Fate& fate : fates_) {
+    fate.lost_with_disk = fate.saved() && !fate.seen_by_peer() && destroyed_by(fate, kNotYet);
+    fate.moved_with_disk = fate.has_receipt() && fate.sequence_least == fate.sequence_most &&
+                           fate.sequence_least > fate.offer->sequence && destroyed_by(fate, fate.read);
+  }
 }
 
 std::optional<std::size_t> Fates::identify(const Delivery& delivery) const {
@@ -69,6 +73,9 @@ void Fates::join_deliveries() {
       if (!index) continue;
       Fate& fate = fates_[*index];
       Tally& tally = tallies[*index];
+      fate.read = std::min(fate.read, delivery.seen.at);
+      fate.sequence_least = std::min(fate.sequence_least, delivery.sequence);
+      fate.sequence_most = std::max(fate.sequence_most, delivery.sequence);
       if (site == fate.origin) fate.seen_at_origin = true;
       if (site == fate.origin || site == tally.peer_last) continue;
       fate.first = {std::min(fate.first.absent, delivery.seen.absent),
@@ -80,10 +87,10 @@ void Fates::join_deliveries() {
 }
 
 // Whether the receipt came from a disk that was wiped afterwards, or rewound to before it.
-bool Fates::destroyed(const Fate& fate) const {
+bool Fates::destroyed_by(const Fate& fate, Moment latest) const {
   const Offer& offer = *fate.offer;
   return std::any_of(faults_[fate.origin].begin(), faults_[fate.origin].end(), [&](const Fault& fault) {
-    if (std::max(offer.sent, offer.answer.absent) > fault.when.end) return false;
+    if (std::max(offer.sent, offer.answer.absent) > fault.when.end || fault.when.begin > latest) return false;
     if (fault.event->action == scenario::Action::kWipe) return true;
     const Moment rewound_to = moment_of(fault.when.begin - fault.event->age);
     return fault.event->action == scenario::Action::kRollback && offer.answer.at >= rewound_to;

@@ -13,10 +13,12 @@ struct Fate {
   std::uint16_t origin = 0;
   Serial serial = 0;
   Moment durable = kNotYet;
-  Sighting first{kNotYet, kNotYet};  // at any other site
-  Moment delivered = kNotYet;        // at the last other site
+  Sighting first{kNotYet, kNotYet};                              // at any other site
+  Moment delivered = kNotYet;                                    // at the last other site
+  Moment read = kNotYet;                                         // at any site, its own too
+  std::uint32_t sequence_least = UINT32_MAX, sequence_most = 0;  // under which it was read
   bool seen_at_origin = false;
-  bool lost_with_disk = false;
+  bool lost_with_disk = false, moved_with_disk = false;
 
   bool saved() const { return offer->outcome == Outcome::kSaved; }
   bool has_receipt() const { return saved() && offer->sequence != kSequenceForgotten; }
@@ -54,7 +56,7 @@ class Fates {
   // For each of all(), when the site's subscriber first had it.
   std::vector<Duration> arrivals(std::size_t site) const;
   void join_deliveries();
-  bool destroyed(const Fate& fate) const;
+  bool destroyed_by(const Fate& fate, Moment latest) const;
 
   const scenario::Scenario& scenario_;
   const History& history_;

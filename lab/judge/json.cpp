@@ -18,10 +18,14 @@ Json scores_of(const Report& report) {
   json["plan_churn"] = report.plan_churn;
   json["violations"] = report.violations.count();
   json["lost_with_disk"] = report.lost_with_disk;
+  json["moved_with_disk"] = report.moved_with_disk;
   add_measured(json, {{"wire_expansion", report.wire_expansion},
                       {"peak_rss_mb", report.peak_rss_mb},
                       {"node_cores", report.node_cores},
-                      {"all_nodes_cores", report.all_nodes_cores}});
+                      {"all_nodes_cores", report.all_nodes_cores},
+                      {"core_s_per_gb", report.core_s_per_gb},
+                      {"disk_peak_mb", report.disk_peak_mb},
+                      {"site_disk_peak_mb", report.site_disk_peak_mb}});
   json.update(keys_of(report.yardstick));
   json["lab_valid"] = report.lab_valid;
   json["storage"] = report.setup.storage;
@@ -34,6 +38,7 @@ Json run_of(const Report& report) {
           {"seed", report.scenario.seed},
           {"scale", report.setup.scale},
           {"load_factor", report.setup.load_factor},
+          {"coalesced_max", report.scenario.network.coalesced_max},
           {"warmup_s", to_seconds(report.scenario.warmup)},
           {"measure_s", to_seconds(report.scenario.measure)}};
 }

@@ -39,10 +39,11 @@ struct Report : scoring::Scores {
   Setup setup;
 
   double plan_churn = 0;
-  std::uint64_t lost_with_disk = 0;
+  std::uint64_t lost_with_disk = 0, moved_with_disk = 0;
   Violations violations;
-  double wire_expansion = 0, peak_rss_mb = 0, node_cores = 0,
-         all_nodes_cores = 0;  // NaN if nobody measured them
+  // NaN if nobody measured them.
+  double wire_expansion = 0, peak_rss_mb = 0, node_cores = 0, all_nodes_cores = 0, core_s_per_gb = 0;
+  double disk_peak_mb = NAN, site_disk_peak_mb = NAN;
   Yardstick yardstick;
   bool lab_valid = true;
 

@@ -17,6 +17,18 @@ double total_at(std::span<const Usage> usage, Total Usage::*total, Duration time
                    ratio(time - before.at, after->at - before.at));
 }
 
+void score_disks(const History& history, Report& report) {
+  std::vector<double> sums_mb;  // by second
+  for (const SiteHistory& site : history.sites) {
+    sums_mb.resize(std::max(sums_mb.size(), site.disk_bytes.size()));
+    for (std::size_t second = 0; second < site.disk_bytes.size(); ++second) {
+      const double own_mb = static_cast<double>(site.disk_bytes[second]) / 1e6;
+      report.site_disk_peak_mb = std::fmax(report.site_disk_peak_mb, own_mb);
+      report.disk_peak_mb = std::fmax(report.disk_peak_mb, sums_mb[second] += own_mb);
+    }
+  }
+}
+
 }  // namespace
 
 void score_costs(const History& history, const scoring::Run& run, Report& report) {
@@ -45,12 +57,15 @@ void score_costs(const History& history, const scoring::Run& run, Report& report
     wire_bytes += scored(&Usage::uplink_bytes);
   }
   const double goodput_bytes = Rate::megabytes(report.goodput_mb_s).bytes_in(scenario.measure);
-  report.wire_expansion = wire_bytes / (static_cast<double>(run.sites() - 1) * goodput_bytes);
+  const double received_bytes = static_cast<double>(run.sites() - 1) * goodput_bytes;
+  report.wire_expansion = wire_bytes / received_bytes;
   report.yardstick = history.yardstick;
 
   // What nobody measured, as on other machines, must not pass for a cost of nothing.
   if (wire_bytes == 0) report.wire_expansion = NAN;
   if (report.peak_rss_mb == 0) report.peak_rss_mb = report.node_cores = report.all_nodes_cores = NAN;
+  report.core_s_per_gb = report.all_nodes_cores * to_seconds(scenario.measure) / (received_bytes / 1e9);
+  score_disks(history, report);
 }
 
 }  // namespace tallyrun::lab

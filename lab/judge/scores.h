@@ -8,7 +8,7 @@ namespace tallyrun::lab {
 
 // Whether the plans came to rest. Needs the throughput.
 void score_churn(const History& history, Report& report);
-// Links, memory and processors. Needs the throughput.
+// Links, disks, memory and processors. Needs the throughput.
 void score_costs(const History& history, const scoring::Run& run, Report& report);
 // The run second by second, and the distribution of its latencies.
 void add_curves(const scoring::Run& run, Report& report);

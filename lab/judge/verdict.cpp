@@ -13,8 +13,8 @@ std::string verdict(const Report& report) {
   text += fmt::format(
       "  latency   p50 {:.0f}, p99 {:.0f}, max {:.0f} ms; worst origin's p99 {:.0f}, from offer {:.0f}\n",
       report.p50_ms, report.p99_ms, report.max_ms, report.worst_origin_p99_ms, report.submit_p99_ms);
-  text += fmt::format("  batches   {} saved, {} refused, {} lost with a disk\n", report.saved, report.refused,
-                      report.lost_with_disk);
+  text += fmt::format("  batches   {} saved, {} refused, {} lost and {} moved with a disk\n", report.saved,
+                      report.refused, report.lost_with_disk, report.moved_with_disk);
   if (report.worst_window_p99_ms)
     text += fmt::format("  windows   the worst has a p99 of {:.0f} ms\n", *report.worst_window_p99_ms);
   if (report.ramp_s) text += fmt::format("  start     ramped up in {:.1f} s\n", *report.ramp_s);
@@ -23,11 +23,14 @@ std::string verdict(const Report& report) {
                         *report.catch_up_s, report.bystander_p99_ms, report.bystander_max_ms);
     text += report.bystander_share ? fmt::format(", share {:.3f}\n", *report.bystander_share) : "\n";
   }
+  if (report.resume_s) text += fmt::format("  restarts  saving again after {:.1f} s\n", *report.resume_s);
   if (report.recovery_s) text += fmt::format("  changes   recovered in {:.1f} s\n", *report.recovery_s);
   text +=
       fmt::format("  costs     wire {:.3f}, plan churn {:.3f}, {:.0f} MB and {:.2f} cores a node at most\n",
                   report.wire_expansion, report.plan_churn, report.peak_rss_mb, report.node_cores);
   if (const Yardstick& machine = report.yardstick; !std::isnan(machine.idle_cores)) {
+    text += fmt::format("            {:.1f} core-seconds a GB; all disks held {:.0f} MB at most\n",
+                        report.core_s_per_gb, report.disk_peak_mb);
     text += fmt::format(
         "  cores     {:.1f} for the nodes, {:.1f} the lab, {:.1f} others, {:.1f} stolen, {:.1f} idle\n",
         report.all_nodes_cores, machine.lab_cores, machine.others_cores, machine.stolen_cores,

@@ -10,9 +10,6 @@ namespace tallyrun::lab::member {
 // How fast one file in this folder can be written, with a sync after every 256 MB.
 absl::StatusOr<Rate> measure_writing(const std::filesystem::path& folder, Duration span);
 
-// The space that the folder's files take.
-std::uint64_t bytes_in(const std::filesystem::path& folder);
-
 // Drops from the page cache the files that have not been written for this long. Unlike this run's few seconds
 // of history, a real member's would not fit its memory.
 void evict_older_than(const std::filesystem::path& folder, Duration age);

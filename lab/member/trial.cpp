@@ -9,6 +9,7 @@
 #include "lab/member/delays.h"
 #include "lab/member/disk.h"
 #include "lab/member/peers.h"
+#include "lab/run/disk_usage.h"
 #include "lab/run/overhead.h"
 #include "lab/run/progress.h"
 #include "lab/run/workspace.h"
@@ -143,7 +144,8 @@ class Trial {
   absl::Status watch_until(Duration end) {
     constexpr int kSecondsPerLine = 5;
     for (int second = 1; clock_.now() < moment_of(end); ++second) {
-      const std::uint64_t stored = bytes_in(workspace_.memory()), delivered = subscriber_.bytes();
+      const std::uint64_t stored = allocated_bytes({&workspace_.memory(), 1}, node_.id());
+      const std::uint64_t delivered = subscriber_.bytes();
       stored_peak_ = std::max(stored_peak_, stored);
       if (on_disk_) evict_older_than(workspace_.memory(), scenario_.retention / 2);
       const Instant began = Instant::clock::now();

@@ -4,17 +4,9 @@
 #include "lab/wan/punctual.h"
 
 namespace tallyrun::lab {
-namespace {
 
 using scenario::Action;
 using scenario::Event;
-
-bool kills(const Event& event) {
-  return event.is_fault() && event.action != Action::kPause && event.action != Action::kCut &&
-         event.action != Action::kSlowDisk;
-}
-
-}  // namespace
 
 absl::StatusOr<std::vector<Occurrence>> Director::play(Clock clock, const std::stop_token& stop) {
   wan::ask_to_be_punctual(wan::Urgency::kClients);
@@ -45,14 +37,14 @@ void Director::strike(const Event& event) {
   follow(event, event.begin);
   for (const std::size_t site : event.sites) {
     if (event.action == Action::kPause) hosts_[site].pause();
-    if (kills(event)) hosts_[site].kill();
+    if (event.kills()) hosts_[site].kill();
   }
 }
 
 absl::Status Director::damage_disks(const Event& event, Instant struck) {
   absl::Status status;
   for (const std::size_t site : event.sites) {
-    if (kills(event)) status.Update(hosts_[site].damage_disk(event, struck));
+    if (event.kills()) status.Update(hosts_[site].damage_disk(event, struck));
   }
   return status;
 }
@@ -62,7 +54,7 @@ absl::Status Director::undo(const Event& event) {
   absl::Status status;
   for (const std::size_t site : event.sites) {
     if (event.action == Action::kPause) hosts_[site].resume();
-    if (kills(event)) status.Update(hosts_[site].restart());
+    if (event.kills()) status.Update(hosts_[site].restart());
   }
   return status;
 }

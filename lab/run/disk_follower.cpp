@@ -15,7 +15,12 @@ DiskFollower::DiskFollower(std::deque<Host>& hosts, Clients& clients) : hosts_{h
 
 void DiskFollower::follow(const std::stop_token& stop) {
   ::pthread_setname_np(::pthread_self(), "disks");
-  for (; !stop.stop_requested(); std::this_thread::sleep_for(500ms)) {
+  for (Instant measured = kLongAgo; !stop.stop_requested(); std::this_thread::sleep_for(500ms)) {
+    const Instant second = std::chrono::floor<std::chrono::seconds>(Instant::clock::now());
+    if (std::exchange(measured, second) != second) {
+      for (std::size_t site = 0; site < hosts_.size(); ++site)
+        disk_bytes_[site].push_back(hosts_[site].disk_bytes());
+    }
     for (Host& host : hosts_) host.follow_disk();
   }
 }
@@ -24,9 +29,10 @@ void DiskFollower::conclude(const Clock& clock, History& history) {
   thread_ = {};
   for (std::size_t site = 0; site < hosts_.size(); ++site) {
     hosts_[site].follow_disk();
+    SiteHistory& record = history.sites[site];
+    record.disk_bytes = std::move(disk_bytes_[site]);
     const DiskWatch* watch = hosts_[site].watch();
     if (watch == nullptr) continue;
-    SiteHistory& record = history.sites[site];
     record.disk_watched = true;
     for (const DiskWatch::Find& find : watch->finds()) {
       record.durable.push_back({find.serial, clock.at(find.at)});

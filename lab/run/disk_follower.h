@@ -1,5 +1,5 @@
 // Follows the hosts' disks throughout a run, on a thread of its own, to record when each batch became
-// durable.
+// durable, and how full they were.
 #pragma once
 
 #include <thread>
@@ -21,6 +21,7 @@ class DiskFollower {
   void follow(const std::stop_token& stop);
 
   std::deque<Host>& hosts_;
+  std::vector<std::vector<std::uint64_t>> disk_bytes_{hosts_.size()};  // by site
   std::jthread thread_;
 };
 

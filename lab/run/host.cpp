@@ -5,6 +5,7 @@
 #include <csignal>
 #include <fstream>
 
+#include "lab/run/disk_usage.h"
 #include "lab/run/proc.h"
 
 namespace tallyrun::lab {
@@ -125,6 +126,12 @@ Usage Host::usage() {
   const std::lock_guard lock{mutex_};
   account();
   return {.cpu_seconds = static_cast<float>(cpu_seconds_before_ + cpu_seconds_), .rss_peak = rss_peak_};
+}
+
+std::uint64_t Host::disk_bytes() {
+  std::optional<pid_t> process;
+  if (const std::lock_guard lock{mutex_}; process_) process = process_->id();
+  return allocated_bytes(installation_.data, process);
 }
 
 }  // namespace tallyrun::lab

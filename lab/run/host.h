@@ -44,6 +44,7 @@ class Host {
   std::optional<std::string> death();
   // Over all the node's lives.
   Usage usage();
+  std::uint64_t disk_bytes();
 
  private:
   absl::Status spawn();

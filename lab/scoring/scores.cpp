@@ -4,6 +4,7 @@
 
 #include "lab/scoring/bystanders.h"
 #include "lab/scoring/phases.h"
+#include "lab/scoring/resumption.h"
 #include "lab/scoring/windows.h"
 
 namespace tallyrun::scoring {
@@ -49,6 +50,23 @@ void score_throughput(const Run& run, Scores& scores) {
   }
   scores.share_of_optimum = scores.optimum_mb_s > 0 ? scores.goodput_mb_s / scores.optimum_mb_s : 0;
   scores.worst_origin_share = shares.quantile(0);
+}
+
+void score_saving(const Run& run, Scores& scores) {
+  double all_due = 0, all_saved = 0;
+  for (std::size_t origin = 0; origin < run.sites(); ++origin) {
+    double due = 0, saved = 0;
+    for (const Batch& batch : run.due_in(origin, run.scored())) {
+      due += batch.bytes;
+      if (batch.saved != kForever) saved += batch.bytes;
+    }
+    if (due == 0) continue;
+    scores.worst_origin_saved_share = std::min(scores.worst_origin_saved_share.value_or(1), saved / due);
+    all_due += due;
+    all_saved += saved;
+  }
+  if (all_due > 0) scores.saved_share = all_saved / all_due;
+  scores.resume_s = resume_s(run);
 }
 
 // A system that saves nothing must not look fast.
@@ -114,6 +132,7 @@ Scores score(const Run& run) {
   scores.origins.resize(run.sites());
   scores.event_settled_s.resize(run.events.size());
   score_throughput(run, scores);
+  score_saving(run, scores);
   score_latency(run, scores);
   score_faults(run, scores);
   score_changes(run, scores);
@@ -140,6 +159,9 @@ nlohmann::ordered_json keys_of(const Scores& scores) {
       {"ramp_s", scores.ramp_s},
       {"bystander_share", scores.bystander_share},
       {"saved_size_ratio", scores.saved_size_ratio},
+      {"resume_s", scores.resume_s},
+      {"saved_share", scores.saved_share},
+      {"worst_origin_saved_share", scores.worst_origin_saved_share},
   };
   nlohmann::ordered_json json;
   for (const auto& [key, value] : figures) {

@@ -124,6 +124,34 @@ TEST_F(Scoring, TakesWhatTheOthersSavedOffTheBystandersOptimumIfLoadIsContended)
   EXPECT_NEAR(scores().bystander_share.value(), 10.0 / (24 - 10), kExact);
 }
 
+TEST_F(Scoring, TimesAResumptionToTheFirstReceiptThatNoRefusalFollowsSoon) {
+  add_event(Action::kPause, {1s, 2s}, 0);
+  EXPECT_FALSE(scores().resume_s);
+  add_event(Action::kPowerLoss, {1s, 2s}, 1);
+  refuse([](const Batch& batch) { return batch.origin == 1 && Period{1s, 3s}.contains(batch.due); });
+  EXPECT_NEAR(scores().resume_s.value(), 1, kExact);
+  refuse([](const Batch& batch) { return batch.origin == 1 && (batch.due == 7s || batch.due == 13s); });
+  EXPECT_NEAR(scores().resume_s.value(), 5.1, kExact);
+  add_event(Action::kKill, {3s, 4s}, 1);
+  EXPECT_NEAR(scores().resume_s.value(), 3.1, kExact);
+  refuse([](const Batch& batch) { return batch.origin == 1 && batch.due > 1s; });
+  EXPECT_EQ(scores().resume_s, kInfinite);
+}
+
+TEST_F(Scoring, TimesNoResumptionNearTheEndOrWithoutLoad) {
+  add_event(Action::kWipe, {5s, 6s}, 1);
+  add_event(Action::kKill, {1s, 2s}, 3);
+  batches.resize(600);
+  EXPECT_FALSE(scores().resume_s);
+}
+
+TEST_F(Scoring, WeighsTheSavedShareByBytes) {
+  batches[0].bytes = 199'000;
+  refuse([](const Batch& batch) { return batch.bytes > 1000; });
+  EXPECT_NEAR(scores().worst_origin_saved_share.value(), 0.5, kExact);
+  EXPECT_NEAR(scores().saved_share.value(), 799.0 / 998, kExact);
+}
+
 TEST_F(Scoring, NoticesAnOriginThatSavesOnlyItsSmallBatches) {
   for (std::size_t index = 0; index < 200; index += 2) batches[index].bytes = 3000;
   refuse([](const Batch& batch) { return batch.bytes == 3000; });

@@ -93,6 +93,11 @@ struct Event {
   bool is_fault() const {
     return action != Action::kSetLink && action != Action::kSetLoad && action != Action::kSetPath;
   }
+  // It ends with a restart.
+  bool kills() const {
+    return action == Action::kKill || action == Action::kPowerLoss || action == Action::kWipe ||
+           action == Action::kRollback;
+  }
   bool active_at(Duration time) const { return begin <= time && time < end; }
 };
 
