@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "base/read.h"
 #include "node/budget.h"
 #include "node/text_file.h"
 
@@ -65,6 +66,13 @@ TEST(Budget, GrowsWithLinksThatWereNotDeclaredButOnlyWithinWhatIsSet) {
   EXPECT_EQ(grown.transport, declared.transport);
   EXPECT_EQ(budget_for({.memory_bytes = 300'000'000}, fast, fast).total_bytes, 300'000'000U);
   EXPECT_EQ(budget_for({.threads = 0}, fast, fast).transport.sealing_threads, 0U);
+}
+
+TEST(Budget, AsksForNoLargerSocketBuffersThanThePackageAllows) {
+  const std::string most =
+      std::to_string(budget_for({.uplink = Rate::megabits(1e6)}).transport.socket_buffer_bytes);
+  EXPECT_THAT(read_file("packaging/sysctl.conf").value(),
+              AllOf(HasSubstr("\nnet.core.rmem_max = " + most), HasSubstr("\nnet.core.wmem_max = " + most)));
 }
 
 TEST(Budget, FollowsTheLinksAndStaysWithinTheLimit) {

@@ -60,6 +60,10 @@ class Packages(unittest.TestCase):
         self.assertEqual((self.root / "var/lib/tallyrun").stat().st_mode & 0o777, 0o700)
         self.assertRegex(run("dpkg-deb", "--field", self.package, "Depends"), "libgrpc.*libsodium")
 
+    def test_it_raises_the_limits_of_socket_buffers(self):
+        settings = (self.root / "usr/lib/sysctl.d/30-tallyrun.conf").read_text()
+        self.assertEqual(re.findall(r"(?m)^(\S+) = \d+$", settings), ["net.core.rmem_max", "net.core.wmem_max"])
+
     def test_the_program_is_hardened(self):
         layout = run("readelf", "--wide", "--program-headers", "--dynamic", self.program)
         self.assertRegex(layout, r"FLAGS_1.*\bNOW\b.*\bPIE\b")
