@@ -100,9 +100,10 @@ void Demultiplexer::on_request(MemberId from, const Request& request, Instant no
 void Demultiplexer::on_message(MemberId from, const ControlMessage& message, Instant now) {
   const std::optional<ControlRouter::Delivery> delivery = parts_.router.on_message(from, message, now);
   if (!delivery) return;
-  if (delivery->kind == ControlMessage::Kind::kOneOff) {
-    parts_.outbox.actions.messages.push_back(
-        {delivery->author, Bytes(delivery->body.begin(), delivery->body.end())});
+  if (delivery->kind != ControlMessage::Kind::kHeartbeat) {
+    Actions& actions = parts_.outbox.actions;
+    (delivery->kind == ControlMessage::Kind::kVotes ? actions.votes : actions.messages)
+        .push_back({delivery->author, Bytes(delivery->body.begin(), delivery->body.end())});
   } else if (const std::optional<Heartbeat> heartbeat = decode_heartbeat(delivery->body)) {
     on_heartbeat(delivery->author, *heartbeat, message.route == ControlMessage::Route::kDirect, now);
   } else {

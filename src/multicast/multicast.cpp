@@ -29,6 +29,7 @@ Actions Multicast::poll(Instant now) {
   demultiplexer_->flush(now);
   controller_->poll(now);
   parts.heartbeats.poll(now);
+  parts.vote_sender.poll(now);
   parts.router.poll(now);
   parts.former_members.poll(parts.outbox.actions, now);
   parts.relay.poll(now);
@@ -51,10 +52,10 @@ Instant Multicast::next_deadline() const {
   // Chores can wait for the turn that the gathered datagrams will bring anyway.
   const Instant chores = std::min({controller_->next_deadline(), parts.links.next_deadline(),
                                    parts.heartbeats.next_deadline(), parts.lazy_push.next_deadline()});
-  return std::min({std::max(chores, pace().gather_until), demultiplexer_->next_deadline(),
-                   parts.router.next_deadline(), parts.former_members.next_deadline(),
-                   parts.relay.next_deadline(), parts.dispatcher.next_deadline(),
-                   parts.requester.next_deadline(), parts.uplink.next_deadline()});
+  return std::min(
+      {std::max(chores, pace().gather_until), demultiplexer_->next_deadline(), parts.router.next_deadline(),
+       parts.vote_sender.next_deadline(), parts.former_members.next_deadline(), parts.relay.next_deadline(),
+       parts.dispatcher.next_deadline(), parts.requester.next_deadline(), parts.uplink.next_deadline()});
 }
 
 const Pace& Multicast::pace() const { return parts_->host.pace(); }
@@ -150,6 +151,14 @@ void Multicast::write_notes_with(NoteWriter writer) {
 
 void Multicast::hurry_note(MemberId peer) {
   if (parts_->context.knows(peer)) parts_->heartbeats.hurry(peer);
+}
+
+void Multicast::write_votes_with(VoteWriter writer) { parts_->vote_sender.write_with(std::move(writer)); }
+
+void Multicast::hurry_votes() { parts_->vote_sender.hurry_all(); }
+
+void Multicast::hurry_votes(MemberId peer) {
+  if (parts_->context.knows(peer)) parts_->vote_sender.hurry(peer);
 }
 
 void Multicast::set_overdue(bool overdue) { controller_->set_overdue(overdue); }

@@ -51,6 +51,8 @@ class Multicast final : public streams::Carrier {
   bool make_room_to_publish(std::size_t bytes, Instant now) override;
   void send_message(MemberId peer, Bytes text) override;
   bool is_live(MemberId peer, Instant now) const override;
+  void hurry_votes() override;
+  void hurry_votes(MemberId peer) override;
   Rate receiver_floor() const override;
 
   // The range that a Read asked for, a prefix of it, or nothing if it is trimmed or damaged.
@@ -64,6 +66,8 @@ class Multicast final : public streams::Carrier {
 
   // A note goes with every heartbeat, directly or through a third member.
   void write_notes_with(NoteWriter writer);
+  // Votes leave ahead of all data, or with a train that is leaving anyway.
+  void write_votes_with(VoteWriter writer);
   // Sends that peer a heartbeat before its turn.
   void hurry_note(MemberId peer);
   // While answers to this node's notes are overdue, no forwarder is relied on to carry them.

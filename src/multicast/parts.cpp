@@ -17,6 +17,7 @@ Parts::Parts(const Settings& settings, std::uint64_t seed, Instant now)
                    heartbeat.follows = lazy_push.follows(addressee.id);
                    heartbeat.uplink_recalled = links.uplink_recalled(addressee, at);
                    replay_guard.on_sending(addressee.id, heartbeat, at);
+                   vote_sender.on_heartbeat_sent(addressee.id);
                  },
                  now} {
   context.allowance_left = [this] {
@@ -34,6 +35,7 @@ void Parts::set_group(Group group, Instant now) {
   former_members.set_group(context.group);
   router.on_group();
   replay_guard.on_group();
+  vote_sender.on_group();
   heartbeats.on_group();
   reassembler.on_group(now);
   requester.on_group();

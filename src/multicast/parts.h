@@ -9,6 +9,7 @@
 #include "multicast/members/heartbeats.h"
 #include "multicast/members/mtu_discovery.h"
 #include "multicast/members/replay_guard.h"
+#include "multicast/members/vote_sender.h"
 #include "multicast/origin/gate.h"
 #include "multicast/origin/respread.h"
 #include "multicast/planning/host_controller.h"
@@ -40,6 +41,7 @@ struct Parts {
   ControlRouter router{context, outbox, conduct, random};
   FormerMembers former_members{context.datagram_bytes_safe};
   ReplayGuard replay_guard{context};
+  VoteSender vote_sender{context, router};
   Heartbeats heartbeats;
   Planner planner{context, started};
   RelayPlanner relay_planner{context, planner.plan(), outbox.retries, random};
@@ -54,7 +56,7 @@ struct Parts {
   RepairServer repair_server{context, reassembler, outbox, conduct};
   Gossip gossip{context, reassembler, outbox, random};
   LazyPush lazy_push{context, reassembler, relay, outbox};
-  Uplink uplink{context, outbox, dispatcher, relay, repair_server, mtu_discovery};
+  Uplink uplink{context, outbox, dispatcher, relay, repair_server, mtu_discovery, vote_sender};
 };
 
 Status status_of(const Parts& parts, Instant now);

@@ -22,7 +22,7 @@ void Uplink::poll(Rate rate, Instant now) {
 void Uplink::send_control(Instant now) {
   for (auto& [to, train] : outbox_.control) {
     if (!context_.knows(to)) continue;
-    const double bytes = send(train.finish_for(to), outbox_.counters.control_bytes_sent, now);
+    const double bytes = send_with_votes(train.finish_for(to), outbox_.counters.control_bytes_sent, now);
     // Control counts against at most half of the rate. If it could stop all data, too low an estimate of the
     // link
     // would never be tested, and never rise.
@@ -33,8 +33,10 @@ void Uplink::send_control(Instant now) {
     }
   }
   outbox_.control.clear();
-  for (Train& probe : std::exchange(outbox_.mtu_probes, {}))
-    send(std::move(probe), outbox_.counters.control_bytes_sent, now);
+  for (Train& probe : std::exchange(outbox_.mtu_probes, {})) {
+    outbox_.counters.control_bytes_sent += cost_of(probe);
+    send(std::move(probe), now);
+  }
 }
 
 bool Uplink::send_data(Instant now) {
@@ -46,30 +48,40 @@ bool Uplink::send_data(Instant now) {
     if (!relay_.has_train()) lead_over_round_ = 0;
     const bool yield = lead_over_round_ > pacer_.rate().bytes_in(context_.timing.reordering());
     if (std::optional<Train> train = yield ? std::nullopt : dispatcher_.next_train(now)) {
-      lead_over_round_ += send(std::move(*train), counters.first_hop_bytes_sent, now);
+      lead_over_round_ += send_with_votes(std::move(*train), counters.first_hop_bytes_sent, now);
       return true;
     }
     if (std::optional<Train> train = relay_.next_train(now)) {
-      lead_over_round_ -= send(std::move(*train), counters.fan_out_bytes_sent, now);
+      lead_over_round_ -= send_with_votes(std::move(*train), counters.fan_out_bytes_sent, now);
       if (!relay_.is_in_round()) lead_over_round_ = 0;
       return true;
     }
   }
   if (!repairs_waiting) return false;
-  const double bytes = send(repairs_.next_train(), counters.repair_bytes_sent, now);
+  const double bytes = send_with_votes(repairs_.next_train(), counters.repair_bytes_sent, now);
   if (repair_share_.debt(now) <= 0) repair_share_.charge(bytes, now);
   return true;
 }
 
-double Uplink::send(Train train, std::uint64_t& counter, Instant now) {
-  const std::size_t bytes = train.datagrams.size() + train.count() * context_.settings.datagram_overhead;
+// Votes count as control, which the plan leaves room for.
+double Uplink::send_with_votes(Train train, std::uint64_t& counter, Instant now) {
+  const std::size_t bytes = cost_of(train);
+  if (context_.knows(train.to)) votes_.ride(train, now);
   counter += bytes;
-  pacer_.charge(static_cast<double>(bytes), now);
-  if (context_.knows(train.to)) {
-    mtus_.on_sent(train, now);
-    outbox_.actions.trains.push_back(std::move(train));
-  }
+  outbox_.counters.control_bytes_sent += cost_of(train) - bytes;
+  send(std::move(train), now);
   return static_cast<double>(bytes);
+}
+
+void Uplink::send(Train train, Instant now) {
+  pacer_.charge(static_cast<double>(cost_of(train)), now);
+  if (!context_.knows(train.to)) return;
+  mtus_.on_sent(train, now);
+  outbox_.actions.trains.push_back(std::move(train));
+}
+
+std::size_t Uplink::cost_of(const Train& train) const {
+  return train.datagrams.size() + train.count() * context_.settings.datagram_overhead;
 }
 
 Instant Uplink::next_deadline() const {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "multicast/members/mtu_discovery.h"
+#include "multicast/members/vote_sender.h"
 #include "multicast/origin/dispatcher.h"
 #include "multicast/repair/repair_server.h"
 
@@ -11,13 +12,14 @@ namespace tallyrun::multicast {
 class Uplink {
  public:
   Uplink(const Context& context, Outbox& outbox, Dispatcher& dispatcher, Relay& relay, RepairServer& repairs,
-         MtuDiscovery& mtus)
+         MtuDiscovery& mtus, VoteSender& votes)
       : context_{context},
         outbox_{outbox},
         dispatcher_{dispatcher},
         relay_{relay},
         repairs_{repairs},
-        mtus_{mtus} {}
+        mtus_{mtus},
+        votes_{votes} {}
 
   void poll(Rate rate, Instant now);
   Instant next_deadline() const;
@@ -25,8 +27,10 @@ class Uplink {
  private:
   void send_control(Instant now);
   bool send_data(Instant now);
-  // Returns what the train costs on the link.
-  double send(Train train, std::uint64_t& counter, Instant now);
+  // Returns what the train costs on the link, without the votes that ride on it.
+  double send_with_votes(Train train, std::uint64_t& counter, Instant now);
+  void send(Train train, Instant now);
+  std::size_t cost_of(const Train& train) const;
 
   const Context& context_;
   Outbox& outbox_;
@@ -34,6 +38,7 @@ class Uplink {
   Relay& relay_;
   RepairServer& repairs_;
   MtuDiscovery& mtus_;
+  VoteSender& votes_;
   Pacer pacer_;
   Pacer repair_share_;
   Pacer control_share_;

@@ -21,7 +21,10 @@ double share_of_data(Rate control, Duration step = 5ms, Duration slack = {}) {
   const Reassembler reassembler{context, context.outbox, context.conduct};
   RepairServer repairs{context, reassembler, context.outbox, context.conduct};
   MtuDiscovery mtus{context, context.peers, context.outbox};
-  Uplink uplink{context, context.outbox, dispatcher, relay, repairs, mtus};
+  ControlRouter router{context, context.outbox, context.conduct, context.random};
+  VoteSender votes{context, router};
+  votes.on_group();
+  Uplink uplink{context, context.outbox, dispatcher, relay, repairs, mtus, votes};
   relay.on_plan(kRate, true, false, kStart);
   relay.add_own(0, Slice::adopt(Bytes(2'000'000)), kStart);
 

@@ -85,6 +85,11 @@ class Carrier {
   // Sent once, best effort.
   virtual void send_message(MemberId peer, Bytes text) = 0;
   virtual bool is_live(MemberId peer, Instant now) const = 0;
+
+  // There is news for the writer of votes to tell every peer, or one. It is asked within 50 ms, or 100 ms
+  // among a thousand members, unless a link or the host cannot afford that.
+  virtual void hurry_votes() = 0;
+  virtual void hurry_votes(MemberId peer) = 0;
 };
 
 }  // namespace tallyrun::streams

@@ -41,8 +41,17 @@ struct Dispute {
 // one.
 using NoteWriter = std::function<Bytes(MemberId peer)>;
 
-// A peer's note, or what it gave to send_message. It is authentic, even if another member carried it,
-// but it may be lost or late, and come both directly and through a third member. Within one run of the
+// A frame of votes is about to leave.
+struct VoteOccasion {
+  MemberId peer{};
+  std::size_t room = 0;
+  bool follows_heartbeat = false;
+};
+// Fills an empty text, if there is anything to say. False if it has more than there was room for.
+using VoteWriter = std::function<bool(const VoteOccasion& occasion, Bytes& text)>;
+
+// A peer's note or votes, or what it gave to send_message. It is authentic, even if another member carried
+// it, but it may be lost or late, and come both directly and through a third member. Within one run of the
 // sender, notes never go back in time, unless a hostile forwarder replays other runs in between.
 struct PeerMessage {
   MemberId from{};
@@ -69,6 +78,7 @@ struct Actions {
   std::vector<Dispute> disputes;
   std::vector<PeerMessage> notes;
   std::vector<PeerMessage> messages;
+  std::vector<PeerMessage> votes;
   // They are still running. Only one-off messages pass between them and this node.
   std::vector<MemberId> former_members_heard;
 };

@@ -36,6 +36,7 @@ struct Group {
   struct Member {
     MemberId id{};
     double weight = 1;
+    bool votes = true;
   };
   std::vector<Member> members;   // including this node
   std::vector<MemberId> former;  // those who left: what any member holds of their streams, all still get

@@ -47,19 +47,23 @@ bool ControlRouter::writes_directly(const Peer& peer, Instant now) const {
   return peer.report.is_hub() && context_.is_live(peer, now) && !fell_silent;
 }
 
+bool ControlRouter::needs_no_forwarder(const Peer& peer, Instant now) const {
+  return writes_directly(peer, now) && context_.is_direct(peer, now) &&
+         (is_small(context_) || is_talking(peer, now));
+}
+
 void ControlRouter::send(MemberId to, ControlMessage::Kind kind, ByteView body, bool urgent, Instant now) {
   const Peer& peer = context_.peer(to);
-  const bool directly = writes_directly(peer, now);
-  if (directly) {
+  if (writes_directly(peer, now)) {
     outbox_.send(to, ControlMessage{.kind = kind, .body = body});
     hand_over(to);
   }
-  if (directly && context_.is_direct(peer, now) && (is_small(context_) || is_talking(peer, now))) return;
+  if (needs_no_forwarder(peer, now)) return;
   const std::optional<MemberId> first = forwarder_to(to, kind, now);
   const std::optional<MemberId> second = second_forwarder_to(to, first, now);
   if (!first && !second) return;
   ControlMessage message{kind, ControlMessage::Route::kToForwarder, urgent, to, 0, body};
-  if (kind == ControlMessage::Kind::kOneOff) {
+  if (kind != ControlMessage::Kind::kHeartbeat) {
     message.run = run_;
     message.number = addresses_[index_of(to)].sent++;
   }
@@ -165,7 +169,7 @@ std::optional<ControlRouter::Delivery> ControlRouter::on_message(MemberId from, 
     return std::nullopt;
   }
   if (message.tag != tag(message.far_end, context_.self(), message)) return std::nullopt;
-  if (message.kind == ControlMessage::Kind::kOneOff && !is_first_copy(message)) return std::nullopt;
+  if (message.kind != ControlMessage::Kind::kHeartbeat && !is_first_copy(message)) return std::nullopt;
   addresses_[index_of(message.far_end)].forwarder = from;
   return Delivery{message.far_end, message.kind, message.body};
 }
@@ -189,8 +193,8 @@ bool ControlRouter::tries_for(const Peer& author, const Peer& addressee, Instant
 void ControlRouter::carry(MemberId author, const ControlMessage& message, Instant now) {
   constexpr std::size_t kHeaderBytes = 18, kNumberBytes = 9;
   const MemberId to = message.far_end;
-  const std::size_t size =
-      message.body.size() + kHeaderBytes + (message.kind == ControlMessage::Kind::kOneOff ? kNumberBytes : 0);
+  const std::size_t size = message.body.size() + kHeaderBytes +
+                           (message.kind != ControlMessage::Kind::kHeartbeat ? kNumberBytes : 0);
   const bool has_met = now - context_.peer(to).heard <= context_.timing.liveness();
   if (size > context_.datagram_bytes_safe ||
       !(has_met || tries_for(context_.peer(author), context_.peer(to), now)))

@@ -1,4 +1,4 @@
-// Gets heartbeats and one-off messages to any member: directly if datagrams pass, or else through a
+// Gets heartbeats, votes and one-off messages to any member: directly if datagrams pass, or else through a
 // forwarder.
 //
 // In a large network most pairs never exchange keys. A member hands the control messages for all the others
@@ -37,6 +37,7 @@ class ControlRouter {
 
   // Whether control messages to this peer are at least tried directly.
   bool writes_directly(const Peer& peer, Instant now) const;
+  bool needs_no_forwarder(const Peer& peer, Instant now) const;
   void send(MemberId to, ControlMessage::Kind kind, ByteView body, bool urgent, Instant now);
   // Nothing, if the control message is for someone else, is not authentic, or is a one-off that has come
   // before.
@@ -61,7 +62,7 @@ class ControlRouter {
     Instant introduced_at = kLongAgo;  // when we last tried a new stranger for it
     std::vector<Held> held;            // that we carry there for others
     std::size_t held_bytes = 0;
-    // Of the one-offs that go through forwarders.
+    // Of the one-offs and votes that go through forwarders.
     std::uint32_t sent = 0;
     Instant tossed_at = kLongAgo;
     bool goes_back = false;  // whether the one-offs of that instant take `forwarder`

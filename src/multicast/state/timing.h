@@ -170,6 +170,13 @@ struct Timing {
   Duration equally_near() const { return trips(1, 50); }
   Duration rate_news_batching() const { return heartbeat / 20; }  // so that one solution serves many reports
 
+  // Between a voter's frames to one peer. It sends about one a millisecond in all, but delivery waits for
+  // them, so this is at most 50 ms, or 100 ms among a thousand. See journal/carrying-votes.md.
+  Duration vote_interval(std::size_t members) const {
+    const auto count = static_cast<Duration::rep>(members);
+    return scaled(std::min<Duration>(count * 1ms, std::max<Duration>(50ms, count * 100us)), host.stretch);
+  }
+
   // Between batches of what cannot wait for a heartbeat. It does not grow with a large network's long ones.
   Duration haste() const { return std::min<Duration>(heartbeat / 10, 60ms); }
   // A queue that stays long for this long is no burst: every origin has heard of it, and could have answered.

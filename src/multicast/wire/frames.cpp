@@ -20,9 +20,10 @@ enum Type : std::uint8_t {
 };
 
 constexpr std::uint64_t kListMax = 256;
+constexpr unsigned kOneOffFlag = 1, kUrgentFlag = 2, kVotesFlag = 16;
 
 bool is_numbered(const ControlMessage& message) {
-  return message.kind == ControlMessage::Kind::kOneOff && message.route != ControlMessage::Route::kDirect;
+  return message.kind != ControlMessage::Kind::kHeartbeat && message.route != ControlMessage::Route::kDirect;
 }
 
 struct FrameWriter {
@@ -79,8 +80,9 @@ struct FrameWriter {
   }
   void operator()(const ControlMessage& message) const {
     byte(kControlMessage);
-    byte(static_cast<unsigned>(message.kind) | (message.urgent ? 2 : 0) |
-         static_cast<unsigned>(message.route) << 2);
+    byte((message.kind == ControlMessage::Kind::kOneOff ? kOneOffFlag : 0) |
+         (message.kind == ControlMessage::Kind::kVotes ? kVotesFlag : 0) |
+         (message.urgent ? kUrgentFlag : 0) | static_cast<unsigned>(message.route) << 2);
     if (message.route != ControlMessage::Route::kDirect) {
       write(out, message.far_end);
       out.fixed(message.tag);
@@ -130,9 +132,14 @@ Probe read_probe(Reader& in) {
 }
 
 ControlMessage read_message(Reader& in) {
-  const std::uint64_t flags = in.varint(11);
-  ControlMessage message{static_cast<ControlMessage::Kind>(flags & 1),
-                         static_cast<ControlMessage::Route>(flags >> 2), (flags & 2) != 0};
+  using enum ControlMessage::Kind;
+  const std::uint64_t flags = in.varint(2 * kVotesFlag - 1);
+  const bool is_one_off = (flags & kOneOffFlag) != 0, has_votes = (flags & kVotesFlag) != 0;
+  ControlMessage message{is_one_off  ? kOneOff
+                         : has_votes ? kVotes
+                                     : kHeartbeat,
+                         static_cast<ControlMessage::Route>(flags >> 2 & 3), (flags & kUrgentFlag) != 0};
+  if ((is_one_off && has_votes) || message.route > ControlMessage::Route::kFromForwarder) in.fail();
   if (message.route != ControlMessage::Route::kDirect) {
     message.far_end = read_member(in);
     message.tag = in.fixed<std::uint64_t>();

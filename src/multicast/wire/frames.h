@@ -72,9 +72,9 @@ struct Lack {
 // Control frames fit the datagram that every path carries, so a longer body is malformed.
 inline constexpr std::size_t kControlBytesMax = 1200;
 
-// A heartbeat or a one-off message, on one leg of its way.
+// A heartbeat, a one-off message or some votes, on one leg of its way.
 struct ControlMessage {
-  enum class Kind : std::uint8_t { kHeartbeat, kOneOff };
+  enum class Kind : std::uint8_t { kHeartbeat, kOneOff, kVotes };
   enum class Route : std::uint8_t { kDirect, kToForwarder, kFromForwarder };
 
   Kind kind = Kind::kHeartbeat;
@@ -83,7 +83,8 @@ struct ControlMessage {
   MemberId far_end{};     // with a forwarder: the addressee on the first leg, the author on the second
   std::uint64_t tag = 0;  // with a forwarder: shows that it was not altered
   ByteView body;
-  // Of a one-off with a forwarder, which could repeat it: its author's run, and a count for this addressee.
+  // With a forwarder, which could repeat it: its author's run, and a count for this addressee. A heartbeat
+  // has its own.
   std::uint32_t run = 0, number = 0;
 };
 

@@ -13,6 +13,11 @@ TrainBuilder::TrainBuilder(std::size_t datagram_bytes, std::size_t datagrams_exp
   bytes_.reserve(datagram_bytes * datagrams_expected);
 }
 
+TrainBuilder::TrainBuilder(const Train& train, std::size_t datagrams_more)
+    : TrainBuilder{train.datagram_bytes, train.count() + datagrams_more} {
+  Writer{bytes_}.bytes(train.datagrams.view());
+}
+
 void TrainBuilder::add(const Frame& frame) {
   const std::size_t start = bytes_.size();
   const std::size_t room_before = room();

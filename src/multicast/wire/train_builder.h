@@ -12,6 +12,8 @@ inline constexpr std::size_t kTrainBytesMax = 62'000;
 class TrainBuilder {
  public:
   explicit TrainBuilder(std::size_t datagram_bytes, std::size_t datagrams_expected = 0);
+  // Goes on from a copy of the train.
+  TrainBuilder(const Train& train, std::size_t datagrams_more);
 
   // A frame that does not fit starts the next datagram.
   void add(const Frame& frame);

@@ -1,0 +1,107 @@
+#include "multicast/members/vote_sender.h"
+
+namespace tallyrun::multicast {
+namespace {
+
+// An interval's votes leave in this many batches: no burst, and few wake-ups. A few never are a burst.
+constexpr int kStepsPerInterval = 8;
+constexpr std::size_t kBatchMin = 16;
+constexpr std::size_t kFrameHeadBytes = 4, kForwardedHeadBytes = 28;
+// Less is not worth a frame's head.
+constexpr std::size_t kRoomMin = 40;
+// On a narrow link, votes are rarer and take no more than this part of it.
+constexpr double kLinkDivisor = 8;
+
+}  // namespace
+
+void VoteSender::on_group() {
+  addressees_.resize(context_.peers.size());
+  voters_ = std::ranges::count(context_.group.members, true, &Group::Member::votes);
+}
+
+void VoteSender::hurry_all() {
+  ++news_;
+  due_ = kLongAgo;
+}
+
+void VoteSender::hurry(MemberId peer) {
+  addressees_[index_of(peer)].is_hurried = true;
+  due_ = kLongAgo;
+}
+
+void VoteSender::on_heartbeat_sent(MemberId peer) {
+  addressees_[index_of(peer)].repeats = true;
+  if (news_ > 0) hurry(peer);
+}
+
+std::size_t VoteSender::text_bytes_max() const { return context_.datagram_bytes_safe - kForwardedHeadBytes; }
+
+Bytes VoteSender::write(MemberId to, std::size_t room) {
+  Addressee& addressee = addressees_[index_of(to)];
+  Bytes text;
+  addressee.is_hurried = !write_({to, room, std::exchange(addressee.repeats, false)}, text);
+  addressee.news_told = news_;
+  TALLYRUN_CHECK(text.size() <= room);
+  return text;
+}
+
+void VoteSender::on_sent(MemberId to, std::size_t bytes, Instant now) {
+  const std::size_t members = context_.group.members.size();
+  const auto affordable = [&](Rate link, std::size_t copies) {
+    return link > Rate{} ? (link / kLinkDivisor).time_for(static_cast<double>(bytes * copies)) : 0s;
+  };
+  Addressee& addressee = addressees_[index_of(to)];
+  addressee.sent_at = now;
+  // One false word about its downlink must not silence us for long.
+  addressee.interval =
+      std::max({context_.timing.vote_interval(members), affordable(context_.report.uplink, members),
+                std::min(affordable(context_.peer(to).report.downlink, voters_), context_.timing.heartbeat)});
+}
+
+// They fill the last datagram, and the rest get one more.
+void VoteSender::ride(Train& train, Instant now) {
+  const Addressee& addressee = addressees_[index_of(train.to)];
+  if (!has_news(addressee) || now < addressee.sent_at + addressee.interval / 2 ||
+      train.datagrams.size() + 2 * train.datagram_bytes > kTrainBytesMax ||
+      !router_.needs_no_forwarder(context_.peer(train.to), now))
+    return;
+  const std::size_t room = train.count() * train.datagram_bytes - train.datagrams.size();
+  const Bytes first =
+      room < kRoomMin ? Bytes{} : write(train.to, std::min(room - kFrameHeadBytes, text_bytes_max()));
+  const Bytes rest =
+      has_news(addressee) && room < text_bytes_max() ? write(train.to, text_bytes_max()) : Bytes{};
+  if (first.empty() && rest.empty()) return;
+  TrainBuilder longer{train, 1};
+  for (const Bytes* text : {&first, &rest}) {
+    if (!text->empty()) longer.add(ControlMessage{.kind = ControlMessage::Kind::kVotes, .body = *text});
+  }
+  train.datagrams = longer.finish();
+  on_sent(train.to, first.size() + rest.size() + context_.settings.datagram_overhead, now);
+}
+
+void VoteSender::poll(Instant now) {
+  if (now < next_deadline()) return;
+  const std::vector<Group::Member>& members = context_.group.members;
+  const Duration step = context_.timing.vote_interval(members.size()) / kStepsPerInterval;
+  const std::size_t batch = std::max(kBatchMin, members.size() / (kStepsPerInterval - 1));
+  const std::size_t first = turn_;
+  std::size_t sent = 0;
+  due_ = kNever;
+  for (std::size_t index = first; index < first + members.size(); ++index) {
+    const MemberId to = members[index % members.size()].id;
+    const Addressee& addressee = addressees_[index_of(to)];
+    if (to == context_.self() || !has_news(addressee)) continue;
+    const auto due = [&] { return addressee.sent_at + addressee.interval - step; };
+    const Bytes text = now >= due() && sent < batch ? write(to, text_bytes_max()) : Bytes{};
+    if (!text.empty()) {
+      router_.send(to, ControlMessage::Kind::kVotes, text, /*urgent=*/true, now);
+      on_sent(to, text.size() + context_.settings.datagram_overhead, now);
+      turn_ = (index + 1) % members.size();
+      ++sent;
+    }
+    if (has_news(addressee)) due_ = std::min(due_, due());
+  }
+  if (sent > 0 || due_ != kNever) next_step_ = now + step;
+}
+
+}  // namespace tallyrun::multicast

@@ -1,0 +1,100 @@
+#include "multicast/members/vote_sender.h"
+
+#include "multicast/test_context.h"
+
+namespace tallyrun::multicast {
+namespace {
+
+// Ann's votes for Bob, among sixty. A vote is one byte here.
+class VoteSending : public testing::Test {
+ protected:
+  VoteSending() {
+    context.meet(kBob, kStart);
+    router.on_group();
+    sender.on_group();
+    sender.write_with([this](const VoteOccasion& occasion, Bytes& text) {
+      if (occasion.peer != kBob) return true;
+      text.resize(std::min(untold, occasion.room));
+      untold -= text.size();
+      return untold == 0;
+    });
+  }
+
+  void vote(std::size_t count) {
+    untold += count;
+    sender.hurry_all();
+  }
+  // How many leave in a datagram of their own.
+  std::size_t poll(Instant now) {
+    sender.poll(now);
+    return count(context.take<ControlMessage>(kBob));
+  }
+  Train train_of(std::size_t bytes) const {
+    TrainBuilder builder{context.datagram_bytes};
+    builder.add_all({.origin = kAnn, .bytes = Bytes(bytes)});
+    return builder.finish_for(kBob);
+  }
+  std::size_t ride(Train& train, Instant now) {
+    sender.ride(train, now);
+    return count(frames_in<ControlMessage>(train.datagrams.view(), train.datagram_bytes));
+  }
+  static std::size_t count(const std::vector<ControlMessage>& frames) {
+    std::size_t votes = 0;
+    for (const ControlMessage& frame : frames)
+      votes += frame.kind == ControlMessage::Kind::kVotes ? frame.body.size() : 0;
+    return votes;
+  }
+
+  TestContext context{60, kAnn};
+  ControlRouter router{context, context.outbox, context.conduct, context.random};
+  VoteSender sender{context, router};
+  std::size_t untold = 0;
+};
+
+TEST_F(VoteSending, TheFirstGoAtOnceAndLaterOnesTogetherWithinTheInterval) {
+  vote(1);
+  EXPECT_EQ(poll(kStart), 1);
+  vote(2);
+  EXPECT_EQ(poll(kStart + 10ms), 0);
+  vote(3);
+  EXPECT_EQ(poll(kStart + 20ms), 0);
+
+  EXPECT_LE(sender.next_deadline(), kStart + 50ms);
+  EXPECT_EQ(poll(sender.next_deadline()), 5);
+  EXPECT_EQ(sender.next_deadline(), kNever);
+}
+
+TEST_F(VoteSending, TheyRideInADatagramThatHasRoom) {
+  vote(1);
+  ASSERT_EQ(poll(kStart), 1);
+  vote(100);
+  Train train = train_of(500);
+
+  EXPECT_EQ(ride(train, kStart + 5ms), 0);
+  EXPECT_EQ(ride(train, kStart + 40ms), 100);
+  EXPECT_EQ(train.count(), 1);
+  EXPECT_EQ(poll(kStart + 1s), 0);
+}
+
+TEST_F(VoteSending, WhatDoesNotFitGetsOneMoreDatagram) {
+  vote(300);
+  Train train = train_of(1300);
+
+  EXPECT_EQ(ride(train, kStart), 300);
+  EXPECT_EQ(train.count(), 2);
+  EXPECT_LT(train.datagrams.size(), 1300 + 300 + 20);
+}
+
+TEST_F(VoteSending, TheyTakeOnlyAPartOfANarrowUplink) {
+  context.report.uplink = Rate::megabits(1);
+  std::size_t sent = 0;
+  for (Instant now = kStart; now < kStart + 1s; now += 1ms) {
+    vote(10);
+    sent += poll(now);
+  }
+  EXPECT_GT(sent, 0);
+  EXPECT_LT(sent, 2 * context.datagram_bytes);
+}
+
+}  // namespace
+}  // namespace tallyrun::multicast
