@@ -1,7 +1,9 @@
 #include "cli/committer.h"
-#include "cli/put.h"
 
 #include <utility>
+
+#include "cli/hand_over.h"
+#include "cli/put.h"
 
 namespace tallyrun::cli {
 
@@ -36,6 +38,9 @@ void Committer::keep_committing(const std::stop_token& stop) {
     const ledger::Cursor cursor = cursor_;
     is_due_ = false;
     lock.unlock();
+    // A second sync could succeed though the first has lost the data, so none is tried.
+    outcome_ = make_durable(stdout);
+    if (!outcome_.ok()) return warn(outcome_);
     outcome_ = commit(cursor);
     lock.lock();
     if (outcome_.ok()) continue;
@@ -47,10 +52,14 @@ void Committer::keep_committing(const std::stop_token& stop) {
 
 absl::Status Committer::commit(const ledger::Cursor& cursor) {
   absl::Status outcome = node_.commit(consumer_, cursor, only_these_streams_);
-  if (!absl::IsOutOfRange(outcome)) return outcome;
-  // It came too late to hold back trimming, but is stored all the same.
-  if (!std::exchange(has_warned_, true)) put(stderr, "tallyrun: {}\n", std::string{outcome.message()});
-  return absl::OkStatus();
+  if (absl::IsOutOfRange(outcome) || absl::IsFailedPrecondition(outcome)) warn(outcome);
+  // One that came too late to hold back trimming is stored all the same.
+  return absl::IsOutOfRange(outcome) ? absl::OkStatus() : outcome;
+}
+
+void Committer::warn(const absl::Status& trouble) {
+  if (std::exchange(warned_of_, trouble.code()) != trouble.code())
+    put(stderr, "tallyrun: {}\n", std::string{trouble.message()});
 }
 
 }  // namespace tallyrun::cli

@@ -1,5 +1,5 @@
 // Commits a named consumer's cursor beside its reading. A commit takes a second or two, and a reader that
-// waited for each would fall behind for good.
+// waited for each would fall behind for good. Standard output is synced before each commit.
 #pragma once
 
 #include <condition_variable>
@@ -23,11 +23,12 @@ class Committer {
  private:
   void keep_committing(const std::stop_token& stop);
   absl::Status commit(const ledger::Cursor& cursor);
+  void warn(const absl::Status& trouble);
 
   const client::Node node_;
   const std::string consumer_;
   const bool only_these_streams_;
-  bool has_warned_ = false;
+  absl::StatusCode warned_of_ = absl::StatusCode::kOk;
 
   std::mutex mutex_;
   std::condition_variable_any changed_;

@@ -5,8 +5,10 @@
 #include <poll.h>
 #include <sys/ioctl.h>
 #include <sys/socket.h>
+#include <unistd.h>
 
 #include <algorithm>
+#include <cerrno>
 #include <thread>
 
 #include "base/time.h"
@@ -57,6 +59,12 @@ absl::Status hand_over(std::FILE* output) {
     return absl::UnavailableError("cannot write the output");
   if (!is_drained(fileno(output))) return absl::UnavailableError("the output's reader has gone");
   return absl::OkStatus();
+}
+
+absl::Status make_durable(std::FILE* output) {
+  // Pipes, sockets and terminals answer EINVAL.
+  if (fsync(fileno(output)) == 0 || errno == EINVAL) return absl::OkStatus();
+  return absl::ErrnoToStatus(errno, "cannot sync the output, so no more is committed");
 }
 
 }  // namespace tallyrun::cli

@@ -43,6 +43,18 @@ class Tail(unittest.TestCase):
         self.assertEqual(process.wait(PATIENCE), 1)
         self.assertEqual(self.committed(), 1)
 
+    def test_what_is_written_to_a_file_is_committed_only_once_that_is_synced(self):
+        def tail(*tracer):
+            command = [PROGRAM, "tail", "--count", "8", "--consumer", "audit", "--config", self.member.config]
+            with open(self.member.home / "books", "w") as books:
+                return subprocess.run([*tracer, *command], stdout=books, stderr=subprocess.PIPE, timeout=PATIENCE)
+
+        failed = tail("strace", "-f", "-o", os.devnull, "-e", "trace=fsync", "-e", "inject=fsync:error=EIO:when=1")
+        self.assertIn(b"cannot sync the output", failed.stderr)
+        self.assertNotEqual(failed.returncode, 0)
+        self.assertEqual(self.committed(), 0)
+        self.assertEqual((tail().returncode, self.committed()), (0, 8))
+
 
 class Names(unittest.TestCase):
     def test_a_name_is_not_looked_up_in_the_old_roster_of_a_wiped_node(self):
