@@ -49,6 +49,15 @@ absl::StatusOr<Response> call(const std::shared_ptr<grpc::Channel>& channel, Dur
   return response;
 }
 
+v1::CommitRequest commit_request(const std::string& consumer, const ledger::Cursor& cursor,
+                                 bool only_these_streams) {
+  v1::CommitRequest request;
+  request.set_only_these_streams(only_these_streams);
+  request.set_consumer(consumer);
+  *request.mutable_cursor() = rpc::to_message(cursor);
+  return request;
+}
+
 }  // namespace
 
 void finish_reconnecting(grpc::Channel& channel) {
@@ -102,10 +111,14 @@ absl::StatusOr<v1::Run> Node::fetch(MemberId origin, ledger::Sequence sequence) 
 
 absl::Status Node::commit(const std::string& consumer, const ledger::Cursor& cursor,
                           bool only_these_streams) const {
-  v1::CommitRequest request;
-  request.set_only_these_streams(only_these_streams);
-  request.set_consumer(consumer);
-  *request.mutable_cursor() = rpc::to_message(cursor);
+  const v1::CommitRequest request = commit_request(consumer, cursor, only_these_streams);
+  return call(channel_, timeout_, &v1::Delivery::Stub::Commit, request).status();
+}
+
+absl::Status Node::rewind(const std::string& consumer, const ledger::Cursor& cursor,
+                          bool only_these_streams) const {
+  v1::CommitRequest request = commit_request(consumer, cursor, only_these_streams);
+  request.set_rewind(true);
   return call(channel_, timeout_, &v1::Delivery::Stub::Commit, request).status();
 }
 

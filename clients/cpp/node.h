@@ -41,8 +41,11 @@ class Node {
 
   absl::StatusOr<v1::Run> fetch(MemberId origin, ledger::Sequence sequence) const;
   // Changes only the streams that `cursor` names. If it creates the consumer, that holds back all streams, or
-  // `only_these_streams`.
+  // `only_these_streams`. It moves no position back, nor beyond what the node has.
   absl::Status commit(const std::string& consumer, const ledger::Cursor& cursor,
+                      bool only_these_streams = false) const;
+  // A commit that may also move positions back.
+  absl::Status rewind(const std::string& consumer, const ledger::Cursor& cursor,
                       bool only_these_streams = false) const;
   absl::StatusOr<std::map<std::string, ConsumerCursor>> consumers() const;
   absl::Status remove_consumer(const std::string& consumer) const;

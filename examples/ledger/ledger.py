@@ -83,7 +83,7 @@ def hold_back_trimming(node: tallyrun.Node, path: str):
     database = sqlite3.connect(path)
     while True:
         try:
-            node.commit(CONSUMER, stored_cursor(database))
+            node.commit(CONSUMER, stored_cursor(database), rewind=True)  # the database may come from a backup
         except tallyrun.Error as error:
             print(f"will commit again: {error}", file=sys.stderr)
         time.sleep(2)

@@ -361,7 +361,8 @@ void Subscriber::commit(Instant now) {
     if (status.ok() && is_whole) on_held(cursor);
     must_commit_ = must_commit_ && commit_due_;
   };
-  machine_.engine().commit(kName, cursor, on_done, now);
+  machine_.engine().commit(kName, cursor, on_done, now, custody::Scope::kAllStreams,
+                           must_commit_ ? custody::Rewind::kAllowed : custody::Rewind::kRefused);
 }
 
 // Some block that the cursor needs was not held already, and could have been put to the voters.

@@ -97,9 +97,11 @@ void commit(Backend& backend, const Budget& cursors, Call& call, const v1::Commi
   if (!cursor.ok()) return call.finish(cursor.status());
   const auto scope =
       request.only_these_streams() ? custody::Scope::kNamedStreams : custody::Scope::kAllStreams;
-  backend.ask(
-      [consumer = request.consumer(), cursor = *std::move(cursor), scope, unpacked, reply = Reply{call}](
-          engine::Engine& engine, Instant now) { engine.commit(consumer, cursor, reply, now, scope); });
+  const auto rewind = request.rewind() ? custody::Rewind::kAllowed : custody::Rewind::kRefused;
+  backend.ask([consumer = request.consumer(), cursor = *std::move(cursor), scope, rewind, unpacked,
+               reply = Reply{call}](engine::Engine& engine, Instant now) {
+    engine.commit(consumer, cursor, reply, now, scope, rewind);
+  });
 }
 
 v1::ListConsumersResponse list_consumers(const engine::Engine& engine) {

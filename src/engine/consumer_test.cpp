@@ -23,7 +23,16 @@ class Consumer : public testing::Test {
     network->start_all();
   }
   void commit(std::size_t node, const ledger::Cursor& cursor) {
+    for (const auto& [origin, position] : cursor.positions)
+      ASSERT_TRUE(network->run_until_held(node, index_of(origin), position.next));
     ASSERT_EQ(network->commit(node, "ledger", cursor), absl::OkStatus());
+  }
+  // Three batches each, which all then have.
+  void fill(const Members& origins) {
+    for (const std::size_t origin : origins) {
+      for (const std::uint64_t number : {1, 2, 3}) network->save(origin, number, "a");
+      ASSERT_TRUE(network->run_until_read({0, 1, 2}, origin, {"a", "a", "a"}));
+    }
   }
   absl::Status resume(std::size_t node) { return network->resume(node, "ledger").status(); }
   void restart(std::size_t node) {
@@ -70,6 +79,47 @@ TEST_F(Consumer, ThatNamesAnUnknownMemberIsNotRefusedByANodeThatMayLackARoster) 
   EXPECT_TRUE(absl::IsInvalidArgument(network->commit(2, "ledger", at({{4, 1}}))));
 }
 
+TEST_F(Consumer, CannotPassTheEndOfItsNodesOwnStream) {
+  begin(3);
+  network->save(0, 1, "read");
+  commit(0, at({{0, 2}}));
+  EXPECT_TRUE(IsFailedPrecondition(network->commit(0, "ledger", at({{0, 3}}))));
+  network->save(0, 2, "unread");
+  EXPECT_EQ(oldest_after_a_while(0, 0), 2);
+  EXPECT_EQ(network->resume(0, "ledger", {{member_at(0)}}).value(), at({{0, 2}}));
+}
+
+TEST_F(Consumer, CannotPassItsNodesCopyOfOneStreamButMovesInTheOthers) {
+  begin(3);
+  fill({0, 1});
+  const ledger::Cursor ahead = at({{0, 5}, {1, 4}, {2, 1}});
+  EXPECT_TRUE(absl::IsUnavailable(network->commit(2, "ledger", ahead)));
+  EXPECT_EQ(network->resume(2, "ledger").value(), at({{0, 1}, {1, 4}, {2, 1}}));
+  network->save(0, 4, "a");
+  commit(2, ahead);
+  EXPECT_EQ(network->resume(2, "ledger").value(), ahead);
+}
+
+TEST_F(Consumer, ThatBeganAheadOfItsNodeIsNotResumedByNameBeforeItHasCommitted) {
+  begin(3);
+  ASSERT_TRUE((*network)[2].enrol("ledger", at({{0, 3}}), custody::Scope::kAllStreams, network->now).ok());
+  fill({0});
+  EXPECT_TRUE(IsFailedPrecondition(resume(2)));
+  EXPECT_EQ(oldest_after_a_while(0, 0), 1);
+  commit(2, at({{0, 4}}));
+  EXPECT_EQ(resume(2), absl::OkStatus());
+}
+
+TEST_F(Consumer, GoesBackOnlyIfItsCommitAsksForThat) {
+  begin(3);
+  fill({0});
+  commit(2, at({{0, 4}}));
+  EXPECT_TRUE(IsFailedPrecondition(network->commit(2, "ledger", at({{0, 2}}))));
+  EXPECT_EQ(network->resume(2, "ledger", {{member_at(0)}}).value(), at({{0, 4}}));
+  EXPECT_EQ(network->commit(2, "ledger", at({{0, 2}}), custody::Rewind::kAllowed), absl::OkStatus());
+  EXPECT_EQ(network->resume(2, "ledger", {{member_at(0)}}).value(), at({{0, 2}}));
+}
+
 TEST_F(Consumer, IsNeitherRemovedNorDeniedByANodeThatMayYetRecoverIt) {
   begin(4);
   commit(2, at({{0, 1}}));
@@ -89,6 +139,7 @@ TEST_F(Consumer, IsNeitherRemovedNorDeniedByANodeThatMayYetRecoverIt) {
 
 TEST_F(Consumer, ACommitOfOneStreamDoesNotHideTheLossOfTheOthers) {
   begin(3);
+  fill({0, 1});
   commit(2, at({{0, 3}, {1, 3}}));
   wipe(2);
   commit(2, at({{0, 4}}));
@@ -166,6 +217,7 @@ TEST_F(ReturningConsumer, ThatNamesEveryStreamWhileTheNodeRecoversIsOneOfAllAgai
 
 TEST_F(Consumer, NorDoesOneThatComesWhileTheNodeRecoversFromAnOldDisk) {
   begin(3);
+  fill({0, 1});
   commit(2, {});
   const auto backup = network->node(2).disk.snapshot();
   commit(2, at({{0, 3}, {1, 3}}));
@@ -177,8 +229,10 @@ TEST_F(Consumer, NorDoesOneThatComesWhileTheNodeRecoversFromAnOldDisk) {
 
 TEST_F(Consumer, ThatWasLostMustBringEveryPosition) {
   begin(3);
+  fill({0, 1});
   commit(2, at({{0, 3}, {1, 3}}));
   wipe(2);
+  for (const std::size_t origin : {0, 1}) ASSERT_TRUE(network->run_until_held(2, origin, 3));
   EXPECT_TRUE(IsFailedPrecondition(network->resume(2, "ledger", {.cursor = at({{0, 3}})}).status()));
   const ledger::Cursor whole = at({{0, 3}, {1, 3}, {2, 1}});
   EXPECT_EQ(network->resume(2, "ledger", {.cursor = whole}).value(), whole);
@@ -234,6 +288,7 @@ TEST_F(Consumer, IsNotForgottenBecauseItsNodesKeyWasRetired) {
 
 TEST_F(Consumer, DoesNotGoBackWithAnOldDiskBecauseItsNodesKeyWasRetired) {
   begin(3);
+  fill({0});
   commit(2, at({{0, 2}}));
   const auto backup = network->node(2).disk.snapshot();
   commit(2, at({{0, 3}}));
@@ -272,6 +327,7 @@ TEST_F(Consumer, IsNotForgottenBecauseItsKeeperWasRemoved) {
 // Nobody is left who could show that the disk is old.
 TEST_F(Consumer, DoesNotGoBackWithAnOldDiskBecauseItsKeeperWasWiped) {
   begin(3);
+  fill({1});
   commit(0, at({{1, 1}}));
   network->kill(2);
   const auto copy = network->node(0).disk.snapshot();
@@ -330,7 +386,7 @@ TEST_F(Consumer, IsToldIfItsNodeHasAgreedToTrimWhatItWouldHold) {
   for (int attempt = 0; attempt < 2; ++attempt)
     EXPECT_TRUE(absl::IsOutOfRange(network->commit(2, "ledger", {})));
   commit(2, at({{0, 2}}));
-  EXPECT_TRUE(absl::IsOutOfRange(network->commit(2, "ledger", at({{0, 1}}))));
+  EXPECT_TRUE(absl::IsOutOfRange(network->commit(2, "ledger", at({{0, 1}}), custody::Rewind::kAllowed)));
 }
 
 TEST_F(Consumer, HoldsWhatItsNodeHadAgreedToTrimOnADiskThatIsLost) {
@@ -402,6 +458,7 @@ TEST_F(Consumer, ThatWasCurrentIsNotLateBecauseItsNodeWasAwayForLong) {
 
 TEST_F(Consumer, IsNotHandedACursorThatAKillTakesBack) {
   begin(3);
+  fill({0});
   commit(1, at({{0, 2}}));
   (*network)[1].commit(
       "ledger", at({{0, 3}}), [](const absl::Status&) {}, network->now);

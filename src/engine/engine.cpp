@@ -101,8 +101,8 @@ absl::StatusOr<std::uint64_t> Engine::high_water(ledger::ProducerId producer) co
 custody::Delivery& Engine::delivery() { return parts_.feed; }
 
 void Engine::commit(const std::string& consumer, const ledger::Cursor& cursor, custody::OnDone on_done,
-                    Instant now, custody::Scope scope) {
-  parts_.consumers.commit(consumer, cursor, scope, std::move(on_done), now);
+                    Instant now, custody::Scope scope, custody::Rewind rewind) {
+  parts_.consumers.commit(consumer, cursor, scope, rewind, std::move(on_done), now);
 }
 
 absl::Status Engine::enrol(const std::string& consumer, const ledger::Cursor& cursor, custody::Scope scope,

@@ -88,8 +88,11 @@ class Engine {
   // Changes the positions that `cursor` names, and creates an unknown consumer. Done once it is on disk and a
   // majority would notice its loss, which takes a second or two. UNAVAILABLE: not yet; commit again.
   // OUT_OF_RANGE: done, but the node had agreed to trim some of what the consumer would hold.
+  // A position beyond the node's copy is left out, with UNAVAILABLE. FAILED_PRECONDITION: one is left out
+  // that lies beyond the end of the node's own stream, or behind the consumer.
   void commit(const std::string& consumer, const ledger::Cursor& cursor, custody::OnDone on_done, Instant now,
-              custody::Scope scope = custody::Scope::kAllStreams);
+              custody::Scope scope = custody::Scope::kAllStreams,
+              custody::Rewind rewind = custody::Rewind::kRefused);
   // A commit that nobody waits for. It holds back trimming from now on.
   absl::Status enrol(const std::string& consumer, const ledger::Cursor& cursor, custody::Scope scope,
                      Instant now);

@@ -292,10 +292,12 @@ class TestNetwork {
     return refusal ? std::optional{refusal->reason} : std::nullopt;
   }
 
-  absl::Status commit(std::size_t node, const std::string& consumer, const ledger::Cursor& cursor) {
+  absl::Status commit(std::size_t node, const std::string& consumer, const ledger::Cursor& cursor,
+                      custody::Rewind rewind = custody::Rewind::kRefused) {
     std::optional<absl::Status> result;
     (*this)[node].commit(
-        consumer, cursor, [&](absl::Status status) { result = std::move(status); }, now);
+        consumer, cursor, [&](absl::Status status) { result = std::move(status); }, now,
+        custody::Scope::kAllStreams, rewind);
     while (!result) step();
     return *result;
   }
@@ -353,6 +355,9 @@ class TestNetwork {
       });
       return has_ended && got == payloads;
     });
+  }
+  [[nodiscard]] bool run_until_held(std::size_t holder, std::size_t origin, ledger::Sequence next) {
+    return run_until([&] { return status(holder).streams.at(origin).tip.next_sequence >= next; });
   }
   [[nodiscard]] bool run_until_trimmed(std::size_t holder, std::size_t origin, ledger::Sequence first) {
     return run_until([&] { return status(holder).streams.at(origin).first_sequence == first; });

@@ -57,7 +57,7 @@ def client(options):
     elif options.command == "offer":
         asyncio.run(recorder.offer(*target, options.roster, options.flaw))
     elif options.command == "hold":
-        asyncio.run(errands.hold(*target, options.consumer, options.ahead, options.origin))
+        asyncio.run(errands.hold(*target, options.consumer, options.origin))
     elif options.command == "resume":
         asyncio.run(errands.resume(*target, options.consumer))
     elif options.command == "reread":
@@ -133,7 +133,6 @@ def parse():
             add("--flaw", help="what is wrong with it, if anything")
         elif name == "hold":
             add("--consumer", required=True)
-            add("--ahead", action="store_true", help="so far that it holds nothing back")
             add("--origin", type=int, help="name only this stream")
         elif name == "resume":
             add("--consumer", required=True)

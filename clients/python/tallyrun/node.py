@@ -93,14 +93,15 @@ class Node:
         for _, receipt in sorted(last.items()):
             self._await(submission_pb2.AwaitRequest(receipt=receipt, level=_LEVELS[level]), deadline)
 
-    def commit(self, consumer: str, cursor: Cursor, *, only_these_streams=False):
+    def commit(self, consumer: str, cursor: Cursor, *, only_these_streams=False, rewind: bool = False):
         """Tells the network that it may trim what `consumer` has passed. Other streams stay as they are.
 
         If this creates the consumer, that holds back all streams, or `only_these_streams`.
         The error "out_of_range" means that the positions are stored, but lie where the network may trim already.
+        A position behind the consumer's is refused, unless you ask to `rewind`. So is one beyond what the node has.
         """
         request = delivery_pb2.CommitRequest(
-            consumer=consumer, cursor=cursor_to_message(cursor), only_these_streams=only_these_streams
+            consumer=consumer, cursor=cursor_to_message(cursor), only_these_streams=only_these_streams, rewind=rewind
         )
         self._call(self.delivery.Commit, request)
 

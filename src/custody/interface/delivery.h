@@ -34,6 +34,9 @@ enum class Start { kBeginning, kOldest };
 // scope was lost with a disk holds all, until it subscribes or has named every stream again.
 enum class Scope { kAllStreams, kNamedStreams, kForgotten };
 
+// Whether a commit may move a consumer back. One that was held up in a broken connection must not.
+enum class Rewind { kRefused, kAllowed };
+
 struct Interest {
   std::vector<MemberId> origins;  // empty: all, also those who join later
   ledger::Cursor cursor;

@@ -107,9 +107,34 @@ absl::Status Consumers::check_hold(const std::string& name, const ledger::Cursor
   return absl::OkStatus();
 }
 
-absl::Status Consumers::enrol(const std::string& name, const ledger::Cursor& cursor, Scope scope,
-                              Instant now) {
-  TALLYRUN_TRY(check(name, cursor));
+// All batches before this one are known to be saved. A copy may never reach a floor, or a closed stream's
+// end.
+ledger::Sequence Consumers::known_end(MemberId origin) const {
+  const ledger::StreamEnd* closed = context_.end_of(origin);
+  return std::max({context_.archive.extent(origin).end.next_sequence, releases_.floor_at(origin),
+                   closed != nullptr ? closed->tip.next_sequence : ledger::kFirstSequence});
+}
+
+absl::Status Consumers::check_move(const NamedCursor& consumer, MemberId origin, ledger::Sequence next,
+                                   Rewind rewind) const {
+  const ledger::Sequence stands_at =
+      consumer.in_doubt.contains(origin) ? ledger::kFirstSequence : consumer.cursor.of(origin).next;
+  const ledger::Sequence end = known_end(origin);
+  const auto refuse = [&](absl::StatusCode code, const std::string& why) {
+    return absl::Status{code, fmt::format("position {} in the stream of {} is not stored: {}", next,
+                                          context_.name_of(origin), why)};
+  };
+  if (next < stands_at && rewind == Rewind::kRefused) {
+    return refuse(absl::StatusCode::kFailedPrecondition,
+                  fmt::format("the consumer is at {} already; to go back, commit with `rewind`", stands_at));
+  }
+  if (next <= std::max(stands_at, end)) return absl::OkStatus();
+  if (origin == context_.self && confirmed_ != 0)
+    return refuse(absl::StatusCode::kFailedPrecondition, fmt::format("batch {} has not been saved", end));
+  return refuse(absl::StatusCode::kUnavailable, fmt::format("this node does not have batch {} yet", end));
+}
+
+NamedCursor& Consumers::find_or_create(const std::string& name, Scope scope, Instant now) {
   const bool is_new = !memory_.latest().named.contains(name), was_lost = is_lost(name);
   ConsumerMemory& memory = memory_.change(is_new ? now : now + context_.periods.background());
   NamedCursor& consumer = memory.named.try_emplace(name, NamedCursor{.scope = scope}).first->second;
@@ -120,22 +145,54 @@ absl::Status Consumers::enrol(const std::string& name, const ledger::Cursor& cur
   }
   Recent& recent = recent_.try_emplace(name, Recent{.is_new = is_new && !was_lost}).first->second;
   recent.counter = next_counter();
+  return consumer;
+}
+
+// A stream that has stopped at this node must not keep the consumer from releasing the others.
+absl::Status Consumers::move(const std::string& name, NamedCursor& consumer, const ledger::Cursor& cursor,
+                             Rewind rewind) {
   const bool may_have_had_all = consumer.scope == Scope::kForgotten || may_have_had_more(consumer);
+  absl::Status objection;
   for (const auto& [origin, position] : cursor.positions) {
-    consumer.cursor.positions[origin] = position;
+    ledger::Position& kept = consumer.cursor.positions[origin];  // so it holds that stream in any case
+    const absl::Status verdict = check_move(consumer, origin, position.next, rewind);
+    objection.Update(verdict);
+    if (!verdict.ok()) continue;
+    kept = position;
     consumer.in_doubt.erase(origin);
-    recent.committed.insert(origin);
+    recent_.at(name).committed.insert(origin);
   }
   if (may_have_had_all && consumer.in_doubt.empty()) consumer.scope = Scope::kAllStreams;
+  return objection;
+}
+
+// A reader may be ahead of the node, and waits then. Nobody hears of an objection here, so it is kept as
+// doubt.
+absl::Status Consumers::enrol(const std::string& name, const ledger::Cursor& cursor, Scope scope,
+                              Instant now) {
+  TALLYRUN_TRY(check(name, cursor));
+  NamedCursor& consumer = find_or_create(name, scope, now);
+  move(name, consumer, cursor, Rewind::kRefused).IgnoreError();
+  for (const auto& [origin, position] : cursor.positions) {
+    if (consumer.cursor.of(origin).next >= position.next) continue;
+    consumer.in_doubt.insert(origin);
+    recent_.at(name).committed.erase(origin);
+  }
   return absl::OkStatus();
 }
 
-void Consumers::commit(const std::string& name, const ledger::Cursor& cursor, Scope scope, OnDone on_done,
-                       Instant now) {
-  const bool is_new = !memory_.latest().named.contains(name);
-  if (const absl::Status status = enrol(name, cursor, scope, now); !status.ok()) return on_done(status);
-  hurry_ |= is_new;
-  auto on_confirmed = [this, name, cursor, on_done = std::move(on_done)](const absl::Status& status) mutable {
+void Consumers::commit(const std::string& name, const ledger::Cursor& cursor, Scope scope, Rewind rewind,
+                       OnDone on_done, Instant now) {
+  if (const absl::Status status = check(name, cursor); !status.ok()) return on_done(status);
+  hurry_ |= !memory_.latest().named.contains(name);
+  const absl::Status objection = move(name, find_or_create(name, scope, now), cursor, rewind);
+  auto on_confirmed = [=, this, on_done = std::move(on_done)](absl::Status status) mutable {
+    // Usually the batches that were missing have come meanwhile.
+    const auto is_reached = [this](const auto& entry) { return entry.second.next <= known_end(entry.first); };
+    if (status.ok() && absl::IsUnavailable(objection) && recent_.contains(name) &&
+        std::ranges::all_of(cursor.positions, is_reached))
+      return commit(name, cursor, scope, rewind, std::move(on_done), now);
+    status.Update(objection);
     on_done(status.ok() ? check_hold(name, cursor) : status);
   };
   await(next_counter(), /*holds=*/true, std::move(on_confirmed), now);

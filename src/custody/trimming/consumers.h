@@ -14,6 +14,9 @@ namespace tallyrun::custody {
 //
 // After a disk was lost or rewound, each of a consumer's positions is in doubt until it is committed again.
 // Such a stream is held from its beginning, and is not resumed by name.
+//
+// A position is stored only if its stream is known to reach it. Batches saved up to one that lay beyond would
+// be skipped, and trimmed unread.
 class Consumers {
  public:
   Consumers(const Context& context, Outbox& outbox, Kept<&Memory::consumers> memory, const Releases& releases)
@@ -21,8 +24,8 @@ class Consumers {
 
   // Engine says what these answer. An enrolment is a commit that nobody waits for.
   absl::Status enrol(const std::string& name, const ledger::Cursor& cursor, Scope scope, Instant now);
-  void commit(const std::string& name, const ledger::Cursor& cursor, Scope scope, OnDone on_done,
-              Instant now);
+  void commit(const std::string& name, const ledger::Cursor& cursor, Scope scope, Rewind rewind,
+              OnDone on_done, Instant now);
   void remove(const std::string& name, OnDone on_done, Instant now);
   // Only once the node knows whether its disk was current.
   void resume(const std::string& name, const Interest& interest, OnResumed on_resumed, Instant now);
@@ -62,6 +65,13 @@ class Consumers {
   };
 
   absl::Status check(const std::string& name, const ledger::Cursor& cursor) const;
+  ledger::Sequence known_end(MemberId origin) const;
+  absl::Status check_move(const NamedCursor& consumer, MemberId origin, ledger::Sequence next,
+                          Rewind rewind) const;
+  NamedCursor& find_or_create(const std::string& name, Scope scope, Instant now);
+  // Takes the positions that pass the check, and returns the first objection to another.
+  absl::Status move(const std::string& name, NamedCursor& consumer, const ledger::Cursor& cursor,
+                    Rewind rewind);
   absl::Status check_hold(const std::string& name, const ledger::Cursor& committed) const;
   bool is_lost(const std::string& name) const;
   std::set<MemberId> all_streams() const;

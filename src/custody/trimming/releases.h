@@ -22,6 +22,10 @@ class Releases {
   ledger::Sequence released(MemberId origin) const;
   // No floor lies beyond this, shown or not, and no crash makes it rise. Only while it `can_hold`.
   ledger::Sequence holds_from(MemberId origin) const;
+  // Of the floor that this node knows.
+  ledger::Sequence floor_at(MemberId origin) const {
+    return floors_.known(origin).checkpoint.tip.next_sequence;
+  }
   bool can_hold() const { return is_known() && memory_.stored().inherited.has_value(); }
 
   // The disk was old or empty.

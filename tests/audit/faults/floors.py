@@ -72,16 +72,17 @@ def lose_a_consumer(stage):
     operator.hold(member, "dormant")
     for _ in range(2):
         wipe(stage, member)
-        operator.hold(member, "usurper", ahead=True)
+        operator.hold(member, "usurper")
     with stage.without_power(member):
         pass
     stage.expect_signal(f"{member} alone pins", stage.others(member))
+    operator.hold(member, "usurper")  # The node has caught up by now, so this lies well beyond the lost hold.
     stage.linger(RETENTION_S + 5, RETENTION_S + 8)
     operator.list_consumers(member, one_is_lost=True)
     if stage.random.random() < 0.5:
         operator.abandon(member, "(lost)")
     else:
-        operator.hold(member, "dormant", ahead=True)
+        operator.hold(member, "dormant")
         operator.abandon(member, "dormant")
     operator.abandon(member, "usurper")
     expect_trimming(stage)

@@ -165,9 +165,9 @@ class Operator:
         self._run("roster", "replace", proposal)
         self.apply("replace", None)
 
-    def hold(self, member, consumer, ahead=False, origin=None):
+    def hold(self, member, consumer, origin=None):
         only = [] if origin is None else ["--origin", str(origin)]
-        self._clients.start(member, "hold", "--consumer", consumer, *["--ahead"] * ahead, *only).wait()
+        self._clients.start(member, "hold", "--consumer", consumer, *only).wait()
 
     def resume(self, member, consumer):
         self._clients.start(member, "resume", "--consumer", consumer).wait()

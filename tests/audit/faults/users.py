@@ -19,7 +19,7 @@ def commit_one_stream_after_a_wipe(stage):
     wipe(stage, member)
     operator.hold(member, "thrifty", origin=origin)
     operator.resume(member, "thrifty")
-    operator.hold(member, "thrifty", ahead=True)
+    operator.hold(member, "thrifty")
     operator.abandon(member, "thrifty")
 
 

@@ -14,7 +14,6 @@ from .node import CALL_TIMEOUT_S, Node
 from .readers import Reader, Request, describe
 
 PATIENCE_S = 120
-FAR_AHEAD = 1 << 40
 
 
 async def stream_ends(node):
@@ -22,16 +21,16 @@ async def stream_ends(node):
     return {member.id: member.next_sequence for member in status.members}
 
 
-async def hold(folder, member, address, journal, consumer, ahead, only):
-    """Commits a consumer that never reads: at the streams' present ends, or so far ahead that it holds nothing back.
+async def hold(folder, member, address, journal, consumer, only):
+    """Commits a consumer that never reads, at the streams' present ends.
 
     It names every stream, or only one. If that makes a new consumer, it holds no other.
     """
     node = Node(folder, member, address, journal)
     ends = [(origin, end) for origin, end in (await stream_ends(node)).items() if only in (None, origin)]
-    positions = (types_pb2.Position(origin=origin, next_sequence=FAR_AHEAD if ahead else end) for origin, end in ends)
+    positions = (types_pb2.Position(origin=origin, next_sequence=end) for origin, end in ends)
     cursor = types_pb2.Cursor(positions=positions)
-    request = delivery_pb2.CommitRequest(consumer=consumer, cursor=cursor, only_these_streams=only is not None)
+    request = delivery_pb2.CommitRequest(consumer=consumer, cursor=cursor, only_these_streams=only is not None, rewind=True)
     async with asyncio.timeout(PATIENCE_S):
         while True:
             with node.call("hold", consumer=consumer, cursor=describe(request.cursor)) as call:
