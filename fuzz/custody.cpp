@@ -1,5 +1,7 @@
-// Notes and messages from peers, and the record that custody keeps on disk.
-#include "custody/keeping/memory.h"
+// Notes and messages from peers, and the records that custody keeps on disk.
+#include "custody/keeping/format5.h"
+#include "custody/keeping/migration.h"
+#include "custody/keeping/records.h"
 #include "custody/talking/message.h"
 #include "custody/talking/note.h"
 #include "fuzz/samples.h"
@@ -26,13 +28,16 @@ std::vector<Bytes> examples() {
           encode(Message{Endorsement{}}),
           encode(Message{CutoffNews{member_at(1), {{1}, {{{2, 3, 4}, true}}}, true, 2}}),
           encode(Message{Fragment{.version = 2, .size = 3, .bytes = {1, 2, 3}}}),
-          encode(memory)};
+          encode_record(memory)};
 }
 
 void check(ByteView input) {
   check_round_trip(input, custody::parse_note);
   check_round_trip(input, custody::parse_message);
-  check_round_trip(input, custody::parse_memory);
+  if (const auto memory = custody::parse_record<custody::Memory>(input))
+    TALLYRUN_CHECK(custody::parse_record<custody::Memory>(encode_record(*memory)) == memory);
+  for (const std::string_view name : {"custody", "floors", "producers", "reservations"})
+    custody::migrate_record(name, custody::format5::kNumber, input).IgnoreError();
 }
 
 }  // namespace tallyrun::fuzz

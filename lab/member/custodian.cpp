@@ -44,8 +44,8 @@ void Custodian::propose(Instant now) {
 }
 
 std::vector<Bytes> Custodian::on_message(ByteView bytes) {
-  std::optional<custody::Message> message = custody::parse_message(bytes);
-  if (!message) return {};
+  absl::StatusOr<custody::Message> message = custody::parse_message(bytes);
+  if (!message.ok()) return {};
   if (const auto* request = std::get_if<custody::FragmentRequest>(&*message)) return fragments_for(*request);
   if (const auto* endorsement = std::get_if<custody::Endorsement>(&*message))
     make_floor(endorsement->signature);

@@ -1,6 +1,5 @@
 #include <gtest/gtest.h>
 
-#include "custody/keeping/memory.h"
 #include "custody/talking/message.h"
 #include "streams/carrier.h"
 
@@ -16,6 +15,13 @@ void expect_round_trip_and_no_prefix(const Value& value, std::optional<Value> (*
   const Bytes bytes = encode(value);
   EXPECT_EQ(parse(bytes), value);
   for (std::size_t size = 0; size < bytes.size(); ++size) EXPECT_FALSE(parse({bytes.data(), size}));
+}
+
+void expect_round_trip_and_no_prefix(const Message& message) {
+  const Bytes bytes = encode(message);
+  EXPECT_EQ(parse_message(bytes).value(), message);
+  for (std::size_t size = 0; size < bytes.size(); ++size)
+    EXPECT_TRUE(absl::IsInvalidArgument(parse_message({bytes.data(), size}).status()));
 }
 
 ledger::Mark fingerprint(ByteView bytes) { return ledger::mark_of(ledger::sha256(bytes)); }
@@ -57,42 +63,63 @@ TEST(Note, IsSmallAfterAnHourOfService) {
   EXPECT_LE(encode(note).size(), 18 + sizeof(ledger::Mark));
 }
 
+// The fields are named, so that the fingerprint changes if a struct and its schema disagree about their
+// order.
 TEST(Message, SurvivesEncoding) {
-  const ChainQuery query{kOrigin, {1, {2}}};
-  const Subject subject{Subject::Kind::kProposal, kOrigin};
+  const ChainQuery query{.origin = kOrigin, .landmark = {1, {2}}};
+  const Subject subject{.kind = Subject::Kind::kProposal, .origin = kOrigin};
   Bytes all;
-  for (const Message& message : std::vector<Message>{
-           query, ChainReply{query, true, {}, 3, 4, 5, 6, 0, true, false},
-           ChainReply{query, false, kFork.one, 3, 4, 5}, kFork, FragmentRequest{{}, 1, 2},
-           RosterDigest{3, {4}}, Fragment{subject, 1, 2, 3, {4, 5}}, Confirmations{1, {{kOrigin, 2}}, true},
-           Endorsement{{1}}, IncarnationQuery{1}, IncarnationEnd{1, 2},
-           CutoffNews{kOrigin, kCutoffs, true, 3}, Countersignature{{1}}}) {
-    expect_round_trip_and_no_prefix(message, parse_message);
+  for (const Message& message :
+       std::vector<Message>{query,
+                            ChainReply{.query = query,
+                            .agrees = true,
+                            .synced = 3,
+                            .floor = 4,
+                            .promised = 5,
+                            .spared = 6,
+                            .reservation = 7},
+                            ChainReply{.instead = kFork.one, .is_behind = true},
+                            ChainReply{.has_lost_copies = true},
+                            kFork,
+                            FragmentRequest{.from = 1, .since = 2},
+                            RosterDigest{3, {4}},
+                            Fragment{.subject = subject, .version = 1, .size = 2, .from = 3, .bytes = {4, 5}},
+                            Confirmations{1, {{kOrigin, 2}}, true},
+                            Endorsement{{1}},
+                            IncarnationQuery{},
+                            IncarnationEnd{.incarnation = 1, .end = 2},
+                            HoldingsQuery{kOrigin},
+                            Holdings{kOrigin, {1, 0}},
+                            ReleasesQuery{kOrigin},
+                            ReleasesReply{kOrigin, true, {1, 0}},
+                            TailQuery{.begin = 1, .end = 2, .received = 3},
+                            TailPart{.bytes = {1}},
+                            CutoffNews{kOrigin, kCutoffs, true, 3},
+                            Countersignature{{1}}}) {
+    expect_round_trip_and_no_prefix(message);
     Writer{all}.bytes(encode(message));
   }
-  EXPECT_EQ(fingerprint(all), 4348808867723632366U)
-      << "the format has changed, and so must the wire's version";
+  EXPECT_EQ(fingerprint(all), 5329182030267606215U) << "an earlier release would misread these messages";
 }
 
 TEST(Message, OfHoldingsFitsWithAllItsStreams) {
   const Message holdings =
       Holdings{member_at(UINT16_MAX), std::vector<Offset>(Holdings::kStreamsMax, UINT64_MAX)};
-  expect_round_trip_and_no_prefix(holdings, parse_message);
+  expect_round_trip_and_no_prefix(holdings);
   EXPECT_LE(encode(holdings).size(), streams::kMessageBytesMax);
 }
 
 TEST(Message, OfReleasesFitsWithAllItsStreams) {
   const Message reply = ReleasesReply{member_at(UINT16_MAX), true,
                                       std::vector<ledger::Sequence>(ReleasesReply::kStreamsMax, UINT64_MAX)};
-  expect_round_trip_and_no_prefix(reply, parse_message);
+  expect_round_trip_and_no_prefix(reply);
   EXPECT_LE(encode(reply).size(), streams::kMessageBytesMax);
 }
 
 TEST(Message, OfATailFitsWithAllItsBytes) {
   const TailQuery place{UINT64_MAX, UINT64_MAX, UINT64_MAX};
   const Message part = TailPart{place, Bytes(TailPart::kBytesMax)};
-  for (const Message& message : {Message{place}, part})
-    expect_round_trip_and_no_prefix(message, parse_message);
+  for (const Message& message : {Message{place}, part}) expect_round_trip_and_no_prefix(message);
   EXPECT_LE(encode(part).size(), streams::kMessageBytesMax);
 }
 
@@ -110,23 +137,30 @@ TEST(Message, OfCutoffsFitsWithAllOfThem) {
   EXPECT_LE(encode(news).size(), streams::kMessageBytesMax);
 }
 
-TEST(Memory, SurvivesEncoding) {
-  const ledger::Checkpoint waypoint{kOrigin, {12, 13, 14}, {15}};
-  Memory memory{.own = {1, 2, true}, .log_end = 3};
-  memory.continuity = {1, true, true, {2, 3}, 2, 4};
-  memory.once_held[kOrigin] = waypoint.tip;
-  memory.cutoffs[kOrigin] = kCutoffs;
-  memory.peers = {{4, 5, true, true, true, kAttestation}, {.claimed = kAttestation}};
-  memory.forks[kOrigin] = kFork;
-  memory.ages = {11h, 1h, {{17s, {18, 19}}}, {kOrigin}};
-  memory.waypoints = {{waypoint}, waypoint};
-  memory.left_behind[kOrigin] = kFork.one;
-  memory.consumers.named["ledger"] = {{{{kOrigin, {8, {9}}}}}, Scope::kNamedStreams, {kOrigin}};
-  memory.consumers.lost = {10};
-  memory.releases = {{{kOrigin, 20}}, ReleaseMemory::Sequences{{kOrigin, 21}}};
-  expect_round_trip_and_no_prefix(memory, parse_memory);
-  EXPECT_EQ(fingerprint(encode(memory)), 5302691912188787093U)
-      << "the format has changed, and so must the disk's version";
+TEST(Message, OfALaterReleaseIsReadWithoutItsFields) {
+  const Bytes incarnation_query_with_field_9{9 << 3 | 2, 4, 1 << 3, 7, 9 << 3, 1};
+  EXPECT_EQ(parse_message(incarnation_query_with_field_9).value(), Message{IncarnationQuery{7}});
+}
+
+TEST(Message, OfAnUnknownKindIsNotMalformed) {
+  const Bytes kind_1000{0xc2, 0x3e, 2, 1 << 3, 7};
+  EXPECT_TRUE(absl::IsUnimplemented(parse_message(kind_1000).status()));
+}
+
+TEST(Message, IsMalformedIfAValueDoesNotFit) {
+  const Bytes endorsement_of_one_byte{7 << 3 | 2, 3, 1 << 3 | 2, 1, 0};
+  const Bytes holdings_query_for_member_65536{11 << 3 | 2, 4, 1 << 3, 0x80, 0x80, 4};
+  for (const Bytes& bytes : {endorsement_of_one_byte, holdings_query_for_member_65536})
+    EXPECT_TRUE(absl::IsInvalidArgument(parse_message(bytes).status()));
+}
+
+TEST(Message, OfAFragmentFitsWithAllItsBytes) {
+  const Message fragment = Fragment{{Subject::Kind::kFloor, member_at(UINT16_MAX)},
+                                    UINT64_MAX,
+                                    UINT32_MAX,
+                                    UINT32_MAX,
+                                    Bytes(streams::kMessageBytesMax - 40)};
+  EXPECT_LE(encode(fragment).size(), streams::kMessageBytesMax);
 }
 
 }  // namespace

@@ -201,9 +201,9 @@ void Coordinator::carry_out(multicast::Actions& actions, Instant now) {
     if (!note && !heard.text.empty()) ++outbox_.counters.malformed_messages;
   }
   for (const auto& [peer, text] : actions.messages) {
-    const std::optional<custody::Message> message = custody::parse_message(text);
-    if (message) inbox_.on_message(peer, *message, now);
-    if (!message) ++outbox_.counters.malformed_messages;
+    const absl::StatusOr<custody::Message> message = custody::parse_message(text);
+    if (message.ok()) inbox_.on_message(peer, *message, now);
+    if (absl::IsInvalidArgument(message.status())) ++outbox_.counters.malformed_messages;
   }
   for (const MemberId former : actions.former_members_heard)
     parts_.rosters.on_former_member_heard(former, now);

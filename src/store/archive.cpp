@@ -83,8 +83,10 @@ absl::StatusOr<std::unique_ptr<Archive>> Archive::open(FileSystem& files, const 
     parts->replicas.appender.share_disk_with(parts->origin.catalog);
   }
   parts->opening = {*origin, *replicas};
-  TALLYRUN_TRY(parts->origin_records.load(Access::kWrite, parts->opening.origin.warnings));
-  TALLYRUN_TRY(parts->replica_records.load(Access::kWrite, parts->opening.replicas.warnings));
+  TALLYRUN_TRY(
+      parts->origin_records.load(Access::kWrite, parts->opening.origin.warnings, settings.migrate_record));
+  TALLYRUN_TRY(
+      parts->replica_records.load(Access::kWrite, parts->opening.replicas.warnings, settings.migrate_record));
   return std::unique_ptr<Archive>{new Archive{std::move(parts)}};
 }
 

@@ -15,6 +15,7 @@
 #include <optional>
 
 #include "store/file_system.h"
+#include "store/migration.h"
 #include "store/stream.h"
 
 namespace tallyrun::store {
@@ -33,6 +34,7 @@ struct Settings {
   // Opening reads all that was unsynced, and this much of each store's newest segments besides.
   // In older ones it finds missing and truncated files, and leaves flipped bits to reads and to scrub.
   std::uint64_t check_at_open_bytes = 256 << 20;
+  Migration migrate_record = unchanged;
 };
 
 struct Opening {
@@ -43,8 +45,8 @@ struct Opening {
 class Archive {
  public:
   // Begins anew in directories that are missing or empty. All that it finds is durable when it returns.
-  // FAILED_PRECONDITION if a directory is locked, somebody else's, or of another format.
-  // UNAVAILABLE, with nothing changed, if what cannot be read has no twin that can.
+  // FAILED_PRECONDITION if a directory is locked, somebody else's, of an unknown format, or has a record that
+  // cannot be migrated. UNAVAILABLE, with nothing changed, if what cannot be read has no twin that can.
   static absl::StatusOr<std::unique_ptr<Archive>> open(FileSystem& files, const Settings& settings);
   // Fails if either directory has any file of a store, even of one that would begin anew. Changes nothing.
   static absl::Status check_unused(FileSystem& files, const Settings& settings);

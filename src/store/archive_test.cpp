@@ -220,7 +220,7 @@ TEST_F(Archives, RefuseANewerFormat) {
 TEST_F(Archives, RefuseAnOlderFormatAndChangeNothingOfIt) {
   save(own, 3);
   archive.reset();
-  Bytes copy{'T', 'A', 'L', 'Y', kFormatVersion - 1, 0, 0, 0, 99, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0};
+  Bytes copy{'T', 'A', 'L', 'Y', kFormatVersionMin - 1, 0, 0, 0, 99, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0};
   Writer{copy}.fixed(checksum(copy));
   for (const std::string name : {"manifest.0", "manifest.1", "manifest.2", "000000000007.segment.spare"})
     ASSERT_OK(disk.open("origin/" + name, Access::kWrite).value()->write(0, copy));

@@ -60,8 +60,8 @@ absl::Status other_format(const std::string& path, std::uint32_t version) {
           ? "run a newer tallyrun"
           : "it is left as it is: run the older tallyrun that wrote it, or use another directory";
   return absl::FailedPreconditionError(
-      fmt::format("{} has disk format {}, but this program knows only format {}; {}", path, version,
-                  kFormatVersion, advice));
+      fmt::format("{} has disk format {}, but this program reads only formats {} to {}; {}", path, version,
+                  kFormatVersionMin, kFormatVersion, advice));
 }
 
 absl::StatusOr<Bytes> read_file(FileSystem& files, const std::string& path) {
@@ -99,10 +99,13 @@ absl::StatusOr<Mirror::Found> Mirror::read() {
       found.spoiled.push_back(path(index));
       continue;
     }
-    if (copy->version != kFormatVersion) return other_format(path(index), copy->version);
+    if (copy->version < kFormatVersionMin || copy->version > kFormatVersion)
+      return other_format(path(index), copy->version);
     generations[index] = copy->generation;
-    if (copy->generation > generation_) found.value.assign(copy->value.begin(), copy->value.end());
-    generation_ = std::max(generation_, copy->generation);
+    if (copy->generation <= generation_) continue;
+    found.value.assign(copy->value.begin(), copy->value.end());
+    found.format = copy->version;
+    generation_ = copy->generation;
   }
   if (generation_ == 0 && !refusal.ok()) {
     return absl::UnavailableError(

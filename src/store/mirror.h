@@ -6,7 +6,8 @@
 
 namespace tallyrun::store {
 
-inline constexpr std::uint32_t kFormatVersion = 5;
+// The disk format that is written, and the oldest that is read.
+inline constexpr std::uint32_t kFormatVersion = 6, kFormatVersionMin = 6;
 
 // One small value in several files, NAME.0, NAME.1 and so on. They are overwritten in place, which is far
 // cheaper than a rename, and one at a time, so that a power loss can tear only one. One thread at a time.
@@ -16,13 +17,14 @@ class Mirror {
       : files_{files}, directory_{std::move(directory)}, name_{std::move(name)}, copies_{copies} {}
 
   struct Found {
-    Bytes value;                       // the newest
-    std::vector<std::string> spoiled;  // copies that are torn, damaged or missing
-    std::vector<std::string> unread;   // the disk has refused, so they may be whole, and newer
-    bool has_older = false;            // some whole copy is of an earlier write
+    Bytes value;                            // the newest
+    std::vector<std::string> spoiled;       // copies that are torn, damaged or missing
+    std::vector<std::string> unread;        // the disk has refused, so they may be whole, and newer
+    bool has_older = false;                 // some whole copy is of an earlier write
+    std::uint32_t format = kFormatVersion;  // of the newest
   };
   // Comes before any write. NOT_FOUND if no write ever finished, DATA_LOSS if every copy is spoiled,
-  // UNAVAILABLE if none is whole but some are unread, and FAILED_PRECONDITION for another format.
+  // UNAVAILABLE if none is whole but some are unread, and FAILED_PRECONDITION for an unknown format.
   absl::StatusOr<Found> read();
   // Whether the disk hands out any copy. This alone may be called from any thread.
   bool can_be_read() const;

@@ -41,7 +41,7 @@ Mirror& Records::mirror(std::string_view name) {
       .first->second;
 }
 
-absl::Status Records::load(Access access, std::vector<std::string>& warnings) {
+absl::Status Records::load(Access access, std::vector<std::string>& warnings, Migration migrate) {
   const absl::StatusOr<std::vector<std::string>> file_names = files_.list(directory_);
   TALLYRUN_TRY(file_names);
   std::set<std::string> names;
@@ -61,10 +61,14 @@ absl::Status Records::load(Access access, std::vector<std::string>& warnings) {
       warnings.push_back(path + " was torn or damaged; its twin is whole");
     for (const std::string& path : found->unread)
       warnings.push_back(path + " could not be read; its twin is whole");
-    values_[name] = found->value;
+    const absl::StatusOr<Bytes>& value = values_[name] = migrate(name, found->format, found->value);
+    if (!value.ok()) {
+      return absl::FailedPreconditionError(fmt::format("cannot use {}/{}: {}", directory_, file_name_of(name),
+                                                       std::string{value.status().message()}));
+    }
     // Also when the copies agree: the last run may have died, or failed, before the second was durable.
     if (access == Access::kRead) continue;
-    const absl::Status renewed = mirror(name).write_all(found->value);
+    const absl::Status renewed = mirror(name).write_all(*value);
     // A run acts on this value, so no twin may be left that could give the next start another.
     const bool may_differ = found->has_older || !found->unread.empty();
     if (may_differ || !absl::IsResourceExhausted(renewed)) TALLYRUN_TRY(renewed);

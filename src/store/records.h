@@ -3,6 +3,7 @@
 #include <map>
 
 #include "store/failure.h"
+#include "store/migration.h"
 #include "store/mirror.h"
 
 namespace tallyrun::store {
@@ -12,8 +13,9 @@ class Records {
  public:
   Records(FileSystem& files, std::string directory) : files_{files}, directory_{std::move(directory)} {}
 
-  // With Access::kWrite it also renews spoiled copies.
-  absl::Status load(Access access, std::vector<std::string>& warnings);
+  // With Access::kWrite it also writes every record again, which renews spoiled copies and stores what was
+  // migrated.
+  absl::Status load(Access access, std::vector<std::string>& warnings, Migration migrate = unchanged);
 
   absl::Status put(std::string_view name, ByteView value);
   absl::Status reserve(std::string_view name, std::size_t value_bytes);

@@ -7,8 +7,10 @@ namespace tallyrun::sim::fault {
 using namespace multicast;
 
 Contents contents_of(const ControlMessage& envelope) {
-  if (envelope.kind == ControlMessage::Kind::kOneOff)
-    return {.message = custody::parse_message(envelope.body)};
+  if (envelope.kind == ControlMessage::Kind::kOneOff) {
+    const absl::StatusOr<custody::Message> message = custody::parse_message(envelope.body);
+    return message.ok() ? Contents{.message = *message} : Contents{};
+  }
   Contents contents{decode_heartbeat(envelope.body)};
   if (contents.heartbeat) contents.note = custody::parse_note(contents.heartbeat->note);
   return contents;

@@ -1,16 +1,14 @@
-// The record of snapshots is a list of checkpoints, as base/struct_codec.h encodes it.
 #include "custody/delivering/stream_states.h"
 
-#include "base/struct_codec.h"
 #include "custody/delivering/guess.h"
 #include "custody/delivering/walk.h"
+#include "custody/keeping/records.h"
 
 namespace tallyrun::custody {
 namespace {
 
 using Checkpoints = std::vector<ledger::Checkpoint>;
 
-constexpr std::string_view kRecord = "states";
 // A larger record is written less often.
 constexpr std::size_t kBytesPerPeriod = 256 << 10;
 
@@ -33,8 +31,9 @@ absl::StatusOr<ledger::Checkpoint> walk_from_any(const Context& context, const C
 
 StreamStates::StreamStates(const Context& context, FloorOf floor_of, OnRebuilt on_rebuilt)
     : context_{context}, floor_of_{std::move(floor_of)}, on_rebuilt_{std::move(on_rebuilt)} {
-  const Bytes record = context.recall(kRecord, store::Store::kReplicas);
-  for (const ledger::Checkpoint& snapshot : parse_struct<Checkpoints>(record).value_or(Checkpoints{}))
+  const auto record =
+      parse_record<StatesRecord>(context.recall(StatesRecord::kName, store::Store::kReplicas));
+  for (const ledger::Checkpoint& snapshot : record.value_or(StatesRecord{}).checkpoints)
     streams_[snapshot.origin].snapshots.push_back(snapshot);
 }
 
@@ -141,13 +140,13 @@ std::size_t StreamStates::store_snapshots() {
   Checkpoints all;
   for (const auto& [origin, stream] : streams_)
     all.insert(all.end(), stream.snapshots.begin(), stream.snapshots.end());
-  Bytes record = encode_struct(all);
+  Bytes record = encode_record(StatesRecord{std::move(all)});
   const std::size_t size = record.size();
   ++writes_;
   context_.run(
       Executor::kReplicaUpkeep,
       [&archive = context_.archive, record = std::move(record)] {
-        return archive.put(kRecord, record, store::Store::kReplicas);
+        return archive.put(StatesRecord::kName, record, store::Store::kReplicas);
       },
       [this](const absl::Status& status, Instant) {
         --writes_;

@@ -6,7 +6,7 @@
 namespace tallyrun::custody {
 namespace {
 
-constexpr std::string_view kRecord = "reservations";
+constexpr std::string_view kRecord = ReservationsRecord::kName;
 // Empty, and in the origin log: the other has been written, and so is lost if it is not there.
 constexpr std::string_view kTrace = "has-reserved";
 
@@ -25,11 +25,8 @@ Vouching::Vouching(const Context& context)
     : context_{context}, has_trace_{!absl::IsNotFound(context.archive.get(kTrace).status())} {
   const absl::StatusOr<Bytes> found = context.archive.get(kRecord, store::Store::kReplicas);
   if (absl::IsDataLoss(found.status()) || (!found.ok() && has_trace_)) reserve_all();
-  const Bytes record = found.value_or(Bytes{});
-  for (Reader reader{record}; reader.left() > 0;) {
-    const MemberId origin = member_at(reader.varint(UINT16_MAX));
-    Reservation reservation{reader.varint(), reader.varint(), reader.varint()};
-    if (!reader.ok()) break;
+  const auto record = parse_record<ReservationsRecord>(found.value_or(Bytes{}));
+  for (auto [origin, reservation] : record.value_or(ReservationsRecord{}).reservations) {
     if (reservation.last == 0) reservation.last = context.archive.extent(origin).end.height;
     reservations_[origin] = reservation;
   }
@@ -65,14 +62,11 @@ void Vouching::on_taken(MemberId origin, std::uint64_t height, Instant now) {
 }
 
 void Vouching::on_changed() {
-  Bytes record;
-  Writer writer{record};
-  for (const auto& [origin, reservation] : reservations_) {
-    writer.varint(index_of(origin));
-    writer.varint(reservation.roster_version);
-    writer.varint(reservation.first);
-    writer.varint(is_outdated(origin, reservation.roster_version) ? reservation.last : 0);
+  ReservationsRecord all{reservations_};
+  for (auto& [origin, reservation] : all.reservations) {
+    if (!is_outdated(origin, reservation.roster_version)) reservation.last = 0;
   }
+  Bytes record = encode_record(all);
   const std::lock_guard lock{mutex_};
   unstored_ = std::move(record);
 }

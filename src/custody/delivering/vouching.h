@@ -10,6 +10,7 @@
 #include <map>
 #include <mutex>
 
+#include "custody/keeping/records.h"
 #include "custody/state/context.h"
 
 namespace tallyrun::custody {
@@ -32,12 +33,6 @@ class Vouching {
   void tick(Instant now);
 
  private:
-  // Blocks of a stream that were taken while that roster may not have been the latest.
-  struct Reservation {
-    std::uint64_t roster_version = 0;
-    std::uint64_t first = 0, last = 0;  // their heights
-  };
-
   void reserve_all();
   void on_changed();
   void leave_trace();

@@ -14,7 +14,7 @@ std::size_t room_for(std::size_t record_bytes) {
 Keeper::Keeper(const Context& context, Outbox& outbox, std::function<void()> on_stored)
     : context_{context}, outbox_{outbox}, on_stored_{std::move(on_stored)} {
   const absl::StatusOr<Bytes> record = context.archive.get(kRecord);
-  const std::optional<Memory> memory = record.ok() ? parse_memory(*record) : std::nullopt;
+  const std::optional<Memory> memory = record.ok() ? parse_record<Memory>(*record) : std::nullopt;
   latest_ = stored_ = memory.value_or(Memory{});
   latest_.own.recovering |= !memory || context.archive.extent(context.self).end.offset < latest_.log_end;
 }
@@ -22,7 +22,7 @@ Keeper::Keeper(const Context& context, Outbox& outbox, std::function<void()> on_
 absl::Status Keeper::format(store::Archive& archive) {
   if (!archive.opening().origin.empty)
     return absl::FailedPreconditionError("the directory has been used before");
-  return archive.put(kRecord, encode(Memory{.continuity = {.has_stopped = true, .stopped = true}}));
+  return archive.put(kRecord, encode_record(Memory{.continuity = {.has_stopped = true, .stopped = true}}));
 }
 
 void Keeper::hurry(Instant now) {
@@ -41,16 +41,18 @@ void Keeper::poll(Instant now) {
   due_ = kNever;
   not_before_ = now + context_.periods.hurried();
   latest_.log_end = context_.archive.extent(context_.self).durable.offset;
+  const auto memory = std::make_shared<Memory>(latest_);
   context_.run(
       Executor::kSync,
-      [&archive = context_.archive, record = encode(latest_)] {
+      [&archive = context_.archive, memory] {
+        const Bytes record = encode_record(*memory);
         const absl::Status status = archive.put(kRecord, record);
         if (status.ok())
           archive.reserve(kRecord, room_for(record.size()), store::Store::kOrigin).IgnoreError();
         return status;
       },
-      [this, memory = latest_](const absl::Status& status, Instant then) mutable {
-        on_written(std::move(memory), status, then);
+      [this, memory](const absl::Status& status, Instant then) {
+        on_written(std::move(*memory), status, then);
       });
 }
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "custody/keeping/memory.h"
+#include "custody/keeping/records.h"
 #include "custody/state/context.h"
 #include "custody/talking/outbox.h"
 
@@ -9,7 +9,7 @@ namespace tallyrun::custody {
 // Keeps the Memory on disk. The node acts on the latest, but tells others only what is stored.
 class Keeper {
  public:
-  static constexpr std::string_view kRecord = "custody";
+  static constexpr std::string_view kRecord = Memory::kName;
 
   // Reads the record. If it is missing, or the log is shorter than it says, the node is recovering.
   Keeper(const Context& context, Outbox& outbox, std::function<void()> on_stored);

@@ -1,4 +1,4 @@
-// These declarations are the format on disk: see base/struct_codec.h.
+// Each struct has a twin in schema/records.proto, with the same fields in the same order.
 #pragma once
 
 #include <map>
@@ -54,6 +54,7 @@ struct NamedCursor {
   ledger::Cursor cursor;
   Scope scope = Scope::kAllStreams;
   std::set<MemberId> in_doubt;  // the streams that it has not committed since a disk was lost or rewound
+  std::string owner;            // the client that it belongs to; empty if none
 
   bool operator==(const NamedCursor&) const = default;
 };
@@ -107,6 +108,8 @@ struct WaypointMemory {
 // All that custody keeps on disk besides blocks, floors and the roster. It is one record, so that a node
 // needs one write a period however many members there are. Each section has one writer.
 struct Memory {
+  static constexpr std::string_view kName = "custody";
+
   OwnMemory own;                                 // Startup
   ContinuityMemory continuity;                   // Continuity
   std::vector<PeerMemory> peers;                 // Fences; by member
@@ -131,8 +134,5 @@ struct Memory {
   }
   bool operator==(const Memory&) const = default;
 };
-
-inline Bytes encode(const Memory& memory) { return encode_struct(memory); }
-inline std::optional<Memory> parse_memory(ByteView bytes) { return parse_struct<Memory>(bytes); }
 
 }  // namespace tallyrun::custody

@@ -1,18 +1,11 @@
 #include "custody/saving/shared_ids.h"
 
-#include "base/struct_codec.h"
-
 namespace tallyrun::custody {
-namespace {
-
-constexpr std::string_view kRecord = "producers";
-
-}  // namespace
 
 SharedIds::SharedIds(const Context& context, const Keeper& keeper) : context_{context}, keeper_{keeper} {
-  const absl::StatusOr<Bytes> found = context.archive.get(kRecord);
+  const absl::StatusOr<Bytes> found = context.archive.get(Record::kName);
   is_unstored_ = absl::IsDataLoss(found.status());
-  record_ = parse_struct<Record>(found.value_or(Bytes{})).value_or(Record{.was_spoiled = is_unstored_});
+  record_ = parse_record<Record>(found.value_or(Bytes{})).value_or(Record{.was_spoiled = is_unstored_});
 }
 
 // The ids of the first roster are the same on every branch.
@@ -32,7 +25,9 @@ void SharedIds::tick() {
   if (!std::exchange(is_unstored_, false)) return;
   context_.run(
       Executor::kOriginLog,
-      [&archive = context_.archive, record = encode_struct(record_)] { return archive.put(kRecord, record); },
+      [&archive = context_.archive, record = encode_record(record_)] {
+        return archive.put(Record::kName, record);
+      },
       [this](const absl::Status& status, Instant) { is_unstored_ |= absl::IsResourceExhausted(status); });
 }
 

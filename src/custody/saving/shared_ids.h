@@ -18,11 +18,7 @@ class SharedIds {
   bool may_be_shared(const ledger::Producer& producer) const;
 
  private:
-  // The format on disk: see base/struct_codec.h.
-  struct Record {
-    std::map<ledger::ProducerId, std::set<ledger::Digest>> keys;  // by their hashes
-    bool was_spoiled = false;                                     // ever
-  };
+  using Record = ProducersRecord;
 
   bool may_have_forgotten() const;
   bool may_be_void_rosters_too(const ledger::Producer& producer) const;

@@ -5,7 +5,6 @@
 namespace tallyrun::custody {
 namespace {
 
-constexpr std::string_view kRecord = "attempts";
 constexpr std::size_t kAttemptsOnSlateMax = 384;  // of up to ten bytes each
 
 }  // namespace
@@ -13,7 +12,7 @@ constexpr std::size_t kAttemptsOnSlateMax = 384;  // of up to ten bytes each
 Continuity::Continuity(const Context& context, Kept<&Memory::continuity> memory, Slate slate)
     : context_{context}, memory_{memory}, slate_{std::move(slate)} {
   if (std::exchange(memory_.change(kNever).stopped, false)) proof_ = Proof::kStop;
-  const auto stored = parse_struct<Overflow>(context.recall(kRecord, store::Store::kOrigin));
+  const auto stored = parse_record<Overflow>(context.recall(Overflow::kName, store::Store::kOrigin));
   if (stored && stored->run == run()) overflow_ = *stored;
   Reader reader{slate_.found};
   const Mark mark = read_struct<Mark>(reader);
@@ -38,8 +37,8 @@ void Continuity::add_earlier(ledger::Incarnation attempt) {
 void Continuity::store_overflow() const {
   context_.run(
       Executor::kSync,
-      [&archive = context_.archive, record = encode_struct(overflow_)] {
-        return archive.put(kRecord, record);
+      [&archive = context_.archive, record = encode_record(overflow_)] {
+        return archive.put(Overflow::kName, record);
       },
       [](const absl::Status&, Instant) {});
 }

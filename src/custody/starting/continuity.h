@@ -62,10 +62,7 @@ class Continuity {
   };
 
   // It has a record of its own. For a disk that is full, the latest also follow the mark, if there are any.
-  struct Overflow {
-    ledger::Incarnation run = 0;
-    std::vector<ledger::Incarnation> attempts;
-  };
+  using Overflow = AttemptsRecord;
 
   bool fits(const Mark& mark) const;
   void add_earlier(ledger::Incarnation attempt);

@@ -1,5 +1,5 @@
 // What members say to each other only now and then. Any message may be lost, so the asker repeats.
-// These declarations are the format on the wire: see base/struct_codec.h.
+// Each has a twin in schema/messages.proto, with the same fields in the same order.
 #pragma once
 
 #include <map>
@@ -62,7 +62,7 @@ struct Fragment {
 
 // "I have synced these streams up to these proposals, and my named consumers have passed them."
 struct Confirmations {
-  static constexpr std::size_t kStreamsMax = 72;
+  static constexpr std::size_t kStreamsMax = 64;
   // Eight bytes of a digest that the sender has salted, so that no origin can make two proposals agree in
   // them.
   using Tag = std::uint64_t;
@@ -179,6 +179,7 @@ using Message =
                  ReleasesReply, TailQuery, TailPart, CutoffNews, Countersignature>;
 
 Bytes encode(const Message& message);
-std::optional<Message> parse_message(ByteView bytes);
+// UNIMPLEMENTED for a kind that only a later release knows, which is no fault of the sender.
+absl::StatusOr<Message> parse_message(ByteView bytes);
 
 }  // namespace tallyrun::custody

@@ -2,14 +2,14 @@
 // without one. The node's own floor is copied to the replica store too: it may be the only one there is.
 #include "custody/trimming/floors.h"
 
-#include "base/struct_codec.h"
+#include "custody/keeping/records.h"
 
 namespace tallyrun::custody {
 namespace {
 
 using store::Store;
 
-constexpr std::string_view kRecord = "floors";
+constexpr std::string_view kRecord = FloorsRecord::kName;
 constexpr std::array kStores{Store::kOrigin, Store::kReplicas};
 
 // A disk that fills must have room for the record already, or nothing could be trimmed. The room grows with
@@ -19,7 +19,7 @@ void set_room_aside(store::Archive& archive, Store store, std::size_t record_byt
   // A blank copy cannot stand in for a twin that the disk will not read.
   if (const absl::Status found = archive.get(kRecord, store).status();
       absl::IsNotFound(found) || absl::IsDataLoss(found))
-    archive.put(kRecord, encode_struct(Floors::Record{}), store).IgnoreError();
+    archive.put(kRecord, {}, store).IgnoreError();
   archive.reserve(kRecord, std::min(record_bytes_max, affordable), store).IgnoreError();
 }
 
@@ -34,7 +34,7 @@ const ledger::Floor& floor_in(const Floors::Record& record, MemberId origin) {
 Floors::Floors(const Context& context, Outbox& outbox) : context_{context}, outbox_{outbox} {
   for (const Store store : kStores) {
     const Bytes record = context.archive.get(kRecord, store).value_or(Bytes{});
-    for (auto& [origin, floor] : parse_struct<Record>(record).value_or(Record{})) {
+    for (auto& [origin, floor] : parse_record<FloorsRecord>(record).value_or(FloorsRecord{}).floors) {
       const std::uint64_t height = floor.checkpoint.tip.height;
       if (origin == context.self) own_heights_[store] = height;
       if (!stored_.contains(origin) || height > stored(origin).checkpoint.tip.height)
@@ -61,7 +61,7 @@ std::size_t Floors::size_max(MemberId origin) const {
   const std::size_t producers = context_.roster->find_present_or_former(origin)->producers.size();
   const std::size_t signatures = std::min(context_.id_limit, ledger::kVotersMax) / 3 + 3;
   return ledger::kCheckpointOverheadMax + producers * ledger::SavedNumbers::kProducerBytesMax +
-         signatures * ledger::kFloorBytesPerSignature;
+         signatures * std::max(ledger::kFloorBytesPerSignature, FloorsRecord::kBytesPerSignature);
 }
 
 // So that the floor outlives the voters who made it: each holder's copy brings one signature that counts.
@@ -150,8 +150,9 @@ void Floors::write(Store store) {
       upkeep_of(store),
       [&archive = context_.archive, store, record = std::move(record), record_bytes_max] {
         set_room_aside(archive, store, record_bytes_max);
-        return record.empty() ? std::nullopt
-                              : std::optional{archive.put(kRecord, encode_struct(record), store)};
+        return record.empty()
+                   ? std::nullopt
+                   : std::optional{archive.put(kRecord, encode_record(FloorsRecord{record}), store)};
       },
       [this, store, own_height, fresh = std::move(fresh)](const std::optional<absl::Status>& written,
                                                           Instant now) {

@@ -1,17 +1,12 @@
 #include "custody/trimming/given_up.h"
 
-#include "base/struct_codec.h"
 #include "ledger/checkpoint.h"
 
 namespace tallyrun::custody {
-namespace {
-
-constexpr std::string_view kRecord = "given-up";
-
-}  // namespace
 
 GivenUp::GivenUp(const Context& context) : context_{context}, record_{at_worst()} {
-  const std::optional<Record> stored = parse_struct<Record>(context.recall(kRecord, store::Store::kOrigin));
+  const std::optional<Record> stored =
+      parse_record<Record>(context.recall(Record::kName, store::Store::kOrigin));
   if (stored && stored->floor == record_.floor) record_ = *stored;
 }
 
@@ -41,7 +36,9 @@ void GivenUp::follow_roster(Reached reached) {
   record_ = next;
   context_.run(
       Executor::kSync,
-      [&archive = context_.archive, record = encode_struct(record_)] { return archive.put(kRecord, record); },
+      [&archive = context_.archive, record = encode_record(record_)] {
+        return archive.put(Record::kName, record);
+      },
       [](const absl::Status&, Instant) {});
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "custody/keeping/records.h"
 #include "custody/state/context.h"
 
 namespace tallyrun::custody {
@@ -28,11 +29,7 @@ class GivenUp {
   }
 
  private:
-  // The format on disk: see base/struct_codec.h.
-  struct Record {
-    ledger::Tip floor;
-    ledger::Incarnation gap_for_majority = 0, gap_for_all = 0;  // the last that has one
-  };
+  using Record = GivenUpRecord;
 
   Record at_worst() const;
 

@@ -1,0 +1,120 @@
+#include "custody/keeping/records.h"
+
+#include <absl/strings/escaping.h>
+#include <gtest/gtest.h>
+
+#include <fstream>
+
+#include "custody/keeping/format5.h"
+#include "custody/keeping/migration.h"
+#include "store/mirror.h"
+
+namespace tallyrun::custody {
+namespace {
+
+constexpr MemberId kOrigin{300};
+const ledger::Tip kTip{.offset = 12, .height = 13, .next_sequence = 14, .hash = {15}, .mark = 16};
+const ledger::Seal kSeal{.origin = kOrigin,
+                         .incarnation = 1,
+                         .height = 2,
+                         .content = {3},
+                         .signature = {4},
+                         .terms = {.roster_version = 5, .numbers = {6}}};
+const ledger::Checkpoint kCheckpoint{.origin = kOrigin, .tip = kTip, .producers = {15}, .seal = kSeal};
+const Attestation kAttestation{
+    .incarnation = 1, .counter = 2, .consumers = {3}, .roster_version = 5, .signature = {4}};
+
+// With all that format 5 had.
+Memory old_memory() {
+  const Cutoff cutoff{.incarnation = 3, .height = 4, .roster_version = 5, .signature = {6}};
+  Memory memory{.own = {.incarnation = 1, .counter = 2, .recovering = true}, .log_end = 3};
+  memory.continuity = {.run = 1, .has_stopped = true, .attempts = {2, 3}, .vouched_for = 2, .shared = 4};
+  memory.peers = {{.promised = 4, .limit = 5, .settled = true, .served = kAttestation},
+                  {.intact = true, .claimed = kAttestation},
+                  {},
+                  {.vouches = true}};
+  memory.consumers.named["ledger"] = {
+      .cursor = {{{kOrigin, {8, {9}}}}}, .scope = Scope::kNamedStreams, .in_doubt = {kOrigin}};
+  memory.consumers.lost = {10};
+  memory.releases = {.own = {{kOrigin, 20}}, .inherited = ReleaseMemory::Sequences{{kOrigin, 21}}};
+  memory.forks[kOrigin].one = kSeal;
+  memory.cutoffs[kOrigin] = {.withdrawal = {1, {2}}, .is_final = {{cutoff, true}}};
+  memory.ages = {.uptime = 11h, .recovered_at = 1h, .snapshots = {{17s, {18, 19}}}, .ever_held = {kOrigin}};
+  memory.waypoints.to_propose = {kCheckpoint};
+  memory.left_behind[kOrigin] = kSeal;
+  memory.once_held[kOrigin] = kTip;
+  return memory;
+}
+
+const AttemptsRecord kAttempts{.run = 7, .attempts = {8, 9}};
+const FloorsRecord kFloors{{{kOrigin, {kCheckpoint, {{kOrigin, {1}}}}}}};
+const GivenUpRecord kGivenUp{.floor = kTip, .gap_for_majority = 1, .gap_for_all = 2};
+const ProducersRecord kProducers{.keys = {{ledger::ProducerId{7}, {ledger::Digest{1}, ledger::Digest{2}}}},
+                                 .was_spoiled = true};
+const ReservationsRecord kReservations{{{kOrigin, {.roster_version = 1, .first = 2, .last = 3}}}};
+const StatesRecord kStates{{kCheckpoint, {}}};
+
+// Those values, as release 0.1.0 encoded them.
+Bytes in_format5(std::string_view wanted) {
+  std::ifstream file{"src/custody/keeping/format5_records.txt"};
+  std::string name, hex;
+  while (file >> name >> hex && name != wanted) continue;
+  EXPECT_EQ(name, wanted);
+  const std::string bytes = absl::HexStringToBytes(hex);
+  return {bytes.begin(), bytes.end()};
+}
+
+void for_each_record(const auto& visit) {
+  std::apply([&](const auto&... records) { (visit(records), ...); },
+             std::tuple{old_memory(), kAttempts, kFloors, kGivenUp, kProducers, kReservations, kStates});
+}
+
+template <typename Record>
+void expect_to_parse_as(ByteView bytes, const Record& record) {
+  EXPECT_EQ(encode_struct(parse_record<Record>(bytes)), encode_struct(std::optional{record}))
+      << Record::kName;
+}
+
+TEST(Records, SurviveEncoding) {
+  for_each_record([](const auto& record) { expect_to_parse_as(encode_record(record), record); });
+  Memory memory = old_memory();
+  memory.consumers.named["\xff"].owner = "treasury";
+  for (const auto& inherited : {std::optional<ReleaseMemory::Sequences>{}, {ReleaseMemory::Sequences{}}}) {
+    memory.releases.inherited = inherited;
+    expect_to_parse_as(encode_record(memory), memory);
+  }
+  expect_to_parse_as(encode_record(Memory{}), Memory{});
+}
+
+// The migration goes by the tags, so this also fails if one of them changes.
+TEST(Records, OfFormat5AreMigratedWhole) {
+  for_each_record([](const auto& record) {
+    expect_to_parse_as(migrate_record(record.kName, format5::kNumber, in_format5(record.kName)).value(),
+                       record);
+  });
+}
+
+TEST(Records, OfALaterReleaseAreReadWithoutItsFields) {
+  const Bytes field_1000{0xc2, 0x3e, 3, 'n', 'e', 'w'};
+  for_each_record([&](const auto& record) {
+    Bytes bytes = encode_record(record);
+    Writer{bytes}.bytes(field_1000);
+    expect_to_parse_as(migrate_record(record.kName, store::kFormatVersion, bytes).value(), record);
+  });
+  EXPECT_EQ(migrate_record("of-a-later-release", store::kFormatVersion, field_1000).value(), field_1000);
+}
+
+TEST(Records, ThatDoNotParseAreRefused) {
+  for_each_record([](const auto& record) {
+    for (auto [format, bytes] : {std::pair{format5::kNumber, in_format5(record.kName)},
+                                 std::pair{store::kFormatVersion, encode_record(record)}}) {
+      bytes.pop_back();
+      EXPECT_TRUE(absl::IsFailedPrecondition(migrate_record(record.kName, format, bytes).status()))
+          << record.kName;
+    }
+  });
+  EXPECT_FALSE(migrate_record(Memory::kName, store::kFormatVersion, {}).ok());
+}
+
+}  // namespace
+}  // namespace tallyrun::custody
