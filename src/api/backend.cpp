@@ -43,7 +43,10 @@ void Backend::time_confirmation(const ledger::Receipt& receipt, Instant saved) {
 
 v1::NodeStatus Backend::status(bool brief, Instant now) const {
   v1::NodeStatus message = to_message(engine_.status(now, brief), *engine_.roster(), options_.self, brief);
-  if (options_.transport_counters != nullptr) add_counters(message, *options_.transport_counters);
+  if (options_.transport != nullptr) {
+    add_counters(message, options_.transport->counters());
+    if (!brief) add_paths(message, options_.transport->paths());
+  }
   message.set_uptime_seconds(to_seconds(now - started_));
   *message.mutable_save_seconds() = latencies_.save.to_message();
   *message.mutable_confirm_seconds() = latencies_.confirm.to_message();

@@ -131,6 +131,8 @@ void add_member(Metrics& metrics, const v1::NodeStatus& status, const v1::Member
   add("policed", "Whether it has lately handed this relay more than its share.", member.policed());
   add("congested", "Whether the path to it is congested.", member.path_congested());
   add("path_mtu_bytes", "The largest IP packet that this node sends to it.", member.path_mtu());
+  add("path_unanswered_seconds", "For how long it has answered at none of its addresses.",
+      member.path_unanswered_seconds());
   add("awaited", "Whether this node's start waits for it.", among(status.waiting_for()));
   add("pins_log", "Whether it keeps this node from trimming.", among(status.pinned_by()));
   add("overstates_capacity", "Whether it has lately carried less than it claims.",

@@ -4,7 +4,7 @@
 #include "api/serving/roles.h"
 #include "api/serving/tls.h"
 #include "engine/engine.h"
-#include "net/counters.h"
+#include "net/transport.h"
 
 namespace tallyrun::api {
 
@@ -37,7 +37,7 @@ struct Options {
   }
 
   // For the status, which reads them on the engine's thread.
-  const net::Counters* transport_counters = nullptr;
+  const net::Transport* transport = nullptr;
   // For the log, from any thread.
   std::function<void(std::string_view event, const std::string& text)> complain = [](auto&&...) {};
 };

@@ -191,6 +191,19 @@ void add_counters(v1::NodeStatus& message, const net::Counters& counters) {
   named["datagrams_replayed"] = counters.datagrams_replayed;
   named["trains_without_keys"] = counters.trains_without_keys;
   named["messages_unsent"] = counters.messages_unsent;
+  named["path_messages_sent"] = counters.path_messages_sent;
+  named["paths_changed"] = counters.paths_changed;
+  named["trains_unsegmented"] = counters.trains_unsegmented;
+}
+
+void add_paths(v1::NodeStatus& message, const net::PathStatuses& paths) {
+  for (v1::MemberStatus& member : *message.mutable_members()) {
+    const auto path = paths.find(member_at(member.id()));
+    if (path == paths.end()) continue;
+    member.set_path_address(path->second.address);
+    member.set_path_from_spare_port(path->second.from_spare_port);
+    member.set_path_unanswered_seconds(to_seconds(path->second.unanswered_for));
+  }
 }
 
 }  // namespace tallyrun::api

@@ -5,8 +5,8 @@
 #include <csignal>
 #include <nlohmann/json.hpp>
 
-#include "cli/commands.h"
 #include "cli/put.h"
+#include "cli/target.h"
 
 namespace tallyrun::cli {
 namespace {
@@ -22,11 +22,23 @@ std::string_view name_of(Verdict verdict) {
   return verdict == Verdict::kFine ? "ok" : verdict == Verdict::kWarning ? "warning" : "failed";
 }
 
+std::set<MemberId> unanswered_peers(const Options& options) {
+  const absl::StatusOr<client::Node> node = Target{.config = options.config}.connect(3s);
+  const absl::StatusOr<v1::NodeStatus> status = node.ok() ? node->status() : node.status();
+  if (!status.ok()) return {};
+  std::set<MemberId> peers;
+  for (const v1::MemberStatus& member : status->members()) {
+    if (member.path_unanswered_seconds() > 0) peers.insert(member_at(member.id()));
+  }
+  return peers;
+}
+
 absl::Status run(const Options& options) {
   std::signal(SIGPIPE, SIG_IGN);
   nlohmann::json report;
   std::size_t failures = 0;
-  for (const node::Finding& finding : node::examine(options.config)) {
+  for (const node::Finding& finding :
+       node::examine(options.config, [&] { return unanswered_peers(options); })) {
     failures += finding.verdict == Verdict::kFailure ? 1 : 0;
     report.push_back(
         {{"verdict", name_of(finding.verdict)}, {"subject", finding.subject}, {"text", finding.text}});

@@ -12,6 +12,7 @@
 #include "net/address.h"
 #include "net/interfaces.h"
 #include "net/probe.h"
+#include "net/sources.h"
 #include "node/identity.h"
 #include "node/in_parallel.h"
 #include "node/layout.h"
@@ -117,12 +118,14 @@ absl::Status rotate_key(const Options& options) {
 absl::Status check_next_key_is_accepted(const node::Config& config, const node::Identity& identity) {
   std::signal(SIGPIPE, SIG_IGN);
   const std::vector<ledger::Member>& members = identity.roster->members;
+  const net::Prober prober{identity.roster, identity.keys.back(),
+                           net::find_sources(config.listen, *identity.roster->find(identity.self))};
   std::vector<std::string> lacking(members.size());
   node::in_parallel(members.size(), [&](std::size_t i) {
     if (members[i].id == identity.self) return;
     const std::size_t mtu = config.mtu.value_or(net::interface_mtu());
-    if (!net::probe(identity.roster, identity.keys.back(), members[i].id, mtu).handshake.ok())
-      lacking[i] = members[i].name;
+    const auto accepted = [](const net::ProbeResult& result) { return result.handshake.ok(); };
+    if (std::ranges::none_of(net::probe(prober, members[i].id, mtu), accepted)) lacking[i] = members[i].name;
   });
   std::erase(lacking, "");
   if (2 * lacking.size() < members.size()) return absl::OkStatus();

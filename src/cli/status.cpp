@@ -71,6 +71,20 @@ std::string former_members_text(const v1::NodeStatus& status) {
   return text;
 }
 
+// Of members that are alive. The others' silence has been told already.
+std::string paths_text(const v1::NodeStatus& status) {
+  constexpr std::size_t kLinesMax = 3;
+  std::string text;
+  std::size_t count = 0;
+  for (const v1::MemberStatus& member : status.members()) {
+    if (!member.live() || member.path_unanswered_seconds() == 0 || ++count > kLinesMax) continue;
+    text += fmt::format(
+        "{} is running, but has answered at none of its addresses for {}; run `tallyrun doctor`\n",
+        member.name(), api::time_text(member.path_unanswered_seconds()));
+  }
+  return count > kLinesMax ? text + fmt::format("and so have {} more\n", count - kLinesMax) : text;
+}
+
 std::string status_text(const v1::NodeStatus& before, const v1::NodeStatus& status, std::size_t rows_max) {
   const auto [goodput, backlog] = api::throughput_between(before, status);
   const api::Concern concern = api::is_healthy(status) ? api::Concern::kNone
@@ -84,7 +98,7 @@ std::string status_text(const v1::NodeStatus& before, const v1::NodeStatus& stat
   for (const api::Answer& answer : api::diagnose(status)) {
     text += fmt::format("{:<26} {}\n", answer.question, tinted(answer.text, answer.concern));
   }
-  return text + former_members_text(status) + "\n" + members_text(status, rows_max);
+  return text + paths_text(status) + former_members_text(status) + "\n" + members_text(status, rows_max);
 }
 
 // Goes on while the node is away, since that is when one watches.

@@ -12,7 +12,7 @@ std::optional<Endpoint> Address::literal() const {
   asio::error_code error;
   const asio::ip::address address = asio::ip::make_address(host, error);
   if (error) return std::nullopt;
-  return Endpoint{address, port};
+  return Endpoint{unmapped(address), port};
 }
 
 absl::StatusOr<Address> parse_address(std::string_view text) {
@@ -48,7 +48,14 @@ absl::StatusOr<std::vector<Endpoint>> resolve(std::string_view text) {
   const auto found =
       asio::ip::udp::resolver{context}.resolve(address->host, std::to_string(address->port), error);
   if (error) return absl::NotFoundError(fmt::format("cannot resolve {}: {}", address->host, error.message()));
-  return std::vector<Endpoint>(found.begin(), found.end());
+  // Each is sent challenges, and a member's name may lead wherever it likes.
+  constexpr int kOfAFamilyMax = 4;
+  std::vector<Endpoint> endpoints;
+  int ipv4 = 0, ipv6 = 0;
+  for (const Endpoint endpoint : found) {
+    if (++(endpoint.address().is_v4() ? ipv4 : ipv6) <= kOfAFamilyMax) endpoints.push_back(endpoint);
+  }
+  return endpoints;
 }
 
 Endpoint any_address(std::uint16_t port) {
@@ -56,6 +63,10 @@ Endpoint any_address(std::uint16_t port) {
   if (trial < 0) return {asio::ip::udp::v4(), port};
   close(trial);
   return {asio::ip::udp::v6(), port};
+}
+
+bool can_reach(const asio::ip::address& source, const Endpoint& target) {
+  return source == asio::ip::address_v6::any() || source.is_v4() == target.address().is_v4();
 }
 
 asio::ip::address unmapped(const asio::ip::address& address) {

@@ -10,7 +10,8 @@
 #include "ledger/governance.h"
 #include "ledger/roster_chain.h"
 #include "net/free_ports.h"
-#include "net/key_exchange.h"
+#include "net/handshake.h"
+#include "net/transport.h"
 
 namespace tallyrun::net {
 namespace {
@@ -75,15 +76,15 @@ TEST(Briefing, OfAnyLengthTakesLittleMemory) { EXPECT_EQ(decode_length(Bytes(kLe
 
 class Listener : public testing::Test {
  protected:
-  void SetUp() override {
-    std::signal(SIGPIPE, SIG_IGN);
-    ASSERT_TRUE(listener.start({asio::ip::address_v4::loopback(), port}, first, key_of("member")).ok());
-  }
+  Listener() { std::signal(SIGPIPE, SIG_IGN); }
+
   absl::Status brief_as_a_stranger(const Shared& roster) {
     absl::Status outcome;
     asio::io_context loop;
+    asio::ip::tcp::socket socket{loop};
+    socket.connect({asio::ip::address_v4::loopback(), port});
     std::make_shared<Handshake>(
-        asio::ip::tcp::socket{loop}, std::make_shared<TlsContext>(roster, key_of("stranger")),
+        std::move(socket), std::make_shared<TlsContext>(roster, key_of("stranger")),
         Handshake::Observer{.on_ended = [&](const absl::Status& it) { outcome = it; }})
         ->brief(MemberId{0}, roster);
     loop.run();
@@ -104,24 +105,21 @@ class Listener : public testing::Test {
 
   const std::uint16_t port = find_free_ports(1)->front();
   const Shared first = founded(port);
-  Counters counters;
-  Keyring keyring{MemberId{0}, [](MemberId) {}, 1};
   std::promise<Shared> taken;
-  KeyExchange listener{MemberId{0},
-                       keyring,
-                       counters,
-                       [](std::string_view, const std::string&) {},
-                       [] {
-                         return std::vector{key_of("member"), key_of("next")};
-                       },
-                       [&](Shared newer) { taken.set_value(std::move(newer)); }};
+  const Transport::Settings settings{.complain = [](std::string_view, const std::string&) {},
+                                     .held_keys =
+                                         [] {
+                                           return std::vector{key_of("member"), key_of("next")};
+                                         },
+                                     .on_briefed = [&](Shared newer) { taken.set_value(std::move(newer)); }};
+  const std::unique_ptr<Transport> listener = Transport::open(settings, first, key_of("member")).value();
 };
 
 TEST_F(Listener, TakesABriefingFromAStrangerWhoGetsNoKeys) {
   const Shared next = long_step("governor");
   ASSERT_EQ(brief_as_a_stranger(next), absl::OkStatus());
   expect_it_to_take(next);
-  EXPECT_EQ(counters.handshakes_completed, 0);
+  EXPECT_EQ(listener->counters().handshakes_completed, 0);
 }
 
 TEST_F(Listener, TakesAShortBriefingThoughAnotherCallerHasJustHadItsTurn) {

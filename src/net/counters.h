@@ -12,7 +12,8 @@ struct Counters {
   using Count = std::atomic<std::uint64_t>;
   Count handshakes_completed, dials_failed, handshakes_refused;
   Count datagrams_unreadable, datagrams_replayed;
-  Count trains_without_keys, messages_unsent;
+  Count trains_without_keys, trains_unsegmented, messages_unsent;
+  Count path_messages_sent, paths_changed;
 };
 
 // Tells the operator of trouble. Strangers can cause it, so the receiver must limit how often it speaks.

@@ -32,13 +32,13 @@ class Handshake : public std::enable_shared_from_this<Handshake> {
     std::function<void(ByteView steps)> on_briefed;
   };
 
+  // The socket must be connected.
   Handshake(asio::ip::tcp::socket socket, std::shared_ptr<const TlsContext> context, Observer observer);
 
   void dial(MemberId peer, std::uint8_t key_number);
   void brief(MemberId peer, std::shared_ptr<const ledger::Roster> roster);
-  // The socket must be connected. `reaches_ipv6`: whether our datagrams can go to such an address.
   // `briefed_as`: the identity to show in a briefing, if it is another.
-  void answer(bool reaches_ipv6, std::shared_ptr<const TlsContext> briefed_as = nullptr);
+  void answer(std::shared_ptr<const TlsContext> briefed_as = nullptr);
   void end(const absl::Status& outcome);
 
   bool named_network() const { return tls_ && tls_->named_network(); }
@@ -46,13 +46,9 @@ class Handshake : public std::enable_shared_from_this<Handshake> {
  private:
   using Then = std::function<void()>;
 
-  void allow(Duration time);
-  void locate(const ledger::Member& member, Then then);
-  void connect(Then then);
-  void call(MemberId peer, TlsConnection::Purpose purpose, Then then);
   void start_tls(std::optional<MemberId> dialled, TlsConnection::Purpose purpose, Then then);
   void offer_keys(std::uint8_t key_number);
-  void accept_keys(bool reaches_ipv6);
+  void accept_keys();
   void accept_briefing();
   void say(Bytes bytes, Then then);
   void hear(std::size_t bytes, Then then);  // into `heard_`
@@ -64,7 +60,7 @@ class Handshake : public std::enable_shared_from_this<Handshake> {
   std::shared_ptr<const TlsContext> briefed_as_;
   const Observer observer_;
   std::optional<TlsConnection> tls_;
-  std::vector<Endpoint> endpoints_;  // the peer's, most promising first
+  Endpoint far_end_;
   Bytes said_, heard_;
   bool ended_ = false;
 };

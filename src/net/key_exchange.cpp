@@ -1,6 +1,6 @@
 #include "net/key_exchange.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 #include <netinet/tcp.h>
 #include <openssl/rand.h>
 
@@ -9,7 +9,8 @@
 #include <csignal>
 
 #include "net/briefing.h"
-#include "net/udp_socket.h"
+#include "net/connect.h"
+#include "net/sources.h"
 
 namespace tallyrun::net {
 namespace {
@@ -20,14 +21,6 @@ using Tcp = asio::ip::tcp;
 constexpr Duration kBriefingPause = 5s;
 
 Instant now() { return std::chrono::steady_clock::now(); }
-
-bool has_moved_or_joined(MemberId member, const ledger::Roster& roster) {
-  const ledger::Member* const present = roster.find(member);
-  return present != nullptr && std::ranges::any_of(roster.chain(), [&](const ledger::Roster* step) {
-           const ledger::Member* const earlier = step->find(member);
-           return earlier == nullptr || earlier->address != present->address;
-         });
-}
 
 bool toss() {
   std::uint8_t byte = 0;
@@ -59,26 +52,27 @@ std::shared_ptr<const ledger::Roster> with_former_members(const ledger::Roster& 
 
 }  // namespace
 
-KeyExchange::KeyExchange(MemberId self, Keyring& keyring, Counters& counters, Complain complain,
+KeyExchange::KeyExchange(MemberId self, Keyring& keyring, Paths& paths, Counters& counters, Complain complain,
                          HeldKeys held_keys, OnBriefed on_briefed, Names::Resolve resolver)
     : self_{self},
       keyring_{keyring},
+      paths_{paths},
       counters_{counters},
       complain_{std::move(complain)},
       held_keys_{std::move(held_keys)},
       on_briefed_{std::move(on_briefed)},
-      names_{asio::make_service<Names>(loop_, std::move(resolver))} {}
+      addresses_{loop_, std::move(resolver), std::bind_front(&KeyExchange::on_addresses, this)} {}
 
 KeyExchange::~KeyExchange() { loop_.stop(); }
 
 absl::Status KeyExchange::start(const Endpoint& local, std::shared_ptr<const ledger::Roster> roster,
                                 const ledger::SigningKey& key) {
   const Tcp::endpoint endpoint{local.address(), local.port()};
-  reaches_ipv6_ = local.address().is_v6();
+  listening_ = local.address();
   asio::error_code error;
   acceptor_.open(endpoint.protocol(), error);
   if (!error) acceptor_.set_option(Tcp::acceptor::reuse_address{true}, error);
-  if (!error && reaches_ipv6_) acceptor_.set_option(asio::ip::v6_only{false}, error);
+  if (!error && listening_.is_v6()) acceptor_.set_option(asio::ip::v6_only{false}, error);
   if (!error) acceptor_.bind(endpoint, error);
   if (!error) acceptor_.listen(Tcp::acceptor::max_listen_connections, error);
   if (error) return listen_error("TCP", local, error.value());
@@ -88,7 +82,6 @@ absl::Status KeyExchange::start(const Endpoint& local, std::shared_ptr<const led
 
   adopt(std::move(roster), key);
   accept_next();
-  follow_names(0);
   thread_ = std::jthread{[this] {
     pthread_setname_np(pthread_self(), "key exchange");
     block_broken_pipes();
@@ -103,52 +96,81 @@ void KeyExchange::set_roster(std::shared_ptr<const ledger::Roster> roster, const
 
 void KeyExchange::dial(MemberId peer) {
   asio::post(loop_, [this, peer] {
-    waiting_.push_back(peer);
+    (unreachable_.contains(peer) ? waiting_again_ : waiting_).push_back(peer);
     start_dials();
+  });
+}
+
+void KeyExchange::look_up(MemberId peer) {
+  asio::post(loop_, [this, peer] {
+    for (const MemberId member : {peer, self_}) addresses_.refresh(member, now());
   });
 }
 
 void KeyExchange::adopt(std::shared_ptr<const ledger::Roster> roster, const ledger::SigningKey& key) {
   roster_ = std::move(roster);
-  if (has_moved_or_joined(self_, *roster_)) keyring_.may_be_unknown();
   roster = with_former_members(*roster_, self_);
   for (const ledger::Member& before : tls_ ? tls_->roster().members : std::span<const ledger::Member>{}) {
     const ledger::Member* const after = roster->find(before.id);
     if (after == nullptr) keyring_.dismiss(before.id);
     if (after != nullptr && after->key() != before.key()) keyring_.identity_changed(before.id, now());
-    if (after == nullptr || after->address == before.address) continue;
-    keyring_.address_changed(before.id);
-    // If this member has moved already, the peers cannot fetch the roster that says so. If it has not, a new
-    // exchange would send their datagrams astray. Their silence tells which.
-    if (before.id == self_) after_a_pause([this] { dial_the_silent(); });
+    keyring_.end_trust(before.id);
   }
   for (const ledger::Member& member : roster->members) {
     if (member.id != self_) keyring_.admit(member.id);
-    const absl::StatusOr<Address> address = parse_address(member.address);
-    if (address.ok() && address->literal()) addresses_[member.id] = unmapped(address->literal()->address());
   }
-  std::erase_if(addresses_, [&](const auto& entry) { return roster->find(entry.first) == nullptr; });
   tls_ = std::make_shared<const TlsContext>(std::move(roster), key);
   other_tls_ = nullptr;
   refused_by_.clear();
+  addresses_.adopt(tls_->roster());
 }
 
-void KeyExchange::start_dials() {
-  constexpr double kDialsMin = 8;  // so that a few dead members cannot hold up the rest
-  const double dials_max = std::max(kDialsMin, kDialsMax * dial_share_.load(std::memory_order_relaxed));
-  while (static_cast<double>(dials_) < dials_max && !waiting_.empty()) {
-    const MemberId peer = waiting_.front();
-    waiting_.pop_front();
-    if (tls_->roster().find(peer) == nullptr || !keyring_.still_wanted(peer)) {
-      keyring_.dial_ended(peer, true, now());
-      continue;
-    }
-    ++dials_;
-    const auto on_ended = [this, peer](const absl::Status& outcome) { on_dial_ended(peer, outcome); };
-    std::make_shared<Handshake>(Tcp::socket{loop_}, refused_by_.contains(peer) ? other_tls_ : tls_,
-                                observer(on_ended))
-        ->dial(peer, keyring_.unused_key_number(peer));
+void KeyExchange::on_addresses(MemberId member) {
+  if (member == self_) {
+    sources_ = sources_for(listening_, addresses_.to_dial(self_).value_or(std::vector<Endpoint>{}));
+    return paths_.set_sources(sources_);
   }
+  if (waiting_for_names_.erase(member) > 0) dial(member);
+  if (!met_.contains(member)) return;
+  std::vector<Listed> listed = addresses_.listed(member);
+  std::erase_if(listed, [&](const Listed& it) { return !can_reach(listening_, it.endpoint); });
+  paths_.set_listed(member, std::move(listed), now());
+}
+
+// A dial to a dead member holds its place for seconds, so those leave half of the places to the others.
+void KeyExchange::start_dials() {
+  constexpr double kDialsMin = 8;
+  const double dials_max = std::max(kDialsMin, kDialsMax * dial_share_.load(std::memory_order_relaxed));
+  for (const auto& [queue, most] : {std::pair{&waiting_, dials_max}, {&waiting_again_, dials_max / 2}}) {
+    for (; static_cast<double>(dials_) < most && !queue->empty(); queue->pop_front())
+      start_dial(queue->front());
+  }
+}
+
+void KeyExchange::start_dial(MemberId peer) {
+  if (tls_->roster().find(peer) == nullptr || !keyring_.still_wanted(peer))
+    return keyring_.dial_ended(peer, true, now());
+  addresses_.refresh(peer, now());
+  const absl::StatusOr<std::vector<Endpoint>> endpoints = addresses_.to_dial(peer);
+  if (endpoints.ok() && endpoints->empty()) {
+    waiting_for_names_.insert(peer);
+    return;
+  }
+  ++dials_;
+  if (!endpoints.ok()) return on_dial_ended(peer, endpoints.status());
+  call(*endpoints, refused_by_.contains(peer) ? other_tls_ : tls_,
+       std::bind_front(&KeyExchange::on_dial_ended, this, peer),
+       [this, peer](Handshake& handshake) { handshake.dial(peer, keyring_.unused_key_number(peer)); });
+}
+
+void KeyExchange::call(const std::vector<Endpoint>& endpoints, std::shared_ptr<const TlsContext> context,
+                       OnEnded on_ended, std::function<void(Handshake&)> begin) {
+  const auto on_connected = [this, context = std::move(context), on_ended = std::move(on_ended),
+                             begin = std::move(begin)](Connected socket) {
+    if (!socket.ok()) return on_ended(socket.status());
+    begin(*std::make_shared<Handshake>(*std::move(socket), context, observer(context, on_ended)));
+  };
+  connect_to_any(loop_.get_executor(), sources_, endpoints, on_connected);
 }
 
 void KeyExchange::on_dial_ended(MemberId peer, const absl::Status& outcome) {
@@ -160,10 +182,12 @@ void KeyExchange::on_dial_ended(MemberId peer, const absl::Status& outcome) {
   const ledger::Member* const member = tls_->roster().find(peer);
   if (outcome.ok() || member == nullptr) return;
   if (absl::IsUnauthenticated(outcome)) brief(peer);
+  unreachable_.insert(peer);
+  addresses_.on_dial_failed(peer);
   if (member->end) return;  // it is only called in case it follows a rival, and is expected to be gone
   ++counters_.dials_failed;
-  complain_("dial_failed",
-            fmt::format("{} at {}: {}", member->name, member->address, std::string{outcome.message()}));
+  complain_("dial_failed", fmt::format("{} at {}: {}", member->name, fmt::join(addresses_of(*member), " or "),
+                                       std::string{outcome.message()}));
 }
 
 // Nobody accepts a key that is not in force in its own roster. So a member tries both of its keys in turn,
@@ -181,15 +205,18 @@ bool KeyExchange::prepare_other_key() {
 void KeyExchange::brief(MemberId peer) {
   constexpr std::size_t kBriefingsMax = 8;
   if (roster_->parent.roster == nullptr || tls_->roster().find(peer) == nullptr) return;
-  if (being_briefed_.size() >= kBriefingsMax || !being_briefed_.insert(peer).second) return;
+  const absl::StatusOr<std::vector<Endpoint>> endpoints = addresses_.to_dial(peer);
+  if (!endpoints.ok() || being_briefed_.size() >= kBriefingsMax || !being_briefed_.insert(peer).second)
+    return keyring_.end_trust(peer);
   // It may have been turned away, or have been given only a part. If it is still silent, a dial will tell.
   const auto on_ended = [this, peer](const absl::Status&) {
-    after_a_pause([this, peer] {
+    const auto pause = std::make_shared<asio::steady_timer>(loop_, kBriefingPause);
+    pause->async_wait([this, peer, pause](asio::error_code) {
       being_briefed_.erase(peer);
-      keyring_.doubt(peer, now());
+      keyring_.end_trust(peer);
     });
   };
-  std::make_shared<Handshake>(Tcp::socket{loop_}, tls_, observer(on_ended))->brief(peer, roster_);
+  call(*endpoints, tls_, on_ended, [peer, roster = roster_](Handshake& it) { it.brief(peer, roster); });
 }
 
 bool KeyExchange::admit_briefing(std::size_t bytes) {
@@ -197,43 +224,6 @@ bool KeyExchange::admit_briefing(std::size_t bytes) {
   if (now() - long_briefing_at_ < kBriefingPause) return false;
   long_briefing_at_ = now();
   return true;
-}
-
-// A caller that refuses this member's key does so before it has said who it is. And this side may still have
-// an old session with it, and so no other reason to dial.
-void KeyExchange::call_back_the_silent() {
-  constexpr Duration kPause = 250ms;  // anybody can call
-  if (now() - called_back_at_ < kPause) return;
-  called_back_at_ = now();
-  prepare_other_key();
-  dial_the_silent();
-}
-
-void KeyExchange::dial_the_silent() {
-  for (const ledger::Member& member : tls_->roster().members) keyring_.doubt(member.id, now());
-}
-
-void KeyExchange::after_a_pause(std::function<void()> then) {
-  const auto timer = std::make_shared<asio::steady_timer>(loop_, kBriefingPause);
-  timer->async_wait([timer, then = std::move(then)](asio::error_code) { then(); });
-}
-
-// A name may follow its member late. The session that was made meanwhile sends to the old address, and opens
-// all that comes, so nothing else would end it. Each turn is for one peer, if keys were exchanged with it.
-void KeyExchange::follow_names(std::size_t turn) {
-  constexpr Duration kRound = 10s;
-  constexpr Duration kPauseMin = 100ms;  // each look-up takes a thread
-  const std::vector<ledger::Member>& members = tls_->roster().members;
-  const ledger::Member& peer = members[turn % members.size()];
-  const absl::StatusOr<Address> address = parse_address(peer.address);
-  if (address.ok() && !address->literal() && addresses_.contains(peer.id)) {
-    const auto on_found = [this, id = peer.id](const Names::Found& found) {
-      if (found.ok()) keyring_.located(id, *found);
-    };
-    names_.look_up(peer.address, {loop_.get_executor(), tls_, on_found});
-  }
-  look_up_pause_.expires_after(std::max(kPauseMin, kRound / std::ssize(members)));
-  look_up_pause_.async_wait([this, turn](asio::error_code) { follow_names(turn + 1); });
 }
 
 void KeyExchange::accept_next() {
@@ -251,7 +241,7 @@ void KeyExchange::accept_next() {
 void KeyExchange::answer(Tcp::socket socket) {
   asio::error_code error;
   const asio::ip::address source = unmapped(socket.remote_endpoint(error).address());
-  const Caller newcomer{source, is_a_members(source)};
+  const Caller newcomer{source, addresses_.is_a_members(source)};
   if (error || !make_room_for(newcomer)) {
     ++counters_.handshakes_refused;
     return;
@@ -261,19 +251,18 @@ void KeyExchange::answer(Tcp::socket socket) {
     callers_.erase(caller);
     if (outcome.ok()) return;
     ++counters_.handshakes_refused;
-    if (absl::IsUnauthenticated(outcome)) call_back_the_silent();
+    // Anybody can call, and the keys are read from files.
+    if (absl::IsUnauthenticated(outcome) && now() > keys_read_at_ + 250ms) {
+      keys_read_at_ = now();
+      prepare_other_key();
+    }
     complain_("caller_refused", fmt::format("{}: {}", source.to_string(), std::string{outcome.message()}));
   };
-  const auto handshake = std::make_shared<Handshake>(std::move(socket), tls_, observer(on_ended));
+  const auto handshake = std::make_shared<Handshake>(std::move(socket), tls_, observer(tls_, on_ended));
   caller->handshake = handshake;
   // The key in force here may have been retired since, and the other may never have come into force. It is
   // drawn by lot, for a stranger could take every second turn.
-  handshake->answer(reaches_ipv6_, toss() ? other_tls_ : nullptr);
-}
-
-bool KeyExchange::is_a_members(const asio::ip::address& address) const {
-  return std::any_of(addresses_.begin(), addresses_.end(),
-                     [&](const auto& entry) { return entry.second == address; });
+  handshake->answer(toss() ? other_tls_ : nullptr);
 }
 
 // Strangers go first, then unknown addresses for a member's, then the address that holds the most places.
@@ -299,32 +288,39 @@ bool KeyExchange::make_room_for(const Caller& newcomer) {
   return true;
 }
 
-Handshake::Observer KeyExchange::observer(std::function<void(const absl::Status&)> on_ended) {
-  return {.on_keys =
-              [this, began_under = tls_](const std::shared_ptr<Session>& session) {
-                keyring_.add(session, now());
-                // The roster may have changed while the handshake ran.
-                const ledger::Member* const present = tls_->roster().find(session->peer);
-                const ledger::Member& greeted = *began_under->roster().find(session->peer);
-                if (present == nullptr) return;
-                addresses_[session->peer] = unmapped(session->endpoint.address());
-                if (present->key() != greeted.key()) keyring_.identity_changed(session->peer, now());
-                if (present->address != greeted.address) keyring_.address_changed(session->peer);
-              },
-          .on_confirmed =
-              [this](const Session& session) {
-                keyring_.confirm(session);
-                ++counters_.handshakes_completed;
-              },
-          .on_ended = std::move(on_ended),
-          .on_outdated = [this](MemberId peer) { brief(peer); },
-          .on_briefing = [this] { return encode_standing(*roster_); },
-          .on_offered = [this](std::size_t bytes) { return admit_briefing(bytes); },
-          .on_briefed =
-              [this](ByteView steps) {
-                if (auto newer = newer_roster_in(steps, roster_); newer && on_briefed_)
-                  on_briefed_(std::move(newer));
-              }};
+void KeyExchange::on_keys(const std::shared_ptr<Session>& session, const TlsContext& began_under) {
+  const MemberId peer = session->peer;
+  // The roster may have changed while the handshake ran.
+  const ledger::Member* const present = tls_->roster().find(peer);
+  if (present == nullptr) return;
+  if (session->key_number != kProbeKeyNumber) {
+    met_.insert(peer);
+    unreachable_.erase(peer);
+    addresses_.refresh(peer, now());
+    on_addresses(peer);
+    paths_.on_connected(peer, session->endpoint, now());
+  }
+  keyring_.add(session, now());
+  if (present->key() != began_under.roster().find(peer)->key()) keyring_.identity_changed(peer, now());
+}
+
+Handshake::Observer KeyExchange::observer(std::shared_ptr<const TlsContext> context, OnEnded on_ended) {
+  return {
+      .on_keys = [this, context = std::move(context)](const auto& session) { on_keys(session, *context); },
+      .on_confirmed =
+          [this](const Session& session) {
+            keyring_.confirm(session);
+            ++counters_.handshakes_completed;
+          },
+      .on_ended = std::move(on_ended),
+      .on_outdated = [this](MemberId peer) { brief(peer); },
+      .on_briefing = [this] { return encode_standing(*roster_); },
+      .on_offered = [this](std::size_t bytes) { return admit_briefing(bytes); },
+      .on_briefed =
+          [this](ByteView steps) {
+            if (auto newer = newer_roster_in(steps, roster_); newer && on_briefed_)
+              on_briefed_(std::move(newer));
+          }};
 }
 
 }  // namespace tallyrun::net

@@ -9,10 +9,11 @@
 #include <set>
 #include <thread>
 
+#include "net/address_book.h"
 #include "net/counters.h"
 #include "net/handshake.h"
 #include "net/keyring.h"
-#include "net/names.h"
+#include "net/paths.h"
 
 namespace tallyrun::net {
 
@@ -25,19 +26,21 @@ class KeyExchange {
   using HeldKeys = std::function<std::vector<ledger::SigningKey>()>;
   using OnBriefed = std::function<void(std::shared_ptr<const ledger::Roster> newer)>;
 
-  KeyExchange(MemberId self, Keyring& keyring, Counters& counters, Complain complain, HeldKeys held_keys,
-              OnBriefed on_briefed, Names::Resolve resolver = resolve);
+  KeyExchange(MemberId self, Keyring& keyring, Paths& paths, Counters& counters, Complain complain,
+              HeldKeys held_keys, OnBriefed on_briefed, Names::Resolve resolver = resolve);
   ~KeyExchange();
 
   absl::Status start(const Endpoint& local, std::shared_ptr<const ledger::Roster> roster,
                      const ledger::SigningKey& key);
 
-  // Any thread may call these three.
+  // Any thread may call these four.
   void set_roster(std::shared_ptr<const ledger::Roster> roster, const ledger::SigningKey& key);
   void dial(MemberId peer);
+  void look_up(MemberId peer);
   void set_dial_share(double share) { dial_share_.store(share, std::memory_order_relaxed); }
 
  private:
+  using OnEnded = std::function<void(const absl::Status&)>;
   struct Caller {
     asio::ip::address source;
     bool from_a_members_address = false;
@@ -45,23 +48,24 @@ class KeyExchange {
   };
 
   void adopt(std::shared_ptr<const ledger::Roster> roster, const ledger::SigningKey& key);
+  void on_addresses(MemberId member);
   void start_dials();
+  void start_dial(MemberId peer);
+  void call(const std::vector<Endpoint>& endpoints, std::shared_ptr<const TlsContext> context,
+            OnEnded on_ended, std::function<void(Handshake&)> begin);
   void on_dial_ended(MemberId peer, const absl::Status& outcome);
   bool prepare_other_key();
   void brief(MemberId peer);
   bool admit_briefing(std::size_t bytes);
-  void call_back_the_silent();
-  void dial_the_silent();
-  void after_a_pause(std::function<void()> then);
-  void follow_names(std::size_t turn);
   void accept_next();
   void answer(asio::ip::tcp::socket socket);
   bool make_room_for(const Caller& newcomer);
-  bool is_a_members(const asio::ip::address& address) const;
-  Handshake::Observer observer(std::function<void(const absl::Status&)> on_ended);
+  Handshake::Observer observer(std::shared_ptr<const TlsContext> context, OnEnded on_ended);
+  void on_keys(const std::shared_ptr<Session>& session, const TlsContext& began_under);
 
   const MemberId self_;
   Keyring& keyring_;
+  Paths& paths_;
   Counters& counters_;
   const Complain complain_;
   const HeldKeys held_keys_;
@@ -69,23 +73,25 @@ class KeyExchange {
 
   asio::io_context loop_{1};
   asio::ip::tcp::acceptor acceptor_{loop_};
-  asio::steady_timer accept_pause_{loop_}, look_up_pause_{loop_};
-  Names& names_;
-  bool reaches_ipv6_ = false;
+  asio::steady_timer accept_pause_{loop_};
+  AddressBook addresses_;
+  asio::ip::address listening_;
+  std::vector<asio::ip::address> sources_;
   std::shared_ptr<const ledger::Roster> roster_;
   std::shared_ptr<const TlsContext> tls_;
   // During a rotation, a peer with another roster knows this member by its other key.
   std::shared_ptr<const TlsContext> other_tls_;
   std::set<MemberId> refused_by_;  // at the last dial, with the key in force
-  Instant called_back_at_ = kLongAgo;
+  Instant keys_read_at_ = kLongAgo;
   std::set<MemberId> being_briefed_;
   Instant long_briefing_at_ = kLongAgo;
-  std::deque<MemberId> waiting_;
+  std::set<MemberId> met_;                        // keys were exchanged with them, so they have a path
+  std::set<MemberId> unreachable_;                // at the last dial
+  std::deque<MemberId> waiting_, waiting_again_;  // the second are unreachable
+  std::set<MemberId> waiting_for_names_;
   std::size_t dials_ = 0;
   std::atomic<double> dial_share_ = 1;
   std::list<Caller> callers_;  // oldest first
-  // From the roster or, if that has a name, from the last exchange.
-  std::map<MemberId, asio::ip::address> addresses_;
   std::jthread thread_;
 };
 

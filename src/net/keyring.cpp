@@ -31,11 +31,6 @@ void Keyring::dismiss(MemberId peer) {
   entry(peer) = {};
 }
 
-void Keyring::address_changed(MemberId peer) {
-  const std::lock_guard lock{mutex_};
-  for (Held& held : entry(peer).sessions) held.renew_at = kLongAgo;
-}
-
 void Keyring::identity_changed(MemberId peer, Instant now) {
   const std::lock_guard lock{mutex_};
   for (Held& held : entry(peer).sessions) {
@@ -44,16 +39,9 @@ void Keyring::identity_changed(MemberId peer, Instant now) {
   }
 }
 
-void Keyring::may_be_unknown() {
+void Keyring::end_trust(MemberId peer) {
   const std::lock_guard lock{mutex_};
-  may_be_unknown_ = true;
-}
-
-void Keyring::located(MemberId peer, const std::vector<Endpoint>& endpoints) {
-  const std::lock_guard lock{mutex_};
-  for (Held& held : entry(peer).sessions) {
-    if (std::ranges::count(endpoints, held.session->endpoint) == 0) held.renew_at = kLongAgo;
-  }
+  entry(peer).trusted_until = kLongAgo;
 }
 
 std::shared_ptr<Session> Keyring::for_sealing(MemberId id, Instant now) {
@@ -64,10 +52,8 @@ std::shared_ptr<Session> Keyring::for_sealing(MemberId id, Instant now) {
                                    [](const Held& held) { return held.confirmed; });
   const bool usable = newest != peer->sessions.rend() && now < newest->expires_at &&
                       newest->session->datagrams_sealed < kDatagramsMax;
-  if (!usable || now >= newest->renew_at || newest->session->datagrams_sealed >= kRenewAfterDatagrams ||
-      has_fallen_silent(*peer, now)) {
+  if (!usable || now >= newest->renew_at || newest->session->datagrams_sealed >= kRenewAfterDatagrams)
     want(id, *peer, now);
-  }
   return usable ? newest->session : nullptr;
 }
 
@@ -85,15 +71,17 @@ void Keyring::heard(const Session& session, Instant now) {
   const auto held = find_session(peer.sessions, session);
   if (held == peer.sessions.end()) return;
   held->confirmed = true;
-  peer.trusted_until = now + kDoubtAfter;
-  peer.unanswered = Unanswered{};
+  peer.heard_at = now;
+  peer.trusted_until = kLongAgo;
+  peer.trust = kTrustMin;
   if (now > held->added_at + kGrace) peer.sessions.erase(peer.sessions.begin(), held);
 }
 
 void Keyring::doubt(MemberId id, Instant now) {
   const std::lock_guard lock{mutex_};
   Peer* const peer = find(id);
-  if (peer != nullptr && now >= peer->trusted_until) want(id, *peer, now);
+  if (peer != nullptr && now >= std::max(peer->trusted_until, peer->heard_at + kDoubtAfter))
+    want(id, *peer, now);
 }
 
 bool Keyring::still_wanted(MemberId peer) {
@@ -133,8 +121,8 @@ void Keyring::confirm(const Session& session) {
   const auto held = find_session(peer.sessions, session);
   if (held == peer.sessions.end() || session.key_number == kProbeKeyNumber) return;
   held->confirmed = true;
-  peer.trusted_until = std::max(peer.trusted_until, held->added_at + kDoubtAfter);
-  peer.unanswered.reset();
+  peer.trusted_until = held->added_at + peer.trust;
+  peer.trust = std::min(2 * peer.trust, kTrustMax);
   peer.wanted = false;
   peer.dial_pause = kDialPauseMin;
 }
@@ -154,14 +142,6 @@ Keyring::Peer& Keyring::entry(MemberId id) {
 
 Keyring::Peer* Keyring::find(MemberId id) {
   return index_of(id) < peers_.size() && peers_[index_of(id)].member ? &peers_[index_of(id)] : nullptr;
-}
-
-// Counts one more sending.
-bool Keyring::has_fallen_silent(Peer& peer, Instant now) const {
-  if (!may_be_unknown_ || !peer.unanswered) return false;
-  auto& [since, sendings] = *peer.unanswered;
-  since = std::min(since, now);
-  return ++sendings >= kSilentAfterSendings && now - since >= kSilentAfter;
 }
 
 void Keyring::want(MemberId id, Peer& peer, Instant now) {

@@ -6,7 +6,6 @@
 
 #include <functional>
 #include <mutex>
-#include <optional>
 #include <vector>
 
 #include "base/random.h"
@@ -18,15 +17,15 @@ class Keyring {
  public:
   // A key is renewed long before AES-GCM's safe limit. Only a peer that cannot be dialled meets the second.
   static constexpr std::uint64_t kRenewAfterDatagrams = 1U << 26;
-  static constexpr std::uint64_t kDatagramsMax = 1U << 30;
+  static constexpr std::uint64_t kDatagramsMax = 1'000'000'000;
   static constexpr Duration kRenewAfter = 1h;
   // How long a session outlives its successor's first use, or its peer's change of identity.
   static constexpr Duration kGrace = 30s;
-  // Unreadable datagrams in a peer's name are ignored while readable ones came more lately than this.
+  // A peer's keys are not doubted while it was heard more lately than this.
   static constexpr Duration kDoubtAfter = 3s;
-  // A peer has fallen silent once it has been sent to so often, and for so long, without a word from it.
-  static constexpr std::uint64_t kSilentAfterSendings = 16;
-  static constexpr Duration kSilentAfter = 15s;
+  // Nor for a while after an exchange, which doubles until the peer is heard. New keys are no cure for a
+  // firewall, and a burden to a peer that is overloaded.
+  static constexpr Duration kTrustMin = 15s, kTrustMax = 8min;
   static constexpr Duration kDialPauseMin = 100ms;
   static constexpr Duration kDialPauseMax = 2s;
 
@@ -36,20 +35,16 @@ class Keyring {
   // The roster's news.
   void admit(MemberId peer);
   void dismiss(MemberId peer);
-  void address_changed(MemberId peer);
   void identity_changed(MemberId peer, Instant now);
-  // Some earlier roster lacks this node's address, so a peer that starts with that one cannot call here.
-  // From now on, a peer that falls silent is dialled until an exchange succeeds.
-  void may_be_unknown();
-  // Where the peer's name leads now. A session that sends elsewhere is renewed.
-  void located(MemberId peer, const std::vector<Endpoint>& endpoints);
+  // The next exchange may end otherwise than the last, as one side has a newer roster.
+  void end_trust(MemberId peer);
 
   // Null if there is no session yet; one has been asked for then.
   std::shared_ptr<Session> for_sealing(MemberId peer, Instant now);
   std::shared_ptr<Session> for_opening(MemberId peer, std::uint8_t key_number, Instant now);
   // A fresh, authentic datagram came.
   void heard(const Session& session, Instant now);
-  // A datagram in the peer's name could not be opened: it may be using a key from before our restart.
+  // The peer answers on no route.
   void doubt(MemberId peer, Instant now);
 
   // False if a session has come in since the dial was asked for.
@@ -69,16 +64,12 @@ class Keyring {
     Instant expires_at = kNever;
     bool confirmed = false;
   };
-  // What has been sent since a peer was last heard.
-  struct Unanswered {
-    Instant since = kNever;
-    std::uint64_t sendings = 0;
-  };
   struct Peer {
     bool member = false;
     std::vector<Held> sessions;  // oldest first
+    Instant heard_at = kLongAgo;
     Instant trusted_until = kLongAgo;
-    std::optional<Unanswered> unanswered;  // none, if it has not been heard since the last exchange
+    Duration trust = kTrustMin;
     bool wanted = false;
     bool dialling = false;
     Instant dial_not_before = kLongAgo;
@@ -87,7 +78,6 @@ class Keyring {
 
   Peer& entry(MemberId id);
   Peer* find(MemberId id);
-  bool has_fallen_silent(Peer& peer, Instant now) const;
   void want(MemberId id, Peer& peer, Instant now);
 
   const MemberId self_;
@@ -95,7 +85,6 @@ class Keyring {
   std::mutex mutex_;
   Random random_;
   std::vector<Peer> peers_;
-  bool may_be_unknown_ = false;
 };
 
 }  // namespace tallyrun::net

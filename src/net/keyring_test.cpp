@@ -79,7 +79,7 @@ TEST_F(KeyringTest, RenewsAWornKeyAndStopsBeforeItsCounterWraps) {
   EXPECT_EQ(sealing(), nullptr);
 }
 
-TEST_F(KeyringTest, ForgeriesCauseNoDialWhileThePeerIsHeard) {
+TEST_F(KeyringTest, DoesNotDoubtTheKeysOfAPeerThatIsHeard) {
   const auto session = add(2);
   for (int second = 0; second < 100; ++second, now_ += 1s) {
     keyring_.doubt(kPeer, now_);
@@ -90,54 +90,30 @@ TEST_F(KeyringTest, ForgeriesCauseNoDialWhileThePeerIsHeard) {
   EXPECT_EQ(dials_, 1);
 }
 
-class KeyringWithASilentPeer : public KeyringTest {
- protected:
-  KeyringWithASilentPeer() { keyring_.heard(*session_, now_); }
-
-  void send_for(Duration span, Duration pause = 250ms) {
-    for (const Instant end = now_ + span; now_ < end; now_ += pause) EXPECT_NE(sealing(), nullptr);
-  }
-
-  const std::shared_ptr<Session> session_ = add(2);
-};
-
-TEST_F(KeyringWithASilentPeer, LeavesTheCallToItIfEveryRosterHasThisNodesAddress) {
-  send_for(5min);
-  EXPECT_EQ(dials_, 0);
-}
-
-TEST_F(KeyringWithASilentPeer, DialsUntilOneExchangeHasSucceeded) {
-  keyring_.may_be_unknown();
-  send_for(Keyring::kSilentAfter + 1s);
-  EXPECT_EQ(dials_, 1);
+TEST_F(KeyringTest, DialsASilentPeerUntilOneExchangeHasSucceeded) {
+  keyring_.heard(*add(2), now_);
+  keyring_.doubt(kPeer, now_ += 5s);
   keyring_.dial_ended(kPeer, false, now_);
-  send_for(1s);
+  keyring_.doubt(kPeer, now_ += 1s);
   EXPECT_EQ(dials_, 2);
   add(4);
   keyring_.dial_ended(kPeer, true, now_);
-  send_for(5min);
+  keyring_.doubt(kPeer, now_ += 10s);
   EXPECT_EQ(dials_, 2);
+  keyring_.end_trust(kPeer);
+  keyring_.doubt(kPeer, now_);
+  EXPECT_EQ(dials_, 3);
 }
 
-TEST_F(KeyringWithASilentPeer, DoesNotDialOneThatAnswersOrIsSeldomSentTo) {
-  keyring_.may_be_unknown();
-  for (int answers = 0; answers < 10; ++answers) {
-    send_for(Keyring::kSilentAfter - 1s);
-    keyring_.heard(*session_, now_);
+TEST_F(KeyringTest, ExchangesKeysEverMoreRarelyWithAPeerThatStaysSilent) {
+  for (const Instant end = now_ + 1h; now_ < end; now_ += 1s) {
+    const int before = dials_;
+    keyring_.doubt(kPeer, now_);
+    if (dials_ == before) continue;
+    add(2);
+    keyring_.dial_ended(kPeer, true, now_);
   }
-  send_for(10min, 1min);
-  EXPECT_EQ(dials_, 0);
-}
-
-TEST_F(KeyringTest, RenewsOnlyASessionThatThePeersNameNoLongerLeadsTo) {
-  const auto session = add(2);
-  const Endpoint elsewhere{asio::ip::address_v4::loopback(), 1};
-  keyring_.located(kPeer, {elsewhere, session->endpoint});
-  EXPECT_EQ(sealing(), session);
-  EXPECT_EQ(dials_, 0);
-  keyring_.located(kPeer, {elsewhere});
-  EXPECT_EQ(sealing(), session);
-  EXPECT_EQ(dials_, 1);
+  EXPECT_EQ(dials_, 12);
 }
 
 TEST_F(KeyringTest, KeysOfAFormerIdentityExpire) {

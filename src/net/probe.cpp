@@ -1,9 +1,12 @@
 #include "net/probe.h"
 
+#include <fmt/core.h>
 #include <poll.h>
 
 #include <asio/io_context.hpp>
 
+#include "net/address_book.h"
+#include "net/connect.h"
 #include "net/handshake.h"
 #include "net/transport.h"
 #include "net/udp_socket.h"
@@ -19,22 +22,6 @@ constexpr std::size_t kUsualMtus[] = {128,  1200, 1280, 1380, 1400, 1420, 1440, 
                                       1460, 1480, 1492, 1500, 4400, 8500, 9000};
 
 Instant now() { return std::chrono::steady_clock::now(); }
-
-absl::StatusOr<std::shared_ptr<Session>> exchange_keys(std::shared_ptr<const TlsContext> context,
-                                                       MemberId peer) {
-  asio::io_context loop;
-  absl::StatusOr<std::shared_ptr<Session>> result;
-  const Handshake::Observer observer{.on_keys = [&](const auto& session) { result = session; },
-                                     .on_confirmed = [](const Session&) {},
-                                     .on_ended =
-                                         [&](const absl::Status& outcome) {
-                                           if (!outcome.ok()) result = outcome;
-                                         }};
-  std::make_shared<Handshake>(asio::ip::tcp::socket{loop}, std::move(context), observer)
-      ->dial(peer, kProbeKeyNumber);
-  loop.run();
-  return result;
-}
 
 class Echoes {
  public:
@@ -73,20 +60,8 @@ class Echoes {
   Inbox inbox_;
 };
 
-}  // namespace
-
-ProbeResult probe(std::shared_ptr<const ledger::Roster> roster, const ledger::SigningKey& key, MemberId peer,
-                  std::size_t mtu) {
-  const auto session = exchange_keys(std::make_shared<TlsContext>(roster, key), peer);
-  if (!session.ok()) return {session.status()};
-  const auto socket = UdpSocket::bind({(*session)->endpoint.protocol(), 0}, 1 << 20);
-  if (!socket.ok()) return {socket.status()};
-
+ProbeResult measure(Echoes& echoes, std::size_t mtu) {
   ProbeResult result;
-  // As the nodes count them: with a DNS name in the roster they leave room for IPv6, and echo no more than
-  // that.
-  const std::size_t header_bytes = datagram_overhead(*roster) - kSealBytes;
-  Echoes echoes{roster->find(key.public_key())->id, header_bytes, **session, **socket};
   for (int round = 0; round < kRounds && result.path_mtu < mtu; ++round) {
     const Instant sent_at = now();
     for (const std::size_t size : kUsualMtus) {
@@ -100,6 +75,58 @@ ProbeResult probe(std::shared_ptr<const ledger::Roster> roster, const ledger::Si
     }
   }
   return result;
+}
+
+ProbeResult probe_at(const Endpoint& endpoint, const Prober& prober, MemberId peer, std::size_t mtu) {
+  const auto session = exchange_keys(prober, peer, endpoint, kProbeKeyNumber);
+  if (!session.ok()) return {.handshake = session.status()};
+  ProbeResult result;
+  for (const asio::ip::address& source : prober.sources) {
+    if (result.path_mtu > 0 || !can_reach(source, endpoint)) continue;
+    const auto socket = UdpSocket::bind({source, 0}, 1 << 20);
+    if (!socket.ok()) return {.handshake = socket.status()};
+    // As the nodes count them: with a DNS name in the roster they leave room for IPv6, and echo no more than
+    // that.
+    const std::size_t header_bytes = datagram_overhead(*prober.roster) - kSealBytes;
+    Echoes echoes{prober.roster->find(prober.key.public_key())->id, header_bytes, **session, **socket};
+    result = measure(echoes, mtu);
+  }
+  return result;
+}
+
+}  // namespace
+
+absl::StatusOr<std::shared_ptr<Session>> exchange_keys(const Prober& prober, MemberId peer,
+                                                       const Endpoint& endpoint, std::uint8_t key_number) {
+  asio::io_context loop;
+  absl::StatusOr<std::shared_ptr<Session>> result;
+  const Handshake::Observer observer{.on_keys = [&](const auto& session) { result = session; },
+                                     .on_confirmed = [](const Session&) {},
+                                     .on_ended =
+                                         [&](const absl::Status& outcome) {
+                                           if (!outcome.ok()) result = outcome;
+                                         }};
+  const auto context = std::make_shared<const TlsContext>(prober.roster, prober.key);
+  connect_to_any(loop.get_executor(), prober.sources, {&endpoint, 1}, [&](Connected socket) {
+    if (!socket.ok()) return observer.on_ended(socket.status());
+    std::make_shared<Handshake>(*std::move(socket), context, observer)->dial(peer, key_number);
+  });
+  loop.run();
+  return result;
+}
+
+std::vector<ProbeResult> probe(const Prober& prober, MemberId peer, std::size_t mtu) {
+  std::vector<ProbeResult> results;
+  for (const std::string& address : addresses_of(*prober.roster->find(peer))) {
+    const absl::StatusOr<std::vector<Endpoint>> endpoints = resolve(address);
+    if (!endpoints.ok()) results.push_back({address, endpoints.status()});
+    for (const Endpoint& endpoint : endpoints.value_or(std::vector<Endpoint>{})) {
+      results.push_back(probe_at(endpoint, prober, peer, mtu));
+      results.back().address =
+          endpoints->size() == 1 ? address : fmt::format("{} ({})", address, endpoint.address().to_string());
+    }
+  }
+  return results;
 }
 
 }  // namespace tallyrun::net

@@ -11,8 +11,9 @@ constexpr std::size_t kQueuesLent = 3;
 
 }  // namespace
 
-Receiver::Receiver(std::function<void()> wake, UdpSocket& socket, Keyring& keyring, Counters& counters)
-    : wake_{std::move(wake)}, socket_{socket}, keyring_{keyring}, counters_{counters} {}
+Receiver::Receiver(std::function<void()> wake, UdpSocket& socket, Keyring& keyring, Paths& paths,
+                   Counters& counters)
+    : wake_{std::move(wake)}, socket_{socket}, keyring_{keyring}, paths_{paths}, counters_{counters} {}
 
 Receiver::~Receiver() {
   const std::lock_guard lock{mutex_};
@@ -120,7 +121,7 @@ void Receiver::open(const Message& message, Inbox& inbox, Cipher& cipher, Opened
     if (!header || !session ||
         !cipher.open(session->opening_key, sealed, inbox.writable(&sealed[kSealHeaderBytes]))) {
       ++counters_.datagrams_unreadable;
-      if (header) keyring_.doubt(header->sender, message.arrived_at);
+      if (header) paths_.on_unreadable(header->sender, message.arrived_at);
       return;
     }
     if (!std::exchange(run_begun, true)) opened.runs.push_back({session, message.peer, message.arrived_at});

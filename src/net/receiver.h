@@ -6,6 +6,7 @@
 
 #include "net/counters.h"
 #include "net/keyring.h"
+#include "net/paths.h"
 #include "net/turnstile.h"
 #include "net/udp_socket.h"
 
@@ -35,7 +36,7 @@ struct Opened {
 class Receiver {
  public:
   // The threads call `wake` when there is something to take.
-  Receiver(std::function<void()> wake, UdpSocket& socket, Keyring& keyring, Counters& counters);
+  Receiver(std::function<void()> wake, UdpSocket& socket, Keyring& keyring, Paths& paths, Counters& counters);
   ~Receiver();
 
   // Never fewer than before. Beyond `queue_bytes` they wait, and the socket's buffer fills.
@@ -56,6 +57,7 @@ class Receiver {
   const std::function<void()> wake_;
   UdpSocket& socket_;
   Keyring& keyring_;
+  Paths& paths_;
   Counters& counters_;
   Inbox own_inbox_;
   Cipher own_cipher_;

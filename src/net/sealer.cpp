@@ -1,5 +1,7 @@
 #include "net/sealer.h"
 
+#include <bit>
+
 namespace tallyrun::net {
 namespace {
 
@@ -19,16 +21,18 @@ Sealer::~Sealer() {
   job_added_.notify_all();
 }
 
-void Sealer::add(const std::shared_ptr<Session>& session, const Endpoint& to, Slice datagrams,
-                 std::size_t size) {
+void Sealer::add(const Way& way, Slice datagrams, std::size_t size) {
   TALLYRUN_CHECK(size > 0 && size + kSealBytes <= kMessageBytesMax);
+  const std::shared_ptr<Session>& session = way.session;
+  const std::uint32_t flags = way.acknowledges ? kAcknowledges : 0;
   const std::size_t piece_bytes_max =
       size * std::min(kMessageDatagramsMax, kMessageBytesMax / (size + kSealBytes));
   for (std::size_t from = 0; from < datagrams.size(); from += piece_bytes_max) {
     const std::size_t bytes = std::min(piece_bytes_max, datagrams.size() - from);
     const std::size_t count = (bytes + size - 1) / size;
-    TALLYRUN_CHECK(session->datagrams_sealed + count <= UINT32_MAX);
-    filling_.pieces.push_back({session, to, static_cast<std::uint32_t>(session->datagrams_sealed),
+    TALLYRUN_CHECK(session->datagrams_sealed + count <= kCountMax);
+    filling_.pieces.push_back({session, way.route,
+                               flags | static_cast<std::uint32_t>(session->datagrams_sealed),
                                datagrams.part(from, bytes), size});
     session->datagrams_sealed += count;
     filling_.sealed_bytes += bytes + count * kSealBytes;
@@ -40,7 +44,7 @@ void Sealer::flush() {
   if (filling_.pieces.empty()) return;
   if (!settings_.has_thread) {
     seal(filling_);
-    send();
+    send(filling_);
     filling_.pieces.clear();
     filling_.sealed_bytes = 0;
     return;
@@ -57,7 +61,7 @@ void Sealer::work() {
   pthread_setname_np(pthread_self(), "seal");
   while (const std::optional<Job> job = take_job()) {
     seal(*job);
-    send();
+    send(*job);
   }
 }
 
@@ -85,12 +89,25 @@ void Sealer::seal(const Job& job) {
           end += plaintext.size() + kSealBytes;
           ++header.counter;
         });
-    messages_.push_back({piece.to, {begin, end}, piece.datagram_bytes + kSealBytes});
+    messages_.push_back({piece.route.to, {begin, end}, piece.datagram_bytes + kSealBytes});
   }
 }
 
-void Sealer::send() {
-  const UdpSocket::Losses losses = socket_.send(messages_);
+void Sealer::send(const Job& job) {
+  for (std::size_t begin = 0, end = 0; begin < messages_.size(); begin = end) {
+    const std::shared_ptr<const SparePort>& port = job.pieces[begin].route.from;
+    while (end < messages_.size() && job.pieces[end].route.from == port) ++end;
+    report((port ? *port->socket : socket_).send(std::span{messages_}.subspan(begin, end - begin)));
+  }
+}
+
+void Sealer::report(const UdpSocket::Losses& losses) {
+  for (const Endpoint& peer : losses.unsegmented) {
+    if (!std::has_single_bit(++counters_.trains_unsegmented)) continue;  // so it is said ever more rarely
+    complain_("no_segmentation", "the route to " + to_string(peer) +
+                                     " cannot segment UDP, so sending there takes "
+                                     "more CPU; turn on the device's checksum offload, or bypass the tunnel");
+  }
   if (losses.messages == 0) return;
   counters_.messages_unsent += losses.messages;
   // A packet too large for the device is a probe that has failed early.

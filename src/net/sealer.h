@@ -6,8 +6,8 @@
 #include <thread>
 
 #include "net/counters.h"
+#include "net/route.h"
 #include "net/session.h"
-#include "net/udp_socket.h"
 
 namespace tallyrun::net {
 
@@ -24,14 +24,14 @@ class Sealer {
   ~Sealer();
 
   // All datagrams but the last are `size` long. One thread calls these two.
-  void add(const std::shared_ptr<Session>& session, const Endpoint& to, Slice datagrams, std::size_t size);
+  void add(const Way& way, Slice datagrams, std::size_t size);
   void flush();
 
  private:
   // What becomes one Message.
   struct Piece {
     std::shared_ptr<const Session> session;
-    Endpoint to;
+    Route route;
     std::uint32_t first_counter = 0;
     Slice datagrams;
     std::size_t datagram_bytes = 0;
@@ -44,7 +44,8 @@ class Sealer {
   void work();
   std::optional<Job> take_job();
   void seal(const Job& job);
-  void send();
+  void send(const Job& job);
+  void report(const UdpSocket::Losses& losses);
 
   const Settings settings_;
   UdpSocket& socket_;

@@ -14,9 +14,8 @@ void Sender::set_threads(std::size_t threads, std::size_t queue_bytes) {
                           complain_);
 }
 
-void Sender::add(const std::shared_ptr<Session>& session, const Endpoint& to, Slice datagrams,
-                 std::size_t size) {
-  sealer_of(session->peer).add(session, to, std::move(datagrams), size);
+void Sender::add(const Way& way, Slice datagrams, std::size_t size) {
+  sealer_of(way.session->peer).add(way, std::move(datagrams), size);
 }
 
 void Sender::flush() {

@@ -10,17 +10,25 @@ namespace tallyrun::net {
 // The key number of a diagnostic session. Its datagrams are echoed, and never reach the protocol.
 inline constexpr std::uint8_t kProbeKeyNumber = 255;
 
+// The two highest bits of a seal's counter. Path messages are counted apart, since most challenges are meant
+// to be lost, and a gap among the other datagrams is taken for congestion.
+inline constexpr std::uint32_t kPathMessage = 1U << 31;
+inline constexpr std::uint32_t kAcknowledges = 1U << 30;  // the addressee's data came in the last second
+inline constexpr std::uint32_t kCountMax = kAcknowledges - 1;
+
 // What one key exchange with a peer yielded.
 struct Session {
   MemberId peer{};
   std::uint8_t key_number = 0;
   DatagramKey sealing_key;
   DatagramKey opening_key;
-  Endpoint endpoint;  // from the roster, never from a datagram
+  Endpoint endpoint;  // the far end of the TCP connection
 
   // Only the thread that runs the protocol touches these.
   std::uint64_t datagrams_sealed = 0;
   ReplayWindow<8192> window;  // ten milliseconds of reordering at 10 Gbit/s
+  std::uint32_t path_messages_sealed = 0;
+  ReplayWindow<256> path_window;
 };
 
 }  // namespace tallyrun::net

@@ -8,31 +8,23 @@
 #include "net/key_exchange.h"
 #include "net/receiver.h"
 #include "net/sender.h"
+#include "net/sources.h"
 
 namespace tallyrun::net {
 namespace {
 
 constexpr std::size_t kOverheadMax = 40 + 8 + kSealBytes;  // with IPv6 and UDP
 
-absl::StatusOr<Endpoint> local_endpoint(const std::string& listen, const ledger::Member& self) {
-  if (listen.empty()) {
-    const absl::StatusOr<Address> address = parse_address(self.address);
-    if (!address.ok()) return address.status();
-    return any_address(address->port);
-  }
-  const absl::StatusOr<std::vector<Endpoint>> endpoints = resolve(listen);
-  if (!endpoints.ok()) return endpoints.status();
-  return endpoints->front();
-}
-
 }  // namespace
 
 std::size_t datagram_overhead(const ledger::Roster& roster) {
-  const bool only_ipv4 =
-      std::all_of(roster.members.begin(), roster.members.end(), [](const ledger::Member& member) {
-        const absl::StatusOr<Address> address = parse_address(member.address);
-        return address.ok() && address->literal() && address->literal()->address().is_v4();
-      });
+  const auto is_ipv4 = [](const std::string& text) {
+    const absl::StatusOr<Address> address = parse_address(text);
+    return address.ok() && address->literal() && address->literal()->address().is_v4();
+  };
+  const bool only_ipv4 = std::ranges::all_of(roster.members, [&](const ledger::Member& member) {
+    return std::ranges::all_of(addresses_of(member), is_ipv4);
+  });
   return only_ipv4 ? kOverheadMax - 20 : kOverheadMax;
 }
 
@@ -41,27 +33,40 @@ struct Transport::Parts {
       : complain{settings.complain},
         socket{std::move(bound)},
         keyring{settings.self, [this](MemberId peer) { exchange.dial(peer); }, std::random_device{}()},
-        exchange{settings.self,       keyring,          counters, settings.complain, settings.held_keys,
-                 settings.on_briefed, settings.resolver},
+        paths{settings.self, *socket,           keyring,
+              counters,      settings.complain, [this](MemberId peer) { exchange.look_up(peer); }},
+        exchange{
+            settings.self,       keyring,          paths, counters, settings.complain, settings.held_keys,
+            settings.on_briefed, settings.resolver},
         sender{settings.self, *socket, counters, settings.complain},
-        receiver{settings.wake, *socket, keyring, counters} {}
+        receiver{settings.wake, *socket, keyring, paths, counters} {}
 
   std::size_t admit(const Opened::Run& run, std::span<const Opened::Datagram> datagrams, const Slice* storage,
-                    absl::FunctionRef<void(const Arrival&)> deliver) {
+                    absl::FunctionRef<void(const Arrival&)> deliver, Instant now) {
+    Session& session = *run.session;
     std::size_t delivered = 0;
-    for (const Opened::Datagram& datagram : datagrams) {
-      const std::optional<int> missed = run.session->window.admit(datagram.counter);
+    std::uint32_t flags = 0;
+    for (const auto& [counter, plaintext] : datagrams) {
+      const std::optional<int> missed = counter & kPathMessage
+                                            ? session.path_window.admit(counter & kCountMax)
+                                            : session.window.admit(counter & kCountMax);
       if (!missed) {
         ++counters.datagrams_replayed;
-      } else if (run.session->key_number == kProbeKeyNumber) {
-        echo(run, datagram.plaintext);
+      } else if (session.key_number == kProbeKeyNumber) {
+        echo(run, plaintext);
+      } else if (counter & kPathMessage) {
+        keyring.heard(session, now);
+        paths.on_message(session.peer, counter, plaintext, now);
       } else {
-        deliver({run.session->peer, datagram.plaintext, run.arrived_at, *missed, storage});
-        traffic.bytes_received += datagram.plaintext.size();
+        deliver({session.peer, plaintext, run.arrived_at, *missed, storage});
+        traffic.bytes_received += plaintext.size();
+        flags |= counter;
         ++delivered;
       }
     }
-    if (delivered > 0) keyring.heard(*run.session, run.arrived_at);
+    if (delivered == 0) return 0;
+    keyring.heard(session, now);
+    paths.on_data(session.peer, flags, now);
     return delivered;
   }
 
@@ -69,7 +74,7 @@ struct Transport::Parts {
     const MemberId peer = run.session->peer;
     if (roster->find(peer) == nullptr || run.session->datagrams_sealed >= Keyring::kDatagramsMax) return;
     if (!echoes.spend(peer, plaintext.size() + kOverheadMax, run.arrived_at)) return;
-    sender.add(run.session, run.source, Slice::copy_of(plaintext),
+    sender.add({run.session, {run.source}}, Slice::copy_of(plaintext),
                std::max<std::size_t>(plaintext.size(), 1));
     sender.flush();
   }
@@ -78,9 +83,11 @@ struct Transport::Parts {
   std::shared_ptr<const ledger::Roster> roster;
   EchoRation echoes;
   Traffic traffic;
+  double dial_share = 1;
   Counters counters;
   const std::unique_ptr<UdpSocket> socket;
   Keyring keyring;
+  Paths paths;
   KeyExchange exchange;
   Sender sender;
   Receiver receiver;
@@ -98,6 +105,7 @@ absl::StatusOr<std::unique_ptr<Transport>> Transport::open(const Settings& setti
 
   auto parts = std::make_unique<Parts>(settings, *std::move(socket));
   parts->roster = roster;
+  parts->paths.set_roster(roster);
   if (absl::Status started = parts->exchange.start(*local, std::move(roster), key); !started.ok())
     return started;
   std::unique_ptr<Transport> transport{new Transport{std::move(parts)}};
@@ -110,13 +118,14 @@ Transport::~Transport() = default;
 
 void Transport::set_roster(std::shared_ptr<const ledger::Roster> roster, const ledger::SigningKey& key) {
   parts_->roster = roster;
+  parts_->paths.set_roster(roster);
   parts_->exchange.set_roster(std::move(roster), key);
 }
 
 void Transport::set_resources(const Resources& resources) {
   const std::size_t wanted = resources.socket_buffer_bytes;
   parts_->socket->set_buffers(wanted);
-  if (const std::size_t granted = parts_->socket->receive_buffer_bytes(); granted < wanted) {
+  if (const std::size_t granted = parts_->socket->buffer_bytes(); granted < wanted) {
     parts_->complain(
         "small_socket_buffer",
         fmt::format("got {} bytes; set net.core.rmem_max and net.core.wmem_max to {}", granted, wanted));
@@ -125,28 +134,34 @@ void Transport::set_resources(const Resources& resources) {
   parts_->receiver.set_threads(resources.opening_threads, resources.queue_bytes);
 }
 
-void Transport::set_dial_share(double share) { parts_->exchange.set_dial_share(share); }
+void Transport::set_dial_share(double share) {
+  parts_->dial_share = share;
+  parts_->exchange.set_dial_share(share);
+}
 
 void Transport::send(std::span<const Train> trains, Instant now) {
   for (const Train& train : trains) {
-    if (const std::shared_ptr<Session> session = parts_->keyring.for_sealing(train.to, now)) {
-      parts_->sender.add(session, session->endpoint, train.datagrams, train.datagram_bytes);
+    if (const std::optional<Way> way = parts_->paths.way_to(train.to, now)) {
+      parts_->sender.add(*way, train.datagrams, train.datagram_bytes);
       parts_->traffic.bytes_sent += train.datagrams.size();
     } else {
       ++parts_->counters.trains_without_keys;
     }
   }
   parts_->sender.flush();
+  parts_->paths.poll(parts_->dial_share, now);
 }
 
 Transport::Received Transport::receive(absl::FunctionRef<void(const Arrival&)> deliver) {
   const std::optional<Opened> opened = parts_->receiver.take();
   if (!opened) return {};
   Received received{.more_waiting = opened->more_waiting};
+  // Not the time of arrival: a node that reads late must not take its peers for silent.
+  const Instant now = std::chrono::steady_clock::now();
   std::span<const Opened::Datagram> rest = opened->datagrams;
   for (const Opened::Run& run : opened->runs) {
-    received.datagrams +=
-        parts_->admit(run, rest.first(run.count), opened->may_be_kept ? &opened->storage : nullptr, deliver);
+    received.datagrams += parts_->admit(run, rest.first(run.count),
+                                        opened->may_be_kept ? &opened->storage : nullptr, deliver, now);
     rest = rest.subspan(run.count);
   }
   return received;
@@ -157,6 +172,8 @@ int Transport::descriptor() const {
 }
 
 const Counters& Transport::counters() const { return parts_->counters; }
+
+PathStatuses Transport::paths() const { return parts_->paths.statuses(std::chrono::steady_clock::now()); }
 
 Transport::Traffic Transport::traffic() const { return parts_->traffic; }
 

@@ -6,6 +6,7 @@
 #include "ledger/roster.h"
 #include "net/counters.h"
 #include "net/names.h"
+#include "net/path_status.h"
 #include "net/resources.h"
 
 namespace tallyrun::net {
@@ -48,18 +49,21 @@ class Transport {
   void set_roster(std::shared_ptr<const ledger::Roster> roster, const ledger::SigningKey& key);
   // No less of anything than before.
   void set_resources(const Resources& resources);
-  // Of KeyExchange::kDialsMax, for a host that is short of CPU. The other dials wait their turn.
+  // Of the dials and challenges that a node makes at once, for a host that is short of CPU. The others wait.
   void set_dial_share(double share);
 
-  // A train to a peer without keys is dropped, and keys are fetched.
+  // A train to a peer without keys or a route is dropped, and those are sought. It also sends the challenges
+  // that are due, so call it a few times a second at least.
   void send(std::span<const Train> trains, Instant now);
   // Hands over what has arrived, each datagram once. Never waits.
   Received receive(absl::FunctionRef<void(const Arrival&)> deliver);
   // Readable when `receive` has something. Negative if there are opening threads, which call `wake` instead.
   int descriptor() const;
 
-  const Counters& counters() const;
   Traffic traffic() const;
+  // Any thread may call these two.
+  const Counters& counters() const;
+  PathStatuses paths() const;
 
  private:
   struct Parts;

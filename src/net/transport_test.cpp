@@ -56,6 +56,7 @@ class TransportTest : public testing::TestWithParam<std::size_t> {
       complaints_ += detail + "\n";
     };
     return Transport::open({.self = member_at(member),
+                            .listen = listen_[member],
                             .resources = {.sealing_threads = GetParam(), .opening_threads = GetParam()},
                             .wake = [] {},
                             .complain = complain,
@@ -73,13 +74,20 @@ class TransportTest : public testing::TestWithParam<std::size_t> {
   }
   // Appends what has arrived.
   void receive(std::size_t member, std::string& text) {
-    nodes_[member]->receive([&](const Arrival& arrival) { text += as_text(arrival.datagram); });
+    turn(member);
+    text += std::exchange(unread_[member], {});
+  }
+  // What a node's loop does when it has nothing to say.
+  void turn(std::size_t member) {
+    nodes_[member]->receive([&](const Arrival& arrival) { unread_[member] += as_text(arrival.datagram); });
+    nodes_[member]->send({}, now());
   }
   bool reaches(std::size_t from, std::size_t to) {
     const std::string word = fmt::format("<{}>", ++words_);
     std::string heard;
     return eventually([&] {
       send(from, to, word);
+      turn(from);
       receive(to, heard);
       return heard.find(word) != heard.npos;
     });
@@ -93,21 +101,15 @@ class TransportTest : public testing::TestWithParam<std::size_t> {
   }
   // As member 0 gets it, without a transport of its own.
   std::shared_ptr<Session> session_with(std::size_t member, std::uint8_t key_number) {
-    asio::io_context loop;
-    std::shared_ptr<Session> session;
-    const Handshake::Observer observer{[&](const auto& keys) { session = keys; }, [](const Session&) {},
-                                       [](const absl::Status& outcome) { EXPECT_TRUE(outcome.ok()); }};
-    std::make_shared<Handshake>(asio::ip::tcp::socket{loop}, std::make_shared<TlsContext>(roster(), keys_[0]),
-                                observer)
-        ->dial(member_at(member), key_number);
-    loop.run();
-    return session;
+    return exchange_keys({roster(), keys_[0]}, member_at(member), endpoint(member), key_number).value();
   }
   // Member 0 probes member 1.
   ProbeResult probe_from_first(const std::shared_ptr<const ledger::Roster>& its_roster) {
     std::atomic<bool> done = false;
     ProbeResult result;
-    std::jthread prober{[&] { result = probe(its_roster, keys_[0], MemberId{1}, 1500), done = true; }};
+    std::jthread prober{[&] {
+      result = probe({its_roster, keys_[0]}, MemberId{1}, 1500).at(0), done = true;
+    }};
     std::string heard;
     EXPECT_TRUE(eventually([&] { return receive(1, heard), done.load(); }));
     prober.join();
@@ -120,6 +122,7 @@ class TransportTest : public testing::TestWithParam<std::size_t> {
   std::vector<ledger::SigningKey> keys_;
   ledger::Roster roster_{.network = ledger::new_network_id()};
   Names::Resolve resolver_ = resolve;
+  std::array<std::string, 3> listen_, unread_;
   int words_ = 0;
   std::mutex mutex_;
   std::string complaints_;
@@ -245,31 +248,88 @@ TEST_P(TransportTest, ExchangesKeysWhileAnotherMembersNameServerIsSilent) {
   roster_.members[2].address = "silent.test:1";
   std::promise<void> test_ends;
   const auto silent_look_ups = std::make_shared<std::atomic<int>>(0);
-  asio::io_context loop;
-  asio::make_service<Names>(loop,
-                            [silent_look_ups, answer = endpoint(1), ended = test_ends.get_future().share()](
-                                std::string_view address) -> Names::Found {
-                              if (address.starts_with("fast")) return std::vector{answer};
-                              ++*silent_look_ups;
-                              ended.wait();
-                              return absl::NotFoundError("no answer");
-                            });
-  absl::Status outcome = absl::UnknownError("not ended");
-  const auto dial = [&](std::size_t member) {
-    const Handshake::Observer observer{[](const auto&) {}, [](const Session&) {},
-                                       [&, member](const absl::Status& ended) {
-                                         if (member != 1) return;
-                                         outcome = ended;
-                                         loop.stop();
-                                       }};
-    std::make_shared<Handshake>(asio::ip::tcp::socket{loop}, std::make_shared<TlsContext>(roster(), keys_[0]),
-                                observer)
-        ->dial(member_at(member), 0);
+  resolver_ = [silent_look_ups, answer = endpoint(1),
+               ended = test_ends.get_future().share()](std::string_view address) -> Names::Found {
+    if (address.starts_with("fast")) return std::vector{answer};
+    ++*silent_look_ups;
+    ended.wait();
+    return absl::NotFoundError("no answer");
   };
-  for (const std::size_t member : {2, 2, 2, 1}) dial(member);
-  loop.run();
-  EXPECT_TRUE(outcome.ok()) << outcome;
-  EXPECT_TRUE(eventually([&] { return *silent_look_ups == 1; }));
+  start(0);
+  ASSERT_TRUE(eventually([&] { return send(0, 2, "hello"), *silent_look_ups > 0; }));
+  EXPECT_TRUE(reaches(0, 1));
+  send(0, 2, "hello");
+  EXPECT_TRUE(reaches(1, 0));
+  EXPECT_EQ(*silent_look_ups, 1);
+}
+
+TEST_P(TransportTest, KeepsAnAddressWhileItsNameDoesNotResolve) {
+  roster_.members[0].address = fmt::format("fickle.test:{}", ports_[0]);
+  const auto resolves = std::make_shared<std::atomic<bool>>(true);
+  resolver_ = [resolves, answer = endpoint(0)](std::string_view) -> Names::Found {
+    if (!*resolves) return absl::NotFoundError("no such name");
+    return std::vector{answer};
+  };
+  start(0), start(1);
+  ASSERT_TRUE(reaches(1, 0));
+  *resolves = false;
+  start(0);
+  EXPECT_TRUE(reaches(0, 1) && reaches(1, 0));
+}
+
+TEST_P(TransportTest, FindsAMemberThatHasGoneToItsOtherAddress) {
+  roster_.members[0].address = fmt::format("both.test:{}", ports_[0]);
+  const Endpoint other{asio::ip::make_address("127.0.0.2"), ports_[0]};
+  resolver_ = [both = std::vector{endpoint(0), other}](std::string_view) { return both; };
+  start(1);
+  for (const Endpoint& present : {endpoint(0), other}) {
+    listen_[0] = to_string(present);
+    start(0);
+    ASSERT_TRUE(reaches(1, 0));
+    EXPECT_EQ(nodes_[1]->paths().at(MemberId{0}).address, listen_[0]);
+  }
+  EXPECT_EQ(nodes_[1]->counters().paths_changed, 1U);
+}
+
+TEST_P(TransportTest, DialsFromTheAddressThatItListensOn) {
+  listen_[0] = fmt::format("127.0.0.2:{}", ports_[0]);
+  asio::io_context loop;
+  asio::ip::tcp::acceptor peer{loop, {endpoint(1).address(), ports_[1]}};
+  start(0);
+  send(0, 1, "hello");
+  EXPECT_EQ(peer.accept().remote_endpoint().address().to_string(), "127.0.0.2");
+}
+
+TEST_P(TransportTest, SendsOnlyChallengesWhereANameLeadsButItsMemberIsNot) {
+  const Endpoint elsewhere{asio::ip::make_address("127.0.0.2"), ports_[3]};
+  const auto bystander = UdpSocket::bind(elsewhere, 1 << 20).value();
+  roster_.members[0].address = fmt::format("astray.test:{}", ports_[0]);
+  resolver_ = [elsewhere](std::string_view) { return std::vector{elsewhere}; };
+  listen_[0] = to_string(endpoint(0));
+  start(0), start(1);
+  ASSERT_TRUE(reaches(0, 1));
+  Inbox inbox;
+  std::vector<std::size_t> sizes;
+  ASSERT_TRUE(eventually([&] {
+    send(0, 1, "more, please"), turn(1), send(1, 0, std::string(1000, 'x'));
+    bystander->receive(inbox);
+    for (const Message& message : inbox.messages()) sizes.push_back(message.bytes.size());
+    return sizes.size() > 3;
+  }));
+  EXPECT_THAT(sizes, testing::Each(sizeof(PathMessage) + kSealBytes));
+}
+
+TEST_P(TransportTest, ForgeriesCauseNoDialWhileThePeerIsHeard) {
+  start(0), start(1);
+  ASSERT_TRUE(reaches(0, 1));
+  const auto stranger = UdpSocket::bind(endpoint(3), 1 << 20).value();
+  const Bytes forgery(100);  // in member 0's name
+  for (std::uint64_t count = 1; count <= 20; ++count) {
+    stranger->send(std::vector{Message{endpoint(1), forgery, forgery.size()}});
+    ASSERT_TRUE(
+        eventually([&] { return reaches(0, 1) && nodes_[1]->counters().datagrams_unreadable == count; }));
+  }
+  EXPECT_EQ(nodes_[1]->counters().handshakes_completed, 1U);
 }
 
 TEST_P(TransportTest, RefusesAKeyThatIsNotInTheRoster) {
@@ -345,9 +405,15 @@ TEST_P(TransportTest, HearsAReplayedDatagramOnce) {
   ASSERT_TRUE(reaches(0, 2));
   send(2, 0, "pay once");
   Inbox inbox;
-  ASSERT_TRUE(eventually([&] { return tap->receive(inbox), !inbox.messages().empty(); }));
+  Message copy;
+  ASSERT_TRUE(eventually([&] {
+    tap->receive(inbox);
+    for (const Message& message : inbox.messages()) {
+      if (!(read_seal_header(message.bytes)->counter & kPathMessage)) copy = message;
+    }
+    return !copy.bytes.empty();
+  }));
 
-  Message copy = inbox.messages().front();
   copy.peer = endpoint(0);
   tap->send(std::vector(3, copy));
   std::string heard;

@@ -23,6 +23,13 @@ void set_buffer(int descriptor, int forced_name, int name, std::size_t bytes) {
   if (!set_option(descriptor, SOL_SOCKET, forced_name, size)) set_option(descriptor, SOL_SOCKET, name, size);
 }
 
+std::size_t buffer_of(int descriptor, int name) {
+  int doubled = 0;
+  socklen_t size = sizeof doubled;
+  getsockopt(descriptor, SOL_SOCKET, name, &doubled, &size);
+  return doubled / 2;
+}
+
 bool is_segmented(const Message& message) { return message.bytes.size() > message.segment_bytes; }
 
 void ask_for_segments(msghdr& header, Control& control, std::uint16_t segment_bytes) {
@@ -95,11 +102,10 @@ void UdpSocket::set_buffers(std::size_t bytes) const {
   set_buffer(descriptor_, SO_SNDBUFFORCE, SO_SNDBUF, bytes);
 }
 
-std::size_t UdpSocket::receive_buffer_bytes() const {
-  int doubled = 0;
-  socklen_t size = sizeof doubled;
-  getsockopt(descriptor_, SOL_SOCKET, SO_RCVBUF, &doubled, &size);
-  return doubled / 2;
+void UdpSocket::stop_buffering_arrivals() const { set_option(descriptor_, SOL_SOCKET, SO_RCVBUF, 0); }
+
+std::size_t UdpSocket::buffer_bytes() const {
+  return std::min(buffer_of(descriptor_, SO_RCVBUF), buffer_of(descriptor_, SO_SNDBUF));
 }
 
 UdpSocket::Losses UdpSocket::send(std::span<const Message> messages) {
@@ -109,10 +115,17 @@ UdpSocket::Losses UdpSocket::send(std::span<const Message> messages) {
       messages = messages.subspan(sent);
       continue;
     }
-    // EIO comes from a device that cannot segment; the other two from a route that cannot.
-    if (segmenting_ && errno == EIO) segmenting_ = false;
-    const bool try_singly = !segmenting_ || errno == EINVAL || errno == EMSGSIZE;
-    if (!try_singly || !send_one_by_one(messages.front())) losses = {losses.messages + 1, errno};
+    // EIO comes from a device or a tunnel that cannot segment, and the other two from a route that cannot. It
+    // is not remembered: other peers have other routes, routes change, and asking again costs little beside
+    // the rest.
+    const Message& message = messages.front();
+    const bool try_singly = !segmenting_ || errno == EIO || errno == EINVAL || errno == EMSGSIZE;
+    if (!try_singly || !send_one_by_one(message)) {
+      ++losses.messages;
+      losses.last_error = errno;
+    } else if (is_segmented(message)) {
+      losses.unsegmented.push_back(message.peer);
+    }
     messages = messages.subspan(1);
   }
   return losses;

@@ -1,7 +1,6 @@
 // Datagrams in bulk: many messages a system call, and many datagrams a message (GSO and GRO).
 #pragma once
 
-#include <atomic>
 #include <memory>
 
 #include "base/bytes.h"
@@ -57,6 +56,7 @@ class UdpSocket {
   struct Losses {
     std::size_t messages = 0;
     int last_error = 0;
+    std::vector<Endpoint> unsegmented;  // of messages that left datagram by datagram, at ten times the cost
   };
 
   static absl::StatusOr<std::unique_ptr<UdpSocket>> bind(const Endpoint& local, std::size_t buffer_bytes);
@@ -65,8 +65,10 @@ class UdpSocket {
 
   int descriptor() const { return descriptor_; }
   void set_buffers(std::size_t bytes) const;
-  // What the kernel granted, which may be less than was asked for.
-  std::size_t receive_buffer_bytes() const;
+  // For a socket that is never read.
+  void stop_buffering_arrivals() const;
+  // What the kernel granted in both directions, which may be less than was asked for.
+  std::size_t buffer_bytes() const;
 
   Losses send(std::span<const Message> messages);
   void receive(Inbox& inbox);
@@ -78,7 +80,7 @@ class UdpSocket {
   bool send_one_by_one(const Message& message) const;
 
   const int descriptor_;
-  std::atomic<bool> segmenting_ = false;
+  bool segmenting_ = false;  // whether the kernel can
   ArrivalClock clock_;
 };
 

@@ -141,7 +141,7 @@ absl::Status Daemon::open_api() {
        .memory_bytes = budget_.api_bytes,
        .descriptors_max = descriptors_for_clients(),
        .delivery_threads = budget_.delivery_threads,
-       .transport_counters = &transport_->counters(),
+       .transport = transport_.get(),
        .complain = [this](std::string_view event,
                           const std::string& text) { log_.write(LogLevel::kWarning, event, text); }},
       *engine_, executors_);

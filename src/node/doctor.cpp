@@ -10,6 +10,7 @@
 #include "measure/path_mtu.h"
 #include "net/interfaces.h"
 #include "net/probe.h"
+#include "net/sources.h"
 #include "net/udp_socket.h"
 #include "node/budget.h"
 #include "node/identity.h"
@@ -128,7 +129,7 @@ Finding examine_store(store::Store store, const Path& directory, Rate intake, co
 Finding examine_socket_buffers(std::size_t wanted) {
   const auto socket = net::UdpSocket::bind(net::any_address(0), wanted);
   if (!socket.ok()) return failure("socket buffers", socket.status());
-  const std::size_t granted = (*socket)->receive_buffer_bytes();
+  const std::size_t granted = (*socket)->buffer_bytes();
   if (granted >= wanted) return {Verdict::kFine, "socket buffers", fmt::format("{} bytes", granted)};
   return {Verdict::kWarning, "socket buffers",
           fmt::format("only {0} bytes; run sysctl -w net.core.rmem_max={1} net.core.wmem_max={1}", granted,
@@ -145,11 +146,8 @@ std::optional<Finding> examine_port(const Config& config, const ledger::Member& 
                              self.address, listened->port)};
 }
 
-Finding examine_path(const Config& config, const Identity& identity, const ledger::Member& peer) {
-  const std::string subject = fmt::format("{} at {}", peer.name, peer.address);
-  const ledger::SigningKey* const key = key_in_force(identity.keys, *identity.roster, identity.self);
-  const net::ProbeResult result = net::probe(identity.roster, key ? *key : identity.keys.front(), peer.id,
-                                             config.mtu.value_or(net::interface_mtu()));
+Finding judge_path(const ledger::Member& peer, const net::ProbeResult& result) {
+  const std::string subject = fmt::format("{} at {}", peer.name, result.address);
   if (absl::IsUnavailable(result.handshake)) {
     return {Verdict::kFailure, subject,
             fmt::format("TCP: {}; start that node, or open its port in the firewalls",
@@ -166,6 +164,44 @@ Finding examine_path(const Config& config, const Identity& identity, const ledge
   return {Verdict::kFine, subject,
           fmt::format("TCP, TLS and UDP pass at MTU {}; round trip {:.1f} ms", result.path_mtu,
                       ratio(result.round_trip, 1ms))};
+}
+
+// A node uses whichever address works.
+std::vector<Finding> judge_paths(const ledger::Member& peer, const std::vector<net::ProbeResult>& results,
+                                 bool node_is_unanswered) {
+  std::vector<Finding> findings;
+  for (const net::ProbeResult& result : results) findings.push_back(judge_path(peer, result));
+  if (std::ranges::count(findings, Verdict::kFine, &Finding::verdict) == 0) return findings;
+  for (Finding& finding : findings) finding.verdict = std::min(finding.verdict, Verdict::kWarning);
+  // An echo comes back to the port that asked for it, so it says nothing of the way to the node's own.
+  if (node_is_unanswered) {
+    findings.push_back({Verdict::kFailure, peer.name,
+                        "it answers this command, but not the running node; let UDP in to this member's own "
+                        "address and port, and see that the roster and DNS lead there"});
+  }
+  return findings;
+}
+
+std::vector<Finding> examine_paths(const Config& config, const Identity& identity, const AskNode& ask_node) {
+  const std::vector<ledger::Member>& members = identity.roster->members;
+  const ledger::Member& self = *identity.roster->find(identity.self);
+  const ledger::SigningKey* const key = key_in_force(identity.keys, *identity.roster, identity.self);
+  const net::Prober prober{identity.roster, key ? *key : identity.keys.front(),
+                           net::find_sources(config.listen, self)};
+  std::vector<std::vector<net::ProbeResult>> results(members.size());
+  in_parallel(members.size(), [&](std::size_t i) {
+    if (members[i].id != self.id)
+      results[i] = net::probe(prober, members[i].id, config.mtu.value_or(net::interface_mtu()));
+  });
+
+  std::vector<Finding> findings;
+  if (const std::optional<Finding> port = examine_port(config, self)) findings.push_back(*port);
+  const std::set<MemberId> unanswered = ask_node();
+  for (std::size_t i = 0; i < members.size(); ++i) {
+    std::ranges::copy(judge_paths(members[i], results[i], unanswered.contains(members[i].id)),
+                      std::back_inserter(findings));
+  }
+  return findings;
 }
 
 }  // namespace
@@ -188,7 +224,7 @@ Finding judge_disk(store::Store store, const Disk& disk, double retained_bytes) 
   return {Verdict::kFine, subject, facts};
 }
 
-std::vector<Finding> examine(const Path& config_file) {
+std::vector<Finding> examine(const Path& config_file, const AskNode& ask_node) {
   const absl::StatusOr<Config> config = load_config(config_file);
   if (!config.ok()) return {failure("configuration", config.status())};
   const absl::StatusOr<Identity> identity = load_identity(*config);
@@ -211,15 +247,7 @@ std::vector<Finding> examine(const Path& config_file) {
                     std::back_inserter(findings));
 
   if (identity->roster->find(identity->self) == nullptr) return findings;
-
-  std::vector<std::optional<Finding>> paths(members.size());
-  in_parallel(members.size(), [&](std::size_t i) {
-    paths[i] = members[i].id == identity->self ? examine_port(*config, members[i])
-                                               : examine_path(*config, *identity, members[i]);
-  });
-  for (const std::optional<Finding>& path : paths) {
-    if (path) findings.push_back(*path);
-  }
+  std::ranges::copy(examine_paths(*config, *identity, ask_node), std::back_inserter(findings));
   return findings;
 }
 

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -25,8 +27,11 @@ struct Disk {
 // `retained_bytes` is the most that can come in to that store in one retention.
 Finding judge_disk(store::Store store, const Disk& disk, double retained_bytes);
 
+// The peers from which the member's running node gets no answer. None, if it cannot be asked.
+using AskNode = std::function<std::set<MemberId>()>;
+
 // Checks the configuration, the keys, the disks, the sockets, and TCP, UDP and the MTU to every peer.
 // The process must ignore SIGPIPE.
-std::vector<Finding> examine(const std::filesystem::path& config_file);
+std::vector<Finding> examine(const std::filesystem::path& config_file, const AskNode& ask_node);
 
 }  // namespace tallyrun::node

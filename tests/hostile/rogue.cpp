@@ -2,11 +2,10 @@
 
 #include <fmt/core.h>
 
-#include <asio/io_context.hpp>
 #include <fstream>
 #include <thread>
 
-#include "net/handshake.h"
+#include "net/probe.h"
 
 namespace tallyrun::tests {
 namespace {
@@ -33,17 +32,11 @@ Rogue::Rogue(const Network& network, std::size_t self, std::size_t victim)
 }
 
 void Rogue::exchange_keys(MemberId victim) {
-  const auto context = std::make_shared<net::TlsContext>(identity_.roster, identity_.keys.front());
   const bool has_keys = eventually([&] {
-    asio::io_context loop;
-    bool confirmed = false;
-    const net::Handshake::Observer observer{.on_keys = [&](const auto& session) { session_ = session; },
-                                            .on_confirmed = [&](const net::Session&) { confirmed = true; },
-                                            .on_ended = [](const absl::Status&) {}};
-    std::make_shared<net::Handshake>(asio::ip::tcp::socket{loop}, context, observer)
-        ->dial(victim, identity_.self < victim ? 0 : 1);
-    loop.run();
-    return confirmed;
+    session_ = net::exchange_keys({identity_.roster, identity_.keys.front()}, victim,
+                                  endpoint_of(*identity_.roster, victim), identity_.self < victim ? 0 : 1)
+                   .value_or(nullptr);
+    return session_ != nullptr;
   });
   TALLYRUN_CHECK(has_keys);
 }
@@ -79,7 +72,7 @@ void Rogue::flush() {
 
 Bytes Rogue::seal(ByteView plaintext) {
   Bytes sealed(plaintext.size() + net::kSealBytes);
-  const auto counter = static_cast<std::uint32_t>(session_->datagrams_sealed++);
+  const auto counter = net::kAcknowledges | static_cast<std::uint32_t>(session_->datagrams_sealed++);
   cipher_.seal(session_->sealing_key, {identity_.self, session_->key_number, counter}, plaintext,
                sealed.data());
   return sealed;
@@ -114,6 +107,7 @@ void Rogue::keep_in_touch() {
     message.for_each_datagram([&](ByteView sealed) {
       Bytes plaintext(sealed.size() - net::kSealBytes);
       if (!cipher_.open(session_->opening_key, sealed, plaintext.data())) return;
+      if (net::read_seal_header(sealed)->counter & net::kPathMessage) return;
       for (Reader in{plaintext}; in.left() > 0;) on_frame(multicast::read_frame(in).value(), now);
     });
   }
