@@ -1,5 +1,6 @@
 #include "engine/engine.h"
 
+#include "custody/keeping/migration.h"
 #include "engine/coordinator.h"
 
 namespace tallyrun::engine {
@@ -16,6 +17,7 @@ absl::StatusOr<std::unique_ptr<Engine>> Engine::open(const Settings& settings, H
   TALLYRUN_CHECK(settings.custody.block_bytes_max() <= settings.multicast.block_bytes_max);
   store::Settings store_settings = settings.store;
   store_settings.owner = {host.roster->network, self};
+  store_settings.migrate_record = custody::migrate_record;
   absl::StatusOr<std::unique_ptr<store::Archive>> archive = store::Archive::open(host.files, store_settings);
   TALLYRUN_TRY(archive);
   TALLYRUN_TRY(custody::Rosters::check_format(**archive));
