@@ -258,6 +258,8 @@ bool Operator::sign_floor_beyond(const Entry& hole) {
   world_.trace.unjudged(!world_.oracle.holders_of(hole).empty(), "whether a floor that is left still counts");
   world_.oracle.on_decreed(*world_.chronicle.find_block(floor->tip));
   world_.registry.decree(*floor);
+  // Nodes keep the blocks before the hole for the retention, so the governors shorten a long one.
+  if (world_.setup.retention > 1min) world_.registry.set_retention(world_.setup.retention = 20s);
   return true;
 }
 

@@ -116,6 +116,12 @@ void Registry::decree(const ledger::Checkpoint& floor) {
   amend(floor.origin, [&](ledger::Member& entry) { entry.floor = encode(floor); });
 }
 
+void Registry::set_retention(Duration retention) {
+  ledger::Roster roster = ledger::child_of(roster_);
+  roster.retention = retention;
+  issue(std::move(roster));
+}
+
 void Registry::amend(MemberId member, const std::function<void(ledger::Member&)>& change) {
   ledger::Roster roster = ledger::child_of(roster_);
   change(*std::ranges::find(is_member(member) ? roster.members : roster.former_members, member,

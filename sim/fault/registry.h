@@ -47,6 +47,7 @@ class Registry {
   void revoke(MemberId member);
   void ratify(MemberId member, const ledger::Tip& last);
   void decree(const ledger::Checkpoint& floor);
+  void set_retention(Duration retention);
 
  private:
   ledger::SigningKey draw_key();

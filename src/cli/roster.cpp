@@ -235,10 +235,11 @@ void add_roster(Commands& commands) {
   {
     auto [command, options] = offer_for_member(
         "close", "End a removed member's stream where a node's copy ends", edit<close_stream>);
-    // Frees the disks before the retention is over; by how much was not measured. Off, since a reader without
-    // a name may still want the stream. For a member that sent junk: journal/bug-h16-junk-stays.md.
-    command.add_flag("--trim", options.trim,
-                     "Let every node erase it once its named consumers have read it, whatever the retention");
+    // Frees the disks; by how much was not measured. Off, since no member can fetch the stream afterwards.
+    // For when all have it: journal/bug-h16-junk-stays.md.
+    command.add_flag(
+        "--trim", options.trim,
+        "Let every node erase it once its named consumers have read it and the retention is over");
     // Lets readers end who would wait for ever; nothing was measured. Off, since it gives up saved batches.
     // For a stream that is reported as incomplete, with no copy left: journal/bug-l15-expelled-tail.md.
     command.add_flag("--shorten", options.shorten,

@@ -12,6 +12,7 @@ class ClosedJunk : public HostileOrigin {
     next.former_members.push_back(next.members.back());
     next.members.pop_back();
     next.former_members[0].end = {history.tip, trimmed, last_read};
+    next.retention = 1s;
     ASSERT_TRUE(network[0].set_roster(network.enact(next), network.now).ok());
   }
 };
@@ -42,8 +43,7 @@ TEST_F(ClosedJunk, WaitsForTheConsumersAlsoOfANodeThatLacksItsEnd) {
   close_at(extend(held, {"to nobody"}), /*trimmed=*/true);
   network.run(30s);
   EXPECT_EQ(network.read(3, 4).value_or(Payloads{}), Payloads{"junk"});
-  ASSERT_TRUE(absl::IsOutOfRange(network.commit(3, "ledger", {{{kLiar, {2}}}})))
-      << "stored, but below the end";
+  ASSERT_EQ(network.commit(3, "ledger", {{{kLiar, {2}}}}), absl::OkStatus());
   EXPECT_TRUE(network.run_until_trimmed(3, 4, 3));
 }
 

@@ -36,6 +36,7 @@ class Departure : public testing::Test {
   }
   void close_at(std::size_t holder, bool trimmed = false) {
     next.former_members[0].end = {network.status(holder).streams.at(3).tip, trimmed};
+    if (trimmed) next.retention = 1s;
     apply();
   }
   void move_replicas_aside(std::size_t member) {

@@ -157,6 +157,7 @@ TEST(AVoidFloor, BringsBackNoBlockOfAnotherHistory) {
   network.save(0, 2, "b");
   ledger::Roster replacement = ledger::child_of(network.roster), next = *network.roster;
   next.members[0].floor = encode(network[0].checkpoint(member_at(0), /*at_end=*/true).value());
+  next.retention = 1s;
   network.roster = network.enact(next);
   network.isolate({2});
   network.start(2);

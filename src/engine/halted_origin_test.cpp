@@ -51,6 +51,7 @@ class AHaltedOrigin : public testing::Test {
     next.members.pop_back();
     ASSERT_TRUE(network[1].set_roster(network.enact(next), network.now).ok());
     next.former_members[0].end = {network.status(1).streams.at(4).tip, /*trimmed=*/true};
+    next.retention = 1s;
     ASSERT_TRUE(network[1].set_roster(network.enact(next), network.now).ok());
     ASSERT_TRUE(network.run_until_trimmed(1, 4, 2));
     ASSERT_TRUE(network.run_until([&] { return network.status(0).roster_version == next.version; }));

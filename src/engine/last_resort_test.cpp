@@ -2,19 +2,11 @@
 #include <gmock/gmock.h>
 
 #include "base/known_issue.h"
+#include "engine/test_damage.h"
 #include "engine/test_network.h"
 
 namespace tallyrun::engine {
 namespace {
-
-void spoil_text(store::MemoryFileSystem& disk, std::string_view text) {
-  for (const auto& [path, size] : disk.files()) {
-    Bytes bytes(size);
-    ASSERT_TRUE(disk.open(path, store::Access::kRead).value()->read(0, bytes).ok());
-    if (const std::size_t at = as_text(bytes).find(text); at != std::string_view::npos)
-      disk.flip_bit(path, 8 * at);
-  }
-}
 
 class LastResort : public testing::Test {
  protected:
@@ -50,6 +42,7 @@ class LastResort : public testing::Test {
     ASSERT_TRUE(floor.ok()) << floor.status();
     ledger::Roster next = *network.roster;
     next.members[0].floor = encode(*floor);
+    next.retention = 30s;  // for which m2 keeps the batch before the damage
     ASSERT_TRUE(network[1].set_roster(network.enact(next), network.now).ok());
     ASSERT_TRUE(network.run_until_serving(0));
     EXPECT_TRUE(network.refusal(0, network.batch(0, 2, "again")).has_value());
@@ -92,9 +85,24 @@ TEST_F(DamagedEverywhere, IsReportedAndKeepsANodeUnreadyUntilItIsGivenUp) {
 
   ledger::Roster next = *network.roster;
   next.members[0].floor = encode(network[1].checkpoint(member_at(0), /*at_end=*/true).value());
+  next.retention = 30s;
   ASSERT_TRUE(network[1].set_roster(network.enact(next), network.now).ok());
   EXPECT_TRUE(network.run_until(
       [&] { return !network[2].is_catching_up(network.now) && !network.status(2).streams[0].incomplete; }));
+}
+
+// A copy has one beginning, so m2 cannot both keep the first batch and go on from the floor.
+using KnownIssueOfAShortCopy = DamagedEverywhere;
+
+TEST_F(KnownIssueOfAShortCopy, GoesOnFromTheFloorWithinItsRetention) {
+  save({"a", kDoomed, "c"});
+  ledger::Roster next = *network.roster;
+  network.stop(1);
+  next.members[0].floor = encode(spoil_and_ask_for_a_floor().value());
+  ASSERT_TRUE(network[1].set_roster(network.enact(next), network.now).ok());
+  ASSERT_TRUE(network.run_until_serving(0));
+  const bool goes_on = network.run_until_read({2}, 0, {"z"}, {network.save(0, 9, "z").sequence});
+  EXPECTED_TO_FAIL(EXPECT_TRUE(goes_on));
 }
 
 TEST_F(DamagedEverywhere, AtTheEndKeepsANodeUnreadyUntilItIsWaived) {

@@ -19,6 +19,7 @@ TEST_F(MixedHistory, DoesNotComeOfAJumpThatIsTakenBack) {
 
   ledger::Roster next = *network.roster, replacement = ledger::child_of(network.roster);
   next.members[4].floor = encode(checkpoint_after(below));
+  next.retention = 1s;
   ASSERT_TRUE(network[0].set_roster(network.enact(next), network.now).ok());
   ASSERT_TRUE(network.run_until([&] { return stream_at(0).first_sequence == 3; }));
   hand({0}, other);

@@ -100,10 +100,9 @@ struct Parts {
                        std::bind_front(&Parts::endorse, this),
                        [this](const ledger::Seal& seal) { fork_detector.examine(seal.origin, seal); }};
   custody::Trimmer trimmer{
-      context,    outbox,
-      keeper,     consumers,
-      ages,       floors,
-      replicator, [this](const ledger::Checkpoint& floor) { fork_detector.on_stray_floor(floor); }};
+      context,    outbox, keeper,
+      consumers,  ages,   floors,
+      replicator, feed,   [this](const ledger::Checkpoint& floor) { fork_detector.on_stray_floor(floor); }};
 
   custody::Mender mender{context, outbox, random, feed};
   custody::ForkDetector fork_detector{context,

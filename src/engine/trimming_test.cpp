@@ -163,7 +163,7 @@ TEST_F(Trimming, ARewoundMemberJumpsWithoutWaitingForWhatAllHaveTrimmed) {
   EXPECT_EQ(oldest(2), 3);
 }
 
-TEST(WipedMember, DoesNotKeepOldBlocksForAWholeRetentionMore) {
+TEST(WipedMember, KeepsWhatItHasFetchedForARetentionOfItsOwn) {
   TestNetwork network{3};
   network.set_retention(60s);
   network.start_all();
@@ -172,7 +172,9 @@ TEST(WipedMember, DoesNotKeepOldBlocksForAWholeRetentionMore) {
   network.wipe(2);
   network.start(2);
   ASSERT_TRUE(network.run_until_read({2}, 0, {"a"}));
-  network.run(30s);
+  network.run(55s);
+  EXPECT_EQ(network.status(2).streams[0].first_sequence, 1);
+  network.run(15s);
   EXPECT_EQ(network.status(2).streams[0].first_sequence, 2);
 }
 
@@ -201,10 +203,9 @@ bool keeps_a_batch_that_it_has_held_briefly(int spells) {
   return network.status(2).streams[0].first_sequence == 1;
 }
 
-TEST(KnownIssueOfLostUptime, KillsDoNotKeepANodeNewBeyondItsFirstRetention) {
+TEST(Retention, IsNotShortenedByKills) {
   EXPECT_TRUE(keeps_a_batch_that_it_has_held_briefly(1));
-  const bool is_kept = keeps_a_batch_that_it_has_held_briefly(18);
-  EXPECTED_TO_FAIL(EXPECT_TRUE(is_kept));
+  EXPECT_TRUE(keeps_a_batch_that_it_has_held_briefly(18));
 }
 
 TEST(Rewind, InANetworkOfTwoGetsPastWhatTheOriginHasTrimmedAndSaysSo) {

@@ -983,7 +983,10 @@ TEST_F(LateCertificate, DisputesNothingOnceAFloorStandsOnTheVoidBlocks) {
   let_an_accomplice_show_it();
   ASSERT_TRUE(is_told_of_dispute(network, 1));
   const ledger::Checkpoint floor{kOrigin, tips[1], numbers.encode(), blocks[1].seal()};
-  enact(network, [&](ledger::Roster& roster) { roster.former_members[0].floor = encode(floor); });
+  enact(network, [&](ledger::Roster& roster) {
+    roster.former_members[0].floor = encode(floor);
+    roster.retention = 1s;
+  });
   ASSERT_TRUE(network.run_until([&] { return held() == tips[1]; }));
   EXPECT_TRUE(network.run_until([&] { return !network.status(1).streams[0].disputed; }));
 }

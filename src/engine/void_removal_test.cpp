@@ -21,6 +21,7 @@ class VoidRemoval : public testing::Test {
     next.former_members.push_back(next.members[1]);
     next.members.erase(next.members.begin() + 1);
     if (closes) next.former_members[0].end = {network.status(2).streams.at(1).tip, trims};
+    if (trims) next.retention = 1s;
     ASSERT_TRUE(network[2].set_roster(network.enact(next), network.now).ok());
     ++replacement.version;
     replacement.replaces = {next.digest()};
@@ -197,6 +198,7 @@ TEST(VoidTrim, IsUndoneFromTheRemovedMembersOwnLog) {
   next.former_members[0].end = {network.status(0).streams.at(2).tip};
   ledger::Roster replacement = ledger::child_of(network.enact(next));
   next.former_members[0].end->trimmed = true;
+  next.retention = 1s;
   ASSERT_TRUE(network[0].set_roster(network.enact(next), network.now).ok());
   for (const std::size_t member : {0, 1}) ASSERT_TRUE(network.run_until_trimmed(member, 2, 2));
 

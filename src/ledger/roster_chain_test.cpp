@@ -392,7 +392,7 @@ TEST(RosterChanges, TellAnyTwoEditsApart) {
   for (const Edit& edit : edits)
     EXPECT_TRUE(descriptions.insert(describe_changes(*child(base, edit))).second) << descriptions.size();
   EXPECT_THAT(describe_changes(*child(base, edits.back())),
-              testing::Contains(HasSubstr("WITHOUT WAITING FOR THE RETENTION")));
+              testing::Contains(HasSubstr("WARNING: every node erases all")));
 }
 
 }  // namespace

@@ -109,7 +109,8 @@ void compare_end(Lines& lines, const std::string& name, const std::optional<Stre
   say(lines, "{}'s stream ends {}", name, text_of(tip));
   if (last_read) say(lines, "{}'s last batch is in the block with hash {}", name, to_hex(*last_read));
   if (trimmed)
-    say(lines, "WARNING: every node erases all of {}'s stream, WITHOUT WAITING FOR THE RETENTION", name);
+    say(lines, "WARNING: every node erases all of {}'s stream, once its consumers and the retention allow",
+        name);
 }
 
 void compare_floor(Lines& lines, const std::string& name, const Bytes& floor) {

@@ -108,7 +108,9 @@ class Oracle {
   const Entry* check_floor(MemberId member, const custody::StreamStatus& told);
   void check_trim(MemberId trimmer, const Entry& entry);
   bool was_known_to_all(MemberId member, Moment moment);
-  void check_erased(MemberId member, const custody::StreamStatus& told);
+  void check_retention(MemberId trimmer, const Entry& entry);
+  void check_spared(MemberId member, const custody::StreamStatus& told, const Entry& floor);
+  void note_erased(MemberId member, const custody::StreamStatus& told);
   void check_kept(MemberId member, const custody::StreamStatus& told, const Entry* end);
   bool took_void_block_unbound(MemberId member, const Entry& entry);
   bool has_retracted(MemberId member, const Entry& entry);

@@ -90,18 +90,20 @@ const Entry* end_of(World& world, MemberId origin) {
   return end ? world.chronicle.find_block(end->tip) : world.chronicle.stream(origin).end();
 }
 
-// Until its start ends, a node that may have lost a consumer erases nothing. Its reader has had all that is
-// left, and is told so.
+// Within the retention a node erases nothing, nor until its start ends if it may have lost a consumer. Its
+// reader has had all that is left, and is told so.
 bool spares_closed_stream(World& world, const custody::Status& status, MemberId origin,
                           const Subscriber& reader) {
   const std::optional<ledger::StreamEnd>& end = world.registry.roster()->find_present_or_former(origin)->end;
-  if (!end || !end->trimmed || status.state > custody::State::kRecovering) return false;
+  if (!end || !end->trimmed) return false;
   const bool has_stand_in = std::ranges::count(world.machine(reader.home()).engine().consumers(),
                                                custody::kLostConsumers, &custody::Consumer::name) > 0;
   const custody::StreamStatus told = stream_in(status, origin);
   const ledger::Sequence next = reader.position(origin).next;
-  return (has_stand_in || status.state == custody::State::kRecovering) && !told.retained.empty() &&
-         told.incomplete && next >= told.tip.next_sequence && next < end->tip.next_sequence;
+  const bool may_lack_consumer = status.state == custody::State::kRecovering ||
+                                 (has_stand_in && status.state < custody::State::kRecovering);
+  return (may_lack_consumer || world.setup.retention > 1min) && !told.retained.empty() && told.incomplete &&
+         next >= told.tip.next_sequence && next < end->tip.next_sequence;
 }
 
 std::string lack_of_delivery(World& world, const Statuses& statuses, MemberId origin, ledger::Sequence end) {
@@ -112,7 +114,7 @@ std::string lack_of_delivery(World& world, const Statuses& statuses, MemberId or
     if (named && statuses.at(subscriber.home()).state != custody::State::kServing) continue;
     const ledger::Position position = subscriber.position(origin);
     if (world.trace.limit(spares_closed_stream(world, statuses.at(subscriber.home()), origin, subscriber),
-                          "a start put off the erasing of a closed stream"))
+                          "the erasing of a closed stream was put off"))
       continue;
     // A ledger that has read a history which was then lost waits until the new one is as long.
     if (position.next > end || (position.next == end && !is_astray(position, end_of(world, origin))))

@@ -91,7 +91,8 @@ void Oracle::check_extent(MemberId member, const custody::StreamStatus& told) {
                         "no early trim", "{} begins the stream of {} at byte {}, without a floor", member,
                         told.origin, told.retained.begin);
     const auto& closed = world_.machine(member).engine().roster()->find_present_or_former(told.origin)->end;
-    closed && closed->trimmed ? check_erased(member, told) : check_kept(member, told, end);
+    if (floor != nullptr && floor->is_decreed) check_spared(member, told, *floor);
+    closed && closed->trimmed ? note_erased(member, told) : check_kept(member, told, end);
     // A jump to the floor takes it further, as a block does.
     if (told.retained.begin > known.synced && told.retained.empty())
       record(member).synced_at[told.origin] = world_.timeline.now();
@@ -125,14 +126,18 @@ void Oracle::on_decreed(Entry& last) {
   for (Entry* entry = &last; entry != nullptr; entry = entry->parent) entry->trimmed = true;
 }
 
+void Oracle::check_retention(MemberId trimmer, const Entry& entry) {
+  world_.trace.expect(world_.timeline.now() - entry.sealed_at >= scaled(world_.setup.retention, 0.99),
+                      "no early trim", "{} trims block {} of {} within its retention", trimmer,
+                      entry.height(), entry.origin());
+}
+
 void Oracle::check_trim(MemberId trimmer, const Entry& entry) {
   Trace& trace = world_.trace;
   const MemberId origin = entry.origin();
   trace.count("repair: a block trimmed");
   trace.say(Detail::kBatches, "{} has trimmed block {} of {}", trimmer, entry.height(), origin);
-  trace.expect(world_.timeline.now() - entry.sealed_at >= scaled(world_.setup.retention, 0.99),
-               "no early trim", "{} trims block {} of {} within its retention", trimmer, entry.height(),
-               origin);
+  check_retention(trimmer, entry);
   // No voter can wait for a member of which it has not heard.
   std::vector<MemberId> audience = audience_of(entry);
   std::erase_if(audience, [&](MemberId member) { return !was_known_to_all(member, entry.sealed_at); });
@@ -158,20 +163,25 @@ bool Oracle::was_known_to_all(MemberId member, Moment moment) {
   });
 }
 
-// The governors' order covers every history of a closed stream, but waits for the node's own consumer.
-void Oracle::check_erased(MemberId member, const custody::StreamStatus& told) {
+// No order of the governors takes a sound block within its retention, or from the node's own consumer.
+void Oracle::check_spared(MemberId member, const custody::StreamStatus& told, const Entry& floor) {
   const Record::Extent& before = record(member).extents[told.origin];
-  const Entry* last = world_.chronicle.find_block(told.floor);
-  for (Entry& entry : world_.chronicle.stream(told.origin).entries) {
-    if (entry.range().begin >= told.retained.begin || !has_kept(member, entry)) continue;
-    entry.stored_at.erase(member);
-    if (before.is_damaged || entry.tip.offset <= before.begin || entry.tip.offset > before.synced ||
-        last == nullptr || !last->descends_from(entry))
+  for (const Entry& entry : world_.chronicle.stream(told.origin).entries) {
+    if (entry.range().begin >= told.retained.begin || !has_kept(member, entry) || before.is_damaged ||
+        entry.tip.offset <= before.begin || entry.tip.offset > before.synced || !floor.descends_from(entry))
       continue;
     const auto holds_it = [&](const Subscriber& it) { return it.home() == member && it.pins(entry); };
     world_.trace.expect(std::ranges::none_of(world_.subscribers, holds_it), "no early trim",
                         "{} erases block {} of {}, which its named consumer has not passed", member,
                         entry.height(), told.origin);
+    check_retention(member, entry);
+  }
+}
+
+// The governors' order covers every history of a closed stream.
+void Oracle::note_erased(MemberId member, const custody::StreamStatus& told) {
+  for (Entry& entry : world_.chronicle.stream(told.origin).entries) {
+    if (entry.range().begin < told.retained.begin && has_kept(member, entry)) entry.stored_at.erase(member);
   }
 }
 

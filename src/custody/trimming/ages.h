@@ -19,7 +19,7 @@ class Ages {
 
   // The blocks up to this height were synced here at least the roster's retention ago.
   std::uint64_t height_past_retention(MemberId origin) const;
-  // Whether the node is new or has recovered within the retention. It may then have fetched old blocks.
+  // Whether the node is new or has recovered within the retention.
   bool has_short_memory() const;
   // Any block of that stream, now or ever, on this disk or on one that is lost.
   bool may_have_held(MemberId origin) const;

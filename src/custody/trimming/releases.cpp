@@ -26,9 +26,12 @@ ledger::Sequence Releases::released(MemberId origin) const {
   return sequence_in(memory_.stored().own, origin);
 }
 
+// The governors' floor takes from a consumer only what this node no longer has.
 ledger::Sequence Releases::own_bound(MemberId origin) const {
-  return std::max(sequence_in(memory_.latest().own, origin),
-                  floors_.known(origin).checkpoint.tip.next_sequence);
+  ledger::Sequence floor = floors_.known(origin).checkpoint.tip.next_sequence;
+  if (floors_.is_ordered(origin))
+    floor = std::min(floor, context_.archive.extent(origin).begin.next_sequence);
+  return std::max(sequence_in(memory_.latest().own, origin), floor);
 }
 
 ledger::Sequence Releases::safe_from(MemberId origin) const {

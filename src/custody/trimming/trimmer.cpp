@@ -15,12 +15,14 @@ std::uint64_t bytes_missing(const ledger::Checkpoint& floor, const ledger::Tip& 
   return bytes;
 }
 
-Offset end_of_damage(const ledger::Checkpoint& floor, std::span<const store::Damage> damage) {
-  Offset end = 0;
-  for (const auto& [origin, range] : damage) {
-    if (origin == floor.origin && range.begin < floor.tip.offset) end = std::max(end, range.end);
+// The first damage below the floor. If there is none, it is empty and lies at the end of the copy.
+Range first_hole(const store::Archive& archive, const ledger::Checkpoint& floor) {
+  const Offset end = archive.extent(floor.origin).end.offset;
+  Range first{end, end};
+  for (const auto& [origin, range] : archive.proven_damage()) {
+    if (origin == floor.origin && range.begin < std::min(floor.tip.offset, first.begin)) first = range;
   }
-  return end;
+  return first;
 }
 
 // Where the copy is to begin: at the floor, or where its damage ends if that is before. NOT_FOUND if the
@@ -28,7 +30,10 @@ Offset end_of_damage(const ledger::Checkpoint& floor, std::span<const store::Dam
 absl::StatusOr<ledger::Tip> find_beginning(store::Archive& archive, MemberId origin, const ledger::Tip& floor,
                                            Offset until) {
   const absl::Status astray = absl::NotFoundError("the floor does not lie on the copy");
-  if (floor.offset > archive.extent(origin).end.offset) return astray;
+  const ledger::Tip end = archive.extent(origin).end;
+  if (floor.may_follow(end) && until < end.offset)
+    return tip_after_damage(archive, origin, until).value_or(floor);
+  if (floor.offset > end.offset) return astray;
   const absl::StatusOr<ledger::Tip> held = archive.tip_at(origin, floor.offset);
   if (absl::IsUnavailable(held.status())) return held;
   if (held.ok() ? *held != floor : !absl::IsDataLoss(held.status())) return astray;
@@ -49,22 +54,23 @@ void Trimmer::tick(Instant now) {
     if (extent.begin.height > floor.tip.height) take_back(origin, floor.tip, now);
     const bool is_kept = memory_.keeper().has_forked(origin) && !is_closed_at(floor);
     if (floor.tip.height <= extent.begin.height || is_kept) {
-      gaps_.erase(origin);
+      forget_gap(origin);
       continue;
     }
     const bool has_waited = has_stalled(origin, bytes_missing(floor, extent.end, damage_), now);
     if (floor.tip.may_follow(extent.end)) {
-      if (is_still_read(floor)) continue;
-      if (has_waited || extent.begin == extent.end || ages_.has_short_memory()) jump(floor);
+      if (extent.begin == extent.end ||
+          (may_leave_copy(origin) && (has_waited || ages_.has_short_memory()))) {
+        jump(floor, extent.end);
+      } else if (has_waited) {
+        give_up_first_hole(floor);
+      }
     } else if (floor.tip.height > extent.end.height) {
       on_other_history(floor, now);
-    } else if (may_trim(floor) || (has_waited && floor.tip.offset > extent.end.offset)) {
-      trim(floor, floor.tip.offset, Cause::kAge);
+    } else if (may_erase(origin, floor.tip) || (has_waited && floor.tip.offset > extent.end.offset)) {
+      trim(floor, floor.tip.offset, floor.tip);
     } else if (has_waited) {
-      outbox_.warn("damage",
-                   fmt::format("giving up the stream of {} as far as its damage, which lies below the floor",
-                               context_.name_of(origin)));
-      trim(floor, end_of_damage(floor, damage_), Cause::kDamage);
+      give_up_first_hole(floor);
     }
   }
 }
@@ -86,26 +92,34 @@ bool Trimmer::have_consumers_passed(MemberId origin, ledger::Sequence next) cons
   return consumers_.are_known() && consumers_.passed(origin) >= next;
 }
 
-// Nothing follows a closed stream's floor, so nobody loses by waiting for those who can still read.
-bool Trimmer::is_still_read(const ledger::Checkpoint& floor) const {
-  const store::Extent extent = context_.archive.extent(floor.origin);
-  const bool is_readable = extent.begin != extent.end && end_of_damage(floor, damage_) == 0;
-  return is_closed_at(floor) && is_readable && !have_consumers_passed(floor.origin, extent.end.next_sequence);
+bool Trimmer::may_erase(MemberId origin, const ledger::Tip& last) const {
+  return last.offset <= context_.archive.extent(origin).begin.offset ||
+         (have_consumers_passed(origin, last.next_sequence) &&
+          last.height <= ages_.height_past_retention(origin));
 }
 
-bool Trimmer::may_trim(const ledger::Checkpoint& floor) const {
-  if (!have_consumers_passed(floor.origin, floor.tip.next_sequence)) return false;
-  return floor.tip.height <= ages_.height_past_retention(floor.origin) || ages_.has_short_memory() ||
-         is_closed_at(floor);
+// All between `intact` and `until` must be damage.
+bool Trimmer::may_erase_until(const ledger::Checkpoint& floor, const ledger::Tip& intact,
+                              Offset until) const {
+  const Range hole = first_hole(context_.archive, floor);
+  return may_erase(floor.origin, intact) &&
+         (until == intact.offset || (hole.begin <= intact.offset && until <= hole.end));
 }
+
+bool Trimmer::is_voted(MemberId origin) const { return !floors_.stored(origin).signatures.empty(); }
+
+// Below the voters' floor, every member has released all, and the retention is over. A node's own log cannot
+// wait for consumers, which are known only after the recovery, so it is set aside instead.
+bool Trimmer::may_leave_copy(MemberId origin) const { return is_voted(origin) || origin == context_.self; }
 
 // The governors' order covers the whole stream, whichever history of it a node was given.
 void Trimmer::on_other_history(const ledger::Checkpoint& floor, Instant now) {
   const MemberId origin = floor.origin;
   if (!is_closed_at(floor)) return on_mismatch_(floor);
-  const ledger::Sequence readable =
-      std::min(floor.tip.next_sequence, context_.archive.extent(origin).end.next_sequence);
-  if (!have_consumers_passed(origin, readable) || !replicator_.idle(origin)) return;
+  ledger::Tip last = context_.archive.extent(origin).end;
+  last.next_sequence =
+      std::min(last.next_sequence, floor.tip.next_sequence);  // nobody can read beyond the end
+  if (!may_erase(origin, last) || !replicator_.idle(origin)) return;
   outbox_.warn("jump", fmt::format("erasing the stream of {}, as the roster orders; this node held another "
                                    "history of it than the one that the roster ends",
                                    context_.name_of(origin)));
@@ -115,7 +129,7 @@ void Trimmer::on_other_history(const ledger::Checkpoint& floor, Instant now) {
 // A trickle does not count, or a hostile holder could keep this node behind for ever.
 bool Trimmer::has_stalled(MemberId origin, std::uint64_t missing_bytes, Instant now) {
   if (missing_bytes == 0) {
-    gaps_.erase(origin);
+    forget_gap(origin);
     return false;
   }
   Gap& gap = gaps_.try_emplace(origin, Gap{missing_bytes, now}).first->second;
@@ -127,24 +141,63 @@ bool Trimmer::has_stalled(MemberId origin, std::uint64_t missing_bytes, Instant 
   return fetched < due;
 }
 
+void Trimmer::forget_gap(MemberId origin) {
+  if (gaps_.erase(origin) > 0) tell_readers(origin, std::nullopt);
+}
+
+// Of a closed stream, the retrieval tells them.
+void Trimmer::tell_readers(MemberId origin, std::optional<std::string> text) {
+  if (context_.end_of(origin) == nullptr) feed_.set(origin, &Feed::Stream::incomplete, std::move(text));
+}
+
+// A copy has one beginning, so the intact blocks before a hole go with it. One hole at a time, since readers
+// get to the blocks behind it only then.
+void Trimmer::give_up_first_hole(const ledger::Checkpoint& floor) {
+  const MemberId origin = floor.origin;
+  const Range hole = first_hole(context_.archive, floor);
+  ++jobs_;
+  context_.run(
+      context_.reads_of(origin),
+      [&archive = context_.archive, origin, hole] { return archive.tip_at(origin, hole.begin); },
+      [this, floor, origin, hole](const absl::StatusOr<ledger::Tip>& intact, Instant) {
+        --jobs_;
+        if (!intact.ok() || hole != first_hole(context_.archive, floor)) return;
+        const ledger::Tip end = context_.archive.extent(origin).end;
+        const bool is_jump = floor.tip.may_follow(end) && hole.end == end.offset;
+        if (!may_erase(origin, *intact)) {
+          const std::string text = fmt::format(
+              "nobody has supplied batch {} of {}, which lies below the floor; this node gives it up once "
+              "its "
+              "named consumers have passed the batches before it, and their retention is over",
+              intact->next_sequence, context_.name_of(origin));
+          outbox_.warn("floor", origin, text);
+          if (is_jump) tell_readers(origin, text);
+        } else if (is_jump) {
+          jump(floor, *intact);
+        } else if (!hole.empty()) {
+          outbox_.warn("damage", fmt::format("giving up the stream of {} as far as its damage, which lies "
+                                             "below the floor",
+                                             context_.name_of(origin)));
+          trim(floor, hole.end, *intact);
+        }
+      });
+}
+
 // The job only looks. While it waits for the disk, a consumer may come, or the floor may go with its roster.
-void Trimmer::trim(const ledger::Checkpoint& floor, Offset until, Cause cause) {
+void Trimmer::trim(const ledger::Checkpoint& floor, Offset until, const ledger::Tip& intact) {
   ++jobs_;
   context_.run(
       upkeep_of(context_.archive.store_of(floor.origin)),
       [&archive = context_.archive, origin = floor.origin, tip = floor.tip, until] {
         return find_beginning(archive, origin, tip, until);
       },
-      [this, floor, cause](const absl::StatusOr<ledger::Tip>& begin, Instant now) {
+      [this, floor, intact](const absl::StatusOr<ledger::Tip>& begin, Instant now) {
         --jobs_;
         const MemberId origin = floor.origin;
         if (floors_.stored(origin).checkpoint.tip.height < floor.tip.height) return;
         if (absl::IsNotFound(begin.status())) return on_other_history(floor, now);
         if (!begin.ok() || begin->offset > context_.archive.extent(origin).end.offset) return;
-        const bool is_given_up = cause == Cause::kDamage &&
-                                 end_of_damage(floor, context_.archive.proven_damage()) >= begin->offset;
-        if (is_given_up || have_consumers_passed(origin, floor.tip.next_sequence))
-          context_.archive.trim(origin, *begin);
+        if (may_erase_until(floor, intact, begin->offset)) context_.archive.trim(origin, *begin);
       });
 }
 
@@ -162,24 +215,25 @@ void Trimmer::take_back(MemberId origin, const ledger::Tip& floor, Instant now) 
   damage_ = context_.archive.proven_damage();
 }
 
-void Trimmer::jump(const ledger::Checkpoint& floor) {
+void Trimmer::jump(const ledger::Checkpoint& floor, const ledger::Tip& intact) {
   ++jobs_;
   context_.run(
       context_.reads_of(floor.origin),
       [&context = context_, origin = floor.origin] {
         return read_seal(context.archive, context.network, origin, context.archive.extent(origin).end.height);
       },
-      std::bind_front(&Trimmer::go_on_from, this, floor));
+      std::bind_front(&Trimmer::go_on_from, this, floor, intact));
 }
 
-void Trimmer::go_on_from(const ledger::Checkpoint& floor, const absl::StatusOr<ledger::Seal>& last,
-                         Instant now) {
+void Trimmer::go_on_from(const ledger::Checkpoint& floor, const ledger::Tip& intact,
+                         const absl::StatusOr<ledger::Seal>& last, Instant now) {
   --jobs_;
   if (absl::IsUnavailable(last.status())) return;
   if (last.ok() && Fork{*last, floor.seal}.is_proven(*context_.roster)) return on_mismatch_(floor);
   const MemberId origin = floor.origin;
   const ledger::Tip end = context_.archive.extent(origin).end;
-  if (!floor.tip.may_follow(end) || !replicator_.idle(origin) || is_still_read(floor)) return;
+  if (!floor.tip.may_follow(end) || !replicator_.idle(origin)) return;
+  if (!may_leave_copy(origin) && !may_erase_until(floor, intact, end.offset)) return;
   // Only a recovery may move the end of the node's own log.
   const Keeper& keeper = memory_.keeper();
   if (origin == context_.self && !(keeper.latest().own.recovering && keeper.stored().own.recovering)) return;
@@ -191,10 +245,11 @@ void Trimmer::go_on_from(const ledger::Checkpoint& floor, const absl::StatusOr<l
                     "cannot be verified against that history any more",
                     context_.name_of(origin), floor.tip.next_sequence, end.next_sequence));
   }
-  // Unless one run wrote both, nothing shows any more that the stream went on from the end of an old log.
+  // Unless one run wrote both, nothing shows any more that the stream went on from the end of an old log. And
+  // only the voters' floor says that others have had it.
   const bool is_old_log = origin == context_.self && context_.archive.extent(origin).bytes() > 0 &&
                           replicator_.grew_to(origin) != end.offset;
-  if (is_old_log && !(last.ok() && last->incarnation == floor.seal.incarnation))
+  if (is_old_log && !(is_voted(origin) && last.ok() && last->incarnation == floor.seal.incarnation))
     return replicator_.set_log_aside(floor.tip, now);
   replicator_.jump(origin, floor.tip, now);
 }

@@ -10,11 +10,10 @@ namespace tallyrun::custody {
 // Forgets what lies below the stored floors. Nothing else erases or skips a block of a stream that goes on.
 //
 //   - It trims blocks that it holds once its named consumers have passed them, and its own retention is over.
-//     A node that is new or has recovered fetched blocks that were old already, so it takes the floor's word
-//     for their age.
-//   - It jumps over blocks that it lacks, or has damaged, once they have not come for a lease. It does not
-//     wait if it holds no block of the stream, or is new or has recovered: the floor was then made without
-//     it, or on its word before it lost its disk, and the others have trimmed.
+//   - It gives up blocks that it lacks, or has damaged, once they have not come for a lease, and it may trim
+//     those before them.
+//   - It jumps at once if it holds no block of the stream. At the voters' floor it also does if it is new or
+//     has recovered: that was made without it, or on its word before it lost its disk.
 //   - It takes back what it has trimmed or skipped by the order of a roster that no longer counts.
 class Trimmer {
  public:
@@ -23,7 +22,7 @@ class Trimmer {
 
   Trimmer(const Context& context, Outbox& outbox, Kept<&Memory::left_behind> memory,
           const Consumers& consumers, const Ages& ages, const Floors& floors, Replicator& replicator,
-          OnMismatch on_mismatch)
+          Feed& feed, OnMismatch on_mismatch)
       : context_{context},
         outbox_{outbox},
         memory_{memory},
@@ -31,6 +30,7 @@ class Trimmer {
         ages_{ages},
         floors_{floors},
         replicator_{replicator},
+        feed_{feed},
         on_mismatch_{std::move(on_mismatch)} {}
 
   void tick(Instant now);
@@ -38,7 +38,6 @@ class Trimmer {
   bool is_taking_back(MemberId origin) const;
 
  private:
-  enum class Cause { kAge, kDamage };
   struct Gap {
     std::uint64_t missing_bytes = 0;
     Instant since;
@@ -46,14 +45,22 @@ class Trimmer {
 
   bool is_closed_at(const ledger::Checkpoint& floor) const;
   bool have_consumers_passed(MemberId origin, ledger::Sequence next) const;
-  bool is_still_read(const ledger::Checkpoint& floor) const;
-  bool may_trim(const ledger::Checkpoint& floor) const;
+  // The blocks up to `last`, as far as this node's consumers and its retention are concerned.
+  bool may_erase(MemberId origin, const ledger::Tip& last) const;
+  bool may_erase_until(const ledger::Checkpoint& floor, const ledger::Tip& intact, Offset until) const;
+  bool is_voted(MemberId origin) const;
+  bool may_leave_copy(MemberId origin) const;
   void on_other_history(const ledger::Checkpoint& floor, Instant now);
   bool has_stalled(MemberId origin, std::uint64_t missing_bytes, Instant now);
-  void trim(const ledger::Checkpoint& floor, Offset until, Cause cause);
+  void forget_gap(MemberId origin);
+  void tell_readers(MemberId origin, std::optional<std::string> text);
+  void give_up_first_hole(const ledger::Checkpoint& floor);
+  // In these three, `intact` is the last sound block that would go.
+  void trim(const ledger::Checkpoint& floor, Offset until, const ledger::Tip& intact);
+  void jump(const ledger::Checkpoint& floor, const ledger::Tip& intact);
+  void go_on_from(const ledger::Checkpoint& floor, const ledger::Tip& intact,
+                  const absl::StatusOr<ledger::Seal>& last, Instant now);
   void take_back(MemberId origin, const ledger::Tip& floor, Instant now);
-  void jump(const ledger::Checkpoint& floor);
-  void go_on_from(const ledger::Checkpoint& floor, const absl::StatusOr<ledger::Seal>& last, Instant now);
 
   const Context& context_;
   Outbox& outbox_;
@@ -62,6 +69,7 @@ class Trimmer {
   const Ages& ages_;
   const Floors& floors_;
   Replicator& replicator_;
+  Feed& feed_;
   const OnMismatch on_mismatch_;
   std::vector<store::Damage> damage_ = context_.archive.proven_damage();  // as of the last tick
 

@@ -4,9 +4,9 @@ import math
 
 from .delivery import trims
 from .promise import promise
-from .record import DOWN, LOSES_DATA, SIGHTING_S
+from .record import DOWN, LOSES_DATA
 
-RECOVERY_S = 60  # A node that has lost data may follow the others' trimming while it recovers, and for one retention more.
+RECOVERY_S = 60  # A node that has lost data may skip to the others' floor while it recovers.
 
 
 def held_for(record, member, origin, sent, until):
@@ -28,23 +28,12 @@ def retention_due(record, sent, until):
     return record.retention_s
 
 
-def trimmed_while_new(record, member):
-    """For its first retention of running time a node may follow the floors at once. Promise 17 still holds then."""
-    founded, first = min((commit["ended"] for commit in record.ok("commit")), default=0), {}
-    for status in record.ok("status", member):
-        now = status["ended"]
-        if held_for(record, member, member, founded, now) >= retention_due(record, founded, now) + SIGHTING_S:
-            break
-        first = status["first"]
-    return first
-
-
 @promise(40, "Each replica keeps a batch for the roster's retention, in its own running time")
 def replicas_keep_the_retention(record, expect):
-    seen, excused = set(), {member: trimmed_while_new(record, member) for member in record.members}
+    seen = set()
     for event, origin, sequence in trims(record):
         member, until = event["member"], event["ended"] + record.skew_s
-        if member in excused and sequence >= excused[member].get(origin, 0) and (member, origin, sequence) not in seen:
+        if member in record.members and (member, origin, sequence) not in seen:
             seen.add((member, origin, sequence))
             sent = record.sent_at(origin, sequence)
             if sent < math.inf and not record.faults(LOSES_DATA, member, sent - RECOVERY_S, until):
