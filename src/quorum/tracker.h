@@ -1,0 +1,70 @@
+// Counts the votes on one stream, as this node holds it. A block is committed, with all before it,
+//
+//   once a quorum has voted for it or its descendants in its epoch, or
+//   once so many voters know it to be that one of them is honest.
+//
+// Votes of different epochs never add up, for the reason of Raft's figure 8.
+#pragma once
+
+#include "quorum/vote.h"
+
+namespace tallyrun::quorum {
+
+struct Thresholds {
+  std::size_t voters = 0, quorum = 0, weak_quorum = 0;
+};
+
+// A voter's place among the voters.
+using Seat = std::size_t;
+
+class Tracker {
+ public:
+  // For a block that the node does not have in mind, so that nobody can tell yet what it is for.
+  struct Unchecked {
+    Seat seat = 0;
+    Entry entry;
+  };
+
+  Tracker() = default;
+  explicit Tracker(const Thresholds& thresholds) : thresholds_{thresholds} {}
+
+  const Thresholds& thresholds() const { return thresholds_; }
+  // Votes that were counted before are forgotten. The commit point stays.
+  void reconfigure(const Thresholds& thresholds);
+  // That voter has started again.
+  void forget(Seat seat);
+
+  // An entry whose MAC fits this block.
+  void count(Seat seat, Entry::Kind kind, const Link& link);
+  void commit(Height height);
+  Height committed() const { return committed_; }
+
+  // Keeps a few of each voter: the lowest, so that a node that lags gets on, and the latest.
+  void keep(Seat seat, const Entry& entry);
+  std::vector<Unchecked> take_kept(Height height);
+  // The height of a kept entry below `limit`, or zero. The voters take turns.
+  Height kept_below(Height limit);
+
+ private:
+  static constexpr std::size_t kKeptMax = 3;
+
+  struct Progress {
+    Height synced = 0;
+    Epoch epoch = 0;  // of that block
+    Height committed = 0;
+  };
+  using Kept = std::array<Entry, kKeptMax>;  // one at or below the commit point is a free place
+
+  Height height_of_quorum(Epoch epoch) const;
+
+  Thresholds thresholds_;
+  Height committed_ = 0;
+  // By seat. Both are empty while nothing beyond the commit point is known, as in most of a thousand streams.
+  std::vector<Progress> progress_;
+  std::vector<Kept> kept_;
+  Height named_ = 0;       // nothing in those is higher
+  std::size_t ahead_ = 0;  // at most so many have voted beyond the commit point
+  Seat turn_ = 0;
+};
+
+}  // namespace tallyrun::quorum

@@ -1,0 +1,52 @@
+// What members say to each other about how far the streams have got. Every voter sends every member a vote for
+// most blocks, so one takes only five bytes. docs/wire-format.md has the layout.
+#pragma once
+
+#include <optional>
+
+#include "quorum/chain.h"
+
+namespace tallyrun::quorum {
+
+// Stands for a block's hash. Only its two ends know the key, so no origin can make two blocks agree in it.
+using Mac = std::uint32_t;
+using MacKey = std::array<std::uint8_t, 16>;
+
+struct Entry {
+  enum class Kind : std::uint8_t {
+    kVote,       // "I have synced this block, and my tip is in its epoch."
+    kCommitted,  // "I know this block to be committed."
+    kQuery,      // "I have synced this far, and have not seen it commit. What can you tell me, up to there?"
+  };
+  // An abridged height is known only modulo this.
+  static constexpr Height kHeightCycle = 32;
+  static constexpr std::size_t kBytesMax = 18;
+
+  Kind kind = Kind::kVote;
+  bool is_abridged = false;  // for the writer: it may be
+  MemberId origin{};
+  Mac mac = 0;  // a query has none
+  Height height = 0;
+
+  // Of the heights that it may mean, the one nearest to `guess`.
+  Height height_near(Height guess) const;
+  // If it is not abridged.
+  std::size_t bytes() const;
+  bool operator==(const Entry&) const = default;
+};
+
+struct VoteFrame {
+  Epoch epoch = 0;             // the sender's
+  std::vector<Entry> entries;  // shortest by rising origin
+
+  bool operator==(const VoteFrame&) const = default;
+};
+
+void write_votes(Writer& out, const VoteFrame& frame);
+std::optional<VoteFrame> parse_votes(ByteView text);
+
+// Votes that were given under another configuration fit no block.
+MacKey mac_key(const ledger::PairSecret& secret, const ledger::Digest& configuration);
+Mac mac_of(const MacKey& key, MemberId voter, Epoch epoch, Entry::Kind kind, const ledger::Digest& block);
+
+}  // namespace tallyrun::quorum

@@ -1,0 +1,124 @@
+// One node's part in committing the streams. A voter tells every member how far it has synced each, and every
+// member counts for itself, so no origin can tell two members different things.
+//
+// Votes may be lost, and a node may restart or lag. It then has blocks that it does not see commit, and asks
+// the voters about those. So nothing is sent while nothing is uncommitted.
+#pragma once
+
+#include <functional>
+
+#include "base/time.h"
+#include "quorum/configuration.h"
+#include "quorum/tracker.h"
+#include "quorum/vote_writer.h"
+
+namespace tallyrun::quorum {
+
+// Asks for a block that is on the disk but no longer in mind.
+struct Lookup {
+  MemberId client{};  // for whom: a peer, or this node
+  MemberId origin{};
+  Height height = 0;
+
+  bool operator==(const Lookup&) const = default;
+};
+
+// How long a block may stay uncommitted before a node asks: longer than it and its votes take to cross the
+// network. Among many members, questions are as rare as heartbeats, lest they feed an overload.
+inline Duration patience(Duration round_trip_max, Duration heartbeat) { return std::max(2 * round_trip_max, heartbeat / 2); }
+
+class Voting {
+ public:
+  using PairSecrets = std::function<ledger::PairSecret(MemberId peer)>;
+
+  struct Ready {
+    std::vector<MemberId> committed;  // the streams whose commit points have moved
+    bool has_news_for_all = false;    // to be fetched with `write`
+    std::vector<MemberId> has_news_for;
+    std::vector<Lookup> lookups;  // to be answered with on_found, or dropped
+  };
+
+  explicit Voting(MemberId self) : self_{self}, writer_{self} {}
+
+  // Members' ids are below `id_limit`, and so must all be that are passed in later.
+  void reconfigure(const Configuration& configuration, std::size_t id_limit, PairSecrets secrets);
+  // This node's own.
+  void set_epoch(Epoch epoch);
+
+  // The node's copies.
+
+  // It follows the stream's end, or lies before it.
+  void on_block(MemberId origin, const Link& link);
+  void on_synced(MemberId origin, const ledger::Tip& tip);
+  // The stream ends there, and all that was known of it is void: at a start, a jump or a cut.
+  void reset(MemberId origin, const Link& end);
+  // By the node's own record.
+  void commit(MemberId origin, const Link& link);
+  void on_found(MemberId client, MemberId origin, const Link& link);
+
+  // Talking.
+
+  // False if it is malformed.
+  [[nodiscard]] bool on_votes(MemberId peer, ByteView text, Instant now);
+  void on_heartbeat_sent(MemberId peer) { writer_.on_heartbeat(peer); }
+  // False if there was no room for all.
+  bool write(MemberId peer, std::size_t room, Bytes& text);
+
+  // It asks about blocks that have stayed uncommitted for `patience`.
+  [[nodiscard]] Ready poll(Duration patience, Instant now);
+  Instant next_deadline() const { return examine_at_; }
+
+  std::size_t id_limit() const { return streams_.size(); }
+  const Chain& chain(MemberId origin) const { return at(origin).chain; }
+  const ledger::Tip& committed(MemberId origin) const { return at(origin).committed; }
+
+ private:
+  struct Stream {
+    Tracker tracker;
+    Chain chain;
+    Link synced;
+    ledger::Tip committed;
+    Height recalled = 0;  // committed before this run
+    Height examined = 0, examined_before = 0;  // what was synced at the last two examinations
+  };
+  struct Peer {
+    std::optional<Seat> seat;
+    std::optional<MacKey> key;
+    Epoch epoch = 0;
+    Instant epoch_since = kLongAgo;
+  };
+
+  const Stream& at(MemberId origin) const { return streams_.at(index_of(origin)); }
+  Stream& at(MemberId origin) { return streams_.at(index_of(origin)); }
+  std::optional<Seat> own_seat() const { return peers_.at(index_of(self_)).seat; }
+  const MacKey& key_for(MemberId peer);
+
+  void vote(MemberId origin);
+  void vote_again();
+  [[nodiscard]] bool follow_epoch(Peer& voter, Epoch epoch, Instant now);
+  void hear(Seat seat, Entry entry);
+  bool check(Seat seat, const Entry& entry, const Link& link);
+  void advance(MemberId origin);
+
+  void examine();
+  void ask(MemberId origin);
+  void on_query(MemberId peer, const Entry& query);
+  void answer(MemberId peer, MemberId origin, const Link& link);
+  void tell(MemberId peer, const Entry& entry);
+
+  const MemberId self_;
+  Epoch epoch_ = 0;
+  std::vector<MemberId> voters_;
+  ledger::Digest configuration_{};
+  PairSecrets secrets_;
+  std::vector<Stream> streams_;
+  std::vector<Peer> peers_;
+  std::deque<MemberId> in_mind_;  // the origins of the chains' blocks, the oldest first
+  VoteWriter writer_;
+  Ready ready_;
+  bool awaits_commit_ = false;
+  Instant examine_at_ = kNever;
+  std::size_t turn_ = 0;
+};
+
+}  // namespace tallyrun::quorum
