@@ -56,7 +56,7 @@ void open(Backend& backend, Call& call, Opening opening, Begin begin) {
 void subscribe(Backend& backend, const Budget& cursors, Call& call, const v1::SubscribeRequest& request) {
   const absl::StatusOr<Budget::Charge> unpacked = charge_unpacked(cursors, request);
   if (!unpacked.ok()) return call.finish(unpacked.status());
-  absl::StatusOr<Opening> opening = Opening::of(request);
+  absl::StatusOr<Opening> opening = Opening::of(request, call.caller());
   if (!opening.ok()) return call.finish(opening.status());
 
   const Duration linger = std::min<Duration>(std::chrono::milliseconds{request.linger_ms()}, 1s);
@@ -99,8 +99,9 @@ void commit(Backend& backend, const Budget& cursors, Call& call, const v1::Commi
       request.only_these_streams() ? custody::Scope::kNamedStreams : custody::Scope::kAllStreams;
   const auto rewind = request.rewind() ? custody::Rewind::kAllowed : custody::Rewind::kRefused;
   backend.ask([consumer = request.consumer(), cursor = *std::move(cursor), scope, rewind, unpacked,
-               reply = Reply{call}](engine::Engine& engine, Instant now) {
-    engine.commit(consumer, cursor, reply, now, scope, rewind);
+               caller = call.caller(), reply = Reply{call}](engine::Engine& engine, Instant now) {
+    const auto act = [&] { engine.commit(consumer, cursor, reply, now, scope, rewind); };
+    if (const absl::Status allowed = engine.act_as(caller, consumer, act, now); !allowed.ok()) reply(allowed);
   });
 }
 

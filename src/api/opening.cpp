@@ -27,7 +27,7 @@ absl::Status check_consumer_name(std::string_view name) {
   return absl::InvalidArgumentError("a consumer's name is 1 to 64 letters, digits, '.', '_' or '-'");
 }
 
-absl::StatusOr<Opening> Opening::of(const v1::SubscribeRequest& request) {
+absl::StatusOr<Opening> Opening::of(const v1::SubscribeRequest& request, custody::Caller caller) {
   TALLYRUN_TRY(request.consumer().empty() ? absl::OkStatus() : check_consumer_name(request.consumer()));
   if (!v1::SubscribeRequest::Start_IsValid(request.start()))
     return absl::InvalidArgumentError("unknown start");
@@ -43,6 +43,7 @@ absl::StatusOr<Opening> Opening::of(const v1::SubscribeRequest& request) {
   Opening opening;
   opening.interest_ = {{origins.begin(), origins.end()}, *std::move(cursor)};
   opening.consumer_ = request.consumer();
+  opening.caller_ = std::move(caller);
   opening.brings_cursor_ = request.has_cursor();
   opening.start_ = request.start();
   return opening;
@@ -53,7 +54,9 @@ bool Opening::open(engine::Engine& engine, const OnOpen& on_open, Instant now) {
   is_placed_ =
       start_ == v1::SubscribeRequest::START_BEGINNING || (!is_recovering && find_places(engine, now));
   if (!is_placed_ && !is_recovering && !is_known(engine, consumer_)) return false;
-  begin(engine, on_open, now);
+  const absl::Status allowed = engine.act_as(
+      caller_, consumer_, [&] { begin(engine, on_open, now); }, now);
+  if (!allowed.ok()) on_open(allowed);
   return true;
 }
 

@@ -15,7 +15,7 @@ class Opening {
  public:
   using OnOpen = std::function<void(absl::StatusOr<custody::Interest>)>;
 
-  static absl::StatusOr<Opening> of(const v1::SubscribeRequest& request);
+  static absl::StatusOr<Opening> of(const v1::SubscribeRequest& request, custody::Caller caller);
   // False if the node does not know yet where a stream begins: call again. That lasts a few leases at most.
   [[nodiscard]] bool open(engine::Engine& engine, const OnOpen& on_open, Instant now);
 
@@ -28,6 +28,7 @@ class Opening {
 
   custody::Interest interest_;
   std::string consumer_;
+  custody::Caller caller_;
   bool brings_cursor_ = false;
   v1::SubscribeRequest::Start start_{};
   ledger::Cursor places_;  // where `start_` lies in the streams that the request gives no position

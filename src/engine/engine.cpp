@@ -112,6 +112,11 @@ absl::Status Engine::enrol(const std::string& consumer, const ledger::Cursor& cu
   return parts_.consumers.enrol(consumer, cursor, scope, now);
 }
 
+absl::Status Engine::act_as(const custody::Caller& caller, const std::string& consumer,
+                            const std::function<void()>& act, Instant now) {
+  return parts_.consumers.act_as(caller, consumer, act, now);
+}
+
 void Engine::remove_consumer(const std::string& consumer, custody::OnDone on_done, Instant now) {
   if (!coordinator_->service().has_begun() && !parts_.consumers.is_recollected())
     return on_done(absl::UnavailableError("the node does not know yet which consumers it has had"));

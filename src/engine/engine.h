@@ -5,6 +5,7 @@
 // it again at next_deadline.
 #pragma once
 
+#include "custody/interface/caller.h"
 #include "custody/interface/copies.h"
 #include "custody/interface/delivery.h"
 #include "custody/interface/settings.h"
@@ -104,6 +105,10 @@ class Engine {
   // commit of that stream puts it right, and so does bringing it.
   void resume(const std::string& consumer, const custody::Interest& interest, custody::OnResumed on_resumed,
               Instant now);
+  // Runs `act`, which may create or move this consumer, unless it belongs to another client and the caller is
+  // no operator. A consumer belongs to whoever made it, or else to the first reader that uses it.
+  absl::Status act_as(const custody::Caller& caller, const std::string& consumer,
+                      const std::function<void()>& act, Instant now);
   // As the disk has them.
   std::vector<custody::Consumer> consumers() const;
 

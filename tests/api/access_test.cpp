@@ -78,6 +78,31 @@ TEST_F(Access, WithoutTlsServesNoOtherUserOfTheMachine) {
   EXPECT_EQ(as_nobody("status").exit_code, 0);
 }
 
+TEST_F(Access, AConsumerIsMovedOnlyByItsMakerAndByOperators) {
+  start_with_tls([](node::Config& config) {
+    config.readers = {"ledger", "guest", "admin"};
+    config.operators = {"admin"};
+  });
+  certify("admin", "authority");
+  ASSERT_TRUE(client_named("ledger").commit("books", {}).ok());
+  kill(0);
+  start(0);
+  ASSERT_TRUE(eventually([&] { return client_named("admin").commit("books", {}).ok(); }));
+
+  EXPECT_EQ(client_named("guest").commit("books", {}),
+            absl::PermissionDeniedError(R"(the consumer 'books' belongs to "ledger")"));
+  v1::SubscribeRequest request;
+  request.set_consumer("books");
+  grpc::ClientContext context;
+  const auto reader = v1::Delivery::Stub{client_named("guest").channel()}.Subscribe(&context, request);
+  v1::SubscribeResponse response;
+  ASSERT_FALSE(reader->Read(&response));
+  EXPECT_EQ(reader->Finish().error_code(), grpc::StatusCode::PERMISSION_DENIED);
+
+  EXPECT_TRUE(client_named("ledger").commit("books", {}).ok());
+  EXPECT_TRUE(client_named("guest").commit("notes", {}).ok());
+}
+
 TEST_F(Access, WithTlsLetsInOnlyCertifiedClients) {
   network_.emplace(1);
   certify("authority");

@@ -9,6 +9,7 @@
 #include "api/serving/outflow.h"
 #include "api/serving/route.h"
 #include "api/serving/stream.h"
+#include "custody/interface/caller.h"
 
 namespace tallyrun::api {
 
@@ -18,13 +19,18 @@ class Call : public std::enable_shared_from_this<Call> {
   // Gets nothing when the client has no more to say.
   using OnRequest = std::function<void(std::optional<Request>)>;
 
-  Call(Stream stream, const Route& route, Budget::Charge slot, Instant deadline)
-      : stream_{std::move(stream)}, route_{route}, slot_{std::move(slot)}, deadline_{deadline} {}
+  Call(Stream stream, const Route& route, Budget::Charge slot, custody::Caller caller, Instant deadline)
+      : stream_{std::move(stream)},
+        route_{route},
+        slot_{std::move(slot)},
+        caller_{std::move(caller)},
+        deadline_{deadline} {}
 
   const std::shared_ptr<Loop>& loop() const { return loop_; }
   const Route& route() const { return route_; }
   // Its place among the route's calls. Work that may outlast the call should keep it.
   const Budget::Charge& slot() const { return slot_; }
+  const custody::Caller& caller() const { return caller_; }
   Instant deadline() const { return deadline_; }
   // Until it is finished or cancelled. After that, reading, writing and finishing do nothing.
   bool open() const { return open_; }
@@ -72,6 +78,7 @@ class Call : public std::enable_shared_from_this<Call> {
   const Stream stream_;
   const Route& route_;
   const Budget::Charge slot_;
+  const custody::Caller caller_;
   const Instant deadline_;
   std::shared_ptr<Loop> loop_;  // from when it is handled
   bool open_ = true;

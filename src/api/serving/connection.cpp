@@ -249,7 +249,7 @@ void Connection::open_call(std::int32_t id) {
   if (!admitted.ok()) return stream.end_without_response({admitted.status()});
   stream.take_turns();
   const auto call = std::make_shared<Call>(std::move(stream), admitted->route, std::move(admitted->slot),
-                                           heading_.deadline);
+                                           std::move(admitted->caller), heading_.deadline);
   calls_.emplace(id, call);
   unhandled_.push_back({call, &admitted->handler});
   seat_->idle_since = kNever;

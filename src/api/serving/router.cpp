@@ -36,7 +36,8 @@ absl::StatusOr<Router::Admission> Router::admit(std::string_view path, const Cli
   TALLYRUN_TRY(roles_.check(client, entry.route.role));
   Budget::Charge slot = take_slot(entry, client.name, roles_.gives_any(client));
   if (!slot) return absl::UnavailableError("too many calls of " + found->first);
-  return Admission{entry.route, entry.handler, std::move(slot)};
+  return Admission{
+      entry.route, entry.handler, std::move(slot), {client.name, roles_.check(client, Role::kOperator).ok()}};
 }
 
 Budget::Charge Router::take_slot(const Entry& entry, const std::string& client, bool has_role) {

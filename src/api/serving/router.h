@@ -16,6 +16,7 @@ class Router {
     const Route& route;
     const Handler& handler;
     Budget::Charge slot;
+    custody::Caller caller;
   };
 
   // For a handler that reads for itself.

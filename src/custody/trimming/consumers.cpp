@@ -198,6 +198,20 @@ void Consumers::commit(const std::string& name, const ledger::Cursor& cursor, Sc
   await(next_counter(), /*holds=*/true, std::move(on_confirmed), now);
 }
 
+absl::Status Consumers::act_as(const Caller& caller, const std::string& name,
+                               const std::function<void()>& act, Instant now) {
+  const auto& named = memory_.latest().named;
+  const std::string owner = named.contains(name) ? named.at(name).owner : "";
+  if (!owner.empty() && owner != caller.name && !caller.is_operator)
+    return absl::PermissionDeniedError(fmt::format(R"(the consumer '{}' belongs to "{}")", name, owner));
+  // An operator who puts a lost consumer back must not lock its ledger out.
+  const bool takes_it = owner.empty() && !caller.name.empty() &&
+                        (!caller.is_operator || !(named.contains(name) || is_lost(name)));
+  act();
+  if (takes_it && named.contains(name)) memory_.change(now).named.at(name).owner = caller.name;
+  return absl::OkStatus();
+}
+
 void Consumers::remove(const std::string& name, OnDone on_done, Instant now) {
   const ConsumerMemory& memory = memory_.latest();
   if (name == kLostConsumers && needs_stand_in(memory)) {

@@ -3,6 +3,7 @@
 #include <deque>
 #include <set>
 
+#include "custody/interface/caller.h"
 #include "custody/keeping/keeper.h"
 #include "custody/trimming/releases.h"
 
@@ -30,6 +31,8 @@ class Consumers {
   // Only once the node knows whether its disk was current.
   void resume(const std::string& name, const Interest& interest, OnResumed on_resumed, Instant now);
   std::vector<Consumer> list() const;
+  absl::Status act_as(const Caller& caller, const std::string& name, const std::function<void()>& act,
+                      Instant now);
 
   // `counter` is stored here and by a majority.
   void confirm(std::uint64_t counter, Instant now);
