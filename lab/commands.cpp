@@ -193,13 +193,18 @@ void add_member_options(CLI::App& command, Arguments& arguments, member::Options
     return command.add_option(name, value, purpose)->capture_default_str();
   };
   add("--members", options.members, "With the real one")->check(CLI::Range(4, 96));
-  add("--in", options.in_mb_s, "MB/s of all streams together")->check(CLI::PositiveNumber);
-  add("--out", options.out_mbit, "Mbit/s that the node is given to relay, with headers")
+  add("--link", options.link_mbit, "Mbit/s of every uplink and downlink")->check(CLI::Range(1.0, 400'000.0));
+  add("--in", options.in_mb_s, "MB/s of the others' streams together")->check(CLI::PositiveNumber);
+  add("--own", options.own_mb_s, "MB/s of the node's own stream")->check(CLI::NonNegativeNumber);
+  add("--out", options.out_mbit, "Mbit/s to which relaying fills the node's uplink, with headers")
       ->check(CLI::PositiveNumber);
   add("--catching-up", options.catching_up_mb_s, "MB/s of old batches that one peer fetches besides")
       ->check(CLI::NonNegativeNumber);
   add("--batch-least", options.batch_bytes.least, "Bytes")->check(CLI::PositiveNumber);
   add("--batch-most", options.batch_bytes.most, "Bytes")->check(CLI::Range(1, 4 << 20));
+  add("--block-batches", options.block_batches, "Batches in each of the others' blocks")
+      ->check(CLI::Range(1, 16'384));
+  add("--coalesced", options.coalesced_max, kCoalescedHelp)->check(kCoalescedRange);
   add("--warmup", options.warmup_s, "Seconds")->check(CLI::NonNegativeNumber);
   add("--measure", options.measure_s, "Seconds")->check(CLI::PositiveNumber);
   add("--retention", options.retention_s, "Seconds")->check(CLI::PositiveNumber);

@@ -160,13 +160,28 @@ TEST_F(Lab, RefusesAScenarioThatWouldFillTheDisk) {
 }
 
 TEST_F(Lab, HasOneRealMemberDeliverRelayServeAndTrimAmongStandIns) {
-  const Words words{"member-on-disk",  "--members=8", "--in=20",      "--out=80",
-                    "--catching-up=2", "--warmup=2",  "--measure=20", "--retention=4",
-                    "--directory",     disk(),        "--json",       folder / "report.json"};
+  const Words words{"member-on-disk",
+                    "--members=8",
+                    "--in=20",
+                    "--out=80",
+                    "--catching-up=2",
+                    "--warmup=2",
+                    "--measure=20",
+                    "--retention=4",
+                    "--own=1",
+                    "--link=1000",
+                    "--coalesced=4",
+                    "--block-batches=3",
+                    "--batch-most=200000",
+                    "--directory",
+                    disk(),
+                    "--json",
+                    folder / "report.json"};
   ASSERT_EQ(start("tallyrun-lab", words).wait(), 0) << output();
   const nlohmann::json figures = report();
-  for (const char* key : {"in_mb_s", "relayed_share", "catching_up_mb_s", "below_floors_mb",
-                          "delivery_p99_ms", "relay_p99_ms", "node_cores"})
+  for (const char* key :
+       {"in_mb_s", "saved_mb_s", "own_blocks_below_floor", "relayed_share", "catching_up_mb_s",
+        "below_floors_mb", "delivery_p99_ms", "relay_p99_ms", "node_cores"})
     EXPECT_GT(figures.at(key), 0) << key;
   EXPECT_TRUE(fs::is_empty(disk()));
 }

@@ -7,28 +7,38 @@ namespace tallyrun::lab::member {
 
 using custody::Subject;
 
-Bytes Custodian::note(Instant now) {
+Bytes Custodian::note(const ledger::Tip& held, Instant now) {
   propose(now);
   custody::Note note{.roster_version = roster_.version,
                      .floor = floor_.checkpoint.tip.height,
                      .proposal = proposal_ ? proposal_->tip.height : 0,
                      .promised = promised_,
                      .counter_synced = counter_,
-                     .held = {},
-                     .consumed = ledger::kFirstSequence};
+                     .held = ledger::Reach::at(held),
+                     .consumed = held.next_sequence};
   if (!is_ready()) note.claim = {.incarnation = kIncarnation, .settled = true};
   if (heard_ && heard_->claim) note.saved = own_.end().next_sequence;
   if (!node_settled_) note.answer = {.intact = true};
   return custody::encode(note);
 }
 
-void Custodian::on_note(ByteView bytes) {
+std::vector<Bytes> Custodian::on_note(ByteView bytes) {
   const std::optional<custody::Note> note = custody::parse_note(bytes);
-  if (!note) return;
+  if (!note) return {};
   heard_ = note;
   if (note->claim) promised_ = note->claim->incarnation;
   node_settled_ |= note->claim && note->claim->settled;
   if (note->attestation) counter_ = note->attestation->counter;
+  if (note->proposal <= note->floor) return {};
+  return {custody::encode(custody::FragmentRequest{{Subject::Kind::kProposal, kNode}})};
+}
+
+// With one producer, a proposal fits one fragment.
+std::vector<Bytes> Custodian::endorse(const custody::Fragment& proposal) const {
+  const absl::StatusOr<ledger::Checkpoint> checkpoint = ledger::parse_checkpoint(proposal.bytes);
+  if (!checkpoint.ok()) return {};
+  return {
+      custody::encode(custody::Endorsement{own_.keys().member.sign(checkpoint->digest(roster_.network))})};
 }
 
 // As often as a real origin would.
@@ -47,6 +57,7 @@ std::vector<Bytes> Custodian::on_message(ByteView bytes) {
   absl::StatusOr<custody::Message> message = custody::parse_message(bytes);
   if (!message.ok()) return {};
   if (const auto* request = std::get_if<custody::FragmentRequest>(&*message)) return fragments_for(*request);
+  if (const auto* fragment = std::get_if<custody::Fragment>(&*message)) return endorse(*fragment);
   if (const auto* endorsement = std::get_if<custody::Endorsement>(&*message))
     make_floor(endorsement->signature);
   auto* confirmations = std::get_if<custody::Confirmations>(&*message);

@@ -1,6 +1,6 @@
 // The least that a peer must say to the node's custody: it answers the node's start, renews its lease,
-// confirms every proposal, and proposes the floors of its own stream. Once the node has endorsed one, it
-// signs for all the other voters.
+// confirms and endorses every proposal, and proposes the floors of its own stream. Once the node has endorsed
+// one, it signs for all the other voters.
 #pragma once
 
 #include "custody/talking/message.h"
@@ -15,10 +15,10 @@ class Custodian {
   Custodian(const ledger::Roster& roster, std::span<const std::unique_ptr<Stream>> streams, MemberId self)
       : roster_{roster}, streams_{streams}, own_{*streams[index_of(self)]} {}
 
-  // Once a heartbeat.
-  Bytes note(Instant now);
-  void on_note(ByteView bytes);
-  // Returns the replies.
+  // Once a heartbeat. `held`: of the node's stream.
+  Bytes note(const ledger::Tip& held, Instant now);
+  // Both return the replies.
+  std::vector<Bytes> on_note(ByteView bytes);
   std::vector<Bytes> on_message(ByteView bytes);
 
   // The node counts this peer's stream as begun, and has itself settled.
@@ -26,6 +26,7 @@ class Custodian {
     return heard_ && heard_->promised == kIncarnation && !heard_->answer && node_settled_;
   }
   Offset floor() const { return floor_.checkpoint.tip.offset; }
+  std::uint64_t blocks_trimmed_by_node() const { return heard_ ? heard_->floor : 0; }  // of its own stream
   // Where the oldest part of the stream begins that the node must still hold for a while.
   Offset oldest_kept() const { return waypoints_.size() < 3 ? 0 : waypoints_[2].checkpoint.tip.offset; }
 
@@ -36,6 +37,7 @@ class Custodian {
   };
 
   void propose(Instant now);
+  std::vector<Bytes> endorse(const custody::Fragment& proposal) const;
   void make_floor(const ledger::Signature& nodes);
   std::vector<Bytes> fragments_for(const custody::FragmentRequest& request) const;
 

@@ -13,35 +13,62 @@ void add_quantiles(nlohmann::ordered_json& json, const std::string& name, scorin
   json[name + "_max_ms"] = samples.quantile(1);
 }
 
+// The node's own subscriber must read what the receipts name, in order, and the stand-ins must have as much.
+std::size_t own_violations(const SiteHistory& clients, const ledger::Tip& at_stand_ins) {
+  std::size_t violations = 0, read = 0, saved = 0;
+  for (const Delivery& batch : clients.deliveries) {
+    if (batch.origin != index_of(kNode)) continue;
+    const bool is_right = batch.serial < clients.offers.size() && batch.sequence == read + kFirstSequence &&
+                          batch.sequence == clients.offers[batch.serial].sequence &&
+                          batch.mark == mark_of(clients.offers[batch.serial].tag);
+    ++(is_right ? read : violations);
+  }
+  for (const Offer& offer : clients.offers) {
+    saved += offer.outcome == Outcome::kSaved ? 1 : 0;
+    violations += offer.outcome == Outcome::kUnknown ? 1 : 0;
+  }
+  return violations + saved - std::min(read, at_stand_ins.next_sequence - kFirstSequence);
+}
+
+scoring::Samples saving_times(const scenario::Scenario& scenario, const SiteHistory& clients) {
+  scoring::Samples times;
+  for (const Offer& offer : clients.offers) {
+    if (offer.outcome == Outcome::kSaved && scenario.scores(offer.due))
+      times.add(milliseconds(offer.answer.at - offer.due));
+  }
+  return times;
+}
+
 }  // namespace
 
-nlohmann::ordered_json judge_delays(const scenario::Scenario& scenario, Clock clock,
-                                    std::deque<StandIn>& peers, const SiteHistory& subscriber) {
+nlohmann::ordered_json judge_delays(const scenario::Scenario& scenario, Clock clock, Peers& all,
+                                    const SiteHistory& clients) {
+  std::deque<StandIn>& peers = all.stand_ins();
   struct Progress {
     std::size_t read = 0;
     Instant deliverable = kLongAgo;
   };
   std::vector<Progress> streams(peers.size());
-  scoring::Samples delivery, relay;
-  std::size_t violations = 0;
+  scoring::Samples delivery, relay, save = saving_times(scenario, clients);
+  std::size_t violations = own_violations(clients, all.commons().replica.tip());
   Duration pause_max{}, last_read = scenario.warmup;
-  for (const Delivery& batch : subscriber.deliveries) {
+  for (const Delivery& batch : clients.deliveries) {
+    if (batch.origin == index_of(kNode)) continue;
     const std::size_t peer = batch.origin - 1U;
     if (peer >= peers.size() || batch.mark == kWrongPayload || batch.serial != streams[peer].read ||
-        batch.sequence != batch.serial + kFirstSequence ||
-        batch.serial >= peers[peer].stream().sent_at().size()) {
+        batch.sequence != batch.serial + kFirstSequence || batch.serial >= peers[peer].stream().batches()) {
       ++violations;
       continue;
     }
     auto& [read, deliverable] = streams[peer];
-    deliverable = std::max(deliverable, peers[peer].stream().sent_at()[read++]);
+    deliverable = std::max(deliverable, peers[peer].stream().sent_at(read++));
     if (scenario.scores(deliverable - clock.zero))
       delivery.add(milliseconds(clock.zero + batch.seen.at - deliverable));
     if (scenario.scores(batch.seen.at))
       pause_max = std::max<Duration>(pause_max, batch.seen.at - std::exchange(last_read, batch.seen.at));
   }
   for (std::size_t peer = 0; peer < peers.size(); ++peer) {
-    violations += peers[peer].stream().sent_at().size() - streams[peer].read;
+    violations += peers[peer].stream().batches() - streams[peer].read;
     for (const auto& [at, delay] : peers[peer].relay_delays()) {
       if (scenario.scores(at - clock.zero)) relay.add(milliseconds(delay));
     }
@@ -51,6 +78,7 @@ nlohmann::ordered_json judge_delays(const scenario::Scenario& scenario, Clock cl
   add_quantiles(json, "delivery", delivery);
   json["pause_max_ms"] = milliseconds(std::max(pause_max, scenario.load_end() - last_read));
   add_quantiles(json, "relay", relay);
+  add_quantiles(json, "save", save);
   json["violations"] = violations;
   return json;
 }

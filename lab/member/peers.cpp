@@ -19,12 +19,11 @@ absl::StatusOr<std::unique_ptr<Peers>> Peers::start(const scenario::Scenario& sc
   const absl::StatusOr<ledger::Roster> roster = ledger::read_roster_file(layout.roster);
   TALLYRUN_TRY(roster);
   std::unique_ptr<Peers> peers{new Peers{std::make_shared<const ledger::Roster>(*roster), traffic}};
-  peers->streams_.resize(layout.members.size());
+  peers->commons_.streams.resize(layout.members.size());
   peers->fetched_.resize(layout.members.size());
-  Rate offered;
-  for (const scenario::Site& site : scenario.sites) offered += site.offered;
+  for (const scenario::Site& site : std::span{scenario.sites}.subspan(1)) peers->offered_ += site.offered;
   for (const node::LaidOutMember& member : layout.members) {
-    if (member.id != kNode) TALLYRUN_TRY(peers->add(scenario, member, traffic.first_hops / offered));
+    if (member.id != kNode) TALLYRUN_TRY(peers->add(scenario, member));
   }
 
   const std::size_t threads = std::clamp<std::size_t>(std::thread::hardware_concurrency() / kCoresPerThread,
@@ -39,8 +38,7 @@ absl::StatusOr<std::unique_ptr<Peers>> Peers::start(const scenario::Scenario& sc
   return peers;
 }
 
-absl::Status Peers::add(const scenario::Scenario& scenario, const node::LaidOutMember& member,
-                        double part_relayed) {
+absl::Status Peers::add(const scenario::Scenario& scenario, const node::LaidOutMember& member) {
   const auto key = ledger::read_key_file(member.config.key),
              producer_key = ledger::read_key_file(member.producer_key);
   TALLYRUN_TRY(key);
@@ -52,10 +50,10 @@ absl::Status Peers::add(const scenario::Scenario& scenario, const node::LaidOutM
                                         roster_, *key);
   TALLYRUN_TRY(transport);
   const std::size_t index = index_of(member.id);
-  streams_[index] =
-      std::make_unique<Stream>(scenario, *roster_, member.id, Stream::Keys{*key, *producer_key});
+  commons_.streams[index] = std::make_unique<Stream>(
+      scenario, *roster_, member.id, Stream::Keys{*key, *producer_key}, traffic_.block_batches);
   const Rate demand = scenario.sites[index].offered;
-  stand_ins_.emplace_back(*roster_, streams_, member.id, demand, demand * part_relayed,
+  stand_ins_.emplace_back(*roster_, commons_, member.id, demand, traffic_.first_hops * (demand / offered_),
                           *std::move(transport));
   return absl::OkStatus();
 }
@@ -78,14 +76,18 @@ void Peers::run(Crew crew, const std::stop_token& stop) {
     if (now >= zero_.load()) make_blocks(crew, now);
     while (!crew.under_way.empty() && crew.under_way.begin()->first <= now)
       send(crew, crew.under_way.extract(crew.under_way.begin()).mapped());
-    if (crew.members.front() == &stand_ins_.front()) catch_up(now);
+    if (crew.members.front() == &stand_ins_.front()) {
+      leave_room_for_own_stream(now);
+      catch_up(now);
+    }
     std::this_thread::sleep_until(now + kTurn);
   }
 }
 
 void Peers::make_blocks(Crew& crew, Instant now) {
   for (StandIn* origin : crew.members) {
-    while (const std::optional<Piece> block = origin->stream().next_block(now - zero_.load())) {
+    const Rate allowed = commons_.backpressure.intake() * (origin->demand() / offered_);
+    while (const std::optional<Piece> block = origin->stream().next_block(zero_, now, allowed)) {
       for (std::size_t at = 0; at < block->bytes.size(); at += kPieceBytes) {
         const Slice bytes = block->bytes.part(at, std::min(kPieceBytes, block->bytes.size() - at));
         crew.under_way.emplace(now + crew.random.up_to(kDetourMax),
@@ -99,6 +101,7 @@ void Peers::send(Crew& crew, const Piece& piece) {
   StandIn& origin = stand_ins_[index_of(piece.origin) - 1];
   const Instant now = Instant::clock::now();
   origin.stream().on_sent(piece, now);
+  if (commons_.backpressure.is_muted()) return;
   if (!is_first_hop_due(piece.bytes.size(), now))
     return crew.members[crew.random.below(crew.members.size())]->send(multicast::Leg::kFanOut, piece);
   origin.stream().on_first_hop(piece, now);
@@ -107,10 +110,19 @@ void Peers::send(Crew& crew, const Piece& piece) {
 
 // They are evenly spaced, so that the queue of a full uplink does not pass for the node's own delay.
 bool Peers::is_first_hop_due(std::size_t bytes, Instant now) {
+  const Rate rate = traffic_.first_hops * commons_.backpressure.relay_factor();
   Instant due = first_hop_due_;
-  return now >= due &&
-         first_hop_due_.compare_exchange_strong(
-             due, std::max(due, now - kCredit) + traffic_.first_hops.time_for(static_cast<double>(bytes)));
+  return now >= due && first_hop_due_.compare_exchange_strong(
+                           due, std::max(due, now - kCredit) + rate.time_for(static_cast<double>(bytes)));
+}
+
+void Peers::leave_room_for_own_stream(Instant now) {
+  const std::uint64_t before = std::exchange(own_bytes_, total(&StandIn::Totals::own_bytes));
+  const auto copies = static_cast<double>(stand_ins_.size() - 1);
+  const Duration used = traffic_.first_hops.time_for(static_cast<double>(own_bytes_ - before) / copies);
+  for (Instant due = first_hop_due_;
+       !first_hop_due_.compare_exchange_weak(due, std::max(due, now - kCredit) + used);)
+    continue;
 }
 
 // It skips ahead wherever the trimming would overtake it.

@@ -14,8 +14,10 @@ namespace tallyrun::lab::member {
 class Peers {
  public:
   struct Traffic {
-    Rate first_hops;   // of all streams together
+    Rate link;
+    Rate first_hops;   // of all streams together, were the node to send nothing of its own
     Rate catching_up;  // what one peer fetches of the oldest batches that the node keeps
+    std::size_t block_batches = 0, coalesced_max = 0;
   };
 
   static absl::StatusOr<std::unique_ptr<Peers>> start(const scenario::Scenario& scenario,
@@ -28,6 +30,7 @@ class Peers {
   // Only then may the stand-ins and their streams be looked at.
   void stop() { threads_.clear(); }
   std::deque<StandIn>& stand_ins() { return stand_ins_; }
+  const Commons& commons() const { return commons_; }
 
  private:
   // The stand-ins of one thread, which relay each other's pieces.
@@ -38,21 +41,25 @@ class Peers {
   };
 
   Peers(std::shared_ptr<const ledger::Roster> roster, Traffic traffic)
-      : roster_{std::move(roster)}, traffic_{traffic} {}
-  absl::Status add(const scenario::Scenario& scenario, const node::LaidOutMember& member,
-                   double part_relayed);
+      : roster_{std::move(roster)},
+        traffic_{traffic},
+        commons_{traffic.link, traffic.coalesced_max, Replica{roster_->network}} {}
+  absl::Status add(const scenario::Scenario& scenario, const node::LaidOutMember& member);
   void run(Crew crew, const std::stop_token& stop);
   void make_blocks(Crew& crew, Instant now);
   void send(Crew& crew, const Piece& piece);
   bool is_first_hop_due(std::size_t bytes, Instant now);
+  void leave_room_for_own_stream(Instant now);
   void catch_up(Instant now);
 
   const std::shared_ptr<const ledger::Roster> roster_;
   const Traffic traffic_;
-  std::vector<std::unique_ptr<Stream>> streams_;  // by member
-  std::deque<StandIn> stand_ins_;                 // by member, from the second on
+  Commons commons_;
+  Rate offered_;                   // by all stand-ins
+  std::deque<StandIn> stand_ins_;  // by member, from the second on
   std::atomic<Instant> zero_ = kNever, first_hop_due_ = kLongAgo;
-  // Of the first stand-in, which is the one that catches up.
+  // For the first thread, whose first stand-in is the one that catches up.
+  std::uint64_t own_bytes_ = 0;
   std::vector<Offset> fetched_;
   std::size_t fetch_turn_ = 0;
   Instant fetch_due_ = kLongAgo;

@@ -14,29 +14,36 @@ constexpr std::size_t kDatagramBytesSafe = 1100;
 
 Instant clock_now() { return Instant::clock::now(); }
 
+// Those of a relay in a full network: half of it is for others, and they have booked it.
+multicast::RelayTerms terms_among(const Commons& commons) {
+  const Rate capacity = commons.link / static_cast<double>(commons.streams.size() - 2);
+  return {{.capacity = capacity, .spare = capacity / 2, .pressure = 1}};
+}
+
 }  // namespace
 
-StandIn::StandIn(const ledger::Roster& roster, std::span<const std::unique_ptr<Stream>> streams,
-                 MemberId self, Rate demand, Rate planned, std::unique_ptr<net::Transport> transport)
-    : streams_{streams},
+StandIn::StandIn(const ledger::Roster& roster, Commons& commons, MemberId self, Rate demand, Rate planned,
+                 std::unique_ptr<net::Transport> transport)
+    : commons_{commons},
       self_{self},
       overhead_{net::datagram_overhead(roster)},
       transport_{std::move(transport)},
-      custodian_{roster, streams, self},
-      heartbeat_{.report = {.uplink = kLink,
-                            .downlink = kLink,
-                            .output = kLink,
-                            .intake = kLink,
+      custodian_{roster, commons.streams, self},
+      heartbeat_{.report = {.uplink = commons.link,
+                            .downlink = commons.link,
+                            .output = commons.link,
+                            .intake = commons.link,
                             .demand = demand,
                             .round_trip_farthest = kRoundTripTold,
-                            .terms = multicast::RelayTerms{}},
+                            .terms = terms_among(commons)},
                  .planned = planned},
-      heartbeat_due_{clock_now() + kHeartbeat * index_of(self) / streams.size()} {}
+      heartbeat_due_{clock_now() + kHeartbeat * index_of(self) / commons.streams.size()} {}
 
 void StandIn::poll() {
   while (transport_->receive([&](const Arrival& arrival) { on_datagram(arrival); }).more_waiting) continue;
   const Instant now = clock_now();
   if (now >= heartbeat_due_) send_heartbeat(now);
+  if (now >= relayed_.receipt_due()) send_frames({relayed_.receipt({}, now)});
   if (std::exchange(owes_echo_, false)) send_frames({path_.probe(false, clock_now())});
 }
 
@@ -50,6 +57,8 @@ void StandIn::on_datagram(const Arrival& arrival) {
     if (const auto* chunk = std::get_if<multicast::Chunk>(&*frame)) on_chunk(*chunk, arrival.at);
     if (const auto* message = std::get_if<ControlMessage>(&*frame)) on_message(*message);
     if (const auto* request = std::get_if<multicast::Request>(&*frame)) serve(*request);
+    if (const auto* receipt = std::get_if<multicast::RelayReceipt>(&*frame))
+      commons_.backpressure.on_receipt(*receipt);
     if (const auto* probe = std::get_if<multicast::Probe>(&*frame)) {
       path_.on_probe(*probe, arrival.at);
       owes_echo_ |= probe->wants_echo;
@@ -58,30 +67,41 @@ void StandIn::on_datagram(const Arrival& arrival) {
 }
 
 void StandIn::on_chunk(const multicast::Chunk& chunk, Instant arrived) {
+  if (chunk.origin == kNode) return on_own_chunk(chunk, arrived);
   (is_answer(chunk.leg) ? totals_.fetched_bytes : totals_.relayed_bytes)
       .fetch_add(chunk.bytes.size(), std::memory_order_relaxed);
   if (chunk.leg != Leg::kFanOut || ++chunks_ % kChunksPerSample != 0) return;
-  if (const std::optional<Instant> given = streams_[index_of(chunk.origin)]->first_hop_of(chunk.offset))
+  if (const std::optional<Instant> given =
+          commons_.streams[index_of(chunk.origin)]->first_hop_of(chunk.offset))
     relay_delays_.push_back({*given, arrived - *given});
+}
+
+void StandIn::on_own_chunk(const multicast::Chunk& chunk, Instant arrived) {
+  totals_.own_bytes.fetch_add(chunk.bytes.size(), std::memory_order_relaxed);
+  commons_.replica.add(chunk.offset, chunk.bytes);
+  if (chunk.leg != Leg::kFirstHop) return;
+  relayed_.on_taken(chunk.sequence, arrived);
+  relayed_.on_done(chunk.sequence);
 }
 
 void StandIn::on_message(const ControlMessage& message) {
   if (message.route != ControlMessage::Route::kDirect) return;
   if (message.kind == ControlMessage::Kind::kOneOff) {
-    for (const Bytes& reply : custodian_.on_message(message.body))
-      send_frames({ControlMessage{.kind = ControlMessage::Kind::kOneOff, .body = reply}});
+    send_messages(custodian_.on_message(message.body));
   } else if (const std::optional<multicast::Heartbeat> heard = multicast::decode_heartbeat(message.body)) {
     heartbeat_.echo = heard->run + static_cast<std::uint32_t>(heard->serial);
+    commons_.backpressure.on_report(heard->report);
     held_by_node_ = heard->held_end;
     stream().forget(heard->held_end);
-    custodian_.on_note(heard->note);
+    send_messages(custodian_.on_note(heard->note));
     totals_.ready = custodian_.is_ready();
   }
 }
 
 void StandIn::serve(const multicast::Request& request) {
   Range rest = request.range;
-  for (const Stream* stream = streams_[index_of(request.origin)].get(); stream != nullptr && !rest.empty();) {
+  for (const Stream* stream = commons_.streams[index_of(request.origin)].get();
+       stream != nullptr && !rest.empty();) {
     const Slice bytes = stream->read(rest);
     if (bytes.empty()) break;
     send(Leg::kRepair, {request.origin, rest.begin, bytes});
@@ -92,7 +112,9 @@ void StandIn::serve(const multicast::Request& request) {
 
 void StandIn::send_heartbeat(Instant now) {
   heartbeat_due_ = std::max(heartbeat_due_ + kHeartbeat, now);
-  const Bytes note = custodian_.note(now);
+  const ledger::Tip held = commons_.replica.tip();
+  const Bytes note = custodian_.note(held, now);
+  heartbeat_.held_end = held.offset;
   ++heartbeat_.serial;
   heartbeat_.report.stream_end = stream().end().offset;
   multicast::Heartbeat heartbeat = heartbeat_;
@@ -117,14 +139,25 @@ void StandIn::send(Leg leg, const Piece& piece) {
 
 void StandIn::request(MemberId origin, Range range) { send_frames({multicast::Request{origin, range}}); }
 
+void StandIn::send_messages(const std::vector<Bytes>& bodies) {
+  for (const Bytes& body : bodies)
+    send_frames({ControlMessage{.kind = ControlMessage::Kind::kOneOff, .body = body}});
+}
+
 void StandIn::send_frames(const std::vector<multicast::Frame>& frames) {
   multicast::TrainBuilder train{kDatagramBytesSafe};
   for (const multicast::Frame& frame : frames) train.add(frame);
   send_train(train);
 }
 
+// On loopback, each GSO batch arrives as it was sent.
 void StandIn::send_train(multicast::TrainBuilder& train) {
-  transport_->send(std::array{train.finish_for(kNode)}, clock_now());
+  const Train whole = train.finish_for(kNode);
+  const std::size_t bytes_max = commons_.coalesced_max * whole.datagram_bytes;
+  std::vector<Train> parts;
+  for (Slice rest = whole.datagrams; !rest.empty(); rest = rest.after(parts.back().datagrams.size()))
+    parts.push_back({kNode, rest.part(0, std::min(bytes_max, rest.size())), whole.datagram_bytes});
+  transport_->send(parts, clock_now());
 }
 
 }  // namespace tallyrun::lab::member

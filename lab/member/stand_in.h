@@ -1,20 +1,30 @@
 // Stands in for one peer of the real node, and talks to nobody else. It has real keys and a real transport,
-// and sends heartbeats, echoes and repairs. What it receives it opens, counts and times, but does not verify
-// or store.
+// and sends heartbeats, echoes, receipts and repairs. What it receives it opens, counts and times, but does
+// not store.
 #pragma once
 
 #include <atomic>
 
+#include "lab/member/backpressure.h"
 #include "lab/member/custodian.h"
+#include "lab/member/replica.h"
 #include "measure/path.h"
-#include "multicast/wire/report.h"
+#include "multicast/relay/receive_window.h"
 #include "multicast/wire/train_builder.h"
 #include "net/transport.h"
 
 namespace tallyrun::lab::member {
 
-inline constexpr Rate kLink = Rate::megabits(10'000);
 inline constexpr std::size_t kMtu = 1500;
+
+// What all stand-ins share.
+struct Commons {
+  Rate link;
+  std::size_t coalesced_max = 0;  // datagrams that reach the node in one read
+  Replica replica;
+  std::vector<std::unique_ptr<Stream>> streams;  // by member; the node's is null
+  Backpressure backpressure;
+};
 
 // One thread calls it, except where it says otherwise.
 class StandIn {
@@ -22,6 +32,7 @@ class StandIn {
   // For any thread. Bytes are those of streams, unless they are on the wire.
   struct Totals {
     std::atomic<std::uint64_t> wire_bytes_received = 0, relayed_bytes = 0, fetched_bytes = 0;
+    std::atomic<std::uint64_t> own_bytes = 0;  // of the node's stream
     std::atomic<std::uint64_t> first_hop_bytes = 0, repair_bytes_sent = 0;
     std::atomic<bool> ready = false;
   };
@@ -31,16 +42,17 @@ class StandIn {
   };
 
   // `planned`: how much of its stream goes through the node.
-  StandIn(const ledger::Roster& roster, std::span<const std::unique_ptr<Stream>> streams, MemberId self,
-          Rate demand, Rate planned, std::unique_ptr<net::Transport> transport);
+  StandIn(const ledger::Roster& roster, Commons& commons, MemberId self, Rate demand, Rate planned,
+          std::unique_ptr<net::Transport> transport);
 
   // Reads what has come, and answers it.
   void poll();
   void send(multicast::Leg leg, const Piece& piece);
   void request(MemberId origin, Range range);
 
-  Offset floor() const { return custodian_.floor(); }
-  Stream& stream() { return *streams_[index_of(self_)]; }
+  Rate demand() const { return heartbeat_.report.demand; }
+  const Custodian& custodian() const { return custodian_; }
+  Stream& stream() { return *commons_.streams[index_of(self_)]; }
   // For any thread.
   Offset oldest_kept() const { return oldest_kept_; }
   Offset held_by_node() const { return held_by_node_; }
@@ -51,18 +63,21 @@ class StandIn {
  private:
   void on_datagram(const Arrival& arrival);
   void on_chunk(const multicast::Chunk& chunk, Instant arrived);
+  void on_own_chunk(const multicast::Chunk& chunk, Instant arrived);
   void on_message(const multicast::ControlMessage& message);
   void serve(const multicast::Request& request);
   void send_heartbeat(Instant now);
+  void send_messages(const std::vector<Bytes>& bodies);
   void send_frames(const std::vector<multicast::Frame>& frames);
   void send_train(multicast::TrainBuilder& train);
 
-  const std::span<const std::unique_ptr<Stream>> streams_;
+  Commons& commons_;
   const MemberId self_;
   const std::size_t overhead_;
   const std::unique_ptr<net::Transport> transport_;
   Custodian custodian_;
   measure::Path path_;
+  multicast::ReceiveWindow relayed_;  // of the node's stream
   multicast::Heartbeat heartbeat_;
   Instant heartbeat_due_;
   bool owes_echo_ = false;

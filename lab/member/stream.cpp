@@ -1,35 +1,60 @@
 #include "lab/member/stream.h"
 
+#include "multicast/state/timing.h"
+
 namespace tallyrun::lab::member {
 
-Stream::Stream(const scenario::Scenario& scenario, const ledger::Roster& roster, MemberId origin, Keys keys)
+Stream::Stream(const scenario::Scenario& scenario, const ledger::Roster& roster, MemberId origin, Keys keys,
+               std::size_t block_batches)
     : author_{roster.network, origin, kIncarnation},
       keys_{std::move(keys)},
       roster_version_{ledger::version_to_name(roster, origin)},
       payloads_{scenario.seed},
-      load_{scenario, index_of(origin)},
-      upcoming_{load_.next()} {}
+      block_batches_{block_batches},
+      deadline_{scenario.deadline},
+      load_{scenario, index_of(origin)} {
+  draw_block();
+}
 
-std::optional<Piece> Stream::next_block(Duration now) {
-  if (!upcoming_ || upcoming_->due > now) return std::nullopt;
-  const auto serial = static_cast<Serial>(sent_at_.size());
+void Stream::draw_block() {
+  upcoming_.clear();
+  while (upcoming_.size() < block_batches_) {
+    const std::optional<scenario::Offer> offer = load_.next();
+    if (!offer) return;
+    upcoming_.push_back(*offer);
+  }
+}
+
+ledger::HashedBatch Stream::make_batch(Serial serial, std::size_t payload_bytes) {
   const auto fill = [&](MutableByteView payload) {
     payloads_.fill(index_of(author_.origin), serial, payload);
   };
-  const ledger::Batch batch{.producer_sequence = serial + 1,
-                            .payload = Slice::build(upcoming_->payload_bytes, fill)};
+  ledger::Batch batch{.producer_sequence = serial + 1, .payload = Slice::build(payload_bytes, fill)};
   numbers_.add(ledger::number_of(batch));
-  const std::array batches{ledger::sign_batch(author_.network, author_.origin, batch, keys_.producer)};
+  const ledger::Digest digest = ledger::batch_digest(author_.network, author_.origin, batch);
+  batch.signature = producer_.sign(digest);
+  return {std::move(batch), digest};
+}
+
+std::optional<Piece> Stream::next_block(Instant zero, Instant now, Rate allowed) {
+  while (!upcoming_.empty() && zero + upcoming_.back().due + deadline_ < now) draw_block();
+  pacer_.set_rate(allowed, multicast::Timing{}.stream_burst(), now);
+  if (upcoming_.empty() || zero + upcoming_.back().due > now || pacer_.debt(now) > 0) return std::nullopt;
+
+  std::vector<ledger::HashedBatch> made;
+  for (const scenario::Offer& offer : upcoming_)
+    made.push_back(make_batch(static_cast<Serial>(batches() + made.size()), offer.payload_bytes));
   const ledger::HashedBlock block =
-      ledger::seal_block(author_, end_, batches, keys_.member, {roster_version_, numbers_.digest()});
+      ledger::seal_block(author_, end_, made, keys_.member, {roster_version_, numbers_.digest()});
 
   const Offset offset = std::exchange(end_, block.tip_after(end_)).offset;
   seal_ = block.seal();
   sent_at_.push_back(kNever);
-  upcoming_ = load_.next();
+  pacer_.charge(static_cast<double>(block.bytes.size()), now);
+  draw_block();
   const std::lock_guard lock{mutex_};
   blocks_[end_.offset] = block.bytes;
-  return Piece{author_.origin, offset, block.bytes, serial};
+  return Piece{author_.origin, offset, block.bytes, sent_at_.size() - 1};
 }
 
 void Stream::on_sent(const Piece& piece, Instant now) { sent_at_[piece.block] = now; }

@@ -5,8 +5,10 @@
 #include <mutex>
 
 #include "lab/load/payloads.h"
+#include "lab/load/quick_signer.h"
 #include "ledger/block.h"
 #include "ledger/checkpoint.h"
+#include "multicast/wire/pacer.h"
 #include "scenario/load.h"
 
 namespace tallyrun::lab::member {
@@ -18,7 +20,7 @@ struct Piece {
   MemberId origin{};
   Offset offset = 0;
   Slice bytes;
-  Serial block = 0;  // which is also that of its one batch
+  std::size_t block = 0;  // counted from 0
 };
 
 // Any thread may call the const methods, and one the others.
@@ -27,10 +29,12 @@ class Stream {
   struct Keys {
     ledger::SigningKey member, producer;
   };
-  Stream(const scenario::Scenario& scenario, const ledger::Roster& roster, MemberId origin, Keys keys);
+  Stream(const scenario::Scenario& scenario, const ledger::Roster& roster, MemberId origin, Keys keys,
+         std::size_t block_batches);
 
-  // The next block, if it is due at this time of the run.
-  std::optional<Piece> next_block(Duration now);
+  // The next block, if its last batch is due and the stream has kept to the `allowed` rate. The load began at
+  // `zero`. Batches that are held back beyond their deadline are refused.
+  std::optional<Piece> next_block(Instant zero, Instant now, Rate allowed);
   void on_sent(const Piece& piece, Instant now);
   void on_first_hop(const Piece& piece, Instant now);
   // The node has verified it this far, and will ask for no more of that.
@@ -44,16 +48,24 @@ class Stream {
   const Keys& keys() const { return keys_; }
   const ledger::Tip& end() const { return end_; }
   ledger::Checkpoint checkpoint() const { return {author_.origin, end_, numbers_.encode(), seal_}; }
-  // By block: when the last of its pieces was sent.
-  const std::deque<Instant>& sent_at() const { return sent_at_; }
+  std::size_t batches() const { return end_.next_sequence - ledger::kFirstSequence; }
+  // When the last piece of the batch's block was sent.
+  Instant sent_at(Serial batch) const { return sent_at_[batch / block_batches_]; }
 
  private:
+  void draw_block();
+  ledger::HashedBatch make_batch(Serial serial, std::size_t payload_bytes);
+
   const ledger::Author author_;
   const Keys keys_;
   const std::uint64_t roster_version_;
   const Payloads payloads_;
+  const QuickSigner producer_{keys_.producer};
+  const std::size_t block_batches_;
+  const Duration deadline_;
   scenario::Load load_;
-  std::optional<scenario::Offer> upcoming_;
+  std::vector<scenario::Offer> upcoming_;  // the next block's
+  multicast::Pacer pacer_;
   ledger::Tip end_;
   ledger::Seal seal_;
   ledger::SavedNumbers numbers_;

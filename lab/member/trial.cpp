@@ -25,6 +25,7 @@ using Json = nlohmann::ordered_json;
 
 constexpr Duration kPatience = 30s;
 constexpr Duration kDiskTrial = 10s;
+constexpr std::size_t kBlockBytesMax = 1 << 20, kBatchOverheadMax = 80;
 constexpr double kOfSlowDisk = 0.8;
 constexpr Duration kTrimLag = 15s;     // at most, beyond the retention
 constexpr double kEfficiency = 0.958;  // of full datagrams
@@ -45,15 +46,18 @@ scenario::Scenario load_of(const Options& options, Rate total) {
       drawn += site.offered = Rate::megabytes(20 + 130 * random.fraction());
   }
   for (scenario::Site& site : scenario.sites) site.offered = site.offered * (total / drawn);
+  scenario.sites[index_of(kNode)].offered = Rate::megabytes(options.own_mb_s);
   return scenario;
 }
 
-absl::StatusOr<node::Layout> lay_out(const scenario::Scenario& scenario, const Workspace& workspace) {
+absl::StatusOr<node::Layout> lay_out(const scenario::Scenario& scenario, Rate link,
+                                     const Workspace& workspace) {
   absl::StatusOr<std::vector<node::MemberPlan>> plans = node::plan_on_loopback(scenario.sites.size());
   TALLYRUN_TRY(plans);
   node::Config& config = plans->at(index_of(kNode)).config;
-  config.uplink = config.downlink = kLink;
+  config.uplink = config.downlink = link;
   config.mtu = kMtu;
+  config.origin_log = workspace.disk() / "origin";
   config.replicas = workspace.memory() / "replicas";
   return node::lay_out_network(workspace.disk() / "network", *plans, scenario.retention);
 }
@@ -64,17 +68,20 @@ class Trial {
         bool on_disk)
       : scenario_{scenario}, workspace_{workspace}, peers_{peers}, node_{node}, on_disk_{on_disk} {}
 
-  absl::Status play(const sockaddr_in& api) {
+  absl::Status play(const sockaddr_in& api, const ledger::SigningKey& producer_key) {
     for (const Instant began = Instant::clock::now(); !peers_.are_ready();) {
       TALLYRUN_TRY(pass_until(Instant::clock::now() + 100ms));
       if (Instant::clock::now() > began + kPatience)
         return absl::DeadlineExceededError("the node did not start");
     }
     clock_.zero = Instant::clock::now() + 1s;
-    Loop loop{clock_, 1ms};
-    loop.add({open_tcp_socket(), api,
-              consuming(subscriber_, {std::clamp<Duration>(scenario_.retention / 4, 250ms, 5s)})});
-    loop.start();
+    Loop reading{clock_, 1ms}, saving{clock_, 1ms};
+    reading.add({open_tcp_socket(), api,
+                 consuming(subscriber_, {std::clamp<Duration>(scenario_.retention / 4, 250ms, 5s)})});
+    saving.add({open_tcp_socket(), api, submitting(index_of(kNode), producer_key, producer_)},
+               [this](Moment now) { producer_.advance(now); });
+    reading.start();
+    saving.start();
     peers_.begin_load(clock_.zero);
 
     TALLYRUN_TRY(watch_until(scenario_.warmup));
@@ -92,7 +99,11 @@ class Trial {
     const auto megabytes = [&](std::uint64_t Reading::*total) {
       return static_cast<double>(last_.*total - first_.*total) / seconds / 1e6;
     };
-    json["in_mb_s"] = megabytes(&Reading::delivered);
+    json["in_mb_s"] = megabytes(&Reading::delivered) - megabytes(&Reading::saved);
+    json["in_batches_per_s"] = 1e6 * (megabytes(&Reading::batches_read) - megabytes(&Reading::batches_saved));
+    json["intake_least_mb_s"] = intake_least_ / Rate::megabytes(1);
+    json["saved_mb_s"] = megabytes(&Reading::saved);
+    json["refused"] = producer_.progress().refused.load();
     json["out_mbit"] = 8 * megabytes(&Reading::wire_out);
     json["relayed_share"] = megabytes(&Reading::relayed) / megabytes(&Reading::first_hops) /
                             static_cast<double>(scenario_.sites.size() - 2);
@@ -104,11 +115,14 @@ class Trial {
     json["peak_rss_mb"] = static_cast<double>(rss_peak_of(node_.id())) / 1e6;
     json["peak_stored_mb"] = static_cast<double>(stored_peak_) / 1e6;
     Offset trimmed = 0;
-    for (const StandIn& peer : peers_.stand_ins()) trimmed += peer.floor();
+    for (const StandIn& peer : peers_.stand_ins()) trimmed += peer.custodian().floor();
     json["below_floors_mb"] = static_cast<double>(trimmed) / 1e6;
-    json.update(judge_delays(scenario_, clock_, peers_.stand_ins(), history_));
-    json["violations"] = json["violations"].get<std::size_t>() + subscriber_.complaints().size();
-    for (const Failure& failure : subscriber_.complaints()) json["complaints"].push_back(failure.what);
+    json["own_blocks_below_floor"] = peers_.stand_ins().front().custodian().blocks_trimmed_by_node();
+    json.update(judge_delays(scenario_, clock_, peers_, history_));
+    for (const auto* complaints : {&subscriber_.complaints(), &producer_.complaints()}) {
+      json["violations"] = json["violations"].get<std::size_t>() + complaints->size();
+      for (const Failure& failure : *complaints) json["complaints"].push_back(failure.what);
+    }
     overhead_.account(yardstick);
     json.update(keys_of(yardstick));
   }
@@ -119,6 +133,7 @@ class Trial {
     double cpu_seconds = 0;
     std::map<std::string, double> by_thread;
     std::uint64_t delivered = 0, wire_out = 0, first_hops = 0, relayed = 0, fetched = 0, repaired = 0;
+    std::uint64_t saved = 0, batches_saved = 0, batches_read = 0;
   };
 
   Reading read() const {
@@ -131,7 +146,10 @@ class Trial {
             peers_.total(&Totals::first_hop_bytes),
             peers_.total(&Totals::relayed_bytes),
             peers_.total(&Totals::fetched_bytes),
-            peers_.total(&Totals::repair_bytes_sent)};
+            peers_.total(&Totals::repair_bytes_sent),
+            producer_.progress().saved_bytes,
+            producer_.progress().saved,
+            subscriber_.count()};
   }
 
   absl::Status pass_until(Instant instant) {
@@ -147,6 +165,8 @@ class Trial {
       const std::uint64_t stored = allocated_bytes({&workspace_.memory(), 1}, node_.id());
       const std::uint64_t delivered = subscriber_.bytes();
       stored_peak_ = std::max(stored_peak_, stored);
+      if (scenario_.scores(clock_.now()))
+        intake_least_ = std::min(intake_least_, peers_.commons().backpressure.intake());
       if (on_disk_) evict_older_than(workspace_.memory(), scenario_.retention / 2);
       const Instant began = Instant::clock::now();
       TALLYRUN_TRY(pass_until(std::min(began + 1s, clock_.zero + end)));
@@ -168,19 +188,30 @@ class Trial {
   Clock clock_;
   SiteHistory history_;
   Subscriber subscriber_{scenario_.seed, scenario_.sites.size(), history_};
+  Producer producer_{scenario_, index_of(kNode), history_};
   Overhead overhead_;
   Reading first_, last_;
   std::uint64_t stored_peak_ = 0;
+  Rate intake_least_ = kUnlimited;
 };
 
 }  // namespace
 
 absl::StatusOr<Json> run_trial(const fs::path& program, const Options& options) {
+  if (options.block_batches > 1 &&
+      options.block_batches * (options.batch_bytes.most + kBatchOverheadMax) > kBlockBytesMax)
+    return absl::InvalidArgumentError(
+        "a block of several batches holds 1 MiB at most; see --block-batches and --batch-most");
   TALLYRUN_TRY(wan::gain_network_privileges());
   Yardstick yardstick;
   measure_machine(yardstick);
   catch_interrupts();
-  Json report{{"members", options.members}, {"seed", options.seed}, {"measure_s", options.measure_s}};
+  Json report{{"members", options.members},
+              {"seed", options.seed},
+              {"measure_s", options.measure_s},
+              {"link_mbit", options.link_mbit},
+              {"block_batches", options.block_batches},
+              {"coalesced_max", options.coalesced_max}};
   Rate in = Rate::megabytes(options.in_mb_s);
   if (options.on_disk) {
     const absl::StatusOr<Rate> disk = measure_writing(
@@ -192,28 +223,37 @@ absl::StatusOr<Json> run_trial(const fs::path& program, const Options& options) 
   report["offered_mb_s"] = in / Rate::megabytes(1);
 
   const scenario::Scenario scenario = load_of(options, in);
-  const double stored = in.bytes_in(scenario.retention + kTrimLag);
-  const auto workspace = Workspace::create(
-      {.replica_bytes = stored, .may_use_memory = !options.on_disk, .growth = kUnlimited}, options.directory);
+  const Duration kept = scenario.retention + kTrimLag;
+  const auto workspace =
+      Workspace::create({.replica_bytes = in.bytes_in(kept),
+                         .origin_log_bytes = Rate::megabytes(options.own_mb_s).bytes_in(kept),
+                         .may_use_memory = !options.on_disk,
+                         .growth = kUnlimited},
+                        options.directory);
   TALLYRUN_TRY(workspace);
   report["storage"] =
       is_memory_backed((*workspace)->memory()) ? "in memory-backed files" : "on the real disk";
-  const absl::StatusOr<node::Layout> layout = lay_out(scenario, **workspace);
+  const Rate link = Rate::megabits(options.link_mbit);
+  const absl::StatusOr<node::Layout> layout = lay_out(scenario, link, **workspace);
   TALLYRUN_TRY(layout);
   const node::LaidOutMember& real = layout->members[index_of(kNode)];
   const absl::StatusOr<sockaddr_in> api = resolve(real.config.api_listen);
   TALLYRUN_TRY(api);
+  const absl::StatusOr<ledger::SigningKey> producer_key = ledger::read_key_file(real.producer_key);
+  TALLYRUN_TRY(producer_key);
 
   const Rate first_hops =
       Rate::megabits(options.out_mbit) * kEfficiency / static_cast<double>(options.members - 2);
-  const auto peers = Peers::start(scenario, *layout, {first_hops, Rate::megabytes(options.catching_up_mb_s)});
+  const auto peers = Peers::start(scenario, *layout,
+                                  {link, first_hops, Rate::megabytes(options.catching_up_mb_s),
+                                   options.block_batches, options.coalesced_max});
   TALLYRUN_TRY(peers);
   absl::StatusOr<wan::Process> node = wan::Process::spawn(
       {.arguments = {program, "node", "--config", real.config_file}, .output = options.log});
   TALLYRUN_TRY(node);
   (*workspace)->warm_memory();
   Trial trial{scenario, **workspace, **peers, *node, options.on_disk};
-  TALLYRUN_TRY(trial.play(*api));
+  TALLYRUN_TRY(trial.play(*api, *producer_key));
   trial.report(report, yardstick);
   return report;
 }
@@ -227,6 +267,10 @@ std::string verdict(const Json& report) {
   if (report.contains("disk_mb_s")) line("  the disk  writes {:.0f} MB/s by itself\n", "disk_mb_s");
   line("  in        {:.0f} of {:.0f} MB/s read by the subscriber; {:.1f} MB/s had to be sent again\n",
        "in_mb_s", "offered_mb_s", "repaired_mb_s");
+  line("            {:.0f} batches a second; the node allowed the origins {:.0f} MB/s at least\n",
+       "in_batches_per_s", "intake_least_mb_s");
+  line("  its own   {:.1f} MB/s saved, and {:.0f} batches refused; saving takes p50 {:.1f}, p99 {:.1f} ms\n",
+       "saved_mb_s", "refused", "save_p50_ms", "save_p99_ms");
   line(
       "  out       {:.0f} Mbit/s: {:.3f} of the copies to relay, and {:.0f} MB/s to a member that catches "
       "up\n",

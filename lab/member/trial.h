@@ -1,7 +1,7 @@
 // What one real member of a large and fast network needs. Its peers are stand-ins, on loopback.
 //
 //   stand-ins -- every stream --> +------+ -- all of it --> subscriber
-//             -- first hops ----> | node |
+//             -- first hops ----> | node | <-- its own ---- producer
 //             <---- fan-out ----- +------+ -- stores: in memory, or on a disk
 //             <- an old batch ---
 #pragma once
@@ -18,7 +18,8 @@ struct Options {
   std::filesystem::path directory = "/var/tmp", log = "/dev/null";
   bool on_disk = false;
   std::size_t members = 60;
-  double in_mb_s = 690, out_mbit = 10'000, catching_up_mb_s = 0;
+  double link_mbit = 10'000, in_mb_s = 690, own_mb_s = 12, out_mbit = 10'000, catching_up_mb_s = 0;
+  std::size_t block_batches = 1, coalesced_max = scenario::kCoalescedMax;
   scenario::SizeRange batch_bytes{64 << 10, 1 << 20};
   double warmup_s = 15, measure_s = 30, retention_s = 1;
   std::uint64_t seed = 1;
