@@ -1,6 +1,8 @@
 # One folder is one library. Its *_test.cpp files are one test program, and its main.cpp is left
 # for tallyrun_program. A large folder sorts its files into sub-folders, which are all of that one library.
 
+include(${CMAKE_CURRENT_LIST_DIR}/Precompiled.cmake)
+
 # Folders depend one way. The target's files may include only from this folder, from the libraries in `uses`,
 # and from what those use. A library that is not defined yet allows nothing, so there can be no cycle.
 # Any further arguments are sub-folders in their order: see LAYERS below.
@@ -63,11 +65,13 @@ function(tallyrun_library name)
   set_target_properties(${name} PROPERTIES LINKER_LANGUAGE CXX)
   target_include_directories(${name} PUBLIC ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR})
   target_link_libraries(${name} PUBLIC ${arg_USES})
+  tallyrun_use_precompiled(${name} usual_headers)
   tallyrun_check_includes(${name} "${arg_USES}" "${sources}" ${arg_LAYERS})
 
   if(tests)
     add_executable(${name}_test ${tests})
     target_link_libraries(${name}_test ${name} ${arg_TEST_USES} GTest::gmock GTest::gtest_main)
+    tallyrun_use_precompiled(${name}_test test_headers)
     tallyrun_check_includes(${name}_test "${name};${arg_TEST_USES}" "${tests}")
     set_target_properties(${name}_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test)
     tallyrun_add_tests(${name} "${arg_TEST_SHARDS}")
