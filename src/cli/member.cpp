@@ -26,14 +26,16 @@ namespace {
 struct CreateOptions {
   std::string directory;
   std::filesystem::path data;
-  std::vector<std::string> producers;
+  std::vector<std::string> addresses, producers;
   node::MemberPlan plan;
 };
 
 absl::Status create(const CreateOptions& options) {
-  TALLYRUN_TRY(net::parse_address(options.plan.address));
+  for (const std::string& address : options.addresses) TALLYRUN_TRY(net::parse_address(address));
   const std::filesystem::path home = options.directory;
   node::MemberPlan plan = options.plan;
+  plan.address = options.addresses.front();
+  plan.other_addresses.assign(options.addresses.begin() + 1, options.addresses.end());
   if (!options.data.empty()) {
     plan.config.origin_log = std::filesystem::absolute(options.data / "origin");
     plan.config.replicas = std::filesystem::absolute(options.data / "replicas");
@@ -168,7 +170,11 @@ void add_member(Commands& commands) {
         commands.add(group, "create", "Make its key, configuration and public entry", create);
     command.add_option("directory", options.directory, "Where to put them")->required();
     command.add_option("--name", options.plan.name, "Its name in the roster")->required();
-    command.add_option("--address", options.plan.address, "HOST:PORT, where its peers reach it")->required();
+    command
+        .add_option("--address", options.addresses,
+                    "HOST:PORT, where its peers reach it; up to four times, the best first")
+        ->required()
+        ->allow_extra_args(false);
     command
         .add_option("--producer", options.producers,
                     "NAME=KEY: a public key that `tallyrun keygen` made on the ledger's machine")

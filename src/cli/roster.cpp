@@ -10,6 +10,7 @@
 #include "ledger/hex.h"
 #include "ledger/roster_chain.h"
 #include "ledger/roster_file.h"
+#include "net/address.h"
 #include "node/overruling.h"
 #include "node/roster_edits.h"
 #include "node/text_file.h"
@@ -21,9 +22,10 @@ using ledger::Roster;
 
 struct Options : Naming {
   node::RosterFiles files;
-  std::vector<std::string> entries, governors, rivals;
+  std::vector<std::string> entries, governors, rivals, addresses;
   std::optional<std::uint32_t> quorum, recovery_quorum;
-  std::optional<std::string> address;
+  ledger::FeatureLevel feature_level = 0;
+  std::string quorum_share;
   std::optional<double> weight;
   std::optional<std::string> key;
   Duration retention{};
@@ -77,8 +79,26 @@ const ledger::Member* find_in(const Roster& roster, const std::string& name) {
 }
 
 absl::Status set(Roster& roster, const Options& options) {
-  return node::change_member(roster, options.member,
-                             {options.address, options.weight, key_in(options), options.voter});
+  TALLYRUN_TRY(node::change_member(roster, options.member,
+                                   {std::nullopt, options.weight, key_in(options), options.voter}));
+  for (const std::string& address : options.addresses) TALLYRUN_TRY(net::parse_address(address));
+  if (!options.addresses.empty())
+    std::ranges::find(roster.members, options.member, &ledger::Member::name)
+        ->set_addresses(options.addresses);
+  return absl::OkStatus();
+}
+
+absl::Status set_feature_level(Roster& roster, const Options& options) {
+  roster.feature_level = options.feature_level;
+  return absl::OkStatus();
+}
+
+absl::Status set_quorum_share(Roster& roster, const Options& options) {
+  const std::optional<ledger::QuorumShare> share = ledger::parse_quorum_share(options.quorum_share);
+  if (!share)
+    return absl::InvalidArgumentError(fmt::format("the share must be {}", ledger::kQuorumShareForms));
+  roster.quorum_share = *share;
+  return absl::OkStatus();
 }
 
 absl::Status set_retention(Roster& roster, const Options& options) {
@@ -257,8 +277,11 @@ void add_roster(Commands& commands) {
   }
   {
     auto [command, options] =
-        offer_for_member("set", "Change a member's address, weight, key or vote", edit<set>);
-    command.add_option("--address", options.address, "HOST:PORT");
+        offer_for_member("set", "Change a member's addresses, weight, key or vote", edit<set>);
+    command
+        .add_option("--address", options.addresses,
+                    "HOST:PORT; once for each that it is to have, the best first")
+        ->allow_extra_args(false);
     command.add_option("--weight", options.weight, "Its share of a busy network");
     command.add_option("--key", options.key, "Its next public key")->check(check_public_key);
     command.add_option("--voter", options.voter, "Whether its signature counts toward a floor: yes or no");
@@ -302,6 +325,18 @@ void add_roster(Commands& commands) {
     command.add_flag("--shorten", options.shorten,
                      "Give up what only the origin has, or pass over another history or a rival roster");
     options.target.add_flags(command);
+  }
+  {
+    auto [command, options] =
+        offer("set-quorum-share", "Change how many voters must have a block before it is committed",
+              edit<set_quorum_share>);
+    command.add_option("share", options.quorum_share, "From majority to 2/3, such as 3/5 or 60%")->required();
+  }
+  {
+    auto [command, options] =
+        offer("set-feature-level", "Allow a release's new features, once every member runs it",
+              edit<set_feature_level>);
+    command.add_option("level", options.feature_level, "As `tallyrun --version` prints it")->required();
   }
   offer_for_member("lost-key", "Let the recovery quorum sign in place of a member", edit<declare_key_lost>);
   offer("propose", "Begin a proposal that is to be edited by hand", edit<change_nothing>);

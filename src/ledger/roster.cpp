@@ -48,7 +48,14 @@ std::optional<std::string> flaw_of(const Member& member) {
   if (member.name.empty() || !is_plain(member.name, "-_.", 64)) {
     return "needs a name of 1 to 64 letters, digits, '-', '_' or '.'";
   }
-  if (!is_plain(member.address, "-_.:[]%", 260)) return "needs an address such as \"example.com:7400\"";
+  const std::vector<std::string> addresses = member.addresses();
+  if (addresses.size() > Member::kAddressesMax)
+    return fmt::format("can have at most {} addresses", Member::kAddressesMax);
+  for (const std::string& address : addresses) {
+    if (!is_plain(address, "-_.:[]%", 260) || (address.empty() && addresses.size() > 1))
+      return "needs an address such as \"example.com:7400\"";
+    if (std::ranges::count(addresses, address) > 1) return fmt::format("lists the address {} twice", address);
+  }
   if (!(member.weight >= 1e-6 && member.weight <= 1e6)) return "needs a weight from 0.000001 to 1000000";
   if (index_of(member.id) == UINT16_MAX) return "needs an id below 65535";  // or there would be no next
   if (member.keys.empty()) return "needs a key";
@@ -93,7 +100,35 @@ std::optional<std::string> flaw_of(const Governance& governance) {
   return std::nullopt;
 }
 
+// Format 4 has no place for these, so its signatures would not cover them.
+std::optional<RosterFlaw> flaw_of_level(const Roster& roster) {
+  if (roster.feature_level >= kLevelOfTaggedRosters) return std::nullopt;
+  const auto needs_level = [](std::string_view what) {
+    return fmt::format(
+        "{0} needs feature level {1}; once every member has upgraded, begin with `tallyrun roster "
+        "set-feature-level {1}`",
+        what, kLevelOfTaggedRosters);
+  };
+  if (roster.quorum_share != QuorumShare{}) return RosterFlaw{nullptr, needs_level("another quorum share")};
+  for (const Member* member : roster.everybody()) {
+    if (!member->other_addresses.empty()) return RosterFlaw{member, needs_level("a second address")};
+  }
+  return std::nullopt;
+}
+
 }  // namespace
+
+std::vector<std::string> Member::addresses() const {
+  std::vector<std::string> all{address};
+  all.insert(all.end(), other_addresses.begin(), other_addresses.end());
+  return all;
+}
+
+void Member::set_addresses(std::span<const std::string> all) {
+  TALLYRUN_CHECK(!all.empty());
+  address = all.front();
+  other_addresses.assign(all.begin() + 1, all.end());
+}
 
 const Producer* Member::find(ProducerId producer) const { return find_by_id(producers, producer); }
 
@@ -206,7 +241,9 @@ bool Roster::descends_from(const Digest& ancestor) const {
   return std::ranges::any_of(chain(), [&](const Roster* step) { return step->parent.digest == ancestor; });
 }
 
-Digest Roster::digest() const { return digest_of_contents(network, encode_contents(*this)); }
+Digest Roster::digest() const {
+  return digest_of_contents(format_of(*this), network, encode_contents(*this));
+}
 
 void Roster::sort() {
   for (auto* list : {&members, &former_members}) {
@@ -227,6 +264,9 @@ std::optional<RosterFlaw> find_flaw(const Roster& roster) {
   }
   if (roster.retention < 0s || roster.retention > kRetentionMax || roster.retention % 1ms != 0s)
     return RosterFlaw{nullptr, "the retention must be whole milliseconds, up to ten years"};
+  if (!roster.quorum_share.is_valid())
+    return RosterFlaw{nullptr, fmt::format("the quorum share must be {}", kQuorumShareForms)};
+  if (std::optional<RosterFlaw> flaw = flaw_of_level(roster)) return flaw;
   for (const MemberId id : roster.lost_keys) {
     if (!roster.find_present_or_former(id)) return RosterFlaw{nullptr, "lost_keys must hold members' ids"};
   }
@@ -265,6 +305,7 @@ std::optional<RosterFlaw> find_flaw_in_members(const Roster& roster) {
 }
 
 absl::Status check_contents(const Roster& roster) {
+  TALLYRUN_TRY(check_feature_level(roster.feature_level));
   const std::optional<RosterFlaw> flaw = find_flaw(roster);
   return flaw ? absl::InvalidArgumentError(flaw->text) : absl::OkStatus();
 }

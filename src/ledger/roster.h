@@ -11,6 +11,8 @@
 #include "base/try.h"
 #include "ledger/batch.h"
 #include "ledger/cursor.h"
+#include "ledger/feature_level.h"
+#include "ledger/quorum_share.h"
 
 namespace tallyrun::ledger {
 
@@ -63,6 +65,8 @@ struct StreamEnd {
 };
 
 struct Member {
+  static constexpr std::size_t kAddressesMax = 4;
+
   MemberId id{};
   std::string name;
   std::string address;  // "host:port" or "[IPv6]:port", for both UDP and TCP
@@ -76,7 +80,10 @@ struct Member {
   bool voter = true;             // its signature counts toward a floor, while it is present
   // Empty, or an encoded Checkpoint of its stream, from which the governors let every node go on.
   Bytes floor;
+  std::vector<std::string> other_addresses;  // at which the same node can be reached, the best first
 
+  std::vector<std::string> addresses() const;
+  void set_addresses(std::span<const std::string> all);  // at least one
   const PublicKey& key() const { return keys.front(); }
   // Those that may have signed the block of this height. A retired one does not prove that it is that block.
   std::vector<PublicKey> keys_at(std::uint64_t height) const;
@@ -136,7 +143,10 @@ struct Roster {
   std::set<MemberId> lost_keys;
   // The digests of proposals that this one replaces. They are void, whoever signs them later.
   std::set<Digest> replaces;
-  Signatures signatures;  // each of the digest
+  FeatureLevel feature_level = kFeatureLevel;  // it never falls
+  QuorumShare quorum_share;
+  bool is_in_format3 = false;  // only its digest differs for that, and its successors are not
+  Signatures signatures;       // each of the digest
 
   // Among the present members; null if there is none.
   const Member* find(MemberId id) const;
@@ -153,6 +163,8 @@ struct Roster {
   std::vector<MemberId> voters() const;  // the present members that vote
   // So many voters that one of them is honest, if under a third are hostile; and two, if there are two.
   std::size_t weak_quorum() const;
+  // So many voters must have synced a block before it is committed.
+  std::size_t commit_quorum() const { return quorum_share.of(voters().size()); }
   // Brings the number of voters within its bounds, in favour of the members that have been there longest.
   void fit_voters();
 

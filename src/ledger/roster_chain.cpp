@@ -66,6 +66,11 @@ absl::Status check_link(const Roster& roster) {
     return absl::InvalidArgumentError("the roster's parent is not the last one of its history");
   if (parent && roster.network != parent->network)
     return absl::InvalidArgumentError("the roster is another network's than its parent");
+  if (parent && roster.feature_level < parent->feature_level)
+    return absl::InvalidArgumentError(
+        fmt::format("the feature level cannot fall below {}", parent->feature_level));
+  if (parent && roster.is_in_format3 && !parent->is_in_format3)
+    return absl::InvalidArgumentError("the roster must name its \"format\", as its parent does");
   if (!roster.replaces.empty() && !roster.skips_versions())
     return absl::InvalidArgumentError("a roster that replaces others must skip past their versions");
   if (std::ranges::any_of(roster.replaces, [&](const Digest& it) { return roster.descends_from(it); }))
@@ -136,6 +141,7 @@ Roster child_of(std::shared_ptr<const Roster> parent) {
   child.lost_keys.clear();
   child.replaces.clear();
   child.signatures.clear();
+  child.is_in_format3 = false;
   child.parent = {parent->digest(), std::move(parent)};
   return child;
 }

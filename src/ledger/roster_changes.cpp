@@ -33,6 +33,10 @@ std::string text_of(Rate floor) {
   return floor > Rate{} ? fmt::format("{} Mbit/s", floor / Rate::megabits(1)) : "the default";
 }
 
+std::string addresses_of(const Member& member) {
+  return fmt::format("{}", fmt::join(member.addresses(), " and "));
+}
+
 std::string text_of(const Tip& tip) {
   const auto& [offset, height, next_sequence, hash, mark] = tip;
   return fmt::format("after batch {} (block {}, {} bytes, hash {}{})", next_sequence - 1, height, offset,
@@ -123,9 +127,10 @@ void compare_floor(Lines& lines, const std::string& name, const Bytes& floor) {
 }
 
 void compare(Lines& lines, const Member& before, const Member& after, std::uint64_t version) {
-  const auto& [id, name, address, weight, keys, producers, retired_keys, leaving, end, voter, floor] = after;
+  const auto& [id, name, address, weight, keys, producers, retired_keys, leaving, end, voter, floor,
+               other_addresses] = after;
   compare(lines, before.name + "'s name", before.name, name);
-  compare(lines, name + "'s address", before.address, address);
+  compare(lines, name + "'s address", addresses_of(before), addresses_of(after));
   compare(lines, name + "'s weight", before.weight, weight);
   if (before.keys != keys || before.retired_keys != retired_keys) compare_keys(lines, before, after);
   for (const Producer& producer : before.producers) {
@@ -144,7 +149,9 @@ void compare_members(Lines& lines, const Roster& before, const Roster& after) {
   for (const Member* member : after.everybody()) {
     const Member* const old = before.find_present_or_former(member->id);
     Member was = old ? *old : Member{member->id, member->name, member->address, 1, {member->key()}};
-    if (!old) say(lines, "{} joins at {}, with key {}", member->name, member->address, to_hex(member->key()));
+    if (!old) was.other_addresses = member->other_addresses;
+    if (!old)
+      say(lines, "{} joins at {}, with key {}", member->name, addresses_of(*member), to_hex(member->key()));
     if (!after.find(member->id) && (!old || before.find(member->id))) {
       say(lines, "{} is removed", member->name);
       was.leaving = member->leaving;
@@ -157,9 +164,21 @@ void compare_members(Lines& lines, const Roster& before, const Roster& after) {
 
 std::vector<std::string> describe_changes(const Roster& before, const Roster& after) {
   const auto& [network, version, parent, governance, receiver_floor, retention, members, former_members,
-               lost_keys, replaces, signatures] = after;
+               lost_keys, replaces, feature_level, quorum_share, is_in_format3, signatures] = after;
   Lines lines;
   compare(lines, before.governance, governance);
+  if (!before.members.empty() && feature_level > before.feature_level) {
+    say(lines, "the feature level rises from {} to {}", before.feature_level, feature_level);
+    say(lines,
+        "WARNING: a node whose release lacks that level can no longer take part, and the level never falls");
+  }
+  compare(lines, "the voters' quorum share", to_string(before.quorum_share), to_string(quorum_share));
+  if (const std::size_t voters = after.voters().size();
+      quorum_share.is_valid() && after.commit_quorum() < before.quorum_share.of(voters)) {
+    say(lines,
+        "WARNING: {} of {} voters then commit a block, so ledgers agree only while fewer than {} are faulty",
+        after.commit_quorum(), voters, 2 * after.commit_quorum() - voters);
+  }
   compare(lines, "the receiver floor", text_of(before.receiver_floor), text_of(receiver_floor));
   compare(lines, "the retention", before.members.empty() ? "" : text_of(before.retention),
           text_of(retention));

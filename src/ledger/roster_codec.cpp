@@ -1,21 +1,25 @@
 // Fields without a size are varints. Texts, floors and contents begin with their length.
 //   chain      = step+
-//   step       = "TRR4" contents count (key:32 signature:64)*
-//   contents   = parent:32 network:16 version governance floor_bytes_per_second retention_ms
-//                count lost_key_id* count replaced_digest:32* count member*
+//   step       = ("TRR4" | "TRR5") contents count (key:32 signature:64)*
+//   contents   = parent:32 network:16 [feature_level] version governance floor_bytes_per_second retention_ms
+//                count lost_key_id* count replaced_digest:32* count member* [extensions]
 //   governance = 0 | count (name key:32)* quorum recovery_quorum
 //   member     = id former name address weight:f64 leaving count key:32* count producer*
-//                count (retired_key:32 tip)* voter floor (0 | 1 end)
+//                count (retired_key:32 tip)* voter floor (0 | 1 end) [extensions]
 //   end        = tip flags (1: trimmed) (2: last_read:32)
 //   producer   = id name key:32 added_in (0 | revoked_in) flags (1: ratified_tip) (2: count rival_key:32*)
-// A step leaves out the governance and the members that are as in its parent.
+// A step leaves out the governance and the members that are as in its parent. Only format 5 has the parts in
+// brackets. Its extensions (base/extensions.h) are left out while they have their defaults:
+//   of the contents, 1: the quorum share's numerator and denominator
+//   of a member, 1: count other_address*
+// A new extension needs a new feature level, since nobody may follow a roster that it understands in part.
 #include "ledger/roster_codec.h"
 
 #include <fmt/format.h>
 
 #include <cmath>
 
-#include "base/codec.h"
+#include "base/extensions.h"
 #include "ledger/governance.h"
 #include "ledger/roster_chain.h"
 
@@ -26,6 +30,8 @@ using Shared = std::shared_ptr<const Roster>;
 
 constexpr std::uint64_t kRatified = 1, kHasRivals = 2;
 constexpr std::uint64_t kTrimmed = 1, kHasLastRead = 2;
+constexpr std::uint64_t kQuorumShareTag = 1, kOtherAddressesTag = 1;
+constexpr std::string_view kMagicStem = kRosterMagic.substr(0, kRosterMagic.size() - 1);
 
 // Each entry holds a key, which bounds what a false count can make us allocate.
 std::size_t read_count(Reader& reader) { return reader.varint(reader.left() / sizeof(PublicKey)); }
@@ -130,6 +136,43 @@ Member read_member(Reader& reader, MemberId id) {
   return member;
 }
 
+void write_extensions_of(Writer& writer, const Member& member) {
+  if (!member.other_addresses.empty()) {
+    write_extension(writer, kOtherAddressesTag, [&](Writer& value) {
+      value.varint(member.other_addresses.size());
+      for (const std::string& address : member.other_addresses) value.sized_bytes(as_bytes(address));
+    });
+  }
+  end_extensions(writer);
+}
+
+void read_extensions_of(Reader& reader, Member& member) {
+  read_extensions(reader, [&](std::uint64_t tag, Reader& value) {
+    if (tag != kOtherAddressesTag) return value.fail();
+    member.other_addresses.resize(value.varint(Member::kAddressesMax));
+    for (std::string& address : member.other_addresses) address = as_text(value.sized_bytes());
+  });
+}
+
+void write_extensions_of(Writer& writer, const Roster& roster) {
+  if (const QuorumShare share = roster.quorum_share; share != QuorumShare{})
+    write_extension(writer, kQuorumShareTag, [&](Writer& value) {
+      value.varints({share.numerator, share.denominator});
+    });
+  end_extensions(writer);
+}
+
+void read_extensions_of(Reader& reader, Roster& roster) {
+  roster.quorum_share = {};
+  read_extensions(reader, [&](std::uint64_t tag, Reader& value) {
+    if (tag != kQuorumShareTag) return value.fail();
+    roster.quorum_share.numerator = value.varint(UINT32_MAX);
+    roster.quorum_share.denominator = value.varint(UINT32_MAX);
+  });
+}
+
+bool has_extensions(const Roster& roster) { return format_of(roster) > kRosterFormatUntagged; }
+
 void write_members(Writer& writer, const Roster& roster, const Roster* base) {
   const auto is_former = [](const Roster& in, const Member* member) { return !in.find(member->id); };
   std::vector<const Member*> members = roster.everybody();
@@ -142,6 +185,7 @@ void write_members(Writer& writer, const Roster& roster, const Roster* base) {
     writer.varint(index_of(member->id));
     writer.varint(is_former(roster, member));
     write_member(writer, *member);
+    if (has_extensions(roster)) write_extensions_of(writer, *member);
   }
 }
 
@@ -150,6 +194,7 @@ void read_members(Reader& reader, Roster& roster) {
   for (std::size_t left = read_count(reader); left > 0 && reader.ok(); --left) {
     const MemberId id = member_at(reader.varint(UINT16_MAX));
     changed[id] = {reader.varint(1) == 1, read_member(reader, id)};
+    if (has_extensions(roster)) read_extensions_of(reader, changed[id].second);
   }
   for (auto* list : {&roster.members, &roster.former_members})
     std::erase_if(*list, [&](const Member& member) { return changed.contains(member.id); });
@@ -160,8 +205,11 @@ void read_members(Reader& reader, Roster& roster) {
 
 // A step as it was sent, with only its ends read.
 struct Step {
-  ByteView contents;
   Digest parent{};
+  NetworkId network{};
+  FeatureLevel feature_level = 0;
+  bool is_in_format3 = false;
+  ByteView rest;  // of its contents
   Digest digest{};
   Signatures signatures;
 };
@@ -169,15 +217,19 @@ struct Step {
 absl::Status malformed() { return absl::InvalidArgumentError("malformed roster"); }
 
 absl::StatusOr<std::vector<Step>> split(ByteView chain) {
-  TALLYRUN_TRY(check_roster_format(chain));
   std::vector<Step> steps;
   Reader reader{chain};
   do {
-    if (as_text(reader.bytes(kRosterMagic.size())) != kRosterMagic) return malformed();
-    Step step{.contents = reader.sized_bytes()};
-    Reader head{step.contents};
-    step.parent = head.array<sizeof(Digest)>();
-    step.digest = digest_of_contents(head.array<sizeof(NetworkId)>(), step.contents);
+    const std::optional<int> format = format_of_step(reader.bytes(kRosterMagic.size()));
+    if (!format) return malformed();
+    TALLYRUN_TRY(check_roster_format(*format));
+    const ByteView contents = reader.sized_bytes();
+    Reader head{contents};
+    Step step{.parent = head.array<sizeof(Digest)>(), .network = head.array<sizeof(NetworkId)>()};
+    step.is_in_format3 = format == kRosterFormatMin;
+    if (format > kRosterFormatUntagged) step.feature_level = head.varint(UINT32_MAX);
+    step.rest = head.bytes(head.left());
+    step.digest = digest_of_contents(*format, step.network, contents);
     for (std::size_t left = read_count(reader); left > 0; --left) {
       const PublicKey key = read_key(reader);
       step.signatures[key] = reader.array<sizeof(Signature)>();
@@ -197,9 +249,12 @@ absl::Status check_quorum(const Roster& judge, const Step& step) {
 
 absl::StatusOr<Shared> expand(const Step& step, const Shared& parent) {
   if (parent) TALLYRUN_TRY(check_quorum(*parent, step));
+  TALLYRUN_TRY(check_feature_level(step.feature_level));
   Roster roster = parent ? child_of(parent) : Roster{};
-  Reader reader{step.contents.subspan(sizeof(Digest))};
-  roster.network = reader.array<sizeof(NetworkId)>();
+  roster.network = step.network;
+  roster.feature_level = step.feature_level;
+  roster.is_in_format3 = step.is_in_format3;
+  Reader reader{step.rest};
   roster.version = reader.varint(INT64_MAX);
   read_governance(reader, roster.governance);
   roster.receiver_floor = {static_cast<double>(reader.varint())};
@@ -209,8 +264,10 @@ absl::StatusOr<Shared> expand(const Step& step, const Shared& parent) {
   for (std::size_t left = read_count(reader); left > 0; --left)
     roster.replaces.insert(reader.array<sizeof(Digest)>());
   read_members(reader, roster);
+  if (has_extensions(roster)) read_extensions_of(reader, roster);
   roster.signatures = step.signatures;
-  if (!reader.done() || roster.digest() != step.digest) return malformed();
+  if (!reader.done() || roster.digest() != step.digest)
+    return step.is_in_format3 ? absl::InvalidArgumentError(std::string{kLimitOfFormat3}) : malformed();
   TALLYRUN_TRY(check_step(roster));
   return std::make_shared<const Roster>(std::move(roster));
 }
@@ -248,14 +305,30 @@ absl::StatusOr<Shared> expand(const News& news) {
 
 }  // namespace
 
-absl::Status check_roster_format(ByteView bytes) {
+std::optional<int> format_of_step(ByteView bytes) {
   const std::string_view magic = as_text(bytes).substr(0, kRosterMagic.size());
-  if (magic == kRosterMagic || magic.size() < kRosterMagic.size() || !magic.starts_with("TRR") ||
-      std::isdigit(static_cast<unsigned char>(magic.back())) == 0)
-    return absl::OkStatus();
-  return absl::FailedPreconditionError(fmt::format(
-      "the roster is in format {}, but this program reads only format {}; use the version that wrote it",
-      magic.back(), kRosterFormat));
+  if (!magic.starts_with(kMagicStem) || magic.back() < '0' || magic.back() > '9') return std::nullopt;
+  return magic.back() - '0';
+}
+
+absl::Status check_roster_format(std::int64_t format) {
+  if (format >= kRosterFormatMin && format <= kRosterFormat) return absl::OkStatus();
+  return absl::FailedPreconditionError(
+      fmt::format("the roster is in format {}, but this program reads only formats {} to {}; use the version "
+                  "that wrote it",
+                  format, kRosterFormatMin, kRosterFormat));
+}
+
+absl::Status check_roster_format(ByteView chain) {
+  if (chain.empty()) return absl::OkStatus();
+  const absl::StatusOr<std::vector<Step>> steps = split(chain);
+  if (const std::optional<int> format = format_of_step(chain);
+      format && absl::IsInvalidArgument(steps.status()))
+    return absl::FailedPreconditionError(
+        fmt::format("the roster is in format {}, but does not parse", *format));
+  TALLYRUN_TRY(steps);
+  if (steps->back().is_in_format3) return parse_roster(chain).status();
+  return check_feature_level(steps->back().feature_level);
 }
 
 Bytes encode_contents(const Roster& roster) {
@@ -264,6 +337,7 @@ Bytes encode_contents(const Roster& roster) {
   Writer writer{bytes};
   writer.bytes(roster.parent.digest);
   writer.bytes(roster.network);
+  if (has_extensions(roster)) writer.varint(roster.feature_level);
   writer.varint(roster.version);
   parent && parent->governance == roster.governance ? writer.varint(0)
                                                     : write_governance(writer, roster.governance);
@@ -274,17 +348,18 @@ Bytes encode_contents(const Roster& roster) {
   writer.varint(roster.replaces.size());
   for (const Digest& digest : roster.replaces) writer.bytes(digest);
   write_members(writer, roster, parent);
+  if (has_extensions(roster)) write_extensions_of(writer, roster);
   return bytes;
 }
 
-Digest digest_of_contents(const NetworkId& network, ByteView contents) {
-  return Hasher{"tallyrun roster v4", network}.bytes(contents).finish();
+Digest digest_of_contents(int format, const NetworkId& network, ByteView contents) {
+  return Hasher{fmt::format("tallyrun roster v{}", format), network}.bytes(contents).finish();
 }
 
 Bytes encode_step(const Roster& roster) {
   Bytes bytes;
   Writer writer{bytes};
-  writer.bytes(as_bytes(kRosterMagic));
+  writer.bytes(as_bytes(fmt::format("{}{}", kMagicStem, format_of(roster))));
   writer.sized_bytes(encode_contents(roster));
   writer.varint(roster.signatures.size());
   for (const auto& [key, signature] : roster.signatures) {

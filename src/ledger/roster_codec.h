@@ -8,15 +8,33 @@
 
 namespace tallyrun::ledger {
 
-inline constexpr std::string_view kRosterMagic = "TRR4";
-inline constexpr int kRosterFormat = kRosterMagic.back() - '0';
+inline constexpr std::string_view kRosterMagic = "TRR5";
+inline constexpr int kRosterFormat = kRosterMagic.back() - '0', kRosterFormatUntagged = 4,
+                     kRosterFormatMin = 3;
 
-// FAILED_PRECONDITION if these bytes begin a chain in another version of the format.
-absl::Status check_roster_format(ByteView bytes);
+// A chain stays in format 4 until its feature level is raised.
+inline int format_of(const Roster& roster) {
+  if (roster.is_in_format3) return kRosterFormatMin;
+  return roster.feature_level < kLevelOfTaggedRosters ? kRosterFormatUntagged : kRosterFormat;
+}
+// Nothing unless these bytes begin a step of any format.
+std::optional<int> format_of_step(ByteView bytes);
+
+// Format 3 named only a height where a key is retired or a producer ratified, which would let a thief fill in
+// the blocks. Without those it has the layout of format 4.
+inline constexpr std::string_view kLimitOfFormat3 =
+    "a roster of format 3 that retires a key or ratifies a producer cannot be used, since it does not name "
+    "the "
+    "blocks; read the streams out with the version that wrote it, and found a new network";
+
+// FAILED_PRECONDITION unless this program reads it.
+absl::Status check_roster_format(std::int64_t format);
+// For a chain from the node's own disk: whether this program has the format and the level of every step.
+absl::Status check_roster_format(ByteView chain);
 
 // What a roster's digest covers: its parent's digest, and how it differs from that parent.
 Bytes encode_contents(const Roster& roster);
-Digest digest_of_contents(const NetworkId& network, ByteView contents);
+Digest digest_of_contents(int format, const NetworkId& network, ByteView contents);
 
 // That, and its signatures.
 Bytes encode_step(const Roster& roster);

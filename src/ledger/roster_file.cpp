@@ -28,6 +28,12 @@ std::string to_toml(const Tip& tip) {
 std::string to_toml(const Member& member, std::string_view heading) {
   std::string text = fmt::format("[[{}]]\nid = {}\nname = {}\naddress = {}\n", heading, index_of(member.id),
                                  in_quotes(member.name), in_quotes(member.address));
+  if (!member.other_addresses.empty()) {
+    text += "other_addresses = [\n";
+    for (const std::string& address : member.other_addresses)
+      text += fmt::format("  {},\n", in_quotes(address));
+    text += "]\n";
+  }
   if (member.weight != 1) text += fmt::format("weight = {}\n", member.weight);
   if (member.leaving) text += "leaving = true\n";
   if (!member.voter) text += "voter = false\n";
@@ -63,6 +69,8 @@ std::string settings_to_toml(const Roster& roster) {
   const Governance& governance = roster.governance;
   std::string text =
       fmt::format("quorum = {}\nrecovery_quorum = {}\n", governance.quorum, governance.recovery_quorum);
+  if (roster.quorum_share != QuorumShare{})
+    text += fmt::format("quorum_share = \"{}\"\n", to_string(roster.quorum_share));
   if (roster.receiver_floor > Rate{}) {
     const Rate floor{std::round(roster.receiver_floor.bytes_per_second)};
     text += fmt::format("receiver_floor_mbit_s = {}\n", floor / Rate::megabits(1));
@@ -82,6 +90,7 @@ Tip read_tip(TomlFields& fields) {
 }
 
 RetiredKey read_retired_key(const toml::table& table, absl::Status& status) {
+  if (table.contains("last_height")) status.Update(error_at(table.source(), kLimitOfFormat3));
   TomlFields fields{table, {"key", "bytes", "height", "next_sequence", "hash", "mark"}, status};
   return {fields.hex<PublicKey>("key"), read_tip(fields)};
 }
@@ -101,6 +110,7 @@ Tip read_ratified(const toml::table* table, absl::Status& status) {
 }
 
 Producer read_producer(const toml::table& table, absl::Status& status) {
+  if (table.contains("valid_through")) status.Update(error_at(table.source(), kLimitOfFormat3));
   TomlFields fields{table, {"id", "name", "key", "added_in", "revoked_in", "ratified", "rival_keys"}, status};
   Producer producer{.id = static_cast<ProducerId>(fields.integer("id", UINT32_MAX)),
                     .name = fields.has("name") ? fields.text("name") : "",
@@ -117,8 +127,8 @@ Producer read_producer(const toml::table& table, absl::Status& status) {
 
 Member read_member(const toml::table& table, absl::Status& status) {
   TomlFields fields{table,
-                    {"id", "name", "address", "weight", "leaving", "voter", "floor", "key", "older_keys",
-                     "producer", "retired_key", "end"},
+                    {"id", "name", "address", "other_addresses", "weight", "leaving", "voter", "floor", "key",
+                     "older_keys", "producer", "retired_key", "end"},
                     status};
   Member member{.id = member_at(fields.integer("id", UINT16_MAX)),
                 .name = fields.text("name"),
@@ -128,6 +138,11 @@ Member read_member(const toml::table& table, absl::Status& status) {
                 .leaving = fields.has("leaving") && fields.flag("leaving"),
                 .voter = !fields.has("voter") || fields.flag("voter"),
                 .floor = fields.has("floor") ? fields.bytes("floor") : Bytes{}};
+  for (const toml::node* address : fields.list("other_addresses")) {
+    if (!address->is_string())
+      status.Update(error_at(address->source(), "an address must be text in quotes"));
+    member.other_addresses.push_back(address->value_or(std::string{}));
+  }
   for (const toml::node* key : fields.list("older_keys")) {
     member.keys.push_back(fields.hex<PublicKey>("older_keys", key));
   }
@@ -190,15 +205,38 @@ absl::StatusOr<toml::table> parse_toml(std::string_view text, std::string_view f
   }
 }
 
-// Files did not name their format before the fourth.
-absl::Status check_format(const toml::table& file) {
-  const int format = file["format"].value_or(file.contains("network") ? 3 : kRosterFormat);
-  if (format == kRosterFormat) return absl::OkStatus();
-  return error_at(
-      file.source(),
-      fmt::format(
-          "the roster is in format {}, but this program reads only format {}; use the version that wrote it",
-          format, kRosterFormat));
+struct Format {
+  std::int64_t number = 0;
+  FeatureLevel feature_level = 0;
+};
+
+// Before any other key is looked at, since a later level may have keys that this program does not know.
+absl::StatusOr<Format> read_format(const toml::table& file) {
+  for (const std::string_view key : {"format", "feature_level"}) {
+    if (file.contains(key) && file[key].value_exact<std::int64_t>().value_or(-1) < 0)
+      return error_at(file.get(key)->source(),
+                      fmt::format("\"{}\" must be a whole number, without quotes", key));
+  }
+  // Files did not name their format before the fourth.
+  const std::int64_t format = file["format"].value_or(
+      std::int64_t{file.contains("network") ? kRosterFormatMin : kRosterFormatUntagged});
+  const std::int64_t level = file["feature_level"].value_or(std::int64_t{0});
+  absl::Status status = check_roster_format(format);
+  status.Update(check_feature_level(level));
+  if (!status.ok()) return error_at(file.source(), std::string{status.message()});
+  if ((format <= kRosterFormatUntagged) == (level == 0))
+    return Format{format, static_cast<FeatureLevel>(level)};
+  return error_at(file.source(),
+                  fmt::format("\"format\" must be {} with a \"feature_level\" of 1 or more, and otherwise {}",
+                              kRosterFormat, kRosterFormatUntagged));
+}
+
+QuorumShare read_quorum_share(const toml::node* value, absl::Status& status) {
+  if (value == nullptr) return {};
+  const std::optional<QuorumShare> share = parse_quorum_share(value->value_or(std::string_view{}));
+  if (!share)
+    status.Update(error_at(value->source(), fmt::format("\"quorum_share\" must be {}", kQuorumShareForms)));
+  return share.value_or(QuorumShare{});
 }
 
 // The last table with this member's id, since it is the later of two that is blamed for a clash.
@@ -226,7 +264,8 @@ std::string to_toml(const Roster& roster) {
   std::string text = fmt::format(
       "# Any edit voids the signatures. Begin a change with `tallyrun roster propose`.\n"
       "format = {}\nnetwork = \"{}\"\nversion = {}\n",
-      kRosterFormat, to_hex(roster.network), roster.version);
+      format_of(roster), to_hex(roster.network), roster.version);
+  if (roster.feature_level > 0) text += fmt::format("feature_level = {}\n", roster.feature_level);
   if (roster.parent.roster) text += fmt::format("parent = \"{}\"\n", to_hex(roster.parent.digest));
   std::vector<std::size_t> lost;
   for (const MemberId id : roster.lost_keys) lost.push_back(index_of(id));
@@ -252,17 +291,21 @@ absl::StatusOr<Roster> parse_roster_toml(std::string_view text, std::string_view
                                          const std::shared_ptr<const Roster>& trusted) {
   const absl::StatusOr<toml::table> file = parse_toml(text, file_name);
   if (!file.ok()) return file.status();
-  TALLYRUN_TRY(check_format(*file));
+  const absl::StatusOr<Format> format = read_format(*file);
+  TALLYRUN_TRY(format);
   absl::Status status;
   TomlFields fields{*file,
-                    {"format", "network", "version", "parent", "lost_keys", "replaces", "quorum",
-                     "recovery_quorum", "receiver_floor_mbit_s", "retention_ms", "governor", "member",
-                     "former_member", "signature", "history"},
+                    {"format", "feature_level", "network", "version", "parent", "lost_keys", "replaces",
+                     "quorum", "recovery_quorum", "quorum_share", "receiver_floor_mbit_s", "retention_ms",
+                     "governor", "member", "former_member", "signature", "history"},
                     status};
   Roster roster{.network = fields.hex<NetworkId>("network"),
                 .version = fields.integer("version", INT64_MAX),
                 .parent = read_parent(fields, trusted, status),
-                .governance = read_governance(fields, status)};
+                .governance = read_governance(fields, status),
+                .feature_level = format->feature_level,
+                .quorum_share = read_quorum_share(file->get("quorum_share"), status),
+                .is_in_format3 = format->number == kRosterFormatMin};
   for (const toml::node* id : fields.list("lost_keys"))
     roster.lost_keys.insert(member_at(id->value_or<std::uint16_t>(UINT16_MAX)));
   for (const toml::node* digest : fields.list("replaces"))
@@ -308,8 +351,7 @@ absl::StatusOr<Roster> read_roster_file(const std::filesystem::path& path, Signa
   const absl::StatusOr<std::string> contents = read_file(path);
   TALLYRUN_TRY(contents);
   const std::string& text = *contents;
-  if (!text.starts_with(kRosterMagic) && check_roster_format(as_bytes(text)).ok())
-    return parse_roster_toml(text, path.string(), signature);
+  if (!format_of_step(as_bytes(text))) return parse_roster_toml(text, path.string(), signature);
   const absl::StatusOr<std::shared_ptr<const Roster>> roster = parse_roster(as_bytes(text));
   if (roster.ok()) return **roster;
   return absl::InvalidArgumentError(

@@ -2,6 +2,7 @@
 
 #include "ledger/checkpoint.h"
 #include "ledger/governance.h"
+#include "ledger/hex.h"
 #include "ledger/roster_chain.h"
 #include "ledger/roster_codec.h"
 #include "ledger/roster_file.h"
@@ -41,6 +42,8 @@ TEST(Roster, SurvivesBothFormsWithEveryField) {
   Roster roster = roster_of(3);
   roster.receiver_floor = {1234567};
   roster.retention = 1500ms;
+  roster.quorum_share = {3, 5};
+  roster.members[1].other_addresses = {"[::1]:7400", "second.example:7400"};
   roster.members[0].weight = 0.1;
   roster.members[0].keys.push_back(key_for("older"));
   roster.members[1].producers.push_back(
@@ -129,26 +132,120 @@ TEST(RosterFile, ThatNestsWithoutEndDoesNotExhaustTheStack) {
 }
 
 TEST(RosterFile, OfAnotherFormatIsRefusedAsSuch) {
-  EXPECT_THAT(complaint_about("format = 4\n", ""),
-              HasSubstr("is in format 3, but this program reads only format 4"));
-  EXPECT_THAT(complaint_about("format = 4", "format = 5\nnews = 1"), HasSubstr("is in format 5"));
+  EXPECT_THAT(complaint_about("format = 5", "format = 2"),
+              HasSubstr("is in format 2, but this program reads only formats 3 to 5"));
+  EXPECT_THAT(complaint_about("format = 5", "format = 6\nnews = 1"), HasSubstr("is in format 6"));
+  EXPECT_THAT(complaint_about("format = 5", "format = \"5\""),
+              HasSubstr(":2: \"format\" must be a whole number, without quotes"));
+  EXPECT_THAT(complaint_about("format = 5", "format = 4"), HasSubstr("\"format\" must be 5 with"));
   Bytes bytes = encode(roster_of(2));
-  bytes[3] = '3';
-  EXPECT_THAT(std::string{parse_roster(bytes).status().message()}, HasSubstr("is in format 3"));
+  bytes[3] = '2';
+  EXPECT_THAT(std::string{parse_roster(bytes).status().message()}, HasSubstr("is in format 2"));
+}
+
+TEST(Roster, OfAFeatureLevelThatThisProgramLacksIsRefusedAsSuch) {
+  const auto is_clear = HasSubstr("needs feature level 99, but this program has only level");
+  EXPECT_THAT(complaint_about("feature_level = 1", "feature_level = 99\nnews = 1"), is_clear);
+  const auto first = std::make_shared<const Roster>(roster_of(2));
+  Roster next = child_of(first);
+  next.feature_level = 99;
+  // A member cannot raise that alarm without the governors.
+  EXPECT_TRUE(absl::IsInvalidArgument(parse_offered_roster(encode(next), first).status()));
+  next.sign(kGovernor);
+  for (const absl::Status& status : {parse_offered_roster(encode(next), first).status(),
+                                     check_roster_format(encode(next)), check_step(next)}) {
+    EXPECT_TRUE(absl::IsUnimplemented(status));
+    EXPECT_THAT(std::string{status.message()}, is_clear);
+  }
+}
+
+Roster in_format4() {
+  Roster roster = roster_of(2);
+  roster.feature_level = 0;
+  roster.sign(kGovernor);
+  return roster;
+}
+
+TEST(Roster, KeepsItsDigestForEver) {
+  EXPECT_EQ(to_hex(in_format4().digest()),
+            "1833f1f85424df3d8a34f4095c47ed4978ad65a488ef296f9b0bd5b66a86f4bf");
+  Roster roster = roster_of(2);
+  roster.feature_level = kLevelOfTaggedRosters;
+  roster.quorum_share = kMajority;
+  roster.members[0].other_addresses = {"second.example:7400"};
+  EXPECT_EQ(to_hex(roster.digest()), "a66e0ff94a1a0f81c013f7801dd5f7c70cce1671aae464390646d44a3ca437f2");
+}
+
+TEST(Roster, GoesOnFromFormat4AndNeverBack) {
+  auto last = std::make_shared<const Roster>(in_format4());
+  const auto step = [&](const std::function<void(Roster&)>& edit) {
+    Roster next = child_of(last);
+    edit(next);
+    next.sign(kGovernor);
+    const absl::Status status = check_step(next);
+    if (status.ok()) last = std::make_shared<const Roster>(next);
+    EXPECT_EQ(*parse_roster(encode(*last)).value(), *last);
+    EXPECT_EQ(parse_roster_toml(to_toml(*last), "").value(), *last);
+    return std::string{status.message()};
+  };
+  const auto add_address = [](Roster& it) { it.members[0].other_addresses = {"second.example:7400"}; };
+  const auto lower_share = [](Roster& it) { it.quorum_share = kMajority; };
+
+  EXPECT_EQ(step([](Roster& it) { it.members[1].weight = 2; }), "");
+  EXPECT_EQ(format_of(*last), 4);
+  EXPECT_THAT(step(add_address), HasSubstr("needs feature level 1"));
+  EXPECT_THAT(step(lower_share), HasSubstr("needs feature level 1"));
+  EXPECT_EQ(step([](Roster& it) { it.feature_level = 1; }), "");
+  EXPECT_EQ(step(add_address), "");
+  EXPECT_EQ(step(lower_share), "");
+  EXPECT_EQ(step([](Roster& it) { it.quorum_share = {}; }), "");
+  EXPECT_EQ(step([](Roster& it) { it.members[0].other_addresses.clear(); }), "");
+  EXPECT_THAT(step([](Roster& it) { it.feature_level = 0; }), HasSubstr("cannot fall"));
+}
+
+TEST(QuorumShare, IsRoundedUpAndOverHalf) {
+  for (const auto& [voters, two_thirds, majority] : std::vector<std::array<std::size_t, 3>>{
+           {1, 1, 1}, {2, 2, 2}, {3, 2, 2}, {4, 3, 3}, {5, 4, 3}, {16, 11, 9}, {60, 40, 31}}) {
+    EXPECT_EQ(roster_of(voters).commit_quorum(), two_thirds);
+    EXPECT_EQ(kMajority.of(voters), majority);
+  }
+}
+
+TEST(QuorumShare, IsReadAsPeopleWriteIt) {
+  for (const char* text : {"3/5", " 6 / 10 ", "60%", "60 %"})
+    EXPECT_EQ(parse_quorum_share(text), (QuorumShare{3, 5})) << text;
+  for (const char* text : {"majority", "Majority", "1/2"})
+    EXPECT_EQ(parse_quorum_share(text), kMajority) << text;
+  for (const char* text : {"", "0/0", "1/0", "49%", "67%", "3/4", "-3/5", "3/5/7", "40", "0.6", "3/5%"})
+    EXPECT_FALSE(parse_quorum_share(text)) << text;
+  EXPECT_THAT(complaint_about("retention_ms", "quorum_share = 0.6\nretention_ms"),
+              HasSubstr(":8: \"quorum_share\" must be \"majority\", or"));
+}
+
+TEST(RosterFile, RefusesAddressesThatAreRepeatedOrTooMany) {
+  const auto complaint = [](const std::string& list) {
+    return complaint_about("address =", "other_addresses = " + list + "\naddress =");
+  };
+  EXPECT_THAT(complaint(R"(["site-1.example:7400"])"),
+              HasSubstr("lists the address site-1.example:7400 twice"));
+  EXPECT_THAT(complaint(R"(["a:1", "b:1", "c:1", "d:1"])"), HasSubstr("at most 4 addresses"));
+  EXPECT_THAT(complaint(R"(["a:1, b:1"])"), HasSubstr("needs an address such as"));
+  EXPECT_THAT(complaint("[7400]"), HasSubstr("text in quotes"));
+  EXPECT_THAT(complaint(R"("a:1")"), HasSubstr("must be a list"));
 }
 
 TEST(RosterFile, ErrorsNameTheLineAndTheRemedy) {
   EXPECT_THAT(complaint_about("address", "adress"),
-              HasSubstr("roster.toml:27: unknown key \"adress\"; the keys"));
+              HasSubstr("roster.toml:28: unknown key \"adress\"; the keys"));
   EXPECT_THAT(complaint_about("version = 1", "version = \"1\""),
               HasSubstr(":4: \"version\" must be a whole"));
   EXPECT_THAT(complaint_about("version = 1", "version = 2"), HasSubstr(":4: the roster has version 2"));
   EXPECT_THAT(complaint_about("\"site-1\"", "\"site-0\""),
-              HasSubstr(":24: member \"site-0\" needs a name of its"));
+              HasSubstr(":25: member \"site-0\" needs a name of its"));
   EXPECT_THAT(complaint_about("\"ledger\"\nkey = \"", "\"ledger\"\nkey = \"0"),
-              HasSubstr(":33: \"key\" must be 64 hexadecimal"));
+              HasSubstr(":34: \"key\" must be 64 hexadecimal"));
   EXPECT_THAT(complaint_about("site-1.example", "other"), HasSubstr(":4: a signature does not match"));
-  EXPECT_THAT(complaint_about("[[member]]", "[[member"), HasSubstr("roster.toml:24: "));
+  EXPECT_THAT(complaint_about("[[member]]", "[[member"), HasSubstr("roster.toml:25: "));
 }
 
 }  // namespace

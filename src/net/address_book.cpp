@@ -7,7 +7,7 @@ constexpr Duration kRefreshPause = 1s;  // each look-up takes a thread
 
 }  // namespace
 
-std::vector<std::string> addresses_of(const ledger::Member& member) { return {member.address}; }
+std::vector<std::string> addresses_of(const ledger::Member& member) { return member.addresses(); }
 
 AddressBook::AddressBook(asio::io_context& loop, Names::Resolve resolver,
                          std::function<void(MemberId)> on_news)

@@ -61,8 +61,11 @@ absl::StatusOr<ledger::Member> lay_out_member(const Path& home, const MemberPlan
 
   const auto member_key = ledger::SigningKey::generate();
   TALLYRUN_TRY(ledger::write_key_file(home / "member.key", member_key));
-  return ledger::Member{
-      .name = plan.name, .address = plan.address, .weight = plan.weight, .keys = {member_key.public_key()}};
+  return ledger::Member{.name = plan.name,
+                        .address = plan.address,
+                        .weight = plan.weight,
+                        .keys = {member_key.public_key()},
+                        .other_addresses = plan.other_addresses};
 }
 
 absl::Status format_stores(const Config& config, const ledger::NetworkId& network, MemberId member) {

@@ -17,6 +17,7 @@ struct MemberPlan {
   double weight = 1;
   // `key` and `roster` are filled in, and so are the two data directories unless they are given.
   Config config;
+  std::vector<std::string> other_addresses;
 };
 
 struct LaidOutMember {

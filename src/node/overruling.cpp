@@ -172,6 +172,8 @@ void skip_past(ledger::Roster& draft, const ledger::Roster& rival) {
 }
 
 absl::Status carry_over(ledger::Roster& draft, const ledger::Roster& rival) {
+  // A node that has followed the rival may have stored what only that level allows.
+  draft.feature_level = std::max(draft.feature_level, rival.feature_level);
   if (ledger::is_void(rival, draft)) {
     TALLYRUN_TRY(carry_over(draft, *rival.parent.roster));
     give_up_shared_ids(draft, rival);

@@ -4,7 +4,7 @@ namespace tallyrun::quorum {
 
 Configuration Configuration::of(const ledger::Roster& roster) {
   const std::vector<MemberId> voters = roster.voters();
-  return {roster.network, voters, (2 * voters.size() + 2) / 3};
+  return {roster.network, voters, roster.commit_quorum()};
 }
 
 std::size_t Configuration::weak_quorum() const {

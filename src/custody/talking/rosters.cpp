@@ -190,6 +190,9 @@ void Rosters::on_fetched(MemberId holder, ByteView document, Instant now) {
     return fetch(holder, now);
   }
   const absl::Status status = roster.ok() ? adopt(*roster, now) : roster.status();
+  if (absl::IsUnimplemented(status))
+    return outbox_.alarm("upgrade_needed", "this node cannot follow the governors' next roster: " +
+                                               std::string{status.message()});
   if (status.ok() || absl::IsFailedPrecondition(status) || absl::IsAborted(status)) return;
   ++outbox_.counters.malformed_messages;
   outbox_.warn("roster", holder,
