@@ -4,12 +4,13 @@ JOBS ?= $(shell nproc)
 SEEDS ?= 1..2000
 AUDIT_SEEDS ?= 1 2 3 4
 
-# A test may start a dozen threads or processes.
-CTEST = ctest --output-on-failure --no-tests=error -j $$(( ($(JOBS) + 3) / 4 ))
+# A test may start a dozen threads or processes, but most of them wait.
+TEST_JOBS ?= $$(( $(JOBS) * 3 / 4 ))
+CTEST = ctest --output-on-failure --no-tests=error -j $(TEST_JOBS)
 SOURCES = $(shell git ls-files --cached --others --exclude-standard '*.h' '*.cpp')
 
 .PHONY: all packages test-packages configure everything demo test package sim audit-tools audit planted-bugs bench nats plots
-.PHONY: soak calibrate model clean
+.PHONY: check unit-tests soak calibrate model clean
 
 all: configure
 	@cmake --build $(BUILD) -j $(JOBS) --target programs
@@ -32,6 +33,16 @@ demo: configure
 
 test: test-packages everything
 	@$(CTEST) --test-dir $(BUILD)
+
+# For a small change: the style of the files that differ from BASE, and the tests that start no process.
+BASE ?= HEAD~1
+CHANGED = $(shell git diff --name-only $(BASE); git ls-files --others --exclude-standard)
+
+check: checkers everything
+	@$(MAKE) --no-print-directory -j -O -o checkers -o everything check-format lint-python unit-tests tidy ONLY="$(CHANGED)"
+
+unit-tests: everything
+	@$(CTEST) --test-dir $(BUILD) -LE processes
 
 package: configure
 	@cmake --build $(BUILD) -j $(JOBS) --target tallyrun python_client manual
@@ -84,7 +95,7 @@ clean:
 
 # Style.
 
-.PHONY: checkers format check-format tidy
+.PHONY: checkers format check-format tidy lint-python
 
 checkers:
 	@tools/install-packages .ci/packages.txt
@@ -97,7 +108,10 @@ check-format: checkers
 
 # After the build, which generates the API's headers.
 tidy: checkers everything
-	@tools/tidy $(BUILD) $(JOBS)
+	@tools/tidy $(BUILD) $(JOBS) $(ONLY)
+
+lint-python: checkers
+	@tools/lint-python $(BUILD)
 
 # Sanitizers, each with a build of its own.
 
@@ -117,7 +131,7 @@ test-asan: test-packages asan
 	@$(CTEST) --test-dir $(BUILD)/asan
 
 test-tsan: tsan
-	@$(CTEST) --test-dir $(BUILD)/tsan -R "^($$(echo $(THREADED) | tr ' ' '|'))$$"
+	@$(CTEST) --test-dir $(BUILD)/tsan -R "^($$(echo $(THREADED) | tr ' ' '|'))(\.[0-9]+)?$$"
 	@TSAN_OPTIONS="halt_on_error=1 history_size=7 suppressions=$(CURDIR)/.ci/tsan-suppressions.txt" \
 	  tools/demo $(BUILD)/tsan/bin/tallyrun
 
@@ -129,6 +143,7 @@ FUZZ_SECONDS ?= 10
 
 fuzz: checkers
 	@$(MAKE) --no-print-directory configure BUILD=$(BUILD)/fuzzing CMAKE_FLAGS="-DCMAKE_C_COMPILER=clang -DCMAKE_CXX_COMPILER=clang++ \
+	  -DCMAKE_DISABLE_PRECOMPILE_HEADERS=ON \
 	  -DTALLYRUN_SANITIZE=address,undefined,fuzzer-no-link -DTALLYRUN_FUZZ=ON -DTALLYRUN_FUZZ_SECONDS=$(FUZZ_SECONDS)"
 	@cmake --build $(BUILD)/fuzzing -j $(JOBS) --target fuzzers
 	@ctest --output-on-failure --no-tests=error -j $(JOBS) --test-dir $(BUILD)/fuzzing -R ^fuzz-

@@ -4,8 +4,7 @@ foreach(folder scoring wan powerloss history judge html load client nats run mem
 endforeach()
 
 find_package(CLI11 REQUIRED)
-tallyrun_library(lab USES lab_member lab_remote html nats CLI11::CLI11 TEST_USES net)
+tallyrun_library(lab USES lab_member lab_remote html nats CLI11::CLI11 TEST_USES net TEST_SHARDS 4 TESTS_START_PROCESSES)
 tallyrun_program(tallyrun-lab lab)
 add_dependencies(tallyrun-lab tallyrun)
 add_dependencies(lab_test tallyrun-lab)
-set_tests_properties(lab PROPERTIES RUN_SERIAL ON)

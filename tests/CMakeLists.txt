@@ -1,5 +1,5 @@
 # Tests on real processes of the shipped program, through its command line and its API.
-tallyrun_library(processes USES node client GTest::gmock)
+tallyrun_library(processes USES node client GTest::gmock TEST_SHARDS 8 TESTS_START_PROCESSES)
 target_compile_definitions(processes PUBLIC TALLYRUN_PROGRAM="$<TARGET_FILE:tallyrun>")
 add_dependencies(processes tallyrun)
 

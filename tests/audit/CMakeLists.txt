@@ -40,5 +40,5 @@ set_tests_properties(audit_checker PROPERTIES ENVIRONMENT
 if(NOT TALLYRUN_SANITIZE)
   add_test(NAME audit COMMAND /usr/bin/python3 ${CMAKE_CURRENT_SOURCE_DIR} --build ${PROJECT_BINARY_DIR}
                               run --short --members 5)
-  set_tests_properties(audit PROPERTIES SKIP_RETURN_CODE 77 PROCESSORS 2 TIMEOUT 1200)
+  set_tests_properties(audit PROPERTIES SKIP_RETURN_CODE 77 PROCESSORS 2 TIMEOUT 1200 LABELS processes COST 200)
 endif()

@@ -8,5 +8,7 @@ foreach(test ${tests})
   string(REPLACE _test "" name ${name})
   add_test(NAME shipping.${name} COMMAND ${DEBIAN_PYTHON} -B ${test} --verbose)
   set_tests_properties(shipping.${name} PROPERTIES
-    ENVIRONMENT "TALLYRUN_BUILD=${PROJECT_BINARY_DIR};PYTHONPATH=${PROJECT_BINARY_DIR}/python" TIMEOUT 900)
+    ENVIRONMENT "TALLYRUN_BUILD=${PROJECT_BINARY_DIR};PYTHONPATH=${PROJECT_BINARY_DIR}/python" TIMEOUT 900
+    LABELS processes COST 100)
 endforeach()
+set_tests_properties(shipping.references PROPERTIES LABELS documents)
