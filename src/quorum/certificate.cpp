@@ -1,0 +1,90 @@
+#include "quorum/certificate.h"
+
+#include <fmt/format.h>
+
+#include "ledger/hex.h"
+#include "ledger/roster_chain.h"
+
+namespace tallyrun::quorum {
+namespace {
+
+absl::Status is_false(std::string_view why) {
+  return absl::InvalidArgumentError(fmt::format("the certificate is false: {}", why));
+}
+
+absl::Status is_unknown(std::string_view what, const ledger::Roster& roster) {
+  return absl::FailedPreconditionError(
+      fmt::format("the certificate names {} that no roster up to version {} has; it needs a newer roster, or "
+                  "is false",
+                  what, roster.version));
+}
+
+const ledger::Roster* last_with(const ledger::Digest& configuration, const ledger::Roster& roster) {
+  const ledger::Roster* it = &roster;
+  while (it != nullptr && Configuration::of(*it).digest() != configuration) it = it->parent.roster.get();
+  return it;
+}
+
+// A signature that does not hold is not counted, and spoils nothing: its key may have been retired since.
+absl::Status check_voters(const Certificate& certificate, const Configuration& configuration,
+                          const ledger::Roster& roster) {
+  const ledger::Digest digest = statement(configuration, certificate.tips());
+  const std::size_t needed = configuration.weak_quorum();
+  std::size_t valid = 0;
+  for (const auto& [voter, signature] : certificate.signatures) {
+    if (std::ranges::binary_search(configuration.voters, voter) &&
+        ledger::verify(roster.keys_of(voter), digest, signature) && ++valid == needed)
+      return absl::OkStatus();
+  }
+  const std::size_t others = certificate.signatures.size() - valid;
+  const std::string count =
+      fmt::format("it has {} of the {} voters' signatures that it needs", valid, needed);
+  if (others == 0) return is_false(count);
+  return is_false(
+      fmt::format("{}; {} more are of other tips, or by no key that roster version {} gives a voter", count,
+                  others, roster.version));
+}
+
+absl::Status check_seal(MemberId origin, const SealedTip& sealed, const ledger::Roster& roster) {
+  const ledger::Member* const member = roster.find_present_or_former(origin);
+  if (member == nullptr) return is_unknown(fmt::format("an origin, member {},", index_of(origin)), roster);
+  const auto& [tip, seal] = sealed;
+  if (seal.origin != origin || seal.height != tip.height || seal.hash(roster.network) != tip.hash)
+    return is_false(fmt::format("the seal of {} is not that of its tip", roster.name_of(origin)));
+  if (!seal.signed_by(roster.network, member->keys_at(tip.height)))
+    return is_false(fmt::format("{} did not sign its block {} with a key that roster version {} gives it",
+                                roster.name_of(origin), tip.height, roster.version));
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+ledger::Digest statement(const Configuration& configuration, const Tips& tips) {
+  ledger::Hasher hasher{"tallyrun certificate v1", configuration.network};
+  hasher.bytes(configuration.digest());
+  for (const auto& [origin, tip] : tips) {
+    hasher.fixed(static_cast<std::uint32_t>(origin)).fixed(tip.offset).fixed(tip.height).bytes(tip.hash);
+    hasher.fixed(tip.next_sequence).fixed(tip.mark);
+  }
+  return hasher.finish();
+}
+
+Tips Certificate::tips() const {
+  Tips all;
+  for (const auto& [origin, sealed] : streams) all.emplace_hint(all.end(), origin, sealed.tip);
+  return all;
+}
+
+absl::StatusOr<std::uint64_t> verify(const Certificate& certificate, const ledger::Roster& roster) {
+  if (certificate.network != roster.network)
+    return absl::InvalidArgumentError(fmt::format("the certificate is of another network: {}, not {}",
+                                                  ledger::to_hex(certificate.network),
+                                                  ledger::to_hex(roster.network)));
+  const ledger::Roster* const then = last_with(certificate.configuration, roster);
+  if (then == nullptr) return is_unknown("a set of voters", roster);
+  TALLYRUN_TRY(check_voters(certificate, Configuration::of(*then), roster));
+  for (const auto& [origin, sealed] : certificate.streams) TALLYRUN_TRY(check_seal(origin, sealed, roster));
+  return then->version;
+}
+
+}  // namespace tallyrun::quorum

@@ -1,0 +1,44 @@
+// A proof that some tips are committed, which anybody can check with only the rosters.
+//
+// Each voter signs the whole list of tips once, so a certificate of every stream, a cut, costs it no more
+// signatures than one of a single stream. proto/tallyrun/v1/certificate.proto has the public encoding.
+#pragma once
+
+#include "ledger/seal.h"
+#include "quorum/configuration.h"
+
+namespace tallyrun::quorum {
+
+using Tips = std::map<MemberId, ledger::Tip>;  // by origin
+
+// What a voter signs to say that it knows all these tips to be committed.
+ledger::Digest statement(const Configuration& configuration, const Tips& tips);
+
+// A block without its batches.
+struct SealedTip {
+  ledger::Tip tip;    // after it
+  ledger::Seal seal;  // its origin's signature, which the tip's hash covers
+
+  bool operator==(const SealedTip&) const = default;
+};
+
+struct Certificate {
+  ledger::NetworkId network{};
+  ledger::Digest configuration{};
+  std::map<MemberId, SealedTip> streams;             // by origin; an empty stream is left out
+  std::map<MemberId, ledger::Signature> signatures;  // by voter, of the statement
+
+  Tips tips() const;
+  bool operator==(const Certificate&) const = default;
+};
+
+// Gives the version of the last roster in this chain that has the certificate's configuration.
+//
+// Keys are judged by `roster` itself. One that was replaced still counts. One that was retired does not,
+// since a thief could use it today and name an old configuration.
+//
+// INVALID_ARGUMENT: it is false, or of another network. FAILED_PRECONDITION: this chain has no such voters or
+// origin, as when the certificate is the newer of the two.
+absl::StatusOr<std::uint64_t> verify(const Certificate& certificate, const ledger::Roster& roster);
+
+}  // namespace tallyrun::quorum
