@@ -4,6 +4,7 @@
 #include "ledger/hex.h"
 #include "ledger/roster_file.h"
 #include "node/proposal.h"
+#include "node/roster_edits.h"
 #include "node/text_file.h"
 #include "tests/network.h"
 
@@ -39,6 +40,26 @@ TEST_F(Proposals, OneThatIsLeftOverAbsorbsNoCommandUnasked) {
   EXPECT_EQ(proposal().digest(), before);
   EXPECT_THAT(run({"set", "node2", "--weight", "2", "--amend"}),
               AllOf(HasSubstr("node1 is removed"), HasSubstr("node2's weight")));
+}
+
+TEST_F(Proposals, RemoveOnlyOneMemberAlsoIfEditedByHand) {
+  run({"remove", "node1"});
+  EXPECT_THAT(run({"remove", "node2", "--amend"}, 1), HasSubstr("but no more"));
+
+  ledger::Roster edited = proposal();
+  ASSERT_EQ(node::remove_member(edited, "node3"), absl::OkStatus());
+  ASSERT_EQ(node::write_text_file(network_.proposal(), ledger::to_toml(edited)), absl::OkStatus());
+  EXPECT_THAT(sign(0, 1), HasSubstr("but no more"));
+
+  // What an earlier release has signed stays in force, and the refusal has spent no signature.
+  fs::remove(network_.proposal());
+  run({"remove", "node1"});
+  sign(0);
+  fs::remove(network_.proposal());
+  for (const std::size_t governor : {0, 1})
+    edited.sign(ledger::read_key_file(network_.governor_key(governor)).value());
+  ASSERT_EQ(node::write_text_file(network_.edited_roster(), ledger::to_toml(edited)), absl::OkStatus());
+  run({"remove", "node2"});
 }
 
 TEST_F(Proposals, TheLostKeyOfAMemberThatJoinsAnewIsItsFormerSelfs) {

@@ -138,9 +138,31 @@ absl::Status check_replaces_none_in_force(const client::Node& node, const Roster
                   present->version));
 }
 
-absl::Status hand_to_node(const Target& target, const Roster& roster) {
+// Or the two sides of a partition could remove each other, and newcomers could outnumber all who have run.
+absl::Status check_majority_is_there(const client::Node& node, const Roster& roster) {
+  const Roster& parent = *roster.parent.roster;
+  if (roster.overrules_all() ||
+      std::ranges::equal(roster.members, parent.members, {}, &ledger::Member::id, &ledger::Member::id))
+    return absl::OkStatus();
+  const absl::StatusOr<v1::NodeStatus> status = node.status();
+  TALLYRUN_TRY(status);
+  const auto is_there = [&](const v1::MemberStatus& it) {
+    return (it.live() || it.id() == status->member()) && parent.find(member_at(it.id())) != nullptr;
+  };
+  const std::ptrdiff_t count = std::ranges::count_if(status->members(), is_there);
+  if (2 * count > std::ssize(parent.members) || status->roster_version() >= roster.version)
+    return absl::OkStatus();
+  return absl::FailedPreconditionError(fmt::format(
+      "the node is in touch with only {} of {} members, and to add or remove one takes a majority. If the "
+      "others "
+      "are gone for good, and not merely cut off, run `tallyrun roster apply --offline`, and then this again",
+      count, parent.members.size()));
+}
+
+absl::Status hand_to_node(const Target& target, const Roster& roster, bool is_proposed) {
   const absl::StatusOr<client::Node> node = target.connect();
   TALLYRUN_TRY(node);
+  if (is_proposed) TALLYRUN_TRY(target.explain(check_majority_is_there(*node, roster)));
   if (!roster.replaces.empty()) TALLYRUN_TRY(target.explain(check_replaces_none_in_force(*node, roster)));
   TALLYRUN_TRY(target.explain(node->apply_roster(ledger::to_toml(roster)).status()));
   put("The node has roster {}, and passes it on.\n", roster.version);
@@ -154,7 +176,7 @@ absl::Status apply(const Options& options) {
   const absl::StatusOr<Roster> roster = ledger::read_roster_file(is_proposed ? proposal_file : roster_file);
   TALLYRUN_TRY(roster);
   const bool is_founding = roster->parent.roster == nullptr;
-  if (!options.offline && !is_founding) TALLYRUN_TRY(hand_to_node(options.target, *roster));
+  if (!options.offline && !is_founding) TALLYRUN_TRY(hand_to_node(options.target, *roster, is_proposed));
   if (!is_proposed) return absl::OkStatus();
   TALLYRUN_TRY(node::update_roster_file(roster_file, *roster));
   if (!std::filesystem::equivalent(proposal_file, roster_file, ignored))

@@ -245,13 +245,6 @@ TEST_F(RivalsThatRemoveEachOther, AreReportedOnceBothHaveClosedThoseStreams) {
   EXPECT_TRUE(all_report_it());
 }
 
-using KnownIssueOfRivalsThatRemoveEachOther = RivalsThatRemoveEachOther;
-
-TEST_F(KnownIssueOfRivalsThatRemoveEachOther, AreReportedOnceBothHaveHadThoseStreamsErased) {
-  part(ledger::StreamEnd{.trimmed = true});
-  EXPECTED_TO_FAIL(EXPECT_TRUE(all_report_it()));
-}
-
 TEST(FormerMember, IsCalledNoMoreOnceItsStreamIsClosedAndAnotherHasItsAddress) {
   TestNetwork network{4};
   network.start_all();

@@ -37,6 +37,21 @@ Roster reopen(const Roster& proposal) {
   return draft;
 }
 
+std::ptrdiff_t count_members_only_in(const Roster& one, const Roster& other) {
+  return std::ranges::count_if(one.members, [&](const ledger::Member& it) { return !other.find(it.id); });
+}
+
+// For what is yet to be signed. A roster in force need not satisfy this, nor one that carries a rival over.
+absl::Status check_may_be_proposed(const Roster& proposal) {
+  const Roster* const parent = proposal.parent.roster.get();
+  if (parent == nullptr || proposal.overrules_all()) return absl::OkStatus();
+  if (count_members_only_in(proposal, *parent) > 1 || count_members_only_in(*parent, proposal) > 1) {
+    return absl::FailedPreconditionError(
+        "a roster may add one member and remove one, but no more; apply that before you propose the next");
+  }
+  return absl::OkStatus();
+}
+
 }  // namespace
 
 absl::StatusOr<Roster> read_proposal(const Path& file) {
@@ -53,6 +68,7 @@ absl::StatusOr<Roster> read_proposal(const Path& file) {
 absl::Status write_proposal(const Path& file, Roster proposal) {
   proposal.sort();
   TALLYRUN_TRY(ledger::check_proposal(proposal));
+  TALLYRUN_TRY(check_may_be_proposed(proposal));
   return write_text_file(file, ledger::to_toml(proposal));
 }
 
@@ -81,6 +97,7 @@ absl::StatusOr<Roster> open_draft(const RosterFiles& files, bool amend) {
 }
 
 absl::Status check_current(const Roster& proposal, const Path& roster_file) {
+  TALLYRUN_TRY(check_may_be_proposed(proposal));
   const absl::StatusOr<Roster> present = ledger::read_roster_file(roster_file);
   if (absl::IsNotFound(present.status())) return absl::OkStatus();
   TALLYRUN_TRY(present);

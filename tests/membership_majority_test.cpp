@@ -1,0 +1,54 @@
+// Members are added and removed one at a time, at a node that is in touch with a majority.
+#include <gmock/gmock.h>
+
+#include "tests/network.h"
+
+namespace tallyrun::tests {
+namespace {
+
+using testing::HasSubstr;
+
+Ran apply_at(const Network& network, std::size_t node) {
+  return network.roster({"apply", "--node", network.member(node).config.api_listen});
+}
+
+Ran enact_at(const Network& network, std::size_t node, const std::vector<std::string>& change) {
+  if (Ran proposed = network.roster(change); proposed.exit_code != 0) return proposed;
+  EXPECT_EQ(
+      network.roster({"sign", "--yes", "--key", network.governor_key(0), network.governor_key(1)}).exit_code,
+      0);
+  return apply_at(network, node);
+}
+
+TEST(HalfANetwork, RemovesAMemberOfTheOtherHalfOnlyByHand) {
+  Network network{4};
+  for (const std::size_t member : {0, 1}) network.start(member);
+  ASSERT_TRUE(eventually([&] { return network.api(0).status().ok(); }));
+  EXPECT_THAT(enact_at(network, 0, {"remove", "node3"}).output, HasSubstr("takes a majority"));
+  EXPECT_EQ(network.api(0).status()->roster_version(), 1);
+
+  ASSERT_EQ(network.roster({"apply", "--offline"}).exit_code, 0);
+  ASSERT_EQ(apply_at(network, 0).exit_code, 0);
+  EXPECT_EQ(network.api(0).status()->roster_version(), 2);
+}
+
+TEST(Newcomers, ThatHaveNotStartedCannotOutnumberTheOthers) {
+  Network network{2};
+  ASSERT_TRUE(network.start_all());
+  std::vector<std::string> entries;
+  for (const std::string number : {"2", "3", "4"}) {
+    const std::filesystem::path home = network.directory() / ("node" + number);
+    ASSERT_EQ(
+        tallyrun({"member", "create", home, "--name", "node" + number, "--address", "127.0.0.1:" + number})
+            .exit_code,
+        0);
+    entries.push_back(home / "entry.toml");
+  }
+  EXPECT_THAT(enact_at(network, 0, {"add", entries[0], entries[1]}).output, HasSubstr("but no more"));
+  EXPECT_EQ(enact_at(network, 0, {"add", entries[0]}).exit_code, 0);
+  EXPECT_EQ(enact_at(network, 0, {"add", entries[1]}).exit_code, 0);
+  EXPECT_THAT(enact_at(network, 0, {"add", entries[2]}).output, HasSubstr("takes a majority"));
+}
+
+}  // namespace
+}  // namespace tallyrun::tests
