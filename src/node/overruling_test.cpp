@@ -153,8 +153,10 @@ TEST(Overruling, KeepsValidWhatEitherOfTwoNewcomersWithOneIdHasSigned) {
     for (const Shared& side : {ours, theirs}) {
       const ledger::Member& was = side->members[1];
       EXPECT_THAT(shared.keys_at(0), testing::Contains(was.key()));
-      EXPECT_TRUE(shared.producers[0].has_key(was.producers[0].key));
-      EXPECT_TRUE(shared.producers[0].may_sign_under(side->version));
+      const ledger::Producer* const kept = shared.find(was.producers[0].id);
+      ASSERT_NE(kept, nullptr);
+      EXPECT_TRUE(kept->has_key(was.producers[0].key));
+      EXPECT_TRUE(kept->may_sign_under(side->version));
     }
     EXPECT_EQ(shared.keys_at(1).size(), is_void ? 1 : 2)
         << "a void roster's key passes only once it is named";

@@ -41,6 +41,18 @@ std::ptrdiff_t count_members_only_in(const Roster& one, const Roster& other) {
   return std::ranges::count_if(one.members, [&](const ledger::Member& it) { return !other.find(it.id); });
 }
 
+// Under any other id, a producer could inherit the numbers of one that a void or rival roster has added.
+absl::Status check_new_producers(const ledger::Member* before, const ledger::Member& after) {
+  for (const ledger::Producer& producer : after.producers) {
+    const ledger::ProducerId id = ledger::producer_id_of(producer.key);
+    if (producer.id == id || (before != nullptr && before->find(producer.id) != nullptr)) continue;
+    return absl::FailedPreconditionError(
+        fmt::format(R"(the new producer "{}" of "{}" must have the id {}, which follows from its key)",
+                    producer.name, after.name, static_cast<std::uint32_t>(id)));
+  }
+  return absl::OkStatus();
+}
+
 // For what is yet to be signed. A roster in force need not satisfy this, nor one that carries a rival over.
 absl::Status check_may_be_proposed(const Roster& proposal) {
   const Roster* const parent = proposal.parent.roster.get();
@@ -49,6 +61,8 @@ absl::Status check_may_be_proposed(const Roster& proposal) {
     return absl::FailedPreconditionError(
         "a roster may add one member and remove one, but no more; apply that before you propose the next");
   }
+  for (const ledger::Member* member : proposal.everybody())
+    TALLYRUN_TRY(check_new_producers(parent->find_present_or_former(member->id), *member));
   return absl::OkStatus();
 }
 

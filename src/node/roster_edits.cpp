@@ -19,10 +19,11 @@ absl::StatusOr<Named*> find_named(std::vector<Named>& all, std::string_view kind
 // The draft is not constant, so neither is what was found in it.
 ledger::Member* to_edit(const ledger::Member* member) { return const_cast<ledger::Member*>(member); }
 
+// The first roster has no rival, so its ids can be short.
 ledger::ProducerId id_for_producer(const ledger::Roster& draft, const ledger::Member& member,
                                    const ledger::PublicKey& key) {
-  const bool is_newcomer = !draft.parent.roster || draft.parent.roster->find(member.id) == nullptr;
-  std::uint32_t number = is_newcomer ? 0 : static_cast<std::uint32_t>(ledger::producer_id_of(key));
+  if (draft.parent.roster) return ledger::producer_id_of(key);
+  std::uint32_t number = 0;
   while (member.find(ledger::ProducerId{number}) != nullptr) ++number;
   return ledger::ProducerId{number};
 }
@@ -52,6 +53,10 @@ absl::Status add_member(ledger::Roster& roster, ledger::Member entry) {
         entry.name));
   }
   entry.id = roster.next_member_id();
+  if (roster.parent.roster) {
+    for (ledger::Producer& producer : entry.producers) producer.id = ledger::producer_id_of(producer.key);
+    std::ranges::sort(entry.producers, {}, &ledger::Producer::id);
+  }
   roster.members.push_back(std::move(entry));
   roster.fit_voters();
   return absl::OkStatus();
@@ -129,6 +134,10 @@ absl::Status add_producer(ledger::Roster& roster, std::string_view member, std::
         fmt::format(R"({} has a producer "{}" already; choose another name)", member, name));
   }
   const ledger::ProducerId id = id_for_producer(roster, **found, key);
+  if (const ledger::Producer* const other = (*found)->find(id)) {
+    return absl::AlreadyExistsError(fmt::format(
+        R"(producer "{}" has that key, or the id that follows from it; make another key)", other->name));
+  }
   producers.insert(std::ranges::upper_bound(producers, id, {}, &ledger::Producer::id),
                    {id, std::move(name), key, roster.version});
   return absl::OkStatus();

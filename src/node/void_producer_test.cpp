@@ -1,8 +1,8 @@
 // A withdrawn roster comes into force at m0 alone, and the producer that it adds has a batch saved there.
-#include "base/known_issue.h"
 #include "engine/test_network.h"
 #include "ledger/roster_chain.h"
 #include "node/overruling.h"
+#include "node/proposal.h"
 #include "node/roster_edits.h"
 
 namespace tallyrun::node {
@@ -155,8 +155,21 @@ TEST_F(TwoProducers, AreStillToldWhatIsSavedAfterAWithdrawalAndALostDisk) {
   EXPECT_EQ(network.refusal(0, first_batch(*loser, losers_key, "a")), custody::Reason::kAlreadySaved);
 }
 
-// A void roster admits m3 with one producer, and its replacement admits it with another.
-TEST(KnownIssueOfAVoidProducer, DoesNotLeaveItsNumbersToThatOfTheSameNewcomerOnceItsDiskIsLost) {
+TEST(NewProducer, HasTheIdOfItsKeyAlsoAsANewcomersAndIsRefusedAnyOther) {
+  const engine::TestNetwork network{3};
+  ledger::Roster draft = ledger::child_of(network.roster);
+  ASSERT_EQ(add_member(draft, engine::test_member(3)), absl::OkStatus());
+  ASSERT_EQ(add_producer(draft, "m3", "second", test_key(3, 9).public_key()), absl::OkStatus());
+  for (const ledger::Producer& producer : draft.members[3].producers)
+    EXPECT_EQ(producer.id, ledger::producer_id_of(producer.key));
+  EXPECT_EQ(check_current(draft, {}), absl::OkStatus());
+  draft.members[3].producers[0].id = {};
+  EXPECT_TRUE(absl::IsFailedPrecondition(check_current(draft, {})));
+}
+
+// A void roster admits m3 with one producer, and its replacement admits it with another. Both have the id 0,
+// as an earlier release gave it.
+TEST(VoidProducer, DoesNotLeaveItsNumbersToThatOfTheSameNewcomerOnceItsDiskIsLost) {
   engine::TestNetwork network{3};
   network.set_retention(10s);
   network.start_all();
@@ -185,8 +198,7 @@ TEST(KnownIssueOfAVoidProducer, DoesNotLeaveItsNumbersToThatOfTheSameNewcomerOnc
   network.stop(3);
   EXPECT_EQ(answer_after_a_start(), custody::Reason::kTooOld);
   network.wipe(3);
-  const std::optional<custody::Reason> answer = answer_after_a_start();
-  EXPECTED_TO_FAIL(EXPECT_NE(answer, custody::Reason::kAlreadySaved));
+  EXPECT_EQ(answer_after_a_start(), custody::Reason::kTooOld);
 }
 
 }  // namespace

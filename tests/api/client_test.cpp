@@ -293,6 +293,12 @@ TEST_F(Client, TakesAnotherNumberAlsoWhenTheOtherBatchsReceiptIsForgotten) {
   ASSERT_TRUE(absl::IsAlreadyExists(submit(0, last_users).status()));
 
   EXPECT_EQ(must(sender->save("ours")).sequence, 30'003);
+
+  // As the late retry of a batch that was lost with a disk, and whose number was used again.
+  absl::Status answer;
+  sender->repeat(1, "lost", [&](const auto& outcome) { answer = outcome.status(); });
+  sender->flush();
+  EXPECT_TRUE(absl::IsUnknown(answer)) << answer;
 }
 
 TEST_F(Client, SaysWhenAKeyIsNoProducers) {

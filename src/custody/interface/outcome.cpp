@@ -35,7 +35,7 @@ Meaning meaning_of(Reason reason) {
       return {kUnavailable, "unchecked", "the batch may be saved already; send it again"};
     case Reason::kAlreadySaved:
       return {kAlreadyExists, "already_saved",
-              "a batch of this number is saved, but its receipt is forgotten"};
+              "some batch of this number is saved, too long ago to tell whether it is this one"};
     case Reason::kTooOld:
       return {kOutOfRange, "too_old", "the producer's sequence is too old to tell whether it was saved"};
     case Reason::kOvertaken:

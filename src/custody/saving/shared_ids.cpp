@@ -43,13 +43,10 @@ bool SharedIds::may_have_forgotten() const {
 }
 
 // Nothing is known of a void roster but its digest. It had no cause to take an id that follows from another's
-// key. Those that a member has joined with are spared: a void roster would have had to admit it too.
+// key, and could take none of the first roster.
 bool SharedIds::may_be_void_rosters_too(const ledger::Producer& producer) const {
   const std::vector<const ledger::Roster*> chain = context_.roster->chain();
-  const auto had_joined = [&](const ledger::Roster* step) {
-    return step->version < producer.added_in && step->find(context_.self) != nullptr;
-  };
-  return producer.id != ledger::producer_id_of(producer.key) && std::ranges::any_of(chain, had_joined) &&
+  return producer.id != ledger::producer_id_of(producer.key) && record_.keys.contains(producer.id) &&
          std::ranges::any_of(chain, [](const ledger::Roster* step) { return !step->replaces.empty(); });
 }
 
