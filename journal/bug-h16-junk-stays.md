@@ -133,11 +133,4 @@ So a node that has ever recovered says the same of every added producer whose id
 
 ## What is left
 
-Two producers can still have one id: by hand, by an earlier release, or if rivals gave one id to their members.
-
-*A void newcomer's producer.* Those that a member joins with are numbered from 0. If a void roster and its replacement admit the same member with different ones, only its disk knows. Once that is lost, the node sees the same
-checkpoint and chain as an ordinary newcomer does in a network that has ever replaced a proposal. No answer is exact for both. `OUT_OF_RANGE` would be honest, but every such newcomer would get it, against P14, so they are spared,
-and "already saved" can be false. So it can if a node left the void roster under an earlier release, which noted no keys. The test is `KnownIssueOfAVoidProducer.…`.
-
-*An old retry of a rival producer* gets `OUT_OF_RANGE`, which saves nothing, in place of `ALREADY_EXISTS`. A checkpoint lists the used numbers by the producer's id, and not by key. So once the batch is trimmed,
-a node that has lost its disk sees the same whichever of the two has saved it, and `ALREADY_EXISTS` would be false for the other. Only another format of checkpoints could tell. The test is `KnownIssueOfRivalProducers.…`.
+Two producers could still have one id: by hand, or as newcomers'. [That has its own entry](bug-saved-of-another-batch.md).

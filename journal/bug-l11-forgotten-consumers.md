@@ -38,7 +38,7 @@ on its current disk, if one hostile member pretends to be wiped. It cannot doubt
 **Found by** a second reader of the fixes, on real processes.
 
 If one roster more than doubles the members, the newcomers that start first get `(lost)`, although their disks were only just formatted. Too few of that roster's members have run before to be witnesses.
-Nobody trims until an operator removes it at each, which breaks P29 and loses nothing: `KnownIssueOfManyNewcomers`. In the engine's test network it happened from 1 member to 3, 2 to 5, 3 to 7, 4 to 9 and 5 to 11, and with one newcomer fewer in none of them.
+Nobody trims until an operator removes it at each, which breaks P29 and loses nothing: `Growth.ThatMoreThanDoubles…`. [The commands now refuse such growth](bug-silent-rivals.md#both-had-trimmed-those-streams). In the engine's test network it happened from 1 member to 3, 2 to 5, 3 to 7, 4 to 9 and 5 to 11, and with one newcomer fewer in none of them.
 We have built no fix.
 
 ### A peer that was wiped before
