@@ -52,6 +52,16 @@ class Saving(ClientTest):
         origin.node.wait_for(futures[-1].result(0), "all")
         self.assert_stream_is(peer, payloads, futures)
 
+    def test_leaving_the_block_raises_a_refusal_unless_it_was_looked_at(self):
+        (member,) = start(lay_out(self, 1))
+        with self.producer(member) as producer:
+            producer.submit(b"first", sequence=1)
+            self.assertIsInstance(producer.submit(b"").exception(), Refused)
+            self.assertRaises(Refused, producer.submit(b"").result)
+        for reason, payload in (("bad_size", b""), ("conflict", b"rival")):
+            with self.assertRaisesRegex(Refused, reason), self.producer(member) as producer:
+                producer.submit(payload, sequence=1)
+
     def test_a_killed_node_costs_no_batch_and_repeats_none(self):
         origin, peer, _ = start(lay_out(self, 3))
         producer, done = self.producer(origin, patience=PATIENCE, window_bytes=1 << 20), threading.Event()
@@ -282,7 +292,7 @@ class Overload(ClientTest):
     def test_a_batch_that_ends_as_refused_is_not_in_the_stream(self):
         self.origin.configure("network", 'stream_rate_max = "200 kB/s"')
         start([self.origin, self.peer])
-        with self.producer(self.origin, patience=0.5) as producer:
+        with self.assertRaises(Refused), self.producer(self.origin, patience=0.5) as producer:
             attempts = {(payload := os.urandom(50_000)): producer.submit(payload) for _ in range(200)}
         saved = {payload: future for payload, future in attempts.items() if not future.exception()}
         self.assertEqual({type(future.exception()) for future in attempts.values()}, {type(None), Refused})

@@ -6,6 +6,7 @@ from typing import Optional
 
 import grpc
 
+from .answers import Answer, Unnoticed
 from .errors import Error, Refused
 from .node import RECONNECT_SECONDS, Node
 from .outbox import Entry, Outbox
@@ -18,6 +19,8 @@ class Producer:
 
     A refused batch is offered again when the node's hint says, for `patience` seconds; later ones may overtake it.
     One whose outcome is unknown is repeated for as long as it takes. Only one Producer may use a key at a time.
+
+    Leaving a `with` block waits for all answers, and raises a Refused or OutcomeUnknown that nobody has looked at.
     """
 
     def __init__(self, node: Node, key, *, patience: float = 30.0, window_bytes: int = 32 << 20):
@@ -27,6 +30,7 @@ class Producer:
         lock = threading.RLock()
         self._sendable, self._answered, self._searchable = (threading.Condition(lock) for _ in range(3))
         self._unanswered_bytes = 0
+        self._unnoticed = Unnoticed()
         self._call = None
         self._closed = False
         self._search = Search(node, self._identity.member, producer, patience)
@@ -42,7 +46,8 @@ class Producer:
         To be exactly once across a crash of this process too, keep a `sequence` with each payload, and submit
         both again afterwards. The future's callbacks run on the producer's threads, and must not block or submit.
         """
-        entry = Entry(bytes(memoryview(payload)), time.monotonic() + self._patience, pinned=sequence is not None)
+        deadline = time.monotonic() + self._patience
+        entry = Entry(bytes(memoryview(payload)), deadline, pinned=sequence is not None, future=Answer(self._unnoticed))
         entry.sequence = sequence or 0
         entry.future.set_running_or_notify_cancel()  # what has been sent cannot be called back
         # gRPC would end the whole call over a far too large one.
@@ -83,6 +88,7 @@ class Producer:
         try:
             if not error:
                 self.flush()
+                self._unnoticed.raise_gravest()
         finally:
             self.close()
 
