@@ -19,6 +19,6 @@ and its status and log say why. No format changes.
 
 ## What is left
 
-The first peer is drawn by lot, so where the origin does not answer and few have had the block, a node may be healthy before it finds one. That breaks P56: `KnownIssueOfDamageAtAFew`.
+The first peer is drawn by lot, so where the origin does not answer and few have had the block, a node may be healthy before it finds one. That breaks P56.
 In the engine's test network, with three holders among eight live members, it happened in 1 start of 60 beside a dead origin, and in 2 of 30 beside an expelled one. Each start reported the damage in the end.
-Asking every voter before the roll call closes might mend it. We have not built that.
+Asking every voter before the roll call closes might mend it. [That came later](health-without-time-outs.md).

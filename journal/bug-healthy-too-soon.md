@@ -1,5 +1,7 @@
 # A node called itself healthy with nothing of a dead member's stream
 
+The time-outs described here are gone, and with them the cases that it leaves open, except the endless origin: see [health without time-outs](health-without-time-outs.md).
+
 **Found by** a tester of the operator's tools, on real processes.
 
 **How it showed.** While a node was stopped, another member saved 30 batches and was expelled. The node came back, `status --wait` succeeded, and `roster close --trim` there
@@ -74,7 +76,7 @@ the node was healthy at once, with none of 101 batches. Now no roll is called fo
 
 If the operator waives the dead voter, the start settles while the stream still stands at that block. The roll call then takes the standstill for the stream's end, as before, and closes for good.
 The node was healthy with none of 101 batches, and stayed so while it caught up after the voter's return. That breaks P56 and P5b. No fix was tried.
-The test is `KnownIssueOfAnEmptyDisk.IsNotReadyWithoutThatStreamOnceTheDeadVoterIsWaived`, which is expected to fail.
+The test is `AWipedNode.IsNotReadyWithoutThatStreamOnceTheDeadVoterIsWaived`.
 
 ## What cannot be mended
 
@@ -84,7 +86,7 @@ An origin says that it has saved a million batches, of which no other member has
 2. It is hostile, and makes each as it goes. The node has caught up all along.
 
 The node sees the same in both. A seal on the last block does not help: a false one shows only when the stream gets there. So one of the two must go wrong. Going by the majority gave the first a wrong answer.
-Waiting costs the second only time, until the operator waives the stream: `KnownIssueOfAnEndlessOrigin`. Likewise, a few honest holders from whom not a byte comes for two leases look like liars, and count as out of reach: `KnownIssueOfAMuteHolder`.
+Waiting costs the second only time, until the operator waives the stream: `KnownIssueOfAnEndlessOrigin`. Likewise, a few honest holders from whom not a byte comes for two leases look like liars, and count as out of reach.
 A proof that the blocks exist would not help, since a hostile origin can sign one and keep it. To wait for ever would let any one member keep every node that starts unready.
 Either way the node never says that such a batch is missing.
 An origin that keeps saving and never says how much it has saved holds a node up in the same way, though that node has all of its batches, and takes the same waiver: `KnownIssueOfAReticentOrigin`.

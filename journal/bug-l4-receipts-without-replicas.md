@@ -45,7 +45,7 @@ A fix needs peers that sync parts of a block, which changes the disk format and 
 
 **What is left.** Peers that get on, but more slowly than the origin saves, count as storing. [The receiver floor](the-receiver-floor.md) governs those.
 
-**Tests.** `Receipts.StopWhenThePeersDisksAreFullAndGoOnWhenOneHasRoom` and those beside it, and `AnOrigin.GoesOnServingWhileOneBlockTakesSeveralLeasesToArrive`. The fault simulator fills most
+**Tests.** `Receipts.StopWhenThePeersDisksAreFullAndGoOnWhenOneHasRoom` and those beside it, and `AnOrigin.IsOnlyBusyWhileOneBlockTakesSeveralLeasesToArrive`. The fault simulator fills most
 replica disks at once, and has the rule "receipts need a majority that stores".
 
 **Cost.** A stream that has stopped at a majority, for any cause, now stops saving too; so does one whose peers' syncs each take over a lease. A note has one more flag, which

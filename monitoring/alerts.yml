@@ -40,6 +40,19 @@ groups:
         annotations:
           summary: "Nobody supplies {{ $labels.instance }} with the end of the stream of {{ $labels.member }}; see its log."
 
+      - alert: TallyrunStreamStalled
+        expr: tallyrun_member_stalled == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "The stream of {{ $labels.member }} stands still at {{ $labels.instance }}; see its log."
+
+      - alert: TallyrunNotCurrent
+        expr: tallyrun_stalled_streams > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "Members may hold batches that {{ $labels.instance }} is not getting; see `tallyrun status`."
+
       - alert: TallyrunRosterConflict
         expr: tallyrun_roster_conflict == 1
         labels: {severity: critical}

@@ -80,8 +80,8 @@ absl::Status Subscriber::report(const v1::StreamFault& fault) {
 absl::Status Subscriber::advance(const v1::SubscribeResponse& response) {
   // Batches show that their stream has got over a fault that can pass.
   for (const v1::Run& run : response.runs()) {
-    for (const auto kind :
-         {v1::StreamFault::KIND_DAMAGED, v1::StreamFault::KIND_INVALID, v1::StreamFault::KIND_INCOMPLETE})
+    for (const auto kind : {v1::StreamFault::KIND_DAMAGED, v1::StreamFault::KIND_INVALID,
+                            v1::StreamFault::KIND_INCOMPLETE, v1::StreamFault::KIND_STALLED})
       reported_.erase({run.origin(), kind});
   }
   for (const v1::StreamFault& fault : response.faults()) TALLYRUN_TRY(report(fault));

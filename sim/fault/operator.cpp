@@ -218,7 +218,7 @@ void Operator::name_block_if_stranded(const custody::StreamStatus& told) {
   const bool is_retired = !next.block.signed_by(origin.keys);
   // Of a block beyond the retirement, the log tells.
   const bool is_beyond = is_retired && next.height() > origin.retired_keys.back().last.height;
-  if (!told.invalid && !(is_beyond && count_holders(next) > 0)) return;
+  if (!told.stalled && !(is_beyond && count_holders(next) > 0)) return;
   const auto vouches = [&](MemberId voter) {
     Machine& machine = world_.machine(voter);
     if (voter == told.origin && !is_retired) return true;

@@ -206,6 +206,10 @@ bool Subscriber::is_true(const custody::StreamFault& fault) const {
   if (is_beyond_promises(fault.origin)) return true;
   const std::optional<ledger::StreamEnd>& end =
       machine_.engine().roster()->find_present_or_former(fault.origin)->end;
+  const auto goes_further = [&] {
+    if (!end) return is_damaged_elsewhere(fault.origin);
+    return is_astray(ledger::Position::at(end->tip), world_.chronicle.find_block(told_of(fault.origin).tip));
+  };
   switch (fault.kind) {
     case Kind::kTrimmed:
       return at.next < stream.first_untrimmed();
@@ -217,12 +221,13 @@ bool Subscriber::is_true(const custody::StreamFault& fault) const {
     case Kind::kDamaged:
       return told_of(fault.origin).damaged_bytes > 0 && own.was_ever_harmed();
     case Kind::kIncomplete:
-      if (!end) return is_damaged_elsewhere(fault.origin);
-      return is_astray(ledger::Position::at(end->tip),
-                       world_.chronicle.find_block(told_of(fault.origin).tip));
+      return goes_further();
     case Kind::kDisputed:
       return is_key_in_doubt(fault.origin) || must_keep_void_block(fault.origin);
     case Kind::kInvalid:
+      return world_.oracle.record(fault.origin).has_lied;
+    case Kind::kStalled:
+      if (goes_further()) return true;
       break;
   }
   // What lies before the block may not be stored yet. A reader must have had that, unless the stream is the

@@ -46,6 +46,7 @@ Answer who_is_current(const v1::NodeStatus& status, const Groups& groups) {
     add(answer, Concern::kAlarm, "Two signed rosters CONFLICT; the governors must overrule one.");
   name_group(answer, groups, Condition::kForked, "Halted for signing two histories");
   name_group(answer, groups, Condition::kInvalid, "Stopped at a block that is not valid");
+  name_group(answer, groups, Condition::kStalled, "Stalled at this node");
   for (const auto* members : {&status.members(), &status.former_members()}) {
     for (const v1::MemberStatus& it : *members) {
       if (it.disputed())
@@ -136,6 +137,8 @@ Condition condition_of(const v1::MemberStatus& member, const v1::NodeStatus& sta
   const bool self = member.id() == status.member();
   if (member.forked()) return Condition::kForked;
   if (member.invalid()) return Condition::kInvalid;
+  if (member.stalled() || std::ranges::count(status.stalled_on(), member.id()) > 0)
+    return Condition::kStalled;
   if (!self && !member.live()) return Condition::kSilent;
   if (member.not_storing()) return Condition::kNotStoring;
   if (member.absent()) return Condition::kAbsent;
@@ -157,8 +160,9 @@ Concern concern_of(Condition condition) {
 }
 
 std::string_view name_of(Condition condition) {
-  constexpr std::array kNames{"current",     "indirect", "congested",   "strained", "suspect", "behind",
-                              "catching up", "absent",   "not storing", "silent",   "invalid", "forked"};
+  constexpr std::array kNames{"current", "indirect",    "congested", "strained",    "suspect",
+                              "behind",  "catching up", "absent",    "not storing", "silent",
+                              "stalled", "invalid",     "forked"};
   return kNames[static_cast<std::size_t>(condition)];
 }
 
@@ -167,7 +171,11 @@ std::array<Answer, 4> diagnose(const v1::NodeStatus& status) {
   for (const v1::MemberStatus& member : status.members())
     groups[condition_of(member, status)].push_back(member.name());
   for (const v1::MemberStatus& former : status.former_members()) {
-    if (former.forked() || former.invalid()) groups[condition_of(former, status)].push_back(former.name());
+    if (const Condition condition = condition_of(former, status); condition >= Condition::kStalled) {
+      groups[condition].push_back(former.name());
+    } else if (std::ranges::count(status.catching_up_on(), former.id()) > 0) {
+      groups[Condition::kBehind].push_back(former.name());
+    }
   }
   return {who_is_current(status, groups), what_limits(status), who_is_slow(status, groups),
           why_refused(status)};

@@ -20,6 +20,7 @@ enum class Condition {
   kAbsent,
   kNotStoring,
   kSilent,
+  kStalled,
   kInvalid,
   kForked
 };
@@ -29,7 +30,7 @@ Condition condition_of(const v1::MemberStatus& member, const v1::NodeStatus& sta
 Concern concern_of(Condition condition);
 std::string_view name_of(Condition condition);
 
-// It saves, and has caught up with the others since it started.
+// It saves, and is current on every stream.
 bool is_healthy(const v1::NodeStatus& status);
 
 struct Answer {

@@ -36,6 +36,9 @@ TEST_F(Diagnosis, ANodeThatIsCatchingUpIsNotHealthy) {
   EXPECT_TRUE(is_healthy(status_));
   status_.add_catching_up_on(2);
   EXPECT_FALSE(is_healthy(status_));
+  v1::NodeStatus stalled = status_;
+  stalled.add_stalled_on(2);
+  EXPECT_EQ(diagnose(stalled)[0].text, "No. Stalled at this node: " + stalled.members(2).name() + ".");
   EXPECT_EQ(answer(0), "No. This node is behind on: lima.");
 }
 

@@ -108,9 +108,10 @@ HttpServer::Response HttpServer::respond(std::string_view method, std::string_vi
   if (std::exchange(shown_, status) != status) metrics_ = page_data_ = {};
 
   if (path == "/livez") return text(200, "alive\n");
-  if (path == "/readyz") {
+  if (path == "/readyz" || path == "/readyz/submission") {
     if (door_.is_shut()) return text(503, "the API has no room for another client\n");
-    return text(is_healthy(*status) ? 200 : 503, status->state() + "\n" + status->detail() + "\n");
+    const bool is_ready = path == "/readyz" ? is_healthy(*status) : status->ready();
+    return text(is_ready ? 200 : 503, status->state() + "\n" + status->detail() + "\n");
   }
   if (path == "/metrics") {
     if (metrics_.empty()) metrics_ = Slice::adopt(to_metrics(*status));
@@ -120,7 +121,7 @@ HttpServer::Response HttpServer::respond(std::string_view method, std::string_vi
     if (page_data_.empty()) page_data_ = Slice::adopt(page_data(*status, observer_.history()));
     return {200, "application/json", page_data_};
   }
-  return text(404, "try /, /metrics, /livez, /readyz or /status.json\n");
+  return text(404, "try /, /metrics, /livez, /readyz, /readyz/submission or /status.json\n");
 }
 
 }  // namespace tallyrun::api

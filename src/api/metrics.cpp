@@ -58,8 +58,9 @@ void add_node(Metrics& metrics, const v1::NodeStatus& status) {
   metrics.add("node_info", "Whose node this is, and its state.", 1,
               {{"name", status.member_name()}, {"state", status.state()}});
   metrics.add("ready", "Whether the node can save batches.", status.ready());
-  metrics.add("catching_up_streams", "Streams with which the node has not caught up since it started.",
+  metrics.add("catching_up_streams", "Streams on which the node is not current, or cannot tell.",
               status.catching_up_on_size());
+  metrics.add("stalled_streams", "Those of them that stand still.", status.stalled_on_size());
   metrics.add("uptime_seconds", "Time since the node started.", status.uptime_seconds());
   metrics.add("roster_version", "The roster in force.", status.roster_version());
   metrics.add("roster_conflict", "Whether a signed roster contradicts it.", status.roster_conflict());
@@ -111,6 +112,7 @@ void add_stream(Metrics& metrics, const v1::MemberStatus& member, const std::str
   add("disputed", "Whether members may have read different batches of its stream, with no fork proven.",
       member.disputed());
   add("invalid", "Whether its stream stops at a block that breaks the rules.", member.invalid());
+  add("stalled", "Whether readers are told that its stream stands still.", member.stalled());
   add("incomplete", "Whether its stream goes further, and nobody supplies the rest.", member.incomplete());
   add("damaged_bytes", "What is being fetched again of its stream.", member.damaged_bytes());
   add("next_sequence", "The first batch of its stream that is not here.", member.next_sequence());

@@ -108,6 +108,8 @@ v1::StreamFault::Kind to_message(custody::StreamFault::Kind kind) {
       return v1::StreamFault::KIND_FORKED;
     case Kind::kDamaged:
       return v1::StreamFault::KIND_DAMAGED;
+    case Kind::kStalled:
+      return v1::StreamFault::KIND_STALLED;
     case Kind::kIncomplete:
       return v1::StreamFault::KIND_INCOMPLETE;
     case Kind::kDisputed:

@@ -71,8 +71,9 @@ void fill(v1::NodeStatus& message, const multicast::Status& status) {
 
 void fill(v1::NodeStatus& message, const custody::Status& status) {
   message.set_ready(status.state == custody::State::kServing);
-  const bool catching_up = message.ready() && !status.catching_up_on.empty();
-  message.set_state(catching_up ? "catching_up" : std::string{custody::name_of(status.state)});
+  message.set_state(std::string{custody::name_of(status.state)});
+  if (message.ready() && !status.catching_up_on.empty())
+    message.set_state(status.stalled_on.empty() ? "catching_up" : "stalled");
   message.set_detail(status.detail);
   message.set_incarnation(status.incarnation);
   message.set_roster_version(status.roster_version);
@@ -89,6 +90,7 @@ void fill(v1::NodeStatus& message, const custody::Status& status) {
   for (const MemberId member : status.waiting_for) message.add_waiting_for(index_of(member));
   for (const MemberId member : status.pinned_by) message.add_pinned_by(index_of(member));
   for (const MemberId member : status.catching_up_on) message.add_catching_up_on(index_of(member));
+  for (const MemberId member : status.stalled_on) message.add_stalled_on(index_of(member));
   if (status.beyond_end) {
     message.mutable_beyond_end()->set_first(status.beyond_end->first);
     message.mutable_beyond_end()->set_last(status.beyond_end->last);
@@ -136,6 +138,7 @@ void fill(v1::MemberStatus& message, const custody::StreamStatus& stream) {
   for (const MemberId member : stream.pinned_by) message.add_pinned_by(index_of(member));
   message.set_handed_over(stream.handed_over);
   message.set_invalid(stream.invalid);
+  message.set_stalled(stream.stalled);
   message.set_incomplete(stream.incomplete);
   message.set_disputed(stream.disputed);
   message.set_damaged_bytes(stream.damaged_bytes);

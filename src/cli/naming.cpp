@@ -82,7 +82,8 @@ absl::Status check_is_current(const Copy& copy, const Roster& draft) {
         fmt::format("the node must have roster {}; apply that first", version));
   if (copy.roster != draft.parent.digest)
     return absl::FailedPreconditionError(fmt::format("the node follows a rival of roster {}", version));
-  if (!node.ready() && node.state() != "disk_full" && node.state() != "not_replicated")
+  if (!node.ready() && node.state() != "disk_full" && node.state() != "not_replicated" &&
+      node.state() != "network_busy")
     return absl::FailedPreconditionError(fmt::format("the node must be ready, but is {}", node.state()));
   return absl::OkStatus();
 }
@@ -93,7 +94,8 @@ absl::Status check_keeps_up(Copy& copy) {
     if (member.id() == copy.node.member() && member.catching_up())
       return absl::FailedPreconditionError("the node is catching up, so it may not have the whole stream");
   }
-  if (std::ranges::count(copy.node.catching_up_on(), copy.stream.id()) > 0)
+  if (std::ranges::count(copy.node.catching_up_on(), copy.stream.id()) > 0 &&
+      std::ranges::count(copy.node.stalled_on(), copy.stream.id()) == 0)
     return absl::FailedPreconditionError("the node is catching up on that stream; try again");
   if (copy.node.replicas_unwritable() && !copy.is_own()) {
     copy.losses.emplace_back(

@@ -1,6 +1,14 @@
 #include "engine/catch_up.h"
 
 namespace tallyrun::engine {
+namespace {
+
+// So what the others hold is no measure. Its readers are told.
+bool has_rival_histories(const custody::Feed::Stream& stream) {
+  return stream.forked || stream.disputes.contains(custody::Feed::Ground::kRetiredKey);
+}
+
+}  // namespace
 
 std::vector<MemberId> CatchUp::streams(Instant now) const {
   std::vector<MemberId> origins = context_.origins;
@@ -8,31 +16,43 @@ std::vector<MemberId> CatchUp::streams(Instant now) const {
   return origins;
 }
 
-// The stream of an origin that is gone may never become current. It counts only while it still grows, or
-// waits for a floor, or while another member may hold more of it.
 bool CatchUp::is_behind(MemberId origin, Instant now) const {
-  const custody::Feed::Stream stream = parts_.feed.stream(origin);
-  if (!stream.is_behind() || roll_call_.is_closed_for_good(origin)) return false;
-  if (stream.end && stream.offered() == stream.end->next) return false;
-  if (is_there(origin, now)) return roll_call_.is_open(origin);
-  const auto below_floor = below_floor_at_.find(origin);
-  const Instant since = std::max(parts_.replicator.grew_at(origin),
-                                 below_floor == below_floor_at_.end() ? kLongAgo : below_floor->second);
-  return vigil_.is_within_lease(since) ||
-         ((!was_ready_ || stream.announced) && origin != context_.self && roll_call_.is_open(origin));
-}
-
-bool CatchUp::is_there(MemberId origin, Instant now) const {
-  return parts_.feed.stream(origin).announced ? !vigil_.is_silent(origin)
-                                              : parts_.multicast.is_live(origin, now);
-}
-
-// A forked stream does not jump, and nothing follows the floor of one that the governors have trimmed.
-bool CatchUp::is_below_floor(MemberId origin) const {
+  const Stream stream = parts_.feed.stream(origin);
   const ledger::StreamEnd* closed = context_.end_of(origin);
-  if (parts_.keeper.has_forked(origin) || (closed != nullptr && closed->trimmed)) return false;
-  return std::max(parts_.floors.height(origin), parts_.floor_fetcher.height_put_off(origin)) >
-         parts_.archive->extent(origin).end.height;
+  if (has_rival_histories(stream) || (closed != nullptr && closed->trimmed)) return false;
+  if (is_damaged(origin, stream)) return true;
+  if (stream.end) return std::max(stream.next, ledger::kFirstSequence) < stream.end->next;
+  if (is_out_of_touch(now) || awaits_origin(origin, stream)) return true;
+  return roll_call_.finds_more(origin).value_or(is_starting(stream) || progress_.of(origin).is_doubted);
+}
+
+// And has not been mended for a lease.
+bool CatchUp::is_damaged(MemberId origin, const Stream& stream) const {
+  const ledger::StreamEnd* closed = context_.end_of(origin);
+  return stream.unmended && std::ranges::any_of(parts_.archive->unreadable(), [&](const store::Damage& it) {
+           return it.origin == origin && (closed == nullptr || it.range.begin < closed->tip.offset);
+         });
+}
+
+// Then nobody else need be asked.
+bool CatchUp::awaits_origin(MemberId origin, const Stream& stream) const {
+  return is_starting(stream) && stream.announced && !stream.is_invalid() && !vigil_.is_gone(origin) &&
+         !progress_.of(origin).is_waived;
+}
+
+bool CatchUp::is_out_of_touch(Instant now) const {
+  return heard_majority_at_ && now - in_touch_at_ > context_.periods.lease();
+}
+
+bool CatchUp::is_stalled(MemberId origin) const {
+  const Stream stream = parts_.feed.stream(origin);
+  return stream.stop() != nullptr || is_damaged(origin, stream) ||
+         !vigil_.is_within_two_leases(progress_.of(origin).moved_at);
+}
+
+bool CatchUp::may_waive(MemberId origin) const {
+  return std::ranges::count(context_.origins, origin) > 0 &&
+         !vigil_.is_within_two_leases(progress_.of(origin).current_at);
 }
 
 // Readers of all streams wait for this, so no one stream may keep it true, nor may the lack of a majority.
@@ -47,28 +67,71 @@ void CatchUp::tick(Instant now) {
   if (!started_at_) started_at_ = now;
   has_lost_copies_ |= parts_.archive->opening().replicas.empty || parts_.keeper.latest().own.recovering;
   const auto is_live = [&](MemberId peer) { return parts_.multicast.is_live(peer, now); };
-  const bool hears_majority =
-      std::cmp_greater_equal(std::ranges::count_if(context_.peers, is_live), context_.majority_peers());
-  if (hears_majority && !heard_majority_at_) heard_majority_at_ = now;
+  if (std::cmp_less(std::ranges::count_if(context_.peers, is_live), context_.majority_peers())) return;
   for (const MemberId origin : context_.origins) {
-    if (is_below_floor(origin)) below_floor_at_[origin] = now;
+    if (!is_out_of_touch(now) && !has_rival_histories(parts_.feed.stream(origin))) continue;
+    progress_[origin].is_doubted = true;
+    roll_call_.forget(origin);
   }
-  if (!hears_majority) return;
-  was_ready_ = was_ready_ || (parts_.startup.settled() && streams(now).empty());
-  if (vigil_.tick(now)) call_roll(now);
+  if (!heard_majority_at_) heard_majority_at_ = now;
+  in_touch_at_ = now;
+  vigil_.tick(now);
+  set_goals(now);
+  call_roll(now);
+
+  bool is_current = true;
+  for (const MemberId origin : context_.origins) {
+    Progress& progress = progress_[origin];
+    if (!is_behind(origin, now)) progress.current_at = now;
+    if (progress.current_at == now || moves(origin, now)) progress.moved_at = now;
+    is_current &= progress.current_at == now;
+  }
+  has_caught_up_ |= is_current && parts_.startup.settled();
+}
+
+// A block that has been turned away is gathered again and again, but is not underway.
+bool CatchUp::moves(MemberId origin, Instant now) const {
+  return parts_.replicator.grew_at(origin) > now - context_.periods.exchange() ||
+         parts_.replicator.is_underway(origin, now);
+}
+
+void CatchUp::set_goals(Instant now) {
+  for (const multicast::MemberStatus& member : parts_.multicast.status(now).members) {
+    Progress& progress = progress_[member.id];
+    if (parts_.syncer.synced(member.id).offset < progress.goal) continue;
+    progress.goal = parts_.replicator.taken(member.id).offset + member.bytes_behind;
+    progress.goal_set_at = now;
+  }
+}
+
+// Any member can cause these signs, so they only make the node ask.
+bool CatchUp::may_lag(MemberId origin, const Stream& stream) const {
+  return progress_.of(origin).goal_set_at < in_touch_at_ - context_.periods.lease() ||
+         stream.stop() != nullptr || parts_.replicator.stuck(origin) ||
+         !parts_.replicator.could_take(origin) || parts_.remote_damage.is_said_to_go_on(origin) ||
+         (!context_.is_peer(origin) && moves(origin, in_touch_at_));
 }
 
 // Not at once: most origins that have not been heard by then are only a moment later than the majority.
 void CatchUp::call_roll(Instant now) {
   if (now - *heard_majority_at_ < context_.periods.lease() / 2) return;
+  // If only one peer is in touch, its word is all that there is.
+  const bool hears_one =
+      std::ranges::count_if(context_.peers, [&](MemberId peer) { return !vigil_.is_silent(peer); }) == 1;
   for (const MemberId origin : context_.origins) {
-    // A stream may stand still for lack of the very members that the start waits for.
-    const bool is_too_early = !parts_.startup.settled() && parts_.feed.stream(origin).announced;
-    if (is_behind(origin, now) && !is_too_early) {
-      roll_call_.watch(origin, is_there(origin, now), is_below_floor(origin), now);
-    } else {
+    const Stream stream = parts_.feed.stream(origin);
+    Progress& progress = progress_[origin];
+    const std::optional<bool> found_more = roll_call_.finds_more(origin);
+    progress.is_doubted &= found_more.value_or(true);
+    const bool is_unsure = is_starting(stream) || progress.is_doubted;
+    const bool is_moot = stream.end || has_rival_histories(stream) || awaits_origin(origin, stream);
+    if (is_moot || !(is_unsure || found_more.value_or(false) || may_lag(origin, stream))) {
       roll_call_.forget(origin);
+      continue;
     }
+    std::size_t witnesses = is_starting(stream) || hears_one ? 1 : 2;
+    if (progress.is_waived) witnesses = context_.roster->weak_quorum();
+    roll_call_.watch(origin, {witnesses, is_unsure});
   }
   roll_call_.tick(now);
 }

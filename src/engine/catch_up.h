@@ -1,7 +1,8 @@
-// Which streams a node that has started still has to catch up on, before it calls itself ready.
+// On which streams this node is not current, or cannot tell. It is healthy only if there is none.
 //
-// Each origin says how much it has saved. But it may be gone, or may lie, so a roll call can end the wait
-// too.
+// After a start it is behind until it holds what each origin says it has saved, or a roll call finds no
+// member with more. Afterwards it is behind again only on the word of two, so that no one member can take
+// away the health of all running nodes.
 #pragma once
 
 #include "engine/roll_call.h"
@@ -13,11 +14,13 @@ class CatchUp {
   explicit CatchUp(Parts& parts) : parts_{parts}, context_{parts.context} {}
 
   std::vector<MemberId> streams(Instant now) const;
+  // Of one of those: it stands still.
+  bool is_stalled(MemberId origin) const;
   // Whether this node's copy, empty or old, may lie below a floor that it has had no time to fetch.
   bool may_jump(MemberId origin, Instant now) const;
-  bool may_waive(MemberId origin) const { return roll_call_.has_lasted(origin); }
-  // The origin may be lying: it is enough that no weak quorum holds more.
-  void waive(MemberId origin) { roll_call_.waive(origin); }
+  bool may_waive(MemberId origin) const;
+  // Members may be lying about it: in this run it is enough that no weak quorum holds more.
+  void waive(MemberId origin) { progress_[origin].is_waived = true; }
   void tick(Instant now);
   void describe(custody::ChainReply& reply, Instant now) const;
   void on_holdings(MemberId peer, const custody::Holdings& holdings, Instant now) {
@@ -25,19 +28,34 @@ class CatchUp {
   }
 
  private:
+  using Stream = custody::Feed::Stream;
+
+  struct Progress {
+    Offset goal = 0;  // how far the stream was said to go, when the last goal had been reached
+    Instant goal_set_at = kNever, current_at = kLongAgo, moved_at = kLongAgo;
+    bool is_doubted = false;  // the node has been out of touch, or the stream halted, since it was current
+    bool is_waived = false;
+  };
+
   bool is_behind(MemberId origin, Instant now) const;
-  bool is_there(MemberId origin, Instant now) const;
-  bool is_below_floor(MemberId origin) const;
+  bool is_damaged(MemberId origin, const Stream& stream) const;
+  bool is_starting(const Stream& stream) const { return !has_caught_up_ && stream.is_behind(); }
+  bool awaits_origin(MemberId origin, const Stream& stream) const;
+  bool is_out_of_touch(Instant now) const;
+  bool moves(MemberId origin, Instant now) const;
+  bool may_lag(MemberId origin, const Stream& stream) const;
+  void set_goals(Instant now);
   void call_roll(Instant now);
 
   Parts& parts_;
   const custody::Context& context_;
   Vigil vigil_{parts_};
   RollCall roll_call_{parts_, vigil_};
-  std::map<MemberId, Instant> below_floor_at_;  // last, by origin
+  MemberMap<Progress> progress_;  // by origin
   std::optional<Instant> started_at_, heard_majority_at_;
+  Instant in_touch_at_;  // last, with a majority
   bool has_lost_copies_ = false;
-  bool was_ready_ = false;  // so a member that joins now has saved nothing before this start
+  bool has_caught_up_ = false;  // on all streams at once, since the start
 };
 
 }  // namespace tallyrun::engine

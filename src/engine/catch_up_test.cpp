@@ -69,8 +69,10 @@ TEST(Newcomer, ThatCannotSaveYetKeepsNobodyFromKnowingWhereItsStreamBegins) {
   network.add_node();
   network.wipe(4);
   network.start(4);
-  ASSERT_TRUE(network.run_until([&] { return network[0].is_catching_up(network.now); }));
+  ASSERT_TRUE(network.run_until([&] { return network[0].status(network.now).multicast.members.at(4).live; }));
+  network.run(2s);
   EXPECT_FALSE(network.status(0).streams[4].may_jump);
+  EXPECT_FALSE(network[0].is_catching_up(network.now));
 }
 
 // m3 is dead, and its stream is trimmed up to its last batch. So floors are fetched only after two leases.

@@ -275,7 +275,7 @@ TEST_F(KnownIssueOfADeadMember, DamageIsMendedAsFarAsPeersHaveItThoughAnIntactBl
   EXPECT_TRUE(delivers_what_all_held());
 }
 
-TEST_F(KnownIssueOfADeadMember, AnEndBehindTheOnlyPeersDamageIsCalledIncomplete) {
+TEST_F(DeadMember, AnEndBehindTheOnlyPeersDamageIsCalledStalled) {
   lose_at_m1({"doomed", "intact"});
   remove();
   network.kill(2);
@@ -283,7 +283,9 @@ TEST_F(KnownIssueOfADeadMember, AnEndBehindTheOnlyPeersDamageIsCalledIncomplete)
   const auto stream = [&] { return network.status(0).streams.at(3); };
   ASSERT_TRUE(network.run_until([&] { return network[0].roster()->former_members.at(0).end.has_value(); }));
   ASSERT_EQ(stream().next_sequence, 3);
-  EXPECTED_TO_FAIL(EXPECT_TRUE(network.run_until([&] { return stream().incomplete; })));
+  ASSERT_TRUE(network.run_until([&] { return !network.read_all(0).faults.empty(); }));
+  EXPECT_EQ(network.read_all(0).faults[0].kind, custody::StreamFault::Kind::kStalled);
+  for (const std::size_t member : {0, 1}) EXPECT_TRUE(network[member].is_catching_up(network.now)) << member;
 }
 
 TEST_F(Departure, DamageIsStillMended) {

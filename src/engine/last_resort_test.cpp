@@ -65,9 +65,12 @@ class DamagedEverywhere : public LastResort {
   }
   void expect_report() {
     ASSERT_TRUE(network.run_until([&] { return !network.read_all(2).faults.empty(); }));
-    EXPECT_EQ(network.read_all(2).faults[0].kind, custody::StreamFault::Kind::kIncomplete);
-    EXPECT_TRUE(network.status(2).streams[0].incomplete);
-    EXPECT_THAT(network.node(2).log, testing::HasSubstr("tallyrun roster floor"));
+    // m0 does not get far enough to answer, and m1 alone may be lying.
+    EXPECT_EQ(network.read_all(2).faults[0].kind, custody::StreamFault::Kind::kStalled);
+    EXPECT_TRUE(network.status(2).streams[0].stalled);
+    EXPECT_FALSE(network.status(2).streams[0].incomplete);
+    EXPECT_THAT(network.node(2).log, testing::HasSubstr("only the word of m1"));
+    EXPECT_THAT(network.node(1).log, testing::HasSubstr("tallyrun roster floor"));
   }
   void expect_to_stay_unready() {
     network.start(2);
@@ -88,7 +91,7 @@ TEST_F(DamagedEverywhere, IsReportedAndKeepsANodeUnreadyUntilItIsGivenUp) {
   next.retention = 30s;
   ASSERT_TRUE(network[1].set_roster(network.enact(next), network.now).ok());
   EXPECT_TRUE(network.run_until(
-      [&] { return !network[2].is_catching_up(network.now) && !network.status(2).streams[0].incomplete; }));
+      [&] { return !network[2].is_catching_up(network.now) && !network.status(2).streams[0].stalled; }));
 }
 
 // A copy has one beginning, so m2 cannot both keep the first batch and go on from the floor.
@@ -105,12 +108,12 @@ TEST_F(KnownIssueOfAShortCopy, GoesOnFromTheFloorWithinItsRetention) {
   EXPECTED_TO_FAIL(EXPECT_TRUE(goes_on));
 }
 
-TEST_F(DamagedEverywhere, AtTheEndKeepsANodeUnreadyUntilItIsWaived) {
+TEST_F(DamagedEverywhere, AtTheEndKeepsANodeUnreadyThoughItIsWaivedSinceAWeakQuorumHadIt) {
   save({"a", kDoomed});
   spoil_and_restart();
   expect_to_stay_unready();
   ASSERT_EQ(network[2].waive({member_at(0)}, network.now), absl::OkStatus());
-  EXPECT_TRUE(network.run_until([&] { return !network[2].is_catching_up(network.now); }));
+  EXPECT_FALSE(network.run_until([&] { return !network[2].is_catching_up(network.now); }));
   expect_report();
 }
 
@@ -149,13 +152,13 @@ TEST(ADeadOriginsDamagedBlock, IsReportedOnTheWordOfAWeakQuorumButNotOfOneMember
       return network.state(4) == custody::State::kServing && !network[4].is_catching_up(network.now);
     });
     network.run(20s);
-    EXPECT_EQ(is_ready, holders.size() == 1);
+    EXPECT_FALSE(is_ready);
     EXPECT_EQ(network.read_all(4).faults.empty(), holders.size() == 1);
   }
 }
 
-// A weak quorum had that block, and the origin is expelled. In some starts every lot falls on the others.
-TEST(KnownIssueOfDamageAtAFew, NoStartIsReadyWithoutThatBlock) {
+// A weak quorum had that block, and the origin is expelled.
+TEST(DamageAtAFew, NoStartIsReadyWithoutThatBlock) {
   TestNetwork network{7};
   ASSERT_NO_FATAL_FAILURE(spoil_a_dead_origins_block(network, {1, 2}));
   ledger::Roster next = *network.roster;
@@ -166,16 +169,21 @@ TEST(KnownIssueOfDamageAtAFew, NoStartIsReadyWithoutThatBlock) {
   ASSERT_TRUE(network[1].set_roster(network.roster = network.enact(next), network.now).ok());
   ASSERT_TRUE(network.run_until_serving(6));
 
-  bool was_ready = false;
-  for (int starts = 0; starts < 500 && !was_ready; ++starts) {
-    network.stop(6);
-    network.start(6);
-    ASSERT_TRUE(network.run_until([&] {
-      was_ready |= network.state(6) == custody::State::kServing && !network[6].is_catching_up(network.now);
-      return !network.read_all(6).faults.empty();
-    }));
-  }
-  EXPECTED_TO_FAIL(EXPECT_FALSE(was_ready));
+  // As if every lot fell on the others, when it asks one peer for that block.
+  network.passes = [](std::size_t from, std::size_t to, ByteView datagram) {
+    return from != 6 || to > 2 || std::ranges::none_of(messages_in(datagram), [](const custody::Message& it) {
+             const auto* query = std::get_if<custody::ChainQuery>(&it);
+             return query != nullptr && query->landmark.height == 1;
+           });
+  };
+  network.stop(6);
+  network.start(6);
+  ASSERT_TRUE(network.run_until_serving(6));
+  EXPECT_FALSE(network.run_until([&] { return !network[6].is_catching_up(network.now); }));
+  network.passes = [](auto...) { return true; };
+  network.stop(6);
+  network.start(6);
+  EXPECT_TRUE(network.run_until([&] { return !network.read_all(6).faults.empty(); }));
 }
 
 TEST_F(LastResort, HelpsAfterAStop) {

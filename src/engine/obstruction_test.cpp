@@ -47,8 +47,17 @@ TEST(Obstruction, ByLiesThatAreTakenBackEnds) {
   EXPECT_TRUE(network.run_until_serving(0));
 }
 
+void expect_doubt_of_m3_until_waived(TestNetwork& network, std::size_t node) {
+  EXPECT_EQ(network.state(node), State::kServing);
+  EXPECT_THAT(network.status(node).stalled_on, ElementsAre(member_at(3)));
+  EXPECT_THAT(network.read_all(node).faults, ElementsAre());
+  EXPECT_FALSE(network[2].is_catching_up(network.now)) << "it has run all along";
+  ASSERT_EQ(network[node].waive({member_at(3)}, network.now), absl::OkStatus());
+  EXPECT_TRUE(network.run_until([&] { return !network[node].is_catching_up(network.now); }));
+}
+
 // m3 says that it has saved a batch, which it never supplies.
-TEST(Obstruction, ByABareWordDoesNotKeepARestartedNodeUnready) {
+TEST(Obstruction, ByABareWordLeavesARestartedNodeSavingAndInDoubtUntilItIsWaived) {
   TestNetwork network{4};
   network.start_all();
   answer_claims(network, 3, [](Note& note) { note.saved = 2; });
@@ -56,7 +65,7 @@ TEST(Obstruction, ByABareWordDoesNotKeepARestartedNodeUnready) {
   network.start(0);
   ASSERT_TRUE(network.run_until_serving(0));
   network.run(60s);
-  EXPECT_EQ(network.status(0).catching_up_on, std::vector<MemberId>{});
+  expect_doubt_of_m3_until_waived(network, 0);
 }
 
 // The others hold m3's batch, so its word is true.
@@ -135,7 +144,7 @@ TEST(Obstruction, IsNotSuspectedByOneThatHasLostItsDiskAndOneThatWasAway) {
   expect_no_readiness_while_behind({1});
 }
 
-TEST(Obstruction, ByABareWordDoesNotKeepNodesUnreadyThatHaveLostTheirReplicas) {
+TEST(Obstruction, ByABareWordDoesNoMoreToNodesThatHaveLostTheirReplicas) {
   TestNetwork network{4};
   network.start_all();
   answer_claims(network, 3, [](Note& note) { note.saved = 2; });
@@ -146,8 +155,8 @@ TEST(Obstruction, ByABareWordDoesNotKeepNodesUnreadyThatHaveLostTheirReplicas) {
     network.start(index);
   }
   network.run(60s);
-  for (const std::size_t index : {0, 1})
-    EXPECT_EQ(network.status(index).catching_up_on, std::vector<MemberId>{});
+  expect_doubt_of_m3_until_waived(network, 0);
+  EXPECT_FALSE(network[1].is_catching_up(network.now)) << "to it, m3 is silent";
 }
 
 }  // namespace

@@ -21,6 +21,9 @@ class Readiness : public testing::Test {
     network.kill(0);
     network.start(0);
   }
+  void withhold_chunks() {
+    network.passes = [](std::size_t, std::size_t, ByteView datagram) { return !carries_chunk(datagram); };
+  }
   bool is_ready() { return !network[0].is_catching_up(network.now); }
   bool has_batch() { return network[0].delivery().fetch(member_at(4), 1).ok(); }
 
@@ -62,21 +65,13 @@ TEST_F(Readiness, ComesThoughAnOriginIsStartingAndAllButOneOtherAreGone) {
 TEST_F(Readiness, WaitsForWhatAWeakQuorumHoldsOfADeadOriginsStreamThoughNothingComes) {
   save_with({2, 3, 4});
   network.kill(4);
-  network.passes = [](std::size_t, std::size_t, ByteView datagram) { return !carries_chunk(datagram); };
+  withhold_chunks();
   restart();
   network.run(60s);
   EXPECT_FALSE(is_ready());
   network.passes = [](auto...) { return true; };
   ASSERT_TRUE(network.run_until([&] { return is_ready(); }));
   EXPECT_TRUE(has_batch());
-}
-
-TEST_F(Readiness, DoesNotWaitForEverOnOneMembersBareWord) {
-  save_with({3, 4});
-  network.kill(4);
-  network.passes = [](std::size_t, std::size_t, ByteView datagram) { return !carries_chunk(datagram); };
-  restart();
-  EXPECT_TRUE(network.run_until([&] { return is_ready(); }));
 }
 
 TEST_F(Readiness, DoesNotComeWithAPause) {
@@ -160,16 +155,47 @@ TEST_F(Readiness, ComesThoughTheOnlyHolderDiesWhileAFenceHoldsItsBlockBack) {
   EXPECT_FALSE(has_batch());
 }
 
-class KnownIssueOfAMuteHolder : public Readiness {};
-
-TEST_F(KnownIssueOfAMuteHolder, ANodeWaitsForIt) {
+TEST_F(Readiness, WaitsForAHolderThatSuppliesNothingAndSaysSo) {
   save_with({3, 4});
   network.kill(4);
-  network.passes = [](std::size_t, std::size_t, ByteView datagram) { return !carries_chunk(datagram); };
+  withhold_chunks();
   restart();
-  network.run(30s);
-  ASSERT_FALSE(has_batch());
-  EXPECTED_TO_FAIL(EXPECT_FALSE(is_ready()));
+  EXPECT_FALSE(network.run_until([&] { return is_ready(); }));
+  EXPECT_THAT(network.status(0).stalled_on, testing::ElementsAre(member_at(4)));
+  EXPECT_EQ(network.state(0), custody::State::kServing);
+  network.passes = [](auto...) { return true; };
+  ASSERT_TRUE(network.run_until([&] { return is_ready(); }));
+  EXPECT_TRUE(has_batch());
+}
+
+TEST_F(Readiness, IsLostWhileARunningNodeLacksWhatTwoMembersHold) {
+  network.run(10s);
+  save_with({3, 4});
+  withhold_chunks();
+  ASSERT_TRUE(network.run_until([&] { return !is_ready(); }));
+  EXPECT_FALSE(network.run_until([&] { return is_ready(); }));
+  network.passes = [](auto...) { return true; };
+  ASSERT_TRUE(network.run_until([&] { return is_ready(); }));
+  EXPECT_TRUE(has_batch());
+}
+
+// No ledger has read what is only on its origin's disk.
+TEST_F(Readiness, IsNotLostToOneMembersWord) {
+  network.run(10s);
+  save_with({4});
+  withhold_chunks();
+  EXPECT_FALSE(network.run_until([&] { return !is_ready(); }));
+}
+
+TEST_F(Readiness, DoesNotOutlastALongCut) {
+  network.run(10s);
+  network.isolate({0});
+  network.save(4, 1, std::string(80'000, 'a'));
+  network.run(15s);
+  network.trickle(2000);
+  network.heal();
+  ASSERT_TRUE(network.run_until([&] { return is_ready(); }));
+  EXPECT_TRUE(has_batch());
 }
 
 TEST_F(Readiness, IsNotLostToANewcomerThatHasNotStarted) {

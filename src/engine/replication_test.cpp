@@ -165,17 +165,19 @@ void narrow_links(TestNetwork& network, Rate rate) {
   };
 }
 
-TEST(AnOrigin, GoesOnServingWhileOneBlockTakesSeveralLeasesToArrive) {
+bool is_at_fault(State state) { return state != State::kServing && state != State::kNetworkBusy; }
+
+TEST(AnOrigin, IsOnlyBusyWhileOneBlockTakesSeveralLeasesToArrive) {
   TestNetwork network{3};
   narrow_links(network, Rate::megabits(1));
   network.start_all();
   network.save(0, 1, std::string(3'000'000, 'a'));
   const Instant began = network.now;
-  ASSERT_TRUE(network.run_until([&] {
-    return network.state(0) != State::kServing || network[1].delivery().fetch(member_at(0), 1).ok();
-  }));
-  EXPECT_EQ(network.state(0), State::kServing);
+  ASSERT_TRUE(network.run_until(
+      [&] { return is_at_fault(network.state(0)) || network[1].delivery().fetch(member_at(0), 1).ok(); }));
+  EXPECT_TRUE(network[1].delivery().fetch(member_at(0), 1).ok());
   EXPECT_GT(network.now - began, 20s);
+  EXPECT_TRUE(network.run_until_serving(0));
 }
 
 // m1 is needed for the majority, and catches up on a block that takes it several leases.
@@ -191,8 +193,8 @@ TEST(KnownIssueOfALargeBacklog, AnIdleOriginGoesOnSaving) {
   network.kill(2);
   network.run(14s);
   ASSERT_FALSE(network[1].delivery().fetch(member_at(0), 1).ok());
-  ASSERT_EQ(network.state(0), State::kServing);
   const std::optional<Reason> refusal = network.refusal(0, network.batch(0, 2, "b"));
+  EXPECT_EQ(network.state(0), State::kNetworkBusy);
   EXPECTED_TO_FAIL(EXPECT_EQ(refusal, std::nullopt));
   ASSERT_TRUE(network.run_until([&] { return network[1].delivery().fetch(member_at(0), 1).ok(); }));
   EXPECT_EQ(network.save(0, 2, "b").sequence, 2);
@@ -260,7 +262,7 @@ TEST(AnOrigin, GivesNoReceiptsBehindABlockThatIsUnderwayForOverALease) {
   for (std::uint64_t number = 2; number < 10; ++number)
     ASSERT_EQ(network.refusal(0, network.batch(0, number, "b")), Reason::kNetworkBusy);
   ASSERT_FALSE(network[1].delivery().fetch(member_at(0), 1).ok());
-  EXPECT_EQ(network.state(0), State::kServing);
+  EXPECT_EQ(network.state(0), State::kNetworkBusy);
   network.passes = [](std::size_t, std::size_t, ByteView) { return true; };
   EXPECT_EQ(network.save(0, 2, "b").sequence, 2);
 }
@@ -290,7 +292,7 @@ TEST(AnOrigin, GoesOnServingOnOverloadedLinksThatDropWithoutQueueing) {
 }
 
 // The receivers' memory holds one of the blocks at a time, and each takes longer than a lease.
-TEST(AnOrigin, GoesOnServingWhileItsLargeBlockWaitsForItsTurn) {
+TEST(AnOrigin, IsOnlyBusyWhileItsLargeBlockWaitsForItsTurn) {
   constexpr std::size_t kBytes = 1'500'000;
   const Members members{0, 1, 2, 3};
   TestNetwork network{members.size()};
@@ -306,7 +308,7 @@ TEST(AnOrigin, GoesOnServingWhileItsLargeBlockWaitsForItsTurn) {
   }
 
   EXPECT_FALSE(network.run_until([&] {
-    return std::ranges::any_of(members, [&](std::size_t it) { return network.state(it) != State::kServing; });
+    return std::ranges::any_of(members, [&](std::size_t it) { return is_at_fault(network.state(it)); });
   }));
   for (const std::size_t origin : members)
     EXPECT_TRUE(network[0].delivery().fetch(member_at(origin), 1).ok());

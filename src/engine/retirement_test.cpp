@@ -302,10 +302,10 @@ TEST_F(Retirement, ThatComesTooEarlyIsToldToTheReadersOfThoseWhoLackTheRest) {
   network.save(4, 2, "b");
   retire_at(stream_at(1).tip);
   network.heal();
-  ASSERT_TRUE(network.run_until([&] { return stream_at(0).invalid; }));
+  ASSERT_TRUE(network.run_until([&] { return stream_at(0).stalled; }));
   EXPECT_THAT(network.read_all(0).faults,
               testing::ElementsAre(
-                  testing::Field(&custody::StreamFault::kind, custody::StreamFault::Kind::kInvalid)));
+                  testing::Field(&custody::StreamFault::kind, custody::StreamFault::Kind::kStalled)));
 
   retire_at(stream_at(4).tip);
   EXPECT_TRUE(network.run_until_read(kHonest, 4, {"a", "b"}));
@@ -333,7 +333,7 @@ class EarlyRetirement : public Retirement {
 TEST_F(EarlyRetirement, IsToldThoughTheOriginIsGone) {
   lose_origin({0, 2});
   for (const std::size_t member : {1, 3})
-    ASSERT_TRUE(network.run_until([&] { return stream_at(member).invalid; })) << member;
+    ASSERT_TRUE(network.run_until([&] { return stream_at(member).stalled; })) << member;
 
   retire_at(stream_at(0).tip);
   EXPECT_TRUE(network.run_until_read(kHonest, 4, {"a", "b"}));
@@ -343,12 +343,12 @@ TEST_F(EarlyRetirement, IsToldByTheOriginThatCannotRecover) {
   lose_origin({0, 2});
   network.wipe(4);
   network.start(4);
-  ASSERT_TRUE(network.run_until([&] { return stream_at(4).invalid; }));
+  ASSERT_TRUE(network.run_until([&] { return stream_at(4).stalled; }));
   EXPECT_THAT(network.node(4).log, HasSubstr("`tallyrun roster retire-keys m4` at the node of"));
 
   retire_at(stream_at(0).tip);
   EXPECT_TRUE(network.run_until_read({1, 3, 4}, 4, {"a", "b"}));
-  EXPECT_FALSE(stream_at(4).invalid);
+  EXPECT_FALSE(stream_at(4).stalled);
 }
 
 // To the others, m0 is just like a member that has stolen the key.
@@ -358,7 +358,7 @@ TEST_F(EarlyRetirement, OnOneMembersWordIsToldButStopsNothing) {
   network.run(60s);
   for (const std::size_t member : kHonest) {
     EXPECT_TRUE(are_readers_told(member)) << member;
-    EXPECT_FALSE(stream_at(member).invalid || stream_at(member).forked) << member;
+    EXPECT_FALSE(stream_at(member).stalled || stream_at(member).forked) << member;
   }
 
   retire_at(stream_at(0).tip);

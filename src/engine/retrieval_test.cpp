@@ -100,7 +100,7 @@ TEST_F(ClosedAheadOfManyStretches, ArrivesOnceItsRevokedProducerIsRatified) {
   network.run(30s);
   close_at(tips.back());
   network.heal();
-  ASSERT_TRUE(run_for_minutes_until([&] { return stream_at(0).invalid; }));
+  ASSERT_TRUE(run_for_minutes_until([&] { return stream_at(0).stalled; }));
   change([&](ledger::Member& it) { it.producers[0].ratified = tips.back(); });
   expect_handed_over();
 }

@@ -35,7 +35,7 @@ class Revocation : public HostileOrigin {
     for (const Instant end = network.now + 15s; network.now < end;) hand(kHonest, theft);
     for (const std::size_t member : kHonest) {
       EXPECT_EQ(stream_at(member).next_sequence, 1 + payloads.size()) << member;
-      EXPECT_TRUE(stream_at(member).invalid) << member;
+      EXPECT_TRUE(stream_at(member).stalled) << member;
     }
     EXPECT_THAT(network.node(0).log, testing::HasSubstr("tallyrun roster ratify"));
   }
@@ -279,7 +279,7 @@ TEST_F(Revocation, OfBatchesThatWereNotForwardedInTimeWaitsForTheGovernors) {
   revoke();
   network.run(kBound);
   network.heal();
-  ASSERT_TRUE(network.run_until([&] { return stream_at(0).invalid; }));
+  ASSERT_TRUE(network.run_until([&] { return stream_at(0).stalled; }));
   enact([&](ledger::Producer& producer) { producer.ratified = stream_at(4).tip; });
   EXPECT_TRUE(network.run_until_read(kHonest, 4, {"a"}));
 }
@@ -291,9 +291,9 @@ TEST_F(Revocation, IsNoLongerReportedFromTheMomentThatItsBatchesAreRatified) {
   revoke();
   network.run(kBound);
   network.heal();
-  ASSERT_TRUE(network.run_until([&] { return stream_at(0).invalid; }));
+  ASSERT_TRUE(network.run_until([&] { return stream_at(0).stalled; }));
   enact([&](ledger::Producer& producer) { producer.ratified = stream_at(4).tip; });
-  EXPECT_FALSE(stream_at(0).invalid);
+  EXPECT_FALSE(stream_at(0).stalled);
 }
 
 TEST_F(Revocation, IsNoLongerReportedOnceTheGovernorsHaveGivenThoseBatchesUp) {
@@ -303,13 +303,13 @@ TEST_F(Revocation, IsNoLongerReportedOnceTheGovernorsHaveGivenThoseBatchesUp) {
   revoke();
   network.run(kBound);
   network.heal();
-  ASSERT_TRUE(network.run_until([&] { return stream_at(0).invalid; }));
+  ASSERT_TRUE(network.run_until([&] { return stream_at(0).stalled; }));
   ledger::Roster next = *network[0].roster();
   next.members[4].floor = encode(network[4].checkpoint(kLiar, /*at_end=*/true).value());
   ASSERT_TRUE(network[0].set_roster(network.enact(next), network.now).ok());
   ASSERT_TRUE(network.run_until_trimmed(0, 4, 2));
   network.run(1s);
-  EXPECT_FALSE(stream_at(0).invalid);
+  EXPECT_FALSE(stream_at(0).stalled);
 }
 
 TEST_F(Revocation, IsLiftedOnlyForTheBlocksThatTheGovernorsHaveSeen) {
@@ -448,7 +448,7 @@ TEST(LostReplicas, AreFetchedAgainThoughAProducerWasRevokedAndOnlyTheOriginIsThe
   }
   network.start(1);
   EXPECT_TRUE(network.run_until([&] { return network.status(1).streams[0].next_sequence == 22; }));
-  EXPECT_THAT(network.node(1).log, testing::Not(testing::HasSubstr("not valid")));
+  EXPECT_THAT(network.node(1).log, testing::Not(testing::HasSubstr("is stalled")));
   EXPECT_TRUE(network.run_until_serving(0));
 }
 
@@ -467,8 +467,8 @@ TEST(RatifiedBatches, AreNotCalledInvalidWhileTheirOnlyHolderIsBusy) {
   network.run(25s);
   for (const std::size_t member : others) network.wipe(member);
   for (const std::size_t member : others) network.start(member);
-  const auto is_invalid = [&](std::size_t member) { return network.status(member).streams[0].invalid; };
-  ASSERT_TRUE(network.run_until([&] { return std::ranges::all_of(others, is_invalid); }));
+  const auto is_stalled = [&](std::size_t member) { return network.status(member).streams[0].stalled; };
+  ASSERT_TRUE(network.run_until([&] { return std::ranges::all_of(others, is_stalled); }));
 
   network.passes = [&, busy_until = kLongAgo](std::size_t from, std::size_t, ByteView datagram) mutable {
     if (from != 0 || !carries_chunk(datagram)) return true;
@@ -481,7 +481,7 @@ TEST(RatifiedBatches, AreNotCalledInvalidWhileTheirOnlyHolderIsBusy) {
   const auto has_all = [&](std::size_t member) { return network.status(member).streams[0].tip == end; };
   network.run(1s);
   for (const Instant late = network.now + 5min; !std::ranges::all_of(others, has_all); network.run(50ms)) {
-    ASSERT_TRUE(std::ranges::none_of(others, is_invalid));
+    ASSERT_TRUE(std::ranges::none_of(others, is_stalled));
     ASSERT_LT(network.now, late);
   }
 }
@@ -542,7 +542,7 @@ TEST(AWipedNode, IsNotReadyWithoutAStreamThatStoodAtARevokedProducersBlock) {
 }
 
 // The waiver ends its recovery, but not the wait for vouchers.
-TEST(KnownIssueOfAnEmptyDisk, IsNotReadyWithoutThatStreamOnceTheDeadVoterIsWaived) {
+TEST(AWipedNode, IsNotReadyWithoutThatStreamOnceTheDeadVoterIsWaived) {
   TestNetwork network{3};
   ASSERT_NO_FATAL_FAILURE(wipe_after_a_revocation(network));
   network.run(3s);
@@ -550,7 +550,7 @@ TEST(KnownIssueOfAnEmptyDisk, IsNotReadyWithoutThatStreamOnceTheDeadVoterIsWaive
   ASSERT_TRUE(network.run_until_serving(1));
   network.run(35s);
   const bool has_batch = network[1].delivery().fetch(member_at(0), 1).ok();
-  EXPECTED_TO_FAIL(EXPECT_TRUE(has_batch || network[1].is_catching_up(network.now)));
+  EXPECT_TRUE(has_batch || network[1].is_catching_up(network.now));
 
   network.start(2);
   EXPECT_TRUE(network.run_until_read({1}, 0, {"a"}));
@@ -576,6 +576,9 @@ TEST(KnownIssueOfAHolderWithoutALease, VouchesForWhatItTookBeforeTheRevocation) 
   network.start(2);
   const bool is_delivered = network.run_until_read({2}, 0, {"a"});
   EXPECTED_TO_FAIL(EXPECT_TRUE(is_delivered));
+  EXPECT_EQ(network.read_all(2).faults.at(0).kind, custody::StreamFault::Kind::kStalled);
+  EXPECT_FALSE(network.status(2).streams[0].invalid);
+  EXPECT_EQ(network.status(2).stalled_on, std::vector{member_at(0)});
 
   next.members[0].producers[0].ratified = network.status(0).streams[0].tip;
   ASSERT_TRUE(network[0].set_roster(network.enact(next), network.now).ok());

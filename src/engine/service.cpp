@@ -109,7 +109,8 @@ State Service::state(Instant now) const {
   if (lacks_own_roster()) return State::kStarting;
   if (parts_.saver.disk_full(now) || parts_.disks.is_nearly_full()) return State::kDiskFull;
   if (now - renewal().at <= context_.periods.own_lease()) {
-    if (parts_.spread.uptake().majority_gets_on(now)) return State::kServing;
+    if (parts_.spread.uptake().majority_gets_on(now))
+      return parts_.spread.uptake().majority_stores(now) ? State::kServing : State::kNetworkBusy;
     return now - term_->began_at < context_.periods.lease() / 2 ? State::kStarting : State::kNotReplicated;
   }
   // A rise of the counter waits for the write before it and then for its own, and may take half the lease.
@@ -126,17 +127,22 @@ bool Service::may_lack_batches() const {
 
 custody::Triage::Door Service::door(Instant now) const {
   static const std::map<State, std::optional<Reason>> kClosedFor{
-      {State::kServing, std::nullopt},           {State::kStarting, Reason::kRecovering},
-      {State::kRecovering, Reason::kRecovering}, {State::kNoMajority, Reason::kNoMajority},
-      {State::kDiskSlow, Reason::kDiskSlow},     {State::kDiskFull, Reason::kDiskFull},
-      {State::kDiskFailed, Reason::kDiskFailed}, {State::kStopping, Reason::kStopping},
-      {State::kLeaving, Reason::kLeft},          {State::kRemoved, Reason::kLeft},
-      {State::kHalted, Reason::kHalted},         {State::kNotReplicated, Reason::kNotReplicated}};
+      {State::kServing, std::nullopt},
+      {State::kStarting, Reason::kRecovering},
+      {State::kRecovering, Reason::kRecovering},
+      {State::kNoMajority, Reason::kNoMajority},
+      {State::kDiskSlow, Reason::kDiskSlow},
+      {State::kDiskFull, Reason::kDiskFull},
+      {State::kDiskFailed, Reason::kDiskFailed},
+      {State::kStopping, Reason::kStopping},
+      {State::kLeaving, Reason::kLeft},
+      {State::kRemoved, Reason::kLeft},
+      {State::kHalted, Reason::kHalted},
+      {State::kNotReplicated, Reason::kNotReplicated},
+      {State::kNetworkBusy, Reason::kNetworkBusy}};
   const bool may_be_old = rests_ && may_lack_batches();
-  std::optional<Reason> closed = may_be_old ? Reason::kRecovering : kClosedFor.at(state(now));
-  if (!closed && !parts_.spread.uptake().majority_stores(now)) closed = Reason::kNetworkBusy;
   return {.recovered = knows_log() && !lacks_own_roster(),
-          .closed = closed,
+          .closed = may_be_old ? Reason::kRecovering : kClosedFor.at(state(now)),
           .forked = parts_.keeper.has_forked(context_.self),
           .may_be_old = may_be_old};
 }

@@ -9,8 +9,12 @@ custody::StreamStatus stream_status(const Parts& parts, const Service& service, 
                                     MemberId origin, Instant now) {
   const custody::PeerMemory& memory = parts.keeper.latest().peer(origin);
   const store::Extent extent = parts.archive->extent(origin);
+  const custody::Feed::Stream stream = parts.feed.stream(origin);
+  const auto is_told = [&](custody::StreamFault::Kind kind) {
+    return stream.stop() != nullptr && stream.stop()->kind == kind;
+  };
   const bool own = origin == parts.context.self;
-  const ledger::Sequence offered = std::max(parts.feed.stream(origin).offered(), extent.begin.next_sequence);
+  const ledger::Sequence offered = std::max(stream.offered(), extent.begin.next_sequence);
   // Its own batches are here from their receipt on, but offered only once a peer has them too.
   const ledger::Sequence next =
       own && service.knows_log() ? std::max(offered, parts.saver.saved().next_sequence) : offered;
@@ -26,10 +30,11 @@ custody::StreamStatus stream_status(const Parts& parts, const Service& service, 
       .floor_unproven = parts.floor_fetcher.awaits_proof(origin),
       .fenced = !own && ((memory.promised != 0 && !memory.settled) || parts.replicator.is_at_gate(origin)),
       .forked = parts.keeper.has_forked(origin),
-      .disputed = !parts.feed.stream(origin).disputes.empty(),
+      .disputed = !stream.disputes.empty(),
       .handed_over = own ? notes.says_final() : parts.handover.holds_all_of(origin),
-      .invalid = parts.replicator.flaw(origin).has_value(),
-      .incomplete = parts.feed.stream(origin).incomplete || parts.feed.stream(origin).damaged_elsewhere,
+      .invalid = stream.is_invalid(),
+      .incomplete = is_told(custody::StreamFault::Kind::kIncomplete),
+      .stalled = is_told(custody::StreamFault::Kind::kStalled),
       .reserved = parts.vouching.reservation(origin, extent.end.height) != 0};
   if (const auto found = parts.voter.pinned_by().find(origin); found != parts.voter.pinned_by().end()) {
     constexpr std::size_t kNamesMax = 4;
@@ -57,6 +62,10 @@ std::string explain(const Parts& parts, const Service& service, const Notes& not
   switch (status.state) {
     case State::kServing:
       if (status.catching_up_on.empty()) return "";
+      if (!status.stalled_on.empty()) {
+        return "it saves and delivers, but other members may hold batches that it is not getting, of " +
+               parts.context.names_of(status.stalled_on);
+      }
       return "it saves, but has not yet caught up with " + parts.context.names_of(status.catching_up_on);
     case State::kStarting:
       return service.lacks_own_roster()
@@ -73,6 +82,9 @@ std::string explain(const Parts& parts, const Service& service, const Notes& not
       }
       return "too few members still store this node's stream; see the status of " +
              parts.context.names_of(parts.spread.uptake().not_storing(now));
+    case State::kNetworkBusy:
+      return "new batches wait until a majority has stored the part of this node's stream that it is "
+             "fetching";
     case State::kDiskSlow:
       return fmt::format("a sync of the origin log's disk takes {:.1f} s, too long for saving to be safe",
                          to_seconds(parts.keeper.write_time(now)));
@@ -119,6 +131,8 @@ custody::Status status_of(const Parts& parts, const Service& service, const Note
                          .waiting_bytes = parts.triage.room().bytes(),
                          .last_refusal = parts.triage.last_refusal(),
                          .counters = parts.outbox.counters};
+  std::ranges::copy_if(status.catching_up_on, std::back_inserter(status.stalled_on),
+                       [&](MemberId origin) { return catch_up.is_stalled(origin); });
   status.detail = explain(parts, service, notes, status, now);
   if (!service.has_begun() && status.state <= State::kRecovering) {
     custody::Hindrance hindrance = parts.startup.hindrance(now);

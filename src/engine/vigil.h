@@ -1,5 +1,5 @@
-// The clock by which a node that catches up gives up on others. It stands still while the node itself cannot
-// get on: while it is paused, hears no majority, or waits for its disk. That says nothing about anybody else.
+// The clock by which a node takes others for silent. It stands still while the node itself is paused, or
+// hears no majority: that says nothing about anybody else.
 #pragma once
 
 #include <deque>
@@ -12,34 +12,29 @@ class Vigil {
  public:
   explicit Vigil(const Parts& parts) : parts_{parts}, context_{parts.context} {}
 
-  // Only while a majority is in touch. A tick is worth a heartbeat, however late it comes, or else nothing.
-  [[nodiscard]] bool tick(Instant now) {
-    if (is_disk_stalled(now)) return false;
-    ticks_.push_back(now);
-    const auto in_lease = static_cast<std::size_t>(context_.periods.lease() / context_.periods.heartbeat);
-    for (; ticks_.size() > in_lease; ticks_.pop_front()) lease_ago_ = ticks_.front();
-    return true;
+  // Only while a majority is in touch. A tick is worth a heartbeat, however late it comes.
+  void tick(Instant now) {
+    ticks_.push_front(now);
+    ticks_.resize(std::min(ticks_.size(), 2 * ticks_in_lease() + 1));
   }
 
-  // True of all times, until it has run for a lease.
-  bool is_within_lease(Instant then) const { return then >= lease_ago_; }
-  bool is_silent(MemberId peer) const { return !is_within_lease(parts_.fences.heard_at(peer)); }
+  // True of all times, until it has run for that long.
+  bool is_within_two_leases(Instant then) const { return is_within(2 * ticks_in_lease(), then); }
+  bool is_silent(MemberId peer) const { return !is_within(ticks_in_lease(), parts_.fences.heard_at(peer)); }
+  // For so long that what only it holds is out of everybody's reach.
+  bool is_gone(MemberId peer) const { return !is_within_two_leases(parts_.fences.heard_at(peer)); }
 
  private:
-  // The blocks that wait for it take the memory of all streams.
-  bool is_disk_stalled(Instant now) const {
-    const auto is_written = [&](MemberId origin) { return !parts_.replicator.idle(origin); };
-    const auto has_grown = [&](MemberId origin) {
-      return parts_.replicator.grew_at(origin) > now - context_.periods.exchange();
-    };
-    return std::ranges::any_of(context_.origins, is_written) &&
-           std::ranges::none_of(context_.origins, has_grown);
+  std::size_t ticks_in_lease() const {
+    return static_cast<std::size_t>(context_.periods.lease() / context_.periods.heartbeat);
+  }
+  bool is_within(std::size_t ticks, Instant then) const {
+    return ticks >= ticks_.size() || then >= ticks_[ticks];
   }
 
   const Parts& parts_;
   const custody::Context& context_;
-  std::deque<Instant> ticks_;  // of the last lease
-  Instant lease_ago_ = kLongAgo;
+  std::deque<Instant> ticks_;  // the latest first
 };
 
 }  // namespace tallyrun::engine

@@ -202,6 +202,24 @@ TEST_F(LostBlock, HaltsAMemberThatCannotAskOnlyUntilItCan) {
   expect_no_fork(network, {0, 2});
 }
 
+TEST_F(LostBlock, LeavesAMemberUnreadyAfterItsHaltUntilItHasCaughtUp) {
+  replace_it();
+  bool may_ask = false;
+  network.passes = [&](std::size_t, std::size_t to, ByteView datagram) {
+    return to != 1 || (may_ask ? !carries_chunk(datagram) : !carries<CutoffNews>(datagram));
+  };
+  restore(1);
+  const auto is_ready = [&] { return !network[1].is_catching_up(network.now); };
+  ASSERT_TRUE(network.run_until([&] { return network.status(1).streams[0].forked && is_ready(); }));
+  network.run(10s);
+  may_ask = true;
+  ASSERT_TRUE(network.run_until([&] { return !network.status(1).streams[0].forked; }));
+  EXPECT_FALSE(network.run_until(is_ready));
+  network.passes = [](auto...) { return true; };
+  ASSERT_TRUE(network.run_until(is_ready));
+  EXPECT_EQ(network.read(1, 0).value(), Payloads{"b"});
+}
+
 // Nothing has replaced it, so the batch need not be lost.
 TEST_F(LostBlock, ThatItsOriginGetsBackInTimeIsDeliveredAfterAll) {
   network.run(10s);

@@ -99,9 +99,11 @@ TEST_F(Monitoring, PrometheusScrapesAllThatTheRulesAndTheDashboardAskFor) {
 TEST_F(Monitoring, ANodeWithoutAMajorityIsAliveButNotReady) {
   start_network(2);
   EXPECT_TRUE(eventually([&] { return code_of(url(0, "/readyz")) == "200"; }));
+  EXPECT_TRUE(eventually([&] { return code_of(url(0, "/readyz/submission")) == "200"; }));
   EXPECT_EQ(code_of("-X POST " + url(0, "/")), "405");
   kill(1);
   EXPECT_TRUE(eventually([&] { return code_of(url(0, "/readyz")) == "503"; }));
+  EXPECT_TRUE(eventually([&] { return code_of(url(0, "/readyz/submission")) == "503"; }));
   EXPECT_EQ(code_of(url(0, "/livez")), "200");
 }
 

@@ -33,7 +33,7 @@ class StreamFault(CursorError):
     """The stream of `origin` has stopped or forked.
 
     `reason` is a StreamFault.Kind of delivery.proto: "trimmed", "other_history", "forked", "damaged", "invalid",
-    "incomplete" or "disputed".
+    "incomplete", "stalled" or "disputed".
     """
 
     def __init__(self, reason: str, message: str, origin: int):

@@ -122,7 +122,7 @@ class Subscriber:
     def _report_faults(self, response):
         # Batches show that their stream has got over a fault that can pass.
         if self._reported:
-            passing = ("damaged", "invalid", "incomplete")
+            passing = ("damaged", "invalid", "incomplete", "stalled")
             self._reported -= {(run.origin, kind) for run in response.runs for kind in passing}
         for told in response.faults:
             fault = StreamFault(_KINDS.get(told.kind, "unspecified"), told.message, told.origin)

@@ -163,8 +163,9 @@ std::string lack_in_stream_of_liar(World& world, const Statuses& statuses, Membe
   for (const auto& [member, status] : statuses) {
     const custody::StreamStatus told = stream_in(status, origin);
     if (told.tip.height >= height ||
-        world.trace.limit(world.saboteur.controls(origin) || (told.fenced && speaks) || told.invalid,
-                          "a liar held up its own stream") ||
+        world.trace.limit(
+            world.saboteur.controls(origin) || (told.fenced && speaks) || told.invalid || told.stalled,
+            "a liar held up its own stream") ||
         world.trace.unjudged(is_damaged || told.floor_unproven, "whether a liar's stream could still be had"))
       continue;
     return fmt::format("{} lacks blocks of the liar {} that others have, and does not say so", member,

@@ -5,7 +5,7 @@ namespace tallyrun::custody {
 // And for no cause that is reported otherwise.
 bool RemoteDamage::stands_still(MemberId origin, Instant now) const {
   const Feed::Stream stream = feed_.stream(origin);
-  return !stream.end && !stream.forked && stream.disputes.empty() && !stream.invalid &&
+  return !stream.end && !stream.forked && stream.disputes.empty() && !stream.refused &&
          !replicator_.is_at_gate(origin) && !replicator_.is_underway(origin, now) &&
          floors_.height(origin) <= replicator_.taken(origin).height;
 }
@@ -13,15 +13,6 @@ bool RemoteDamage::stands_still(MemberId origin, Instant now) const {
 RemoteDamage::Gap& RemoteDamage::gap_of(MemberId origin, Instant now) {
   return gaps_.try_emplace(origin, Gap{replicator_.taken(origin), now, now + context_.periods.exchange()})
       .first->second;
-}
-
-// Among three that is one. It must do, since an origin with a damaged log may not get far enough to answer.
-bool RemoteDamage::is_vouched_for(MemberId origin) const {
-  const auto is_voter = [&](MemberId peer) { return context_.is_voter(peer); };
-  const auto gap = gaps_.find(origin);
-  return gap != gaps_.end() && !gap->second.damaged_at.empty() &&
-         3 * std::ranges::count_if(gap->second.damaged_at, is_voter) >=
-             std::ranges::distance(context_.roster->voters());
 }
 
 void RemoteDamage::on_chain_reply(MemberId peer, const ChainReply& reply, Instant now) {
@@ -79,20 +70,40 @@ void RemoteDamage::ask(MemberId origin, Gap& gap, Instant now) {
   }
 }
 
-// Not before the holders have had time to mend it.
+// Not before the holders have had time to mend it. A third of three voters is one, who may be lying. Readers
+// must hear of it all the same, since an origin with a damaged log may not get far enough to answer.
+std::optional<StreamFault::Kind> RemoteDamage::judge(MemberId origin, const Gap& gap, Instant now) const {
+  if (gap.damaged_at.empty() || gap.damaged_since >= now - context_.periods.lease()) return std::nullopt;
+  const auto voters =
+      std::ranges::count_if(gap.damaged_at, [&](MemberId it) { return context_.is_voter(it); });
+  if (std::cmp_greater_equal(voters, context_.roster->weak_quorum())) return StreamFault::Kind::kIncomplete;
+  if (gap.damaged_at.contains(origin) || 3 * voters >= std::ranges::distance(context_.roster->voters()))
+    return StreamFault::Kind::kStalled;
+  return std::nullopt;
+}
+
 void RemoteDamage::report(MemberId origin, const Gap& gap, Instant now) {
-  const bool is_known = gap.damaged_since < now - context_.periods.lease() &&
-                        (gap.damaged_at.contains(origin) || is_vouched_for(origin));
-  if (is_known == feed_.stream(origin).damaged_elsewhere.has_value()) return;
-  if (!is_known) return feed_.set(origin, &Feed::Stream::damaged_elsewhere, std::nullopt);
-  const std::vector<MemberId> holders{gap.damaged_at.begin(), gap.damaged_at.end()};
-  std::string text = fmt::format(
-      "the stream of {} stops before batch {}: that is damaged at {}, and no member has supplied it yet; if "
-      "none has it, the governors can give it up with `tallyrun roster floor`, at one of those nodes",
-      context_.name_of(origin), gap.after.next_sequence, context_.names_of(holders));
+  const std::optional<StreamFault::Kind> kind = judge(origin, gap, now);
+  const std::optional<Feed::Stream::Stop> told = feed_.stream(origin).damaged_elsewhere;
+  if (told ? kind == told->kind : !kind) return;
+  if (!kind) return feed_.set(origin, &Feed::Stream::damaged_elsewhere, std::nullopt);
+  const std::string name = context_.name_of(origin);
+  const std::string holders = context_.names_of(std::vector(gap.damaged_at.begin(), gap.damaged_at.end()));
+  std::string text = kind == StreamFault::Kind::kIncomplete
+                         ? fmt::format(
+                               "the stream of {} stops before batch {}: that is damaged at {}, and no member "
+                               "has supplied it yet; if "
+                               "none has it, the governors can give it up with `tallyrun roster floor`, at "
+                               "one of those nodes",
+                               name, gap.after.next_sequence, holders)
+                         : fmt::format(
+                               "the stream of {} is stalled before batch {}; only the word of {} says that "
+                               "there is one, and "
+                               "the log there should say more",
+                               name, gap.after.next_sequence, holders);
   outbox_.alarm("damage", origin, text);
   feed_.set(origin, &Feed::Stream::damaged_elsewhere,
-            Feed::Stream::Stop{gap.after.next_sequence, std::move(text)});
+            Feed::Stream::Stop{*kind, gap.after.next_sequence, std::move(text)});
 }
 
 }  // namespace tallyrun::custody

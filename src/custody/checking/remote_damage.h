@@ -1,8 +1,8 @@
 // Finds the streams whose next block this node has never had, and which is damaged at those who had it. Their
 // own readers are told by their menders, but here such a stream would merely seem to have ended.
 //
-// One peer is asked for that block, and if its copy is damaged, the voters. It takes the word of more voters
-// than may be lying, or that of the origin, which could as well stall its stream.
+// One peer is asked for that block, and if its copy is damaged, the voters. On the word of a weak quorum the
+// stream is incomplete. On that of its origin, or of a third of the voters, it is only stalled.
 #pragma once
 
 #include <map>
@@ -27,8 +27,8 @@ class RemoteDamage {
   void on_chain_reply(MemberId peer, const ChainReply& reply, Instant now);
   void tick(Instant now);
 
-  // By those voters: the stream goes on beyond this node's copy, and its next block is damaged.
-  bool is_vouched_for(MemberId origin) const;
+  // By some peer, though it stands still.
+  bool is_said_to_go_on(MemberId origin) const { return gaps_.contains(origin) && gaps_.at(origin).is_named; }
 
  private:
   struct Gap {
@@ -43,6 +43,7 @@ class RemoteDamage {
   bool stands_still(MemberId origin, Instant now) const;
   Gap& gap_of(MemberId origin, Instant now);
   void ask(MemberId origin, Gap& gap, Instant now);
+  std::optional<StreamFault::Kind> judge(MemberId origin, const Gap& gap, Instant now) const;
   void report(MemberId origin, const Gap& gap, Instant now);
 
   const Context& context_;

@@ -20,6 +20,14 @@ bool is_at(ledger::Position position, ledger::Position end) {
 
 }  // namespace
 
+const Feed::Stream::Stop* Feed::Stream::stop() const {
+  if (refused) return &*refused;
+  if (short_of_end) return &*short_of_end;
+  const bool is_at_damage =
+      damaged_elsewhere && damaged_elsewhere->before == std::max(next, ledger::kFirstSequence);
+  return is_at_damage ? &*damaged_elsewhere : nullptr;
+}
+
 class Feed::Subscriber final : public Subscription {
  public:
   Subscriber(Feed& feed, const Interest& interest, std::function<void()> wake)
@@ -122,10 +130,11 @@ class Feed::Subscriber final : public Subscription {
       return 0;
     }
     if (*bytes_read > 0) {
-      for (const Kind passed : {Kind::kDamaged, Kind::kInvalid, Kind::kIncomplete})
+      for (const Kind passed : {Kind::kDamaged, Kind::kInvalid, Kind::kIncomplete, Kind::kStalled})
         reported_.erase({origin, passed});
     }
-    if (stream.is_held_up() && puts_off_fault(origin, reading)) return *bytes_read;
+    const Stream::Stop* held_up = stream.stop();
+    if (held_up != nullptr && puts_off_fault(origin, reading)) return *bytes_read;
     if (*bytes_read > 0 && reader.position().next < stream.offered()) {
       const std::lock_guard lock{feed_.mutex_};
       enqueue(origin);
@@ -133,14 +142,8 @@ class Feed::Subscriber final : public Subscription {
       if (feed_.trusts_ends_) reach_end(origin, reader, *stream.end, reading);
     } else if (forked) {
       stop(origin, absl::DataLossError(fork_text()));
-    } else if (stream.invalid) {
-      if (reader.position().next >= stream.invalid_from)
-        report({origin, Kind::kInvalid, *stream.invalid}, reading);
-    } else if (stream.incomplete) {
-      report({origin, Kind::kIncomplete, *stream.incomplete}, reading);
-    } else if (const auto& gap = stream.damaged_elsewhere;
-               gap && gap->before == std::max(stream.next, ledger::kFirstSequence)) {
-      report({origin, Kind::kIncomplete, gap->why}, reading);
+    } else if (held_up != nullptr && reader.position().next >= held_up->before) {
+      report({origin, held_up->kind, held_up->why}, reading);
     }
     return *bytes_read;
   }

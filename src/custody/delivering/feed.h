@@ -18,9 +18,13 @@ class Feed final : public Delivery {
   enum class Ground { kRetiredKey, kBuriedBlock, kUnprovenEnd, kLoneHolder };
 
   struct Stream {
+    // Readers are told once they have come so far.
     struct Stop {
+      StreamFault::Kind kind{};
       ledger::Sequence before = 0;
       std::string why;
+
+      bool operator==(const Stop&) const = default;
     };
 
     ledger::Sequence next = 0;  // the batches before it may be read
@@ -33,15 +37,16 @@ class Feed final : public Delivery {
     ledger::Sequence taken_back_from = 0;
     bool forked = false;
     bool unmended = false;                   // the last attempt to mend damage has failed
-    std::optional<std::string> invalid;      // what is wrong with the block after those that are offered
-    ledger::Sequence invalid_from = 0;       // what comes before that is on its way to the readers
-    std::optional<std::string> incomplete;   // why the roster's end has not been reached
+    std::optional<Stop> refused;             // the next block has come, and is not taken
+    std::optional<Stop> short_of_end;        // or of a floor
     std::map<Ground, std::string> disputes;  // why other members may have read something else
     std::optional<ledger::Position> end;     // by the roster
     std::optional<Stop> damaged_elsewhere;   // at a block that this node has never had
 
     ledger::Sequence offered() const { return end ? std::min(next, end->next) : next; }
-    bool is_held_up() const { return invalid || incomplete || damaged_elsewhere; }
+    // The one that readers are told of, or null.
+    const Stop* stop() const;
+    bool is_invalid() const { return refused && refused->kind == StreamFault::Kind::kInvalid; }
     bool is_behind() const { return !announced || std::max(next, ledger::kFirstSequence) < *announced; }
   };
 

@@ -191,7 +191,8 @@ std::optional<Replicator::Verdict> Replicator::take(MemberId origin, Checks::Che
       await_roster(origin, blocks[count].header.terms.roster_version);
       return Verdict::kPause;
     }
-    set_flaw(origin, count == sound ? flaw : states_.advance(blocks[count], tip));
+    set_flaw(origin, count == sound ? flaw : states_.advance(blocks[count], tip),
+             StreamFault::Kind::kInvalid);
     if (stream.flaw) {
       ++outbox_.counters.blocks_rejected;
       return Verdict::kPause;
@@ -225,18 +226,23 @@ bool Replicator::drop_amended_flaw(MemberId origin) {
   return true;
 }
 
-void Replicator::set_flaw(MemberId origin, ledger::BlockFlaw flaw) {
-  if (at(origin).flaw.has_value() == flaw.has_value()) return;
+void Replicator::set_flaw(MemberId origin, ledger::BlockFlaw flaw, StreamFault::Kind kind) {
+  const bool is_proven = kind == StreamFault::Kind::kInvalid;
+  if (at(origin).flaw.has_value() == flaw.has_value() &&
+      (!flaw || feed_.stream(origin).is_invalid() == is_proven))
+    return;
   at(origin).flaw = std::move(flaw);
   at(origin).flawed_under = at(origin).flaw ? context_.roster : nullptr;
-  if (!at(origin).flaw) return feed_.set(origin, &Feed::Stream::invalid, std::nullopt);
+  if (!at(origin).flaw) return feed_.set(origin, &Feed::Stream::refused, std::nullopt);
+  const std::string name = context_.name_of(origin);
   const std::string text =
-      fmt::format("{} has signed a block that is not valid, and its stream stops before it: {}",
-                  context_.name_of(origin), *at(origin).flaw);
-  outbox_.alarm("invalid", origin, text);
+      is_proven ? fmt::format("{} has signed a block that is not valid, and its stream stops before it: {}",
+                              name, *at(origin).flaw)
+                : fmt::format("the stream of {} is stalled: {}", name, *at(origin).flaw);
+  outbox_.alarm(is_proven ? "invalid" : "stalled", origin, text);
   // Of its own stream, a node that recovers offers nothing.
-  feed_.set(origin, &Feed::Stream::invalid_from, origin == context_.self ? 0 : taken(origin).next_sequence);
-  feed_.set(origin, &Feed::Stream::invalid, text);
+  feed_.set(origin, &Feed::Stream::refused,
+            Feed::Stream::Stop{kind, origin == context_.self ? 0 : taken(origin).next_sequence, text});
 }
 
 void Replicator::append(MemberId origin, std::vector<ledger::HashedBlock> blocks, std::size_t charge) {

@@ -50,8 +50,10 @@ class Replicator {
 
   void set_gate(MemberId origin, Gate gate, Instant now);
   void set_open(MemberId origin, bool open, Instant now);
-  // Of the next block. The readers are told, until one is taken.
-  void set_flaw(MemberId origin, ledger::BlockFlaw flaw);
+  // Of the next block. The readers are told, until one is taken. One that may be genuine only stalls its
+  // stream.
+  void set_flaw(MemberId origin, ledger::BlockFlaw flaw,
+                StreamFault::Kind kind = StreamFault::Kind::kStalled);
   // Forgets the bytes that were gathered but not taken. Blocks that are held are judged again instead.
   void restart(MemberId origin, Instant now);
   // What the stream waited for has come. A closed one stays as it is: the node's own may be in service by

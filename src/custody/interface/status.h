@@ -15,6 +15,7 @@ enum class State {
   kServing,
   kNoMajority,     // out of touch with a majority: delivers, but does not save
   kNotReplicated,  // a majority is in touch, but stores no more of its stream
+  kNetworkBusy,    // a majority is fetching its stream, but has stored none of it for a lease
   kDiskSlow,       // its own syncs take so long that it cannot keep its lease
   kDiskFull,
   kDiskFailed,  // until a restart
@@ -49,6 +50,7 @@ struct StreamStatus {
   bool handed_over = false;         // its origin is leaving, and this is all of it
   bool invalid = false;             // its next block breaks the rules
   bool incomplete = false;          // it goes further, and nobody supplies that
+  bool stalled = false;             // its readers are told that it stands still, for no proven cause
   bool reserved = false;            // it took the end without knowing whether it had missed a revocation
   std::vector<MemberId> pinned_by;  // the first few
   std::uint64_t damaged_bytes = 0;  // being fetched again
@@ -81,7 +83,8 @@ struct Status {
   State state = State::kStarting;
   std::string detail;                    // a sentence on why, and on what would help
   std::vector<MemberId> waiting_for;     // whose answers or bytes the start lacks
-  std::vector<MemberId> catching_up_on;  // streams of which it may lack batches that it once delivered
+  std::vector<MemberId> catching_up_on;  // streams on which it is not current, or cannot tell
+  std::vector<MemberId> stalled_on;      // those of them that stand still
   std::optional<Sequences> beyond_end;   // of a removed node: saved here, and never to be delivered
   ledger::Incarnation incarnation = 0;
   std::uint64_t roster_version = 0;

@@ -29,7 +29,7 @@ void Retrieval::tick(Instant now) {
   }
   std::erase_if(searches_, [&](const auto& entry) {
     const bool is_open = context_.end_of(entry.first) == nullptr;
-    if (is_open) feed_.set(entry.first, &Feed::Stream::incomplete, std::nullopt);
+    if (is_open) feed_.set(entry.first, &Feed::Stream::short_of_end, std::nullopt);
     return is_open;
   });
   for (auto next = turns_.begin(); next != turns_.end();) {
@@ -47,7 +47,7 @@ void Retrieval::follow(MemberId origin, Instant now) {
   const ledger::Tip& end = closed.tip;
   const ledger::Tip held = context_.archive.extent(origin).end;
   if (held.offset >= end.offset && held.next_sequence >= end.next_sequence) {
-    if (searches_.erase(origin) > 0) feed_.set(origin, &Feed::Stream::incomplete, std::nullopt);
+    if (searches_.erase(origin) > 0) feed_.set(origin, &Feed::Stream::short_of_end, std::nullopt);
     return;
   }
   Search& search = searches_[origin];
@@ -67,23 +67,42 @@ void Retrieval::follow(MemberId origin, Instant now) {
   // The node's own troubles are told elsewhere, and so are forks and invalid blocks.
   if (!replicator_.could_take(origin) || replicator_.flaw(origin) || merely_lags(origin, search, now))
     search.asked_at.reset();
+  const auto is_live = [&](MemberId peer) { return context_.carrier.is_live(peer, now); };
+  if (!replicator_.could_take(origin) || !merely_lags(origin, search, now) ||
+      std::ranges::none_of(context_.peers, is_live))
+    search.lagging_since = now;
+  const std::optional<Feed::Stream::Stop> told = feed_.stream(origin).short_of_end;
   const std::size_t arrived = turns_.contains(origin) ? turns_.at(origin).bytes : 0;
   const Instant wanted_since = search.is_trimmed ? search.begun_at : search.asked_at.value_or(now);
-  if ((arrived > 0 || replicator_.is_underway(origin, now)) && !feed_.stream(origin).incomplete &&
-      now - wanted_since < patience(arrived))
+  if ((arrived > 0 || replicator_.is_underway(origin, now)) &&
+      !(told && told->kind == StreamFault::Kind::kIncomplete) && now - wanted_since < patience(arrived))
     search.arriving_at = now;
 
-  std::optional<std::string> text = complaint(origin, search, now);
-  if (text == feed_.stream(origin).incomplete) return;
-  if (text) outbox_.alarm("roster", *text);
-  feed_.set(origin, &Feed::Stream::incomplete, std::move(text));
+  std::optional<Feed::Stream::Stop> stop = stop_of(origin, search, now);
+  if (stop == told) return;
+  if (stop) outbox_.alarm("roster", stop->why);
+  feed_.set(origin, &Feed::Stream::short_of_end, std::move(stop));
+}
+
+// Peers that have more may have it damaged, so a node that seems only to lag may wait for ever.
+std::optional<Feed::Stream::Stop> Retrieval::stop_of(MemberId origin, const Search& search,
+                                                     Instant now) const {
+  if (std::optional<std::string> text = complaint(origin, search, now))
+    return Feed::Stream::Stop{.kind = StreamFault::Kind::kIncomplete, .why = *std::move(text)};
+  const Instant since = std::max({search.begun_at, search.arriving_at, search.lagging_since});
+  if (search.is_trimmed || now - since < context_.periods.lease() * kLeasesOfSilence) return std::nullopt;
+  return Feed::Stream::Stop{
+      .kind = StreamFault::Kind::kStalled,
+      .why = fmt::format("the stream of {} is stalled before batch {}; the roster ends it before batch {}",
+                         context_.name_of(origin), search.held.next_sequence,
+                         search.path.front().next_sequence)};
 }
 
 // The complaint was about another copy, and readers must not be told it until the next tick.
 void Retrieval::on_growth(MemberId origin, const ledger::Tip& end) {
   const auto found = searches_.find(origin);
   if (found != searches_.end() && found->second.held != end)
-    feed_.set(origin, &Feed::Stream::incomplete, std::nullopt);
+    feed_.set(origin, &Feed::Stream::short_of_end, std::nullopt);
 }
 
 Duration Retrieval::patience(std::size_t bytes_arrived) const {

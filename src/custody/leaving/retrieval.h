@@ -42,6 +42,7 @@ class Retrieval {
     std::optional<Instant> asked_at;        // for the first time since the search last got somewhere
     Instant arriving_at = kLongAgo;         // when bytes were last on their way
     std::map<MemberId, Offset> peers_ends;  // by their own word
+    Instant lagging_since;                  // behind peers that are in reach
     bool is_astray = false;                 // what is held does not lead to the named end
     bool is_unproven = false;               // the last stretch that came
     bool is_trimmed = false;                // nobody is asked any more
@@ -62,6 +63,7 @@ class Retrieval {
   void follow(MemberId origin, Instant now);
   Duration patience(std::size_t bytes_arrived) const;
   bool merely_lags(MemberId origin, const Search& search, Instant now) const;
+  std::optional<Feed::Stream::Stop> stop_of(MemberId origin, const Search& search, Instant now) const;
   std::optional<std::string> complaint(MemberId origin, const Search& search, Instant now) const;
   [[nodiscard]] bool begin_turn(MemberId origin, Range range, std::optional<ledger::Tip> goal, Instant now);
   void begin_transfer(Instant now);

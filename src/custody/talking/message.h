@@ -109,6 +109,7 @@ struct IncarnationEnd {
 // From a member that is leaving or catching up: "How much have you synced of these streams?"
 struct HoldingsQuery {
   MemberId first{};
+  bool with_damage = false;  // which is no copy, but shows how far a stream goes
 
   bool operator==(const HoldingsQuery&) const = default;
 };
@@ -117,7 +118,8 @@ struct Holdings {
   static constexpr std::size_t kStreamsMax = 96;
 
   MemberId first{};
-  std::vector<Offset> synced;  // up to any damage: of that origin, and of those with the next ids
+  std::vector<Offset> synced;  // of that origin, and of those with the next ids
+  bool with_damage = false;    // or else each ends before its first damage
 
   bool operator==(const Holdings&) const = default;
 };

@@ -147,7 +147,10 @@ void Trimmer::forget_gap(MemberId origin) {
 
 // Of a closed stream, the retrieval tells them.
 void Trimmer::tell_readers(MemberId origin, std::optional<std::string> text) {
-  if (context_.end_of(origin) == nullptr) feed_.set(origin, &Feed::Stream::incomplete, std::move(text));
+  if (context_.end_of(origin) != nullptr) return;
+  std::optional<Feed::Stream::Stop> stop;
+  if (text) stop = {.kind = StreamFault::Kind::kIncomplete, .why = *std::move(text)};
+  feed_.set(origin, &Feed::Stream::short_of_end, std::move(stop));
 }
 
 // A copy has one beginning, so the intact blocks before a hole go with it. One hole at a time, since readers

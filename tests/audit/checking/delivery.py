@@ -94,7 +94,7 @@ def errors_are_true(record, expect):
             expect(code in BREAKS or (code == "OUT_OF_RANGE" and unprotected), "no cause", call)
     for fault in record.all("stream_fault"):
         unprotected = fault["reader"] in ("browser", "sweeper", "historian")
-        late = fault["kind"] == "KIND_INVALID" and record.awaited_ratifying(fault)
+        late = fault["kind"] == "KIND_STALLED" and record.awaited_ratifying(fault)
         damaged = fault["kind"] == "KIND_DAMAGED" and is_being_mended(record, fault)
         expect(late or damaged or (fault["kind"] == "KIND_TRIMMED" and unprotected), "no cause", fault)
     for call in record.all("fetch"):

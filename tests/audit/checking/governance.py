@@ -60,5 +60,5 @@ def has_late_receipt(events, demand):
 def late_batches_can_be_ratified(record, expect):
     for late in record.all("late_batches"):
         expect(late["went_on"], "the stream is still stopped", late)
-        told = any((f["origin"], f["kind"]) == (late["origin"], "KIND_INVALID") for f in record.all("stream_fault"))
+        told = any((f["origin"], f["kind"]) == (late["origin"], "KIND_STALLED") for f in record.all("stream_fault"))
         expect(told or not late["ratified"], "no reader was told that it had stopped", late)

@@ -45,8 +45,8 @@ def faults_come_in_band(record, expect):
         expect(was_told_in_band(record, demand), "not at every member", demand)
     for call in record.all("bad_position"):
         kinds, faults = {KIND_OF[call["flaw"]], "KIND_TRIMMED"}, list(call["faults"])
-        if "KIND_INVALID" in faults and record.awaited_ratifying(call):
-            faults.remove("KIND_INVALID")
+        if "KIND_STALLED" in faults and record.awaited_ratifying(call):
+            faults.remove("KIND_STALLED")
         expect(call["code"] in BREAKS, "it ended the call", call)
         expect(len(faults) <= 1 and kinds.issuperset(faults), "not its fault", call)
         expect(call["served"] in ([], [1] * (call["flaw"] == "oldest")), "it was served from elsewhere", call)

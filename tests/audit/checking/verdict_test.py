@@ -126,12 +126,12 @@ def recall(time, code="DEADLINE_EXCEEDED", **read):
     return event("recall", time, 0, origins=[3], code=code, **read)
 
 
-def invalid(time, origin=0):
-    return event("stream_fault", time, 1, reader="ledger", origin=origin, kind="KIND_INVALID")
+def stalled(time, origin=0):
+    return event("stream_fault", time, 1, reader="ledger", origin=origin, kind="KIND_STALLED")
 
 
 def damaged(time):
-    return {**invalid(time), "kind": "KIND_DAMAGED"}
+    return {**stalled(time), "kind": "KIND_DAMAGED"}
 
 
 def too_late(time, position, origin=0):
@@ -262,7 +262,7 @@ PLANTED = {
     "memory grows": (21, event("exit", 50, 0, clean=True, peak_mb=257)),
     "a fork is not in the status": (24, *FORKED, signal("3 is forked"), status(65, 0)),
     "a ledger is not told of it": (24, *FORKED, {**departure(None), "event": "fork", "evidence": "blocks"}),
-    "a ledger's side is gone": (24, *FORKED, {**invalid(65, origin=3), "kind": "KIND_OTHER_HISTORY"}),
+    "a ledger's side is gone": (24, *FORKED, {**stalled(65, origin=3), "kind": "KIND_OTHER_HISTORY"}),
     "a ledger crosses over": (24, *FORKED, run(48, 0, 3, 3, [batch(3, 4)], incarnation=2)),
     "another stream forks with it": (2, *FORKED, status(65, 0, forked=[1, 3])),
     "a roster does not spread": (27, {**roster("key", 50), "present": [1]}, status(50.5, 1, roster=8)),
@@ -332,14 +332,15 @@ PLANTED = {
     ),
     "there is no stand-in": (59, event("consumers", 50, 1, names=["ledger"], one_is_lost=True)),
     "a revoked batch is not read again": (60, event("reread", 50, 1, origin=0, producer=0)),
-    "ratifying does not help": (61, {**LATE, "went_on": False}, invalid(65)),
+    "ratifying does not help": (61, {**LATE, "went_on": False}, stalled(65)),
     "the stop is silent": (61, LATE),
-    "a stream is invalid for no cause": (15, invalid(65)),
-    "it is invalid after the ratifying": (15, LATE, invalid(75)),
-    "it is invalid where it has gone on": (15, *RATIFIED, invalid(66)),
-    "a position is invalid there": (41, *RATIFIED, {**bad_position(origin=0, faults=["KIND_INVALID"]), "member": 1}),
+    "a late block is called invalid": (15, LATE, {**stalled(65), "kind": "KIND_INVALID"}),
+    "a stream is stalled for no cause": (15, stalled(65)),
+    "it is stalled after the ratifying": (15, LATE, stalled(75)),
+    "it is stalled where it has gone on": (15, *RATIFIED, stalled(66)),
+    "a position is stalled there": (41, *RATIFIED, {**bad_position(origin=0, faults=["KIND_STALLED"]), "member": 1}),
     "an operator is refused for ever": (27, {"event": "order", "ended": 50, "done": False}),
-    "another stream is invalid meanwhile": (15, LATE, invalid(65, origin=2)),
+    "another stream is stalled meanwhile": (15, LATE, stalled(65, origin=2)),
     "a partial commit hides a loss": (
         *(16, event("hold", 26, 1, consumer="thrifty", cursor={0: 3, 1: 3})),
         *(event("hold", 40, 1, consumer="thrifty", cursor={0: 4}), event("resume", 41, 1, consumer="thrifty", start={0: 4, 1: 1})),
@@ -370,7 +371,7 @@ PLANTED = {
     "a large request is read": (72, event("large_request", 50, 0, method="ListConsumers", size=4097)),
     "a false floor is taken in silence": (66, *FORKED, {**departure(None), "event": "fork", "evidence": "floor"}),
     "only an earlier fork is told": (
-        *(66, *FORKED, {**invalid(65, origin=3), "member": 0, "kind": "KIND_FORKED"}),
+        *(66, *FORKED, {**stalled(65, origin=3), "member": 0, "kind": "KIND_FORKED"}),
         {**departure(None), "event": "fork", "origin": 4, "evidence": "floor"},
     ),
     "the subscriber stops": (67, FOLLOWING, *(run(32, 0, origin, 3, [batch(origin, 3)], "follower") for origin in (0, 1))),
@@ -388,7 +389,7 @@ PLANTED = {
     "a stranger gets a session": (71, event("dial", 50, 0, key="stranger", session=True)),
     "not even a member does": (71, event("dial", 50, 0, key="member", session=False)),
     "a replay keeps the dead alive": (71, signal("1 is silent"), status(65, 0)),
-    "a position is called invalid": (41, bad_position(origin=0, faults=["KIND_INVALID"])),
+    "a position is called stalled": (41, bad_position(origin=0, faults=["KIND_STALLED"])),
 }
 
 
@@ -418,8 +419,8 @@ class VerdictTest(unittest.TestCase):
         self.assertEqual(broken(fault("kill", 1, 12, 24), status(27, 1, first={0: 2})), set())
 
     def test_a_stream_may_stop_until_it_is_ratified(self):
-        self.assertEqual(broken(LATE, invalid(65), bad_position(origin=0, faults=["KIND_INVALID"])), set())
-        self.assertNotIn(15, broken(*RATIFIED, invalid(62)))
+        self.assertEqual(broken(LATE, stalled(65), bad_position(origin=0, faults=["KIND_STALLED"])), set())
+        self.assertNotIn(15, broken(*RATIFIED, stalled(62)))
 
     def test_trimming_may_go_on_once_a_stand_in_is_removed(self):
         removed, trimmed = event("abandon", 40, 1, consumer="(lost)"), status(65, 0, first=dict.fromkeys(MEMBERS, 3))
