@@ -20,7 +20,7 @@ struct Route {
         ++probes;
         if (*probe <= carries) largest = *probe;
       }
-      mtu.on_sent(mtu.value(), now);
+      mtu.on_sent(mtu.value(), 1, now);
       if (mtu.value() <= carries) largest = std::max(largest, mtu.value());
       now += 250ms;
       mtu.on_report(largest, now - 100ms, now);
@@ -82,7 +82,7 @@ TEST(PathMtu, ProbesATunnelEverMoreRarely) {
 TEST(PathMtu, WaitsForAReportThatCanKnowOfThePacket) {
   Route route{.carries = 1500, .ceiling = 1500};
   route.run(1s);
-  route.mtu.on_sent(1500, route.now);
+  route.mtu.on_sent(1500, 1, route.now);
   route.mtu.on_report(100, route.now - 1ms, route.now + 100ms);
   EXPECT_EQ(route.mtu.value(), 1500);
 }

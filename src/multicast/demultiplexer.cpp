@@ -131,7 +131,7 @@ void Demultiplexer::on_heartbeat(MemberId author, const Heartbeat& heartbeat, bo
   parts_.replay_guard.on_counted(author, heartbeat);
   controller_.on_report(peer, heartbeat.report, now);
   peer.on_heartbeat(heartbeat, echoes_us, now);
-  parts_.mtu_discovery.on_heartbeat(author, heartbeat.datagram_largest, now);
+  parts_.mtu_discovery.on_heartbeat(author, heartbeat, now);
 
   if (is_recent && !heartbeat.note.empty())
     parts_.outbox.actions.notes.push_back({author, Bytes(heartbeat.note.begin(), heartbeat.note.end())});

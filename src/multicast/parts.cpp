@@ -13,7 +13,7 @@ Parts::Parts(const Settings& settings, std::uint64_t seed, Instant now)
                  [this](const Peer& addressee, Heartbeat& heartbeat, Instant at) {
                    heartbeat.planned = planner.plan().rate * relay_planner.plan().share_of(addressee.id);
                    heartbeat.held_end = reassembler.stream(addressee.id).inflow.accepted();
-                   heartbeat.datagram_largest = mtu_discovery.take_largest(addressee.id);
+                   mtu_discovery.report_to(addressee.id, heartbeat);
                    heartbeat.follows = lazy_push.follows(addressee.id);
                    heartbeat.uplink_recalled = links.uplink_recalled(addressee, at);
                    replay_guard.on_sending(addressee.id, heartbeat, at);

@@ -8,9 +8,27 @@ constexpr double kUplinkShare = 0.05;
 
 }  // namespace
 
+void MtuDiscovery::on_datagram(const Arrival& arrival) {
+  Sizes& sizes = sizes_of(arrival.from);
+  sizes.datagram_largest = std::max(sizes.datagram_largest, arrival.datagram.size());
+  if (is_probe(arrival.datagram)) return;
+  sizes.arrivals.on_packet(arrival.datagram.size() > context_.datagram_bytes_safe, arrival.missed);
+}
+
+void MtuDiscovery::report_to(MemberId addressee, Heartbeat& heartbeat) {
+  Sizes& sizes = sizes_of(addressee);
+  heartbeat.datagram_largest = std::exchange(sizes.datagram_largest, 0);
+  heartbeat.datagrams_arrived = sizes.arrivals.report();
+}
+
 void MtuDiscovery::on_sent(const Train& train, Instant now) {
-  const std::size_t largest = std::min(train.datagram_bytes, train.datagrams.size());
-  sizes_of(train.to).mtu.on_sent(largest + context_.settings.datagram_overhead, now);
+  if (is_probe(train.datagrams.view())) return;
+  measure::PathMtu& mtu = sizes_of(train.to).mtu;
+  const std::size_t overhead = context_.settings.datagram_overhead;
+  const std::size_t full = train.datagrams.size() / train.datagram_bytes;
+  const std::size_t rest = train.datagrams.size() % train.datagram_bytes;
+  if (full > 0) mtu.on_sent(train.datagram_bytes + overhead, full, now);
+  if (rest > 0) mtu.on_sent(rest + overhead, 1, now);
 }
 
 // A relay sends each datagram to everyone in turn. On a slow link, jumbo frames would make those rounds too
@@ -23,12 +41,13 @@ std::size_t MtuDiscovery::mtu_useful_with(const Peer& peer) const {
 }
 
 // A probe answers a heartbeat. So the probes are spread out as those are, and go only where there are keys.
-void MtuDiscovery::on_heartbeat(MemberId author, std::size_t datagram_largest, Instant now) {
+void MtuDiscovery::on_heartbeat(MemberId author, const Heartbeat& heartbeat, Instant now) {
   const Peer& peer = context_.peer(author);
   const std::size_t overhead = context_.settings.datagram_overhead;
   measure::PathMtu& mtu = sizes_of(author).mtu;
   const Duration delay = peer.path.round_trip() + context_.timing.size_report_slack(peer.report.lateness);
-  mtu.on_report(datagram_largest + overhead, now - delay, now);
+  mtu.on_report(heartbeat.datagram_largest + overhead, now - delay, now);
+  mtu.on_counts(heartbeat.datagrams_arrived, now - delay, now);
 
   sizes_of(author).mtu_useful = mtu_useful_with(peer);
   const std::optional<std::size_t> probe = mtu.probe_due(peer.mtu_useful, now);

@@ -19,15 +19,12 @@ class MtuDiscovery {
     return arrival.missed > 0 && arrival.datagram.size() == 1 && is_probe(arrival.datagram);
   }
 
-  void on_datagram(const Arrival& arrival) {
-    std::size_t& largest = sizes_of(arrival.from).datagram_largest;
-    largest = std::max(largest, arrival.datagram.size());
-  }
-  // For a heartbeat to that peer.
-  std::size_t take_largest(MemberId peer) { return std::exchange(sizes_of(peer).datagram_largest, 0); }
+  void on_datagram(const Arrival& arrival);
+  // Puts into a heartbeat what has come from its addressee.
+  void report_to(MemberId addressee, Heartbeat& heartbeat);
 
   void on_sent(const Train& train, Instant now);
-  void on_heartbeat(MemberId author, std::size_t datagram_largest, Instant now);
+  void on_heartbeat(MemberId author, const Heartbeat& heartbeat, Instant now);
 
  private:
   std::size_t mtu_useful_with(const Peer& peer) const;

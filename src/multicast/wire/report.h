@@ -5,6 +5,7 @@
 
 #include "base/codec.h"
 #include "base/ids.h"
+#include "measure/loss_by_size.h"
 #include "plan/relay_shares.h"
 
 namespace tallyrun::multicast {
@@ -67,6 +68,7 @@ struct Heartbeat {
   std::uint64_t serial_awaited = 0;  // if not zero: the addressee's heartbeats count only above this
   std::uint32_t echo = 0;            // see ReplayGuard
   Rate uplink_recalled;              // what the addressee had measured before it last restarted
+  std::optional<measure::SizeCounts> datagrams_arrived;  // from the addressee, while many are lost
 };
 
 Bytes encode(const Heartbeat& heartbeat);
