@@ -1,6 +1,7 @@
 #include "measure/path_mtu.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 namespace tallyrun::measure {
@@ -12,8 +13,9 @@ constexpr std::size_t kUsual[] = {8500, 4400, PathMtu::kEthernet, 1400, 1280};
 constexpr int kProbesMax = 3;
 // A size that has failed is tried again after a pause that doubles. The RFC's raise timer is the longest.
 constexpr Duration kPauseMin = 10s, kPauseMax = 600s;
-// So many probes must pass before a lossy size is used again. It doubles with each relapse.
-constexpr int kProbesOfLossyMin = 16, kProbesOfLossyMax = 64;
+// So many probes must pass to end a probation. It doubles if the loss comes back soon after.
+constexpr int kProbationProbesMin = 16, kProbationProbesMax = 64;
+constexpr Duration kRelapseTime = 5s;
 
 }  // namespace
 
@@ -30,7 +32,7 @@ std::optional<std::size_t> PathMtu::probe_due(std::size_t ceiling, Instant now) 
 
 void PathMtu::on_report(std::size_t largest, Instant covers, Instant now) {
   if (probe_.bytes > 0 && largest >= probe_.bytes) {
-    on_probe_passed();
+    on_probe_passed(now);
   } else if (probe_.bytes > 0 && probe_.sent < covers) {
     on_probe_lost(now);
   }
@@ -44,23 +46,25 @@ void PathMtu::on_report(std::size_t largest, Instant covers, Instant now) {
   }
 }
 
-// One step down costs little if it is a mistake, and the counts will tell whether it is enough.
-void PathMtu::on_counts(const std::optional<SizeCounts>& arrived, Instant covers, Instant now) {
-  if (!loss_.on_report(arrived, covers, now) || passes_ == kBase) return;
-  lossy_ = passes_;
-  probes_of_lossy_ = std::clamp(2 * probes_of_lossy_, kProbesOfLossyMin, kProbesOfLossyMax);
-  give_up(lossy_, now);
-  const auto* const below =
-      std::ranges::find_if(kUsual, [&](std::size_t bytes) { return bytes < lossy_ && bytes <= kEthernet; });
-  passes_ = below == std::end(kUsual) ? kBase : *below;
-  data_ = {};
+void PathMtu::on_missed(std::size_t missed, Instant covers, Instant now) {
+  if (probation_ && covers < probation_->began) return loss_.skip_report();
+  if (passes_ == kBase) return loss_.on_report_of_small(missed);
+  if (!loss_.on_report(missed)) return;
+  const bool relapsed = now < probation_ended_ + kRelapseTime;
+  probes_of_probation_ =
+      relapsed ? std::min(2 * probes_of_probation_, kProbationProbesMax) : kProbationProbesMin;
+  probation_ = {passes_, now};
+  passes_ = passes_ > kEthernet ? kEthernet : kBase;
+  probe_ = data_ = {};
+  probes_lost_ = probes_passed_ = 0;
 }
 
-void PathMtu::on_probe_passed() {
+void PathMtu::on_probe_passed(Instant now) {
   const std::size_t bytes = std::exchange(probe_, {}).bytes;
-  if (bytes >= lossy_) {
-    if (++probes_passed_ < probes_of_lossy_) return;
-    lossy_ = SIZE_MAX;
+  if (probation_ && bytes >= probation_->bytes) {
+    if (++probes_passed_ < probes_of_probation_) return;
+    probation_.reset();
+    probation_ended_ = now;
   }
   passes_ = bytes;
   probes_lost_ = probes_passed_ = 0;
@@ -68,12 +72,8 @@ void PathMtu::on_probe_passed() {
 
 void PathMtu::on_probe_lost(Instant now) {
   const std::size_t bytes = std::exchange(probe_, {}).bytes;
-  const double excused = 1.5 * loss_.common_loss() * (probes_passed_ + probes_lost_);
-  if (++probes_lost_ >= kProbesMax + excused) give_up(bytes, now);
-}
-
-void PathMtu::give_up(std::size_t bytes, Instant now) {
-  probe_ = {};
+  const double excused = probation_ ? 3 * loss_.common() * probes_of_probation_ : 0;
+  if (++probes_lost_ < kProbesMax + std::floor(excused)) return;
   probes_lost_ = probes_passed_ = 0;
   fails_ = bytes;
   if (now >= search_again_) pause_ = std::clamp(2 * pause_, kPauseMin, kPauseMax);

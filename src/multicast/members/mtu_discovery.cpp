@@ -11,24 +11,18 @@ constexpr double kUplinkShare = 0.05;
 void MtuDiscovery::on_datagram(const Arrival& arrival) {
   Sizes& sizes = sizes_of(arrival.from);
   sizes.datagram_largest = std::max(sizes.datagram_largest, arrival.datagram.size());
-  if (is_probe(arrival.datagram)) return;
-  sizes.arrivals.on_packet(arrival.datagram.size() > context_.datagram_bytes_safe, arrival.missed);
+  sizes.datagrams_missed += arrival.missed - (follows_lost_probe(arrival) ? 1 : 0);
 }
 
 void MtuDiscovery::report_to(MemberId addressee, Heartbeat& heartbeat) {
   Sizes& sizes = sizes_of(addressee);
   heartbeat.datagram_largest = std::exchange(sizes.datagram_largest, 0);
-  heartbeat.datagrams_arrived = sizes.arrivals.report();
+  if (sizes.datagrams_missed > 0) heartbeat.datagrams_missed = std::exchange(sizes.datagrams_missed, 0);
 }
 
 void MtuDiscovery::on_sent(const Train& train, Instant now) {
-  if (is_probe(train.datagrams.view())) return;
-  measure::PathMtu& mtu = sizes_of(train.to).mtu;
-  const std::size_t overhead = context_.settings.datagram_overhead;
-  const std::size_t full = train.datagrams.size() / train.datagram_bytes;
-  const std::size_t rest = train.datagrams.size() % train.datagram_bytes;
-  if (full > 0) mtu.on_sent(train.datagram_bytes + overhead, full, now);
-  if (rest > 0) mtu.on_sent(rest + overhead, 1, now);
+  const std::size_t largest = std::min(train.datagram_bytes, train.datagrams.size());
+  sizes_of(train.to).mtu.on_sent(largest + context_.settings.datagram_overhead, train.count(), now);
 }
 
 // A relay sends each datagram to everyone in turn. On a slow link, jumbo frames would make those rounds too
@@ -47,7 +41,7 @@ void MtuDiscovery::on_heartbeat(MemberId author, const Heartbeat& heartbeat, Ins
   measure::PathMtu& mtu = sizes_of(author).mtu;
   const Duration delay = peer.path.round_trip() + context_.timing.size_report_slack(peer.report.lateness);
   mtu.on_report(heartbeat.datagram_largest + overhead, now - delay, now);
-  mtu.on_counts(heartbeat.datagrams_arrived, now - delay, now);
+  mtu.on_missed(heartbeat.datagrams_missed, now - delay, now);
 
   sizes_of(author).mtu_useful = mtu_useful_with(peer);
   const std::optional<std::size_t> probe = mtu.probe_due(peer.mtu_useful, now);

@@ -42,6 +42,18 @@ TEST(MtuDiscovery, SendsNoJumboFramesToAMemberWithASlowLink) {
   EXPECT_EQ(ann.status_of(kDave).path_mtu, 1500);
 }
 
+TEST(MtuDiscovery, ReportsEachMissingDatagramOnceAndNoneThatWasOnlyLate) {
+  TestNode ann{2};
+  for (const int missed : {3, -1, 5}) {
+    ann.node.on_datagram({kBob, Bytes(1449), ann.now, missed}, ann.now);
+    ann.run(1s);
+  }
+  std::size_t reported = 0;
+  for (const ControlMessage& message : ann.sent_to<ControlMessage>(kBob))
+    reported += decode_heartbeat(message.body)->datagrams_missed;
+  EXPECT_EQ(reported, 7);
+}
+
 TEST(MtuDiscovery, DoesNotCountALostProbeAsLoss) {
   TestNode ann{2};
   const auto lost_with = [&](const Bytes& datagram) {

@@ -56,7 +56,7 @@ struct Sizes {
   measure::PathMtu mtu;               // of the way there
   std::size_t mtu_useful = SIZE_MAX;  // with the two members' links
   std::size_t datagram_largest = 0;   // from it, since our last heartbeat to it
-  measure::ArrivalsBySize arrivals;
+  std::int64_t datagrams_missed = 0;  // likewise; negative if some were reported that were only late
 };
 
 struct Peer : Reported, Measured, Sizes {

@@ -20,7 +20,7 @@ constexpr std::array kFlags{&Report::catching_up,
 constexpr std::uint64_t kOutputUntried = 1 << 14, kIntakeUntried = 1 << 15;
 constexpr std::uint64_t kOverdue = 1 << 16;
 constexpr std::uint64_t kHasPlace = 1 << 17;
-constexpr std::uint64_t kHasCounts = 1 << 18;
+constexpr std::uint64_t kHasMissed = 1 << 18;
 constexpr std::uint64_t kFollows = 1 << 10;
 constexpr std::uint64_t kIntakeLimitShift = 11, kIntakeLimitMask = 3;
 constexpr std::uint64_t kAwaitsSerial = 1 << 13;
@@ -67,7 +67,7 @@ Bytes encode(const Heartbeat& heartbeat) {
   if (heartbeat.follows) flags |= kFollows;
   if (report.overdue) flags |= kOverdue;
   if (report.place) flags |= kHasPlace;
-  if (heartbeat.datagrams_arrived) flags |= kHasCounts;
+  if (heartbeat.datagrams_missed > 0) flags |= kHasMissed;
   flags |= (report.output_untried ? kOutputUntried : 0) | (report.intake_untried ? kIntakeUntried : 0);
   out.varint(flags | (heartbeat.serial_awaited > 0 ? kAwaitsSerial : 0));
   if (heartbeat.serial_awaited > 0) out.varint(heartbeat.serial_awaited);
@@ -81,7 +81,7 @@ Bytes encode(const Heartbeat& heartbeat) {
   write(out, heartbeat.uplink_recalled);
   out.varint(heartbeat.held_end);
   out.varint(heartbeat.datagram_largest);
-  if (const auto& arrived = heartbeat.datagrams_arrived) out.varints({arrived->small, arrived->large});
+  if (heartbeat.datagrams_missed > 0) out.varint(heartbeat.datagrams_missed);
   out.bytes(heartbeat.note);
   return bytes;
 }
@@ -109,7 +109,7 @@ std::optional<Heartbeat> decode_heartbeat(ByteView bytes) {
   heartbeat.uplink_recalled = read_rate(in);
   heartbeat.held_end = in.varint(kOffsetMax);
   heartbeat.datagram_largest = in.varint(UINT16_MAX);
-  if ((flags & kHasCounts) != 0) heartbeat.datagrams_arrived = {in.varint(), in.varint()};
+  if ((flags & kHasMissed) != 0) heartbeat.datagrams_missed = in.varint();
   heartbeat.note = in.bytes(in.left());
   if (!in.ok()) return std::nullopt;
   return heartbeat;

@@ -5,7 +5,6 @@
 
 #include "base/codec.h"
 #include "base/ids.h"
-#include "measure/loss_by_size.h"
 #include "plan/relay_shares.h"
 
 namespace tallyrun::multicast {
@@ -68,7 +67,7 @@ struct Heartbeat {
   std::uint64_t serial_awaited = 0;  // if not zero: the addressee's heartbeats count only above this
   std::uint32_t echo = 0;            // see ReplayGuard
   Rate uplink_recalled;              // what the addressee had measured before it last restarted
-  std::optional<measure::SizeCounts> datagrams_arrived;  // from the addressee, while many are lost
+  std::size_t datagrams_missed = 0;  // of the addressee's, since the last heartbeat to it
 };
 
 Bytes encode(const Heartbeat& heartbeat);

@@ -1,4 +1,4 @@
-#include "measure/loss_by_size.h"
+#include "measure/excess_loss.h"
 
 #include <gtest/gtest.h>
 
@@ -15,11 +15,10 @@ namespace {
 struct LossyPath {
   std::function<double(std::size_t bytes)> loss = [](std::size_t) { return 0; };
   PathMtu mtu;
-  ArrivalsBySize receiver;
-  std::deque<std::pair<std::size_t, std::optional<SizeCounts>>> reports{1};
+  std::deque<std::pair<std::size_t, std::size_t>> reports{1};
   Random random{1};
   Instant now = Instant{} + 1h;
-  int missed = 0;
+  std::size_t missed = 0;
 
   // The largest that arrived.
   std::size_t send(std::size_t bytes, std::size_t count) {
@@ -28,7 +27,6 @@ struct LossyPath {
       if (random.chance(loss(bytes))) {
         ++missed;
       } else {
-        receiver.on_packet(bytes > PathMtu::kBase, std::exchange(missed, 0));
         largest = bytes;
       }
     }
@@ -45,17 +43,17 @@ struct LossyPath {
         mtu.on_probe_sent(*probe, now);
         if (!random.chance(loss(*probe))) largest = *probe;
       }
-      reports.emplace_back(largest, receiver.report());
+      reports.emplace_back(largest, std::exchange(missed, 0));
       now += 250ms;
       if (mtu.value() == PathMtu::kEthernet) at_ethernet += 250ms;
       mtu.on_report(reports.front().first, now - 350ms, now);
-      mtu.on_counts(reports.front().second, now - 350ms, now);
+      mtu.on_missed(reports.front().second, now - 350ms, now);
     }
     return ratio(at_ethernet, span);
   }
 };
 
-TEST(LossBySize, LeavesASizeOfWhichHalfIsLostAndComesBackWhenItPasses) {
+TEST(ExcessLoss, LeavesASizeOfWhichHalfIsLostAndComesBackWhenItPasses) {
   for (const auto& [narrow, found] : {std::pair{1420UL, 1400UL}, {1300, 1280}, {1250, 1200}}) {
     LossyPath path;
     path.run(1min);
@@ -69,15 +67,15 @@ TEST(LossBySize, LeavesASizeOfWhichHalfIsLostAndComesBackWhenItPasses) {
   }
 }
 
-TEST(LossBySize, MostlyAvoidsASizeThatOneLinkInEightLoses) {
+TEST(ExcessLoss, MostlyAvoidsASizeThatOneLinkInEightLoses) {
   LossyPath path{[](std::size_t bytes) { return bytes > 1420 ? 0.135 : 0.01; }};
   EXPECT_LT(path.run(1h), 0.03);
 }
 
-TEST(LossBySize, IsNotMisledByLossOfAllSizesAlike) {
+TEST(ExcessLoss, IsNotMisledByLossOfAllSizesAlike) {
   for (const double share : {0.01, 0.03, 0.1, 0.3}) {
     LossyPath path{[share](std::size_t) { return share; }};
-    EXPECT_GT(path.run(1h), 0.95) << share;
+    EXPECT_GT(path.run(1h), 0.98) << share;
   }
 }
 
