@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cmath>
 #include <deque>
+#include <numeric>
 #include <vector>
 
 #include "lab/wan/egress.h"
@@ -15,6 +16,8 @@
 namespace tallyrun::lab::wan {
 namespace {
 
+constexpr Duration kBeat = 250us;
+
 // The most that the network can carry.
 Rate capacity(const Topology& topology) {
   Rate uplinks, downlinks;
@@ -22,8 +25,9 @@ Rate capacity(const Topology& topology) {
   return std::min(uplinks, downlinks);
 }
 
-// One thread for each Gbit/s, on at most a quarter of the cores. Each beats even when it is idle.
-std::size_t egress_count(const Topology& topology) {
+// The sites are divided among so many readers, and as many writers: one for each Gbit/s. All together they
+// may take half of the cores.
+std::size_t shard_count(const Topology& topology) {
   cpu_set_t allowed;
   ::sched_getaffinity(0, sizeof allowed, &allowed);
   const auto wanted = static_cast<std::size_t>(std::ceil(capacity(topology) / Rate::megabits(1000)));
@@ -31,15 +35,8 @@ std::size_t egress_count(const Topology& topology) {
   return std::max<std::size_t>(1, std::min({wanted, affordable, topology.sites.size()}));
 }
 
-// A read is cheaper than a write, which runs the receiver's network stack. Only fast sites need one each.
-std::size_t ingress_count(const Topology& topology) {
-  const std::size_t egresses = egress_count(topology);
-  const auto for_copying = static_cast<std::size_t>(capacity(topology) / Rate::megabits(10000));
-  return std::clamp(for_copying, (egresses + 1) / 2, egresses);
-}
-
 // With every link busy and every queue full.
-std::size_t bytes_in_flight(const Topology& topology) {
+double bytes_in_flight(const Topology& topology) {
   constexpr double kMostWorthReserving = 2e9;
   Duration longest{};
   for (std::size_t from = 0; from < topology.sites.size(); ++from) {
@@ -47,7 +44,7 @@ std::size_t bytes_in_flight(const Topology& topology) {
       longest = std::max(longest, topology.one_way_delay(from, to));
   }
   const double bytes = capacity(topology).bytes_in(longest + topology.jitter + 2 * topology.buffer);
-  return static_cast<std::size_t>(std::min(bytes, kMostWorthReserving));
+  return std::min(bytes, kMostWorthReserving);
 }
 
 // The device should hold any burst that the uplink's queue would take, so that only the model drops.
@@ -61,34 +58,58 @@ int device_queue_length(const Topology& topology, const Access& access) {
 
 // Destroyed from the bottom up: threads first, and memory after the packets that use it.
 struct Emulator::Parts {
-  explicit Parts(const Topology& topology) : network{topology}, pools(ingress_count(topology)) {
-    const std::size_t bytes = bytes_in_flight(topology) / pools.size();
-    std::vector<std::jthread> reserving;
-    for (FramePool& pool : pools) reserving.emplace_back(&FramePool::reserve, &pool, bytes);
-  }
+  explicit Parts(const Topology& topology) : network{topology}, pools(shard_count(topology)) {}
 
-  void start_threads(std::size_t egress_count) {
-    while (egresses.size() < egress_count) egresses.emplace_back(network, sites);
+  void start_threads(const Topology& topology) {
+    while (egresses.size() < pools.size()) egresses.emplace_back(network, sites);
     for (FramePool& pool : pools) ingresses.emplace_back(network, egresses, pool);
-    // Each site goes to the thread that has the least to read so far.
+    // Each site goes to the reader that has the least so far.
     std::vector<Rate> loads(ingresses.size());
     for (std::size_t index = 0; index < sites.size(); ++index) {
       const auto least = std::ranges::min_element(loads);
       *least += network.uplink(index).rate();
       ingresses[least - loads.begin()].watch(index, sites[index].device());
     }
-    for (Ingress& ingress : ingresses)
-      tickers.emplace_back("wan-ingress", std::bind_front(&Ingress::collect, &ingress));
-    for (Egress& egress : egresses)
-      tickers.emplace_back("wan-egress", std::bind_front(&Egress::deliver, &egress));
+    reserve_frames(bytes_in_flight(topology), loads);
+
+    std::vector<Ticker::Task> tasks;
+    for (Ingress& ingress : ingresses) tasks.push_back(task_of(std::bind_front(&Ingress::collect, &ingress)));
+    for (Egress& egress : egresses) tasks.push_back(task_of(std::bind_front(&Egress::deliver, &egress)));
+    ticker.emplace("wan-emulator", Urgency::kNetwork, kBeat, std::move(tasks));
   }
+
+  void reserve_frames(double bytes, const std::vector<Rate>& loads) {
+    const Rate all = std::accumulate(loads.begin(), loads.end(), Rate{});
+    std::vector<std::jthread> reserving;
+    for (FramePool& pool : pools) {
+      const auto own_bytes = static_cast<std::size_t>(bytes * (loads[reserving.size()] / all));
+      reserving.emplace_back(&FramePool::reserve, &pool, own_bytes);
+    }
+  }
+
+  // `round` adds how late its work was.
+  Ticker::Task task_of(std::function<void(Lateness&)> round) {
+    return [round = std::move(round), &total = latenesses.emplace_back()] {
+      Lateness lateness;
+      round(lateness);
+      const std::lock_guard lock{total.mutex};
+      total.lateness += lateness;
+      return false;
+    };
+  }
+
+  struct alignas(64) SharedLateness {
+    std::mutex mutex;
+    Lateness lateness;
+  };
 
   Network network;
   std::vector<Site> sites;
   std::deque<FramePool> pools;
   std::deque<Egress> egresses;
   std::deque<Ingress> ingresses;
-  std::deque<Ticker> tickers;
+  std::deque<SharedLateness> latenesses;
+  std::optional<Ticker> ticker;
 };
 
 absl::StatusOr<std::unique_ptr<Emulator>> Emulator::start(const Topology& topology) {
@@ -100,7 +121,7 @@ absl::StatusOr<std::unique_ptr<Emulator>> Emulator::start(const Topology& topolo
     if (!site.ok()) return site.status();
     parts->sites.push_back(*std::move(site));
   }
-  parts->start_threads(egress_count(topology));
+  parts->start_threads(topology);
   return std::unique_ptr<Emulator>{new Emulator{std::move(parts)}};
 }
 
@@ -141,7 +162,10 @@ LinkCounters Emulator::path_counters(std::size_t from, std::size_t to) const {
 
 Lateness Emulator::lateness() const {
   Lateness total;
-  for (const Ticker& ticker : parts_->tickers) total += ticker.lateness();
+  for (Parts::SharedLateness& part : parts_->latenesses) {
+    const std::lock_guard lock{part.mutex};
+    total += part.lateness;
+  }
   return total;
 }
 

@@ -2,31 +2,77 @@
 
 #include <pthread.h>
 
-#include "lab/wan/punctual.h"
+#include <algorithm>
+#include <utility>
 
 namespace tallyrun::lab::wan {
 namespace {
 
-constexpr Duration kBeat = 250us;
+// A thread calls for help once its work exceeds this part of its time by so much. Half as many threads must
+// stay well below that.
+constexpr double kBusyShareHigh = 0.8, kBusyShareLow = 0.3;
+constexpr Duration kOverworkMax = 2ms;
+constexpr Duration kReviewPeriod = 250ms;
 
 }  // namespace
 
-Ticker::Ticker(const char* name, std::function<void(Lateness&)> round)
-    : thread_{[this, name, round = std::move(round)](const std::stop_token& stop) {
-        ::pthread_setname_np(::pthread_self(), name);
-        ask_to_be_punctual(Urgency::kNetwork);
-        while (!stop.stop_requested()) {
-          const Instant next = Instant::clock::now() + kBeat;
-          Lateness lateness;
-          round(lateness);
-          if (const std::lock_guard lock{mutex_}; lateness.packets > 0) lateness_ += lateness;
-          std::this_thread::sleep_until(next);
-        }
-      }} {}
+Ticker::Ticker(const char* name, Urgency urgency, Duration beat, std::vector<Task> tasks) : beat_{beat} {
+  for (Task& task : tasks) lanes_.emplace_back().task = std::move(task);
+  for (std::size_t thread = 0; thread < lanes_.size(); ++thread) {
+    threads_.emplace_back([this, name, urgency, thread] {
+      ::pthread_setname_np(::pthread_self(), name);
+      ask_to_be_punctual(urgency);
+      run(thread);
+    });
+  }
+}
 
-Lateness Ticker::lateness() const {
-  const std::lock_guard lock{mutex_};
-  return lateness_;
+Ticker::~Ticker() {
+  awake_ = 0;
+  awake_.notify_all();
+}
+
+void Ticker::run(std::size_t thread) {
+  Duration overwork{};
+  while (const std::size_t awake = awake_) {
+    if (thread >= awake) {
+      awake_.wait(awake);
+      continue;
+    }
+    const Instant begun = Instant::clock::now();
+    const bool has_more = run_tasks(thread, awake);
+    const Duration worked = Instant::clock::now() - begun;
+    const Duration turn = has_more ? worked : std::max(worked, beat_);
+
+    lanes_[thread].worked += worked.count();
+    overwork = std::max<Duration>(overwork + worked - scaled(turn, kBusyShareHigh), 0s);
+    if (overwork > kOverworkMax) {
+      overwork = 0s;
+      change_awake(awake, std::min(2 * awake, lanes_.size()));
+    }
+    if (thread == 0 && begun - reviewed_ >= kReviewPeriod) review(awake, begun + worked);
+    std::this_thread::sleep_until(begun + turn);
+  }
+}
+
+bool Ticker::run_tasks(std::size_t thread, std::size_t awake) {
+  bool has_more = false;
+  for (std::size_t index = thread; index < lanes_.size(); index += awake) {
+    if (const std::unique_lock lock{lanes_[index].mutex, std::try_to_lock}) has_more |= lanes_[index].task();
+  }
+  return has_more;
+}
+
+void Ticker::review(std::size_t awake, Instant now) {
+  Duration most{};
+  for (Lane& lane : lanes_) most = std::max(most, Duration{lane.worked.exchange(0)});
+  const double busy_share = ratio(most, now - std::exchange(reviewed_, now));
+  busy_share_max_ = std::max<double>(busy_share_max_, busy_share);
+  if (busy_share < kBusyShareLow) change_awake(awake, (awake + 1) / 2);
+}
+
+void Ticker::change_awake(std::size_t from, std::size_t to) {
+  if (awake_.compare_exchange_strong(from, to) && to > from) awake_.notify_all();
 }
 
 }  // namespace tallyrun::lab::wan

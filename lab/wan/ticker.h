@@ -1,26 +1,51 @@
 #pragma once
 
+#include <atomic>
+#include <deque>
 #include <functional>
 #include <mutex>
 #include <thread>
+#include <vector>
 
-#include "lab/wan/counters.h"
+#include "base/time.h"
+#include "lab/wan/punctual.h"
 
 namespace tallyrun::lab::wan {
 
-// A thread that does a round of work four times a millisecond, ahead of ordinary threads where that is
-// allowed. A fixed beat is cheaper than a wake-up for each packet, and needs no signals between threads.
+// Runs each of its tasks once a beat, ahead of ordinary threads where that is allowed. A fixed beat is
+// cheaper than a wake-up for each packet, and needs no signals between threads.
+//
+// Even so, a wake-up costs a virtual machine as much as five packets. So the tasks share as few threads as
+// keep up: twice as many when one is nearly always busy, and half as many when all are mostly idle.
 class Ticker {
  public:
-  // `round` adds how late its work was.
-  Ticker(const char* name, std::function<void(Lateness&)> round);
+  // Says whether it has more to do at once. Two threads never run one task at a time.
+  using Task = std::function<bool()>;
 
-  Lateness lateness() const;
+  Ticker(const char* name, Urgency urgency, Duration beat, std::vector<Task> tasks);
+  ~Ticker();
+
+  // Of any thread, over a quarter of a second. Near 1, the tasks may have set the pace.
+  double busy_share_max() const { return busy_share_max_; }
 
  private:
-  mutable std::mutex mutex_;
-  Lateness lateness_;
-  std::jthread thread_;
+  struct alignas(64) Lane {
+    Task task;
+    std::mutex mutex;
+    std::atomic<Duration::rep> worked = 0;  // by the thread with this number, since the last review
+  };
+
+  void run(std::size_t thread);
+  bool run_tasks(std::size_t thread, std::size_t awake);
+  void review(std::size_t awake, Instant now);
+  void change_awake(std::size_t from, std::size_t to);
+
+  const Duration beat_;
+  std::deque<Lane> lanes_;
+  std::atomic<std::size_t> awake_ = 1;  // the first so many threads; zero ends them all
+  Instant reviewed_ = Instant::clock::now();
+  std::atomic<double> busy_share_max_ = 0;
+  std::vector<std::jthread> threads_;
 };
 
 }  // namespace tallyrun::lab::wan
