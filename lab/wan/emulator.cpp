@@ -16,7 +16,8 @@
 namespace tallyrun::lab::wan {
 namespace {
 
-constexpr Duration kBeat = 250us;
+// A packet waits up to a beat to be read, and another to be written: 2 ms in a round trip, and 1 on average.
+constexpr Duration kBeat = 500us;
 
 // The most that the network can carry.
 Rate capacity(const Topology& topology) {
