@@ -19,10 +19,25 @@ void Egress::deliver(Lateness& lateness) {
   while (std::optional<Flight> flight = in_core_.take_due(now)) {
     if (network_.receive(*flight)) on_downlinks_.add(std::move(*flight));
   }
-  while (const std::optional<Flight> flight = on_downlinks_.take_due(now)) {
-    write(*flight);
-    lateness.add(Instant::clock::now() - flight->due, flight->packet.segments());
+  while (std::optional<Flight> flight = on_downlinks_.take_due(now)) {
+    order_.emplace_back(flight->to, due_.size());
+    due_.push_back(*std::move(flight));
   }
+  write_due(lateness);
+}
+
+// A write mostly waits for memory: for its site's routes and socket, and for a frame that was read long ago.
+// So it goes site by site, and the next frame is fetched meanwhile.
+void Egress::write_due(Lateness& lateness) {
+  std::ranges::sort(order_);
+  for (std::size_t turn = 0; turn < order_.size(); ++turn) {
+    if (turn + 1 < order_.size()) due_[order_[turn + 1].second].packet.prefetch();
+    const Flight& flight = due_[order_[turn].second];
+    write(flight);
+    lateness.add(Instant::clock::now() - flight.due, flight.packet.segments());
+  }
+  order_.clear();
+  due_.clear();
 }
 
 void Egress::collect_expected() {

@@ -22,6 +22,7 @@ class Egress {
 
  private:
   void collect_expected();
+  void write_due(Lateness& lateness);
   void write(const Flight& flight);
 
   Network& network_;
@@ -31,6 +32,8 @@ class Egress {
   std::vector<Flight> collected_;
   Timetable in_core_;
   Timetable on_downlinks_;
+  std::vector<Flight> due_;
+  std::vector<std::pair<std::uint32_t, std::uint32_t>> order_;  // sites, and places in due_
 };
 
 }  // namespace tallyrun::lab::wan

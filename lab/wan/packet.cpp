@@ -105,6 +105,15 @@ ByteView Packet::payload() const {
   return whole.subspan(offset(first_), offset(end_) - offset(first_));
 }
 
+// The processor fetches the rest of a long one by itself.
+void Packet::prefetch() const {
+  constexpr std::size_t kCacheLine = 64, kBytesMax = 1536;
+  __builtin_prefetch(frame_.data());
+  const ByteView bytes = payload();
+  for (std::size_t at = 0; at < std::min(bytes.size(), kBytesMax); at += kCacheLine)
+    __builtin_prefetch(&bytes[at]);
+}
+
 ByteView Packet::headers(HeaderRoom& room) const {
   const ByteView original = frame_.view().first(kIpAt + headers_size_);
   const Part part{first_, std::size_t{first_} * segment_size_, payload().size(), whole_payload().size()};

@@ -43,6 +43,7 @@ class Packet {
   using HeaderRoom = std::array<std::uint8_t, sizeof(OffloadHeader) + 60 + 60>;
   ByteView headers(HeaderRoom& room) const;
   ByteView payload() const;
+  void prefetch() const;
 
  private:
   ByteView whole_payload() const { return frame_.view().subspan(sizeof(OffloadHeader) + headers_size_); }
