@@ -30,7 +30,8 @@ class alignas(64) Link {
   std::atomic<Rate> rate_;
   Duration buffer_;
   std::size_t buffer_bytes_min_;
-  Instant free_at_ = kLongAgo;
+  // Apart from the rate, which every sender to the site reads.
+  alignas(64) Instant free_at_ = kLongAgo;
   std::atomic<std::uint64_t> bytes_ = 0;
   std::atomic<std::uint64_t> packets_ = 0;
   std::atomic<std::uint64_t> dropped_ = 0;

@@ -32,7 +32,7 @@ Network::Network(const Topology& topology)
       path(from, to).delay = topology.one_way_delay(from, to);
       path(from, to).loss = topology.loss;
       path(from, to).jitter = topology.jitter;
-      path(from, to).mtu = std::min(topology.sites[from].mtu, topology.sites[to].mtu);
+      path(from, to).mtu = std::min({topology.sites[from].mtu, topology.sites[to].mtu, kLargestFrame});
     }
   }
 }
@@ -79,13 +79,18 @@ void Network::cross_core(Flight flight, std::vector<Flight>& flights) {
   }
   Random& random = dice_[flight.from].random;
   Instant due = flight.due + way.delay.load() + random.up_to(way.jitter);
-  if (jitter_in_order_) due = std::max(due, way.last_due);
   const double loss = way.loss;
+  if (loss == 0 && !jitter_in_order_) {
+    flight.due = due;
+    return flights.push_back(std::move(flight));
+  }
+  Trail& trail = trails_[&way - paths_.data()];
+  if (jitter_in_order_) due = std::max(due, trail.last_due);
   for (Packet& rest = flight.packet; rest.segments() > 0;) {
     std::size_t survivors = 0;
-    while (survivors < rest.segments() && !way.losses.loses_next(loss, loss_burst_, random)) ++survivors;
+    while (survivors < rest.segments() && !trail.losses.loses_next(loss, loss_burst_, random)) ++survivors;
     if (survivors > 0) {
-      way.last_due = due;
+      trail.last_due = due;
       flights.push_back({due, flight.from, flight.to, rest.take(survivors)});
     }
     if (rest.segments() > 0) rest.take(1);  // The lost one.

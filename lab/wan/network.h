@@ -23,10 +23,7 @@ class Network {
     std::atomic<Duration> jitter{};
     std::atomic<Link*> bottleneck = nullptr;
     std::atomic<bool> cut = false;
-    // Only for the thread that sends.
-    std::size_t mtu = 0;
-    scenario::LossChain losses;
-    Instant last_due = kLongAgo;
+    std::uint32_t mtu = 0;
   };
 
   explicit Network(const Topology& topology);
@@ -53,6 +50,12 @@ class Network {
     Random random;
   };
 
+  // What a path's sender changes with every packet. Its receiver reads the Path, and would lose it each time.
+  struct Trail {
+    scenario::LossChain losses;
+    Instant last_due = kLongAgo;
+  };
+
   std::size_t segments_together(std::size_t from, std::size_t to, const Packet& packet);
   void cross_core(Flight flight, std::vector<Flight>& flights);
 
@@ -65,6 +68,7 @@ class Network {
   std::deque<Link> downlinks_;
   std::vector<Dice> dice_;  // One for each sender, so that its losses follow from the seed.
   std::vector<Path> paths_;
+  std::vector<Trail> trails_{paths_.size()};
   std::mutex bottlenecks_mutex_;
   std::deque<Link> bottlenecks_;
 };

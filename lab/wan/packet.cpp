@@ -80,6 +80,7 @@ std::optional<Packet> Packet::parse(Slice frame) {
   packet.frame_ = std::move(frame);
   if (offload.kind == OffloadHeader::kNone) {
     packet.segment_size_ = packet.whole_payload().size();
+    packet.end_ = 1;
     return packet;
   }
   const std::size_t ip_size = ip.ihl * 4U;
@@ -94,8 +95,9 @@ std::optional<Packet> Packet::parse(Slice frame) {
 std::uint32_t Packet::destination() const { return ntohl(read_at<iphdr>(frame_.view(), kIpAt).daddr); }
 
 Packet Packet::take(std::size_t count) {
+  if (count >= segments()) return std::exchange(*this, {});
   Packet front = *this;
-  first_ = front.end_ = first_ + std::min(count, segments());
+  first_ = front.end_ = first_ + count;
   return front;
 }
 

@@ -52,7 +52,7 @@ class Packet {
   std::uint16_t headers_size_ = 0;  // Of IP and transport. Zero without offload, where all is payload.
   std::uint16_t segment_size_ = 0;
   std::uint16_t first_ = 0;
-  std::uint16_t end_ = 1;
+  std::uint16_t end_ = 0;
 };
 
 }  // namespace tallyrun::lab::wan

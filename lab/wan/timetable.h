@@ -2,7 +2,7 @@
 
 #include <algorithm>
 #include <cstdint>
-#include <map>
+#include <deque>
 #include <optional>
 #include <tuple>
 #include <vector>
@@ -26,7 +26,7 @@ class Timetable {
   void add(Flight flight) {
     Entry entry{std::move(flight), added_++};
     const Instant slot = std::chrono::floor<Slot>(entry.flight.due);
-    slot <= opened_until_ ? push(std::move(entry)) : slots_[slot].push_back(std::move(entry));
+    slot <= opened_until_ ? push(std::move(entry)) : entries_of(slot).push_back(std::move(entry));
   }
 
   std::optional<Flight> take_due(Instant now) {
@@ -55,15 +55,32 @@ class Timetable {
     std::push_heap(heap_.begin(), heap_.end(), Later{});
   }
 
+  std::vector<Entry>& entries_of(Instant slot) {
+    if (slots_.empty()) first_slot_ = slot;
+    for (; slot < first_slot_; first_slot_ -= Slot{1}) slots_.emplace_front();
+    const auto index = static_cast<std::size_t>((slot - first_slot_) / Slot{1});
+    if (index >= slots_.size()) slots_.resize(index + 1);
+    std::vector<Entry>& entries = slots_[index];
+    if (entries.empty() && !spare_.empty()) {
+      entries = std::move(spare_.back());
+      spare_.pop_back();
+    }
+    return entries;
+  }
+
   void open_slots(Instant until) {
     opened_until_ = until;
-    for (; !slots_.empty() && slots_.begin()->first <= until; slots_.erase(slots_.begin())) {
-      for (Entry& entry : slots_.begin()->second) push(std::move(entry));
+    for (; !slots_.empty() && first_slot_ <= until; first_slot_ += Slot{1}) {
+      for (Entry& entry : slots_.front()) push(std::move(entry));
+      if (!slots_.front().empty()) spare_.emplace_back(std::move(slots_.front())).clear();
+      slots_.pop_front();
     }
   }
 
   // Only what is nearly due is put in order. One heap of all would miss the cache at every level.
-  std::map<Instant, std::vector<Entry>> slots_;
+  std::deque<std::vector<Entry>> slots_;
+  Instant first_slot_;
+  std::vector<std::vector<Entry>> spare_;  // the memory of slots that are past
   Instant opened_until_ = kLongAgo;
   std::vector<Entry> heap_;
   std::uint64_t added_ = 0;
