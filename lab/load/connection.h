@@ -24,6 +24,7 @@ class Connection {
   // Both give the number of bytes moved.
   std::size_t read(const Clock& clock, MutableByteView spare);
   std::size_t write(Moment now);
+  bool has_unsent() const { return written_ < out_.size() + lent_.size(); }
   // Nothing that has not been read had arrived by then.
   void found_empty(Moment moment) { empty_at_ = moment; }
 

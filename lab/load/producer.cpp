@@ -12,7 +12,7 @@ Producer::Producer(const scenario::Scenario& scenario, std::size_t site, SiteHis
       load_{scenario, site},
       upcoming_{load_.next()} {}
 
-void Producer::advance(Moment now) {
+Moment Producer::advance(Moment now) {
   if (!std::exchange(sent_this_turn_, false)) rested_ = turn_;
   turn_ = now;
   auto& offers = history_.offers;
@@ -29,6 +29,8 @@ void Producer::advance(Moment now) {
     ++progress_.refused;
   }
   if (!upcoming_ && !waiting() && unanswered_.empty()) progress_.finished = true;
+  if (waiting() || unsigned_ > 0) return now;
+  return upcoming_ ? moment_of(upcoming_->due) : kNotYet;
 }
 
 bool Producer::waiting() const {
@@ -50,12 +52,14 @@ std::optional<Producer::Attempt> Producer::next(Moment now) {
   Offer& offer = history_.offers[serial];
   offer.sent = std::min(offer.sent, now);
   sent_this_turn_ = true;
+  ++unsigned_;
   punctuality_.count(now - std::max(offer.due, rested_));
   return Attempt{serial, offer.bytes - scenario::kSignatureBytes, std::max(offer.due + deadline_ - now, {})};
 }
 
 void Producer::signed_with(Serial serial, ByteView signature) {
   history_.offers[serial].tag = tag_of(signature);
+  --unsigned_;
   if (watcher_) watcher_(serial, signature);
 }
 

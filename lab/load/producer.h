@@ -32,10 +32,14 @@ class Producer {
   void unsure(Serial serial, Moment now);
   void complain(Moment at, std::string what) { complaints_.push_back({at, std::move(what)}); }
 
-  // Takes in what has fallen due, and gives up on what could not be sent before its deadline.
-  void advance(Moment now);
+  // Takes in what has fallen due, and gives up on what could not be sent before its deadline. Says when there
+  // may be something to send.
+  Moment advance(Moment now);
   // Everything unanswered will be tried again.
-  void connection_lost() { retries_ = unanswered_; }
+  void connection_lost() {
+    retries_ = unanswered_;
+    unsigned_ = 0;
+  }
 
   // How many later batches have been taken up.
   std::size_t followers_of(Serial serial) const { return fresh_ - serial - 1; }
@@ -68,6 +72,7 @@ class Producer {
   Serial fresh_ = 0;
   std::deque<Serial> stale_;
   std::set<Serial> unanswered_, retries_;
+  std::size_t unsigned_ = 0;  // attempts that the conversation has taken, and is still preparing
   Moment paused_until_ = Moment::min();
   std::uint64_t incarnation_ = 0;
   Moment turn_{};

@@ -79,7 +79,7 @@ class Trial {
     reading.add({open_tcp_socket(), api,
                  consuming(subscriber_, {std::clamp<Duration>(scenario_.retention / 4, 250ms, 5s)})});
     saving.add({open_tcp_socket(), api, submitting(index_of(kNode), producer_key, producer_)},
-               [this](Moment now) { producer_.advance(now); });
+               [this](Moment now) { return producer_.advance(now); });
     reading.start();
     saving.start();
     peers_.begin_load(clock_.zero);

@@ -10,28 +10,24 @@ Clients::Clients(const scenario::Scenario& scenario, System& system, std::span<c
 }
 
 void Clients::start(Clock clock) {
-  const std::size_t threads = std::max(1U, std::thread::hardware_concurrency() / 4);
-  for (std::size_t count = 0; count < threads; ++count) loops_.emplace_back(clock, 1ms);
-  std::size_t added = 0;
+  loop_.emplace(clock, 1ms, std::max(1U, std::thread::hardware_concurrency() / 4));
   for (Site& site : sites_) {
     Producer& producer = site.producer;
     const auto opener = [&producer, open = system_.produce(site.endpoint.site, producer)] {
       producer.connection_lost();
       return open();
     };
-    loops_[added++ % threads].add(site.endpoint.connect(opener),
-                                  [&producer](Moment now) { producer.advance(now); });
+    loop_->add(site.endpoint.connect(opener), [&producer](Moment now) { return producer.advance(now); });
   }
   for (Site& site : sites_) {
-    loops_[added++ % threads].add(
-        site.endpoint.connect(system_.subscribe(site.endpoint.site, site.subscriber)));
+    loop_->add(site.endpoint.connect(system_.subscribe(site.endpoint.site, site.subscriber)));
   }
-  for (Loop& loop : loops_) loop.start();
+  loop_->start();
 }
 
 void Clients::stop() {
-  for (const Loop& loop : loops_) busy_share_max_ = std::max(busy_share_max_, loop.busy_share_max());
-  loops_.clear();
+  busy_share_max_ = loop_->busy_share_max();
+  loop_.reset();
   for (const Site& site : sites_) {
     history_.clients += site.producer.punctuality();
     history_.clients += site.subscriber.punctuality();

@@ -19,7 +19,7 @@ class Clients {
   Producer& producer(std::size_t endpoint) { return sites_[endpoint].producer; }
   void start(Clock clock);
   void stop();
-  // After stop(): the busiest thread's work in its busiest second.
+  // After stop(): the busiest thread's work in its busiest quarter of a second.
   double busy_share_max() const { return busy_share_max_; }
 
   struct Totals {
@@ -45,7 +45,7 @@ class Clients {
   System& system_;
   History& history_;
   std::deque<Site> sites_;
-  std::deque<Loop> loops_;
+  std::optional<Loop> loop_;
   double busy_share_max_ = 0;
 };
 
