@@ -6,8 +6,10 @@
 
 namespace tallyrun::lab {
 
+// Any thread may call it. It gives one digest the same signature every time.
+using Signer = std::function<ledger::Signature(const ledger::Digest&)>;
 // As the member's producer 0. A batch's producer_sequence is its serial plus one.
-Opener submitting(std::size_t site, const ledger::SigningKey& key, Producer& producer);
+Opener submitting(std::size_t site, const Signer& sign, Producer& producer);
 struct CommitSchedule {
   Duration period{}, phase{};
 };

@@ -20,8 +20,8 @@ constexpr std::size_t kPreparedHereMax = 16;
 
 class Submitting final : public Channel {
  public:
-  Submitting(std::size_t site, const ledger::SigningKey& key, Producer& producer)
-      : site_{site}, key_{key}, producer_{producer} {
+  Submitting(std::size_t site, const Signer& sign, Producer& producer)
+      : site_{site}, sign_{sign}, producer_{producer} {
     // With a producer named, the answer waits until the node can save.
     v1::DescribeRequest request;
     request.set_producer(0);
@@ -90,10 +90,9 @@ class Submitting final : public Channel {
     const auto timeout_ms = std::clamp<std::int64_t>(job.attempt.patience / 1ms, 1, 60'000);
     job.request = framed_request(number, job.attempt.payload_bytes, timeout_ms, [&](MutableByteView payload) {
       producer_.fill(job.attempt.serial, payload);
-      const ledger::HashedBatch hashed = ledger::sign_batch(
-          network_, member_at(site_), {.producer_sequence = number, .payload = {nullptr, payload}}, key_);
-      job.digest = hashed.digest;
-      return job.signature = hashed.batch.signature;
+      job.digest = ledger::batch_digest(network_, member_at(site_),
+                                        {.producer_sequence = number, .payload = {nullptr, payload}});
+      return job.signature = sign_(job.digest);
     });
     job.ready = true;
   }
@@ -142,7 +141,7 @@ class Submitting final : public Channel {
   }
 
   std::size_t site_;
-  ledger::SigningKey key_;
+  Signer sign_;
   Producer& producer_;
   ledger::NetworkId network_{};
   CallId stream_ = 0;
@@ -155,8 +154,8 @@ class Submitting final : public Channel {
 
 }  // namespace
 
-Opener submitting(std::size_t site, const ledger::SigningKey& key, Producer& producer) {
-  return [site, key, &producer] { return std::make_unique<Submitting>(site, key, producer); };
+Opener submitting(std::size_t site, const Signer& sign, Producer& producer) {
+  return [site, sign, &producer] { return std::make_unique<Submitting>(site, sign, producer); };
 }
 
 }  // namespace tallyrun::lab

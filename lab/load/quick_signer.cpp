@@ -6,6 +6,8 @@
 namespace tallyrun::lab {
 namespace {
 
+constexpr std::uint8_t kNonces = 16;
+
 using Wide = std::array<std::uint8_t, 64>;
 
 Wide sha512(std::initializer_list<ByteView> parts) {
@@ -33,15 +35,15 @@ QuickSigner::QuickSigner(const ledger::SigningKey& throwaway) : public_key_{thro
   pruned[31] = (pruned[31] & 0x7f) | 0x40;
   secret_ = reduced(pruned);
 
-  for (int index = 0; index <= UINT8_MAX; ++index) {
-    const std::array number{static_cast<std::uint8_t>(index)};
+  for (std::uint8_t index = 0; index < kNonces; ++index) {
+    const std::array number{index};
     Nonce& nonce = nonces_.emplace_back(Nonce{.secret = reduced(sha512({seed, number}))});
     TALLYRUN_CHECK(crypto_scalarmult_ed25519_base_noclamp(nonce.point.data(), nonce.secret.data()) == 0);
   }
 }
 
-ledger::Signature QuickSigner::sign(const ledger::Digest& digest) const {
-  const Nonce& nonce = nonces_[digest.front()];
+ledger::Signature QuickSigner::operator()(const ledger::Digest& digest) const {
+  const Nonce& nonce = nonces_[digest.front() % kNonces];
   const Scalar challenge = reduced(sha512({nonce.point, public_key_, digest}));
   Scalar product;
   crypto_core_ed25519_scalar_mul(product.data(), challenge.data(), secret_.data());

@@ -17,7 +17,7 @@ class QuickSigner {
   explicit QuickSigner(const ledger::SigningKey& throwaway);
 
   // Always the same for one digest.
-  ledger::Signature sign(const ledger::Digest& digest) const;
+  ledger::Signature operator()(const ledger::Digest& digest) const;
 
  private:
   using Scalar = std::array<std::uint8_t, 32>;

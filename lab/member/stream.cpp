@@ -32,7 +32,7 @@ ledger::HashedBatch Stream::make_batch(Serial serial, std::size_t payload_bytes)
   ledger::Batch batch{.producer_sequence = serial + 1, .payload = Slice::build(payload_bytes, fill)};
   numbers_.add(ledger::number_of(batch));
   const ledger::Digest digest = ledger::batch_digest(author_.network, author_.origin, batch);
-  batch.signature = producer_.sign(digest);
+  batch.signature = producer_(digest);
   return {std::move(batch), digest};
 }
 

@@ -78,7 +78,7 @@ class Trial {
     Loop reading{clock_, 1ms}, saving{clock_, 1ms};
     reading.add({open_tcp_socket(), api,
                  consuming(subscriber_, {std::clamp<Duration>(scenario_.retention / 4, 250ms, 5s)})});
-    saving.add({open_tcp_socket(), api, submitting(index_of(kNode), producer_key, producer_)},
+    saving.add({open_tcp_socket(), api, submitting(index_of(kNode), QuickSigner{producer_key}, producer_)},
                [this](Moment now) { return producer_.advance(now); });
     reading.start();
     saving.start();

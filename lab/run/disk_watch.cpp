@@ -8,7 +8,7 @@ namespace tallyrun::lab {
 
 void DiskWatch::expect(Serial serial, ByteView signature) {
   const std::lock_guard lock{mutex_};
-  expected_.emplace_back(Reader{signature}.fixed<Word>(), serial);
+  expected_.emplace_back(Reader{signature.subspan(signature.size() / 2)}.fixed<Word>(), serial);
 }
 
 void DiskWatch::take_expected(Instant now) {

@@ -24,7 +24,7 @@ class DiskWatch {
   const std::vector<Find>& finds() const { return finds_; }
 
  private:
-  using Word = std::uint64_t;  // a signature's first bytes
+  using Word = std::uint64_t;  // from a signature's second half: see load/quick_signer.h
   static std::size_t slot_of(Word word) { return word % kSlots; }
   void take_expected(Instant now);
 

@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "lab/client/conversations.h"
+#include "lab/load/quick_signer.h"
 #include "lab/run/workspace.h"
 #include "node/slate_file.h"
 
@@ -43,6 +43,7 @@ absl::StatusOr<std::vector<Installation>> TallyrunSystem::install(const scenario
   }
   const auto layout = node::lay_out_network(grounds.disk / "network", plans, scenario.retention);
   if (!layout.ok()) return layout.status();
+  keys_are_throwaway_ = true;
 
   std::vector<Installation> installations;
   for (const node::LaidOutMember& member : layout->members) {
@@ -65,7 +66,9 @@ absl::Status TallyrunSystem::adopt(const scenario::Scenario& scenario, std::size
 }
 
 Opener TallyrunSystem::produce(std::size_t site, Producer& producer) {
-  return submitting(site, producer_keys_.at(site), producer);
+  const ledger::SigningKey& key = producer_keys_.at(site);
+  if (keys_are_throwaway_) return submitting(site, QuickSigner{key}, producer);
+  return submitting(site, std::bind_front(&ledger::SigningKey::sign, key), producer);
 }
 
 Opener TallyrunSystem::subscribe(std::size_t site, Subscriber& subscriber) {

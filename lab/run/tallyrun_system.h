@@ -1,8 +1,7 @@
 // Tallyrun as the system under test: the shipped program, with its default settings.
 #pragma once
 
-#include "lab/load/system.h"
-#include "ledger/keys.h"
+#include "lab/client/conversations.h"
 #include "node/layout.h"
 
 namespace tallyrun::lab {
@@ -30,6 +29,7 @@ class TallyrunSystem final : public System {
  private:
   std::filesystem::path program_;
   bool relaying_;
+  bool keys_are_throwaway_ = false;
   std::string storage_;
   Duration commit_period_{};
   std::map<std::size_t, ledger::SigningKey> producer_keys_;
