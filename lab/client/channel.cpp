@@ -107,7 +107,8 @@ MutableByteView Channel::room(MutableByteView spare) {
     read_into_ = call.incoming.message();
     return call.incoming.room();
   }
-  return read_into_.size() < kLargeBytes ? spare : spare.first(kLargeBytes / 8);
+  // The next message is probably like the last. If it will not fit, only its beginning should be copied.
+  return message_bytes_last_ < spare.size() / 2 ? spare : spare.first(kLargeBytes / 8);
 }
 
 absl::Status Channel::hear(ByteView bytes, Sighting sighting) {
@@ -173,10 +174,20 @@ bool Channel::has_room(CallId id) const {
 
 void Channel::receive(Call& call, ByteView bytes) {
   while (!bytes.empty() && !hung_up_) {
-    bytes = bytes.subspan(call.incoming.add(bytes));
-    if (call.incoming.is_whole() && !call.handlers.message(std::exchange(call.incoming, {}).message()))
-      hang_up();
+    if (const std::optional<ByteView> whole = call.incoming.whole_in(bytes)) {
+      bytes = bytes.subspan(Assembly::kPrefixBytes + whole->size());
+      hand_over(call, {nullptr, *whole}, true);
+    } else {
+      bytes = bytes.subspan(call.incoming.add(bytes));
+      if (call.incoming.is_whole()) hand_over(call, std::exchange(call.incoming, {}).message(), false);
+    }
   }
+}
+
+void Channel::hand_over(const Call& call, const Slice& message, bool is_in_read_buffer) {
+  is_in_read_buffer_ = is_in_read_buffer;
+  message_bytes_last_ = message.size();
+  if (!call.handlers.message(message)) hang_up();
 }
 
 }  // namespace tallyrun::lab

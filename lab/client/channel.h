@@ -26,7 +26,7 @@ class Channel : public Conversation {
  protected:
   using CallId = std::int32_t;
   struct Handlers {
-    // False if the message is malformed.
+    // False if the message is malformed. It lasts only for the call, unless it is kept().
     std::function<bool(const Slice& message)> message;
     std::function<void(const absl::Status&)> end;
   };
@@ -45,6 +45,9 @@ class Channel : public Conversation {
   // Within handlers: when the bytes came, and a way to end the connection.
   Sighting sighting() const { return sighting_; }
   void hang_up() { hung_up_ = true; }
+  Slice kept(const Slice& message) const {
+    return is_in_read_buffer_ ? Slice::copy_of(message.view()) : message;
+  }
 
  private:
   struct Call {
@@ -60,6 +63,7 @@ class Channel : public Conversation {
   struct Callbacks;
 
   void receive(Call& call, ByteView bytes);
+  void hand_over(const Call& call, const Slice& message, bool is_in_read_buffer);
 
   std::unique_ptr<nghttp2_session, decltype(&nghttp2_session_del)> session_{nullptr, nghttp2_session_del};
   std::map<CallId, Call> calls_;
@@ -67,6 +71,8 @@ class Channel : public Conversation {
   Slice lent_;
   Slice read_into_;  // kept alive while it is read to, even if its call ends
   Sighting sighting_;
+  bool is_in_read_buffer_ = false;  // the message that is being handled
+  std::size_t message_bytes_last_ = 0;
   bool hung_up_ = false;
 };
 

@@ -75,7 +75,11 @@ class Consuming final : public Channel {
     // Checking costs least while the bytes are in this core's cache, but the socket must not be kept waiting.
     const Sighting seen = sighting();
     const bool can_wait = message.size() < Helper::kLargeBytes || seen.at - seen.absent < kPunctual;
-    helper_.run(can_wait, [this, message, seen] { read(message.view(), seen); });
+    if (can_wait && helper_.is_idle()) {
+      read(message.view(), seen);
+    } else {
+      helper_.run([this, own = kept(message), seen] { read(own.view(), seen); });
+    }
     return !malformed_;
   }
 

@@ -14,11 +14,7 @@ Helper::~Helper() {
   thread_.join();
 }
 
-void Helper::run(bool can_wait, std::function<void()> job) {
-  unfinished_ > 0 || !can_wait ? run_apart(std::move(job)) : job();
-}
-
-void Helper::run_apart(std::function<void()> job) {
+void Helper::run(std::function<void()> job) {
   if (!thread_.joinable()) thread_ = std::thread{&Helper::work, this};
   std::unique_lock lock{mutex_};
   changed_.wait(lock, [this] { return jobs_.size() < kJobsMax; });

@@ -10,8 +10,7 @@
 
 namespace tallyrun::lab {
 
-// Does jobs in order: on the caller's thread if the caller can wait and no other job is unfinished, and
-// otherwise on a thread of its own.
+// Does jobs in order.
 class Helper {
  public:
   static constexpr std::size_t kLargeBytes = 256 << 10;
@@ -24,9 +23,8 @@ class Helper {
   ~Helper();
 
   // Waits if it is far behind, which then shows as the caller's lateness.
-  void run(bool can_wait, std::function<void()> job);
-  // On its thread, however small.
-  void run_apart(std::function<void()> job);
+  void run(std::function<void()> job);
+  bool is_idle() const { return unfinished_ == 0; }
 
  private:
   static constexpr std::size_t kJobsMax = 128;

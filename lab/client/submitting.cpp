@@ -76,7 +76,7 @@ class Submitting final : public Channel {
       job.attempt = *attempt;
       job_bytes_ += attempt->payload_bytes;
       if (attempt->payload_bytes >= Helper::kLargeBytes || prepared_here_ == kPreparedHereMax) {
-        helpers_[helped_++ % helpers_.size()].run_apart([this, &job] { prepare(job); });
+        helpers_[helped_++ % helpers_.size()].run([this, &job] { prepare(job); });
         continue;
       }
       prepare(job);
