@@ -35,6 +35,7 @@ struct Arguments {
       .on_disk = true, .catching_up_mb_s = 250, .warmup_s = 30, .measure_s = 300, .retention_s = 20};
   std::vector<std::string> histories, hosts;
   double nats_link_use = kNatsLinkUse;
+  std::optional<ledger::FeatureLevel> feature_level;
   int port = 7400;
   std::string listen = "0.0.0.0:7399";
 };
@@ -71,7 +72,8 @@ fs::path node_program(const Arguments& arguments) {
 
 std::unique_ptr<System> system_for(const Arguments& arguments) {
   if (arguments.setup.system == "nats") return make_nats(arguments.nats_link_use);
-  return std::make_unique<TallyrunSystem>(node_program(arguments), arguments.setup.system != "direct");
+  return std::make_unique<TallyrunSystem>(TallyrunSystem::Options{
+      node_program(arguments), arguments.setup.system != "direct", arguments.feature_level});
 }
 
 template <member::Options Arguments::*Chosen>
@@ -175,6 +177,10 @@ void add_run_options(CLI::App& command, Arguments& arguments) {
   command.add_option("--system", arguments.setup.system, "What to test")
       ->check(CLI::IsMember({"tallyrun", "direct", "nats"}));
   command.add_option("--program", arguments.program, "The node's program; default: beside this one");
+  command
+      .add_option("--feature-level", arguments.feature_level,
+                  "That of --program, if it is an earlier release")
+      ->check(CLI::Range(ledger::kFeatureLevel));
   command.add_option("--directory", options.directory, "A real disk for the origin logs")
       ->check(CLI::ExistingDirectory);
   command.add_option("--keep", options.keep, "A folder in which to leave the nodes' logs");

@@ -75,7 +75,7 @@ absl::Status lay_out(const Setup& setup, const std::vector<std::string>& hosts, 
 absl::StatusOr<History> drive(Setup setup, const DriveOptions& options) {
   const auto scenario = scenario_of(setup);
   if (!scenario.ok()) return scenario.status();
-  TallyrunSystem system{{}, true};
+  TallyrunSystem system{TallyrunSystem::Options{}};
   const auto endpoints = adopt_nodes(*scenario, options, system);
   if (!endpoints.ok()) return endpoints.status();
   const auto before = offset_of(options);

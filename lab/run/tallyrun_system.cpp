@@ -2,9 +2,13 @@
 
 #include <fmt/format.h>
 
+#include "base/try.h"
 #include "lab/load/quick_signer.h"
 #include "lab/run/workspace.h"
+#include "lab/wan/process.h"
+#include "node/in_parallel.h"
 #include "node/slate_file.h"
+#include "scenario/voters.h"
 
 namespace tallyrun::lab {
 namespace {
@@ -19,12 +23,28 @@ const char* medium_of(const std::filesystem::path& folder) {
   return is_memory_backed(folder) ? "in memory-backed files" : "on the real disk";
 }
 
+absl::Status format_with(const std::filesystem::path& program, const node::Layout& layout) {
+  std::atomic<bool> failed = false;
+  node::in_parallel(layout.members.size(), [&](std::size_t site) {
+    const node::LaidOutMember& member = layout.members[site];
+    std::error_code ignored;  // the program refuses what is left
+    std::filesystem::remove_all(member.config.origin_log, ignored);
+    std::filesystem::remove_all(member.config.replicas, ignored);
+    auto process = wan::Process::spawn({{program, "member", "format", "--config", member.config_file}});
+    if (!process.ok() || process->wait() != 0) failed = true;
+  });
+  if (!failed) return absl::OkStatus();
+  return absl::InternalError(program.string() +
+                             " cannot format the stores; does it have that feature level?");
+}
+
 }  // namespace
 
 node::MemberPlan member_plan(const scenario::Scenario& scenario, std::size_t site) {
   node::MemberPlan plan{.name = fmt::format("site{}", site), .weight = scenario.sites[site].weight};
   plan.config.uplink = scenario.sites[site].declared_uplink;
   plan.config.downlink = scenario.sites[site].declared_downlink;
+  plan.voter = std::ranges::binary_search(voters_of(scenario), site);
   return plan;
 }
 
@@ -38,17 +58,19 @@ absl::StatusOr<std::vector<Installation>> TallyrunSystem::install(const scenario
     plan.address = grounds.hosts[site] + ":7400";
     plan.config.origin_log = logs / "data" / plan.name / "origin";
     plan.config.replicas = grounds.memory / "data" / plan.name / "replicas";
-    plan.config.relaying = relaying_;
-    if (!relaying_) plan.config.stream_rate_max = direct_rate(scenario, site);
+    plan.config.relaying = options_.relaying;
+    if (!options_.relaying) plan.config.stream_rate_max = direct_rate(scenario, site);
   }
-  const auto layout = node::lay_out_network(grounds.disk / "network", plans, scenario.retention);
+  const auto layout = node::lay_out_network(grounds.disk / "network", plans, scenario.retention,
+                                            options_.feature_level.value_or(ledger::kFeatureLevel));
   if (!layout.ok()) return layout.status();
+  if (options_.feature_level) TALLYRUN_TRY(format_with(options_.program, *layout));
   keys_are_throwaway_ = true;
 
   std::vector<Installation> installations;
   for (const node::LaidOutMember& member : layout->members) {
     if (auto status = adopt(scenario, index_of(member.id), member.producer_key); !status.ok()) return status;
-    installations.push_back({.command = {program_, "node", "--config", member.config_file},
+    installations.push_back({.command = {options_.program, "node", "--config", member.config_file},
                              .data = {member.config.origin_log, member.config.replicas},
                              .in_memory = node::slate_file(layout->network, member.id),
                              .client_address = member.config.api_listen});

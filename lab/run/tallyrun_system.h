@@ -11,9 +11,13 @@ node::MemberPlan member_plan(const scenario::Scenario& scenario, std::size_t sit
 
 class TallyrunSystem final : public System {
  public:
-  // Without relaying it is the baseline that sends every byte to every peer itself.
-  TallyrunSystem(std::filesystem::path program, bool relaying)
-      : program_{std::move(program)}, relaying_{relaying} {}
+  struct Options {
+    std::filesystem::path program;
+    bool relaying = true;  // without, it is the baseline that sends every byte to every peer itself
+    // Given for the program of an earlier release, which then also formats its own stores.
+    std::optional<ledger::FeatureLevel> feature_level;
+  };
+  explicit TallyrunSystem(Options options) : options_{std::move(options)} {}
 
   absl::StatusOr<std::vector<Installation>> install(const scenario::Scenario& scenario,
                                                     const Grounds& grounds) override;
@@ -27,8 +31,7 @@ class TallyrunSystem final : public System {
   Opener observe(std::size_t site, Inquiry& inquiry) override;
 
  private:
-  std::filesystem::path program_;
-  bool relaying_;
+  Options options_;
   bool keys_are_throwaway_ = false;
   std::string storage_;
   Duration commit_period_{};

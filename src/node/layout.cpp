@@ -65,6 +65,7 @@ absl::StatusOr<ledger::Member> lay_out_member(const Path& home, const MemberPlan
                         .address = plan.address,
                         .weight = plan.weight,
                         .keys = {member_key.public_key()},
+                        .voter = plan.voter,
                         .other_addresses = plan.other_addresses};
 }
 
@@ -75,7 +76,7 @@ absl::Status format_stores(const Config& config, const ledger::NetworkId& networ
 }
 
 absl::StatusOr<Layout> lay_out_network(const Path& directory, const std::vector<MemberPlan>& members,
-                                       Duration retention) {
+                                       Duration retention, ledger::FeatureLevel feature_level) {
   const Path root = std::filesystem::absolute(directory);
   Layout layout = layout_in(root);
   layout.members.resize(members.size());
@@ -88,6 +89,7 @@ absl::StatusOr<Layout> lay_out_network(const Path& directory, const std::vector<
   ledger::Roster roster{.network = ledger::new_network_id(),
                         .retention = retention,
                         .members = std::vector<ledger::Member>(members.size())};
+  roster.feature_level = feature_level;
   const auto lay_out = [&](std::size_t i) -> absl::Status {
     MemberPlan plan = members[i];
     plan.config.roster = "../roster.toml";

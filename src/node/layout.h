@@ -18,6 +18,7 @@ struct MemberPlan {
   // `key` and `roster` are filled in, and so are the two data directories unless they are given.
   Config config;
   std::vector<std::string> other_addresses;
+  bool voter = true;  // as far as the bounds on their number allow
 };
 
 struct LaidOutMember {
@@ -38,7 +39,8 @@ struct Layout {
 // so the nodes start saving without waiting for everyone, as they would on an empty disk.
 absl::StatusOr<Layout> lay_out_network(const std::filesystem::path& directory,
                                        const std::vector<MemberPlan>& members,
-                                       Duration retention = ledger::kDefaultRetention);
+                                       Duration retention = ledger::kDefaultRetention,
+                                       ledger::FeatureLevel feature_level = ledger::kFeatureLevel);
 absl::StatusOr<Layout> read_layout(const std::filesystem::path& directory);
 
 // Outside the member's home, since whoever steals a node must not get its producer too.
