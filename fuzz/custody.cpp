@@ -1,7 +1,7 @@
 // Notes and messages from peers, and the records that custody keeps on disk.
-#include "custody/keeping/format5.h"
 #include "custody/keeping/migration.h"
 #include "custody/keeping/records.h"
+#include "custody/keeping/untagged.h"
 #include "custody/talking/message.h"
 #include "custody/talking/note.h"
 #include "fuzz/samples.h"
@@ -37,7 +37,8 @@ void check(ByteView input) {
   if (const auto memory = custody::parse_record<custody::Memory>(input))
     TALLYRUN_CHECK(custody::parse_record<custody::Memory>(encode_record(*memory)) == memory);
   for (const std::string_view name : {"custody", "floors", "producers", "reservations"})
-    custody::migrate_record(name, custody::format5::kNumber, input).IgnoreError();
+    custody::migrate_record(name, custody::untagged::kFormat5, input).IgnoreError();
+  custody::migrate_record("custody", custody::untagged::kFormat3, input).IgnoreError();
 }
 
 }  // namespace tallyrun::fuzz

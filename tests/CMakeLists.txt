@@ -8,6 +8,7 @@ add_subdirectory(audit)
 add_subdirectory(costs)
 add_subdirectory(hostile)
 add_subdirectory(shipping)
+add_subdirectory(upgrade)
 
 # The check that keeps folders apart can fail: here, the node is allowed no folder but its own.
 set(node ${PROJECT_SOURCE_DIR}/src/node)

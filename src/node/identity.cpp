@@ -3,17 +3,36 @@
 #include <fmt/core.h>
 
 #include "base/try.h"
+#include "custody/keeping/migration.h"
 #include "custody/talking/rosters.h"
+#include "ledger/roster_codec.h"
 #include "ledger/roster_file.h"
 #include "store/records.h"
 
 namespace tallyrun::node {
+namespace {
+
+// Before the stores are opened, which migrates them: if this release cannot use one, the last must still.
+absl::Status check_can_be_migrated(const std::filesystem::path& store) {
+  store::Records records{store::posix_file_system(), store};
+  std::vector<std::string> warnings;
+  const absl::Status loaded = records.load(store::Access::kRead, warnings, custody::migrate_record);
+  if (absl::IsFailedPrecondition(loaded)) return loaded;
+  const absl::Status roster =
+      ledger::check_roster_format(records.get(custody::Rosters::kRecord).value_or(Bytes{}));
+  if (roster.ok()) return roster;
+  return absl::FailedPreconditionError(
+      fmt::format("in {}: {}", store.string(), std::string{roster.message()}));
+}
+
+}  // namespace
 
 absl::StatusOr<Identity> load_identity(const Config& config) {
   absl::StatusOr<ledger::Roster> file = ledger::read_roster_file(config.roster);
   TALLYRUN_TRY(file);
   const absl::StatusOr<std::vector<ledger::SigningKey>> keys = read_keys(config);
   TALLYRUN_TRY(keys);
+  for (const auto& store : {config.origin_log, config.replicas}) TALLYRUN_TRY(check_can_be_migrated(store));
   const auto in_file = std::make_shared<const ledger::Roster>(*std::move(file));
   const auto roster = roster_in_force(in_file, {config.origin_log, config.replicas});
   // A removed member's node still starts, to say what became of its batches.

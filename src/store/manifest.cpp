@@ -53,6 +53,7 @@ absl::StatusOr<Manifest> parse_manifest(ByteView bytes) {
   for (std::uint64_t left = reader.varint(); left > 0 && reader.ok(); --left) {
     manifest.cuts.push_back({member_at(reader.varint(UINT16_MAX)), reader.varint(), reader.varint()});
   }
+  if (reader.done()) return manifest;  // of disk format 3
   for (std::uint64_t left = reader.varint(); left > 0 && reader.ok(); --left) {
     const std::uint64_t segment = reader.varint();
     if (manifest.untouched.lower_bound(segment) != manifest.untouched.end()) reader.fail();

@@ -16,6 +16,8 @@ namespace tallyrun::store {
 namespace {
 
 constexpr std::string_view kMagic = "TALY";
+constexpr std::array<std::uint32_t, 3> kFormatsRead{kFormatVersionMin, 5,
+                                                    kFormatVersion};  // no release wrote 4
 constexpr const char* kNewSuffix = ".new";
 constexpr std::size_t kEnvelopeBytes = 24;
 constexpr std::size_t kFileBytesMin = 512;
@@ -60,8 +62,8 @@ absl::Status other_format(const std::string& path, std::uint32_t version) {
           ? "run a newer tallyrun"
           : "it is left as it is: run the older tallyrun that wrote it, or use another directory";
   return absl::FailedPreconditionError(
-      fmt::format("{} has disk format {}, but this program reads only formats {} to {}; {}", path, version,
-                  kFormatVersionMin, kFormatVersion, advice));
+      fmt::format("{} has disk format {}, but this program reads only formats {}; {}", path, version,
+                  fmt::join(kFormatsRead, ", "), advice));
 }
 
 absl::StatusOr<Bytes> read_file(FileSystem& files, const std::string& path) {
@@ -99,8 +101,7 @@ absl::StatusOr<Mirror::Found> Mirror::read() {
       found.spoiled.push_back(path(index));
       continue;
     }
-    if (copy->version < kFormatVersionMin || copy->version > kFormatVersion)
-      return other_format(path(index), copy->version);
+    if (std::ranges::count(kFormatsRead, copy->version) == 0) return other_format(path(index), copy->version);
     generations[index] = copy->generation;
     if (copy->generation <= generation_) continue;
     found.value.assign(copy->value.begin(), copy->value.end());

@@ -1,7 +1,7 @@
 #include "custody/keeping/migration.h"
 
-#include "custody/keeping/format5.h"
 #include "custody/keeping/records.h"
+#include "custody/keeping/untagged.h"
 
 namespace tallyrun::custody {
 namespace {
@@ -22,8 +22,9 @@ bool parses(std::string_view name, ByteView value) {
 }  // namespace
 
 absl::StatusOr<Bytes> migrate_record(std::string_view name, std::uint32_t disk_format, ByteView value) {
-  std::optional<Bytes> migrated =
-      disk_format == format5::kNumber ? format5::migrate(name, value) : Bytes(value.begin(), value.end());
+  std::optional<Bytes> migrated = disk_format <= untagged::kFormat5
+                                      ? untagged::migrate(name, disk_format, value)
+                                      : Bytes(value.begin(), value.end());
   if (migrated && parses(name, *migrated)) return *std::move(migrated);
   return absl::FailedPreconditionError(
       "its checksum is right, but it does not parse, so another program or a faulty one wrote it. It is left "

@@ -5,8 +5,8 @@
 
 #include <fstream>
 
-#include "custody/keeping/format5.h"
 #include "custody/keeping/migration.h"
+#include "custody/keeping/untagged.h"
 #include "store/mirror.h"
 
 namespace tallyrun::custody {
@@ -89,7 +89,7 @@ TEST(Records, SurviveEncoding) {
 // The migration goes by the tags, so this also fails if one of them changes.
 TEST(Records, OfFormat5AreMigratedWhole) {
   for_each_record([](const auto& record) {
-    expect_to_parse_as(migrate_record(record.kName, format5::kNumber, in_format5(record.kName)).value(),
+    expect_to_parse_as(migrate_record(record.kName, untagged::kFormat5, in_format5(record.kName)).value(),
                        record);
   });
 }
@@ -106,7 +106,7 @@ TEST(Records, OfALaterReleaseAreReadWithoutItsFields) {
 
 TEST(Records, ThatDoNotParseAreRefused) {
   for_each_record([](const auto& record) {
-    for (auto [format, bytes] : {std::pair{format5::kNumber, in_format5(record.kName)},
+    for (auto [format, bytes] : {std::pair{untagged::kFormat5, in_format5(record.kName)},
                                  std::pair{store::kFormatVersion, encode_record(record)}}) {
       bytes.pop_back();
       EXPECT_TRUE(absl::IsFailedPrecondition(migrate_record(record.kName, format, bytes).status()))

@@ -21,13 +21,13 @@ struct Attestation {
   ledger::Signature signature{};
 
   ledger::Digest digest(const ledger::NetworkId& network, MemberId member) const {
-    return ledger::Hasher{"tallyrun attestation v1", network}
-        .fixed(static_cast<std::uint32_t>(member))
+    ledger::Hasher hasher{"tallyrun attestation v1", network};
+    hasher.fixed(static_cast<std::uint32_t>(member))
         .fixed(incarnation)
         .fixed(counter)
-        .bytes(encode_struct(consumers))
-        .fixed(roster_version)
-        .finish();
+        .bytes(encode_struct(consumers));
+    // Those from disk format 3 name no roster.
+    return (roster_version > 0 ? hasher.fixed(roster_version) : hasher).finish();
   }
   // By a key that is not retired.
   [[nodiscard]] bool is_signed_by(MemberId member, const ledger::Roster& roster) const {

@@ -1,13 +1,14 @@
-// These declarations are that format, as base/struct_codec.h reads it, so they never change. A member's place
+// These declarations are format 5, as base/struct_codec.h reads it, so they never change. A member's place
 // in its struct, counted from one, is its tag in schema/records.proto.
-#include "custody/keeping/format5.h"
+#include "custody/keeping/untagged.h"
 
 #include <map>
+#include <numeric>
 
 #include "schema/binding.h"
 #include "schema/records.pb.h"
 
-namespace tallyrun::custody::format5 {
+namespace tallyrun::custody::untagged {
 namespace {
 
 using Id = std::uint32_t;
@@ -141,6 +142,82 @@ struct Reservation {
   Number roster_version, first, last;
 };
 
+// Where format 3 differs.
+namespace format3 {
+
+struct Attestation {
+  Number incarnation, counter;
+  std::vector<Id> consumers;
+  Signature signature;
+};
+struct Peer {
+  Number promised, limit;
+  bool settled, intact;
+  std::optional<Attestation> served, claimed;
+};
+struct Position {
+  Number next, mark;
+};
+struct NamedCursor {
+  std::map<Id, Position> cursor;
+  Id scope;
+  bool rewound;
+};
+struct Memory {
+  Own own;
+  std::vector<Peer> peers;
+  std::map<std::string, NamedCursor> consumers;
+  std::vector<Id> lost_consumers;
+  std::map<Id, Fork> forks;
+  Number uptime, recovered_at;
+  std::vector<Snapshot> snapshots;
+  Waypoints waypoints;
+  std::map<Id, Seal> left_behind;
+  Number log_end;
+};
+
+}  // namespace format3
+
+std::optional<Attestation> to_format5(const std::optional<format3::Attestation>& old) {
+  if (!old) return std::nullopt;
+  return Attestation{old->incarnation, old->counter, old->consumers, 0, old->signature};
+}
+
+// A position had only a part of its block's hash, so it goes unchecked until the consumer's next commit.
+NamedCursor to_format5(const format3::NamedCursor& old, const std::vector<Id>& origins) {
+  constexpr Id kAllStreams = 0;
+  NamedCursor consumer{.scope = old.scope};
+  for (const auto& [origin, position] : old.cursor) {
+    consumer.cursor[origin] = {position.next};
+    if (old.rewound) consumer.in_doubt.push_back(origin);
+  }
+  if (old.rewound && old.scope == kAllStreams)
+    consumer.in_doubt.insert(consumer.in_doubt.end(), origins.begin(), origins.end());
+  return consumer;
+}
+
+// It does not say how the last run ended, so the first start hears every member.
+Memory to_format5(const format3::Memory& old) {
+  std::size_t members = old.peers.size();
+  for (const Snapshot& snapshot : old.snapshots) members = std::max(members, snapshot.heights.size());
+  std::vector<Id> origins(members);
+  std::iota(origins.begin(), origins.end(), 0);
+  Memory memory{.own = old.own,
+                .consumers = {.lost = old.lost_consumers},
+                .forks = old.forks,
+                .ages = {old.uptime, old.recovered_at, old.snapshots, origins},
+                .waypoints = old.waypoints,
+                .left_behind = old.left_behind,
+                .log_end = old.log_end};
+  memory.releases.inherited.emplace();
+  for (const format3::Peer& peer : old.peers)
+    memory.peers.push_back({peer.promised, peer.limit, peer.settled, peer.intact, false,
+                            to_format5(peer.served), to_format5(peer.claimed)});
+  for (const auto& [name, consumer] : old.consumers)
+    memory.consumers.named[name] = to_format5(consumer, origins);
+  return memory;
+}
+
 // What has since been removed from the schema is dropped.
 const schema::FieldDescriptor* by_tag(const schema::Proto& message, std::size_t index, std::size_t) {
   return message.GetDescriptor()->FindFieldByNumber(static_cast<int>(index) + 1);
@@ -166,8 +243,13 @@ std::optional<Bytes> migrate_reservations(ByteView value) {
 
 }  // namespace
 
-std::optional<Bytes> migrate(std::string_view name, ByteView value) {
-  if (value.empty()) return Bytes{};
+std::optional<Bytes> migrate(std::string_view name, std::uint32_t format, ByteView value) {
+  // The states of format 3 lack their seals. They are rebuilt from the blocks.
+  if (value.empty() || (format == kFormat3 && name == "states")) return Bytes{};
+  if (format == kFormat3 && name == "custody") {
+    const std::optional<format3::Memory> old = parse_struct<format3::Memory>(value);
+    return old ? std::optional{schema::encode<schema::Memory, by_tag>(to_format5(*old))} : std::nullopt;
+  }
   if (name == "custody") return add_tags<Memory, schema::Memory>(value);
   if (name == "attempts") return add_tags<Attempts, schema::AttemptsRecord>(value);
   if (name == "floors") return add_tags<std::map<Id, Floor>, schema::FloorsRecord>(value);
@@ -178,4 +260,4 @@ std::optional<Bytes> migrate(std::string_view name, ByteView value) {
   return Bytes(value.begin(), value.end());
 }
 
-}  // namespace tallyrun::custody::format5
+}  // namespace tallyrun::custody::untagged

@@ -1,0 +1,145 @@
+"""Real nodes on the stores of earlier releases. The rosters fix the ports, so it runs in a network of its own."""
+
+import itertools
+import json
+import os
+import random
+import signal
+import subprocess
+import tempfile
+import unittest
+from pathlib import Path
+
+from faults import power
+from old_network import STAYERS, Network, eventually
+
+BUILD = Path(os.environ["TALLYRUN_BUILD"])
+DISK_FORMAT = 6
+TORN = "torn"
+
+
+def setUpModule():
+    links = json.loads(subprocess.check_output(["ip", "-json", "link", "show", "up"]))
+    assert not any(links), "run this with ctest, which makes a network namespace"
+    subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+
+
+def in_order(batches):
+    """Each stream keeps the order in which it was read."""
+    fields = ("origin", "sequence", "producer", "producer_sequence", "payload_base64")
+    return [tuple(batch[field] for field in fields) for batch in sorted(batches, key=lambda batch: batch["origin"])]
+
+
+def is_migrated(data):
+    copies = [path.read_bytes() for pattern in ("*/record-*", "*/manifest.*") for path in data.glob(pattern)]
+    return all(copy[4] == DISK_FORMAT for copy in copies if copy.startswith(b"TALY"))
+
+
+class Unpacked(unittest.TestCase):
+    def setUp(self):
+        folder = Path(self.enterContext(tempfile.TemporaryDirectory(prefix="tallyrun-")))
+        subprocess.run(["tar", "-xf", Path(__file__).with_name(f"{self.fixture}.tar.gz"), "-C", folder], check=True)
+        # A new boot, without the marks that the last test's nodes left.
+        os.environ["RUNTIME_DIRECTORY"] = self.enterContext(tempfile.TemporaryDirectory(dir="/dev/shm"))
+        self.expected = json.loads((folder / "expected.json").read_text())
+        self.network = self.enterContext(Network(BUILD / "bin/tallyrun", folder))
+
+
+class OpensWhole:
+    def test_opens_whole_and_goes_on(self):
+        self.assertEqual(self.network.run("verify", "node2").count(TORN), 2)
+        self.check_whole()
+
+    def test_outlives_a_loss_of_power_at_each_step(self):
+        for node in ("node0", "node2"):
+            data = self.network.folder / node / "data"
+            for steps in itertools.takewhile(lambda _: not is_migrated(data), range(1000)):
+                self.lose_power(node, data, steps)
+            self.assertTrue(is_migrated(data) and steps > 20, steps)
+        self.check_whole()
+
+    def lose_power(self, node, data, steps):
+        with tempfile.TemporaryDirectory(dir=self.network.folder) as unlinked:
+            log = Path(unlinked, "log")
+            power.forget(log)
+            settings = {"AUDIT_DATA": data, "AUDIT_UNDO_LOG": log, "AUDIT_UNLINKED": unlinked, "AUDIT_DIE_AFTER": steps}
+            settings |= {"LD_PRELOAD": BUILD / "audit/libaudit_undo_log.so", "ASAN_OPTIONS": "verify_asan_link_order=0"}
+            self.network.launch(node, os.environ | {name: str(value) for name, value in settings.items()})
+            self.assertEqual(self.network.nodes[node].wait(120), -signal.SIGKILL)
+            power.lose_power(log, self.network.folder, random.Random(steps))
+
+    def check_whole(self):
+        network, batches = self.network, self.expected["batches"]
+        network.start(*STAYERS)
+        for node in STAYERS:
+            self.assertEqual(network.extents(node), self.expected["extents"])
+            self.assertEqual(in_order(network.ask(node, "tail", "--count", len(batches))), in_order(batches))
+            # A node that took its disk for a wiped one would get the batches back from its peers.
+            self.assertNotRegex((network.folder / f"{node}.log").read_text(), "recover|damage[^d]")
+        self.check_consumers()
+        self.check_retries()
+        self.check_goes_on()
+        network.stop(*STAYERS)
+        self.assertNotIn(TORN, network.run("verify", "."))
+
+    def check_consumers(self):
+        for consumer in self.expected["consumers"]:
+            unread = [
+                batch
+                for batch in self.expected["batches"]
+                if f"node{batch['origin']}" in consumer["origins"] and batch not in consumer["taken"]
+            ]
+            options = ["--consumer", consumer["name"], "--count", len(unread), *consumer["filters"]]
+            self.assertEqual(in_order(self.network.ask(consumer["node"], "tail", *options)), in_order(unread))
+
+    def check_retries(self):
+        for node in STAYERS:
+            for receipt in self.expected["receipts"][node]:
+                number = receipt["sequence"]
+                [again] = self.network.ask(node, "submit", "--repeat", number, f"{node} pays {number}")
+                self.assertEqual({field: again[field] for field in receipt}, receipt)
+            # Only the floor remembers this one.
+            self.network.attempt("submit", "--repeat", 1, f"{node} pays 1", "--config", f"{node}/node.toml")
+            self.assertEqual(self.network.extents(node), self.expected["extents"])
+
+    def check_goes_on(self):
+        network = self.network
+        self.assertTrue(network.propose("set", "node0", "--weight", 2))
+        network.enact()
+        self.assertTrue(network.propose("set-feature-level", 1))
+        self.assertTrue(network.propose("set-quorum-share", "majority", "--amend"))
+        network.enact()
+        grown = dict(self.expected["extents"])
+        for node in STAYERS:
+            [receipt] = network.ask(node, "submit", "--wait", "all", "--timeout", 120, "after the upgrade")
+            first, end = grown[node]
+            self.assertEqual(receipt["sequence"], end)
+            grown[node] = [first, end + 1]
+        network.stop(*STAYERS)
+        network.start(*STAYERS)
+        eventually(lambda: all(network.extents(node) == grown for node in STAYERS), "the new batches")
+
+
+class Format5(OpensWhole, Unpacked):
+    fixture = "a2d779ac"
+
+
+class Format3(OpensWhole, Unpacked):
+    fixture = "88358b7"
+
+
+class Format3WithARetiredKey(Unpacked):
+    fixture = "88358b7-retired-key"
+
+    def test_is_refused_and_left_for_its_own_release(self):
+        def contents():
+            return {path: path.read_bytes() for path in self.network.folder.glob("node0/data/*/*")}
+
+        before = contents()
+        for command in (("node", "--config", "node0/node.toml"), ("roster", "log", "--roster", "governed.toml")):
+            self.assertIn("format 3 that retires a key", self.network.attempt(*command).stderr)
+        self.assertEqual(contents(), before)
+
+
+if __name__ == "__main__":
+    unittest.main()
