@@ -91,8 +91,8 @@ class Mounts final : public store::FileSystem {
   absl::Status remove(const std::string& path) override { return of(path).remove(path); }
   absl::Status make_directory(const std::string& path) override { return of(path).make_directory(path); }
   absl::Status sync_directory(const std::string& path) override { return of(path).sync_directory(path); }
-  absl::StatusOr<std::vector<std::string>> list(const std::string& path) override {
-    return of(path).list(path);
+  absl::Status for_each_name(const std::string& path, NameVisitor visit) override {
+    return of(path).for_each_name(path, visit);
   }
   absl::StatusOr<std::uint64_t> free_bytes(const std::string& path) override {
     return of(path).free_bytes(path);

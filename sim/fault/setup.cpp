@@ -39,6 +39,8 @@ engine::Settings draw_settings(Dice& dice, const Load& load, Duration& retention
   settings.store.segment_bytes = dice.size(1 << 10, 1 << 20);
   settings.store.cache_bytes = dice.size(1, 1 << 20);
   settings.store.check_at_open_bytes = dice.size(1, 1 << 30);
+  // Not drawn, so that a seed keeps the rest of its setup.
+  settings.store.roots_max = std::size_t{1} << settings.store.segment_bytes % 6;
   return settings;
 }
 

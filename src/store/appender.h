@@ -6,6 +6,7 @@
 #include "store/catalog.h"
 #include "store/directory.h"
 #include "store/room.h"
+#include "store/spares.h"
 
 namespace tallyrun::store {
 

@@ -24,7 +24,8 @@ LogOptions options_of(const Settings& settings, Store store) {
           .store = store,
           .segment_bytes = settings.segment_bytes,
           .cache_bytes = origin ? origin_cache_bytes : settings.cache_bytes - origin_cache_bytes,
-          .check_at_open_bytes = settings.check_at_open_bytes};
+          .check_at_open_bytes = settings.check_at_open_bytes,
+          .roots_max = settings.roots_max};
 }
 
 std::size_t count_for_one_append(std::span<const ledger::HashedBlock> blocks) {
@@ -153,7 +154,8 @@ void Archive::set_cache_bytes(std::size_t bytes) {
   for (Log* log : {&parts_->origin, &parts_->replicas}) log->cache.set_bytes_max(bytes / 2);
 }
 
-absl::Status Archive::plan_spares(Store store) { return parts_->log(store).committer.plan_spares(); }
+void Archive::plan_spares(Store store) { parts_->log(store).committer.plan_spares(); }
+absl::StatusOr<bool> Archive::tidy(Store store) { return parts_->log(store).tidy(); }
 
 absl::StatusOr<Slice> Archive::read_bytes(MemberId origin, Range range) {
   return store::read_bytes(parts_->log(origin), origin, range);

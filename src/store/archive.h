@@ -32,8 +32,10 @@ struct Settings {
   // For recent blocks, of both stores together. One block of any size may come on top for each.
   std::size_t cache_bytes = 16 << 20;
   // Opening reads all that was unsynced, and this much of each store's newest segments besides.
-  // In older ones it finds missing and truncated files, and leaves flipped bits to reads and to scrub.
+  // In older ones it finds missing files, and leaves the rest to reads and to scrub.
   std::uint64_t check_at_open_bytes = 256 << 20;
+  // Each store keeps about this many files in mind, and 256 times as many runs. Index files have the rest.
+  std::size_t roots_max = 256;
   Migration migrate_record = unchanged;
 };
 
@@ -65,7 +67,7 @@ class Archive {
   // which a failure leaves the first.
   absl::Status append(std::span<const ledger::HashedBlock> blocks);
   absl::Status append(const ledger::HashedBlock& block) { return append({&block, 1}); }
-  // Makes all earlier changes durable, and removes segments that nothing needs. Free if there are none.
+  // Makes all earlier changes durable, and gives up segments that nothing needs. Free if there are none.
   absl::Status sync(Store store);
   // Forgets all after `tip`, which is a tip_at of this stream. Syncs its store.
   absl::Status cut(MemberId origin, const ledger::Tip& tip);
@@ -80,11 +82,14 @@ class Archive {
   // damage. The next sync makes it durable.
   void untrim(MemberId origin, const ledger::Tip& tip);
   // If the replicas' disk is getting full, copies about this much out of a segment that is mostly trimmed.
-  // The sync after its last block has been copied removes it.
+  // The sync after its last block has been copied gives it up.
   absl::Status compact(std::size_t bytes);
   // To be called about once a second. Until the next call, as many files of trimmed segments are kept for
   // reuse as the pace since the last call will soon fill, if the disk has room to spare.
-  absl::Status plan_spares(Store store);
+  void plan_spares(Store store);
+  // One short step of what no sync should wait for: removing the segments that were given up, and keeping the
+  // index small. To be called about once a second, and again for as long as it says that it found work.
+  absl::StatusOr<bool> tidy(Store store);
   // In place of Settings::cache_bytes.
   void set_cache_bytes(std::size_t bytes);
 

@@ -72,6 +72,7 @@ TEST_F(Archives, StayBoundedWhileTheyAreTrimmed) {
     archive->trim(kPeer, peer.tips[peer.blocks.size() - 5]);
     EXPECT_LE(archive->usage(Store::kReplicas).used_bytes, 4 * settings.segment_bytes);
   }
+  ASSERT_OK(tidy_up(*archive, Store::kReplicas));
   EXPECT_LE(segments("replicas").size(), 4);
   EXPECT_TRUE(absl::IsOutOfRange(archive->read_batches(kPeer, 1, 0).status()));
   expect_whole(peer);
@@ -111,7 +112,7 @@ TEST_F(Archives, LoseNothingToAFullDiskAndGoOnOnceTrimmed) {
   reopen();
   expect_whole(own);
   archive->trim(kSelf, own.tips[30]);
-  ASSERT_OK(archive->sync(Store::kOrigin));
+  ASSERT_OK(sync_and_tidy(*archive, Store::kOrigin));
   save(own, 10);
   expect_whole(own);
 }
@@ -145,7 +146,7 @@ TEST_F(Archives, EmptyADiskThatTheyHaveFilledEvenIfOverwritingNeedsRoom) {
   disk.set_capacity(50'000);
   while (archive->append(peer.grow(1, 1)).ok()) continue;
   archive->trim(kPeer, archive->extent(kPeer).end);
-  ASSERT_OK(archive->sync(Store::kReplicas));
+  ASSERT_OK(sync_and_tidy(*archive, Store::kReplicas));
   EXPECT_LT(disk.used_bytes(), 10'000);
 }
 
@@ -156,7 +157,7 @@ TEST_F(Archives, EmptyACopyOnWriteDiskThatSomethingElseHasFilled) {
   disk.set_capacity(disk.used_bytes());
   ASSERT_OK(archive->put("floors", as_bytes("new"), Store::kReplicas));
   archive->trim(kPeer, peer.tips.back());
-  ASSERT_OK(archive->sync(Store::kReplicas));
+  ASSERT_OK(sync_and_tidy(*archive, Store::kReplicas));
   EXPECT_THAT(segments("replicas"), testing::IsEmpty());
 }
 

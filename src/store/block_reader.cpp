@@ -22,6 +22,8 @@ absl::Status trimmed(MemberId origin, const Extent& extent) {
                                            index_of(origin), extent.begin.next_sequence));
 }
 
+absl::Status outdated() { return absl::AbortedError("the run is out of date"); }
+
 }  // namespace
 
 // The origin log shows nothing that a power loss could take back.
@@ -37,6 +39,20 @@ absl::Status BlockReader::open_file(Lookup& lookup) const {
   return file.status();
 }
 
+absl::Status BlockReader::unfold(const Run& run) {
+  const absl::Status unfolded = indexer_.unfold(run.index);
+  return unfolded.ok() ? outdated() : absl::UnavailableError(unfolded.message());
+}
+
+absl::Status BlockReader::find_segment(Lookup& lookup, Scale scale, std::uint64_t value) {
+  if (lookup.run->segment) return absl::OkStatus();
+  absl::StatusOr<Run> run = indexer_.descend(lookup.origin, *lookup.run, scale, value);
+  if (is_damage(run.status()) || is_refusal(run.status())) return unfold(*lookup.run);
+  if (!run.ok()) return absl::UnavailableError(run.status().message());
+  lookup.run = *std::move(run);
+  return absl::OkStatus();
+}
+
 absl::Status BlockReader::load_entries(Lookup& lookup) {
   Run& run = *lookup.run;
   if (!run.entries.empty()) return absl::OkStatus();
@@ -49,9 +65,10 @@ absl::Status BlockReader::load_entries(Lookup& lookup) {
     return checksum(bytes_of(run.entries)) == run.table_checksum ? absl::OkStatus() : damaged(lookup.origin);
   }();
   if (read.ok()) return read;
-  if (!is_damage(read) || !lookup.file) return note_failed_read(read, lookup, run.begin, run.end);
+  if (!is_damage(read) || !lookup.file || run.index)
+    return note_failed_read(read, lookup, run.begin, run.end);
   if (catalog_.on_table_spoiled(lookup)) search(run.segment, *lookup.file, {0, run.table_position});
-  return absl::AbortedError("the run is out of date");
+  return outdated();
 }
 
 void BlockReader::search(const std::shared_ptr<Segment>& segment, const SegmentFile& file, Range positions) {
@@ -118,8 +135,9 @@ absl::StatusOr<std::shared_ptr<const RunningChecksums>> BlockReader::load_checks
 absl::Status BlockReader::note_failed_read(const absl::Status& read, const Lookup& lookup, const Place& begin,
                                            const Place& end) {
   if (is_damage(read)) {
-    catalog_.on_damage(lookup, begin, end);
-    return damaged(lookup.origin);
+    // Damage is kept track of only in segments that the catalog knows.
+    if (lookup.run->index) return unfold(*lookup.run);
+    return catalog_.on_damage(lookup, begin, end) ? damaged(lookup.origin) : outdated();
   }
   // A want of descriptors is no reason to fetch a block again.
   const bool has_lasted =
@@ -160,13 +178,15 @@ absl::Status BlockReader::walk_entries(MemberId origin, Scale scale, std::uint64
     if (from >= end.*scale) return absl::OkStatus();
     if (!lookup.run) return stop(lookup.may_be_unread ? unread(origin) : damaged(origin));
     if (history && history != lookup.history) return absl::OkStatus();
-    const absl::Status loaded = load_entries(lookup);
+    absl::Status loaded = find_segment(lookup, scale, from);
+    if (loaded.ok()) loaded = load_entries(lookup);
     if (absl::IsAborted(loaded)) continue;
     if (!loaded.ok()) return stop(loaded);
     for (const Entry& entry : lookup.run->entries) {
       if (!lookup.run->has(entry) || entry.end().*scale <= from) continue;
       if (entry.end().offset > end.offset) return absl::OkStatus();
       const absl::StatusOr<bool> goes_on = step(lookup, entry);
+      if (absl::IsAborted(goes_on.status()) && !history) return walk_entries(origin, scale, from, step);
       if (!goes_on.ok()) return stop(goes_on.status());
       if (!*goes_on) return absl::OkStatus();
       history = lookup.history;

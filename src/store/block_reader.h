@@ -2,8 +2,7 @@
 #pragma once
 
 #include "store/block_cache.h"
-#include "store/catalog.h"
-#include "store/directory.h"
+#include "store/indexer.h"
 #include "store/piece_checksums.h"
 
 namespace tallyrun::store {
@@ -14,8 +13,8 @@ class BlockReader {
   enum class Cache { kUse, kFill, kBypass, kCheckOnly };
   using Visit = std::function<bool(const Entry&, Record)>;
 
-  BlockReader(const Directory& directory, Catalog& catalog, BlockCache& cache)
-      : directory_{directory}, catalog_{catalog}, cache_{cache} {}
+  BlockReader(const Directory& directory, Catalog& catalog, Indexer& indexer, BlockCache& cache)
+      : directory_{directory}, catalog_{catalog}, indexer_{indexer}, cache_{cache} {}
 
   // Visits blocks from the one that has `from`, for as long as `visit` says so. Fails only if it visits none.
   absl::Status walk(MemberId origin, Scale scale, std::uint64_t from, Cache cache, const Visit& visit);
@@ -36,7 +35,9 @@ class BlockReader {
   void retry();
   const ledger::Tip& readable_end(const Extent& extent) const;
   absl::Status open_file(Lookup& lookup) const;
-  // ABORTED if the table has spoiled: the blocks must then be looked up again.
+  // These say ABORTED if the blocks must be looked up again.
+  absl::Status unfold(const Run& run);
+  absl::Status find_segment(Lookup& lookup, Scale scale, std::uint64_t value);
   absl::Status load_entries(Lookup& lookup);
   void search(const std::shared_ptr<Segment>& segment, const SegmentFile& file, Range positions);
   absl::StatusOr<Record> load_record(Lookup& lookup, const Entry& entry, Cache cache);
@@ -47,6 +48,7 @@ class BlockReader {
 
   const Directory& directory_;
   Catalog& catalog_;
+  Indexer& indexer_;
   BlockCache& cache_;
   PieceChecksums checksums_;
   std::mutex scrub_mutex_;

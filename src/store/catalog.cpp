@@ -3,41 +3,8 @@
 #include <algorithm>
 #include <bit>
 
-#include "store/checksum.h"
-
 namespace tallyrun::store {
 namespace {
-
-// On the disk, without what is trimmed.
-std::uint64_t bytes_needed(const Run& run, const Extent& extent) {
-  const Place begin = run.begin.offset < extent.begin.offset ? Place::at(extent.begin) : run.begin;
-  return run.end.offset - begin.offset +
-         (run.end.height - begin.height) * (kRecordHeaderBytes + sizeof(Entry));
-}
-
-// The table's `valid` entries, as runs that leave them on the disk.
-std::vector<std::pair<MemberId, Run>> runs_of(const Table& table, const std::shared_ptr<Segment>& segment,
-                                              const std::function<bool(const Entry&)>& valid,
-                                              std::size_t entries_max) {
-  std::vector<std::pair<MemberId, Run>> runs;
-  for (std::size_t first = 0, count = 1; first < table.entries.size(); first += count, count = 1) {
-    const std::span<const Entry> rest = std::span{table.entries}.subspan(first);
-    if (!valid(rest[0])) continue;
-    while (count < std::min(rest.size(), entries_max) && rest[count].origin() == rest[0].origin() &&
-           rest[count].begin == rest[count - 1].end() && valid(rest[count])) {
-      ++count;
-    }
-    runs.emplace_back(
-        rest[0].origin(),
-        Run{.begin = rest[0].begin,
-            .end = rest[count - 1].end(),
-            .segment = segment,
-            .table_position = static_cast<std::uint32_t>(table.position + first * sizeof(Entry)),
-            .table_count = static_cast<std::uint32_t>(count),
-            .table_checksum = checksum(bytes_of(rest.first(count)))});
-  }
-  return runs;
-}
 
 // A disk may give wrong bytes, or lack a file, only for a while. Mostly damage lasts, and a search reads a
 // whole segment, so peers get the first turn and the waits double.
@@ -152,9 +119,30 @@ bool Catalog::may_gaps_be_unread() const {
 
 Usage Catalog::usage() const {
   const std::lock_guard guard{mutex_};
-  Usage usage{.segments = segments_.size()};
-  for (const auto& [number, segment] : segments_) usage.used_bytes += segment->size;
-  return usage;
+  return usage_;
+}
+
+void Catalog::count_usage() {
+  usage_ = {.segments = segments_.size()};
+  for (const auto& [number, segment] : segments_) usage_.used_bytes += segment->size;
+  for (const auto& [number, index] : indexes_) {
+    usage_.used_bytes += index->size + index->bytes_below;
+    usage_.segments += index->segment_count;
+  }
+}
+
+absl::flat_hash_map<const void*, std::uint64_t> Catalog::count_live_bytes() const {
+  absl::flat_hash_map<const void*, std::uint64_t> live_bytes;
+  for (const auto& [origin, stream] : streams_) {
+    for (const Run& run : stream.runs()) live_bytes[run.root()] += stream.live_bytes(run);
+  }
+  return live_bytes;
+}
+
+std::uint64_t Catalog::oldest_segment() const {
+  std::uint64_t oldest = segments_.empty() ? next_segment_ : segments_.begin()->first;
+  for (const auto& [number, index] : indexes_) oldest = std::min(oldest, index->first_segment);
+  return oldest;
 }
 
 std::uint64_t Catalog::history() const {
@@ -189,7 +177,9 @@ Catalog::Lookup Catalog::look_up(MemberId origin, Scale scale, std::uint64_t val
     const bool is_gap = value < Place::at(stream->extent.end).*scale;
     return {.origin = origin, .extent = stream->extent, .may_be_unread = is_gap && may_gaps_be_unread()};
   }
-  return {origin, stream->extent, *run, run->segment->file, history_, !stream->refusals.all().empty()};
+  return {origin,   stream->extent,
+          *run,     run->segment ? run->segment->file : nullptr,
+          history_, !stream->refusals.all().empty()};
 }
 
 Offset Catalog::first_intact(MemberId origin, Offset from) const {
@@ -203,7 +193,7 @@ Catalog::Ranges Catalog::ranges_in(const std::set<std::uint64_t>& segments) cons
   Ranges ranges;
   for (const auto& [origin, stream] : streams_) {
     for (const Run& run : stream.runs()) {
-      if (!segments.contains(run.segment->number)) continue;
+      if (!run.segment || !segments.contains(run.segment->number)) continue;
       ranges.push_back({origin, {std::max(run.begin.offset, stream.extent.begin.offset), run.end.offset}});
     }
   }
@@ -213,17 +203,15 @@ Catalog::Ranges Catalog::ranges_in(const std::set<std::uint64_t>& segments) cons
 std::optional<std::uint64_t> Catalog::sparsest_segment(std::uint64_t room_bytes,
                                                        std::uint64_t active_bytes_min) const {
   const std::lock_guard guard{mutex_};
-  std::map<std::uint64_t, std::uint64_t> needed;
-  for (const auto& [origin, stream] : streams_) {
-    for (const Run& run : stream.runs()) needed[run.segment->number] += bytes_needed(run, stream.extent);
-  }
+  const auto live_bytes = count_live_bytes();
   std::optional<std::uint64_t> sparsest;
   double share_least = 0.5;
-  for (const auto& [number, bytes] : needed) {
-    const Segment& segment = *segments_.at(number);
-    const double share = static_cast<double>(bytes) / static_cast<double>(segment.size);
+  for (const auto& [number, segment] : segments_) {
+    if (!live_bytes.contains(segment.get())) continue;
+    const std::uint64_t bytes = live_bytes.at(segment.get());
+    const double share = static_cast<double>(bytes) / static_cast<double>(segment->size);
     if (share >= share_least || bytes > room_bytes ||
-        (&segment == active_ && segment.size < active_bytes_min))
+        (segment.get() == active_ && segment->size < active_bytes_min))
       continue;
     sparsest = number;
     share_least = share;
@@ -261,6 +249,13 @@ void Catalog::add_segment(const std::shared_ptr<Segment>& segment) {
   next_segment_ = std::max(next_segment_, segment->number + 1);
 }
 
+void Catalog::add_index(const IndexSummary& summary) {
+  const std::lock_guard guard{mutex_};
+  indexes_[summary.index->number] = summary.index;
+  for (const Link& page : summary.pages)
+    streams_[page.origin()].insert(Run::of(page, nullptr, summary.index));
+}
+
 void Catalog::add_block(const Entry& entry, const std::shared_ptr<Segment>& segment, const ledger::Tip* end) {
   const std::lock_guard guard{mutex_};
   StreamIndex& stream = streams_[entry.origin()];
@@ -273,6 +268,7 @@ void Catalog::finish_opening(const std::set<MemberId>& orphaned) {
   for (const MemberId origin : orphaned)
     cuts_.push_back({origin, streams_[origin].extent.end.offset, next_segment_});
   for (auto& [origin, stream] : streams_) stream.extent.durable = stream.extent.end;
+  count_usage();
   changed_ = names_changed_ = needs_all_copies_ = true;
 }
 
@@ -291,6 +287,7 @@ void Catalog::begin_segment(std::shared_ptr<const SegmentFile> file) {
   const auto segment = std::make_shared<Segment>(Segment{.number = next_segment_, .file = std::move(file)});
   segments_[next_segment_++] = segment;
   active_ = segment.get();
+  ++usage_.segments;
   names_changed_ = true;
 }
 
@@ -312,6 +309,7 @@ void Catalog::on_written(std::span<const Outgoing> blocks, const ledger::Tip* en
   for (const Outgoing& outgoing : blocks) {
     stream.insert(outgoing.entry(active_->size), segments_[active_->number]);
     active_->size += kRecordHeaderBytes + outgoing.block->bytes.size();
+    usage_.used_bytes += kRecordHeaderBytes + outgoing.block->bytes.size();
     bytes_written_ += outgoing.block->bytes.size();
   }
   // The stream may have jumped past these blocks meanwhile.
@@ -337,26 +335,18 @@ bool Catalog::may_hide_blocks(const Segment& segment) const {
   return segment.rounds_since_damage && !find_gaps().empty();
 }
 
-// A read loads all the entries of its run, so short runs cost memory and long ones time. Both grow as the
-// root of the number of blocks, until a run is all that its stream has in a segment.
-std::size_t Catalog::run_length() const {
-  const std::lock_guard guard{mutex_};
-  std::size_t runs = 0;
-  for (const auto& [origin, stream] : streams_) runs += stream.runs().size();
-  return std::max(Run::kEntriesMax, runs / 2);
-}
-
 void Catalog::index_table(const std::shared_ptr<Segment>& segment, const Table& table,
-                          const std::function<bool(const Entry&)>& valid) {
-  std::vector<std::pair<MemberId, Run>> runs = runs_of(table, segment, valid, run_length());
+                          absl::FunctionRef<bool(const Entry&)> valid) {
+  std::vector<std::pair<MemberId, Run>> runs = runs_of(table, segment, valid);
   const std::lock_guard guard{mutex_};
   for (auto& [origin, run] : runs) streams_[origin].insert(std::move(run));
+  segment->has_table = true;
 }
 
 void Catalog::on_sealed(const std::shared_ptr<Segment>& segment, const Table& table, std::uint64_t size) {
   index_table(segment, table, [](const Entry&) { return true; });
   const std::lock_guard guard{mutex_};
-  segment->size = size;
+  usage_.used_bytes += size - std::exchange(segment->size, size);
   segment->unsynced = changed_ = true;
 }
 
@@ -365,6 +355,7 @@ void Catalog::cut(MemberId origin, const ledger::Tip& tip, Keep keep) {
   StreamIndex& stream = streams_[origin];
   const Place from = keep == Keep::kBefore ? Place::at(tip) : Place{};
   stream.erase_from(from);
+  if (keep == Keep::kOrphans) dissolve_indexes();
   stream.extent.end = tip;
   if (keep != Keep::kBefore || stream.extent.begin.offset > tip.offset) stream.extent.begin = tip;
   stream.extent.durable = tip;
@@ -398,15 +389,16 @@ void Catalog::untrim(MemberId origin, const ledger::Tip& tip) {
 // Whether the block at `offset` still lies where it was looked up.
 bool Catalog::is_current(const Lookup& lookup, Offset offset) const {
   const Run* run = streams_.at(lookup.origin).find(&Place::offset, offset);
-  return lookup.history == history_ && run != nullptr && run->segment == lookup.run->segment;
+  return lookup.history == history_ && run != nullptr && run->root() == lookup.run->root();
 }
 
-void Catalog::on_damage(const Lookup& lookup, const Place& begin, const Place& end) {
+bool Catalog::on_damage(const Lookup& lookup, const Place& begin, const Place& end) {
   const std::lock_guard guard{mutex_};
-  if (!is_current(lookup, begin.offset)) return;
+  if (!is_current(lookup, begin.offset)) return false;
   lookup.run->segment->suspect = may_have_gaps_ = true;
   lookup.run->segment->rounds_since_damage = 0;
   streams_[lookup.origin].erase(begin, end);
+  return true;
 }
 
 bool Catalog::on_table_spoiled(const Lookup& lookup) {
@@ -469,10 +461,9 @@ void Catalog::on_scanned(const std::shared_ptr<Segment>& segment, Range position
   if (!segment->suspect) return;
   for (const Scanned& record : scan.records) {
     const Entry& entry = record.entry;
-    const auto voids_it = [&](const Cut& cut) { return cut.voids(entry, segment->number); };
     StreamIndex* stream = streams_.find(entry.origin());
     if (stream != nullptr && entry.end().offset <= stream->extent.end.offset &&
-        !stream->find(&Place::offset, entry.begin.offset) && std::ranges::none_of(cuts_, voids_it))
+        !stream->find(&Place::offset, entry.begin.offset) && !is_void(entry, segment->number, cuts_))
       stream->insert(entry, segment);
   }
   for (const Range unread : scan.unread) {
@@ -486,7 +477,7 @@ std::optional<Catalog::Commit> Catalog::prepare_commit() {
   const std::lock_guard guard{mutex_};
   if (!std::exchange(changed_, false)) return std::nullopt;
   const bool damaged = !find_gaps().empty();
-  if (!damaged) cuts_ = merged(cuts_, segments_.empty() ? next_segment_ : segments_.begin()->first);
+  if (!damaged) cuts_ = merged(cuts_, oldest_segment());
   Commit commit{.names_changed = std::exchange(names_changed_, false), .manifest = make_manifest()};
   for (const auto& [number, segment] : segments_) {
     if (std::exchange(segment->unsynced, false)) commit.unsynced.push_back(segment->file);
@@ -495,12 +486,16 @@ std::optional<Catalog::Commit> Catalog::prepare_commit() {
       segment->suspect = false;  // or a search could put it to use again
       const bool is_kept =
           std::ranges::any_of(cuts_, [&, its = number](const Cut& cut) { return cut.sets_aside(its); });
-      is_kept ? commit.orphans.push_back(number) : commit.unused_segments.push_back({number, segment->size});
+      if (is_kept || segment->untouched) {
+        (is_kept ? commit.orphans : commit.untouched).push_back(number);
+      } else {
+        commit.unused_segments.push_back({number, segment->size});
+      }
+      needs_all_copies_ = true;
     }
     segment->file.reset();
   }
-  commit.needs_all_copies =
-      std::exchange(needs_all_copies_, false) || !commit.unused_segments.empty() || !commit.orphans.empty();
+  commit.needs_all_copies = std::exchange(needs_all_copies_, false);
   return commit;
 }
 
@@ -513,7 +508,9 @@ void Catalog::on_commit_ended(const Commit& commit, bool succeeded) {
   for (const auto& [origin, extent] : commit.manifest.streams) streams_[origin].extent.durable = extent.end;
   for (const auto& [number, size] : commit.unused_segments) segments_.erase(number);
   for (const std::uint64_t number : commit.orphans) segments_.erase(number);
-  names_changed_ = names_changed_ || !commit.unused_segments.empty() || !commit.orphans.empty();
+  for (const std::uint64_t number : commit.untouched) segments_.erase(number);
+  names_changed_ = names_changed_ || !commit.untouched.empty() || !commit.orphans.empty();
+  if (commit.needs_all_copies) count_usage();
 }
 
 std::uint64_t Catalog::take_bytes_written() {

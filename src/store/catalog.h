@@ -1,15 +1,16 @@
 // What a log knows in memory: its segments, where each stream's blocks lie in them, and what the next commit
 // must write. Any thread may call. Each call is atomic, and none touches the disk.
+//
+// It knows only the roots: the segments and index files that no index file stands for. The Indexer keeps
+// those and their runs few, so no call here takes longer as the log grows.
 #pragma once
 
 #include <functional>
 #include <mutex>
 #include <set>
 
-#include "base/member_map.h"
-#include "store/manifest.h"
-#include "store/spares.h"
-#include "store/stream_index.h"
+#include "absl/container/flat_hash_map.h"
+#include "store/excerpt.h"
 
 namespace tallyrun::store {
 
@@ -39,8 +40,21 @@ class Catalog {
     bool names_changed = false;
     Manifest manifest;  // without what only the Directory knows
     bool needs_all_copies = false;
-    std::vector<Spares::Unused> unused_segments;
+    std::vector<SizedSegment> unused_segments;
+    // Unused too. No later manifest tells where they end, so they must be gone by then.
+    std::vector<std::uint64_t> untouched;
     std::vector<std::uint64_t> orphans;  // unused too, but to be kept
+  };
+  struct Root {
+    std::uint64_t last_segment = 0;
+    std::shared_ptr<const IndexFile> index;  // null if it is that segment
+    std::uint64_t live_bytes = 0;
+
+    unsigned level() const { return index ? index->level : 0; }
+  };
+  // What is in memory.
+  struct Size {
+    std::size_t segments = 0, indexes = 0, runs = 0;
   };
   using Ranges = std::vector<std::pair<MemberId, Range>>;
 
@@ -74,6 +88,7 @@ class Catalog {
   // The oldest of which nothing was synced. False if there is none.
   bool forget_an_absent();
   void add_segment(const std::shared_ptr<Segment>& segment);
+  void add_index(const IndexSummary& summary);
   // A block that a scan has found. With `end`, it lies past the manifest, and its stream now ends there.
   void add_block(const Entry& entry, const std::shared_ptr<Segment>& segment, const ledger::Tip* end);
   // The blocks that lie behind the ends of `orphaned` are void. All the rest is durable.
@@ -94,16 +109,27 @@ class Catalog {
   bool may_hide_blocks(const Segment& segment) const;
   // From now on the `valid` entries are read from the table, and not kept in memory.
   void index_table(const std::shared_ptr<Segment>& segment, const Table& table,
-                   const std::function<bool(const Entry&)>& valid);
+                   absl::FunctionRef<bool(const Entry&)> valid);
   void on_sealed(const std::shared_ptr<Segment>& segment, const Table& table, std::uint64_t size);
   void cut(MemberId origin, const ledger::Tip& tip, Keep keep);
+
+  // Folding and unfolding. Only the Indexer calls these.
+
+  Size size() const;
+  // All index files, and the segments that are in use and can be folded. The oldest come first.
+  std::vector<Root> roots() const;
+  // Of those that still are such.
+  Excerpt excerpt(std::span<const Root> roots) const;
+  // False, with nothing changed, if a cut or damage has come between.
+  bool replace(const Excerpt& old, Excerpt next);
 
   // The rest.
 
   void trim(MemberId origin, const ledger::Tip& tip);
   void untrim(MemberId origin, const ledger::Tip& tip);
   // Three outcomes of reading blocks of that run. Only damage takes them out of the index.
-  void on_damage(const Lookup& lookup, const Place& begin, const Place& end);
+  // False if they have moved since, and what was read is no longer theirs.
+  bool on_damage(const Lookup& lookup, const Place& begin, const Place& end);
   Refusals::Refusal on_refused(const Lookup& lookup, Range range);
   void on_read(const Lookup& lookup, Range range);
   // That run's blocks may all be intact, so their gap is no damage until the segment has been searched.
@@ -121,11 +147,13 @@ class Catalog {
   std::uint64_t take_bytes_written();
 
  private:
-  // Of the next that leave their entries on the disk.
-  std::size_t run_length() const;
-
   // These need the lock.
   Manifest make_manifest() const;
+  // By Run::root.
+  absl::flat_hash_map<const void*, std::uint64_t> count_live_bytes() const;
+  void count_usage();
+  std::uint64_t oldest_segment() const;
+  void dissolve_indexes();
   std::vector<Damage> find_gaps() const;
   std::vector<Damage> find_holes(bool only_lasting) const;
   bool has_unread_segments() const;
@@ -135,6 +163,8 @@ class Catalog {
   mutable std::mutex mutex_;
   MemberMap<StreamIndex> streams_;
   std::map<std::uint64_t, std::shared_ptr<Segment>> segments_;
+  std::map<std::uint64_t, std::shared_ptr<const IndexFile>> indexes_;
+  Usage usage_;
   Segment* active_ = nullptr;
   std::uint64_t next_segment_ = 1;
   std::vector<Cut> cuts_;

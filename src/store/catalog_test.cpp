@@ -2,45 +2,45 @@
 
 #include <gtest/gtest.h>
 
-#include "base/known_issue.h"
+#include "store/indexer.h"
 #include "store/test_streams.h"
 
 namespace tallyrun::store {
 namespace {
 
-// What the index keeps in memory for that many full segments of tiny blocks, which the streams share equally.
-std::size_t index_bytes(std::uint64_t segments, std::uint32_t streams = 1) {
+// The most runs in memory while a log gets that many full segments of tiny blocks, which the streams share
+// equally.
+std::size_t runs_in_memory(std::uint64_t segments, std::uint32_t streams) {
   constexpr std::uint32_t kBlocksOfSegment = 32768, kBlockBytes = 200;
+  MemoryFileSystem disk;
+  const Directory directory{disk, {.directory = "replicas", .roots_max = 32}};
+  TALLYRUN_CHECK(disk.make_directory("replicas").ok());
   Catalog catalog;
+  Indexer indexer{directory, catalog};
   std::vector ends(streams, Place::at({}));
+  std::size_t most = 0;
   for (std::uint64_t number = 1; number <= segments; ++number) {
     Table table;
     for (std::uint32_t origin = 0; origin < streams; ++origin) {
       for (std::uint32_t block = 0; block < kBlocksOfSegment / streams; ++block)
         ends[origin] = table.entries.emplace_back(Entry{ends[origin], kBlockBytes, 1, origin}).end();
     }
-    catalog.index_table(std::make_shared<Segment>(Segment{.number = number}), table,
-                        [](const Entry&) { return true; });
+    const auto segment = std::make_shared<Segment>(Segment{.number = number});
+    catalog.add_segment(segment);
+    catalog.index_table(segment, table, [](const Entry&) { return true; });
+    most = std::max(most, catalog.size().runs);
+    while (indexer.fold(absl::OkStatus).value()) continue;
   }
-  std::size_t bytes = 0;
-  for (std::uint32_t origin = 0; origin < streams; ++origin) {
-    for (Offset offset = 0; offset < ends[origin].offset; bytes += sizeof(store::Run))
-      offset = catalog.look_up(member_at(origin), &Place::offset, offset).run.value().end.offset;
-  }
-  return bytes;
-}
-
-TEST(TheIndex, TakesLessMemoryForEachBlockAsTheStoreGrows) {
-  const std::size_t small = index_bytes(2), large = index_bytes(32);
-  ASSERT_GT(small, 0);
-  EXPECT_LT(large, 8 * small);
+  return most;
 }
 
 // No share of the memory limit is set aside for it, so it must not grow with the disk.
-TEST(KnownIssueOfTheIndex, TakesLessMemoryForEachBlockAlsoAmongManyBusyOrigins) {
-  const std::size_t small = index_bytes(2, 1000), large = index_bytes(32, 1000);
-  ASSERT_GT(small, 0);
-  EXPECTED_TO_FAIL(EXPECT_LT(large, 8 * small));
+TEST(TheIndex, TakesNoMoreMemoryAsTheStoreGrowsAmongFewOrManyBusyOrigins) {
+  for (const std::uint32_t streams : {1, 60, 1000}) {
+    const std::size_t small = runs_in_memory(40, streams);
+    ASSERT_GT(small, 0);
+    EXPECT_LT(runs_in_memory(160, streams), small + small / 16) << streams;
+  }
 }
 
 using LongRuns = ArchiveFixture;

@@ -43,18 +43,17 @@ absl::Status Committer::cut(MemberId origin, const ledger::Tip& tip, Keep keep) 
   }
   // Once the cut is made here it must reach the disk, so all that may say no for a while comes before.
   TALLYRUN_TRY(latch.note(appender_.seal_active()));
-  TALLYRUN_TRY(commit());
+  TALLYRUN_TRY(commit_and_make_room());
   TALLYRUN_TRY(latch.note(manifest_file_.prepare(encode(catalog_.manifest()).size() + Manifest::kGrowthMax)));
   catalog_.cut(origin, tip, keep);
   TALLYRUN_TRY(latch.note(fatal(manifest_file_.write_all(encode(catalog_.manifest())))));
-  commit().IgnoreError();  // it only frees segments, which the next can do as well
+  commit_and_make_room().IgnoreError();  // it only frees segments, which the next can do as well
   return latch.status();
 }
 
-absl::Status Committer::plan_spares() {
+void Committer::plan_spares() {
   constexpr std::uint64_t kPlansAhead = 8;
-  const std::lock_guard syncing{mutex_};
-  return spares_.set_bytes_wanted(
+  spares_.set_bytes_wanted(
       std::min(kPlansAhead * catalog_.take_bytes_written(), directory_.free_bytes() / 4));
 }
 
@@ -74,6 +73,12 @@ absl::Status Committer::commit() {
   return status;
 }
 
+// A cut lengthens the manifest, and may be what empties a full disk.
+absl::Status Committer::commit_and_make_room() {
+  TALLYRUN_TRY(commit());
+  return directory_.latch.note(spares_.reclaim().status());
+}
+
 // The order is the whole argument: the manifest promises only what is durable, and a segment goes only
 // when no copy of the manifest needs it.
 absl::Status Committer::carry_out(const Catalog::Commit& commit) {
@@ -82,7 +87,10 @@ absl::Status Committer::carry_out(const Catalog::Commit& commit) {
   TALLYRUN_TRY(manifest_file_.write(encode(commit.manifest),
                                     commit.needs_all_copies ? kManifestCopies : kManifestCopiesInEachSync));
   TALLYRUN_TRY(make_orphans(directory_.files, directory_.options.directory, commit.orphans, kAsideSuffix));
-  return spares_.retire(commit.unused_segments);
+  for (const std::uint64_t number : commit.untouched)
+    TALLYRUN_TRY(remove_if_there(directory_.files, directory_.path_of(number)));
+  spares_.retire(commit.unused_segments);
+  return absl::OkStatus();
 }
 
 }  // namespace tallyrun::store

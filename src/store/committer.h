@@ -1,4 +1,4 @@
-// Makes a log durable: syncs its segments, writes its manifest, and removes the segments that nothing needs.
+// Makes a log durable: syncs its segments, writes its manifest, and gives up the segments that nothing needs.
 // Any thread may call; they take turns, and appends go on meanwhile.
 #pragma once
 
@@ -20,11 +20,12 @@ class Committer {
   absl::Status sync();
   absl::Status cut(MemberId origin, const ledger::Tip& tip, Keep keep);
   // Keeps as many spare files as the last period's writing suggests.
-  absl::Status plan_spares();
+  void plan_spares();
 
  private:
   Bytes encode(Manifest manifest) const;
   absl::Status commit();
+  absl::Status commit_and_make_room();
   absl::Status carry_out(const Catalog::Commit& commit);
 
   Directory& directory_;

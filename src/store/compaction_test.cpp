@@ -15,7 +15,7 @@ class Compaction : public ArchiveFixture {
       save(departed, 1);
     }
     archive->trim(kPeer, peer.tips.back());
-    ASSERT_OK(archive->sync(Store::kReplicas));
+    ASSERT_OK(sync_and_tidy(*archive, Store::kReplicas));
     used_before = used();
   }
 
@@ -24,7 +24,7 @@ class Compaction : public ArchiveFixture {
   void compact(int rounds) {
     for (; rounds > 0; --rounds) {
       archive->compact(1000).IgnoreError();
-      archive->sync(Store::kReplicas).IgnoreError();
+      sync_and_tidy(*archive, Store::kReplicas).IgnoreError();
     }
   }
 

@@ -29,6 +29,16 @@ absl::Status seal_if_active(Log& log, std::uint64_t segment) {
                                              : absl::OkStatus();
 }
 
+// It may lie below several levels of index files.
+std::optional<std::uint64_t> find_sparsest(Log& log, std::uint64_t room_bytes) {
+  constexpr int kUnfoldingsMax = 8;
+  for (int unfoldings = 0;; ++unfoldings) {
+    const auto sparsest = log.catalog.sparsest_segment(room_bytes, log.options().segment_bytes / 4);
+    if (sparsest || unfoldings == kUnfoldingsMax || !log.indexer.unfold_sparsest().value_or(false))
+      return sparsest;
+  }
+}
+
 }  // namespace
 
 absl::Status compact(Log& log, std::size_t bytes) {
@@ -40,8 +50,7 @@ absl::Status compact(Log& log, std::size_t bytes) {
   // Only a segment that is at least half waste, so that copying always frees more than it writes. And only
   // one that can be emptied: a copy that stops half way takes the last room, and frees nothing.
   const std::uint64_t room_bytes = log.appender.measure_room(usage.free_bytes).for_copies();
-  const std::optional<std::uint64_t> sparsest =
-      log.catalog.sparsest_segment(room_bytes, log.options().segment_bytes / 4);
+  const std::optional<std::uint64_t> sparsest = find_sparsest(log, room_bytes);
   if (!sparsest) return absl::OkStatus();
   const Catalog::Ranges needed = log.catalog.ranges_in({*sparsest});
   TALLYRUN_TRY(seal_if_active(log, *sparsest));

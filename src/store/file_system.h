@@ -7,10 +7,12 @@
 //   INTERNAL                 a change or a sync has failed, and nobody knows what the disk holds
 #pragma once
 
+#include <algorithm>
 #include <memory>
 #include <string>
 #include <vector>
 
+#include "absl/functional/function_ref.h"
 #include "absl/status/statusor.h"
 #include "base/bytes.h"
 
@@ -50,8 +52,18 @@ class FileSystem {
   virtual absl::Status make_directory(const std::string& directory) = 0;
   // Makes the names in it durable.
   virtual absl::Status sync_directory(const std::string& directory) = 0;
-  // The names of its files, sorted.
-  virtual absl::StatusOr<std::vector<std::string>> list(const std::string& directory) = 0;
+  // Of its files, in any order. A store may have millions.
+  using NameVisitor = absl::FunctionRef<void(std::string_view name)>;
+  virtual absl::Status for_each_name(const std::string& directory, NameVisitor visit) = 0;
+  // All of them, sorted.
+  absl::StatusOr<std::vector<std::string>> list(const std::string& directory) {
+    std::vector<std::string> names;
+    const absl::Status listed =
+        for_each_name(directory, [&](std::string_view name) { names.emplace_back(name); });
+    if (!listed.ok()) return listed;
+    std::ranges::sort(names);
+    return names;
+  }
 
   virtual absl::StatusOr<std::uint64_t> free_bytes(const std::string& directory) = 0;
   // As far as it can tell.
@@ -59,6 +71,12 @@ class FileSystem {
   // Unpredictable on a real disk, and repeatable in a simulated one.
   virtual std::uint32_t entropy() = 0;
 };
+
+// Somebody may have removed it by hand.
+inline absl::Status remove_if_there(FileSystem& files, const std::string& path) {
+  const absl::Status removed = files.remove(path);
+  return absl::IsNotFound(removed) ? absl::OkStatus() : removed;
+}
 
 // The real one.
 FileSystem& posix_file_system();

@@ -16,8 +16,8 @@ class Bottomless final : public FileSystem {
   absl::Status remove(const std::string& path) override { return files_.remove(path); }
   absl::Status make_directory(const std::string& path) override { return files_.make_directory(path); }
   absl::Status sync_directory(const std::string& path) override { return files_.sync_directory(path); }
-  absl::StatusOr<std::vector<std::string>> list(const std::string& path) override {
-    return files_.list(path);
+  absl::Status for_each_name(const std::string& path, NameVisitor visit) override {
+    return files_.for_each_name(path, visit);
   }
   absl::StatusOr<std::uint64_t> free_bytes(const std::string& path) override {
     return files_.free_bytes(path);

@@ -21,11 +21,23 @@ struct Log {
     return usage;
   }
 
+  // Room comes first, and then memory.
+  absl::StatusOr<bool> tidy() {
+    TALLYRUN_TRY(directory.latch.status());
+    absl::StatusOr<bool> has_worked = spares.reclaim();
+    TALLYRUN_TRY(directory.latch.note(has_worked.status()));
+    if (*has_worked || indexer.fold([&] { return committer.sync(); }).value_or(false)) return true;
+    has_worked = indexer.unfold_trimmed();
+    if (has_worked.value_or(false)) TALLYRUN_TRY(committer.sync());
+    return has_worked;
+  }
+
   Directory directory;
   Catalog catalog;
   BlockCache cache{options().cache_bytes};
   Spares spares{directory.files, options().directory};
-  BlockReader reader{directory, catalog, cache};
+  Indexer indexer{directory, catalog};
+  BlockReader reader{directory, catalog, indexer, cache};
   Appender appender{directory, catalog, cache, spares};
   Committer committer{directory, catalog, appender, spares};
 };

@@ -8,7 +8,7 @@
 #include <thread>
 
 #include "base/time.h"
-#include "store/archive.h"
+#include "store/aging_bench.h"
 
 namespace tallyrun::store {
 namespace {
@@ -25,6 +25,7 @@ struct Workload {
   std::size_t kept_blocks = 256;
   double syncs_per_second = 1e9;
   double seconds = 3;
+  std::size_t aged_segments = 0;
 };
 
 struct Outcome {
@@ -105,7 +106,17 @@ int main(int argc, char** argv) {
   program.add_option("--kept-blocks", workload.kept_blocks, "Older blocks are trimmed");
   program.add_option("--syncs-per-second", workload.syncs_per_second, "Each node's pace");
   program.add_option("--seconds", workload.seconds, "How long to run")->check(CLI::PositiveNumber);
+  program.add_option(
+      "--aged-segments", workload.aged_segments,
+      "Times each step of a replica store of this many segments instead, and leaves it in the folder");
   CLI11_PARSE(program, argc, argv);
+  if (workload.aged_segments > 0) {
+    AgingBench bench{workload.directory + "/tallyrun-aged-store",
+                     std::max<std::size_t>(workload.replicas, 1)};
+    bench.fill(workload.aged_segments);
+    bench.report();
+    return 0;
+  }
 
   std::string root = workload.directory + "/tallyrun-store-bench-XXXXXX";
   if (!::mkdtemp(root.data())) return std::perror(workload.directory.c_str()), 1;

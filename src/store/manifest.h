@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <map>
 
 #include "store/entry.h"
@@ -21,6 +22,10 @@ struct Cut {
   }
   bool sets_aside(std::uint64_t segment) const { return offset == kSetAside && segment < next_segment; }
 };
+
+inline bool is_void(const Entry& entry, std::uint64_t segment, std::span<const Cut> cuts) {
+  return std::ranges::any_of(cuts, [&](const Cut& cut) { return cut.voids(entry, segment); });
+}
 
 // What a store must hold, written after each sync of its segments. Whatever the manifest promises and the
 // segments lack is damage; whatever they hold beyond it was never acknowledged.

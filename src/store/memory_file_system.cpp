@@ -293,15 +293,14 @@ absl::Status MemoryFileSystem::sync_directory(const std::string& directory) {
   return absl::OkStatus();
 }
 
-absl::StatusOr<std::vector<std::string>> MemoryFileSystem::list(const std::string& directory) {
+absl::Status MemoryFileSystem::for_each_name(const std::string& directory, NameVisitor visit) {
   const std::lock_guard guard{disk_->mutex};
   TALLYRUN_TRY(disk_->allow(Attempt::kOpen, directory));
   if (!disk_->directories.contains(directory)) return missing(directory);
-  std::vector<std::string> names;
   for (const auto& [path, file] : disk_->names) {
-    if (directory_of(path) == directory) names.push_back(path.substr(directory.size() + 1));
+    if (directory_of(path) == directory) visit(path.substr(directory.size() + 1));
   }
-  return names;
+  return absl::OkStatus();
 }
 
 absl::StatusOr<std::uint64_t> MemoryFileSystem::free_bytes(const std::string&) {

@@ -61,7 +61,7 @@ class MemoryFileSystem final : public FileSystem {
   absl::Status remove(const std::string& path) override;
   absl::Status make_directory(const std::string& directory) override;
   absl::Status sync_directory(const std::string& directory) override;
-  absl::StatusOr<std::vector<std::string>> list(const std::string& directory) override;
+  absl::Status for_each_name(const std::string& directory, NameVisitor visit) override;
   absl::StatusOr<std::uint64_t> free_bytes(const std::string& directory) override;
   bool are_on_one_disk(const std::string&, const std::string&) override { return true; }
   std::uint32_t entropy() override;

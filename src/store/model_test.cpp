@@ -10,11 +10,12 @@ enum class Chore { kNone, kCompact, kPlanSpares, kRefuse };
 
 class Trial {
  public:
-  Trial(std::uint64_t seed, Chore chore) : random_{seed}, disk_{seed}, chore_{chore} {
+  Trial(std::uint64_t seed, Chore chore, std::size_t roots_max) : random_{seed}, disk_{seed}, chore_{chore} {
     settings_ = {.owner = {kNetwork, kSelf},
                  .segment_bytes = 500 + random_.below(6000),
                  .cache_bytes = random_.below(2) * 5000,
-                 .check_at_open_bytes = random_.below(20000)};
+                 .check_at_open_bytes = random_.below(20000),
+                 .roots_max = roots_max};
     for (std::size_t origin = 0; origin < 3; ++origin) streams_.push_back({{member_at(origin)}});
   }
 
@@ -26,6 +27,7 @@ class Trial {
       disk_.fail_syncs(random_.chance(0.01));
       if (chore_ == Chore::kRefuse) refuse_some();
       act(streams_[random_.below(streams_.size())]);
+      for (const Store store : {Store::kOrigin, Store::kReplicas}) archive_->tidy(store).IgnoreError();
       if (chore_ == Chore::kCompact) compact();
       if (chore_ == Chore::kPlanSpares && step % 16 == 0) plan_all_spares(*archive_).IgnoreError();
       const bool failed =
@@ -147,8 +149,9 @@ class Trial {
   void spoil_segment() {
     const std::vector<MemoryFileSystem::Listing> files = disk_.files();
     const auto& [path, size] = files[random_.below(files.size())];
-    if (!path.ends_with(".segment") || size == 0 || chore_ == Chore::kRefuse) return;
-    spoiled_ = true;
+    if (!(path.ends_with(".segment") || path.ends_with(".index")) || size == 0 || chore_ == Chore::kRefuse)
+      return;
+    spoiled_ |= path.ends_with(".segment");
     if (random_.chance(0.5)) return disk_.flip_bit(path, random_.below(8 * size));
     random_.chance(0.5) ? disk_.truncate_file(path, random_.below(size)) : disk_.lose_file(path);
   }
@@ -211,7 +214,9 @@ void run_trials(Chore chore) {
   const std::uint64_t seeds = asked ? std::stoull(asked) : 300;
   for (std::uint64_t seed = 0; seed < seeds && !testing::Test::HasFailure(); ++seed) {
     SCOPED_TRACE("seed " + std::to_string(seed));
-    Trial{seed, chore}.run();
+    Trial{seed, chore, Settings{}.roots_max}.run();
+    SCOPED_TRACE("with index files");
+    Trial{seed, chore, 1 + seed % 6}.run();
   }
 }
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "ledger/hex.h"
+#include "store/inventory.h"
 #include "store/orphans.h"
 
 namespace tallyrun::store {
@@ -39,7 +40,7 @@ std::uint64_t bytes_of_records(std::span<const Scanned> records) {
   return bytes;
 }
 
-// It reads all before it changes anything, and leaves as it is each segment of which a read has failed.
+// It reads all before it changes any segment, and leaves as it is each segment of which a read has failed.
 class Opener {
  public:
   explicit Opener(Log& log) : log_{log}, files_{log.directory.files}, options_{log.directory.options} {}
@@ -48,13 +49,12 @@ class Opener {
     TALLYRUN_TRY(lock_directory());
     TALLYRUN_TRY(list_files());
     TALLYRUN_TRY(load_manifest());
-    for (const auto& [number, segment] : segments_) log_.catalog.add_segment(segment);
-    for (const auto& [number, segment] : segments_) TALLYRUN_TRY(load_segment(segment));
+    if (writable()) TALLYRUN_TRY(remove_unused_indexes());
+    TALLYRUN_TRY(load_files());
     TALLYRUN_TRY(check_tail());
     if (writable()) TALLYRUN_TRY(put_right());
     log_.catalog.finish_opening(orphaned_);
     check_newest_segments();
-    segments_.clear();  // a segment stays for as long as anybody holds it
     if (writable()) TALLYRUN_TRY(sync());
     return std::move(findings_);
   }
@@ -83,19 +83,15 @@ class Opener {
   }
 
   absl::Status list_files() {
-    const absl::StatusOr<std::vector<std::string>> names = files_.list(options_.directory);
-    TALLYRUN_TRY(names);
-    if (std::ranges::any_of(*names, [](const std::string& name) { return name.ends_with(kAsideSuffix); })) {
+    absl::StatusOr<Inventory> found = Inventory::take(log_.directory);
+    TALLYRUN_TRY(found);
+    inventory_ = *std::move(found);
+    log_.indexer.number_from(inventory_.next_index);
+    if (inventory_.has_log_set_aside) {
       findings_.warnings.push_back(
           fmt::format("an old log is kept as *{0}*{1}, and takes room until it is deleted; it may hold "
                       "batches that the stream lacks, which `tallyrun resubmit {2}` saves again",
                       kOrphanInfix, kAsideSuffix, options_.directory));
-    }
-    for (const std::string& name : *names) {
-      if (Spares::is_spare(name)) spares_.push_back(name);
-      const std::optional<std::uint64_t> number = segment_number(name);
-      if (!number) continue;
-      segments_[*number] = std::make_shared<Segment>(Segment{.number = *number});
     }
     return absl::OkStatus();
   }
@@ -118,11 +114,12 @@ class Opener {
     manifest_ = *manifest;
     // Every block is held against these, and most concern no segment that is here.
     std::erase_if(manifest_.cuts, [&](const Cut& cut) {
-      return segments_.empty() || cut.next_segment <= segments_.begin()->first;
+      return inventory_.segments.empty() || cut.next_segment <= inventory_.segments.front();
     });
     copies_ = *found;
     note_absent_segments();
-    return absl::OkStatus();
+    // An index file lacks what a newer manifest has trimmed.
+    return may_manifest_be_old() ? absl::OkStatus() : inventory_.adopt_indexes(log_.directory, manifest_);
   }
 
   // Each sync writes two copies of the manifest. If those may both be missing here, so may its promises.
@@ -133,7 +130,7 @@ class Opener {
     std::map<std::uint64_t, std::uint64_t> unfinished = manifest_.untouched;
     if (!may_manifest_be_old()) unfinished.emplace(manifest_.open_segment, manifest_.synced_bytes);
     for (const auto& [number, size] : unfinished) {
-      if (!segments_.contains(number)) log_.catalog.add_absent(number, size);
+      if (!std::ranges::binary_search(inventory_.segments, number)) log_.catalog.add_absent(number, size);
     }
   }
 
@@ -142,7 +139,7 @@ class Opener {
   absl::Status begin_anew(const absl::Status& reason) {
     findings_.empty = true;
     log_.directory.salt = files_.entropy();
-    if (absl::IsNotFound(reason) && segments_.empty()) return absl::OkStatus();
+    if (absl::IsNotFound(reason) && inventory_.segments.empty()) return absl::OkStatus();
     const bool keep = options_.store == Store::kOrigin;
     const std::string fate =
         keep ? fmt::format("kept as *{}*, and `tallyrun resubmit {}` saves again what only they hold",
@@ -150,8 +147,7 @@ class Opener {
              : "removed";
     findings_.warnings.push_back(fmt::format("{} has lost its manifest, and begins anew; its segments are {}",
                                              options_.directory, fate));
-    std::vector<std::uint64_t> numbers;
-    for (const auto& [number, segment] : std::exchange(segments_, {})) numbers.push_back(number);
+    const std::vector<std::uint64_t> numbers = std::exchange(inventory_.segments, {});
     if (keep) return make_orphans(files_, options_.directory, numbers);
     for (const std::uint64_t number : numbers) TALLYRUN_TRY(files_.remove(log_.directory.path_of(number)));
     return absl::OkStatus();
@@ -162,6 +158,48 @@ class Opener {
     if (manifest_.untouched.contains(segment)) return manifest_.untouched.at(segment);
     if (segment == manifest_.open_segment) return manifest_.synced_bytes;
     return segment < manifest_.open_segment ? UINT64_MAX : 0;
+  }
+
+  absl::Status remove_unused_indexes() {
+    for (const std::uint64_t number : inventory_.unused_indexes)
+      TALLYRUN_TRY(files_.remove(log_.directory.path_of(index_name(number))));
+    return absl::OkStatus();
+  }
+
+  // In the order in which they were written, since the later copy of a block counts.
+  absl::Status load_files() {
+    const std::size_t between_folds = std::max<std::size_t>(options_.roots_max / 16, 1);
+    for (std::size_t count = 0; const std::uint64_t number : inventory_.segments) {
+      load_indexes_before(number);
+      const auto segment = std::make_shared<Segment>(Segment{.number = number});
+      log_.catalog.add_segment(segment);
+      TALLYRUN_TRY(load_segment(segment));
+      if (!segment->suspect) unchecked_.push_back({number, segment->size});
+      if (++count % between_folds == 0 && number < manifest_.open_segment) TALLYRUN_TRY(fold());
+    }
+    load_indexes_before(UINT64_MAX);
+    return absl::OkStatus();
+  }
+
+  void load_indexes_before(std::uint64_t segment) {
+    auto& indexes = inventory_.indexes;
+    for (; !indexes.empty() && indexes.begin()->first < segment; indexes.erase(indexes.begin()))
+      log_.catalog.add_index(indexes.begin()->second);
+  }
+
+  // So that a store without index files fits the memory too. The last run may have died before it synced the
+  // manifest.
+  absl::Status fold() {
+    if (!writable() || may_manifest_be_old()) return absl::OkStatus();
+    absl::Status renewed;
+    while (log_.indexer.fold([&] { return renewed = renew_manifest(); }).value_or(false)) continue;
+    return absl::IsResourceExhausted(renewed) ? absl::OkStatus() : renewed;
+  }
+
+  absl::Status renew_manifest() {
+    if (!is_manifest_renewed_) TALLYRUN_TRY(log_.committer.renew_manifest(copies_.value));
+    is_manifest_renewed_ = true;
+    return absl::OkStatus();
   }
 
   absl::Status load_segment(const std::shared_ptr<Segment>& segment) {
@@ -251,11 +289,11 @@ class Opener {
   }
 
   absl::Status put_right() {
-    for (const std::string& spare : spares_) TALLYRUN_TRY(files_.remove(options_.directory + '/' + spare));
+    for (const std::string& spare : inventory_.spares)
+      TALLYRUN_TRY(files_.remove(log_.directory.path_of(spare)));
     // Or such a copy might be read again later, and promise what is cut off below. But an old manifest must
     // not be made to look current, and nothing is cut off beside one.
-    if (!copies_.unread.empty() && !may_manifest_be_old())
-      TALLYRUN_TRY(log_.committer.renew_manifest(copies_.value));
+    if (!copies_.unread.empty() && !may_manifest_be_old()) TALLYRUN_TRY(renew_manifest());
     for (const auto& [segment, unsynced, is_read] : std::exchange(unfinished_, {})) {
       if (is_read) TALLYRUN_TRY(segment->file->file().truncate(unsynced.end));
       TALLYRUN_TRY(write_again(segment->file->file(), unsynced));
@@ -271,12 +309,13 @@ class Opener {
     absl::Status status = log_.committer.sync();
     while (absl::IsResourceExhausted(status) && log_.catalog.forget_an_absent())
       status = log_.committer.sync();
-    return status;
+    TALLYRUN_TRY(status);
+    // The rest of a start may need some room.
+    return log_.spares.reclaim().status();
   }
 
   bool is_cut(const Entry& entry, const Segment& segment) const {
-    return std::ranges::any_of(manifest_.cuts,
-                               [&](const Cut& cut) { return cut.voids(entry, segment.number); });
+    return is_void(entry, segment.number, manifest_.cuts);
   }
 
   bool is_promised(const Entry& entry, const Segment& segment) const {
@@ -299,10 +338,9 @@ class Opener {
   void check_newest_segments() {
     std::set<std::uint64_t> chosen;
     std::uint64_t bytes = 0;
-    for (auto at = segments_.rbegin(); at != segments_.rend(); ++at) {
-      if (at->second->suspect) continue;  // just scanned
-      if ((bytes += at->second->size) > options_.check_at_open_bytes) break;
-      chosen.insert(at->first);
+    for (auto at = unchecked_.rbegin(); at != unchecked_.rend(); ++at) {
+      if ((bytes += at->size) > options_.check_at_open_bytes) break;
+      chosen.insert(at->number);
     }
     for (const auto& [origin, range] : log_.catalog.ranges_in(chosen)) log_.reader.check(origin, range);
   }
@@ -311,11 +349,12 @@ class Opener {
   FileSystem& files_;
   LogOptions& options_;
   Findings findings_;
-  std::map<std::uint64_t, std::shared_ptr<Segment>> segments_;
-  std::vector<std::string> spares_;
-  Mirror::Found copies_;  // of the manifest
+  Inventory inventory_;
+  std::vector<SizedSegment> unchecked_;  // of which only the tables were read
+  Mirror::Found copies_;                 // of the manifest
   Manifest manifest_;
   std::vector<Unfinished> unfinished_;
+  bool is_manifest_renewed_ = false;
   bool is_tail_unread_ = false;
   std::set<MemberId> orphaned_;  // streams with blocks behind a torn one, which must never count again
 };

@@ -178,16 +178,13 @@ class PosixFileSystem final : public FileSystem {
     return fatal(outcome(::fsync(descriptor), "sync", directory));
   }
 
-  absl::StatusOr<std::vector<std::string>> list(const std::string& directory) override {
-    std::vector<std::string> names;
+  absl::Status for_each_name(const std::string& directory, NameVisitor visit) override {
     std::error_code error;
     for (std::filesystem::directory_iterator entry{directory, error}, end; !error && entry != end;
          entry.increment(error)) {
-      if (std::error_code ignored; !entry->is_directory(ignored)) names.push_back(entry->path().filename());
+      if (std::error_code ignored; !entry->is_directory(ignored)) visit(entry->path().filename().native());
     }
-    if (error) return refusal("list", directory, error.value());
-    std::sort(names.begin(), names.end());
-    return names;
+    return error ? refusal("list", directory, error.value()) : absl::OkStatus();
   }
 
   absl::StatusOr<std::uint64_t> free_bytes(const std::string& directory) override {

@@ -42,10 +42,8 @@ Mirror& Records::mirror(std::string_view name) {
 }
 
 absl::Status Records::load(Access access, std::vector<std::string>& warnings, Migration migrate) {
-  const absl::StatusOr<std::vector<std::string>> file_names = files_.list(directory_);
-  TALLYRUN_TRY(file_names);
   std::set<std::string> names;
-  for (const std::string& file_name : *file_names) names.insert(name_of(file_name));
+  TALLYRUN_TRY(files_.for_each_name(directory_, [&](std::string_view file) { names.insert(name_of(file)); }));
   names.erase("");
 
   for (const std::string& name : names) {

@@ -22,7 +22,7 @@ struct Replica {
   }
   void tidy() {
     for (int round = 0; round < 4; ++round) {
-      ASSERT_OK(archive->sync(Store::kReplicas));
+      ASSERT_OK(sync_and_tidy(*archive, Store::kReplicas));
       archive->compact(kDiskBytes).IgnoreError();
     }
   }

@@ -15,6 +15,11 @@ inline constexpr std::size_t kLargeBlockBytes = 1 << 20;
 std::string segment_name(std::uint64_t number);
 std::optional<std::uint64_t> segment_number(std::string_view name);
 
+struct SizedSegment {
+  std::uint64_t number = 0;
+  std::uint64_t size = 0;
+};
+
 // A block that has passed its checksums.
 struct Record {
   Slice block;

@@ -1,36 +1,67 @@
 #include "store/spares.h"
 
 #include "base/try.h"
-#include "store/segment.h"
 
 namespace tallyrun::store {
 
-absl::Status Spares::set_bytes_wanted(std::uint64_t bytes_wanted) {
-  bytes_wanted_ = bytes_wanted;
-  while (bytes() > bytes_wanted_) {
-    if (const std::optional<Unused> spare = pop()) TALLYRUN_TRY(remove(path_of(spare->number, kSuffix)));
-  }
-  return absl::OkStatus();
+void Spares::set_bytes_wanted(std::uint64_t bytes) {
+  const std::lock_guard guard{mutex_};
+  bytes_wanted_ = bytes;
 }
 
-absl::Status Spares::retire(std::span<const Unused> segments) {
-  std::vector<Unused> kept;
-  std::uint64_t total = segments.empty() ? 0 : bytes();
-  for (const Unused& segment : segments) {
-    const std::string path = path_of(segment.number);
-    const bool wanted = segment.size > 0 && total + segment.size <= bytes_wanted_;
+void Spares::retire(std::span<const SizedSegment> segments) {
+  const std::lock_guard guard{mutex_};
+  retired_.insert(retired_.end(), segments.begin(), segments.end());
+}
+
+absl::StatusOr<bool> Spares::reclaim() {
+  const Step step = plan_step();
+  for (const std::string& path : step.to_remove) TALLYRUN_TRY(remove_if_there(files_, path));
+  TALLYRUN_TRY(keep(step.to_keep));
+  return !step.to_remove.empty() || !step.to_keep.empty();
+}
+
+// A step is short, since records are written by the same thread.
+Spares::Step Spares::plan_step() {
+  constexpr std::size_t kFilesMax = 64;
+  constexpr std::uint64_t kRemovedBytesMax = 64 << 20;
+  const std::lock_guard guard{mutex_};
+  std::uint64_t kept_bytes = 0, removed_bytes = 0;
+  for (const SizedSegment& spare : spares_) kept_bytes += spare.size;
+  Step step;
+  for (std::size_t files = 0; files < kFilesMax && removed_bytes < kRemovedBytesMax; ++files) {
+    const bool has_surplus = kept_bytes > bytes_wanted_;
+    std::deque<SizedSegment>& queue = has_surplus ? spares_ : retired_;
+    if (queue.empty()) break;
+    const SizedSegment next = queue.front();
+    queue.pop_front();
+    if (next.size > 0 && kept_bytes + next.size <= bytes_wanted_) {
+      step.to_keep.push_back(next);
+      kept_bytes += next.size;
+      continue;
+    }
+    step.to_remove.push_back(path_of(next.number, has_surplus ? kSuffix : ""));
+    removed_bytes += next.size;
+    if (has_surplus) kept_bytes -= next.size;
+  }
+  return step;
+}
+
+absl::Status Spares::keep(std::span<const SizedSegment> segments) {
+  std::vector<SizedSegment> kept;
+  for (const SizedSegment& segment : segments) {
     // A full disk may have no room for the longer name.
-    if (wanted && files_.rename(path, path_of(segment.number, kSuffix)).ok()) {
+    if (files_.rename(path_of(segment.number), path_of(segment.number, kSuffix)).ok()) {
       kept.push_back(segment);
-      total += segment.size;
     } else {
-      TALLYRUN_TRY(remove(path));
+      TALLYRUN_TRY(remove_if_there(files_, path_of(segment.number)));
     }
   }
   if (kept.empty()) return absl::OkStatus();
   // Or a power loss could leave new bytes under an old segment's name.
   if (absl::Status synced = files_.sync_directory(directory_); !synced.ok()) {
-    for (const Unused& spare : kept) TALLYRUN_TRY(remove(path_of(spare.number, kSuffix)));
+    for (const SizedSegment& spare : kept)
+      TALLYRUN_TRY(remove_if_there(files_, path_of(spare.number, kSuffix)));
     return synced;
   }
   const std::lock_guard guard{mutex_};
@@ -39,33 +70,20 @@ absl::Status Spares::retire(std::span<const Unused> segments) {
 }
 
 absl::Status Spares::take(std::uint64_t number) {
-  const std::optional<Unused> spare = pop();
+  const std::optional<SizedSegment> spare = pop();
   if (!spare) return absl::OkStatus();
   const std::string path = path_of(spare->number, kSuffix);
-  return files_.rename(path, path_of(number)).ok() ? absl::OkStatus() : remove(path);
+  return files_.rename(path, path_of(number)).ok() ? absl::OkStatus() : remove_if_there(files_, path);
 }
 
 std::string Spares::path_of(std::uint64_t number, std::string_view suffix) const {
   return directory_ + '/' + segment_name(number) + std::string{suffix};
 }
 
-// Somebody may have removed it by hand.
-absl::Status Spares::remove(const std::string& path) {
-  const absl::Status removed = files_.remove(path);
-  return absl::IsNotFound(removed) ? absl::OkStatus() : removed;
-}
-
-std::uint64_t Spares::bytes() const {
-  const std::lock_guard guard{mutex_};
-  std::uint64_t total = 0;
-  for (const Unused& spare : spares_) total += spare.size;
-  return total;
-}
-
-std::optional<Spares::Unused> Spares::pop() {
+std::optional<SizedSegment> Spares::pop() {
   const std::lock_guard guard{mutex_};
   if (spares_.empty()) return std::nullopt;
-  const Unused spare = spares_.front();
+  const SizedSegment spare = spares_.front();
   spares_.pop_front();
   return spare;
 }

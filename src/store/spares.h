@@ -1,50 +1,52 @@
-// Files of trimmed segments, kept for a moment to be written over. That spares the kernel from freeing and
-// finding every page, which at a gigabyte a second costs more than the writing does.
+// Files of trimmed segments. Removing a gigabyte takes the kernel a sixth of a second, so no sync waits for
+// that. And some are kept for a moment to be written over. That spares the kernel from freeing and finding
+// every page, which at a gigabyte a second costs more than the writing does.
 //
-// What such a file still holds is harmless: each checksum covers the segment's number, and that is new.
+// What a spare still holds is harmless: each checksum covers the segment's number, and that is new.
 #pragma once
 
 #include <deque>
 #include <mutex>
 #include <optional>
 
-#include "store/file_system.h"
+#include "store/segment.h"
 
 namespace tallyrun::store {
 
+// Any thread may call.
 class Spares {
  public:
-  struct Unused {
-    std::uint64_t number = 0;
-    std::uint64_t size = 0;
-  };
-
   Spares(FileSystem& files, std::string directory) : files_{files}, directory_{std::move(directory)} {}
 
   static bool is_spare(std::string_view name) { return name.ends_with(kSuffix); }
 
-  // One thread at a time calls these two.
-  // Removes what is beyond this many bytes. At first none are wanted.
-  absl::Status set_bytes_wanted(std::uint64_t bytes);
-  // Keeps or removes segments that nothing needs.
-  absl::Status retire(std::span<const Unused> segments);
-
+  // These two touch no disk. At first no spares are wanted.
+  void set_bytes_wanted(std::uint64_t bytes);
+  // Segments that nothing needs.
+  void retire(std::span<const SizedSegment> segments);
+  // Keeps or removes a few of those, or removes a few spares that are not wanted. False if there were none.
+  absl::StatusOr<bool> reclaim();
   // Makes a spare the file of this new segment, if there is one.
   absl::Status take(std::uint64_t number);
 
  private:
   static constexpr std::string_view kSuffix = ".spare";
 
+  struct Step {
+    std::vector<SizedSegment> to_keep;
+    std::vector<std::string> to_remove;
+  };
+
   std::string path_of(std::uint64_t number, std::string_view suffix = "") const;
-  absl::Status remove(const std::string& path);
-  std::uint64_t bytes() const;
-  std::optional<Unused> pop();
+  Step plan_step();
+  absl::Status keep(std::span<const SizedSegment> segments);
+  std::optional<SizedSegment> pop();
 
   FileSystem& files_;
   const std::string directory_;
+  std::mutex mutex_;  // never held while the disk works
   std::uint64_t bytes_wanted_ = 0;
-  mutable std::mutex mutex_;  // for the list; never held while the disk works
-  std::deque<Unused> spares_;
+  std::deque<SizedSegment> retired_, spares_;
 };
 
 }  // namespace tallyrun::store

@@ -10,7 +10,7 @@ class Spare : public ArchiveFixture {
     save(own, 60);
     ASSERT_OK(plan_all_spares(*archive));
     archive->trim(kSelf, own.tips[own.tips.size() - 5]);
-    ASSERT_OK(archive->sync(Store::kOrigin));
+    ASSERT_OK(sync_and_tidy(*archive, Store::kOrigin));
     ASSERT_GE(spares(), 3);
   }
 
@@ -47,7 +47,7 @@ TEST_F(Spare, KeepsItsSizeThoughTheStoreHasShrunk) {
   ASSERT_GE(largest(), 2 * settings.segment_bytes);
   for (int round = 0; round < 60; ++round) {
     archive->trim(kSelf, own.tips[own.tips.size() - 5]);
-    ASSERT_OK(archive->sync(Store::kOrigin));
+    ASSERT_OK(sync_and_tidy(*archive, Store::kOrigin));
     save(own, 20);
   }
   EXPECT_GE(largest(), 2 * settings.segment_bytes);
@@ -59,7 +59,7 @@ TEST_F(Spare, IsWrittenOverInWholePages) {
   save(own, 600);
   ASSERT_OK(plan_all_spares(*archive));
   archive->trim(kSelf, own.tips[own.tips.size() - 5]);
-  ASSERT_OK(archive->sync(Store::kOrigin));
+  ASSERT_OK(sync_and_tidy(*archive, Store::kOrigin));
   std::size_t pages_filled = 0;
   for (int block = 0; block < 200; ++block) {
     save(own, 1);

@@ -2,7 +2,55 @@
 
 #include <algorithm>
 
+#include "store/checksum.h"
+
 namespace tallyrun::store {
+
+Run Run::of(const Link& link, std::shared_ptr<Segment> segment, std::shared_ptr<const IndexFile> index) {
+  return {link.begin, link.end,      std::move(segment), std::move(index),
+          {},         link.position, link.count,         link.checksum};
+}
+
+Link Run::link(MemberId origin) const {
+  TALLYRUN_CHECK(entries.empty());
+  return {.begin = begin,
+          .end = end,
+          .file = segment ? segment->number : index->number,
+          .position = table_position,
+          .checksum = table_checksum,
+          .origin_index = static_cast<std::uint32_t>(index_of(origin)),
+          .count = static_cast<std::uint16_t>(table_count),
+          .is_to_page = !segment};
+}
+
+Run Run::within(const Run& other) const {
+  Run part = *this;
+  if (other.begin.offset > begin.offset) part.begin = other.begin;
+  if (other.end.offset < end.offset) part.end = other.end;
+  return part;
+}
+
+std::vector<std::pair<MemberId, Run>> runs_of(const Table& table, const std::shared_ptr<Segment>& segment,
+                                              absl::FunctionRef<bool(const Entry&)> valid) {
+  std::vector<std::pair<MemberId, Run>> runs;
+  for (std::size_t first = 0, count = 1; first < table.entries.size(); first += count, count = 1) {
+    const std::span<const Entry> rest = std::span{table.entries}.subspan(first);
+    if (!valid(rest[0])) continue;
+    while (count < std::min(rest.size(), Run::kEntriesMax) && rest[count].origin() == rest[0].origin() &&
+           rest[count].begin == rest[count - 1].end() && valid(rest[count])) {
+      ++count;
+    }
+    runs.emplace_back(
+        rest[0].origin(),
+        Run{.begin = rest[0].begin,
+            .end = rest[count - 1].end(),
+            .segment = segment,
+            .table_position = static_cast<std::uint32_t>(table.position + first * sizeof(Entry)),
+            .table_count = static_cast<std::uint32_t>(count),
+            .table_checksum = checksum(bytes_of(rest.first(count)))});
+  }
+  return runs;
+}
 
 std::size_t StreamIndex::first_ending_after(Scale scale, std::uint64_t value) const {
   const auto before = [&](const Run& run) { return run.end.*scale <= value; };
@@ -20,7 +68,7 @@ void StreamIndex::insert(const Entry& entry, const std::shared_ptr<Segment>& seg
       return;
     }
   }
-  insert(Run{entry.begin, entry.end(), segment, {entry}});
+  insert(Run{entry.begin, entry.end(), segment, nullptr, {entry}});
 }
 
 void StreamIndex::insert(Run run) {
@@ -47,6 +95,33 @@ void StreamIndex::erase(const Place& begin, const Place& end) {
 void StreamIndex::drop_trimmed() {
   refusals.remove({0, extent.begin.offset});
   runs_.erase(runs_.begin(), runs_.begin() + first_ending_after(&Place::offset, extent.begin.offset));
+}
+
+void StreamIndex::replace(absl::FunctionRef<bool(const Run&)> is_old, const StreamIndex& next) {
+  const auto add = [&](Run part) {
+    const bool continues = !runs_.empty() && runs_.back().root() == part.root() &&
+                           runs_.back().table_position == part.table_position &&
+                           runs_.back().end == part.begin;
+    if (continues) {
+      runs_.back().end = part.end;
+    } else if (part.end.offset > extent.begin.offset) {
+      runs_.push_back(std::move(part));
+    }
+  };
+  for (Run& run : std::exchange(runs_, {})) {
+    if (!is_old(run)) {
+      runs_.push_back(std::move(run));
+      continue;
+    }
+    std::size_t at = next.first_ending_after(&Place::offset, run.begin.offset);
+    for (; at < next.runs_.size() && next.runs_[at].overlaps(run); ++at) add(next.runs_[at].within(run));
+  }
+}
+
+std::uint64_t StreamIndex::live_bytes(const Run& run) const {
+  const Place begin = run.begin.offset < extent.begin.offset ? Place::at(extent.begin) : run.begin;
+  return run.end.offset - begin.offset +
+         (run.end.height - begin.height) * (kRecordHeaderBytes + sizeof(Entry));
 }
 
 const Run* StreamIndex::find(Scale scale, std::uint64_t value) const {

@@ -63,9 +63,24 @@ inline void scrub_both(Archive& archive, std::size_t bytes) {
   for (const Store store : {Store::kOrigin, Store::kReplicas}) archive.scrub(store, bytes);
 }
 
+// As the node's upkeep does.
+inline absl::Status tidy_up(Archive& archive, Store store) {
+  absl::StatusOr<bool> has_worked = true;
+  while (has_worked.value_or(false)) has_worked = archive.tidy(store);
+  return has_worked.status();
+}
+
+inline absl::Status sync_and_tidy(Archive& archive, Store store) {
+  TALLYRUN_TRY(archive.sync(store));
+  return tidy_up(archive, store);
+}
+
 inline absl::Status plan_all_spares(Archive& archive) {
-  TALLYRUN_TRY(archive.plan_spares(Store::kOrigin));
-  return archive.plan_spares(Store::kReplicas);
+  for (const Store store : {Store::kOrigin, Store::kReplicas}) {
+    archive.plan_spares(store);
+    TALLYRUN_TRY(tidy_up(archive, store));
+  }
+  return absl::OkStatus();
 }
 
 class ArchiveFixture : public testing::Test {

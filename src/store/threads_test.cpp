@@ -7,7 +7,7 @@
 namespace tallyrun::store {
 namespace {
 
-class OnARealDisk : public testing::Test {
+class OnARealDisk : public testing::TestWithParam<std::size_t> {
  protected:
   OnARealDisk() { TALLYRUN_CHECK(::mkdtemp(root.data())); }
   ~OnARealDisk() override { std::filesystem::remove_all(root); }
@@ -29,8 +29,11 @@ void follow(Archive& archive, const TestStream& stream) {
   }
 }
 
-TEST_F(OnARealDisk, AppendsSyncsReadsTrimsAndScrubsRunTogether) {
-  const Settings settings{{kNetwork, kSelf}, root + "/a/origin", root + "/b/replicas", 20000, 8000};
+INSTANTIATE_TEST_SUITE_P(Roots, OnARealDisk, testing::Values(Settings{}.roots_max, 2));
+
+TEST_P(OnARealDisk, AppendsSyncsReadsTrimsAndScrubsRunTogether) {
+  Settings settings{{kNetwork, kSelf}, root + "/a/origin", root + "/b/replicas", 20000, 8000};
+  settings.roots_max = GetParam();
   std::unique_ptr<Archive> archive = Archive::open(posix_file_system(), settings).value();
   EXPECT_TRUE(absl::IsFailedPrecondition(Archive::open(posix_file_system(), settings).status()));
   std::vector<TestStream> streams{{kSelf}, {kPeer}, {MemberId{2}}};
@@ -43,6 +46,9 @@ TEST_F(OnARealDisk, AppendsSyncsReadsTrimsAndScrubsRunTogether) {
   for (const Store store : {Store::kOrigin, Store::kReplicas}) {
     keepers.emplace_back([&, store] {
       for (; !done; scrub_both(*archive, 5000)) ASSERT_OK(archive->sync(store));
+    });
+    keepers.emplace_back([&, store] {
+      for (; !done; std::this_thread::yield()) ASSERT_OK(archive->tidy(store));
     });
   }
   std::vector<std::jthread> users;

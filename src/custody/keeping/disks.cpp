@@ -33,15 +33,28 @@ void Disks::make_round(Store store, Instant now) {
       upkeep_of(store),
       [&archive = context_.archive, store, scrub_bytes] {
         archive.sync(store).IgnoreError();  // a failure shows in the gauge
-        archive.plan_spares(store).IgnoreError();
+        archive.plan_spares(store);
+        const bool is_untidy = archive.tidy(store).value_or(false);
         archive.scrub(store, scrub_bytes);
         if (store == Store::kReplicas)
           archive.compact(kCompactBytes).IgnoreError();  // the next round tries again
-        return archive.usage(store);
+        return std::pair{archive.usage(store), is_untidy};
       },
-      [this, store, span](const store::Usage& usage, Instant) {
+      [this, store, span](const std::pair<store::Usage, bool>& outcome, Instant) {
+        const auto& [usage, is_untidy] = outcome;
         gauge_of(store).working = false;
         read_gauge(store, usage, span);
+        if (is_untidy && !std::exchange(gauge_of(store).tidying, true)) go_on_tidying(store);
+      });
+}
+
+// Each step is a job of its own, so that records and mending wait for one at most.
+void Disks::go_on_tidying(Store store) {
+  context_.run(
+      upkeep_of(store), [&archive = context_.archive, store] { return archive.tidy(store).value_or(false); },
+      [this, store](bool is_untidy, Instant) {
+        gauge_of(store).tidying = is_untidy;
+        if (is_untidy) go_on_tidying(store);
       });
 }
 

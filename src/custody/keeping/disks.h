@@ -5,8 +5,8 @@
 
 namespace tallyrun::custody {
 
-// The stores' background work: syncing trims and mends, looking for damage, and watching the room that is
-// left.
+// The stores' background work: syncing trims and mends, removing segments, looking for damage, and watching
+// the room that is left.
 class Disks {
  public:
   Disks(const Context& context, Outbox& outbox) : context_{context}, outbox_{outbox} {}
@@ -26,7 +26,7 @@ class Disks {
     Rate growth;
     bool failed = false;
     Instant rounded_at = kLongAgo;
-    bool working = false;
+    bool working = false, tidying = false;
     bool is_at_rest = false;  // it has room, its last round found it unchanged, and no read is to be repeated
   };
 
@@ -34,6 +34,7 @@ class Disks {
   Duration period_of(const Gauge& gauge) const;
   Instant due(const Gauge& gauge) const;
   void make_round(store::Store store, Instant now);
+  void go_on_tidying(store::Store store);
   void read_gauge(store::Store store, const store::Usage& usage, Duration span);
 
   const Context& context_;
