@@ -81,6 +81,9 @@ void Multicast::accept(MemberId origin, Offset end, Instant now) {
   if (verdict.bytes > 0) parts_->host.on_stored(verdict.bytes, verdict.waited, now);
 }
 
+void Multicast::on_sync_begun(Instant now) { parts_->host.on_sync_begun(now); }
+void Multicast::on_sync_ended(Instant now) { parts_->host.on_sync_ended(now); }
+
 void Multicast::reject(MemberId origin, Instant now) {
   if (parts_->reassembler.has_stream(origin)) parts_->reassembler.reject(origin, now);
 }

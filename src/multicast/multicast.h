@@ -39,6 +39,8 @@ class Multicast final : public streams::Carrier {
   void suspend(MemberId origin) override;
   void suspend_after(MemberId origin, Offset end, Instant now) override;
   void accept(MemberId origin, Offset end, Instant now) override;
+  void on_sync_begun(Instant now) override;
+  void on_sync_ended(Instant now) override;
   void reject(MemberId origin, Instant now) override;
   bool has_gathered(MemberId origin, Instant since) const override;
   void refetch(MemberId origin, Range range, Instant now) override;

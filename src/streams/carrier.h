@@ -51,6 +51,9 @@ class Carrier {
   // The stream is verified and readable up to `end`. Until then its bytes count as memory here, so a
   // slow disk or CPU turns into a smaller downlink.
   virtual void accept(MemberId origin, Offset end, Instant now) = 0;
+  // A sync of all that was accepted so far. If such syncs grow long, that too turns into a smaller downlink.
+  virtual void on_sync_begun(Instant now) = 0;
+  virtual void on_sync_ended(Instant now) = 0;
   // The first unaccepted candidate is not what the origin signed. Voids it and all later ones, fetches
   // it again from members who vouch for it, and then avoids whoever sent the false bytes.
   virtual void reject(MemberId origin, Instant now) = 0;

@@ -13,10 +13,12 @@ void Syncer::poll(Instant now) {
   if (now < next_deadline()) return;
   syncing_ = true;
   not_before_ = now + context_.periods.between_replica_syncs(context_.roster->members.size());
+  context_.carrier.on_sync_begun(now);
   context_.run(
       Executor::kReplicaSync, [&archive = context_.archive] { return archive.sync(store::Store::kReplicas); },
       [this](const absl::Status& status, Instant then) {
         syncing_ = false;
+        context_.carrier.on_sync_ended(then);
         if (!status.ok()) not_before_ = then + context_.periods.heartbeat;
         for (const MemberId origin : std::exchange(unsynced_, {})) on_growth(origin);
       });

@@ -17,6 +17,7 @@ void HostController::on_datagram(Instant arrived, Instant now) {
 
 void HostController::on_stored(std::size_t bytes, Duration waited, Instant now) {
   stored_bytes_ += bytes;
+  syncs_.on_stored(bytes);
   lateness_.on_stored(waited - pace_.store_interval - Timing::storing_usual(), now);
 }
 
@@ -100,6 +101,11 @@ void HostController::judge(std::uint64_t received_bytes, Instant now) {
   // Taking in less shortens only a queue of what we took in, and nobody can make up for it.
   intake_.follow({span, backlog, received, stored},
                  {Timing::lateness_harmful(), timing.news_delay(), own.downlink * kIntakeMin, own.downlink});
+  const measure::SyncTimes::Standing syncs = syncs_.standing(now);
+  // This is no guess: the limit goes straight to what the disk has shown, however much was offered.
+  disk_intake_.follow(
+      {.span = span, .standing = syncs.length, .passed = syncs.rate},
+      {measure::SyncTimes::kTolerated, timing.news_delay(), own.downlink * kIntakeMin, own.downlink});
 }
 
 }  // namespace tallyrun::multicast

@@ -7,12 +7,14 @@
 //   4. It relays less, which others can make up for.
 //   5. If it no longer keeps up, it takes in less, which slows every origin.
 //
-// The last two are taken back if they do not help (host_limit.h).
+// The last two are taken back if they do not help (host_limit.h). Besides, it takes in no more than its disk
+// can sync (journal/slow-replica-disk.md).
 // Rounds, blocks and retries cost their receivers, so those also follow the lateness that most hubs report.
 // See journal/one-host-controller.md.
 #pragma once
 
 #include "measure/lateness.h"
+#include "measure/sync_times.h"
 #include "multicast/interface/events.h"
 #include "multicast/planning/host_limit.h"
 #include "multicast/state/context.h"
@@ -26,6 +28,8 @@ class HostController {
   void on_datagram(Instant arrived, Instant now);
   // `waited`: from a block's last byte until it was verified and stored.
   void on_stored(std::size_t bytes, Duration waited, Instant now);
+  void on_sync_begun(Instant now) { syncs_.on_begun(now); }
+  void on_sync_ended(Instant now) { syncs_.on_ended(now); }
   // `shallow`: the uplink's buffer may hold little. True if the leeway and the retry rate are new.
   bool poll(bool shallow, Instant now);
   void end_turn(bool has_sent, Instant now);
@@ -38,7 +42,7 @@ class HostController {
   Rate retry_rate() const { return retry_rate_; }
   // What the host can afford: to send, in whole IP packets, and to take in, in stream bytes.
   Rate output() const { return output_.rate(); }
-  Rate intake() const { return intake_.rate(); }
+  Rate intake() const { return std::min(intake_.rate(), disk_intake_.rate()); }
 
  private:
   static double stretch_for(Duration lateness, double most);
@@ -46,13 +50,14 @@ class HostController {
 
   const Context& context_;
   measure::Lateness lateness_;
+  measure::SyncTimes syncs_;
   Leeway leeway_;
   Pace pace_;
   bool has_received_ = false;  // in this turn
   Instant last_traffic_ = kLongAgo;
 
   Rate retry_rate_ = kUnlimited;
-  HostLimit output_, intake_;
+  HostLimit output_, intake_, disk_intake_;
   std::uint64_t received_bytes_ = 0, stored_bytes_ = 0;
   Instant judged_at_ = kLongAgo;
 };
