@@ -227,15 +227,26 @@ void Faults::retire_key(MemberId member) {
   spread_roster();
 }
 
-void Faults::waive(MemberId member, const std::vector<MemberId>& absent) {
-  world_.oracle.record(member).has_waived = true;
+void Faults::dismiss(MemberId member) {
+  world_.trace.say(Detail::kFaults, "*** {} is dismissed", member);
+  world_.trace.count("roster: a member is expelled");
+  world_.registry.dismiss(member);
+  spread_roster();
+}
+
+void Faults::waive(MemberId member, const std::vector<MemberId>& absent, bool is_forced) {
   Machine& machine = world_.machine(member);
   machine.enter(0s, [=, this, &machine](Instant now) {
     // This operator insists, if the node objects that a member has just been heard.
-    if (!machine.engine().waive(absent, now).ok() && !machine.engine().waive(absent, now).ok()) return;
+    const auto is_taken = [&] {
+      return (is_forced ? machine.engine().force_waiver(absent, now) : machine.engine().waive(absent, now))
+          .ok();
+    };
+    if (!is_taken() && !is_taken()) return;
     note(member, "may go on without the absent", 0s);
     // The dead cannot contradict it, so they are no excuse for a fork.
     Record& record = world_.oracle.record(member);
+    record.has_waived = true;
     for (const multicast::MemberStatus& other : machine.status().multicast.members) {
       if (std::ranges::count(absent, other.id) == 0 || world_.oracle.record(other.id).dead) continue;
       record.waivers[other.id] = record.away_at[other.id] = world_.timeline.now();

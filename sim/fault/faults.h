@@ -52,7 +52,9 @@ class Faults {
   void rotate_key(MemberId member);
   // Its oldest, at the end of its stream.
   void retire_key(MemberId member);
-  void waive(MemberId member, const std::vector<MemberId>& absent);
+  // A forced one is what an origin does that breaks the rules.
+  void waive(MemberId member, const std::vector<MemberId>& absent, bool is_forced = false);
+  void dismiss(MemberId member);
 
   void later(Duration delay, std::function<void()> action);
 

@@ -24,7 +24,7 @@ void Operator::attend(bool is_overdue) {
     const custody::Status status = world_.machine(member).status().custody;
     std::vector<MemberId> dead = status.waiting_for;
     std::erase_if(dead, [&](MemberId other) { return !world_.oracle.record(other).dead; });
-    if (!dead.empty() && needs(member, status, dead)) faults_.waive(member, dead);
+    if (!dead.empty() && needs(member, status, dead)) go_on_without(member, status, dead);
     dismiss_stand_in(member, status);
     if (world_.trace.limit(
             status.detail.starts_with("its disk is empty, and no member") && !is_remembered(member),
@@ -36,6 +36,16 @@ void Operator::attend(bool is_overdue) {
     press_withholder(member, status);
     for (const custody::StreamStatus& told : status.streams) name_block_if_stranded(told);
     move_stray_ruin_aside(member, status);
+  }
+}
+
+// Where the node would refuse a waiver, the governors remove those members.
+void Operator::go_on_without(MemberId origin, const custody::Status& status,
+                             const std::vector<MemberId>& members) {
+  if (status.detail.find("safe to waive") != std::string::npos || status.state == custody::State::kHalted)
+    return faults_.waive(origin, members);
+  for (const MemberId member : members) {
+    if (world_.registry.is_member(member)) faults_.dismiss(member);
   }
 }
 
@@ -76,7 +86,7 @@ void Operator::waive_holders_of_ruins(MemberId origin, const custody::Status& st
   });
   if (world_.trace.limit(!holders.empty() && needs(origin, status, holders),
                          "the only copy of a tail was damaged"))
-    faults_.waive(origin, holders);
+    faults_.waive(origin, holders, /*is_forced=*/true);
 }
 
 // A backup may end in a replaced block. If that is damaged, nobody can mend it, and it proves nothing.
@@ -122,7 +132,7 @@ void Operator::waive_liars(MemberId origin, const custody::Status& status) {
   std::vector<MemberId> liars = status.waiting_for;
   std::erase_if(liars, [&](MemberId other) { return !world_.oracle.record(other).has_lied; });
   if (world_.trace.limit(!liars.empty() && needs(origin, status, liars), "a liar held up a start"))
-    faults_.waive(origin, liars);
+    go_on_without(origin, status, liars);
 }
 
 // So can a member that alone has the next block of its stream, and withholds it. A waiver would give that

@@ -18,6 +18,7 @@ class Operator {
   bool give_up_holes();
 
  private:
+  void go_on_without(MemberId origin, const custody::Status& status, const std::vector<MemberId>& members);
   void dismiss_stand_in(MemberId member, const custody::Status& status);
   void waive_holders_of_ruins(MemberId origin, const custody::Status& status);
   void move_stray_ruin_aside(MemberId origin, const custody::Status& status);

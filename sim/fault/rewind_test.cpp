@@ -44,7 +44,7 @@ void expect_alarm_everywhere(TestWorld& world) {
 TEST(ShortRewind, ForksTheStreamIfTheHolderIsWaivedAndEveryMemberSaysSo) {
   TestWorld world{plain_setup(5)};
   rewind_out_of_sight(world, 310ms);
-  world.faults.waive(kOrigin, {kPeer});
+  world.faults.waive(kOrigin, {kPeer}, /*is_forced=*/true);
   expect_alarm_everywhere(world);
   EXPECT_TRUE(world.has_met("limit: a held block replaced"));
 }
@@ -52,7 +52,7 @@ TEST(ShortRewind, ForksTheStreamIfTheHolderIsWaivedAndEveryMemberSaysSo) {
 TEST(ShortRewind, IsStillReportedAfterEveryMemberHasLostPower) {
   TestWorld world{plain_setup(5)};
   rewind_out_of_sight(world, 310ms);
-  world.faults.waive(kOrigin, {kPeer});
+  world.faults.waive(kOrigin, {kPeer}, /*is_forced=*/true);
   expect_alarm_everywhere(world);
   for (const MemberId member : world.members()) {
     world.faults.cut_power(member, 1s);
@@ -76,7 +76,7 @@ TEST(LongRewind, IsNoticedWithoutTheHolder) {
 TEST(LongRewind, ForksLoudlyIfTheOperatorWaivesTheHolder) {
   TestWorld world{plain_setup(5)};
   rewind_out_of_sight(world, 8s);
-  world.faults.waive(kOrigin, {kPeer});
+  world.faults.waive(kOrigin, {kPeer}, /*is_forced=*/true);
   expect_alarm_everywhere(world);
 }
 

@@ -174,7 +174,7 @@ void Storm::flap(MemberId member) {
 void Storm::waive_rashly(MemberId) {
   for (Machine& machine : world_.machines) {
     if (!machine.is_up() || machine.status().custody.state != custody::State::kRecovering) continue;
-    faults_.waive(machine.id(), machine.status().custody.waiting_for);
+    faults_.waive(machine.id(), machine.status().custody.waiting_for, /*is_forced=*/true);
   }
 }
 

@@ -20,14 +20,7 @@ bool Storm::admit() {
 void Storm::change_roster(MemberId member) {
   const std::uint64_t change = dice_.below(3);
   if (change == 0 && admit()) return;
-  change == 1 && can_bear(world_, {}, {member}) ? dismiss(member) : faults_.rotate_key(member);
-}
-
-void Storm::dismiss(MemberId member) {
-  world_.trace.say(Detail::kFaults, "*** {} is dismissed", member);
-  world_.trace.count("roster: a member is expelled");
-  world_.registry.dismiss(member);
-  faults_.spread_roster();
+  change == 1 && can_bear(world_, {}, {member}) ? faults_.dismiss(member) : faults_.rotate_key(member);
 }
 
 // Often while it is cut off, so that it alone has its last batches.
@@ -37,7 +30,7 @@ void Storm::expel(MemberId member) {
   for (Producer& producer : world_.producers) {
     if (producer.origin() == member) producer.produce(2, 500ms);
   }
-  dismiss(member);
+  faults_.dismiss(member);
   faults_.later(dice_.spread(100ms, 8s), [=, this] { close(member, world_.timeline.now() + 10s); });
 }
 

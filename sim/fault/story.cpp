@@ -112,8 +112,11 @@ class Story {
   void endure_absences() {
     if (world_.setup.settings[0].custody.restart_needs_everyone || !is_unscathed()) return;
     world_.trace.count("ordeal: a restart with a minority absent");
+    // It then needs a waiver, so the absent must be no majority together with it.
+    const bool loses_power = dice_.chance(0.3);
     std::vector<MemberId> absent;
-    for (auto members = world_.running(); 2 * (members.size() - 1) > world_.members().size();
+    for (auto members = world_.running();
+         2 * (members.size() - 1) > world_.members().size() + (loses_power ? 1 : 0);
          members = world_.running()) {
       world_.machine(absent.emplace_back(dice_.pick(members))).hold();
       world_.trace.say(Detail::kFaults, "*** {} stays away", absent.back());
@@ -121,7 +124,6 @@ class Story {
     const std::vector<MemberId> members = world_.running();
     const MemberId starter = dice_.pick(members);
     const std::uint64_t run = world_.machine(starter).run();
-    const bool loses_power = dice_.chance(0.3);
     if (loses_power) {
       faults_.cut_power(starter, 100ms);
     } else {

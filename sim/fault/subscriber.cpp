@@ -221,7 +221,7 @@ bool Subscriber::is_true(const custody::StreamFault& fault) const {
     case Kind::kDamaged:
       return told_of(fault.origin).damaged_bytes > 0 && own.was_ever_harmed();
     case Kind::kIncomplete:
-      return goes_further();
+      return goes_further() || told_of(fault.origin).floor.height > told_of(fault.origin).tip.height;
     case Kind::kDisputed:
       return is_key_in_doubt(fault.origin) || must_keep_void_block(fault.origin);
     case Kind::kInvalid:

@@ -61,10 +61,9 @@ absl::Status run_remove(const Options& options) {
 }  // namespace
 
 void add_waive(Commands& commands) {
-  auto [command, options] =
-      commands.add("waive", "Let a starting node go on without absent members", run_waive);
-  command
-      .add_option("members", options.members, "If one of them holds more of the node's stream, it will fork")
+  auto [command, options] = commands.add(
+      "waive", "Let a node that last ran on this very disk start without absent members", run_waive);
+  command.add_option("members", options.members, "Together with the node, they must be no majority")
       ->required();
   options.target.add_flags(command);
 }

@@ -30,7 +30,8 @@ class ConsumerBesideALiar : public HostileOrigin {
     for (const std::size_t member : members) network.wipe(member);
     for (const std::size_t member : members) network.start(member);
     network.run(10s);
-    for (const std::size_t member : members) ASSERT_TRUE(network[member].waive({kLiar}, network.now).ok());
+    for (const std::size_t member : members)
+      ASSERT_TRUE(network[member].force_waiver({kLiar}, network.now).ok());
     for (const std::size_t member : members) ASSERT_TRUE(network.run_until_serving(member));
   }
   absl::Status hold(std::size_t node, ledger::Sequence next) {
@@ -52,7 +53,7 @@ TEST_F(ConsumerBesideALiar, IsNotPassedByAFloorThatWasSignedBeforeAWipeAndShownA
   network.wipe(0);
   network.start(0);
   network.run(10s);
-  ASSERT_TRUE(network[0].waive({kLiar}, network.now).ok());
+  ASSERT_TRUE(network[0].force_waiver({kLiar}, network.now).ok());
   ASSERT_TRUE(network.run_until_serving(0));
   const absl::Status committed = network.commit(0, "ledger", {{{kLiar, {1}}}});
   ASSERT_TRUE(committed.ok() || absl::IsOutOfRange(committed)) << committed;

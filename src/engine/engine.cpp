@@ -133,6 +133,11 @@ void Engine::resume(const std::string& consumer, const custody::Interest& intere
 std::vector<custody::Consumer> Engine::consumers() const { return parts_.consumers.list(); }
 
 absl::Status Engine::waive(const std::vector<MemberId>& members, Instant now) {
+  if (!coordinator_->service().has_begun()) TALLYRUN_TRY(parts_.startup.check_waiver(members));
+  return force_waiver(members, now);
+}
+
+absl::Status Engine::force_waiver(const std::vector<MemberId>& members, Instant now) {
   const custody::Context& context = parts_.context;
   if (coordinator_->service().has_begun()) return waive_streams(members);
   for (const MemberId member : members) {

@@ -119,6 +119,8 @@ class Engine {
   // past that no member remembers. Once it saves: lets it be ready without what only a minority holds of
   // their streams.
   absl::Status waive(const std::vector<MemberId>& members, Instant now);
+  // Also where that is unsafe. No API offers it: tests and the simulator play an origin that forks with it.
+  absl::Status force_waiver(const std::vector<MemberId>& members, Instant now);
   // For the governors to make a floor of: the one that this node has stored or, if there is none or `at_end`,
   // the end of what it holds. It may read the disk.
   absl::StatusOr<ledger::Checkpoint> checkpoint(MemberId origin, bool at_end) const;

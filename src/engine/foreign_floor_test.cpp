@@ -151,7 +151,7 @@ TEST(AVoidFloor, BringsBackNoBlockOfAnotherHistory) {
   network.run(1s);
   network.heal();
   network.start(0);
-  ASSERT_TRUE(network[0].waive({member_at(2)}, network.now).ok());
+  ASSERT_TRUE(network[0].force_waiver({member_at(2)}, network.now).ok());
   ASSERT_TRUE(network.run_until_serving(0));
   network.save(0, 1, "a");
   network.save(0, 2, "b");

@@ -15,7 +15,7 @@ void begin_anew_without_m2(TestNetwork& network) {
   for (const std::size_t index : {0, 1}) network.wipe(index);
   for (const std::size_t index : {0, 1}) {
     network.start(index);
-    ASSERT_TRUE(network[index].waive({member_at(2)}, network.now).ok());
+    ASSERT_TRUE(network[index].force_waiver({member_at(2)}, network.now).ok());
   }
   ASSERT_TRUE(network.run_until_serving(0));
 }
@@ -104,7 +104,7 @@ class WaivedRuin : public testing::Test {
     for (const std::size_t index : {0, 1}) network.wipe(index);
     for (const std::size_t index : {0, 1}) {
       network.start(index);
-      ASSERT_TRUE(network[index].waive({member_at(2)}, network.now).ok());
+      ASSERT_TRUE(network[index].force_waiver({member_at(2)}, network.now).ok());
     }
     ASSERT_EQ(network.save(0, 6, "b").sequence, 1);
     network.start(2);
@@ -156,7 +156,7 @@ TEST(WaivedRuinThatIsMendedMeanwhile, IsKept) {
   network.wipe(0);
   network.kill(1);
   network.start(0);
-  ASSERT_TRUE(network[0].waive({member_at(1), member_at(2), member_at(3)}, network.now).ok());
+  ASSERT_TRUE(network[0].force_waiver({member_at(1), member_at(2), member_at(3)}, network.now).ok());
   network.wipe(1);
   network.start(1);
   network.run(1s);
@@ -164,7 +164,7 @@ TEST(WaivedRuinThatIsMendedMeanwhile, IsKept) {
   slow.slow_executor = custody::Executor::kReads;
   network.start(2);
   ASSERT_TRUE(network.run_until([&] { return network.status(0).waiting_for == std::vector{member_at(2)}; }));
-  ASSERT_TRUE(network[0].waive({member_at(2)}, network.now).ok());
+  ASSERT_TRUE(network[0].force_waiver({member_at(2)}, network.now).ok());
   network.run(2s);
 
   network.isolate({2, 3});
@@ -187,7 +187,7 @@ TEST(DamagedOrigin, ComparesTheLastBlockThatItCanRead) {
   network.isolate({1});
   network.wipe(0);
   network.start(0);
-  ASSERT_TRUE(network[0].waive({member_at(1)}, network.now).ok());
+  ASSERT_TRUE(network[0].force_waiver({member_at(1)}, network.now).ok());
   for (const std::uint64_t number : {3, 4}) network.save(0, number, std::string(5000, 'b'));
   network.run(2s);
   for (const std::size_t index : {0, 2}) network.kill(index);
@@ -217,7 +217,7 @@ class ShortRewind : public testing::Test {
   }
   void start_and_waive_the_holder() {
     network.start(0);
-    ASSERT_TRUE(network[0].waive({member_at(4)}, network.now).ok());
+    ASSERT_TRUE(network[0].force_waiver({member_at(4)}, network.now).ok());
   }
 
   TestNetwork network{5};

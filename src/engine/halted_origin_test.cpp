@@ -24,7 +24,7 @@ class AHaltedOrigin : public testing::Test {
     network.wipe(0);
     network.isolate({1, 2});
     network.start(0);
-    ASSERT_TRUE(network[0].waive({member_at(1), member_at(2)}, network.now).ok());
+    ASSERT_TRUE(network[0].force_waiver({member_at(1), member_at(2)}, network.now).ok());
     ASSERT_TRUE(network.run_until_serving(0));
     remove_stand_in();
     before_the_fork();

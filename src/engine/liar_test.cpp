@@ -321,7 +321,7 @@ TEST_P(LiarInAnAnswer, IsNamedIfARecoveryWaitsForIt) {
   network.start(0);
   network.run(20s);
   EXPECT_THAT(network.status(0).waiting_for, ElementsAre(kLiar));
-  ASSERT_TRUE(network[0].waive({kLiar}, network.now).ok());
+  ASSERT_TRUE(network[0].force_waiver({kLiar}, network.now).ok());
   EXPECT_TRUE(network.run_until_serving(0));
 }
 

@@ -52,7 +52,7 @@ void expect_doubt_of_m3_until_waived(TestNetwork& network, std::size_t node) {
   EXPECT_THAT(network.status(node).stalled_on, ElementsAre(member_at(3)));
   EXPECT_THAT(network.read_all(node).faults, ElementsAre());
   EXPECT_FALSE(network[2].is_catching_up(network.now)) << "it has run all along";
-  ASSERT_EQ(network[node].waive({member_at(3)}, network.now), absl::OkStatus());
+  ASSERT_EQ(network[node].force_waiver({member_at(3)}, network.now), absl::OkStatus());
   EXPECT_TRUE(network.run_until([&] { return !network[node].is_catching_up(network.now); }));
 }
 
@@ -96,7 +96,7 @@ TEST(Obstruction, ByComingAndGoingEndsWithTheSecondWaiver) {
     network.isolate({3});
     network.run(10s);
     ASSERT_THAT(network.status(0).waiting_for, ElementsAre(member_at(3)));
-    ASSERT_TRUE(network[0].waive({member_at(3)}, network.now).ok());
+    ASSERT_TRUE(network[0].force_waiver({member_at(3)}, network.now).ok());
     network.heal();
     network.run(10s);
   }
@@ -112,7 +112,7 @@ TEST(Obstruction, CastsNoDoubtOnADiskThatIsCurrent) {
   network.kill(0);
   network.node(0).slate.clear();
   network.start(0);
-  ASSERT_TRUE(network[0].waive({member_at(3)}, network.now).ok());
+  ASSERT_TRUE(network[0].force_waiver({member_at(3)}, network.now).ok());
   ASSERT_TRUE(network.run_until_serving(0));
   network.heal();
   network.run(20s);

@@ -101,7 +101,8 @@ TEST_F(OldCopy, OfAStoppedNodeGainsNothingByCrashingOrStoppingAgain) {
 TEST_F(OldCopy, OfAFormattedDiskWaitsForTheHolder) {
   const Image image = copy();
   for (const std::size_t index : {0, 1}) network.start(index);
-  for (const std::size_t index : {0, 1}) ASSERT_TRUE(network[index].waive({member_at(2)}, network.now).ok());
+  for (const std::size_t index : {0, 1})
+    ASSERT_TRUE(network[index].force_waiver({member_at(2)}, network.now).ok());
   save_and_swap_peers();
   boot_and_restore(image);
   expect_wait_for_the_holder(network);
@@ -131,7 +132,7 @@ TEST_F(OldCopy, OfAStoppedNodeIsGivenAwayByTheMarkOfALaterStart) {
   network.stop(0);
   const Image image = copy();
   for (const std::size_t index : {0, 1}) network.start(index);
-  ASSERT_TRUE(network[0].waive({member_at(2)}, network.now).ok());
+  ASSERT_TRUE(network[0].force_waiver({member_at(2)}, network.now).ok());
   save_and_swap_peers();
   restore(image);
   expect_wait_for_the_holder(network);
@@ -146,7 +147,7 @@ TEST_F(OldCopy, OfAStoppedNodeWaitsAfterABootThoughAWaivedMemberVouchesForIt) {
   const auto backup = network.node(0).disk.snapshot();
   network.kill(1);
   for (const std::size_t index : {0, 2}) network.start(index);
-  ASSERT_TRUE(network[0].waive({member_at(1)}, network.now).ok());
+  ASSERT_TRUE(network[0].force_waiver({member_at(1)}, network.now).ok());
   ASSERT_TRUE(network.run_until_serving(0));
   network.save(0, 1, "a");
   ASSERT_TRUE(network.run_until_read({2}, 0, {"a"}));
@@ -173,7 +174,7 @@ TEST(OldCopyOfALostBlock, IsNotSpreadOnTheWordOfOneWaivedMember) {
   network.isolate({1});
   network.run(2s);
   network.start(0);
-  ASSERT_TRUE(network[0].waive({member_at(1)}, network.now).ok());
+  ASSERT_TRUE(network[0].force_waiver({member_at(1)}, network.now).ok());
   network.save(0, 2, "a");
   ASSERT_TRUE(network.run_until_read({2, 3}, 0, {"a"}));
   network.rewind(0, *image);
@@ -362,8 +363,17 @@ TEST_P(MinorityAbsent, AfterALossOfPowerOnlySavingWaits) {
   network.run(30s);
   EXPECT_EQ(network.state(0), State::kStarting);
   EXPECT_EQ(network.status(0).waiting_for, absent);
-  EXPECT_THAT(network.status(0).detail, HasSubstr("safe to waive them if"));
-  ASSERT_TRUE(network[0].waive(absent, network.now).ok());
+  std::vector<MemberId> waived = absent;
+  if (2 * (absent.size() + 1) > network.roster->members.size()) {
+    ASSERT_TRUE(absl::IsFailedPrecondition(network[0].waive(absent, network.now)));
+    network.start(index_of(waived.back()));
+    waived.pop_back();
+    network.run(10s);
+  }
+  if (!waived.empty()) {
+    EXPECT_THAT(network.status(0).detail, HasSubstr("safe to waive them if"));
+    ASSERT_TRUE(network[0].waive(waived, network.now).ok());
+  }
   EXPECT_EQ(network.save(0, 3, "d").sequence, 3);
 }
 

@@ -145,7 +145,7 @@ TEST(Restart, IsOrdinaryThoughAMemberRemembersStartsThatTheDiskHasSinceOvertaken
   network.heal();
   network.rewind(0, *image);
   network.start(0);
-  ASSERT_TRUE(network[0].waive({member_at(1)}, network.now).ok());
+  ASSERT_TRUE(network[0].force_waiver({member_at(1)}, network.now).ok());
   ASSERT_TRUE(network.run_until_serving(0));
   network.save(0, 1, "a");
 
@@ -188,7 +188,7 @@ TEST(Recovery, ARewoundDiskIsNoticedByItsCounterAloneAndACrashDoesNotHideThat) {
     network.run(10s);
     EXPECT_EQ(network.state(0), State::kRecovering);
   }
-  EXPECT_TRUE(network[0].waive({member_at(3)}, network.now).ok());
+  EXPECT_TRUE(network[0].force_waiver({member_at(3)}, network.now).ok());
   EXPECT_TRUE(network.run_until_serving(0));
 }
 

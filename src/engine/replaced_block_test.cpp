@@ -148,7 +148,7 @@ Payloads salvaged_from_a_late_disk(bool waives) {
   network.run(1s);
   network.heal();
   network.start(0);
-  EXPECT_TRUE(!waives || network[0].waive({member_at(2)}, network.now).ok());
+  EXPECT_TRUE(!waives || network[0].force_waiver({member_at(2)}, network.now).ok());
   EXPECT_TRUE(network.run_until_serving(0));
   for (std::uint64_t number = 2; number <= 4; ++number) network.save(0, number, "a");
   if (waives) {
@@ -286,7 +286,7 @@ TEST(WaivedSupplier, LeavesNoBlockBehindThatAnotherMemberHasTakenSinceItAnswered
   network.isolate({1, 3});
   network.passes = [](auto...) { return true; };
   ASSERT_TRUE(network.run_until_read({1}, 0, {"a"}));
-  ASSERT_TRUE(network[0].waive({member_at(3)}, network.now).ok());
+  ASSERT_TRUE(network[0].force_waiver({member_at(3)}, network.now).ok());
   network.run(100ms);
   network.isolate({1});
   network.passes = [](std::size_t, std::size_t, ByteView datagram) { return !carries_chunk(datagram); };

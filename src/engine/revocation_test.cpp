@@ -546,7 +546,7 @@ TEST(AWipedNode, IsNotReadyWithoutThatStreamOnceTheDeadVoterIsWaived) {
   TestNetwork network{3};
   ASSERT_NO_FATAL_FAILURE(wipe_after_a_revocation(network));
   network.run(3s);
-  ASSERT_TRUE(network[1].waive({member_at(2)}, network.now).ok());
+  ASSERT_TRUE(network[1].force_waiver({member_at(2)}, network.now).ok());
   ASSERT_TRUE(network.run_until_serving(1));
   network.run(35s);
   const bool has_batch = network[1].delivery().fetch(member_at(0), 1).ok();

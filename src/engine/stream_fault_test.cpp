@@ -68,7 +68,7 @@ TEST_F(StreamFaults, Fork) {
   network.rewind(0, *image);
   network.isolate({4});
   network.start(0);
-  ASSERT_TRUE(network[0].waive({member_at(4)}, network.now).ok());
+  ASSERT_TRUE(network[0].force_waiver({member_at(4)}, network.now).ok());
   ASSERT_TRUE(network.run_until_serving(0));
   network.save(0, 2, "the other");
   subscribe(2);

@@ -244,7 +244,8 @@ TEST(NewMember, AndARewoundOneGetPastWhatTheOriginHasTrimmed) {
   network.roster = network.enact(next);
   network.add_node();
   for (const std::size_t node : {1, 2}) network.start(node);
-  ASSERT_TRUE(network[2].waive({member_at(0)}, network.now).ok());  // one of two elders is not over half
+  ASSERT_TRUE(
+      network[2].force_waiver({member_at(0)}, network.now).ok());  // one of two elders is not over half
   ASSERT_TRUE(network.run_until_read({2}, 0, {"a"}));
   network.start(0);
   network.save(0, 3, "c");

@@ -134,7 +134,7 @@ TEST_F(Unreadable, ForLongIsNoReasonToCutOffAnEnd) {
   for (const std::size_t node : {0, 1}) network.wipe(node);
   for (const std::size_t node : {0, 1}) {
     network.start(node);
-    ASSERT_TRUE(network[node].waive({member_at(2)}, network.now).ok());
+    ASSERT_TRUE(network[node].force_waiver({member_at(2)}, network.now).ok());
   }
   ASSERT_EQ(network.save(0, 2, "b").sequence, 1);
   network.isolate({2});

@@ -342,7 +342,7 @@ TEST(Cutoffs, AreAwaitedUntilWhoeverWithholdsTheirSignatureIsWaived) {
   network.start(0);
   network.run(30s);
   EXPECT_THAT(network.status(0).waiting_for, ElementsAre(member_at(3)));
-  ASSERT_TRUE(network[0].waive({member_at(3)}, network.now).ok());
+  ASSERT_TRUE(network[0].force_waiver({member_at(3)}, network.now).ok());
   EXPECT_EQ(network.save(0, 1, "a").sequence, 1);
 }
 

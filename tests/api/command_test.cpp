@@ -137,7 +137,7 @@ TEST_F(Command, StatusNamesASilentMemberAndARefusal) {
   EXPECT_THAT(command(2, "status").output, HasSubstr("no node answers"));
 }
 
-TEST_F(Command, WaivingLetsAWipedNodeGoOnWithoutADeadMember) {
+TEST_F(Command, WaivingDoesNotLetAWipedNodeGoOnWithoutAnAbsentMember) {
   start_network(3);
   ASSERT_EQ(command(0, "submit before --wait all").exit_code, 0);
   kill(0);
@@ -150,7 +150,8 @@ TEST_F(Command, WaivingLetsAWipedNodeGoOnWithoutADeadMember) {
     return status.waiting_for_size() == 1 && status.waiting_for(0) == index_of(member(2).id);
   }));
   EXPECT_THAT(command(0, "waive nobody").output, HasSubstr("no member nobody"));
-  EXPECT_EQ(command(0, "waive node2").exit_code, 0);
+  EXPECT_THAT(command(0, "waive node2").output, HasSubstr("nobody was waived"));
+  start(2);
   EXPECT_THAT(command(0, "submit after").output, HasSubstr("saved as batch 2 "));
 }
 

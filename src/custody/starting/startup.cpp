@@ -125,6 +125,8 @@ void Startup::doubt(std::string_view why, Instant now) {
   if (std::exchange(memory_.change(now).recovering, true)) return;
   outbox_.warn("recovery", std::string{why});
   fences_.distrust(now);
+  survey_.end_waivers();
+  overruled_.clear();
   begin(now);
 }
 
@@ -147,6 +149,23 @@ bool Startup::yields(const Fork& fork, Instant now) {
   survey_.forget();
   adopted_ = 0;
   return true;
+}
+
+absl::Status Startup::check_waiver(const std::vector<MemberId>& members) const {
+  std::vector<MemberId> unheard = context_.peers;
+  std::erase_if(unheard, [&](MemberId peer) {
+    return !survey_.waived().contains(peer) && std::ranges::count(members, peer) == 0;
+  });
+  // A stream that has forked saves no more.
+  if (unheard.empty() || memory_.keeper().has_forked(context_.self)) return absl::OkStatus();
+  if (!recovering() && unheard.size() < context_.majority_peers()) return absl::OkStatus();
+  return absl::FailedPreconditionError(
+      fmt::format("nobody was waived: {}, so going on could replace batches that ledgers have read. Wait for "
+                  "{}, or have the "
+                  "governors remove a member that is gone for good",
+                  recovering() ? "this disk is empty or old"
+                               : "this node and those that it would not hear are a majority",
+                  context_.names_of(unheard)));
 }
 
 void Startup::waive(MemberId peer, Instant now) {
@@ -356,7 +375,8 @@ void Startup::settle(const Survey::Tally& tally, Instant now) {
                            missing.empty() ? "" : ", without an answer from ", context_.names_of(missing)));
 }
 
-std::string_view Startup::advice_on_waivers() const {
+std::string_view Startup::advice_on_waivers(const std::vector<MemberId>& silent) const {
+  if (!check_waiver(silent).ok()) return "; the governors may remove members that are gone for good";
   if (recovering()) return "; an operator may waive members that are gone for good";
   if (continuity_.run() == 0)
     return "; it is safe to waive them if this member has never saved a batch, on this disk or on another";
@@ -376,7 +396,7 @@ Hindrance Startup::hindrance(Instant now) const {
   };
   const bool awaits_missing = survey_.awaits_missing(now);
   if (awaits_missing && !tally.silent.empty())
-    return blame("waiting for an answer from", tally.silent, advice_on_waivers());
+    return blame("waiting for an answer from", tally.silent, advice_on_waivers(tally.silent));
   if (awaits_missing && !tally.with_newer_roster.empty())
     return blame("fetching a newer roster from", tally.with_newer_roster);
   if (now < spreading_until_.value_or(now))
@@ -408,7 +428,7 @@ Hindrance Startup::hindrance(Instant now) const {
   }
   if (const std::vector<MemberId> missing = canvass_.missing(incarnation()); !missing.empty()) {
     return blame("waiting for a countersignature from", missing,
-                 "; a member that withholds it on purpose is better removed than waived");
+                 "; the governors may remove a member that withholds it");
   }
   return {"reading its log"};
 }

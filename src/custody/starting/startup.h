@@ -64,6 +64,9 @@ class Startup {
   std::optional<Fork> fork_shown_by(const ledger::Seal& shown) const;
   // True if the node has given up its own block, `fork.one`, for the other.
   [[nodiscard]] bool yields(const Fork& fork, Instant now);
+  // A waiver is the operator's word that the disk is the last. It is refused where the node knows better, or
+  // where a mistake could replace a batch that a majority holds.
+  absl::Status check_waiver(const std::vector<MemberId>& members) const;
   // A member that is absent counts again if it turns up; after its second waiver, only if it brings proof.
   // One that is present, or is waived a third time, is disbelieved for good. The node itself stands for a
   // past that nobody remembers.
@@ -112,7 +115,7 @@ class Startup {
   bool needs_everybody(const Survey::Tally& tally) const;
   bool has_no_past() const;
   bool needs_cutoff() const;
-  std::string_view advice_on_waivers() const;
+  std::string_view advice_on_waivers(const std::vector<MemberId>& silent) const;
   bool may_doubt() const;
   bool listens_to(MemberId peer) const;
   bool is_of_this_process(const Attestation& kept) const;

@@ -39,6 +39,8 @@ class Survey {
   // These are false if they change nothing.
   bool waive(MemberId peer) { return waived_.insert(peer).second; }
   bool unwaive(MemberId peer) { return waived_.erase(peer) > 0; }
+  void end_waivers() { waived_.clear(); }
+  const std::set<MemberId>& waived() const { return waived_; }
   bool has_waivers() const { return !waived_.empty(); }
   // For another incarnation, or another log. Waivers last.
   void forget();

@@ -197,19 +197,21 @@ def expect_a_fork(stage, guest, evidence):
 
 
 def fork_behind_a_waiver(stage):
-    """Oversteps a documented limit on purpose: a wiped guest goes on without the one member that holds its tail."""
+    """Oversteps a documented limit on purpose: an operator vouches for a guest's fresh snapshot."""
     guest, (holder, other) = stage.operator.admit(), stage.pick(2)
     host, holding, others_copy = stage.operator.guests[guest], stage.hosts[holder], stage.hosts[other]
     stage.note("doomed", origin=guest)
     stage.wait_until(lambda: others_copy.next_sequence(guest) > 1)
     stage.expect_progress()
     with stage.cut("cut", [guest, holder], lambda: stage.wires.separate([guest, holder], stage.others(holder))):
+        copied_at = time.time()
+        host.copy_disk()
         stage.linger(3, 4)
         end = others_copy.next_sequence(guest)
         has_a_tail = holding.next_sequence(guest) > end
         with stage.paused(holder):
-            with stage.fault("wipe", [guest], host.stop, host.start):
-                host.wipe()
+            with stage.fault("rewind", [guest], host.stop, host.start, copied_at=copied_at):
+                host.rewind()
                 stage.wires.heal()
             stage.note("forking", origin=guest)
             stage.wait_until(lambda: host.ask("waive", f"member{holder}") and others_copy.next_sequence(guest) > end)

@@ -135,9 +135,9 @@ def disks_to_spare(stage):
     return len(stage.members) // 2 - (len(stage.members) - 1) // 3
 
 
-def remove_stand_ins(stage, lost, waived=()):
-    """With more, each of those nodes must hold back trimming until its operator has looked. A waived member is no witness either."""
-    for member in lost if len(lost) + len(waived) > max(1, disks_to_spare(stage)) else ():
+def remove_stand_ins(stage, lost):
+    """With more, each of those nodes must hold back trimming until its operator has looked."""
+    for member in lost if len(lost) > max(1, disks_to_spare(stage)) else ():
         stage.operator.list_consumers(member, one_is_lost=True)
         stage.operator.abandon(member, "(lost)")
 

@@ -64,20 +64,14 @@ def rewind_to_a_backup(stage):
 
 
 def waive_in_vain(stage, origin, holder):
-    """The origin gets no batch to save until it has heard the holder again, who cannot hear its questions yet."""
-    host, wires = stage.hosts[origin], stage.wires
+    """The wiped origin must refuse the waiver, and save nothing until the holder is back."""
+    host = stage.hosts[origin]
     with stage.paused(holder):
         with stage.down("wipe", origin):
             host.wipe()
-            wires.heal()
-            wires.shut_out_clients(origin)
-            wires.deafen(holder)
+            stage.wires.heal()
         stage.wait_until(lambda: host.status().get("waiting_for") == [holder])
-        stage.operator.waive(origin, holder)
-        stage.wait_until(lambda: host.status().get("ready"))
-    if stage.wait_until(lambda: any(peer["id"] == holder and peer["live"] for peer in host.status().get("members", []))):
-        stage.linger(2, 3)
-        wires.let_in_clients(origin)
+        host.ask("waive", f"member{holder}")
         stage.linger(LONGER_THAN_A_LEASE_S, 12)
 
 
@@ -89,7 +83,7 @@ def waive_a_holder_that_returns(stage):
                 waive_in_vain(stage, origin, holder)
         stage.expect_progress()
         if has_tail:
-            remove_stand_ins(stage, [origin], waived=[holder])
+            remove_stand_ins(stage, [origin])
             return expect_trimming(stage)
 
 
