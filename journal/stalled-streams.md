@@ -4,7 +4,7 @@
 
 | case | readers were told | which was wrong because |
 | --- | --- | --- |
-| too few voters vouch for a revoked producer's block, or no key stands for a block | `INVALID`, and the alert said that the node may be stolen | the block can be genuine, and other ledgers can have read it |
+| too few voters vouch for a revoked producer's block, or only a void roster may have had its key or its producer | `INVALID`, and the alert said that the node may be stolen | the block can be genuine, and other ledgers can have read it |
 | one of three voters, or the origin alone, says that the next block is damaged | `INCOMPLETE`, with the advice to give it up | one liar can make that up: three seeds of the fault simulator showed it |
 | a closed stream's end lies behind damage at the only peer that has it | nothing, for ever | the node took itself for merely lagging |
 

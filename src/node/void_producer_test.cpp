@@ -40,7 +40,7 @@ TEST(VoidProducer, HasItsSavedBatchDeliveredOnceItsRosterIsOverruled) {
   const engine::Reply reply = network.offer(0, first_batch(*withdrawn, key, "a"));
   network.run(60s);
   ASSERT_TRUE(std::holds_alternative<custody::Saved>(reply->value()));
-  ASSERT_TRUE(network.status(1).streams[0].invalid);
+  ASSERT_TRUE(network.status(1).streams[0].stalled);
 
   draft = ledger::child_of(replacement);
   skip_past(draft, *withdrawn);

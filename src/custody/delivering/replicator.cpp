@@ -22,6 +22,14 @@ absl::Status skip_to(store::Archive& archive, MemberId origin, const ledger::Tip
   return has_held_any ? archive.reset(origin, tip) : absl::OkStatus();
 }
 
+// A block names only a version. A proposal that was replaced may have had that version, and other producers.
+bool may_name_void_roster(const ledger::BlockHeader& block, const ledger::Roster& roster) {
+  const std::uint64_t version = block.terms.roster_version;
+  return version > 1 && std::ranges::any_of(roster.chain(), [&](const ledger::Roster* step) {
+           return step->version >= version && !step->replaces.empty();
+         });
+}
+
 }  // namespace
 
 void Replicator::follow_roster(Instant now) {
@@ -191,8 +199,10 @@ std::optional<Replicator::Verdict> Replicator::take(MemberId origin, Checks::Che
       await_roster(origin, blocks[count].header.terms.roster_version);
       return Verdict::kPause;
     }
+    const bool may_be_genuine =
+        count == sound && may_name_void_roster(blocks[count].header, *context_.roster);
     set_flaw(origin, count == sound ? flaw : states_.advance(blocks[count], tip),
-             StreamFault::Kind::kInvalid);
+             may_be_genuine ? StreamFault::Kind::kStalled : StreamFault::Kind::kInvalid);
     if (stream.flaw) {
       ++outbox_.counters.blocks_rejected;
       return Verdict::kPause;
