@@ -34,6 +34,7 @@ Now the door follows the state, which is `network_busy` then.
 **What it costs.** A running node asks the voters once in a lease, and only about streams that lag by a lease or have stopped. A waiver no longer helps where a weak quorum has the next block damaged: that takes a floor.
 
 **Wrong guesses.** We meant to compare a running node with each origin's `saved`, but notes carry that only in reply to a start. The multicast's known end serves as the sign instead.
+At first one member's damaged tail counted too. Then a dead origin and one lost segment kept every node that started `stalled`, for a batch that nobody could supply. Damage now takes two witnesses.
 We also expected an origin that never says how much it has saved to stop mattering. It does not answer the roll call either, so it still takes a waiver.
 
 **Tests.** `Readiness.…`, `Obstruction.…`, `DamageAtAFew.…`, `AWipedNode.…`, `LostBlock.LeavesAMemberUnreadyAfterItsHaltUntilItHasCaughtUp`, `AnOrigin.…`.

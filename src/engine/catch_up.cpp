@@ -20,18 +20,18 @@ bool CatchUp::is_behind(MemberId origin, Instant now) const {
   const Stream stream = parts_.feed.stream(origin);
   const ledger::StreamEnd* closed = context_.end_of(origin);
   if (has_rival_histories(stream) || (closed != nullptr && closed->trimmed)) return false;
-  if (is_damaged(origin, stream)) return true;
+  if (damaged_.contains(origin)) return true;
   if (stream.end) return std::max(stream.next, ledger::kFirstSequence) < stream.end->next;
   if (is_out_of_touch(now) || awaits_origin(origin, stream)) return true;
   return roll_call_.finds_more(origin).value_or(is_starting(stream) || progress_.of(origin).is_doubted);
 }
 
-// And has not been mended for a lease.
-bool CatchUp::is_damaged(MemberId origin, const Stream& stream) const {
-  const ledger::StreamEnd* closed = context_.end_of(origin);
-  return stream.unmended && std::ranges::any_of(parts_.archive->unreadable(), [&](const store::Damage& it) {
-           return it.origin == origin && (closed == nullptr || it.range.begin < closed->tip.offset);
-         });
+void CatchUp::find_damage() {
+  damaged_.clear();
+  for (const auto& [origin, range] : parts_.archive->unreadable()) {
+    const ledger::StreamEnd* closed = context_.end_of(origin);
+    if (closed == nullptr || range.begin < closed->tip.offset) damaged_.insert(origin);
+  }
 }
 
 // Then nobody else need be asked.
@@ -46,7 +46,7 @@ bool CatchUp::is_out_of_touch(Instant now) const {
 
 bool CatchUp::is_stalled(MemberId origin) const {
   const Stream stream = parts_.feed.stream(origin);
-  return stream.stop() != nullptr || is_damaged(origin, stream) ||
+  return stream.stop() != nullptr || (stream.unmended && damaged_.contains(origin)) ||
          !vigil_.is_within_two_leases(progress_.of(origin).moved_at);
 }
 
@@ -65,6 +65,7 @@ bool CatchUp::may_jump(MemberId origin, Instant now) const {
 
 void CatchUp::tick(Instant now) {
   if (!started_at_) started_at_ = now;
+  find_damage();
   has_lost_copies_ |= parts_.archive->opening().replicas.empty || parts_.keeper.latest().own.recovering;
   const auto is_live = [&](MemberId peer) { return parts_.multicast.is_live(peer, now); };
   if (std::cmp_less(std::ranges::count_if(context_.peers, is_live), context_.majority_peers())) return;

@@ -38,12 +38,12 @@ class CatchUp {
   };
 
   bool is_behind(MemberId origin, Instant now) const;
-  bool is_damaged(MemberId origin, const Stream& stream) const;
   bool is_starting(const Stream& stream) const { return !has_caught_up_ && stream.is_behind(); }
   bool awaits_origin(MemberId origin, const Stream& stream) const;
   bool is_out_of_touch(Instant now) const;
   bool moves(MemberId origin, Instant now) const;
   bool may_lag(MemberId origin, const Stream& stream) const;
+  void find_damage();
   void set_goals(Instant now);
   void call_roll(Instant now);
 
@@ -52,6 +52,7 @@ class CatchUp {
   Vigil vigil_{parts_};
   RollCall roll_call_{parts_, vigil_};
   MemberMap<Progress> progress_;  // by origin
+  std::set<MemberId> damaged_;
   std::optional<Instant> started_at_, heard_majority_at_;
   Instant in_touch_at_;  // last, with a majority
   bool has_lost_copies_ = false;

@@ -152,7 +152,7 @@ TEST(ADeadOriginsDamagedBlock, IsReportedOnTheWordOfAWeakQuorumButNotOfOneMember
       return network.state(4) == custody::State::kServing && !network[4].is_catching_up(network.now);
     });
     network.run(20s);
-    EXPECT_FALSE(is_ready);
+    EXPECT_EQ(is_ready, holders.size() == 1);
     EXPECT_EQ(network.read_all(4).faults.empty(), holders.size() == 1);
   }
 }

@@ -19,8 +19,13 @@ void RollCall::tick(Instant now) {
   if (counts_.empty()) return;
   for (auto& [origin, count] : counts_) {
     std::size_t witnesses = 0;
-    for (const MemberId peer : context_.peers) witnesses += is_witness(peer, origin, count, now) ? 1 : 0;
-    count.finds_more = witnesses >= count.standard.witnesses;
+    bool is_intact = false;
+    for (const MemberId peer : context_.peers) {
+      if (!is_witness(peer, origin, count, now)) continue;
+      ++witnesses;
+      is_intact |= count.words[index_of(peer)].intact > parts_.syncer.synced(origin).offset;
+    }
+    count.finds_more = witnesses >= count.standard.witnesses && (is_intact || witnesses > 1);
   }
   ask_around(now);
 }
@@ -57,20 +62,34 @@ void RollCall::ask_around(Instant now) {
       const auto& [origin, count] = entry;
       return count.words[index_of(peer)].heard_at < lease_ago && is_asked(peer, origin, count);
     };
-    if (parts_.multicast.is_live(peer, now) && std::any_of(first, last, is_due))
-      parts_.outbox.send(peer, custody::HoldingsQuery{.first = first->first, .with_damage = true});
+    const auto may_be_damaged = [&](const auto& entry) {
+      const auto& [origin, count] = entry;
+      const Word& word = count.words[index_of(peer)];
+      return count.standard.witnesses == 1 && !word.is_intact_known && holds_more(word, origin);
+    };
+    if (!parts_.multicast.is_live(peer, now)) continue;
+    const bool with_damage = std::any_of(first, last, is_due);
+    if (with_damage || std::any_of(first, last, may_be_damaged))
+      parts_.outbox.send(peer, custody::HoldingsQuery{first->first, with_damage});
   }
 }
 
 void RollCall::on_holdings(MemberId peer, const Holdings& holdings, Instant now) {
-  if (!holdings.with_damage) return;
   for (auto entry = counts_.lower_bound(holdings.first); entry != counts_.end(); ++entry) {
     auto& [origin, count] = *entry;
     const std::size_t place = index_of(origin) - index_of(holdings.first);
     if (place >= holdings.synced.size()) return;
     if (index_of(peer) >= count.words.size()) continue;
     Word& word = count.words[index_of(peer)];
-    word = {holdings.synced[place], now, holds_more(word, origin) ? word.ahead_since : now};
+    const Offset named = holdings.synced[place];
+    word.is_intact_known = !holdings.with_damage;
+    if (word.is_intact_known) {
+      word.intact = named < word.synced ? named : UINT64_MAX;
+      continue;
+    }
+    if (!holds_more(word, origin)) word.ahead_since = now;
+    word.synced = named;
+    word.heard_at = now;
   }
 }
 

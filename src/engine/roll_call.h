@@ -1,5 +1,6 @@
 // Whether members in touch hold more of a stream than this node, by asking them, and again in every lease.
 // No word runs out while its member is in touch: one that is never made good may be a lie, or may not.
+// What one member alone has, and has damaged, is out of everybody's reach, and does not count.
 #pragma once
 
 #include "engine/vigil.h"
@@ -27,6 +28,8 @@ class RollCall {
  private:
   struct Word {
     Offset synced = 0;
+    Offset intact = UINT64_MAX;  // up to its first damage, which is asked only of a member that is ahead
+    bool is_intact_known = false;
     Instant heard_at = kLongAgo;
     Instant ahead_since;  // of this node, if it is
   };
