@@ -9,17 +9,18 @@ add_custom_target(fuzzers)
 # The rest of the node's folder would bring in all of gRPC.
 set(configuration_sources config.cpp config_fields.cpp text_file.cpp units.cpp)
 list(TRANSFORM configuration_sources PREPEND ${PROJECT_SOURCE_DIR}/src/node/)
+set(certificate_libraries rpc)
 
 if(NOT TALLYRUN_FUZZ)
   add_library(fuzz OBJECT ${targets} main.cpp)
-  target_link_libraries(fuzz engine net GTest::gtest)
+  target_link_libraries(fuzz engine net rpc GTest::gtest)
   return()
 endif()
 
 foreach(source ${targets})
   get_filename_component(name ${source} NAME_WE)
   add_executable(fuzz-${name} ${source} main.cpp ${${name}_sources})
-  target_link_libraries(fuzz-${name} engine net GTest::gtest absl::time -fsanitize=fuzzer)
+  target_link_libraries(fuzz-${name} engine net ${${name}_libraries} GTest::gtest absl::time -fsanitize=fuzzer)
   add_dependencies(fuzzers fuzz-${name})
   file(MAKE_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR}/corpus/${name})
   add_test(NAME fuzz-${name}

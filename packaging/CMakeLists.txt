@@ -29,10 +29,11 @@ if(IPSEC_MB)
   set(ipsec_mb_package ", libipsec-mb-dev")
 endif()
 configure_file(tallyrun.pc.in tallyrun.pc @ONLY)
-install(TARGETS client rpc ledger ed25519 base proto ARCHIVE DESTINATION lib/tallyrun)
+install(TARGETS client rpc quorum ledger ed25519 base proto ARCHIVE DESTINATION lib/tallyrun)
 install(DIRECTORY ../src/base ../src/ledger ${PROJECT_BINARY_DIR}/proto/tallyrun DESTINATION include/tallyrun
   FILES_MATCHING PATTERN *.h)
-install(FILES ../clients/cpp/node.h ../clients/cpp/producer.h ../clients/cpp/subscriber.h
+install(FILES ../clients/cpp/certificates.h
+  ../clients/cpp/node.h ../clients/cpp/producer.h ../clients/cpp/subscriber.h
   DESTINATION include/tallyrun/clients/cpp)
 install(FILES ${CMAKE_CURRENT_BINARY_DIR}/tallyrun.pc DESTINATION lib/pkgconfig)
 install(FILES ../LICENSE DESTINATION share/doc/libtallyrun-dev RENAME copyright)
@@ -57,6 +58,7 @@ set(CPACK_DEBIAN_PYTHON_PACKAGE_SECTION python)
 set(CPACK_DEBIAN_PYTHON_PACKAGE_ARCHITECTURE all)
 set(CPACK_DEBIAN_PYTHON_DESCRIPTION "The Python client.")
 set(CPACK_DEBIAN_PYTHON_PACKAGE_DEPENDS "python3, python3-grpcio, python3-nacl, python3-protobuf")
+set(CPACK_DEBIAN_PYTHON_PACKAGE_SUGGESTS tallyrun)  # which checks rosters
 
 set(CPACK_DEBIAN_CPP_PACKAGE_NAME libtallyrun-dev)
 set(CPACK_DEBIAN_CPP_PACKAGE_SECTION libdevel)

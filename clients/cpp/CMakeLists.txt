@@ -1,1 +1,1 @@
-tallyrun_library(client USES rpc)
+tallyrun_library(client USES rpc TEST_USES store)

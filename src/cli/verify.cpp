@@ -6,6 +6,7 @@
 
 #include "cli/commands.h"
 #include "cli/put.h"
+#include "cli/verify_certificate.h"
 #include "custody/keeping/keeper.h"
 #include "ledger/roster_file.h"
 #include "node/identity.h"
@@ -17,20 +18,20 @@ namespace {
 namespace fs = std::filesystem;
 
 struct VerifyOptions {
-  std::string directory;
-  std::string roster;
-  bool json = false;
+  std::string path;
+  std::string roster, payload;
+  bool json = false, keys = false;
 };
 
 absl::StatusOr<ledger::Roster> find_roster(const VerifyOptions& options) {
   if (!options.roster.empty()) return ledger::read_roster_file(options.roster);
   std::error_code error;
-  for (fs::path above = fs::canonical(options.directory, error); above.has_filename();
+  for (fs::path above = fs::canonical(options.path, error); above.has_filename();
        above = above.parent_path()) {
     if (fs::exists(above / "roster.toml", error)) return ledger::read_roster_file(above / "roster.toml");
   }
   return absl::NotFoundError(
-      fmt::format("no roster.toml in or above {}; name one with --roster", options.directory));
+      fmt::format("no roster.toml in or above {}; name one with --roster", options.path));
 }
 
 bool is_part_of_store(const fs::path& file) {
@@ -91,8 +92,8 @@ nlohmann::json to_json(const std::string& directory, const store::Audit& audit) 
           {"problems", audit.problems}, {"notes", audit.notes}};
 }
 
-absl::Status run_verify(const VerifyOptions& options) {
-  const absl::StatusOr<std::set<std::string>> stores = find_stores(options.directory);
+absl::Status verify_stores(const VerifyOptions& options) {
+  const absl::StatusOr<std::set<std::string>> stores = find_stores(options.path);
   TALLYRUN_TRY(stores);
   const absl::StatusOr<ledger::Roster> file = find_roster(options);
   TALLYRUN_TRY(file);
@@ -115,14 +116,44 @@ absl::Status run_verify(const VerifyOptions& options) {
       "{} of {} stores did not pass; a running node mends damage from its peers", failed, stores->size()));
 }
 
+absl::Status run_verify(const VerifyOptions& options) {
+  if (options.path.empty() && !options.keys)
+    return absl::InvalidArgumentError("name a certificate's file, or a directory of stores");
+  std::error_code ignored;
+  const bool is_file =
+      options.path == "-" || (fs::exists(options.path, ignored) && !fs::is_directory(options.path, ignored));
+  if (!is_file && !options.keys && options.payload.empty()) return verify_stores(options);
+
+  // One that lies beside the certificate may have come with it, from a forger.
+  if (options.roster.empty())
+    return absl::InvalidArgumentError("name the roster that you trust with --roster");
+  const absl::StatusOr<ledger::Roster> roster = ledger::read_roster_file(options.roster);
+  TALLYRUN_TRY(roster);
+  if (!options.keys) return verify_certificate(options.path, options.payload, *roster, options.json);
+  print_keys(*roster);
+  return absl::OkStatus();
+}
+
 }  // namespace
 
 void add_verify(Commands& commands) {
   auto [command, options] =
-      commands.add("verify", "Audit a stopped node's checksums, hash chains and signatures", run_verify);
-  command.add_option("directory", options.directory, "A store, or any directory above stores")->required();
-  command.add_option("--roster", options.roster,
-                     "Any of the network's rosters; by default roster.toml in or above the directory");
+      commands.add("verify", "Check a certificate offline, or audit a stopped node's stores", run_verify);
+  CLI::Option* path = command.add_option(
+      "path", options.path,
+      "A certificate's file, or - for standard input; or a store, or any directory above stores");
+  CLI::Option* roster = command.add_option(
+      "--roster", options.roster,
+      "The network's roster; for stores, by default roster.toml in or above the directory");
+  CLI::Option* payload =
+      command
+          .add_option("--payload", options.payload, "A file that must be the payload of the certified batch")
+          ->check(CLI::ExistingFile);
+  command
+      .add_flag("--keys", options.keys,
+                "Check only the roster, and print the keys and voters that it gives, as JSON")
+      ->needs(roster)
+      ->excludes(path, payload);
   command.add_flag("--json", options.json, "Print JSON");
   command.footer(
       "Each store is checked against the newer rosters that it holds, if they descend from that one.");

@@ -3,10 +3,13 @@
 // payload_length payload Fields without a size are varints. `length` counts the whole block.
 #include "ledger/block.h"
 
+#include "ledger/outline.h"
+
 namespace tallyrun::ledger {
 namespace {
 
 constexpr std::size_t kBatchBytesMin = 3 + sizeof(Signature);
+constexpr std::string_view kContentDomain = "tallyrun block v1";
 
 void write_header(Writer& writer, const BlockHeader& header) {
   writer.varint(index_of(header.origin));
@@ -36,25 +39,35 @@ void write_batch(Writer& writer, const Batch& batch) {
   writer.sized_bytes(batch.payload.view());
 }
 
+Batch read_up_to_payload(Reader& reader) {
+  return {.producer = static_cast<ProducerId>(reader.varint(UINT32_MAX)),
+          .producer_sequence = reader.varint(),
+          .signature = reader.array<sizeof(Signature)>()};
+}
+
 Batch read_batch(Reader& reader, const Slice& block) {
-  Batch batch{.producer = static_cast<ProducerId>(reader.varint(UINT32_MAX)),
-              .producer_sequence = reader.varint(),
-              .signature = reader.array<sizeof(Signature)>()};
+  Batch batch = read_up_to_payload(reader);
   const ByteView payload = reader.sized_bytes();
   if (reader.ok()) batch.payload = block.part(payload.data() - block.data(), payload.size());
   return batch;
 }
 
-// Hashes the encoding up to the origin's signature, with each payload replaced by its batch's digest.
-Digest content_digest(const HashedBlock& block) {
-  Hasher hasher{"tallyrun block v1", block.network};
+// To a Hasher or a Writer.
+void write_outline(auto&& sink, const HashedBlock& block) {
   const std::uint8_t* hashed = block.bytes.data();
   for (std::size_t index = 0; index < block.batches.size(); ++index) {
     const Slice& payload = block.batches[index].payload;
-    hasher.bytes({hashed, payload.data()}).bytes(block.digests[index]);
+    sink.bytes({hashed, payload.data()});
+    sink.bytes(block.digests[index]);
     hashed = payload.data() + payload.size();
   }
-  return hasher.bytes({hashed, block.bytes.data() + block.bytes.size() - sizeof(Signature)}).finish();
+  sink.bytes({hashed, block.bytes.data() + block.bytes.size() - sizeof(Signature)});
+}
+
+Digest content_digest(const HashedBlock& block) {
+  Hasher hasher{kContentDomain, block.network};
+  write_outline(hasher, block);
+  return hasher.finish();
 }
 
 // With zeros for the signature.
@@ -150,6 +163,28 @@ Tip HashedBlock::tip_after(const Tip& before) const {
 
 Receipt HashedBlock::receipt(std::size_t index) const {
   return {header.origin, header.incarnation, header.first_sequence + index, digests[index]};
+}
+
+Outline outline_of(const HashedBlock& block) {
+  Outline outline{.signature = block.signature};
+  write_outline(Writer{outline.bytes}, block);
+  return outline;
+}
+
+std::optional<OutlinedBlock> parse_outline(const NetworkId& network, const Outline& outline) {
+  Reader reader{outline.bytes};
+  reader.fixed<std::uint32_t>();
+  const BlockHeader header = read_header(reader);
+  std::vector<HashedBatch> batches;
+  while (reader.ok() && batches.size() < header.batch_count) {
+    Batch batch = read_up_to_payload(reader);
+    reader.varint();
+    batches.push_back({std::move(batch), reader.array<sizeof(Digest)>()});
+  }
+  if (!reader.done()) return std::nullopt;
+  const Digest content = Hasher{kContentDomain, network}.bytes(outline.bytes).finish();
+  const Seal seal{header.origin, header.incarnation, header.height, content, outline.signature, header.terms};
+  return OutlinedBlock{header, std::move(batches), seal.hash(network)};
 }
 
 }  // namespace tallyrun::ledger

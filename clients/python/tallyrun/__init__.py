@@ -1,5 +1,6 @@
 """A client of one Tallyrun node. The generated API is in tallyrun.v1, for whatever is not wrapped here."""
 
+from .certificates import CertificateError, Roster
 from .errors import AlreadySaved, CursorError, Error, OutcomeUnknown, Refused, StreamFault
 from .node import Cursor, Node, Position
 from .producer import Producer
@@ -9,6 +10,7 @@ from .subscriber import Batch, Subscriber
 __all__ = [
     "AlreadySaved",
     "Batch",
+    "CertificateError",
     "Cursor",
     "CursorError",
     "Error",
@@ -17,6 +19,7 @@ __all__ = [
     "Position",
     "Producer",
     "Refused",
+    "Roster",
     "StreamFault",
     "Subscriber",
     "read_key",
