@@ -1,1 +1,1 @@
-tallyrun_library(load USES history lab_wan ledger net)
+tallyrun_library(load USES history lab_wan ledger)

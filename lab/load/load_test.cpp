@@ -21,6 +21,25 @@ TEST(Payloads, MatchOnlyTheirOwnBatchWhole) {
   EXPECT_FALSE(payloads.match(3, 5, payload));
 }
 
+TEST(Payloads, ShowAnyChangedByteAndSwappedPagesAndRepeatNoWord) {
+  const Payloads payloads{7};
+  Bytes payload(3 * 4096 + 23);
+  std::set<std::uint64_t> words;
+  for (Serial serial = 0; serial < 10; ++serial) {
+    payloads.fill(3, serial, payload);
+    for (Reader reader{payload}; reader.left() >= 8;)
+      ASSERT_TRUE(words.insert(reader.fixed<std::uint64_t>()).second);
+  }
+  for (std::uint8_t& byte : payload) {
+    ++byte;
+    ASSERT_FALSE(payloads.match(3, 9, payload));
+    --byte;
+  }
+  ASSERT_TRUE(payloads.match(3, 9, payload));
+  std::swap_ranges(payload.begin(), payload.begin() + 4096, payload.begin() + 4096);
+  EXPECT_FALSE(payloads.match(3, 9, payload));
+}
+
 TEST(Subscriber, RecordsAWrongPayloadAsSuch) {
   SiteHistory history;
   Subscriber subscriber{7, 4, history};

@@ -1,49 +1,66 @@
 #include "lab/load/payloads.h"
 
 #include <array>
-#include <bit>
-
-#include "net/gcm.h"
 
 namespace tallyrun::lab {
 namespace {
 
-constexpr std::size_t kPieceBytes = 8192;  // stays in the first-level cache
-alignas(64) constexpr std::array<std::uint8_t, kPieceBytes> kZeros{};
+// As wide as every 64-bit processor's vectors.
+using Words [[gnu::vector_size(16)]] = std::uint64_t;
+constexpr std::size_t kPageBytes = 4096;
 
-// Its key stream comes faster than that of OpenSSL's counter mode, even with the tag that we throw away.
-net::Gcm& cipher_for(std::uint64_t seed) {
-  thread_local const std::unique_ptr<net::Gcm> cipher = net::fastest_gcm();
-  thread_local std::optional<std::uint64_t> keyed;
-  if (std::exchange(keyed, seed) != seed)
-    cipher->set_key(std::bit_cast<net::Gcm::Key>(std::array<std::uint64_t, 2>{seed, 0}));
-  return *cipher;
+const auto kRandomPage = [] {
+  std::array<Words, kPageBytes / sizeof(Words)> page;
+  for (Random random{0}; Words & words : page) words = Words{random.next(), random.next()};
+  return page;
+}();
+
+void fill_page(MutableByteView page, std::uint64_t number) {
+  const std::size_t whole = page.size() / sizeof(Words), rest = page.size() % sizeof(Words);
+#pragma GCC unroll 4
+  for (std::size_t index = 0; index < whole; ++index) {
+    const Words right = kRandomPage[index] + number;
+    std::memcpy(page.data() + index * sizeof right, &right, sizeof right);
+  }
+  if (rest == 0) return;
+  const Words last = kRandomPage[whole] + number;
+  std::memcpy(page.last(rest).data(), &last, rest);
+}
+
+bool is_page(ByteView page, std::uint64_t number) {
+  const std::size_t whole = page.size() / sizeof(Words), rest = page.size() % sizeof(Words);
+  Words differences{};
+#pragma GCC unroll 4
+  for (std::size_t index = 0; index < whole; ++index) {
+    Words given;
+    std::memcpy(&given, page.data() + index * sizeof given, sizeof given);
+    differences |= given ^ (kRandomPage[index] + number);
+  }
+  if ((differences[0] | differences[1]) != 0) return false;
+  if (rest == 0) return true;
+  const Words last = kRandomPage[whole] + number;
+  return std::memcmp(page.last(rest).data(), &last, rest) == 0;
 }
 
 }  // namespace
 
-ByteView Payloads::mixed(std::size_t origin, Serial serial, std::size_t size, std::size_t at,
-                         const std::uint8_t* piece) const {
-  alignas(64) thread_local std::array<std::uint8_t, kPieceBytes + net::Gcm::kTagBytes> mix;
-  const std::array<std::uint32_t, 3> words{static_cast<std::uint32_t>(origin << 16 | at / kPieceBytes),
-                                           serial, static_cast<std::uint32_t>(size)};
-  const std::size_t bytes = std::min(kPieceBytes, size - at);
-  cipher_for(seed_).encrypt(std::bit_cast<net::Gcm::Nonce>(words), {piece, bytes}, mix.data());
-  return {mix.data(), bytes};
+Random Payloads::numbers_of(std::size_t origin, Serial serial, std::size_t size) const {
+  Random random{seed_};
+  for (const std::uint64_t part : {origin, std::size_t{serial}, size}) random = Random{random.next() ^ part};
+  return random;
 }
 
 void Payloads::fill(std::size_t origin, Serial serial, MutableByteView payload) const {
-  for (std::size_t at = 0; at < payload.size(); at += kPieceBytes) {
-    const ByteView right = mixed(origin, serial, payload.size(), at, kZeros.data());
-    std::memcpy(&payload[at], right.data(), right.size());
-  }
+  Random numbers = numbers_of(origin, serial, payload.size());
+  for (std::size_t at = 0; at < payload.size(); at += kPageBytes)
+    fill_page(payload.subspan(at, std::min(kPageBytes, payload.size() - at)), numbers.next());
 }
 
-// The right bytes cancel the key stream. This way they come from memory while the cipher works.
 bool Payloads::match(std::size_t origin, Serial serial, ByteView payload) const {
-  for (std::size_t at = 0; at < payload.size(); at += kPieceBytes) {
-    const ByteView difference = mixed(origin, serial, payload.size(), at, &payload[at]);
-    if (std::memcmp(difference.data(), kZeros.data(), difference.size()) != 0) return false;
+  Random numbers = numbers_of(origin, serial, payload.size());
+  for (std::size_t at = 0; at < payload.size(); at += kPageBytes) {
+    if (!is_page(payload.subspan(at, std::min(kPageBytes, payload.size() - at)), numbers.next()))
+      return false;
   }
   return !payload.empty();
 }

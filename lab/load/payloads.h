@@ -1,7 +1,9 @@
-// Payloads are AES key streams: incompressible, never repeated, and checked without being kept.
+// Payloads are incompressible, never repeated, and checked without being kept: each page is one random page,
+// with a number of its own added to every word. That takes no longer than reading it.
 #pragma once
 
 #include "base/bytes.h"
+#include "base/random.h"
 #include "lab/history/history.h"
 
 namespace tallyrun::lab {
@@ -16,10 +18,8 @@ class Payloads {
   bool match(std::size_t origin, Serial serial, ByteView payload) const;
 
  private:
-  // `piece`, exclusive-ored with what a payload of `size` bytes has at `at`. Valid until this thread's next
-  // call.
-  ByteView mixed(std::size_t origin, Serial serial, std::size_t size, std::size_t at,
-                 const std::uint8_t* piece) const;
+  // Draws the number of each page in turn.
+  Random numbers_of(std::size_t origin, Serial serial, std::size_t size) const;
 
   std::uint64_t seed_;
 };
