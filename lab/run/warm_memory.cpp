@@ -13,8 +13,8 @@ namespace tallyrun::lab {
 namespace {
 
 constexpr std::size_t kThreads = 16, kPage = 4096;
-// Each is quick to free, and the lab's other threads may have to wait for that.
-constexpr std::size_t kStepBytes = 64 << 20;
+// A client whose heap grows has to wait while one is freed.
+constexpr std::size_t kStepBytes = 2 << 20;
 constexpr std::size_t kAheadBytes = std::size_t{1} << 30;
 
 void touch(std::span<char> memory) {
