@@ -9,8 +9,8 @@ namespace tallyrun::lab::wan {
 namespace {
 
 // A thread calls for help once its work exceeds this part of its time by so much. Half as many threads must
-// stay well below that.
-constexpr double kBusyShareHigh = 0.8, kBusyShareLow = 0.3;
+// stay below that.
+constexpr double kBusyShareHigh = 0.9, kBusyShareLow = 0.42;
 constexpr Duration kOverworkMax = 2ms;
 constexpr Duration kReviewPeriod = 250ms;
 
