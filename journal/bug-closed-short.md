@@ -37,7 +37,7 @@ What only silent members hold is still left out, with a warning. `--trim` would 
 
 **Cost.** More cases take `--shorten`, or a second roster. After `overrule`, nodes may fetch a stream again that is then trimmed once more.
 A stream that is closed at a damaged copy all the same, or whose only copy is damaged later, can still stop untold at a node most of whose peers have that copy.
-That node cannot tell this from a starved path, on which it must not advise giving batches up. `KnownIssueOfADeadMember.AnEndBehind…` shows it.
+That node cannot tell this from a starved path, on which it must not advise giving batches up. It now says that the stream is [stalled](stalled-streams.md): `DeadMember.AnEndBehind…`.
 
 ## What that fix had missed, and broken
 
