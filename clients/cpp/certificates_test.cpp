@@ -64,6 +64,7 @@ Certified certified(const Signers& signers, std::uint64_t version = 3, std::size
 
   const quorum::Configuration configuration = quorum::Configuration::of(roster_of_version(version));
   quorum::CertifiedReceipt whole{first.blocks[0].receipt(1), {kNetwork, configuration.digest()}};
+  whole.certificate.roster_version = version;
   for (const ledger::HashedBlock& block : first.blocks) whole.proof.push_back(ledger::outline_of(block));
   for (const store::TestStream* it : {&first, &third})
     whole.certificate.streams[it->origin] = {it->tips.back(), it->blocks.back().seal()};
@@ -114,7 +115,11 @@ std::vector<Case> cases() {
       {"a short hash", "malformed",
        edited([](auto& it) { tip(it).mutable_tip()->mutable_hash()->pop_back(); })},
       {"foreign", "another network", edited([](auto& it) { certificate(it).mutable_network()->at(1) = 1; })},
-      {"unknown voters", "newer roster",
+      {"a key of a later roster", "newer roster", edited([](auto& it) {
+         it = certified({{0, first_key(0)}, {1, first_key(1)}, {4, second_key(4)}});
+         certificate(it).set_roster_version(4);
+       })},
+      {"unknown voters", "no roster has",
        edited([](auto& it) { certificate(it).mutable_configuration()->at(0) ^= 1; })},
       {"a tip left out", unsigned_tips,
        edited([](auto& it) { certificate(it).mutable_tips()->RemoveLast(); })},

@@ -3,20 +3,12 @@
 #include <fmt/format.h>
 
 #include "ledger/hex.h"
-#include "ledger/roster_chain.h"
 
 namespace tallyrun::quorum {
 namespace {
 
 absl::Status is_false(std::string_view why) {
   return absl::InvalidArgumentError(fmt::format("the certificate is false: {}", why));
-}
-
-absl::Status is_unknown(std::string_view what, const ledger::Roster& roster) {
-  return absl::FailedPreconditionError(
-      fmt::format("the certificate names {} that no roster up to version {} has; it needs a newer roster, or "
-                  "is false",
-                  what, roster.version));
 }
 
 const ledger::Roster* last_with(const ledger::Digest& configuration, const ledger::Roster& roster) {
@@ -41,13 +33,13 @@ absl::Status check_voters(const Certificate& certificate, const Configuration& c
       fmt::format("it has {} of the {} voters' signatures that it needs", valid, needed);
   if (others == 0) return is_false(count);
   return is_false(
-      fmt::format("{}; {} more are of other tips, or by no key that roster version {} gives a voter", count,
+      fmt::format("{}; another {} did not fit these tips and the voters' keys in roster version {}", count,
                   others, roster.version));
 }
 
 absl::Status check_seal(MemberId origin, const SealedTip& sealed, const ledger::Roster& roster) {
   const ledger::Member* const member = roster.find_present_or_former(origin);
-  if (member == nullptr) return is_unknown(fmt::format("an origin, member {},", index_of(origin)), roster);
+  if (member == nullptr) return is_false(fmt::format("the roster has no member {}", index_of(origin)));
   const auto& [tip, seal] = sealed;
   if (seal.origin != origin || seal.height != tip.height || seal.hash(roster.network) != tip.hash)
     return is_false(fmt::format("the seal of {} is not that of its tip", roster.name_of(origin)));
@@ -55,6 +47,14 @@ absl::Status check_seal(MemberId origin, const SealedTip& sealed, const ledger::
     return is_false(fmt::format("{} did not sign its block {} with a key that roster version {} gives it",
                                 roster.name_of(origin), tip.height, roster.version));
   return absl::OkStatus();
+}
+
+absl::StatusOr<std::uint64_t> check_signatures(const Certificate& certificate, const ledger::Roster& roster) {
+  const ledger::Roster* const then = last_with(certificate.configuration, roster);
+  if (then == nullptr) return is_false("no roster has its set of voters");
+  TALLYRUN_TRY(check_voters(certificate, Configuration::of(*then), roster));
+  for (const auto& [origin, sealed] : certificate.streams) TALLYRUN_TRY(check_seal(origin, sealed, roster));
+  return then->version;
 }
 
 }  // namespace
@@ -80,11 +80,11 @@ absl::StatusOr<std::uint64_t> verify(const Certificate& certificate, const ledge
     return absl::InvalidArgumentError(fmt::format("the certificate is of another network: {}, not {}",
                                                   ledger::to_hex(certificate.network),
                                                   ledger::to_hex(roster.network)));
-  const ledger::Roster* const then = last_with(certificate.configuration, roster);
-  if (then == nullptr) return is_unknown("a set of voters", roster);
-  TALLYRUN_TRY(check_voters(certificate, Configuration::of(*then), roster));
-  for (const auto& [origin, sealed] : certificate.streams) TALLYRUN_TRY(check_seal(origin, sealed, roster));
-  return then->version;
+  absl::StatusOr<std::uint64_t> version = check_signatures(certificate, roster);
+  if (version.ok() || certificate.roster_version <= roster.version) return version;
+  return absl::FailedPreconditionError(
+      fmt::format("the certificate is false, or needs a newer roster: it names version {}, and this is {}",
+                  certificate.roster_version, roster.version));
 }
 
 }  // namespace tallyrun::quorum

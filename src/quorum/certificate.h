@@ -27,6 +27,8 @@ struct Certificate {
   ledger::Digest configuration{};
   std::map<MemberId, SealedTip> streams;             // by origin; an empty stream is left out
   std::map<MemberId, ledger::Signature> signatures;  // by voter, of the statement
+  // Its collector's. Nobody signs it: it only says whether a newer roster may make the certificate pass.
+  std::uint64_t roster_version = 0;
 
   Tips tips() const;
   bool operator==(const Certificate&) const = default;
@@ -37,8 +39,7 @@ struct Certificate {
 // Keys are judged by `roster` itself. One that was replaced still counts. One that was retired does not,
 // since a thief could use it today and name an old configuration.
 //
-// INVALID_ARGUMENT: it is false, or of another network. FAILED_PRECONDITION: this chain has no such voters or
-// origin, as when the certificate is the newer of the two.
+// INVALID_ARGUMENT: it is false, or of another network. FAILED_PRECONDITION: only a newer roster can tell.
 absl::StatusOr<std::uint64_t> verify(const Certificate& certificate, const ledger::Roster& roster);
 
 }  // namespace tallyrun::quorum

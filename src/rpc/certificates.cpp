@@ -46,6 +46,7 @@ v1::Certificate to_message(const quorum::Certificate& certificate) {
   v1::Certificate message;
   message.set_network(text_of(certificate.network));
   message.set_configuration(text_of(certificate.configuration));
+  message.set_roster_version(certificate.roster_version);
   for (const auto& [origin, sealed] : certificate.streams) {
     v1::CertifiedTip& added = *message.add_tips();
     added.set_origin(index_of(origin));
@@ -78,7 +79,7 @@ v1::CertifiedReceipt to_message(const quorum::CertifiedReceipt& certified) {
 }
 
 absl::StatusOr<quorum::Certificate> from_message(const v1::Certificate& message) {
-  quorum::Certificate certificate;
+  quorum::Certificate certificate{.roster_version = message.roster_version()};
   if (!copy_exactly(message.network(), certificate.network) ||
       !copy_exactly(message.configuration(), certificate.configuration))
     return is_malformed("its network has 16 bytes, and its configuration 32");

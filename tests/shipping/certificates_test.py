@@ -27,7 +27,9 @@ class Library(unittest.TestCase):
             self.assertIn(vector["verdict"], verdict, vector["name"])
 
     def test_no_flipped_bit_passes(self):
-        roster, true = Roster(ROSTER, program=PROGRAM), TRUE.SerializeToString()
+        signed = CertifiedReceipt.FromString(TRUE.SerializeToString())
+        signed.certificate.ClearField("roster_version")
+        roster, true = Roster(ROSTER, program=PROGRAM), signed.SerializeToString()
         for index, byte in enumerate(true):
             flipped = true[:index] + bytes([byte ^ 1 << index % 8]) + true[index + 1:]
             with self.assertRaises((CertificateError, DecodeError), msg=index):

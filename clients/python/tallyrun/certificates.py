@@ -120,13 +120,16 @@ class Roster:
             certificate.network == self.network,
             f"the certificate is of another network: {certificate.network.hex()}, not {self.network.hex()}",
         )
-        configuration = self._configurations.get(certificate.configuration.hex())
-        if not configuration:
-            raise self._unknown("a set of voters")
-        self._check_voters(certificate, configuration["voters"], configuration["signatures"])
-        for tip in certificate.tips:
-            self._check_seal(tip)
-        return configuration["version"]
+        try:
+            return self._check_signatures(certificate)
+        except CertificateError:
+            if certificate.roster_version <= self.version:
+                raise
+        raise CertificateError(
+            "failed_precondition",
+            "the certificate is false, or needs a newer roster: "
+            f"it names version {certificate.roster_version}, and this is {self.version}",
+        )
 
     def verify_receipt(self, certified: CertifiedReceipt, payload: Optional[bytes] = None) -> int:
         """Also checks that the receipt's batch lies under the certificate, and has this payload, if one is given."""
@@ -147,12 +150,13 @@ class Roster:
             _require(digest == entry.digest, f"the proof is false: batch {receipt.sequence} has another payload")
         return version
 
-    def _unknown(self, what: str) -> CertificateError:
-        return CertificateError(
-            "failed_precondition",
-            f"the certificate names {what} that no roster up to version {self.version} has; "
-            "it needs a newer roster, or is false",
-        )
+    def _check_signatures(self, certificate: Certificate) -> int:
+        configuration = self._configurations.get(certificate.configuration.hex())
+        _require(bool(configuration), "the certificate is false: no roster has its set of voters")
+        self._check_voters(certificate, configuration["voters"], configuration["signatures"])
+        for tip in certificate.tips:
+            self._check_seal(tip)
+        return configuration["version"]
 
     def _check_voters(self, certificate: Certificate, voters: list[int], needed: int) -> None:
         tips = (
@@ -170,9 +174,8 @@ class Roster:
         )
 
     def _check_seal(self, certified: CertifiedTip) -> None:
-        member, height = self._members.get(certified.origin), certified.tip.height
-        if not member:
-            raise self._unknown(f"an origin, member {certified.origin},")
+        _require(certified.origin in self._members, f"the certificate is false: there is no member {certified.origin}")
+        member, height = self._members[certified.origin], certified.tip.height
         digest, block_hash = _seal_digest_and_hash(self.network, certified.origin, height, certified.seal)
         _require(
             block_hash == certified.tip.hash,
