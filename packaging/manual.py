@@ -43,5 +43,5 @@ def describe(*command):
 
 
 page = Path(__file__).with_name("tallyrun.1.in").read_text()
-page = page.replace("@VERSION@", ask("--version")).replace("@COMMANDS@", "\n".join(describe()))
+page = page.replace("@VERSION@", ask("--version").splitlines()[0]).replace("@COMMANDS@", "\n".join(describe()))
 Path(output).write_bytes(gzip.compress(page.encode(), mtime=0))

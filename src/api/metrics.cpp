@@ -126,6 +126,10 @@ void add_member(Metrics& metrics, const v1::NodeStatus& status, const v1::Member
     return std::find(ids.begin(), ids.end(), member.id()) != ids.end();
   };
   add_stream(metrics, member, member.name());
+  if (!member.version().empty()) {
+    metrics.add("member_feature_level", "The highest feature level of the release that it runs.",
+                member.feature_level(), {{"member", member.name()}, {"version", member.version()}});
+  }
   add("live", "Whether it was heard from lately.", member.live());
   add("direct", "Whether datagrams pass both ways.", member.direct());
   add("catching_up", "Whether it says that it is catching up.", member.catching_up());

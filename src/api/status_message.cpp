@@ -99,6 +99,11 @@ void fill(v1::NodeStatus& message, const custody::Status& status) {
 }
 
 void fill(v1::MemberStatus& message, const multicast::MemberStatus& member) {
+  if (member.version) {
+    message.set_version(to_string(member.version->release));
+    message.set_wire_version(member.wire_version);
+    message.set_feature_level(member.version->feature_level);
+  }
   message.set_live(member.live);
   message.set_direct(member.direct);
   message.set_catching_up(member.catching_up);
@@ -179,6 +184,7 @@ v1::NodeStatus to_message(const engine::Status& status, const ledger::Roster& ro
   v1::NodeStatus message;
   message.set_member(index_of(self));
   message.set_member_name(roster.name_of(self));
+  message.set_roster_feature_level(roster.feature_level);
   fill(message, status.multicast);
   fill(message, status.custody);
   add_members(message, status, roster, brief);

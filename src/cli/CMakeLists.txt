@@ -3,7 +3,6 @@ find_package(CLI11 REQUIRED)
 tallyrun_library(cli USES client node plan scenario store CLI11::CLI11)
 
 tallyrun_program(tallyrun cli)
-target_compile_definitions(tallyrun PRIVATE TALLYRUN_VERSION="${PROJECT_VERSION}")
 
 # A node allocates for every datagram, and frees on other threads: see journal/waking-up.md.
 if(NOT TALLYRUN_SANITIZE)

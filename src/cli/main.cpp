@@ -3,9 +3,12 @@
 #include <grpc/support/cpu.h>
 #include <unistd.h>
 
+#include "base/version.h"
 #include "cli/arguments.h"
 #include "cli/commands.h"
 #include "cli/exit_status.h"
+#include "ledger/roster_codec.h"
+#include "store/mirror.h"
 
 // jemalloc's settings. What is freed stays resident for a while, so any of it must serve any thread and size.
 const char* malloc_conf = "narenas:1,oversize_threshold:0,lg_extent_max_active_fit:64,dirty_decay_ms:300";
@@ -43,6 +46,14 @@ void add_all(Commands& commands) {
   add_verify(commands);
 }
 
+std::string version_text() {
+  return fmt::format(
+      "tallyrun {}\nwire format {} (speaks from {})\ndisk format {} (reads from {})\nroster format {} (reads "
+      "from {})\nfeature level {}",
+      to_string(this_release()), kWireVersion, kWireVersionMin, store::kFormatVersion,
+      store::kFormatVersionMin, ledger::kRosterFormat, ledger::kRosterFormatMin, ledger::kFeatureLevel);
+}
+
 // The next file or socket would take the number of a stream that is closed, and be read or written in its
 // place. These stand-ins fail like the closed ones.
 void fill_closed_streams(int, char**, char**) {
@@ -59,7 +70,7 @@ void fill_closed_streams(int, char**, char**) {
 
 int main(int argc, char** argv) {
   CLI::App program{"Tallyrun: every member's signed batches, delivered to every other member.", "tallyrun"};
-  program.set_version_flag("--version", "tallyrun " TALLYRUN_VERSION);
+  program.set_version_flag("--version", tallyrun::cli::version_text());
   tallyrun::cli::Commands commands{program};
   tallyrun::cli::add_all(commands);
   try {

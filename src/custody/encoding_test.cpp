@@ -52,6 +52,16 @@ TEST(Note, SurvivesEncoding) {
   EXPECT_EQ(parse_note(encode(note)), note);
 }
 
+TEST(Note, OfALaterReleaseIsReadWithoutItsFlagsAndExtensions) {
+  Bytes bytes = encode(Note{.roster_version = 3});
+  const Bytes flags_512_and_8192{0x80, 0x44}, extension_5{5, 2, 0xff, 0xff, 0};
+  bytes.erase(bytes.begin());
+  bytes.insert(bytes.begin(), flags_512_and_8192.begin(), flags_512_and_8192.end());
+  Writer{bytes}.bytes(extension_5);
+  Writer{bytes}.bytes(encode_struct(kAttestation));
+  EXPECT_EQ(parse_note(bytes), (Note{.roster_version = 3, .attestation = kAttestation}));
+}
+
 // Eight of its bytes are the mark of what is held.
 TEST(Note, IsSmallAfterAnHourOfService) {
   const Note note{.roster_version = 3,

@@ -202,6 +202,10 @@ std::vector<MemberId> Multicast::absent_members(Instant now) const {
 
 Rate Multicast::receiver_floor() const { return parts_->planner.floor().rate(); }
 
+WireVersion Multicast::wire_version_with(MemberId peer) const {
+  return parts_->heartbeats.wire_version_with(peer);
+}
+
 bool Multicast::is_live(MemberId peer, Instant now) const {
   const Context& context = parts_->context;
   return context.knows(peer) && context.is_live(context.peer(peer), now);

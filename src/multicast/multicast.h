@@ -53,6 +53,7 @@ class Multicast final : public streams::Carrier {
   bool make_room_to_publish(std::size_t bytes, Instant now) override;
   void send_message(MemberId peer, Bytes text) override;
   bool is_live(MemberId peer, Instant now) const override;
+  WireVersion wire_version_with(MemberId peer) const override;
   void hurry_votes() override;
   void hurry_votes(MemberId peer) override;
   Rate receiver_floor() const override;

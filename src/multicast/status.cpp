@@ -52,6 +52,8 @@ Status status_of(const Parts& parts, Instant now) {
         .policed = parts.relay.policer().is_policed(member.id, now),
         .overstates_capacity = peer.misconduct.overstates_capacity(now),
         .strained = peer.misconduct.is_strained(now),
+        .version = parts.heartbeats.version_of(member.id),
+        .wire_version = parts.heartbeats.wire_version_with(member.id),
     });
   }
   return status;

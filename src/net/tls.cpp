@@ -4,14 +4,13 @@
 #include <openssl/err.h>
 #include <openssl/ssl.h>
 
+#include "base/version.h"
 #include "ledger/hex.h"
 #include "net/hello.h"
 
 namespace tallyrun::net {
 namespace {
 
-// The protocol versions that this build speaks, best first, as an ALPN list.
-constexpr std::string_view kVersions = "\x0atallyrun/7";
 constexpr std::string_view kBriefingVersions = "\x13tallyrun-briefing/1";
 constexpr std::string_view kNoCommonVersion =
     "it speaks no protocol version that this node does; upgrade the older of the two";
@@ -22,7 +21,18 @@ constexpr std::uint64_t kHeardBytesMax = 8192;
 // In a briefing, a record that is being read and one that is read ahead come on top.
 constexpr std::uint64_t kRecordBytesMax = 17 << 10;
 
+std::string alpn_name_of(int version) { return fmt::format("tallyrun/{}", version); }
+
+// As an ALPN list, the best first.
+std::string wire_versions() {
+  std::string list;
+  for (int version = kWireVersion; version >= kWireVersionMin; --version)
+    list += static_cast<char>(alpn_name_of(version).size()) + alpn_name_of(version);
+  return list;
+}
+
 ByteView versions_for(TlsConnection::Purpose purpose) {
+  static const std::string kVersions = wire_versions();
   return as_bytes(purpose == TlsConnection::Purpose::kKeys ? kVersions : kBriefingVersions);
 }
 

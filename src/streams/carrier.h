@@ -3,6 +3,7 @@
 #pragma once
 
 #include "base/rate.h"
+#include "base/version.h"
 #include "streams/reassembly_buffer.h"
 
 namespace tallyrun::streams {
@@ -88,6 +89,8 @@ class Carrier {
   // Sent once, best effort.
   virtual void send_message(MemberId peer, Bytes text) = 0;
   virtual bool is_live(MemberId peer, Instant now) const = 0;
+  // Ask this before sending what an older release would not understand.
+  virtual WireVersion wire_version_with(MemberId peer) const = 0;
 
   // There is news for the writer of votes to tell every peer, or one. It is asked within 50 ms, or 100 ms
   // among a thousand members, unless a link or the host cannot afford that.

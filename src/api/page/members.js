@@ -1,6 +1,6 @@
 import { html, link, percent, rate, time } from "./parts.js";
 
-const HEADINGS = ["Member", "Round trip", "Uplink", "Downlink", "Fair rate"];
+const HEADINGS = ["Member", "Version", "Round trip", "Uplink", "Downlink", "Fair rate"];
 
 function gauge(text, part, whole, tint, meaning) {
   if (!whole) return html("td", {}, "–");
@@ -14,6 +14,7 @@ function row(member, self) {
   const { name, concern } = member.condition;
   return html("tr", { class: member.id === self ? "self" : "" },
     html("td", { class: `dot concern-${concern}` }, member.name, concern ? html("em", {}, name) : ""),
+    html("td", {}, member.version || "–"),
     html("td", {}, member.round_trip_seconds ? time(member.round_trip_seconds) : "–"),
     gauge(link(member.uplink_rate), member.uplink_used_rate, member.uplink_rate, "blue", "in use"),
     gauge(link(member.downlink_rate), member.downlink_used_rate, member.downlink_rate, "blue", "in use"),

@@ -1,10 +1,12 @@
 // note   = flags roster_version floor proposal promised counter_synced
 //          held mark:8 (held - consumed) floor_held
-//          [saved] [claim] [previous] [answer] [kept] [attestation]
+//          [saved] [claim] [previous] [answer] [kept] [extensions] [attestation]
 // claim  = incarnation adopted run count attempt*
-// Fields without a size are varints, and the last three are as declared.
+// Fields without a size are varints, and `answer`, `kept` and `attestation` are as declared.
+// An older peer ignores unknown flags, so a new one may announce no bytes. New fields are extensions.
 #include "custody/talking/note.h"
 
+#include "base/extensions.h"
 #include "base/struct_codec.h"
 
 namespace tallyrun::custody {
@@ -20,7 +22,8 @@ enum Flag : std::uint16_t {
   kSettled = 32,
   kAnswer = 64,
   kKept = 128,
-  kUnderway = 256
+  kUnderway = 256,
+  kExtensions = 512
 };
 
 std::uint64_t flags_of(const Note& note) {
@@ -79,6 +82,7 @@ std::optional<Note> parse_note(ByteView bytes) {
   if (note.tells_previous()) note.previous = reader.varint();
   if (has(kAnswer)) note.answer = read_struct<Answer>(reader);
   if (has(kKept)) note.kept = read_struct<Attestation>(reader);
+  if (has(kExtensions)) skip_extensions(reader);
   if (reader.left() > 0) note.attestation = read_struct<Attestation>(reader);
   if (note.attestation && note.attestation->consumers.size() > kConsumersMax) reader.fail();
   if (note.kept && note.kept->consumers.size() > kConsumersMax) reader.fail();

@@ -6,6 +6,7 @@
 
 #include "base/ids.h"
 #include "base/rate.h"
+#include "base/version.h"
 
 namespace tallyrun::multicast {
 
@@ -26,6 +27,7 @@ struct Settings {
   Rate stream_rate_max = kUnlimited;
   // In a larger network only some members are hubs. The fault simulator lowers it, to have them among five.
   std::size_t all_hubs_up_to = 96;
+  Version version;
 };
 
 // A secret that only this node and one peer know. It protects what a third member carries between them.

@@ -1,10 +1,12 @@
 // The multicast's view of itself and of the network, for people and for metrics.
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "base/ids.h"
 #include "base/rate.h"
+#include "base/version.h"
 
 namespace tallyrun::multicast {
 
@@ -30,6 +32,8 @@ struct MemberStatus {
   std::uint64_t bad_repairs = 0, false_chunks = 0;
   bool policed = false;  // it hands this relay more than its share
   bool overstates_capacity = false, strained = false;
+  std::optional<Version> version;              // by its own word, in the last run that was heard
+  WireVersion wire_version = kWireVersionMin;  // that this node speaks with it
 };
 
 enum class Limit { kDemand, kUplinks, kOwnUplink, kDownlink, kOperator };

@@ -74,6 +74,7 @@ void Heartbeats::on_new_run(MemberId author, const Heartbeat& heartbeat) {
   known.run = heartbeat.run;
   router_.on_run(author, heartbeat.run);
   known.heard_directly = false;
+  known.version.reset();
 }
 
 Heartbeats::News Heartbeats::on_heartbeat(MemberId author, const Heartbeat& heartbeat, bool direct,
@@ -93,7 +94,19 @@ Heartbeats::News Heartbeats::on_heartbeat(MemberId author, const Heartbeat& hear
   if (known.run != heartbeat.run) on_new_run(author, heartbeat);
   known.heard_directly |= direct;
   known.serial_heard = heartbeat.serial;
+  if (heartbeat.version) known.version = heartbeat.version;
+  known.wants_version = heartbeat.wants_version;
   return restarted ? News::kRestarted : News::kFresh;
+}
+
+std::optional<Version> Heartbeats::version_of(MemberId member) const {
+  if (member == context_.self()) return context_.settings.version;
+  return context_.knows(member) ? correspondents_[index_of(member)].version : std::nullopt;
+}
+
+WireVersion Heartbeats::wire_version_with(MemberId member) const {
+  const std::optional<Version> theirs = version_of(member);
+  return theirs ? std::clamp(theirs->wire, kWireVersionMin, context_.settings.version.wire) : kWireVersionMin;
 }
 
 void Heartbeats::poll(Instant now) {
@@ -126,6 +139,8 @@ void Heartbeats::send(MemberId to, bool urgent, Instant now) {
   const Bytes note = write_note_(to);
   Heartbeat heartbeat{.run = run_, .serial = ++known.serial_sent, .report = context_.report, .note = note};
   if (!context_.is_live(peer, now)) heartbeat.serial_awaited = known.serial_awaited;
+  if (known.wants_version) heartbeat.version = context_.settings.version;
+  heartbeat.wants_version = !known.version;
   compose_(peer, heartbeat, now);
   router_.send(to, ControlMessage::Kind::kHeartbeat, encode(heartbeat), urgent, now);
   // After the heartbeat, so that a peer knows of our restart before it reads our clock.

@@ -29,12 +29,20 @@ class Heartbeats {
   void poll(Instant now);
   Instant next_deadline() const { return std::min(round_due_, urgent_.next_deadline()); }
 
+  // By its own word, in the last run that was heard.
+  std::optional<Version> version_of(MemberId member) const;
+  // The highest that both speak, as their key exchange finds too. Most pairs of a large network never have
+  // one.
+  WireVersion wire_version_with(MemberId member) const;
+
  private:
   struct RunLeft {
     std::uint32_t run = 0;
     std::uint64_t serial_heard = 0;
   };
   struct Correspondent {
+    std::optional<Version> version;
+    bool wants_version = true;  // ours
     std::uint64_t serial_sent = 0;
     std::optional<std::uint32_t> run;
     std::uint64_t serial_heard = 0;

@@ -19,6 +19,9 @@ enum Type : std::uint8_t {
   kHave,
 };
 
+// The types of later releases. Each is followed by its length, so that this one can skip it.
+constexpr std::uint8_t kLaterTypeMin = 32, kLaterTypeMax = 127;
+
 constexpr std::uint64_t kListMax = 256;
 constexpr unsigned kOneOffFlag = 1, kUrgentFlag = 2, kVotesFlag = 16;
 
@@ -184,7 +187,7 @@ Frame read_body(Reader& in, std::uint8_t type) {
     case kHave:
       return Have{read_member(in), in.varint(kOffsetMax)};
     default:
-      in.fail();
+      type >= kLaterTypeMin&& type <= kLaterTypeMax ? void(in.sized_bytes()) : in.fail();
       return Padding{};
   }
 }

@@ -1,5 +1,6 @@
 #include "multicast/wire/report.h"
 
+#include "base/extensions.h"
 #include "multicast/wire/fields.h"
 
 namespace tallyrun::multicast {
@@ -21,6 +22,10 @@ constexpr std::uint64_t kOutputUntried = 1 << 14, kIntakeUntried = 1 << 15;
 constexpr std::uint64_t kOverdue = 1 << 16;
 constexpr std::uint64_t kHasPlace = 1 << 17;
 constexpr std::uint64_t kHasMissed = 1 << 18;
+constexpr std::uint64_t kWantsVersion = 1 << 19;
+// An older peer ignores unknown flags, so a new one may announce no bytes. New fields are extensions.
+constexpr std::uint64_t kHasExtensions = 1 << 20;
+constexpr std::uint64_t kVersionTag = 1;
 constexpr std::uint64_t kFollows = 1 << 10;
 constexpr std::uint64_t kIntakeLimitShift = 11, kIntakeLimitMask = 3;
 constexpr std::uint64_t kAwaitsSerial = 1 << 13;
@@ -51,6 +56,21 @@ Place read_place(Reader& in) {
   return {static_cast<std::uint32_t>(in.varint(UINT32_MAX)), in.varint(UINT32_MAX), in.varint(1) == 1};
 }
 
+void write_extensions(Writer& out, const Version& version) {
+  write_extension(out, kVersionTag, [&](Writer& value) {
+    const Release& release = version.release;
+    value.varints({release.major, release.minor, release.patch, version.wire, version.feature_level});
+  });
+  end_extensions(out);
+}
+
+void read_extensions_of(Reader& in, Heartbeat& heartbeat) {
+  read_extensions(in, [&](std::uint64_t tag, Reader& value) {
+    const auto number = [&] { return static_cast<std::uint16_t>(value.varint(UINT16_MAX)); };
+    if (tag == kVersionTag) heartbeat.version = Version{{number(), number(), number()}, number(), number()};
+  });
+}
+
 }  // namespace
 
 Bytes encode(const Heartbeat& heartbeat) {
@@ -65,6 +85,8 @@ Bytes encode(const Heartbeat& heartbeat) {
   for (std::size_t i = 0; i < kFlags.size(); ++i) flags |= report.*kFlags[i] ? 2U << i : 0;
   flags |= (static_cast<std::uint64_t>(report.intake_limit) & kIntakeLimitMask) << kIntakeLimitShift;
   if (heartbeat.follows) flags |= kFollows;
+  if (heartbeat.wants_version) flags |= kWantsVersion;
+  if (heartbeat.version) flags |= kHasExtensions;
   if (report.overdue) flags |= kOverdue;
   if (report.place) flags |= kHasPlace;
   if (heartbeat.datagrams_missed > 0) flags |= kHasMissed;
@@ -82,6 +104,7 @@ Bytes encode(const Heartbeat& heartbeat) {
   out.varint(heartbeat.held_end);
   out.varint(heartbeat.datagram_largest);
   if (heartbeat.datagrams_missed > 0) out.varint(heartbeat.datagrams_missed);
+  if (heartbeat.version) write_extensions(out, *heartbeat.version);
   out.bytes(heartbeat.note);
   return bytes;
 }
@@ -110,6 +133,8 @@ std::optional<Heartbeat> decode_heartbeat(ByteView bytes) {
   heartbeat.held_end = in.varint(kOffsetMax);
   heartbeat.datagram_largest = in.varint(UINT16_MAX);
   if ((flags & kHasMissed) != 0) heartbeat.datagrams_missed = in.varint();
+  heartbeat.wants_version = (flags & kWantsVersion) != 0;
+  if ((flags & kHasExtensions) != 0) read_extensions_of(in, heartbeat);
   heartbeat.note = in.bytes(in.left());
   if (!in.ok()) return std::nullopt;
   return heartbeat;

@@ -5,6 +5,7 @@
 
 #include "base/codec.h"
 #include "base/ids.h"
+#include "base/version.h"
 #include "plan/relay_shares.h"
 
 namespace tallyrun::multicast {
@@ -68,6 +69,8 @@ struct Heartbeat {
   std::uint32_t echo = 0;            // see ReplayGuard
   Rate uplink_recalled;              // what the addressee had measured before it last restarted
   std::size_t datagrams_missed = 0;  // of the addressee's, since the last heartbeat to it
+  std::optional<Version> version;    // the author's, until the addressee has it
+  bool wants_version = false;        // it lacks that of the addressee's present run
 };
 
 Bytes encode(const Heartbeat& heartbeat);

@@ -1,0 +1,13 @@
+#include "base/version.h"
+
+#include <fmt/core.h>
+
+namespace tallyrun {
+
+Release this_release() { return {TALLYRUN_RELEASE}; }
+
+std::string to_string(Release release) {
+  return fmt::format("{}.{}.{}", release.major, release.minor, release.patch);
+}
+
+}  // namespace tallyrun
