@@ -1,134 +1,125 @@
 #include "net/receiver.h"
 
 #include <poll.h>
+#include <sys/eventfd.h>
 
 namespace tallyrun::net {
 namespace {
 
-// After emptying the socket, threads let datagrams gather this long rather than wake for each.
+// After emptying its socket, a thread lets datagrams gather until the next multiple of this, rather than wake
+// for each. So all threads hand over at about the same moment, and one wake-up of the caller serves several.
 constexpr Duration kGatherTime = 1ms;
+// Large enough to repay a hand-over, and small enough that a backlog keeps the caller busy from its
+// beginning.
+constexpr std::size_t kHandOverBytes = 1 << 20;
+constexpr int kReadsMax = 32;  // for one hand-over, or a flood of noise could put it off for good
 constexpr std::size_t kQueuesLent = 3;
+
+enum class Left { kNothingCame, kNothing, kMore };
+
+Left read(UdpSocket& socket, Inbox& inbox, Opener& opener) {
+  for (int reads = 0; reads < kReadsMax && opener.bytes() < kHandOverBytes; ++reads) {
+    socket.receive(inbox);
+    if (reads == 0 && inbox.messages().empty()) return Left::kNothingCame;
+    for (const Message& message : inbox.messages()) opener.open(message);
+    if (!inbox.full()) return Left::kNothing;
+  }
+  return Left::kMore;
+}
 
 }  // namespace
 
-Receiver::Receiver(std::function<void()> wake, UdpSocket& socket, Keyring& keyring, Paths& paths,
-                   Counters& counters)
-    : wake_{std::move(wake)}, socket_{socket}, keyring_{keyring}, paths_{paths}, counters_{counters} {}
+Receiver::Receiver(std::function<void()> wake, SocketGroup& sockets, Opener::Surroundings surroundings)
+    : wake_{std::move(wake)},
+      sockets_{sockets},
+      surroundings_{std::move(surroundings)},
+      stop_bell_{eventfd(0, EFD_CLOEXEC)} {
+  TALLYRUN_CHECK(stop_bell_ >= 0);
+}
 
 Receiver::~Receiver() {
-  const std::lock_guard lock{mutex_};
-  stopping_ = true;
-  taken_.notify_all();
-  shutdown(socket_.descriptor(), SHUT_RD);  // ends the poll, though it reports that UDP is not connected
+  stop_threads();
+  close(stop_bell_);
 }
 
-void Receiver::set_threads(std::size_t threads, std::size_t queue_bytes) {
+absl::Status Receiver::set_threads(std::size_t threads, std::size_t queue_bytes,
+                                   std::size_t socket_buffer_bytes) {
+  if (threads == 0) return absl::OkStatus();
+  stop_threads();
+  drain();
+  absl::Status grown = sockets_.grow_to(threads, socket_buffer_bytes);
+  drain();
   queue_bytes_ = queue_bytes;
-  while (threads_.size() < threads) threads_.emplace_back([this] { work(); });
+  const std::size_t count = sockets_.size();
+  for (std::size_t index = 0; index < count; ++index) {
+    threads_.emplace_back(std::bind_front(&Receiver::work, this), std::ref(sockets_[index]),
+                          Opener::Shard{index, count, kQueuesLent * queue_bytes / count});
+  }
+  return grown;
 }
 
-std::optional<Opened> Receiver::take() {
+void Receiver::stop_threads() {
+  for (std::jthread& thread : threads_) thread.request_stop();
+  eventfd_t rings = 1;
+  eventfd_write(stop_bell_, rings);
+  threads_.clear();
+  eventfd_read(stop_bell_, &rings);
+}
+
+// Peers are changing sockets, and what they have left in the old ones would be refused there.
+void Receiver::drain() {
+  constexpr int kHandOversMax = 16;  // it may never stop coming
+  Opener opener{surroundings_, {}};
+  for (std::size_t index = 0; index < sockets_.size(); ++index) {
+    Left left = Left::kMore;
+    for (int count = 0; count < kHandOversMax && left == Left::kMore; ++count) {
+      left = read(sockets_[index], own_inbox_, opener);
+      hand_over(opener.take());
+    }
+  }
+}
+
+Receiver::Taken Receiver::take() {
   if (threads_.empty()) {
-    socket_.receive(own_inbox_);
-    if (own_inbox_.messages().empty()) return std::nullopt;
-    return open(own_inbox_, own_cipher_);
+    sockets_[0].receive(own_inbox_);
+    for (const Message& message : own_inbox_.messages()) own_opener_.open(message);
+    return {own_opener_.take(), own_inbox_.full()};
   }
   const std::lock_guard lock{mutex_};
-  if (queue_.empty()) return std::nullopt;
-  Opened opened = std::move(queue_.front());
+  if (queue_.empty()) return {};
+  Taken taken{std::move(queue_.front()), queue_.size() > 1};
   queue_.pop_front();
-  queued_bytes_ -= opened.storage.size();
-  opened.more_waiting = !queue_.empty();
+  queued_bytes_ -= taken.opened.bytes;
   taken_.notify_all();
-  return opened;
+  return taken;
 }
 
-void Receiver::work() {
+void Receiver::work(const std::stop_token& stop, UdpSocket& socket, const Opener::Shard& shard) {
   pthread_setname_np(pthread_self(), "open");
-  Cipher cipher;
-  std::unique_lock reading{reading_, std::defer_lock};
-  while (true) {
-    if (!reading) reading.lock();
-    Inbox inbox;
-    const std::optional<std::uint64_t> ticket = read(inbox);
-    if (!ticket) return;
-    // The other threads sleep for as long as one keeps up.
-    if (inbox.full()) reading.unlock();
-    Opened opened = open(inbox, cipher);
-    lend(opened);
-    turnstile_.pass(*ticket, [&] { hand_over(std::move(opened)); });
-  }
-}
-
-std::optional<std::uint64_t> Receiver::read(Inbox& inbox) {
-  std::this_thread::sleep_until(next_read_at_);
-  while (!stopping_) {
-    socket_.receive(inbox);
-    if (!inbox.messages().empty()) {
-      if (!inbox.full()) next_read_at_ = std::chrono::steady_clock::now() + kGatherTime;
-      return next_ticket_++;
+  Inbox inbox;
+  Opener opener{surroundings_, shard};
+  while (!stop.stop_requested()) {
+    const Left left = read(socket, inbox, opener);
+    hand_over(opener.take());
+    if (left == Left::kNothingCame) {
+      pollfd watched[] = {{socket.descriptor(), POLLIN}, {stop_bell_, POLLIN}};
+      poll(watched, std::size(watched), -1);
+    } else if (left == Left::kNothing) {
+      std::this_thread::sleep_for(kGatherTime -
+                                  std::chrono::steady_clock::now().time_since_epoch() % kGatherTime);
     }
-    pollfd readable{socket_.descriptor(), POLLIN};
-    poll(&readable, 1, -1);
+    std::unique_lock lock{mutex_};
+    taken_.wait(lock, stop, [&] { return queued_bytes_ <= queue_bytes_; });
   }
-  return std::nullopt;
-}
-
-// Whoever keeps a datagram keeps all its storage, so only so much may be out at once.
-void Receiver::lend(Opened& opened) {
-  opened.may_be_kept = *lent_bytes_ < kQueuesLent * queue_bytes_;
-  if (!opened.may_be_kept) return;
-  const Slice storage = opened.storage;
-  *lent_bytes_ += storage.size();
-  const auto give_back = [storage, lent_bytes = lent_bytes_](const void*) { *lent_bytes -= storage.size(); };
-  opened.storage = {std::shared_ptr<const void>{nullptr, give_back}, storage.view()};
 }
 
 void Receiver::hand_over(Opened opened) {
-  if (opened.datagrams.empty()) return;
+  if (opened.runs.empty()) return;
   std::unique_lock lock{mutex_};
-  taken_.wait(lock, [&] { return stopping_ || queued_bytes_ <= queue_bytes_; });
-  queued_bytes_ += opened.storage.size();
+  queued_bytes_ += opened.bytes;
   queue_.push_back(std::move(opened));
   lock.unlock();
   wake_();
-}
-
-Opened Receiver::open(Inbox& inbox, Cipher& cipher) {
-  Opened opened{.storage = inbox.storage(), .more_waiting = inbox.full()};
-  std::size_t datagrams = 0;
-  for (const Message& message : inbox.messages())
-    datagrams += message.bytes.size() / std::max<std::size_t>(message.segment_bytes, kSealBytes) + 1;
-  opened.runs.reserve(inbox.messages().size());
-  opened.datagrams.reserve(datagrams);
-  for (const Message& message : inbox.messages()) open(message, inbox, cipher, opened);
-  return opened;
-}
-
-// In place, since the kernel's copy has just brought those bytes into the cache.
-void Receiver::open(const Message& message, Inbox& inbox, Cipher& cipher, Opened& opened) {
-  std::shared_ptr<Session> session;
-  bool run_begun = false;
-  message.for_each_datagram([&](ByteView sealed) {
-    // IPv6 carries a few bytes more than any node sends, or could send back.
-    const std::optional<SealHeader> header =
-        sealed.size() <= kMessageBytesMax ? read_seal_header(sealed) : std::nullopt;
-    if (header &&
-        (!session || session->peer != header->sender || session->key_number != header->key_number)) {
-      session = keyring_.for_opening(header->sender, header->key_number, message.arrived_at);
-      run_begun = false;
-    }
-    if (!header || !session ||
-        !cipher.open(session->opening_key, sealed, inbox.writable(&sealed[kSealHeaderBytes]))) {
-      ++counters_.datagrams_unreadable;
-      if (header) paths_.on_unreadable(header->sender, message.arrived_at);
-      return;
-    }
-    if (!std::exchange(run_begun, true)) opened.runs.push_back({session, message.peer, message.arrived_at});
-    ++opened.runs.back().count;
-    opened.datagrams.push_back(
-        {header->counter, sealed.subspan(kSealHeaderBytes, sealed.size() - kSealBytes)});
-  });
 }
 
 }  // namespace tallyrun::net

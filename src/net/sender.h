@@ -3,12 +3,13 @@
 #pragma once
 
 #include "net/sealer.h"
+#include "net/socket_group.h"
 
 namespace tallyrun::net {
 
 class Sender {
  public:
-  Sender(MemberId self, UdpSocket& socket, Counters& counters, Complain complain);
+  Sender(MemberId self, const SocketGroup& sockets, Counters& counters, Complain complain);
 
   // With no threads, the caller's does the work. Beyond `queue_bytes`, flush waits for the threads.
   // Call it before anything is added, and again at any time.
@@ -19,10 +20,8 @@ class Sender {
   void flush();
 
  private:
-  Sealer& sealer_of(MemberId peer);
-
   const MemberId self_;
-  UdpSocket& socket_;
+  const SocketGroup& sockets_;
   Counters& counters_;
   const Complain complain_;
   std::deque<Sealer> sealers_;

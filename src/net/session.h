@@ -26,9 +26,15 @@ struct Session {
 
   // Only the thread that runs the protocol touches these.
   std::uint64_t datagrams_sealed = 0;
-  ReplayWindow<8192> window;  // ten milliseconds of reordering at 10 Gbit/s
   std::uint32_t path_messages_sealed = 0;
+
+  // Only the peer's Opener touches these.
+  ReplayWindow<8192> window;  // ten milliseconds of reordering at 10 Gbit/s
   ReplayWindow<256> path_window;
+  [[nodiscard]] std::optional<int> admit(std::uint32_t counter) {
+    return counter & kPathMessage ? path_window.admit(counter & kCountMax)
+                                  : window.admit(counter & kCountMax);
+  }
 };
 
 }  // namespace tallyrun::net

@@ -29,51 +29,47 @@ std::size_t datagram_overhead(const ledger::Roster& roster) {
 }
 
 struct Transport::Parts {
-  Parts(const Settings& settings, std::unique_ptr<UdpSocket> bound)
+  Parts(const Settings& settings, const Endpoint& local, std::unique_ptr<UdpSocket> bound)
       : complain{settings.complain},
-        socket{std::move(bound)},
+        sockets{settings.self, local, std::move(bound)},
         keyring{settings.self, [this](MemberId peer) { exchange.dial(peer); }, std::random_device{}()},
-        paths{settings.self, *socket,           keyring,
+        paths{settings.self, sockets[0],        keyring,
               counters,      settings.complain, [this](MemberId peer) { exchange.look_up(peer); }},
         exchange{
             settings.self,       keyring,          paths, counters, settings.complain, settings.held_keys,
             settings.on_briefed, settings.resolver},
-        sender{settings.self, *socket, counters, settings.complain},
-        receiver{settings.wake, *socket, keyring, paths, counters} {}
+        sender{settings.self, sockets, counters, settings.complain},
+        receiver{settings.wake,
+                 sockets,
+                 {settings.self, keyring, counters, std::bind_front(&Paths::on_unreadable, &paths)}} {}
 
-  std::size_t admit(const Opened::Run& run, std::span<const Opened::Datagram> datagrams, const Slice* storage,
-                    absl::FunctionRef<void(const Arrival&)> deliver, Instant now) {
-    Session& session = *run.session;
+  std::size_t admit(const Opened::Run& run, absl::FunctionRef<void(const Arrival&)> deliver, Instant now) {
+    const Session& session = *run.session;
+    if (session.key_number == kProbeKeyNumber) {
+      for (const Opened::Datagram& datagram : run.datagrams) echo(run, datagram.plaintext, now);
+      return 0;
+    }
+    keyring.heard(session, now);
     std::size_t delivered = 0;
     std::uint32_t flags = 0;
-    for (const auto& [counter, plaintext] : datagrams) {
-      const std::optional<int> missed = counter & kPathMessage
-                                            ? session.path_window.admit(counter & kCountMax)
-                                            : session.window.admit(counter & kCountMax);
-      if (!missed) {
-        ++counters.datagrams_replayed;
-      } else if (session.key_number == kProbeKeyNumber) {
-        echo(run, plaintext);
-      } else if (counter & kPathMessage) {
-        keyring.heard(session, now);
+    for (const auto& [plaintext, arrived_at, counter, missed] : run.datagrams) {
+      if (counter & kPathMessage) {
         paths.on_message(session.peer, counter, plaintext, now);
-      } else {
-        deliver({session.peer, plaintext, run.arrived_at, *missed, storage});
-        traffic.bytes_received += plaintext.size();
-        flags |= counter;
-        ++delivered;
+        continue;
       }
+      deliver({session.peer, plaintext, arrived_at, missed, run.may_be_kept ? &run.storage : nullptr});
+      traffic.bytes_received += plaintext.size();
+      flags |= counter;
+      ++delivered;
     }
-    if (delivered == 0) return 0;
-    keyring.heard(session, now);
-    paths.on_data(session.peer, flags, now);
+    if (delivered > 0) paths.on_data(session.peer, flags, now);
     return delivered;
   }
 
-  void echo(const Opened::Run& run, ByteView plaintext) {
+  void echo(const Opened::Run& run, ByteView plaintext, Instant now) {
     const MemberId peer = run.session->peer;
     if (roster->find(peer) == nullptr || run.session->datagrams_sealed >= Keyring::kDatagramsMax) return;
-    if (!echoes.spend(peer, plaintext.size() + kOverheadMax, run.arrived_at)) return;
+    if (!echoes.spend(peer, plaintext.size() + kOverheadMax, now)) return;
     sender.add({run.session, {run.source}}, Slice::copy_of(plaintext),
                std::max<std::size_t>(plaintext.size(), 1));
     sender.flush();
@@ -85,7 +81,7 @@ struct Transport::Parts {
   Traffic traffic;
   double dial_share = 1;
   Counters counters;
-  const std::unique_ptr<UdpSocket> socket;
+  SocketGroup sockets;
   Keyring keyring;
   Paths paths;
   KeyExchange exchange;
@@ -103,7 +99,7 @@ absl::StatusOr<std::unique_ptr<Transport>> Transport::open(const Settings& setti
       UdpSocket::bind(*local, settings.resources.socket_buffer_bytes);
   if (!socket.ok()) return socket.status();
 
-  auto parts = std::make_unique<Parts>(settings, *std::move(socket));
+  auto parts = std::make_unique<Parts>(settings, *local, *std::move(socket));
   parts->roster = roster;
   parts->paths.set_roster(roster);
   if (absl::Status started = parts->exchange.start(*local, std::move(roster), key); !started.ok())
@@ -123,15 +119,20 @@ void Transport::set_roster(std::shared_ptr<const ledger::Roster> roster, const l
 }
 
 void Transport::set_resources(const Resources& resources) {
-  const std::size_t wanted = resources.socket_buffer_bytes;
-  parts_->socket->set_buffers(wanted);
-  if (const std::size_t granted = parts_->socket->buffer_bytes(); granted < wanted) {
+  // Twice its share, since peers are not alike.
+  const std::size_t wanted =
+      2 * resources.socket_buffer_bytes / std::max<std::size_t>(resources.opening_threads, 2);
+  const absl::Status grown =
+      parts_->receiver.set_threads(resources.opening_threads, resources.queue_bytes, wanted);
+  if (!grown.ok()) parts_->complain("few_sockets", std::string{grown.message()});
+  for (std::size_t shard = 0; shard < parts_->sockets.size(); ++shard)
+    parts_->sockets[shard].set_buffers(wanted);
+  if (const std::size_t granted = parts_->sockets[0].buffer_bytes(); granted < wanted) {
     parts_->complain(
         "small_socket_buffer",
         fmt::format("got {} bytes; set net.core.rmem_max and net.core.wmem_max to {}", granted, wanted));
   }
   parts_->sender.set_threads(resources.sealing_threads, resources.queue_bytes);
-  parts_->receiver.set_threads(resources.opening_threads, resources.queue_bytes);
 }
 
 void Transport::set_dial_share(double share) {
@@ -153,22 +154,16 @@ void Transport::send(std::span<const Train> trains, Instant now) {
 }
 
 Transport::Received Transport::receive(absl::FunctionRef<void(const Arrival&)> deliver) {
-  const std::optional<Opened> opened = parts_->receiver.take();
-  if (!opened) return {};
-  Received received{.more_waiting = opened->more_waiting};
+  const auto [opened, more_waiting] = parts_->receiver.take();
+  Received received{.more_waiting = more_waiting};
   // Not the time of arrival: a node that reads late must not take its peers for silent.
   const Instant now = std::chrono::steady_clock::now();
-  std::span<const Opened::Datagram> rest = opened->datagrams;
-  for (const Opened::Run& run : opened->runs) {
-    received.datagrams += parts_->admit(run, rest.first(run.count),
-                                        opened->may_be_kept ? &opened->storage : nullptr, deliver, now);
-    rest = rest.subspan(run.count);
-  }
+  for (const Opened::Run& run : opened.runs) received.datagrams += parts_->admit(run, deliver, now);
   return received;
 }
 
 int Transport::descriptor() const {
-  return parts_->receiver.has_threads() ? -1 : parts_->socket->descriptor();
+  return parts_->receiver.has_threads() ? -1 : parts_->sockets[0].descriptor();
 }
 
 const Counters& Transport::counters() const { return parts_->counters; }

@@ -76,7 +76,8 @@ absl::Status listen_error(std::string_view protocol, const Endpoint& local, int 
                                                    remedy));
 }
 
-absl::StatusOr<std::unique_ptr<UdpSocket>> UdpSocket::bind(const Endpoint& local, std::size_t buffer_bytes) {
+absl::StatusOr<std::unique_ptr<UdpSocket>> UdpSocket::bind(const Endpoint& local, std::size_t buffer_bytes,
+                                                           Port port) {
   const int descriptor = socket(local.protocol().family(), SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
   if (descriptor < 0) return listen_error("UDP", local, errno);
   std::unique_ptr<UdpSocket> made{new UdpSocket{descriptor}};
@@ -90,12 +91,15 @@ absl::StatusOr<std::unique_ptr<UdpSocket>> UdpSocket::bind(const Endpoint& local
   set_option(descriptor, SOL_UDP, UDP_GRO, 1);
   made->segmenting_ = set_option(descriptor, SOL_UDP, UDP_SEGMENT, 0);
   made->set_buffers(buffer_bytes);
+  if (port == Port::kShared) made->share_port();
 
   if (::bind(descriptor, local.data(), local.size()) != 0) return listen_error("UDP", local, errno);
   return made;
 }
 
 UdpSocket::~UdpSocket() { close(descriptor_); }
+
+void UdpSocket::share_port() const { set_option(descriptor_, SOL_SOCKET, SO_REUSEPORT, 1); }
 
 void UdpSocket::set_buffers(std::size_t bytes) const {
   set_buffer(descriptor_, SO_RCVBUFFORCE, SO_RCVBUF, bytes);

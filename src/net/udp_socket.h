@@ -28,25 +28,21 @@ struct Message {
 inline constexpr std::size_t kMessageBytesMax = 65507;
 inline constexpr std::size_t kMessageDatagramsMax = 64;
 
-// Room for one read. Only the pages that datagrams land on ever become resident.
+// Room for one read, which the next overwrites. Only the pages that datagrams land on ever become resident.
 class Inbox {
  public:
   static constexpr std::size_t kMessagesMax = 32;
 
   std::span<const Message> messages() const { return messages_; }
   bool full() const { return messages_.size() == kMessagesMax; }
-  // All that the messages lie in. The next read overwrites it.
-  Slice storage() const { return {slots_, {slots_.get(), kMessagesMax * kSlotBytes}}; }
-  // The same byte of a message, to be overwritten.
-  std::uint8_t* writable(const std::uint8_t* byte) { return &slots_[byte - slots_.get()]; }
 
  private:
   friend class UdpSocket;
   // Not a power of two, or every message would begin in the same cache set.
   static constexpr std::size_t kSlotBytes = 65536 + 192;
 
-  std::shared_ptr<std::uint8_t[]> slots_ =
-      std::make_shared_for_overwrite<std::uint8_t[]>(kMessagesMax * kSlotBytes);
+  std::unique_ptr<std::uint8_t[]> slots_ =
+      std::make_unique_for_overwrite<std::uint8_t[]>(kMessagesMax * kSlotBytes);
   std::vector<Message> messages_;
 };
 
@@ -59,11 +55,16 @@ class UdpSocket {
     std::vector<Endpoint> unsegmented;  // of messages that left datagram by datagram, at ten times the cost
   };
 
-  static absl::StatusOr<std::unique_ptr<UdpSocket>> bind(const Endpoint& local, std::size_t buffer_bytes);
+  enum class Port { kOwn, kShared };
+
+  static absl::StatusOr<std::unique_ptr<UdpSocket>> bind(const Endpoint& local, std::size_t buffer_bytes,
+                                                         Port port = Port::kOwn);
   UdpSocket(const UdpSocket&) = delete;
   ~UdpSocket();
 
   int descriptor() const { return descriptor_; }
+  // Lets sockets that ask for a shared port have this one's too.
+  void share_port() const;
   void set_buffers(std::size_t bytes) const;
   // For a socket that is never read.
   void stop_buffering_arrivals() const;
