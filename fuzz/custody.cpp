@@ -28,6 +28,7 @@ std::vector<Bytes> examples() {
           encode(Message{Endorsement{}}),
           encode(Message{CutoffNews{member_at(1), {{1}, {{{2, 3, 4}, true}}}, true, 2}}),
           encode(Message{Fragment{.version = 2, .size = 3, .bytes = {1, 2, 3}}}),
+          Bytes{0xc2, 0x3e, 0xff, 0xff, 0xff, 0x04},  // an unknown field that claims 10 MB
           encode_record(memory)};
 }
 

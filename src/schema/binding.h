@@ -5,6 +5,7 @@
 
 #include "base/struct_codec.h"
 #include "schema/field.h"
+#include "schema/lengths.h"
 
 namespace tallyrun::schema {
 
@@ -22,19 +23,19 @@ template <typename Value>
 concept Variant = (std::variant_size<Value>::value > 0);
 
 // Finds the field for the struct's member with that index, of `count`. Null leaves the member out.
-using Matching = const FieldDescriptor* (*)(const Proto& message, std::size_t index, std::size_t count);
+using Matching = const FieldDescriptor* (*)(const Descriptor& schema, std::size_t index, std::size_t count);
 
-inline const FieldDescriptor* in_order(const Proto& message, std::size_t index, std::size_t count) {
-  const google::protobuf::Descriptor* const schema = message.GetDescriptor();
-  TALLYRUN_CHECK(std::cmp_equal(schema->field_count(), count));
-  return schema->field(static_cast<int>(index));
+inline const FieldDescriptor* in_order(const Descriptor& schema, std::size_t index, std::size_t count) {
+  TALLYRUN_CHECK(std::cmp_equal(schema.field_count(), count));
+  return schema.field(static_cast<int>(index));
 }
 
 // Calls `visit` with each member of `value` and its field. A list is the only member of its message.
 template <Matching kMatch, typename Value>
 void for_each_member(const Proto& message, Value& value, const auto& visit) {
+  const Descriptor& schema = *message.GetDescriptor();
   const auto match = [&](auto& member, std::size_t index, std::size_t count) {
-    if (const FieldDescriptor* const field = kMatch(message, index, count)) visit(*field, member);
+    if (const FieldDescriptor* const field = kMatch(schema, index, count)) visit(*field, member);
   };
   using Plain = std::remove_const_t<Value>;
   if constexpr (List<Plain>) {
@@ -75,8 +76,9 @@ void write_field(const FieldWriter& to, const Value& value) {
 
 template <Matching kMatch, typename Value>
 void write_message(Proto& message, const Value& value) {
+  const Reflection& reflection = *message.GetReflection();
   for_each_member<kMatch>(message, value, [&](const FieldDescriptor& field, const auto& member) {
-    write_field<kMatch>({message, field}, member);
+    write_field<kMatch>({message, reflection, field}, member);
   });
 }
 
@@ -145,8 +147,9 @@ template <typename Value>
 bool read_message(const Proto& message, Value& value) {
   bool fits = true;
   if constexpr (Variant<Value>) fits = choose_kind(message, value);
+  const Reflection& reflection = *message.GetReflection();
   for_each_member<in_order>(message, value, [&](const FieldDescriptor& field, auto& member) {
-    fits = fits && read_field({message, field}, member);
+    fits = fits && read_field({message, reflection, field}, member);
   });
   return fits;
 }
@@ -159,7 +162,8 @@ class Scratch {
   Schema* operator->() const { return message_; }
 
   [[nodiscard]] bool parse(ByteView bytes) const {
-    return message_->ParseFromArray(bytes.data(), static_cast<int>(bytes.size()));
+    return lengths_fit(*Schema::descriptor(), bytes) &&
+           message_->ParseFromArray(bytes.data(), static_cast<int>(bytes.size()));
   }
 
  private:

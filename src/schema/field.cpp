@@ -3,19 +3,15 @@
 namespace tallyrun::schema {
 namespace {
 
-using google::protobuf::Reflection;
-
 template <typename Value>
 void write(const FieldWriter& to, auto set, auto add, Value value) {
-  (to.message.GetReflection()->*(to.field.is_repeated() ? add : set))(&to.message, &to.field,
-                                                                      std::move(value));
+  (to.reflection.*(to.field.is_repeated() ? add : set))(&to.message, &to.field, std::move(value));
 }
 
 decltype(auto) read(const FieldReader& from, auto get, auto get_element, auto... more) {
-  const Reflection* const reflection = from.message.GetReflection();
   return from.field.is_repeated()
-             ? (reflection->*get_element)(from.message, &from.field, from.element, more...)
-             : (reflection->*get)(from.message, &from.field, more...);
+             ? (from.reflection.*get_element)(from.message, &from.field, from.element, more...)
+             : (from.reflection.*get)(from.message, &from.field, more...);
 }
 
 }  // namespace
@@ -39,15 +35,13 @@ void FieldWriter::bytes(ByteView value) const {
 }
 
 Proto& FieldWriter::nested() const {
-  const Reflection* const reflection = message.GetReflection();
-  return field.is_repeated() ? *reflection->AddMessage(&message, &field)
-                             : *reflection->MutableMessage(&message, &field);
+  return field.is_repeated() ? *reflection.AddMessage(&message, &field)
+                             : *reflection.MutableMessage(&message, &field);
 }
 
 int FieldReader::count() const {
-  const Reflection* const reflection = message.GetReflection();
-  return field.is_repeated() ? reflection->FieldSize(message, &field)
-                             : static_cast<int>(reflection->HasField(message, &field));
+  return field.is_repeated() ? reflection.FieldSize(message, &field)
+                             : static_cast<int>(reflection.HasField(message, &field));
 }
 
 std::uint64_t FieldReader::number() const {
@@ -71,9 +65,8 @@ ByteView FieldReader::bytes() const {
 }
 
 const Proto& FieldReader::nested() const {
-  const Reflection* const reflection = message.GetReflection();
-  return field.is_repeated() ? reflection->GetRepeatedMessage(message, &field, element)
-                             : reflection->GetMessage(message, &field);
+  return field.is_repeated() ? reflection.GetRepeatedMessage(message, &field, element)
+                             : reflection.GetMessage(message, &field);
 }
 
 }  // namespace tallyrun::schema

@@ -8,11 +8,14 @@
 namespace tallyrun::schema {
 
 using Proto = google::protobuf::Message;
+using google::protobuf::Descriptor;
 using google::protobuf::FieldDescriptor;
+using google::protobuf::Reflection;
 
 // Each call sets the field or, if it is repeated, adds an element.
 struct FieldWriter {
   Proto& message;
+  const Reflection& reflection;  // the message's
   const FieldDescriptor& field;
 
   void number(std::uint64_t value) const;
@@ -22,6 +25,7 @@ struct FieldWriter {
 
 struct FieldReader {
   const Proto& message;
+  const Reflection& reflection;  // the message's
   const FieldDescriptor& field;
   int element = 0;
 

@@ -219,8 +219,8 @@ Memory to_format5(const format3::Memory& old) {
 }
 
 // What has since been removed from the schema is dropped.
-const schema::FieldDescriptor* by_tag(const schema::Proto& message, std::size_t index, std::size_t) {
-  return message.GetDescriptor()->FindFieldByNumber(static_cast<int>(index) + 1);
+const schema::FieldDescriptor* by_tag(const schema::Descriptor& message, std::size_t index, std::size_t) {
+  return message.FindFieldByNumber(static_cast<int>(index) + 1);
 }
 
 template <typename Record, typename Schema>
