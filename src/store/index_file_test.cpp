@@ -119,6 +119,13 @@ TEST_F(Indexed, DoesWithoutAnyIndexFileThatSpoilsWhileItRunsOrRests) {
   }
 }
 
+TEST_F(Indexed, SearchesAtOnceASegmentThatHasLostBothItsIndexFileAndItsTable) {
+  for (const auto& index : indexes()) disk.lose_file(index.path);
+  disk.truncate_file(segments("replicas")[0].path, 600);
+  expect_whole(peer);
+  EXPECT_THAT(archive->proven_damage(), ElementsAre(Damage{other.origin, other.range(1, 1)}));
+}
+
 TEST_F(Indexed, BringsBackNothingThatWasCutOff) {
   const auto before_the_cut = contents();
   ASSERT_OK(archive->cut(kPeer, peer.tips[5]));

@@ -99,7 +99,7 @@ void StreamIndex::drop_trimmed() {
 
 void StreamIndex::replace(absl::FunctionRef<bool(const Run&)> is_old, const StreamIndex& next) {
   const auto add = [&](Run part) {
-    const bool continues = !runs_.empty() && runs_.back().root() == part.root() &&
+    const bool continues = !runs_.empty() && part.entries.empty() && runs_.back().root() == part.root() &&
                            runs_.back().table_position == part.table_position &&
                            runs_.back().end == part.begin;
     if (continues) {

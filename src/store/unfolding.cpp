@@ -73,12 +73,23 @@ class Rebuilder {
     if (!table.ok()) {
       segment->suspect = true;
       segment->rounds_since_damage = 0;
-      if (!absl::IsNotFound(table.status())) segment->unread.add({0, segment->size});
-      return absl::OkStatus();
+      if (is_refusal(file.status())) segment->unread.add({0, segment->size});
+      return file.ok() ? search(segment, **file) : absl::OkStatus();
     }
     const auto is_valid = [&](const Entry& entry) { return !is_void(entry, segment->number, cuts_); };
     for (auto& [origin, run] : runs_of(*table, segment, is_valid))
       below_.streams[origin].insert(std::move(run));
+    return absl::OkStatus();
+  }
+
+  absl::Status search(const std::shared_ptr<Segment>& segment, const SegmentFile& file) {
+    const absl::StatusOr<Scan> scan = file.scan({0, file.file().size().value_or(segment->size)});
+    TALLYRUN_TRY(scan);
+    for (const Range unread : scan->unread) segment->unread.add(unread);
+    for (const Scanned& record : scan->records) {
+      if (!is_void(record.entry, segment->number, cuts_))
+        below_.streams[record.entry.origin()].insert(record.entry, segment);
+    }
     return absl::OkStatus();
   }
 
