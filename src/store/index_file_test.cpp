@@ -121,9 +121,21 @@ TEST_F(Indexed, DoesWithoutAnyIndexFileThatSpoilsWhileItRunsOrRests) {
 
 TEST_F(Indexed, SearchesAtOnceASegmentThatHasLostBothItsIndexFileAndItsTable) {
   for (const auto& index : indexes()) disk.lose_file(index.path);
-  disk.truncate_file(segments("replicas")[0].path, 600);
-  expect_whole(peer);
-  EXPECT_THAT(archive->proven_damage(), ElementsAre(Damage{other.origin, other.range(1, 1)}));
+  disk.truncate_file(segments("replicas")[0].path, segments("replicas")[0].size - 1);
+  expect_both_whole();
+}
+
+TEST_F(Indexed, ReadsNothingBehindACutThatLiesWithinAPageBelowAPage) {
+  // The cut takes so little of its index file that this is not unfolded.
+  for (int round = 0; round < 8; ++round) {
+    for (int block = 0; block < 3; ++block) ASSERT_OK(archive->append(peer.grow(0)));
+    ASSERT_OK(archive->append(other.grow(1, 30'000)));
+  }
+  ASSERT_OK(sync_and_tidy(*archive, Store::kReplicas));
+  peer.rewind(peer.blocks.size() - 16);
+  ASSERT_OK(archive->cut(kPeer, peer.tips.back()));
+  grow(60);
+  expect_both_whole();
 }
 
 TEST_F(Indexed, BringsBackNothingThatWasCutOff) {

@@ -120,9 +120,12 @@ absl::StatusOr<Run> Indexer::descend(MemberId origin, const Run& run, Scale scal
     TALLYRUN_TRY(page);
     const auto found = std::ranges::find_if(*page, [&](const Link& it) { return it.end.*scale > value; });
     if (found == page->end()) return absl::DataLossError("a page of the index ends too early");
-    link = *found;
+    // A page may have been cut short since it was written.
+    const Link above = std::exchange(link, *found);
+    link.begin = std::ranges::max(link.begin, above.begin, {}, &Place::offset);
+    link.end = std::ranges::min(link.end, above.end, {}, &Place::offset);
   }
-  return Run::of(link, std::make_shared<Segment>(Segment{.number = link.file}), run.index).within(run);
+  return Run::of(link, std::make_shared<Segment>(Segment{.number = link.file}), run.index);
 }
 
 // A failure says nothing of the segments, so it does not stop the store. Nor need the name be durable.

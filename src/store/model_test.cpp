@@ -19,9 +19,16 @@ class Trial {
     for (std::size_t origin = 0; origin < 3; ++origin) streams_.push_back({{member_at(origin)}});
   }
 
-  void run() {
+  // So that index files come to lie many levels deep.
+  void run_long_with_small_segments() {
+    settings_.segment_bytes = 8 + random_.below(100);
+    is_long_ = true;
+    run(1000);
+  }
+
+  void run(int steps = 150) {
     restart();
-    for (int step = 0; step < 150 && !testing::Test::HasFailure(); ++step) {
+    for (int step = 0; step < steps && !testing::Test::HasFailure(); ++step) {
       if (random_.chance(0.03)) disk_.die_after(random_.below(12));
       if (random_.chance(0.05)) disk_.set_capacity(random_.chance(0.3) ? disk_.used_bytes() + 300 : 1 << 30);
       disk_.fail_syncs(random_.chance(0.01));
@@ -55,6 +62,7 @@ class Trial {
     if (draw < 45) return append(stream);
     if (draw < 65) return sync(stream);
     if (draw < 80) return read(stream, height);
+    if (draw < 91 && is_long_ && random_.chance(0.9)) return read(stream, height);
     if (draw < 85) return trim(stream, height);
     if (draw < 87) return jump(stream);
     if (draw < 91) return cut(stream, height);
@@ -66,7 +74,7 @@ class Trial {
   void append(Stream& stream) {
     const std::size_t height = archive_->extent(stream.origin).end.height;
     for (std::size_t left = 1 + random_.below(3); left > 0; --left)
-      stream.grow(random_.below(3), random_.below(700));
+      stream.grow(random_.below(3), random_.below(is_long_ && stream.origin == kPeer ? 20000 : 700));
     if (archive_->append(std::span{stream.blocks}.subspan(height)).ok()) return;
     // After a failure other than a full disk, the blocks may yet turn up.
     if (archive_->failure(archive_->store_of(stream.origin)).ok()) stream.rewind(height);
@@ -205,18 +213,29 @@ class Trial {
   std::unique_ptr<Archive> archive_;
   std::vector<Stream> streams_;
   std::vector<std::optional<Bytes>> states_{std::nullopt};  // what the record may be
+  bool is_long_ = false;  // then little is trimmed or cut, and one replica dwarfs the other
   bool spoiled_ = false;
   double refused_share_ = 0;
 };
 
-void run_trials(Chore chore) {
+std::uint64_t seeds() {
   const char* asked = std::getenv("TALLYRUN_STORE_SEEDS");
-  const std::uint64_t seeds = asked ? std::stoull(asked) : 300;
-  for (std::uint64_t seed = 0; seed < seeds && !testing::Test::HasFailure(); ++seed) {
+  return asked ? std::stoull(asked) : 300;
+}
+
+void run_trials(Chore chore) {
+  for (std::uint64_t seed = 0; seed < seeds() && !testing::Test::HasFailure(); ++seed) {
     SCOPED_TRACE("seed " + std::to_string(seed));
     Trial{seed, chore, Settings{}.roots_max}.run();
     SCOPED_TRACE("with index files");
     Trial{seed, chore, 1 + seed % 6}.run();
+  }
+}
+
+TEST(ArchiveModel, AgreesBelowManyLevelsOfIndexFiles) {
+  for (std::uint64_t seed = 0; seed < seeds() / 10 && !HasFailure(); ++seed) {
+    SCOPED_TRACE("seed " + std::to_string(seed));
+    Trial{seed, static_cast<Chore>(seed % 4), 1 + seed % 7}.run_long_with_small_segments();
   }
 }
 
