@@ -141,6 +141,7 @@ TEST(Floor, OfTheGovernorsMakesNoLostBatchHeld) {
   world.saboteur.corrupt(kOrigin, Vice::kKeepsBlocksBack, 1);
   world.oracle.on_decreed(*world.chronicle.find_block(end.tip));
   world.registry.decree(end);
+  world.registry.set_retention(world.setup.retention = 1s);
   world.faults.spread_roster();
   world.run_for(30s);
   ASSERT_EQ(stream_in(world.status(kPeer), kOrigin).tip, end.tip);
