@@ -415,8 +415,8 @@ class VerdictTest(unittest.TestCase):
     def test_a_replica_may_trim_after_the_retention(self):
         self.assertEqual(broken(fault("kill", 1, 12, 20), status(34, 1, first={0: 2})), set())
 
-    def test_a_new_node_need_not_wait_for_its_own_retention(self):
-        self.assertEqual(broken(fault("kill", 1, 12, 24), status(27, 1, first={0: 2})), set())
+    def test_a_new_node_must_wait_for_its_own_retention(self):
+        self.assertEqual(broken(fault("kill", 1, 12, 24), status(27, 1, first={0: 2})), {40})
 
     def test_a_stream_may_stop_until_it_is_ratified(self):
         self.assertEqual(broken(LATE, stalled(65), bad_position(origin=0, faults=["KIND_STALLED"])), set())
