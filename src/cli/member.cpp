@@ -120,8 +120,9 @@ absl::Status rotate_key(const Options& options) {
 absl::Status check_next_key_is_accepted(const node::Config& config, const node::Identity& identity) {
   std::signal(SIGPIPE, SIG_IGN);
   const std::vector<ledger::Member>& members = identity.roster->members;
-  const net::Prober prober{identity.roster, identity.keys.back(),
-                           net::find_sources(config.listen, *identity.roster->find(identity.self))};
+  const net::Prober prober{
+      identity.roster, identity.keys.back(),
+      net::find_sources(config.listen, *identity.roster->find_present_or_former(identity.self))};
   std::vector<std::string> lacking(members.size());
   node::in_parallel(members.size(), [&](std::size_t i) {
     if (members[i].id == identity.self) return;

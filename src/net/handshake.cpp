@@ -55,6 +55,7 @@ void Handshake::start_tls(std::optional<MemberId> dialled, Purpose purpose, Then
   asio::error_code error;
   socket_.set_option(Tcp::no_delay{true}, error);
   socket_.non_blocking(true, error);
+  near_end_ = unmapped(socket_.local_endpoint(error).address());
   const Tcp::endpoint far_end = socket_.remote_endpoint(error);
   if (error) return end(absl::UnavailableError(error.message()));
   far_end_ = {unmapped(far_end.address()), far_end.port()};
@@ -69,6 +70,7 @@ void Handshake::start_tls(std::optional<MemberId> dialled, Purpose purpose, Then
 
 void Handshake::offer_keys(std::uint8_t key_number) {
   const std::shared_ptr<Session> session = tls_->export_session(key_number, far_end_);
+  session->local = near_end_;
   observer_.on_keys(session);
   // If the write fails, the peer has hung up, and the read finds its reason.
   tls_->write(Bytes{key_number});
@@ -85,6 +87,7 @@ void Handshake::offer_keys(std::uint8_t key_number) {
 
 void Handshake::accept_keys() {
   const std::shared_ptr<Session> session = tls_->export_session(heard_.front(), far_end_);
+  session->local = near_end_;
   observer_.on_keys(session);
   observer_.on_confirmed(*session);
   Writer{heard_}.fixed(context_->roster().version);

@@ -61,6 +61,7 @@ class Handshake : public std::enable_shared_from_this<Handshake> {
   const Observer observer_;
   std::optional<TlsConnection> tls_;
   Endpoint far_end_;
+  asio::ip::address near_end_;
   Bytes said_, heard_;
   bool ended_ = false;
 };

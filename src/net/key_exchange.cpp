@@ -103,7 +103,8 @@ void KeyExchange::dial(MemberId peer) {
 
 void KeyExchange::look_up(MemberId peer) {
   asio::post(loop_, [this, peer] {
-    for (const MemberId member : {peer, self_}) addresses_.refresh(member, now());
+    addresses_.refresh(peer, now());
+    refresh_sources();
   });
 }
 
@@ -123,6 +124,15 @@ void KeyExchange::adopt(std::shared_ptr<const ledger::Roster> roster, const ledg
   other_tls_ = nullptr;
   refused_by_.clear();
   addresses_.adopt(tls_->roster());
+  addresses_.refresh(self_, now());
+}
+
+// An address may have come to this host since, or left it.
+void KeyExchange::refresh_sources() {
+  if (now() < sources_found_at_ + 1s) return;
+  sources_found_at_ = now();
+  addresses_.refresh(self_, now());
+  on_addresses(self_);
 }
 
 void KeyExchange::on_addresses(MemberId member) {
@@ -184,6 +194,7 @@ void KeyExchange::on_dial_ended(MemberId peer, const absl::Status& outcome) {
   if (absl::IsUnauthenticated(outcome)) brief(peer);
   unreachable_.insert(peer);
   addresses_.on_dial_failed(peer);
+  refresh_sources();
   if (member->end) return;  // it is only called in case it follows a rival, and is expected to be gone
   ++counters_.dials_failed;
   complain_("dial_failed", fmt::format("{} at {}: {}", member->name, fmt::join(addresses_of(*member), " or "),

@@ -48,6 +48,7 @@ class KeyExchange {
   };
 
   void adopt(std::shared_ptr<const ledger::Roster> roster, const ledger::SigningKey& key);
+  void refresh_sources();
   void on_addresses(MemberId member);
   void start_dials();
   void start_dial(MemberId peer);
@@ -77,6 +78,7 @@ class KeyExchange {
   AddressBook addresses_;
   asio::ip::address listening_;
   std::vector<asio::ip::address> sources_;
+  Instant sources_found_at_ = kLongAgo;
   std::shared_ptr<const ledger::Roster> roster_;
   std::shared_ptr<const TlsContext> tls_;
   // During a rotation, a peer with another roster knows this member by its other key.

@@ -22,7 +22,8 @@ struct Session {
   std::uint8_t key_number = 0;
   DatagramKey sealing_key;
   DatagramKey opening_key;
-  Endpoint endpoint;  // the far end of the TCP connection
+  Endpoint endpoint;        // the far end of the TCP connection
+  asio::ip::address local;  // and its near end
 
   // Only the thread that runs the protocol touches these.
   std::uint64_t datagrams_sealed = 0;

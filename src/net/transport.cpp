@@ -30,7 +30,8 @@ std::size_t datagram_overhead(const ledger::Roster& roster) {
 
 struct Transport::Parts {
   Parts(const Settings& settings, const Endpoint& local, std::unique_ptr<UdpSocket> bound)
-      : complain{settings.complain},
+      : self{settings.self},
+        complain{settings.complain},
         sockets{settings.self, local, std::move(bound)},
         keyring{settings.self, [this](MemberId peer) { exchange.dial(peer); }, std::random_device{}()},
         paths{settings.self, sockets[0],        keyring,
@@ -70,11 +71,15 @@ struct Transport::Parts {
     const MemberId peer = run.session->peer;
     if (roster->find(peer) == nullptr || run.session->datagrams_sealed >= Keyring::kDatagramsMax) return;
     if (!echoes.spend(peer, plaintext.size() + kOverheadMax, now)) return;
-    sender.add({run.session, {run.source}}, Slice::copy_of(plaintext),
-               std::max<std::size_t>(plaintext.size(), 1));
-    sender.flush();
+    Session& session = *run.session;
+    Bytes sealed(plaintext.size() + kSealBytes);
+    const auto counter = static_cast<std::uint32_t>(session.datagrams_sealed++);
+    Cipher{}.seal(session.sealing_key, {self, kProbeKeyNumber, counter}, plaintext, sealed.data());
+    // From the address that was asked, or a firewall would not take it for a reply.
+    if (!sockets[0].send_from(session.local, run.source, sealed)) ++counters.messages_unsent;
   }
 
+  const MemberId self;
   const Complain complain;
   std::shared_ptr<const ledger::Roster> roster;
   EchoRation echoes;

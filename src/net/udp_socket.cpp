@@ -32,15 +32,25 @@ std::size_t buffer_of(int descriptor, int name) {
 
 bool is_segmented(const Message& message) { return message.bytes.size() > message.segment_bytes; }
 
-void ask_for_segments(msghdr& header, Control& control, std::uint16_t segment_bytes) {
+msghdr header_for(const Endpoint& to, ByteView bytes, iovec& body) {
+  body = {const_cast<std::uint8_t*>(bytes.data()), bytes.size()};
+  return {.msg_name = const_cast<sockaddr*>(to.data()),
+          .msg_namelen = static_cast<socklen_t>(to.size()),
+          .msg_iov = &body,
+          .msg_iovlen = 1};
+}
+
+template <typename Value>
+void add_option(msghdr& header, Control& control, int level, int type, const Value& value) {
+  static_assert(CMSG_SPACE(sizeof value) <= sizeof control);
   control = {};
   header.msg_control = control.bytes;
-  header.msg_controllen = CMSG_SPACE(sizeof segment_bytes);
+  header.msg_controllen = CMSG_SPACE(sizeof value);
   cmsghdr* const option = CMSG_FIRSTHDR(&header);
-  option->cmsg_level = SOL_UDP;
-  option->cmsg_type = UDP_SEGMENT;
-  option->cmsg_len = CMSG_LEN(sizeof segment_bytes);
-  std::memcpy(CMSG_DATA(option), &segment_bytes, sizeof segment_bytes);
+  option->cmsg_level = level;
+  option->cmsg_type = type;
+  option->cmsg_len = CMSG_LEN(sizeof value);
+  std::memcpy(CMSG_DATA(option), &value, sizeof value);
 }
 
 template <typename Value>
@@ -142,14 +152,25 @@ std::size_t UdpSocket::send_some(std::span<const Message> messages) const {
   const std::size_t count = std::min(messages.size(), kSendMessagesMax);
   for (std::size_t i = 0; i < count; ++i) {
     const Message& message = messages[i];
-    bodies[i] = {const_cast<std::uint8_t*>(message.bytes.data()), message.bytes.size()};
-    headers[i].msg_hdr = {.msg_name = const_cast<sockaddr*>(message.peer.data()),
-                          .msg_namelen = static_cast<socklen_t>(message.peer.size()),
-                          .msg_iov = &bodies[i],
-                          .msg_iovlen = 1};
-    if (is_segmented(message)) ask_for_segments(headers[i].msg_hdr, controls[i], message.segment_bytes);
+    headers[i].msg_hdr = header_for(message.peer, message.bytes, bodies[i]);
+    if (is_segmented(message))
+      add_option<std::uint16_t>(headers[i].msg_hdr, controls[i], SOL_UDP, UDP_SEGMENT, message.segment_bytes);
   }
   return std::max(0, sendmmsg(descriptor_, headers.data(), count, 0));
+}
+
+bool UdpSocket::send_from(const asio::ip::address& source, const Endpoint& to, ByteView datagram) const {
+  iovec body;
+  Control control;
+  msghdr header = header_for(to, datagram, body);
+  if (source.is_v4()) {
+    add_option(header, control, IPPROTO_IP, IP_PKTINFO,
+               in_pktinfo{.ipi_spec_dst = std::bit_cast<in_addr>(source.to_v4().to_bytes())});
+  } else {
+    add_option(header, control, IPPROTO_IPV6, IPV6_PKTINFO,
+               in6_pktinfo{.ipi6_addr = std::bit_cast<in6_addr>(source.to_v6().to_bytes())});
+  }
+  return sendmsg(descriptor_, &header, 0) >= 0;
 }
 
 bool UdpSocket::send_one_by_one(const Message& message) const {

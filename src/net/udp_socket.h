@@ -72,6 +72,8 @@ class UdpSocket {
   std::size_t buffer_bytes() const;
 
   Losses send(std::span<const Message> messages);
+  // One datagram, from that address of this host and not the one that the routing table prefers.
+  bool send_from(const asio::ip::address& source, const Endpoint& to, ByteView datagram) const;
   void receive(Inbox& inbox);
 
  private:
