@@ -445,7 +445,6 @@ TEST(ANote, OfTheLargestSizeFitsTheDatagramThatEveryPathCarries) {
   multicast::Heartbeat heartbeat{.serial = kAny, .note = note};
   heartbeat.serial_awaited = heartbeat.held_end = heartbeat.report.stream_end = kAny;
   heartbeat.report.terms.emplace();
-  heartbeat.version.emplace();
   constexpr std::size_t kForwardingBytes = 18, kOverheadOfIpv6 = 71;
   EXPECT_LE(encode(heartbeat).size() + kForwardingBytes + kOverheadOfIpv6, multicast::kControlBytesMax);
 }

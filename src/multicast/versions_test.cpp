@@ -67,6 +67,21 @@ TEST_F(TwoReleases, ForgetAVersionAtARestartAndRepeatTheNewOneUntilItArrives) {
   EXPECT_EQ(seen_by(kBob).version, kLater);
 }
 
+TEST(Version, WaitsWhileANoteLeavesNoRoomForIt) {
+  TestNode ann{2};
+  std::uint64_t serial = 1000;
+  for (const std::size_t note_bytes : {1000, 100}) {
+    ann.node.write_notes_with([=](MemberId) { return Bytes(note_bytes); });
+    ann.hear(kBob,
+             {ControlMessage{.body = encode(Heartbeat{
+                                 .serial = ++serial, .report = ann.reports[1], .wants_version = true})}});
+    ann.run(600ms);
+    const Heartbeat last = decode_heartbeat(ann.sent_to<ControlMessage>(kBob).back().body).value();
+    EXPECT_EQ(last.note.size(), note_bytes);
+    EXPECT_EQ(last.version.has_value(), note_bytes == 100);
+  }
+}
+
 TEST(LaterRelease, MaySendAFrameThatIsUnknownHere) {
   TestNode ann{3};
   Bytes datagram{32, 3, 0xff, 0xff, 0xff};

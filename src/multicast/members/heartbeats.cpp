@@ -8,6 +8,8 @@ namespace {
 // A period's heartbeats leave in this many batches: no burst, and few wake-ups.
 constexpr std::size_t kBatchesPerPeriod = 20;
 constexpr std::size_t kRunsRemembered = 4;
+// The largest note leaves no room for a version, which can wait for the next heartbeat.
+constexpr std::size_t kNoteBytesBesideVersion = 900;
 
 // Serials wrap around, as in RFC 1982, so that no false one is too high to be passed.
 bool is_after(std::uint64_t serial, std::uint64_t other) {
@@ -139,7 +141,8 @@ void Heartbeats::send(MemberId to, bool urgent, Instant now) {
   const Bytes note = write_note_(to);
   Heartbeat heartbeat{.run = run_, .serial = ++known.serial_sent, .report = context_.report, .note = note};
   if (!context_.is_live(peer, now)) heartbeat.serial_awaited = known.serial_awaited;
-  if (known.wants_version) heartbeat.version = context_.settings.version;
+  if (known.wants_version && note.size() <= kNoteBytesBesideVersion)
+    heartbeat.version = context_.settings.version;
   heartbeat.wants_version = !known.version;
   compose_(peer, heartbeat, now);
   router_.send(to, ControlMessage::Kind::kHeartbeat, encode(heartbeat), urgent, now);
