@@ -79,13 +79,8 @@ const ledger::Member* find_in(const Roster& roster, const std::string& name) {
 }
 
 absl::Status set(Roster& roster, const Options& options) {
-  TALLYRUN_TRY(node::change_member(roster, options.member,
-                                   {std::nullopt, options.weight, key_in(options), options.voter}));
-  for (const std::string& address : options.addresses) TALLYRUN_TRY(net::parse_address(address));
-  if (!options.addresses.empty())
-    std::ranges::find(roster.members, options.member, &ledger::Member::name)
-        ->set_addresses(options.addresses);
-  return absl::OkStatus();
+  return node::change_member(roster, options.member,
+                             {options.addresses, options.weight, key_in(options), options.voter});
 }
 
 absl::Status set_feature_level(Roster& roster, const Options& options) {

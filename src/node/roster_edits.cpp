@@ -43,10 +43,15 @@ absl::Status check_erases_nothing_new(const ledger::Roster& draft, MemberId form
                            : "close the stream without it, and trim in a later roster"));
 }
 
+absl::Status check_addresses(const ledger::Member& member) {
+  for (const std::string& address : member.addresses()) TALLYRUN_TRY(net::parse_address(address));
+  return absl::OkStatus();
+}
+
 }  // namespace
 
 absl::Status add_member(ledger::Roster& roster, ledger::Member entry) {
-  TALLYRUN_TRY(net::parse_address(entry.address));
+  TALLYRUN_TRY(check_addresses(entry));
   if (entry.weight != 1) {
     return absl::InvalidArgumentError(fmt::format(
         "the entry of {} claims a weight; take that out, and grant any with `roster set --weight`",
@@ -117,11 +122,11 @@ absl::Status change_member(ledger::Roster& roster, std::string_view name, const 
   const auto found = find_named(roster.members, "member", name);
   TALLYRUN_TRY(found);
   ledger::Member& member = **found;
-  member.address = change.address.value_or(member.address);
+  if (!change.addresses.empty()) member.set_addresses(change.addresses);
   member.weight = change.weight.value_or(member.weight);
   member.voter = change.voter.value_or(member.voter);
   if (change.key) member.keys.insert(member.keys.begin(), *change.key);
-  return net::parse_address(member.address).status();
+  return check_addresses(member);
 }
 
 absl::Status add_producer(ledger::Roster& roster, std::string_view member, std::string name,

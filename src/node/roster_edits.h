@@ -17,7 +17,7 @@ absl::Status close_stream(ledger::Roster& roster, MemberId former, const ledger:
 absl::Status retire_keys(ledger::Roster& roster, MemberId member, const ledger::Tip& last);
 
 struct MemberChange {
-  std::optional<std::string> address;
+  std::vector<std::string> addresses;  // in place of all that it has, unless empty
   std::optional<double> weight;
   std::optional<ledger::PublicKey> key;  // the one before stays listed, for what it has signed
   std::optional<bool> voter;
