@@ -16,7 +16,7 @@ TEST(Opening, OfNewBatchesMissesNoneWhileItWaitsForADeadMembersStream) {
 
   v1::SubscribeRequest request;
   request.set_start(v1::SubscribeRequest::START_NEW);
-  Opening opening = Opening::of(request).value();
+  Opening opening = Opening::of(request, {}).value();
   absl::StatusOr<custody::Interest> opened;
   const auto opens = [&] {
     return opened.ok() || opening.open(
@@ -50,7 +50,7 @@ TEST(Opening, PlacesNoReaderBeyondTheEndOfAStream) {
     request.add_origins(3);
     request.set_start(start);
     absl::StatusOr<custody::Interest> opened;
-    ASSERT_TRUE(Opening::of(request)->open(
+    ASSERT_TRUE(Opening::of(request, {})->open(
         network[0], [&](auto it) { opened = std::move(it); }, network.now));
     const auto reader = network[0].delivery().subscribe(opened.value(), [] {});
     EXPECT_TRUE(absl::IsNotFound(reader->read(SIZE_MAX).status())) << start;
