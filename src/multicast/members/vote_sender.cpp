@@ -1,5 +1,7 @@
 #include "multicast/members/vote_sender.h"
 
+#include "multicast/members/hubs.h"
+
 namespace tallyrun::multicast {
 namespace {
 
@@ -9,8 +11,8 @@ constexpr std::size_t kBatchMin = 16;
 constexpr std::size_t kFrameHeadBytes = 4, kForwardedHeadBytes = 28;
 // Less is not worth a frame's head.
 constexpr std::size_t kRoomMin = 40;
-// On a narrow link, votes are rarer and take no more than this part of it.
-constexpr double kLinkDivisor = 8;
+// Of a link, as divisors. On a narrow one, votes are as rare as it takes to stay within the larger.
+constexpr int kLargestPart = 8, kTriflingPart = 400;
 
 }  // namespace
 
@@ -45,17 +47,26 @@ Bytes VoteSender::write(MemberId to, std::size_t room) {
   return text;
 }
 
-void VoteSender::on_sent(MemberId to, std::size_t bytes, Instant now) {
-  const std::size_t members = context_.group.members.size();
-  const auto affordable = [&](Rate link, std::size_t copies) {
-    return link > Rate{} ? (link / kLinkDivisor).time_for(static_cast<double>(bytes * copies)) : 0s;
+// Among few members it is shorter, as far as that costs the links next to nothing.
+Duration VoteSender::interval_after(const Peer& peer, std::size_t bytes) const {
+  const auto time_on = [&](Rate link, std::size_t copies) {
+    return link > Rate{} ? link.time_for(static_cast<double>(bytes * copies)) : 0s;
   };
+  const Timing& timing = context_.timing;
+  const std::size_t members = context_.group.members.size();
+  const Duration up = time_on(context_.report.uplink, members), down = time_on(peer.report.downlink, voters_);
+  const Duration longest = timing.vote_interval(is_small(context_) || peer.report.is_hub());
+  const Duration cheap =
+      std::max(timing.vote_spacing() * static_cast<int>(members), kTriflingPart * std::max(up, down));
+  // One false word about its downlink must not silence us for long.
+  return std::max(
+      {std::min(cheap, longest), kLargestPart * up, std::min(kLargestPart * down, timing.heartbeat)});
+}
+
+void VoteSender::on_sent(MemberId to, std::size_t bytes, Instant now) {
   Addressee& addressee = addressees_[index_of(to)];
   addressee.sent_at = now;
-  // One false word about its downlink must not silence us for long.
-  addressee.interval =
-      std::max({context_.timing.vote_interval(members), affordable(context_.report.uplink, members),
-                std::min(affordable(context_.peer(to).report.downlink, voters_), context_.timing.heartbeat)});
+  addressee.interval = interval_after(context_.peer(to), bytes + context_.settings.datagram_overhead);
 }
 
 // They fill the last datagram, and the rest get one more.
@@ -76,13 +87,16 @@ void VoteSender::ride(Train& train, Instant now) {
     if (!text->empty()) longer.add(ControlMessage{.kind = ControlMessage::Kind::kVotes, .body = *text});
   }
   train.datagrams = longer.finish();
-  on_sent(train.to, first.size() + rest.size() + context_.settings.datagram_overhead, now);
+  on_sent(train.to, first.size() + rest.size(), now);
 }
 
 void VoteSender::poll(Instant now) {
   if (now < next_deadline()) return;
   const std::vector<Group::Member>& members = context_.group.members;
-  const Duration step = context_.timing.vote_interval(members.size()) / kStepsPerInterval;
+  const Timing& timing = context_.timing;
+  const Duration step =
+      std::min(timing.vote_spacing() * static_cast<int>(members.size()), timing.vote_interval(true)) /
+      kStepsPerInterval;
   const std::size_t batch = std::max(kBatchMin, members.size() / (kStepsPerInterval - 1));
   const std::size_t first = turn_;
   std::size_t sent = 0;
@@ -95,7 +109,7 @@ void VoteSender::poll(Instant now) {
     const Bytes text = now >= due() && sent < batch ? write(to, text_bytes_max()) : Bytes{};
     if (!text.empty()) {
       router_.send(to, ControlMessage::Kind::kVotes, text, /*urgent=*/true, now);
-      on_sent(to, text.size() + context_.settings.datagram_overhead, now);
+      on_sent(to, text.size(), now);
       turn_ = (index + 1) % members.size();
       ++sent;
     }

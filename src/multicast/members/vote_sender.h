@@ -38,6 +38,7 @@ class VoteSender {
   }
   std::size_t text_bytes_max() const;
   Bytes write(MemberId to, std::size_t room);
+  Duration interval_after(const Peer& peer, std::size_t bytes) const;
   void on_sent(MemberId to, std::size_t bytes, Instant now);
 
   const Context& context_;

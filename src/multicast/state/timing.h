@@ -170,12 +170,15 @@ struct Timing {
   Duration equally_near() const { return trips(1, 50); }
   Duration rate_news_batching() const { return heartbeat / 20; }  // so that one solution serves many reports
 
-  // Between a voter's frames to one peer. It sends about one a millisecond in all, but delivery waits for
-  // them, so this is at most 50 ms, or 100 ms among a thousand. See journal/carrying-votes.md.
-  Duration vote_interval(std::size_t members) const {
-    const auto count = static_cast<Duration::rep>(members);
-    return scaled(std::min<Duration>(count * 1ms, std::max<Duration>(50ms, count * 100us)), host.stretch);
+  // Between a voter's frames to one peer, and to any. Committed delivery waits for them, but in a large
+  // network they would outnumber all other datagrams, and on late hosts they give way to the data. See
+  // journal/carrying-votes.md.
+  Duration vote_interval(bool to_hub) const {
+    const double overload =
+        std::max(1.0, ratio(lateness_of_hubs, to_hub ? lateness_tolerated() : lateness_usual()));
+    return std::min(scaled(to_hub ? 50ms : 100ms, overload * overload), 2 * heartbeat);
   }
+  Duration vote_spacing() const { return vote_interval(true) / 50; }
 
   // Between batches of what cannot wait for a heartbeat. It does not grow with a large network's long ones.
   Duration haste() const { return std::min<Duration>(heartbeat / 10, 60ms); }
