@@ -34,6 +34,8 @@ struct Describer {
         message.route == ControlMessage::Route::kDirect ? "" : fmt::format("[{}]", message.far_end);
     if (message.kind == ControlMessage::Kind::kOneOff)
       return fmt::format(" message{}({})", route, ledger::to_hex(message.body));
+    if (message.kind == ControlMessage::Kind::kVotes)
+      return fmt::format(" votes{}({})", route, ledger::to_hex(message.body));
     const std::optional<Heartbeat> heartbeat = decode_heartbeat(message.body);
     return fmt::format(" heartbeat{}({})", route, heartbeat ? ledger::to_hex(heartbeat->note) : "malformed");
   }

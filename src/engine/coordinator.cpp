@@ -11,6 +11,9 @@ Coordinator::Coordinator(const Settings& settings, Host host, std::unique_ptr<st
   for (const store::Findings& findings : {archive.opening().origin, archive.opening().replicas}) {
     for (const std::string& warning : findings.warnings) outbox_.warn("damage", warning);
   }
+  parts_.multicast.write_votes_with([this](const multicast::VoteOccasion& occasion, Bytes& text) {
+    return parts_.commits.write_votes(occasion.peer, occasion.room, occasion.follows_heartbeat, text);
+  });
   follow_roster(now);
   for (const MemberId origin : archive.origins()) on_growth(origin, archive.extent(origin).end);
   for (const auto& [origin, fork] : parts_.keeper.latest().forks) halt(origin, now);
@@ -30,7 +33,11 @@ Parts::Events Coordinator::events() {
                 follow_roster(now);
               },
           .on_growth = std::bind_front(&Coordinator::on_growth, this),
-          .on_offered = [this](MemberId origin) { notes_.on_offered(origin); },
+          .on_offered =
+              [this](MemberId origin) {
+                notes_.on_offered(origin);
+                parts_.commits.on_synced(origin, parts_.syncer.synced(origin));
+              },
           .on_contradiction = std::bind_front(&Coordinator::on_contradiction, this),
           .on_fork = std::bind_front(&Coordinator::on_fork, this)};
 }
@@ -48,6 +55,8 @@ void Coordinator::follow_roster(Instant now) {
   parts_.floor_fetcher.follow_roster();
   parts_.replicator.follow_roster(now);
   parts_.fences.follow_roster(now);
+  parts_.commits.follow_roster();
+  parts_.certifier.follow_roster();
   parts_.cutoffs.follow_roster(now);
   parts_.fork_detector.follow_roster(now);
   // A roster that removed a member may have turned out void.
@@ -82,12 +91,20 @@ void Coordinator::advance(Instant now) {
   parts_.drafter.poll(now);
   parts_.saver.poll(now);
   if (service_.knows_log()) offer_own_stream();  // before anybody is told that all hold a batch
-  parts_.spread.poll(now);
+  follow_commits(now);
   parts_.keeper.poll(now);
   parts_.floors.poll(now);
   parts_.syncer.poll(now);
   parts_.disks.poll(now);
   notes_.poll(now);
+}
+
+void Coordinator::follow_commits(Instant now) {
+  parts_.commits.poll(parts_.startup.incarnation(), now);
+  parts_.spread.on_committed(parts_.commits.point(context_.self).next_sequence);
+  parts_.spread.poll(now);
+  parts_.certifier.poll(now);
+  parts_.signer.poll();
 }
 
 // Were it read here and then lost with the disk, its sequence would be used again.
@@ -112,6 +129,8 @@ void Coordinator::tick(Instant now) {
   tick_at_ = now + context_.periods.heartbeat;
   parts_.replicator.tick(now);
   parts_.states.tick(now);
+  parts_.commits.tick(now);
+  parts_.signer.tick(now);
   parts_.mender.tick(now);
   parts_.downloads.tick(now);
   parts_.rosters.tick(now);
@@ -177,11 +196,12 @@ void Coordinator::tell_of_absent(Instant now) {
 }
 
 Instant Coordinator::next_deadline() const {
-  return std::min(
-      {tick_at_, notes_.next_deadline(), service_.next_deadline(), parts_.multicast.next_deadline(),
-       parts_.startup.next_deadline(), parts_.drafter.next_deadline(), parts_.saver.next_deadline(),
-       parts_.spread.next_deadline(), parts_.keeper.next_deadline(), parts_.floors.next_deadline(),
-       parts_.syncer.next_deadline(), parts_.disks.next_deadline()});
+  return std::min({tick_at_, notes_.next_deadline(), service_.next_deadline(),
+                   parts_.multicast.next_deadline(), parts_.startup.next_deadline(),
+                   parts_.drafter.next_deadline(), parts_.saver.next_deadline(),
+                   parts_.spread.next_deadline(), parts_.keeper.next_deadline(),
+                   parts_.floors.next_deadline(), parts_.syncer.next_deadline(), parts_.disks.next_deadline(),
+                   parts_.commits.next_deadline(), parts_.certifier.next_deadline()});
 }
 
 // Candidates come first, because a note may void them.
@@ -205,6 +225,9 @@ void Coordinator::carry_out(multicast::Actions& actions, Instant now) {
     if (message.ok()) inbox_.on_message(peer, *message, now);
     if (absl::IsInvalidArgument(message.status())) ++outbox_.counters.malformed_messages;
   }
+  for (const auto& [peer, text] : actions.votes) parts_.commits.on_votes(peer, text, now);
+  // Votes come in nearly every poll, and concern no other part.
+  if (!actions.votes.empty()) follow_commits(now);
   for (const MemberId former : actions.former_members_heard)
     parts_.rosters.on_former_member_heard(former, now);
 }
@@ -240,6 +263,7 @@ void Coordinator::on_note(MemberId peer, const custody::Note& note, Instant now)
 }
 
 void Coordinator::on_growth(MemberId origin, const ledger::Tip& end) {
+  parts_.commits.on_growth(origin, end);
   parts_.ages.on_end(origin, end.height);
   parts_.retrieval.on_growth(origin, end);
   if (origin != context_.self) parts_.syncer.on_growth(origin);
@@ -280,7 +304,8 @@ void Coordinator::lift_void_halts(Instant now) {
                            context_.name_of(origin)));
   parts_.fork_detector.forget(origin, now);
   parts_.feed.set(origin, &custody::Feed::Stream::forked, false);
-  if (origin != context_.self) parts_.replicator.set_open(origin, true, now);
+  if (origin != context_.self && !parts_.commits.is_halted(origin))
+    parts_.replicator.set_open(origin, true, now);
   parts_.hearings.open(context_.self, fork, now);
   parts_.hearings.tick(now);  // another may have waited for this
 }

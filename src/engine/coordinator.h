@@ -25,6 +25,7 @@ class Coordinator {
  private:
   Parts::Events events();
   void follow_end(const ledger::Member& member, Instant now);
+  void follow_commits(Instant now);
   void offer_own_stream();
   void offer_own_stream_while_waiting();
   void tick(Instant now);

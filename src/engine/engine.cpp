@@ -92,6 +92,24 @@ void Engine::await(const ledger::Receipt& receipt, custody::Level level, Instant
   parts_.spread.await(receipt, level, {deadline, std::move(answer), std::move(has_left)}, now);
 }
 
+void Engine::certify(const ledger::Receipt& receipt, Instant deadline, custody::OnCertificate on_certificate,
+                     Instant now, std::function<bool()> has_left) {
+  custody::Certifier::Waiter waiter{deadline, std::move(on_certificate), has_left};
+  auto on_commit = [this, sequence = receipt.sequence,
+                    waiter = std::move(waiter)](const absl::Status& status) mutable {
+    status.ok() ? parts_.certifier.certify(sequence, std::move(waiter)) : waiter.on_certificate(status);
+  };
+  await(receipt, custody::Level::kCommitted, deadline, std::move(on_commit), now, std::move(has_left));
+}
+
+// An old or empty disk has forgotten the last cut.
+void Engine::certify_cut(Instant deadline, custody::OnCertificate on_certificate, Instant now,
+                         std::function<bool()> has_left) {
+  if (is_catching_up(now))
+    return on_certificate(absl::UnavailableError("the node has not caught up since it started"));
+  parts_.certifier.certify_cut({deadline, std::move(on_certificate), std::move(has_left)});
+}
+
 absl::StatusOr<std::uint64_t> Engine::high_water(ledger::ProducerId producer) const {
   if (!coordinator_->service().has_begun()) return absl::UnavailableError("the node has not recovered yet");
   if (parts_.keeper.has_forked(parts_.context.self))
@@ -224,6 +242,7 @@ void Engine::retire(Instant now) {
   coordinator_->service().retire();
   parts_.multicast.retire(now);
   parts_.keeper.hurry(now);
+  parts_.commits.record().hurry();
   parts_.states.stop();
 }
 

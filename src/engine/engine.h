@@ -6,6 +6,7 @@
 #pragma once
 
 #include "custody/interface/caller.h"
+#include "custody/interface/certificates.h"
 #include "custody/interface/copies.h"
 #include "custody/interface/delivery.h"
 #include "custody/interface/settings.h"
@@ -78,6 +79,15 @@ class Engine {
   // CANCELLED: soon after `has_left`, which any thread may ask, has said that the caller waits no more.
   void await(const ledger::Receipt& receipt, custody::Level level, Instant deadline, custody::OnDone on_done,
              Instant now, std::function<bool()> has_left = nullptr);
+  // Awaits the commit, and then has the voters certify a tip of this node's stream: the batch's block, or one
+  // up to 4 MiB later. It fails as await does.
+  void certify(const ledger::Receipt& receipt, Instant deadline, custody::OnCertificate on_certificate,
+               Instant now, std::function<bool()> has_left = nullptr);
+  // The same for this node's commit point of every stream, but for those that are empty, or closed and
+  // erased. It is never lower than an earlier cut from this disk. UNAVAILABLE: the node is catching up, or
+  // mending.
+  void certify_cut(Instant deadline, custody::OnCertificate on_certificate, Instant now,
+                   std::function<bool()> has_left = nullptr);
   // The producer's highest saved sequence, or 0. UNAVAILABLE until the node has recovered.
   // FAILED_PRECONDITION: its stream has forked.
   absl::StatusOr<std::uint64_t> high_water(ledger::ProducerId producer) const;

@@ -36,6 +36,7 @@ bool is_business_of_former_member(const Message& message) {
 // Each peer has its own ration, so that none can use up another's. Downloads keep theirs in bytes too.
 bool Inbox::has_time_for(MemberId peer, const Message& message) {
   constexpr std::size_t kChecksPerTick = 36, kReadsPerTickMin = 4, kReadsPerTickOfAll = 96;
+  constexpr std::size_t kSignaturesPerTick = 64;   // twice as many rounds as a member begins
   constexpr std::size_t kDocumentsPerTick = 1024;  // the floors of the largest network
   const bool is_behind = parts_.peer_jobs.backlog(peer, purpose_of(message)) >= kBacklogMax;
   if (std::holds_alternative<FragmentRequest>(message))
@@ -44,6 +45,10 @@ bool Inbox::has_time_for(MemberId peer, const Message& message) {
     return !is_behind ||
            (fragment->subject.kind != Kind::kFloor && fragment->subject.kind != Kind::kCertificates);
   if (std::holds_alternative<TailPart>(message)) return true;  // it is only copied, and only if asked for
+  // A round takes one from each voter, and checks no more than it needs.
+  if (std::holds_alternative<SignatureReply>(message)) return true;
+  if (std::holds_alternative<SignatureRequest>(message))
+    return ++handled_[peer].signatures <= kSignaturesPerTick;
   if (const auto* news = std::get_if<CutoffNews>(&message))
     return (handled_[peer].checks += 1 + news->cutoffs.is_final.size()) <= kChecksPerTick;
   const auto* reply = std::get_if<ChainReply>(&message);
@@ -96,6 +101,8 @@ void Inbox::route(MemberId peer, const Message& message, Instant now) {
         parts_.hearings.on_news(peer, news, now);
       },
       [&](const Countersignature& it) { parts_.startup.on_countersignature(peer, it); },
+      [&](const SignatureRequest& request) { parts_.signer.on_request(peer, request, now); },
+      [&](const SignatureReply& reply) { parts_.certifier.on_reply(peer, reply); },
       [&](const HoldingsQuery& query) { parts_.handover.on_query(peer, query); },
       [&](const Holdings& holdings) {
         parts_.handover.on_holdings(peer, holdings);

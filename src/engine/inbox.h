@@ -22,7 +22,7 @@ class Inbox {
   struct Handled {
     // Messages that may cost a read of the disk, a signature check, or the encoding of a document.
     std::size_t reads = 0, checks = 0, documents = 0;
-    std::size_t notes = 0;
+    std::size_t notes = 0, signatures = 0;
   };
 
   [[nodiscard]] bool has_time_for(MemberId peer, const custody::Message& message);

@@ -8,18 +8,11 @@ namespace {
 multicast::Group group_of(const ledger::Roster& roster, MemberId self, const custody::Context* context) {
   multicast::Group group{.receiver_floor = roster.receiver_floor,
                          .lot = Reader{roster.network}.fixed<std::uint64_t>()};
-  for (const ledger::Member& member : roster.members) group.members.push_back({member.id, member.weight});
+  for (const ledger::Member& member : roster.members) group.members.push_back({member.id, member.weight, member.voter});
   // A removed node still calls on the members, which is how it hears of newer rosters.
   for (const ledger::Member& member : roster.former_members)
     member.id == self ? group.members.push_back({self, member.weight}) : group.former.push_back(member.id);
-  group.pair_key = [context](MemberId peer) {
-    const ledger::SigningKey* key = context->signing_key();
-    const ledger::Member* member = context->roster->find(peer);
-    const auto secret = key && member ? key->pair_secret(member->key(), context->network) : std::nullopt;
-    // Without a shared secret nothing that is carried between the two is believed.
-    return secret ? *secret
-                  : *context->keys.front().pair_secret(context->keys.front().public_key(), context->network);
-  };
+  group.pair_key = std::bind_front(&custody::Context::pair_secret, context);
   return group;
 }
 

@@ -8,6 +8,7 @@
 #include "custody/checking/hearings.h"
 #include "custody/checking/mender.h"
 #include "custody/checking/remote_damage.h"
+#include "custody/committing/certifier.h"
 #include "custody/delivering/syncer.h"
 #include "custody/keeping/disks.h"
 #include "custody/leaving/handover.h"
@@ -60,7 +61,7 @@ struct Parts {
   custody::RosterAgreement agreement{context};
 
   custody::RetryState retries{0};
-  custody::Saver saver{context, outbox, retries};
+  custody::Saver saver{context, outbox, retries, std::bind_front(&custody::Commits::on_saved, &commits)};
   custody::SharedIds shared_ids{context, keeper};
   custody::Triage triage{context, outbox, random, retries, shared_ids, saver};
   custody::Drafter drafter{context, triage, saver};
@@ -76,8 +77,10 @@ struct Parts {
   custody::Revocations revocations{
       context,  outbox,   keeper,
       vouching, lineages, std::bind_front(&custody::Replicator::take_checked, &replicator)};
-  custody::Replicator replicator{context,  outbox,      keeper,   states, incarnation_ends,
-                                 lineages, revocations, vouching, feed,   events.on_growth};
+  custody::Replicator replicator{
+      context,         outbox,      keeper,   states, incarnation_ends,
+      lineages,        revocations, vouching, feed,   std::bind_front(&custody::Commits::on_stored, &commits),
+      events.on_growth};
   custody::Fences fences{context, keeper, last_notes, agreement, replicator};
 
   custody::Floors floors{context, outbox};
@@ -104,6 +107,14 @@ struct Parts {
       consumers,  ages,   floors,
       replicator, feed,   [this](const ledger::Checkpoint& floor) { fork_detector.on_stray_floor(floor); }};
 
+  custody::Commits commits{context, outbox, feed, replicator,
+                           std::bind_front(&custody::Signer::on_found, &signer)};
+  custody::Signer signer{context, commits, [this](MemberId asker, const custody::SignatureReply& reply) {
+                           asker == context.self ? certifier.on_reply(asker, reply)
+                                                 : outbox.send(asker, reply);
+                         }};
+  custody::Certifier certifier{context, outbox, random, commits, signer, floors};
+
   custody::Mender mender{context, outbox, random, feed};
   custody::ForkDetector fork_detector{context,
                                       outbox,
@@ -120,7 +131,7 @@ struct Parts {
   custody::RemoteDamage remote_damage{context, outbox, random, replicator, floors, feed};
   custody::Census census{context, outbox, last_notes};
   custody::CutoffBook cutoffs{context, outbox, random, keeper, downloads, replicator, floors};
-  custody::VoidBlocks void_blocks{context, outbox, keeper, cutoffs, lineages, replicator, feed};
+  custody::VoidBlocks void_blocks{context, outbox, keeper, cutoffs, lineages, replicator, feed, commits};
   custody::BuriedBlocks buried_blocks{context, outbox, keeper, cutoffs, void_blocks, replicator, feed};
   custody::Hearings hearings{context, outbox, keeper, cutoffs, void_blocks, events.on_fork};
   custody::Recollection recollection{context, keeper.latest().own};

@@ -24,6 +24,16 @@ bool carries(ByteView datagram) {
                              [](const auto& it) { return std::holds_alternative<Kind>(it); });
 }
 
+// So that nothing is committed, which no node would give up.
+bool lacks_votes(std::size_t, std::size_t, ByteView datagram) {
+  for (Reader in{datagram}; in.left() > 0;) {
+    const multicast::Frame frame = multicast::read_frame(in).value();
+    const auto* envelope = std::get_if<multicast::ControlMessage>(&frame);
+    if (envelope && envelope->kind == multicast::ControlMessage::Kind::kVotes) return false;
+  }
+  return true;
+}
+
 void expect_no_fork(TestNetwork& network, const Members& members) {
   for (const std::size_t index : members)
     EXPECT_THAT(network.node(index).log, Not(HasSubstr("two histories"))) << index;
@@ -72,15 +82,18 @@ void retire_first_key(TestNetwork& network, std::size_t member, const ledger::Ti
 // Only m0 and m1 have had the batch "a", and both have lost their disks. There are backups of both.
 class LostBlock : public testing::Test {
  protected:
-  void SetUp() override {
+  void SetUp() override { lose_it(/*is_committed=*/false); }
+  void lose_it(bool is_committed) {
     network.start_all();
     network.run(2s);
     network.isolate({2});
+    if (!is_committed) network.passes = lacks_votes;
     network.save(0, 1, "a");
     network.run(2s);
     for (const std::size_t index : {0, 1}) backups.push_back(network.node(index).disk.snapshot());
     for (const std::size_t index : {0, 1}) network.wipe(index);
     network.heal();
+    network.passes = [](auto...) { return true; };
     for (const std::size_t index : {0, 1}) network.start(index);
     ASSERT_TRUE(network.run_until_serving(0));
   }
@@ -97,6 +110,30 @@ class LostBlock : public testing::Test {
   TestNetwork network{3};
   std::vector<Image> backups;
 };
+
+class LostCommit : public LostBlock {
+  void SetUp() override { lose_it(/*is_committed=*/true); }
+};
+
+TEST_F(LostCommit, HaltsOnlyTheNodeThatKnowsOfItUntilItsReplicasAreWiped) {
+  replace_it();
+  restore(1);
+  for (int starts = 0; starts < 2; ++starts) {
+    network.run(30s);
+    EXPECT_THAT(std::exchange(network.node(1).log, ""), HasSubstr("were committed, but"));
+    EXPECT_TRUE(network.status(1).streams[0].forked);
+    const custody::Reading reading = network.read_all(1);
+    EXPECT_EQ(as_text(reading.runs.at(0).batches[0].payload.view()), "a");
+    EXPECT_EQ(reading.faults.at(0).kind, custody::StreamFault::Kind::kForked);
+    network.kill(1);
+    network.start(1);
+  }
+  network.save(0, 3, "c");
+  EXPECT_TRUE(network.run_until_read({0, 2}, 0, {"b", "c"}));
+  network.wipe_replicas(1);
+  network.start(1);
+  EXPECT_TRUE(network.run_until_read({1}, 0, {"b", "c"}));
+}
 
 TEST_F(LostBlock, InAPeersBackupHaltsNothing) {
   replace_it();
@@ -422,9 +459,11 @@ TEST(DamagedLostBlock, IsGivenUpOnItsOriginsWord) {
   network.start_all();
   network.run(2s);
   network.isolate({2});
+  network.passes = lacks_votes;
   network.save(0, 1, "damaged");
   network.save(0, 2, "lost");
   network.run(2s);
+  network.passes = [](auto...) { return true; };
   const Image backup = network.node(1).disk.snapshot();
   for (const std::size_t index : {0, 1}) network.wipe(index);
   network.heal();
@@ -900,6 +939,7 @@ class LateCertificate : public FalseCutoff {
  protected:
   void SetUp() override {
     FalseCutoff::SetUp();
+    network.passes = lacks_votes;
     say({1, 2, 3}, CutoffNews{.cutoffs = {.is_final = {{certificate.cutoff, false}}}, .proposed = kNew});
     ASSERT_EQ(certificate.countersignatures.size(), 3);
     for (ledger::Tip tip; tips.size() < 2; tips.push_back(tip)) {

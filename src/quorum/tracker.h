@@ -34,6 +34,10 @@ class Tracker {
   // That voter has started again.
   void forget(Seat seat);
 
+  // A frame touches one voter in many streams, and each would be a miss in the cache.
+  void prefetch(Seat seat) const {
+    if (!progress_.empty()) __builtin_prefetch(&progress_[seat], 1);
+  }
   // An entry whose MAC fits this block.
   void count(Seat seat, Entry::Kind kind, const Link& link);
   void commit(Height height);

@@ -38,6 +38,12 @@ const MacKey& Voting::key_for(MemberId peer) {
   return *key;
 }
 
+const ledger::Tip* Voting::find(MemberId origin, Height height) const {
+  if (committed(origin).height == height) return &committed(origin);
+  const Link* link = chain(origin).find(height);
+  return link != nullptr ? &link->tip : nullptr;
+}
+
 void Voting::on_block(MemberId origin, const Link& link) {
   Stream& stream = at(origin);
   if (in_mind_.size() == kBlocksInMind) {
@@ -56,6 +62,7 @@ void Voting::on_synced(MemberId origin, const ledger::Tip& tip) {
   stream.synced = link != nullptr ? *link : Link{tip};
   awaits_commit_ = true;
   vote(origin);
+  advance(origin);
 }
 
 void Voting::reset(MemberId origin, const Link& end) {
@@ -69,6 +76,7 @@ void Voting::commit(MemberId origin, const Link& link) {
   at(origin).recalled = link.height();
   at(origin).tracker.commit(link.height());
   on_block(origin, link);
+  on_synced(origin, link.tip);
 }
 
 void Voting::on_found(MemberId client, MemberId origin, const Link& link) {
@@ -80,7 +88,8 @@ void Voting::on_found(MemberId client, MemberId origin, const Link& link) {
 void Voting::vote(MemberId origin) {
   Stream& stream = at(origin);
   if (!own_seat() || stream.synced.height() <= stream.recalled) return;
-  const Height growth = std::max(stream.synced.height() - stream.examined, stream.examined - stream.examined_before);
+  const Height growth =
+      std::max(stream.synced.height() - stream.examined, stream.examined - stream.examined_before);
   writer_.vote(origin, stream.synced.tip, growth <= Entry::kHeightCycle / 2);
   ready_.has_news_for_all = true;
   stream.tracker.count(*own_seat(), Kind::kVote, stream.synced);
@@ -103,6 +112,11 @@ bool Voting::on_votes(MemberId peer, ByteView text, Instant now) {
   if (!frame) return false;
   Peer& sender = peers_.at(index_of(peer));
   const bool counts = sender.seat && peer != self_ && follow_epoch(sender, frame->epoch, now);
+  for (const Entry& entry : frame->entries) {
+    if (!counts || index_of(entry.origin) >= streams_.size()) break;
+    at(entry.origin).tracker.prefetch(*sender.seat);
+    __builtin_prefetch(&at(entry.origin).chain.end());
+  }
   std::size_t queries = 0;
   for (const Entry& entry : frame->entries) {
     if (index_of(entry.origin) >= streams_.size()) continue;  // of a newer roster
@@ -130,7 +144,8 @@ void Voting::hear(Seat seat, Entry entry) {
   Stream& stream = at(entry.origin);
   const Height usual = entry.height_near(stream.chain.end().height());
   // If the commit waits for this voter, it may be far behind our end.
-  if (const Height lagging = entry.height_near(stream.committed.height + Entry::kHeightCycle / 2); lagging < usual) {
+  if (const Height lagging = entry.height_near(stream.committed.height + Entry::kHeightCycle / 2);
+      lagging < usual) {
     const Link* link = stream.chain.find(lagging);
     if (link != nullptr && check(seat, entry, *link)) return advance(entry.origin);
   }
@@ -143,15 +158,17 @@ void Voting::hear(Seat seat, Entry entry) {
 
 bool Voting::check(Seat seat, const Entry& entry, const Link& link) {
   const MemberId voter = voters_[seat];
-  const bool fits = entry.mac == mac_of(key_for(voter), voter, peers_[index_of(voter)].epoch, entry.kind, link.tip.hash);
+  const bool fits =
+      entry.mac == mac_of(key_for(voter), voter, peers_[index_of(voter)].epoch, entry.kind, link.tip.hash);
   if (fits) at(entry.origin).tracker.count(seat, entry.kind, link);
   return fits;
 }
 
 void Voting::advance(MemberId origin) {
   Stream& stream = at(origin);
-  if (stream.tracker.committed() == stream.committed.height) return;
-  if (const Link* link = stream.chain.find(stream.tracker.committed())) {
+  const Height height = std::min(stream.tracker.committed(), stream.synced.height());
+  if (height == stream.committed.height) return;
+  if (const Link* link = height == stream.synced.height() ? &stream.synced : stream.chain.find(height)) {
     stream.committed = link->tip;
     ready_.committed.push_back(origin);
   }
@@ -184,9 +201,12 @@ void Voting::examine() {
 void Voting::ask(MemberId origin) {
   Stream& stream = at(origin);
   for (const MemberId voter : voters_) {
-    if (voter != self_) tell(voter, {.kind = Kind::kQuery, .origin = origin, .height = stream.synced.height()});
+    if (voter != self_)
+      tell(voter, {.kind = Kind::kQuery, .origin = origin, .height = stream.synced.height()});
   }
-  const Height wanted = stream.tracker.committed() > stream.committed.height ? stream.tracker.committed() : stream.tracker.kept_below(stream.synced.height());
+  const Height wanted = stream.tracker.committed() > stream.committed.height
+                            ? stream.tracker.committed()
+                            : stream.tracker.kept_below(stream.synced.height());
   if (wanted > 0) ready_.lookups.push_back({self_, origin, wanted});
 }
 
@@ -195,9 +215,11 @@ void Voting::on_query(MemberId peer, const Entry& query) {
   const Stream& stream = at(query.origin);
   const Height height = std::min(query.height, stream.synced.height());
   if (height == 0) return;
-  if (0 < stream.committed.height && stream.committed.height < height) answer(peer, query.origin, {stream.committed});
+  if (0 < stream.committed.height && stream.committed.height < height)
+    answer(peer, query.origin, {stream.committed});
   const Link* link = stream.chain.find(height);
-  link != nullptr ? answer(peer, query.origin, *link) : ready_.lookups.push_back({peer, query.origin, height});
+  link != nullptr ? answer(peer, query.origin, *link)
+                  : ready_.lookups.push_back({peer, query.origin, height});
 }
 
 void Voting::answer(MemberId peer, MemberId origin, const Link& link) {

@@ -25,7 +25,9 @@ struct Lookup {
 
 // How long a block may stay uncommitted before a node asks: longer than it and its votes take to cross the
 // network. Among many members, questions are as rare as heartbeats, lest they feed an overload.
-inline Duration patience(Duration round_trip_max, Duration heartbeat) { return std::max(2 * round_trip_max, heartbeat / 2); }
+inline Duration patience(Duration round_trip_max, Duration heartbeat) {
+  return std::max(2 * round_trip_max, heartbeat / 2);
+}
 
 class Voting {
  public:
@@ -52,7 +54,7 @@ class Voting {
   void on_synced(MemberId origin, const ledger::Tip& tip);
   // The stream ends there, and all that was known of it is void: at a start, a jump or a cut.
   void reset(MemberId origin, const Link& end);
-  // By the node's own record.
+  // It is synced and committed, by the node's own record.
   void commit(MemberId origin, const Link& link);
   void on_found(MemberId client, MemberId origin, const Link& link);
 
@@ -70,6 +72,9 @@ class Voting {
 
   std::size_t id_limit() const { return streams_.size(); }
   const Chain& chain(MemberId origin) const { return at(origin).chain; }
+  // Null unless that block is in mind.
+  const ledger::Tip* find(MemberId origin, Height height) const;
+  // The last block that is both committed and synced here.
   const ledger::Tip& committed(MemberId origin) const { return at(origin).committed; }
 
  private:
@@ -78,7 +83,7 @@ class Voting {
     Chain chain;
     Link synced;
     ledger::Tip committed;
-    Height recalled = 0;  // committed before this run
+    Height recalled = 0;                       // committed before this run
     Height examined = 0, examined_before = 0;  // what was synced at the last two examinations
   };
   struct Peer {

@@ -133,6 +133,7 @@ void Rogue::on_message(const ControlMessage& message) {
       heard_.fragment_request = *request;
     return;
   }
+  if (message.kind == ControlMessage::Kind::kVotes) return;
   const multicast::Heartbeat heartbeat = multicast::decode_heartbeat(message.body).value();
   if (!heartbeat.note.empty()) heard_.note = custody::parse_note(heartbeat.note).value();
 }

@@ -44,7 +44,8 @@ void VoidBlocks::tick(std::optional<ledger::Incarnation> run) {
     if (has_changed) stream.suspect = replicator_.taken(origin).height;
     if (book_.is_refuted(origin)) {
       end_doubt(origin);
-    } else if (stream.suspect && !keeper_.has_forked(origin)) {  // what a halted stream holds is evidence
+    } else if (stream.suspect && !keeper_.has_forked(origin) && !commits_.is_halted(origin)) {
+      // What a halted stream holds is evidence.
       examine_replica(origin);
     }
   }
@@ -98,7 +99,7 @@ void VoidBlocks::await_proof(MemberId origin, const ledger::Tip& after, Instant 
 
 void VoidBlocks::give_up(MemberId origin, const ledger::Tip& after, Instant now) {
   const ledger::Tip end = context_.archive.extent(origin).end;
-  if (after.offset >= end.offset) return;
+  if (after.offset >= end.offset || !commits_.allows_cut(origin, after, now)) return;
   outbox_.alarm("void",
                 fmt::format("this node holds batches {} to {} of {} that a recovery of that member has "
                             "gone on without, by the word of every member: it gives them up, and a "

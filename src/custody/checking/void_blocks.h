@@ -5,20 +5,21 @@
 #pragma once
 
 #include "custody/checking/cutoff_book.h"
+#include "custody/committing/commits.h"
 
 namespace tallyrun::custody {
 
 class VoidBlocks {
  public:
   VoidBlocks(const Context& context, Outbox& outbox, const Keeper& keeper, CutoffBook& book,
-             Lineages& lineages, Replicator& replicator, Feed& feed)
+             Lineages& lineages, Replicator& replicator, Feed& feed, Commits& commits)
       : context_{context},
         outbox_{outbox},
         keeper_{keeper},
         book_{book},
         lineages_{lineages},
         replicator_{replicator},
-        feed_{feed} {}
+        feed_{feed}, commits_{commits} {}
 
   // This node may hold a void block there.
   void look_for(MemberId origin, std::uint64_t height);
@@ -46,6 +47,7 @@ class VoidBlocks {
   Lineages& lineages_;
   Replicator& replicator_;
   Feed& feed_;
+  Commits& commits_;
   std::map<MemberId, Stream> streams_;
   ledger::Incarnation examined_in_ = 0;  // the run whose log agrees with the cutoffs that were seen
 };

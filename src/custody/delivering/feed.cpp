@@ -28,10 +28,21 @@ const Feed::Stream::Stop* Feed::Stream::stop() const {
   return is_at_damage ? &*damaged_elsewhere : nullptr;
 }
 
+// Others may have read what is committed, so an end before that is no end to these readers.
+Feed::Stream Feed::Stream::as_committed() const {
+  Stream seen = *this;
+  seen.next = std::min(next, committed);
+  if (end && end->next < committed) {
+    seen.halted = fmt::format("the roster ends this stream before batch {}, but it is committed up to batch {}; the governors should close it again, after that", end->next, committed - 1);
+    seen.end.reset();
+  }
+  return seen;
+}
+
 class Feed::Subscriber final : public Subscription {
  public:
   Subscriber(Feed& feed, const Interest& interest, std::function<void()> wake)
-      : feed_{feed}, follows_all_{interest.origins.empty()}, start_{interest.start}, wake_{std::move(wake)} {
+      : feed_{feed}, follows_all_{interest.origins.empty()}, is_committed_{interest.committed}, start_{interest.start}, wake_{std::move(wake)} {
     for (const auto& [origin, position] : interest.cursor.positions)
       readers_.try_emplace(origin, origin, position);
     const std::lock_guard lock{feed_.mutex_};
@@ -64,6 +75,8 @@ class Feed::Subscriber final : public Subscription {
     return reading;
   }
 
+  bool is_in(Audience audience) const { return audience != (is_committed_ ? Audience::kTentative : Audience::kCommitted); }
+
   // Needs the feed's lock.
   void enqueue(MemberId origin) {
     Flags& flags = flags_[origin];
@@ -90,7 +103,8 @@ class Feed::Subscriber final : public Subscription {
     const MemberId origin = changed_.front();
     changed_.pop_front();
     flags_[origin].queued = false;
-    return std::pair{origin, feed_.streams_.of(origin)};
+    const Stream& stream = feed_.streams_.of(origin);
+    return std::pair{origin, is_committed_ ? stream.as_committed() : stream};
   }
 
   StreamReader& reader_of(MemberId origin) {
@@ -112,9 +126,9 @@ class Feed::Subscriber final : public Subscription {
     // Whoever has read a closed stream to the roster's end has nothing to fear from another history, whatever
     // is left of the node's copy.
     const bool is_through = stream.end && is_at(reader.position(), *stream.end);
-    const bool forked = stream.forked && !is_through;
+    const bool forked = (stream.forked || stream.halted) && !is_through;
     const auto fork_text = [&] {
-      return fmt::format("member {} has signed two histories", index_of(origin));
+      return stream.halted.value_or(fmt::format("member {} has signed two histories", index_of(origin)));
     };
     if (forked) report({origin, Kind::kForked, fork_text()}, reading);
     if (stream.disputes.empty()) {
@@ -204,7 +218,7 @@ class Feed::Subscriber final : public Subscription {
   }
 
   Feed& feed_;
-  const bool follows_all_;
+  const bool follows_all_, is_committed_;
   const Start start_;
   const std::function<void()> wake_;
   MemberMap<StreamReader> readers_;
@@ -259,7 +273,15 @@ absl::StatusOr<ledger::Position> Feed::position_before(MemberId origin, ledger::
 
 void Feed::offer(MemberId origin, ledger::Sequence next) {
   const std::lock_guard lock{mutex_};
-  if (std::exchange(streams_[origin].next, next) != next) tell_subscribers(origin);
+  Stream& stream = streams_[origin];
+  const ledger::Sequence before = std::exchange(stream.next, next);
+  if (before == next) return;
+  tell_subscribers(origin, std::min(before, next) < stream.committed ? Audience::kAll : Audience::kTentative);
+}
+
+void Feed::commit(MemberId origin, ledger::Sequence next) {
+  const std::lock_guard lock{mutex_};
+  if (std::exchange(streams_[origin].committed, next) != next) tell_subscribers(origin, Audience::kCommitted);
 }
 
 void Feed::take_back(MemberId origin, ledger::Sequence from) {
@@ -317,8 +339,10 @@ Feed::Stream Feed::stream(MemberId origin) const {
   return streams_.of(origin);
 }
 
-void Feed::tell_subscribers(MemberId origin) {
-  for (Subscriber* subscriber : subscribers_) subscriber->enqueue(origin);
+void Feed::tell_subscribers(MemberId origin, Audience audience) {
+  for (Subscriber* subscriber : subscribers_) {
+if (subscriber->is_in(audience)) subscriber->enqueue(origin);
+}
 }
 
 }  // namespace tallyrun::custody

@@ -27,7 +27,8 @@ class Feed final : public Delivery {
       bool operator==(const Stop&) const = default;
     };
 
-    ledger::Sequence next = 0;  // the batches before it may be read
+    ledger::Sequence next = 0;       // the batches before it may be read
+    ledger::Sequence committed = 0;  // the batches before it are, whether or not they may be read
     // After a start, a node may lack batches that it once delivered: its disk may be an old copy, or may have
     // lost what was not synced. It cannot tell from the disk. So it is behind until it holds all that the
     // origin had saved when it was first heard after the start.
@@ -36,6 +37,7 @@ class Feed final : public Delivery {
     std::uint64_t take_backs = 0;
     ledger::Sequence taken_back_from = 0;
     bool forked = false;
+    std::optional<std::string> halted;       // why going on would give up committed batches
     bool unmended = false;                   // the last attempt to mend damage has failed
     std::optional<Stop> refused;             // the next block has come, and is not taken
     std::optional<Stop> short_of_end;        // or of a floor
@@ -47,6 +49,8 @@ class Feed final : public Delivery {
     // The one that readers are told of, or null.
     const Stop* stop() const;
     bool is_invalid() const { return refused && refused->kind == StreamFault::Kind::kInvalid; }
+    // As it is to those who read only what is committed.
+    Stream as_committed() const;
     bool is_behind() const { return !announced || std::max(next, ledger::kFirstSequence) < *announced; }
   };
 
@@ -57,6 +61,7 @@ class Feed final : public Delivery {
   absl::StatusOr<ledger::Position> position_before(MemberId origin, ledger::Sequence next) override;
 
   void offer(MemberId origin, ledger::Sequence next);
+  void commit(MemberId origin, ledger::Sequence next);
   // The batches from there on are void. Whoever has read one is told.
   void take_back(MemberId origin, ledger::Sequence from);
   // The origin, which is in service, says that it has saved the batches before `next`.
@@ -81,9 +86,10 @@ class Feed final : public Delivery {
 
  private:
   class Subscriber;
+  enum class Audience { kAll, kTentative, kCommitted };
 
   void retry_later(MemberId origin);
-  void tell_subscribers(MemberId origin);  // needs the lock
+  void tell_subscribers(MemberId origin, Audience audience = Audience::kAll);  // needs the lock
 
   store::Archive& archive_;
   std::atomic<bool> recovered_ = false, trusts_ends_ = false;

@@ -131,6 +131,7 @@ bool Replicator::awaits_voters(MemberId origin, Instant now) {
 
 void Replicator::take_checked(MemberId origin, Instant now) {
   Stream& stream = at(origin);
+  const ledger::Tip before = stream.taken;
   std::vector<ledger::HashedBlock> blocks;
   std::optional<Verdict> verdict = Verdict::kNone;
   std::size_t charge = 0;
@@ -145,7 +146,7 @@ void Replicator::take_checked(MemberId origin, Instant now) {
       checks_.put_back(origin, std::move(check), blocks.size() - taken_before);
     }
   }
-  blocks.empty() ? checks_.release(origin, charge) : append(origin, std::move(blocks), charge);
+  blocks.empty() ? checks_.release(origin, charge) : append(origin, before, std::move(blocks), charge);
   if (!verdict && hold(origin, now)) return;
   if (verdict != Verdict::kNone) {
     const bool is_in_vain = ++stream.failures % kRejectsInARow == 0;
@@ -255,12 +256,14 @@ void Replicator::set_flaw(MemberId origin, ledger::BlockFlaw flaw, StreamFault::
             Feed::Stream::Stop{kind, origin == context_.self ? 0 : taken(origin).next_sequence, text});
 }
 
-void Replicator::append(MemberId origin, std::vector<ledger::HashedBlock> blocks, std::size_t charge) {
+void Replicator::append(MemberId origin, const ledger::Tip& before, std::vector<ledger::HashedBlock> blocks,
+                        std::size_t charge) {
   ++at(origin).writes;
   const ledger::Tip end = at(origin).taken;
   const std::uint64_t batches = end.next_sequence - blocks.front().header.first_sequence;
   std::uint64_t bytes = 0;
   for (const ledger::HashedBlock& block : blocks) bytes += block.bytes.size();
+  std::vector<SealedTip> tips = sealed_tips(before, blocks);
   const bool own = origin == context_.self;
   const bool is_reserved = !own && vouching_.reservation(origin, end.height) != 0;
   context_.run(
@@ -270,7 +273,8 @@ void Replicator::append(MemberId origin, std::vector<ledger::HashedBlock> blocks
         TALLYRUN_TRY(archive.append(blocks));
         return own ? archive.sync(store::Store::kOrigin) : absl::OkStatus();
       },
-      [this, origin, end, batches, bytes, charge](const absl::Status& status, Instant now) {
+      [this, origin, end, batches, bytes, charge, tips = std::move(tips)](const absl::Status& status,
+                                                                          Instant now) {
         if (status.ok()) {
           at(origin).pauses = 0;
           at(origin).grew_at = now;
@@ -278,6 +282,7 @@ void Replicator::append(MemberId origin, std::vector<ledger::HashedBlock> blocks
           outbox_.counters.batches_received += batches;
           outbox_.counters.bytes_received += bytes;
           context_.carrier.accept(origin, end.offset, now);
+          on_stored_(tips);
           on_growth_(origin, end);
         }
         on_written(origin, status, now);

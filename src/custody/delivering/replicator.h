@@ -6,6 +6,7 @@
 #include "custody/delivering/revocations.h"
 #include "custody/delivering/stream_states.h"
 #include "custody/keeping/keeper.h"
+#include "custody/state/sealed_tip.h"
 
 namespace tallyrun::custody {
 
@@ -26,7 +27,7 @@ class Replicator {
 
   Replicator(const Context& context, Outbox& outbox, const Keeper& keeper, StreamStates& states,
              IncarnationEnds& ends, Lineages& lineages, Revocations& revocations, Vouching& vouching,
-             Feed& feed, OnGrowth on_growth)
+             Feed& feed, OnStored on_stored, OnGrowth on_growth)
       : context_{context},
         outbox_{outbox},
         keeper_{keeper},
@@ -36,7 +37,7 @@ class Replicator {
         revocations_{revocations},
         vouching_{vouching},
         feed_{feed},
-        on_growth_{std::move(on_growth)} {}
+        on_stored_{std::move(on_stored)}, on_growth_{std::move(on_growth)} {}
 
   // Begins to gather the streams that it has not known before. The node's own begins closed.
   void follow_roster(Instant now);
@@ -143,7 +144,7 @@ class Replicator {
                               Instant now);
   [[nodiscard]] bool hold(MemberId origin, Instant now);
   void await_roster(MemberId origin, std::uint64_t version);
-  void append(MemberId origin, std::vector<ledger::HashedBlock> blocks, std::size_t charge);
+  void append(MemberId origin, const ledger::Tip& before, std::vector<ledger::HashedBlock> blocks, std::size_t charge);
   void on_written(MemberId origin, const absl::Status& status, Instant now);
   bool drop_amended_flaw(MemberId origin);
   void interrupt(MemberId origin, Verdict verdict, Instant now);
@@ -159,6 +160,7 @@ class Replicator {
   Revocations& revocations_;
   Vouching& vouching_;
   Feed& feed_;
+  OnStored on_stored_;
   OnGrowth on_growth_;
   std::vector<Stream> streams_;
   Checks checks_{context_, std::bind_front(&Replicator::take_checked, this)};

@@ -41,6 +41,7 @@ struct Interest {
   std::vector<MemberId> origins;  // empty: all, also those who join later
   ledger::Cursor cursor;
   Start start = Start::kBeginning;
+  bool committed = false;  // only what a quorum of the voters has synced
 
   // Of a named consumer that is created with it.
   Scope scope() const { return origins.empty() ? Scope::kAllStreams : Scope::kNamedStreams; }

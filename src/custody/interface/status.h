@@ -37,6 +37,7 @@ struct StreamStatus {
   ledger::Sequence first_sequence = 0;  // the oldest that is retained
   ledger::Sequence next_sequence = 0;   // the first that is not here
   ledger::Sequence next_offered = 0;    // the first that subscribers cannot have yet
+  ledger::Sequence next_committed = 0;  // the same for those that read only what is committed
   Range retained;
   ledger::Tip
       tip;  // after what is retained; of its own stream, after what is synced, since governors name it

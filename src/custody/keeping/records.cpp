@@ -13,6 +13,7 @@ schema::GivenUpRecord schema_of(const GivenUpRecord&);
 schema::ProducersRecord schema_of(const ProducersRecord&);
 schema::ReservationsRecord schema_of(const ReservationsRecord&);
 schema::StatesRecord schema_of(const StatesRecord&);
+schema::CommitsRecord schema_of(const CommitsRecord&);
 
 template <typename Record>
 using SchemaOf = decltype(schema_of(std::declval<Record>()));
@@ -41,5 +42,7 @@ template Bytes encode_record(const ReservationsRecord&);
 template std::optional<ReservationsRecord> parse_record(ByteView);
 template Bytes encode_record(const StatesRecord&);
 template std::optional<StatesRecord> parse_record(ByteView);
+template Bytes encode_record(const CommitsRecord&);
+template std::optional<CommitsRecord> parse_record(ByteView);
 
 }  // namespace tallyrun::custody

@@ -54,6 +54,12 @@ struct StatesRecord {
   std::vector<ledger::Checkpoint> checkpoints;
 };
 
+struct CommitsRecord {
+  static constexpr std::string_view kName = "commits";
+
+  std::map<MemberId, ledger::Tip> points;  // by origin
+};
+
 // For each of the above, and the Memory. An empty record counts as none.
 template <typename Record>
 Bytes encode_record(const Record& record);

@@ -113,7 +113,10 @@ void Saver::on_written(Written written, Instant now) {
     return;
   }
   syncing_ = false;
-  if (written.appended.ok() && written.synced.ok()) return acknowledge(written.blocks, written.bytes);
+  if (written.appended.ok() && written.synced.ok()) {
+    on_saved_(sealed_tips(saved_, written.blocks));
+    return acknowledge(written.blocks, written.bytes);
+  }
   backlog_bytes_ -= written.bytes + std::exchange(next_commit_, {}).bytes;
   give_up(written, now);
 }

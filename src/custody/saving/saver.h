@@ -6,6 +6,7 @@
 #include "custody/saving/retry_state.h"
 #include "custody/saving/submission.h"
 #include "custody/state/context.h"
+#include "custody/state/sealed_tip.h"
 #include "custody/talking/outbox.h"
 #include "ledger/checkpoint.h"
 #include "ledger/cursor.h"
@@ -16,8 +17,8 @@ namespace tallyrun::custody {
 // Blocks that are drafted during one sync share the next.
 class Saver {
  public:
-  Saver(const Context& context, Outbox& outbox, RetryState& retries)
-      : context_{context}, outbox_{outbox}, retries_{retries} {}
+  Saver(const Context& context, Outbox& outbox, RetryState& retries, OnStored on_saved)
+      : context_{context}, outbox_{outbox}, retries_{retries}, on_saved_{std::move(on_saved)} {}
 
   // The log ends at `tip` with the block of `seal`, and the retry state has caught up with it.
   void begin(ledger::Incarnation incarnation, const ledger::Tip& tip, const ledger::Seal& seal);
@@ -90,6 +91,7 @@ class Saver {
   const Context& context_;
   Outbox& outbox_;
   RetryState& retries_;
+  const OnStored on_saved_;
   ledger::Incarnation incarnation_ = 0;
   ledger::Tip saved_;
   ledger::Seal seal_;

@@ -69,6 +69,14 @@ const ledger::SigningKey* Context::signing_key() const {
   return nullptr;
 }
 
+ledger::PairSecret Context::pair_secret(MemberId peer) const {
+  const ledger::SigningKey* key = signing_key();
+  const ledger::Member* member = roster->find(peer);
+  const auto secret = key && member ? key->pair_secret(member->key(), network) : std::nullopt;
+  // Without a shared secret nothing that passes between the two under it is believed.
+  return secret ? *secret : *keys.front().pair_secret(keys.front().public_key(), network);
+}
+
 std::optional<MemberId> Context::random_live_peer(Random& random, Instant now) const {
   for (int draw = 0; draw < 8 && !peers.empty(); ++draw) {
     const MemberId peer = peers[random.below(peers.size())];

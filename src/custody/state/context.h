@@ -54,6 +54,8 @@ struct Context {
   bool is_voter(MemberId member) const;
   // The newest of this member's keys that it has the secret of. Null once it has left the roster.
   const ledger::SigningKey* signing_key() const;
+  // It takes a tenth of a millisecond.
+  ledger::PairSecret pair_secret(MemberId peer) const;
   // Nothing if a few draws find none.
   std::optional<MemberId> random_live_peer(Random& random, Instant now) const;
 

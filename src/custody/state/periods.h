@@ -28,6 +28,10 @@ struct Periods {
     constexpr int kFewMembers = 160;
     return round_trip / 32 * std::max(kFewMembers, static_cast<int>(members)) / kFewMembers;
   }
+  // Between rounds of signatures for clients: 75 ms, or 8 ms if the voters are idle or clients pile up.
+  Duration between_certificates(bool is_urgent) const {
+    return std::max(heartbeat / 32, is_urgent ? 0s : round_trip / 4);
+  }
   // For a question and its answer, even if only heartbeats carry them: 1.1 s.
   Duration exchange() const { return 2 * heartbeat + 2 * round_trip; }
   // Twice what a renewal takes, which is a rise, a peer's sync and an exchange: 6 s. It allows for the

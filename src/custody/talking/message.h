@@ -8,6 +8,7 @@
 #include "custody/talking/cutoff.h"
 #include "custody/talking/fork.h"
 #include "custody/talking/note.h"
+#include "quorum/signing.h"
 
 namespace tallyrun::custody {
 
@@ -175,10 +176,13 @@ struct Countersignature {
   bool operator==(const Countersignature&) const = default;
 };
 
-using Message =
-    std::variant<ChainQuery, ChainReply, Fork, FragmentRequest, Fragment, Confirmations, Endorsement,
-                 RosterDigest, IncarnationQuery, IncarnationEnd, HoldingsQuery, Holdings, ReleasesQuery,
-                 ReleasesReply, TailQuery, TailPart, CutoffNews, Countersignature>;
+using quorum::SignatureReply;
+using quorum::SignatureRequest;
+
+using Message = std::variant<ChainQuery, ChainReply, Fork, FragmentRequest, Fragment, Confirmations,
+                             Endorsement, RosterDigest, IncarnationQuery, IncarnationEnd, HoldingsQuery,
+                             Holdings, ReleasesQuery, ReleasesReply, TailQuery, TailPart, CutoffNews,
+                             Countersignature, SignatureRequest, SignatureReply>;
 
 Bytes encode(const Message& message);
 // UNIMPLEMENTED for a kind that only a later release knows, which is no fault of the sender.

@@ -118,7 +118,7 @@ bool Spread::needs_next_block() {
 }
 
 void Spread::await(const ledger::Receipt& receipt, Level level, Waiter waiter, Instant now) {
-  if (for_majority_.calls.size() + for_all_.calls.size() + lookups_ >= kWaitersMax) {
+  if (for_majority_.calls.size() + for_all_.calls.size() + for_commit_.calls.size() + lookups_ >= kWaitersMax) {
     return waiter.on_done(absl::ResourceExhaustedError("too many calls are waiting"));
   }
   ++lookups_;
@@ -131,7 +131,7 @@ void Spread::await(const ledger::Receipt& receipt, Level level, Waiter waiter, I
     if (!status.ok() || level == Level::kSaved) return waiter.on_done(status);
     expiry_ = std::min(expiry_, waiter.next_look(now));
     changed_ = true;
-    Queue& queue = level == Level::kHeldByMajority ? for_majority_ : for_all_;
+    Queue& queue = level == Level::kHeldByMajority ? for_majority_ : level == Level::kCommitted ? for_commit_ : for_all_;
     queue.calls.emplace(receipt.sequence, Queue::Call{receipt.incarnation, std::move(waiter)});
   };
   if (const ledger::Receipt* saved = retries_.receipt_at(receipt.sequence))
@@ -140,6 +140,7 @@ void Spread::await(const ledger::Receipt& receipt, Level level, Waiter waiter, I
 }
 
 void Spread::poll(Instant now) {
+  release(for_commit_, committed_);
   if ((std::exchange(changed_, false) || now >= expiry_) && is_awaited()) {
     release(for_majority_, held_by_majority());
     release(for_all_, held_by_all());
@@ -148,6 +149,7 @@ void Spread::poll(Instant now) {
   expiry_ = kNever;
   expire(for_majority_, now);
   expire(for_all_, now);
+  expire(for_commit_, now);
   // Each sweep visits every waiter, so deadlines are kept only roughly.
   expiry_ = std::max(expiry_, now + 10ms);
 }

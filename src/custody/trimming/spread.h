@@ -32,6 +32,8 @@ class Spread {
   void follow_roster();
   // `settled`: on this incarnation. Until then, what the peer holds may be of another history.
   void on_note(MemberId peer, const Note& note, bool settled, Instant now);
+  // The batches before `next` are.
+  void on_committed(ledger::Sequence next) { committed_ = next; }
   // For a batch that the log has reached.
   void await(const ledger::Receipt& receipt, Level level, Waiter waiter, Instant now);
   void poll(Instant now);
@@ -77,11 +79,11 @@ class Spread {
   MemberMap<Peer> peers_;
   Uptake uptake_{context_};
   GivenUp given_up_{context_};
-  ledger::Sequence held_by_any_ = 0;
+  ledger::Sequence held_by_any_ = 0, committed_ = 0;
   std::uint64_t floor_lowered_in_ = 0;   // a roster's version
   std::optional<ledger::Tip> examined_;  // the end of the log, when `is_stranded_` was found
   bool is_stranded_ = false;
-  Queue for_majority_{Level::kHeldByMajority}, for_all_{Level::kDeliveredToAll};
+  Queue for_majority_{Level::kHeldByMajority}, for_all_{Level::kDeliveredToAll}, for_commit_{Level::kCommitted};
   std::size_t lookups_ = 0;
   bool changed_ = false;
   Instant expiry_ = kNever;

@@ -1,0 +1,128 @@
+#include "custody/committing/commits.h"
+
+namespace tallyrun::custody {
+namespace {
+
+// Of all streams together, and at least a few of each.
+constexpr std::size_t kSealsMax = 4096, kSealsOfEachMin = 8;
+
+}  // namespace
+
+void Commits::follow_roster() {
+  const std::size_t known = voting_.id_limit();
+  configuration_ = quorum::Configuration::of(*context_.roster);
+  voting_.reconfigure(configuration_, context_.id_limit, std::bind_front(&Context::pair_secret, &context_));
+  for (std::size_t index = known; index < voting_.id_limit(); ++index) take_up(member_at(index));
+}
+
+void Commits::take_up(MemberId origin) {
+  const store::Extent extent = context_.archive.extent(origin);
+  const ledger::Tip recorded = record_.of(origin);
+  if (recorded.height > extent.durable.height) record_.forget(origin);
+  if (extent.end.height == 0) return;
+  const auto read = [&](const ledger::Tip& tip) -> absl::StatusOr<quorum::Link> {
+    if (extent.end == recorded) return quorum::Link{recorded};
+    return read_link(context_.archive, origin, tip.height);
+  };
+  voting_.reset(origin, {extent.end, read(extent.end).value_or(quorum::Link{}).epoch});
+  if (extent.end.hash == ledger::Digest{}) unhashed_.insert(origin);
+  if (record_.of(origin).height > 0) {
+    if (const absl::StatusOr<quorum::Link> link = read(recorded); link.ok())
+      link->tip == recorded ? voting_.commit(origin, *link) : record_.forget(origin);
+  }
+  on_synced(origin, extent.durable);
+}
+
+void Commits::on_stored(std::span<const SealedTip> blocks) {
+  const MemberId origin = blocks.front().seal.origin;
+  std::vector<SealedTip>& seals = seals_[origin];
+  seals.insert(seals.end(), blocks.begin(), blocks.end());
+  const auto most = static_cast<std::ptrdiff_t>(std::max(kSealsOfEachMin, kSealsMax / voting_.id_limit()));
+  seals.erase(seals.begin(), seals.end() - std::min(std::ssize(seals), most));
+  for (const auto& [tip, seal] : blocks) voting_.on_block(origin, {tip, seal.incarnation});
+}
+
+void Commits::on_saved(std::span<const SealedTip> blocks) {
+  on_stored(blocks);
+  on_synced(context_.self, blocks.back().tip);
+}
+
+void Commits::on_growth(MemberId origin, const ledger::Tip& end) {
+  if (!knows(origin)) return;
+  const ledger::Tip known = voting_.chain(origin).end().tip;
+  if (end.height == known.height && end.hash == known.hash) {
+    if (origin == context_.self) on_synced(origin, context_.archive.extent(origin).durable);
+    return;
+  }
+  const store::Extent extent = context_.archive.extent(origin);
+  if (end.height > known.height && extent.begin.height <= known.height) {
+    voting_.on_block(origin, {end});  // part of a write that failed, or one that has yet to be reported
+  } else {
+    finder_.distrust_read();
+    seals_[origin].clear();
+    voting_.reset(origin, {end});
+    if (end.height <= record_.of(origin).height && end != record_.of(origin)) record_.forget(origin);
+  }
+  on_synced(origin, extent.durable);
+}
+
+void Commits::on_synced(MemberId origin, const ledger::Tip& tip) {
+  if (knows(origin) && !is_halted(origin)) voting_.on_synced(origin, tip);
+}
+
+bool Commits::allows_cut(MemberId origin, const ledger::Tip& after, Instant now) {
+  if (after.height >= record_.of(origin).height) return true;
+  if (!halted_.insert(origin).second) return false;
+  const std::string text = fmt::format(
+      "the batches of {} before {} were committed, but a recovery has gone on without those from {} on: its "
+      "stream is halted at this node, and members may have delivered different batches of it",
+      context_.name_of(origin), record_.of(origin).next_sequence, after.next_sequence);
+  outbox_.alarm(kFork, text);
+  feed_.set(origin, &Feed::Stream::halted, text);
+  replicator_.set_open(origin, false, now);
+  return false;
+}
+
+void Commits::on_votes(MemberId peer, ByteView text, Instant now) {
+  if (context_.is_peer(peer) && !voting_.on_votes(peer, text, now)) ++outbox_.counters.malformed_messages;
+}
+
+bool Commits::write_votes(MemberId peer, std::size_t room, bool follows_heartbeat, Bytes& text) {
+  if (follows_heartbeat) voting_.on_heartbeat_sent(peer);
+  return voting_.write(peer, room, text);
+}
+
+void Commits::poll(quorum::Epoch epoch, Instant now) {
+  voting_.set_epoch(epoch);
+  const quorum::Voting::Ready ready =
+      voting_.poll(quorum::patience(context_.periods.round_trip, context_.periods.heartbeat), now);
+  for (const MemberId origin : ready.committed) on_commit(origin);
+  if (ready.has_news_for_all) context_.carrier.hurry_votes();
+  for (const MemberId peer : ready.has_news_for) context_.carrier.hurry_votes(peer);
+  for (const quorum::Lookup& lookup : ready.lookups) finder_.add(lookup);
+  finder_.poll(now);
+}
+
+void Commits::on_commit(MemberId origin) {
+  if (is_halted(origin)) return;
+  const ledger::Tip& tip = points_[origin] = voting_.committed(origin);
+  std::erase_if(seals_[origin], [&](const SealedTip& it) { return it.tip.height < tip.height; });
+  record_.raise(origin, tip);
+  feed_.commit(origin, tip.next_sequence);
+}
+
+void Commits::tick(Instant now) {
+  record_.tick(now);
+  std::erase_if(unhashed_, [&](MemberId origin) {
+    const ledger::Tip end = context_.archive.extent(origin).end;
+    if (end.height == voting_.chain(origin).end().height()) on_growth(origin, end);
+    return end.hash != ledger::Digest{};
+  });
+}
+
+const ledger::Seal* Commits::seal_at(MemberId origin, const ledger::Tip& tip) const {
+  const std::vector<SealedTip>& seals = seals_.of(origin);
+  return !seals.empty() && seals.front().tip.hash == tip.hash ? &seals.front().seal : nullptr;
+}
+
+}  // namespace tallyrun::custody

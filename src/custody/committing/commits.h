@@ -1,0 +1,76 @@
+// The one owner of the streams' commit points. It tells quorum::Voting what the disks hold and what the peers
+// say, and carries out what that decides.
+//
+// If a recovery asks the node to give up a committed block, it halts that stream instead.
+#pragma once
+
+#include "custody/committing/commit_record.h"
+#include "custody/committing/link_finder.h"
+#include "custody/delivering/replicator.h"
+#include "custody/state/sealed_tip.h"
+#include "custody/talking/outbox.h"
+
+namespace tallyrun::custody {
+
+class Commits {
+ public:
+  Commits(const Context& context, Outbox& outbox, Feed& feed, Replicator& replicator,
+          LinkFinder::OnFound on_found)
+      : context_{context},
+        outbox_{outbox},
+        feed_{feed},
+        replicator_{replicator},
+        on_found_{std::move(on_found)} {}
+
+  // At a start, it reads up to two blocks of each stream that may be uncommitted.
+  void follow_roster();
+  void on_stored(std::span<const SealedTip> blocks);
+  // The node's own, which are synced too.
+  void on_saved(std::span<const SealedTip> blocks);
+  // The end of a copy has moved, either way.
+  void on_growth(MemberId origin, const ledger::Tip& end);
+  void on_synced(MemberId origin, const ledger::Tip& tip);
+  // If that would give up a committed block, it halts the stream instead.
+  [[nodiscard]] bool allows_cut(MemberId origin, const ledger::Tip& after, Instant now);
+
+  void on_votes(MemberId peer, ByteView text, Instant now);
+  bool write_votes(MemberId peer, std::size_t room, bool follows_heartbeat, Bytes& text);
+
+  void poll(quorum::Epoch epoch, Instant now);
+  void tick(Instant now);
+  Instant next_deadline() const { return std::min(voting_.next_deadline(), finder_.next_deadline()); }
+
+  const quorum::Configuration& configuration() const { return configuration_; }
+  const quorum::Voting& voting() const { return voting_; }
+  // It lies on the copy. After a start it may for a while be below the record.
+  const ledger::Tip& point(MemberId origin) const { return points_.of(origin); }
+  bool is_halted(MemberId origin) const { return halted_.contains(origin); }
+  // Of the block at the commit point, if it came in this run.
+  const ledger::Seal* seal_at(MemberId origin, const ledger::Tip& tip) const;
+  void look_up(const quorum::Lookup& lookup) { finder_.add(lookup); }
+  CommitRecord& record() { return record_; }
+
+ private:
+  bool knows(MemberId origin) const { return index_of(origin) < voting_.id_limit(); }
+  void take_up(MemberId origin);
+  void on_commit(MemberId origin);
+
+  const Context& context_;
+  Outbox& outbox_;
+  Feed& feed_;
+  Replicator& replicator_;
+  const LinkFinder::OnFound on_found_;
+  quorum::Configuration configuration_;
+  quorum::Voting voting_{context_.self};
+  CommitRecord record_{context_};
+  LinkFinder finder_{context_, [this](const quorum::Lookup& lookup, const quorum::Link& link) {
+                       voting_.on_found(lookup.client, lookup.origin, link);
+                       on_found_(lookup, link);
+                     }};
+  MemberMap<std::vector<SealedTip>> seals_;  // from the commit point on, so that a certificate reads no block
+  MemberMap<ledger::Tip> points_;
+  std::set<MemberId> halted_;
+  std::set<MemberId> unhashed_;  // their last blocks were damaged at the start
+};
+
+}  // namespace tallyrun::custody

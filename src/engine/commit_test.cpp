@@ -1,0 +1,219 @@
+// Committed reading and certificates, through whole engines.
+#include <gmock/gmock.h>
+
+#include "engine/test_network.h"
+
+namespace tallyrun::engine {
+namespace {
+
+using Certified = absl::StatusOr<std::shared_ptr<const quorum::Certificate>>;
+using Code = absl::StatusCode;
+
+class Commits : public testing::Test {
+ protected:
+  Commits() {
+    network.polls_only_when_due = true;
+    network.start_all();
+  }
+
+  std::unique_ptr<custody::Subscription> subscribe(std::size_t node) {
+    return network[node].delivery().subscribe({.origins = {member_at(0)}, .committed = true}, [] {});
+  }
+  // Of the first member's stream, by a new subscriber.
+  std::size_t batches_read(std::size_t node) {
+    std::size_t count = 0;
+    for (const auto reading = subscribe(node)->read(SIZE_MAX).value(); const custody::Run& run : reading.runs)
+      count += run.batches.size();
+    return count;
+  }
+  [[nodiscard]] bool run_until_committed(const Members& nodes, std::size_t count) {
+    return network.run_until([&] {
+      return std::ranges::all_of(nodes, [&](std::size_t node) { return batches_read(node) == count; });
+    });
+  }
+  std::shared_ptr<std::optional<Certified>> ask(std::size_t node,
+                                                std::optional<ledger::Receipt> receipt = {}) {
+    const auto answer = std::make_shared<std::optional<Certified>>();
+    const auto keep = [answer](Certified certified) { *answer = std::move(certified); };
+    const Instant deadline = network.now + 5s;
+    receipt ? network[node].certify(*receipt, deadline, keep, network.now)
+            : network[node].certify_cut(deadline, keep, network.now);
+    network.node(node).has_news = true;
+    return answer;
+  }
+  Certified certify(std::size_t node, std::optional<ledger::Receipt> receipt = {}) {
+    const auto answer = ask(node, receipt);
+    EXPECT_TRUE(network.run_until([&] { return answer->has_value(); }));
+    return answer->value();
+  }
+  ledger::Sequence certified_until(const Certified& certified, std::size_t origin = 0) const {
+    EXPECT_EQ(certified.status(), absl::OkStatus());
+    EXPECT_EQ(quorum::verify(*certified.value(), *network.roster).status(), absl::OkStatus());
+    return (*certified)->tips()[member_at(origin)].next_sequence;
+  }
+
+  TestNetwork network{4};
+};
+
+TEST_F(Commits, WaitForAQuorumWhileTentativeReadersDoNot) {
+  network.save(0, 1, "a");
+  ASSERT_TRUE(run_until_committed({0, 1, 2, 3}, 1));
+  network.isolate({2, 3});
+  const ledger::Receipt receipt = network.save(0, 2, "b");
+  std::optional<absl::Status> awaited;
+  network[0].await(
+      receipt, custody::Level::kCommitted, kNever, [&](absl::Status it) { awaited = std::move(it); },
+      network.now);
+
+  ASSERT_TRUE(network.run_until_read({0, 1}, 0, {"a", "b"}));
+  EXPECT_EQ(certify(0, receipt).status().code(), Code::kDeadlineExceeded);
+  EXPECT_EQ(batches_read(0), 1);
+  EXPECT_EQ(batches_read(1), 1);
+  EXPECT_EQ(network.status(1).streams[0].next_committed, 2);
+  EXPECT_EQ(awaited, std::nullopt);
+
+  network.isolate({3});
+  EXPECT_TRUE(run_until_committed({0, 1, 2}, 2));
+  EXPECT_EQ(awaited, absl::OkStatus());
+  EXPECT_EQ(certified_until(certify(0, receipt)), 3);
+}
+
+TEST_F(Commits, SurviveARestartWithoutAnyPeer) {
+  network.save(0, 1, "a");
+  ASSERT_TRUE(run_until_committed({1}, 1));
+  network.isolate({0, 1});
+  network.save(0, 2, "b");
+  network.run(2s);
+  network.isolate({1});
+  network.kill(1);
+  network.start(1);
+  network.run(10ms);
+  EXPECT_EQ(batches_read(1), 1);
+}
+
+TEST_F(Commits, AreFoundAgainWhenAllHaveLostTheirRecords) {
+  network.save(0, 1, "a");
+  ASSERT_TRUE(run_until_committed({0, 1, 2, 3}, 1));
+  network.run(2s);
+  for (std::size_t node = 0; node < 4; ++node) {
+    network.stop(node);
+    network.node(node).spoil_record("commits");
+  }
+  network.start_all();
+  EXPECT_TRUE(run_until_committed({0, 1, 2, 3}, 1));
+}
+
+TEST_F(Commits, ReachAMemberThatHearsOnlyOneOther) {
+  network.passes = [](std::size_t from, std::size_t to, ByteView) {
+    return std::max(from, to) < 3 || std::min(from, to) == 2;
+  };
+  network.run(5s);
+  network.save(0, 1, "a");
+  EXPECT_TRUE(run_until_committed({3}, 1));
+}
+
+TEST_F(Commits, GoOnUnderOtherVoters) {
+  network.isolate({2, 3});
+  const ledger::Receipt receipt = network.save(0, 1, "a");
+  ledger::Roster next = *network.roster;
+  next.former_members = {next.members.back()};
+  next.members.pop_back();
+  network.roster = network.enact(next);
+  ASSERT_EQ(network[0].set_roster(network.roster, network.now), absl::OkStatus());
+
+  EXPECT_TRUE(run_until_committed({0, 1}, 1));
+  EXPECT_EQ(certified_until(certify(0, receipt)), 2);
+}
+
+TEST_F(Commits, OutlastAnEndThatTheGovernorsPutBeforeThem) {
+  network.save(0, 1, "a");
+  const ledger::Tip early = network.status(0).streams[0].tip;
+  network.save(0, 2, "b");
+  ASSERT_TRUE(run_until_committed({1}, 2));
+  ledger::Roster next = *network.roster;
+  next.former_members = {next.members.front()};
+  next.former_members[0].end = {early};
+  next.members.erase(next.members.begin());
+  ASSERT_EQ(network[1].set_roster(network.enact(next), network.now), absl::OkStatus());
+  network.run(2s);
+
+  const auto subscription = subscribe(1);
+  const custody::Reading reading = subscription->read(SIZE_MAX).value();
+  EXPECT_EQ(reading.runs.size(), 2);
+  EXPECT_THAT(reading.faults.at(0).message, testing::HasSubstr("committed up to batch 2"));
+  EXPECT_EQ(subscription->read(SIZE_MAX).status().code(), Code::kDataLoss);
+}
+
+TEST_F(Commits, ManyClientsShareTheVotersSignatures) {
+  std::vector<ledger::Receipt> receipts;
+  for (std::uint64_t number = 1; number <= 20; ++number) receipts.push_back(network.save(0, number, "a"));
+  ASSERT_TRUE(run_until_committed({0}, 20));
+  std::size_t requests = 0;
+  network.passes = [&](std::size_t, std::size_t, ByteView datagram) {
+    for (const custody::Message& message : messages_in(datagram))
+      requests += std::holds_alternative<custody::SignatureRequest>(message) ? 1 : 0;
+    return true;
+  };
+  std::vector<std::shared_ptr<std::optional<Certified>>> batches, cuts;
+  for (std::size_t index = 0; index < 2000; ++index) {
+    batches.push_back(ask(0, receipts[index % receipts.size()]));
+    cuts.push_back(ask(0));
+  }
+  network.run(1s);
+
+  for (const auto& answers : {batches, cuts}) {
+    EXPECT_EQ(certified_until(answers[0]->value()), 21);
+    for (const auto& answer : answers) ASSERT_EQ(answer->value(), answers[0]->value());
+  }
+  EXPECT_EQ(certified_until(certify(0)), 21);
+  EXPECT_LE(requests, 6);
+}
+
+TEST_F(Commits, TheCertificateOfAnOldBatchIsForItsOwnBlockAlsoAfterAllHaveRestarted) {
+  const ledger::Receipt first = network.save(0, 1, "a");
+  network.save(0, 2, "b");
+  network.save(1, 1, "c");
+  network.run(2s);
+  for (std::size_t node = 0; node < 4; ++node) network.stop(node);
+  network.start_all();
+  network.run(1s);
+
+  EXPECT_EQ(certified_until(certify(0, first)), 2);
+  EXPECT_EQ(certified_until(certify(2), 0), 3);
+  EXPECT_EQ(certified_until(certify(2), 1), 2);
+}
+
+TEST_F(Commits, ACutIsStoredBeforeAnybodyGetsIt) {
+  network.run(1s);
+  network.node(1).busy_executor = custody::Executor::kReplicaUpkeep;
+  network.save(0, 1, "a");
+  ASSERT_TRUE(run_until_committed({1}, 1));
+  const auto cut = ask(1);
+  network.run(1s);
+  EXPECT_FALSE(cut->has_value());
+
+  TestNetwork::Node& node = network.node(1);
+  node.busy_executor.reset();
+  for (custody::Job& job : std::exchange(node.waiting, {})) node.post(job());
+  network.run(100ms);
+  EXPECT_EQ(certified_until(cut->value()), 2);
+}
+
+TEST_F(Commits, AnEmptyNetworkHasAnEmptyCut) {
+  network.run(1s);
+  EXPECT_EQ(certified_until(certify(3)), 1);
+}
+
+TEST(CommitsOfALoneMember, NeedOnlyItsOwnVote) {
+  TestNetwork network{1};
+  network.polls_only_when_due = true;
+  network.start_all();
+  std::optional<absl::Status> answer;
+  network[0].certify(
+      network.save(0, 1, "a"), kNever, [&](const Certified& it) { answer = it.status(); }, network.now);
+  network.run(100ms);
+  EXPECT_EQ(answer, absl::OkStatus());
+}
+
+}  // namespace
+}  // namespace tallyrun::engine
