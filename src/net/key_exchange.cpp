@@ -158,7 +158,7 @@ void KeyExchange::start_dials() {
 }
 
 void KeyExchange::start_dial(MemberId peer) {
-  if (tls_->roster().find(peer) == nullptr || !keyring_.still_wanted(peer))
+  if (tls_->roster().find(peer) == nullptr || !keyring_.still_wanted(peer, now()))
     return keyring_.dial_ended(peer, true, now());
   addresses_.refresh(peer, now());
   const absl::StatusOr<std::vector<Endpoint>> endpoints = addresses_.to_dial(peer);
@@ -187,6 +187,7 @@ void KeyExchange::on_dial_ended(MemberId peer, const absl::Status& outcome) {
   --dials_;
   const bool was_refused = absl::IsPermissionDenied(outcome) || absl::IsUnauthenticated(outcome);
   if (refused_by_.erase(peer) == 0 && was_refused && prepare_other_key()) refused_by_.insert(peer);
+  if (outcome.ok() || absl::IsDeadlineExceeded(outcome)) keyring_.charge(peer, now());
   keyring_.dial_ended(peer, outcome.ok(), now());
   asio::post(loop_, [this] { start_dials(); });
   const ledger::Member* const member = tls_->roster().find(peer);

@@ -81,12 +81,12 @@ void Keyring::doubt(MemberId id, Instant now) {
   const std::lock_guard lock{mutex_};
   Peer* const peer = find(id);
   if (peer != nullptr && now >= std::max(peer->trusted_until, peer->heard_at + kDoubtAfter))
-    want(id, *peer, now);
+    want(id, *peer, now, /*only_doubted=*/true);
 }
 
-bool Keyring::still_wanted(MemberId peer) {
+bool Keyring::still_wanted(MemberId peer, Instant now) {
   const std::lock_guard lock{mutex_};
-  return entry(peer).wanted;
+  return entry(peer).wanted && (!entry(peer).only_doubted || doubts_paid_until_ < now + kDoubtCredit);
 }
 
 std::uint8_t Keyring::unused_key_number(MemberId peer) {
@@ -127,6 +127,14 @@ void Keyring::confirm(const Session& session) {
   peer.dial_pause = kDialPauseMin;
 }
 
+void Keyring::charge(MemberId peer, Instant now) {
+  const std::lock_guard lock{mutex_};
+  if (!entry(peer).only_doubted) return;
+  const Duration cost = kDoubtCostPerMember * std::ranges::count(peers_, true, &Peer::member);
+  // Dials that ran side by side may overdraw it, and must not hold up the next for long.
+  doubts_paid_until_ = std::min(std::max(doubts_paid_until_, now) + cost, now + 2 * kDoubtCredit);
+}
+
 void Keyring::dial_ended(MemberId id, bool succeeded, Instant now) {
   const std::lock_guard lock{mutex_};
   Peer& peer = entry(id);
@@ -144,9 +152,10 @@ Keyring::Peer* Keyring::find(MemberId id) {
   return index_of(id) < peers_.size() && peers_[index_of(id)].member ? &peers_[index_of(id)] : nullptr;
 }
 
-void Keyring::want(MemberId id, Peer& peer, Instant now) {
+void Keyring::want(MemberId id, Peer& peer, Instant now, bool only_doubted) {
   if (peer.dialling || now < peer.dial_not_before) return;
   peer.wanted = peer.dialling = true;
+  peer.only_doubted = only_doubted;
   dial_(id);
 }
 

@@ -26,6 +26,9 @@ class Keyring {
   // Nor for a while after an exchange, which doubles until the peer is heard. New keys are no cure for a
   // firewall, and a burden to a peer that is overloaded.
   static constexpr Duration kTrustMin = 15s, kTrustMax = 8min;
+  // When many hosts stall at once, many doubt each other. So exchanges made in doubt have a budget, which
+  // comes to a hundred a second in the whole network.
+  static constexpr Duration kDoubtCostPerMember = 10ms, kDoubtCredit = 30s;
   static constexpr Duration kDialPauseMin = 100ms;
   static constexpr Duration kDialPauseMax = 2s;
 
@@ -47,13 +50,15 @@ class Keyring {
   // The peer answers on no route.
   void doubt(MemberId peer, Instant now);
 
-  // False if a session has come in since the dial was asked for.
-  bool still_wanted(MemberId peer);
+  // False if a session has come in since the dial was asked for, or the budget for doubts is spent.
+  bool still_wanted(MemberId peer, Instant now);
   // The two sides draw from different halves, so that simultaneous dials cannot collide.
   std::uint8_t unused_key_number(MemberId peer);
   // The session opens datagrams at once, and seals them once it is confirmed that the peer has it too.
   void add(std::shared_ptr<Session> session, Instant now);
   void confirm(const Session& session);
+  // The dial has cost the peer an exchange, whether or not that ended in time.
+  void charge(MemberId peer, Instant now);
   void dial_ended(MemberId peer, bool succeeded, Instant now);
 
  private:
@@ -71,6 +76,7 @@ class Keyring {
     Instant trusted_until = kLongAgo;
     Duration trust = kTrustMin;
     bool wanted = false;
+    bool only_doubted = false;  // it has keys that may be good
     bool dialling = false;
     Instant dial_not_before = kLongAgo;
     Duration dial_pause = kDialPauseMin;
@@ -78,13 +84,14 @@ class Keyring {
 
   Peer& entry(MemberId id);
   Peer* find(MemberId id);
-  void want(MemberId id, Peer& peer, Instant now);
+  void want(MemberId id, Peer& peer, Instant now, bool only_doubted = false);
 
   const MemberId self_;
   const std::function<void(MemberId)> dial_;
   std::mutex mutex_;
   Random random_;
   std::vector<Peer> peers_;
+  Instant doubts_paid_until_ = kLongAgo;
 };
 
 }  // namespace tallyrun::net

@@ -116,6 +116,25 @@ TEST_F(KeyringTest, ExchangesKeysEverMoreRarelyWithAPeerThatStaysSilent) {
   EXPECT_EQ(dials_, 12);
 }
 
+TEST_F(KeyringTest, DialsFewOfAThousandPeersThatStallAtOnceButAnyThatHasNoKeys) {
+  for (std::size_t peer = 1; peer <= 1000; ++peer) keyring_.admit(member_at(peer));
+  const auto exchanges = [&] {
+    int count = 0;
+    for (std::size_t index = 2; index <= 1000; ++index) {
+      const MemberId peer = member_at(index);
+      keyring_.doubt(peer, now_);
+      if (keyring_.still_wanted(peer, now_)) keyring_.charge(peer, now_), ++count;
+      keyring_.dial_ended(peer, true, now_);
+    }
+    return count;
+  };
+  EXPECT_EQ(exchanges(), 3);
+  now_ += 10s;
+  EXPECT_EQ(exchanges(), 1);
+  sealing();
+  EXPECT_TRUE(keyring_.still_wanted(kPeer, now_));
+}
+
 TEST_F(KeyringTest, KeysOfAFormerIdentityExpire) {
   const auto session = add(2);
   keyring_.identity_changed(kPeer, now_);
