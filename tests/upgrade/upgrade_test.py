@@ -7,6 +7,7 @@ import random
 import signal
 import subprocess
 import tempfile
+import tomllib
 import unittest
 from pathlib import Path
 
@@ -106,7 +107,16 @@ class OpensWhole:
         network = self.network
         self.assertTrue(network.propose("set", "node0", "--weight", 2))
         network.enact()
-        self.assertTrue(network.propose("set-feature-level", 1))
+        lines = network.run("--version").splitlines()
+        release, level = lines[0].split()[-1], int(lines[-1].split()[-1])
+        status = network.status("node0")
+        self.assertEqual({(it["version"], it["feature_level"]) for it in status["members"]}, {(release, level)})
+        self.assertEqual(status["roster_feature_level"], 0)
+        self.assertEqual(network.at("node0", "status").count(f"  {release}\n"), len(STAYERS))
+        self.assertTrue(network.propose("set-feature-level", level))
+        # Nobody listens at the first, so after the restart the others must find the second.
+        address = tomllib.loads((network.folder / "node1/node.toml").read_text())["network"]["listen"]
+        self.assertTrue(network.propose("set", "--address", "127.0.0.2:9", "--address", address, "node1", "--amend"))
         self.assertTrue(network.propose("set-quorum-share", "majority", "--amend"))
         network.enact()
         grown = dict(self.expected["extents"])
