@@ -6,17 +6,14 @@
 namespace tallyrun::custody {
 namespace {
 
-template <typename... Records>
-bool parses_if_one_of(std::string_view name, ByteView value) {
-  return ((name != Records::kName || parse_record<Records>(value).has_value()) && ...);
-}
-
 // The rosters are checked where they are read, and a record of a later release is left alone.
 bool parses(std::string_view name, ByteView value) {
   if (value.empty()) return name != Memory::kName;
   if (name.starts_with("certificates-")) return parse_struct<std::vector<Certificate>>(value).has_value();
-  return parses_if_one_of<Memory, AttemptsRecord, FloorsRecord, GivenUpRecord, ProducersRecord,
-                          ReservationsRecord, StatesRecord>(name, value);
+  const auto passes = [&]<typename Record>(const Record&) {
+    return name != Record::kName || parse_record<Record>(value).has_value();
+  };
+  return std::apply([&](const auto&... kinds) { return (passes(kinds) && ...); }, TaggedRecords{});
 }
 
 }  // namespace

@@ -1,5 +1,7 @@
 #include "custody/keeping/records.h"
 
+#include <boost/mp11/algorithm.hpp>
+
 #include "schema/binding.h"
 #include "schema/records.pb.h"
 
@@ -20,6 +22,7 @@ using SchemaOf = decltype(schema_of(std::declval<Record>()));
 
 template <typename Record>
 Bytes encode_record(const Record& record) {
+  static_assert(boost::mp11::mp_contains<TaggedRecords, Record>::value, "or no start would check it");
   return schema::encode<SchemaOf<Record>>(record);
 }
 

@@ -60,7 +60,10 @@ struct CommitsRecord {
   std::map<MemberId, ledger::Tip> points;  // by origin
 };
 
-// For each of the above, and the Memory. An empty record counts as none.
+using TaggedRecords = std::tuple<Memory, AttemptsRecord, CommitsRecord, FloorsRecord, GivenUpRecord,
+                                 ProducersRecord, ReservationsRecord, StatesRecord>;
+
+// For each of those. An empty record counts as none.
 template <typename Record>
 Bytes encode_record(const Record& record);
 template <typename Record>
