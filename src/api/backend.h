@@ -22,8 +22,13 @@ class Backend : public std::enable_shared_from_this<Backend> {
   const std::shared_ptr<Loop>& calls_loop() const { return calls_loop_; }
   // Threads that read from the stores.
   asio::thread_pool& readers() { return *readers_; }
+  // Others for the subscribers that are far behind, so that no live one waits for their reads.
+  asio::thread_pool& replayers() { return *replayers_; }
   // Before the engine goes.
-  void stop_readers() { readers_.reset(); }
+  void stop_readers() {
+    readers_.reset();
+    replayers_.reset();
+  }
 
   // Runs `work(engine, now)` on the engine's thread.
   template <typename Work>
@@ -48,6 +53,7 @@ class Backend : public std::enable_shared_from_this<Backend> {
   custody::Workers& workers_;
   const std::shared_ptr<Loop> calls_loop_ = std::make_shared<Loop>("rpc");
   std::optional<asio::thread_pool> readers_{std::in_place, options_.delivery_threads};
+  std::optional<asio::thread_pool> replayers_{std::in_place, options_.delivery_threads};
   Latencies latencies_;  // of the engine's thread
 };
 

@@ -64,7 +64,8 @@ void subscribe(Backend& backend, const Budget& cursors, Call& call, const v1::Su
                                                             std::size_t extra_bytes) {
     if (extra_bytes > 0 && cursors.spent())
       return call.finish(absl::UnavailableError("too many cursors name unknown members; try again"));
-    const auto feed = std::make_shared<Feed>(call, linger, backend.readers(), backend.calls_loop().get());
+    const auto feed = std::make_shared<Feed>(call, linger, backend.readers(), backend.replayers(),
+                                             backend.calls_loop().get());
     call.keep(feed);
     call.keep(cursors.charge(extra_bytes));
     feed->start(backend.delivery(), std::move(interest));

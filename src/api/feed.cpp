@@ -13,6 +13,8 @@ namespace {
 // Large enough to hide gRPC's cost for each message, and well under the 4 MiB that clients take by default.
 constexpr std::size_t kResponseBytes = 1 << 20;
 constexpr Duration kReadFromCache = 100us;
+// Longer than a burst takes, and short enough for the page cache to have all that is unread.
+constexpr Duration kBehindYetLive = 2s;
 constexpr std::size_t kAheadMax = 4;
 
 // Reading ahead is a luxury, for which no other subscriber should have to wait.
@@ -29,6 +31,13 @@ void Feed::start(custody::Delivery& delivery, custody::Interest interest) {
   write(serialize(first));
 }
 
+bool Feed::is_live() const { return behind_since_ > Instant::clock::now() - kBehindYetLive; }
+
+void Feed::note(const Reading& reading) {
+  laborious_ = reading.laborious;
+  behind_since_ = reading.full ? std::min(behind_since_, Instant::clock::now()) : kNever;
+}
+
 void Feed::wake() {
   woken_ = true;
   if (std::exchange(idle_, false)) read();
@@ -40,7 +49,8 @@ Feed::Reading Feed::Reading::of(custody::Subscription& subscription, const Budge
   if (!reading.content.ok()) return reading;
   std::size_t bytes = 0;
   for (const custody::Run& run : reading.content->runs) bytes += run.block->bytes.size();
-  reading.laborious = bytes >= kResponseBytes && Instant::clock::now() - began > kReadFromCache;
+  reading.full = bytes >= kResponseBytes;
+  reading.laborious = reading.full && Instant::clock::now() - began > kReadFromCache;
   reading.charge = outbox.charge(bytes);
   return reading;
 }
@@ -55,21 +65,23 @@ void Feed::read() {
   idle_ = reading_ahead_;
   if (idle_) return;
   woken_ = false;
-  turns_.run(
+  const ReadingTurns turns = is_live() ? turns_ : turns_.among(replayers_);
+  turns.run(
       *this, [subscription = subscription_, outbox = outbox_] { return Reading::of(*subscription, outbox); },
       [](Feed& feed, const Reading& reading) { feed.on_read(reading); });
 }
 
 void Feed::on_read(const Reading& reading) {
   if (woken_ && reading.content.ok() && reading.content->empty()) return read();
-  laborious_ = reading.laborious;
+  note(reading);
   send(reading);
 }
 
 void Feed::read_ahead() {
   if (!laborious_ || reading_ahead_ || ahead_.size() >= kAheadMax || !can_afford_more(outbox_)) return;
   reading_ahead_ = true;
-  asio::post(readers_, [subscription = subscription_, outbox = outbox_, handle = handle()] {
+  asio::thread_pool& pool = is_live() ? readers_ : replayers_;
+  asio::post(pool, [subscription = subscription_, outbox = outbox_, handle = handle()] {
     std::optional<Reading> reading;
     if (can_afford_more(outbox)) reading = Reading::of(*subscription, outbox);
     handle.post(
@@ -81,7 +93,7 @@ void Feed::on_read_ahead(std::optional<Reading> reading) {
   reading_ahead_ = false;
   if (!call_->open()) return;
   if (!reading) return wake();
-  laborious_ = reading->laborious;
+  note(*reading);
   // An empty one is dropped, since the engine's call may have come and gone meanwhile.
   if (!reading->content.ok() || !reading->content->empty()) ahead_.push_back(*std::move(reading));
   read_ahead();

@@ -13,12 +13,15 @@ namespace tallyrun::api {
 class Feed : public std::enable_shared_from_this<Feed> {
  public:
   // `readers` read from the disk while this thread sends: one that did both would be too slow for a
-  // subscriber that has fallen behind the cache ever to catch up.
-  Feed(Call& call, Duration linger, asio::thread_pool& readers, const Loop* calls_loop)
+  // subscriber that has fallen behind the cache ever to catch up. `replayers` do all the reading while it is
+  // not live (journal/bug-replays-starve-the-ledger.md).
+  Feed(Call& call, Duration linger, asio::thread_pool& readers, asio::thread_pool& replayers,
+       const Loop* calls_loop)
       : call_{call.shared_from_this()},
         outbox_{call.route().outbox},
         linger_{linger},
         readers_{readers},
+        replayers_{replayers},
         turns_{call, readers, calls_loop} {}
 
   void start(custody::Delivery& delivery, custody::Interest interest);
@@ -27,6 +30,7 @@ class Feed : public std::enable_shared_from_this<Feed> {
   // What becomes one response.
   struct Reading {
     absl::StatusOr<custody::Reading> content;
+    bool full = false;
     bool laborious = false;  // full, and not from the cache
     Budget::Charge charge;   // while it waits
 
@@ -34,6 +38,8 @@ class Feed : public std::enable_shared_from_this<Feed> {
   };
 
   Handle<Feed> handle() { return {call_->loop(), weak_from_this()}; }
+  bool is_live() const;
+  void note(const Reading& reading);
   void wake();
   void read();
   void on_read(const Reading& reading);
@@ -46,13 +52,15 @@ class Feed : public std::enable_shared_from_this<Feed> {
   const Budget outbox_;
   Duration linger_;
   asio::thread_pool& readers_;
+  asio::thread_pool& replayers_;
   const ReadingTurns turns_;
   std::shared_ptr<custody::Subscription> subscription_;
 
   bool idle_ = false;   // waits for the engine's call, or for a reader
   bool woken_ = false;  // since the latest read began
   bool reading_ahead_ = false;
-  bool laborious_ = false;  // the latest reading was
+  bool laborious_ = false;           // the latest reading was
+  Instant behind_since_ = kLongAgo;  // all readings since then were full
   std::deque<Reading> ahead_;
 };
 

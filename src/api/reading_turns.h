@@ -18,6 +18,13 @@ class ReadingTurns {
         slot_{call.slot()},
         elsewhere_{loop_.get() == calls_loop ? &readers : nullptr} {}
 
+  // The same, but on `replayers`. Only a read for which all others wait does not queue there.
+  ReadingTurns among(asio::thread_pool& replayers) const {
+    ReadingTurns turns = *this;
+    turns.replayers_ = &replayers;
+    return turns;
+  }
+
   // Runs `read()` as soon as the outbox has room, and then `take(reader, result)` on the call's loop. The
   // result must carry its own charge.
   template <typename Reader, typename Read, typename Take>
@@ -30,8 +37,9 @@ class ReadingTurns {
                              handle.post([=, *this](Reader& served) { run(served, read, take, charge); });
                            });
     }
-    if (elsewhere_ == nullptr) return take(reader, read());
-    asio::post(*elsewhere_, [=, *this, alive = reader.weak_from_this()] {
+    asio::thread_pool* const pool = replayers_ != nullptr && !turn ? replayers_ : elsewhere_;
+    if (pool == nullptr) return take(reader, read());
+    asio::post(*pool, [=, *this, alive = reader.weak_from_this()] {
       if (alive.expired()) return;
       if (!turn && outbox_.spent()) return handle.post([=, *this](Reader& late) { run(late, read, take); });
       handle.post([take, result = read()](Reader& served) { take(served, result); });
@@ -43,6 +51,7 @@ class ReadingTurns {
   Budget outbox_;
   Budget::Charge slot_;  // so that cancelling calls does not pile up reads
   asio::thread_pool* elsewhere_;
+  asio::thread_pool* replayers_ = nullptr;
 };
 
 }  // namespace tallyrun::api

@@ -36,6 +36,16 @@ class AHungReadOfTheReplicas(unittest.TestCase):
     def test_for_a_subscription_alone_on_its_connection(self):
         self.expect_it_to_hold_up_no_other_client(self.member.node)
 
+    def test_holds_up_no_subscriber_that_is_up_to_date(self):
+        live = self.enterContext(Subscriber(self.member.node, origins=[0]))
+        payloads = []
+        arriving = (batch.payload for batches in live for batch in batches)
+        threading.Thread(target=payloads.extend, args=[arriving], daemon=True).start()
+        run(PROGRAM, "submit", "--timeout", PATIENCE, "--config", self.member.config, "first")
+        eventually(lambda: payloads == [b"first"], "the live subscriber")
+        self.expect_it_to_hold_up_no_other_client(self.member.node)
+        eventually(lambda: payloads == [b"first", b"new"], "the new batch")
+
     def test_for_a_subscription_beside_another_call(self):
         node = self.member.node
         other = node.submission.SubmitStream(iter(threading.Event().wait, True))
