@@ -8,7 +8,8 @@ namespace {
 multicast::Group group_of(const ledger::Roster& roster, MemberId self, const custody::Context* context) {
   multicast::Group group{.receiver_floor = roster.receiver_floor,
                          .lot = Reader{roster.network}.fixed<std::uint64_t>()};
-  for (const ledger::Member& member : roster.members) group.members.push_back({member.id, member.weight, member.voter});
+  for (const ledger::Member& member : roster.members)
+    group.members.push_back({member.id, member.weight, member.voter});
   // A removed node still calls on the members, which is how it hears of newer rosters.
   for (const ledger::Member& member : roster.former_members)
     member.id == self ? group.members.push_back({self, member.weight}) : group.former.push_back(member.id);

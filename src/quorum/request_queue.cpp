@@ -3,11 +3,13 @@
 namespace tallyrun::quorum {
 
 void RequestQueue::add(MemberId asker, const SignatureRequest& part, std::size_t id_limit, Instant now) {
-  if (index_of(part.first) + part.streams > id_limit || part.skipped + part.heights.size() > part.streams) return;
+  if (index_of(part.first) + part.streams > id_limit || part.skipped + part.heights.size() > part.streams)
+    return;
   std::vector<Request>& requests = requests_[asker];
   auto request = std::ranges::find(requests, part.round, &Request::round);
   if (request == requests.end())
-    request = requests.insert(request, {part.round, part.first, now, std::vector<Height>(part.streams, UINT64_MAX)});
+    request = requests.insert(request,
+                              {part.round, part.first, now, std::vector<Height>(part.streams, UINT64_MAX)});
   if (request->first != part.first || request->heights.size() != part.streams) return;
   std::ranges::copy(part.heights, request->heights.begin() + part.skipped);
   request->committed = std::min<std::size_t>(request->committed, part.skipped);
@@ -16,7 +18,8 @@ void RequestQueue::add(MemberId asker, const SignatureRequest& part, std::size_t
 
   std::size_t heights = 0;
   for (const Request& it : requests) heights += it.heights.size();
-  for (; requests.size() > kRequestsMax || heights > 3 * id_limit + kRequestsMax; requests.erase(requests.begin()))
+  for (; requests.size() > kRequestsMax || heights > 3 * id_limit + kRequestsMax;
+       requests.erase(requests.begin()))
     heights -= requests.front().heights.size();
 }
 
@@ -25,12 +28,14 @@ void RequestQueue::on_found(const Lookup& lookup, const Link& link) {
   if (requests == requests_.end()) return;
   for (Request& request : requests->second) {
     const std::size_t index = index_of(lookup.origin) - index_of(request.first);
-    if (index < request.heights.size() && request.heights[index] == link.height()) request.found[lookup.origin] = link.tip;
+    if (index < request.heights.size() && request.heights[index] == link.height())
+      request.found[lookup.origin] = link.tip;
   }
 }
 
 void RequestQueue::drop_older_than(Instant then) {
-  for (auto& [asker, requests] : requests_) std::erase_if(requests, [&](const Request& it) { return it.asked_at < then; });
+  for (auto& [asker, requests] : requests_)
+    std::erase_if(requests, [&](const Request& it) { return it.asked_at < then; });
 }
 
 RequestQueue::Ready RequestQueue::poll(const Voting& voting) {
@@ -45,7 +50,9 @@ RequestQueue::Ready RequestQueue::poll(const Voting& voting) {
 
 bool RequestQueue::grant(MemberId asker, Request& request, const Voting& voting, Ready& ready) {
   const std::vector<Height>& heights = request.heights;
-  const auto is_committed = [&](std::size_t index) { return heights[index] <= voting.committed(request.origin(index)).height; };
+  const auto is_committed = [&](std::size_t index) {
+    return heights[index] <= voting.committed(request.origin(index)).height;
+  };
   while (request.committed < heights.size() && is_committed(request.committed)) ++request.committed;
   if (request.committed < heights.size() || request.found.size() < request.awaited) return false;
 

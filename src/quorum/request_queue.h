@@ -35,7 +35,7 @@ class RequestQueue {
     std::vector<Height> heights;  // one that has not come yet is higher than any commit point
     std::size_t committed = 0;    // so many of them are known to be
     Tips found;                   // on the disk
-    std::size_t awaited = 0;  // so many must be found before it is worth another look
+    std::size_t awaited = 0;      // so many must be found before it is worth another look
 
     MemberId origin(std::size_t index) const { return member_at(index_of(first) + index); }
   };

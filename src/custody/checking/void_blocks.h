@@ -19,7 +19,8 @@ class VoidBlocks {
         book_{book},
         lineages_{lineages},
         replicator_{replicator},
-        feed_{feed}, commits_{commits} {}
+        feed_{feed},
+        commits_{commits} {}
 
   // This node may hold a void block there.
   void look_for(MemberId origin, std::uint64_t height);

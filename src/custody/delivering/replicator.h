@@ -37,7 +37,8 @@ class Replicator {
         revocations_{revocations},
         vouching_{vouching},
         feed_{feed},
-        on_stored_{std::move(on_stored)}, on_growth_{std::move(on_growth)} {}
+        on_stored_{std::move(on_stored)},
+        on_growth_{std::move(on_growth)} {}
 
   // Begins to gather the streams that it has not known before. The node's own begins closed.
   void follow_roster(Instant now);
@@ -144,7 +145,8 @@ class Replicator {
                               Instant now);
   [[nodiscard]] bool hold(MemberId origin, Instant now);
   void await_roster(MemberId origin, std::uint64_t version);
-  void append(MemberId origin, const ledger::Tip& before, std::vector<ledger::HashedBlock> blocks, std::size_t charge);
+  void append(MemberId origin, const ledger::Tip& before, std::vector<ledger::HashedBlock> blocks,
+              std::size_t charge);
   void on_written(MemberId origin, const absl::Status& status, Instant now);
   bool drop_amended_flaw(MemberId origin);
   void interrupt(MemberId origin, Verdict verdict, Instant now);

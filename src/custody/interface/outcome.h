@@ -74,7 +74,7 @@ enum class Level {
   kSaved,
   kHeldByMajority,  // synced by more than half of the members, the origin included; and of those that stay
   kDeliveredToAll,  // synced by every member, and offered to its subscribers
-  kCommitted,  // synced by a quorum of the voters
+  kCommitted,       // synced by a quorum of the voters
 };
 
 }  // namespace tallyrun::custody

@@ -118,7 +118,8 @@ bool Spread::needs_next_block() {
 }
 
 void Spread::await(const ledger::Receipt& receipt, Level level, Waiter waiter, Instant now) {
-  if (for_majority_.calls.size() + for_all_.calls.size() + for_commit_.calls.size() + lookups_ >= kWaitersMax) {
+  if (for_majority_.calls.size() + for_all_.calls.size() + for_commit_.calls.size() + lookups_ >=
+      kWaitersMax) {
     return waiter.on_done(absl::ResourceExhaustedError("too many calls are waiting"));
   }
   ++lookups_;
@@ -131,7 +132,9 @@ void Spread::await(const ledger::Receipt& receipt, Level level, Waiter waiter, I
     if (!status.ok() || level == Level::kSaved) return waiter.on_done(status);
     expiry_ = std::min(expiry_, waiter.next_look(now));
     changed_ = true;
-    Queue& queue = level == Level::kHeldByMajority ? for_majority_ : level == Level::kCommitted ? for_commit_ : for_all_;
+    Queue& queue = level == Level::kHeldByMajority ? for_majority_
+                   : level == Level::kCommitted    ? for_commit_
+                                                   : for_all_;
     queue.calls.emplace(receipt.sequence, Queue::Call{receipt.incarnation, std::move(waiter)});
   };
   if (const ledger::Receipt* saved = retries_.receipt_at(receipt.sequence))

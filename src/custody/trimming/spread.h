@@ -83,7 +83,8 @@ class Spread {
   std::uint64_t floor_lowered_in_ = 0;   // a roster's version
   std::optional<ledger::Tip> examined_;  // the end of the log, when `is_stranded_` was found
   bool is_stranded_ = false;
-  Queue for_majority_{Level::kHeldByMajority}, for_all_{Level::kDeliveredToAll}, for_commit_{Level::kCommitted};
+  Queue for_majority_{Level::kHeldByMajority}, for_all_{Level::kDeliveredToAll},
+      for_commit_{Level::kCommitted};
   std::size_t lookups_ = 0;
   bool changed_ = false;
   Instant expiry_ = kNever;
