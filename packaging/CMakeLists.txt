@@ -32,7 +32,7 @@ configure_file(tallyrun.pc.in tallyrun.pc @ONLY)
 install(TARGETS client rpc quorum ledger ed25519 base proto ARCHIVE DESTINATION lib/tallyrun)
 install(DIRECTORY ../src/base ../src/ledger ${PROJECT_BINARY_DIR}/proto/tallyrun DESTINATION include/tallyrun
   FILES_MATCHING PATTERN *.h)
-install(FILES ../clients/cpp/certificates.h
+install(FILES ../clients/cpp/certificates.h ../clients/cpp/cut_reader.h
   ../clients/cpp/node.h ../clients/cpp/producer.h ../clients/cpp/subscriber.h
   DESTINATION include/tallyrun/clients/cpp)
 install(FILES ${CMAKE_CURRENT_BINARY_DIR}/tallyrun.pc DESTINATION lib/pkgconfig)

@@ -13,12 +13,6 @@ namespace {
 
 constexpr Duration kRetryPause = 50ms;
 
-// The node is away, stopping, starting or busy, or has ended a long call.
-bool is_passing(const absl::Status& status) {
-  return absl::IsUnavailable(status) || absl::IsCancelled(status) || absl::IsResourceExhausted(status) ||
-         absl::IsDeadlineExceeded(status);
-}
-
 grpc::ChannelArguments channel_arguments() {
   grpc::ChannelArguments arguments;
   arguments.SetMaxReceiveMessageSize(64 << 20);
@@ -49,6 +43,24 @@ absl::StatusOr<Response> call(const std::shared_ptr<grpc::Channel>& channel, Dur
   return response;
 }
 
+// Calls again while the trouble is one that passes.
+auto persist(const std::shared_ptr<grpc::Channel>& channel, Instant deadline, auto method,
+             const auto& request) {
+  for (;; std::this_thread::sleep_for(kRetryPause)) {
+    auto response = call(channel, std::max<Duration>(deadline - Instant::clock::now(), 1ms), method, request);
+    if (!is_passing(response.status())) return response;
+    if (Instant::clock::now() + kRetryPause >= deadline)
+      return decltype(response){absl::DeadlineExceededError(response.status().message())};
+  }
+}
+
+v1::AwaitRequest await_request(const ledger::Receipt& receipt, v1::Level level) {
+  v1::AwaitRequest request;
+  *request.mutable_receipt() = rpc::to_message(receipt);
+  request.set_level(level);
+  return request;
+}
+
 v1::CommitRequest commit_request(const std::string& consumer, const ledger::Cursor& cursor,
                                  bool only_these_streams) {
   v1::CommitRequest request;
@@ -59,6 +71,11 @@ v1::CommitRequest commit_request(const std::string& consumer, const ledger::Curs
 }
 
 }  // namespace
+
+bool is_passing(const absl::Status& status) {
+  return absl::IsUnavailable(status) || absl::IsCancelled(status) || absl::IsResourceExhausted(status) ||
+         absl::IsDeadlineExceeded(status);
+}
 
 void finish_reconnecting(grpc::Channel& channel) {
   if (channel.GetState(/*try_to_connect=*/false) != GRPC_CHANNEL_TRANSIENT_FAILURE) return;
@@ -90,16 +107,34 @@ absl::Status Node::await(const ledger::Receipt& receipt, v1::Level level) const 
 }
 
 absl::Status Node::await(const ledger::Receipt& receipt, v1::Level level, Instant deadline) const {
-  v1::AwaitRequest request;
-  *request.mutable_receipt() = rpc::to_message(receipt);
-  request.set_level(level);
-  while (true) {
-    const Duration left = std::max<Duration>(deadline - Instant::clock::now(), 1ms);
-    absl::Status status = call(channel_, left, &v1::Submission::Stub::Await, request).status();
-    if (!is_passing(status)) return status;
-    if (Instant::clock::now() + kRetryPause >= deadline) return absl::DeadlineExceededError(status.message());
-    std::this_thread::sleep_for(kRetryPause);
-  }
+  return persist(channel_, deadline, &v1::Submission::Stub::Await, await_request(receipt, level)).status();
+}
+
+absl::StatusOr<v1::CertifiedReceipt> Node::certify(const ledger::Receipt& receipt) const {
+  v1::AwaitRequest request = await_request(receipt, v1::LEVEL_COMMITTED);
+  request.set_certify(true);
+  auto response = persist(channel_, Instant::clock::now() + timeout_, &v1::Submission::Stub::Await, request);
+  TALLYRUN_TRY(response);
+  return std::move(*response->mutable_certified());
+}
+
+absl::StatusOr<v1::Certificate> Node::cut() const {
+  return persist(channel_, Instant::clock::now() + timeout_, &v1::Cuts::Stub::GetCut, v1::GetCutRequest{});
+}
+
+absl::StatusOr<v1::HoldsCutResponse> Node::holds(const v1::Certificate& cut) const {
+  v1::HoldsCutRequest request;
+  *request.mutable_cut() = cut;
+  return persist(channel_, Instant::clock::now() + timeout_, &v1::Cuts::Stub::HoldsCut, request);
+}
+
+absl::StatusOr<v1::CertifiedReceipt> Node::prove(const v1::Certificate& certificate, MemberId origin,
+                                                 ledger::Sequence sequence) const {
+  v1::ProveRequest request;
+  *request.mutable_certificate() = certificate;
+  request.set_origin(index_of(origin));
+  request.set_sequence(sequence);
+  return persist(channel_, Instant::clock::now() + timeout_, &v1::Cuts::Stub::Prove, request);
 }
 
 absl::StatusOr<v1::Run> Node::fetch(MemberId origin, ledger::Sequence sequence) const {

@@ -8,6 +8,7 @@
 #include "absl/status/statusor.h"
 #include "base/time.h"
 #include "ledger/cursor.h"
+#include "tallyrun/v1/cuts.grpc.pb.h"
 #include "tallyrun/v1/delivery.grpc.pb.h"
 #include "tallyrun/v1/monitoring.grpc.pb.h"
 #include "tallyrun/v1/operation.grpc.pb.h"
@@ -39,6 +40,14 @@ class Node {
   absl::Status await(const ledger::Receipt& receipt, v1::Level level) const;
   absl::Status await(const ledger::Receipt& receipt, v1::Level level, Instant deadline) const;
 
+  // These outlast a restart too. certificates.h checks what they give, and cut_reader.h reads a cut.
+  // Waits until the batch is committed.
+  absl::StatusOr<v1::CertifiedReceipt> certify(const ledger::Receipt& receipt) const;
+  absl::StatusOr<v1::Certificate> cut() const;
+  absl::StatusOr<v1::HoldsCutResponse> holds(const v1::Certificate& cut) const;
+  absl::StatusOr<v1::CertifiedReceipt> prove(const v1::Certificate& certificate, MemberId origin,
+                                             ledger::Sequence sequence) const;
+
   absl::StatusOr<v1::Run> fetch(MemberId origin, ledger::Sequence sequence) const;
   // Changes only the streams that `cursor` names. If it creates the consumer, that holds back all streams, or
   // `only_these_streams`. It moves no position back, nor beyond what the node has.
@@ -69,6 +78,9 @@ class Node {
   std::shared_ptr<grpc::Channel> channel_;
   Duration timeout_;
 };
+
+// The node is away, stopping, starting or busy, or has ended a long call.
+bool is_passing(const absl::Status& status);
 
 // Call it before each call on a channel. gRPC notices that a broken connection is back only while somebody
 // waits on it, or else after five seconds.

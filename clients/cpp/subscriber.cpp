@@ -35,7 +35,7 @@ absl::StatusOr<v1::SubscribeResponse> Subscriber::next() {
     if (reader_->Read(&response)) {
       failure_ = advance(response);
       TALLYRUN_TRY(failure_);
-      if (!response.runs().empty()) return response;
+      if (!response.runs().empty() || !response.committed().empty()) return response;
       continue;
     }
     absl::Status end = rpc::from_grpc(std::exchange(reader_, nullptr)->Finish());
@@ -91,12 +91,7 @@ absl::Status Subscriber::advance(const v1::SubscribeResponse& response) {
     cursor_ = *std::move(start);
     if (!std::exchange(started_, true)) start_ = cursor_;
   }
-  for (const v1::Run& run : response.runs()) {
-    ledger::Position& position = cursor_.positions[member_at(run.origin())];
-    if (run.first_sequence() != position.next)
-      return absl::InternalError("the node skipped or repeated a batch");
-    position = rpc::position_after(run, run.batches_size());
-  }
+  for (const v1::Run& run : response.runs()) TALLYRUN_TRY(rpc::advance(cursor_, run));
   return absl::OkStatus();
 }
 

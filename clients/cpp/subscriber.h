@@ -19,7 +19,8 @@ class Subscriber {
   Subscriber(Node node, v1::SubscribeRequest request, OnFault on_fault = nullptr);
   ~Subscriber();
 
-  // Blocks until there are batches. An error is final: CANCELLED, or one that Delivery.Subscribe lists.
+  // Blocks until there are batches or, with MODE_TENTATIVE, news of their commit.
+  // An error is final: CANCELLED, or one that Delivery.Subscribe lists.
   absl::StatusOr<v1::SubscribeResponse> next();
   // The position after all that `next` has returned: what to store with the batches' effects.
   const ledger::Cursor& cursor() const { return cursor_; }

@@ -116,6 +116,8 @@ void add_stream(Metrics& metrics, const v1::MemberStatus& member, const std::str
   add("incomplete", "Whether its stream goes further, and nobody supplies the rest.", member.incomplete());
   add("damaged_bytes", "What is being fetched again of its stream.", member.damaged_bytes());
   add("next_sequence", "The first batch of its stream that is not here.", member.next_sequence());
+  add("next_committed", "The first batch of its stream that is not known here to be committed.",
+      member.next_committed());
 }
 
 void add_member(Metrics& metrics, const v1::NodeStatus& status, const v1::MemberStatus& member) {

@@ -31,6 +31,7 @@ absl::StatusOr<Opening> Opening::of(const v1::SubscribeRequest& request, custody
   TALLYRUN_TRY(request.consumer().empty() ? absl::OkStatus() : check_consumer_name(request.consumer()));
   if (!v1::SubscribeRequest::Start_IsValid(request.start()))
     return absl::InvalidArgumentError("unknown start");
+  if (!v1::SubscribeRequest::Mode_IsValid(request.mode())) return absl::InvalidArgumentError("unknown mode");
   absl::StatusOr<ledger::Cursor> cursor = rpc::from_message(request.cursor());
   TALLYRUN_TRY(cursor);
   std::set<MemberId> origins;
@@ -42,6 +43,8 @@ absl::StatusOr<Opening> Opening::of(const v1::SubscribeRequest& request, custody
 
   Opening opening;
   opening.interest_ = {{origins.begin(), origins.end()}, *std::move(cursor)};
+  opening.interest_.committed = request.mode() == v1::SubscribeRequest::MODE_COMMITTED;
+  opening.interest_.hears_of_commits = request.mode() == v1::SubscribeRequest::MODE_TENTATIVE;
   opening.consumer_ = request.consumer();
   opening.caller_ = std::move(caller);
   opening.brings_cursor_ = request.has_cursor();
@@ -102,8 +105,9 @@ void Opening::begin(engine::Engine& engine, const OnOpen& on_open, Instant now) 
   // `start` counts only at creation. Afterwards, a stream without a position is one that has not been read.
   auto on_resumed = [self = *this, &engine, on_open, now](absl::StatusOr<ledger::Cursor> cursor) mutable {
     if (absl::IsNotFound(cursor.status())) return self.create_consumer(engine, on_open, now);
-    cursor.ok() ? on_open(custody::Interest{self.interest_.origins, *std::move(cursor)})
-                : on_open(cursor.status());
+    if (!cursor.ok()) return on_open(cursor.status());
+    self.interest_.cursor = *std::move(cursor);
+    on_open(self.interest_);
   };
   engine.resume(consumer_, interest_, on_resumed, now);
 }

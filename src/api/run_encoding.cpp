@@ -144,6 +144,12 @@ Encoded encode_subscribe_response(const custody::Reading& reading) {
   }
   for (const custody::StreamFault& fault : reading.faults)
     encoder.copy(v1::SubscribeResponse::kFaultsFieldNumber, as_bytes(serialize(fault)));
+  for (const auto& [origin, next] : reading.commits) {
+    encoder.nested(v1::SubscribeResponse::kCommittedFieldNumber,
+                   Encoder::number_size(index_of(origin)) + Encoder::number_size(next));
+    encoder.number(v1::Position::kOriginFieldNumber, index_of(origin));
+    encoder.number(v1::Position::kNextSequenceFieldNumber, next);
+  }
   return encoder.finish();
 }
 

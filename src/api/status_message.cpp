@@ -138,6 +138,7 @@ void fill(v1::MemberStatus& message, const custody::StreamStatus& stream) {
   message.set_retained_bytes(stream.retained.size());
   message.set_first_sequence(stream.first_sequence);
   message.set_next_sequence(stream.next_sequence);
+  message.set_next_committed(stream.next_committed);
   message.set_fenced(stream.fenced);
   message.set_forked(stream.forked);
   for (const MemberId member : stream.pinned_by) message.add_pinned_by(index_of(member));

@@ -1,3 +1,4 @@
+#include "api/cuts.h"
 #include "api/services.h"
 #include "api/submit_stream.h"
 #include "base/try.h"
@@ -62,12 +63,15 @@ void submit_one(Backend& backend, const Budget& inbox, Call& call, Request reque
 
 void await(Backend& backend, Call& call, const v1::AwaitRequest& request) {
   constexpr std::array kLevels{custody::Level::kSaved, custody::Level::kHeldByMajority,
-                               custody::Level::kDeliveredToAll};
+                               custody::Level::kDeliveredToAll, custody::Level::kCommitted};
   const absl::StatusOr<ledger::Receipt> receipt = rpc::from_message(request.receipt());
   if (!receipt.ok()) return call.finish(receipt.status());
   if (!v1::Level_IsValid(request.level())) return call.finish(absl::InvalidArgumentError("unknown level"));
+  if (request.certify() && request.level() != v1::LEVEL_COMMITTED)
+    return call.finish(absl::InvalidArgumentError("a certificate needs LEVEL_COMMITTED"));
 
   const Instant deadline = std::min(call.deadline(), Instant::clock::now() + kAwaitMax);
+  if (request.certify()) return await_certificate(backend, call, *receipt, deadline);
   backend.ask([receipt = *receipt, level = kLevels[request.level()], deadline, reply = Reply{call},
                caller = call.weak_from_this()](engine::Engine& engine, Instant now) {
     engine.await(receipt, level, deadline, reply, now, [caller] { return caller.expired(); });

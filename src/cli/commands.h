@@ -73,6 +73,7 @@ void add_roster(Commands& commands);
 // Using one.
 void add_submit(Commands& commands);
 void add_tail(Commands& commands);
+void add_cut(Commands& commands);
 void add_status(Commands& commands);
 void add_consumer(Commands& commands);
 void add_waive(Commands& commands);

@@ -34,6 +34,7 @@ void add_all(Commands& commands) {
   // Using one.
   add_submit(commands);
   add_tail(commands);
+  add_cut(commands);
   add_status(commands);
   add_consumer(commands);
   add_waive(commands);

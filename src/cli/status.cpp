@@ -41,9 +41,9 @@ std::string members_text(const v1::NodeStatus& status, std::size_t rows_max) {
     members.emplace(api::condition_of(member, status), &member);
     width = std::max(width, member.name().size());
   }
-  constexpr auto kRow = "{:<{}}  {} {:>7} {:>16} {:>16} {:>10} {:>10} {:>6} {:>9}  {}\n";
+  constexpr auto kRow = "{:<{}}  {} {:>7} {:>16} {:>16} {:>10} {:>10} {:>6} {:>9} {:>9}  {}\n";
   std::string text = fmt::format(kRow, "MEMBER", width, "CONDITION  ", "RTT", "UPLINK USED", "DOWNLINK USED",
-                                 "OFFERS", "FAIR RATE", "RELAYS", "BATCHES", "VERSION");
+                                 "OFFERS", "FAIR RATE", "RELAYS", "BATCHES", "COMMITTED", "VERSION");
   std::size_t rows = 0;
   for (const auto& [condition, member] : members) {
     if (rows++ == rows_max) return text + fmt::format("and {} more\n", members.size() - rows_max);
@@ -55,6 +55,7 @@ std::string members_text(const v1::NodeStatus& status, std::size_t rows_max) {
                         api::rate_text(member->demand_rate()), api::rate_text(member->fair_rate()),
                         member->relay_share() > 0 ? fmt::format("{:.0f}%", 100 * member->relay_share()) : "-",
                         std::max<std::uint64_t>(member->next_sequence(), 1) - 1,
+                        std::max<std::uint64_t>(member->next_committed(), 1) - 1,
                         member->version().empty() ? "-" : member->version());
   }
   return text;

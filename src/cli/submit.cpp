@@ -1,9 +1,11 @@
 #include <fmt/core.h>
 
 #include <csignal>
+#include <fstream>
 #include <map>
 
 #include "base/try.h"
+#include "cli/certificate_file.h"
 #include "cli/exit_status.h"
 #include "cli/input.h"
 #include "cli/key_lock.h"
@@ -19,9 +21,14 @@ namespace {
 // Besides 0, and 1 for "not saved".
 constexpr int kExitUnknown = 2, kExitSavedOnly = 3;
 
+const std::map<std::string, v1::Level> kLevels{{"saved", v1::LEVEL_SAVED},
+                                               {"majority", v1::LEVEL_HELD_BY_MAJORITY},
+                                               {"committed", v1::LEVEL_COMMITTED},
+                                               {"all", v1::LEVEL_DELIVERED_TO_ALL}};
+
 struct Options {
   Target target;
-  std::filesystem::path key;
+  std::filesystem::path key, certificate;
   Input input;
   std::uint64_t repeated = 0;
   std::string wait = "saved";
@@ -46,6 +53,7 @@ class Answers {
     while (const auto next = early_.extract(told_)) {
       ++told_;
       const auto& [place, outcome] = next.mapped();
+      if (outcome.ok()) last_ = *outcome;
       outcome.ok() ? tell(*outcome) : tell(place, outcome.status());
     }
   }
@@ -53,8 +61,8 @@ class Answers {
   // A batch that is saved must not pass for unsaved because its receipt could not be printed.
   int exit_status_of_failure() const { return unknown_ > 0 || std::ferror(stdout) != 0 ? kExitUnknown : 1; }
 
-  absl::Status verdict() const {
-    if (unknown_ + refused_ == 0) return absl::OkStatus();
+  absl::StatusOr<std::optional<ledger::Receipt>> verdict() const {
+    if (unknown_ + refused_ == 0) return last_;
     const absl::Status failure = absl::AbortedError(
         fmt::format("{} saved, {} not saved, {} unknown", told_ - refused_ - unknown_, refused_, unknown_));
     return with_exit_status(exit_status_of_failure(), failure);
@@ -82,6 +90,7 @@ class Answers {
   const std::string origin_;
   const bool json_;
   std::map<std::size_t, Answer> early_;
+  std::optional<ledger::Receipt> last_;
   std::size_t told_ = 0, refused_ = 0, unknown_ = 0;
 };
 
@@ -100,7 +109,9 @@ client::ProducerOptions within(Duration timeout) {
   return {.patience = timeout - for_the_answer, .patience_in_doubt = for_the_answer};
 }
 
-absl::Status save_all(const Options& options, const std::string& origin, client::Producer& producer) {
+// Gives the receipt of the last input.
+absl::StatusOr<std::optional<ledger::Receipt>> save_all(const Options& options, const std::string& origin,
+                                                        client::Producer& producer) {
   constexpr std::size_t kUnprintedMax = 10'000;
   Printer printer;
   Answers answers{printer, origin, options.json};
@@ -127,8 +138,7 @@ absl::Status save_all(const Options& options, const std::string& origin, client:
   return with_exit_status(answers.exit_status_of_failure(), unread);
 }
 
-absl::Status await_spread(client::Producer& producer, v1::Level level) {
-  const absl::Status spread = producer.await(level);
+absl::Status explain_wait(const absl::Status& spread) {
   if (spread.ok()) return spread;
   const std::string why{spread.message()};
   if (absl::IsNotFound(spread) || absl::IsOutOfRange(spread) || absl::IsFailedPrecondition(spread))
@@ -137,6 +147,14 @@ absl::Status await_spread(client::Producer& producer, v1::Level level) {
       kExitSavedOnly,
       absl::DeadlineExceededError(fmt::format(
           "saved, but not yet spread that far ({}); `tallyrun status` shows who is behind", why)));
+}
+
+absl::Status certify(const client::Node& node, const ledger::Receipt& receipt, std::ofstream& file) {
+  const absl::StatusOr<v1::CertifiedReceipt> certified = node.certify(receipt);
+  TALLYRUN_TRY(explain_wait(certified.status()));
+  if (file << to_json_line(*certified) << std::flush) return absl::OkStatus();
+  return with_exit_status(kExitSavedOnly,
+                          absl::ErrnoToStatus(errno, "committed, but cannot write the certificate"));
 }
 
 absl::Status submit(const Options& options) {
@@ -155,13 +173,16 @@ absl::Status submit(const Options& options) {
   const auto producer = client::Producer::open(*node, *key, within(timeout));
   TALLYRUN_TRY(producer);
 
+  std::ofstream certificate;
+  if (!options.certificate.empty()) certificate.open(options.certificate);
+  if (!certificate) return absl::ErrnoToStatus(errno, "cannot create " + options.certificate.string());
+
   std::signal(SIGPIPE, SIG_IGN);  // the exit status must say what was saved
-  TALLYRUN_TRY(save_all(options, status->member_name(), **producer));
+  const auto last = save_all(options, status->member_name(), **producer);
+  TALLYRUN_TRY(last);
   lock->reset();
-  if (options.wait != "saved") {
-    TALLYRUN_TRY(await_spread(
-        **producer, options.wait == "all" ? v1::LEVEL_DELIVERED_TO_ALL : v1::LEVEL_HELD_BY_MAJORITY));
-  }
+  if (options.wait != "saved") TALLYRUN_TRY(explain_wait((*producer)->await(kLevels.at(options.wait))));
+  if (certificate.is_open() && *last) TALLYRUN_TRY(certify(*node, **last, certificate));
   if (std::ferror(stdout) == 0) return absl::OkStatus();
   return with_exit_status(
       kExitSavedOnly, absl::UnavailableError("saved, but the receipts cannot be written to standard output"));
@@ -200,8 +221,12 @@ void add_submit(Commands& commands) {
       ->excludes(lines);
   command.add_option("--key", options.key,
                      "The producer's key; with --config, that of `init` or `up` is found");
-  command.add_option("--wait", options.wait, "Also wait until a majority, or all, hold the batches")
-      ->check(CLI::IsMember({"saved", "majority", "all"}));
+  command
+      .add_option("--wait", options.wait,
+                  "Also wait until the batches are committed, or a majority or all hold them")
+      ->check(CLI::IsMember(kLevels));
+  command.add_option("--certificate", options.certificate,
+                     "Also write to this file the proof that the last batch is committed, for `verify`");
   command
       .add_option("--timeout", options.timeout_seconds,
                   "Seconds for each step: to reach the node, to save a batch, and to wait")

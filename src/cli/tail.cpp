@@ -3,11 +3,11 @@
 #include <thread>
 
 #include "absl/strings/ascii.h"
-#include "absl/strings/escaping.h"
 #include "absl/strings/numbers.h"
 #include "absl/strings/strip.h"
 #include "api/wording.h"
 #include "base/try.h"
+#include "cli/batch_format.h"
 #include "cli/committer.h"
 #include "cli/hand_over.h"
 #include "cli/put.h"
@@ -18,40 +18,22 @@
 namespace tallyrun::cli {
 namespace {
 
-constexpr std::size_t kPreviewBytes = 80;
-
 struct Options {
   Target target;
   std::vector<std::string> origins;
   std::string from = "oldest";
   std::string consumer;
   std::uint64_t count = UINT64_MAX;
-  bool json = false, raw = false;
+  bool committed = false;
+  BatchFormat format;
 };
-
-void print(const Options& options, const v1::NodeStatus& status, const v1::Run& run, int index) {
-  const v1::Batch& batch = run.batches(index);
-  const std::string& payload = batch.payload();
-  const std::uint64_t sequence = run.first_sequence() + index;
-  if (options.raw) {
-    put("{}\n", payload);
-  } else if (options.json) {
-    put("{{\"origin\":{},\"sequence\":{},\"producer\":{},\"producer_sequence\":{},\"payload_base64\":\"{}\"}}"
-        "\n",
-        run.origin(), sequence, batch.producer(), batch.producer_sequence(), absl::Base64Escape(payload));
-  } else {
-    put("{:<12} {:>8} {:>8}  {}{}\n", api::member_name(status, run.origin()), sequence,
-        api::bytes_text(static_cast<double>(payload.size())),
-        absl::CHexEscape(payload.substr(0, kPreviewBytes)), payload.size() > kPreviewBytes ? "..." : "");
-  }
-}
 
 std::string name_of(v1::StreamFault::Kind kind) {
   return absl::AsciiStrToLower(absl::StripPrefix(v1::StreamFault::Kind_Name(kind), "KIND_"));
 }
 
 void print(const Options& options, const v1::NodeStatus& status, const v1::StreamFault& fault) {
-  if (options.json) {
+  if (options.format.json) {
     const nlohmann::json line{
         {"origin", fault.origin()}, {"fault", name_of(fault.kind())}, {"message", fault.message()}};
     put("{}\n", line.dump());
@@ -71,6 +53,7 @@ absl::StatusOr<v1::SubscribeRequest> request_for(const Options& options, const v
     request.add_origins(member.ok() ? (*member)->id() : number);
   }
   request.set_consumer(options.consumer);
+  if (options.committed) request.set_mode(v1::SubscribeRequest::MODE_COMMITTED);
   if (options.from == "oldest") request.set_start(v1::SubscribeRequest::START_OLDEST);
   if (options.from == "new") request.set_start(v1::SubscribeRequest::START_NEW);
   return request;
@@ -81,7 +64,7 @@ absl::Status print(const Options& options, const v1::NodeStatus& status,
                    const v1::SubscribeResponse& response, std::uint64_t& left, Committer& committer) {
   for (const v1::Run& run : response.runs()) {
     for (int index = 0; index < run.batches_size() && left > 0; ++index, --left) {
-      print(options, status, run, index);
+      options.format.print(status, run, index);
       if (options.consumer.empty()) continue;
       TALLYRUN_TRY(hand_over(stdout));
       committer.advance(member_at(run.origin()), rpc::position_after(run, index + 1));
@@ -156,8 +139,8 @@ void add_tail(Commands& commands) {
       "--consumer", options.consumer,
       "Go on where this name stopped, and commit what the reader has taken; holds back trimming");
   command.add_option("-n,--count", options.count, "Stop after this many batches");
-  CLI::Option* json = command.add_flag("--json", options.json, "One JSON object for each batch");
-  command.add_flag("--raw", options.raw, "Only the payloads, each followed by a newline")->excludes(json);
+  command.add_flag("--committed", options.committed, "Only batches that a quorum of the voters has on disk");
+  options.format.add_flags(command);
   options.target.add_flags(command);
   command.footer(
       "A stream that cannot be read on is reported on standard error, and the others go on. The exit status "

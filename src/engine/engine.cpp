@@ -1,5 +1,6 @@
 #include "engine/engine.h"
 
+#include "custody/delivering/inventory.h"
 #include "custody/keeping/migration.h"
 #include "engine/coordinator.h"
 
@@ -119,6 +120,14 @@ absl::StatusOr<std::uint64_t> Engine::high_water(ledger::ProducerId producer) co
 }
 
 custody::Delivery& Engine::delivery() { return parts_.feed; }
+
+std::shared_ptr<const custody::Inventory> Engine::inventory() const {
+  MemberMap<ledger::Sequence> next_committed;
+  for (const ledger::Member* member : roster()->everybody())
+    next_committed[member->id] = parts_.commits.point(member->id).next_sequence;
+  return std::make_shared<const custody::Inventory>(parts_.context.archive, roster(),
+                                                    std::move(next_committed));
+}
 
 void Engine::commit(const std::string& consumer, const ledger::Cursor& cursor, custody::OnDone on_done,
                     Instant now, custody::Scope scope, custody::Rewind rewind) {

@@ -18,6 +18,10 @@
 #include "multicast/multicast.h"
 #include "store/archive.h"
 
+namespace tallyrun::custody {
+class Inventory;
+}
+
 namespace tallyrun::engine {
 
 struct Settings {
@@ -95,6 +99,8 @@ class Engine {
   // Reading.
 
   custody::Delivery& delivery();
+  // For checking certificates and reading up to them, by the roster and the commit points of this moment.
+  std::shared_ptr<const custody::Inventory> inventory() const;
 
   // Changes the positions that `cursor` names, and creates an unknown consumer. Done once it is on disk and a
   // majority would notice its loss, which takes a second or two. UNAVAILABLE: not yet; commit again.

@@ -51,6 +51,14 @@ ledger::Position position_after(const v1::Run& run, int batches) {
   return position;
 }
 
+absl::Status advance(ledger::Cursor& cursor, const v1::Run& run) {
+  ledger::Position& position = cursor.positions[member_at(run.origin())];
+  if (run.first_sequence() != position.next)
+    return absl::InternalError("the node skipped or repeated a batch");
+  position = position_after(run, run.batches_size());
+  return absl::OkStatus();
+}
+
 absl::StatusOr<MemberId> to_member(std::uint32_t number) {
   if (index_of(member_at(number)) == number) return member_at(number);
   return absl::InvalidArgumentError(fmt::format("{} is no member's number", number));

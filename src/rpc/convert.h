@@ -37,5 +37,7 @@ template <std::size_t Size>
 
 // Of a reader that has taken so many of its batches.
 ledger::Position position_after(const v1::Run& run, int batches);
+// Moves the cursor past a run. INTERNAL unless that is the next of its stream.
+absl::Status advance(ledger::Cursor& cursor, const v1::Run& run);
 
 }  // namespace tallyrun::rpc

@@ -1,6 +1,7 @@
 """A client of one Tallyrun node. The generated API is in tallyrun.v1, for whatever is not wrapped here."""
 
 from .certificates import CertificateError, Roster
+from .cuts import cursor_after, read_cut
 from .errors import AlreadySaved, CursorError, Error, OutcomeUnknown, Refused, StreamFault
 from .node import Cursor, Node, Position
 from .producer import Producer
@@ -22,5 +23,7 @@ __all__ = [
     "Roster",
     "StreamFault",
     "Subscriber",
+    "cursor_after",
+    "read_cut",
     "read_key",
 ]

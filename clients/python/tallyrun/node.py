@@ -1,11 +1,12 @@
 import time
 from pathlib import Path
-from typing import Iterable, NamedTuple, Optional, Union
+from typing import Any, Iterable, NamedTuple, Optional, Union
 
 import grpc
 
 from .errors import Error
-from .v1 import delivery_pb2, monitoring_pb2, submission_pb2, types_pb2
+from .v1 import certificate_pb2, cuts_pb2, delivery_pb2, monitoring_pb2, submission_pb2, types_pb2
+from .v1.cuts_pb2_grpc import CutsStub
 from .v1.delivery_pb2_grpc import DeliveryStub
 from .v1.monitoring_pb2_grpc import MonitoringStub
 from .v1.submission_pb2_grpc import SubmissionStub
@@ -26,8 +27,12 @@ _CHANNEL_OPTIONS = [
     ("grpc.http2.max_pings_without_data", 0),
 ]
 # The node is away, stopping, starting or busy, or has ended a long call.
-_PASSING = {"unavailable", "cancelled", "resource_exhausted", "deadline_exceeded"}
-_LEVELS = {"majority": submission_pb2.LEVEL_HELD_BY_MAJORITY, "all": submission_pb2.LEVEL_DELIVERED_TO_ALL}
+PASSING = {"unavailable", "cancelled", "resource_exhausted", "deadline_exceeded"}
+_LEVELS = {
+    "majority": submission_pb2.LEVEL_HELD_BY_MAJORITY,
+    "committed": submission_pb2.LEVEL_COMMITTED,
+    "all": submission_pb2.LEVEL_DELIVERED_TO_ALL,
+}
 
 
 class Position(NamedTuple):
@@ -72,6 +77,7 @@ class Node:
         self.timeout = timeout
         self.submission = SubmissionStub(self._channel)
         self.delivery = DeliveryStub(self._channel)
+        self.cuts = CutsStub(self._channel)
         self.monitoring = MonitoringStub(self._channel)
 
     def describe(self, producer: Optional[int] = None) -> submission_pb2.Identity:
@@ -81,7 +87,7 @@ class Node:
         return self._call(self.monitoring.GetStatus, monitoring_pb2.GetStatusRequest())
 
     def wait_for(self, receipts: Union[types_pb2.Receipt, Iterable[types_pb2.Receipt]], level: str):
-        """Returns once these batches are on the disks of a "majority" or of "all". It outlasts a restart of the node.
+        """Returns once these batches are "committed", or held by a "majority" or by "all". It outlasts a restart.
 
         Give it every receipt that matters, not only the last: an earlier batch may have been lost with the node's
         disk, which is the Error "not_found".
@@ -92,6 +98,24 @@ class Node:
         deadline = time.monotonic() + self.timeout
         for _, receipt in sorted(last.items()):
             self._await(submission_pb2.AwaitRequest(receipt=receipt, level=_LEVELS[level]), deadline)
+
+    def certify(self, receipt: types_pb2.Receipt) -> certificate_pb2.CertifiedReceipt:
+        """Waits until the batch is committed, and returns the proof of that, for Roster.verify_receipt."""
+        request = submission_pb2.AwaitRequest(receipt=receipt, level=_LEVELS["committed"], certify=True)
+        return self._await(request).certified
+
+    def cut(self) -> certificate_pb2.Certificate:
+        """Every stream as far as this node knows it to be committed, for read_cut and Roster.verify."""
+        return self._persist(self.cuts.GetCut, cuts_pb2.GetCutRequest(), "no cut was certified")
+
+    def holds(self, cut: certificate_pb2.Certificate) -> bool:
+        """Whether this node has all of the cut now. A false, foreign or trimmed one is an Error."""
+        return self._persist(self.cuts.HoldsCut, cuts_pb2.HoldsCutRequest(cut=cut), "the node cannot say").held
+
+    def prove(self, cut: certificate_pb2.Certificate, origin: int, sequence: int) -> certificate_pb2.CertifiedReceipt:
+        """The proof that any member's batch lies under a certificate, for Roster.verify_receipt."""
+        request = cuts_pb2.ProveRequest(certificate=cut, origin=origin, sequence=sequence)
+        return self._persist(self.cuts.Prove, request, f"batch {sequence} was not proven")
 
     def commit(self, consumer: str, cursor: Cursor, *, only_these_streams=False, rewind: bool = False):
         """Tells the network that it may trim what `consumer` has passed. Other streams stay as they are.
@@ -118,15 +142,23 @@ class Node:
     def __exit__(self, *_):
         self.close()
 
-    def _await(self, request, deadline: float):
+    def _await(self, request, deadline: Optional[float] = None):
+        failure = f"batch {request.receipt.sequence} is not known to have spread so far"
+        return self._persist(self.submission.Await, request, failure, deadline)
+
+    def _persist(self, method: Any, request: Any, failure: str, deadline: Optional[float] = None) -> Any:
+        """Calls again while the trouble is one that passes."""
+        deadline, cause = deadline or time.monotonic() + self.timeout, ""
         while (left := deadline - time.monotonic()) > 0:
             try:
-                return self._call(self.submission.Await, request, left)
+                return self._call(method, request, left)
             except Error as error:
-                if error.reason not in _PASSING:
+                if error.reason not in PASSING:
                     raise
+                if error.reason != "deadline_exceeded":
+                    cause = f": {error.args[1]}"
             time.sleep(RECONNECT_SECONDS)
-        raise Error("deadline_exceeded", f"batch {request.receipt.sequence} is not known to have spread so far")
+        raise Error("deadline_exceeded", failure + cause)
 
     def _call(self, method, request, timeout: Optional[float] = None):
         """An idle channel learns only from a call that its connection is gone. All these calls may be repeated."""

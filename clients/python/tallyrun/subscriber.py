@@ -31,11 +31,28 @@ class Batch(NamedTuple):
     position: Position
 
 
+def take_runs(runs: Iterable[delivery_pb2.Run], cursor: Cursor) -> list[Batch]:
+    """Also moves the cursor past them."""
+    batches = []
+    for run in runs:
+        origin, block = run.origin, run.hash
+        due = max(1, cursor.get(origin, Position(1))[0])
+        if run.first_sequence != due:
+            raise CursorError("internal", f"the node sent {origin}:{run.first_sequence} in place of {due}")
+        for sequence, batch in enumerate(run.batches, due):
+            position = cursor[origin] = Position(sequence + 1, block)
+            batches.append(Batch(origin, sequence, batch.producer, batch.producer_sequence, batch.payload, position))
+    return batches
+
+
 class Subscriber:
     """Iterates over lists of batches: each stream in order, without gaps or repeats, across restarts of the node.
 
     A stream begins at its position in `cursor`; else where `consumer` last committed; else at `start`, which is
     "beginning", "oldest" or "new". For a consumer, `start` counts only when it is created.
+
+    With the `mode` "committed" it gives only committed batches. With "tentative" it gives them sooner, and later a
+    list that may be empty, whenever `committed` has moved. The "default" is for now tentative, without that news.
 
     When one stream stops or forks, `on_fault` is called with a StreamFault, and the others go on. Without `on_fault`
     it is raised, so that it cannot go unnoticed. CursorError is raised when the subscription as a whole cannot go on.
@@ -50,14 +67,21 @@ class Subscriber:
         origins: Iterable[int] = (),
         consumer: str = "",
         start: str = "beginning",
+        mode: str = "default",
         linger_ms: int = 0,
         on_fault: Optional[Callable[[StreamFault], None]] = None,
     ):
         # After the last list that was handed out.
         self.cursor: Cursor = dict(cursor or {})
+        # By origin, for a tentative reader: the batches before this sequence are committed.
+        self.committed: dict[int, int] = {}
         self._node = node
         self._request = SubscribeRequest(
-            origins=origins, consumer=consumer, start=f"START_{start.upper()}", linger_ms=linger_ms
+            origins=origins,
+            consumer=consumer,
+            start=f"START_{start.upper()}",
+            mode=f"MODE_{mode.upper()}",
+            linger_ms=linger_ms,
         )
         self._on_fault = on_fault
         self._reported = set()  # The node repeats its faults after each break.
@@ -98,7 +122,7 @@ class Subscriber:
         while call := self._subscribe():
             try:
                 for response in call:
-                    if batches := self._advance(response):
+                    if (batches := self._advance(response)) or response.committed:
                         yield batches
             except grpc.RpcError as failure:
                 reason = failure.code().name.lower()
@@ -141,15 +165,9 @@ class Subscriber:
             self._started = True
             # Nor may the name go with it: a node that has lost the consumer would take what was read for a commit.
             self._request.consumer = ""
-        batches, cursor = [], dict(self.cursor)
-        for run in response.runs:
-            due = max(1, cursor.get(run.origin, Position(1))[0])
-            if run.first_sequence != due:
-                raise CursorError("internal", f"the node sent {run.origin}:{run.first_sequence} in place of {due}")
-            for sequence, batch in enumerate(run.batches, due):
-                position = cursor[run.origin] = Position(sequence + 1, run.hash)
-                batches.append(
-                    Batch(run.origin, sequence, batch.producer, batch.producer_sequence, batch.payload, position)
-                )
+        cursor = dict(self.cursor)
+        batches = take_runs(response.runs, cursor)
         self.cursor = cursor
+        for position in response.committed:
+            self.committed[position.origin] = max(self.committed.get(position.origin, 1), position.next_sequence)
         return batches

@@ -1,6 +1,6 @@
 import { html, link, percent, rate, time } from "./parts.js";
 
-const HEADINGS = ["Member", "Version", "Round trip", "Uplink", "Downlink", "Fair rate"];
+const HEADINGS = ["Member", "Version", "Round trip", "Uplink", "Downlink", "Fair rate", "Committed"];
 
 function gauge(text, part, whole, tint, meaning) {
   if (!whole) return html("td", {}, "–");
@@ -8,6 +8,11 @@ function gauge(text, part, whole, tint, meaning) {
   level.style.width = percent(Math.min(1, part / whole));
   const title = `${percent(part / whole)} ${meaning}`;
   return html("td", { title }, text, html("span", { class: `bar ${tint}` }, level));
+}
+
+function committed(member) {
+  const [done, here] = [member.next_committed, member.next_sequence].map((next) => Math.max(next, 1) - 1);
+  return html("td", { title: `${here - done} more batches wait for votes` }, done.toLocaleString("en"));
 }
 
 function row(member, self) {
@@ -18,7 +23,8 @@ function row(member, self) {
     html("td", {}, member.round_trip_seconds ? time(member.round_trip_seconds) : "–"),
     gauge(link(member.uplink_rate), member.uplink_used_rate, member.uplink_rate, "blue", "in use"),
     gauge(link(member.downlink_rate), member.downlink_used_rate, member.downlink_rate, "blue", "in use"),
-    gauge(rate(member.fair_rate), member.fair_rate, member.demand_rate, "violet", "of what it offers"));
+    gauge(rate(member.fair_rate), member.fair_rate, member.demand_rate, "violet", "of what it offers"),
+    committed(member));
 }
 
 // Side by side, sixty members fit on one screen.

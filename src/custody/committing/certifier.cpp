@@ -176,7 +176,9 @@ void Certifier::check(Round& round) {
 
 // Whoever still waits for an earlier cut gets this one, so that cuts never go back.
 void Certifier::finish(std::list<Round>::iterator round) {
-  last_ = std::make_shared<const quorum::Certificate>(round->collector->certificate());
+  quorum::Certificate certificate = round->collector->certificate();
+  certificate.roster_version = context_.roster->version;
+  last_ = std::make_shared<const quorum::Certificate>(std::move(certificate));
   if (round->is_cut) {
     last_cut_ = last_;
     for (auto earlier = rounds_.begin(); earlier != round; ++earlier) {

@@ -33,7 +33,10 @@ Feed::Stream Feed::Stream::as_committed() const {
   Stream seen = *this;
   seen.next = std::min(next, committed);
   if (end && end->next < committed) {
-    seen.halted = fmt::format("the roster ends this stream before batch {}, but it is committed up to batch {}; the governors should close it again, after that", end->next, committed - 1);
+    seen.halted = fmt::format(
+        "the roster ends this stream before batch {}, but it is committed up to batch {}; the governors "
+        "should close it again, after that",
+        end->next, committed - 1);
     seen.end.reset();
   }
   return seen;
@@ -42,7 +45,12 @@ Feed::Stream Feed::Stream::as_committed() const {
 class Feed::Subscriber final : public Subscription {
  public:
   Subscriber(Feed& feed, const Interest& interest, std::function<void()> wake)
-      : feed_{feed}, follows_all_{interest.origins.empty()}, is_committed_{interest.committed}, start_{interest.start}, wake_{std::move(wake)} {
+      : feed_{feed},
+        follows_all_{interest.origins.empty()},
+        is_committed_{interest.committed},
+        hears_of_commits_{interest.hears_of_commits},
+        start_{interest.start},
+        wake_{std::move(wake)} {
     for (const auto& [origin, position] : interest.cursor.positions)
       readers_.try_emplace(origin, origin, position);
     const std::lock_guard lock{feed_.mutex_};
@@ -67,6 +75,7 @@ class Feed::Subscriber final : public Subscription {
       if (!changed) break;
       if (stopped_.contains(changed->first)) continue;
       total += read_stream(changed->first, changed->second, bytes - std::min(bytes, total), reading);
+      if (hears_of_commits_) tell_commit(changed->first, changed->second, reading);
       if (std::exchange(has_put_off_, false)) break;
     }
     if (!reading.empty()) return reading;
@@ -75,7 +84,9 @@ class Feed::Subscriber final : public Subscription {
     return reading;
   }
 
-  bool is_in(Audience audience) const { return audience != (is_committed_ ? Audience::kTentative : Audience::kCommitted); }
+  bool is_in(Audience audience) const {
+    return hears_of_commits_ || audience != (is_committed_ ? Audience::kTentative : Audience::kCommitted);
+  }
 
   // Needs the feed's lock.
   void enqueue(MemberId origin) {
@@ -162,6 +173,15 @@ class Feed::Subscriber final : public Subscription {
     return *bytes_read;
   }
 
+  // A position that is not checked yet may be of another history than the committed one.
+  void tell_commit(MemberId origin, const Stream& stream, Reading& reading) {
+    const StreamReader& reader = reader_of(origin);
+    const ledger::Sequence next = std::min(stream.committed, reader.position().next);
+    if (next > std::max(commits_[origin], ledger::kFirstSequence) && reader.has_passed(next - 1) &&
+        !stopped_.contains(origin))
+      reading.commits[origin] = commits_[origin] = next;
+  }
+
   // A reader looks at the faults first, and may stop there. So one that follows batches of this reading waits
   // for the next.
   bool puts_off_fault(MemberId origin, const Reading& reading) {
@@ -218,11 +238,12 @@ class Feed::Subscriber final : public Subscription {
   }
 
   Feed& feed_;
-  const bool follows_all_, is_committed_;
+  const bool follows_all_, is_committed_, hears_of_commits_;
   const Start start_;
   const std::function<void()> wake_;
   MemberMap<StreamReader> readers_;
   MemberMap<std::uint64_t> take_backs_;  // that it has seen
+  MemberMap<ledger::Sequence> commits_;  // that it was told of
   std::set<std::pair<MemberId, Kind>> reported_;
   std::set<MemberId> stopped_;  // by a fault that lasts
   std::set<MemberId> unended_;  // of those that were asked for by name
@@ -341,8 +362,8 @@ Feed::Stream Feed::stream(MemberId origin) const {
 
 void Feed::tell_subscribers(MemberId origin, Audience audience) {
   for (Subscriber* subscriber : subscribers_) {
-if (subscriber->is_in(audience)) subscriber->enqueue(origin);
-}
+    if (subscriber->is_in(audience)) subscriber->enqueue(origin);
+  }
 }
 
 }  // namespace tallyrun::custody

@@ -23,8 +23,10 @@ struct Run {
 struct Reading {
   std::vector<Run> runs;
   std::vector<StreamFault> faults;
+  // Of the batches that the reader has, those before this one are committed. Only where that is news.
+  std::map<MemberId, ledger::Sequence> commits;
 
-  bool empty() const { return runs.empty() && faults.empty(); }
+  bool empty() const { return runs.empty() && faults.empty() && commits.empty(); }
 };
 
 // Where a stream that the cursor does not name begins.
@@ -41,7 +43,8 @@ struct Interest {
   std::vector<MemberId> origins;  // empty: all, also those who join later
   ledger::Cursor cursor;
   Start start = Start::kBeginning;
-  bool committed = false;  // only what a quorum of the voters has synced
+  bool committed = false;         // only what a quorum of the voters has synced
+  bool hears_of_commits = false;  // for a reader of more than that
 
   // Of a named consumer that is created with it.
   Scope scope() const { return origins.empty() ? Scope::kAllStreams : Scope::kNamedStreams; }

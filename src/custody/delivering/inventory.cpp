@@ -1,0 +1,115 @@
+#include "custody/delivering/inventory.h"
+
+#include <fmt/format.h>
+
+namespace tallyrun::custody {
+namespace {
+
+constexpr std::size_t kReadBytes = 1 << 20;
+
+bool withdraws_a_key(const ledger::Roster& roster, const ledger::Roster& parent) {
+  return std::ranges::any_of(parent.everybody(), [&](const ledger::Member* before) {
+    return std::ranges::any_of(before->keys, [&](const ledger::PublicKey& key) {
+      return std::ranges::count(roster.keys_of(before->id), key) == 0;
+    });
+  });
+}
+
+absl::Status is_too_far(ledger::Sequence sequence) {
+  return absl::OutOfRangeError(fmt::format(
+      "batch {} lies more than {} MiB of the stream, or {} MiB of proof, before the certified tip; "
+      "use an earlier certificate",
+      sequence, Inventory::kProofSpanBytesMax >> 20, Inventory::kProofBytesMax >> 20));
+}
+
+}  // namespace
+
+absl::Status Inventory::check(const quorum::Certificate& certificate) const {
+  absl::Status verdict = quorum::verify(certificate, *roster_).status();
+  if (absl::IsFailedPrecondition(verdict)) return absl::UnavailableError(verdict.message());
+  if (verdict.ok() || !was_valid(certificate)) return verdict;
+  for (const auto& [origin, sealed] : certificate.streams) {
+    if (committed_.of(origin) >= sealed.tip.next_sequence) continue;
+    return absl::UnavailableError(fmt::format(
+        "the certificate rests on a retired key, and this node does not know the tip of {} to be committed",
+        roster_->name_of(origin)));
+  }
+  return absl::OkStatus();
+}
+
+bool Inventory::was_valid(const quorum::Certificate& certificate) const {
+  return std::ranges::any_of(roster_->chain(), [&](const ledger::Roster* step) {
+    const ledger::Roster* const parent = step->parent.roster.get();
+    return parent && withdraws_a_key(*step, *parent) && quorum::verify(certificate, *parent).ok();
+  });
+}
+
+absl::StatusOr<bool> Inventory::holds(MemberId origin, const ledger::Tip& tip) const {
+  const auto text = [&](std::string_view what) {
+    return fmt::format("the certified tip of {}, after batch {}, {}", roster_->name_of(origin),
+                       tip.next_sequence - 1, what);
+  };
+  const ledger::Member* const member = roster_->find_present_or_former(origin);
+  if (member && member->end && member->end->tip.height < tip.height)
+    return absl::FailedPreconditionError(text("lies beyond the end that the governors gave its stream"));
+  const store::Extent extent = archive_.extent(origin);
+  if (extent.durable.height < tip.height) return false;
+  const absl::StatusOr<ledger::Tip> held = tip == extent.durable ? tip : archive_.tip_at(origin, tip.offset);
+  if (absl::IsOutOfRange(held.status())) return absl::OutOfRangeError(text("is trimmed"));
+  if (!absl::IsNotFound(held.status())) TALLYRUN_TRY(held);
+  if (held.ok() && *held == tip) return true;
+  return absl::FailedPreconditionError(text("is of another history than this node has"));
+}
+
+absl::StatusOr<std::vector<MemberId>> Inventory::missing(const quorum::Tips& tips) const {
+  std::vector<MemberId> origins;
+  for (const auto& [origin, tip] : tips) {
+    const absl::StatusOr<bool> held = holds(origin, tip);
+    TALLYRUN_TRY(held);
+    if (!*held) origins.push_back(origin);
+  }
+  return origins;
+}
+
+absl::Status Inventory::await(quorum::Tips& tips) const {
+  const absl::StatusOr<std::vector<MemberId>> origins = missing(tips);
+  TALLYRUN_TRY(origins);
+  std::erase_if(tips, [&](const auto& entry) { return !std::ranges::binary_search(*origins, entry.first); });
+  if (tips.empty()) return absl::OkStatus();
+  return absl::UnavailableError(
+      fmt::format("this node still lacks {} of the certified tips, such as that of {}", tips.size(),
+                  roster_->name_of(origins->front())));
+}
+
+absl::StatusOr<quorum::CertifiedReceipt> Inventory::prove(const quorum::Certificate& certificate,
+                                                          MemberId origin, ledger::Sequence sequence) const {
+  const auto stream = certificate.streams.find(origin);
+  const ledger::Tip tip = stream == certificate.streams.end() ? ledger::Tip{} : stream->second.tip;
+  const std::string batch = fmt::format("batch {} of {}", sequence, roster_->name_of(origin));
+  if (sequence < ledger::kFirstSequence || sequence >= tip.next_sequence)
+    return absl::NotFoundError(batch + " is not under this certificate");
+  quorum::Tips wanted{{origin, tip}};
+  TALLYRUN_TRY(await(wanted));
+
+  quorum::CertifiedReceipt certified{.certificate = certificate};
+  std::size_t proof_bytes = 0;
+  auto blocks = archive_.read_batches(origin, sequence, 1);
+  while (blocks.ok() && !blocks->empty()) {
+    const Offset next = blocks->back().offset + blocks->back().bytes.size();
+    if (next > tip.offset) break;
+    if (tip.offset - next > kProofSpanBytesMax) return is_too_far(sequence);
+    for (store::StoredBlock& stored : *blocks) {
+      const ledger::HashedBlock block = ledger::hash_block(certificate.network, std::move(stored));
+      if (certified.proof.empty()) certified.receipt = block.receipt(sequence - block.header.first_sequence);
+      proof_bytes +=
+          certified.proof.emplace_back(ledger::outline_of(block)).bytes.size() + sizeof(ledger::Outline);
+      if (proof_bytes > kProofBytesMax) return is_too_far(sequence);
+      if (block.hash == tip.hash) return certified;
+    }
+    blocks = archive_.read_blocks(origin, next, std::min<Offset>(kReadBytes, tip.offset - next));
+  }
+  if (absl::IsOutOfRange(blocks.status())) return absl::OutOfRangeError(batch + " is trimmed");
+  return absl::UnavailableError(batch + " cannot be read just now");
+}
+
+}  // namespace tallyrun::custody

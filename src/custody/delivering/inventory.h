@@ -1,0 +1,51 @@
+// What this node holds of a certificate's tips. From any thread, and better not the engine's, since it reads
+// the disk and checks signatures. Must not outlive the engine. Failures:
+//
+//   INVALID_ARGUMENT      the certificate is false or foreign
+//   FAILED_PRECONDITION   the node has another history, or the stream was ended earlier
+//   OUT_OF_RANGE          trimmed
+//   UNAVAILABLE           a tip or a newer roster is not here yet, or the disk cannot be read just now
+//   DATA_LOSS             damaged, until it is mended
+#pragma once
+
+#include "base/member_map.h"
+#include "custody/delivering/cut_reader.h"
+#include "quorum/proof.h"
+
+namespace tallyrun::custody {
+
+class Inventory {
+ public:
+  // Making a proof hashes the stream from the batch to the tip, and keeps about 100 bytes of each batch.
+  static constexpr std::size_t kProofSpanBytesMax = 256 << 20, kProofBytesMax = 16 << 20;
+
+  // `committed`: the node's own commit points, as the first batch after each.
+  Inventory(store::Archive& archive, std::shared_ptr<const ledger::Roster> roster,
+            MemberMap<ledger::Sequence> committed)
+      : archive_{archive}, roster_{std::move(roster)}, committed_{std::move(committed)} {}
+
+  // Retiring a key must not strand the ledgers that have agreed on a cut with its signature. So such a
+  // certificate passes too, once this node knows by itself that its tips are committed.
+  absl::Status check(const quorum::Certificate& certificate) const;
+
+  // The rest takes tips that were checked.
+
+  // The origins whose tips are not on the disk yet.
+  absl::StatusOr<std::vector<MemberId>> missing(const quorum::Tips& tips) const;
+  // UNAVAILABLE while any is missing. Those that are not, it takes out of `tips`.
+  absl::Status await(quorum::Tips& tips) const;
+  absl::StatusOr<CutReader> read(const CutRange& range) const { return CutReader::open(archive_, range); }
+  // NOT_FOUND: the batch is not under the certificate. OUT_OF_RANGE also: it is too far under it.
+  absl::StatusOr<quorum::CertifiedReceipt> prove(const quorum::Certificate& certificate, MemberId origin,
+                                                 ledger::Sequence sequence) const;
+
+ private:
+  bool was_valid(const quorum::Certificate& certificate) const;
+  absl::StatusOr<bool> holds(MemberId origin, const ledger::Tip& tip) const;
+
+  store::Archive& archive_;
+  std::shared_ptr<const ledger::Roster> roster_;
+  MemberMap<ledger::Sequence> committed_;
+};
+
+}  // namespace tallyrun::custody
