@@ -57,8 +57,9 @@ void Voting::on_block(MemberId origin, const Link& link) {
 
 void Voting::on_synced(MemberId origin, const ledger::Tip& tip) {
   Stream& stream = at(origin);
-  if (tip.height <= stream.synced.height() || tip.height > stream.chain.end().height()) return;
-  const Link* link = stream.chain.find(tip.height);
+  const Height height = std::min(tip.height, stream.chain.end().height());
+  if (height <= stream.synced.height()) return;
+  const Link* link = stream.chain.find(height);
   stream.synced = link != nullptr ? *link : Link{tip};
   awaits_commit_ = true;
   vote(origin);

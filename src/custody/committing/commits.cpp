@@ -50,11 +50,9 @@ void Commits::on_saved(std::span<const SealedTip> blocks) {
 void Commits::on_growth(MemberId origin, const ledger::Tip& end) {
   if (!knows(origin)) return;
   const ledger::Tip known = voting_.chain(origin).end().tip;
-  if (end.height == known.height && end.hash == known.hash) {
-    if (origin == context_.self) on_synced(origin, context_.archive.extent(origin).durable);
-    return;
-  }
   const store::Extent extent = context_.archive.extent(origin);
+  // A sync may have been reported before the write that it covers.
+  if (end.height == known.height && end.hash == known.hash) return on_synced(origin, extent.durable);
   if (end.height > known.height && extent.begin.height <= known.height) {
     voting_.on_block(origin, {end});  // part of a write that failed, or one that has yet to be reported
   } else {
