@@ -68,6 +68,9 @@ class Story {
     });
     if (!lack_of_alarms(world_).empty())
       world_.expect_soon("no fork is hidden", [this] { return lack_of_alarms(world_); });
+    if (!world_.trace.failed() && !world_.commits.lack_of_commits().empty())
+      world_.expect_soon("commits go on while a quorum does",
+                         [this] { return world_.commits.lack_of_commits(); });
   }
 
   // Its own requests wait behind its flood. In a network of two, its peer can do nothing without it.

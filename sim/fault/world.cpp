@@ -51,6 +51,7 @@ void World::open(MemberId member) {
   }
   subscribers.emplace_back(*this, machine(member), Subscriber::Kind::kOwnCursor);
   if (dice.chance(0.5)) subscribers.emplace_back(*this, machine(member), Subscriber::Kind::kNamed);
+  committed_clients.emplace_back(*this, machine(member), Dice{~Dice{dice}.next()});
   machine(member).release();
 }
 

@@ -2,7 +2,9 @@
 #pragma once
 
 #include "sim/fault/adversary/saboteur.h"
+#include "sim/fault/committed_client.h"
 #include "sim/fault/machine.h"
+#include "sim/fault/oracle/commits.h"
 #include "sim/fault/oracle/oracle.h"
 #include "sim/fault/producer.h"
 #include "sim/fault/registry.h"
@@ -43,6 +45,7 @@ struct World {
   Network network;
   Chronicle chronicle;
   Oracle oracle{*this};
+  CommitOracle commits{*this};
   Saboteur saboteur;
   // For a check that listens in for a while.
   struct {
@@ -51,6 +54,7 @@ struct World {
   std::deque<Machine> machines;
   std::deque<Producer> producers;
   std::deque<Subscriber> subscribers;
+  std::deque<CommittedClient> committed_clients;
 };
 
 }  // namespace tallyrun::sim::fault

@@ -107,6 +107,8 @@ void Saboteur::rewrite(MemberId from, MemberId to, Frame frame, Writer& out) {
   if (lying > 0 && !liar_.falsify(frame, to, lying)) return;
   if (!envelope || is_carried) return write_frame(out, frame);
 
+  if (envelope->route == ControlMessage::Route::kDirect && lying + zeal(from, Vice::kVouches) > 0)
+    false_voter_.add_lies(from, to, *envelope, out);
   Contents contents = contents_of(*envelope);
   const MemberId addressee = envelope->route == ControlMessage::Route::kDirect ? to : envelope->far_end;
   if (rewrite_contents(from, addressee, contents))

@@ -1,6 +1,7 @@
 // Makes members hostile. Their engines stay honest: the saboteur rewrites what those send, and adds to it.
 #pragma once
 
+#include "sim/fault/adversary/false_voter.h"
 #include "sim/fault/adversary/forger.h"
 #include "sim/fault/adversary/liar.h"
 #include "sim/fault/network.h"
@@ -105,6 +106,7 @@ class Saboteur {
   Mutator mutator_;
   Forger forger_;
   Liar liar_;
+  FalseVoter false_voter_{world_, Dice{~Dice{dice_}.next()}};
   std::set<MemberId> members_;
   std::map<MemberId, std::map<Vice, double>> vices_;  // with their zeal
   std::uint64_t spell_ = 0;                           // counts the reforms

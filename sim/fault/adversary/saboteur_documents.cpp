@@ -57,6 +57,7 @@ void Saboteur::overhear(const Datagram& datagram) {
   constexpr std::size_t kAttestationsMax = 32;
   if (!controls(datagram.to) || !world_.machine(datagram.to).is_awake()) return;
   liar_.remember(datagram.bytes);
+  false_voter_.overhear(datagram);
   for (Reader in{datagram.bytes.view()}; in.left() > 0;) {
     const std::optional<Frame> frame = read_frame(in);
     const ControlMessage* envelope = frame ? std::get_if<ControlMessage>(&*frame) : nullptr;

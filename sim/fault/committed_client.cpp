@@ -1,0 +1,105 @@
+#include "sim/fault/committed_client.h"
+
+#include "sim/fault/oracle/progress.h"
+
+namespace tallyrun::sim::fault {
+
+using Certified = absl::StatusOr<std::shared_ptr<const quorum::Certificate>>;
+
+CommittedClient::CommittedClient(World& world, Machine& machine, Dice dice)
+    : world_{world}, machine_{machine}, dice_{dice} {
+  machine_.on_exit([this] { subscription_.reset(); });
+  act();
+}
+
+void CommittedClient::act() {
+  world_.timeline.after(dice_.spread(100ms, 3s), [this] { act(); });
+  machine_.enter(0s, [this](Instant) {
+    if (!subscription_ || has_lost_stream_) subscribe();
+    if (dice_.chance(0.15)) ask_for_certificate();
+  });
+  if (dice_.chance(0.15)) ask_for_cut();
+}
+
+void CommittedClient::subscribe() {
+  has_lost_stream_ = false;
+  const auto wake = [this] { machine_.enter(dice_.up_to(2ms), [this](Instant) { read(); }); };
+  subscription_ = machine_.engine().delivery().subscribe({.cursor = cursor_, .committed = true}, wake);
+  wake();
+}
+
+void CommittedClient::read() {
+  if (!subscription_) return;
+  const absl::StatusOr<custody::Reading> reading = subscription_->read(dice_.size(1, 100'000));
+  if (!reading.ok()) return subscription_.reset();
+  for (const custody::Run& run : reading->runs) {
+    const MemberId origin = run.block->header.origin;
+    world_.trace.expect(run.first_sequence == next(origin), "exactly once, in order",
+                        "the committed reader at {} got batch {} of {}, and not {}", home(),
+                        run.first_sequence, origin, next(origin));
+    world_.commits.on_committed(home(), run.hash);
+    cursor_.positions[origin] = {run.first_sequence + run.batches.size(), run.hash};
+  }
+  for (const custody::StreamFault& fault : reading->faults) on_fault(fault);
+  if (!reading->empty()) machine_.enter(0s, [this](Instant) { read(); });
+}
+
+// It is no named consumer, so it may be trimmed past.
+void CommittedClient::on_fault(const custody::StreamFault& fault) {
+  using enum custody::StreamFault::Kind;
+  if (fault.kind == kOtherHistory) world_.commits.on_other_history(home(), fault.origin);
+  if (fault.kind == kOtherHistory || fault.kind == kTrimmed)
+    cursor_.positions[fault.origin] = {stream_in(machine_.status().custody, fault.origin).first_sequence};
+  has_lost_stream_ |= fault.kind == kOtherHistory || fault.kind == kTrimmed || fault.kind == kForked;
+}
+
+bool CommittedClient::has_cut(const quorum::Tips& tips) {
+  const bool has_all = std::ranges::all_of(tips, [&](const auto& wanted) {
+    const auto& end = world_.registry.roster()->find_present_or_former(wanted.first)->end;
+    return (end && end->trimmed) || cut_[wanted.first].height >= wanted.second.height;
+  });
+  if (!has_all) ask_for_cut();
+  return has_all;
+}
+
+void CommittedClient::ask_for_cut() {
+  machine_.enter(0s, [this](Instant now) {
+    const auto on_answer = [this](const Certified& cut) {
+      last_error_ = cut.status();
+      if (cut.ok()) on_cut(**cut);
+    };
+    machine_.engine().certify_cut(now + 10s, on_answer, now);
+  });
+}
+
+void CommittedClient::on_cut(const quorum::Certificate& cut) {
+  world_.commits.on_certificate(home(), cut);
+  const Record& record = world_.oracle.record(home());
+  // Damage shows only at the next start.
+  const bool may_forget = std::max(record.harmed_at, record.replicas_harmed_at) >=
+                          std::exchange(cut_run_began_, machine_.started_at());
+  for (const auto& [origin, before] : std::exchange(cut_, cut.tips())) {
+    const ledger::Member* member = machine_.engine().roster()->find_present_or_former(origin);
+    const bool is_left_out = member == nullptr || (member->end && member->end->trimmed);
+    world_.trace.expect(cut_[origin].height >= before.height || may_forget || is_left_out,
+                        "a cut never goes back", "that of {} had block {} of {}, and now has {}", home(),
+                        before.height, origin, cut_[origin].height);
+  }
+}
+
+void CommittedClient::ask_for_certificate() {
+  const std::vector<Entry*>& chain = world_.chronicle.stream(home()).chain;
+  if (chain.empty()) return;
+  const Entry* entry = dice_.chance(0.5) ? chain.back() : dice_.pick(chain);
+  if (entry->block.batches.empty()) return;
+  const auto on_answer = [this, entry](const Certified& certificate) {
+    if (!certificate.ok()) return;
+    world_.commits.on_certificate(home(), **certificate);
+    const Entry* tip = world_.chronicle.find_block((*certificate)->tips()[home()]);
+    world_.trace.expect(tip != nullptr && tip->descends_from(*entry), "a certificate is true",
+                        "block {} of {} does not lie under its certificate", entry->height(), home());
+  };
+  machine_.engine().certify(entry->block.receipt(0), machine_.now() + 10s, on_answer, machine_.now());
+}
+
+}  // namespace tallyrun::sim::fault

@@ -1,0 +1,140 @@
+#include "sim/fault/oracle/commits.h"
+
+#include "sim/fault/oracle/progress.h"
+
+namespace tallyrun::sim::fault {
+namespace {
+
+std::ptrdiff_t quorum_of(const ledger::Roster& roster) { return (2 * std::ssize(roster.voters()) + 2) / 3; }
+
+}  // namespace
+
+// A member that has skipped to a floor stands for all below it.
+bool CommitOracle::has_quorum(const Entry& entry) {
+  std::set<MemberId> holders;
+  for (const Entry& later : world_.chronicle.stream(entry.origin()).entries) {
+    if (!later.descends_from(entry)) continue;
+    if (later.trimmed || later.is_decreed) return true;
+    holders.insert(later.synced_by.begin(), later.synced_by.end());
+  }
+  const auto may_vote = [&](MemberId voter) {
+    return holders.contains(voter) || world_.oracle.record(voter).has_lied;
+  };
+  return std::ranges::any_of(world_.registry.issued(), [&](const ledger::Roster* roster) {
+    return std::ranges::count_if(roster->voters(), may_vote) >= quorum_of(*roster);
+  });
+}
+
+// Two quorums need have no voter in common that is honest and remembers its votes.
+bool CommitOracle::is_beyond_bound() {
+  const auto is_unreliable = [&](MemberId voter) {
+    return world_.oracle.record(voter).has_lied || world_.oracle.record(voter).was_ever_harmed();
+  };
+  return std::ranges::any_of(world_.registry.issued(), [&](const ledger::Roster* roster) {
+    return std::ranges::count_if(roster->voters(), is_unreliable) >=
+           2 * quorum_of(*roster) - std::ssize(roster->voters());
+  });
+}
+
+void CommitOracle::on_committed(MemberId member, const ledger::Digest& hash) {
+  Trace& trace = world_.trace;
+  const Entry* entry = world_.chronicle.find_block(ledger::Tip{.hash = hash});
+  if (world_.oracle.record(member).has_lied || checked_.contains(entry) ||
+      !trace.expect(entry != nullptr, "a commit is true", "{} has committed a block that nobody signed",
+                    member))
+    return;
+  checked_.insert(entry);
+  trace.count("answer: committed");
+  trace.expect(has_quorum(*entry), "a commit is true",
+               "{} has committed block {} of {}, which only {} had synced", member, entry->height(),
+               entry->origin(), entry->synced_by.size());
+  const Entry*& highest = highest_[entry->origin()];
+  if (highest == nullptr || entry->descends_from(*highest)) highest = entry;
+  trace.expect(
+      highest->descends_from(*entry) || trace.limit(is_beyond_bound(), "commits differ, beyond the bound"),
+      "committed readers agree", "{} has committed a block {} of {} that is of another history", member,
+      entry->height(), entry->origin());
+}
+
+// A node that has lost its disk may have fetched a history that is not committed, or been told of an earlier
+// end.
+void CommitOracle::on_other_history(MemberId member, MemberId origin) {
+  const Record& record = world_.oracle.record(member);
+  world_.trace.expect(
+      record.has_lied || world_.trace.limit(record.was_ever_harmed(), "a commit was forgotten with a disk"),
+      "nothing committed is taken back", "{} disowns what it has committed of {}", member, origin);
+}
+
+void CommitOracle::on_certificate(MemberId member, const quorum::Certificate& certificate) {
+  if (world_.oracle.record(member).has_lied) return;
+  world_.trace.count("answer: a certificate");
+  const absl::Status verdict =
+      quorum::verify(certificate, *world_.machine(member).engine().roster()).status();
+  world_.trace.expect(verdict.ok(), "a certificate is true", "of one from {}, {}", member,
+                      verdict.ToString());
+  for (const auto& [origin, sealed] : certificate.streams) {
+    const Entry* entry = world_.chronicle.find_block(sealed.tip);
+    world_.trace.expect(entry != nullptr && entry->tip == sealed.tip, "a certificate is true",
+                        "one from {} has a false tip of {}", member, origin);
+    on_committed(member, sealed.tip.hash);
+  }
+}
+
+void CommitOracle::on_signed(MemberId voter, MemberId origin, std::uint64_t height) {
+  const auto is_committed = [&](const Entry& entry) { return entry.height() == height && has_quorum(entry); };
+  world_.trace.expect(world_.oracle.record(voter).hostile ||
+                          std::ranges::any_of(world_.chronicle.stream(origin).entries, is_committed),
+                      "a certificate is true", "{} has signed for block {} of {}, which no quorum has", voter,
+                      height, origin);
+}
+
+std::string CommitOracle::lack_of_commits() {
+  const std::vector<MemberId> running = world_.running();
+  const ledger::Roster& roster = *world_.registry.roster();
+  const auto votes = [&](MemberId member) {
+    return roster.find(member)->voter && !world_.saboteur.controls(member);
+  };
+  if (std::ranges::count_if(running, votes) < quorum_of(roster)) return "";
+
+  std::vector<custody::Status> statuses;
+  for (const MemberId member : running) statuses.push_back(world_.machine(member).status().custody);
+  quorum::Tips held;
+  for (const ledger::Member* origin : roster.everybody()) {
+    const ledger::Tip tip = stream_in(statuses.front(), origin->id).tip;
+    const auto holds_it = [&](const custody::Status& status) {
+      const custody::StreamStatus told = stream_in(status, origin->id);
+      return told.tip == tip && !told.forked && told.damaged_bytes == 0 &&
+             told.next_offered == tip.next_sequence;
+    };
+    // Whether they ought to is the other oracle's business.
+    if (!std::ranges::all_of(statuses, holds_it)) continue;
+    const Entry *highest = highest_[origin->id], *end = world_.chronicle.find_block(tip);
+    if (highest != nullptr && (end == nullptr || !end->descends_from(*highest))) {
+      if (world_.trace.limit(is_beyond_bound(), "a commit was lost, beyond the bound")) continue;
+      return fmt::format("block {} of {} was committed, and is lost", highest->height(), origin->id);
+    }
+    if (std::string lack = lack_in_stream(origin->id, held[origin->id] = tip); !lack.empty()) return lack;
+  }
+  if (held.size() < roster.everybody().size()) return "";
+  for (CommittedClient& client : world_.committed_clients) {
+    if (std::ranges::count(running, client.home()) > 0 && !world_.saboteur.controls(client.home()) &&
+        !client.has_cut(held))
+      return fmt::format("{} gives no present cut: {}", client.home(), client.last_error().ToString());
+  }
+  return "";
+}
+
+std::string CommitOracle::lack_in_stream(MemberId origin, const ledger::Tip& held) {
+  const std::vector<MemberId> running = world_.running();
+  for (const CommittedClient& client : world_.committed_clients) {
+    if (std::ranges::count(running, client.home()) > 0 && !world_.saboteur.controls(client.home()) &&
+        client.next(origin) < held.next_sequence)
+      return fmt::format(
+          "{} offers what is committed before {}, and its reader is at batch {} of {}, and not at {}",
+          client.home(), stream_in(world_.machine(client.home()).status().custody, origin).next_committed,
+          client.next(origin), origin, held.next_sequence);
+  }
+  return "";
+}
+
+}  // namespace tallyrun::sim::fault
