@@ -19,7 +19,6 @@ scenario::Scenario large_network() {
   std::size_t index = 0;
   std::erase_if(network.sites, [&](const scenario::Site&) { return index++ % kEvery != 0; });
   for (scenario::Site& site : network.sites) site.offered = site.offered * kEvery;
-  network.seed = atoi(getenv("SEED"));
   network.warmup = 6s;
   network.measure = 27s;
   network.events = {{.action = scenario::Action::kSetLoad, .end = network.warmup}};
@@ -43,8 +42,6 @@ TEST(ALargeNetwork, ThatLosesHalfOfItsCoresDoesNoMoreWorkForThatAndRecovers) {
   EXPECT_GT(shortage[kAcceptedBlockBytes] / 12, 0.5 * between(29s, 33s)[kAcceptedBlockBytes] / 4);
 
   const double slowest_ms = latencies_of(run_of(record)).samples_in({29s, 33s}).quantile(1);
-  if (getenv("V")) for (int t = 11; t < 30; ++t) { auto b = between(t * 1s, t * 1s + 1s); printf("%d saved %.0f acc %.0f req %.0f cpu %.2f turns %.0f p99 %.0f\n", t, b[kSavedBytes]/1e3, b[kAcceptedBlockBytes]/124e3, b[kRepairRequests], b[kCpuSeconds], b[kTurns], latencies_of(run_of(record)).samples_in({t*1s, t*1s+1s}).quantile(0.99)); }
-  printf("FIG %.0f %.0f %.3f %.0f %.0f\n", between(14s, 24s)[kHandshakes], shortage[kRepairRequests] / 12, shortage[kDuplicateBytes] / shortage[kAcceptedBlockBytes], slowest_ms, latencies_of(run_of(record)).samples_in({12s, 24s}).quantile(0.99));
   EXPECT_LT(slowest_ms, to_milliseconds(2 * record.scenario.round_trip_max()));
 }
 

@@ -128,7 +128,7 @@ void Controller::on_report(const Peer& peer, const Report& report, Instant now) 
   const bool is_news = !context_.is_live(peer, now) || (limits && report.intake != peer.report.intake) ||
                        (parts_.planner.lineup().anyone_waits() && report.place != peer.report.place);
   if (is_news && rates_due_ == kNever &&
-      parts_.outbox.retries.spend(X(Z,1) * kCostPerMember * static_cast<double>(context_.peers.size()), now))
+      parts_.outbox.retries.spend(kCostPerMember * static_cast<double>(context_.peers.size()), now))
     rates_due_ = now + context_.timing.rate_news_batching();
 }
 
@@ -165,7 +165,7 @@ double Controller::uplink_affordable() const {
   const LinkReport& links = parts_.links.figures();
   if (parts_.host.output() >= links.uplink) return 1;
   const Plan& plan = parts_.planner.plan();
-  const Rate fan_out = Rate::of(X(Z,1) * context_.datagram_payload() * static_cast<double>(plan.copies),
+  const Rate fan_out = Rate::of(context_.datagram_payload() * static_cast<double>(plan.copies),
                                 context_.timing.relay_queue_target());
   const Rate needed = std::max(plan.rate * kOwnHeadroom, fan_out);
   return std::min(1.0, std::max(parts_.host.output() / links.uplink, needed / links.output));

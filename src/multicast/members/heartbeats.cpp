@@ -23,7 +23,6 @@ Duration heartbeat_period(std::size_t members, Rate link_smallest) {
   // Among many members, the work of handling heartbeats sets the lower bound. The upper one keeps one tiny
   // link from slowing everyone's reactions.
   constexpr Duration kLeast = 250ms, kLeastEach = 4ms, kMost = 600ms, kMostEach = 5ms;
-  members *= X(Z,1);
   const auto count = static_cast<Duration::rep>(members);
   const Duration affordable =
       (link_smallest / kLinkDivisor).time_for(kBytesEach * static_cast<double>(members));

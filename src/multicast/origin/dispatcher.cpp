@@ -103,7 +103,7 @@ void Dispatcher::poll(Instant now) {
     const Peer& relay = context_.peer(id);
     if (relays_.has_room && now >= window.hedge_due(relay, context_.timing)) {
       const double copies = std::ceil(static_cast<double>(window.bytes_open()) / context_.datagram_payload());
-      outbox_.retries.spend(X(Z,1) * copies * static_cast<double>(plan_.copies), now) ? window.hedge(returned_, now)
+      outbox_.retries.spend(copies * static_cast<double>(plan_.copies), now) ? window.hedge(returned_, now)
                                                                              : window.forgo_hedge();
       grants_stale = true;
     }

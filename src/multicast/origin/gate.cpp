@@ -17,8 +17,6 @@ constexpr double kSqueezed = 0.93;
 }  // namespace
 
 void Gate::on_offered(std::size_t bytes, Instant now) {
-  if (X(L,0) && plan_.contended && pacer_.debt(now) <= 0 && (waiting_bytes_ == 0 || now - asked_ > 500ms))
-    first_at_ = now + random_.up_to(dispatcher_.rate().time_for(std::min<double>(bytes, kBlockBytesFair)));
   offered_.add(static_cast<double>(bytes), now);
   offered_usually_.add(static_cast<double>(bytes), now);
 }
@@ -71,7 +69,7 @@ Admission Gate::admission(std::size_t waiting_bytes, Instant now) {
   const bool backed_up = static_cast<double>(dispatcher_.bytes_waiting()) >
                              block_bytes + rate.bytes_in(timing.dispatch_backlog()) ||
                          dispatcher_.memory() > context_.memory_for_sending();
-  return {.opens_at = backed_up ? kNever : std::max({pacer_.clear_at(), batch_pacer_.clear_at(), first_at_}),
+  return {.opens_at = backed_up ? kNever : std::max(pacer_.clear_at(), batch_pacer_.clear_at()),
           .block_bytes = static_cast<std::size_t>(block_bytes),
           .linger = plan_.contended ? timing.linger() : 0s,
           .rate = std::min(rate, plan_.allowance)};

@@ -31,8 +31,6 @@ class Gate {
   measure::Meter offered_usually_{4s};  // without the noise of arrivals
   std::size_t waiting_bytes_ = 0;
   Instant asked_ = kLongAgo;
-  Random random_{index_of(context_.self())};
-  Instant first_at_ = kLongAgo;
   Pacer pacer_;
   Pacer batch_pacer_;  // counts batches, and not bytes
 };

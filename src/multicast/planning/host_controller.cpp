@@ -49,7 +49,7 @@ Leeway HostController::leeway_for(bool shallow) const {
   constexpr Duration kGatherEachAtHub = 10us, kGatherEachElsewhere = 80us;
   const Timing& timing = context_.timing;
   const Report& own = context_.report;
-  const auto members = X(Z,1) * static_cast<double>(context_.group.members.size());
+  const auto members = static_cast<double>(context_.group.members.size());
   const Duration worst = lateness_.worst();
 
   const Duration filled = std::max(own.uplink_used, own.downlink_used).time_for(kTurnBytesMax);
@@ -58,7 +58,7 @@ Leeway HostController::leeway_for(bool shallow) const {
   const Duration turn = std::max(Timing::kTurnMin, std::min({wanted, filled, ahead}));
   const Duration trickle = std::min(scaled(own.is_hub() ? kGatherEachAtHub : kGatherEachElsewhere, members),
                                     timing.gather_max(own.is_hub()));
-  const Duration gather = scaled(trickle, (X(W,0) ? stretch_for(std::max(worst, own.is_hub() ? 0s : timing.lateness_of_hubs / 4), own.is_hub() ? 2 : X(W,0)) : stretch_for(worst, kGatherStretchMax)));
+  const Duration gather = scaled(trickle, stretch_for(worst, kGatherStretchMax));
   return {
       .lateness = worst,
       .turn = turn,
@@ -99,7 +99,7 @@ void HostController::judge(std::uint64_t received_bytes, Instant now) {
   output_.follow({span, standing, own.uplink_used, std::min(output_.rate(), own.uplink_used * kAboveUse)},
                  {tolerated, timing.news_delay(), own.uplink * kOutputMin, own.uplink});
   // Taking in less shortens only a queue of what we took in, and nobody can make up for it.
-  intake_.follow({span, X(S,0) ? standing : backlog, received, stored},
+  intake_.follow({span, backlog, received, stored},
                  {Timing::lateness_harmful(), timing.news_delay(), own.downlink * kIntakeMin, own.downlink});
   const measure::SyncTimes::Standing syncs = syncs_.standing(now);
   // This is no guess: the limit goes straight to what the disk has shown, however much was offered.

@@ -1,7 +1,6 @@
 #include "multicast/planning/host_limit.h"
 
 #include <cmath>
-#include "multicast/state/timing.h"
 
 namespace tallyrun::multicast {
 
@@ -25,7 +24,6 @@ void HostLimit::fall(const Reading& reading, const Tuning& tuning, double load) 
   // Small steps that have changed nothing grow, so that a limit which does not help is soon found out.
   constexpr double kFallInVain = 0.05, kUnchanged = 0.95;
   const bool in_vain = late_for_ > 2 * tuning.reaction && reading.standing > scaled(standing_, kUnchanged);
-  calm_ = 0;
   const double least = in_vain ? kFallInVain : 0;
   const Rate from = std::max(reading.passed, std::min(rate_, reading.offered) * kOfOffered);
   rate_ = std::max(from * (1 - std::clamp(kFallPerLoad * (load - 1), least, kFallMax)), tuning.least);
@@ -35,7 +33,7 @@ void HostLimit::fall(const Reading& reading, const Tuning& tuning, double load) 
 // The faster, the less is left of the queue.
 void HostLimit::climb(Duration span, double load, Rate link) {
   constexpr double kClimbPerSecond = 0.12, kLoadMin = 0.05;
-  rate_ = rate_ * std::exp(std::min(X(C,1e3) * ++calm_, kClimbPerSecond * (1 / std::max(load, kLoadMin) - 1) * to_seconds(span)));
+  rate_ = rate_ * std::exp(kClimbPerSecond * (1 / std::max(load, kLoadMin) - 1) * to_seconds(span));
   if (rate_ >= link) lift();
 }
 

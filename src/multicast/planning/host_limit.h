@@ -32,7 +32,6 @@ class HostLimit {
   void check_guess(const Reading& reading, const Tuning& tuning, double load);
   void lift();
 
-  int calm_ = 0;
   Rate rate_ = kUnlimited;
   Duration standing_{}, late_for_{};
   Rate passed_most_;     // while the host was late, since the limit came into force

@@ -53,7 +53,7 @@ measure::Capacity::Tuning Links::downlink_tuning() const {
           .reaction = context_.report.muted ? context_.timing.round_trip_max : context_.timing.news_delay(),
           .use_to_climb = kDownlinkUseToClimb,
           .startup_gain = kDownlinkStartupGain,
-          .bytes_include_lost = false, .is_used_by_choice = X(B,0) > 0,
+          .bytes_include_lost = false,
           .jitter_max = uplink_.jitter() * 3 / 2,
           .queue_elsewhere = context_.timing.senders_queue()};
 }

@@ -158,7 +158,7 @@ void Planner::find_squeeze(const Network& network) {
 // uplinks at the others: the relays' queues enforce that limit better than the plan can.
 void Planner::find_headroom(std::vector<plan::Site> sites, Rate own_max) {
   sites[0].demand = own_max;
-  plan_.allowance = std::max(plan::guarded_rates(sites)[0], kTrickle * X(Z,1));
+  plan_.allowance = std::max(plan::guarded_rates(sites)[0], kTrickle);
   for (std::size_t i = 1; i < sites.size(); ++i) sites[i].uplink = kUnlimited;
   plan_.ceiling = std::max(plan::guarded_rates(sites)[0], plan_.allowance);
   if (context_.group.members.size() == 1) plan_.allowance = plan_.ceiling = context_.settings.stream_rate_max;

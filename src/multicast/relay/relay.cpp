@@ -86,7 +86,6 @@ void Relay::add_own(Offset offset, Slice bytes, Instant now, bool late) {
 // The chunk that left its origin first goes first, so one from afar makes up here for its longer way. A late
 // one has a head start, and no more, so that a stream of late chunks cannot starve the rest.
 void Relay::enqueue(Entry entry, Instant now) {
-  if (!has_train()) round_began_ = now;
   change_queue(static_cast<std::ptrdiff_t>(entry.bytes.size()), now);
   policer_.on_queued(entry.origin, entry.bytes.size(), now);
   if (entry.origin != context_.self())
@@ -107,11 +106,7 @@ void Relay::begin_round(Instant now) {
 
 void Relay::end_round(Instant now) {
   forget_gone(now - context_.timing.round_trip_max);
-  const Duration took = now - std::exchange(round_began_, now);
-  if (!fan_out_.chunks().empty()) { const double kept = std::exp(-ratio(std::max<Duration>(took, 20ms), 600ms)); took_ = scaled(took_, kept) + took; due_ = scaled(due_, kept); }
   for (Entry& entry : fan_out_.end_round(now)) {
-    due_ += capacity_.time_for(entry.bytes.size()) + 1us;
-    slowness_ = ratio(took_, due_);
     dequeue(entry, now);
     if (entry.sequence)
       entry.late ? clients_[entry.origin].on_left() : clients_[entry.origin].on_done(*entry.sequence);

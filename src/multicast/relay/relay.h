@@ -39,7 +39,7 @@ class Relay {
   void poll(Instant now);
   Instant next_deadline() const;
 
-  Duration queue() const { return scaled(capacity_.time_for(static_cast<double>(queued_bytes_)), X(M,0) ? std::max(1.0, slowness_ / X(M,0)) : 1); }
+  Duration queue() const { return capacity_.time_for(static_cast<double>(queued_bytes_)); }
   // Averaged over a few rounds, for origins to steer by.
   Duration queue_smoothed(Instant now) const;
   // What the other members plan to send through it, as far as that is credible.
@@ -74,9 +74,6 @@ class Relay {
   FanOut fan_out_;
   Rate capacity_ = kUnlimited;
   bool for_others_ = false;
-  double slowness_ = 1;
-  Instant round_began_ = kLongAgo, idle_until_ = kLongAgo;
-  Duration took_{}, due_{};
 
   RelayQueue queue_;
   std::size_t queued_bytes_ = 0;

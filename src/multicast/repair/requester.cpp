@@ -47,7 +47,6 @@ void Requester::on_answer(MemberId from, const Spliced& chunk, Instant now) {
   if (!reassembler_.has_stream(chunk.origin)) return;
   const Gap* gap = reassembler_.stream(chunk.origin).inflow.gaps().after(chunk.offset);
   const Peer& holder = context_.peer(from);
-  if (X(A,0) && gap && gap->was_asked_of(from) && gap->range.begin <= chunk.offset && (gap->asked != from || now - gap->asked_at < holder.path.round_trip())) { budget_.settle(-kAnswerGain, now); if (waits_for_credit_) due_ = std::min(due_, credit_due()); }
   // Sooner than a round trip, it is the answer to an earlier request.
   if (gap == nullptr || gap->asked != from || gap->range.begin > chunk.offset ||
       now - gap->asked_at < holder.path.round_trip())
@@ -226,7 +225,7 @@ bool Requester::ask(const Want& want, Gap gap, Instant now) {
   holders_.burden(*holder, holders_.rate_of(*holder).time_for(bytes), now);
   send_request(*holder, need, range, now);
   const std::optional<MemberId> second =
-      is_small(gap) && (!X(H,0) || affordable_ == kUnlimited) ? holders_.second_to(*holder, need, now) : std::nullopt;
+      is_small(gap) ? holders_.second_to(*holder, need, now) : std::nullopt;
   if (second) send_request(*second, need, range, now);
 
   const Instant due = now + patience_with(*holder, gap, now);

@@ -34,7 +34,7 @@ class Requester {
   // What a late host can afford, and what has lately come twice, both in datagrams.
   void set_host(Rate affordable, double wasted, Instant now) {
     affordable_ = affordable;
-    if (!X(R,0)) budget_.settle(wasted, now);
+    budget_.settle(wasted, now);
   }
   void on_answer(MemberId from, const Spliced& chunk, Instant now);
   void on_lack(MemberId from, const Lack& lack, Instant now);

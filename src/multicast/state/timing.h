@@ -8,8 +8,6 @@
 
 #include "base/time.h"
 
-#include <cstdlib>
-#define X(name, usual) ([]{ static const double v = getenv(#name) ? atof(getenv(#name)) : (usual); return v; }())
 namespace tallyrun::multicast {
 
 // How this host allows for its lateness. See planning/host_controller.h.
@@ -91,10 +89,10 @@ struct Timing {
   Duration stall() const { return 3 * receipt_interval() + 20ms; }
   // On top, for a host that is late by this much. Sending again to a busy host would make it busier.
   Duration grace(Duration peers_lateness) const {
-    return X(G,0) ? std::min(host.lateness + scaled(2 * std::max(peers_lateness, lateness_of_hubs), host.stretch), trips(4)) : std::min(host.lateness + 2 * peers_lateness, trips(4));
+    return std::min(host.lateness + 2 * peers_lateness, trips(4));
   }
   // By then an origin has sent another way what it gave us to relay.
-  Duration given_up() const { return 2 * stall() + (X(G,0) ? grace(host.lateness) : std::min(2 * host.lateness, trips(4))); }
+  Duration given_up() const { return 2 * stall() + std::min(2 * host.lateness, trips(4)); }
   Duration receipt_wait_max() const { return trips(3); }   // one longer wait is believed only this far
   Duration receipt_delay_max() const { return trips(2); }  // and all of them, beyond the round trip
   Duration relay_deadline() const { return trips(12); }    // then the receivers' repair takes over
