@@ -53,6 +53,21 @@ TEST(ACrowdedMachine, CarriesAllOfALightLoad) {
   EXPECT_GT(figures["share_of_optimum"], 0.9);
 }
 
+// The member is muted meanwhile, so afterwards it gets only what it can afford to ask for.
+TEST(ACrowdedMachine, LetsAMemberCatchUpSoonAfterItsDownlinkWasNarrow) {
+  for (const double megabits : {0.1, 0.3, 1.0}) {
+    scenario::Scenario network = seven_alike(Rate::megabytes(0.1), 50s);
+    network.events = {{.action = scenario::Action::kSetLink,
+                       .begin = 11s,
+                       .end = 23s,
+                       .sites = {0},
+                       .downlink = Rate::megabits(megabits)}};
+    const Record record = play(network, {.threads = 2, .crowded = 10ms});
+    EXPECT_EQ(score(record)["violations"], 0);
+    EXPECT_LT(latencies_of(run_of(record)).samples_in({48s, 60s}).quantile(1), 2000) << megabits;
+  }
+}
+
 // Other programs make every turn late. The last member misses 30 s of a flood.
 TEST(ACrowdedMachine, LetsAMemberThatIsFarBehindCatchUpWithAFlood) {
 #ifdef __SANITIZE_ADDRESS__

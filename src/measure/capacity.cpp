@@ -220,10 +220,7 @@ void Capacity::climb(const LinkSample& sample, const Tuning& tuning, Instant now
       rate_ > measured_ && now - congested_at_ < kLimitMemory && now - fell_at_ > kLimitMemory;
   const double unused_max = (1 - tuning.use_to_climb) / (is_past_limit ? kStrictness : 1);
   const double seconds = std::min(to_seconds(sample.span), kStepSecondsMax);
-  if (used < rate_ * (1 - unused_max)) {
-    if (tuning.is_used_by_choice) drift_back(seconds, now);
-    return;
-  }
+  if (used < rate_ * (1 - unused_max)) return drift_back(seconds, now);
 
   const double reaction = to_seconds(tuning.reaction);
   climbed_ = std::min(kClimbedMax, climbed_ + seconds / (kSecondsPerUnit + reaction));

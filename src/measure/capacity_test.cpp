@@ -106,7 +106,6 @@ TEST(Capacity, OfAnUnknownLinkIsFoundInSecondsEvenAfterAStall) {
 
 TEST(Capacity, OfAnUnknownUplinkDriftsBackFromItsFirstFallToo) {
   Bottleneck link{Rate{}};
-  link.tuning.is_used_by_choice = true;
   link.capacity = Rate::megabits(0.5);
   link.run(5s);
   ASSERT_LT(link.estimate.steady(), Rate::megabits(1));

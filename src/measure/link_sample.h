@@ -24,7 +24,6 @@ struct LinkTuning {
   double use_to_climb;  // a link that is used less than this says nothing about a higher rate
   double startup_gain;  // an unknown link is tried at this many times its use
   bool bytes_include_lost;
-  bool is_used_by_choice = false;         // whoever could use it shuns it while it seems slow
   bool may_be_shallow = false;            // the buffer may hold no more than the tolerated queue
   Duration jitter_max = Duration::max();  // on a busy link; more is the queueing of bursts
   Duration queue_elsewhere{};             // so long a one may stand on all the senders' uplinks at once

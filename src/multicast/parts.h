@@ -47,7 +47,7 @@ struct Parts {
   RelayPlanner relay_planner{context, planner.plan(), outbox.retries, random};
   Relay relay{context, outbox, random};
   Dispatcher dispatcher{context, planner.plan(), relay_planner.plan(), relay, outbox, conduct, random};
-  Gate gate{context, planner.plan(), dispatcher};
+  Gate gate{context, planner.plan(), dispatcher, random};
   Respread respread{context, dispatcher};
   Reassembler reassembler{context, outbox, conduct};
   DownlinkBudget budget;

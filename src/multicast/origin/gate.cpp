@@ -16,7 +16,16 @@ constexpr double kSqueezed = 0.93;
 
 }  // namespace
 
+// A block is paid for after it has passed, so a thousand quiet streams would each get one through at any
+// rate. In a full network a quiet stream therefore begins at a random point of a small block's time.
+void Gate::draw_first_turn(std::size_t bytes, Instant now) {
+  if (!plan_.contended || pacer_.debt(now) > 0) return;
+  const double block = std::min(static_cast<double>(bytes), kBlockBytesFair);
+  first_turn_ = now + random_.up_to(dispatcher_.rate().time_for(block));
+}
+
 void Gate::on_offered(std::size_t bytes, Instant now) {
+  if (offered_.rate(now).bytes_in(1s) < kBlockBytesLeast) draw_first_turn(bytes, now);
   offered_.add(static_cast<double>(bytes), now);
   offered_usually_.add(static_cast<double>(bytes), now);
 }
@@ -69,10 +78,12 @@ Admission Gate::admission(std::size_t waiting_bytes, Instant now) {
   const bool backed_up = static_cast<double>(dispatcher_.bytes_waiting()) >
                              block_bytes + rate.bytes_in(timing.dispatch_backlog()) ||
                          dispatcher_.memory() > context_.memory_for_sending();
-  return {.opens_at = backed_up ? kNever : std::max(pacer_.clear_at(), batch_pacer_.clear_at()),
-          .block_bytes = static_cast<std::size_t>(block_bytes),
-          .linger = plan_.contended ? timing.linger() : 0s,
-          .rate = std::min(rate, plan_.allowance)};
+  if (!plan_.contended) first_turn_ = kLongAgo;
+  return {
+      .opens_at = backed_up ? kNever : std::max({pacer_.clear_at(), batch_pacer_.clear_at(), first_turn_}),
+      .block_bytes = static_cast<std::size_t>(block_bytes),
+      .linger = plan_.contended ? timing.linger() : 0s,
+      .rate = std::min(rate, plan_.allowance)};
 }
 
 Rate Gate::demand(Instant now) const {

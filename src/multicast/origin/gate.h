@@ -9,8 +9,8 @@ namespace tallyrun::multicast {
 
 class Gate {
  public:
-  Gate(const Context& context, const Plan& plan, const Dispatcher& dispatcher)
-      : context_{context}, plan_{plan}, dispatcher_{dispatcher} {}
+  Gate(const Context& context, const Plan& plan, const Dispatcher& dispatcher, Random& random)
+      : context_{context}, plan_{plan}, dispatcher_{dispatcher}, random_{random} {}
 
   void on_offered(std::size_t bytes, Instant now);
   void on_admitted(std::size_t bytes, std::size_t batches, Instant now);
@@ -23,14 +23,17 @@ class Gate {
   double block_bytes_for(Rate rate) const;
   Duration credit_at(Rate rate) const;
   Rate batches_allowed() const;
+  void draw_first_turn(std::size_t bytes, Instant now);
 
   const Context& context_;
   const Plan& plan_;
   const Dispatcher& dispatcher_;
+  Random& random_;
   measure::Meter offered_{1s};          // a few heartbeats, so that the plan follows a surge
   measure::Meter offered_usually_{4s};  // without the noise of arrivals
   std::size_t waiting_bytes_ = 0;
   Instant asked_ = kLongAgo;
+  Instant first_turn_ = kLongAgo;  // after a quiet time
   Pacer pacer_;
   Pacer batch_pacer_;  // counts batches, and not bytes
 };

@@ -37,7 +37,7 @@ class Admitting : public testing::Test {
   RelayPlan relays;
   Relay relay{context, context.outbox, context.random};
   Dispatcher dispatcher{context, plan, relays, relay, context.outbox, context.conduct, context.random};
-  Gate gate{context, plan, dispatcher};
+  Gate gate{context, plan, dispatcher, context.random};
 };
 
 TEST_F(Admitting, FollowsTheRate) {
@@ -63,6 +63,20 @@ TEST_F(Admitting, LetsAQuietStreamsSecondBlockFollowAtOnceWhileTheNetworkHasRoom
     gate.admission(0, now);
     gate.on_admitted(block, 1, now += 1min);
     EXPECT_EQ(gate.admission(0, now).opens_at > now, contended);
+  }
+}
+
+TEST_F(Admitting, HoldsManyQuietStreamsToTheirRatesOnlyInAFullNetwork) {
+  allow(Rate{100});
+  for (const bool contended : {false, true}) {
+    plan.contended = contended;
+    int in_time = 0;
+    for (int stream = 0; stream < 1000; ++stream) {
+      Gate quiet{context, plan, dispatcher, context.random};
+      quiet.on_offered(1000, now);
+      in_time += quiet.admission(1000, now).opens_at <= now + 2s ? 1 : 0;
+    }
+    EXPECT_NEAR(in_time, contended ? 200 : 1000, contended ? 40 : 0);
   }
 }
 

@@ -98,8 +98,10 @@ void HostController::judge(std::uint64_t received_bytes, Instant now) {
       scaled(Timing::lateness_tolerated(), 1 / stretch_for(timing.lateness_of_hubs, kStretchMax));
   output_.follow({span, standing, own.uplink_used, std::min(output_.rate(), own.uplink_used * kAboveUse)},
                  {tolerated, timing.news_delay(), own.uplink * kOutputMin, own.uplink});
-  // Taking in less shortens only a queue of what we took in, and nobody can make up for it.
-  intake_.follow({span, backlog, received, stored},
+  // Taking in less shortens only a queue of what we took in, and nobody can make up for it. So a wait
+  // for a core counts only when most hubs of a large network are late, and there is no more work to save.
+  const Duration curable = leeway_.stretch < kStretchMax ? backlog : standing;
+  intake_.follow({span, curable, received, stored},
                  {Timing::lateness_harmful(), timing.news_delay(), own.downlink * kIntakeMin, own.downlink});
   const measure::SyncTimes::Standing syncs = syncs_.standing(now);
   // This is no guess: the limit goes straight to what the disk has shown, however much was offered.

@@ -36,7 +36,6 @@ measure::Capacity::Tuning Links::uplink_tuning() const {
           .use_to_climb = kUplinkUseToClimb,
           .startup_gain = kUplinkStartupGain,
           .bytes_include_lost = true,
-          .is_used_by_choice = true,
           .may_be_shallow = figures_.sees_loss,
           .jitter_max =
               probe_peers_.chosen().size() > 1 ? kJitterPerSpread * uplink_gauge_.spread() : Duration::max()};

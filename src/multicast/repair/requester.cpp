@@ -224,8 +224,10 @@ bool Requester::ask(const Want& want, Gap gap, Instant now) {
   const auto bytes = static_cast<double>(range.size());
   holders_.burden(*holder, holders_.rate_of(*holder).time_for(bytes), now);
   send_request(*holder, need, range, now);
+  // A second copy would cost a late host more than the answer earns. One that is muted receives only what it
+  // asks for, so its budget would never grow again.
   const std::optional<MemberId> second =
-      is_small(gap) ? holders_.second_to(*holder, need, now) : std::nullopt;
+      is_small(gap) && affordable_ == kUnlimited ? holders_.second_to(*holder, need, now) : std::nullopt;
   if (second) send_request(*second, need, range, now);
 
   const Instant due = now + patience_with(*holder, gap, now);

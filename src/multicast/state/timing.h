@@ -88,11 +88,14 @@ struct Timing {
   Duration hedge() const { return receipt_interval() + std::max<Duration>(receipt_interval() / 2, 10ms); }
   Duration stall() const { return 3 * receipt_interval() + 20ms; }
   // On top, for a host that is late by this much. Sending again to a busy host would make it busier.
+  // Its report may be seconds old, so it counts as no more punctual than most hubs; and the more members a
+  // second copy would go to, the longer we wait.
   Duration grace(Duration peers_lateness) const {
-    return std::min(host.lateness + 2 * peers_lateness, trips(4));
+    return std::min(host.lateness + scaled(2 * std::max(peers_lateness, lateness_of_hubs), host.stretch),
+                    trips(4));
   }
   // By then an origin has sent another way what it gave us to relay.
-  Duration given_up() const { return 2 * stall() + std::min(2 * host.lateness, trips(4)); }
+  Duration given_up() const { return 2 * stall() + grace(host.lateness); }
   Duration receipt_wait_max() const { return trips(3); }   // one longer wait is believed only this far
   Duration receipt_delay_max() const { return trips(2); }  // and all of them, beyond the round trip
   Duration relay_deadline() const { return trips(12); }    // then the receivers' repair takes over
