@@ -29,6 +29,7 @@ StandIn::StandIn(const ledger::Roster& roster, Commons& commons, MemberId self, 
       overhead_{net::datagram_overhead(roster)},
       transport_{std::move(transport)},
       custodian_{roster, commons.streams, self},
+      voter_{roster, commons.streams, self},
       heartbeat_{.report = {.uplink = commons.link,
                             .downlink = commons.link,
                             .output = commons.link,
@@ -43,6 +44,7 @@ void StandIn::poll() {
   while (transport_->receive([&](const Arrival& arrival) { on_datagram(arrival); }).more_waiting) continue;
   const Instant now = clock_now();
   if (now >= heartbeat_due_) send_heartbeat(now);
+  if (now >= votes_due_) send_votes(now);
   if (now >= relayed_.receipt_due()) send_frames({relayed_.receipt({}, now)});
   if (std::exchange(owes_echo_, false)) send_frames({path_.probe(false, clock_now())});
 }
@@ -85,7 +87,7 @@ void StandIn::on_own_chunk(const multicast::Chunk& chunk, Instant arrived) {
 }
 
 void StandIn::on_message(const ControlMessage& message) {
-  if (message.route != ControlMessage::Route::kDirect) return;
+  if (message.route != ControlMessage::Route::kDirect || message.kind == ControlMessage::Kind::kVotes) return;
   if (message.kind == ControlMessage::Kind::kOneOff) {
     send_messages(custodian_.on_message(message.body));
   } else if (const std::optional<multicast::Heartbeat> heard = multicast::decode_heartbeat(message.body)) {
@@ -115,6 +117,7 @@ void StandIn::send_heartbeat(Instant now) {
   const ledger::Tip held = commons_.replica.tip();
   const Bytes note = custodian_.note(held, now);
   heartbeat_.held_end = held.offset;
+  voter_.on_heartbeat();
   ++heartbeat_.serial;
   heartbeat_.report.stream_end = stream().end().offset;
   multicast::Heartbeat heartbeat = heartbeat_;
@@ -123,6 +126,12 @@ void StandIn::send_heartbeat(Instant now) {
   oldest_kept_ = custodian_.oldest_kept();
   const Bytes body = encode(heartbeat);
   send_frames({ControlMessage{.body = body}, path_.probe(false, clock_now())});
+}
+
+void StandIn::send_votes(Instant now) {
+  votes_due_ = std::max(votes_due_ + Voter::kPeriod, now);
+  const Bytes body = voter_.votes(commons_.replica.tip());
+  if (!body.empty()) send_frames({ControlMessage{.kind = ControlMessage::Kind::kVotes, .body = body}});
 }
 
 void StandIn::send(Leg leg, const Piece& piece) {

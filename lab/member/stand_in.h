@@ -1,6 +1,6 @@
 // Stands in for one peer of the real node, and talks to nobody else. It has real keys and a real transport,
-// and sends heartbeats, echoes, receipts and repairs. What it receives it opens, counts and times, but does
-// not store.
+// and sends heartbeats, votes, echoes, receipts and repairs. What it receives it opens, counts and times, but
+// does not store.
 #pragma once
 
 #include <atomic>
@@ -8,6 +8,7 @@
 #include "lab/member/backpressure.h"
 #include "lab/member/custodian.h"
 #include "lab/member/replica.h"
+#include "lab/member/voter.h"
 #include "measure/path.h"
 #include "multicast/relay/receive_window.h"
 #include "multicast/wire/train_builder.h"
@@ -67,6 +68,7 @@ class StandIn {
   void on_message(const multicast::ControlMessage& message);
   void serve(const multicast::Request& request);
   void send_heartbeat(Instant now);
+  void send_votes(Instant now);
   void send_messages(const std::vector<Bytes>& bodies);
   void send_frames(const std::vector<multicast::Frame>& frames);
   void send_train(multicast::TrainBuilder& train);
@@ -76,10 +78,11 @@ class StandIn {
   const std::size_t overhead_;
   const std::unique_ptr<net::Transport> transport_;
   Custodian custodian_;
+  Voter voter_;
   measure::Path path_;
   multicast::ReceiveWindow relayed_;  // of the node's stream
   multicast::Heartbeat heartbeat_;
-  Instant heartbeat_due_;
+  Instant heartbeat_due_, votes_due_ = heartbeat_due_;
   bool owes_echo_ = false;
   multicast::SequenceNumber first_hops_ = 0;
   std::uint64_t chunks_ = 0;

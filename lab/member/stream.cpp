@@ -49,6 +49,7 @@ std::optional<Piece> Stream::next_block(Instant zero, Instant now, Rate allowed)
 
   const Offset offset = std::exchange(end_, block.tip_after(end_)).offset;
   seal_ = block.seal();
+  underway_[sent_at_.size()] = {end_, block.bytes.size()};
   sent_at_.push_back(kNever);
   pacer_.charge(static_cast<double>(block.bytes.size()), now);
   draw_block();
@@ -57,7 +58,13 @@ std::optional<Piece> Stream::next_block(Instant zero, Instant now, Rate allowed)
   return Piece{author_.origin, offset, block.bytes, sent_at_.size() - 1};
 }
 
-void Stream::on_sent(const Piece& piece, Instant now) { sent_at_[piece.block] = now; }
+void Stream::on_sent(const Piece& piece, Instant now) {
+  sent_at_[piece.block] = now;
+  underway_[piece.block].bytes_unsent -= piece.bytes.size();
+  const std::lock_guard lock{mutex_};
+  while (!underway_.empty() && underway_.begin()->second.bytes_unsent == 0)
+    sent_ = underway_.extract(underway_.begin()).mapped().end;
+}
 
 void Stream::on_first_hop(const Piece& piece, Instant now) {
   constexpr std::size_t kRemembered = 1000;  // a minute or more
@@ -79,6 +86,11 @@ Slice Stream::read(Range range) const {
   const Offset begin = end - bytes.size();
   return range.begin < begin ? Slice{}
                              : bytes.part(range.begin - begin, std::min(range.end, end) - range.begin);
+}
+
+ledger::Tip Stream::sent() const {
+  const std::lock_guard lock{mutex_};
+  return sent_;
 }
 
 std::optional<Instant> Stream::first_hop_of(Offset offset) const {

@@ -42,6 +42,8 @@ class Stream {
 
   // As much of the range as one block holds. Empty if it is forgotten or not made yet.
   Slice read(Range range) const;
+  // The end of the blocks that have wholly been sent.
+  ledger::Tip sent() const;
   // When the node was given this byte to relay.
   std::optional<Instant> first_hop_of(Offset offset) const;
 
@@ -70,8 +72,14 @@ class Stream {
   ledger::Seal seal_;
   ledger::SavedNumbers numbers_;
   std::deque<Instant> sent_at_;
+  struct Underway {
+    ledger::Tip end;
+    std::size_t bytes_unsent = 0;
+  };
+  std::map<std::size_t, Underway> underway_;  // by block
 
   mutable std::mutex mutex_;
+  ledger::Tip sent_;
   std::map<Offset, Slice> blocks_;        // by their ends
   std::map<Offset, Instant> first_hops_;  // likewise
 };
