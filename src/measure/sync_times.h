@@ -23,9 +23,11 @@ class SyncTimes {
     before_ = std::exchange(last_, running(now));
     if (last_.is_little()) latency_ = std::min(last_.length, before_.length);
     if (judge(before_, last_).length > kTolerated) {
+      lately_ = {lately_.bytes * 3 / 4 + last_.bytes, lately_.length * 3 / 4 + last_.length};
       lengthen_streak();
     } else {
       streak_ = {};
+      lately_ = {};
     }
     running_bytes_ = 0;
     changed_at_ = now;
@@ -39,7 +41,8 @@ class SyncTimes {
     const Sync current = running(now);
     if (current.bytes == 0 && current.length > last_.length) return {};
     const Standing ended = judge(before_, last_), so_far = judge(last_, current);
-    return {std::max(ended.length, so_far.length), std::min(ended.rate, so_far.rate)};
+    const Rate mean = lately_.is_little() ? kUnlimited : lately_.rate();
+    return {std::max(ended.length, so_far.length), std::min({ended.rate, so_far.rate, mean})};
   }
 
  private:
@@ -82,6 +85,9 @@ class SyncTimes {
   Instant changed_at_ = kLongAgo;
   Sync last_, before_;
   Streak streak_;
+  // A fading sum of those. One alone may flatter the disk, since ext4 lets a sync write some of the next
+  // one's.
+  Sync lately_;
   Duration latency_{};
 };
 

@@ -32,7 +32,8 @@ class AHostBehindAPageCache : public testing::TestWithParam<double> {
     lag_most = std::max(lag_most, now - std::exchange(sync_before_began, std::exchange(sync_began, now)));
     host.on_sync_begun(now);
     const auto bytes = static_cast<double>(received - std::exchange(synced, received));
-    sync_ends = now + latency + std::exchange(pause, 0s) + disk.time_for(bytes);
+    sync_ends = now + latency + std::exchange(pause, 0s) + scaled(disk.time_for(bytes), 1 + swing);
+    swing = -swing;
   }
 
   TestContext context{60, kAnn};
@@ -41,6 +42,7 @@ class AHostBehindAPageCache : public testing::TestWithParam<double> {
   Duration latency = 5ms, pause{}, lag_most{};
   Instant now = kStart, heartbeat_due = kStart;
   Instant sync_ends = kStart, sync_began = kStart, sync_before_began = kStart;
+  double swing = 0;  // every other sync is longer by this part, and the rest shorter
   std::uint64_t received = 0, synced = 0;
 };
 
@@ -58,6 +60,13 @@ TEST_P(AHostBehindAPageCache, TakesInWhatItsDiskCanSyncAndAllOnceThatIsQuickAgai
   disk = load * 4;
   run(10s);
   EXPECT_EQ(host.intake(), kUnlimited);
+}
+
+TEST_F(AHostBehindAPageCache, IsNotMisledByEveryOtherSyncBeingQuick) {
+  disk = load * 0.6;
+  swing = 0.4;
+  run(600s);
+  EXPECT_LT(lag_most, 10s);
 }
 
 TEST_F(AHostBehindAPageCache, SlowsNobodyForOnePauseOfItsDisk) {
