@@ -10,7 +10,7 @@ absl::StatusOr<ledger::Cursor> cursor_after(const v1::Certificate& cut, ledger::
 
 class CutReader {
  public:
-  // `start` is where the cut before has ended. See cuts.proto for the `seed`.
+  // `start` is where the cut before has ended. The `seed` may be the cut's height: see cuts.proto.
   CutReader(Node node, v1::Certificate cut, const ledger::Cursor& start = {}, std::string seed = {});
   // Goes on as another reader would have, given its `request`.
   CutReader(Node node, v1::ReadCutRequest request);

@@ -1,3 +1,4 @@
+#include "api/cuts.h"
 #include "api/feed.h"
 #include "api/opening.h"
 #include "api/run_encoding.h"
@@ -126,6 +127,7 @@ void add_delivery(Router& router, Backend& backend) {
   const Budget readers{options.batches_bytes()};
   const Budget cursors{std::max<std::size_t>(options.memory_bytes / 4, 8 << 20)};
 
+  add_cuts(router, backend, readers);
   router.add<v1::SubscribeRequest>(
       {service, "Subscribe", Role::kReader, ThreadGroup::kDelivery, 256, kCursorBytesMax, Budget{1 << 20},
        readers},

@@ -2,7 +2,6 @@
 
 #include <fmt/core.h>
 
-#include "api/cuts.h"
 #include "api/http.h"
 #include "api/services.h"
 #include "base/try.h"
@@ -64,7 +63,6 @@ absl::StatusOr<std::unique_ptr<Server>> Server::start(const Options& options, en
   parts->router.enforce(options.access.roles);
   add_submission(parts->router, *parts->backend);
   add_delivery(parts->router, *parts->backend);
-  add_cuts(parts->router, *parts->backend, Budget{parts->backend->options().batches_bytes()});
   add_operation(parts->router, *parts->backend);
   add_monitoring(parts->router, *parts->backend, parts->hall.calls_loop);
   add_reflection(parts->router);

@@ -37,24 +37,21 @@ absl::Status check_voters(const Certificate& certificate, const Configuration& c
                   others, roster.version));
 }
 
-absl::Status check_seal(MemberId origin, const SealedTip& sealed, const ledger::Roster& roster) {
-  const ledger::Member* const member = roster.find_present_or_former(origin);
-  if (member == nullptr) return is_false(fmt::format("the roster has no member {}", index_of(origin)));
-  const auto& [tip, seal] = sealed;
-  if (seal.origin != origin || seal.height != tip.height || seal.hash(roster.network) != tip.hash)
-    return is_false(fmt::format("the seal of {} is not that of its tip", roster.name_of(origin)));
-  if (!seal.signed_by(roster.network, member->keys_at(tip.height)))
-    return is_false(fmt::format("{} did not sign its block {} with a key that roster version {} gives it",
-                                roster.name_of(origin), tip.height, roster.version));
-  return absl::OkStatus();
+absl::Status check_origin(const ledger::Seal& seal, const ledger::Roster& roster) {
+  const ledger::Member* const member = roster.find_present_or_former(seal.origin);
+  if (member != nullptr && seal.signed_by(roster.network, member->keys_at(seal.height)))
+    return absl::OkStatus();
+  return is_false(fmt::format("{} did not sign its block {} with a key that roster version {} gives it",
+                              roster.name_of(seal.origin), seal.height, roster.version));
 }
 
-absl::StatusOr<std::uint64_t> check_signatures(const Certificate& certificate, const ledger::Roster& roster) {
-  const ledger::Roster* const then = last_with(certificate.configuration, roster);
-  if (then == nullptr) return is_false("no roster has its set of voters");
-  TALLYRUN_TRY(check_voters(certificate, Configuration::of(*then), roster));
-  for (const auto& [origin, sealed] : certificate.streams) TALLYRUN_TRY(check_seal(origin, sealed, roster));
-  return then->version;
+// Voters and keys that do not fit may be those of a later roster.
+absl::Status unless_newer(const absl::Status& verdict, const Certificate& certificate,
+                          const ledger::Roster& roster) {
+  if (verdict.ok() || certificate.roster_version <= roster.version) return verdict;
+  return absl::FailedPreconditionError(
+      fmt::format("the certificate is false, or needs a newer roster: it names version {}, and this is {}",
+                  certificate.roster_version, roster.version));
 }
 
 }  // namespace
@@ -76,15 +73,28 @@ Tips Certificate::tips() const {
 }
 
 absl::StatusOr<std::uint64_t> verify(const Certificate& certificate, const ledger::Roster& roster) {
+  absl::StatusOr<std::uint64_t> version = verify_votes(certificate, roster);
+  TALLYRUN_TRY(version);
+  for (const auto& [origin, sealed] : certificate.streams)
+    TALLYRUN_TRY(unless_newer(check_origin(sealed.seal, roster), certificate, roster));
+  return version;
+}
+
+absl::StatusOr<std::uint64_t> verify_votes(const Certificate& certificate, const ledger::Roster& roster) {
   if (certificate.network != roster.network)
     return absl::InvalidArgumentError(fmt::format("the certificate is of another network: {}, not {}",
                                                   ledger::to_hex(certificate.network),
                                                   ledger::to_hex(roster.network)));
-  absl::StatusOr<std::uint64_t> version = check_signatures(certificate, roster);
-  if (version.ok() || certificate.roster_version <= roster.version) return version;
-  return absl::FailedPreconditionError(
-      fmt::format("the certificate is false, or needs a newer roster: it names version {}, and this is {}",
-                  certificate.roster_version, roster.version));
+  const ledger::Roster* const then = last_with(certificate.configuration, roster);
+  if (then == nullptr) return unless_newer(is_false("no roster has its set of voters"), certificate, roster);
+  TALLYRUN_TRY(
+      unless_newer(check_voters(certificate, Configuration::of(*then), roster), certificate, roster));
+  for (const auto& [origin, sealed] : certificate.streams) {
+    const auto& [tip, seal] = sealed;
+    if (seal.origin != origin || seal.height != tip.height || seal.hash(roster.network) != tip.hash)
+      return is_false(fmt::format("the seal of {} is not that of its tip", roster.name_of(origin)));
+  }
+  return then->version;
 }
 
 }  // namespace tallyrun::quorum

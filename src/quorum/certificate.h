@@ -41,5 +41,8 @@ struct Certificate {
 //
 // INVALID_ARGUMENT: it is false, or of another network. FAILED_PRECONDITION: only a newer roster can tell.
 absl::StatusOr<std::uint64_t> verify(const Certificate& certificate, const ledger::Roster& roster);
+// The same without the origins' signatures, which are nearly all the work of a large cut. For a node, which
+// goes on to compare the tips with blocks that it has verified.
+absl::StatusOr<std::uint64_t> verify_votes(const Certificate& certificate, const ledger::Roster& roster);
 
 }  // namespace tallyrun::quorum

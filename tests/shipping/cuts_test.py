@@ -44,8 +44,8 @@ def roster_file(member):
 
 def documented_order(network, batches, begin, seed):
     def place(batch):
-        first = begin.get(batch.origin, Position(1)).next_sequence
-        rank = hashlib.sha256(b"tallyrun order v1" + network + struct.pack("<IQ", batch.origin, first) + seed)
+        salt = seed or struct.pack("<Q", begin.get(batch.origin, Position(1)).next_sequence)
+        rank = hashlib.sha256(b"tallyrun order v1" + network + struct.pack("<I", batch.origin) + salt)
         return rounds[batch.origin][batch.position.hash], rank.digest(), batch.sequence
 
     rounds = {}
@@ -184,6 +184,42 @@ class Reading(CutTest):
         self.assert_fails("out_of_range", "trimmed", flat, read_cut(node, newer, cursor_after(old)))
         self.assertEqual(node.cut().tips, newer.tips)
         self.assertTrue(node.holds(newer))
+
+
+class Governing(CutTest):
+    def change(self, members, *words, also_signed_by=()):
+        home, version = members[0].home.parent, members[0].node.status().roster_version + 1
+        run(PROGRAM, "roster", *words, cwd=home)
+        for key in (*also_signed_by, *home.glob("governors/*.key")):
+            run(PROGRAM, "roster", "sign", "--key", key, "--yes", cwd=home)
+        run(PROGRAM, "roster", "apply", "--node", members[0].address, cwd=home)
+        eventually(lambda: all(each.node.status().roster_version == version for each in members), "the roster")
+
+    def test_a_cut_outlives_its_voters_and_their_keys(self):
+        members = start(lay_out(self, 5))
+        first_roster = Roster(roster_file(members[0]), program=PROGRAM)
+        old = cut_with(members[0], save(members[0], b"old"))
+        signer = members[old.signatures[-1].voter]
+
+        def roster():
+            return Roster(roster_file(members[0]), program=PROGRAM)
+
+        self.change(members, "set", signer.home.name, "--voter", "no")
+        new = cut_with(members[0], save(members[0], b"new"))
+        self.assertEqual((roster().verify(old), roster().verify(new)), (1, 2))
+        self.assert_fails("failed_precondition", "newer roster", first_roster.verify, new)
+
+        signer.stop()
+        members.remove(signer)
+        key = run(PROGRAM, "keygen", scratch(self) / "next.key").strip()
+        self.change(members, "set", signer.home.name, "--key", key, also_signed_by=[signer.home / "member.key"])
+        self.assertEqual(roster().verify(old), 1)
+
+        self.change(members, "retire-keys", signer.home.name, "--node", members[0].address)
+        self.assert_fails("invalid_argument", "1 of the 2", roster().verify, old)
+        self.assertEqual(first_roster.verify(old), 1)
+        self.assertEqual([batch.payload for batch in flat(read_cut(members[1].node, old))], [b"old"])
+        self.assertEqual(roster().verify(members[1].node.cut()), 4)
 
 
 class Command(CutTest):

@@ -36,7 +36,7 @@ def read_cut(
 
     `start` is where the cut before has ended, and `cursor_after(cut, start)` is where this one ends. To go on
     in the middle of a cut, also give `progress`: the positions after the batches that were applied, and the origin
-    of the last. See cuts.proto for the `seed`.
+    of the last. The `seed` may be the cut's height: see cuts.proto.
 
     Raises CursorError for a cut that cannot be read, and Error if nothing comes for the node's whole timeout.
     """

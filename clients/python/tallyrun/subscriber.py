@@ -33,15 +33,16 @@ class Batch(NamedTuple):
 
 def take_runs(runs: Iterable[delivery_pb2.Run], cursor: Cursor) -> list[Batch]:
     """Also moves the cursor past them."""
-    batches = []
+    batches, make = [], tuple.__new__  # A named tuple's own constructor is Python code, and much slower.
     for run in runs:
         origin, block = run.origin, run.hash
         due = max(1, cursor.get(origin, Position(1))[0])
         if run.first_sequence != due:
             raise CursorError("internal", f"the node sent {origin}:{run.first_sequence} in place of {due}")
         for sequence, batch in enumerate(run.batches, due):
-            position = cursor[origin] = Position(sequence + 1, block)
-            batches.append(Batch(origin, sequence, batch.producer, batch.producer_sequence, batch.payload, position))
+            position = cursor[origin] = make(Position, (sequence + 1, block))
+            fields = origin, sequence, batch.producer, batch.producer_sequence, batch.payload, position
+            batches.append(make(Batch, fields))
     return batches
 
 

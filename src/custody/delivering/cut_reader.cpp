@@ -25,11 +25,9 @@ ledger::Position CutRange::position_of(MemberId origin) const {
 }
 
 ledger::Digest CutRange::rank_of(MemberId origin) const {
-  return ledger::Hasher{"tallyrun order v1", network}
-      .fixed(static_cast<std::uint32_t>(origin))
-      .fixed(start.of(origin).next)
-      .bytes(seed)
-      .finish();
+  ledger::Hasher hasher{"tallyrun order v1", network};
+  hasher.fixed(static_cast<std::uint32_t>(origin));
+  return (seed.empty() ? hasher.fixed(start.of(origin).next) : hasher.bytes(seed)).finish();
 }
 
 absl::StatusOr<quorum::Tips> CutRange::unread() const {

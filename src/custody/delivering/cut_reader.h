@@ -1,8 +1,8 @@
 // Reads from one cut to the next, in an order that is the same at every member.
 //
-// The streams take turns, one block each. So an origin cannot move a batch forward by padding its stream. The
-// turns go by a hash of where each stream starts, which no payload and no choice of the cut's proposer
-// changes. journal/certificates-and-cuts.md has the orders that lost.
+// The streams take turns, one block each, so an origin cannot move a batch forward by padding its stream.
+// The turns go by a hash of the ledgers' seed, or else of where each stream starts. No payload changes that,
+// and no choice of the cut's proposer. journal/certificates-and-cuts.md has the orders that lost.
 #pragma once
 
 #include <deque>

@@ -25,7 +25,7 @@ absl::Status is_too_far(ledger::Sequence sequence) {
 }  // namespace
 
 absl::Status Inventory::check(const quorum::Certificate& certificate) const {
-  absl::Status verdict = quorum::verify(certificate, *roster_).status();
+  absl::Status verdict = quorum::verify_votes(certificate, *roster_).status();
   if (absl::IsFailedPrecondition(verdict)) return absl::UnavailableError(verdict.message());
   if (verdict.ok() || !was_valid(certificate)) return verdict;
   for (const auto& [origin, sealed] : certificate.streams) {
@@ -40,7 +40,7 @@ absl::Status Inventory::check(const quorum::Certificate& certificate) const {
 bool Inventory::was_valid(const quorum::Certificate& certificate) const {
   return std::ranges::any_of(roster_->chain(), [&](const ledger::Roster* step) {
     const ledger::Roster* const parent = step->parent.roster.get();
-    return parent && withdraws_a_key(*step, *parent) && quorum::verify(certificate, *parent).ok();
+    return parent && withdraws_a_key(*step, *parent) && quorum::verify_votes(certificate, *parent).ok();
   });
 }
 
