@@ -1,5 +1,5 @@
 # From the inside out: a folder may use only those before it.
-foreach(folder scoring wan powerloss history judge html load client nats run member remote)
+foreach(folder scoring wan powerloss history load judge html client nats run member remote)
   add_subdirectory(${folder})
 endforeach()
 

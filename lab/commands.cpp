@@ -86,6 +86,9 @@ Result do_member(const Arguments& arguments) {
 }
 
 Result do_run(const Arguments& arguments) {
+  if (const Setup& setup = arguments.setup;
+      setup.system == "nats" && (setup.committed || setup.tentative || setup.certificates))
+    return absl::InvalidArgumentError("NATS has no commits and no certificates");
   const auto history = run(arguments.setup, *system_for(arguments), arguments.run);
   return history.ok() ? present(*history, arguments) : history.status();
 }
@@ -137,6 +140,14 @@ void add_scenario_options(CLI::App& command, Arguments& arguments) {
       ->check(CLI::PositiveNumber);
 }
 
+void add_client_options(CLI::App& command, Setup& setup) {
+  command.add_flag("--committed", setup.committed, "Scores subscribers that read only what is committed");
+  command.add_flag("--tentative", setup.tentative,
+                   "Adds at each site a subscriber that reads before the commit");
+  command.add_flag("--certificates", setup.certificates,
+                   "Asks for the certificates of a sample of the batches");
+}
+
 void add_report_options(CLI::App& command, Arguments& arguments) {
   command.add_option("--json", arguments.json, "Writes the report");
   command.add_option("--html", arguments.html, "Writes the report as a page with plots");
@@ -160,6 +171,7 @@ void add_run_options(CLI::App& command, Arguments& arguments) {
   RunOptions& options = arguments.run;
   add_scenario_options(command, arguments);
   add_report_options(command, arguments);
+  add_client_options(command, arguments.setup);
   add_interference_options(command, options.interference);
   command.add_option("--coalesced", arguments.setup.coalesced_max, kCoalescedHelp)->check(kCoalescedRange);
   const auto confine = [&options](const std::tuple<int, double, double>& given) {
@@ -214,6 +226,7 @@ void add_member_options(CLI::App& command, Arguments& arguments, member::Options
   add("--warmup", options.warmup_s, "Seconds")->check(CLI::NonNegativeNumber);
   add("--measure", options.measure_s, "Seconds")->check(CLI::PositiveNumber);
   add("--retention", options.retention_s, "Seconds")->check(CLI::PositiveNumber);
+  command.add_flag("--committed", options.committed, "The subscriber reads only what is committed");
   add("--seed", options.seed, "Of the load");
   add("--directory", options.directory, "A real disk")->check(CLI::ExistingDirectory);
   add("--log", options.log, "A file for the node's log");
@@ -224,6 +237,7 @@ void add_member_options(CLI::App& command, Arguments& arguments, member::Options
 void add_drive_options(CLI::App& command, Arguments& arguments) {
   DriveOptions& options = arguments.drive;
   add_scenario_options(command, arguments);
+  add_client_options(command, arguments.setup);
   command.add_option("--network", options.network, "What `layout` wrote")->required();
   command.add_option("--sites", options.sites, "Whose clients run here")->required()->delimiter(',');
   command.add_option("--start", options.start, "Unix time at which the load begins; the same everywhere")

@@ -87,6 +87,16 @@ TEST_F(Lab, FindsNoViolationUnderEveryKindOfEvent) {
   for (const auto& site : sites) EXPECT_GT(site["saved"], 100) << output();
 }
 
+TEST_F(Lab, FindsNoViolationInCommitsOrCertificatesUnderEveryKindOfEvent) {
+  ASSERT_EQ(start_run({"lab/short-faults.toml", "--committed", "--tentative", "--certificates"}).wait(), 0)
+      << output();
+  const nlohmann::json scores = report();
+  EXPECT_GT(scores.at("certificates_checked"), 10);
+  for (const char* key :
+       {"tentative_p99_ms", "certificate_p99_ms", "resume_s", "disk_peak_mb", "core_s_per_gb"})
+    EXPECT_TRUE(scores.contains(key)) << key;
+}
+
 TEST_F(Lab, StartsColdAndPlaysALongerPathAndASlowDisk) {
   ASSERT_EQ(start_run({"lab/short-rough.toml"}).wait(), 0) << output();
   const nlohmann::json scores = report();
@@ -169,6 +179,7 @@ TEST_F(Lab, HasOneRealMemberDeliverRelayServeAndTrimAmongStandIns) {
                     "--measure=20",
                     "--retention=4",
                     "--own=1",
+                    "--committed",
                     "--link=1000",
                     "--coalesced=4",
                     "--block-batches=3",

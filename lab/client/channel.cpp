@@ -122,6 +122,8 @@ absl::Status Channel::hear(ByteView bytes, Sighting sighting) {
 
 void Channel::speak(Bytes& out, Moment now) {
   act(now);
+  // Only hearing something can end the connection.
+  if (hung_up_) nghttp2_submit_ping(session_.get(), NGHTTP2_FLAG_NONE, nullptr);
   out_ = &out;
   if (nghttp2_session_want_write(session_.get()) != 0) nghttp2_session_send(session_.get());
 }

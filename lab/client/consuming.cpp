@@ -9,6 +9,8 @@ namespace {
 
 constexpr const char* kConsumer = "lab";
 constexpr Duration kPunctual = 3ms;
+// A longer retraction is reported as a fault of the stream.
+constexpr std::size_t kTrailBlocks = 128;
 
 // What a ledger would keep with its own state: it outlives the node and its disk.
 struct Memory {
@@ -18,7 +20,9 @@ struct Memory {
     bool moved = false;  // since the last commit
   };
   std::mutex mutex;
-  std::vector<Place> places;        // by origin
+  std::vector<Place> places;  // by origin
+  // Of a tentative subscriber: its latest places before those, oldest first.
+  std::map<std::uint64_t, std::vector<Place>> trails;
   std::vector<std::string> faults;  // of streams, not yet complained of
   absl::StatusCode complained_of = absl::StatusCode::kOk;
 };
@@ -42,17 +46,21 @@ class Consuming final : public Channel {
       : subscriber_{subscriber}, schedule_{schedule}, memory_{memory} {
     v1::SubscribeRequest request;
     request.set_linger_ms(2);
+    if (subscriber.mode() == ReadMode::kCommitted) request.set_mode(v1::SubscribeRequest::MODE_COMMITTED);
+    if (is_tentative()) request.set_mode(v1::SubscribeRequest::MODE_TENTATIVE);
     forget_commits();
     take_moves(*request.mutable_cursor());
     forget_commits();
     // Once it has read something, its own cursor is all that counts, and its commits keep the consumer.
-    if (request.cursor().positions().empty()) request.set_consumer(kConsumer);
+    if (request.cursor().positions().empty() && !is_tentative()) request.set_consumer(kConsumer);
     call("Delivery/Subscribe", request,
          {[this](const Slice& bytes) { return take(bytes); },
           [this](const absl::Status& status) { end(status); }});
   }
 
  private:
+  bool is_tentative() const { return subscriber_.mode() == ReadMode::kTentative; }
+
   // The node may have lost them with its disk.
   void forget_commits() {
     const std::lock_guard lock{memory_.mutex};
@@ -80,12 +88,12 @@ class Consuming final : public Channel {
     } else {
       helper_.run([this, own = kept(message), seen] { read(own.view(), seen); });
     }
-    return !malformed_;
+    return !must_reconnect_;
   }
 
   void read(ByteView response, Sighting seen) {
-    malformed_ =
-        malformed_ || !for_each_field(response, [&](const Field& field) {
+    must_reconnect_ =
+        must_reconnect_ || !for_each_field(response, [&](const Field& field) {
           if (field.number == v1::SubscribeResponse::kFaultsFieldNumber) return read_fault(field.bytes);
           return field.number != v1::SubscribeResponse::kRunsFieldNumber || read_run(field.bytes, seen);
         });
@@ -95,8 +103,28 @@ class Consuming final : public Channel {
     v1::StreamFault fault;
     if (!fault.ParseFromArray(message.data(), static_cast<int>(message.size()))) return false;
     const std::lock_guard lock{memory_.mutex};
+    if (fault.kind() == v1::StreamFault::KIND_OTHER_HISTORY && step_back(fault.origin())) return false;
     memory_.faults.push_back(fault.message());
     return true;
+  }
+
+  // By one block. If that is not enough, the next subscription is told so too.
+  bool step_back(std::uint32_t origin) {
+    std::vector<Memory::Place>& trail = memory_.trails[origin];
+    if (trail.empty()) return false;
+    memory_.places[origin] = trail.back();
+    subscriber_.retract(origin, std::max(trail.back().next_sequence, kFirstSequence));
+    trail.pop_back();
+    return true;
+  }
+
+  void move_on(std::uint64_t origin, Memory::Place place) {
+    const std::lock_guard lock{memory_.mutex};
+    std::swap(place, memory_.places[origin]);
+    if (!is_tentative()) return;
+    std::vector<Memory::Place>& trail = memory_.trails[origin];
+    if (trail.size() == 2 * kTrailBlocks) trail.erase(trail.begin(), trail.begin() + kTrailBlocks);
+    trail.push_back(std::move(place));
   }
 
   bool read_run(ByteView run, Sighting seen) {
@@ -116,8 +144,7 @@ class Consuming final : public Channel {
       return true;
     };
     if (!for_each_field(run, read_head) || !for_each_field(run, read_batches)) return false;
-    const std::lock_guard lock{memory_.mutex};
-    if (origin < memory_.places.size()) memory_.places[origin] = {sequence, std::string{hash}, true};
+    if (origin < subscriber_.origins()) move_on(origin, {sequence, std::string{hash}, true});
     return true;
   }
 
@@ -129,8 +156,9 @@ class Consuming final : public Channel {
 
   void act(Moment now) override {
     complain_of_faults(now);
+    if (must_reconnect_) hang_up();
     const std::int64_t round = (now + schedule_.phase) / schedule_.period;
-    if (committing_ || std::exchange(round_, round) == round) return;
+    if (is_tentative() || committing_ || std::exchange(round_, round) == round) return;
     v1::CommitRequest request;
     request.set_consumer(kConsumer);
     take_moves(*request.mutable_cursor());
@@ -162,7 +190,7 @@ class Consuming final : public Channel {
   Memory& memory_;
   std::int64_t round_ = 0;  // of the schedule, at the last commit
   bool committing_ = false;
-  std::atomic<bool> malformed_ = false;
+  std::atomic<bool> must_reconnect_ = false;  // after a malformed message, or a step back
   Helper helper_{Helper::Awaited::kYes};
 };
 

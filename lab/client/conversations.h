@@ -13,8 +13,9 @@ Opener submitting(std::size_t site, const Signer& sign, Producer& producer);
 struct CommitSchedule {
   Duration period{}, phase{};
 };
-// As a named consumer that keeps its own cursor.
+// As a named consumer that keeps its own cursor. A tentative subscriber has no name, and commits nothing.
 Opener consuming(Subscriber& subscriber, CommitSchedule schedule);
+Opener certifying(Auditor& auditor);
 Opener observing(Inquiry& inquiry);
 
 }  // namespace tallyrun::lab

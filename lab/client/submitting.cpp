@@ -124,6 +124,8 @@ class Submitting final : public Channel {
       producer_.complain(sighting().at, fmt::format("gave a wrong receipt for batch {}", serial));
     }
     producer_.saved(serial, receipt.incarnation(), receipt.sequence(), sighting());
+    if (Auditor* auditor = producer_.auditor())
+      auditor->on_receipt(serial, [&] { return receipt.SerializeAsString(); });
   }
 
   void take(Serial serial, const v1::Refusal& refusal) {

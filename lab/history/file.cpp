@@ -18,14 +18,18 @@ void transfer(File& file, Value& value) {
   if constexpr (std::is_trivially_copyable_v<Value>) {
     file.raw(value);
   } else if constexpr (Is<Value, History>) {
-    fields(value.setup, value.sites, value.events, value.emulator, value.clients, value.yardstick,
-           value.start_unix_s, value.clock_error, value.notes);
+    fields(value.setup, value.roster, value.sites, value.events, value.emulator, value.clients,
+           value.yardstick, value.start_unix_s, value.clock_error, value.notes);
   } else if constexpr (Is<Value, Setup>) {
     fields(value.scenario_text, value.seed, value.scale, value.load_factor, value.warmup_s, value.measure_s,
-           value.coalesced_max, value.system, value.storage);
+           value.coalesced_max, value.committed, value.tentative, value.certificates, value.system,
+           value.storage);
   } else if constexpr (Is<Value, SiteHistory>) {
-    fields(value.recorded, value.offers, value.deliveries, value.disk_watched, value.durable, value.failures,
-           value.plan_moves, value.usage, value.disk_bytes);
+    fields(value.recorded, value.offers, value.deliveries, value.tentative, value.retractions,
+           value.certifications, value.disk_watched, value.durable, value.failures, value.plan_moves,
+           value.usage, value.disk_bytes);
+  } else if constexpr (Is<Value, Certification>) {
+    fields(value.serial, value.at, value.certificate);
   } else if constexpr (Is<Value, Failure>) {
     fields(value.at, value.what);
   } else {

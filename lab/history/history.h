@@ -64,6 +64,19 @@ struct Delivery {
   std::uint16_t mark = kWrongPayload;
 };
 
+// A tentative subscriber was told that it had read blocks of another history, and took them back.
+struct Retraction {
+  std::uint64_t readings_before = 0;  // of all streams
+  std::uint32_t origin = 0, sequence_first = 0;
+};
+
+// A client at the origin asked for the batch's certificate.
+struct Certification {
+  Serial serial = 0;
+  Moment at = kNotYet;
+  std::string certificate;  // as it came
+};
+
 // From then on, the batch would have survived a power loss at its origin.
 struct Durable {
   Serial serial = 0;
@@ -95,6 +108,9 @@ struct SiteHistory {
   bool recorded = true;             // false in a part of a history, if its clients ran elsewhere
   std::deque<Offer> offers;         // by serial
   std::deque<Delivery> deliveries;  // as its subscriber got them
+  std::deque<Delivery> tentative;   // as its second subscriber did
+  std::vector<Retraction> retractions;
+  std::deque<Certification> certifications;
   bool disk_watched = false;
   std::vector<Durable> durable;
   std::vector<Failure> failures;
@@ -127,6 +143,7 @@ struct Yardstick {
 
 struct History {
   Setup setup;
+  std::string roster;  // as a file, to check certificates by
   std::vector<SiteHistory> sites;
   std::vector<Occurrence> events;  // one for each of the scenario's
   Punctuality emulator, clients;

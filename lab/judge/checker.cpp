@@ -7,13 +7,6 @@
 namespace tallyrun::lab {
 namespace {
 
-constexpr std::uint64_t kExamplesOfEachKind = 3;
-
-std::string name(const Fate& fate) {
-  return fmt::format("batch {} of site {} (sent at {:.3f} s, sequence {})", fate.serial, fate.origin,
-                     to_seconds(fate.offer->sent), fate.offer->sequence);
-}
-
 class Checker {
  public:
   Checker(const Fates& fates, Report& report) : fates_{fates}, report_{report} {}
@@ -73,10 +66,7 @@ class Checker {
   }
 
  private:
-  void flag(const char* kind, const std::string& example) {
-    if (++report_.violations.by_kind[kind] > kExamplesOfEachKind) return;
-    report_.violations.examples.push_back(fmt::format("{}: {}", kind, example));
-  }
+  void flag(const char* kind, const std::string& example) { report_.violations.add(kind, example); }
 
   void check_everywhere(const Fate& fate) {
     report_.moved_with_disk += fate.moved_with_disk ? 1 : 0;

@@ -1,6 +1,13 @@
 #include "lab/judge/fates.h"
 
+#include <fmt/format.h>
+
 namespace tallyrun::lab {
+
+std::string name(const Fate& fate) {
+  return fmt::format("batch {} of site {} (sent at {:.3f} s, sequence {})", fate.serial, fate.origin,
+                     to_seconds(fate.offer->sent), fate.offer->sequence);
+}
 
 Fates::Fates(const scenario::Scenario& scenario, const History& history)
     : scenario_{scenario}, history_{history}, firsts_{0}, faults_(history.sites.size()) {
@@ -78,10 +85,13 @@ void Fates::join_deliveries() {
       fate.sequence_most = std::max(fate.sequence_most, delivery.sequence);
       if (site == fate.origin) fate.seen_at_origin = true;
       if (site == fate.origin || site == tally.peer_last) continue;
-      fate.first = {std::min(fate.first.absent, delivery.seen.absent),
-                    std::min(fate.first.at, delivery.seen.at)};
+      fate.see_at_peer(delivery.seen);
       tally = {tally.peers + 1, site, std::max(tally.latest, delivery.seen.at)};
       if (tally.peers == sites() - 1) fate.delivered = tally.latest;
+    }
+    for (const Delivery& reading : history_.sites[site].tentative) {
+      const auto index = identify(reading);
+      if (index && site != reading.origin) fates_[*index].see_at_peer(reading.seen);
     }
   }
 }

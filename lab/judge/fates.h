@@ -24,7 +24,13 @@ struct Fate {
   bool has_receipt() const { return saved() && offer->sequence != kSequenceForgotten; }
   Moment saved_at() const { return saved() ? offer->answer.at : kNotYet; }
   bool seen_by_peer() const { return first.at != kNotYet; }
+  void see_at_peer(Sighting seen) {
+    first = {std::min(first.absent, seen.absent), std::min(first.at, seen.at)};
+  }
 };
+
+// For people.
+std::string name(const Fate& fate);
 
 class Fates {
  public:

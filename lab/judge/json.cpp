@@ -15,6 +15,8 @@ void add_measured(Json& json, std::initializer_list<std::pair<const char*, doubl
 
 Json scores_of(const Report& report) {
   Json json = keys_of(report);
+  add_measured(json, {{"tentative_p99_ms", report.tentative_p99_ms},
+                      {"certificate_p99_ms", report.certificate_p99_ms}});
   json["plan_churn"] = report.plan_churn;
   json["violations"] = report.violations.count();
   json["lost_with_disk"] = report.lost_with_disk;
@@ -35,6 +37,7 @@ Json scores_of(const Report& report) {
 Json run_of(const Report& report) {
   return {{"scenario", report.scenario.name},
           {"system", report.setup.system},
+          {"committed", report.setup.committed},
           {"seed", report.scenario.seed},
           {"scale", report.setup.scale},
           {"load_factor", report.setup.load_factor},
@@ -47,6 +50,7 @@ Json findings_of(const Report& report) {
   return {{"violations_by_kind", report.violations.by_kind},
           {"violation_examples", report.violations.examples},
           {"order_undecided", report.order_undecided},
+          {"certificates_checked", report.certificates_checked},
           {"disks_watched", report.disks_watched},
           {"emulator_late_share", report.emulator.late_share()},
           {"clients_late_share", report.clients.late_share()},

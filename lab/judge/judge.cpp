@@ -1,5 +1,6 @@
 #include "lab/judge/judge.h"
 
+#include "base/try.h"
 #include "lab/judge/checker.h"
 #include "lab/judge/scores.h"
 
@@ -16,6 +17,8 @@ absl::StatusOr<Report> judge(const History& history) {
   Report report{scoring::score(run), *scenario, history.setup};
   report.sites.resize(history.sites.size());
   check(fates, report);
+  if (history.setup.tentative) judge_tentative(fates, report);
+  if (history.setup.certificates) TALLYRUN_TRY(judge_certificates(fates, report));
   score_churn(history, report);
   score_costs(history, run, report);
   add_curves(run, report);

@@ -15,6 +15,10 @@ struct Violations {
   std::map<std::string, std::uint64_t> by_kind;
   std::vector<std::string> examples;  // the first few of each kind
 
+  void add(const std::string& kind, const std::string& example) {
+    constexpr std::uint64_t kExamplesOfEachKind = 3;
+    if (++by_kind[kind] <= kExamplesOfEachKind) examples.push_back(kind + ": " + example);
+  }
   std::uint64_t count() const {
     std::uint64_t sum = 0;
     for (const auto& kind : by_kind) sum += kind.second;
@@ -38,6 +42,8 @@ struct Report : scoring::Scores {
   scenario::Scenario scenario;  // as it was played; its times count from the start of the warm-up
   Setup setup;
 
+  double tentative_p99_ms = NAN, certificate_p99_ms = NAN;  // unless they were asked for
+  std::uint64_t certificates_checked = 0;
   double plan_churn = 0;
   std::uint64_t lost_with_disk = 0, moved_with_disk = 0;
   Violations violations;

@@ -13,6 +13,12 @@ std::string verdict(const Report& report) {
   text += fmt::format(
       "  latency   p50 {:.0f}, p99 {:.0f}, max {:.0f} ms; worst origin's p99 {:.0f}, from offer {:.0f}\n",
       report.p50_ms, report.p99_ms, report.max_ms, report.worst_origin_p99_ms, report.submit_p99_ms);
+  if (report.setup.tentative)
+    text += fmt::format("            read tentatively, p99 {:.0f} ms\n", report.tentative_p99_ms);
+  if (report.setup.certificates) {
+    text += fmt::format("            until a certificate, p99 {:.0f} ms; {} were checked\n",
+                        report.certificate_p99_ms, report.certificates_checked);
+  }
   text += fmt::format("  batches   {} saved, {} refused, {} lost and {} moved with a disk\n", report.saved,
                       report.refused, report.lost_with_disk, report.moved_with_disk);
   if (report.worst_window_p99_ms)

@@ -29,8 +29,9 @@ Moment Producer::advance(Moment now) {
     ++progress_.refused;
   }
   if (!upcoming_ && !waiting() && unanswered_.empty()) progress_.finished = true;
-  if (waiting() || unsigned_ > 0) return now;
-  return upcoming_ ? moment_of(upcoming_->due) : kNotYet;
+  const Moment due = waiting() || unsigned_ > 0 ? now : upcoming_ ? moment_of(upcoming_->due) : kNotYet;
+  if (auditor_ != nullptr) auditor_->expect_receipts(unanswered_.empty() ? due : now);
+  return due;
 }
 
 bool Producer::waiting() const {

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "lab/history/history.h"
+#include "lab/load/auditor.h"
 #include "lab/load/payloads.h"
 #include "scenario/load.h"
 
@@ -46,6 +47,8 @@ class Producer {
 
   // Before the first batch: `watcher` is shown each signature before it is sent.
   void show_signatures(std::function<void(Serial, ByteView)> watcher) { watcher_ = std::move(watcher); }
+  void show_receipts(Auditor& auditor) { auditor_ = &auditor; }
+  Auditor* auditor() const { return auditor_; }
   const std::vector<Failure>& complaints() const { return complaints_; }
   Punctuality punctuality() const { return punctuality_; }
 
@@ -81,6 +84,7 @@ class Producer {
   Punctuality punctuality_;
   std::vector<Failure> complaints_;
   std::function<void(Serial, ByteView)> watcher_;
+  Auditor* auditor_ = nullptr;
   Progress progress_;
 };
 

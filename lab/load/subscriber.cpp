@@ -4,8 +4,8 @@
 
 namespace tallyrun::lab {
 
-Subscriber::Subscriber(std::uint64_t seed, std::size_t sites, SiteHistory& history)
-    : history_{history}, payloads_{seed}, sequences_(sites) {}
+Subscriber::Subscriber(std::uint64_t seed, std::size_t sites, SiteHistory& history, ReadMode mode)
+    : history_{history}, mode_{mode}, payloads_{seed}, sequences_(sites) {}
 
 void Subscriber::delivered(const Batch& batch, Sighting sighting) {
   Delivery delivery{.seen = sighting,
@@ -21,10 +21,15 @@ void Subscriber::delivered(const Batch& batch, Sighting sighting) {
     }
     sequences_[batch.origin].store(delivery.sequence, std::memory_order_relaxed);
   }
-  history_.deliveries.push_back(delivery);
+  (mode_ == ReadMode::kTentative ? history_.tentative : history_.deliveries).push_back(delivery);
   punctuality_.count(sighting.at - sighting.absent);
   ++count_;
   bytes_ += batch.payload.size() + batch.signature.size();
+}
+
+void Subscriber::retract(std::uint32_t origin, std::uint32_t sequence) {
+  history_.retractions.push_back({history_.tentative.size(), origin, sequence});
+  sequences_[origin] = sequence - 1;
 }
 
 }  // namespace tallyrun::lab

@@ -8,15 +8,22 @@
 
 namespace tallyrun::lab {
 
+// A tentative subscriber is a site's second.
+enum class ReadMode { kDefault, kCommitted, kTentative };
+
 class Subscriber {
  public:
-  Subscriber(std::uint64_t seed, std::size_t sites, SiteHistory& history);
+  Subscriber(std::uint64_t seed, std::size_t sites, SiteHistory& history, ReadMode mode = ReadMode::kDefault);
+
+  ReadMode mode() const { return mode_; }
 
   struct Batch {
     std::uint64_t origin = 0, sequence = 0, serial = 0;
     ByteView payload, signature;
   };
   void delivered(const Batch& batch, Sighting sighting);
+  // Takes back the tentative readings of a stream from this sequence on.
+  void retract(std::uint32_t origin, std::uint32_t sequence);
   void complain(Moment at, std::string what) { complaints_.push_back({at, std::move(what)}); }
 
   const std::vector<Failure>& complaints() const { return complaints_; }
@@ -30,6 +37,7 @@ class Subscriber {
 
  private:
   SiteHistory& history_;
+  ReadMode mode_;
   Payloads payloads_;
   Punctuality punctuality_;
   std::vector<Failure> complaints_;

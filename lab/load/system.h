@@ -5,6 +5,7 @@
 #include <map>
 
 #include "absl/status/statusor.h"
+#include "lab/load/auditor.h"
 #include "lab/load/conversation.h"
 #include "lab/load/producer.h"
 #include "lab/load/subscriber.h"
@@ -60,6 +61,10 @@ class System {
   virtual Opener subscribe(std::size_t site, Subscriber& subscriber) = 0;
   // A node that stops answering this has hung.
   virtual Opener observe(std::size_t site, Inquiry& inquiry) = 0;
+
+  // Only for a system that has certificates.
+  virtual Opener certify(Auditor&) { return {}; }
+  virtual std::string roster() const { return {}; }
 };
 
 }  // namespace tallyrun::lab

@@ -65,8 +65,14 @@ absl::StatusOr<node::Layout> lay_out(const scenario::Scenario& scenario, Rate li
 class Trial {
  public:
   Trial(const scenario::Scenario& scenario, const Workspace& workspace, Peers& peers, wan::Process& node,
-        bool on_disk)
-      : scenario_{scenario}, workspace_{workspace}, peers_{peers}, node_{node}, on_disk_{on_disk} {}
+        const Options& options)
+      : scenario_{scenario},
+        workspace_{workspace},
+        peers_{peers},
+        node_{node},
+        on_disk_{options.on_disk},
+        subscriber_{scenario.seed, scenario.sites.size(), history_,
+                    options.committed ? ReadMode::kCommitted : ReadMode::kDefault} {}
 
   absl::Status play(const sockaddr_in& api, const ledger::SigningKey& producer_key) {
     for (const Instant began = Instant::clock::now(); !peers_.are_ready();) {
@@ -187,7 +193,7 @@ class Trial {
   const bool on_disk_;
   Clock clock_;
   SiteHistory history_;
-  Subscriber subscriber_{scenario_.seed, scenario_.sites.size(), history_};
+  Subscriber subscriber_;
   Producer producer_{scenario_, index_of(kNode), history_};
   Overhead overhead_;
   Reading first_, last_;
@@ -252,7 +258,7 @@ absl::StatusOr<Json> run_trial(const fs::path& program, const Options& options) 
       {.arguments = {program, "node", "--config", real.config_file}, .output = options.log});
   TALLYRUN_TRY(node);
   (*workspace)->warm_memory();
-  Trial trial{scenario, **workspace, **peers, *node, options.on_disk};
+  Trial trial{scenario, **workspace, **peers, *node, options};
   TALLYRUN_TRY(trial.play(*api, *producer_key));
   trial.report(report, yardstick);
   return report;

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/read.h"
 #include "lab/remote/time_service.h"
 #include "lab/run/observers.h"
 #include "lab/run/progress.h"
@@ -87,7 +88,9 @@ absl::StatusOr<History> drive(Setup setup, const DriveOptions& options) {
   }
 
   setup.storage = "wherever each machine's configuration put them";
-  History history{.setup = std::move(setup), .start_unix_s = options.start};
+  History history{.setup = std::move(setup),
+                  .roster = read_file(options.network / "roster.toml").value_or(""),
+                  .start_unix_s = options.start};
   history.sites.resize(scenario->sites.size(), {.recorded = false});
   for (const std::size_t site : options.sites) history.sites[site].recorded = true;
   catch_interrupts();

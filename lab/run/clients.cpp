@@ -2,11 +2,25 @@
 
 namespace tallyrun::lab {
 
+Clients::Site::Site(const scenario::Scenario& scenario, Endpoint way, History& history)
+    : endpoint{std::move(way)}, producer{scenario, endpoint.site, history.sites[endpoint.site]} {
+  const auto subscribe = [&](ReadMode mode) {
+    subscribers.emplace_back(scenario.seed, scenario.sites.size(), history.sites[endpoint.site], mode);
+  };
+  subscribe(history.setup.committed ? ReadMode::kCommitted : ReadMode::kDefault);
+  if (history.setup.tentative) subscribe(ReadMode::kTentative);
+}
+
 Clients::Clients(const scenario::Scenario& scenario, System& system, std::span<const Endpoint> endpoints,
                  History& history)
     : system_{system}, history_{history} {
-  for (const Endpoint& endpoint : endpoints)
-    sites_.emplace_back(scenario, endpoint, history.sites[endpoint.site]);
+  for (const Endpoint& endpoint : endpoints) sites_.emplace_back(scenario, endpoint, history);
+  if (!history.setup.certificates) return;
+  const double share = Auditor::sampled_share(scenario);
+  for (Site& site : sites_) {
+    const std::size_t index = site.endpoint.site;
+    site.producer.show_receipts(site.auditor.emplace(scenario, index, share, history.sites[index]));
+  }
 }
 
 void Clients::start(Clock clock) {
@@ -20,7 +34,14 @@ void Clients::start(Clock clock) {
     loop_->add(site.endpoint.connect(opener), [&producer](Moment now) { return producer.advance(now); });
   }
   for (Site& site : sites_) {
-    loop_->add(site.endpoint.connect(system_.subscribe(site.endpoint.site, site.subscriber)));
+    if (!site.auditor) continue;
+    loop_->add(site.endpoint.connect(system_.certify(*site.auditor)),
+               std::bind_front(&Auditor::due, &*site.auditor));
+  }
+  // One kind after the other, so that each is spread over all threads.
+  for (std::size_t kind = 0; kind < sites_.front().subscribers.size(); ++kind) {
+    for (Site& site : sites_)
+      loop_->add(site.endpoint.connect(system_.subscribe(site.endpoint.site, site.subscribers[kind])));
   }
   loop_->start();
 }
@@ -29,12 +50,12 @@ void Clients::stop() {
   busy_share_max_ = loop_->busy_share_max();
   loop_.reset();
   for (const Site& site : sites_) {
-    history_.clients += site.producer.punctuality();
-    history_.clients += site.subscriber.punctuality();
-    auto& failures = history_.sites[site.endpoint.site].failures;
-    for (const auto* complaints : {&site.producer.complaints(), &site.subscriber.complaints()}) {
-      failures.insert(failures.end(), complaints->begin(), complaints->end());
-    }
+    const auto take_from = [&](const auto& client) {
+      history_.clients += client.punctuality();
+      std::ranges::copy(client.complaints(), std::back_inserter(history_.sites[site.endpoint.site].failures));
+    };
+    take_from(site.producer);
+    std::ranges::for_each(site.subscribers, take_from);
   }
 }
 
@@ -46,8 +67,8 @@ Clients::Totals Clients::totals() const {
     totals.saved += progress.saved;
     totals.saved_bytes += progress.saved_bytes;
     totals.refused += progress.refused;
-    totals.deliveries += site.subscriber.count();
-    totals.delivered_bytes += site.subscriber.bytes();
+    totals.deliveries += site.subscribers.front().count();
+    totals.delivered_bytes += site.subscribers.front().bytes();
   }
   return totals;
 }
@@ -57,7 +78,9 @@ bool Clients::drained() const {
   for (const Site& origin : sites_) {
     const std::uint64_t last = origin.producer.progress().sequence_last;
     for (const Site& site : sites_) {
-      if (site.subscriber.sequence_last(origin.endpoint.site) < last) return false;
+      for (const Subscriber& subscriber : site.subscribers) {
+        if (subscriber.sequence_last(origin.endpoint.site) < last) return false;
+      }
     }
   }
   return true;

@@ -32,14 +32,12 @@ class Clients {
 
  private:
   struct Site {
-    Site(const scenario::Scenario& scenario, Endpoint way, SiteHistory& history)
-        : endpoint{std::move(way)},
-          producer{scenario, endpoint.site, history},
-          subscriber{scenario.seed, scenario.sites.size(), history} {}
+    Site(const scenario::Scenario& scenario, Endpoint way, History& history);
 
     Endpoint endpoint;
     Producer producer;
-    Subscriber subscriber;
+    std::deque<Subscriber> subscribers;  // the one that is scored, and perhaps a tentative one
+    std::optional<Auditor> auditor;
   };
 
   System& system_;

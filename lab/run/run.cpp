@@ -217,7 +217,7 @@ absl::StatusOr<History> run(Setup setup, System& system, const RunOptions& optio
   setup.storage = system.storage();
   fmt::print(stderr, "{}: {} sites; {}\n", scenario->name, scenario->sites.size(), setup.storage);
 
-  History history{.setup = std::move(setup), .yardstick = yardstick};
+  History history{.setup = std::move(setup), .roster = system.roster(), .yardstick = yardstick};
   history.sites.resize(scenario->sites.size());
   Run run{*scenario, system, **workspace, testbed, options, history};
   // Memory is warmed as late as possible, but a cold start leaves no time for it once the nodes run.

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/read.h"
 #include "base/try.h"
 #include "lab/load/quick_signer.h"
 #include "lab/run/workspace.h"
@@ -66,6 +67,7 @@ absl::StatusOr<std::vector<Installation>> TallyrunSystem::install(const scenario
   if (!layout.ok()) return layout.status();
   if (options_.feature_level) TALLYRUN_TRY(format_with(options_.program, *layout));
   keys_are_throwaway_ = true;
+  roster_ = read_file(layout->roster).value_or("");
 
   std::vector<Installation> installations;
   for (const node::LaidOutMember& member : layout->members) {

@@ -29,11 +29,13 @@ class TallyrunSystem final : public System {
   Opener produce(std::size_t site, Producer& producer) override;
   Opener subscribe(std::size_t site, Subscriber& subscriber) override;
   Opener observe(std::size_t site, Inquiry& inquiry) override;
+  Opener certify(Auditor& auditor) override { return certifying(auditor); }
+  std::string roster() const override { return roster_; }
 
  private:
   Options options_;
   bool keys_are_throwaway_ = false;
-  std::string storage_;
+  std::string storage_, roster_;
   Duration commit_period_{};
   std::map<std::size_t, ledger::SigningKey> producer_keys_;
 };

@@ -13,6 +13,7 @@ class Samples {
     values_.push_back(value);
     sorted_ = false;
   }
+  bool empty() const { return values_.empty(); }
   // Worth its time only before asking for many quantiles.
   void sort() {
     std::ranges::sort(values_);

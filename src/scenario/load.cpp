@@ -18,6 +18,8 @@ std::size_t draw(SizeRange sizes, Random& random) {
 
 }  // namespace
 
+double mean_batch_bytes(SizeRange payload_bytes) { return mean_of(payload_bytes) + kSignatureBytes; }
+
 Load::Load(const Scenario& scenario, std::size_t site)
     : scenario_{scenario},
       site_{site},
@@ -40,7 +42,7 @@ std::optional<Offer> Load::next() {
 
 void Load::begin_stretch() {
   const Site site = scenario_.site_at(site_, now_);
-  batches_per_second_ = site.offered.bytes_per_second / (mean_of(site.batch_bytes) + kSignatureBytes);
+  batches_per_second_ = site.offered.bytes_per_second / mean_batch_bytes(site.batch_bytes);
   stretch_end_ = scenario_.load_end();
   for (const Duration time : scenario_.turning_points()) {
     if (time > now_) stretch_end_ = std::min(stretch_end_, time);

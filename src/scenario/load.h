@@ -9,6 +9,8 @@ namespace tallyrun::scenario {
 // A batch's bytes are its payload and its producer's signature, in the offered rate as in the goodput.
 inline constexpr std::size_t kSignatureBytes = 64;
 
+double mean_batch_bytes(SizeRange payload_bytes);
+
 struct Offer {
   Duration due{};  // from the start of the run
   std::size_t payload_bytes = 0;
