@@ -1,5 +1,7 @@
 #include "quorum/configuration.h"
 
+#include "quorum/counting.h"
+
 namespace tallyrun::quorum {
 
 Configuration Configuration::of(const ledger::Roster& roster) {
@@ -8,7 +10,7 @@ Configuration Configuration::of(const ledger::Roster& roster) {
 }
 
 std::size_t Configuration::weak_quorum() const {
-  return std::min(voters.size(), std::max<std::size_t>(2, (voters.size() + 2) / 3));
+  return std::min(voters.size(), std::max<std::size_t>(2, hostile_max(voters.size()) + 1));
 }
 
 ledger::Digest Configuration::digest() const {

@@ -2,17 +2,17 @@
 #pragma once
 
 #include <algorithm>
-#include <limits>
 #include <vector>
 
 namespace tallyrun::quorum {
 
-// The highest value that at least `count` of the answers reach. With too few answers that is the lowest there
-// is, and with a count of zero the highest.
+// The largest number that is under a third of them.
+constexpr std::size_t hostile_max(std::size_t members) { return (std::max<std::size_t>(members, 1) - 1) / 3; }
+
+// The highest value that at least `count` of the answers reach, or a blank one if there are too few.
 template <typename Value>
 Value reached_by(std::size_t count, std::vector<Value> answers) {
-  if (count == 0) return std::numeric_limits<Value>::max();
-  if (count > answers.size()) return std::numeric_limits<Value>::lowest();
+  if (count == 0 || count > answers.size()) return {};
   const auto last = answers.begin() + static_cast<std::ptrdiff_t>(count - 1);
   std::ranges::nth_element(answers, last, std::greater{});
   return *last;

@@ -1,5 +1,7 @@
 #include "custody/starting/recollection.h"
 
+#include "quorum/counting.h"
+
 namespace tallyrun::custody {
 
 void Recollection::on_note(MemberId peer, const Note& note, bool is_fresh) {
@@ -64,7 +66,7 @@ std::size_t Recollection::count_witnesses(const ledger::Roster& roster) const {
 
 // This node is part of each, and is no witness itself. A hostile witness may show an older attestation.
 bool Recollection::has_witness_in_every_majority(const ledger::Roster& roster) const {
-  const std::size_t members = roster.members.size(), hostile_max = (members - 1) / 3;
+  const std::size_t members = roster.members.size(), hostile_max = quorum::hostile_max(members);
   return 2 * (members - count_witnesses(roster) + hostile_max) <= members;
 }
 

@@ -5,6 +5,7 @@
 
 #include "base/member_map.h"
 #include "custody/state/context.h"
+#include "quorum/counting.h"
 
 namespace tallyrun::custody {
 
@@ -20,10 +21,8 @@ class RosterAgreement {
   void tick(Instant now) {
     std::vector<Instant> times{now};
     for (const MemberId peer : context_.peers) times.push_back(agreed_at_.try_emplace(peer, kLongAgo));
-    const auto last = times.begin() + static_cast<std::ptrdiff_t>(context_.majority_peers());
-    std::ranges::nth_element(times, last, std::greater{});
     if (!is_current(now)) current_since_ = now;
-    majority_at_ = *last;
+    majority_at_ = quorum::reached_by(context_.majority_peers() + 1, times);
     everybody_at_ = std::ranges::min(times);
   }
 

@@ -1,5 +1,7 @@
 #include "custody/trimming/spread.h"
 
+#include "quorum/counting.h"
+
 namespace tallyrun::custody {
 namespace {
 
@@ -160,9 +162,7 @@ void Spread::poll(Instant now) {
 ledger::Sequence Spread::held_by(std::size_t count, std::span<const MemberId> among) const {
   std::vector<ledger::Sequence> held{UINT64_MAX};
   for (const MemberId peer : among) held.push_back(peers_.of(peer).may_have_skipped ? 0 : of(peer).held);
-  const auto last = held.begin() + static_cast<std::ptrdiff_t>(count);
-  std::ranges::nth_element(held, last, std::greater{});
-  return *last;
+  return quorum::reached_by(count + 1, std::move(held));
 }
 
 // A member that is leaving may be gone at any moment, with its copy. Or it may stay after all.

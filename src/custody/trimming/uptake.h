@@ -2,6 +2,7 @@
 
 #include "base/member_map.h"
 #include "custody/state/context.h"
+#include "quorum/counting.h"
 
 namespace tallyrun::custody {
 
@@ -62,9 +63,7 @@ class Uptake {
   Instant of_majority(Instant Peer::*time) const {
     std::vector<Instant> times{kNever};
     for (const MemberId peer : context_.peers) times.push_back(peers_.of(peer).*time);
-    const auto last = times.begin() + static_cast<std::ptrdiff_t>(context_.majority_peers());
-    std::ranges::nth_element(times, last, std::greater{});
-    return *last;
+    return quorum::reached_by(context_.majority_peers() + 1, std::move(times));
   }
   void count() {
     majority_stored_at_ = of_majority(&Peer::stored_at);
