@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "ledger/block.h"
+#include "quorum/vote.h"
 #include "streams/carrier.h"
 #include "tests/hostile/arbitrary.h"
 #include "tests/hostile/rogue.h"
@@ -148,6 +149,29 @@ TEST_F(HostileFlood, OfHeartbeatsAndNotes) {
       rogue->send(heartbeat, note);
     });
   }
+}
+
+// The three honest members are just a quorum, so the victim needs every one of their votes.
+TEST_F(HostileFlood, OfFalseVotesAndQuestionsAboutCommits) {
+  const auto committed = [&] { return status().members(index_of(kBystander)).next_committed(); };
+  Random random{1};
+  const auto height = [&] { return random.next() >> (random.chance(0.8) ? 56 : random.below(64)); };
+  const std::uint64_t before = committed();
+  endure("votes", kManyFrames, [&] {
+    quorum::VoteFrame frame{.epoch = random.below(2)};
+    while (frame.entries.size() < 50) {
+      frame.entries.push_back({static_cast<quorum::Entry::Kind>(random.below(3)), random.chance(0.5),
+                               member_at(random.below(5)), static_cast<quorum::Mac>(random.next()),
+                               height()});
+    }
+    Bytes text;
+    Writer out{text};
+    write_votes(out, frame);
+    rogue->send(multicast::ControlMessage{.kind = multicast::ControlMessage::Kind::kVotes, .body = text});
+    rogue->send(
+        custody::Message{custody::SignatureRequest{random.next(), kVictim, 2, 0, {height(), height()}}});
+  });
+  EXPECT_GT(committed(), before);
 }
 
 TEST_F(HostileFlood, OfBytesThatCanNeverBeVerified) {
