@@ -34,6 +34,7 @@ install(DIRECTORY ../src/base ../src/ledger ${PROJECT_BINARY_DIR}/proto/tallyrun
   FILES_MATCHING PATTERN *.h)
 install(FILES ../clients/cpp/certificates.h ../clients/cpp/cut_reader.h
   ../clients/cpp/node.h ../clients/cpp/producer.h ../clients/cpp/subscriber.h
+  ../clients/cpp/envelope.h ../clients/cpp/record_producer.h ../clients/cpp/record_reader.h
   DESTINATION include/tallyrun/clients/cpp)
 install(FILES ${CMAKE_CURRENT_BINARY_DIR}/tallyrun.pc DESTINATION lib/pkgconfig)
 install(FILES ../LICENSE DESTINATION share/doc/libtallyrun-dev RENAME copyright)
@@ -57,12 +58,12 @@ set(CPACK_DEBIAN_PYTHON_PACKAGE_NAME python3-tallyrun)
 set(CPACK_DEBIAN_PYTHON_PACKAGE_SECTION python)
 set(CPACK_DEBIAN_PYTHON_PACKAGE_ARCHITECTURE all)
 set(CPACK_DEBIAN_PYTHON_DESCRIPTION "The Python client.")
-set(CPACK_DEBIAN_PYTHON_PACKAGE_DEPENDS "python3, python3-grpcio, python3-nacl, python3-protobuf")
+set(CPACK_DEBIAN_PYTHON_PACKAGE_DEPENDS "python3, python3-grpcio, python3-nacl, python3-protobuf, python3-zstandard")
 set(CPACK_DEBIAN_PYTHON_PACKAGE_SUGGESTS tallyrun)  # which checks rosters
 
 set(CPACK_DEBIAN_CPP_PACKAGE_NAME libtallyrun-dev)
 set(CPACK_DEBIAN_CPP_PACKAGE_SECTION libdevel)
 set(CPACK_DEBIAN_CPP_DESCRIPTION "The C++ client: headers and static libraries.")
 set(CPACK_DEBIAN_CPP_PACKAGE_DEPENDS
-  "libabsl-dev, libfmt-dev, libgrpc++-dev, libprotobuf-dev, libsodium-dev, libssl-dev, libtomlplusplus-dev${ipsec_mb_package}")
+  "libabsl-dev, libfmt-dev, libgrpc++-dev, libprotobuf-dev, libsodium-dev, libssl-dev, libtomlplusplus-dev, libzstd-dev${ipsec_mb_package}")
 include(CPack)
