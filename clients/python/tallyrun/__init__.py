@@ -2,14 +2,19 @@
 
 from .certificates import CertificateError, Roster
 from .cuts import cursor_after, read_cut
+from .envelope import BadEnvelope, pack_records, unpack_records
 from .errors import AlreadySaved, CursorError, Error, OutcomeUnknown, Refused, StreamFault
 from .node import Cursor, Node, Position
 from .producer import Producer
+from .record_answers import RecordFuture, RecordReceipt, RecordsUnknown
+from .record_producer import RecordProducer
+from .record_reader import Record, RecordReader
 from .signing import read_key
 from .subscriber import Batch, Subscriber
 
 __all__ = [
     "AlreadySaved",
+    "BadEnvelope",
     "Batch",
     "CertificateError",
     "Cursor",
@@ -19,11 +24,19 @@ __all__ = [
     "OutcomeUnknown",
     "Position",
     "Producer",
+    "Record",
+    "RecordFuture",
+    "RecordProducer",
+    "RecordReader",
+    "RecordReceipt",
+    "RecordsUnknown",
     "Refused",
     "Roster",
     "StreamFault",
     "Subscriber",
     "cursor_after",
+    "pack_records",
     "read_cut",
     "read_key",
+    "unpack_records",
 ]
