@@ -3,27 +3,51 @@
 #include "absl/strings/escaping.h"
 #include "api/wording.h"
 #include "cli/put.h"
+#include "clients/cpp/envelope.h"
 
 namespace tallyrun::cli {
 
 void BatchFormat::add_flags(CLI::App& command) {
   CLI::Option* as_json = command.add_flag("--json", json, "One JSON object for each batch");
   command.add_flag("--raw", raw, "Only the payloads, each followed by a newline")->excludes(as_json);
+  command.add_flag("--records", records,
+                   "Print each batch's records; report a batch that is no sound envelope");
 }
 
-void BatchFormat::print(const v1::NodeStatus& status, const v1::Run& run, int index) const {
+std::vector<Slice> BatchFormat::parts_of(const v1::NodeStatus& status, const v1::Run& run, int index,
+                                         absl::Status& outcome) const {
+  const std::string& payload = run.batches(index).payload();
+  if (!records) return {Slice{nullptr, as_bytes(payload)}};
+  absl::StatusOr<std::vector<Slice>> unpacked = client::unpack_records(payload);
+  if (unpacked.ok()) return *std::move(unpacked);
+
+  const std::uint64_t sequence = run.first_sequence() + index;
+  const std::string why{unpacked.status().message()};
+  if (json) put("{{\"origin\":{},\"sequence\":{},\"unreadable\":\"{}\"}}\n", run.origin(), sequence, why);
+  std::fflush(stdout);
+  put(stderr, "tallyrun: batch {} of {} is passed over: {}\n", sequence,
+      api::member_name(status, run.origin()), why);
+  outcome.Update(absl::DataLossError("not every batch could be unpacked; see above"));
+  return {};
+}
+
+void BatchFormat::print(const v1::NodeStatus& status, const v1::Run& run, int index, std::size_t part,
+                        const Slice& bytes) const {
   constexpr std::size_t kPreviewBytes = 80;
   const v1::Batch& batch = run.batches(index);
-  const std::string& payload = batch.payload();
+  const std::string payload{as_text(bytes.view())};
   const std::uint64_t sequence = run.first_sequence() + index;
   if (raw) {
     put("{}\n", payload);
   } else if (json) {
-    put("{{\"origin\":{},\"sequence\":{},\"producer\":{},\"producer_sequence\":{},\"payload_base64\":\"{}\"}}"
+    put("{{\"origin\":{},\"sequence\":{}{},\"producer\":{},\"producer_sequence\":{},\"payload_base64\":\"{}"
+        "\"}}"
         "\n",
-        run.origin(), sequence, batch.producer(), batch.producer_sequence(), absl::Base64Escape(payload));
+        run.origin(), sequence, records ? fmt::format(",\"record\":{}", part) : "", batch.producer(),
+        batch.producer_sequence(), absl::Base64Escape(payload));
   } else {
-    put("{:<12} {:>8} {:>8}  {}{}\n", api::member_name(status, run.origin()), sequence,
+    put("{:<12} {:>8} {:>8}  {}{}\n", api::member_name(status, run.origin()),
+        records ? fmt::format("{}.{}", sequence, part) : std::to_string(sequence),
         api::bytes_text(static_cast<double>(payload.size())),
         absl::CHexEscape(payload.substr(0, kPreviewBytes)), payload.size() > kPreviewBytes ? "..." : "");
   }

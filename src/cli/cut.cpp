@@ -68,11 +68,17 @@ absl::Status read(const Options& options, const Connection& to, const v1::Certif
   const absl::StatusOr<ledger::Cursor> start = start_after(options.earlier_cuts, to.node);
   TALLYRUN_TRY(start);
   client::CutReader reader{to.node, cut, *start, options.seed};
+  absl::Status outcome;
   while (std::ferror(stdout) == 0) {
     const absl::StatusOr<v1::ReadCutResponse> response = reader.next();
-    if (!response.ok() || response->runs().empty()) return response.status();
+    TALLYRUN_TRY(response);
+    if (response->runs().empty()) return outcome;
     for (const v1::Run& run : response->runs()) {
-      for (int index = 0; index < run.batches_size(); ++index) options.format.print(to.status, run, index);
+      for (int index = 0; index < run.batches_size(); ++index) {
+        const std::vector<Slice> parts = options.format.parts_of(to.status, run, index, outcome);
+        for (std::size_t part = 0; part < parts.size(); ++part)
+          options.format.print(to.status, run, index, part, parts[part]);
+      }
     }
   }
   return absl::UnavailableError("cannot write to standard output");

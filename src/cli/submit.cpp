@@ -6,12 +6,13 @@
 
 #include "base/try.h"
 #include "cli/certificate_file.h"
+#include "cli/envelope_files.h"
 #include "cli/exit_status.h"
 #include "cli/input.h"
 #include "cli/key_lock.h"
 #include "cli/printer.h"
 #include "cli/target.h"
-#include "clients/cpp/producer.h"
+#include "clients/cpp/record_producer.h"
 #include "ledger/hex.h"
 #include "node/layout.h"
 
@@ -33,12 +34,15 @@ struct Options {
   std::uint64_t repeated = 0;
   std::string wait = "saved";
   double timeout_seconds = 30;
-  bool json = false;
+  bool json = false, records = false, zstd = false;
+  double linger_seconds = to_seconds(client::RecordOptions{}.linger);
+  std::size_t batch_bytes = client::RecordOptions{}.batch_bytes;
 };
 
 struct Answer {
   std::size_t place = 0;  // in the input
   absl::StatusOr<ledger::Receipt> outcome;
+  std::optional<std::uint32_t> record;  // its index in the batch
 };
 
 // Prints the answers in the order of the input, since only its place says whose receipt a line is.
@@ -52,9 +56,9 @@ class Answers {
     early_.emplace(index, std::move(answer));
     while (const auto next = early_.extract(told_)) {
       ++told_;
-      const auto& [place, outcome] = next.mapped();
+      const auto& [place, outcome, record] = next.mapped();
       if (outcome.ok()) last_ = *outcome;
-      outcome.ok() ? tell(*outcome) : tell(place, outcome.status());
+      outcome.ok() ? tell(*outcome, record) : tell(place, outcome.status());
     }
   }
 
@@ -69,12 +73,15 @@ class Answers {
   }
 
  private:
-  void tell(const ledger::Receipt& receipt) const {
+  void tell(const ledger::Receipt& receipt, std::optional<std::uint32_t> record) const {
+    std::string part;
+    if (record)
+      part = json_ ? fmt::format(R"(,"record":{})", *record) : fmt::format("record {} of ", *record);
     const std::string digest = ledger::to_hex(receipt.digest);
     const std::string line =
-        json_ ? fmt::format(R"({{"origin":{},"incarnation":"{}","sequence":{},"digest":"{}"}})",
-                            index_of(receipt.origin), receipt.incarnation, receipt.sequence, digest)
-              : fmt::format("saved as batch {} of {}, digest {}", receipt.sequence, origin_, digest);
+        json_ ? fmt::format(R"({{"origin":{},"incarnation":"{}","sequence":{},"digest":"{}"{}}})",
+                            index_of(receipt.origin), receipt.incarnation, receipt.sequence, digest, part)
+              : fmt::format("saved as {}batch {} of {}, digest {}", part, receipt.sequence, origin_, digest);
     printer_.print(stdout, line + '\n');
   }
 
@@ -109,25 +116,44 @@ client::ProducerOptions within(Duration timeout) {
   return {.patience = timeout - for_the_answer, .patience_in_doubt = for_the_answer};
 }
 
+client::RecordOptions packing(const Options& options) {
+  return {.linger = from_seconds(options.linger_seconds),
+          .batch_bytes = options.batch_bytes,
+          .compression = options.zstd ? client::Compression::kZstd : client::Compression::kNone};
+}
+
 // Gives the receipt of the last input.
 absl::StatusOr<std::optional<ledger::Receipt>> save_all(const Options& options, const std::string& origin,
                                                         client::Producer& producer) {
   constexpr std::size_t kUnprintedMax = 10'000;
   Printer printer;
   Answers answers{printer, origin, options.json};
+  EnvelopeFiles envelopes;
+  client::RecordProducer records{producer, packing(options)};
   std::size_t count = 0, last_place = 0;
+  const auto send_record = [&](std::size_t place, const std::string& payload) {
+    records.send(payload, [&, place, index = count++](const auto& outcome) {
+      answers.add(index, outcome.ok() ? Answer{place, outcome->batch, outcome->index}
+                                      : Answer{place, envelopes.keep(outcome.status())});
+    });
+  };
+  const auto send_batch = [&](std::size_t place, std::string payload) {
+    auto done = [&, place, index = count++](const auto& outcome) { answers.add(index, {place, outcome}); };
+    options.repeated == 0 ? producer.submit(std::move(payload), done)
+                          : producer.repeat(options.repeated, std::move(payload), done);
+  };
   const auto save = [&](std::size_t place, std::string payload) {
     printer.await_backlog(kUnprintedMax);
     // Lines may come for ever.
     if (options.input.lines && printer.has_failed(stdout))
       return absl::AbortedError("the receipts cannot be printed");
     last_place = place;
-    auto done = [&, place, index = count++](const auto& outcome) { answers.add(index, {place, outcome}); };
-    options.repeated == 0 ? producer.submit(std::move(payload), done)
-                          : producer.repeat(options.repeated, std::move(payload), done);
+    options.records ? send_record(place, payload) : send_batch(place, std::move(payload));
     return absl::OkStatus();
   };
-  const absl::Status read = options.input.for_each(producer.payload_bytes_max(), save);
+  const absl::Status read =
+      options.input.for_each(options.records ? client::kRecordBytesMax : producer.payload_bytes_max(), save);
+  records.flush().IgnoreError();  // `answers` has each failure
   producer.flush();
   printer.await_backlog(0);
   if (read.ok()) return answers.verdict();
@@ -214,11 +240,25 @@ void add_submit(Commands& commands) {
                            .add_flag("--lines", options.input.lines,
                                      "Each line of standard input is one batch, unless it is empty")
                            ->excludes(texts, files);
+  CLI::Option* records = command.add_flag("--records", options.records,
+                                          "Each text, file or line is a record, and many share a batch");
+  command.add_flag("--zstd", options.zstd, "Compress each batch of records")->needs(records);
+  command
+      .add_option("--linger", options.linger_seconds,
+                  "Seconds that a record waits for others to share its batch")
+      ->check(CLI::Range(0.0, 86400.0))
+      ->capture_default_str()
+      ->needs(records);
+  command
+      .add_option("--batch-bytes", options.batch_bytes, "The size of a batch of records, before compression")
+      ->check(CLI::Range(1, 16 << 20))
+      ->capture_default_str()
+      ->needs(records);
   command
       .add_option("--repeat", options.repeated,
                   "The number of one batch whose outcome was unknown; it is not saved twice")
       ->check(CLI::PositiveNumber)
-      ->excludes(lines);
+      ->excludes(lines, records);
   command.add_option("--key", options.key,
                      "The producer's key; with --config, that of `init` or `up` is found");
   command

@@ -59,14 +59,31 @@ absl::StatusOr<v1::SubscribeRequest> request_for(const Options& options, const v
   return request;
 }
 
-// Prints at most `left` batches, and commits those that have reached the reader.
+// A consumer's position lies between batches, so it finishes its batch whatever is `left`.
+absl::Status print_batch(const Options& options, const v1::NodeStatus& status, const v1::Run& run, int index,
+                         std::uint64_t& left, absl::Status& outcome) {
+  const bool is_consumer = !options.consumer.empty();
+  const std::vector<Slice> parts = options.format.parts_of(status, run, index, outcome);
+  for (std::size_t part = 0; part < parts.size() && (left > 0 || is_consumer); ++part) {
+    options.format.print(status, run, index, part, parts[part]);
+    if (left > 0) --left;
+    const absl::Status taken = is_consumer ? hand_over(stdout) : absl::OkStatus();
+    if (!taken.ok() && part > 0)
+      put(stderr, "tallyrun: the first {} records of batch {} of {} will come again\n", part,
+          run.first_sequence() + index, api::member_name(status, run.origin()));
+    TALLYRUN_TRY(taken);
+  }
+  return absl::OkStatus();
+}
+
+// Prints `left` batches or records, and commits the batches that have reached the reader whole.
 absl::Status print(const Options& options, const v1::NodeStatus& status,
-                   const v1::SubscribeResponse& response, std::uint64_t& left, Committer& committer) {
+                   const v1::SubscribeResponse& response, std::uint64_t& left, Committer& committer,
+                   absl::Status& outcome) {
   for (const v1::Run& run : response.runs()) {
-    for (int index = 0; index < run.batches_size() && left > 0; ++index, --left) {
-      options.format.print(status, run, index);
+    for (int index = 0; index < run.batches_size() && left > 0; ++index) {
+      TALLYRUN_TRY(print_batch(options, status, run, index, left, outcome));
       if (options.consumer.empty()) continue;
-      TALLYRUN_TRY(hand_over(stdout));
       committer.advance(member_at(run.origin()), rpc::position_after(run, index + 1));
     }
   }
@@ -75,13 +92,13 @@ absl::Status print(const Options& options, const v1::NodeStatus& status,
 }
 
 absl::Status follow(const Options& options, const v1::NodeStatus& status, client::Subscriber& subscriber,
-                    Committer& committer) {
+                    Committer& committer, absl::Status& outcome) {
   for (std::uint64_t left = options.count; left > 0;) {
     const absl::StatusOr<v1::SubscribeResponse> response = subscriber.next();
     TALLYRUN_TRY(response);
     // Every stream, since the node may have lost those that have not moved.
     if (!options.consumer.empty()) committer.add_unread_streams(subscriber.start());
-    TALLYRUN_TRY(print(options, status, *response, left, committer));
+    TALLYRUN_TRY(print(options, status, *response, left, committer, outcome));
   }
   return absl::OkStatus();
 }
@@ -121,7 +138,7 @@ absl::Status run_tail(const Options& options) {
   // A consumer has yet to commit when its reader goes away.
   if (!options.consumer.empty()) std::signal(SIGPIPE, SIG_IGN);
   Committer committer{*node, options.consumer, !options.origins.empty()};
-  const absl::Status followed = follow(options, *status, subscriber, committer);
+  const absl::Status followed = follow(options, *status, subscriber, committer, outcome);
   TALLYRUN_TRY(options.target.explain(committer.finish()));
   TALLYRUN_TRY(followed);
   return outcome;
@@ -138,7 +155,8 @@ void add_tail(Commands& commands) {
   command.add_option(
       "--consumer", options.consumer,
       "Go on where this name stopped, and commit what the reader has taken; holds back trimming");
-  command.add_option("-n,--count", options.count, "Stop after this many batches");
+  command.add_option("-n,--count", options.count,
+                     "Stop after this many batches or records; a consumer finishes its batch of records");
   command.add_flag("--committed", options.committed, "Only batches that a quorum of the voters has on disk");
   options.format.add_flags(command);
   options.target.add_flags(command);
