@@ -18,7 +18,7 @@ Status and health stay open, since the HTTP port shows the same.
 ## Two traps
 
 - The kernel reports a socket that its process has closed as root's. A client could send a whole request and close at once. So only an established socket with an inode counts.
-- The unit's `PrivateUsers` shows every other user as `nobody`. It had to go, which took `systemd-analyze security` from within the package test's 1.5 to 1.6. `PrivateMounts` brought it to 1.4.
+- The unit's `PrivateUsers` shows every other user as `nobody`. It had to go, which took `systemd-analyze security` from within the package test's 1.5 to 1.6. `PrivateMounts` brought it to 1.4, though the other mount options already imply most of that: the sandbox is a little weaker than it was.
 
 ## Consumers
 
