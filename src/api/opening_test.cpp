@@ -50,8 +50,9 @@ TEST(Opening, PlacesNoReaderBeyondTheEndOfAStream) {
     request.add_origins(3);
     request.set_start(start);
     absl::StatusOr<custody::Interest> opened;
-    ASSERT_TRUE(Opening::of(request, {})->open(
-        network[0], [&](auto it) { opened = std::move(it); }, network.now));
+    ASSERT_TRUE(Opening::of(request, {})
+                    ->open(
+                        network[0], [&](auto it) { opened = std::move(it); }, network.now));
     const auto reader = network[0].delivery().subscribe(opened.value(), [] {});
     EXPECT_TRUE(absl::IsNotFound(reader->read(SIZE_MAX).status())) << start;
   }
