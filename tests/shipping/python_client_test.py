@@ -62,6 +62,16 @@ class Saving(ClientTest):
             with self.assertRaisesRegex(Refused, reason), self.producer(member) as producer:
                 producer.submit(payload, sequence=1)
 
+    def test_a_successful_exit_from_inside_the_block_waits_and_raises_too(self):
+        (member,) = start(lay_out(self, 1))
+        with self.assertRaises(SystemExit), self.producer(member) as producer:
+            futures = [producer.submit(b"pay") for _ in range(500)]
+            raise SystemExit
+        self.assertEqual([future.exception() for future in futures], [None] * 500)
+        with self.assertRaises(Refused), self.producer(member) as producer:
+            producer.submit(b"")
+            raise SystemExit(0)
+
     def test_a_killed_node_costs_no_batch_and_repeats_none(self):
         origin, peer, _ = start(lay_out(self, 3))
         producer, done = self.producer(origin, patience=PATIENCE, window_bytes=1 << 20), threading.Event()

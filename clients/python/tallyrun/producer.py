@@ -84,9 +84,9 @@ class Producer:
     def __enter__(self):
         return self
 
-    def __exit__(self, error, *_):
+    def __exit__(self, _kind, error, _trace):
         try:
-            if not error:
+            if error is None or (isinstance(error, SystemExit) and not error.code):
                 self.flush()
                 self._unnoticed.raise_gravest()
         finally:
