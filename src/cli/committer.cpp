@@ -52,7 +52,8 @@ void Committer::keep_committing(const std::stop_token& stop) {
 
 absl::Status Committer::commit(const ledger::Cursor& cursor) {
   absl::Status outcome = node_.commit(consumer_, cursor, only_these_streams_);
-  if (absl::IsOutOfRange(outcome) || absl::IsFailedPrecondition(outcome)) warn(outcome);
+  const bool may_pass = absl::IsUnavailable(outcome) || absl::IsDeadlineExceeded(outcome);
+  if (!outcome.ok() && !may_pass) warn(outcome);
   // One that came too late to hold back trimming is stored all the same.
   return absl::IsOutOfRange(outcome) ? absl::OkStatus() : outcome;
 }

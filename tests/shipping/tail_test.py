@@ -6,6 +6,7 @@ import socket
 import subprocess
 import tomllib
 import unittest
+from concurrent.futures import ThreadPoolExecutor
 
 from network import PATIENCE, PROGRAM, Process, eventually, lay_out, run, start
 
@@ -54,6 +55,26 @@ class Tail(unittest.TestCase):
         self.assertNotEqual(failed.returncode, 0)
         self.assertEqual(self.committed(), 0)
         self.assertEqual((tail().returncode, self.committed()), (0, 8))
+
+    def test_it_says_so_when_its_commits_are_refused(self):
+        log = self.member.home / "tail.log"
+        Process(self, log, PROGRAM, "tail", "--consumer", "audit", "--config", self.member.config).start()
+        eventually(lambda: self.committed() == 8, "the commit")
+        self.fill_in_place_of_audit()
+        run(PROGRAM, "submit", "--config", self.member.config, "i")
+        eventually(lambda: "at most 64 consumers" in log.read_text(), "the warning")
+
+    def fill_in_place_of_audit(self):
+        """Again and again, since a late commit brings that consumer back."""
+        node = self.member.node
+
+        def is_full():
+            run(PROGRAM, "consumer", "remove", "audit", "--config", self.member.config)
+            with ThreadPoolExecutor(16) as pool:
+                commits = [pool.submit(node.commit, f"other{number}", {}) for number in range(64)]
+            return not any(commit.exception() for commit in commits)
+
+        eventually(is_full, "64 other consumers")
 
 
 class Names(unittest.TestCase):
