@@ -32,6 +32,13 @@ TEST(HalfANetwork, RemovesAMemberOfTheOtherHalfOnlyByHand) {
   EXPECT_EQ(network.api(0).status()->roster_version(), 2);
 }
 
+TEST(HalfANetwork, DoesNotCountThoseThatItHeardAMomentAgo) {
+  Network network{4};
+  ASSERT_TRUE(network.start_all());
+  for (const std::size_t member : {2, 3}) network.stop(member, SIGKILL);
+  EXPECT_THAT(enact_at(network, 0, {"remove", "node3"}).output, HasSubstr("takes a majority"));
+}
+
 TEST(Newcomers, ThatHaveNotStartedCannotOutnumberTheOthers) {
   Network network{2};
   ASSERT_TRUE(network.start_all());

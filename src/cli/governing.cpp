@@ -146,12 +146,15 @@ absl::Status check_majority_is_there(const client::Node& node, const Roster& ros
     return absl::OkStatus();
   const absl::StatusOr<v1::NodeStatus> status = node.status();
   TALLYRUN_TRY(status);
+  if (status->roster_version() >= roster.version) return absl::OkStatus();
+  // They are asked anew, since a member still counts as live for a while after a cut.
+  const absl::StatusOr<v1::CompareCopiesResponse> answers = node.compare_copies(member_at(status->member()));
+  TALLYRUN_TRY(answers);
   const auto is_there = [&](const v1::MemberStatus& it) {
-    return (it.live() || it.id() == status->member()) && parent.find(member_at(it.id())) != nullptr;
+    return std::ranges::count(answers->silent(), it.id()) == 0 && parent.find(member_at(it.id())) != nullptr;
   };
   const std::ptrdiff_t count = std::ranges::count_if(status->members(), is_there);
-  if (2 * count > std::ssize(parent.members) || status->roster_version() >= roster.version)
-    return absl::OkStatus();
+  if (2 * count > std::ssize(parent.members)) return absl::OkStatus();
   return absl::FailedPreconditionError(fmt::format(
       "the node is in touch with only {} of {} members, and to add or remove one takes a majority. If the "
       "others "
@@ -160,7 +163,7 @@ absl::Status check_majority_is_there(const client::Node& node, const Roster& ros
 }
 
 absl::Status hand_to_node(const Target& target, const Roster& roster, bool is_proposed) {
-  const absl::StatusOr<client::Node> node = target.connect();
+  const absl::StatusOr<client::Node> node = target.connect(3min);  // asking the members may take a lease
   TALLYRUN_TRY(node);
   if (is_proposed) TALLYRUN_TRY(target.explain(check_majority_is_there(*node, roster)));
   if (!roster.replaces.empty()) TALLYRUN_TRY(target.explain(check_replaces_none_in_force(*node, roster)));
