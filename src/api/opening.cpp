@@ -127,10 +127,11 @@ void Opening::create_consumer(engine::Engine& engine, const OnOpen& on_open, Ins
   custody::OnDone on_committed = [on_open, interest = interest_](const absl::Status& status) {
     status.ok() || absl::IsOutOfRange(status) ? on_open(interest) : on_open(status);
   };
-  // A place that the client has named itself, it can name again.
-  if (brings_cursor_ && start_ == v1::SubscribeRequest::START_BEGINNING)
-    return on_committed(engine.enrol(consumer_, interest_.cursor, interest_.scope(), now));
-  engine.commit(consumer_, interest_.cursor, std::move(on_committed), now, interest_.scope());
+  const absl::Status enrolled = engine.enrol(consumer_, interest_.cursor, interest_.scope(), now);
+  // A place that the client has named itself, it can name again. Any other must be confirmed first.
+  if (!enrolled.ok() || (brings_cursor_ && start_ == v1::SubscribeRequest::START_BEGINNING))
+    return on_committed(enrolled);
+  engine.commit(consumer_, {}, std::move(on_committed), now, interest_.scope());
 }
 
 absl::Status Opening::place_other_streams(const engine::Engine& engine, Instant now) {

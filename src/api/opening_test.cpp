@@ -29,6 +29,30 @@ TEST(Opening, OfNewBatchesMissesNoneWhileItWaitsForADeadMembersStream) {
   EXPECT_EQ(opened.value().cursor.positions.at(member_at(1)).next, 2);
 }
 
+TEST(Opening, OfANewConsumerAheadOfItsNodeWaitsAndLeavesNoOtherPositionToResumeFrom) {
+  engine::TestNetwork network{3};
+  network.start_all();
+  for (const std::uint32_t origin : {0, 1}) {
+    v1::SubscribeRequest request;
+    request.set_consumer("books" + std::to_string(origin));
+    request.set_start(v1::SubscribeRequest::START_OLDEST);
+    request.add_origins(origin);
+    v1::Position& position = *request.mutable_cursor()->add_positions();
+    position.set_origin(origin);
+    position.set_next_sequence(9);
+    Opening opening = Opening::of(request, {}).value();
+    std::optional<absl::Status> opened;
+    const Opening::OnOpen on_open = [&](const auto& it) { opened = it.status(); };
+    ASSERT_TRUE(network.run_until([&, has_begun = false]() mutable {
+      has_begun = has_begun || opening.open(network[0], on_open, network.now);
+      return opened.has_value();
+    }));
+    EXPECT_EQ(*opened, absl::OkStatus());
+    EXPECT_TRUE(
+        absl::IsFailedPrecondition(network.resume(0, request.consumer(), {{member_at(origin)}}).status()));
+  }
+}
+
 // The governors asked a member that was far behind.
 TEST(Opening, PlacesNoReaderBeyondTheEndOfAStream) {
   engine::TestNetwork network{4};

@@ -136,6 +136,7 @@ absl::Status Consumers::check_move(const NamedCursor& consumer, MemberId origin,
 
 NamedCursor& Consumers::find_or_create(const std::string& name, Scope scope, Instant now) {
   const bool is_new = !memory_.latest().named.contains(name), was_lost = is_lost(name);
+  hurry_ |= is_new;
   ConsumerMemory& memory = memory_.change(is_new ? now : now + context_.periods.background());
   NamedCursor& consumer = memory.named.try_emplace(name, NamedCursor{.scope = scope}).first->second;
   if (was_lost) {
@@ -184,7 +185,6 @@ absl::Status Consumers::enrol(const std::string& name, const ledger::Cursor& cur
 void Consumers::commit(const std::string& name, const ledger::Cursor& cursor, Scope scope, Rewind rewind,
                        OnDone on_done, Instant now) {
   if (const absl::Status status = check(name, cursor); !status.ok()) return on_done(status);
-  hurry_ |= !memory_.latest().named.contains(name);
   const absl::Status objection = move(name, find_or_create(name, scope, now), cursor, rewind);
   auto on_confirmed = [=, this, on_done = std::move(on_done)](absl::Status status) mutable {
     // Usually the batches that were missing have come meanwhile.
