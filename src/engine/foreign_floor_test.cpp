@@ -17,8 +17,8 @@ class ForeignFloor : public testing::Test {
     ledger::Roster next = *network.roster;
     next.members[0].floor = encode(network[0].checkpoint(member_at(0), /*at_end=*/true).value());
     network.roster = network.enact(next);
-    network.passes = [this](std::size_t, std::size_t to, ByteView datagram) {
-      return to != 2 || feeds_m2 || !carries_chunk(datagram);
+    network.passes = [this](std::size_t from, std::size_t to, ByteView datagram) {
+      return from == 2 ? hears_m2 : to != 2 || feeds_m2 || !carries_chunk(datagram);
     };
   }
 
@@ -29,6 +29,11 @@ class ForeignFloor : public testing::Test {
   void let_m2_skip() {
     network.start(2);
     ASSERT_TRUE(network.run_until_trimmed(2, 0, 2));
+  }
+  void let_m2_skip_unheard() {
+    hears_m2 = false;
+    let_m2_skip();
+    hears_m2 = feeds_m2 = true;
   }
   void replace_the_floor() {
     ++other.version;
@@ -53,7 +58,7 @@ class ForeignFloor : public testing::Test {
   TestNetwork network{3};
   ledger::Roster other = ledger::child_of(network.roster);
   ledger::Receipt skipped;
-  bool feeds_m2 = false;
+  bool feeds_m2 = false, hears_m2 = true;
 };
 
 TEST_F(ForeignFloor, OfARivalMakesNoBatchHeld) {
@@ -82,10 +87,7 @@ TEST_F(ForeignFloor, OfARivalLetsTheOriginsLedgerReadNoBatchThatIsOnOneDisk) {
 }
 
 TEST_F(ForeignFloor, ThatWasVoidMakesNoBatchHeldThoughLaterOnesAre) {
-  feeds_m2 = true;
-  network.isolate({2});
-  let_m2_skip();
-  network.heal();
+  let_m2_skip_unheard();
   network.save(0, 2, "b");
   ASSERT_TRUE(network.run_until_read({2}, 0, {"b"}, {2}));
   feeds_m2 = false;
@@ -120,10 +122,7 @@ TEST_F(ForeignFloor, OfARivalMakesNoBatchHeldAfterARetention) {
 }
 
 TEST_F(ForeignFloor, ThatWasVoidMakesNoBatchHeldAfterARetention) {
-  feeds_m2 = true;
-  network.isolate({2});
-  let_m2_skip();
-  network.heal();
+  let_m2_skip_unheard();
   network.save(0, 9, "between");
   ASSERT_TRUE(network.run_until_read({2}, 0, {"between"}, {2}));
   feeds_m2 = false;

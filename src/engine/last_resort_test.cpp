@@ -309,8 +309,12 @@ class SkippedBatch : public testing::Test {
     next.members[0].floor = encode(network[0].checkpoint(member_at(0), /*at_end=*/true).value());
     network.roster = network.enact(next);
     ASSERT_TRUE(network[0].set_roster(network.roster, network.now).ok());
+    network.passes = [](std::size_t, std::size_t to, ByteView datagram) {
+      return to != 2 || !carries_chunk(datagram);
+    };
     network.start(2);
     ASSERT_TRUE(network.run_until_trimmed(2, 0, 2));
+    network.passes = [](auto...) { return true; };
   }
   void restart_origin() {
     network.kill(0);

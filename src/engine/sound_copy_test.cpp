@@ -97,6 +97,22 @@ TEST_P(SoundCopy, OutlastsTheOrderToTrimItsClosedStream) {
   EXPECT_TRUE(is_trimmed_after_reading(2, 2));
 }
 
+TEST(EmptyCopy, GetsWhatPeersStillHoldBelowTheGovernorsFloor) {
+  TestNetwork network{3};
+  network.start_all();
+  network.isolate({2});
+  network.save(0, 1, "a");
+  ASSERT_TRUE(network.run_until_read({1}, 0, {"a"}));
+  ledger::Roster next = *network.roster;
+  next.members[0].floor = encode(network[1].checkpoint(member_at(0), /*at_end=*/true).value());
+  network.roster = network.enact(next);
+  for (const std::size_t index : {1, 2})
+    ASSERT_TRUE(network[index].set_roster(network.roster, network.now).ok());
+  network.run(20s);
+  network.heal();
+  EXPECT_TRUE(network.run_until_read({2}, 0, {"a"}));
+}
+
 TEST(OldLog, IsSetAsideAndNotErasedForTheGovernorsFloor) {
   TestNetwork network{3};
   network.start_all();

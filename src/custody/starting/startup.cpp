@@ -162,7 +162,7 @@ absl::Status Startup::check_waiver(const std::vector<MemberId>& members) const {
   return absl::FailedPreconditionError(
       fmt::format("nobody was waived: {}, so going on could replace batches that ledgers have read. Wait for "
                   "{}, or have the "
-                  "governors remove a member that is gone for good",
+                  "governors remove a member that is gone for good, which gives up what only it holds",
                   recovering() ? "this disk is empty or old"
                                : "this node and those that it would not hear are a majority",
                   context_.names_of(unheard)));
@@ -376,7 +376,8 @@ void Startup::settle(const Survey::Tally& tally, Instant now) {
 }
 
 std::string_view Startup::advice_on_waivers(const std::vector<MemberId>& silent) const {
-  if (!check_waiver(silent).ok()) return "; the governors may remove members that are gone for good";
+  if (!check_waiver(silent).ok())
+    return "; the governors may remove members that are gone for good, which gives up what only they hold";
   if (recovering()) return "; an operator may waive members that are gone for good";
   if (continuity_.run() == 0)
     return "; it is safe to waive them if this member has never saved a batch, on this disk or on another";

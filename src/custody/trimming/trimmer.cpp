@@ -53,13 +53,16 @@ void Trimmer::tick(Instant now) {
     const store::Extent extent = context_.archive.extent(origin);
     if (extent.begin.height > floor.tip.height) take_back(origin, floor.tip, now);
     const bool is_kept = memory_.keeper().has_forked(origin) && !is_closed_at(floor);
-    if (floor.tip.height <= extent.begin.height || is_kept) {
+    const bool is_empty = extent.begin == extent.end;
+    // Peers keep what lies below the governors' floor, so a node that holds nothing must first ask them.
+    const bool asks_first = is_empty && !may_leave_copy(origin) && !is_closed_at(floor);
+    if (floor.tip.height <= extent.begin.height || is_kept || (asks_first && is_cut_off(now))) {
       forget_gap(origin);
       continue;
     }
     const bool has_waited = has_stalled(origin, bytes_missing(floor, extent.end, damage_), now);
     if (floor.tip.may_follow(extent.end)) {
-      if (extent.begin == extent.end ||
+      if ((is_empty && (has_waited || !asks_first)) ||
           (may_leave_copy(origin) && (has_waited || ages_.has_short_memory()))) {
         jump(floor, extent.end);
       } else if (has_waited) {
@@ -104,6 +107,11 @@ bool Trimmer::may_erase_until(const ledger::Checkpoint& floor, const ledger::Tip
   const Range hole = first_hole(context_.archive, floor);
   return may_erase(floor.origin, intact) &&
          (until == intact.offset || (hole.begin <= intact.offset && until <= hole.end));
+}
+
+bool Trimmer::is_cut_off(Instant now) const {
+  const auto is_live = [&](MemberId peer) { return context_.carrier.is_live(peer, now); };
+  return !context_.peers.empty() && std::ranges::none_of(context_.peers, is_live);
 }
 
 bool Trimmer::is_voted(MemberId origin) const { return !floors_.stored(origin).signatures.empty(); }

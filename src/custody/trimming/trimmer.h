@@ -12,8 +12,9 @@ namespace tallyrun::custody {
 //   - It trims blocks that it holds once its named consumers have passed them, and its own retention is over.
 //   - It gives up blocks that it lacks, or has damaged, once they have not come for a lease, and it may trim
 //     those before them.
-//   - It jumps at once if it holds no block of the stream. At the voters' floor it also does if it is new or
-//     has recovered: that was made without it, or on its word before it lost its disk.
+//   - It jumps at once to the voters' floor if it holds no block of the stream, is new or has recovered: that
+//     was made without it, or on its word before it lost its disk. Nor does it begin to fetch a closed stream
+//     that is to be erased.
 //   - It takes back what it has trimmed or skipped by the order of a roster that no longer counts.
 class Trimmer {
  public:
@@ -48,6 +49,7 @@ class Trimmer {
   // The blocks up to `last`, as far as this node's consumers and its retention are concerned.
   bool may_erase(MemberId origin, const ledger::Tip& last) const;
   bool may_erase_until(const ledger::Checkpoint& floor, const ledger::Tip& intact, Offset until) const;
+  bool is_cut_off(Instant now) const;
   bool is_voted(MemberId origin) const;
   bool may_leave_copy(MemberId origin) const;
   void on_other_history(const ledger::Checkpoint& floor, Instant now);
