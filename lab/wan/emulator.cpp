@@ -16,8 +16,9 @@
 namespace tallyrun::lab::wan {
 namespace {
 
-// A packet waits up to a beat to be read, and another to be written: 2 ms in a round trip, and 1 on average.
-constexpr Duration kBeat = 500us;
+// A packet waits half a beat to be read, and as long to be written. With a longer beat, a round trip under
+// load would be wrong by over 2 ms.
+constexpr Duration kBeat = 400us;
 
 // The most that the network can carry.
 Rate capacity(const Topology& topology) {

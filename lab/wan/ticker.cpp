@@ -34,6 +34,7 @@ Ticker::~Ticker() {
 
 void Ticker::run(std::size_t thread) {
   Duration overwork{};
+  Instant next = kLongAgo;
   while (const std::size_t awake = awake_) {
     if (thread >= awake) {
       awake_.wait(awake);
@@ -51,7 +52,10 @@ void Ticker::run(std::size_t thread) {
       change_awake(awake, std::min(2 * awake, lanes_.size()));
     }
     if (thread == 0 && begun - reviewed_ >= kReviewPeriod) review(awake, begun + worked);
-    std::this_thread::sleep_until(begun + turn);
+    if (has_more) continue;
+    // A slow wake-up does not lengthen the beat.
+    next = std::max(next + beat_, begun + beat_ / 2);
+    std::this_thread::sleep_until(next);
   }
 }
 
