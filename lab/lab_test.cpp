@@ -9,6 +9,8 @@
 #include <thread>
 
 #include "base/time.h"
+#include "lab/history/file.h"
+#include "lab/judge/judge.h"
 #include "lab/wan/process.h"
 #include "net/free_ports.h"
 
@@ -88,13 +90,27 @@ TEST_F(Lab, FindsNoViolationUnderEveryKindOfEvent) {
 }
 
 TEST_F(Lab, FindsNoViolationInCommitsOrCertificatesUnderEveryKindOfEvent) {
-  ASSERT_EQ(start_run({"lab/short-faults.toml", "--committed", "--tentative", "--certificates"}).wait(), 0)
+  ASSERT_EQ(start_run({"lab/short-faults.toml", "--committed", "--tentative", "--certificates", "--history",
+                       folder / "history"})
+                .wait(),
+            0)
       << output();
   const nlohmann::json scores = report();
   EXPECT_GT(scores.at("certificates_checked"), 10);
   for (const char* key :
        {"tentative_p99_ms", "certificate_p99_ms", "resume_s", "disk_peak_mb", "core_s_per_gb"})
     EXPECT_TRUE(scores.contains(key)) << key;
+
+  // Another batch's, one with a changed signature, and none at all.
+  History history = read_history(folder / "history").value();
+  std::deque<Certification>& answers = history.sites[0].certifications;
+  std::erase_if(answers, [](const Certification& answer) { return answer.at == kNotYet; });
+  ASSERT_GE(answers.size(), 3);
+  answers[0].certificate = answers[1].certificate;
+  ++answers[1].certificate.back();
+  answers[2].certificate.clear();
+  EXPECT_THAT(judge(history).value().violations.by_kind,
+              testing::ElementsAre(testing::Pair("bad_certificate", 3)));
 }
 
 TEST_F(Lab, StartsColdAndPlaysALongerPathAndASlowDisk) {
