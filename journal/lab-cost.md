@@ -63,8 +63,9 @@ Both runs of `thousand` were too short for it to settle or drain, and had no cor
 - **The beat of 0.5 ms broke the calibration.** Each wake-up lengthened it, an idle round trip read 1.4 ms long, and one under jitter 2.02 ms, where 2 are allowed. It is
   now a steady 0.4 ms, which gives back a part of that row's gain.
 - **Parting the cache lines** shows in the profile, and not beyond the noise in the runs.
-- **Fewer threads made an old stall matter.** Freeing 64 MB of warm memory holds the address space, and a client whose heap grows waits for it. One run was invalid, with 2% of
-  the clients' work late. Memory is now freed 2 MB at a time (cd167e53).
+- **Fewer threads made the clients later.** One profiled run was invalid, with 2% of their work late. The likely cause was the freeing of warm memory, which holds the address space
+  against a heap that grows; it now goes 2 MB at a time, for 64 (cd167e53). And with the last row, `true-rates` had 0.98% late, where 1% is invalid. So the clients' threads
+  are now halved only below 28% busy, and the emulator's alone keep 42%.
 
 ## Rivals
 

@@ -8,6 +8,8 @@ constexpr std::size_t kReadBytes = 512 << 10;
 constexpr std::size_t kBusyBytes = 128 << 10;
 // A connection with nothing to hear or send is left alone this long. Nothing that is timed waits for it.
 constexpr Moment kRest = 50ms;
+// Messages come in bursts of megabytes, which a fuller thread would be late for.
+constexpr double kBusyShareHigh = 0.6;
 
 }  // namespace
 
@@ -24,7 +26,7 @@ void Loop::add(Connection connection, Chore chore) {
 void Loop::start() {
   std::vector<wan::Ticker::Task> tasks;
   for (Shard& shard : shards_) tasks.emplace_back([this, &shard] { return serve(shard); });
-  ticker_.emplace("clients", wan::Urgency::kClients, turn_, std::move(tasks));
+  ticker_.emplace("clients", wan::Urgency::kClients, turn_, kBusyShareHigh, std::move(tasks));
 }
 
 bool Loop::serve(Shard& shard) const {

@@ -1,4 +1,4 @@
-// Ed25519 signatures in a twentieth of the usual time, so that making load costs less than checking it.
+// Ed25519 signatures in a fraction of the usual time, so that making load costs less than checking it.
 //
 // The nonces come from a small table, and two signatures with one nonce GIVE THE KEY AWAY. So this is only
 // for keys that are made for one run on one machine. A verifier's work is the same as for any other

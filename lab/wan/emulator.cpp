@@ -19,6 +19,7 @@ namespace {
 // A packet waits half a beat to be read, and as long to be written. With a longer beat, a round trip under
 // load would be wrong by over 2 ms.
 constexpr Duration kBeat = 400us;
+constexpr double kBusyShareHigh = 0.9;  // its work comes evenly, in small parts
 
 // The most that the network can carry.
 Rate capacity(const Topology& topology) {
@@ -77,7 +78,7 @@ struct Emulator::Parts {
     std::vector<Ticker::Task> tasks;
     for (Ingress& ingress : ingresses) tasks.push_back(task_of(std::bind_front(&Ingress::collect, &ingress)));
     for (Egress& egress : egresses) tasks.push_back(task_of(std::bind_front(&Egress::deliver, &egress)));
-    ticker.emplace("wan-emulator", Urgency::kNetwork, kBeat, std::move(tasks));
+    ticker.emplace("wan-emulator", Urgency::kNetwork, kBeat, kBusyShareHigh, std::move(tasks));
   }
 
   void reserve_frames(double bytes, const std::vector<Rate>& loads) {

@@ -8,15 +8,17 @@
 namespace tallyrun::lab::wan {
 namespace {
 
-// A thread calls for help once its work exceeds this part of its time by so much. Half as many threads must
-// stay below that.
-constexpr double kBusyShareHigh = 0.9, kBusyShareLow = 0.42;
+// A thread calls for help once it has been too busy by this much.
 constexpr Duration kOverworkMax = 2ms;
+// Below this part of being too busy, half as many threads would not be.
+constexpr double kLowOfHigh = 0.47;
 constexpr Duration kReviewPeriod = 250ms;
 
 }  // namespace
 
-Ticker::Ticker(const char* name, Urgency urgency, Duration beat, std::vector<Task> tasks) : beat_{beat} {
+Ticker::Ticker(const char* name, Urgency urgency, Duration beat, double busy_share_high,
+               std::vector<Task> tasks)
+    : beat_{beat}, busy_share_high_{busy_share_high} {
   for (Task& task : tasks) lanes_.emplace_back().task = std::move(task);
   for (std::size_t thread = 0; thread < lanes_.size(); ++thread) {
     threads_.emplace_back([this, name, urgency, thread] {
@@ -46,7 +48,7 @@ void Ticker::run(std::size_t thread) {
     const Duration turn = has_more ? worked : std::max(worked, beat_);
 
     lanes_[thread].worked += worked.count();
-    overwork = std::max<Duration>(overwork + worked - scaled(turn, kBusyShareHigh), 0s);
+    overwork = std::max<Duration>(overwork + worked - scaled(turn, busy_share_high_), 0s);
     if (overwork > kOverworkMax) {
       overwork = 0s;
       change_awake(awake, std::min(2 * awake, lanes_.size()));
@@ -72,7 +74,7 @@ void Ticker::review(std::size_t awake, Instant now) {
   for (Lane& lane : lanes_) most = std::max(most, Duration{lane.worked.exchange(0)});
   const double busy_share = ratio(most, now - std::exchange(reviewed_, now));
   busy_share_max_ = std::max<double>(busy_share_max_, busy_share);
-  if (busy_share < kBusyShareLow) change_awake(awake, (awake + 1) / 2);
+  if (busy_share < kLowOfHigh * busy_share_high_) change_awake(awake, (awake + 1) / 2);
 }
 
 void Ticker::change_awake(std::size_t from, std::size_t to) {

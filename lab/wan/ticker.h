@@ -16,13 +16,14 @@ namespace tallyrun::lab::wan {
 // cheaper than a wake-up for each packet, and needs no signals between threads.
 //
 // Even so, a wake-up costs a virtual machine as much as five packets. So the tasks share as few threads as
-// keep up: twice as many when one is nearly always busy, and half as many when all are mostly idle.
+// keep up: twice as many when one is too busy, and half as many when all are mostly idle.
 class Ticker {
  public:
   // Says whether it has more to do at once. Two threads never run one task at a time.
   using Task = std::function<bool()>;
 
-  Ticker(const char* name, Urgency urgency, Duration beat, std::vector<Task> tasks);
+  // A thread is too busy if it works for more than `busy_share_high` of its time.
+  Ticker(const char* name, Urgency urgency, Duration beat, double busy_share_high, std::vector<Task> tasks);
   ~Ticker();
 
   // Of any thread, over a quarter of a second. Near 1, the tasks may have set the pace.
@@ -41,6 +42,7 @@ class Ticker {
   void change_awake(std::size_t from, std::size_t to);
 
   const Duration beat_;
+  const double busy_share_high_;
   std::deque<Lane> lanes_;
   std::atomic<std::size_t> awake_ = 1;  // the first so many threads; zero ends them all
   Instant reviewed_ = Instant::clock::now();

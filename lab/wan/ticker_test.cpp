@@ -20,7 +20,7 @@ TEST(Ticker, SpreadsSlowTasksOverThreadsAndNeverRunsOneTwiceAtATime) {
       return false;
     });
   }
-  const Ticker ticker{"test", Urgency::kHelpers, 1ms, tasks};
+  const Ticker ticker{"test", Urgency::kHelpers, 1ms, 0.5, tasks};
   for (int wait = 0; wait < 6000 && !all_ran_together; ++wait) std::this_thread::sleep_for(10ms);
   EXPECT_TRUE(all_ran_together);
 }
