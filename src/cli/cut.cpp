@@ -126,7 +126,8 @@ void add_cut(Commands& commands) {
   reading
       .add_option("--after", options.earlier_cuts, "Leave out what this earlier cut covers; may be repeated")
       ->allow_extra_args(false);
-  reading.add_option("--seed", options.seed, "Shuffles the origins' turns; every member must give the same");
+  reading.add_option("--seed", options.seed,
+                     "Sets the origins' turns; every member gives the same, such as the cut's number");
   options.format.add_flags(reading);
 
   auto [proving, wanted] =

@@ -151,7 +151,8 @@ void Call::finish(Ending ending) {
 
 void Call::reply(const absl::StatusOr<Encoded>& response, std::shared_ptr<const void> kept) {
   if (!response.ok()) return finish(response.status());
-  if (route_.outbox.spent()) return finish(absl::UnavailableError("too much is being sent; try again"));
+  if (response->bytes_kept > 0 && route_.outbox.spent())
+    return finish(absl::UnavailableError("too much is being sent; try again"));
   write(*response, [kept = std::move(kept)] {});
   finish(absl::OkStatus());
 }

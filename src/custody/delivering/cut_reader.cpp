@@ -62,7 +62,7 @@ absl::StatusOr<CutReader> CutReader::open(store::Archive& archive, const CutRang
 
 absl::Status CutReader::resume_after(MemberId last, const CutRange& range) {
   const auto rank = [&](const Lane& lane) { return range.rank_of(lane.origin); };
-  std::ranges::rotate(lanes_, std::ranges::lower_bound(lanes_, range.rank_of(last), {}, rank));
+  std::rotate(lanes_.begin(), std::ranges::lower_bound(lanes_, range.rank_of(last), {}, rank), lanes_.end());
   if (lanes_.empty() || lanes_.front().origin != last) return absl::OkStatus();
   TALLYRUN_TRY(fill(lanes_.front()));
   const Run& next = lanes_.front().ahead.back();
