@@ -33,11 +33,12 @@ std::optional<Duration> span_lost_by(const scenario::Event& event, const scenari
   }
 }
 
-multicast::Group group_of(const scenario::Scenario& scenario, std::size_t self) {
+multicast::Group group_of(const World& world, std::size_t self) {
   multicast::Group group;
-  for (const scenario::Site& site : scenario.sites) {
-    group.members.push_back({member_at(group.members.size()), site.weight});
+  for (const scenario::Site& site : world.scenario.sites) {
+    group.members.push_back({member_at(group.members.size()), site.weight, /*votes=*/false});
   }
+  for (const MemberId voter : world.configuration.voters) group.members[index_of(voter)].votes = true;
   group.pair_key = [self](MemberId peer) {
     Random random{std::min(self, index_of(peer)) << 16 | std::max(self, index_of(peer))};
     return std::bit_cast<multicast::PairKey>(std::array{random.next(), random.next()});
@@ -59,7 +60,7 @@ Host::Host(World& world, std::size_t site, std::uint64_t seed)
       port_{world.scenario, site, world.core, random_.next()},
       seals_{world.scenario, site},
       origin_{world.streams[site], world.scenario.deadline},
-      replica_{world.streams, site},
+      votes_{world.configuration, site, world.streams.size()}, replica_{world.streams, site, votes_},
       observer_{site, world.streams.size()} {
   start(0s);
 }
@@ -86,7 +87,7 @@ void Host::run_window(std::size_t worker) {
 Duration Host::next_wake() const {
   if (!node_ || paused_) return Duration::max();
   return std::max(wake_earliest_, std::min({std::max(gather_until_, port_.next_arrival()), node_deadline_,
-                                            origin_.next_deadline(), replica_.next_deadline()}));
+                                            origin_.next_deadline(), replica_.next_deadline(), votes_.next_deadline()}));
 }
 
 void Host::wake(Duration now) {
@@ -109,6 +110,8 @@ void Host::wake(Duration now) {
   }
   replica_.run(node, now);
   origin_.run(node, now);
+  while (blocks_saved_ < world_.streams[site_].blocks().size()) votes_.on_stored(site_, ++blocks_saved_);
+  votes_.run(node, now);
 
   const multicast::Actions actions = node.multicast.poll(node.at(now));
   for (const Train& train : actions.trains) {
@@ -117,6 +120,8 @@ void Host::wake(Duration now) {
   }
   for (const multicast::Extract& candidate : actions.candidates) work.batches += replica_.check(candidate);
   for (const multicast::Read& read : actions.reads) replica_.read(read, now);
+  votes_.on_votes(node, actions.votes, now);
+  votes_.run(node, now);
 
   observer_.glance(node, now);
   node_deadline_ = node.time_of(node.multicast.next_deadline());
@@ -182,9 +187,11 @@ void Host::start(Duration now) {
                                      .datagram_overhead = kPacketOverhead,
                                      .memory_bytes = memory_for(uplink_->rate(), downlink_->rate()),
                                      .relaying = world_.relaying};
-  node_ = std::make_unique<Node>(settings, group_of(scenario, site_), random_.next(), now);
+  const multicast::Group group = group_of(world_, site_);
+  node_ = std::make_unique<Node>(settings, group, random_.next(), now);
   seals_.restart(now);
   replica_.start(*node_, now);
+  votes_.start(*node_, group.pair_key, replica_.held());
   node_deadline_ = now;
   wake_earliest_ = now + random_.up_to(kTurnTime);
 }
@@ -216,6 +223,7 @@ SiteRecord Host::record() const {
                     .at_end = tally(world_.core.window_end())};
   for (std::size_t origin = 0; origin < world_.streams.size(); ++origin) {
     record.accepted_at.push_back(replica_.accepted_at(origin));
+    record.committed_at.push_back(votes_.committed_at(origin));
   }
   return record;
 }

@@ -19,6 +19,7 @@ struct World {
   Core core;
   Machine machine;
   std::deque<Stream> streams;
+  quorum::Configuration configuration = configuration_of(scenario);
 };
 
 class Host {
@@ -30,6 +31,7 @@ class Host {
   Duration take_cpu_time() { return std::exchange(cpu_time_, {}); }
   bool finished_saving() const { return origin_.finished(); }
   std::size_t blocks_accepted() const { return replica_.blocks_accepted(); }
+  std::size_t blocks_committed() const { return votes_.blocks_committed(); }
   SiteRecord record() const;
 
  private:
@@ -49,6 +51,7 @@ class Host {
   Port port_;
   Seals seals_;
   Origin origin_;
+  Votes votes_;
   Replica replica_;
   Observer observer_;
   std::unique_ptr<Node> node_;                         // null while it is down
@@ -57,7 +60,7 @@ class Host {
   bool paused_ = false;
   bool has_core_ = false;  // it has waited for one, and runs at its next wake
   Duration wake_earliest_{}, gather_until_{}, node_deadline_{}, cpu_time_{};
-  std::size_t turns_taken_ = 0;
+  std::size_t turns_taken_ = 0, blocks_saved_ = 0;
   std::vector<Sample> samples_;
   Tally tally_;
 };

@@ -27,7 +27,7 @@ bool drained(const World& world, const std::deque<Host>& hosts) {
   std::size_t accepted = 0;
   for (const Stream& stream : world.streams) saved += stream.blocks().size();
   for (const Host& host : hosts) accepted += host.blocks_accepted();
-  return accepted == saved * (hosts.size() - 1) && std::ranges::all_of(hosts, &Host::finished_saving);
+  return accepted == saved * (hosts.size() - 1) && std::ranges::all_of(hosts, [&](const Host& host) { return host.blocks_committed() == saved; }) && std::ranges::all_of(hosts, &Host::finished_saving);
 }
 
 }  // namespace

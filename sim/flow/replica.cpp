@@ -73,11 +73,19 @@ void Replica::accept(Node& node, std::size_t origin, Duration now) {
   Copy& copy = copies_[origin];
   const Block& block = streams_[origin].blocks()[copy.held++];
   node.multicast.accept(member_at(origin), block.range.end, node.at(now));
+  votes_.on_stored(origin, copy.held);
   tally_.add(kAcceptedBlockBytes, block.range.size());
   tally_.add(kAcceptedBatchBytes, block.batch_bytes);
   if (copy.held <= copy.accepted_at.size()) return;
   copy.accepted_at.push_back(now);
   ++blocks_accepted_;
+}
+
+std::vector<std::size_t> Replica::held() const {
+  std::vector<std::size_t> held;
+  std::ranges::transform(copies_, std::back_inserter(held), &Copy::held);
+  held[site_] = streams_[site_].blocks().size();
+  return held;
 }
 
 Offset Replica::held_end(std::size_t origin) const {

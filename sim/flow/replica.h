@@ -7,13 +7,14 @@
 #include "sim/flow/node.h"
 #include "sim/flow/stream.h"
 #include "sim/flow/tally.h"
+#include "sim/flow/votes.h"
 
 namespace tallyrun::sim::flow {
 
 class Replica {
  public:
-  Replica(const std::deque<Stream>& streams, std::size_t site)
-      : streams_{streams}, site_{site}, copies_(streams.size()) {}
+  Replica(const std::deque<Stream>& streams, std::size_t site, Votes& votes)
+      : streams_{streams}, site_{site}, votes_{votes}, copies_(streams.size()) {}
 
   // Tells a fresh node what is held.
   void start(Node& node, Duration now);
@@ -28,6 +29,8 @@ class Replica {
   void run(Node& node, Duration now);
   Duration next_deadline() const;
 
+  // How many blocks of each stream.
+  std::vector<std::size_t> held() const;
   // When each block of a stream was first accepted here.
   const std::vector<Duration>& accepted_at(std::size_t origin) const { return copies_[origin].accepted_at; }
   std::size_t blocks_accepted() const { return blocks_accepted_; }
@@ -46,6 +49,7 @@ class Replica {
 
   const std::deque<Stream>& streams_;
   std::size_t site_;
+  Votes& votes_;
   std::vector<Copy> copies_;
   std::vector<std::size_t> verified_;  // origins
   Pending<std::size_t> storing_;

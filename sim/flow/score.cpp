@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "lab/scoring/phases.h"
+#include "lab/scoring/samples.h"
 #include "lab/scoring/scores.h"
 
 namespace tallyrun::sim::flow {
@@ -70,6 +71,27 @@ double plan_churn(const Record& record) {
     }
   }
   return churn;
+}
+
+// Until the last other site could give the batch to a committed reader.
+void add_commit_latencies(const Record& record, Figures& figures) {
+  scoring::Samples latencies;
+  for (std::size_t origin = 0; origin < record.sites.size(); ++origin) {
+    const std::vector<Block>& blocks = record.sites[origin].blocks;
+    for (std::size_t index = 0; index < blocks.size(); ++index) {
+      if (!record.scenario.scores(blocks[index].saved_at)) continue;
+      Duration last = blocks[index].saved_at;
+      for (std::size_t site = 0; site < record.sites.size(); ++site) {
+        const std::vector<Duration>& times = record.sites[site].committed_at[origin];
+        if (site != origin) last = std::max(last, index < times.size() ? times[index] : kForever);
+      }
+      for (std::size_t batch = 0; batch < blocks[index].batches; ++batch)
+        latencies.add(scoring::milliseconds_between(blocks[index].saved_at, last));
+    }
+  }
+  figures["committed_p50_ms"] = latencies.quantile(0.5);
+  figures["committed_p99_ms"] = latencies.quantile(0.99);
+  figures["committed_max_ms"] = latencies.quantile(1);
 }
 
 std::size_t count_violations(const Record& record, const scoring::Run& run) {
@@ -141,6 +163,7 @@ Figures score(const Record& record) {
       {"scenario", record.scenario.name}, {"seed", record.scenario.seed}, {"sites", record.sites.size()}};
   figures["round_trip_ms"] = to_milliseconds(record.scenario.round_trip_max());
   figures.update(keys_of(scores));
+  add_commit_latencies(record, figures);
   name_worst_origins(scores.origins, figures);
   figures["plan_churn"] = plan_churn(record);
   figures["violations"] = count_violations(record, run);

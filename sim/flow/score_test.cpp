@@ -15,7 +15,7 @@ class Score : public testing::Test {
     const scenario::Site site{.uplink = Rate::megabytes(1), .downlink = Rate::megabytes(1)};
     record_.scenario = {.measure = 10s, .network = {.round_trips = {{100ms}}}, .sites = {site, site, site}};
     record_.sample_times = {0s, 10s};
-    record_.sites.assign(3, {.accepted_at = {{}, {}, {}}, .samples = {{}, {}}});
+    record_.sites.assign(3, {.accepted_at = {{}, {}, {}}, .committed_at = {{}, {}, {}}, .samples = {{}, {}}});
     for (std::size_t index = 0; index < 100; ++index) {
       const Duration due = 100ms * static_cast<int>(index);
       record_.sites[0].offers.push_back({due, 1000 - scenario::kSignatureBytes});
