@@ -103,10 +103,11 @@ void Engine::certify(const ledger::Receipt& receipt, Instant deadline, custody::
   await(receipt, custody::Level::kCommitted, deadline, std::move(on_commit), now, std::move(has_left));
 }
 
-// An old or empty disk has forgotten the last cut.
+// An old or empty disk has forgotten the last cut. But no one stream may keep a node from giving any.
 void Engine::certify_cut(Instant deadline, custody::OnCertificate on_certificate, Instant now,
                          std::function<bool()> has_left) {
-  if (is_catching_up(now))
+  const auto may_jump = [&](MemberId origin) { return coordinator_->catch_up().may_jump(origin, now); };
+  if (std::ranges::any_of(parts_.context.origins, may_jump))
     return on_certificate(absl::UnavailableError("the node has not caught up since it started"));
   parts_.certifier.certify_cut({deadline, std::move(on_certificate), std::move(has_left)});
 }
