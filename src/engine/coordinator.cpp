@@ -105,6 +105,10 @@ void Coordinator::follow_commits(Instant now) {
   parts_.spread.poll(now);
   parts_.certifier.poll(now);
   parts_.signer.poll();
+  if (parts_.feed.has_readers_of_commits() || parts_.spread.is_commit_awaited() ||
+      parts_.certifier.is_awaited() || context_.is_voter(context_.self))
+    commit_awaited_at_ = now;
+  parts_.multicast.set_awaits_votes(now - commit_awaited_at_ < context_.periods.lease());
 }
 
 // Were it read here and then lost with the disk, its sequence would be used again.

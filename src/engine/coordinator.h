@@ -47,7 +47,7 @@ class Coordinator {
   Disputes disputes_{parts_};
   CatchUp catch_up_{parts_};
   Inbox inbox_{parts_, service_, disputes_, catch_up_};
-  Instant tick_at_;
+  Instant tick_at_, commit_awaited_at_ = kLongAgo;
   std::vector<MemberId> absent_;  // as last told
 };
 

@@ -47,6 +47,7 @@ void Controller::renew_report(Instant now) {
       .flooded = downlink.flooded,
       .stranded = relaying.stranded,
       .overdue = overdue_,
+      .awaits_votes = awaits_votes_,
       .meeting = relaying.meeting,
       .sees_loss = links.sees_loss,
       .downlink_congested = links.downlink_congested,
@@ -130,6 +131,13 @@ void Controller::on_report(const Peer& peer, const Report& report, Instant now) 
   if (is_news && rates_due_ == kNever &&
       parts_.outbox.retries.spend(kCostPerMember * static_cast<double>(context_.peers.size()), now))
     rates_due_ = now + context_.timing.rate_news_batching();
+}
+
+void Controller::set_awaits_votes(bool awaits) {
+  if (std::exchange(awaits_votes_, awaits && !is_small(context_)) || !awaits_votes_) return;
+  for (const Group::Member& member : context_.group.members) {
+    if (member.votes) parts_.heartbeats.hurry(member.id);
+  }
 }
 
 void Controller::retire(Instant now) {

@@ -16,6 +16,7 @@ class Controller {
   // Before a peer's fresh report replaces its last one.
   void on_report(const Peer& peer, const Report& report, Instant now);
   void set_overdue(bool overdue) { overdue_ = overdue; }
+  void set_awaits_votes(bool awaits);
   void retire(Instant now);
   std::optional<Instant> retiring_since() const { return retiring_since_; }
 
@@ -44,7 +45,7 @@ class Controller {
 
   Parts& parts_;
   const Context& context_;
-  bool overdue_ = false;
+  bool overdue_ = false, awaits_votes_ = false;
   Instant replan_due_ = kLongAgo, rates_due_ = kNever, awake_by_ = kNever;
   std::size_t neighbours_planned_for_ = 0;
   std::optional<Instant> retiring_since_;

@@ -158,6 +158,8 @@ void Multicast::hurry_note(MemberId peer) {
 
 void Multicast::write_votes_with(VoteWriter writer) { parts_->vote_sender.write_with(std::move(writer)); }
 
+void Multicast::set_awaits_votes(bool awaits) { controller_->set_awaits_votes(awaits); }
+
 void Multicast::hurry_votes() { parts_->vote_sender.hurry_all(); }
 
 void Multicast::hurry_votes(MemberId peer) {

@@ -71,6 +71,8 @@ class Multicast final : public streams::Carrier {
   void write_notes_with(NoteWriter writer);
   // Votes leave ahead of all data, or with a train that is leaving anyway.
   void write_votes_with(VoteWriter writer);
+  // In a large network, voters spend datagrams of their own only on the members that do.
+  void set_awaits_votes(bool awaits);
   // Sends that peer a heartbeat before its turn.
   void hurry_note(MemberId peer);
   // While answers to this node's notes are overdue, no forwarder is relied on to carry them.

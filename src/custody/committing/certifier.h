@@ -36,6 +36,8 @@ class Certifier {
   // The cut is stored before anybody gets it, so no later one from this disk is lower.
   void certify_cut(Waiter waiter) { certify(kCut, std::move(waiter)); }
 
+  bool is_awaited() const { return !waiting_.empty() || !rounds_.empty(); }
+
   void follow_roster();
   void on_reply(MemberId voter, const SignatureReply& reply);
   void poll(Instant now);

@@ -61,11 +61,13 @@ class Feed::Subscriber final : public Subscription {
     }
     for (const auto& [origin, stream] : feed_.streams_) enqueue(origin);
     feed_.subscribers_.push_back(this);
+    if (is_in(Audience::kCommitted)) ++feed_.readers_of_commits_;
   }
 
   ~Subscriber() override {
     const std::lock_guard lock{feed_.mutex_};
     std::erase(feed_.subscribers_, this);
+    if (is_in(Audience::kCommitted)) --feed_.readers_of_commits_;
   }
 
   absl::StatusOr<Reading> read(std::size_t bytes) override {

@@ -83,6 +83,7 @@ class Feed final : public Delivery {
   // Once for all the changes above, or a subscriber would get a response for each.
   void wake_subscribers();
   Stream stream(MemberId origin) const;
+  bool has_readers_of_commits() const { return readers_of_commits_ > 0; }
 
  private:
   class Subscriber;
@@ -93,6 +94,7 @@ class Feed final : public Delivery {
 
   store::Archive& archive_;
   std::atomic<bool> recovered_ = false, trusts_ends_ = false;
+  std::atomic<int> readers_of_commits_ = 0;
   mutable std::mutex mutex_;
   MemberMap<Stream> streams_;
   std::vector<Subscriber*> subscribers_;

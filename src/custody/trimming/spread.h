@@ -43,6 +43,7 @@ class Spread {
   // The first sequence that no other member has synced.
   ledger::Sequence held_by_any() const { return context_.peers.empty() ? UINT64_MAX : held_by_any_; }
   const Uptake& uptake() const { return uptake_; }
+  bool is_commit_awaited() const { return !for_commit_.calls.empty(); }
   bool is_awaited() const { return !for_majority_.calls.empty() || !for_all_.calls.empty(); }
 
  private:

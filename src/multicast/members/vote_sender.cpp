@@ -13,6 +13,8 @@ constexpr std::size_t kFrameHeadBytes = 4, kForwardedHeadBytes = 28;
 constexpr std::size_t kRoomMin = 40;
 // Of a link, as divisors. On a narrow one, votes are as rare as it takes to stay within the larger.
 constexpr int kLargestPart = 8, kTriflingPart = 400;
+// Often enough that nobody asks for them.
+constexpr int kUnawaitedPerHeartbeat = 4;
 
 }  // namespace
 
@@ -65,14 +67,18 @@ Duration VoteSender::interval_after(const Peer& peer, std::size_t bytes) const {
 
 void VoteSender::on_sent(MemberId to, std::size_t bytes, Instant now) {
   Addressee& addressee = addressees_[index_of(to)];
-  addressee.sent_at = now;
-  addressee.interval = interval_after(context_.peer(to), bytes + context_.settings.datagram_overhead);
+  const Peer& peer = context_.peer(to);
+  const Duration interval = interval_after(peer, bytes + context_.settings.datagram_overhead);
+  const bool is_awaited = is_small(context_) || peer.report.awaits_votes;
+  addressee.rides_from = now + interval / 2;
+  addressee.due =
+      now + std::max(interval, is_awaited ? 0s : context_.timing.heartbeat / kUnawaitedPerHeartbeat);
 }
 
 // They fill the last datagram, and the rest get one more.
 void VoteSender::ride(Train& train, Instant now) {
   const Addressee& addressee = addressees_[index_of(train.to)];
-  if (!has_news(addressee) || now < addressee.sent_at + addressee.interval / 2 ||
+  if (!has_news(addressee) || now < addressee.rides_from ||
       train.datagrams.size() + 2 * train.datagram_bytes > kTrainBytesMax ||
       !router_.needs_no_forwarder(context_.peer(train.to), now))
     return;
@@ -105,7 +111,7 @@ void VoteSender::poll(Instant now) {
     const MemberId to = members[index % members.size()].id;
     const Addressee& addressee = addressees_[index_of(to)];
     if (to == context_.self() || !has_news(addressee)) continue;
-    const auto due = [&] { return addressee.sent_at + addressee.interval - step; };
+    const auto due = [&] { return addressee.due - step; };
     const Bytes text = now >= due() && sent < batch ? write(to, text_bytes_max()) : Bytes{};
     if (!text.empty()) {
       router_.send(to, ControlMessage::Kind::kVotes, text, /*urgent=*/true, now);

@@ -3,6 +3,7 @@
 //
 // The first after a pause goes at once. Later ones wait for the rest of an interval, and in its second half
 // they take any train that leaves for that peer: a datagram of their own would cost more than they do.
+// In a large network they wait far longer for a train to a member where nobody awaits them.
 #pragma once
 
 #include "multicast/members/control_router.h"
@@ -29,8 +30,7 @@ class VoteSender {
   struct Addressee {
     std::uint64_t news_told = 0;
     bool is_hurried = false, repeats = false;
-    Instant sent_at = kLongAgo;
-    Duration interval{};
+    Instant rides_from = kLongAgo, due = kLongAgo;
   };
 
   bool has_news(const Addressee& addressee) const {

@@ -85,6 +85,19 @@ TEST_F(VoteSending, WhatDoesNotFitGetsOneMoreDatagram) {
   EXPECT_LT(train.datagrams.size(), 1300 + 300 + 20);
 }
 
+TEST_F(VoteSending, InALargeNetworkTheyWaitForATrainUnlessSomebodyAwaitsThem) {
+  context.settings.all_hubs_up_to = 10;
+  context.timing.heartbeat = 4s;
+  vote(1);
+  ASSERT_EQ(poll(kStart), 1);
+  vote(1);
+  EXPECT_EQ(poll(kStart + 900ms), 0);
+  context.peer(kBob).report.awaits_votes = true;
+  EXPECT_EQ(poll(kStart + 1s), 1);
+  vote(1);
+  EXPECT_EQ(poll(kStart + 1050ms), 1);
+}
+
 TEST_F(VoteSending, TheyTakeOnlyAPartOfANarrowUplink) {
   context.report.uplink = Rate::megabits(1);
   std::size_t sent = 0;

@@ -25,6 +25,7 @@ constexpr std::uint64_t kHasMissed = 1 << 18;
 constexpr std::uint64_t kWantsVersion = 1 << 19;
 // An older peer ignores unknown flags, so a new one may announce no bytes. New fields are extensions.
 constexpr std::uint64_t kHasExtensions = 1 << 20;
+constexpr std::uint64_t kAwaitsVotes = 1 << 21;
 constexpr std::uint64_t kVersionTag = 1;
 constexpr std::uint64_t kFollows = 1 << 10;
 constexpr std::uint64_t kIntakeLimitShift = 11, kIntakeLimitMask = 3;
@@ -88,6 +89,7 @@ Bytes encode(const Heartbeat& heartbeat) {
   if (heartbeat.wants_version) flags |= kWantsVersion;
   if (heartbeat.version) flags |= kHasExtensions;
   if (report.overdue) flags |= kOverdue;
+  if (report.awaits_votes) flags |= kAwaitsVotes;
   if (report.place) flags |= kHasPlace;
   if (heartbeat.datagrams_missed > 0) flags |= kHasMissed;
   flags |= (report.output_untried ? kOutputUntried : 0) | (report.intake_untried ? kIntakeUntried : 0);
@@ -117,6 +119,7 @@ std::optional<Heartbeat> decode_heartbeat(ByteView bytes) {
   const std::uint64_t flags = in.varint();
   heartbeat.follows = (flags & kFollows) != 0;
   report.overdue = flags & kOverdue;
+  report.awaits_votes = flags & kAwaitsVotes;
   report.output_untried = flags & kOutputUntried;
   report.intake_untried = flags & kIntakeUntried;
   if ((flags & kAwaitsSerial) != 0) heartbeat.serial_awaited = in.varint();

@@ -40,13 +40,14 @@ struct Report {
 
   IntakeLimit intake_limit = IntakeLimit::kLink;
   bool catching_up = false;
-  bool muted = false;        // too far behind to keep live chunks; it fetches all that it needs
-  bool gathering = false;    // has published nothing in this run, and may lack part of its own stream
-  bool respreading = false;  // what members lack of its stream is coming through the relays again
-  bool flooded = false;      // its downlink has just collapsed, and it would rather be told than sent
-  bool stranded = false;     // talks with no majority, or is a hub with no path to the others
-  bool overdue = false;      // it waits for answers without which it cannot save
-  bool meeting = false;      // a new hub, which has no keys yet for some members
+  bool muted = false;         // too far behind to keep live chunks; it fetches all that it needs
+  bool gathering = false;     // has published nothing in this run, and may lack part of its own stream
+  bool respreading = false;   // what members lack of its stream is coming through the relays again
+  bool flooded = false;       // its downlink has just collapsed, and it would rather be told than sent
+  bool stranded = false;      // talks with no majority, or is a hub with no path to the others
+  bool overdue = false;       // it waits for answers without which it cannot save
+  bool awaits_votes = false;  // somebody there waits for commits; said only in a large network
+  bool meeting = false;       // a new hub, which has no keys yet for some members
   bool sees_loss = false;
   bool downlink_congested = false;
   // The link is undeclared and has never been full, so the figure only follows its use.
