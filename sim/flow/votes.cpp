@@ -1,6 +1,5 @@
 #include "sim/flow/votes.h"
 
-
 #include "custody/state/periods.h"
 #include "scenario/voters.h"
 
@@ -10,7 +9,9 @@ namespace {
 constexpr Duration kSyncTime = 2ms;
 
 quorum::Link link_of(std::size_t origin, quorum::Height height) {
-  return {{.height = height, .hash = std::bit_cast<ledger::Digest>(std::array<std::uint64_t, 4>{origin, height})}, 1};
+  return {
+      {.height = height, .hash = std::bit_cast<ledger::Digest>(std::array<std::uint64_t, 4>{origin, height})},
+      1};
 }
 
 }  // namespace
@@ -65,13 +66,15 @@ void Votes::sync(const Node& node, Duration now) {
   if (unsynced_.empty() || now < sync_due_) return;
   syncing_ = std::exchange(unsynced_, {});
   synced_at_ = now + kSyncTime;
-  sync_due_ = now + custody::Periods{.round_trip = node.multicast.round_trip_max()}.between_replica_syncs(synced_.size());
+  sync_due_ = now + custody::Periods{.round_trip = node.multicast.round_trip_max()}.between_replica_syncs(
+                        synced_.size());
 }
 
 void Votes::run(Node& node, Duration now) {
   sync(node, now);
   multicast::Multicast& carrier = node.multicast;
-  const quorum::Voting::Ready ready = voting_->poll(quorum::patience(carrier.round_trip_max(), carrier.heartbeat_period()), node.at(now));
+  const quorum::Voting::Ready ready =
+      voting_->poll(quorum::patience(carrier.round_trip_max(), carrier.heartbeat_period()), node.at(now));
   for (const MemberId origin : ready.committed) deliver(index_of(origin), now);
   if (ready.has_news_for_all) carrier.hurry_votes();
   for (const MemberId peer : ready.has_news_for) carrier.hurry_votes(peer);
@@ -79,7 +82,8 @@ void Votes::run(Node& node, Duration now) {
     voting_->on_found(client, origin, link_of(index_of(origin), height));
 
   deadline_ = ready.lookups.empty() ? node.time_of(voting_->next_deadline()) : now;
-  if (!syncing_.empty() || !unsynced_.empty()) deadline_ = std::min(deadline_, syncing_.empty() ? sync_due_ : synced_at_);
+  if (!syncing_.empty() || !unsynced_.empty())
+    deadline_ = std::min(deadline_, syncing_.empty() ? sync_due_ : synced_at_);
 }
 
 void Votes::deliver(std::size_t origin, Duration now) {

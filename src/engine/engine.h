@@ -88,8 +88,8 @@ class Engine {
   void certify(const ledger::Receipt& receipt, Instant deadline, custody::OnCertificate on_certificate,
                Instant now, std::function<bool()> has_left = nullptr);
   // The same for this node's commit point of every stream, but for those that are empty, or closed and
-  // erased. It is never lower than an earlier cut from this disk. UNAVAILABLE: the node is catching up, or
-  // mending.
+  // erased. It is never lower than an earlier cut from this disk. UNAVAILABLE: the node has just started, or
+  // is mending.
   void certify_cut(Instant deadline, custody::OnCertificate on_certificate, Instant now,
                    std::function<bool()> has_left = nullptr);
   // The producer's highest saved sequence, or 0. UNAVAILABLE until the node has recovered.

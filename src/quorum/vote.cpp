@@ -30,7 +30,8 @@ void write_votes(Writer& out, const VoteFrame& frame) {
   for (const Entry& entry : frame.entries) {
     const std::size_t skipped = index_of(entry.origin) - std::exchange(next, index_of(entry.origin) + 1);
     if (entry.is_abridged && entry.kind == Entry::Kind::kVote && skipped < kSkipLimit) {
-      out.fixed(static_cast<std::uint8_t>(skipped * Entry::kHeightCycle + entry.height % Entry::kHeightCycle));
+      out.fixed(
+          static_cast<std::uint8_t>(skipped * Entry::kHeightCycle + entry.height % Entry::kHeightCycle));
     } else {
       out.fixed(static_cast<std::uint8_t>(kFirstKind + static_cast<std::uint8_t>(entry.kind)));
       out.varints({index_of(entry.origin), entry.height});
@@ -58,7 +59,8 @@ std::optional<VoteFrame> parse_votes(ByteView text) {
 }
 
 MacKey mac_key(const ledger::PairSecret& secret, const ledger::Digest& configuration) {
-  const ledger::Digest digest = ledger::Hasher{"tallyrun vote key v1", {}}.bytes(secret).bytes(configuration).finish();
+  const ledger::Digest digest =
+      ledger::Hasher{"tallyrun vote key v1", {}}.bytes(secret).bytes(configuration).finish();
   return Reader{digest}.array<sizeof(MacKey)>();
 }
 

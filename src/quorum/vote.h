@@ -1,5 +1,5 @@
-// What members say to each other about how far the streams have got. Every voter sends every member a vote for
-// most blocks, so one takes only five bytes. docs/wire-format.md has the layout.
+// What members say to each other about how far the streams have got. Every voter sends every member a vote
+// for most blocks, so one takes only five bytes. docs/wire-format.md has the layout.
 #pragma once
 
 #include <optional>

@@ -43,7 +43,8 @@ void VoteWriter::write(MemberId peer, const MacKey& key, Epoch epoch, std::size_
   };
   const auto add_vote = [&](MemberId origin) {
     const auto& [height, hash, may_abridge] = votes_[index_of(origin)];
-    return add({Entry::Kind::kVote, may_abridge, origin, mac_of(key, self_, epoch, Entry::Kind::kVote, hash), height});
+    return add({Entry::Kind::kVote, may_abridge, origin, mac_of(key, self_, epoch, Entry::Kind::kVote, hash),
+                height});
   };
   state.queued = std::vector(std::ranges::find_if_not(state.queued, add), state.queued.end());
   state.told = changes_.visit(state.told, changes_.last(), add_vote);
