@@ -4,6 +4,7 @@
 #include "clients/cpp/cut_reader.h"
 #include "rpc/convert.h"
 #include "tests/api/fixture.h"
+#include "tests/api/raw_connection.h"
 
 namespace tallyrun::tests {
 namespace {
@@ -51,6 +52,41 @@ TEST_F(Cuts, NoFalseReceiptIsCertified) {
   for (const ledger::Receipt& it : {other_digest, other_incarnation, later})
     EXPECT_EQ(patient(0).certify(it).status().code(), absl::StatusCode::kNotFound);
   EXPECT_EQ(must(rpc::from_message(must(patient(0).certify(receipt)).receipt())), receipt);
+}
+
+TEST_F(Cuts, ProofsThatFillTheOutboxCostNoOtherWaiterItsAnswer) {
+  constexpr std::size_t kOutboxBytes = 4 << 20;
+  start_network(1);
+  const auto sender = producer(0);
+  const client::Node node = patient(0);
+  v1::AwaitResponse large;
+  // Batches that pile up make a large block, and so a large proof.
+  ASSERT_TRUE(eventually([&] {
+    std::vector<ledger::Receipt> receipts;
+    process(0).signal(SIGSTOP);
+    for (int count = 0; count < 1000; ++count)
+      sender->submit("x", [&](const auto& it) { receipts.push_back(it.value()); });
+    process(0).signal(SIGCONT);
+    sender->flush();
+    *large.mutable_certified() = must(node.certify(receipts.at(500)));
+    return large.ByteSizeLong() > kOutboxBytes / 1000;
+  }));
+
+  v1::AwaitRequest request;
+  *request.mutable_receipt() = large.certified().receipt();
+  request.set_level(v1::LEVEL_COMMITTED);
+  const v1::AwaitRequest plain = request;
+  request.set_certify(true);
+  const RawConnection stalled{member(0).config.api_listen, /*window=*/0};
+  for (std::uint32_t stream = 1; stream / 2 * large.ByteSizeLong() < kOutboxBytes; stream += 2) {
+    stalled.send(Frame::call("/tallyrun.v1.Submission/Await", stream).bytes() +
+                 Frame::only_request(request.SerializeAsString(), stream).bytes());
+    ASSERT_TRUE(stalled.next_frame_of(stream));
+    grpc::ClientContext context;
+    v1::AwaitResponse response;
+    ASSERT_EQ(rpc::from_grpc(v1::Submission::Stub{node.channel()}.Await(&context, plain, &response)),
+              absl::OkStatus());
+  }
 }
 
 TEST_F(Cuts, AReadingGoesOnAfterAKillOrAtAnotherMember) {

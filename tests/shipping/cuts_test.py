@@ -11,7 +11,6 @@ import unittest
 from network import PATIENCE, PROGRAM, eventually, lay_out, run, scratch, start
 from tallyrun import CertificateError, Error, Node, Position, Producer, Roster, Subscriber, cursor_after, read_cut
 from tallyrun.v1.certificate_pb2 import Certificate
-from tallyrun.v1.submission_pb2 import AwaitRequest
 
 
 def save(member, *payloads, level="committed"):
@@ -111,16 +110,6 @@ class Committing(CutTest):
             self.assertEqual(each.receipt, receipts[index])
             self.assertEqual(roster.verify_receipt(each, payloads[index]), 1)
             self.assertRaises(CertificateError, roster.verify_receipt, each, b"other")
-
-    def test_a_burst_of_certificates_costs_no_other_waiter_its_answer(self):
-        (member,) = start(lay_out(self, 1))
-        receipts = save(member, *(b"%d" % number for number in range(10_000)))
-        call = member.node.submission.Await
-        requests = [AwaitRequest(receipt=each, level="LEVEL_COMMITTED", certify=True) for each in receipts[::50]]
-        burst = [call.future(request, timeout=PATIENCE) for request in requests]
-        while not all(each.done() for each in burst):
-            call(AwaitRequest(receipt=receipts[-1], level="LEVEL_COMMITTED"), timeout=PATIENCE)
-        self.assertEqual([each.result().certified.receipt for each in burst], [each.receipt for each in requests])
 
 
 class Reading(CutTest):
