@@ -145,8 +145,7 @@ class RecordProducer:
             self.abort()
 
     def _has_room(self) -> bool:
-        # A sender also waits while a full batch does. Busy, it would starve the signing thread of the interpreter.
-        return len(self._unsent) < 2 and (self._unanswered_bytes < self._buffer_bytes or not self._unanswered)
+        return self._unanswered_bytes < self._buffer_bytes or not self._unanswered
 
     def _batch_for(self, size: int) -> _Batch:
         if self._unsent:
@@ -169,7 +168,6 @@ class RecordProducer:
             while self._unsent or not self._closed:
                 left = self._unsent[0].due - time.monotonic() if self._unsent else math.inf
                 if left <= 0:
-                    self._progress.notify_all()
                     return self._unsent.popleft()
                 self._due.wait(min(left, 3600))
         return None
