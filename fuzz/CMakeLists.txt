@@ -10,6 +10,8 @@ add_custom_target(fuzzers)
 set(configuration_sources config.cpp config_fields.cpp text_file.cpp units.cpp)
 list(TRANSFORM configuration_sources PREPEND ${PROJECT_SOURCE_DIR}/src/node/)
 set(certificate_libraries rpc)
+set(envelope_sources ${PROJECT_SOURCE_DIR}/clients/cpp/envelope.cpp)
+set(envelope_libraries PkgConfig::zstd)
 
 if(NOT TALLYRUN_FUZZ)
   add_library(fuzz OBJECT ${targets} main.cpp)

@@ -13,9 +13,12 @@ from network import BUILD, PATIENCE, Process, lay_out, run, scratch, start
 
 CPP_PROGRAM = """
 #include "clients/cpp/producer.h"
+#include "clients/cpp/record_producer.h"
+#include "clients/cpp/record_reader.h"
 int main(int, char** argv) {
   using namespace tallyrun;
   const auto producer = client::Producer::open(*client::Node::at({argv[1]}), *ledger::read_key_file(argv[2]));
+  const client::RecordProducer links_with_zstd{**producer};
   return (*producer)->save("from C++").ok() ? 0 : 1;
 }
 """
