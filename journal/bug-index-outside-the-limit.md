@@ -15,12 +15,12 @@ These are the bytes of the runs, in a catalog that was given the tables of full 
 | 60 | 100 million | 95 MB | 19 MB |
 | 1,000 | 100 million | 317 MB | 317 MB |
 
-**Tests.** `TheIndex.TakesLessMemory…` and `LongRuns.…`.
+**Tests.** `TheIndex.…` and `LongRuns.…`.
 
 **Cost.** A read of old, small blocks first loads more of a table: 1.3 MB at most, at a billion blocks. And a page of a table that the disk refuses makes a longer run unreadable, until peers have mended it or a start has searched the segment.
 
 ## What is left
 
-Each stream still has a run in each segment, and a segment has at most 32,768 blocks. So the slope is lower, but it is there, and among a thousand busy origins the fix gains nothing: `KnownIssueOfTheIndex.…`.
+Each stream still has a run in each segment, and a segment has at most 32,768 blocks. So the slope is lower, but it is there, and among a thousand busy origins the fix gains nothing.
 Larger segments would keep more entries in memory while they fill. Refusing blocks once a share is used would stop a network whose disks have room.
-The mend is runs that span segments, behind an index on the disk. Damage, compaction and the removal of segments all rest on a run's having one segment, and that was not rebuilt.
+The mend is runs that span segments, behind an index on the disk. Damage, compaction and the removal of segments all rest on a run's having one segment, and that was not rebuilt. [Index files](index-files.md) later mended it.
