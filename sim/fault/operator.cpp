@@ -15,6 +15,11 @@ bool asks_to_move_log_aside(const custody::Status& status) {
 
 void Operator::attend(bool is_overdue) {
   faults_.spread_roster();
+  for (const MemberId member : world_.running()) {
+    if (world_.oracle.record(member).halted_at_commits.empty()) continue;
+    faults_.wipe(member, Disks::kReplicas, 0s);
+    world_.oracle.record(member).halted_at_commits.clear();
+  }
   // The chronicle learns that a lost block is given up only from the block that replaces it.
   for (Producer& producer : world_.producers) {
     const bool serves = world_.oracle.record(producer.origin()).state == custody::State::kServing;

@@ -82,7 +82,7 @@ TEST(LongRewind, ForksLoudlyIfTheOperatorWaivesTheHolder) {
 
 // Only the peer gets the origin's last batches. Then both lose their disks, and the stream goes on without
 // them.
-TEST(RestoredBackup, BringsALostBlockBackThatItsHolderAloneGivesUpLoudly) {
+TEST(RestoredBackup, BringsALostCommitBackThatHaltsItsHolderAloneUntilItsReplicasAreWiped) {
   TestWorld world{plain_setup(3)};
   world.faults.partition({kOrigin, kPeer}, 2s);
   world.save(kOrigin, 2);
@@ -99,9 +99,14 @@ TEST(RestoredBackup, BringsALostBlockBackThatItsHolderAloneGivesUpLoudly) {
   world.faults.kill(kPeer, 100ms);
   world.faults.restore(kPeer, replicas, backup);
   world.run_for(6s);
+  for (const MemberId member : world.members())
+    EXPECT_EQ(world.status(member).streams.at(index_of(kOrigin)).forked, member == kPeer);
+  world.faults.wipe(kPeer, Disks::kReplicas, 100ms);
+  world.run_for(1s);
   world.save(kOrigin, 2);
   world.settle();
   EXPECT_TRUE(world.has_met("repair: a lost block is void"));
+  EXPECT_TRUE(world.has_met("limit: a commit was void, beyond the bound"));
   EXPECT_EQ(world.status(kOrigin).state, State::kServing);
   for (const MemberId member : world.members()) {
     EXPECT_FALSE(world.status(member).streams.at(index_of(kOrigin)).forked);

@@ -217,7 +217,8 @@ bool Subscriber::is_true(const custody::StreamFault& fault) const {
       return is_astray(at, world_.chronicle.find_block(told_of(fault.origin).tip)) ||
              (end && is_astray(at, world_.chronicle.find_block(end->tip)));
     case Kind::kForked:
-      return stream.may_fork() || (!world_.registry.is_member(home()) && stream.has_branches());
+      return own.halted_at_commits.contains(fault.origin) || stream.may_fork() ||
+             (!world_.registry.is_member(home()) && stream.has_branches());
     case Kind::kDamaged:
       return told_of(fault.origin).damaged_bytes > 0 && own.was_ever_harmed();
     case Kind::kIncomplete:

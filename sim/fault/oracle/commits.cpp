@@ -65,6 +65,13 @@ void CommitOracle::on_other_history(MemberId member, MemberId origin) {
       "nothing committed is taken back", "{} disowns what it has committed of {}", member, origin);
 }
 
+void CommitOracle::on_halt(MemberId member, MemberId origin) {
+  world_.trace.expect(world_.trace.limit(is_beyond_bound(), "a commit was void, beyond the bound"),
+                      "nothing committed is taken back", "{} says that a commit of {} is void", member,
+                      origin);
+  world_.oracle.record(member).halted_at_commits.insert(origin);
+}
+
 void CommitOracle::on_certificate(MemberId member, const quorum::Certificate& certificate) {
   if (world_.oracle.record(member).has_lied) return;
   world_.trace.count("answer: a certificate");

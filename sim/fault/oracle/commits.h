@@ -16,6 +16,8 @@ class CommitOracle {
   void on_committed(MemberId member, const ledger::Digest& hash);
   // It has told a reader of committed batches that those are not in its history.
   void on_other_history(MemberId member, MemberId origin);
+  // It has halted the stream rather than give up a committed block.
+  void on_halt(MemberId member, MemberId origin);
   void on_certificate(MemberId member, const quorum::Certificate& certificate);
   // It has signed its block of that height for somebody.
   void on_signed(MemberId voter, MemberId origin, std::uint64_t height);

@@ -88,6 +88,8 @@ struct Record {
   Duration lease_max = custody::Periods{}.lease();
   bool has_complained = false;    // with a notice of severity error
   std::set<MemberId> jumps_told;  // the streams in which it has logged a jump, until that is seen
+  std::set<MemberId>
+      halted_at_commits;  // the streams in which it keeps a void block, since that was committed
   // It has said that it gives up these batches as void.
   struct Retraction {
     MemberId origin{};

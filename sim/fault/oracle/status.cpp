@@ -34,6 +34,9 @@ void Oracle::on_notice(MemberId member, const custody::Notice& notice) {
     if (notice.topic == "jump" && notice.text.starts_with(fmt::format("the stream of {} ", origin.id())))
       record(member).jumps_told.insert(origin.id());
     const std::string_view text = notice.text;
+    if (text.starts_with(fmt::format("the batches of {} before", origin.id())) &&
+        notice.topic == custody::kFork)
+      world_.commits.on_halt(member, origin.id());
     if (text.find(fmt::format(" of {} that a recovery of that member", origin.id())) == text.npos) continue;
     record(member).retractions.push_back(
         {origin.id(), number_after("batches ", text), number_after(" to ", text), world_.timeline.now()});
@@ -156,6 +159,7 @@ void Oracle::inspect(Machine& machine) {
     // One that has left may hold a history that the others have since lost and replaced.
     const Stream& stream = world_.chronicle.stream(told.origin);
     trace.expect(!told.forked || stream.may_fork() ||
+                     record(member).halted_at_commits.contains(told.origin) ||
                      trace.unjudged(!world_.registry.is_member(member) && stream.has_branches(),
                                     "the history of a removed member"),
                  "no false alarm", "{} says that {} has forked", member, told.origin);

@@ -146,7 +146,7 @@ class Feed::Subscriber final : public Subscription {
     if (forked) report({origin, Kind::kForked, fork_text()}, reading);
     if (stream.disputes.empty()) {
       reported_.erase({origin, Kind::kDisputed});
-    } else if (!stream.forked) {
+    } else if (!stream.forked && !stream.halted) {
       report({origin, Kind::kDisputed, stream.disputes.begin()->second}, reading);
     }
 
