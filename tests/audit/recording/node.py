@@ -12,7 +12,7 @@ import zlib
 import grpc
 from tallyrun.v1 import delivery_pb2_grpc, monitoring_pb2_grpc, submission_pb2_grpc
 
-from founding import API_NAME, SHIPPED
+from founding import API_NAME, PRODUCERS, SHIPPED
 from journal import fingerprint_of_text
 
 CALL_TIMEOUT_S = 10
@@ -68,7 +68,8 @@ class Node:
 
     def fingerprint(self, origin, batch):
         """Stands for the whole batch in the record: producer, number, digest and signature."""
-        if batch.producer >= self.producers[SHIPPED]:
+        # Only founders run shipped clients, and only their first producers have ids in order.
+        if origin in self.origins and batch.producer >= PRODUCERS.index(SHIPPED):
             return f"{batch.producer}:{batch.producer_sequence}:{fingerprint_of_text(batch.payload)}:{SHIPPED}"
         digest, signature = self.digest(origin, batch)[:8].hex(), zlib.crc32(batch.signature)
         return f"{batch.producer}:{batch.producer_sequence}:{digest}:{signature:x}"
