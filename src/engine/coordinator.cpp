@@ -270,6 +270,7 @@ void Coordinator::on_growth(MemberId origin, const ledger::Tip& end) {
   parts_.commits.on_growth(origin, end);
   parts_.ages.on_end(origin, end.height);
   parts_.retrieval.on_growth(origin, end);
+  parts_.trimmer.on_growth(origin);
   if (origin != context_.self) parts_.syncer.on_growth(origin);
 }
 

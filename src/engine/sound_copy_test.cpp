@@ -63,7 +63,7 @@ TEST_P(SoundCopy, OutlastsAFloorBeyondItsEnd) {
   expect_first_batch_and_then(Kind::kIncomplete);
 
   EXPECT_TRUE(is_trimmed_after_reading(2, 3));
-  EXPECT_TRUE(network.run_until([&] { return !network.status(0).streams[3].incomplete; }));
+  EXPECT_FALSE(network.status(0).streams[3].incomplete);
 }
 
 TEST_P(SoundCopy, OutlastsAFloorBeyondItsDamage) {

@@ -149,6 +149,11 @@ bool Trimmer::has_stalled(MemberId origin, std::uint64_t missing_bytes, Instant 
   return fetched < due;
 }
 
+// What readers were told is about the copy's old end.
+void Trimmer::on_growth(MemberId origin) {
+  if (gaps_.contains(origin)) tell_readers(origin, std::nullopt);
+}
+
 void Trimmer::forget_gap(MemberId origin) {
   if (gaps_.erase(origin) > 0) tell_readers(origin, std::nullopt);
 }
@@ -248,6 +253,7 @@ void Trimmer::go_on_from(const ledger::Checkpoint& floor, const ledger::Tip& int
   // Only a recovery may move the end of the node's own log.
   const Keeper& keeper = memory_.keeper();
   if (origin == context_.self && !(keeper.latest().own.recovering && keeper.stored().own.recovering)) return;
+  forget_gap(origin);
   if (last.ok()) memory_.change(now)[origin] = *last;
   if (end.height > 0) {
     outbox_.warn(

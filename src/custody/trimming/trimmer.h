@@ -35,6 +35,7 @@ class Trimmer {
         on_mismatch_{std::move(on_mismatch)} {}
 
   void tick(Instant now);
+  void on_growth(MemberId origin);
   // The copy may lack blocks above its floor that this node has never held.
   bool is_taking_back(MemberId origin) const;
 
