@@ -25,7 +25,7 @@ struct Request {
   std::pair<double, double> halved_s;
   double crowded_ms = 0;
   std::size_t threads = std::max(1U, std::thread::hardware_concurrency() / 2);
-  bool direct = false, json = false, trace = false, sites = false, print = false;
+  bool direct = false, committed = false, json = false, trace = false, sites = false, print = false;
   std::vector<std::size_t> traced_sites;
 };
 
@@ -42,7 +42,8 @@ Options options_of(const Request& request, std::size_t threads) {
           .cores = request.cores,
           .halved_from = from_seconds(request.halved_s.first),
           .halved_until = from_seconds(request.halved_s.second),
-          .crowded = from_seconds(request.crowded_ms / 1000)};
+          .crowded = from_seconds(request.crowded_ms / 1000),
+          .awaits_commits = request.committed};
 }
 
 int play_one(const scenario::Scenario& scenario, const Request& request) {
@@ -130,6 +131,7 @@ void add_common_options(CLI::App& command, Request& request) {
   // Gains only a baseline. Off, since in the lab's `five-continents` the worst origin then had 0.16 of its
   // share, and not 0.92 (docs/benchmarks.md). For judging what relays bring: journal/shallow-trees.md.
   command.add_flag("--direct", request.direct, "Turn relaying off");
+  command.add_flag("--committed", request.committed, "Let every site await commits; matters above 96 sites");
   command.add_flag("--json", request.json, "Print JSON");
   command.add_flag("--trace", request.trace, "For a single run: a line for each second");
   command.add_flag("--sites", request.sites, "For a single run: a line for each site");

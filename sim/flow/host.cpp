@@ -60,7 +60,8 @@ Host::Host(World& world, std::size_t site, std::uint64_t seed)
       port_{world.scenario, site, world.core, random_.next()},
       seals_{world.scenario, site},
       origin_{world.streams[site], world.scenario.deadline},
-      votes_{world.configuration, site, world.streams.size()}, replica_{world.streams, site, votes_},
+      votes_{world.configuration, site, world.streams.size()},
+      replica_{world.streams, site, votes_},
       observer_{site, world.streams.size()} {
   start(0s);
 }
@@ -86,8 +87,9 @@ void Host::run_window(std::size_t worker) {
 
 Duration Host::next_wake() const {
   if (!node_ || paused_) return Duration::max();
-  return std::max(wake_earliest_, std::min({std::max(gather_until_, port_.next_arrival()), node_deadline_,
-                                            origin_.next_deadline(), replica_.next_deadline(), votes_.next_deadline()}));
+  return std::max(wake_earliest_,
+                  std::min({std::max(gather_until_, port_.next_arrival()), node_deadline_,
+                            origin_.next_deadline(), replica_.next_deadline(), votes_.next_deadline()}));
 }
 
 void Host::wake(Duration now) {
@@ -191,6 +193,7 @@ void Host::start(Duration now) {
   node_ = std::make_unique<Node>(settings, group, random_.next(), now);
   seals_.restart(now);
   replica_.start(*node_, now);
+  node_->multicast.set_awaits_votes(world_.awaits_commits || group.members[site_].votes);
   votes_.start(*node_, group.pair_key, replica_.held());
   node_deadline_ = now;
   wake_earliest_ = now + random_.up_to(kTurnTime);

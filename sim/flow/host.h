@@ -18,6 +18,7 @@ struct World {
   std::vector<Duration> turning_points, sample_times;
   Core core;
   Machine machine;
+  bool awaits_commits;
   std::deque<Stream> streams;
   quorum::Configuration configuration = configuration_of(scenario);
 };

@@ -27,7 +27,9 @@ bool drained(const World& world, const std::deque<Host>& hosts) {
   std::size_t accepted = 0;
   for (const Stream& stream : world.streams) saved += stream.blocks().size();
   for (const Host& host : hosts) accepted += host.blocks_accepted();
-  return accepted == saved * (hosts.size() - 1) && std::ranges::all_of(hosts, [&](const Host& host) { return host.blocks_committed() == saved; }) && std::ranges::all_of(hosts, &Host::finished_saving);
+  return accepted == saved * (hosts.size() - 1) &&
+         std::ranges::all_of(hosts, [&](const Host& host) { return host.blocks_committed() == saved; }) &&
+         std::ranges::all_of(hosts, &Host::finished_saving);
 }
 
 }  // namespace
@@ -40,7 +42,8 @@ Record play(const scenario::Scenario& scenario, const Options& options) {
               scenario.turning_points(),
               sample_times_of(scenario),
               Core{sites, workers, std::clamp(scenario.round_trip_min() / 2, kWindowMin, kWindowMax)},
-              Machine{options.crowded}};
+              Machine{options.crowded},
+              options.awaits_commits};
   for (std::size_t site = 0; site < sites; ++site) world.streams.emplace_back(scenario, site);
   Random seeds{~scenario.seed};
   std::deque<Host> hosts;
