@@ -105,7 +105,12 @@ absl::StatusOr<uid_t> peer_user_of(int descriptor) {
 }
 
 absl::Status check_user_or_group(uid_t user) {
-  if (user == 0 || user == geteuid() || is_in_group(user, getegid())) return absl::OkStatus();
+  constexpr uid_t kOverflowUser = 65534;  // see user_namespaces(7)
+  if (user == 0 || user == geteuid() || is_in_group(user, getegid())) {
+    if (user != kOverflowUser) return absl::OkStatus();
+    return absl::PermissionDeniedError(
+        "user 65534 also stands for all users outside the node's container; call as another, or with TLS");
+  }
   return absl::PermissionDeniedError(
       fmt::format("without TLS the node serves only its own user and group; add user {} to group {}, or give "
                   "it a client certificate",

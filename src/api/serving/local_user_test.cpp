@@ -59,9 +59,12 @@ TEST(LocalUser, PassesOnlyAsRootOrTheNodesOwnUserOrGroup) {
   if (geteuid() != 0) return;
 
   const gid_t own_group = getegid();
-  EXPECT_TRUE(absl::IsPermissionDenied(check_user_or_group(kNobody)));
+  constexpr uid_t kDaemon = 1;
+  EXPECT_TRUE(absl::IsPermissionDenied(check_user_or_group(kDaemon)));
+  ASSERT_EQ(setegid(kDaemon), 0);
+  EXPECT_TRUE(check_user_or_group(kDaemon).ok());
   ASSERT_EQ(setegid(kNobody), 0);
-  EXPECT_TRUE(check_user_or_group(kNobody).ok());
+  EXPECT_TRUE(absl::IsPermissionDenied(check_user_or_group(kNobody))) << "it may stand for any user";
   ASSERT_EQ(setegid(own_group), 0);
 }
 
