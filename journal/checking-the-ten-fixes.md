@@ -12,13 +12,13 @@ The variants used the command and the Python library. The C++ library was exerci
 | 627ad2ce | 41 scripts that had each shown an earlier bug | 38 pass as they are, and 2 once adapted. The full btrfs disk still shows, as known |
 | 627ad2ce | 16 scripts of new variants | the findings below |
 | 7da14cb9 | the Python library, both examples and 83 shipping tests of a2d779ac, against the new program | all pass |
-| dfc78729, before its last rebase | the 6 scripts of these bugs, and 7 variants, among them those of the first five findings | all pass |
+| 45e969de | the 41 scripts, as adapted, and 10 variants, among them those of the first five findings | all pass but the btrfs disk and the overflow user, whose script passes since its fix |
 
 One adapted script had forked a stream by a waiver that is now refused, and now uses a snapshot. The other took `status --wait` to mean "can save", and now submits a batch.
 
 ## Found and mended
 
-Each test failed before its fix.
+Each test was seen to fail before its fix. Of the last finding, only the script was.
 
 | what happened | fix | test |
 | --- | --- | --- |
@@ -28,6 +28,7 @@ Each test failed before its fix.
 | `tail --consumer` was silent while every commit was refused, as when the node had 64 other consumers | It says so | `test_it_says_so_when_…` |
 | Just after a cut, two members of four removed both others, since those still counted as live | `roster apply` has the members asked anew | `HalfANetwork.DoesNotCount…` |
 | For up to a tick after a jump, readers were still told `INCOMPLETE` (the fault simulator's seed 265) | The fault ends with the jump | `SoundCopy.OutlastsAFloorBeyondItsEnd` |
+| A node that ran as `nobody`, the overflow user, in a user namespace took every unmapped user for itself, and served them | That user is never served without TLS | `LocalUser.PassesOnlyAs…` |
 
 `SkippedBatch.…` and two tests of `ForeignFloor` had relied on the jump at once to set their scene. They now withhold the batch, and assert the same.
 
@@ -38,7 +39,8 @@ Each test failed before its fix.
 - **A floor can stop an origin for a retention.** A wiped origin's tail is damaged at its only holder. The waiver is refused, and the log advises a floor. That leaves a majority with short copies, so the origin is `not_replicated`.
 - **After `close --trim`, a node that loses its replicas does not fetch that stream again,** though its peers keep it. Its consumer gets `TRIMMED`.
 - **`tail` into a file that fills up** fails, and leaves part of a batch there. A later run that appends joins the whole batch to that part.
-- **A node that runs as the overflow user in a user namespace** took every unmapped user for itself at 627ad2ce, and served them. A process that has the node's group only from its service manager was refused.
+- **A process that has the node's group only from its service manager is refused,** since the node goes by the user database.
+- By reading alone: without TLS, a client does not check who listens on the node's port while the node is down.
 - A consumer that began ahead of its node is told that the disk "was lost or rewound, or may have been". The advice that follows is right.
 
 ## What held
