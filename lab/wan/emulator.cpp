@@ -19,7 +19,8 @@ namespace {
 // A packet waits half a beat to be read, and as long to be written. With a longer beat, a round trip under
 // load would be wrong by over 2 ms.
 constexpr Duration kBeat = 400us;
-constexpr double kBusyShareHigh = 0.9;  // its work comes evenly, in small parts
+// With 0.9, its threads stood still for over 100 ms at a time on a full machine.
+constexpr double kBusyShareHigh = 0.75;
 
 // The most that the network can carry.
 Rate capacity(const Topology& topology) {

@@ -10,8 +10,8 @@ namespace {
 
 // A thread calls for help once it has been too busy by this much.
 constexpr Duration kOverworkMax = 2ms;
-// Below this part of being too busy, half as many threads would not be.
-constexpr double kLowOfHigh = 0.47;
+// Below this part of being too busy, half as many threads would not be: they also wake half as often.
+constexpr double kLowOfHigh = 0.53;
 constexpr Duration kReviewPeriod = 250ms;
 
 }  // namespace
