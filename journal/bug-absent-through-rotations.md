@@ -46,6 +46,6 @@ up to an hour later. Status advised waiving them all. Peers that have all joined
 
 **Fix.** A node that has ever moved, or is no founder, dials a peer that has fallen silent, until one exchange succeeds. The briefing does the rest. Any other node can be called under every roster.
 
-**Tests.** `KeyringWithASilentPeer.…` and, on real nodes, `MovedMember.FindsAPeer…`.
+**Tests.** `KeyringTest.DialsASilentPeerUntilOneExchangeHasSucceeded` and, on real nodes, `MovedMember.FindsAPeer…`.
 
 **Cost.** The member waits 15 seconds or more. Such nodes dial a dead peer, and log that, as they would after a restart. A peer that only listens costs one exchange each time that it falls silent.
