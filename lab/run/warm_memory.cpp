@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/time.h"
+#include "lab/wan/punctual.h"
 
 namespace tallyrun::lab {
 namespace {
@@ -45,10 +46,13 @@ std::jthread keep_memory_warm(std::size_t bytes, bool large_pages) {
   const std::span memory{static_cast<char*>(start), bytes};
   touch(memory);
   return std::jthread{[memory, cold = bytes_free()](const std::stop_token& stop) {
+    // If it lost its core while it holds the address space, the clients would wait as long.
+    wan::ask_to_be_punctual(wan::Urgency::kHelpers);
     for (std::size_t freed = 0; freed < memory.size(); freed += kStepBytes) {
       while (!stop.stop_requested() && bytes_free() > cold + kAheadBytes) std::this_thread::sleep_for(20ms);
-      ::munmap(&memory[freed], kStepBytes);
+      ::madvise(&memory[freed], kStepBytes, MADV_DONTNEED);
     }
+    ::munmap(memory.data(), memory.size());
   }};
 }
 
