@@ -3,7 +3,8 @@
 ## The problem
 
 The lab took a quarter of a run's CPU in `five-continents` and a third in `true-rates`. Nodes that are short of cores miss their promises, so that limits what one
-machine can show. The aim was half, with no check dropped. **That was missed:** it now takes 0.61 to 0.70 of what it did.
+machine can show. The aim was half, with no check dropped. **That was missed:** at best it took 0.61 to 0.70 of what it did, and it gave some of that back to stay punctual.
+In `five-continents` it now takes about 0.7.
 
 ## Where it went
 
@@ -24,7 +25,7 @@ We had expected the copies to lead. They were 8%. A wake-up costs this virtual m
 
 With one TUN device a site, the reads and writes are the floor. In `five-continents` they take 1.9 cores, and the clients' socket calls 0.35, which makes **2.2**.
 In `true-rates` the lab carries 3.5 GB/s and reads as much again. Its four copies take 1.7 cores, the kernel's other work in those calls 1.5, and hashing the load 0.2: **3.4**.
-So half of the old cost lies only a quarter to a third above the floor. The lab now stands at 1.6 and 1.8 times it. These floors are sums from profiles, and no limit of the hardware.
+So half of the old cost lies only a quarter to a third above the floor. At its cheapest the lab stood at 1.6 and 1.8 times it. These floors are sums from profiles, and no limit of the hardware.
 
 ## What each change gained
 
@@ -63,9 +64,14 @@ Both runs of `thousand` were too short for it to settle or drain, and had no cor
 - **The beat of 0.5 ms broke the calibration.** Each wake-up lengthened it, an idle round trip read 1.4 ms long, and one under jitter 2.02 ms, where 2 are allowed. It is
   now a steady 0.4 ms, which gives back a part of that row's gain.
 - **Parting the cache lines** shows in the profile, and not beyond the noise in the runs.
-- **Fewer threads made the clients later.** One profiled run was invalid, with 2% of their work late. The likely cause was the freeing of warm memory, which holds the address space
-  against a heap that grows; it now goes 2 MB at a time, for 64 (cd167e53). And with the last row, `true-rates` had 0.98% late, where 1% is invalid. So the clients' threads
-  are now halved only below 28% busy, and the emulator's alone keep 42%.
+- **Threads that may be 90% busy are not punctual.** On a full machine the emulator stood still for 120 to 230 ms, against 15 before; perhaps the kernel takes a core back from
+  a real-time thread that starves the others. With a bound of 75% it is 17 to 23 ms. And the clients were late for 0.98% of their work in `true-rates`, where 1% is invalid.
+  So the emulator's threads now double above 75% busy and halve below 40%, and the clients' at 60% and 32%.
+- **Fewer threads made an old stall matter.** An ordinary thread unmapped warm memory, which holds the address space against a heap that grows. Two short runs were invalid, with
+  2.0% and 1.3% of the clients' work late; the old lab had 0.8%. Smaller steps (cd167e53) were not enough. With a punctual thread and `MADV_DONTNEED`, two runs had 0.00%.
+
+With those corrections, `five-continents` took 3.9 and 4.2 cores on the machine of the first profile, for 5.7. The other two scenarios were not timed again, and nothing was timed three times in turn.
+Single packets gain nothing: the calibration's 550,000 a second take about 4.5 cores, before and after.
 
 ## Rivals
 
