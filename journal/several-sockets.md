@@ -49,7 +49,7 @@ Each part by itself, in the same runs, with `--coalesced 1 --in 1250 --link 1200
 | **four sockets** | 1,260, 1,256, 1,256 | 10.0, 10.0, 10.0 | 0.71, 0.60, 0.57 | 50, 31, 30 |
 | three sockets, packed but not sorted | 1,017, 1,076, 737 | 9.2, 5.7, 6.2 | 0.99, 0.99, 0.89 | 632, 490, 2,224 |
 
-With four, the node took 5.5 to 5.9 cores. So a node now has an opening thread for every 2.5 Gbit/s, where it had one for every 5. The first table is from before that, with two.
+With four, the node took 5.5 to 5.9 cores. So a node now has an opening thread for every 2.5 Gbit/s, where it had one for every 5. The first table is from before that, with two. In one pair of runs on a busy machine, opening trains took 0.48 cores with four, and 0.39 with two.
 
 At 690 MB/s, packing and sorting are enough. In one run each on another idle machine, with `--coalesced 1`, the old receiver took 539 MB/s on 3.8 cores, the new one on one socket all of it on 3.0, and on two sockets on 2.8.
 Shards without packing were not built.

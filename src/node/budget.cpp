@@ -48,7 +48,7 @@ Budget budget_for(const Config& config, Rate uplink, Rate downlink) {
           .transport = {.socket_buffer_bytes =
                             static_cast<std::size_t>(std::clamp(link.bytes_in(kSocketTime), 0x1p22, 0x1p28)),
                         .sealing_threads = config.threads ? threads : std::min(for_uplink, threads),
-                        .opening_threads = (threads + 1) / 2,
+                        .opening_threads = threads,  // single datagrams take half a core of each
                         .queue_bytes = percent(1)},  // the rest is for the allocator and the connections
           .working_bytes = std::min(shared / 5 * 3, static_cast<std::size_t>(link.bytes_in(
                                                         threads > 0 ? kFastWorkingTime : kWorkingTime))),
