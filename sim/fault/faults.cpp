@@ -242,7 +242,7 @@ void Faults::waive(MemberId member, const std::vector<MemberId>& absent, bool is
       return (is_forced ? machine.engine().force_waiver(absent, now) : machine.engine().waive(absent, now))
           .ok();
     };
-    if (!is_taken() && !is_taken()) return;
+    if (const bool at_once = is_taken(); !at_once && !is_taken()) return;
     note(member, "may go on without the absent", 0s);
     // The dead cannot contradict it, so they are no excuse for a fork.
     Record& record = world_.oracle.record(member);

@@ -31,9 +31,9 @@ struct Sample {
 struct SiteRecord {
   std::vector<scenario::Offer> offers;
   std::vector<Block> blocks;
-  std::vector<std::vector<Duration>> accepted_at;  // here, by origin and block; short if some never came
+  std::vector<std::vector<Duration>> accepted_at;   // here, by origin and block; short if some never came
   std::vector<std::vector<Duration>> committed_at;  // likewise
-  std::vector<Sample> samples;                     // at Record::sample_times
+  std::vector<Sample> samples;                      // at Record::sample_times
   Tally at_end;
 };
 
