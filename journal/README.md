@@ -33,6 +33,10 @@ before any code. To begin, read the first three.
 | [Why a huge batch stood still](huge-batches.md) | What starves one large batch in a full network? |
 | [All pairs talk, but few pairs meet](hubs-and-couriers.md) | How do a thousand members hear of each other? |
 | [When fifty of a thousand come back](fifty-come-back.md) | Why did a restart take five heartbeats, and slow everybody? |
+| [Loss that depends on size: retreat first, and test afterwards](loss-by-size.md) | What if a path loses only some large packets? |
+| [Overload fed itself, and limits stuck](overload-feeds-itself.md) | Why did a thousand late members never recover? |
+| [A slow replica disk becomes backpressure](slow-replica-disk.md) | How is a disk noticed that hides behind the page cache? |
+| [What is sent must be acknowledged](validating-paths.md) | How does a pair find an address that works? |
 
 ## Keeping batches
 
@@ -53,6 +57,12 @@ before any code. To begin, read the first three.
 | [The short rewind cannot be closed for free](short-rewinds.md) | Can a node always tell that its disk is old? |
 | [A block that was replaced is still signed](replaced-blocks.md) | How does a member tell it from the true one? |
 | [What a model found in the rules for votes](modelling-votes.md) | Do certificates survive lost disks and new voters? |
+| [Certificates, and one order of all streams](certificates-and-cuts.md) | What does a voter sign, and who can sway the order? |
+| [Health without time-outs](health-without-time-outs.md) | When may a node call itself healthy? |
+| [A store that does not age](index-files.md) | How does a step stay cheap among a million segments? |
+| [Opening the stores of earlier releases](migrating-stores.md) | How far back can a store be followed? |
+| [A stream whose trouble has no proven cause is stalled](stalled-streams.md) | What is a reader told when the cause is unknown? |
+| [Formats that can change](tagged-formats.md) | What is protobuf, and what stays packed? |
 
 ## The process
 
@@ -71,11 +81,14 @@ before any code. To begin, read the first three.
 | [Ten gigabits a node](full-rate.md) | What holds a node back on fast links? |
 | [Where the time goes at the true rates](true-rates.md) | What does a byte cost, and which of that can be avoided? |
 | [What one real member needs](one-real-member.md) | How large a machine must a bank buy? |
+| [Many payments in one batch](records.md) | How are payments packed, compressed and answered? |
+| [Single datagrams: pack them, sort them, and shard by peer](several-sockets.md) | How are single datagrams read at full rate? |
+| [Which user is calling?](who-is-calling.md) | How are other users of the machine kept out? |
 
 ## Bugs
 
 One entry for each bug that was found at 88358b7 or since: how it showed, its cause, the fix, its test, and what the fix cost.
-An L lost data or gave a wrong answer, an S was a crash or a security hole, and an H was a hang. The open ones are in [the README](../README.md#known-issues).
+An L lost data or gave a wrong answer, an S was a crash or a security hole, and an H was a hang. The open ones are in [the known issues](../docs/known-issues.md).
 [What the fixes cost](what-the-fixes-cost.md) sums them up, in speed, availability and formats.
 
 | entry | what happened |
@@ -132,7 +145,7 @@ An L lost data or gave a wrong answer, an S was a crash or a security hole, and 
 | [H19](bug-h19-audit-kills-its-client.md) | The audit killed its own client with an early signal, and had other faults of its own. |
 | [absent through rotations](bug-absent-through-rotations.md) | A member that was away while all its peers rotated their keys, or moved, was locked out. |
 | [a moved member](bug-moved-member.md) | A new address that was applied at the moved member's own node never spread. |
-| [healthy too soon](bug-healthy-too-soon.md) | A node called itself healthy with nothing of a dead member's stream, and a stream was closed there. A case after a waiver is open. |
+| [healthy too soon](bug-healthy-too-soon.md) | A node called itself healthy with nothing of a dead member's stream, and a stream was closed there. |
 | [where reading begins](bug-where-reading-begins.md) | `oldest` and `new` meant sequence 1 on a new or wiped node, and were refused while a start waited. |
 | [a widened consumer](bug-widened-consumer.md) | After a wipe, a commit turned a consumer of some streams into one of all. |
 | [removed too soon](bug-removed-too-soon.md) | A consumer that was removed during a recovery came back as `(lost)`. |
@@ -142,7 +155,7 @@ An L lost data or gave a wrong answer, an S was a crash or a security hole, and 
 | [a log that came back](bug-log-that-came-back.md) | A node erased saved batches from its own log, after one start without its disk. |
 | [passing damage](bug-passing-damage.md) | A disk that misread for a while cost intact blocks. A store could also join two histories of a stream. |
 | [a stripped signature](bug-stripped-signature.md) | Applying a roster again did not add the signatures that it had lost on its way. |
-| [the index](bug-index-outside-the-limit.md) | The store's index lies outside the memory limit. It now thins as it grows; among many busy origins it is still open. |
+| [the index](bug-index-outside-the-limit.md) | The store's index lay outside the memory limit. |
 | [a stretched lease](bug-stretched-lease.md) | One member could nearly double the time for which a node saved without a majority. |
 | [the tools](bug-small-faults-of-tools.md) | `verify`, `doctor`, `consumer list` and some roster commands overlooked things. |
 | [full disks](bug-closing-at-full-disks.md) | A stream could not be closed where it had filled the disks, or was closed too early there. |
@@ -186,8 +199,15 @@ An L lost data or gave a wrong answer, an S was a crash or a security hole, and 
 | [a long chain](bug-long-chain.md) | Copies of a long chain of rosters pushed each other out of memory, so that none arrived. |
 | [silent rivals](bug-silent-rivals.md) | Two sides that had removed each other went on apart, and reported no conflict. |
 | [a fault before its batches](bug-fault-before-its-batches.md) | A subscriber failed at `INVALID` before it had handed out the last valid batches. |
-| [lost uptime](bug-lost-uptime.md) | A node that was killed counted as new beyond its first retention. That is open. |
+| [lost uptime](bug-lost-uptime.md) | A node that was killed counted as new beyond its first retention. |
 | [others](bug-found-by-new-seeds.md) | New seeds of the fault simulator found more, most of them in these fixes. |
+| [commits that skip](bug-commits-that-skip.md) | Three ways in which a commit made a consumer skip or repeat. |
+| [orders erased sound copies](bug-orders-erased-sound-copies.md) | The governors' orders erased sound copies. |
+| [refusals unnoticed](bug-refusals-unnoticed.md) | Python's `with Producer` ended well though batches were refused. |
+| [replays starve the ledger](bug-replays-starve-the-ledger.md) | Replays starved the live ledger. |
+| [saved of another batch](bug-saved-of-another-batch.md) | "Already saved" was said of another producer's batch. |
+| [trim inside the sync](bug-trim-inside-the-sync.md) | A large trim paused saving and delivery. |
+| [waiver replaced a batch](bug-waiver-replaced-a-batch.md) | A waiver replaced a batch that a majority held. |
 
 ## Finding out
 
@@ -205,6 +225,9 @@ An L lost data or gave a wrong answer, an S was a crash or a security hole, and 
 | [Power loss by undoing](power-loss.md) | How are unsynced writes really lost? |
 | [Seeing "durable" from outside](lab-durability.md) | How is a missing sync caught? |
 | [Intervals, not instants](lab-sightings.md) | How can late clients prove an order? |
+| [Checking the fixes for ten losses and wrong answers](checking-the-ten-fixes.md) | Could a second reader break them? |
+| [What the lab costs](lab-cost.md) | Where does the lab's CPU go? |
+| [Where the lab flattered the node](lab-flattery.md) | Where was the lab kinder than a real host? |
 
 [trade-off-runs.csv](trade-off-runs.csv) has the simulated runs behind the choices of relays, repair and stalls, and
 [mechanism-runs.csv](mechanism-runs.csv) those in which a mechanism was switched off.
