@@ -571,3 +571,73 @@ Twelve more runs of its first part, seeds 35101 to 35112, passed a stricter rule
 | the audit, 35211 to 35213: parts 5, 1 and 14 | kept |
 | revocations, floors, swapped disks, scattered damage, and the packages | kept |
 | the 21 reproductions of the stores and of custody | only H9 on btrfs showed |
+
+## With votes, certificates and index files
+
+Checked from 1998c7da to 634755a5, by someone who wrote none of it. The load was about 55 to 300, so no run says anything of P4.
+No run lost data or gave a wrong answer beyond what a But admits.
+
+The second checker has new clients for commits, and seven promises for them. Planted violations of Q1, Q2, Q3 and Q5 were found.
+
+| | promise |
+| --- | --- |
+| Q1 | No two committed readers, certificates or cuts differ. |
+| Q2 | Nothing committed or certified is lost. |
+| Q3 | Nothing commits before a quorum can have synced it. |
+| Q4 | With a quorum, commits, certificates and cuts resume within 120 s. After a fork, this is not asked of that stream, or of reading cuts. |
+| Q5 | Every member reads the same order between two cuts, that of `cuts.proto`, also when it breaks off inside a run. |
+| Q6 | Every certificate passes `tallyrun verify`, and a check of its signatures that was written from `certificate.proto`. |
+| Q7 | True cuts and receipts get no false error, `HoldsCut` is true, and a node's cuts go back only with its disk. |
+
+It needed four changes to follow the documents. A newcomer's producers take their ids from `Describe`. A commit that goes back sets `rewind`. A seed takes the position's
+place in a cut's order. "May have been rewound" is admitted after a loss of power beside two lost or old disks.
+
+### The second checker
+
+| commit | seed | what was played | outcome |
+| --- | --- | --- | --- |
+| 1998c7da | 51001 to 51003 | 19, 23 and 18 episodes; 134,351 receipts, 456 faults | kept up to `join`, beyond But 1 and 3. There the checker used the old producer ids, and was stopped by hand, so the streams' ends were not judged |
+| ac20a76d | 51006 | one voter short; votes without syncs; three of a quorum of four wiped; a rewound voter | kept, beyond But 1. **P22** as first written: a current disk "may have been" rewound |
+| ac20a76d | 51007 | all 30 episodes, in two halves; 64,148 receipts, 224 faults | kept, beyond But 1 and 3 |
+| ac20a76d | 51008 | 12 episodes with *small segments* | kept, beyond But 1 |
+| d2e8c06d | 51009 | two of a quorum of four rewound | **P22** as in 51006. **Q5** by the earlier rule of order, which the checker still had |
+| d2e8c06d | 51011, 51012 | two rewound with their marks, among five and seven | kept; nothing forked |
+| 0ad8474c | 51013 | three of eight restore snapshots, and waive the holders | three forks (But 15); Q1 to Q7 kept. **P3, P12**: a forked origin whose disk was then found old said `recovering` for good, so 53 retries were under way at the end |
+| 0ad8474c | 51014 | one of six does so | a fork (But 15): tentative readers differed at 87 places, and committed ones at none |
+| 634755a5 | 51017 | eight episodes; 22,484 receipts, 58 faults | kept, beyond But 1 and "may have been". A join on one starved core took 104 s of the 120 |
+
+Kept in every run that tried them: P6 to P11, P13 to P21, P23 to P26, P28, P29, P32 to P36, P41, P50, P55, P56 and P60. Broken only as a But admits: P1, P2, P5 and P31.
+P4's figures were missed wherever they were taken. Not checked: P27, P30, P37 to P40, P42 to P49, P51 to P54, P57 to P59, P61 to P67, and members that lie in their votes.
+
+**One fork ends all cuts at some members.** In 51013 and 51014, both within the bound, each node on an uncommitted branch answered `ReadCut` with `FAILED_PRECONDITION` from then on,
+also after a restart: five of eight, and two of six. The error is true, but their ledgers read no stream any more.
+
+### The audit
+
+| commit | seed | outcome |
+| --- | --- | --- |
+| 1998c7da | 51005, part 2 of 8 | 36 kept, none broken |
+| 1998c7da | 51004, part 1 of 8 | **1, 2, 8, 9, 13 and 44** broken by the recorder: it took a guest's producers for shipped clients, since their ids are now above 3. Mended in 0ad8474c |
+| d2e8c06d | 51004 again, with that recorder | 40 kept, none broken |
+
+Neither part tried 45, 47, 48, 58, 60, 61, 63, 64, 66 to 68 or 70 to 72.
+
+### Heavy use, upgrades and idle streams
+
+A store makes index files only above 256 segments, and ordinary runs had under 50. So some runs had *small segments*: a program built with segments from 64 KiB, and four roots.
+
+In heavy use five members were away in turns of 20 s, and were killed or lost power as they removed segments. Two had real disks, whose files were dropped from the page cache before each replay.
+Readers compared every payload with what was sent, but for its time stamp.
+
+| commit | seed | what was played | outcome |
+| --- | --- | --- | --- |
+| 1998c7da | 51010 | heavy use, 125 MB/s offered: 18 GB at 26 MB/s, and 19 GB replayed | nothing wrong, but **it did not drain** in 120 s: at a load above 250 it sank to about 1 MB/s |
+| d2e8c06d | 51010 | the same, after the change for a shortage of CPU: 20 GB at 35 MB/s | kept. It still fell below 10 MB/s while a member caught up |
+| 0ad8474c | 51015 | the same with small segments, at 7 MB/s for four minutes | kept |
+| 634755a5 | 51016 | heavy use, 140 MB/s offered: 40 GB at 104 MB/s for 390 s, 39 GB replayed, and at most 9.2 GB on the real disks | kept |
+| 1998c7da | 51021 to 51023 | upgrades from a2d779ac | errors of the script: too few blocks to cut, and payloads that its readers did not expect |
+| ac20a76d | 51021 | an upgrade after a stop, with 1,900 segments a node, and four first starts cut short | kept |
+| 0ad8474c | 51022, 51023 | after a kill; after a loss of power, with six first starts cut short | kept |
+| d2e8c06d | 1 | cuts of idle, wholly trimmed streams, across restarts, wipes, a change of voters and a removal | kept |
+
+After each upgrade, and again after a higher feature level and a loss of power, all was replayed, the consumers were unchanged, 150 retries got their first receipts, and old receipts were certified.
