@@ -34,6 +34,8 @@ Each test was seen to fail before its fix. Of the last finding, only the script 
 
 ## Found and not mended here
 
+The first five are [known issues](../docs/known-issues.md). `src/engine/open_losses_test.cpp` shows the first, the second and the fourth.
+
 - **A removal does what the waiver did.** Three of five hold a batch. Its origin loses its disk, and the governors remove the two other holders, which are only stopped. The batch is replaced. The node's advice now says what a removal gives up.
 - **Two lost disks defeat the limit on waivers.** Of those three, the origin goes back to a fresh snapshot, one is wiped, and the third is waived. The stream forks, with an alarm. The wiped member counts as heard.
 - **A floor can stop an origin for a retention.** A wiped origin's tail is damaged at its only holder. The waiver is refused, and the log advises a floor. That leaves a majority with short copies, so the origin is `not_replicated`.
@@ -56,6 +58,6 @@ Each reversed expectation follows a change that users were meant to see, and the
 - The simulator's operator forces the waiver of a damaged tail's holder. No real operator can, so the simulator does not see the third finding above. The tests of obstruction and liars end by that forced waiver too.
 - The simulator excuses `INCOMPLETE` whenever a floor lies beyond the copy, even if a peer could supply the gap.
 - The audit's `waive_in_vain` does not look at the answer to its waiver. It would notice only the fork that follows.
-- Several checks that a stream is *not* `invalid` became checks that it is not `stalled`, and no longer exclude the first.
 - `Overruling.KeepsValidWhatEitherOfTwoNewcomersWithOneIdHasSigned` no longer has two keys under one producer's id, which rosters of a2d779ac can.
-- The test of silent rivals was deleted, though only the command prevents them. [But 23](../docs/guarantees.md#threat-model) states that, and no test shows it.
+
+Two more were looser, and are restored: the checks that a stream is not `stalled` exclude `invalid` again, and the test of silent rivals is back.

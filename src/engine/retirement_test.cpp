@@ -348,7 +348,7 @@ TEST_F(EarlyRetirement, IsToldByTheOriginThatCannotRecover) {
 
   retire_at(stream_at(0).tip);
   EXPECT_TRUE(network.run_until_read({1, 3, 4}, 4, {"a", "b"}));
-  EXPECT_FALSE(stream_at(4).stalled);
+  EXPECT_FALSE(stream_at(4).stalled || stream_at(4).invalid);
 }
 
 // To the others, m0 is just like a member that has stolen the key.
@@ -358,7 +358,8 @@ TEST_F(EarlyRetirement, OnOneMembersWordIsToldButStopsNothing) {
   network.run(60s);
   for (const std::size_t member : kHonest) {
     EXPECT_TRUE(are_readers_told(member)) << member;
-    EXPECT_FALSE(stream_at(member).stalled || stream_at(member).forked) << member;
+    EXPECT_FALSE(stream_at(member).stalled || stream_at(member).invalid || stream_at(member).forked)
+        << member;
   }
 
   retire_at(stream_at(0).tip);

@@ -293,7 +293,7 @@ TEST_F(Revocation, IsNoLongerReportedFromTheMomentThatItsBatchesAreRatified) {
   network.heal();
   ASSERT_TRUE(network.run_until([&] { return stream_at(0).stalled; }));
   enact([&](ledger::Producer& producer) { producer.ratified = stream_at(4).tip; });
-  EXPECT_FALSE(stream_at(0).stalled);
+  EXPECT_FALSE(stream_at(0).stalled || stream_at(0).invalid);
 }
 
 TEST_F(Revocation, IsNoLongerReportedOnceTheGovernorsHaveGivenThoseBatchesUp) {
@@ -309,7 +309,7 @@ TEST_F(Revocation, IsNoLongerReportedOnceTheGovernorsHaveGivenThoseBatchesUp) {
   ASSERT_TRUE(network[0].set_roster(network.enact(next), network.now).ok());
   ASSERT_TRUE(network.run_until_trimmed(0, 4, 2));
   network.run(1s);
-  EXPECT_FALSE(stream_at(0).stalled);
+  EXPECT_FALSE(stream_at(0).stalled || stream_at(0).invalid);
 }
 
 TEST_F(Revocation, IsLiftedOnlyForTheBlocksThatTheGovernorsHaveSeen) {
@@ -482,6 +482,7 @@ TEST(RatifiedBatches, AreNotCalledInvalidWhileTheirOnlyHolderIsBusy) {
   network.run(1s);
   for (const Instant late = network.now + 5min; !std::ranges::all_of(others, has_all); network.run(50ms)) {
     ASSERT_TRUE(std::ranges::none_of(others, is_stalled));
+    for (const std::size_t member : others) ASSERT_FALSE(network.status(member).streams[0].invalid);
     ASSERT_LT(network.now, late);
   }
 }

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "base/known_issue.h"
 #include "engine/test_network.h"
 #include "ledger/roster_chain.h"
 
@@ -240,6 +241,13 @@ TEST_F(RivalsThatRemoveEachOther, AreReportedOnBothSides) {
 TEST_F(RivalsThatRemoveEachOther, AreReportedOnceBothHaveClosedThoseStreams) {
   part(ledger::StreamEnd{});
   EXPECT_TRUE(all_report_it());
+}
+
+using KnownIssueOfRivalsThatRemoveEachOther = RivalsThatRemoveEachOther;
+
+TEST_F(KnownIssueOfRivalsThatRemoveEachOther, AreReportedOnceBothHaveHadThoseStreamsTrimmed) {
+  part(ledger::StreamEnd{.trimmed = true});
+  EXPECTED_TO_FAIL(EXPECT_TRUE(all_report_it()));
 }
 
 TEST(FormerMember, IsCalledNoMoreOnceItsStreamIsClosedAndAnotherHasItsAddress) {

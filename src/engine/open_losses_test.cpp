@@ -1,0 +1,84 @@
+// Open bugs in which batches are lost or withheld. See journal/checking-the-ten-fixes.md.
+#include "base/known_issue.h"
+#include "engine/test_network.h"
+
+namespace tallyrun::engine {
+namespace {
+
+void remove_last(TestNetwork& network, std::optional<ledger::StreamEnd> end = {}) {
+  ledger::Roster next = *network.roster;
+  next.former_members.insert(next.former_members.begin(), next.members.back())->end = end;
+  next.members.pop_back();
+  next.fit_voters();
+  ASSERT_EQ(network[1].set_roster(network.roster = network.enact(next), network.now), absl::OkStatus());
+  network.run(15s);
+}
+
+// m0, m3 and m4 held a batch of m0, and are down. m0 is back on a snapshot that lacks it.
+class KnownIssueOfAMajoritysBatch : public testing::Test {
+ protected:
+  void SetUp() override {
+    network.start_all();
+    network.isolate({1, 2});
+    network.run(1s);
+    const auto image = network.node(0).disk.snapshot();
+    network.save(0, 1, "a");
+    ASSERT_TRUE(network.run_until_read({3, 4}, 0, {"a"}));
+    for (const std::size_t holder : {3, 4}) network.kill(holder);
+    network.rewind(0, *image);
+    network.run(1s);
+    network.heal();
+  }
+  bool is_replaced() {
+    network.offer(0, network.batch(0, 2, "b"), 15s);
+    network.run(20s);
+    return network.read(1, 0).value_or(Payloads{}) == Payloads{"b"};
+  }
+
+  TestNetwork network{5};
+};
+
+TEST_F(KnownIssueOfAMajoritysBatch, OutlastsTheRemovalOfItsAbsentHolders) {
+  network.wipe(0);
+  network.start(0);
+  remove_last(network);
+  remove_last(network);
+  EXPECTED_TO_FAIL(EXPECT_FALSE(is_replaced()));
+}
+
+TEST_F(KnownIssueOfAMajoritysBatch, OutlastsAWipedHolderAndOneWaiver) {
+  network.wipe(3);
+  for (const std::size_t index : {0, 3}) network.start(index);
+  network.run(10s);
+  network[0].waive({member_at(4)}, network.now).IgnoreError();  // a fix may refuse it
+  EXPECTED_TO_FAIL(EXPECT_FALSE(is_replaced()));
+}
+
+TEST(KnownIssueOfATrimmedStream, IsFetchedAgainForAConsumer) {
+  TestNetwork network{4};
+  network.start_all();
+  ASSERT_EQ(network.commit(0, "books", {}), absl::OkStatus());
+  network.save(3, 1, "a");
+  ASSERT_TRUE(network.run_until_read({0, 1, 2}, 3, {"a"}));
+  network.kill(3);
+  remove_last(network, ledger::StreamEnd{.tip = network.status(1).streams[3].tip, .trimmed = true});
+  network.wipe_replicas(0);
+  network.start(0);
+  ASSERT_TRUE(network.run_until_serving(0));
+  ASSERT_TRUE(network.run_until_read_to_end({1, 2}, 3, {"a"}));
+  EXPECTED_TO_FAIL(EXPECT_TRUE(network.run_until_read_to_end({0}, 3, {"a"})));
+}
+
+TEST(KnownIssueOfALoneHolder, ThatSuppliesNothingTakesTheHealthOfARunningNode) {
+  TestNetwork network{4};
+  network.start_all();
+  network.run(10s);
+  network.passes = [](std::size_t, std::size_t, ByteView datagram) { return !carries_chunk(datagram); };
+  network.save(3, 1, "a");
+  const bool notices = network.run_until([&] { return network[0].is_catching_up(network.now); });
+  ASSERT_EQ(network.read(0, 3).value(), Payloads{});
+  EXPECTED_TO_FAIL(EXPECT_TRUE(notices));
+}
+
+}  // namespace
+}  // namespace tallyrun::engine
