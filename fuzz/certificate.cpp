@@ -1,6 +1,7 @@
 #include "fuzz/samples.h"
 #include "fuzz/target.h"
 #include "rpc/certificates.h"
+#include "schema/lengths.h"
 
 namespace tallyrun::fuzz {
 
@@ -26,7 +27,9 @@ void check(ByteView input) {
   ledger::parse_outline(kNetwork, {{input.begin(), input.end()}});
 
   v1::CertifiedReceipt message;
-  if (!message.ParseFromArray(input.data(), static_cast<int>(input.size()))) return;
+  if (!schema::lengths_fit(*message.GetDescriptor(), input) ||
+      !message.ParseFromArray(input.data(), static_cast<int>(input.size())))
+    return;
   const absl::StatusOr<quorum::CertifiedReceipt> certified = rpc::from_message(message);
   if (!certified.ok()) return;
   TALLYRUN_CHECK(rpc::from_message(rpc::to_message(*certified)) == certified);

@@ -10,6 +10,7 @@
 #include "base/read.h"
 #include "base/try.h"
 #include "ledger/digest.h"
+#include "schema/lengths.h"
 
 namespace tallyrun::cli {
 namespace {
@@ -19,7 +20,8 @@ constexpr std::size_t kFileBytesMax = 32 << 20;
 
 bool parse(const std::string& text, google::protobuf::Message& message) {
   const std::string bare{absl::StripAsciiWhitespace(absl::StripPrefix(text, "\xEF\xBB\xBF"))};
-  if (!bare.starts_with('{')) return message.ParseFromString(text);
+  if (!bare.starts_with('{'))
+    return schema::lengths_fit(*message.GetDescriptor(), as_bytes(text)) && message.ParseFromString(text);
   google::protobuf::util::JsonParseOptions options;
   options.ignore_unknown_fields = true;
   return google::protobuf::util::JsonStringToMessage(bare, &message, options).ok();
