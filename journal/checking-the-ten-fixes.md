@@ -30,17 +30,18 @@ Each test was seen to fail before its fix. Of the last finding, only the script 
 | For up to a tick after a jump, readers were still told `INCOMPLETE` (the fault simulator's seed 265) | The fault ends with the jump | `SoundCopy.OutlastsAFloorBeyondItsEnd` |
 | A node that ran as `nobody`, the overflow user, in a user namespace took every unmapped user for itself, and served them | That user is never served without TLS | `LocalUser.PassesOnlyAs…` |
 
+`tail --consumer` into a file that filled up left part of a line there, to which the next run appended. It now takes that part back. A script showed the bug, and `test_a_file_that_fills_up_…` came with the fix.
+
 `SkippedBatch.…` and two tests of `ForeignFloor` had relied on the jump at once to set their scene. They now withhold the batch, and assert the same.
 
 ## Found and not mended here
 
-The first five are [known issues](../docs/known-issues.md). `src/engine/open_losses_test.cpp` shows the first, the second and the fourth.
+The first four are [known issues](../docs/known-issues.md). `src/engine/open_losses_test.cpp` shows the first, the second and the fourth.
 
 - **A removal does what the waiver did.** Three of five hold a batch. Its origin loses its disk, and the governors remove the two other holders, which are only stopped. The batch is replaced. The node's advice now says what a removal gives up.
 - **Two lost disks defeat the limit on waivers.** Of those three, the origin goes back to a fresh snapshot, one is wiped, and the third is waived. The stream forks, with an alarm. The wiped member counts as heard.
 - **A floor can stop an origin for a retention.** A wiped origin's tail is damaged at its only holder. The waiver is refused, and the log advises a floor. That leaves a majority with short copies, so the origin is `not_replicated`.
 - **After `close --trim`, a node that loses its replicas does not fetch that stream again,** though its peers keep it. Its consumer gets `TRIMMED`.
-- **`tail` into a file that fills up** fails, and leaves part of a batch there. A later run that appends joins the whole batch to that part.
 - **A process that has the node's group only from its service manager is refused,** since the node goes by the user database.
 - By reading alone: without TLS, a client does not check who listens on the node's port while the node is down.
 - A consumer that began ahead of its node is told that the disk "was lost or rewound, or may have been". The advice that follows is right.

@@ -31,26 +31,33 @@ std::vector<Slice> BatchFormat::parts_of(const v1::NodeStatus& status, const v1:
   return {};
 }
 
-void BatchFormat::print(const v1::NodeStatus& status, const v1::Run& run, int index, std::size_t part,
-                        const Slice& bytes) const {
+std::string BatchFormat::line(const v1::NodeStatus& status, const v1::Run& run, int index, std::size_t part,
+                              const Slice& bytes) const {
   constexpr std::size_t kPreviewBytes = 80;
   const v1::Batch& batch = run.batches(index);
   const std::string payload{as_text(bytes.view())};
   const std::uint64_t sequence = run.first_sequence() + index;
   if (raw) {
-    put("{}\n", payload);
-  } else if (json) {
-    put("{{\"origin\":{},\"sequence\":{}{},\"producer\":{},\"producer_sequence\":{},\"payload_base64\":\"{}"
+    return fmt::format("{}\n", payload);
+  }
+  if (json) {
+    return fmt::format(
+        "{{\"origin\":{},\"sequence\":{}{},\"producer\":{},\"producer_sequence\":{},\"payload_base64\":\"{}"
         "\"}}"
         "\n",
         run.origin(), sequence, records ? fmt::format(",\"record\":{}", part) : "", batch.producer(),
         batch.producer_sequence(), absl::Base64Escape(payload));
-  } else {
-    put("{:<12} {:>8} {:>8}  {}{}\n", api::member_name(status, run.origin()),
-        records ? fmt::format("{}.{}", sequence, part) : std::to_string(sequence),
-        api::bytes_text(static_cast<double>(payload.size())),
-        absl::CHexEscape(payload.substr(0, kPreviewBytes)), payload.size() > kPreviewBytes ? "..." : "");
   }
+  return fmt::format("{:<12} {:>8} {:>8}  {}{}\n", api::member_name(status, run.origin()),
+                     records ? fmt::format("{}.{}", sequence, part) : std::to_string(sequence),
+                     api::bytes_text(static_cast<double>(payload.size())),
+                     absl::CHexEscape(payload.substr(0, kPreviewBytes)),
+                     payload.size() > kPreviewBytes ? "..." : "");
+}
+
+void BatchFormat::print(const v1::NodeStatus& status, const v1::Run& run, int index, std::size_t part,
+                        const Slice& bytes) const {
+  put("{}", line(status, run, index, part, bytes));
 }
 
 }  // namespace tallyrun::cli

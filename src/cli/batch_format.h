@@ -18,6 +18,8 @@ struct BatchFormat {
                               absl::Status& outcome) const;
   void print(const v1::NodeStatus& status, const v1::Run& run, int index, std::size_t part,
              const Slice& bytes) const;
+  std::string line(const v1::NodeStatus& status, const v1::Run& run, int index, std::size_t part,
+                   const Slice& bytes) const;
 };
 
 }  // namespace tallyrun::cli

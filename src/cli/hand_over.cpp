@@ -5,6 +5,7 @@
 #include <poll.h>
 #include <sys/ioctl.h>
 #include <sys/socket.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -52,10 +53,31 @@ bool is_drained(int output) {
   return !has_option(output, SO_DOMAIN, AF_UNIX) || is_socket_drained(output);
 }
 
+// Only from the end of a file: what another program has written behind them stays.
+void take_back(int file, off_t bytes) {
+  struct stat about {};
+  const off_t end = lseek(file, 0, SEEK_CUR);
+  if (bytes > 0 && fstat(file, &about) == 0 && about.st_size == end && ftruncate(file, end - bytes) == 0)
+    lseek(file, end - bytes, SEEK_SET);
+}
+
+bool write_whole(int output, std::string_view line) {
+  for (std::size_t done = 0; done < line.size();) {
+    const ssize_t written = write(output, line.data() + done, line.size() - done);
+    if (written < 0 && errno == EINTR) continue;
+    if (written <= 0) {
+      take_back(output, static_cast<off_t>(done));
+      return false;
+    }
+    done += static_cast<std::size_t>(written);
+  }
+  return true;
+}
+
 }  // namespace
 
-absl::Status hand_over(std::FILE* output) {
-  if (std::fflush(output) != 0 || std::ferror(output) != 0)
+absl::Status hand_over(std::FILE* output, std::string_view line) {
+  if (std::fflush(output) != 0 || std::ferror(output) != 0 || !write_whole(fileno(output), line))
     return absl::UnavailableError("cannot write the output");
   if (!is_drained(fileno(output))) return absl::UnavailableError("the output's reader has gone");
   return absl::OkStatus();

@@ -65,9 +65,10 @@ absl::Status print_batch(const Options& options, const v1::NodeStatus& status, c
   const bool is_consumer = !options.consumer.empty();
   const std::vector<Slice> parts = options.format.parts_of(status, run, index, outcome);
   for (std::size_t part = 0; part < parts.size() && (left > 0 || is_consumer); ++part) {
-    options.format.print(status, run, index, part, parts[part]);
+    const std::string line = options.format.line(status, run, index, part, parts[part]);
+    if (!is_consumer) put("{}", line);
     if (left > 0) --left;
-    const absl::Status taken = is_consumer ? hand_over(stdout) : absl::OkStatus();
+    const absl::Status taken = is_consumer ? hand_over(stdout, line) : absl::OkStatus();
     if (!taken.ok() && part > 0)
       put(stderr, "tallyrun: the first {} records of batch {} of {} will come again\n", part,
           run.first_sequence() + index, api::member_name(status, run.origin()));
@@ -135,8 +136,10 @@ absl::Status run_tail(const Options& options) {
                                   print(options, *status, fault);
                                   outcome = absl::DataLossError("not every stream could be read; see above");
                                 }};
-  // A consumer has yet to commit when its reader goes away.
-  if (!options.consumer.empty()) std::signal(SIGPIPE, SIG_IGN);
+  // A consumer has yet to commit when its reader goes away, or its file may grow no more.
+  if (!options.consumer.empty()) {
+    for (const int number : {SIGPIPE, SIGXFSZ}) std::signal(number, SIG_IGN);
+  }
   Committer committer{*node, options.consumer, !options.origins.empty()};
   const absl::Status followed = follow(options, *status, subscriber, committer, outcome);
   TALLYRUN_TRY(options.target.explain(committer.finish()));

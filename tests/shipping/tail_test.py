@@ -56,6 +56,18 @@ class Tail(unittest.TestCase):
         self.assertEqual(self.committed(), 0)
         self.assertEqual((tail().returncode, self.committed()), (0, 8))
 
+    def test_a_file_that_fills_up_keeps_no_part_of_a_batch(self):
+        books = self.member.home / "books"
+
+        def tail(count, *limit):
+            command = [PROGRAM, "tail", "--raw", "-n", count, "--consumer", "audit", "--config", self.member.config]
+            with open(books, "a") as output:
+                return subprocess.run([*limit, *command], stdout=output, stderr=subprocess.PIPE, timeout=PATIENCE)
+
+        self.assertNotEqual(tail("8", "prlimit", "--fsize=5").returncode, 0)
+        self.assertEqual((books.read_text(), self.committed()), ("a\nb\n", 2))
+        self.assertEqual((tail("2").returncode, books.read_text()), (0, "a\nb\nc\nd\n"))
+
     def test_it_says_so_when_its_commits_are_refused(self):
         log = self.member.home / "tail.log"
         Process(self, log, PROGRAM, "tail", "--consumer", "audit", "--config", self.member.config).start()
