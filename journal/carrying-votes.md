@@ -51,6 +51,16 @@ No run had a violation. The valid runs keep a share of 0.90, 600 ms for commits 
 the earlier release's, against 150, and the tentative p99 67 to 124 ms, against 20. The commit itself adds only about 100 ms to the tentative figure, so the loss is in delivery.
 We have not separated the votes' work from the second subscribers', the other changes between the two commits, and the host.
 
+On the development machine when idle (32 cores), with one subscriber at each site, `--warmup 12 --measure 15`, seeds 1 to 3 in turn, and the same lab for both. All were valid, with no violation.
+
+| | share | worst origin | p99, ms | the nodes' cores |
+| --- | --- | --- | --- | --- |
+| `a2d779ac` | 0.936 · 0.938 · 0.937 | 0.924 · 0.921 · 0.919 | 324 · 326 · 310 | 16.9 · 16.8 · 15.0 |
+| `c867a854` | 0.917 · 0.918 · 0.916 | 0.902 · 0.904 · 0.904 | 373 · 312 · 330 | 18.8 · 15.5 · 16.6 |
+| the same with `--committed --certificates`, seed 1 | 0.918 | 0.906 | 449; certificates 610 | 17.7 |
+
+So most of that loss was the second subscribers' or the host's. The tentative p99 still misses its bound in one seed of three, and votes cost two points of the share.
+
 ## Wrong guesses
 
 - **Riding would save the 51 bytes of a header.** A saturated relay's datagrams are full, so the votes mostly get one more datagram in the same train. That saves a system call, and no byte.

@@ -11,6 +11,7 @@ endif()
 
 # `make sim` runs more.
 add_test(NAME seeds COMMAND tallyrun-sim --seeds 1..200 --jobs 4)
+set_tests_properties(seeds PROPERTIES COST 200)
 
 # `make planted-bugs` is slow and seldom run, so this notices when the code has moved away from a patch.
 add_test(NAME planted_patches WORKING_DIRECTORY ${PROJECT_SOURCE_DIR}

@@ -6,6 +6,6 @@ add_test(NAME migration COMMAND migration_test WORKING_DIRECTORY ${PROJECT_SOURC
 foreach(case Format5 Format3 Format3WithARetiredKey)
   add_test(NAME upgrade.${case} COMMAND unshare --user --map-root-user --net
            ${DEBIAN_PYTHON} -B ${CMAKE_CURRENT_SOURCE_DIR}/upgrade_test.py --verbose ${case})
-  set_tests_properties(upgrade.${case} PROPERTIES TIMEOUT 900 ENVIRONMENT
+  set_tests_properties(upgrade.${case} PROPERTIES TIMEOUT 900 COST 100 ENVIRONMENT
     "TALLYRUN_BUILD=${PROJECT_BINARY_DIR};PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/audit")
 endforeach()
