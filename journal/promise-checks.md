@@ -641,3 +641,65 @@ Readers compared every payload with what was sent, but for its time stamp.
 | d2e8c06d | 1 | cuts of idle, wholly trimmed streams, across restarts, wipes, a change of voters and a removal | kept |
 
 After each upgrade, and again after a higher feature level and a loss of power, all was replayed, the consumers were unchanged, 150 retries got their first receipts, and old receipts were certified.
+
+## At 91b15337, after the last fixes
+
+Checked again by someone who wrote none of it, at a load of about 12 to 180. No run lost data or gave a wrong answer beyond what a But admits.
+
+### The second checker
+
+Both runs played all 30 episodes. Nothing forked.
+
+| seed | members, longest round trip | receipts, faults | broken, as a But admits | longest wait |
+| --- | --- | --- | --- | --- |
+| 52001 | seven, 160 ms | 73,755 and 259 | P1 (But 3). P2 and P5c (But 1, 198 batches). P5a (But 4, twice). P22 (But 14, once) | 31 s, on a starved core |
+| 52002 | five, 2 ms | 71,732 and 255 | P1 (But 3). P2 and P5c (But 1, 197 batches). P22 (But 14, once) | 54 s, for a join under a flood |
+
+| | promises |
+| --- | --- |
+| broken otherwise | none |
+| kept | P3, P5b, P6 to P21, P23 to P26, P28, P29, P31 to P35, P41, P50, P55, P56, P60, Q1 to Q7. P4 in 52001: 0.93 of the optimum, with a p99 of 1.61 round trips |
+| not checked | P27, P30, P36 to P40, P42 to P49, P51 to P54, P57 to P59, P61 to P67, and members that lie in their votes |
+
+### Records
+
+Four nodes ran on loopback. One took records from Python, with threads and with asyncio, and one from `submit --records`, each with and without zstd.
+Those two and the readers' node were killed every few seconds, and producers were aborted. Readers broke off inside batches.
+
+| seed | seconds | kills | records saved | refused |
+| --- | --- | --- | --- | --- |
+| 52011 | 25 | 17 | 41,338 | 4,007 |
+| 52012 | 80 | 46 | 112,484 | 8,853 |
+| 52013 | 100 | 53 | 156,121 | 16,933 |
+
+| what [records.md](../docs/records.md) promises | outcome |
+| --- | --- |
+| A saved record is read once, unaltered, at its receipt's batch and index | kept |
+| A refused record is never read | kept |
+| Repeating an unknown batch settles it, and saves nothing twice | kept, for 381 batches |
+| A batch's records are saved together or not at all | kept |
+| `cursor` and `half_read` give each record exactly once | kept, over 120 stops inside a batch |
+| A named consumer skips none | kept in Python. For `tail`, see below |
+| A plain batch or a bad envelope is reported, gives no record, and reading goes on | kept, for one of each |
+| Records are saved in the order of sending, except that a refused batch can be overtaken | **broken as a caller would read it**: see below |
+| `linger`, the limits of size and memory, cancelling, the report of unseen failures, certificates, the C++ reader, the other rules of the envelope, speed | not checked |
+
+**A caller can see only receipts, and still be overtaken.** That happened six times; once, seven batches came after 18 later ones. In the three cases that were traced,
+a restarted node had answered `recovering`, and the library had sent the batch again by itself. A batch whose outcome was unknown is overtaken too, until it is repeated.
+The advice to wait for a receipt holds, but "refused" says too little.
+
+**The script failed in 52012 and 52013**, as `tail --consumer` had not reached the end: 51,789 and 59,263 records were left. That was the script's fault. It killed `tail` every 0.1 to 2.5 s,
+and even `tail --consumer --count 1` takes two seconds to have its commits confirmed. So most lives repeated the last one's records, as api.md allows.
+Started again on the same disks and left alone, the consumer read all that was left.
+
+### A second reading of two changed judges
+
+*The second checker's changes.* The ids from `Describe` and `rewind` follow the documents, and no limit, episode or check was removed. Three things are less strict than they could be.
+
+- "May have been rewound" is admitted after any two losses of a disk within 120 s, even of one member. But 14 asks for so many peers that some majority has no witness.
+  Both cases above meet But 14 itself: four of seven and three of five were wiped while the node had no power.
+- The new consumer also holds back trimming. While it is the slowest, it would hide a node that ignored the other two (P28).
+- The new tentative reader may be told `TRIMMED` at any time.
+
+*The lab's allowance for a moved batch* (386fa823) asks all that the scoring asks: a later sequence, the same everywhere, once, and a wipe or rollback of the origin
+that covers the receipt and began before any default subscriber's read. Its tests have no move to an earlier sequence, and no rollback too short to reach the receipt.
