@@ -227,6 +227,7 @@ An L lost data or gave a wrong answer, an S was a crash or a security hole, and 
 | [Intervals, not instants](lab-sightings.md) | How can late clients prove an order? |
 | [Checking the fixes for ten losses and wrong answers](checking-the-ten-fixes.md) | Could a second reader break them? |
 | [What the lab costs](lab-cost.md) | Where does the lab's CPU go? |
+| [The figures with votes](figures-with-votes.md) | What do `thousand`, `true-rates` and one member reach on real nodes? |
 | [Where the lab flattered the node](lab-flattery.md) | Where was the lab kinder than a real host? |
 
 [trade-off-runs.csv](trade-off-runs.csv) has the simulated runs behind the choices of relays, repair and stalls, and
