@@ -37,6 +37,7 @@ before any code. To begin, read the first three.
 | [Overload fed itself, and limits stuck](overload-feeds-itself.md) | Why did a thousand late members never recover? |
 | [A slow replica disk becomes backpressure](slow-replica-disk.md) | How is a disk noticed that hides behind the page cache? |
 | [What is sent must be acknowledged](validating-paths.md) | How does a pair find an address that works? |
+| [Carrying votes](carrying-votes.md) | How do votes reach everybody cheaply? |
 
 ## Keeping batches
 
@@ -63,6 +64,7 @@ before any code. To begin, read the first three.
 | [Opening the stores of earlier releases](migrating-stores.md) | How far back can a store be followed? |
 | [A stream whose trouble has no proven cause is stalled](stalled-streams.md) | What is a reader told when the cause is unknown? |
 | [Formats that can change](tagged-formats.md) | What is protobuf, and what stays packed? |
+| [Commit points and certificates inside the node](commit-points.md) | How does a node learn what is committed? |
 
 ## The process
 
@@ -229,6 +231,7 @@ An L lost data or gave a wrong answer, an S was a crash or a security hole, and 
 | [What the lab costs](lab-cost.md) | Where does the lab's CPU go? |
 | [The figures with votes](figures-with-votes.md) | What do `thousand`, `true-rates` and one member reach on real nodes? |
 | [Where the lab flattered the node](lab-flattery.md) | Where was the lab kinder than a real host? |
+| [A quicker check](a-quicker-check.md) | Why did CI take 28 minutes? |
 
 [trade-off-runs.csv](trade-off-runs.csv) has the simulated runs behind the choices of relays, repair and stalls, and
 [mechanism-runs.csv](mechanism-runs.csv) those in which a mechanism was switched off.

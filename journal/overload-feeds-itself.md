@@ -31,6 +31,8 @@ The price: sixty or more members, most of whose hosts other programs keep late, 
 One shortened lab run with `G`, `L`, `R`, a slower climb of the intake, and the drift below had 0.13 MB/s of duplicates, 1.5 requests a second and no violation, and was rid of its backlog within 25 s.
 That climb then kept it at the floor for 50 s, and broke the test that an idle host opens within two heartbeats. It was not kept.
 
+[The code that we kept](figures-with-votes.md) drains in all three seeds on 32 cores, but misses 600 ms in each. Apart from the tests, we have not compared other scenarios with and without these changes.
+
 ### What failed
 
 - **A simulated machine that shares its cores by process,** so that hubs starve first. It collapsed as the lab does, but also kept one hub from running for two minutes, which no scheduler would. We did not keep it.
