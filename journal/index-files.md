@@ -47,7 +47,8 @@ The two ran in turn, three times, on a 32-core machine that was overloaded by ot
 A status took 43 to 56 ms at a million segments, and takes 2 to 3 µs. Tiny segments flatter the new start: the old one checked 256 MiB of blocks, and the new one only those in segments that are not folded.
 The first start of the million without index files took under 22 s and 55 MB, since it folds as it reads. It wrote about 7,900 index files of 595 MB, which is 74 bytes for each stream in each segment.
 
-The network with a node of 100,000 segments was not measured again. In four tries the nodes missed the offered rate even before the store was cut. [A fifth](figures-with-votes.md#not-measured), at a lower rate, ran out of time.
+Nine real members at 6 MB/s each, in one run on 32 idle cores, kept their rate after one store was cut into 100,000 segments. Its threads went from 0.14 to 0.16 cores, and the p99 from 60 to 66 ms.
+`a2d779ac` was not run at that rate. In four earlier tries at higher rates or on busy machines, the nodes missed the offered rate even before the store was cut. [A fifth](figures-with-votes.md#not-measured), at a lower rate, ran out of time.
 
 ## The roofline
 

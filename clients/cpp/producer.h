@@ -25,7 +25,7 @@ struct ProducerOptions {
 std::optional<std::uint64_t> number_in_doubt(const absl::Status& answer);
 
 // Only one Producer may use a key at a time. Batches are saved in the order of submission, except that a
-// refused batch may be overtaken; to rule that out, flush between batches.
+// refused or resent batch may be overtaken; to rule that out, flush between batches.
 class Producer {
  public:
   // Called once for each batch, on the producer's thread; it must not block. There are three answers:
