@@ -9,6 +9,8 @@ The next batch took the same place, and two ledgers differed. Waiving the only h
 
 - The node knows that its disk is old or empty. Waivers from before it learned that end too.
 - The node and the waived members are a majority. Otherwise some holder of every such batch answers, so even a wrong word about the disk cannot replace one.
+  At first a wiped member counted as heard, so a snapshot, a wiped holder and one waiver among five still forked a stream. A member that answers that it has lost its memory now counts with the waived.
+  Refusing alone would not do, since that answer may come after the waiver: it then ends the waivers.
 
 A node whose stream has forked may still waive, since it saves no more, and so may one that names only itself.
 

@@ -14,44 +14,23 @@ void remove_last(TestNetwork& network, std::optional<ledger::StreamEnd> end = {}
   network.run(15s);
 }
 
-// m0, m3 and m4 held a batch of m0, and are down. m0 is back on a snapshot that lacks it.
-class KnownIssueOfAMajoritysBatch : public testing::Test {
- protected:
-  void SetUp() override {
-    network.start_all();
-    network.isolate({1, 2});
-    network.run(1s);
-    const auto image = network.node(0).disk.snapshot();
-    network.save(0, 1, "a");
-    ASSERT_TRUE(network.run_until_read({3, 4}, 0, {"a"}));
-    for (const std::size_t holder : {3, 4}) network.kill(holder);
-    network.rewind(0, *image);
-    network.run(1s);
-    network.heal();
-  }
-  bool is_replaced() {
-    network.offer(0, network.batch(0, 2, "b"), 15s);
-    network.run(20s);
-    return network.read(1, 0).value_or(Payloads{}) == Payloads{"b"};
-  }
-
+TEST(KnownIssueOfAMajoritysBatch, OutlastsTheRemovalOfItsAbsentHolders) {
   TestNetwork network{5};
-};
-
-TEST_F(KnownIssueOfAMajoritysBatch, OutlastsTheRemovalOfItsAbsentHolders) {
+  network.start_all();
+  network.isolate({1, 2});
+  network.run(1s);
+  network.save(0, 1, "a");
+  ASSERT_TRUE(network.run_until_read({3, 4}, 0, {"a"}));
+  for (const std::size_t holder : {3, 4}) network.kill(holder);
   network.wipe(0);
+  network.run(1s);
+  network.heal();
   network.start(0);
   remove_last(network);
   remove_last(network);
-  EXPECTED_TO_FAIL(EXPECT_FALSE(is_replaced()));
-}
-
-TEST_F(KnownIssueOfAMajoritysBatch, OutlastsAWipedHolderAndOneWaiver) {
-  network.wipe(3);
-  for (const std::size_t index : {0, 3}) network.start(index);
-  network.run(10s);
-  network[0].waive({member_at(4)}, network.now).IgnoreError();  // a fix may refuse it
-  EXPECTED_TO_FAIL(EXPECT_FALSE(is_replaced()));
+  network.offer(0, network.batch(0, 2, "b"), 15s);
+  network.run(20s);
+  EXPECTED_TO_FAIL(EXPECT_NE(network.read(1, 0).value_or(Payloads{}), Payloads{"b"}));
 }
 
 TEST(KnownIssueOfATrimmedStream, IsFetchedAgainForAConsumer) {

@@ -72,6 +72,11 @@ void Startup::on_note(MemberId peer, const Note& note, Instant now) {
   // Nor is one that has known a later run, though this disk's counter is the higher.
   answer.intact &= !shows_past || note.kept->incarnation <= continuity_.run();
   survey_.add(peer, answer, note, now);
+  if (!recovering() && survey_.has_forgotten(peer) && !check_waiver({}).ok()) {
+    outbox_.warn("recovery",
+                 fmt::format("the waivers have ended, since {} has lost its disk", context_.name_of(peer)));
+    end_waivers();
+  }
   if (answer.vouches) continuity_.on_vouched_for(incarnation(), now);
 }
 
@@ -125,9 +130,13 @@ void Startup::doubt(std::string_view why, Instant now) {
   if (std::exchange(memory_.change(now).recovering, true)) return;
   outbox_.warn("recovery", std::string{why});
   fences_.distrust(now);
+  end_waivers();
+  begin(now);
+}
+
+void Startup::end_waivers() {
   survey_.end_waivers();
   overruled_.clear();
-  begin(now);
 }
 
 // An old copy of the disk may end in blocks that were never forwarded, and that a later start did without.
@@ -158,14 +167,16 @@ absl::Status Startup::check_waiver(const std::vector<MemberId>& members) const {
   });
   // A stream that has forked saves no more.
   if (unheard.empty() || memory_.keeper().has_forked(context_.self)) return absl::OkStatus();
-  if (!recovering() && unheard.size() < context_.majority_peers()) return absl::OkStatus();
-  return absl::FailedPreconditionError(
-      fmt::format("nobody was waived: {}, so going on could replace batches that ledgers have read. Wait for "
-                  "{}, or have the "
-                  "governors remove a member that is gone for good, which gives up what only it holds",
-                  recovering() ? "this disk is empty or old"
-                               : "this node and those that it would not hear are a majority",
-                  context_.names_of(unheard)));
+  const std::size_t forgetful =
+      std::ranges::count_if(context_.peers, std::bind_front(&Survey::has_forgotten, &survey_));
+  if (!recovering() && unheard.size() + forgetful < context_.majority_peers()) return absl::OkStatus();
+  return absl::FailedPreconditionError(fmt::format(
+      "nobody was waived: {}, so going on could replace batches that ledgers have read. Wait for "
+      "{}, or have the "
+      "governors remove a member that is gone for good, which gives up what only it holds",
+      recovering() ? "this disk is empty or old"
+                   : "this node, the waived and any that have lost their disks would be a majority",
+      context_.names_of(unheard)));
 }
 
 void Startup::waive(MemberId peer, Instant now) {

@@ -121,6 +121,7 @@ class Startup {
   bool is_of_this_process(const Attestation& kept) const;
   bool is_reverted(const Attestation& kept) const;
   void end_waiver(MemberId peer, const Note& note, Instant now);
+  void end_waivers();
   void on_evidence(MemberId peer, Instant now);
   void doubt(std::string_view why, Instant now);
   void bid_above(ledger::Incarnation known, Instant now);

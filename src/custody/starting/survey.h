@@ -34,6 +34,10 @@ class Survey {
   // `answer` is the note's, as far as that is believed.
   void add(MemberId peer, const Answer& answer, const Note& note, Instant now);
   bool has_heard(MemberId peer) const { return replies_.contains(peer); }
+  // Not waived, and has answered that it has lost its memory.
+  bool has_forgotten(MemberId peer) const {
+    return has_heard(peer) && !replies_.at(peer).answer.intact && !waived_.contains(peer);
+  }
   // It lies on this node's log, and no further on than `end`.
   void confirm(Landmark landmark, Offset end) { confirmed_[landmark] = end; }
   // These are false if they change nothing.
