@@ -13,6 +13,7 @@
 #include <thread>
 
 #include "base/time.h"
+#include "base/try.h"
 
 namespace tallyrun::cli {
 namespace {
@@ -76,9 +77,14 @@ bool write_whole(int output, std::string_view line) {
 
 }  // namespace
 
-absl::Status hand_over(std::FILE* output, std::string_view line) {
-  if (std::fflush(output) != 0 || std::ferror(output) != 0 || !write_whole(fileno(output), line))
+absl::Status write_lines(std::FILE* output, std::string_view lines) {
+  if (std::fflush(output) != 0 || std::ferror(output) != 0 || !write_whole(fileno(output), lines))
     return absl::UnavailableError("cannot write the output");
+  return absl::OkStatus();
+}
+
+absl::Status hand_over(std::FILE* output, std::string_view line) {
+  TALLYRUN_TRY(write_lines(output, line));
   if (!is_drained(fileno(output))) return absl::UnavailableError("the output's reader has gone");
   return absl::OkStatus();
 }

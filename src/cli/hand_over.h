@@ -7,8 +7,10 @@
 
 namespace tallyrun::cli {
 
-// Writes `line`, and takes it back out of a file that has room for only a part.
-// If `output` is a pipe, or a local socket as some shells use for one, it also waits until the
+// Writes `lines`, and takes them back out of a file that has room for only a part. SIGXFSZ must be ignored.
+absl::Status write_lines(std::FILE* output, std::string_view lines);
+
+// Likewise. If `output` is a pipe, or a local socket as some shells use for one, it also waits until the
 // reader has taken all of it: what a reader leaves there when it exits is lost. SIGPIPE must be ignored.
 absl::Status hand_over(std::FILE* output, std::string_view line);
 

@@ -59,14 +59,17 @@ absl::StatusOr<v1::SubscribeRequest> request_for(const Options& options, const v
   return request;
 }
 
-// A consumer's position lies between batches, so it finishes its batch whatever is `left`.
+// A consumer's position lies between batches, so it finishes its batch whatever is `left`. Without a
+// consumer, lines gather in `unwritten`, for fewer system calls.
 absl::Status print_batch(const Options& options, const v1::NodeStatus& status, const v1::Run& run, int index,
-                         std::uint64_t& left, absl::Status& outcome) {
+                         std::uint64_t& left, std::string& unwritten, absl::Status& outcome) {
+  constexpr std::size_t kUnwrittenMax = 64 << 10;
   const bool is_consumer = !options.consumer.empty();
   const std::vector<Slice> parts = options.format.parts_of(status, run, index, outcome);
   for (std::size_t part = 0; part < parts.size() && (left > 0 || is_consumer); ++part) {
     const std::string line = options.format.line(status, run, index, part, parts[part]);
-    if (!is_consumer) put("{}", line);
+    if (!is_consumer) unwritten += line;
+    if (unwritten.size() > kUnwrittenMax) TALLYRUN_TRY(write_lines(stdout, std::exchange(unwritten, {})));
     if (left > 0) --left;
     const absl::Status taken = is_consumer ? hand_over(stdout, line) : absl::OkStatus();
     if (!taken.ok() && part > 0)
@@ -81,15 +84,15 @@ absl::Status print_batch(const Options& options, const v1::NodeStatus& status, c
 absl::Status print(const Options& options, const v1::NodeStatus& status,
                    const v1::SubscribeResponse& response, std::uint64_t& left, Committer& committer,
                    absl::Status& outcome) {
+  std::string unwritten;
   for (const v1::Run& run : response.runs()) {
     for (int index = 0; index < run.batches_size() && left > 0; ++index) {
-      TALLYRUN_TRY(print_batch(options, status, run, index, left, outcome));
+      TALLYRUN_TRY(print_batch(options, status, run, index, left, unwritten, outcome));
       if (options.consumer.empty()) continue;
       committer.advance(member_at(run.origin()), rpc::position_after(run, index + 1));
     }
   }
-  const bool is_written = std::fflush(stdout) == 0 && std::ferror(stdout) == 0;
-  return is_written ? absl::OkStatus() : absl::UnavailableError("cannot write to standard output");
+  return write_lines(stdout, unwritten);
 }
 
 absl::Status follow(const Options& options, const v1::NodeStatus& status, client::Subscriber& subscriber,
@@ -136,10 +139,9 @@ absl::Status run_tail(const Options& options) {
                                   print(options, *status, fault);
                                   outcome = absl::DataLossError("not every stream could be read; see above");
                                 }};
-  // A consumer has yet to commit when its reader goes away, or its file may grow no more.
-  if (!options.consumer.empty()) {
-    for (const int number : {SIGPIPE, SIGXFSZ}) std::signal(number, SIG_IGN);
-  }
+  std::signal(SIGXFSZ, SIG_IGN);
+  // A consumer has yet to commit when its reader goes away.
+  if (!options.consumer.empty()) std::signal(SIGPIPE, SIG_IGN);
   Committer committer{*node, options.consumer, !options.origins.empty()};
   const absl::Status followed = follow(options, *status, subscriber, committer, outcome);
   TALLYRUN_TRY(options.target.explain(committer.finish()));

@@ -226,5 +226,22 @@ class Outcome(SubmitTest):
         self.assertEqual(self.stream_of(member), ["pay"])
 
 
+@unittest.skipUnless(os.geteuid() == 0, "needs a second user")
+class KnownIssueOfABorrowedPort(SubmitTest):
+    LISTEN = """import socket, sys
+server = socket.create_server(("127.0.0.1", int(sys.argv[1])))
+print("listening", flush=True)
+print(len(server.accept()[0].recv(1)))"""
+
+    @unittest.expectedFailure
+    def test_a_client_tells_another_user_nothing(self):
+        (member,) = lay_out(self, 1)
+        port = member.address.rpartition(":")[2]
+        stranger = self.begin(["/usr/bin/python3", "-Ic", self.LISTEN, port], user=65534)
+        stranger.stdout.readline()
+        self.begin(self.command(member, "pay"))
+        self.assertEqual(stranger.stdout.readline(), "0\n")
+
+
 if __name__ == "__main__":
     unittest.main()

@@ -68,6 +68,13 @@ class Tail(unittest.TestCase):
         self.assertEqual((books.read_text(), self.committed()), ("a\nb\n", 2))
         self.assertEqual((tail("2").returncode, books.read_text()), (0, "a\nb\nc\nd\n"))
 
+    def test_nor_does_it_without_a_consumer(self):
+        command = ["prlimit", "--fsize=5", PROGRAM, "tail", "--raw", "-n", "8", "--config", self.member.config]
+        books = self.member.home / "books"
+        with open(books, "w") as output:
+            self.assertNotEqual(subprocess.run(command, stdout=output, stderr=subprocess.PIPE).returncode, 0)
+        self.assertIn(books.read_text(), ["", "a\n", "a\nb\n"])
+
     def test_it_says_so_when_its_commits_are_refused(self):
         log = self.member.home / "tail.log"
         Process(self, log, PROGRAM, "tail", "--consumer", "audit", "--config", self.member.config).start()
