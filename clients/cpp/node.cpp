@@ -4,6 +4,7 @@
 
 #include <thread>
 
+#include "absl/strings/match.h"
 #include "base/try.h"
 #include "rpc/convert.h"
 #include "rpc/tls.h"
@@ -73,6 +74,7 @@ v1::CommitRequest commit_request(const std::string& consumer, const ledger::Curs
 }  // namespace
 
 bool is_passing(const absl::Status& status) {
+  if (absl::StrContains(status.message(), "larger than max")) return false;
   return absl::IsUnavailable(status) || absl::IsCancelled(status) || absl::IsResourceExhausted(status) ||
          absl::IsDeadlineExceeded(status);
 }

@@ -86,6 +86,7 @@ Server::Server(std::unique_ptr<Parts> parts) : parts_{std::move(parts)} {}
 // No client can make this last: the loops close their connections as they are.
 Server::~Server() {
   parts_->door_loop.stop();
+  parts_->hall.announce_closing();
   if (parts_->router.has_calls()) std::this_thread::sleep_for(kFarewell);
   parts_->hall.calls_loop->stop();
   for (const std::shared_ptr<Loop>& loop : parts_->hall.delivery_loops) loop->stop();

@@ -81,7 +81,7 @@ class Parser {
 absl::StatusOr<SubmitRequest> parse_submit_request(const Slice& bytes) {
   Parser parser;
   if (!parser.read_request(bytes.view()))
-    return absl::InvalidArgumentError("the request is no tallyrun.v1.SubmitRequest of at most 64 fields");
+    return absl::InternalError("the request is no tallyrun.v1.SubmitRequest of at most 64 fields");
   const ByteView payload = parser.payload;
   const bool shares = !payload.empty() && bytes.size() - payload.size() <= kSlackBytesMax;
   parser.request.batch.payload =

@@ -113,7 +113,7 @@ TEST_F(Hostile, ARequestOfMillionsOfEmptyPartsIsNotUnpacked) {
   grpc::ClientContext context;
   v1::CommitResponse response;
   EXPECT_EQ(v1::Delivery::Stub{client(0).channel()}.Commit(&context, request, &response).error_code(),
-            grpc::INVALID_ARGUMENT);
+            grpc::RESOURCE_EXHAUSTED);
   expect_bounded_and_serving(0);
 }
 
@@ -159,8 +159,8 @@ TEST_F(Hostile, AStreamThatEndsInsideARequestIsToldSo) {
   std::optional<Frame> answer;
   while ((answer = connection.next_frame_of(1)) && answer->type != Frame::kHeaders) continue;
   ASSERT_TRUE(answer);
-  // HPACK has a status of one digit as it is, after its length.
-  EXPECT_THAT(answer->body, testing::HasSubstr(fmt::format("\1{}", int{grpc::INVALID_ARGUMENT})));
+  // HPACK has a status of two digits as it is, after its length.
+  EXPECT_THAT(answer->body, testing::HasSubstr(fmt::format("\2{}", int{grpc::INTERNAL})));
 }
 
 TEST_F(Hostile, OpenCallsDoNotKeepTheNodeFromStopping) {

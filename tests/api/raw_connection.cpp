@@ -53,10 +53,18 @@ void RawSocket::discard_what_has_come() const {
 }
 
 Frame Frame::call(std::string_view path, std::uint32_t stream) {
+  return headers({{":method", "POST"},
+                  {":scheme", "http"},
+                  {":path", path},
+                  {":authority", "x"},
+                  {"te", "trailers"},
+                  {"content-type", "application/grpc"}},
+                 stream);
+}
+
+Frame Frame::headers(std::initializer_list<std::pair<std::string_view, std::string_view>> fields,
+                     std::uint32_t stream) {
   Frame frame{kHeaders, kEndHeaders, stream};
-  const std::initializer_list<std::pair<std::string_view, std::string_view>> fields{
-      {":method", "POST"}, {":scheme", "http"}, {":path", path},
-      {":authority", "x"}, {"te", "trailers"},  {"content-type", "application/grpc"}};
   for (const auto& [name, value] : fields)
     frame.body += fmt::format("{:c}{:c}{}{:c}{}", 0, name.size(), name, value.size(), value);
   return frame;

@@ -32,6 +32,7 @@ struct Frame {
     kReset = 3,
     kSettings = 4,
     kPing = 6,
+    kGoAway = 7,
     kWindow = 8,
     kMore = 9
   };
@@ -43,6 +44,8 @@ struct Frame {
   std::string body;
 
   static Frame call(std::string_view path, std::uint32_t stream = 1);
+  static Frame headers(std::initializer_list<std::pair<std::string_view, std::string_view>> fields,
+                       std::uint32_t stream = 1);
   static Frame only_request(std::string_view message, std::uint32_t stream = 1);
   static Frame cancel(std::uint32_t stream);
   static Frame allow(std::uint32_t bytes, std::uint32_t stream);

@@ -17,11 +17,10 @@ Slice prefix_of(std::size_t size) {
   });
 }
 
-// No method takes this much, and gRPC has a code of its own for it.
+// In gRPC's own words, by which clients tell it from a shortage that passes.
 absl::Status too_large(std::size_t size, std::size_t size_max) {
-  constexpr std::size_t kMessageBytesMax = 17 << 20;
-  return {size > kMessageBytesMax ? absl::StatusCode::kResourceExhausted : absl::StatusCode::kInvalidArgument,
-          fmt::format("the request is too large: {} bytes is larger than max ({})", size, size_max)};
+  return absl::ResourceExhaustedError(
+      fmt::format("the request is too large: {} bytes is larger than max ({})", size, size_max));
 }
 
 }  // namespace
@@ -35,7 +34,7 @@ void Call::read(OnRequest on_request) {
 void Call::read_single(std::function<void(Request)> on_request) {
   single_ = true;
   read([this, on_request = std::move(on_request)](std::optional<Request> request) {
-    if (!request) return finish(absl::InvalidArgumentError("the call has no request"));
+    if (!request) return finish(absl::UnimplementedError("the call has no request"));
     stop_reading();
     on_request(*std::move(request));
   });
@@ -50,7 +49,7 @@ bool Call::parse(const Request& request, google::protobuf::Message& message) {
   // It would write a line for each malformed text, past our log and its limits.
   const google::protobuf::LogSilencer silencer;
   if (!message.ParseFromArray(request.bytes.data(), static_cast<int>(request.bytes.size())))
-    finish(absl::InvalidArgumentError("the request is no " + message.GetTypeName()));
+    finish(absl::InternalError("the request is no " + message.GetTypeName()));
   // They can take eight times their size, and the message may wait for the engine.
   message.DiscardUnknownFields();
   return open_;
@@ -75,7 +74,7 @@ void Call::gather_backlog() {
     backlog_ = std::move(backlog);
   }
   if (!data_ended_ || !on_request_ || queued_for_room_) return;
-  if (!inflow_.is_between_requests()) return finish(absl::InvalidArgumentError("the request is cut short"));
+  if (!inflow_.is_between_requests()) return finish(absl::InternalError("the request is cut short"));
   std::exchange(on_request_, nullptr)(std::nullopt);
 }
 
@@ -95,7 +94,10 @@ ByteView Call::gather(ByteView bytes) {
 }
 
 bool Call::make_room(const Inflow::Prefix& prefix) {
-  if (prefix.compressed) finish(absl::UnimplementedError("requests must not be compressed"));
+  if (prefix.compressed) {
+    finish(may_compress_ ? absl::UnimplementedError("requests must not be compressed")
+                         : absl::InternalError("the request is compressed, but the call names no encoding"));
+  }
   if (prefix.size > route_.request_bytes_max) finish(too_large(prefix.size, route_.request_bytes_max));
   if (!open_ || !inflow_.needs_charge()) return open_;
   arriving_ = {};

@@ -90,6 +90,7 @@ class Call : public std::enable_shared_from_this<Call> {
   Progress arriving_;
   bool single_ = false, gathering_ = false, queued_for_room_ = false;
   bool data_ended_ = false, data_ignored_ = false;
+  bool may_compress_ = false;  // as its headers say
 
   Stream::Source source_;  // set once the response has begun
   std::shared_ptr<Response> response_;

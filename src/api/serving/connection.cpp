@@ -65,7 +65,9 @@ struct Connection::Callbacks {
     if ((heading.bytes += name_size + value_size) > 2 * kHeaderBytesMax) return NGHTTP2_ERR_CALLBACK_FAILURE;
     const std::string_view key = as_text({name, name_size}), text = as_text({value, value_size});
     if (key == ":path") heading.path = text.substr(0, 256);
-    if (key == "content-type") heading.is_grpc = text.starts_with("application/grpc");
+    if (key == ":method") heading.is_post = text == "POST";
+    if (key == "content-type") heading.is_grpc = is_grpc_with_protobuf(text);
+    if (key == "grpc-encoding") heading.may_compress = text != "identity";
     if (key != "grpc-timeout") return 0;
     if (const auto timeout = parse_timeout(text)) heading.deadline = Instant::clock::now() + *timeout;
     return 0;
@@ -157,6 +159,12 @@ struct Connection::Callbacks {
   }
 };
 
+void Hall::announce_closing() {
+  closing = true;
+  calls_loop->wake_watchers();
+  for (const std::shared_ptr<Loop>& loop : delivery_loops) loop->wake_watchers();
+}
+
 void Connection::serve(Hall& hall, std::shared_ptr<Seat> seat) {
   std::make_shared<Connection>(hall, std::move(seat))->move_to(hall.calls_loop);
 }
@@ -244,12 +252,14 @@ bool Connection::read_for_a_turn() {
 
 void Connection::open_call(std::int32_t id) {
   Stream stream{session_, id, [this] { flush_soon(); }};
-  if (!heading_.is_grpc) return stream.end_without_response({absl::InvalidArgumentError("that is no gRPC")});
+  if (!heading_.is_post) return stream.refuse_method();
+  if (!heading_.is_grpc) return stream.refuse_content_type();
   absl::StatusOr<Router::Admission> admitted = hall_.router.admit(heading_.path, seat_->client);
   if (!admitted.ok()) return stream.end_without_response({admitted.status()});
   stream.take_turns();
   const auto call = std::make_shared<Call>(std::move(stream), admitted->route, std::move(admitted->slot),
                                            std::move(admitted->caller), heading_.deadline);
+  call->may_compress_ = heading_.may_compress;
   calls_.emplace(id, call);
   unhandled_.push_back({call, &admitted->handler});
   seat_->idle_since = kNever;
@@ -301,6 +311,10 @@ void Connection::flush() {
   const std::shared_ptr<Connection> self = shared_from_this();
   std::vector<Loop::Task> written;
   const bool was_posted = std::exchange(flush_posted_, true);
+  if (hall_.closing && !std::exchange(going_away_, true)) {
+    nghttp2_submit_goaway(session_, NGHTTP2_FLAG_NONE, nghttp2_session_get_last_proc_stream_id(session_),
+                          NGHTTP2_NO_ERROR, nullptr, 0);
+  }
   if (!write(written) || holds_too_much()) return close();
   flush_posted_ = was_posted;
 

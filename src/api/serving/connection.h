@@ -19,6 +19,10 @@ struct Hall {
   // The number of connections that may send large frames, for which a session keeps a large buffer.
   Budget large_framers;
   std::atomic<std::size_t> moves = 0;
+  std::atomic<bool> closing = false;
+
+  // Tells every client, by a GOAWAY, which of its calls have been taken, and that no more will be.
+  void announce_closing();
 };
 
 // Its loop owns it. While it has no other call, it moves to a loop of the group that its next call belongs
@@ -37,7 +41,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // Of the call whose headers are coming in.
   struct Heading {
     std::string path;
-    bool is_grpc = false;
+    bool is_post = false, is_grpc = false, may_compress = false;
     Instant deadline = kNever;
     std::size_t bytes = 0;
   };
@@ -75,6 +79,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   std::shared_ptr<Connection>
       stay_;  // owns nothing; tasks reach the connection only while it is on their loop
   bool flush_posted_ = false, ticking_ = false, waits_to_write_ = false;
+  bool going_away_ = false;
 
   std::size_t session_bytes_ = 0;
   nghttp2_session* session_ = nullptr;

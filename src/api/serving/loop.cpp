@@ -52,6 +52,13 @@ void Loop::post(Task task) {
   eventfd_write(bell_, 1);
 }
 
+void Loop::wake_watchers() {
+  post([this] {
+    for (const auto watched = watchers_; const auto& [descriptor, on_ready] : watched)
+      run_watcher(descriptor);
+  });
+}
+
 void Loop::stop() {
   if (!thread_.joinable()) return;
   post([this] { stopping_ = true; });
@@ -104,13 +111,14 @@ void Loop::run_watchers() {
     const std::lock_guard lock{mutex_};
     asleep_ = false;
   }
-  for (int index = 0; index < count; ++index) {
-    const int descriptor = events[index].data.fd;
-    const auto watcher = watchers_.find(descriptor);
-    if (watcher == watchers_.end()) continue;
-    const std::shared_ptr<Task> on_ready = watcher->second;  // it may forget itself
-    (*on_ready)();
-  }
+  for (int index = 0; index < count; ++index) run_watcher(events[index].data.fd);
+}
+
+void Loop::run_watcher(int descriptor) {
+  const auto watcher = watchers_.find(descriptor);
+  if (watcher == watchers_.end()) return;
+  const std::shared_ptr<Task> on_ready = watcher->second;  // it may forget itself
+  (*on_ready)();
 }
 
 void Loop::run_tasks() {

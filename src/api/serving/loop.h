@@ -22,6 +22,8 @@ class Loop {
 
   // From any thread. Tasks run in order; after `stop` they are dropped.
   void post(Task task);
+  // From any thread. Each watcher runs once, ready or not.
+  void wake_watchers();
   // From another thread. It waits for no socket: tasks, timers and watchers are all dropped.
   void stop();
 
@@ -38,6 +40,7 @@ class Loop {
  private:
   void run();
   void run_watchers();
+  void run_watcher(int descriptor);
   void run_tasks();
   void run_timers();
   int milliseconds_to_wait();

@@ -24,6 +24,8 @@ absl::Status Roles::check(const Client& client, Role role) const {
       return require(readers, "readers");
     case Role::kOperator:
       return require(operators, "operators");
+    case Role::kReaderOrOperator:
+      return require(operators.contains(client.name) ? operators : readers, "readers or api.operators");
     case Role::kAnyone:
       break;
   }

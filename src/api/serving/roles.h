@@ -10,7 +10,7 @@
 
 namespace tallyrun::api {
 
-enum class Role { kAnyone, kSubmitter, kReader, kOperator };
+enum class Role { kAnyone, kSubmitter, kReader, kOperator, kReaderOrOperator };
 
 struct Client {
   std::string name;      // the common name in its certificate, if it has one

@@ -57,6 +57,11 @@ ssize_t offer_data(nghttp2_session*, std::int32_t, std::uint8_t*, std::size_t ro
   return static_cast<ssize_t>(offer.bytes);
 }
 
+void end_with(const Stream& stream, const Fields& fields) {
+  nghttp2_submit_response(stream.session, stream.id, view_of(fields).data(), fields.size(), nullptr);
+  stream.on_queued();
+}
+
 }  // namespace
 
 void Stream::take_turns() const {
@@ -83,9 +88,13 @@ void Stream::end_response(const Ending& ending) const {
 }
 
 void Stream::end_without_response(const Ending& ending) const {
-  const Fields fields = with_ending(opening_fields(), ending);
-  nghttp2_submit_response(session, id, view_of(fields).data(), fields.size(), nullptr);
-  on_queued();
+  end_with(*this, with_ending(opening_fields(), ending));
+}
+
+void Stream::refuse_method() const { end_with(*this, {{":status", "405"}, {"allow", "POST"}}); }
+
+void Stream::refuse_content_type() const {
+  end_with(*this, {{":status", "415"}, {"accept", "application/grpc"}});
 }
 
 void Stream::allow(std::size_t bytes) const {
@@ -97,6 +106,11 @@ void Stream::allow(std::size_t bytes) const {
 void Stream::reset() const {
   nghttp2_submit_rst_stream(session, NGHTTP2_FLAG_NONE, id, NGHTTP2_CANCEL);
   on_queued();
+}
+
+bool is_grpc_with_protobuf(std::string_view content_type) {
+  const std::string_view type = content_type.substr(0, content_type.find_first_of("; "));
+  return type == "application/grpc" || type == "application/grpc+proto";
 }
 
 std::optional<Duration> parse_timeout(std::string_view text) {

@@ -38,10 +38,14 @@ struct Stream {
   void resume_response() const;
   void end_response(const Ending& ending) const;
   void end_without_response(const Ending& ending) const;
+  // In HTTP's own terms: a client that is not gRPC's would take the usual status of 200 for a success.
+  void refuse_method() const;
+  void refuse_content_type() const;
   void allow(std::size_t bytes) const;
   void reset() const;
 };
 
+bool is_grpc_with_protobuf(std::string_view content_type);
 // The value of a header "grpc-timeout". Nothing if it is malformed, or too long to matter.
 std::optional<Duration> parse_timeout(std::string_view text);
 

@@ -8,8 +8,8 @@ PEAK_MB_MAX = 256
 OPEN_CALLS_MAX = {"Subscribe": 256, "SubmitStream": 64, "Submit": 1024}
 OTHER_CALLS_MAX = 2  # Those that try the roles have the same names.
 REQUEST_BYTES_MAX = {  # And the codes of a request that is all padding, within that and beyond it.
-    "ListConsumers": (4 << 10, "OK", "INVALID_ARGUMENT"),
-    "Subscribe": (256 << 10, "OK", "INVALID_ARGUMENT"),
+    "ListConsumers": (4 << 10, "OK", "RESOURCE_EXHAUSTED"),
+    "Subscribe": (256 << 10, "OK", "RESOURCE_EXHAUSTED"),
     "Submit": (17 << 20, "PERMISSION_DENIED", "RESOURCE_EXHAUSTED"),
 }
 CALLS_OF = {
