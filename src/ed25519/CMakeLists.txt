@@ -1,1 +1,1 @@
-tallyrun_library(ed25519 USES absl::flat_hash_map PkgConfig::sodium)
+tallyrun_library(ed25519 USES absl::flat_hash_map absl::inlined_vector PkgConfig::sodium TEST_USES OpenSSL::Crypto)

@@ -7,45 +7,36 @@
 namespace tallyrun::ed25519 {
 namespace {
 
-// The base point has y = 4/5 and an even x. All keys share its 49 kB.
-const Comb<10>& base() {
-  static const Comb<10> multiples{Point::decode((4 * Field{5}.inverse()).words())};
-  return multiples;
+constexpr Words kOrder{0x5812631a5cf5d3ed, 0x14def9dea2f79cd6, 0, std::uint64_t{1} << 60};
+
+Words negative_of(const Key& key) {
+  auto encoding = std::bit_cast<Words>(key);
+  encoding[3] ^= std::uint64_t{1} << 63;
+  return encoding;
 }
 
-using LongNumber = std::array<std::uint8_t, 64>;
-
-Words modulo_order(const LongNumber& number) {
-  std::array<std::uint8_t, 32> rest;
-  crypto_core_ed25519_scalar_reduce(rest.data(), number.data());
-  return std::bit_cast<Words>(rest);
-}
-
-Words challenge(const Key& key, std::span<const std::uint8_t> message, const Signature& signature) {
+Words challenge(const Words& r, const Key& key, const Message& message) {
+  const auto hashed =
+      std::bit_cast<std::array<std::uint8_t, 96>>(std::array{std::bit_cast<Key>(r), key, message});
+  std::array<std::uint8_t, 64> hash;
   crypto_hash_sha512_state state;
   crypto_hash_sha512_init(&state);
-  for (const std::span<const std::uint8_t> part : {{signature.data(), sizeof(Words)}, {key}, message})
-    crypto_hash_sha512_update(&state, part.data(), part.size());
-  LongNumber hash;
+  crypto_hash_sha512_update(&state, hashed.data(), hashed.size());
   crypto_hash_sha512_final(&state, hash.data());
-  return modulo_order(hash);
+  std::array<std::uint8_t, 32> rest;
+  crypto_core_ed25519_scalar_reduce(rest.data(), hash.data());
+  return std::bit_cast<Words>(rest);
 }
 
 }  // namespace
 
-KnownKey::KnownKey(const Key& key)
-    : key_{key}, negative_{Point::decode(std::bit_cast<Words>(key)).negated()} {}
+KnownKey::KnownKey(const Key& key) : key_{key}, negative_{negative_of(key)} {}
 
-bool KnownKey::has_signed(std::span<const std::uint8_t> message, const Signature& signature) const {
+std::optional<Equation> KnownKey::equation(const Message& message, const Signature& signature) const {
   const auto [r, s] = std::bit_cast<std::array<Words, 2>>(signature);
-  if (modulo_order(std::bit_cast<LongNumber>(std::array{s, Words{}})) != s) return false;
-  const auto of_base = base().select(s);
-  const auto of_key = negative_.select(challenge(key_, message, signature));
-
-  Point sum;  // sB - kA
-  for (unsigned column = kColumns; column-- > 0;)
-    sum = of_key.add_to(of_base.add_to(sum.doubled(), column), column);
-  return sum.encode() == r && !sum.has_small_order();
+  if (!std::lexicographical_compare(s.rbegin(), s.rend(), kOrder.rbegin(), kOrder.rend()))
+    return std::nullopt;
+  return Equation{&negative_, s, challenge(r, key_, message), r};
 }
 
 }  // namespace tallyrun::ed25519

@@ -1,164 +1,201 @@
-// Members must agree on every signature, also on those that only a hostile signer would make. `verify` would
-// hide a wrong refusal, so the tables are compared with libsodium directly.
-#include "ed25519/known_key.h"
-
+// Members must agree on every signature, also on those that only a hostile signer would make, and whatever
+// their processors are. So each width is compared with libsodium directly.
 #include <gtest/gtest.h>
-#include <sodium.h>
 
 #include <random>
 
-#include "ed25519/verify.h"
+#include "ed25519/one_lane.h"
+#include "ed25519/test_signer.h"
 
 namespace tallyrun::ed25519 {
 namespace {
 
-using Number = std::array<std::uint8_t, 32>;  // a scalar, or a point
-using Message = std::array<std::uint8_t, 32>;
-
-constexpr Number kNeutral{1};
-constexpr Number kOfOrderEight{0xc7, 0x17, 0x6a, 0x70, 0x3d, 0x4d, 0xd8, 0x4f, 0xba, 0x3c, 0x0b,
-                               0x76, 0x0d, 0x10, 0x67, 0x0f, 0x2a, 0x20, 0x53, 0xfa, 0x2c, 0x39,
-                               0xcc, 0xc6, 0x4e, 0xc7, 0xfd, 0x77, 0x92, 0xac, 0x03, 0x7a};
-
-Number times_base(const Number& scalar) {
-  Number point;
-  return crypto_scalarmult_ed25519_base_noclamp(point.data(), scalar.data()) == 0 ? point : kNeutral;
-}
-
-Number with_torsion(Number point, unsigned eighths) {
-  while (eighths-- > 0)
-    EXPECT_EQ(crypto_core_ed25519_add(point.data(), point.data(), kOfOrderEight.data()), 0);
-  return point;
-}
-
-bool library_accepts(const Key& key, const Message& message, const Signature& signature) {
-  return crypto_sign_verify_detached(signature.data(), message.data(), message.size(), key.data()) == 0;
-}
-
-// s = nonce + hash(r, key, message) × secret, whatever `key` and `r` are.
-Signature sign(const Number& secret, const Key& key, const Number& nonce, const Number& r,
-               const Message& message) {
-  const auto hashed = std::bit_cast<std::array<std::uint8_t, 96>>(std::array{r, key, message});
-  std::array<std::uint8_t, 64> hash;
-  crypto_hash_sha512(hash.data(), hashed.data(), hashed.size());
-  Number s;
-  crypto_core_ed25519_scalar_reduce(s.data(), hash.data());
-  crypto_core_ed25519_scalar_mul(s.data(), s.data(), secret.data());
-  crypto_core_ed25519_scalar_add(s.data(), s.data(), nonce.data());
-  return std::bit_cast<Signature>(std::array{r, s});
-}
-
-class AKnownKey : public testing::Test {
+class Verifying : public testing::Test {
  protected:
-  Number draw() {
-    Number number;
+  Encoded draw() {
+    Encoded number;
     for (std::uint8_t& byte : number) byte = static_cast<std::uint8_t>(random_());
     number.back() %= 16;  // below the group's order
     return number;
   }
 
-  Signature sign_honestly(const Number& secret, const Message& message) {
-    const Number nonce = draw();
-    return sign(secret, times_base(secret), nonce, times_base(nonce), message);
+  Claim sign_honestly(const Encoded& secret) {
+    const Encoded nonce = draw();
+    return sign(secret, times_base(secret), nonce, times_base(nonce), draw());
   }
 
   std::mt19937_64 random_{8032};
 };
 
-TEST_F(AKnownKey, ConfirmsEveryHonestSignature) {
+class AKnownKey : public Verifying, public testing::WithParamInterface<int> {
+ protected:
+  void SetUp() override {
+    if (GetParam() == 8 && !has_eight_lanes()) GTEST_SKIP() << "this processor has no AVX-512 IFMA";
+  }
+  bool confirms(const Claim& claim) const { return table_verdicts(evaluate_, {&claim, 1})[0]; }
+
+  const Evaluate evaluate_ = GetParam() == 8 ? evaluate_in_eight_lanes : evaluate_in_one_lane;
+};
+
+INSTANTIATE_TEST_SUITE_P(Lanes, AKnownKey, testing::Values(1, 8), testing::PrintToStringParamName());
+
+TEST_P(AKnownKey, ConfirmsEveryHonestSignature) {
   for (int keys = 0; keys < 200; ++keys) {
-    const Number secret = draw();
-    const KnownKey key{times_base(secret)};
-    for (int messages = 0; messages < 20; ++messages) {
-      const Message message = draw();
-      ASSERT_TRUE(key.has_signed(message, sign_honestly(secret, message)));
-    }
+    const Encoded secret = draw();
+    std::vector<Claim> claims(20);
+    for (Claim& claim : claims) claim = sign_honestly(secret);
+    ASSERT_EQ(table_verdicts(evaluate_, claims).count(), claims.size());
   }
 }
 
-TEST_F(AKnownKey, ConfirmsNothingWithOneBitTurned) {
-  const Number secret = draw(), message = draw();
-  const KnownKey key{times_base(secret)};
-  const Signature signature = sign_honestly(secret, message);
+TEST_P(AKnownKey, GivesEachOfAnyNumberOfSignaturesItsOwnVerdict) {
+  std::vector<Claim> claims;
+  while (claims.size() < kEquationsMax) {
+    claims.push_back(sign_honestly(draw()));
+    claims.back().message[0] ^= claims.size() % 3 == 0 ? 1 : 0;
+    std::ranges::shuffle(claims, random_);
+    ASSERT_EQ(table_verdicts(evaluate_, claims), library_verdicts(claims));
+  }
+}
+
+TEST_P(AKnownKey, ConfirmsNothingWithOneBitTurned) {
+  const auto [key, message, signature] = sign_honestly(draw());
   const auto turned = [](auto bytes, std::size_t bit) { return bytes[bit / 8] ^= 1 << bit % 8, bytes; };
   for (std::size_t bit = 0; bit < 512; ++bit)
-    EXPECT_FALSE(key.has_signed(message, turned(signature, bit))) << bit;
+    EXPECT_FALSE(confirms({key, message, turned(signature, bit)})) << bit;
   for (std::size_t bit = 0; bit < 256; ++bit)
-    EXPECT_FALSE(key.has_signed(turned(message, bit), signature)) << bit;
+    EXPECT_FALSE(confirms({key, turned(message, bit), signature})) << bit;
 }
 
-TEST_F(AKnownKey, RefusesAnSToWhichTheOrderWasAdded) {
-  const Number secret = draw(), message = draw(), one{1};
-  const KnownKey key{times_base(secret)};
-  Number order;
-  crypto_core_ed25519_scalar_negate(order.data(), one.data());
-  sodium_increment(order.data(), order.size());
-  Signature signature = sign_honestly(secret, message);
+TEST_P(AKnownKey, RefusesAnSToWhichTheOrderWasAdded) {
+  Claim claim = sign_honestly(draw());
   for (int times = 0; times < 14; ++times) {
-    sodium_add(&signature[32], order.data(), order.size());
-    EXPECT_FALSE(key.has_signed(message, signature));
+    add_order_to_s(claim.signature);
+    EXPECT_FALSE(confirms(claim));
   }
 }
 
-TEST_F(AKnownKey, RefusesTheNegativeOfR) {
-  const Number secret = draw(), message = draw(), nonce = draw();
-  Number r = times_base(nonce);
+TEST_P(AKnownKey, RefusesTheNegativeOfR) {
+  const Encoded secret = draw(), nonce = draw();
+  Encoded r = times_base(nonce);
   r.back() ^= 0x80;
-  EXPECT_FALSE(
-      KnownKey{times_base(secret)}.has_signed(message, sign(secret, times_base(secret), nonce, r, message)));
+  EXPECT_FALSE(confirms(sign(secret, times_base(secret), nonce, r, draw())));
 }
 
 // With a part of small order in the key, one such signature in eight fits. With a nonce of 0, R has nothing
 // else.
-TEST_F(AKnownKey, AgreesWithTheLibraryOnPointsOutsideTheGroup) {
-  int accepted = 0;
+TEST_P(AKnownKey, AgreesWithTheLibraryOnPointsOutsideTheGroup) {
+  std::size_t accepted = 0;
   for (unsigned torsion = 0; torsion < 64; ++torsion) {
-    const Number secret = draw(), point = with_torsion(times_base(secret), torsion / 8);
-    const KnownKey key{point};
+    const Encoded secret = draw(), key = with_torsion(times_base(secret), torsion / 8);
+    std::vector<Claim> claims;
     for (int trial = 0; trial < 40; ++trial) {
-      const Number nonce = trial % 2 == 0 ? draw() : Number{}, message = draw();
-      const Signature signature =
-          sign(secret, point, nonce, with_torsion(times_base(nonce), torsion % 8), message);
-      const bool verdict = library_accepts(point, message, signature);
-      ASSERT_EQ(key.has_signed(message, signature), verdict) << torsion << ' ' << trial;
-      accepted += verdict ? 1 : 0;
+      const Encoded nonce = trial % 2 == 0 ? draw() : Encoded{};
+      claims.push_back(sign(secret, key, nonce, with_torsion(times_base(nonce), torsion % 8), draw()));
     }
+    const Verdicts verdicts = library_verdicts(claims);
+    ASSERT_EQ(table_verdicts(evaluate_, claims), verdicts) << torsion;
+    accepted += verdicts.count();
   }
-  EXPECT_GT(accepted, 100);
+  EXPECT_GT(accepted, 100U);
 }
 
-using Verifying = AKnownKey;
+// No signer can steer the hash to these, so they are given as equations.
+TEST_P(AKnownKey, MultipliesByScalarsWithLongRunsOfEqualBits) {
+  const Encoded secret = draw();
+  const KeyComb comb{std::bit_cast<Words>(times_base(secret))};
+  std::vector<Encoded> scalars;
+  Encoded ones{};
+  for (unsigned bit = 0; bit < 253; ++bit) {
+    scalars.push_back(ones);
+    ones[bit / 8] |= scalars.emplace_back()[bit / 8] = 1 << bit % 8;
+  }
+  for (const Encoded& edge : scalars) {
+    for (const auto& [s, k] : {std::pair{edge, draw()}, {draw(), edge}}) {
+      Encoded sum;
+      crypto_core_ed25519_scalar_mul(sum.data(), k.data(), secret.data());
+      crypto_core_ed25519_scalar_add(sum.data(), sum.data(), s.data());
+      const std::array equation{Equation{&comb, std::bit_cast<Words>(s), std::bit_cast<Words>(k),
+                                         std::bit_cast<Words>(times_base(sum))}};
+      ASSERT_TRUE(evaluate_(equation)[0]);
+    }
+  }
+}
+
+// Points with y < 19 have a second encoding, with y + p.
+TEST_P(AKnownKey, TakesOnlyTheCanonicalEncodingOfR) {
+  int points = 0;
+  for (std::uint8_t y = 2; y < 19; ++y) {
+    Encoded point{y};
+    if (crypto_core_ed25519_add(point.data(), point.data(), kNeutral.data()) != 0) continue;
+    ++points;
+    const KeyComb comb{Words{y}};
+    const Words beyond{UINT64_MAX - 18 + y, UINT64_MAX, UINT64_MAX, UINT64_MAX / 2};
+    EXPECT_EQ(evaluate_(std::array{Equation{&comb, {}, {1}, {y}}, Equation{&comb, {}, {1}, beyond}}), 0b01);
+  }
+  EXPECT_GT(points, 0);
+}
+
+TEST_F(Verifying, TakesAnSJustBelowTheOrderAndNotTheOrder) {
+  const KnownKey key{times_base(draw())};
+  Signature signature{};
+  add_order_to_s(signature);
+  EXPECT_FALSE(key.equation({}, signature));
+  --signature[32];
+  EXPECT_TRUE(key.equation({}, signature));
+}
 
 TEST_F(Verifying, NeverComesToKnowAKeyWithWhichAnybodyCouldSign) {
-  for (unsigned eighths = 0; eighths < 8; ++eighths) {
-    const Key weak = with_torsion(kNeutral, eighths);
+  std::vector<Key> weak_keys;
+  for (unsigned eighths = 0; eighths < 8; ++eighths) weak_keys.push_back(with_torsion(kNeutral, eighths));
+  for (const std::uint64_t top : {UINT64_MAX / 2, UINT64_MAX}) {
+    for (const std::uint64_t low : {UINT64_MAX - 19, UINT64_MAX - 18, UINT64_MAX - 17})  // p - 1 to p + 1
+      weak_keys.push_back(std::bit_cast<Key>(Words{low, UINT64_MAX, UINT64_MAX, top}));
+  }
+  for (const Key& weak : weak_keys) {
     for (int trial = 0; trial < 40; ++trial) {
-      const Number nonce = draw(), message = draw();
-      EXPECT_FALSE(verify(weak, message, sign({}, weak, nonce, times_base(nonce), message)));
+      const Encoded nonce = draw();
+      EXPECT_FALSE(verify(sign({}, weak, nonce, times_base(nonce), draw())));
     }
+  }
+}
+
+TEST_F(Verifying, JudgesManyClaimsOfKnownNewAndFalseKeysInAnyOrder) {
+  const std::array secrets{draw(), draw(), draw()};
+  std::vector<Claim> claims;
+  for (std::size_t index = 0; index < 300; ++index) {
+    Claim& claim = claims.emplace_back(sign_honestly(index % 5 == 0 ? draw() : secrets[index / 4 % 3]));
+    if (index % 7 == 0) claim.message[0] ^= 1;
+    if (index % 11 == 0) claim.key = draw();
+    if (index % 13 == 0) add_order_to_s(claim.signature);
+  }
+  for (const std::size_t step : {1, 37}) {
+    Verifier verifier{claims};
+    for (std::size_t count = 0, index = 0; count < claims.size(); index = ++count * step % claims.size())
+      ASSERT_EQ(verifier.is_valid(index), index % 7 != 0 && index % 11 != 0 && index % 13 != 0) << index;
   }
 }
 
 TEST_F(Verifying, KeepsKeysApartWhenThereAreMoreThanItCanKnow) {
-  std::vector<Number> secrets(3'000);
-  for (Number& secret : secrets) secret = draw();
+  std::vector<Encoded> secrets(3'000);
+  for (Encoded& secret : secrets) secret = draw();
   for (int round = 0; round < 2; ++round) {
     for (std::size_t index = 1; index < secrets.size(); ++index) {
-      const Message message = draw();
-      const Signature signature = sign_honestly(secrets[index], message);
-      ASSERT_TRUE(verify(times_base(secrets[index]), message, signature));
-      ASSERT_FALSE(verify(times_base(secrets[index - 1]), message, signature));
+      Claim claim = sign_honestly(secrets[index]);
+      ASSERT_TRUE(verify(claim));
+      claim.key = times_base(secrets[index - 1]);
+      ASSERT_FALSE(verify(claim));
     }
   }
 }
 
 TEST(Field, GivesTheLeastResidueAroundTheModulus) {
   constexpr std::uint64_t kOnes = UINT64_MAX;
-  const Words largest{kOnes - 19, kOnes, kOnes, kOnes / 2};
-  EXPECT_EQ(Field{largest}.words(), largest);
-  for (std::uint64_t above = 0; above < 40; ++above)
-    EXPECT_EQ((Field{largest} + (above + 1)).words(), Words{above});
-  const Field heavy = Field{largest} + Field{largest} + Field{largest} - 0;  // every limb at its limit
+  const Words words{kOnes - 19, kOnes, kOnes, kOnes / 2};
+  const Field<OneLane> largest{words};
+  EXPECT_EQ(largest.words(), words);
+  for (std::uint64_t above = 0; above < 40; ++above) EXPECT_EQ((largest + (above + 1)).words(), Words{above});
+  const Field<OneLane> heavy = largest + largest + largest - 0;  // every limb at its limit
   EXPECT_EQ((heavy * heavy).words(), Words{9});
   EXPECT_EQ(heavy.squared().words(), Words{9});
 }

@@ -2,11 +2,13 @@
 
 #include <sodium.h>
 
+#include <cstdlib>
 #include <memory>
 #include <mutex>
+#include <utility>
 
 #include "absl/container/flat_hash_map.h"
-#include "ed25519/known_key.h"
+#include "absl/container/inlined_vector.h"
 
 namespace tallyrun::ed25519 {
 namespace {
@@ -46,16 +48,64 @@ class KnownKeys {
   std::size_t misses_ = 0;
 };
 
+KnownKeys& known_keys() {
+  static KnownKeys& keys = *new KnownKeys;  // threads may outlive `main`
+  return keys;
+}
+
+struct Confirmation {
+  Verdicts known, confirmed;
+};
+
+Confirmation confirm(std::span<const Claim> claims) {
+  Confirmation result;
+  absl::InlinedVector<std::shared_ptr<const KnownKey>, kEquationsMax> keys;  // lest they be evicted meanwhile
+  absl::InlinedVector<Equation, kEquationsMax> equations;
+  absl::InlinedVector<std::size_t, kEquationsMax> places;
+  for (std::size_t index = 0; index < claims.size(); ++index) {
+    const Claim& claim = claims[index];
+    if (index == 0 || claim.key != claims[index - 1].key) keys.push_back(known_keys().find(claim.key));
+    if (keys.back() == nullptr) continue;
+    result.known[index] = true;
+    if (const std::optional<Equation> equation = keys.back()->equation(claim.message, claim.signature)) {
+      equations.push_back(*equation);
+      places.push_back(index);
+    }
+  }
+  if (equations.empty()) return result;
+  // Eight lanes take little longer than one.
+  const Verdicts hold = equations.size() > 1 && has_eight_lanes() ? evaluate_in_eight_lanes(equations)
+                                                                  : evaluate_in_one_lane(equations);
+  for (std::size_t index = 0; index < places.size(); ++index) result.confirmed[places[index]] = hold[index];
+  return result;
+}
+
+bool judge(const Claim& claim) {
+  static const bool is_started = sodium_init() >= 0;
+  if (!is_started) std::abort();
+  const auto& [key, message, signature] = claim;
+  return crypto_sign_verify_detached(signature.data(), message.data(), message.size(), key.data()) == 0;
+}
+
 }  // namespace
 
-bool verify(const Key& key, std::span<const std::uint8_t> message, const Signature& signature) {
-  static KnownKeys& known_keys = *new KnownKeys;  // threads may outlive `main`
-  const std::shared_ptr<const KnownKey> known = known_keys.find(key);
-  if (known != nullptr && known->has_signed(message, signature)) return true;
-  if (crypto_sign_verify_detached(signature.data(), message.data(), message.size(), key.data()) != 0)
-    return false;
-  if (known == nullptr) known_keys.learn(key);
+bool verify(const Claim& claim) {
+  const auto [known, confirmed] = confirm({&claim, 1});
+  if (confirmed[0]) return true;
+  if (!judge(claim)) return false;
+  if (!known[0]) known_keys().learn(claim.key);
   return true;
+}
+
+bool Verifier::is_valid(std::size_t index) {
+  const Claim& claim = claims_.at(index);
+  const std::size_t place = index % kEquationsMax, first = index - place;
+  if (std::exchange(first_, first) != first) {
+    const auto [known, confirmed] =
+        confirm({&claims_[first], std::min(kEquationsMax, claims_.size() - first)});
+    known_ = known, confirmed_ = confirmed;
+  }
+  return confirmed_[place] || (known_[place] ? judge(claim) : verify(claim));
 }
 
 }  // namespace tallyrun::ed25519

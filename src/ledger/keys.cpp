@@ -84,8 +84,7 @@ std::optional<PairSecret> SigningKey::pair_secret(const PublicKey& peer, const N
 }
 
 bool verify(const PublicKey& key, const Digest& digest, const Signature& signature) {
-  start_sodium();
-  return ed25519::verify(key, digest, signature);
+  return ed25519::verify({key, digest, signature});
 }
 
 bool verify(std::span<const PublicKey> keys, const Digest& digest, const Signature& signature) {

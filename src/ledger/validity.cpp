@@ -17,6 +17,14 @@ BlockFlaw check_producer(const HashedBlock& block, std::size_t index, const Memb
   return fmt::format("batch {} is not signed by its producer", sequence);
 }
 
+// Nothing is valid under a key of zeros.
+ed25519::Claim producer_claim(const HashedBlock& block, std::size_t index, const Member& origin) {
+  const Batch& batch = block.batches[index];
+  const Producer* producer = origin.find(batch.producer);
+  const bool may_sign = producer != nullptr && producer->may_sign_under(block.header.terms.roster_version);
+  return {may_sign ? producer->key : PublicKey{}, block.digests[index], batch.signature};
+}
+
 std::uint64_t version_to_name(const Roster& roster, MemberId origin) {
   std::uint64_t version = 0;
   for (const Producer& producer : roster.find_present_or_former(origin)->producers) {

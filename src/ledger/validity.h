@@ -9,6 +9,7 @@
 // Signatures cost the most, and need no other block. So they are checked apart, on any thread.
 #pragma once
 
+#include "ed25519/verify.h"
 #include "ledger/block.h"
 #include "ledger/roster.h"
 #include "ledger/saved_numbers.h"
@@ -20,6 +21,8 @@ using BlockFlaw = std::optional<std::string>;
 
 // Of one batch. `origin` is from a roster of the version that the block names, or of any later one.
 BlockFlaw check_producer(const HashedBlock& block, std::size_t index, const Member& origin);
+// For checking many at once. If this is valid, check_producer would find no flaw.
+ed25519::Claim producer_claim(const HashedBlock& block, std::size_t index, const Member& origin);
 
 // The version that an origin's next block must name at least, for `roster` to be in force in its stream. It
 // is the lowest that will do, so that other changes of the roster make no member wait for it.

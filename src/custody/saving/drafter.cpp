@@ -8,7 +8,7 @@ namespace {
 constexpr Duration kCheckTime = 20ms;
 // A job is a few milliseconds of work.
 constexpr std::size_t kJobBytesMax = 1 << 20;
-constexpr std::size_t kJobBatchesMax = 32;
+constexpr std::size_t kJobBatchesMax = 128;
 
 }  // namespace
 
@@ -63,17 +63,12 @@ void Drafter::call_up(const streams::Admission& admission, Instant now) {
 }
 
 void Drafter::check(std::vector<Id> ids) {
-  using Digests = std::vector<std::optional<ledger::Digest>>;
   std::vector<UncheckedBatch> batches;
+  batches.reserve(ids.size());
   for (const Id id : ids) batches.push_back(triage_.with_key(room_.find(id)->batch));
   context_.run(
       Executor::kCompute,
-      [&context = context_, batches = std::move(batches)] {
-        Digests digests;
-        for (const UncheckedBatch& unchecked : batches)
-          digests.push_back(unchecked.digest_if_signed(context));
-        return digests;
-      },
+      [&context = context_, batches = std::move(batches)] { return check_signatures(context, batches); },
       [this, ids = std::move(ids)](const Digests& digests, Instant) {
         for (std::size_t index = 0; index < ids.size(); ++index) {
           Submission* submission = room_.find(ids[index]);

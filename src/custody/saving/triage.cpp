@@ -10,11 +10,21 @@ bool is_lasting(std::optional<Reason> reason) {
 
 }  // namespace
 
-std::optional<ledger::Digest> UncheckedBatch::digest_if_signed(const Context& context) const {
-  const ledger::Digest digest = ledger::batch_digest(context.network, context.self, batch);
-  if (!ledger::verify(key, digest, batch.signature) && !ledger::verify(rival_keys, digest, batch.signature))
-    return std::nullopt;
-  return digest;
+Digests check_signatures(const Context& context, std::span<const UncheckedBatch> batches) {
+  Digests digests;
+  std::vector<ed25519::Claim> claims;
+  digests.reserve(batches.size()), claims.reserve(batches.size());
+  for (const auto& [batch, key, rival_keys] : batches) {
+    digests.emplace_back(ledger::batch_digest(context.network, context.self, batch));
+    claims.push_back({key, *digests.back(), batch.signature});
+  }
+  ed25519::Verifier verifier{std::move(claims)};
+  for (std::size_t index = 0; index < batches.size(); ++index) {
+    const auto& [batch, key, rival_keys] = batches[index];
+    if (!verifier.is_valid(index) && !ledger::verify(rival_keys, *digests[index], batch.signature))
+      digests[index].reset();
+  }
+  return digests;
 }
 
 void Triage::set_door(Door door) {
@@ -80,7 +90,9 @@ void Triage::check_retry(Submission submission) {
   UncheckedBatch unchecked = with_key(submission.batch);
   context_.run(
       Executor::kCompute,
-      [&context = context_, unchecked = std::move(unchecked)] { return unchecked.digest_if_signed(context); },
+      [&context = context_, unchecked = std::move(unchecked)] {
+        return check_signatures(context, {&unchecked, 1}).front();
+      },
       [this, bytes, submission = std::move(submission)](std::optional<ledger::Digest> digest,
                                                         Instant) mutable {
         retry_bytes_ -= bytes;

@@ -11,9 +11,10 @@ struct UncheckedBatch {
   ledger::Batch batch;
   ledger::PublicKey key;
   std::vector<ledger::PublicKey> rival_keys;  // whose saved batches may be retried
-
-  std::optional<ledger::Digest> digest_if_signed(const Context& context) const;
 };
+// The digest of each that is signed.
+using Digests = std::vector<std::optional<ledger::Digest>>;
+Digests check_signatures(const Context& context, std::span<const UncheckedBatch> batches);
 
 // Sorts each offered batch: it waits in the room for the Drafter, is found to be a retry, or is refused.
 // A batch that may be saved is never refused.
