@@ -26,6 +26,7 @@ struct Options : Naming {
   std::optional<std::uint32_t> quorum, recovery_quorum;
   ledger::FeatureLevel feature_level = 0;
   std::string quorum_share;
+  std::size_t keepers = 0;
   std::optional<double> weight;
   std::optional<std::string> key;
   Duration retention{};
@@ -70,6 +71,14 @@ absl::Status leave(Roster& roster, const Options& options) {
   return node::mark_leaving(roster, options.member);
 }
 
+absl::Status suspend(Roster& roster, const Options& options) {
+  return node::set_suspended(roster, options.member, true);
+}
+
+absl::Status reinstate(Roster& roster, const Options& options) {
+  return node::set_suspended(roster, options.member, false);
+}
+
 const ledger::Member* find_in(const Roster& roster, const std::string& name) {
   if (const ledger::Member* named = roster.find_present_or_former(name)) return named;
   const std::vector<const ledger::Member*> all = roster.everybody();
@@ -93,6 +102,11 @@ absl::Status set_quorum_share(Roster& roster, const Options& options) {
   if (!share)
     return absl::InvalidArgumentError(fmt::format("the share must be {}", ledger::kQuorumShareForms));
   roster.quorum_share = *share;
+  return absl::OkStatus();
+}
+
+absl::Status set_keepers(Roster& roster, const Options& options) {
+  roster.keepers = options.keepers;
   return absl::OkStatus();
 }
 
@@ -246,6 +260,8 @@ void add_roster(Commands& commands) {
         "release", "Remove a member that has handed over, and end its stream there", edit<release>);
     options.target.add_flags(command);
   }
+  offer_for_member("suspend", "Keep nothing for a member beyond the retention", edit<suspend>);
+  offer_for_member("reinstate", "Lift a member's suspension", edit<reinstate>);
   offer_for_member("remove", "Expel a member at once", edit<remove>);
   {
     auto [command, options] = offer_for_member(
@@ -307,6 +323,13 @@ void add_roster(Commands& commands) {
     auto [command, options] =
         offer("set-retention", "Change how long every member keeps a batch", edit<set_retention>);
     add_retention(command, "retention", options.retention)->required();
+  }
+  {
+    auto [command, options] =
+        offer("set-keepers", "Change how many members keep what an absent one lacks", edit<set_keepers>);
+    command.add_option("count", options.keepers, "For each stream")
+        ->required()
+        ->check(CLI::Range(ledger::kKeepersMin, ledger::kKeepersMax));
   }
   {
     auto [command, options] = offer_for_member(

@@ -9,7 +9,7 @@ namespace tallyrun::ledger {
 using FeatureLevel = std::uint32_t;
 
 // What each level adds. Level 0 is roster format 4.
-inline constexpr FeatureLevel kLevelOfTaggedRosters = 1;  // a quorum share, and several addresses
+inline constexpr FeatureLevel kLevelOfTaggedRosters = 1;  // quorum share, keepers, addresses, suspension
 
 // The highest that this program has, and that of a new network.
 inline constexpr FeatureLevel kFeatureLevel = kLevelOfTaggedRosters;

@@ -110,7 +110,9 @@ std::optional<RosterFlaw> flaw_of_level(const Roster& roster) {
         what, kLevelOfTaggedRosters);
   };
   if (roster.quorum_share != QuorumShare{}) return RosterFlaw{nullptr, needs_level("another quorum share")};
+  if (roster.keepers != kKeepersMin) return RosterFlaw{nullptr, needs_level("another number of keepers")};
   for (const Member* member : roster.everybody()) {
+    if (member->suspended) return RosterFlaw{member, needs_level("a suspension")};
     if (!member->other_addresses.empty()) return RosterFlaw{member, needs_level("a second address")};
   }
   return std::nullopt;
@@ -266,6 +268,8 @@ std::optional<RosterFlaw> find_flaw(const Roster& roster) {
     return RosterFlaw{nullptr, "the retention must be whole milliseconds, up to ten years"};
   if (!roster.quorum_share.is_valid())
     return RosterFlaw{nullptr, fmt::format("the quorum share must be {}", kQuorumShareForms)};
+  if (roster.keepers < kKeepersMin || roster.keepers > kKeepersMax)
+    return RosterFlaw{nullptr, fmt::format("a stream needs from {} to {} keepers", kKeepersMin, kKeepersMax)};
   if (std::optional<RosterFlaw> flaw = flaw_of_level(roster)) return flaw;
   for (const MemberId id : roster.lost_keys) {
     if (!roster.find_present_or_former(id)) return RosterFlaw{nullptr, "lost_keys must hold members' ids"};

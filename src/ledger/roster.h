@@ -81,6 +81,7 @@ struct Member {
   // Empty, or an encoded Checkpoint of its stream, from which the governors let every node go on.
   Bytes floor;
   std::vector<std::string> other_addresses;  // at which the same node can be reached, the best first
+  bool suspended = false;                    // nothing is kept for it beyond the retention
 
   std::vector<std::string> addresses() const;
   void set_addresses(std::span<const std::string> all);  // at least one
@@ -94,6 +95,9 @@ struct Member {
 
 // Four are the fewest of which one may be hostile. Every node checks every voter's signatures, hence a most.
 inline constexpr std::size_t kVotersMin = 4, kVotersMax = 100;
+
+// Of each stream: so many members keep what some member has not released. See keepers.h.
+inline constexpr std::size_t kKeepersMin = 4, kKeepersMax = 100;
 
 inline constexpr Duration kDefaultRetention = 24h;
 inline constexpr Duration kRetentionMax = 24h * 3650;
@@ -145,6 +149,7 @@ struct Roster {
   std::set<Digest> replaces;
   FeatureLevel feature_level = kFeatureLevel;  // it never falls
   QuorumShare quorum_share;
+  std::size_t keepers = kKeepersMin;
   bool is_in_format3 = false;  // only its digest differs for that, and its successors are not
   Signatures signatures;       // each of the digest
 

@@ -128,7 +128,7 @@ void compare_floor(Lines& lines, const std::string& name, const Bytes& floor) {
 
 void compare(Lines& lines, const Member& before, const Member& after, std::uint64_t version) {
   const auto& [id, name, address, weight, keys, producers, retired_keys, leaving, end, voter, floor,
-               other_addresses] = after;
+               other_addresses, suspended] = after;
   compare(lines, before.name + "'s name", before.name, name);
   compare(lines, name + "'s address", addresses_of(before), addresses_of(after));
   compare(lines, name + "'s weight", before.weight, weight);
@@ -140,6 +140,9 @@ void compare(Lines& lines, const Member& before, const Member& after, std::uint6
     compare(lines, name, before.find(producer.id), producer, version);
   if (before.leaving != leaving)
     say(lines, "{} {}", name, leaving ? "is leaving, and saves no more" : "is no longer leaving");
+  if (before.suspended != suspended) say(lines, "{} is {}suspended", name, suspended ? "" : "no longer ");
+  if (suspended && !before.suspended)
+    say(lines, "WARNING: the others erase what {} has not read, once its retention is over", name);
   if (before.voter != voter) say(lines, "{} {}", name, voter ? "becomes a voter" : "does not vote");
   if (before.end != end) compare_end(lines, name, end);
   if (before.floor != floor) compare_floor(lines, name, floor);
@@ -155,6 +158,7 @@ void compare_members(Lines& lines, const Roster& before, const Roster& after) {
     if (!after.find(member->id) && (!old || before.find(member->id))) {
       say(lines, "{} is removed", member->name);
       was.leaving = member->leaving;
+      was.suspended = member->suspended;
     }
     compare(lines, was, *member, after.version);
   }
@@ -164,7 +168,7 @@ void compare_members(Lines& lines, const Roster& before, const Roster& after) {
 
 std::vector<std::string> describe_changes(const Roster& before, const Roster& after) {
   const auto& [network, version, parent, governance, receiver_floor, retention, members, former_members,
-               lost_keys, replaces, feature_level, quorum_share, is_in_format3, signatures] = after;
+               lost_keys, replaces, feature_level, quorum_share, keepers, is_in_format3, signatures] = after;
   Lines lines;
   compare(lines, before.governance, governance);
   if (!before.members.empty() && feature_level > before.feature_level) {
@@ -179,6 +183,7 @@ std::vector<std::string> describe_changes(const Roster& before, const Roster& af
         "WARNING: {} of {} voters then commit a block, so ledgers agree only while fewer than {} are faulty",
         after.commit_quorum(), voters, 2 * after.commit_quorum() - voters);
   }
+  compare(lines, "the number of keepers of each stream", before.keepers, keepers);
   compare(lines, "the receiver floor", text_of(before.receiver_floor), text_of(receiver_floor));
   compare(lines, "the retention", before.members.empty() ? "" : text_of(before.retention),
           text_of(retention));

@@ -10,8 +10,8 @@
 //   producer   = id name key:32 added_in (0 | revoked_in) flags (1: ratified_tip) (2: count rival_key:32*)
 // A step leaves out the governance and the members that are as in its parent. Only format 5 has the parts in
 // brackets. Its extensions (base/extensions.h) are left out while they have their defaults:
-//   of the contents, 1: the quorum share's numerator and denominator
-//   of a member, 1: count other_address*
+//   of the contents, 1: the quorum share's numerator and denominator; 2: the number of keepers
+//   of a member, 1: count other_address*; 2, which is empty: it is suspended
 // A new extension needs a new feature level, since nobody may follow a roster that it understands in part.
 #include "ledger/roster_codec.h"
 
@@ -30,7 +30,8 @@ using Shared = std::shared_ptr<const Roster>;
 
 constexpr std::uint64_t kRatified = 1, kHasRivals = 2;
 constexpr std::uint64_t kTrimmed = 1, kHasLastRead = 2;
-constexpr std::uint64_t kQuorumShareTag = 1, kOtherAddressesTag = 1;
+constexpr std::uint64_t kQuorumShareTag = 1, kKeepersTag = 2;
+constexpr std::uint64_t kOtherAddressesTag = 1, kSuspendedTag = 2;
 constexpr std::string_view kMagicStem = kRosterMagic.substr(0, kRosterMagic.size() - 1);
 
 // Each entry holds a key, which bounds what a false count can make us allocate.
@@ -143,11 +144,13 @@ void write_extensions_of(Writer& writer, const Member& member) {
       for (const std::string& address : member.other_addresses) value.sized_bytes(as_bytes(address));
     });
   }
+  if (member.suspended) write_extension(writer, kSuspendedTag, [](Writer&) {});
   end_extensions(writer);
 }
 
 void read_extensions_of(Reader& reader, Member& member) {
   read_extensions(reader, [&](std::uint64_t tag, Reader& value) {
+    if (tag == kSuspendedTag) return void(member.suspended = true);
     if (tag != kOtherAddressesTag) return value.fail();
     member.other_addresses.resize(value.varint(Member::kAddressesMax));
     for (std::string& address : member.other_addresses) address = as_text(value.sized_bytes());
@@ -159,12 +162,16 @@ void write_extensions_of(Writer& writer, const Roster& roster) {
     write_extension(writer, kQuorumShareTag, [&](Writer& value) {
       value.varints({share.numerator, share.denominator});
     });
+  if (roster.keepers != kKeepersMin)
+    write_extension(writer, kKeepersTag, [&](Writer& value) { value.varint(roster.keepers); });
   end_extensions(writer);
 }
 
 void read_extensions_of(Reader& reader, Roster& roster) {
   roster.quorum_share = {};
+  roster.keepers = kKeepersMin;
   read_extensions(reader, [&](std::uint64_t tag, Reader& value) {
+    if (tag == kKeepersTag) return void(roster.keepers = value.varint(kKeepersMax));
     if (tag != kQuorumShareTag) return value.fail();
     roster.quorum_share.numerator = value.varint(UINT32_MAX);
     roster.quorum_share.denominator = value.varint(UINT32_MAX);

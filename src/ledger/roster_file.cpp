@@ -36,6 +36,7 @@ std::string to_toml(const Member& member, std::string_view heading) {
   }
   if (member.weight != 1) text += fmt::format("weight = {}\n", member.weight);
   if (member.leaving) text += "leaving = true\n";
+  if (member.suspended) text += "suspended = true\n";
   if (!member.voter) text += "voter = false\n";
   if (!member.floor.empty()) text += fmt::format("floor = \"{}\"\n", to_hex(member.floor));
   std::vector<std::string> keys;
@@ -71,6 +72,7 @@ std::string settings_to_toml(const Roster& roster) {
       fmt::format("quorum = {}\nrecovery_quorum = {}\n", governance.quorum, governance.recovery_quorum);
   if (roster.quorum_share != QuorumShare{})
     text += fmt::format("quorum_share = \"{}\"\n", to_string(roster.quorum_share));
+  if (roster.keepers != kKeepersMin) text += fmt::format("keepers = {}\n", roster.keepers);
   if (roster.receiver_floor > Rate{}) {
     const Rate floor{std::round(roster.receiver_floor.bytes_per_second)};
     text += fmt::format("receiver_floor_mbit_s = {}\n", floor / Rate::megabits(1));
@@ -127,8 +129,8 @@ Producer read_producer(const toml::table& table, absl::Status& status) {
 
 Member read_member(const toml::table& table, absl::Status& status) {
   TomlFields fields{table,
-                    {"id", "name", "address", "other_addresses", "weight", "leaving", "voter", "floor", "key",
-                     "older_keys", "producer", "retired_key", "end"},
+                    {"id", "name", "address", "other_addresses", "weight", "leaving", "suspended", "voter",
+                     "floor", "key", "older_keys", "producer", "retired_key", "end"},
                     status};
   Member member{.id = member_at(fields.integer("id", UINT16_MAX)),
                 .name = fields.text("name"),
@@ -137,7 +139,8 @@ Member read_member(const toml::table& table, absl::Status& status) {
                 .keys = {fields.hex<PublicKey>("key")},
                 .leaving = fields.has("leaving") && fields.flag("leaving"),
                 .voter = !fields.has("voter") || fields.flag("voter"),
-                .floor = fields.has("floor") ? fields.bytes("floor") : Bytes{}};
+                .floor = fields.has("floor") ? fields.bytes("floor") : Bytes{},
+                .suspended = fields.has("suspended") && fields.flag("suspended")};
   for (const toml::node* address : fields.list("other_addresses")) {
     if (!address->is_string())
       status.Update(error_at(address->source(), "an address must be text in quotes"));
@@ -296,8 +299,8 @@ absl::StatusOr<Roster> parse_roster_toml(std::string_view text, std::string_view
   absl::Status status;
   TomlFields fields{*file,
                     {"format", "feature_level", "network", "version", "parent", "lost_keys", "replaces",
-                     "quorum", "recovery_quorum", "quorum_share", "receiver_floor_mbit_s", "retention_ms",
-                     "governor", "member", "former_member", "signature", "history"},
+                     "quorum", "recovery_quorum", "quorum_share", "keepers", "receiver_floor_mbit_s",
+                     "retention_ms", "governor", "member", "former_member", "signature", "history"},
                     status};
   Roster roster{.network = fields.hex<NetworkId>("network"),
                 .version = fields.integer("version", INT64_MAX),
@@ -305,6 +308,7 @@ absl::StatusOr<Roster> parse_roster_toml(std::string_view text, std::string_view
                 .governance = read_governance(fields, status),
                 .feature_level = format->feature_level,
                 .quorum_share = read_quorum_share(file->get("quorum_share"), status),
+                .keepers = fields.has("keepers") ? fields.integer("keepers", kKeepersMax) : kKeepersMin,
                 .is_in_format3 = format->number == kRosterFormatMin};
   for (const toml::node* id : fields.list("lost_keys"))
     roster.lost_keys.insert(member_at(id->value_or<std::uint16_t>(UINT16_MAX)));

@@ -43,6 +43,8 @@ TEST(Roster, SurvivesBothFormsWithEveryField) {
   roster.receiver_floor = {1234567};
   roster.retention = 1500ms;
   roster.quorum_share = {3, 5};
+  roster.keepers = 7;
+  roster.members[0].suspended = true;
   roster.members[1].other_addresses = {"[::1]:7400", "second.example:7400"};
   roster.members[0].weight = 0.1;
   roster.members[0].keys.push_back(key_for("older"));
@@ -201,6 +203,15 @@ TEST(Roster, GoesOnFromFormat4AndNeverBack) {
   EXPECT_EQ(step([](Roster& it) { it.quorum_share = {}; }), "");
   EXPECT_EQ(step([](Roster& it) { it.members[0].other_addresses.clear(); }), "");
   EXPECT_THAT(step([](Roster& it) { it.feature_level = 0; }), HasSubstr("cannot fall"));
+}
+
+TEST(Roster, InFormat4HasNoSuspensionAndNoOtherNumberOfKeepers) {
+  std::array rosters{in_format4(), in_format4()};
+  rosters[0].members[1].suspended = true;
+  rosters[1].keepers = 5;
+  for (const Roster& roster : rosters)
+    EXPECT_THAT(find_flaw(roster).value().text, HasSubstr("feature level 1"));
+  EXPECT_THAT(complaint_about("retention_ms", "keepers = 3\nretention_ms"), HasSubstr("4 to 100 keepers"));
 }
 
 TEST(QuorumShare, IsRoundedUpAndOverHalf) {

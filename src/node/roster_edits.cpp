@@ -74,10 +74,18 @@ absl::Status mark_leaving(ledger::Roster& roster, std::string_view name) {
   return absl::OkStatus();
 }
 
+absl::Status set_suspended(ledger::Roster& roster, std::string_view name, bool suspended) {
+  const auto member = find_named(roster.members, "member", name);
+  TALLYRUN_TRY(member);
+  if (std::exchange((*member)->suspended, suspended) != suspended) return absl::OkStatus();
+  return absl::FailedPreconditionError(
+      fmt::format("{} is {} suspended", name, suspended ? "already" : "not"));
+}
+
 absl::Status remove_member(ledger::Roster& roster, std::string_view name) {
   const auto member = find_named(roster.members, "member", name);
   TALLYRUN_TRY(member);
-  (*member)->leaving = false;
+  (*member)->leaving = (*member)->suspended = false;
   roster.former_members.push_back(**member);
   std::erase(roster.members, roster.former_members.back());
   roster.fit_voters();

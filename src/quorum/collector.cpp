@@ -8,6 +8,12 @@ Collector::Collector(const Configuration& configuration, std::map<MemberId, Seal
       needed_{configuration.weak_quorum()},
       silent_{configuration.voters.begin(), configuration.voters.end()} {}
 
+Collector Collector::of(const ledger::Digest& statement, const Configuration& configuration) {
+  Collector collector{configuration, {}};
+  collector.statement_ = statement;
+  return collector;
+}
+
 void Collector::on_signature(MemberId voter, const ledger::Signature& signature) {
   if (silent_.erase(voter) > 0) unchecked_.emplace_back(voter, signature);
 }

@@ -11,6 +11,8 @@ class Collector {
   using Signatures = std::map<MemberId, ledger::Signature>;
 
   Collector(const Configuration& configuration, std::map<MemberId, SealedTip> streams);
+  // Of any other statement. Its certificate has only the signatures.
+  static Collector of(const ledger::Digest& statement, const Configuration& configuration);
 
   const ledger::Digest& statement() const { return statement_; }
   // The voters that have not answered.
