@@ -8,6 +8,14 @@ namespace tallyrun::client {
 namespace {
 
 constexpr absl::string_view kNumberInDoubt = "tallyrun/number-in-doubt";
+// The first may be another batch's fault, and the second an accident.
+constexpr int kRejectionsMax = 3;
+
+// Whether something, such as a proxy, has ended the call on purpose, and not for want of a node or of time.
+bool is_rejection(const grpc::Status& status) {
+  const grpc::StatusCode code = status.error_code();
+  return code != grpc::UNAVAILABLE && code != grpc::CANCELLED && code != grpc::DEADLINE_EXCEEDED;
+}
 
 // Whether the batch can never be saved under its number, and so may safely take another. The key's last user
 // may have had batches under way when we asked for its last number, even with the same payload. What is
@@ -134,6 +142,7 @@ void Pipeline::read() {
 
 void Pipeline::write() {
   if (!stream_ || !stream_->writable || resting_ || unsent_.empty()) return;
+  if (!sent_.empty() && sent_.begin()->second.rejections > 0) return;
   Entry& entry = sent_.insert(unsent_.extract(unsent_.begin())).position->second;
   const Duration left = std::clamp<Duration>(entry.deadline - Instant::clock::now(), 100ms, 60s);
   entry.request.set_admission_timeout_ms(left / 1ms);
@@ -148,6 +157,7 @@ void Pipeline::on_outcome(const v1::Outcome& outcome) {
   Entries::node_type answered = sent_.extract(outcome.producer_sequence());
   if (answered.empty()) return;
   Entry& entry = answered.mapped();
+  entry.rejections = 0;
   if (is_number_lost(outcome, entry.in_doubt)) {
     entry.in_doubt = false;
     return enqueue(std::move(entry));
@@ -178,15 +188,26 @@ void Pipeline::on_refusal(Entries::node_type answered, const v1::Refusal& refusa
 }
 
 void Pipeline::on_broken() {
+  const std::uint64_t oldest = sent_.empty() ? 0 : sent_.begin()->first;
   doubt_the_sent();
   const std::shared_ptr<Stream> stream = std::exchange(stream_, nullptr);
-  stream->call->Finish(&stream->status, loop_.then([this, stream](bool) {
+  stream->call->Finish(&stream->status, loop_.then([this, stream, oldest](bool) {
     // If the call was cancelled here, the greeting has said why.
     if (stream->status.error_code() != grpc::CANCELLED)
       obstacle_ = "the node is out of reach: " + stream->status.error_message();
+    if (is_rejection(stream->status)) on_rejected(oldest, stream->status);
     give_up_overdue();
     loop_.after(50ms, [this] { connect(); });
   }));
+}
+
+void Pipeline::on_rejected(std::uint64_t oldest, const grpc::Status& status) {
+  const auto found = unsent_.find(oldest);
+  if (found == unsent_.end() || ++found->second.rejections < kRejectionsMax) return;
+  const std::size_t bytes = found->second.request.batch().payload().size();
+  unsent_.extract(found).mapped().fail(absl::AbortedError(
+      absl::StrCat("every call with this batch of ", bytes,
+                   " bytes is rejected, perhaps by a proxy's limit: ", status.error_message())));
 }
 
 void Pipeline::doubt_the_sent() {

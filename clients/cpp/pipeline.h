@@ -26,6 +26,8 @@ class Pipeline {
     Producer::Done done;
     // An attempt's outcome is unknown, so it must not be given up as refused.
     bool in_doubt = false;
+    // Calls in a row that were rejected while it was their oldest unanswered batch. After one it goes alone.
+    int rejections = 0;
 
     void fail(const absl::Status& why) const;
   };
@@ -55,6 +57,7 @@ class Pipeline {
   void on_outcome(const v1::Outcome& outcome);
   void on_refusal(Entries::node_type answered, const v1::Refusal& refusal);
   void on_broken();
+  void on_rejected(std::uint64_t oldest, const grpc::Status& status);
   void doubt_the_sent();
   void give_up_overdue();
   void keep_giving_up_unanswered(Duration patience_in_doubt);

@@ -6,7 +6,7 @@ from typing import Iterator, Optional
 
 import grpc
 
-from .errors import CursorError, Error
+from .errors import CursorError, Error, reason_of
 from .node import PASSING, RECONNECT_SECONDS, Cursor, Node, Position, cursor_to_message
 from .subscriber import Batch, take_runs
 from .v1.certificate_pb2 import Certificate
@@ -56,7 +56,7 @@ def read_cut(
                 deadline = time.monotonic() + node.timeout
             return
         except grpc.RpcError as failure:
-            reason = failure.code().name.lower()
+            reason = reason_of(failure)
             if reason not in PASSING:
                 raise CursorError(reason, failure.details()) from None
             if time.monotonic() >= deadline:

@@ -1,3 +1,11 @@
+from typing import Any
+
+
+def reason_of(failure: Any) -> str:
+    """gRPC has one code for a shortage, which passes, and for a request that is too large, which does not."""
+    return "invalid_argument" if "larger than max" in (failure.details() or "") else str(failure.code().name.lower())
+
+
 class Error(Exception):
     """`reason` is for programs: a Refusal.reason of submission.proto, or a gRPC code, in lower case."""
 

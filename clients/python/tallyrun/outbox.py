@@ -18,6 +18,8 @@ _RESOURCE_EXHAUSTED = grpc.StatusCode.RESOURCE_EXHAUSTED.value[0]
 _VERDICTS = {"bad_signature", "unknown_producer"}
 # What Python spends on an entry besides its payload, roughly.
 _ENTRY_BYTES = 2048
+# The first may be another batch's fault, and the second an accident.
+_REJECTIONS_MAX = 3
 
 
 @dataclass
@@ -32,6 +34,8 @@ class Entry:
     signature: bytes = b""
     # Some attempt may have saved it. From then on only a receipt, or a rival under its number, settles it.
     in_doubt: bool = False
+    # Calls in a row that were rejected while it was their oldest unanswered batch. After one it goes alone.
+    rejections: int = 0
 
     def cost(self) -> int:
         return len(self.payload) + _ENTRY_BYTES
@@ -53,6 +57,7 @@ class Outbox:
         self._entries: dict[int, Entry] = {}
         self._unsent: list[int] = []  # a heap, so that repeats go before newer batches
         self._sent: set[int] = set()
+        self._sent_alone = 0
         # Saved with some payload, too long ago for the node to compare. Only the stream can tell with which.
         self.to_look_up: set[int] = set()
         self.sequence_last = identity.producer_sequence_last
@@ -71,10 +76,11 @@ class Outbox:
         heapq.heappush(self._unsent, entry.sequence)
 
     def next_request(self, now: float) -> Optional[SubmitRequest]:
-        if not self._unsent or now < self.resting_until:
+        if not self._unsent or now < self.resting_until or self._sent_alone in self._sent:
             return None
         entry = self._entries[heapq.heappop(self._unsent)]
         self._sent.add(entry.sequence)
+        self._sent_alone = entry.sequence if entry.rejections else 0
         batch = Batch(
             producer=self._producer, producer_sequence=entry.sequence, signature=entry.signature, payload=entry.payload
         )
@@ -83,6 +89,7 @@ class Outbox:
     def on_outcome(self, outcome, now: float) -> list:
         self._sent.remove(outcome.producer_sequence)
         entry = self._entries.pop(outcome.producer_sequence)
+        entry.rejections = 0
         if outcome.HasField("refusal"):
             error = self._on_refusal(entry, outcome.refusal, now)
             return [(entry, error)] if error else []
@@ -106,6 +113,20 @@ class Outbox:
         else:
             error = self._on_number_lost(entry, "conflict", "another batch is saved under this number")
         return [(entry, error)] if error else []
+
+    def on_rejected(self, details: str) -> list:
+        """Something, such as a proxy, has ended the call on purpose. on_broken must follow."""
+        if not self._sent:
+            return []
+        entry = self._entries[min(self._sent)]
+        entry.in_doubt = True
+        entry.rejections += 1
+        if entry.rejections < _REJECTIONS_MAX:
+            return []
+        self._sent.remove(entry.sequence)
+        del self._entries[entry.sequence]
+        message = f"every call with this batch of {len(entry.payload)} bytes is rejected, perhaps by a proxy's limit"
+        return [(entry, entry.failure("rejected", f"{message}: {details}"))]
 
     def on_broken(self):
         for sequence in self._sent:

@@ -13,12 +13,15 @@ from .outbox import Entry, Outbox
 from .search import Search
 from .v1.submission_pb2 import DescribeRequest
 
+_ACCIDENTS = {grpc.StatusCode.UNAVAILABLE, grpc.StatusCode.CANCELLED, grpc.StatusCode.DEADLINE_EXCEEDED}
+
 
 class Producer:
     """Signs payloads and has them saved, many at a time, each exactly once. For any number of threads.
 
     A refused batch is offered again when the node's hint says, for `patience` seconds; later ones may overtake it.
-    One whose outcome is unknown is repeated for as long as it takes. Only one Producer may use a key at a time.
+    One whose outcome is unknown is repeated for as long as it takes, unless a proxy keeps rejecting it.
+    Only one Producer may use a key at a time.
 
     Leaving a `with` block waits for all answers, and raises a Refused or OutcomeUnknown that nobody has looked at.
     """
@@ -150,8 +153,11 @@ class Producer:
                     if self._outbox.to_look_up:
                         self._searchable.notify_all()
                 self._settle(settled)
-        except grpc.RpcError:
-            pass
+        except grpc.RpcError as failure:
+            if failure.code() not in _ACCIDENTS:
+                with self._sendable:
+                    settled = self._outbox.on_rejected(failure.details())
+                self._settle(settled)
         finally:
             with self._sendable:
                 over.set()

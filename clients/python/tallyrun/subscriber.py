@@ -3,7 +3,7 @@ from typing import Callable, Iterable, Iterator, NamedTuple, Optional
 
 import grpc
 
-from .errors import CursorError, StreamFault
+from .errors import CursorError, StreamFault, reason_of
 from .node import RECONNECT_SECONDS, Cursor, Node, Position, cursor_from_message, cursor_to_message
 from .v1 import delivery_pb2
 from .v1.delivery_pb2 import SubscribeRequest
@@ -126,7 +126,7 @@ class Subscriber:
                     if (batches := self._advance(response)) or response.committed:
                         yield batches
             except grpc.RpcError as failure:
-                reason = failure.code().name.lower()
+                reason = reason_of(failure)
                 is_one_too_many = reason == "resource_exhausted" and self._request.consumer and not self._started
                 if reason in _FINAL or is_one_too_many:
                     raise CursorError(reason, failure.details()) from None
