@@ -1,7 +1,5 @@
 #include "node/budget.h"
 
-#include <unistd.h>
-
 #include <cmath>
 
 #include "engine/link_size.h"
@@ -24,17 +22,30 @@ constexpr double kThreadsMax = 32;
 constexpr std::size_t kBytesOfAThread = 32'000'000;
 static_assert(kUnsharedBytes < kMemoryBytesMin);
 
+// A quarter is left for the kernel's socket buffers and file cache, which count against a container.
+std::size_t default_memory(Rate link, const Machine& machine) {
+  return std::min(kUnsharedBytes + engine::default_queue_memory(link),
+                  std::max(machine.memory_bytes / 4 * 3, kMemoryBytesMin));
+}
+
+std::size_t default_threads(Rate link, const Machine& machine) {
+  if (link < kRateOfAThread / 2 || machine.cores == 1) return 0;
+  return std::min(static_cast<std::size_t>(std::min(std::ceil(link / kRateOfAThread), kThreadsMax)),
+                  machine.cores);
+}
+
 }  // namespace
 
-Budget budget_for(const Config& config) { return budget_for(config, config.uplink, config.downlink); }
+Budget budget_for(const Config& config, const Machine& machine) {
+  return budget_for(config, config.uplink, config.downlink, machine);
+}
 
-Budget budget_for(const Config& config, Rate uplink, Rate downlink) {
+Budget budget_for(const Config& config, Rate uplink, Rate downlink, const Machine& machine) {
   const Rate link = std::max(uplink, downlink);
-  const std::size_t total = config.memory_bytes.value_or(kUnsharedBytes + engine::default_queue_memory(link));
+  const std::size_t total = config.memory_bytes.value_or(default_memory(link, machine));
   const std::size_t shared = total - kUnsharedBytes;
   const auto percent = [&](std::size_t share) { return shared / 100 * share; };
-  const std::size_t threads_wanted = config.threads.value_or(
-      link < kRateOfAThread / 2 ? 0 : std::min(std::ceil(link / kRateOfAThread), kThreadsMax));
+  const std::size_t threads_wanted = config.threads.value_or(default_threads(link, machine));
   const std::size_t threads = std::min(threads_wanted, shared / kBytesOfAThread);
   // A hand-over costs more than sealing a slow uplink's few trains while they are in the cache.
   const auto for_uplink = static_cast<std::size_t>(uplink / kRateOfAThread);
@@ -58,7 +69,7 @@ Budget budget_for(const Config& config, Rate uplink, Rate downlink) {
 
 Rate undeclared_link_max() {
   using engine::kUndeclaredLinkMax;
-  const double quarter = static_cast<double>(sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE)) / 4;
+  const double quarter = static_cast<double>(this_machine().memory_bytes) / 4;
   return kUndeclaredLinkMax *
          std::min(1.0, quarter / static_cast<double>(engine::default_queue_memory(kUndeclaredLinkMax)));
 }

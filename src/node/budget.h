@@ -3,6 +3,7 @@
 #include "engine/memory_limit.h"
 #include "net/resources.h"
 #include "node/config.h"
+#include "node/machine.h"
 
 namespace tallyrun::node {
 
@@ -18,9 +19,9 @@ struct Budget {
 };
 
 // For the declared links.
-Budget budget_for(const Config& config);
+Budget budget_for(const Config& config, const Machine& machine = this_machine());
 // For links that have turned out faster.
-Budget budget_for(const Config& config, Rate uplink, Rate downlink);
+Budget budget_for(const Config& config, Rate uplink, Rate downlink, const Machine& machine = this_machine());
 // The fastest link that a node provides for without being told: it must not take this machine's memory by
 // surprise.
 Rate undeclared_link_max();

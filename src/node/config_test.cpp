@@ -78,7 +78,7 @@ TEST(Budget, AsksForNoLargerSocketBuffersThanThePackageAllows) {
 TEST(Budget, FollowsTheLinksAndStaysWithinTheLimit) {
   EXPECT_EQ(budget_for({}).threads, 0U);
   EXPECT_EQ(budget_for({.downlink = Rate::megabits(200)}).total_bytes, 384'000'000U);
-  const Budget large = budget_for({.uplink = Rate::megabits(10'000)});
+  const Budget large = budget_for({.uplink = Rate::megabits(10'000)}, Machine{});
   EXPECT_NEAR(large.total_bytes, 3.942e9, 1e3);
   EXPECT_EQ(large.threads, 4U);
   EXPECT_LT(large.engine.multicast_bytes + large.engine.custody_bytes + large.engine.cache_bytes +

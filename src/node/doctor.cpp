@@ -243,6 +243,8 @@ std::vector<Finding> examine(const Path& config_file, const AskNode& ask_node) {
       examine_store(store::Store::kOrigin, config->origin_log, own_stream, *identity),
       examine_store(store::Store::kReplicas, config->replicas, config->downlink, *identity),
       examine_socket_buffers(budget.transport.socket_buffer_bytes)};
+  if (const absl::Status fits = this_machine().check_holds(budget.total_bytes); !fits.ok())
+    findings.push_back({Verdict::kWarning, "memory", std::string{fits.message()}});
   std::ranges::copy(find_other_keys(std::filesystem::absolute(config->key).parent_path(), *identity),
                     std::back_inserter(findings));
 

@@ -7,6 +7,17 @@
 #include "absl/time/clock.h"
 
 namespace tallyrun::node {
+namespace {
+
+std::string line_of(LogLevel level, std::string_view event, std::string_view text, std::uint64_t suppressed) {
+  return fmt::format("time={} level={} event={} text=\"{}\"{}\n",
+                     absl::FormatTime("%Y-%m-%dT%H:%M:%E3SZ", absl::Now(), absl::UTCTimeZone()),
+                     name_of(level), event,
+                     absl::StrReplaceAll(absl::Utf8SafeCEscape(std::string{text}), {{"\\'", "'"}}),
+                     suppressed > 0 ? fmt::format(" suppressed={}", suppressed) : "");
+}
+
+}  // namespace
 
 void Log::write(LogLevel level, std::string_view event, std::string_view text, Instant now) {
   ration({level, std::string{event}, std::nullopt}, text, now);
@@ -41,11 +52,11 @@ void Log::tell(const custody::Notice& notice, Instant now) {
 }
 
 void Log::print(LogLevel level, std::string_view event, std::string_view text, std::uint64_t suppressed) {
-  out_ << fmt::format("time={} level={} event={} text=\"{}\"{}\n",
-                      absl::FormatTime("%Y-%m-%dT%H:%M:%E3SZ", absl::Now(), absl::UTCTimeZone()),
-                      name_of(level), event,
-                      absl::StrReplaceAll(absl::Utf8SafeCEscape(std::string{text}), {{"\\'", "'"}}),
-                      suppressed > 0 ? fmt::format(" suppressed={}", suppressed) : "");
+  const std::string gap =
+      dropped_ > 0 ? line_of(LogLevel::kWarning, "log_dropped", "the log was not being read", dropped_) : "";
+  out_.clear();
+  dropped_ = out_ << gap + line_of(level, event, text, suppressed) ? 0 : dropped_ + 1;
+  if (level == LogLevel::kError) out_.flush();  // it may be the last before a crash
 }
 
 }  // namespace tallyrun::node

@@ -1,8 +1,8 @@
 #pragma once
 
-#include <iostream>
 #include <map>
 #include <mutex>
+#include <ostream>
 
 #include "custody/interface/status.h"
 #include "node/config.h"
@@ -18,7 +18,8 @@ class Log {
   static constexpr int kBurst = 20;
   static constexpr Duration kPeriod = 10s;  // after the burst, one line in this time
 
-  explicit Log(LogLevel level, std::ostream& out = std::cerr) : level_{level}, out_{out} {}
+  // Lines that `out` does not take are counted, and reported with the next that it does.
+  Log(LogLevel level, std::ostream& out) : level_{level}, out_{out} {}
 
   // From any thread. `event` is one of a fixed set of names.
   void write(LogLevel level, std::string_view event, std::string_view text,
@@ -44,6 +45,7 @@ class Log {
   std::ostream& out_;
   std::mutex mutex_;
   std::map<Source, Allowance> allowances_;
+  std::uint64_t dropped_ = 0;
 };
 
 }  // namespace tallyrun::node

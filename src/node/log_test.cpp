@@ -2,6 +2,9 @@
 
 #include <gmock/gmock.h>
 
+#include "base/read.h"
+#include "node/log_writer.h"
+
 namespace tallyrun::node {
 namespace {
 
@@ -39,6 +42,30 @@ TEST(Log, DoesNotLetOneMembersInvalidBlocksHideAnothers) {
   log.tell({custody::Notice::Severity::kError, "invalid", "m2", MemberId{2}}, {});
   EXPECT_NE(out.str().find("m2"), std::string::npos);
   EXPECT_EQ(std::ranges::count(out.str(), '\n'), Log::kBurst + 1);
+}
+
+TEST(Log, DropsWholeLinesWhileNobodyReadsAndThenSaysHowMany) {
+  std::array<int, 2> ends;
+  ASSERT_EQ(pipe(ends.data()), 0);
+  LogWriter writer{ends[1]};
+  std::ostream out{&writer};
+  Log log{LogLevel::kInfo, out};
+  constexpr int kLines = 3000;
+  for (int i = 0; i < kLines; ++i) log.record(LogLevel::kError, "filler", std::string(1000, 'x'));
+
+  std::string text;
+  while (text.size() < LogWriter::kWaitingBytesMax / 2) ASSERT_TRUE(read_more(ends[0], "pipe", text).ok());
+  log.record(LogLevel::kInfo, "last", "end");
+  while (!text.ends_with("\"end\"\n")) ASSERT_TRUE(read_more(ends[0], "pipe", text).ok());
+
+  int accounted = 0;
+  std::istringstream lines{text};
+  for (std::string line; std::getline(lines, line);) {
+    EXPECT_THAT(line, testing::StartsWith("time="));
+    accounted += line.ends_with('"') ? 1 : std::stoi(line.substr(line.rfind('=') + 1));
+  }
+  EXPECT_EQ(accounted, kLines + 1);
+  EXPECT_THAT(text, testing::HasSubstr("event=log_dropped"));
 }
 
 TEST(Log, KeepsEveryRecordWhateverItsLevel) {

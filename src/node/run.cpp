@@ -1,10 +1,13 @@
 #include "node/run.h"
 
 #include <sys/resource.h>
+#include <unistd.h>
 
 #include "base/try.h"
 #include "node/allocator.h"
 #include "node/daemon.h"
+#include "node/log_writer.h"
+#include "node/machine.h"
 #include "node/signals.h"
 
 namespace tallyrun::node {
@@ -39,7 +42,11 @@ absl::Status run(const std::filesystem::path& config_file) {
   allow_many_open_files();
 
   tune_allocator(budget_for(*config));
-  Log log{config->log_level};
+  LogWriter writer{STDERR_FILENO};
+  std::ostream out{&writer};
+  Log log{config->log_level, out};
+  if (const absl::Status fits = this_machine().check_holds(budget_for(*config).total_bytes); !fits.ok())
+    log.write(LogLevel::kWarning, "memory_short", std::string{fits.message()});
   const absl::StatusOr<std::unique_ptr<Daemon>> daemon = Daemon::start(*config, log);
   TALLYRUN_TRY(daemon);
   while (signals.wait() == SIGHUP) {
