@@ -1,6 +1,6 @@
 #pragma once
 
-#include <set>
+#include <map>
 
 #include "custody/delivering/feed.h"
 #include "custody/state/context.h"
@@ -19,7 +19,7 @@ class Syncer {
   // The end of a replica has moved, either way.
   void on_growth(MemberId origin);
   void poll(Instant now);
-  Instant next_deadline() const { return syncing_ || unsynced_.empty() ? kNever : not_before_; }
+  Instant next_deadline() const;
 
   bool is_waiting(MemberId origin) const { return unsynced_.contains(origin); }
   // The end of what is both synced and offered.
@@ -30,8 +30,9 @@ class Syncer {
   Feed& feed_;
   const OnOffered on_offered_;
   MemberMap<ledger::Tip> offered_;
-  std::set<MemberId> unsynced_;
-  Instant not_before_ = kLongAgo;
+  std::map<MemberId, std::uint64_t> unsynced_;  // and their bytes
+  std::uint64_t unsynced_bytes_ = 0;
+  Instant due_at_ = kLongAgo, due_at_if_ample_ = kLongAgo;
   bool syncing_ = false;
 };
 

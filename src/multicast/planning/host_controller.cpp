@@ -71,13 +71,15 @@ Leeway HostController::leeway_for(bool shallow) const {
 // stamps their arrival, so no measurement suffers. A lone one is handled at once.
 void HostController::end_turn(bool has_sent, Instant now) {
   constexpr int kSpansOfSilence = 3, kTurnsPerStore = 3;
+  constexpr double kStoreBytes = 512 << 10;  // beside which waking a thread costs nothing
   const bool has_traffic = std::exchange(has_received_, false) || has_sent;
   const bool keeps_coming =
       has_traffic && now - std::exchange(last_traffic_, now) < kSpansOfSilence * leeway_.gather;
   if (!keeps_coming) return;
   pace_.turn_until = now + leeway_.turn;
   if (now >= pace_.gather_until) pace_.gather_until = now + leeway_.gather;
-  pace_.store_interval = std::max(kTurnsPerStore * leeway_.turn, leeway_.gather);
+  const Duration filled = context_.report.downlink_used.time_for(kStoreBytes);
+  pace_.store_interval = std::max(std::min(kTurnsPerStore * leeway_.turn, filled), leeway_.gather);
 }
 
 void HostController::judge(std::uint64_t received_bytes, Instant now) {
