@@ -1,6 +1,7 @@
 #include "lab/member/disk.h"
 
 #include <fcntl.h>
+#include <sys/mman.h>
 #include <sys/stat.h>
 
 #include "lab/load/payloads.h"
@@ -11,10 +12,13 @@ namespace tallyrun::lab::member {
 namespace fs = std::filesystem;
 
 absl::StatusOr<Rate> measure_writing(const fs::path& folder, Duration span) {
-  constexpr std::size_t kWriteBytes = 1 << 20, kWritesPerSync = 256, kFileWritesMax = 4096;
-  const wan::Descriptor file{::open(folder.c_str(), O_TMPFILE | O_WRONLY | O_CLOEXEC, 0600)};
-  if (!file.valid()) return absl::ErrnoToStatus(errno, "cannot write in " + folder.string());
-  Bytes bytes(kWriteBytes);
+  constexpr std::size_t kWriteBytes = 8 << 20, kWritesPerSync = 32, kFileWritesMax = 512, kHugePage = 2 << 20;
+  const wan::Descriptor file{::open(folder.c_str(), O_TMPFILE | O_WRONLY | O_DIRECT | O_CLOEXEC, 0600)};
+  if (!file.valid()) return absl::ErrnoToStatus(errno, "cannot write with O_DIRECT in " + folder.string());
+  const std::unique_ptr<void, decltype(&std::free)> memory{std::aligned_alloc(kHugePage, kWriteBytes),
+                                                           std::free};
+  ::madvise(memory.get(), kWriteBytes, MADV_HUGEPAGE);
+  const MutableByteView bytes{static_cast<std::uint8_t*>(memory.get()), kWriteBytes};
   Payloads{1}.fill(0, 0, bytes);
   const Instant began = Instant::clock::now();
   std::size_t writes = 0;

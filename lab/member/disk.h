@@ -7,7 +7,8 @@
 
 namespace tallyrun::lab::member {
 
-// How fast one file in this folder can be written, with a sync after every 256 MB.
+// How fast one file in this folder can be written with O_DIRECT, 8 MiB at a time, with a sync after every
+// 256.
 absl::StatusOr<Rate> measure_writing(const std::filesystem::path& folder, Duration span);
 
 // Drops from the page cache the files that have not been written for this long. Unlike this run's few seconds
