@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "store/archive.h"
 #include "store/checksum.h"
 
 namespace tallyrun::store {
@@ -13,64 +14,136 @@ constexpr std::size_t kSegmentRecordsMax = 32768;
 constexpr std::uint64_t kSegmentBytesMax = 1 << 30;
 constexpr std::uint64_t kPlenty = std::uint64_t{1} << 50;
 
-std::vector<Outgoing> prepare(Offset offset, std::span<const ledger::HashedBlock> blocks) {
-  std::vector<Outgoing> prepared;
-  prepared.reserve(blocks.size());
-  for (const ledger::HashedBlock& block : blocks) {
-    prepared.push_back({&block, offset, checksum(block.bytes.view())});
-    offset += block.bytes.size();
+Outgoing prepare(const ledger::HashedBlock& block) { return {&block, checksum(block.bytes.view())}; }
+Outgoing prepare(const ChecksummedBlock& block) { return {&block, block.checksum}; }
+
+std::uint64_t bytes_of_records(std::span<const Outgoing> blocks) {
+  std::uint64_t bytes = 0;
+  for (const Outgoing& outgoing : blocks) bytes += outgoing.record_bytes();
+  return bytes;
+}
+
+absl::Status chain_to(ledger::Tip end, std::span<Outgoing> blocks) {
+  for (Outgoing& outgoing : blocks) {
+    const ledger::BlockHeader& header = outgoing.block->header;
+    if (header.origin != blocks.front().block->header.origin || !header.follows(end))
+      return absl::InvalidArgumentError("the block does not follow the end of its stream");
+    outgoing.offset = end.offset;
+    outgoing.end = end = outgoing.block->tip_after(end);
   }
-  return prepared;
+  return absl::OkStatus();
 }
 
 }  // namespace
 
-absl::Status Appender::append(std::span<const ledger::HashedBlock> blocks) {
-  const MemberId origin = blocks.front().header.origin;
-  std::vector<Outgoing> prepared = prepare(0, blocks);
-  const std::lock_guard appending{mutex_};
-  ledger::Tip end = catalog_.extent(origin).end;
-  for (Outgoing& outgoing : prepared) {
-    const ledger::BlockHeader& header = outgoing.block->header;
-    if (header.origin != origin || !header.follows(end)) {
-      return absl::InvalidArgumentError("the block does not follow the end of its stream");
+template <typename Block>
+void Appender::add_steps(std::span<const Block> blocks, absl::Status& outcome, std::vector<Step>& steps) {
+  std::uint64_t bytes = kAppendBytesMax;
+  for (const Block& block : blocks) {
+    if ((bytes += block.bytes.size()) > kAppendBytesMax) {
+      steps.push_back({{}, outcome});
+      bytes = block.bytes.size();
     }
-    outgoing.offset = end.offset;
-    end = outgoing.block->tip_after(end);
+    steps.back().blocks.push_back(prepare(block));
   }
-  return directory_.latch.note(write(prepared, &end));
+}
+
+absl::Status Appender::append(std::span<const ledger::HashedBlock> blocks) {
+  absl::Status outcome;
+  std::vector<Step> steps;
+  add_steps(blocks, outcome, steps);
+  carry_out(steps);
+  return outcome;
+}
+
+std::vector<absl::Status> Appender::append_together(std::span<const std::vector<ChecksummedBlock>> appends) {
+  std::vector<absl::Status> outcomes(appends.size());
+  std::vector<Step> steps;
+  for (std::size_t index = 0; index < appends.size(); ++index)
+    add_steps(std::span{appends[index]}, outcomes[index], steps);
+  carry_out(steps);
+  return outcomes;
+}
+
+void Appender::carry_out(std::span<Step> steps) {
+  while (!steps.empty()) steps = carry_out_some(steps);
+}
+
+std::span<Appender::Step> Appender::carry_out_some(std::span<Step> steps) {
+  const std::lock_guard appending{mutex_};
+  const Room room = measure_room();
+  const std::uint64_t bytes_max = std::min(directory_.options.segment_bytes, room.segment_bytes_max());
+  std::vector<Outgoing> blocks;
+  absl::flat_hash_map<MemberId, Extent> extents;  // as they will be
+  std::uint64_t bytes = 0;
+  std::size_t count = 0;
+  for (Step& step : steps) {
+    const std::uint64_t bytes_with_it = bytes + bytes_of_records(step.blocks);
+    if (bytes > 0 && bytes_with_it > bytes_max) break;
+    ++count;
+    const MemberId origin = step.blocks.front().block->header.origin;
+    Extent& extent = extents.try_emplace(origin, catalog_.extent(origin)).first->second;
+    step.outcome.Update(chain_to(extent.end, step.blocks));
+    step.outcome.Update(check_fit(bytes_with_it, room.for_stream(extent.bytes())));
+    if (!step.outcome.ok()) continue;
+    extent.end = *step.blocks.back().end;
+    blocks.insert(blocks.end(), step.blocks.begin(), step.blocks.end());
+    bytes = bytes_with_it;
+  }
+  const absl::Status written = blocks.empty() ? absl::OkStatus() : directory_.latch.note(write(blocks, room));
+  for (const Step& step : steps.first(count)) step.outcome.Update(written);
+  return steps.subspan(count);
 }
 
 absl::Status Appender::restore(Offset offset, std::span<const ledger::HashedBlock> blocks,
                                std::uint64_t history) {
-  const std::vector<Outgoing> prepared = prepare(offset, blocks);
+  std::vector<Outgoing> copies;
+  for (const ledger::HashedBlock& block : blocks)
+    copies.emplace_back(prepare(block)).offset = std::exchange(offset, offset + block.bytes.size());
   const std::lock_guard appending{mutex_};
   if (history != catalog_.history()) return absl::OkStatus();
-  return directory_.latch.note(write(prepared, nullptr));
+  const Room room = measure_room();
+  TALLYRUN_TRY(check_fit(bytes_of_records(copies), room.for_copies()));
+  return directory_.latch.note(write(copies, room));
 }
 
-absl::Status Appender::write(std::span<const Outgoing> blocks, const ledger::Tip* end) {
-  TALLYRUN_TRY(directory_.latch.status());
-  // If the disk cannot be measured, the write will tell.
-  const Room room = measure_room(directory_.files.free_bytes(directory_.options.directory).value_or(kPlenty));
-  TALLYRUN_TRY(check_fit(blocks, /*is_copy=*/end == nullptr, room));
+absl::Status Appender::write(std::span<Outgoing> blocks, const Room& room) {
   TALLYRUN_TRY(make_room(room));
   const std::shared_ptr<const Segment> active = catalog_.active();
-  std::uint64_t position = active->size;
-  if (const absl::Status written = active->file->write_records(position, blocks, spare_bytes_).status();
-      !written.ok()) {
+  File* const direct = direct_file(*active);
+  const absl::StatusOr<std::uint64_t> size =
+      direct != nullptr ? active->file->write_records_directly(*direct, active->size, blocks)
+                        : active->file->write_records(active->size, blocks, spare_bytes_);
+  if (!size.ok()) {
     // Durably, or a power loss could bring back a block whose batches were refused.
-    TALLYRUN_TRY(fatal(active->file->file().truncate(position)));
+    TALLYRUN_TRY(fatal(active->file->file().truncate(active->size)));
     TALLYRUN_TRY(active->file->file().sync());
-    return written;
+    return size.status();
   }
+  TALLYRUN_CHECK(*size <= UINT32_MAX);
   active_records_ += blocks.size();
-  for (const Outgoing& outgoing : blocks) {
-    cache_.put({active->number, position}, {outgoing.block->bytes, outgoing.block->hash});
-    position += kRecordHeaderBytes + outgoing.block->bytes.size();
-  }
-  catalog_.on_written(blocks, end);
+  for (const Outgoing& outgoing : blocks)
+    cache_.put({active->number, outgoing.position}, {outgoing.block->bytes, outgoing.block->hash});
+  catalog_.on_written(blocks, *size);
   return absl::OkStatus();
+}
+
+// A reader that is behind could not catch up from a disk that is busy with writing, so it gets the page cache
+// (journal/direct-writes.md).
+File* Appender::direct_file(const Segment& active) {
+  if (!is_fast_ || !cache_.suffices()) {
+    direct_.reset();
+    return nullptr;
+  }
+  if (!direct_)
+    direct_ =
+        directory_.files.open(directory_.path_of(active.number), Access::kWriteDirectly).value_or(nullptr);
+  return direct_->get();
+}
+
+// If the disk cannot be measured, the write will tell.
+Room Appender::measure_room() const {
+  return measure_room(directory_.files.free_bytes(directory_.options.directory).value_or(kPlenty));
 }
 
 Room Appender::measure_room(std::uint64_t free_bytes) const {
@@ -85,11 +158,9 @@ Room Appender::measure_room(std::uint64_t free_bytes) const {
   return room;
 }
 
-absl::Status Appender::check_fit(std::span<const Outgoing> blocks, bool is_copy, const Room& room) const {
-  std::uint64_t bytes = 0;
-  for (const Outgoing& outgoing : blocks) bytes += kRecordHeaderBytes + outgoing.block->bytes.size();
-  const Extent extent = catalog_.extent(blocks.front().block->header.origin);
-  if (bytes <= (is_copy ? room.for_copies() : room.for_stream(extent.bytes()))) return absl::OkStatus();
+absl::Status Appender::check_fit(std::uint64_t bytes, std::uint64_t room_bytes) const {
+  TALLYRUN_TRY(directory_.latch.status());
+  if (bytes <= room_bytes) return absl::OkStatus();
   return absl::ResourceExhaustedError("no space left for blocks in " + directory_.options.directory);
 }
 
@@ -123,7 +194,13 @@ absl::Status Appender::seal_active() {
   if (!active) return absl::OkStatus();
   TALLYRUN_TRY(seal(active));
   catalog_.end_segment();
+  direct_.reset();
   return absl::OkStatus();
+}
+
+void Appender::end_segment_if_unused() {
+  const Pause pause{mutex_, std::try_to_lock};
+  if (pause && catalog_.end_segment_if_unused(directory_.options.segment_bytes / 4)) direct_.reset();
 }
 
 // A table only saves memory and time. On a full disk the segment goes without, and its entries stay in

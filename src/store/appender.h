@@ -2,6 +2,8 @@
 // they take turns. Nothing that it writes is durable until the Committer has synced it.
 #pragma once
 
+#include <atomic>
+
 #include "store/block_cache.h"
 #include "store/catalog.h"
 #include "store/directory.h"
@@ -19,23 +21,43 @@ class Appender {
       : directory_{directory}, catalog_{catalog}, cache_{cache}, spares_{spares} {}
 
   absl::Status append(std::span<const ledger::HashedBlock> blocks);
+  std::vector<absl::Status> append_together(std::span<const std::vector<ChecksummedBlock>> appends);
   // Blocks that the chain proves to have been at `offset` and after, while the catalog's history was
   // `history`.
   absl::Status restore(Offset offset, std::span<const ledger::HashedBlock> blocks, std::uint64_t history);
+
+  // Whether so much is written that the page cache's copy is a cost, and the padding of direct writes none.
+  void set_fast(bool is_fast) { is_fast_ = is_fast; }
 
   // The other store lies on the same disk. Only while opening.
   void share_disk_with(const Catalog& neighbour) { neighbour_ = &neighbour; }
   Room measure_room(std::uint64_t free_bytes) const;
 
+  // If all its blocks are trimmed, and nobody is appending.
+  void end_segment_if_unused();
+
   Pause pause() { return Pause{mutex_}; }
-  Pause try_to_pause() { return Pause{mutex_, std::try_to_lock}; }
   // Ends a segment with its table. These two need a Pause.
   absl::Status seal(const std::shared_ptr<Segment>& segment);
   absl::Status seal_active();
 
  private:
-  absl::Status write(std::span<const Outgoing> blocks, const ledger::Tip* end);
-  absl::Status check_fit(std::span<const Outgoing> blocks, bool is_copy, const Room& room) const;
+  // Blocks of one stream, of which all are written or none.
+  struct Step {
+    std::vector<Outgoing> blocks;
+    absl::Status& outcome;
+  };
+
+  template <typename Block>
+  static void add_steps(std::span<const Block> blocks, absl::Status& outcome, std::vector<Step>& steps);
+  void carry_out(std::span<Step> steps);
+  // As many as go into one write. Returns the rest.
+  std::span<Step> carry_out_some(std::span<Step> steps);
+  Room measure_room() const;
+  absl::Status check_fit(std::uint64_t bytes, std::uint64_t room_bytes) const;
+  absl::Status write(std::span<Outgoing> blocks, const Room& room);
+  // Null if the next write should go through the page cache.
+  File* direct_file(const Segment& active);
   bool is_full(const Segment& active, const Room& room) const;
   absl::Status make_room(const Room& room);
 
@@ -47,6 +69,9 @@ class Appender {
   std::mutex mutex_;
   std::size_t active_records_ = 0;
   std::uint64_t spare_bytes_ = 0;  // what the active segment had when it was begun
+  std::atomic<bool> is_fast_ = false;
+  // The active segment once more, while it is written directly. Null if it would not open so.
+  std::optional<std::unique_ptr<File>> direct_;
 };
 
 }  // namespace tallyrun::store

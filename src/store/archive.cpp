@@ -25,15 +25,8 @@ LogOptions options_of(const Settings& settings, Store store) {
           .segment_bytes = settings.segment_bytes,
           .cache_bytes = origin ? origin_cache_bytes : settings.cache_bytes - origin_cache_bytes,
           .check_at_open_bytes = settings.check_at_open_bytes,
-          .roots_max = settings.roots_max};
-}
-
-std::size_t count_for_one_append(std::span<const ledger::HashedBlock> blocks) {
-  std::size_t count = 1;
-  for (std::size_t bytes = blocks.front().bytes.size(); count < blocks.size(); ++count) {
-    if ((bytes += blocks[count].bytes.size()) > kAppendBytesMax) break;
-  }
-  return count;
+          .roots_max = settings.roots_max,
+          .slice_bytes = settings.slice_bytes};
 }
 
 absl::Status check_record(std::string_view name, ByteView value) {
@@ -120,12 +113,14 @@ std::vector<MemberId> Archive::origins() const {
 }
 
 absl::Status Archive::append(std::span<const ledger::HashedBlock> blocks) {
-  while (!blocks.empty()) {
-    const std::size_t count = count_for_one_append(blocks);
-    TALLYRUN_TRY(parts_->log(blocks.front().header.origin).appender.append(blocks.first(count)));
-    blocks = blocks.subspan(count);
-  }
-  return absl::OkStatus();
+  return blocks.empty() ? absl::OkStatus()
+                        : parts_->log(blocks.front().header.origin).appender.append(blocks);
+}
+
+std::vector<absl::Status> Archive::append_replicas(std::span<const std::vector<ChecksummedBlock>> appends) {
+  for (const std::vector<ChecksummedBlock>& blocks : appends)
+    TALLYRUN_CHECK(store_of(blocks.at(0).header.origin) == Store::kReplicas);
+  return parts_->replicas.appender.append_together(appends);
 }
 
 absl::Status Archive::sync(Store store) { return parts_->log(store).committer.sync(); }
@@ -154,7 +149,7 @@ void Archive::set_cache_bytes(std::size_t bytes) {
   for (Log* log : {&parts_->origin, &parts_->replicas}) log->cache.set_bytes_max(bytes / 2);
 }
 
-void Archive::plan_spares(Store store) { parts_->log(store).committer.plan_spares(); }
+void Archive::plan(Store store) { parts_->log(store).plan(); }
 absl::StatusOr<bool> Archive::tidy(Store store) { return parts_->log(store).tidy(); }
 
 absl::StatusOr<Slice> Archive::read_bytes(MemberId origin, Range range) {

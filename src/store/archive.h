@@ -36,6 +36,8 @@ struct Settings {
   std::uint64_t check_at_open_bytes = 256 << 20;
   // Each store keeps about this many files in mind, and 256 times as many runs. Index files have the rest.
   std::size_t roots_max = 256;
+  // Trimmed segments are freed by about this much at a time, which takes a disk some milliseconds.
+  std::uint64_t slice_bytes = 32 << 20;
   Migration migrate_record = unchanged;
 };
 
@@ -67,6 +69,8 @@ class Archive {
   // which a failure leaves the first.
   absl::Status append(std::span<const ledger::HashedBlock> blocks);
   absl::Status append(const ledger::HashedBlock& block) { return append({&block, 1}); }
+  // Each as by a call of its own, in this order, but with one write for several.
+  std::vector<absl::Status> append_replicas(std::span<const std::vector<ChecksummedBlock>> appends);
   // Makes all earlier changes durable, and gives up segments that nothing needs. Free if there are none.
   absl::Status sync(Store store);
   // Forgets all after `tip`, which is a tip_at of this stream. Syncs its store.
@@ -84,9 +88,9 @@ class Archive {
   // If the replicas' disk is getting full, copies about this much out of a segment that is mostly trimmed.
   // The sync after its last block has been copied gives it up.
   absl::Status compact(std::size_t bytes);
-  // To be called about once a second. Until the next call, as many files of trimmed segments are kept for
-  // reuse as the pace since the last call will soon fill, if the disk has room to spare.
-  void plan_spares(Store store);
+  // To be called about once a second. The pace since the last call decides, until the next, how many files of
+  // trimmed segments are kept for reuse, and whether blocks may be written past the page cache.
+  void plan(Store store);
   // One short step of what no sync should wait for: removing the segments that were given up, and keeping the
   // index small. To be called about once a second, and again for as long as it says that it found work.
   absl::StatusOr<bool> tidy(Store store);

@@ -80,7 +80,8 @@ void BlockReader::search(const std::shared_ptr<Segment>& segment, const SegmentF
 absl::StatusOr<Record> BlockReader::load_record(Lookup& lookup, const Entry& entry, Cache cache) {
   const BlockCache::Key key{lookup.run->segment->number, entry.position};
   const bool uses_cache = cache == Cache::kUse || cache == Cache::kFill;
-  if (std::optional<Record> cached = uses_cache ? cache_.get(key) : std::nullopt) return *std::move(cached);
+  if (std::optional<Record> cached = uses_cache ? cache_.get(key, entry.length) : std::nullopt)
+    return *std::move(cached);
   absl::StatusOr<Record> record = [&]() -> absl::StatusOr<Record> {
     TALLYRUN_TRY(open_file(lookup));
     if (cache != Cache::kCheckOnly) return lookup.file->read_record(entry);
@@ -96,7 +97,7 @@ absl::StatusOr<Record> BlockReader::load_record(Lookup& lookup, const Entry& ent
 // However soon a block leaves the cache, it is read whole only for the first part.
 absl::StatusOr<Slice> BlockReader::load_part(Lookup& lookup, const Entry& entry, Range part) {
   const BlockCache::Key key{lookup.run->segment->number, entry.position};
-  if (const std::optional<Record> cached = cache_.get(key))
+  if (const std::optional<Record> cached = cache_.get(key, part.size()))
     return cached->block.part(part.begin, part.size());
   if (entry.length <= kLargeBlockBytes && !checksums_.get(key)) {
     const absl::StatusOr<Record> record = load_record(lookup, entry, Cache::kFill);

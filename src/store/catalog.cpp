@@ -296,24 +296,24 @@ void Catalog::end_segment() {
   active_ = nullptr;
 }
 
-void Catalog::end_segment_if_unused(std::uint64_t bytes_min) {
+bool Catalog::end_segment_if_unused(std::uint64_t bytes_min) {
   const std::lock_guard guard{mutex_};
-  if (!active_ || active_->size < bytes_min || segments_[active_->number].use_count() > 1) return;
+  if (!active_ || active_->size < bytes_min || segments_[active_->number].use_count() > 1) return false;
   active_ = nullptr;
   changed_ = true;
+  return true;
 }
 
-void Catalog::on_written(std::span<const Outgoing> blocks, const ledger::Tip* end) {
+void Catalog::on_written(std::span<const Outgoing> blocks, std::uint64_t size) {
   const std::lock_guard guard{mutex_};
-  StreamIndex& stream = streams_[blocks.front().block->header.origin];
   for (const Outgoing& outgoing : blocks) {
-    stream.insert(outgoing.entry(active_->size), segments_[active_->number]);
-    active_->size += kRecordHeaderBytes + outgoing.block->bytes.size();
-    usage_.used_bytes += kRecordHeaderBytes + outgoing.block->bytes.size();
+    StreamIndex& stream = streams_[outgoing.block->header.origin];
+    stream.insert(outgoing.entry(), segments_[active_->number]);
     bytes_written_ += outgoing.block->bytes.size();
+    // The stream may have jumped past these blocks meanwhile.
+    if (outgoing.end && outgoing.end->offset > stream.extent.end.offset) stream.extent.end = *outgoing.end;
   }
-  // The stream may have jumped past these blocks meanwhile.
-  if (end && end->offset > stream.extent.end.offset) stream.extent.end = *end;
+  usage_.used_bytes += size - std::exchange(active_->size, size);
   active_->unsynced = changed_ = true;
 }
 

@@ -101,9 +101,9 @@ class Catalog {
   void begin_segment(std::shared_ptr<const SegmentFile> file);
   void end_segment();
   // Ends the active segment if it has this size and all its blocks are trimmed.
-  void end_segment_if_unused(std::uint64_t bytes_min);
-  // They were written to the active segment. With `end`, they extend their stream to there.
-  void on_written(std::span<const Outgoing> blocks, const ledger::Tip* end);
+  bool end_segment_if_unused(std::uint64_t bytes_min);
+  // They were written to the active segment, which now has this size.
+  void on_written(std::span<const Outgoing> blocks, std::uint64_t size);
   Table table_of(const std::shared_ptr<Segment>& segment) const;
   // Whether its table might leave out a block that the store lacks, and that a later opening could find.
   bool may_hide_blocks(const Segment& segment) const;

@@ -26,8 +26,7 @@ Committer::Committer(Directory& directory, Catalog& catalog, Appender& appender,
 absl::Status Committer::sync() {
   const std::lock_guard syncing{mutex_};
   // Or a full disk could stay full, although everything on it is trimmed.
-  if (const Appender::Pause pause = appender_.try_to_pause())
-    catalog_.end_segment_if_unused(directory_.options.segment_bytes / 4);
+  appender_.end_segment_if_unused();
   return commit();
 }
 
@@ -49,12 +48,6 @@ absl::Status Committer::cut(MemberId origin, const ledger::Tip& tip, Keep keep) 
   TALLYRUN_TRY(latch.note(fatal(manifest_file_.write_all(encode(catalog_.manifest())))));
   commit_and_make_room().IgnoreError();  // it only frees segments, which the next can do as well
   return latch.status();
-}
-
-void Committer::plan_spares() {
-  constexpr std::uint64_t kPlansAhead = 8;
-  spares_.set_bytes_wanted(
-      std::min(kPlansAhead * catalog_.take_bytes_written(), directory_.free_bytes() / 4));
 }
 
 Bytes Committer::encode(Manifest manifest) const {

@@ -19,8 +19,6 @@ class Committer {
   bool is_disk_in_order() const { return directory_.latch.status().ok() && manifest_file_.can_be_read(); }
   absl::Status sync();
   absl::Status cut(MemberId origin, const ledger::Tip& tip, Keep keep);
-  // Keeps as many spare files as the last period's writing suggests.
-  void plan_spares();
 
  private:
   Bytes encode(Manifest manifest) const;

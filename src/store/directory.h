@@ -17,6 +17,7 @@ struct LogOptions {
   std::size_t cache_bytes = 0;
   std::uint64_t check_at_open_bytes = 0;
   std::size_t roots_max = SIZE_MAX;
+  std::uint64_t slice_bytes = UINT64_MAX;
 };
 
 // The files of one log. Opening it fills this in; after that only the latch changes.

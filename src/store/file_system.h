@@ -18,12 +18,20 @@
 
 namespace tallyrun::store {
 
+inline constexpr std::size_t kPageBytes = 4096;
+
+// 0 where a page begins.
+constexpr std::size_t rest_of_page(std::uint64_t position) { return -position % kPageBytes; }
+inline std::uint64_t address_of(const void* memory) { return reinterpret_cast<std::uintptr_t>(memory); }
+
 class File {
  public:
   virtual ~File() = default;
 
   // Fills all of `to`, or fails; at the file's end with OUT_OF_RANGE.
   virtual absl::Status read(std::uint64_t position, MutableByteView to) = 0;
+  // These bytes will soon be read, so the disk may begin. Does not wait for it.
+  virtual void prefetch(std::uint64_t /*position*/, std::uint64_t /*size*/) {}
   // Writes the parts back to back. After a failure, any beginning of them may have been written.
   virtual absl::Status write(std::uint64_t position, std::span<const ByteView> parts) = 0;
   absl::Status write(std::uint64_t position, ByteView bytes) { return write(position, {&bytes, 1}); }
@@ -38,7 +46,13 @@ class File {
   virtual absl::Status lock() = 0;
 };
 
-enum class Access { kRead, kWrite };  // kWrite also reads, and creates what is missing
+enum class Access {
+  kRead,
+  kWrite,  // also reads, and creates what is missing
+  // Only writes whole pages, past the page cache. They still need a sync, of any File with that path.
+  // Not every file system has it.
+  kWriteDirectly,
+};
 
 class FileSystem {
  public:

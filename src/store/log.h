@@ -21,6 +21,15 @@ struct Log {
     return usage;
   }
 
+  // The origin log is never padded: `resubmit` must find its records by their lengths alone.
+  void plan() {
+    constexpr std::uint64_t kPlansAhead = 8, kSegmentsOfFastLog = 16;
+    const std::uint64_t written = catalog.take_bytes_written();
+    spares.set_bytes_wanted(std::min(kPlansAhead * written, directory.free_bytes() / 4));
+    appender.set_fast(options().store == Store::kReplicas &&
+                      written >= kSegmentsOfFastLog * options().segment_bytes);
+  }
+
   // Room comes first, and then memory.
   absl::StatusOr<bool> tidy() {
     TALLYRUN_TRY(directory.latch.status());
@@ -35,7 +44,7 @@ struct Log {
   Directory directory;
   Catalog catalog;
   BlockCache cache{options().cache_bytes};
-  Spares spares{directory.files, options().directory};
+  Spares spares{directory.files, options().directory, options().slice_bytes};
   Indexer indexer{directory, catalog};
   BlockReader reader{directory, catalog, indexer, cache};
   Appender appender{directory, catalog, cache, spares};

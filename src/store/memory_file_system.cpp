@@ -46,6 +46,7 @@ struct MemoryFileSystem::Disk {
   std::uint64_t capacity = std::uint64_t{1} << 40;
   bool syncs_fail = false;
   bool copies_on_write = false;
+  bool writes_directly = false;
   std::optional<std::uint64_t> changes_left;
   bool dead = false;
   Trouble trouble;
@@ -77,8 +78,8 @@ struct MemoryFileSystem::Disk {
 
 class MemoryFileSystem::OpenFile final : public File {
  public:
-  OpenFile(std::shared_ptr<Disk> disk, std::shared_ptr<MemoryFile> file, std::string path)
-      : disk_{std::move(disk)}, file_{std::move(file)}, path_{std::move(path)} {}
+  OpenFile(std::shared_ptr<Disk> disk, std::shared_ptr<MemoryFile> file, std::string path, Access access)
+      : disk_{std::move(disk)}, file_{std::move(file)}, path_{std::move(path)}, access_{access} {}
 
   ~OpenFile() override {
     const std::lock_guard guard{disk_->mutex};
@@ -97,6 +98,7 @@ class MemoryFileSystem::OpenFile final : public File {
   absl::Status write(std::uint64_t position, std::span<const ByteView> parts) override {
     const std::lock_guard guard{disk_->mutex};
     TALLYRUN_TRY(disk_->allow_change());
+    check_alignment(position);
     const bool is_copied = disk_->copies_on_write && !file_->is_kept_in_place;
     const std::uint64_t size_max = (is_copied ? position : file_->size()) + disk_->free_bytes();
     for (const ByteView part : parts) {
@@ -106,6 +108,7 @@ class MemoryFileSystem::OpenFile final : public File {
       if (part.size() > room) return absl::ResourceExhaustedError("no space left for " + path_);
       position += part.size();
     }
+    check_alignment(position);
     return absl::OkStatus();
   }
 
@@ -147,9 +150,14 @@ class MemoryFileSystem::OpenFile final : public File {
   }
 
  private:
+  void check_alignment(std::uint64_t position) const {
+    TALLYRUN_CHECK(access_ != Access::kWriteDirectly || rest_of_page(position) == 0);
+  }
+
   std::shared_ptr<Disk> disk_;
   std::shared_ptr<MemoryFile> file_;
   std::string path_;
+  Access access_;
   bool has_lock_ = false;
 };
 
@@ -223,6 +231,11 @@ std::uint64_t MemoryFileSystem::used_bytes() const {
   return disk_->used_bytes();
 }
 
+void MemoryFileSystem::allow_direct_writes() {
+  const std::lock_guard guard{disk_->mutex};
+  disk_->writes_directly = true;
+}
+
 void MemoryFileSystem::copy_on_write() {
   const std::lock_guard guard{disk_->mutex};
   disk_->copies_on_write = true;
@@ -261,12 +274,14 @@ void MemoryFileSystem::revive() {
 
 absl::StatusOr<std::unique_ptr<File>> MemoryFileSystem::open(const std::string& path, Access access) {
   const std::lock_guard guard{disk_->mutex};
+  if (access == Access::kWriteDirectly && !disk_->writes_directly)
+    return absl::UnavailableError("cannot write directly to " + path);
   TALLYRUN_TRY(disk_->allow(Attempt::kOpen, path));
   if (!disk_->names.contains(path)) {
     if (access == Access::kRead || !disk_->directories.contains(directory_of(path))) return missing(path);
     TALLYRUN_TRY(disk_->change_name({.to = path, .file = std::make_shared<MemoryFile>()}));
   }
-  return std::make_unique<OpenFile>(disk_, disk_->names[path], path);
+  return std::make_unique<OpenFile>(disk_, disk_->names[path], path, access);
 }
 
 absl::Status MemoryFileSystem::rename(const std::string& from, const std::string& to) {

@@ -12,6 +12,9 @@ class MemoryFileSystem final : public FileSystem {
   explicit MemoryFileSystem(std::uint64_t seed = 0);
   ~MemoryFileSystem() override;
 
+  // Where a block then lies in its file depends on its address, so a run repeats only if those do.
+  void allow_direct_writes();
+
   // Killing a process is just destroying its Archive, which writes nothing. For these, destroy it first.
 
   enum class Loss { kRandom, kAllUnsynced };

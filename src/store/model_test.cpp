@@ -26,6 +26,15 @@ class Trial {
     run(1000);
   }
 
+  // Past the page cache whenever the store thinks fit, and so back and forth within a segment.
+  void run_with_direct_writes() {
+    disk_.allow_direct_writes();
+    settings_.cache_bytes = 200'000 + random_.below(4'000'000);
+    settings_.slice_bytes = 1 + random_.below(100'000);
+    appends_together_ = true;
+    run();
+  }
+
   void run(int steps = 150) {
     restart();
     for (int step = 0; step < steps && !testing::Test::HasFailure(); ++step) {
@@ -59,6 +68,7 @@ class Trial {
     const std::uint64_t height =
         extent.begin.height + random_.below(extent.end.height - extent.begin.height + 1);
     const std::uint64_t draw = random_.below(100);
+    if (draw < 25 && appends_together_) return append_together();
     if (draw < 45) return append(stream);
     if (draw < 65) return sync(stream);
     if (draw < 80) return read(stream, height);
@@ -78,6 +88,25 @@ class Trial {
     if (archive_->append(std::span{stream.blocks}.subspan(height)).ok()) return;
     // After a failure other than a full disk, the blocks may yet turn up.
     if (archive_->failure(archive_->store_of(stream.origin)).ok()) stream.rewind(height);
+  }
+
+  void append_together() {
+    if (random_.chance(0.3)) archive_->plan(Store::kReplicas);
+    std::vector<std::vector<ChecksummedBlock>> appends(1 + random_.below(4));
+    for (std::vector<ChecksummedBlock>& blocks : appends) {
+      Stream& stream = streams_[1 + random_.below(streams_.size() - 1)];
+      do {
+        stream.grow(1, random_.chance(0.1) ? 132'000 : random_.below(700));
+        blocks.push_back(stream.last_at(random_.below(kPageBytes)));
+      } while (random_.chance(0.3));
+    }
+    const std::vector<absl::Status> outcomes = archive_->append_replicas(appends);
+    if (!archive_->failure(Store::kReplicas).ok()) return;
+    for (std::size_t index = appends.size(); index-- > 0;) {
+      const ledger::BlockHeader& first = appends[index].front().header;
+      if (!outcomes[index].ok()) streams_[index_of(first.origin)].rewind(first.height - 1);
+    }
+    for (const Stream& stream : streams_) EXPECT_EQ(archive_->extent(stream.origin).end, stream.tips.back());
   }
 
   void sync(Stream& stream) {
@@ -214,6 +243,7 @@ class Trial {
   std::vector<Stream> streams_;
   std::vector<std::optional<Bytes>> states_{std::nullopt};  // what the record may be
   bool is_long_ = false;  // then little is trimmed or cut, and one replica dwarfs the other
+  bool appends_together_ = false;
   bool spoiled_ = false;
   double refused_share_ = 0;
 };
@@ -236,6 +266,13 @@ TEST(ArchiveModel, AgreesBelowManyLevelsOfIndexFiles) {
   for (std::uint64_t seed = 0; seed < seeds() / 10 && !HasFailure(); ++seed) {
     SCOPED_TRACE("seed " + std::to_string(seed));
     Trial{seed, static_cast<Chore>(seed % 4), 1 + seed % 7}.run_long_with_small_segments();
+  }
+}
+
+TEST(ArchiveModel, AgreesWhileReplicasAreWrittenTogetherAndDirectly) {
+  for (std::uint64_t seed = 0; seed < seeds() / 3 && !HasFailure(); ++seed) {
+    SCOPED_TRACE("seed " + std::to_string(seed));
+    Trial{seed, static_cast<Chore>(seed % 4), 1 + seed % 31}.run_with_direct_writes();
   }
 }
 

@@ -15,6 +15,7 @@
 #include <random>
 
 #include "base/try.h"
+#include "store/direct_parts.h"
 #include "store/failure.h"
 #include "store/file_system.h"
 
@@ -65,7 +66,7 @@ void hurry_room(const std::string& directory) {
   ::close(descriptor);
 }
 
-class PosixFile final : public File {
+class PosixFile : public File {
  public:
   PosixFile(int descriptor, std::string path) : descriptor_{descriptor}, path_{std::move(path)} {}
   PosixFile(const PosixFile&) = delete;
@@ -81,6 +82,10 @@ class PosixFile final : public File {
       position += count;
     }
     return absl::OkStatus();
+  }
+
+  void prefetch(std::uint64_t position, std::uint64_t size) override {
+    ::posix_fadvise(descriptor_, static_cast<off_t>(position), static_cast<off_t>(size), POSIX_FADV_WILLNEED);
   }
 
   absl::Status write(std::uint64_t position, std::span<const ByteView> parts) override {
@@ -140,9 +145,30 @@ class PosixFile final : public File {
   std::string path_;
 };
 
+class DirectFile final : public PosixFile {
+ public:
+  using PosixFile::PosixFile;
+
+  // Some take the flag and copy all the same, as tmpfs. Those state no alignment.
+  static absl::StatusOr<std::unique_ptr<File>> open(const std::string& path) {
+    struct statx facts {};
+    if (::statx(AT_FDCWD, path.c_str(), 0, STATX_DIOALIGN, &facts) != 0) return refusal("measure", path);
+    const std::size_t alignment = std::max(facts.stx_dio_offset_align, facts.stx_dio_mem_align);
+    if (alignment == 0 || alignment > kPageBytes) return refusal("write directly to", path, ENOTSUP);
+    const int descriptor = ::open(path.c_str(), O_WRONLY | O_DIRECT | O_CLOEXEC);
+    if (descriptor < 0) return refusal("open", path);
+    return std::make_unique<DirectFile>(descriptor, path);
+  }
+
+  absl::Status write(std::uint64_t position, std::span<const ByteView> parts) override {
+    return PosixFile::write(position, DirectParts{parts}.parts());
+  }
+};
+
 class PosixFileSystem final : public FileSystem {
  public:
   absl::StatusOr<std::unique_ptr<File>> open(const std::string& path, Access access) override {
+    if (access == Access::kWriteDirectly) return DirectFile::open(path);
     const int flags = access == Access::kRead ? O_RDONLY : O_RDWR | O_CREAT;
     const int descriptor = ::open(path.c_str(), flags | O_CLOEXEC, 0640);
     if (descriptor < 0) return refusal("open", path);

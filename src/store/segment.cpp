@@ -1,4 +1,4 @@
-// segment = record* [entry* count:u32 table_checksum:u32]
+// segment = (record | 0)* [entry* count:u32 table_checksum:u32]
 // record  = "TREC" length:u32 offset:u64 hash:32 block_checksum:u32 header_checksum:u32 block
 #include "store/segment.h"
 
@@ -16,7 +16,13 @@ namespace {
 constexpr std::string_view kMagic = "TREC";
 constexpr std::size_t kTrailerBytes = 8;
 constexpr std::size_t kTableEntriesMax = 1 << 22;
-constexpr std::size_t kPageBytes = 4096;
+// The zeros before a block are half a page on average. Of this size, that is under 2%.
+constexpr std::size_t kInPlaceBytesMin = 128 << 10;
+
+ByteView zeros(std::size_t count) {
+  static constexpr std::array<std::uint8_t, kPageBytes> kPage{};
+  return ByteView{kPage}.first(count);
+}
 
 std::uint64_t next_page(std::uint64_t position) { return (position / kPageBytes + 1) * kPageBytes; }
 
@@ -61,32 +67,50 @@ std::vector<std::uint32_t> SegmentFile::implied_salts() const {
   return salts;
 }
 
-absl::StatusOr<std::uint64_t> SegmentFile::write_records(std::uint64_t position,
-                                                         std::span<const Outgoing> blocks,
+ByteView SegmentFile::encode_header(const Outgoing& outgoing, Bytes& headers) const {
+  Writer writer{headers};
+  writer.bytes(as_bytes(kMagic));
+  writer.fixed(static_cast<std::uint32_t>(outgoing.block->bytes.size()));
+  writer.fixed(outgoing.offset);
+  writer.bytes(outgoing.block->hash);
+  writer.fixed(outgoing.checksum);
+  writer.fixed(checksum_at(outgoing.position, ByteView{headers}.last(kRecordHeaderBytes - 4)));
+  return ByteView{headers}.last(kRecordHeaderBytes);
+}
+
+absl::StatusOr<std::uint64_t> SegmentFile::write_records(std::uint64_t position, std::span<Outgoing> blocks,
                                                          std::uint64_t old_end) const {
   Bytes headers;
-  headers.reserve(blocks.size() * kRecordHeaderBytes);  // so that views of it stay valid
-  Writer writer{headers};
+  headers.reserve(blocks.size() * kRecordHeaderBytes);
   std::vector<ByteView> parts;
-  std::uint64_t end = position;
-  for (const Outgoing& outgoing : blocks) {
-    const Slice& block = outgoing.block->bytes;
-    writer.bytes(as_bytes(kMagic));
-    writer.fixed(static_cast<std::uint32_t>(block.size()));
-    writer.fixed(outgoing.offset);
-    writer.bytes(outgoing.block->hash);
-    writer.fixed(outgoing.checksum);
-    writer.fixed(checksum_at(end, ByteView{headers}.last(kRecordHeaderBytes - 4)));
-    parts.insert(parts.end(), {ByteView{headers}.last(kRecordHeaderBytes), block.view()});
-    end += kRecordHeaderBytes + block.size();
+  for (Outgoing& outgoing : blocks) {
+    outgoing.position = std::exchange(position, position + outgoing.record_bytes());
+    parts.insert(parts.end(), {encode_header(outgoing, headers), outgoing.block->bytes.view()});
   }
-  TALLYRUN_CHECK(end <= UINT32_MAX);
   // To change a part of an old page, the kernel would first wait for the disk to read it.
-  static constexpr std::array<std::uint8_t, kPageBytes> kPage{};
-  const std::size_t rest = -end % kPage.size();
-  if (rest > 0 && end + rest <= old_end) parts.push_back(ByteView{kPage}.first(rest));
-  TALLYRUN_TRY(file_->write(position, parts));
-  return end;
+  const std::size_t rest = rest_of_page(position);
+  if (rest > 0 && position + rest <= old_end) parts.push_back(zeros(rest));
+  TALLYRUN_TRY(file_->write(blocks.front().position, parts));
+  return position;
+}
+
+absl::StatusOr<std::uint64_t> SegmentFile::write_records_directly(File& direct, std::uint64_t position,
+                                                                  std::span<Outgoing> blocks) const {
+  Bytes headers;
+  headers.reserve(blocks.size() * kRecordHeaderBytes);
+  std::vector<ByteView> parts;
+  const std::uint64_t begin = position += rest_of_page(position);
+  const auto pad = [&](std::size_t count) { position += parts.emplace_back(zeros(count)).size(); };
+  for (Outgoing& outgoing : blocks) {
+    const ByteView block = outgoing.block->bytes.view();
+    if (block.size() >= kInPlaceBytesMin)
+      pad(rest_of_page(position + kRecordHeaderBytes - address_of(block.data())));
+    outgoing.position = std::exchange(position, position + outgoing.record_bytes());
+    parts.insert(parts.end(), {encode_header(outgoing, headers), block});
+  }
+  pad(rest_of_page(position));
+  TALLYRUN_TRY(direct.write(begin, parts));
+  return position;
 }
 
 absl::StatusOr<std::uint64_t> SegmentFile::write_table(const Table& table) const {

@@ -34,12 +34,13 @@ void add_checksums(ByteView pieces, RunningChecksums& checksums);
 // A block on its way to a segment. The checksum is taken beforehand, while no lock is held.
 struct Outgoing {
   const ledger::HashedBlock* block = nullptr;
-  Offset offset = 0;
   std::uint32_t checksum = 0;
+  Offset offset = 0;
+  std::optional<ledger::Tip> end;  // of its stream, unless it is a copy
+  std::uint64_t position = 0;      // once it is written
 
-  Entry entry(std::uint64_t position) const {
-    return Entry::of(block->header, {offset, offset + block->bytes.size()}, position);
-  }
+  std::uint64_t record_bytes() const { return kRecordHeaderBytes + block->bytes.size(); }
+  Entry entry() const { return Entry::of(block->header, {offset, offset + block->bytes.size()}, position); }
 };
 
 struct Table {
@@ -66,9 +67,14 @@ class SegmentFile {
 
   File& file() const { return *file_; }
 
-  // Both return the position after what they wrote. `old_end`: of the former contents of a spare.
-  absl::StatusOr<std::uint64_t> write_records(std::uint64_t position, std::span<const Outgoing> blocks,
+  // These return the position after what they wrote, and give each block its own.
+  // `old_end`: of the former contents of a spare.
+  absl::StatusOr<std::uint64_t> write_records(std::uint64_t position, std::span<Outgoing> blocks,
                                               std::uint64_t old_end) const;
+  // Through `direct`, which is this file again. Zeros fill up the last page, and put each large block where
+  // its pages in the file are its pages in memory, so that the disk takes it from where it lies.
+  absl::StatusOr<std::uint64_t> write_records_directly(File& direct, std::uint64_t position,
+                                                       std::span<Outgoing> blocks) const;
   absl::StatusOr<std::uint64_t> write_table(const Table& table) const;
 
   absl::StatusOr<Record> read_record(const Entry& entry) const;
@@ -89,6 +95,8 @@ class SegmentFile {
 
   // Valid only at this position of this segment of this store.
   std::uint32_t checksum_at(std::uint64_t position, ByteView bytes) const;
+  // Adds it to `headers`, which must have the capacity.
+  ByteView encode_header(const Outgoing& outgoing, Bytes& headers) const;
   std::optional<Header> parse_header(std::uint64_t position, ByteView bytes) const;
   absl::StatusOr<Scanned> scan_record(Range positions, Bytes& buffer) const;
   absl::StatusOr<std::uint64_t> find_header(Range positions) const;

@@ -16,7 +16,9 @@ namespace tallyrun::store {
 // Any thread may call.
 class Spares {
  public:
-  Spares(FileSystem& files, std::string directory) : files_{files}, directory_{std::move(directory)} {}
+  // `slice_bytes`: about how much is freed at once.
+  Spares(FileSystem& files, std::string directory, std::uint64_t slice_bytes)
+      : files_{files}, directory_{std::move(directory)}, slice_bytes_{slice_bytes} {}
 
   static bool is_spare(std::string_view name) { return name.ends_with(kSuffix); }
 
@@ -35,18 +37,20 @@ class Spares {
   struct Step {
     std::vector<SizedSegment> to_keep;
     std::vector<std::string> to_remove;
+    std::optional<SizedSegment> to_shrink;
   };
 
   std::string path_of(std::uint64_t number, std::string_view suffix = "") const;
   Step plan_step();
   absl::Status keep(std::span<const SizedSegment> segments);
-  std::optional<SizedSegment> pop();
+  absl::Status shrink(SizedSegment spare);
 
   FileSystem& files_;
   const std::string directory_;
+  const std::uint64_t slice_bytes_;
   std::mutex mutex_;  // never held while the disk works
   std::uint64_t bytes_wanted_ = 0;
-  std::deque<SizedSegment> retired_, spares_;
+  std::deque<SizedSegment> retired_, spares_, shrinking_;
 };
 
 }  // namespace tallyrun::store

@@ -79,6 +79,20 @@ TEST_F(Spare, IsWrittenOverInWholePages) {
   EXPECT_GT(pages_filled, 0);
 }
 
+TEST_F(Spare, ThatIsLargeIsFreedInSlices) {
+  settings.slice_bytes = 1000;
+  reopen();
+  save(own, 600);
+  archive->trim(kSelf, own.tips[own.tips.size() - 5]);
+  ASSERT_OK(archive->sync(Store::kOrigin));
+  const std::uint64_t untrimmed = disk.used_bytes();
+  for (std::uint64_t before = untrimmed; archive->tidy(Store::kOrigin).value(); before = disk.used_bytes())
+    ASSERT_LE(before - disk.used_bytes(), settings.slice_bytes);
+  EXPECT_LT(disk.used_bytes(), untrimmed / 4);
+  EXPECT_EQ(spares(), 0);
+  expect_whole(own);
+}
+
 TEST_F(Spare, IsRemovedOnceTheStoreIsIdle) {
   make_spares();
   ASSERT_OK(plan_all_spares(*archive));

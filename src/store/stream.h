@@ -24,6 +24,14 @@ struct Extent {
   std::uint64_t bytes() const { return end.offset - begin.offset; }
 };
 
+// A block with the checksum that it is stored under. That is cheapest to take just after hashing, and the
+// thread that writes then need not touch the block at all.
+struct ChecksummedBlock : ledger::HashedBlock {
+  ChecksummedBlock(ledger::HashedBlock block);
+
+  std::uint32_t checksum = 0;
+};
+
 struct StoredBlock : ledger::Block {
   Offset offset = 0;
   ledger::Digest hash{};

@@ -42,6 +42,18 @@ struct TestStream {
     return blocks.back();
   }
 
+  // The last block, moved to this place in a page of memory. A direct write goes by that.
+  ChecksummedBlock last_at(std::size_t place) const {
+    ledger::HashedBlock block = blocks.back();
+    std::size_t skipped = 0;
+    const Slice buffer = Slice::build(block.bytes.size() + kPageBytes, [&](MutableByteView to) {
+      skipped = rest_of_page(address_of(to.data()) - place);
+      std::ranges::copy(block.bytes.view(), to.data() + skipped);
+    });
+    block.bytes = buffer.part(skipped, block.bytes.size());
+    return block;
+  }
+
   // Later blocks will differ from those that are dropped.
   void rewind(std::uint64_t height) {
     blocks.resize(height);
@@ -77,7 +89,7 @@ inline absl::Status sync_and_tidy(Archive& archive, Store store) {
 
 inline absl::Status plan_all_spares(Archive& archive) {
   for (const Store store : {Store::kOrigin, Store::kReplicas}) {
-    archive.plan_spares(store);
+    archive.plan(store);
     TALLYRUN_TRY(tidy_up(archive, store));
   }
   return absl::OkStatus();

@@ -132,7 +132,7 @@ bool Replicator::awaits_voters(MemberId origin, Instant now) {
 void Replicator::take_checked(MemberId origin, Instant now) {
   Stream& stream = at(origin);
   const ledger::Tip before = stream.taken;
-  std::vector<ledger::HashedBlock> blocks;
+  Blocks blocks;
   std::optional<Verdict> verdict = Verdict::kNone;
   std::size_t charge = 0;
   while (verdict == Verdict::kNone && !checks_.of(origin).empty() && checks_.of(origin).front().verified &&
@@ -171,8 +171,8 @@ bool Replicator::hold(MemberId origin, Instant now) {
   return true;
 }
 
-std::optional<Replicator::Verdict> Replicator::take(MemberId origin, Checks::Check& check,
-                                                    std::vector<ledger::HashedBlock>& taken, Instant now) {
+std::optional<Replicator::Verdict> Replicator::take(MemberId origin, Checks::Check& check, Blocks& taken,
+                                                    Instant now) {
   Stream& stream = at(origin);
   auto& [blocks, sound, flaw] = *check.verified;
   // An incarnation adopts all that it builds on.
@@ -256,38 +256,35 @@ void Replicator::set_flaw(MemberId origin, ledger::BlockFlaw flaw, StreamFault::
             Feed::Stream::Stop{kind, origin == context_.self ? 0 : taken(origin).next_sequence, text});
 }
 
-void Replicator::append(MemberId origin, const ledger::Tip& before, std::vector<ledger::HashedBlock> blocks,
-                        std::size_t charge) {
+void Replicator::append(MemberId origin, const ledger::Tip& before, Blocks blocks, std::size_t charge) {
   ++at(origin).writes;
   const ledger::Tip end = at(origin).taken;
   const std::uint64_t batches = end.next_sequence - blocks.front().header.first_sequence;
   std::uint64_t bytes = 0;
   for (const ledger::HashedBlock& block : blocks) bytes += block.bytes.size();
-  std::vector<SealedTip> tips = sealed_tips(before, blocks);
-  const bool own = origin == context_.self;
-  const bool is_reserved = !own && vouching_.reservation(origin, end.height) != 0;
+  auto finish = [this, origin, end, batches, bytes, charge, tips = sealed_tips(before, blocks)](
+                    const absl::Status& status, Instant now) {
+    if (status.ok()) {
+      at(origin).pauses = 0;
+      at(origin).grew_at = now;
+      at(origin).grew_to = end.offset;
+      outbox_.counters.batches_received += batches;
+      outbox_.counters.bytes_received += bytes;
+      context_.carrier.accept(origin, end.offset, now);
+      on_stored_(tips);
+      on_growth_(origin, end);
+    }
+    on_written(origin, status, now);
+    checks_.release(origin, charge);
+  };
+  if (origin != context_.self) return writer_.append(std::move(blocks), std::move(finish));
   context_.run(
-      executor_of(origin),
-      [&archive = context_.archive, &vouching = vouching_, own, is_reserved, blocks = std::move(blocks)] {
-        if (is_reserved) TALLYRUN_TRY(vouching.store());
-        TALLYRUN_TRY(archive.append(blocks));
-        return own ? archive.sync(store::Store::kOrigin) : absl::OkStatus();
+      Executor::kOriginLog,
+      [&archive = context_.archive, own = std::vector<ledger::HashedBlock>{blocks.begin(), blocks.end()}] {
+        TALLYRUN_TRY(archive.append(own));
+        return archive.sync(store::Store::kOrigin);
       },
-      [this, origin, end, batches, bytes, charge, tips = std::move(tips)](const absl::Status& status,
-                                                                          Instant now) {
-        if (status.ok()) {
-          at(origin).pauses = 0;
-          at(origin).grew_at = now;
-          at(origin).grew_to = end.offset;
-          outbox_.counters.batches_received += batches;
-          outbox_.counters.bytes_received += bytes;
-          context_.carrier.accept(origin, end.offset, now);
-          on_stored_(tips);
-          on_growth_(origin, end);
-        }
-        on_written(origin, status, now);
-        checks_.release(origin, charge);
-      });
+      std::move(finish));
 }
 
 void Replicator::on_written(MemberId origin, const absl::Status& status, Instant now) {

@@ -3,6 +3,7 @@
 #include "custody/delivering/checks.h"
 #include "custody/delivering/feed.h"
 #include "custody/delivering/incarnation_ends.h"
+#include "custody/delivering/replica_writer.h"
 #include "custody/delivering/revocations.h"
 #include "custody/delivering/stream_states.h"
 #include "custody/keeping/keeper.h"
@@ -96,6 +97,7 @@ class Replicator {
   bool cannot_store(MemberId origin) const { return at(origin).last_write_failed; }
 
  private:
+  using Blocks = std::vector<store::ChecksummedBlock>;
   // What the multicast is told once the writes in progress have ended. A later one overrides an earlier.
   enum class Verdict { kNone, kReject, kSeek, kPause };
   // While it lasts, nothing more of the stream is gathered.
@@ -141,12 +143,10 @@ class Replicator {
   bool is_barred(const SignedBlock& block, Instant now) const;
   bool awaits_voters(MemberId origin, Instant now);
   // No verdict, if the rest of the check must wait for its origin's word.
-  std::optional<Verdict> take(MemberId origin, Checks::Check& check, std::vector<ledger::HashedBlock>& taken,
-                              Instant now);
+  std::optional<Verdict> take(MemberId origin, Checks::Check& check, Blocks& taken, Instant now);
   [[nodiscard]] bool hold(MemberId origin, Instant now);
   void await_roster(MemberId origin, std::uint64_t version);
-  void append(MemberId origin, const ledger::Tip& before, std::vector<ledger::HashedBlock> blocks,
-              std::size_t charge);
+  void append(MemberId origin, const ledger::Tip& before, Blocks blocks, std::size_t charge);
   void on_written(MemberId origin, const absl::Status& status, Instant now);
   bool drop_amended_flaw(MemberId origin);
   void interrupt(MemberId origin, Verdict verdict, Instant now);
@@ -166,6 +166,7 @@ class Replicator {
   OnGrowth on_growth_;
   std::vector<Stream> streams_;
   Checks checks_{context_, std::bind_front(&Replicator::take_checked, this)};
+  ReplicaWriter writer_{context_, vouching_};
   Instant complained_at_ = kLongAgo;
 };
 

@@ -1,10 +1,11 @@
 #pragma once
 
 #include "ledger/validity.h"
+#include "store/stream.h"
 
 namespace tallyrun::custody {
 
-struct SignedBlock : ledger::HashedBlock {
+struct SignedBlock : store::ChecksummedBlock {
   // Where the key that signed it was retired, if it was. The signature then proves nothing by itself.
   std::optional<ledger::Tip> retirement;
 };

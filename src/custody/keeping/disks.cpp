@@ -33,7 +33,7 @@ void Disks::make_round(Store store, Instant now) {
       upkeep_of(store),
       [&archive = context_.archive, store, scrub_bytes] {
         archive.sync(store).IgnoreError();  // a failure shows in the gauge
-        archive.plan_spares(store);
+        archive.plan(store);
         const bool is_untidy = archive.tidy(store).value_or(false);
         archive.scrub(store, scrub_bytes);
         if (store == Store::kReplicas)

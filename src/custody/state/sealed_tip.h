@@ -12,7 +12,8 @@ using quorum::SealedTip;
 // Consecutive blocks of one stream have been appended to it.
 using OnStored = std::function<void(std::span<const SealedTip> blocks)>;
 
-inline std::vector<SealedTip> sealed_tips(ledger::Tip before, std::span<const ledger::HashedBlock> blocks) {
+template <std::derived_from<ledger::HashedBlock> Block>
+std::vector<SealedTip> sealed_tips(ledger::Tip before, const std::vector<Block>& blocks) {
   std::vector<SealedTip> tips;
   tips.reserve(blocks.size());
   for (const ledger::HashedBlock& block : blocks)
