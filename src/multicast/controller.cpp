@@ -34,6 +34,7 @@ void Controller::renew_report(Instant now) {
       .output = links.output * uplink_affordable(),
       .intake = parts_.links.is_first_guess() ? kUnlimited : downlink.live,
       .demand = demand_,
+      .checks = context_.settings.processor.checks_at(links.downlink),
       .stream_end = parts_.own_end(),
       .round_trip_farthest = round_trip_farthest_,
       .lateness = host.lateness + (relaying.is_hub ? 0s : host.gather),

@@ -167,7 +167,7 @@ TEST(HostilePeer, CannotTurnAPlanIntoNonsenseWithExtremeFigures) {
   for (int round = 0; round < 400; ++round) {
     for (Report& report : ann.reports) {
       report = {{figure()}, {figure()}, {figure()}, {figure()}, {figure()},
-                {figure()}, {figure()}, 0,          span()};
+                {figure()}, {figure()}, {figure()}, 0,          span()};
       report.terms = RelayTerms{{{figure()}, {figure()}, figure(), span()}, span()};
     }
     ann.node.on_offered(100'000, ann.now);

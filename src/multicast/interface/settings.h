@@ -1,7 +1,9 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <functional>
+#include <limits>
 #include <vector>
 
 #include "base/ids.h"
@@ -9,6 +11,17 @@
 #include "base/version.h"
 
 namespace tallyrun::multicast {
+
+// What a host can spare for checking small batches, whose cost lies in their signatures.
+struct Processor {
+  Rate checks_per_core = kUnlimited;
+  double cores = std::numeric_limits<double>::infinity();
+
+  // A node takes one of those cores for each so much of its downlink.
+  Rate checks_at(Rate downlink) const {
+    return checks_per_core * std::clamp(downlink / Rate::megabits(2500), 1.0, cores);
+  }
+};
 
 struct Settings {
   MemberId self{};
@@ -28,6 +41,7 @@ struct Settings {
   // In a larger network only some members are hubs. The fault simulator lowers it, to have them among five.
   std::size_t all_hubs_up_to = 96;
   Version version;
+  Processor processor;
 };
 
 // A secret that only this node and one peer know. It protects what a third member carries between them.

@@ -7,7 +7,7 @@ namespace tallyrun::multicast {
 namespace {
 
 constexpr std::array kRates{&Report::uplink, &Report::uplink_used, &Report::downlink, &Report::downlink_used,
-                            &Report::output, &Report::intake,      &Report::demand};
+                            &Report::output, &Report::intake,      &Report::demand,   &Report::checks};
 // From bit 1 up; bit 0 says that relay terms follow.
 constexpr std::array kFlags{&Report::catching_up,
                             &Report::muted,

@@ -32,7 +32,8 @@ struct Report {
   Rate uplink, uplink_used, downlink, downlink_used;
   // Stream bytes, for the plan: what it can send, what it can take in, and what its clients offer.
   Rate output, intake, demand;
-  Offset stream_end = 0;  // the end of its last block that is wholly on its way
+  Rate checks = kUnlimited;  // of signatures: how many it can afford
+  Offset stream_end = 0;     // the end of its last block that is wholly on its way
   Duration round_trip_farthest{};
   Duration lateness{};              // how long a datagram may wait in its host
   std::optional<RelayTerms> terms;  // only from hubs
