@@ -51,11 +51,12 @@ double Gate::block_bytes_for(Rate rate) const {
 // Every member checks every batch's signature, so tiny batches could use up everybody's CPU within a fair
 // share of bytes. An origin therefore gets the same part of the checks as of the network's bytes.
 Rate Gate::batches_allowed() const {
-  // A node is expected to spare one core for them, or one for each so much of its downlink.
-  constexpr Rate kChecksOfACore{24'000}, kDownlinkPerCore = Rate::megabits(2500);
+  // No member is believed to have less, or any one could throttle all.
+  constexpr Processor kLeastBelieved{.checks_per_core = Rate{24'000}};
   if (plan_.intake_least == kUnlimited) return kUnlimited;
   const Rate capacity = std::max(plan_.allowance, std::min(plan_.output_each, plan_.intake_least));
-  return kChecksOfACore * std::max(1.0, plan_.intake_least / kDownlinkPerCore) * (plan_.allowance / capacity);
+  return std::max(plan_.checks_least, kLeastBelieved.checks_at(plan_.intake_least)) *
+         (plan_.allowance / capacity);
 }
 
 // Batches come in clumps. While the network has room, a slow stream's next block need not wait for its turn.

@@ -51,6 +51,8 @@ TEST_F(Admitting, GivesTinyBatchesOnlyTheStreamsShareOfTheSignatureChecks) {
   EXPECT_NEAR(admitted_in(10s), 1, 0.01);
   batch_bytes = 100;
   EXPECT_NEAR(admitted_in(10s), 0.24, 0.01);  // a tenth of a core's 24,000 a second
+  plan.checks_least = Rate{60'000};
+  EXPECT_NEAR(admitted_in(10s), 0.6, 0.01);
 }
 
 TEST_F(Admitting, LetsAQuietStreamsSecondBlockFollowAtOnceWhileTheNetworkHasRoom) {

@@ -116,7 +116,9 @@ void Planner::find_bottlenecks(const Network& network) {
   plan_.output_each = std::max(output_total / static_cast<double>(plan_.copies), kTrickle);
 
   plan_.intake_least = kUnlimited;
+  plan_.checks_least = context_.report.checks;
   for (std::size_t i = 1; i < network.sites.size(); ++i) {
+    plan_.checks_least = std::min(plan_.checks_least, context_.peer(network.members[i]).report.checks);
     if (network.sites[i].downlink >= plan_.intake_least) continue;
     plan_.intake_least = network.sites[i].downlink;
     plan_.limiting_member = network.members[i];

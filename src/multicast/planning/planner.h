@@ -20,6 +20,7 @@ struct Plan {
   std::size_t copies = 1;          // that the network makes of each byte
   Rate output_each;                // all uplinks, over the copies
   Rate intake_least = kUnlimited;  // of the other members
+  Rate checks_least;               // of signatures, that every live member can afford
   // Set while this origin should ask for no more than it is offered, or than this: see find_squeeze.
   std::optional<Rate> squeezed_to;
   bool contended = false;           // some link is nearly full

@@ -39,6 +39,12 @@ class Planning : public testing::Test {
   RelayPlanner relay_planner{context, planner.plan(), context.outbox.retries, context.random};
 };
 
+TEST_F(Planning, CountsOnAsManySignatureChecksAsTheWeakestMemberAffords) {
+  report_of(kBob).checks = Rate{900'000};
+  report_of(kCarol).checks = Rate{40'000};
+  EXPECT_EQ(plan().checks_least, Rate{40'000});
+}
+
 TEST_F(Planning, SharesTheUplinksEquallyWhenAllWantMore) {
   EXPECT_NEAR(megabytes(plan().total), 4 * 12.0 / 3, 0.01);
   EXPECT_NEAR(megabytes(plan().rate), 4, 0.01);

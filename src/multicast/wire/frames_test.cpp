@@ -91,7 +91,8 @@ TEST(Quantity, IsKeptToAFewPartsInTenThousand) {
 }
 
 TEST(Heartbeat, KeepsItsFieldsApart) {
-  Heartbeat sent{7, 8, {{1e3}, {2e3}, {3e3}, {4e3}, {5e3}, {6e3}, {7e3}, 99, 300ms}, {8e3}, 55, kText};
+  Heartbeat sent{7,     8,  {{1e3}, {2e3}, {3e3}, {4e3}, {5e3}, {6e3}, {7e3}, {11e3}, 99, 300ms},
+                 {8e3}, 55, kText};
   sent.report.terms = RelayTerms{{{9e3}, {10e3}, 0.75, 40ms}, 20ms};
   sent.report.intake_limit = IntakeLimit::kBacklog;
   sent.report.place = Place{3, 16'000'000, true};
@@ -105,7 +106,7 @@ TEST(Heartbeat, KeepsItsFieldsApart) {
   double expected = 0;
   for (const Rate rate :
        {report.uplink, report.uplink_used, report.downlink, report.downlink_used, report.output,
-        report.intake, report.demand, heard.planned, terms.capacity, terms.spare})
+        report.intake, report.demand, heard.planned, terms.capacity, terms.spare, report.checks})
     EXPECT_NEAR(rate.bytes_per_second, expected += 1e3, 5);
   EXPECT_EQ(report.intake_limit, IntakeLimit::kBacklog);
   EXPECT_EQ(report.place, sent.report.place);
