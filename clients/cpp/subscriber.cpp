@@ -12,7 +12,7 @@ namespace {
 bool is_final(const absl::Status& status) {
   return absl::IsOutOfRange(status) || absl::IsFailedPrecondition(status) || absl::IsDataLoss(status) ||
          absl::IsInvalidArgument(status) || absl::IsNotFound(status) || absl::IsUnimplemented(status) ||
-         absl::IsPermissionDenied(status);
+         absl::IsPermissionDenied(status) || (absl::IsResourceExhausted(status) && !is_passing(status));
 }
 
 absl::StatusCode code_of(const v1::StreamFault& fault) {

@@ -294,6 +294,7 @@ absl::StatusOr<Roster> parse_roster_toml(std::string_view text, std::string_view
                                          const std::shared_ptr<const Roster>& trusted) {
   const absl::StatusOr<toml::table> file = parse_toml(text, file_name);
   if (!file.ok()) return file.status();
+  if (file->empty()) return absl::InvalidArgumentError(fmt::format("{} is empty", file_name));
   const absl::StatusOr<Format> format = read_format(*file);
   TALLYRUN_TRY(format);
   absl::Status status;
