@@ -135,11 +135,12 @@ void StandIn::send_votes(Instant now) {
 }
 
 void StandIn::send(Leg leg, const Piece& piece) {
-  const std::size_t size = kMtu - overhead_;
-  multicast::TrainBuilder train{size, piece.bytes.size() / size + 2};
+  multicast::TrainBuilder train{kMtu - overhead_};
   for (std::size_t at = 0; at < piece.bytes.size();) {
-    const multicast::SequenceNumber sequence = leg == Leg::kFirstHop ? first_hops_++ : 0;
-    at += train.add_some({leg, piece.origin, piece.offset + at, piece.bytes.view().subspan(at), sequence});
+    const multicast::ChunkRun added =
+        train.add_some({leg, piece.origin, piece.offset + at, piece.bytes.after(at), first_hops_}, SIZE_MAX);
+    at += added.bytes.size();
+    if (leg == Leg::kFirstHop) first_hops_ += added.count();
   }
   if (leg == Leg::kFirstHop) totals_.first_hop_bytes += piece.bytes.size();
   if (leg == Leg::kRepair) totals_.repair_bytes_sent += piece.bytes.size();
@@ -163,8 +164,9 @@ void StandIn::send_frames(const std::vector<multicast::Frame>& frames) {
 void StandIn::send_train(multicast::TrainBuilder& train) {
   const Train whole = train.finish_for(kNode);
   const std::size_t bytes_max = commons_.coalesced_max * whole.datagram_bytes;
+  if (whole.datagrams.size() <= bytes_max) return transport_->send({&whole, 1}, clock_now());
   std::vector<Train> parts;
-  for (Slice rest = whole.datagrams; !rest.empty(); rest = rest.after(parts.back().datagrams.size()))
+  for (Slice rest = whole.datagrams.slice(); !rest.empty(); rest = rest.after(parts.back().datagrams.size()))
     parts.push_back({kNode, rest.part(0, std::min(bytes_max, rest.size())), whole.datagram_bytes});
   transport_->send(parts, clock_now());
 }

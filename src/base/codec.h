@@ -4,6 +4,7 @@
 #include <array>
 #include <bit>
 #include <concepts>
+#include <iterator>
 
 #include "base/bytes.h"
 
@@ -12,6 +13,13 @@ namespace tallyrun {
 static_assert(std::endian::native == std::endian::little);
 
 constexpr std::size_t varint_size(std::uint64_t value) { return (std::bit_width(value | 1) + 6) / 7; }
+
+// Returns the end of what it wrote.
+auto write_varint(std::uint64_t value, std::output_iterator<std::uint8_t> auto to) {
+  for (; value >= 0x80; value >>= 7) *to++ = static_cast<std::uint8_t>(value | 0x80);
+  *to++ = static_cast<std::uint8_t>(value);
+  return to;
+}
 
 // Appends to a Bytes.
 class Writer {
@@ -22,10 +30,7 @@ class Writer {
   void fixed(Integer value) {
     bytes({reinterpret_cast<const std::uint8_t*>(&value), sizeof value});
   }
-  void varint(std::uint64_t value) {
-    for (; value >= 0x80; value >>= 7) out_.push_back(static_cast<std::uint8_t>(value | 0x80));
-    out_.push_back(static_cast<std::uint8_t>(value));
-  }
+  void varint(std::uint64_t value) { write_varint(value, std::back_inserter(out_)); }
   void varints(std::initializer_list<std::uint64_t> values) {
     for (const std::uint64_t value : values) varint(value);
   }

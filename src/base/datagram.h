@@ -1,8 +1,8 @@
 // What passes between the protocol and the network.
 #pragma once
 
-#include "base/bytes.h"
 #include "base/ids.h"
+#include "base/lazy_bytes.h"
 #include "base/time.h"
 
 namespace tallyrun {
@@ -24,13 +24,13 @@ struct Arrival {
 // Without keys for the peer: get some, and drop the train.
 struct Train {
   MemberId to{};
-  Slice datagrams;
+  LazyBytes datagrams;
   std::size_t datagram_bytes = 0;  // of each but the last, which may be shorter
 
   std::size_t count() const { return (datagrams.size() + datagram_bytes - 1) / datagram_bytes; }
   Slice datagram(std::size_t index) const {
     const std::size_t begin = index * datagram_bytes;
-    return datagrams.part(begin, std::min(datagram_bytes, datagrams.size() - begin));
+    return datagrams.slice().part(begin, std::min(datagram_bytes, datagrams.size() - begin));
   }
 };
 

@@ -33,7 +33,7 @@ struct TestContext : Context {
   template <typename Kind>
   std::vector<Kind> take(MemberId to) {
     auto train = outbox.control.extract(to);
-    taken = train ? train.mapped().finish() : Slice{};
+    taken = train ? train.mapped().finish().slice() : Slice{};
     return frames_in<Kind>(taken.view(), datagram_bytes_safe);
   }
 

@@ -21,7 +21,7 @@ Sealer::~Sealer() {
   job_added_.notify_all();
 }
 
-void Sealer::add(const Way& way, Slice datagrams, std::size_t size) {
+void Sealer::add(const Way& way, const LazyBytes& datagrams, std::size_t size) {
   TALLYRUN_CHECK(size > 0 && size + kSealBytes <= kMessageBytesMax);
   const std::shared_ptr<Session>& session = way.session;
   const std::uint32_t flags = way.acknowledges ? kAcknowledges : 0;
@@ -32,8 +32,8 @@ void Sealer::add(const Way& way, Slice datagrams, std::size_t size) {
     const std::size_t count = (bytes + size - 1) / size;
     TALLYRUN_CHECK(session->datagrams_sealed + count <= kCountMax);
     filling_.pieces.push_back({session, way.route,
-                               flags | static_cast<std::uint32_t>(session->datagrams_sealed),
-                               datagrams.part(from, bytes), size});
+                               flags | static_cast<std::uint32_t>(session->datagrams_sealed), datagrams, from,
+                               bytes, size});
     session->datagrams_sealed += count;
     filling_.sealed_bytes += bytes + count * kSealBytes;
     if (filling_.sealed_bytes >= kJobBytes) flush();
@@ -80,11 +80,18 @@ void Sealer::seal(const Job& job) {
   if (sealed_.size() < job.sealed_bytes) sealed_.resize(job.sealed_bytes);
   messages_.clear();
   std::uint8_t* end = sealed_.data();
+  const LazyBytes* written = nullptr;  // a relay sends one train to many peers
   for (const Piece& piece : job.pieces) {
+    if (piece.train.is_lazy() && (written == nullptr || !written->is_copy_of(piece.train))) {
+      written = &piece.train;
+      if (plaintext_.size() < written->size()) plaintext_.resize(written->size());
+      written->write_to(plaintext_.data());
+    }
+    const ByteView train = piece.train.is_lazy() ? plaintext_ : piece.train.view();
     std::uint8_t* const begin = end;
     SealHeader header{settings_.self, piece.session->key_number, piece.first_counter};
-    Message{.bytes = piece.datagrams.view(), .segment_bytes = piece.datagram_bytes}.for_each_datagram(
-        [&](ByteView plaintext) {
+    Message{.bytes = train.subspan(piece.from, piece.bytes), .segment_bytes = piece.datagram_bytes}
+        .for_each_datagram([&](ByteView plaintext) {
           cipher_.seal(piece.session->sealing_key, header, plaintext, end);
           end += plaintext.size() + kSealBytes;
           ++header.counter;

@@ -5,6 +5,7 @@
 #include <deque>
 #include <thread>
 
+#include "base/lazy_bytes.h"
 #include "net/counters.h"
 #include "net/route.h"
 #include "net/session.h"
@@ -24,7 +25,7 @@ class Sealer {
   ~Sealer();
 
   // All datagrams but the last are `size` long. One thread calls these two.
-  void add(const Way& way, Slice datagrams, std::size_t size);
+  void add(const Way& way, const LazyBytes& datagrams, std::size_t size);
   void flush();
 
  private:
@@ -33,8 +34,8 @@ class Sealer {
     std::shared_ptr<const Session> session;
     Route route;
     std::uint32_t first_counter = 0;
-    Slice datagrams;
-    std::size_t datagram_bytes = 0;
+    LazyBytes train;
+    std::size_t from = 0, bytes = 0, datagram_bytes = 0;
   };
   struct Job {
     std::vector<Piece> pieces;
@@ -55,7 +56,7 @@ class Sealer {
 
   // Of whichever thread seals.
   Cipher cipher_;
-  Bytes sealed_;
+  Bytes plaintext_, sealed_;
   std::vector<Message> messages_;
 
   std::mutex mutex_;

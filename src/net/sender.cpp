@@ -14,8 +14,8 @@ void Sender::set_threads(std::size_t threads, std::size_t queue_bytes) {
                           sockets_[sealers_.size() % sockets_.size()], counters_, complain_);
 }
 
-void Sender::add(const Way& way, Slice datagrams, std::size_t size) {
-  sealers_[shard_of(way.session->peer, self_, sealers_.size())].add(way, std::move(datagrams), size);
+void Sender::add(const Way& way, const LazyBytes& datagrams, std::size_t size) {
+  sealers_[shard_of(way.session->peer, self_, sealers_.size())].add(way, datagrams, size);
 }
 
 void Sender::flush() {

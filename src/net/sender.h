@@ -16,7 +16,7 @@ class Sender {
   void set_threads(std::size_t threads, std::size_t queue_bytes);
 
   // As Sealer's. One thread makes all calls.
-  void add(const Way& way, Slice datagrams, std::size_t size);
+  void add(const Way& way, const LazyBytes& datagrams, std::size_t size);
   void flush();
 
  private:

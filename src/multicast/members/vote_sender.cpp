@@ -88,7 +88,7 @@ void VoteSender::ride(Train& train, Instant now) {
   const Bytes rest =
       has_news(addressee) && room < text_bytes_max() ? write(train.to, text_bytes_max()) : Bytes{};
   if (first.empty() && rest.empty()) return;
-  TrainBuilder longer{train, 1};
+  TrainBuilder longer{train};
   for (const Bytes* text : {&first, &rest}) {
     if (!text->empty()) longer.add(ControlMessage{.kind = ControlMessage::Kind::kVotes, .body = *text});
   }

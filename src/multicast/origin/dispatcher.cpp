@@ -184,13 +184,14 @@ Train Dispatcher::first_hop(MemberId relay, Piece piece, Instant now) {
     found = windows_.emplace(relay, SendWindow{random_.below(kFirstSequenceNumbers)}).first;
   SendWindow& window = found->second;
   is_awaiting_ = true;
-  const std::size_t size = context_.datagram_bytes_to(relay);
-  TrainBuilder train{size, piece.bytes.size() / size + 2};
+  TrainBuilder train{context_.datagram_bytes_to(relay)};
   while (!piece.bytes.empty()) {
-    const std::size_t added = train.add_some(
-        {Leg::kFirstHop, context_.self(), piece.offset, piece.bytes.view(), window.next_sequence()});
-    window.on_handed({piece.offset, piece.bytes.part(0, added), piece.relays_tried + 1}, now);
-    piece = {piece.offset + added, piece.bytes.after(added), piece.relays_tried};
+    const ChunkRun added = train.add_some(
+        {Leg::kFirstHop, context_.self(), piece.offset, piece.bytes, window.next_sequence()}, SIZE_MAX);
+    for (std::size_t at = 0; at < added.bytes.size(); at += added.chunk_bytes)
+      window.on_handed({piece.offset + at, piece.bytes.part(at, added.chunk_bytes), piece.relays_tried + 1},
+                       now);
+    piece = {added.range().end, piece.bytes.after(added.bytes.size()), piece.relays_tried};
   }
   return train.finish_for(relay);
 }

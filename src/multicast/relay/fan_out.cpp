@@ -29,11 +29,11 @@ void FanOut::choose_receivers(bool meets_everyone, bool losing, Instant now) {
   sparing_flooded_ = kFewDivisor * flooded <= receivers_.size();
 }
 
-void FanOut::begin_round(RelayQueue& queue, std::size_t queued_bytes, double bytes) {
+void FanOut::begin_round(RelayQueue& queue, double bytes) {
   std::size_t size = context_.settings.datagram_bytes;
   for (const MemberId id : receivers_) size = std::min(size, context_.datagram_bytes_to(id));
   const std::size_t datagrams = Context::datagrams_for(bytes, size);
-  TrainBuilder train{size, std::min(datagrams, queued_bytes / size + 2)};
+  TrainBuilder train{size};
   round_.announced = std::exchange(to_announce_, {});
   announcement_due_ = kNever;
   for (const Sent& sent : round_.announced) train.add(sent);
@@ -49,8 +49,8 @@ void FanOut::pack(RelayQueue& queue, TrainBuilder& train, std::size_t datagrams)
   QueuedChunk& head = queue.front();
   std::size_t added = 0;
   do {
-    added +=
-        train.add_some({Leg::kFanOut, head.origin, head.offset + added, head.bytes.view().subspan(added)});
+    const ChunkRun rest{Leg::kFanOut, head.origin, head.offset + added, head.bytes.after(added)};
+    added += train.add_some(rest, datagrams).bytes.size();
   } while (added < head.bytes.size() && train.datagrams_full() < datagrams);
   if (added == head.bytes.size()) {
     round_.chunks.push_back(std::move(head));
@@ -111,9 +111,9 @@ Train FanOut::pack_for(const Peer& receiver, bool told_only) const {
   TrainBuilder train{context_.datagram_bytes_to(receiver.id)};
   for (const Sent& sent : round_.announced) train.add(sent);
   for (const QueuedChunk& entry : round_.chunks) {
-    const Chunk chunk{Leg::kFanOut, entry.origin, entry.offset, entry.bytes.view()};
+    const ChunkRun run{Leg::kFanOut, entry.origin, entry.offset, entry.bytes};
     if (entry.origin == receiver.id) continue;
-    told_only ? train.add(Sent{chunk.origin, chunk.range()}) : train.add_all(chunk);
+    told_only ? train.add(Sent{run.origin, run.range()}) : train.add_run(run);
   }
   return train.finish_for(receiver.id);
 }

@@ -21,8 +21,8 @@ class FanOut {
   // each would cost far more. `losing`: our own uplink has lately dropped datagrams.
   void choose_receivers(bool meets_everyone, bool losing, Instant now);
 
-  // Takes about `bytes` from the queue, which holds `queued_bytes`.
-  void begin_round(RelayQueue& queue, std::size_t queued_bytes, double bytes);
+  // Takes about `bytes` from the queue.
+  void begin_round(RelayQueue& queue, double bytes);
   bool is_in_round() const { return turn_ < round_.receivers.size(); }
   // For the next receiver in the round. It may be empty.
   Train next_train();

@@ -100,7 +100,7 @@ void Relay::dequeue(const Entry& entry, Instant now) {
 }
 
 void Relay::begin_round(Instant now) {
-  fan_out_.begin_round(queue_, queued_bytes_, capacity_.bytes_in(context_.timing.fan_out_round()));
+  fan_out_.begin_round(queue_, capacity_.bytes_in(context_.timing.fan_out_round()));
   if (!fan_out_.is_in_round()) end_round(now);
 }
 

@@ -53,7 +53,7 @@ TEST(Relay, KeepsItsQueueShortForOthersWhileOneClientFloodsIt) {
       relay.on_first_hop({Leg::kFirstHop, kDave, sequence * bytes.size(), bytes, sequence}, now, now);
     relay.on_first_hop({Leg::kFirstHop, kBob, step * bytes.size(), bytes, step}, now, now);
     while (uplink.debt(now) <= 0 && relay.has_train()) {
-      const Slice train = relay.next_train(now).value().datagrams;
+      const Slice train = relay.next_train(now).value().datagrams.slice();
       uplink.charge(static_cast<double>(train.size()), now);
       for (const Chunk& chunk : frames_in<Chunk>(train.view()))
         bytes_of_bob += chunk.origin == kBob ? chunk.bytes.size() : 0;

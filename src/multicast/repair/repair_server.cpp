@@ -161,10 +161,11 @@ Train RepairServer::next_train() {
   const std::size_t size = context_.datagram_bytes_to(to);
   const std::size_t datagrams =
       Context::datagrams_for(context_.report.uplink.bytes_in(Timing::kTurnMin), size);
-  TrainBuilder train{size, datagrams};
+  TrainBuilder train{size};
   while (!answers.empty() && train.datagrams_full() < datagrams) {
     auto& [leg, origin, piece] = answers.front();
-    const std::size_t added = train.add_some({leg, origin, piece.offset, piece.bytes.view()});
+    const std::size_t added =
+        train.add_some({leg, origin, piece.offset, piece.bytes}, datagrams).bytes.size();
     piece = {piece.offset + added, piece.bytes.after(added)};
     account(to, -static_cast<std::ptrdiff_t>(added + (piece.bytes.empty() ? kAnswerBytes : 0)));
     if (piece.bytes.empty()) answers.pop_front();

@@ -22,6 +22,7 @@ enum Type : std::uint8_t {
 // The types of later releases. Each is followed by its length, so that this one can skip it.
 constexpr std::uint8_t kLaterTypeMin = 32, kLaterTypeMax = 127;
 
+constexpr std::size_t kChunkHeaderBytesMax = 1 + 3 * varint_size(UINT64_MAX) + 2;
 constexpr std::uint64_t kListMax = 256;
 constexpr unsigned kOneOffFlag = 1, kUrgentFlag = 2, kVotesFlag = 16;
 
@@ -56,11 +57,8 @@ struct FrameWriter {
     byte(request.verified_only ? 1 : 0);
   }
   void operator()(const Chunk& chunk) const {
-    byte(static_cast<unsigned>(chunk.leg));
-    if (chunk.leg == Leg::kFirstHop) out.varint(chunk.sequence);
-    write(out, chunk.origin);
-    out.varint(chunk.offset);
-    out.fixed(static_cast<std::uint16_t>(chunk.bytes.size()));
+    std::array<std::uint8_t, kChunkHeaderBytesMax> header;
+    out.bytes({header.data(), write_chunk_header(chunk, header.data())});
     out.bytes(chunk.bytes);
   }
   void operator()(const RelayReceipt& receipt) const {
@@ -205,6 +203,15 @@ std::optional<Frame> read_frame(Reader& in) {
 std::size_t chunk_header_size(const Chunk& chunk) {
   return 1 + (chunk.leg == Leg::kFirstHop ? varint_size(chunk.sequence) : 0) +
          varint_size(index_of(chunk.origin)) + varint_size(chunk.offset) + 2;
+}
+
+std::uint8_t* write_chunk_header(const Chunk& chunk, std::uint8_t* to) {
+  *to++ = static_cast<std::uint8_t>(chunk.leg);
+  if (chunk.leg == Leg::kFirstHop) to = write_varint(chunk.sequence, to);
+  to = write_varint(chunk.offset, write_varint(index_of(chunk.origin), to));
+  const auto length = static_cast<std::uint16_t>(chunk.bytes.size());
+  std::memcpy(to, &length, sizeof length);
+  return to + sizeof length;
 }
 
 }  // namespace tallyrun::multicast

@@ -107,5 +107,7 @@ std::optional<Frame> read_frame(Reader& in);
 
 // What precedes a chunk's bytes. It ends with their count, in two bytes.
 std::size_t chunk_header_size(const Chunk& chunk);
+// Returns its end.
+std::uint8_t* write_chunk_header(const Chunk& chunk, std::uint8_t* to);
 
 }  // namespace tallyrun::multicast

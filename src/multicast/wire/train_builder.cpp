@@ -5,17 +5,18 @@ namespace {
 
 // Less room than this is not worth a chunk's header.
 constexpr std::size_t kRoomMin = 28;
+// Fewer datagrams are written sooner than they are laid out.
+constexpr std::size_t kLaidOutMin = 3;
 
 }  // namespace
 
-TrainBuilder::TrainBuilder(std::size_t datagram_bytes, std::size_t datagrams_expected)
-    : datagram_bytes_{datagram_bytes} {
-  bytes_.reserve(datagram_bytes * datagrams_expected);
-}
-
-TrainBuilder::TrainBuilder(const Train& train, std::size_t datagrams_more)
-    : TrainBuilder{train.datagram_bytes, train.count() + datagrams_more} {
-  Writer{bytes_}.bytes(train.datagrams.view());
+TrainBuilder::TrainBuilder(const Train& train) : datagram_bytes_{train.datagram_bytes} {
+  if (train.datagrams.is_lazy()) {
+    start_ = train.datagrams;
+  } else {
+    bytes_.reserve((train.count() + 1) * datagram_bytes_);
+    Writer{bytes_}.bytes(train.datagrams.view());
+  }
 }
 
 void TrainBuilder::add(const Frame& frame) {
@@ -52,19 +53,58 @@ std::size_t TrainBuilder::add_some(Chunk chunk) {
   return last_length_ = chunk.bytes.size();
 }
 
-void TrainBuilder::add_all(Chunk chunk) {
-  while (!chunk.bytes.empty()) {
-    const std::size_t added = add_some(chunk);
-    chunk.offset += added;
-    chunk.bytes = chunk.bytes.subspan(added);
+ChunkRun TrainBuilder::add_some(const ChunkRun& run, std::size_t datagrams_max) {
+  const std::size_t header_bytes = chunk_header_size(run.whole()),
+                    chunk_bytes = datagram_bytes_ - header_bytes;
+  const auto first = [&](std::size_t count, std::size_t each) {
+    return ChunkRun{run.leg, run.origin, run.offset, run.bytes.part(0, count * each), run.sequence, each};
+  };
+  const std::size_t count =
+      std::min(run.bytes.size() / chunk_bytes, datagrams_max - std::min(datagrams_max, datagrams_full()));
+  // A header grows with the offset and the sequence number, if seldom.
+  const Chunk next{run.leg, run.origin, run.offset + count * chunk_bytes, {}, run.sequence + count};
+  if (room() < datagram_bytes_ || count < kLaidOutMin || chunk_header_size(next) != header_bytes) {
+    bytes_.reserve(std::min(datagrams_max, kLaidOutMin) * datagram_bytes_);
+    return first(1, add_some(run.whole()));
+  }
+  laid_out_.push_back({bytes_.size(), first(count, chunk_bytes)});
+  datagrams_laid_out_ += count;
+  return laid_out_.back().chunks;
+}
+
+void TrainBuilder::add_run(ChunkRun run) {
+  while (!run.bytes.empty()) {
+    const ChunkRun added = add_some(run, SIZE_MAX);
+    run.offset += added.bytes.size();
+    run.bytes = run.bytes.after(added.bytes.size());
+    run.sequence += added.count();
   }
 }
 
-std::size_t TrainBuilder::datagrams_full() const { return (bytes_.size() + kRoomMin - 1) / datagram_bytes_; }
+std::size_t TrainBuilder::datagrams_full() const { return (size() + kRoomMin - 1) / datagram_bytes_; }
 
-Slice TrainBuilder::finish() {
-  last_length_ = 0;
-  return Slice::adopt(std::exchange(bytes_, {}));
+LazyBytes TrainBuilder::finish() {
+  TrainBuilder whole = std::exchange(*this, TrainBuilder{datagram_bytes_});
+  const std::size_t size = whole.size();
+  if (size == whole.bytes_.size()) return Slice::adopt(std::move(whole.bytes_));
+  return {size, std::bind_front(&TrainBuilder::write, std::move(whole))};
+}
+
+void TrainBuilder::write(std::uint8_t* to) const {
+  start_.write_to(to);
+  to += start_.size();
+  const auto append = [&](ByteView bytes) { to = std::copy(bytes.begin(), bytes.end(), to); };
+  std::size_t done = 0;
+  for (const auto& [at, chunks] : laid_out_) {
+    append(ByteView{bytes_}.subspan(done, at - done));
+    done = at;
+    for (std::size_t index = 0, count = chunks.count(); index < count; ++index) {
+      const Chunk chunk = chunks.chunk(index);
+      to = write_chunk_header(chunk, to);
+      append(chunk.bytes);
+    }
+  }
+  append(ByteView{bytes_}.subspan(done));
 }
 
 }  // namespace tallyrun::multicast

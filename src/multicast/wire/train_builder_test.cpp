@@ -19,7 +19,7 @@ TEST(TrainBuilder, StartsTheNextDatagramWithAFrameThatDoesNotFit) {
   const ControlMessage message{.body = ByteView{kStream}.first(120)};
   builder.add(message);
   builder.add(message);
-  const Slice train = builder.finish();
+  const LazyBytes train = builder.finish();
   EXPECT_EQ(train.size(), kDatagramBytes + datagram_of({message}).size());
   EXPECT_EQ(frames_in<ControlMessage>(train.view(), kDatagramBytes).size(), 2);
 }
@@ -57,7 +57,7 @@ TEST(TrainBuilder, GivesBackAnyMixOfFramesFromDatagramsThatAreReadAlone) {
       end = range.end;
       for (; random.chance(0.3); ++others) builder.add(Sent{kCarol, range});
     }
-    const Slice train = builder.finish();
+    const LazyBytes train = builder.finish();
     Bytes stream;
     for (const Chunk& chunk : frames_in<Chunk>(train.view(), kDatagramBytes)) {
       ASSERT_EQ(chunk.offset, stream.size());
@@ -65,6 +65,28 @@ TEST(TrainBuilder, GivesBackAnyMixOfFramesFromDatagramsThatAreReadAlone) {
     }
     ASSERT_EQ(stream, copy_of(ByteView{kStream}.first(end)));
     ASSERT_EQ(frames_in<Sent>(train.view(), kDatagramBytes).size(), others);
+  }
+}
+
+TEST(TrainBuilder, LaysOutTheSameDatagramsAsItWritesOneByOne) {
+  for (std::uint64_t seed = 0; seed < 200; ++seed) {
+    Random random{seed};
+    TrainBuilder lazy{kDatagramBytes}, eager{kDatagramBytes};
+    // Both outgrow their varints on the way.
+    SequenceNumber sequence = 100;
+    for (Offset end = 0; end < 30'000;) {
+      const Leg leg = random.chance(0.5) ? Leg::kFanOut : Leg::kFirstHop;
+      const Range range{end, end + 1 + random.below(3000)};
+      lazy.add_all({leg, kBob, end, chunk_of(range).bytes, sequence});
+      while (end < range.end)
+        end += eager.add_some({leg, kBob, end, chunk_of({end, range.end}).bytes, sequence++});
+      if (random.chance(0.7)) continue;
+      if (random.chance(0.5)) lazy = TrainBuilder{lazy.finish_for(kBob)};
+      for (TrainBuilder* builder : {&lazy, &eager}) builder->add(Sent{kCarol, range});
+    }
+    const LazyBytes train = lazy.finish();
+    ASSERT_TRUE(train.is_lazy());
+    ASSERT_EQ(copy_of(train.view()), copy_of(eager.finish().view()));
   }
 }
 
