@@ -77,7 +77,7 @@ CheckedRun check_run(const ledger::Roster& roster, MemberId origin, std::span<co
     }
     claim += block.batches.size();
   }
-  run.blocks.resize(signed_blocks);
+  run.blocks.erase(run.blocks.begin() + static_cast<std::ptrdiff_t>(signed_blocks), run.blocks.end());
   return run;
 }
 
