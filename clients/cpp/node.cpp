@@ -146,6 +146,21 @@ absl::StatusOr<v1::Run> Node::fetch(MemberId origin, ledger::Sequence sequence) 
   return call(channel_, timeout_, &v1::Delivery::Stub::Fetch, request);
 }
 
+absl::StatusOr<v1::Cursor> Node::seek(ledger::WallTime time, std::span<const std::uint32_t> origins) const {
+  v1::SeekRequest request;
+  request.set_time_ms(ledger::milliseconds_of(std::max(time, ledger::WallTime{})));
+  request.mutable_origins()->Add(origins.begin(), origins.end());
+  return persist(channel_, Instant::clock::now() + timeout_, &v1::Audit::Stub::Seek, request);
+}
+
+absl::StatusOr<v1::Blocks> Node::fetch_blocks(MemberId origin, Offset offset, bool or_oldest) const {
+  v1::FetchBlocksRequest request;
+  request.set_origin(index_of(origin));
+  request.set_offset(offset);
+  request.set_or_oldest(or_oldest);
+  return call(channel_, timeout_, &v1::Audit::Stub::FetchBlocks, request);
+}
+
 absl::Status Node::commit(const std::string& consumer, const ledger::Cursor& cursor,
                           bool only_these_streams) const {
   const v1::CommitRequest request = commit_request(consumer, cursor, only_these_streams);

@@ -7,7 +7,9 @@
 
 #include "absl/status/statusor.h"
 #include "base/time.h"
+#include "ledger/block.h"
 #include "ledger/cursor.h"
+#include "tallyrun/v1/audit.grpc.pb.h"
 #include "tallyrun/v1/cuts.grpc.pb.h"
 #include "tallyrun/v1/delivery.grpc.pb.h"
 #include "tallyrun/v1/monitoring.grpc.pb.h"
@@ -49,6 +51,9 @@ class Node {
                                              ledger::Sequence sequence) const;
 
   absl::StatusOr<v1::Run> fetch(MemberId origin, ledger::Sequence sequence) const;
+  // Where a subscription must begin, to get all that was saved at or after that time. No origins are all.
+  absl::StatusOr<v1::Cursor> seek(ledger::WallTime time, std::span<const std::uint32_t> origins = {}) const;
+  absl::StatusOr<v1::Blocks> fetch_blocks(MemberId origin, Offset offset, bool or_oldest) const;
   // Changes only the streams that `cursor` names. If it creates the consumer, that holds back all streams, or
   // `only_these_streams`. It moves no position back, nor beyond what the node has.
   absl::Status commit(const std::string& consumer, const ledger::Cursor& cursor,

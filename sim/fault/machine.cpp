@@ -119,8 +119,12 @@ void Machine::start() {
   if (!roster_ || dice_.chance(0.5)) roster_ = world_.registry.roster();
   origin_log_.on_start();
   replicas_.on_start();
+  engine::Settings with_clock = settings();
+  with_clock.custody.wall_clock = [this] {
+    return std::chrono::system_clock::time_point{world_.timeline.now()};
+  };
   auto opened = engine::Engine::open(
-      settings(),
+      with_clock,
       {.files = mounts_,
        .workers = process_->crew,
        .keys = world_.registry.keys_of(id_),

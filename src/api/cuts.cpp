@@ -1,6 +1,6 @@
 #include "api/cuts.h"
 
-#include "api/reading_turns.h"
+#include "api/respond.h"
 #include "api/run_encoding.h"
 #include "custody/delivering/inventory.h"
 #include "rpc/certificates.h"
@@ -20,36 +20,6 @@ constexpr Duration kBetweenLooks = 5ms, kAwaitCutMax = 3s;
 // A tip and two positions take a third of a kilobyte.
 constexpr std::size_t kRequestBytesMax = 1 << 20;
 constexpr std::size_t kResponseBytes = 1 << 20, kSeedBytesMax = 64, kCallsMax = 16;
-
-// Damage is mended from other members, so to a client it is only a reason to ask again.
-absl::Status for_client(const absl::Status& status) {
-  return absl::IsDataLoss(status) ? absl::UnavailableError(status.message()) : status;
-}
-
-// Runs `make` where it may wait for the disk, once the outbox has room, and then `take` on the call's loop.
-void make_response(Backend& backend, Call& call, std::function<absl::StatusOr<Encoded>()> make,
-                   std::function<void(Call&, const absl::StatusOr<Encoded>&)> take) {
-  if (!call.open()) return;
-  const auto charged = [make = std::move(make), outbox = call.route().outbox] {
-    absl::StatusOr<Encoded> response = make();
-    if (!response.ok()) response = for_client(response.status());
-    Budget::Charge charge = response.ok() ? outbox.charge(response->bytes_kept) : nullptr;
-    return std::pair{std::move(response), std::move(charge)};
-  };
-  // Never on the call's own loop: the signatures of a large cut would hold up its other readers.
-  ReadingTurns{call, backend.readers(), call.loop().get()}.run(
-      call, charged, [take = std::move(take)](Call& call, const auto& made) { take(call, made.first); });
-}
-
-// From the engine's thread.
-void reply_with(Backend& backend, const Reply& reply, std::function<absl::StatusOr<Encoded>()> make) {
-  reply.post([&backend, make = std::move(make)](Call& call) {
-    make_response(backend, call, make, [](Call& call, const absl::StatusOr<Encoded>& response) {
-      if (response.ok()) call.write(*response, [] {});
-      call.finish(response.status());
-    });
-  });
-}
 
 // Goes on, on a reader's thread, only with a certificate that is true.
 void check(Backend& backend, Call& call, const v1::Certificate& message,

@@ -128,6 +128,7 @@ void add_delivery(Router& router, Backend& backend) {
   const Budget cursors{std::max<std::size_t>(options.memory_bytes / 4, 8 << 20)};
 
   add_cuts(router, backend, readers);
+  add_audit(router, backend, readers);
   router.add<v1::SubscribeRequest>(
       {service, "Subscribe", Role::kReader, ThreadGroup::kDelivery, 256, kCursorBytesMax, Budget{1 << 20},
        readers},

@@ -80,7 +80,8 @@ void write(Encoder& encoder, const ledger::Batch& batch) {
 std::size_t size_of(const custody::Run& run) {
   std::size_t size = Encoder::number_size(index_of(run.block->header.origin)) +
                      Encoder::number_size(run.block->header.incarnation) +
-                     Encoder::number_size(run.first_sequence) + Encoder::nested_size(run.hash.size());
+                     Encoder::number_size(run.first_sequence) + Encoder::nested_size(run.hash.size()) +
+                     Encoder::number_size(ledger::milliseconds_of(run.block->header.stamp.time));
   for (const ledger::Batch& batch : run.batches) size += Encoder::nested_size(size_of(batch));
   return size;
 }
@@ -89,6 +90,7 @@ void write(Encoder& encoder, const custody::Run& run) {
   encoder.number(v1::Run::kOriginFieldNumber, index_of(run.block->header.origin));
   encoder.number(v1::Run::kIncarnationFieldNumber, run.block->header.incarnation);
   encoder.number(v1::Run::kFirstSequenceFieldNumber, run.first_sequence);
+  encoder.number(v1::Run::kTimeMsFieldNumber, ledger::milliseconds_of(run.block->header.stamp.time));
   encoder.copy(v1::Run::kHashFieldNumber, run.hash);
   for (const ledger::Batch& batch : run.batches) {
     encoder.nested(v1::Run::kBatchesFieldNumber, size_of(batch));

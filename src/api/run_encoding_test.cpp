@@ -14,7 +14,9 @@ std::uint64_t any_number(Random& random) { return random.next() >> random.below(
 
 custody::Run run_with(const std::vector<std::size_t>& payload_sizes, Random& random) {
   auto block = std::make_shared<ledger::Block>();
-  block->header = {.origin = member_at(any_number(random)), .incarnation = any_number(random)};
+  block->header = {.origin = member_at(any_number(random)),
+                   .incarnation = any_number(random),
+                   .stamp = {ledger::wall_time(any_number(random))}};
   for (const std::size_t size : payload_sizes) {
     const auto filler = static_cast<std::uint8_t>(random.next());
     block->batches.push_back({static_cast<ledger::ProducerId>(any_number(random)),
@@ -28,6 +30,7 @@ custody::Run run_with(const std::vector<std::size_t>& payload_sizes, Random& ran
 v1::Run as_generated_code_has_it(const custody::Run& run) {
   v1::Run message;
   message.set_origin(index_of(run.block->header.origin));
+  message.set_time_ms(ledger::milliseconds_of(run.block->header.stamp.time));
   message.set_incarnation(run.block->header.incarnation);
   message.set_first_sequence(run.first_sequence);
   message.set_hash(run.hash.data(), run.hash.size());

@@ -8,6 +8,8 @@ namespace tallyrun::api {
 
 void add_submission(Router& router, Backend& backend);
 void add_delivery(Router& router, Backend& backend);
+// Its responses share the `outbox` of all readers.
+void add_audit(Router& router, Backend& backend, const Budget& outbox);
 void add_operation(Router& router, Backend& backend);
 // Also gRPC's standard health service.
 void add_monitoring(Router& router, Backend& backend, const std::shared_ptr<Loop>& loop);

@@ -1,6 +1,6 @@
 find_package(CLI11 REQUIRED)
 
-tallyrun_library(cli USES client node plan scenario store CLI11::CLI11)
+tallyrun_library(cli USES archiving client node plan scenario store CLI11::CLI11)
 
 tallyrun_program(tallyrun cli)
 

@@ -43,10 +43,10 @@ std::string BatchFormat::line(const v1::NodeStatus& status, const v1::Run& run, 
   if (json) {
     return fmt::format(
         "{{\"origin\":{},\"sequence\":{}{},\"producer\":{},\"producer_sequence\":{},\"payload_base64\":\"{}"
-        "\"}}"
-        "\n",
+        "\"{}}}\n",
         run.origin(), sequence, records ? fmt::format(",\"record\":{}", part) : "", batch.producer(),
-        batch.producer_sequence(), absl::Base64Escape(payload));
+        batch.producer_sequence(), absl::Base64Escape(payload),
+        run.time_ms() > 0 ? fmt::format(",\"time_ms\":{}", run.time_ms()) : "");
   }
   return fmt::format("{:<12} {:>8} {:>8}  {}{}\n", api::member_name(status, run.origin()),
                      records ? fmt::format("{}.{}", sequence, part) : std::to_string(sequence),

@@ -83,6 +83,7 @@ void add_resubmit(Commands& commands);
 void add_plan(Commands& commands);
 
 // Auditing.
+void add_archive(Commands& commands);
 void add_verify(Commands& commands);
 
 }  // namespace tallyrun::cli

@@ -44,6 +44,7 @@ void add_all(Commands& commands) {
   add_plan(commands);
 
   // Auditing.
+  add_archive(commands);
   add_verify(commands);
 }
 

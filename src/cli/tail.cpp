@@ -11,7 +11,9 @@
 #include "cli/committer.h"
 #include "cli/hand_over.h"
 #include "cli/put.h"
+#include "cli/since.h"
 #include "cli/target.h"
+#include "cli/verify_archive.h"
 #include "clients/cpp/subscriber.h"
 #include "rpc/convert.h"
 
@@ -23,6 +25,8 @@ struct Options {
   std::vector<std::string> origins;
   std::string from = "oldest";
   std::string consumer;
+  std::optional<std::string> since;
+  std::filesystem::path archive, roster;
   std::uint64_t count = UINT64_MAX;
   bool committed = false;
   BatchFormat format;
@@ -96,10 +100,13 @@ absl::Status print(const Options& options, const v1::NodeStatus& status,
 }
 
 absl::Status follow(const Options& options, const v1::NodeStatus& status, client::Subscriber& subscriber,
-                    Committer& committer, absl::Status& outcome) {
+                    Since since, Committer& committer, absl::Status& outcome) {
   for (std::uint64_t left = options.count; left > 0;) {
-    const absl::StatusOr<v1::SubscribeResponse> response = subscriber.next();
+    absl::StatusOr<v1::SubscribeResponse> response = subscriber.next();
     TALLYRUN_TRY(response);
+    for (v1::Run& run : *response->mutable_runs()) {
+      if (!since.admits(run)) run.clear_batches();
+    }
     // Every stream, since the node may have lost those that have not moved.
     if (!options.consumer.empty()) committer.add_unread_streams(subscriber.start());
     TALLYRUN_TRY(print(options, status, *response, left, committer, outcome));
@@ -121,13 +128,69 @@ absl::StatusOr<v1::NodeStatus> await_names(const Options& options, const client:
   }
 }
 
+v1::NodeStatus names_in(const ledger::Roster& roster) {
+  v1::NodeStatus names;
+  for (const ledger::Member* member : roster.everybody()) {
+    v1::MemberStatus& added =
+        roster.find(member->id) != nullptr ? *names.add_members() : *names.add_former_members();
+    added.set_id(index_of(member->id));
+    added.set_name(member->name);
+  }
+  return names;
+}
+
+v1::Run run_of(const ledger::HashedBlock& block) {
+  v1::Run run;
+  run.set_origin(index_of(block.header.origin));
+  run.set_first_sequence(block.header.first_sequence);
+  run.set_time_ms(ledger::milliseconds_of(block.header.stamp.time));
+  for (const ledger::Batch& batch : block.batches) *run.add_batches() = rpc::to_message(batch);
+  return run;
+}
+
+// One stream after another.
+absl::Status replay_archive(const Options& options, Since since) {
+  const absl::StatusOr<archiving::Reader> reader = open_archive(options.archive, options.roster);
+  TALLYRUN_TRY(reader);
+  const v1::NodeStatus names = names_in(reader->roster());
+  const absl::StatusOr<std::vector<MemberId>> wanted = find_members(names, options.origins);
+  TALLYRUN_TRY(wanted);
+  absl::Status outcome;
+  std::uint64_t left = options.count;
+  std::string unwritten;
+  const auto print_block = [&](const ledger::HashedBlock& block) {
+    const v1::Run run = run_of(block);
+    for (int index = 0; index < run.batches_size() && left > 0 && since.admits(run); ++index)
+      TALLYRUN_TRY(print_batch(options, names, run, index, left, unwritten, outcome));
+    return left > 0 ? absl::OkStatus() : absl::CancelledError();
+  };
+  for (const MemberId origin : reader->index().origins()) {
+    if (left == 0 || (!wanted->empty() && std::ranges::count(*wanted, origin) == 0)) continue;
+    const absl::Status read = reader->read(origin, print_block);
+    TALLYRUN_TRY(write_lines(stdout, std::exchange(unwritten, {})));
+    if (!absl::IsCancelled(read)) TALLYRUN_TRY(read);
+  }
+  return outcome;
+}
+
 absl::Status run_tail(const Options& options) {
+  std::signal(SIGXFSZ, SIG_IGN);
+  const absl::StatusOr<ledger::WallTime> since =
+      options.since ? parse_time(*options.since) : ledger::WallTime{};
+  TALLYRUN_TRY(since);
+  if (!options.archive.empty()) return replay_archive(options, Since{*since});
   const absl::StatusOr<client::Node> node = options.target.connect();
   TALLYRUN_TRY(node);
   const absl::StatusOr<v1::NodeStatus> status = await_names(options, *node);
   TALLYRUN_TRY(status);
-  const absl::StatusOr<v1::SubscribeRequest> request = request_for(options, *status);
+  absl::StatusOr<v1::SubscribeRequest> request = request_for(options, *status);
   TALLYRUN_TRY(request);
+  if (options.since) {
+    const std::vector<std::uint32_t> origins{request->origins().begin(), request->origins().end()};
+    const absl::StatusOr<v1::Cursor> cursor = node->seek(*since, origins);
+    TALLYRUN_TRY(cursor);
+    *request->mutable_cursor() = *cursor;
+  }
 
   const bool needs_nodes_word = options.from != "beginning" || !options.consumer.empty();
   if (needs_nodes_word && !status->ready() && !status->waiting_for().empty())
@@ -139,11 +202,10 @@ absl::Status run_tail(const Options& options) {
                                   print(options, *status, fault);
                                   outcome = absl::DataLossError("not every stream could be read; see above");
                                 }};
-  std::signal(SIGXFSZ, SIG_IGN);
   // A consumer has yet to commit when its reader goes away.
   if (!options.consumer.empty()) std::signal(SIGPIPE, SIG_IGN);
   Committer committer{*node, options.consumer, !options.origins.empty()};
-  const absl::Status followed = follow(options, *status, subscriber, committer, outcome);
+  const absl::Status followed = follow(options, *status, subscriber, Since{*since}, committer, outcome);
   TALLYRUN_TRY(options.target.explain(committer.finish()));
   TALLYRUN_TRY(followed);
   return outcome;
@@ -157,9 +219,18 @@ void add_tail(Commands& commands) {
   command.add_option("--from", options.from, "Where to begin; for a consumer, only when it is created")
       ->check(CLI::IsMember({"beginning", "oldest", "new"}))
       ->capture_default_str();
-  command.add_option(
+  CLI::Option* consumer = command.add_option(
       "--consumer", options.consumer,
       "Go on where this name stopped, and commit what the reader has taken; holds back trimming");
+  command
+      .add_option("--since", options.since,
+                  "Begin with what was saved at this time, such as 2027-01-08T09:30 (UTC)")
+      ->excludes(consumer);
+  CLI::Option* archive =
+      command.add_option("--archive", options.archive, "Check and print an archive, and ask no node")
+          ->excludes(consumer)
+          ->excludes("--from");
+  command.add_option("--roster", options.roster, "The roster to check that archive against")->needs(archive);
   command.add_option("-n,--count", options.count,
                      "Stop after this many batches or records; a consumer finishes its batch of records");
   command.add_flag("--committed", options.committed, "Only batches that a quorum of the voters has on disk");

@@ -6,6 +6,7 @@
 
 #include "cli/commands.h"
 #include "cli/put.h"
+#include "cli/verify_archive.h"
 #include "cli/verify_certificate.h"
 #include "custody/keeping/keeper.h"
 #include "ledger/roster_file.h"
@@ -118,7 +119,9 @@ absl::Status verify_stores(const VerifyOptions& options) {
 
 absl::Status run_verify(const VerifyOptions& options) {
   if (options.path.empty() && !options.keys)
-    return absl::InvalidArgumentError("name a certificate's file, or a directory of stores");
+    return absl::InvalidArgumentError("name a certificate's file, an archive, or a directory of stores");
+  if (!options.keys && options.payload.empty() && archiving::is_archive(options.path))
+    return verify_archive(options.path, options.roster, options.json);
   std::error_code ignored;
   const bool is_file =
       options.path == "-" || (fs::exists(options.path, ignored) && !fs::is_directory(options.path, ignored));
@@ -137,11 +140,11 @@ absl::Status run_verify(const VerifyOptions& options) {
 }  // namespace
 
 void add_verify(Commands& commands) {
-  auto [command, options] =
-      commands.add("verify", "Check a certificate offline, or audit a stopped node's stores", run_verify);
+  auto [command, options] = commands.add(
+      "verify", "Check a certificate or an archive offline, or audit a stopped node's stores", run_verify);
   CLI::Option* path = command.add_option(
       "path", options.path,
-      "A certificate's file, or - for standard input; or a store, or any directory above stores");
+      "A certificate's file, or - for standard input; an archive; or a store, or any directory above stores");
   CLI::Option* roster = command.add_option(
       "--roster", options.roster,
       "The network's roster; for stores, by default roster.toml in or above the directory");

@@ -1,6 +1,11 @@
-// block  = length:u32 origin incarnation height first_sequence batch_count previous:32 terms batch*
-// signature:64 terms  = roster_version numbers:32 batch  = producer producer_sequence signature:64
-// payload_length payload Fields without a size are varints. `length` counts the whole block.
+//     block = length:u32 origin incarnation height first_sequence batch_count previous:32 terms stamp?
+//             batch* signature:64
+//     terms = roster_version numbers:32
+//     stamp = time (latest - time)
+//     batch = producer producer_sequence signature:64 payload_length payload
+//
+// Fields without a size are varints. `length` counts the whole block. Above its sixteen bits, `origin` has a
+// flag for each optional part.
 #include "ledger/block.h"
 
 #include "ledger/outline.h"
@@ -10,9 +15,12 @@ namespace {
 
 constexpr std::size_t kBatchBytesMin = 3 + sizeof(Signature);
 constexpr std::string_view kContentDomain = "tallyrun block v1";
+constexpr std::uint32_t kHasStamp = 1 << 16;
+constexpr std::uint64_t kMillisecondsMax = (std::uint64_t{1} << 49) - 1;  // seven bytes
 
 void write_header(Writer& writer, const BlockHeader& header) {
-  writer.varint(index_of(header.origin));
+  const bool has_stamp = header.stamp != Stamp{};
+  writer.varint(index_of(header.origin) | (has_stamp ? kHasStamp : 0));
   writer.varint(header.incarnation);
   writer.varint(header.height);
   writer.varint(header.first_sequence);
@@ -20,16 +28,26 @@ void write_header(Writer& writer, const BlockHeader& header) {
   writer.bytes(header.previous);
   writer.varint(header.terms.roster_version);
   writer.bytes(header.terms.numbers);
+  if (!has_stamp) return;
+  writer.varint(milliseconds_of(header.stamp.time));
+  writer.varint((header.stamp.latest - header.stamp.time).count());
+}
+
+Stamp read_stamp(Reader& reader) {
+  const std::uint64_t time = reader.varint(kMillisecondsMax);
+  return {wall_time(time), wall_time(time + reader.varint(kMillisecondsMax - time))};
 }
 
 BlockHeader read_header(Reader& reader) {
-  return {.origin = member_at(reader.varint(UINT16_MAX)),
+  const std::uint64_t flagged_origin = reader.varint(UINT16_MAX | kHasStamp);
+  return {.origin = member_at(flagged_origin & UINT16_MAX),
           .incarnation = reader.varint(),
           .height = reader.varint(INT64_MAX),
           .first_sequence = reader.varint(INT64_MAX),
           .batch_count = reader.varint(kBlockBatchesMax),
           .previous = reader.array<sizeof(Digest)>(),
-          .terms = {reader.varint(INT64_MAX), reader.array<sizeof(Digest)>()}};
+          .terms = {reader.varint(INT64_MAX), reader.array<sizeof(Digest)>()},
+          .stamp = (flagged_origin & kHasStamp) != 0 ? read_stamp(reader) : Stamp{}};
 }
 
 void write_batch(Writer& writer, const Batch& batch) {
@@ -89,6 +107,11 @@ Bytes encode(const BlockHeader& header, std::span<const HashedBatch> batches) {
 
 }  // namespace
 
+Stamp Stamp::next(WallTime now) const {
+  now = std::clamp(now, WallTime{}, wall_time(kMillisecondsMax));
+  return {now, std::max(now, latest)};
+}
+
 std::size_t encoded_size(const Batch& batch) {
   return varint_size(static_cast<std::uint32_t>(batch.producer)) + varint_size(batch.producer_sequence) +
          sizeof(Signature) + varint_size(batch.payload.size()) + batch.payload.size();
@@ -136,7 +159,8 @@ HashedBlock seal_block(const Author& author, const Tip& tip, std::span<const Has
                                                      .first_sequence = tip.next_sequence,
                                                      .batch_count = batches.size(),
                                                      .previous = tip.hash,
-                                                     .terms = terms},
+                                                     .terms = terms,
+                                                     .stamp = author.stamp},
                                                     batches));
   absl::StatusOr<Block> parsed = parse_block({bytes, *bytes});
   TALLYRUN_CHECK(parsed.ok());

@@ -5,6 +5,7 @@
 // second check.
 #pragma once
 
+#include <chrono>
 #include <vector>
 
 #include "ledger/seal.h"
@@ -12,7 +13,7 @@
 
 namespace tallyrun::ledger {
 
-// The most that a block adds to its batches. Usually it is 143.
+// The most that a block adds to its batches. Usually it is 152.
 inline constexpr std::size_t kBlockOverheadMax = 192;
 // A batch takes more memory parsed than stored, and a node parses a block for every reader and question. An
 // honest origin closes a block at a megabyte, which holds fewer.
@@ -20,6 +21,23 @@ inline constexpr std::size_t kBlockBatchesMax = 16'384;
 
 // What this batch adds to a block, payload included.
 std::size_t encoded_size(const Batch& batch);
+
+using WallTime = std::chrono::sys_time<std::chrono::milliseconds>;
+
+inline WallTime wall_time(std::uint64_t milliseconds) { return WallTime{WallTime::duration{milliseconds}}; }
+inline std::uint64_t milliseconds_of(WallTime time) { return time.time_since_epoch().count(); }
+
+// When a block was saved, by its origin's clock. It is only for readers: no rule of validity depends on it.
+// Blocks of the first release have none, and so seem to be from 1970.
+struct Stamp {
+  WallTime time;
+  // Of this block and all before it. A clock may be set back, but this only rises, so it can be searched.
+  WallTime latest;
+
+  // For the block after this one.
+  Stamp next(WallTime now) const;
+  bool operator==(const Stamp&) const = default;
+};
 
 struct BlockHeader {
   MemberId origin{};
@@ -29,6 +47,7 @@ struct BlockHeader {
   std::uint64_t batch_count = 0;  // may be zero
   Digest previous{};
   Terms terms;
+  Stamp stamp;
 
   Sequence next_sequence() const { return first_sequence + batch_count; }
   bool follows(const Tip& tip) const {
@@ -70,6 +89,7 @@ struct Author {
   NetworkId network{};
   MemberId origin{};
   Incarnation incarnation = 0;
+  Stamp stamp;
 };
 
 // The block that follows `tip`. Copies each payload once, and hashes none.

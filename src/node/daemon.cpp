@@ -86,7 +86,8 @@ absl::Status Daemon::open_engine() {
                     .stream_rate_max = config_.stream_rate_max,
                     .version = {.release = this_release(), .feature_level = ledger::kFeatureLevel}},
       .custody = {.memory_bytes = budget_.engine.custody_bytes,
-                  .restart_needs_everyone = config_.restart_needs_everyone},
+                  .restart_needs_everyone = config_.restart_needs_everyone,
+                  .wall_clock = [] { return std::chrono::system_clock::now(); }},
       .store = {.origin_directory = config_.origin_log,
                 .replica_directory = config_.replicas,
                 .cache_bytes = budget_.engine.cache_bytes}};

@@ -144,6 +144,8 @@ TEST_F(Access, EachRoleOpensItsOwnCallsAndNoOthers) {
                                                    {"Delivery/Fetch", "reader"},
                                                    {"Delivery/Commit", "reader"},
                                                    {"Delivery/ListConsumers", "reader"},
+                                                   {"Audit/Seek", "reader"},
+                                                   {"Audit/FetchBlocks", "reader"},
                                                    {"Cuts/GetCut", "reader"},
                                                    {"Cuts/HoldsCut", "reader"},
                                                    {"Cuts/ReadCut", "reader"},

@@ -58,6 +58,9 @@ def _check_form(certificate: Certificate) -> None:
         )
 
 
+_HAS_STAMP = 1 << 16
+
+
 class _Entry(NamedTuple):
     producer: int
     producer_sequence: int
@@ -69,7 +72,7 @@ class _Outline:
 
     def __init__(self, network: bytes, origin: int, block: Proof.Block):
         self._rest = io.BytesIO(block.outline[4:])
-        _, self.incarnation, height, self.first_sequence, self.batch_count = (self._varint() for _ in range(5))
+        flags, self.incarnation, height, self.first_sequence, self.batch_count = (self._varint() for _ in range(5))
         self.previous = self._rest.read(32)
         seal = Seal(
             incarnation=self.incarnation,
@@ -78,6 +81,9 @@ class _Outline:
             numbers=self._rest.read(32),
             signature=block.signature,
         )
+        if flags & _HAS_STAMP:
+            self._varint()
+            self._varint()
         _, self.hash = _seal_digest_and_hash(network, origin, height, seal)
 
     def next_entry(self) -> _Entry:

@@ -1,11 +1,13 @@
 import time
+from datetime import datetime
 from pathlib import Path
 from typing import Any, Iterable, NamedTuple, Optional, Union
 
 import grpc
 
 from .errors import Error
-from .v1 import certificate_pb2, cuts_pb2, delivery_pb2, monitoring_pb2, submission_pb2, types_pb2
+from .v1 import audit_pb2, certificate_pb2, cuts_pb2, delivery_pb2, monitoring_pb2, submission_pb2, types_pb2
+from .v1.audit_pb2_grpc import AuditStub
 from .v1.cuts_pb2_grpc import CutsStub
 from .v1.delivery_pb2_grpc import DeliveryStub
 from .v1.monitoring_pb2_grpc import MonitoringStub
@@ -78,6 +80,7 @@ class Node:
         self.submission = SubmissionStub(self._channel)
         self.delivery = DeliveryStub(self._channel)
         self.cuts = CutsStub(self._channel)
+        self.audit = AuditStub(self._channel)
         self.monitoring = MonitoringStub(self._channel)
 
     def describe(self, producer: Optional[int] = None) -> submission_pb2.Identity:
@@ -116,6 +119,11 @@ class Node:
         """The proof that any member's batch lies under a certificate, for Roster.verify_receipt."""
         request = cuts_pb2.ProveRequest(certificate=cut, origin=origin, sequence=sequence)
         return self._persist(self.cuts.Prove, request, f"batch {sequence} was not proven")
+
+    def seek(self, since: datetime, origins: Iterable[int] = ()) -> Cursor:
+        """Where a Subscriber must begin, to get all that was saved at or after that time."""
+        request = audit_pb2.SeekRequest(time_ms=max(0, int(since.timestamp() * 1000)), origins=origins)
+        return cursor_from_message(self._persist(self.audit.Seek, request, "the node cannot say"))
 
     def commit(self, consumer: str, cursor: Cursor, *, only_these_streams=False, rewind: bool = False):
         """Tells the network that it may trim what `consumer` has passed. Other streams stay as they are.

@@ -9,6 +9,7 @@
 #include <typeindex>
 #include <variant>
 
+#include "ledger/block.h"
 #include "multicast/wire/report.h"
 #include "sim/fault/dice.h"
 #include "sim/fault/trace.h"
@@ -119,6 +120,13 @@ class Mutator {
     if (!falsify(list, slant)) return false;
     set = {list.begin(), list.end()};
     return true;
+  }
+
+  bool falsify(ledger::Stamp& stamp, Slant slant) {
+    auto milliseconds = static_cast<std::uint32_t>(ledger::milliseconds_of(stamp.time));
+    const bool changed = falsify(milliseconds, slant);
+    if (changed) stamp = stamp.next(ledger::wall_time(milliseconds));
+    return changed;
   }
 
   // What is shared is not part of the message.

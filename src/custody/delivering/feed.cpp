@@ -6,6 +6,7 @@
 #include <set>
 
 #include "base/try.h"
+#include "custody/delivering/history.h"
 #include "custody/delivering/stream_reader.h"
 
 namespace tallyrun::custody {
@@ -292,6 +293,15 @@ absl::StatusOr<ledger::Position> Feed::position_before(MemberId origin, ledger::
   const auto after = archive_.read_batches(origin, next, 1);
   if (!after.ok() || after->empty() || after->front().header.first_sequence != next) return position;
   return ledger::Position{next, after->front().header.previous};
+}
+
+absl::StatusOr<std::optional<ledger::Position>> Feed::seek(MemberId origin, ledger::WallTime time) {
+  return custody::seek(archive_, origin, stream(origin).as_committed().offered(), time);
+}
+
+absl::StatusOr<Blocks> Feed::fetch_blocks(MemberId origin, Offset offset, Start start, std::size_t bytes) {
+  return custody::fetch_blocks(archive_, origin, stream(origin).as_committed().offered(), offset, start,
+                               bytes);
 }
 
 void Feed::offer(MemberId origin, ledger::Sequence next) {

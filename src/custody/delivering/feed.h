@@ -59,6 +59,9 @@ class Feed final : public Delivery {
   std::unique_ptr<Subscription> subscribe(Interest interest, std::function<void()> wake) override;
   absl::StatusOr<Run> fetch(MemberId origin, ledger::Sequence sequence) override;
   absl::StatusOr<ledger::Position> position_before(MemberId origin, ledger::Sequence next) override;
+  absl::StatusOr<std::optional<ledger::Position>> seek(MemberId origin, ledger::WallTime time) override;
+  absl::StatusOr<Blocks> fetch_blocks(MemberId origin, Offset offset, Start start,
+                                      std::size_t bytes) override;
 
   void offer(MemberId origin, ledger::Sequence next);
   void commit(MemberId origin, ledger::Sequence next);

@@ -20,6 +20,12 @@ struct Run {
   ledger::Digest hash{};
 };
 
+// Whole and consecutive.
+struct Blocks {
+  ledger::Tip begin;
+  std::vector<Slice> blocks;
+};
+
 struct Reading {
   std::vector<Run> runs;
   std::vector<StreamFault> faults;
@@ -82,6 +88,13 @@ class Delivery {
   // OUT_OF_RANGE: trimmed. DATA_LOSS: the batch before is missing or damaged. In the node's own stream, the
   // next block can stand in for a damaged one.
   virtual absl::StatusOr<ledger::Position> position_before(MemberId origin, ledger::Sequence next) = 0;
+
+  // These two see only committed blocks.
+  // After all that precede the first block of that time or later. Nothing if the node retains none of those.
+  virtual absl::StatusOr<std::optional<ledger::Position>> seek(MemberId origin, ledger::WallTime time) = 0;
+  // From `offset` until they pass `bytes`. If that is trimmed: OUT_OF_RANGE, unless `start` is kOldest.
+  virtual absl::StatusOr<Blocks> fetch_blocks(MemberId origin, Offset offset, Start start,
+                                              std::size_t bytes) = 0;
 };
 
 }  // namespace tallyrun::custody

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <functional>
 
 #include "base/time.h"
 
@@ -21,6 +22,10 @@ struct Settings {
   // where several members may be restored from snapshots together, or where a wait is better than that risk.
   // See journal/short-rewinds.md and journal/bug-l1-old-disk.md.
   bool restart_needs_everyone = false;
+  // Only for the times that blocks carry. Without a clock, they have none.
+  std::function<std::chrono::system_clock::time_point()> wall_clock = [] {
+    return std::chrono::system_clock::time_point{};
+  };
 
   std::size_t block_bytes_max() const { return payload_bytes_max + 1024; }
   std::size_t waiting_bytes() const { return memory_bytes / 2; }

@@ -4,9 +4,17 @@ namespace tallyrun::custody {
 namespace {
 
 constexpr Duration kRoomPatience = 5ms;
-constexpr std::size_t kBlockOverheadUsual = 145;
+constexpr std::size_t kBlockOverheadUsual = 154;
 // More blocks than are saved while a peer that keeps up syncs one and says so.
 constexpr std::size_t kEndsMax = 4096;
+
+// One that is trimmed or damaged is passed over. That matters only if the clock was set back by more than
+// the block's age.
+ledger::Stamp stamp_before(const ledger::Tip& tip, store::Archive& archive, MemberId origin) {
+  if (tip.height == 0) return {};
+  const absl::StatusOr<store::StoredBlock> last = archive.read_block(origin, tip.height);
+  return last.ok() ? last->header.stamp : ledger::Stamp{};
+}
 
 }  // namespace
 
@@ -15,6 +23,7 @@ void Saver::begin(ledger::Incarnation incarnation, const ledger::Tip& tip, const
   incarnation_ = incarnation;
   saved_ = tip;
   seal_ = seal;
+  stamp_.reset();
   ends_ = {ledger::Reach::at(tip)};
   published_ = tip.next_sequence;
   forget_drafts();
@@ -82,8 +91,10 @@ void Saver::write() {
   context_.run(
       Executor::kOriginLog,
       [&archive = context_.archive, author = ledger::Author{context_.network, context_.self, incarnation_},
-       key = key != nullptr ? *key : context_.keys.front(), tip = saved_,
+       key = key != nullptr ? *key : context_.keys.front(), tip = saved_, stamp = stamp_,
+       time = std::chrono::floor<std::chrono::milliseconds>(context_.settings.wall_clock()),
        commit = std::move(commit)]() mutable {
+        author.stamp = (stamp ? *stamp : stamp_before(tip, archive, author.origin)).next(time);
         Written written{.bytes = commit.bytes};
         for (const auto& [batches, terms] : commit.drafts) {
           tip = written.blocks.emplace_back(ledger::seal_block(author, tip, batches, key, terms))
@@ -132,6 +143,7 @@ void Saver::acknowledge(const std::vector<ledger::HashedBlock>& blocks, std::siz
     }
     saved_ = block.tip_after(saved_);
     seal_ = block.seal();
+    stamp_ = block.header.stamp;
     ends_.push_back(ledger::Reach::at(saved_));
     if (ends_.size() > kEndsMax) ends_.pop_front();
     commit.blocks.push_back(block.bytes);

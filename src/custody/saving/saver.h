@@ -95,9 +95,10 @@ class Saver {
   ledger::Incarnation incarnation_ = 0;
   ledger::Tip saved_;
   ledger::Seal seal_;
-  std::deque<ledger::Reach> ends_;  // of the latest blocks
-  ledger::StreamState drafted_;     // after all that was added
-  ledger::Sequence published_ = 0;  // the first that is not
+  std::optional<ledger::Stamp> stamp_;  // of the last block, once this run has saved one
+  std::deque<ledger::Reach> ends_;      // of the latest blocks
+  ledger::StreamState drafted_;         // after all that was added
+  ledger::Sequence published_ = 0;      // the first that is not
   absl::node_hash_map<ledger::Number, Submission> saving_;
   std::vector<ledger::HashedBatch> open_block_;
   Commit next_commit_;

@@ -1,0 +1,48 @@
+// An archive is a folder of whole, signed blocks, which can be checked and read without a node:
+//
+//     index           what it holds, and the certificates that prove each stream's end
+//     7/000042.blocks the blocks of member 7 that begin in the 43rd 256 MiB of its stream, back to back
+//
+// A certificate fixes a stream's last block, and each block the one before. So no byte can change unnoticed.
+#pragma once
+
+#include <filesystem>
+
+#include "quorum/certificate.h"
+
+namespace tallyrun::archiving {
+
+// A point between two blocks, in their stream and in its files.
+struct Place {
+  ledger::Tip tip;
+  std::uint64_t file_position = 0;
+
+  // Of the next block.
+  std::filesystem::path file(const std::filesystem::path& folder, MemberId origin) const;
+  // After the next block, which ends at `next`.
+  Place at(const ledger::Tip& next) const;
+  bool operator==(const Place&) const = default;
+};
+
+struct Index {
+  struct Stream {
+    ledger::Tip begin;
+    Place end;  // what the files have beyond it is no part of the archive
+  };
+
+  ledger::NetworkId network{};
+  std::map<MemberId, Stream> streams;
+  std::vector<quorum::Certificate> certificates;  // the newest first
+
+  // Of every stream that the certificates show to exist, so that none can be left out unnoticed.
+  std::vector<MemberId> origins() const;
+  // The newest that has this stream's end as a tip, or null.
+  const quorum::Certificate* certificate_of(MemberId origin) const;
+};
+
+bool is_archive(const std::filesystem::path& folder);
+absl::StatusOr<Index> read_index(const std::filesystem::path& folder);
+// Atomic, and durable when it returns.
+absl::Status write_index(const std::filesystem::path& folder, const Index& index);
+
+}  // namespace tallyrun::archiving

@@ -1,0 +1,53 @@
+#include "custody/delivering/history.h"
+
+#include <fmt/format.h>
+
+#include "base/try.h"
+
+namespace tallyrun::custody {
+
+absl::StatusOr<std::optional<ledger::Position>> seek(store::Archive& archive, MemberId origin,
+                                                     ledger::Sequence until, ledger::WallTime time) {
+  std::optional<ledger::Position> after_earlier;
+  for (ledger::Sequence from = archive.extent(origin).begin.next_sequence; from < until;) {
+    const auto blocks = archive.read_batches(origin, from + (until - from) / 2, 1);
+    if (!blocks.ok() || blocks->empty())
+      return absl::UnavailableError(
+          fmt::format("the stream of member {} cannot be read just now", index_of(origin)));
+    const store::StoredBlock& middle = blocks->front();
+    if (middle.header.stamp.latest < time) {
+      from = middle.header.next_sequence();
+      after_earlier = {from, middle.hash};
+    } else {
+      until = middle.header.first_sequence;
+    }
+  }
+  return after_earlier;
+}
+
+absl::StatusOr<Blocks> fetch_blocks(store::Archive& archive, MemberId origin, ledger::Sequence until,
+                                    Offset offset, Start start, std::size_t bytes) {
+  const store::Extent held = archive.extent(origin);
+  if (start == Start::kOldest) offset = std::max(offset, held.begin.offset);
+  if (offset < held.begin.offset) {
+    return absl::OutOfRangeError(fmt::format("the batches of member {} before {} are trimmed",
+                                             index_of(origin), held.begin.next_sequence));
+  }
+  if (offset > held.end.offset) return Blocks{};
+  const absl::StatusOr<ledger::Tip> begin = archive.tip_at(origin, offset);
+  if (absl::IsNotFound(begin.status())) {
+    return absl::FailedPreconditionError(
+        fmt::format("no block of member {} begins at byte {}", index_of(origin), offset));
+  }
+  TALLYRUN_TRY(begin);
+  const absl::StatusOr<std::vector<store::StoredBlock>> stored = archive.read_blocks(origin, offset, bytes);
+  TALLYRUN_TRY(stored);
+  Blocks fetched{*begin};
+  for (const store::StoredBlock& block : *stored) {
+    if (block.header.next_sequence() > until) break;
+    fetched.blocks.push_back(block.bytes);
+  }
+  return fetched;
+}
+
+}  // namespace tallyrun::custody
