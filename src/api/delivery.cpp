@@ -142,8 +142,8 @@ void add_delivery(Router& router, Backend& backend) {
   router.add<v1::CommitRequest>(
       {service, "Commit", Role::kReader, ThreadGroup::kCalls, 64, kCursorBytesMax},
       [&, cursors](Call& call, const auto& request) { commit(backend, cursors, call, request); });
-  router.add<v1::ListConsumersRequest>({service, "ListConsumers", Role::kReader}, [&](Call& call,
-                                                                                      const auto&) {
+  router.add<v1::ListConsumersRequest>({service, "ListConsumers", Role::kReaderOrOperator}, [&](Call& call,
+                                                                                                const auto&) {
     backend.ask([reply = Reply{call}](engine::Engine& engine, Instant) { reply(list_consumers(engine)); });
   });
   router.add<v1::RemoveConsumerRequest>(

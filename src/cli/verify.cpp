@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 #include <set>
 
+#include "absl/strings/match.h"
 #include "cli/commands.h"
 #include "cli/put.h"
 #include "cli/verify_archive.h"
@@ -105,6 +106,11 @@ absl::Status verify_stores(const VerifyOptions& options) {
   for (const std::string& directory : *stores) {
     const auto roster = node::roster_in_force(in_file, {directory});
     const absl::StatusOr<store::Audit> outcome = store::audit(store::posix_file_system(), directory, *roster);
+    if (absl::StrContains(outcome.status().message(), "locked by a running node")) {
+      return absl::FailedPreconditionError(
+          directory +
+          " is in use, and was not checked; stop its node first. A running node checks its own stores");
+    }
     store::Audit audit =
         outcome.value_or(store::Audit{.problems = {std::string{outcome.status().message()}}});
     if (outcome.ok()) check_own_record(directory, audit);

@@ -160,7 +160,8 @@ TEST_F(Access, EachRoleOpensItsOwnCallsAndNoOthers) {
   for (const std::string name : {"submitter", "reader", "operator", "guest"}) {
     const client::Node node = client_named(name);
     for (const auto& [method, role] : role_of) {
-      EXPECT_EQ(is_denied(node, "/tallyrun.v1." + method), name != role) << name << " calls " << method;
+      const bool may = name == role || (name == "operator" && method == "Delivery/ListConsumers");
+      EXPECT_EQ(is_denied(node, "/tallyrun.v1." + method), !may) << name << " calls " << method;
     }
   }
   EXPECT_TRUE(absl::IsPermissionDenied(client::Subscriber(client_named("guest"), {}).next().status()));

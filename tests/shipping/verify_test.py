@@ -38,6 +38,13 @@ class Verify(unittest.TestCase):
         counts = {store: report["batches"] for store, report in self.verify(expect=0).items()}
         self.assertEqual(counts, {"origin": BATCHES, "replicas": 2 * BATCHES})
 
+    def test_a_running_node_is_not_called_damaged_nor_an_empty_roster_incomplete(self):
+        said = run(PROGRAM, "verify", self.data, expect=1)
+        self.assertRegex(said, r"^tallyrun: \S+ is in use, and was not checked")
+        (empty := self.member.home / "empty.toml").touch()
+        self.assertIn("is empty", run(PROGRAM, "verify", self.data, "--roster", empty, expect=1))
+        self.assertIn("is empty", run(PROGRAM, "plan", empty, expect=1))
+
     def test_a_store_that_is_linked_to_is_found_once_and_lost_and_found_is_left_alone(self):
         self.member.stop()
         moved = (self.data / "replicas").rename(self.member.home / "elsewhere")

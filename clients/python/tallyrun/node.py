@@ -5,7 +5,7 @@ from typing import Any, Iterable, NamedTuple, Optional, Union
 
 import grpc
 
-from .errors import Error
+from .errors import Error, reason_of
 from .v1 import audit_pb2, certificate_pb2, cuts_pb2, delivery_pb2, monitoring_pb2, submission_pb2, types_pb2
 from .v1.audit_pb2_grpc import AuditStub
 from .v1.cuts_pb2_grpc import CutsStub
@@ -176,4 +176,4 @@ class Node:
                 return method(request, timeout=deadline - time.monotonic(), wait_for_ready=True)
             except grpc.RpcError as failure:
                 if is_repeat or failure.code() != grpc.StatusCode.UNAVAILABLE:
-                    raise Error(failure.code().name.lower(), failure.details()) from None
+                    raise Error(reason_of(failure), failure.details()) from None

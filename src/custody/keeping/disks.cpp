@@ -63,12 +63,8 @@ bool Disks::are_replicas_stalled(Instant now) const {
 }
 
 void Disks::read_gauge(Store store, const store::Usage& usage, Duration span) {
-  constexpr Duration kAveragedOver = 60s;
   Gauge& gauge = gauge_of(store);
-  if (span < kAveragedOver) {
-    const double grown = static_cast<double>(usage.used_bytes) - static_cast<double>(gauge.usage.used_bytes);
-    gauge.growth += (Rate::of(grown, span) - gauge.growth) * ratio(span, kAveragedOver);
-  }
+  gauge.forecast.observe(gauge.usage, usage, span);
   gauge.is_at_rest =
       usage.used_bytes == gauge.usage.used_bytes && !usage.is_full && context_.archive.unreadable().empty();
   gauge.usage = usage;
@@ -90,10 +86,8 @@ void Disks::report(Status& status) const {
   status.replica_bytes = replicas_.usage.used_bytes;
   status.replica_free_bytes = replicas_.usage.free_bytes;
   for (const Gauge& gauge : {origin_, replicas_}) {
-    if (gauge.growth.bytes_per_second < 1) continue;
-    const double seconds = static_cast<double>(gauge.usage.room_bytes) / gauge.growth.bytes_per_second;
-    const Duration left = from_seconds(std::min(seconds, to_seconds(24h * 365)));
-    status.full_in = std::min(status.full_in.value_or(left), left);
+    if (const std::optional<Duration> left = gauge.forecast.full_in(gauge.usage))
+      status.full_in = std::min(status.full_in.value_or(*left), *left);
   }
 }
 

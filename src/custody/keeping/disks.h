@@ -1,5 +1,6 @@
 #pragma once
 
+#include "custody/keeping/forecast.h"
 #include "custody/state/context.h"
 #include "custody/talking/outbox.h"
 
@@ -23,7 +24,7 @@ class Disks {
  private:
   struct Gauge {
     store::Usage usage;
-    Rate growth;
+    Forecast forecast;
     bool failed = false;
     Instant rounded_at = kLongAgo;
     bool working = false, tidying = false;

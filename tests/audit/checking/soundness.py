@@ -16,7 +16,7 @@ CALLS_OF = {
     "submitter": {"GetStatus", "Describe", "Submit", "SubmitStream", "Await"},
     "reader": {"GetStatus", "Subscribe", "Fetch", "Commit", "ListConsumers"},
     "operator": {"GetStatus", "WaiveMembers", "ApplyRoster", "GetRoster", "GetCheckpoint", "GetPosition",
-                 "CompareCopies", "RemoveConsumer"},
+                 "CompareCopies", "ListConsumers", "RemoveConsumer"},
     "nobody": {"GetStatus"},
 }
 
