@@ -43,8 +43,8 @@ void Pipeline::Entry::fail(const absl::Status& why) const {
   done(unknown);
 }
 
-Pipeline::Pipeline(const Node& node, const ledger::SigningKey& key, v1::Identity identity,
-                   ledger::ProducerId producer, const ProducerOptions& options)
+Pipeline::Pipeline(const Node& node, const Signer& key, v1::Identity identity, ledger::ProducerId producer,
+                   const ProducerOptions& options)
     : channel_{node.channel()},
       key_{key},
       producer_{producer},
@@ -88,16 +88,17 @@ void Pipeline::submit(std::optional<std::uint64_t> number, std::string payload, 
 }
 
 void Pipeline::enqueue(Entry entry, std::optional<std::uint64_t> number) {
-  const std::uint64_t sequence = number ? *number : ++sequence_last_;
-  sequence_last_ = std::max(sequence_last_, sequence);
+  const std::uint64_t sequence = number.value_or(sequence_last_ + 1);
   v1::Batch& batch = *entry.request.mutable_batch();
   batch.set_producer(static_cast<std::uint32_t>(producer_));
   batch.set_producer_sequence(sequence);
   const Slice borrowed{nullptr, as_bytes(batch.payload())};
   entry.digest =
       ledger::batch_digest(network_, member_at(identity_.member()), {producer_, sequence, {}, borrowed});
-  const ledger::Signature signature = key_.sign(entry.digest);
-  batch.set_signature(signature.data(), signature.size());
+  const absl::StatusOr<ledger::Signature> signature = key_.sign(entry.digest);
+  if (!signature.ok()) return entry.fail(signature.status());
+  sequence_last_ = std::max(sequence_last_, sequence);
+  batch.set_signature(signature->data(), signature->size());
   unsent_.emplace(sequence, std::move(entry));
   write();
 }

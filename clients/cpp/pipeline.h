@@ -11,8 +11,8 @@ namespace tallyrun::client {
 
 class Pipeline {
  public:
-  Pipeline(const Node& node, const ledger::SigningKey& key, v1::Identity identity,
-           ledger::ProducerId producer, const ProducerOptions& options);
+  Pipeline(const Node& node, const Signer& key, v1::Identity identity, ledger::ProducerId producer,
+           const ProducerOptions& options);
   ~Pipeline();
 
   // From any thread. All else happens on the loop's. With a number, an earlier attempt is in doubt.
@@ -64,7 +64,7 @@ class Pipeline {
   void give_up(Entries& entries, absl::FunctionRef<bool(const Entry&)> is_hopeless);
 
   const std::shared_ptr<grpc::Channel> channel_;
-  const ledger::SigningKey key_;
+  const Signer key_;
   const ledger::ProducerId producer_;
   const v1::Identity identity_;
   const Duration patience_;

@@ -34,7 +34,7 @@ absl::StatusOr<ledger::ProducerId> find_producer(const Node& node, const ledger:
 
 }  // namespace
 
-absl::StatusOr<std::unique_ptr<Producer>> Producer::open(const Node& node, const ledger::SigningKey& key,
+absl::StatusOr<std::unique_ptr<Producer>> Producer::open(const Node& node, const Signer& key,
                                                          ProducerOptions options) {
   const absl::StatusOr<ledger::ProducerId> producer = find_producer(node, key.public_key());
   TALLYRUN_TRY(producer);
@@ -45,7 +45,7 @@ absl::StatusOr<std::unique_ptr<Producer>> Producer::open(const Node& node, const
   return std::unique_ptr<Producer>{new Producer{node, key, *identity, *producer, options}};
 }
 
-Producer::Producer(const Node& node, const ledger::SigningKey& key, const v1::Identity& identity,
+Producer::Producer(const Node& node, const Signer& key, const v1::Identity& identity,
                    ledger::ProducerId producer, const ProducerOptions& options)
     : node_{node},
       window_bytes_{options.window_bytes},

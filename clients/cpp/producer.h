@@ -7,6 +7,7 @@
 #include <mutex>
 
 #include "clients/cpp/node.h"
+#include "clients/cpp/signer.h"
 
 namespace tallyrun::client {
 
@@ -36,7 +37,7 @@ class Producer {
 
   // Asks the node which producer the key belongs to, and which number comes next. Within the node's timeout,
   // it waits for a node that is starting.
-  static absl::StatusOr<std::unique_ptr<Producer>> open(const Node& node, const ledger::SigningKey& key,
+  static absl::StatusOr<std::unique_ptr<Producer>> open(const Node& node, const Signer& key,
                                                         ProducerOptions options = {});
   ~Producer();
 
@@ -62,8 +63,8 @@ class Producer {
     std::optional<v1::Level> confirmed;
   };
 
-  Producer(const Node& node, const ledger::SigningKey& key, const v1::Identity& identity,
-           ledger::ProducerId producer, const ProducerOptions& options);
+  Producer(const Node& node, const Signer& key, const v1::Identity& identity, ledger::ProducerId producer,
+           const ProducerOptions& options);
 
   void send(std::optional<std::uint64_t> number, std::string payload, Done done);
   void remember(const ledger::Receipt& receipt);

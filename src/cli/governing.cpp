@@ -4,6 +4,7 @@
 
 #include <iostream>
 
+#include "cli/keys.h"
 #include "cli/put.h"
 #include "cli/target.h"
 #include "ledger/governance.h"
@@ -25,7 +26,8 @@ constexpr std::size_t kDigitsMin = 32;
 
 struct Options {
   node::RosterFiles files;
-  std::vector<Path> keys, copies;
+  std::vector<std::string> keys;
+  std::vector<Path> copies;
   std::optional<std::string> digest;
   bool yes = false;
   bool offline = false;
@@ -70,25 +72,31 @@ absl::Status ask_for_consent() {
   return absl::CancelledError("nothing is signed; answer yes, or give --digest or --yes");
 }
 
-absl::Status sign_with(const Path& key_file, Roster& proposal) {
-  const absl::StatusOr<ledger::SigningKey> key = ledger::read_key_file(key_file);
+absl::Status sign_with(const std::string& name, Roster& proposal) {
+  const absl::StatusOr<client::Signer> key = client::Signer::open(name, ask_at_terminal);
   TALLYRUN_TRY(key);
   if (!ledger::may_sign(proposal, key->public_key()))
-    return absl::PermissionDeniedError(key_file.string() + " is neither a governor's key nor a member's");
+    return absl::PermissionDeniedError((client::is_on_token(name) ? "the one on the token" : name) +
+                                       " is neither a governor's key nor a member's");
+  Roster signed_too = proposal;
+  signed_too.sort();
+  const absl::StatusOr<ledger::Signature> signature = key->sign(signed_too.digest());
+  TALLYRUN_TRY(signature);
+  signed_too.signatures[key->public_key()] = *signature;
   const Roster& governing = proposal.parent.roster ? *proposal.parent.roster : proposal;
   if (governing.governance.find(key->public_key())) {
     // Governors sign last, so that they spend their one signature only on what they can complete.
-    Roster signed_too = proposal;
-    signed_too.sign(*key);
     if (const auto missing = ledger::approval_of(signed_too).members_missing; !missing.empty()) {
       return absl::FailedPreconditionError(
           fmt::format("it gives {} a new key or producer, so that member must sign first; if it cannot, see "
                       "`tallyrun roster lost-key`",
                       fmt::join(missing, " and ")));
     }
-    TALLYRUN_TRY(node::log_signing(key_file, proposal));
+    const absl::StatusOr<Path> key_file = file_for_key(name, *key);
+    TALLYRUN_TRY(key_file);
+    TALLYRUN_TRY(node::log_signing(*key_file, proposal));
   }
-  proposal.sign(*key);
+  proposal = std::move(signed_too);
   return absl::OkStatus();
 }
 
@@ -104,7 +112,7 @@ absl::Status sign(const Options& options) {
   TALLYRUN_TRY(node::check_current(*proposal, options.files.roster));
   print_changes(*proposal);
   if (!options.digest && !options.yes) TALLYRUN_TRY(ask_for_consent());
-  for (const Path& key : options.keys) TALLYRUN_TRY(sign_with(key, *proposal));
+  for (const std::string& key : options.keys) TALLYRUN_TRY(sign_with(key, *proposal));
   TALLYRUN_TRY(node::write_proposal(options.files.proposal, *proposal));
   print_signers(*proposal);
   return absl::OkStatus();
@@ -226,10 +234,10 @@ absl::Status propose(const Path& file, Roster proposal) {
 
 absl::StatusOr<NamedKey> parse_named_key(const std::string& text) {
   const std::size_t equals = text.find('=');
-  const auto key = ledger::from_hex<ledger::PublicKey>(text.substr(equals + 1));
-  if (equals != text.npos && key) return NamedKey{text.substr(0, equals), *key};
-  return absl::InvalidArgumentError(text +
-                                    " is not NAME=KEY, with the 64 digits that `tallyrun keygen` printed");
+  if (equals == text.npos) return absl::InvalidArgumentError(text + " is not NAME=KEY");
+  const absl::StatusOr<ledger::PublicKey> key = read_public_key(text.substr(equals + 1));
+  TALLYRUN_TRY(key);
+  return NamedKey{text.substr(0, equals), *key};
 }
 
 void add_file_flags(CLI::App& command, node::RosterFiles& files) {
@@ -248,7 +256,7 @@ void add_governing(Commands& commands, CLI::App& group) {
   {
     auto [command, options] =
         offer("sign", "Show the proposal, ask, and sign it as a governor or a member", sign);
-    command.add_option("--key", options.keys, "The signer's key file")->required();
+    command.add_option("--key", options.keys, "The signer's key: a file or a PKCS#11 URI")->required();
     command.add_option("--digest", options.digest,
                        "Do not ask, but sign only if it still has the digest that `review` showed");
     // Lets a script sign; nothing was measured. Off, so that a governor sees what it signs. For tests and

@@ -7,6 +7,7 @@
 #include "cli/arguments.h"
 #include "cli/commands.h"
 #include "cli/exit_status.h"
+#include "cli/keys.h"
 #include "ledger/roster_codec.h"
 #include "store/mirror.h"
 
@@ -78,13 +79,19 @@ int main(int argc, char** argv) {
   try {
     tallyrun::cli::parse_verbatim(program, {argv + 1, argv + argc});
   } catch (const CLI::ParseError& error) {
-    return program.exit(error);
+    std::ostringstream complaint;
+    const int status = program.exit(error, std::cout, complaint);
+    std::cerr << tallyrun::cli::without_token_uris(complaint.str());
+    return status;
   }
 
   absl::Status outcome = commands.run_chosen();
   std::fflush(stdout);  // so that the error comes last
   if (std::ferror(stdout) != 0) outcome.Update(absl::UnavailableError("cannot write to standard output"));
   if (!outcome.ok())
-    std::fputs(fmt::format("tallyrun: {}\n", std::string{outcome.message()}).c_str(), stderr);
+    std::fputs(
+        fmt::format("tallyrun: {}\n", tallyrun::cli::without_token_uris(std::string{outcome.message()}))
+            .c_str(),
+        stderr);
   return tallyrun::cli::exit_status_of(outcome);
 }

@@ -5,6 +5,7 @@
 #include <csignal>
 
 #include "base/try.h"
+#include "cli/enrolling.h"
 #include "cli/governing.h"
 #include "cli/put.h"
 #include "ledger/roster_chain.h"
@@ -26,12 +27,37 @@ namespace {
 struct CreateOptions {
   std::string directory;
   std::filesystem::path data;
-  std::vector<std::string> addresses, producers;
+  std::vector<std::string> addresses, producers, clients, api_names;
+  bool tls = false;
   node::MemberPlan plan;
 };
 
+absl::StatusOr<std::vector<ledger::Producer>> producers_of(const CreateOptions& options,
+                                                           const std::vector<ClientRequest>& clients) {
+  std::vector<ledger::Producer> producers;
+  const auto add = [&](const std::string& name, const ledger::PublicKey& key) {
+    producers.push_back({static_cast<ledger::ProducerId>(producers.size()), name, key});
+  };
+  for (const std::string& text : options.producers) {
+    const absl::StatusOr<NamedKey> producer = parse_named_key(text);
+    TALLYRUN_TRY(producer);
+    add(producer->name, producer->key);
+  }
+  for (const ClientRequest& client : clients) {
+    if (client.producer) add(client.name, *client.producer);
+  }
+  return producers;
+}
+
 absl::Status create(const CreateOptions& options) {
-  for (const std::string& address : options.addresses) TALLYRUN_TRY(net::parse_address(address));
+  node::Names hosts{options.api_names.begin(), options.api_names.end()};
+  for (const std::string& text : options.addresses) {
+    const absl::StatusOr<net::Address> address = net::parse_address(text);
+    TALLYRUN_TRY(address);
+    hosts.insert(address->host);
+  }
+  if (const std::string& api = options.plan.config.api_listen; !api.starts_with("unix:"))
+    TALLYRUN_TRY(net::parse_address(api));
   const std::filesystem::path home = options.directory;
   node::MemberPlan plan = options.plan;
   plan.address = options.addresses.front();
@@ -40,15 +66,16 @@ absl::Status create(const CreateOptions& options) {
     plan.config.origin_log = std::filesystem::absolute(options.data / "origin");
     plan.config.replicas = std::filesystem::absolute(options.data / "replicas");
   }
-  std::vector<ledger::Producer> producers;
-  for (const std::string& text : options.producers) {
-    const absl::StatusOr<NamedKey> producer = parse_named_key(text);
-    TALLYRUN_TRY(producer);
-    producers.push_back({static_cast<ledger::ProducerId>(producers.size()), producer->name, producer->key});
-  }
+  const absl::StatusOr<std::vector<ClientRequest>> clients = read_requests(options.clients);
+  TALLYRUN_TRY(clients);
+  const absl::StatusOr<std::vector<ledger::Producer>> producers = producers_of(options, *clients);
+  TALLYRUN_TRY(producers);
+  const bool has_tls = options.tls || !clients->empty() || !options.api_names.empty();
+  if (has_tls) configure_tls(plan.config, *clients);
   absl::StatusOr<ledger::Member> entry = node::lay_out_member(home, plan);
   TALLYRUN_TRY(entry);
-  entry->producers = std::move(producers);
+  entry->producers = *producers;
+  if (has_tls) TALLYRUN_TRY(create_certificates(home / "node.toml", plan.name, hosts, *clients));
   TALLYRUN_TRY(node::write_text_file(home / "entry.toml", ledger::to_toml(*entry)));
   put("Send {} to the network's governors; it holds no secret.\nGive the roster that comes back to `tallyrun "
       "member format --roster`.\n",
@@ -180,6 +207,16 @@ void add_member(Commands& commands) {
         .add_option("--producer", options.producers,
                     "NAME=KEY: a public key that `tallyrun keygen` made on the ledger's machine")
         ->allow_extra_args(false);
+    command
+        .add_option("--client", options.clients,
+                    "A request that `tallyrun client create` made: certify it, and list its producer")
+        ->allow_extra_args(false);
+    // Lets clients on other hosts in; see node/config.h.
+    command.add_flag("--tls", options.tls, "Make certificates for its API, also without any --client");
+    command
+        .add_option("--api-name", options.api_names,
+                    "A host by which clients call it, besides those of --address and --api")
+        ->allow_extra_args(false);
     command.add_option("--data", options.data, "Where to keep the streams; default: data in its directory");
     command.add_option("--api", options.plan.config.api_listen, "Where its API listens")
         ->capture_default_str();
@@ -206,6 +243,7 @@ void add_member(Commands& commands) {
         group, "finish-rotation", "Destroy its old key, once a majority accepts the next", finish_rotation);
     command.add_option("--config", options.config, "Its configuration file")->required();
   }
+  add_enrolling(commands, group);
 }
 
 }  // namespace tallyrun::cli

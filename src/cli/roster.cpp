@@ -3,6 +3,7 @@
 
 #include "base/try.h"
 #include "cli/governing.h"
+#include "cli/keys.h"
 #include "cli/local_network.h"
 #include "cli/naming.h"
 #include "cli/put.h"
@@ -215,9 +216,10 @@ absl::Status overrule(Roster& draft, const Options& options) {
   return absl::OkStatus();
 }
 
-std::string check_public_key(const std::string& text) {
-  return ledger::from_hex<ledger::PublicKey>(text) ? ""
-                                                   : "must be the 64 digits that `tallyrun keygen` printed";
+std::string public_key_in_digits(const std::string& text) {
+  const absl::StatusOr<ledger::PublicKey> key = read_public_key(text);
+  if (!key.ok()) throw CLI::ValidationError{std::string{key.status().message()}};
+  return ledger::to_hex(*key);
 }
 
 }  // namespace
@@ -294,14 +296,14 @@ void add_roster(Commands& commands) {
                     "HOST:PORT; once for each that it is to have, the best first")
         ->allow_extra_args(false);
     command.add_option("--weight", options.weight, "Its share of a busy network");
-    command.add_option("--key", options.key, "Its next public key")->check(check_public_key);
+    command.add_option("--key", options.key, "Its next public key")->transform(public_key_in_digits);
     command.add_option("--voter", options.voter, "Whether its signature counts toward a floor: yes or no");
   }
   {
     auto [command, options] =
         offer_for_member("add-producer", "Let another key submit at a member", edit<add_producer>);
     command.add_option("producer", options.producer, "A name for the producer")->required();
-    command.add_option("--key", options.key, "Its public key")->required()->check(check_public_key);
+    command.add_option("--key", options.key, "Its public key")->required()->transform(public_key_in_digits);
   }
   {
     auto [command, options] =

@@ -10,6 +10,7 @@
 #include "cli/exit_status.h"
 #include "cli/input.h"
 #include "cli/key_lock.h"
+#include "cli/keys.h"
 #include "cli/printer.h"
 #include "cli/target.h"
 #include "clients/cpp/record_producer.h"
@@ -29,7 +30,8 @@ const std::map<std::string, v1::Level> kLevels{{"saved", v1::LEVEL_SAVED},
 
 struct Options {
   Target target;
-  std::filesystem::path key, certificate;
+  std::string key;
+  std::filesystem::path certificate;
   Input input;
   std::uint64_t repeated = 0;
   std::string wait = "saved";
@@ -101,12 +103,17 @@ class Answers {
   std::size_t told_ = 0, refused_ = 0, unknown_ = 0;
 };
 
-absl::StatusOr<std::filesystem::path> find_key_file(const Options& options) {
+absl::StatusOr<std::string> find_key(const Options& options) {
   if (!options.key.empty()) return options.key;
+  if (!options.target.config.empty()) {
+    const absl::StatusOr<node::Config> config = node::load_client_config(options.target.config);
+    TALLYRUN_TRY(config);
+    if (!config->client_key.empty()) return config->client_key;
+  }
   std::error_code ignored;
   const std::filesystem::path home = std::filesystem::canonical(options.target.config, ignored).parent_path();
   if (!home.empty() && std::filesystem::exists(node::producer_key_file(home), ignored))
-    return node::producer_key_file(home);
+    return node::producer_key_file(home).string();
   return absl::InvalidArgumentError("name the producer's key with --key");
 }
 
@@ -185,11 +192,13 @@ absl::Status certify(const client::Node& node, const ledger::Receipt& receipt, s
 
 absl::Status submit(const Options& options) {
   const Duration timeout = from_seconds(options.timeout_seconds);
-  const Instant deadline = Instant::clock::now() + timeout;
-  const absl::StatusOr<std::filesystem::path> key_file = find_key_file(options);
-  TALLYRUN_TRY(key_file);
-  const absl::StatusOr<ledger::SigningKey> key = ledger::read_key_file(*key_file);
+  const absl::StatusOr<std::string> key_name = find_key(options);
+  TALLYRUN_TRY(key_name);
+  const absl::StatusOr<client::Signer> key = client::Signer::open(*key_name, ask_at_terminal);
   TALLYRUN_TRY(key);
+  const absl::StatusOr<std::filesystem::path> key_file = file_for_key(*key_name, *key);
+  TALLYRUN_TRY(key_file);
+  const Instant deadline = Instant::clock::now() + timeout;
   const absl::StatusOr<client::Node> node = options.target.connect(timeout);
   TALLYRUN_TRY(node);
   const absl::StatusOr<v1::NodeStatus> status = options.target.await_status(*node, deadline);
@@ -260,7 +269,7 @@ void add_submit(Commands& commands) {
       ->check(CLI::PositiveNumber)
       ->excludes(lines, records);
   command.add_option("--key", options.key,
-                     "The producer's key; with --config, that of `init` or `up` is found");
+                     "The producer's key: a file or a PKCS#11 URI. By default it is found by --config");
   command
       .add_option("--wait", options.wait,
                   "Also wait until the batches are committed, or a majority or all hold them")

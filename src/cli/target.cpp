@@ -11,11 +11,28 @@
 #include "node/config.h"
 
 namespace tallyrun::cli {
+namespace {
+
+constexpr const char* kHangsUp =
+    "the node at {} hangs up; if it has TLS, this client needs a valid certificate from its authority";
+// By words in gRPC's last error. The first that fits is given.
+constexpr std::pair<const char*, const char*> kAdvice[] = {
+    {"is not in peer certificate",
+     "the node's certificate does not name the host of {}; call it by a name that it has"},
+    {"Ssl handshake failed",
+     "something answers at {}, but either without TLS, or with a certificate that has expired or is not from "
+     "this client's authority"},
+    {"Socket closed", kHangsUp},
+    {"Connection reset", kHangsUp},
+    {"", "no node answers at {}; start it, or name another with --node or --config"}};
+
+}  // namespace
 
 void Target::add_flags(CLI::App& command) {
   CLI::Option* address =
       command.add_option("--node", endpoint.address, "The node's API")->capture_default_str();
-  command.add_option("--config", config, "Or the node's configuration file")->excludes(address);
+  command.add_option("--config", config, "Or a configuration file: the node's, or a client's")
+      ->excludes(address);
   command.add_option("--tls-ca", endpoint.tls_ca, "The authority that signed the node's certificate");
   command.add_option("--tls-certificate", endpoint.tls_certificate, "This client's certificate");
   command.add_option("--tls-key", endpoint.tls_key, "This client's key");
@@ -24,18 +41,24 @@ void Target::add_flags(CLI::App& command) {
 absl::StatusOr<client::Node> Target::connect(Duration timeout) const {
   client::Endpoint chosen = endpoint;
   if (!config.empty()) {
-    const absl::StatusOr<node::Config> loaded = node::load_config(config);
+    const absl::StatusOr<node::Config> loaded = node::load_client_config(config);
     TALLYRUN_TRY(loaded);
-    chosen.address = loaded->api_listen;
+    chosen.address = loaded->client_node.empty() ? loaded->api_listen : loaded->client_node;
+    if (chosen.tls_ca.empty()) chosen.tls_ca = loaded->client_tls_ca;
+    if (chosen.tls_certificate.empty()) chosen.tls_certificate = loaded->client_tls_certificate;
+    if (chosen.tls_key.empty()) chosen.tls_key = loaded->client_tls_key;
   }
   return client::Node::at(chosen, timeout);
 }
 
 absl::Status Target::explain(const absl::Status& status) const {
   if (!absl::StartsWith(status.message(), "failed to connect")) return status;
-  return absl::UnavailableError(fmt::format(
-      "no node answers at {}; start it, name another with --node or --config, or check the --tls options",
-      config.empty() ? endpoint.address : "the API address in " + config.string()));
+  const std::string where = config.empty() ? endpoint.address : "the API address in " + config.string();
+  for (const auto& [symptom, advice] : kAdvice) {
+    if (absl::StrContains(status.message(), symptom))
+      return absl::UnavailableError(fmt::format(fmt::runtime(advice), where));
+  }
+  return status;
 }
 
 absl::StatusOr<v1::NodeStatus> Target::await_status(const client::Node& node, Instant deadline) const {

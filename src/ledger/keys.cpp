@@ -1,15 +1,10 @@
 #include "ledger/keys.h"
 
-#include <fcntl.h>
-#include <fmt/format.h>
 #include <sodium.h>
-#include <unistd.h>
 
 #include <algorithm>
-#include <fstream>
 
 #include "ed25519/verify.h"
-#include "ledger/hex.h"
 
 namespace tallyrun::ledger {
 namespace {
@@ -25,15 +20,6 @@ Array random_array() {
   Array value;
   randombytes_buf(value.data(), value.size());
   return value;
-}
-
-// A key cannot be made again once its public half has been handed out.
-absl::Status sync_name_of(const std::filesystem::path& path, const std::string& failure) {
-  const int directory = ::open((path.parent_path() / ".").c_str(), O_RDONLY | O_CLOEXEC);
-  if (directory < 0) return absl::ErrnoToStatus(errno, failure);
-  absl::Status status = ::fsync(directory) == 0 ? absl::OkStatus() : absl::ErrnoToStatus(errno, failure);
-  ::close(directory);
-  return status;
 }
 
 }  // namespace
@@ -93,30 +79,5 @@ bool verify(std::span<const PublicKey> keys, const Digest& digest, const Signatu
 }
 
 NetworkId new_network_id() { return random_array<NetworkId>(); }
-
-absl::StatusOr<SigningKey> read_key_file(const std::filesystem::path& path) {
-  std::ifstream file{path};
-  if (!file) return absl::ErrnoToStatus(errno, fmt::format("cannot read the key file {}", path.string()));
-  std::string text;
-  file >> text;
-  const std::optional<Seed> seed = from_hex<Seed>(text);
-  if (!seed) {
-    return absl::InvalidArgumentError(
-        fmt::format("{}:1: not a key file; it should hold 64 hexadecimal digits", path.string()));
-  }
-  return SigningKey{*seed};
-}
-
-absl::Status write_key_file(const std::filesystem::path& path, const SigningKey& key) {
-  const std::string failure = fmt::format("cannot write the key file {}", path.string());
-  const int file = ::open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600);
-  if (file < 0) return absl::ErrnoToStatus(errno, failure);
-  const std::string text = to_hex(key.seed()) + '\n';
-  errno = EIO;  // for a short write
-  const bool written = ::write(file, text.data(), text.size()) == std::ssize(text) && ::fsync(file) == 0;
-  absl::Status status = written ? absl::OkStatus() : absl::ErrnoToStatus(errno, failure);
-  ::close(file);
-  return status.ok() ? sync_name_of(path, failure) : status;
-}
 
 }  // namespace tallyrun::ledger

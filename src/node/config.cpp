@@ -77,15 +77,7 @@ absl::Status check_whole(const toml::table& file, const Config& config) {
   return absl::OkStatus();
 }
 
-}  // namespace
-
-absl::StatusOr<Config> load_config(const std::filesystem::path& file) {
-  const absl::StatusOr<std::string> text = read_text_file(file);
-  TALLYRUN_TRY(text);
-  return parse_config(*text, file);
-}
-
-absl::StatusOr<Config> parse_config(std::string_view text, const std::filesystem::path& file) {
+absl::StatusOr<Config> parse(std::string_view text, const std::filesystem::path& file, bool is_for_node) {
   toml::table tables;
   try {
     tables = toml::parse(text, file.string());
@@ -95,15 +87,35 @@ absl::StatusOr<Config> parse_config(std::string_view text, const std::filesystem
   Config config;
   for (const auto& [name, table] : tables)
     TALLYRUN_TRY(read_table(name.str(), table, file.parent_path(), config));
-  TALLYRUN_TRY(check_whole(tables, config));
+  if (tables.size() != 1 || !tables.contains("client")) {
+    TALLYRUN_TRY(check_whole(tables, config));
+  } else if (is_for_node) {
+    return error_at(tables.source(), "this is a client's configuration; name the node's");
+  }
   return config;
+}
+
+}  // namespace
+
+absl::StatusOr<Config> load_config(const std::filesystem::path& file) {
+  const absl::StatusOr<std::string> text = read_text_file(file);
+  return text.ok() ? parse_config(*text, file) : text.status();
+}
+
+absl::StatusOr<Config> load_client_config(const std::filesystem::path& file) {
+  const absl::StatusOr<std::string> text = read_text_file(file);
+  return text.ok() ? parse(*text, file, /*is_for_node=*/false) : text.status();
+}
+
+absl::StatusOr<Config> parse_config(std::string_view text, const std::filesystem::path& file) {
+  return parse(text, file, /*is_for_node=*/true);
 }
 
 std::vector<std::string> changes_for_a_restart(const Config& running, const Config& wanted) {
   std::vector<std::string> keys;
   for (const ConfigField& field : config_fields()) {
     const bool is_reloaded = field.table == "member" || (field.table == "api" && field.key != "listen");
-    if (!is_reloaded && field.write(running) != field.write(wanted))
+    if (!is_reloaded && field.table != "client" && field.write(running) != field.write(wanted))
       keys.push_back(fmt::format("{}.{}", field.table, field.key));
   }
   return keys;

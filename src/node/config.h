@@ -57,10 +57,17 @@ struct Config {
 
   LogLevel log_level = LogLevel::kInfo;
 
+  // How commands call the node, which itself ignores these.
+  std::string client_node;  // empty: api_listen
+  std::string client_key;   // a producer's: a file, or a PKCS#11 URI
+  std::filesystem::path client_tls_ca, client_tls_certificate, client_tls_key;
+
   bool operator==(const Config&) const = default;
 };
 
 absl::StatusOr<Config> load_config(const std::filesystem::path& file);
+// Also takes a file that has only [client].
+absl::StatusOr<Config> load_client_config(const std::filesystem::path& file);
 // `file` is for error messages and relative paths only.
 absl::StatusOr<Config> parse_config(std::string_view text, const std::filesystem::path& file);
 std::string to_toml(const Config& config);

@@ -30,6 +30,14 @@ struct PathKind {
   static std::string format(const Path& path) { return quoted(path); }
 };
 
+struct KeyKind {
+  static std::optional<std::string> parse(const toml::node& value, const Path& directory) {
+    const std::string text = value.value_or(std::string{});
+    return text.starts_with("pkcs11:") ? text : std::optional<std::string>{PathKind::parse(value, directory)};
+  }
+  static std::string format(const std::string& name) { return quoted(name); }
+};
+
 template <bool kUnixAllowed>
 struct AddressKind {
   static std::optional<std::string> parse(const toml::node& value, const Path& directory) {
@@ -144,6 +152,11 @@ std::span<const ConfigField> config_fields() {
                         R"(a size with its unit, from "256 MB" up)"),
       field<CountKind<0, 256>>("resources", "threads", &Config::threads, "a whole number from 0 to 256"),
       field<LevelKind>("log", "level", &Config::log_level, R"("debug", "info", "warning" or "error")"),
+      field<AddressKind<true>>("client", "node", &Config::client_node, kAddress),
+      field<KeyKind>("client", "key", &Config::client_key, "a file's path or a PKCS#11 URI, in quotes"),
+      field<PathKind>("client", "tls_ca", &Config::client_tls_ca, kFile),
+      field<PathKind>("client", "tls_certificate", &Config::client_tls_certificate, kFile),
+      field<PathKind>("client", "tls_key", &Config::client_tls_key, kFile),
   };
   return kFields;
 }

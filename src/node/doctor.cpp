@@ -6,12 +6,14 @@
 #include <sys/vfs.h>
 
 #include "absl/cleanup/cleanup.h"
+#include "absl/time/clock.h"
 #include "ledger/roster_chain.h"
 #include "measure/path_mtu.h"
 #include "net/interfaces.h"
 #include "net/probe.h"
 #include "net/sources.h"
 #include "net/udp_socket.h"
+#include "node/authority.h"
 #include "node/budget.h"
 #include "node/identity.h"
 #include "node/in_parallel.h"
@@ -26,7 +28,7 @@ using Verdict = Finding::Verdict;
 
 // Every receipt waits for one sync.
 constexpr Duration kSyncTimeMax = 50ms;
-constexpr std::size_t kKeyFileBytesMax = 100;
+constexpr std::size_t kKeyFileBytesMax = 1000;
 
 Finding failure(std::string subject, const absl::Status& status) {
   return {Verdict::kFailure, std::move(subject), std::string{status.message()}};
@@ -81,6 +83,17 @@ std::vector<Finding> find_other_keys(const Path& directory, const Identity& iden
                      file.path().string(), is_producers ? "producer" : "governor")});
   }
   return findings;
+}
+
+Finding examine_certificate(const Path& file) {
+  const absl::StatusOr<absl::Time> expiry = expiry_of(file);
+  if (!expiry.ok()) return failure("TLS", expiry.status());
+  const absl::Duration left = *expiry - absl::Now();
+  const std::string fact = fmt::format("{} is valid until {}", file.string(),
+                                       absl::FormatTime("%F", *expiry, absl::UTCTimeZone()));
+  if (left > 30 * absl::Hours(24)) return {Verdict::kFine, "TLS", fact};
+  return {left > absl::ZeroDuration() ? Verdict::kWarning : Verdict::kFailure, "TLS",
+          fact + "; renew it, as with `tallyrun member renew`"};
 }
 
 // The median of a few small synced writes, to a file without a name.
@@ -245,6 +258,9 @@ std::vector<Finding> examine(const Path& config_file, const AskNode& ask_node) {
       examine_socket_buffers(budget.transport.socket_buffer_bytes)};
   if (const absl::Status fits = this_machine().check_holds(budget.total_bytes); !fits.ok())
     findings.push_back({Verdict::kWarning, "memory", std::string{fits.message()}});
+  for (const Path& file : {config->tls_certificate, config->client_tls_certificate}) {
+    if (!file.empty()) findings.push_back(examine_certificate(file));
+  }
   std::ranges::copy(find_other_keys(std::filesystem::absolute(config->key).parent_path(), *identity),
                     std::back_inserter(findings));
 

@@ -11,7 +11,7 @@
 
 namespace tallyrun::node {
 
-// To be called before the signature is made; the entry is durable when it returns. Signing the same roster
+// To be called before the signature is written; the entry is durable when it returns. Signing the same roster
 // again is no error.
 absl::Status log_signing(const std::filesystem::path& key_file, const ledger::Roster& roster);
 

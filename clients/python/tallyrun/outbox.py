@@ -63,17 +63,22 @@ class Outbox:
         self.sequence_last = identity.producer_sequence_last
         self.resting_until = 0.0
 
-    def add(self, entry: Entry, sequence: Optional[int] = None):
+    def add(self, entry: Entry, sequence: Optional[int] = None) -> Optional[Error]:
+        """Returns the batch's answer if it cannot be signed."""
         entry.sequence = self.sequence_last + 1 if sequence is None else sequence
         if not 0 < entry.sequence < 2**64 or entry.sequence in self._entries:
             raise ValueError(f"sequence {entry.sequence} is out of range, or under way already")
-        self.sequence_last = max(self.sequence_last, entry.sequence)
         entry.digest = batch_digest(
             self._identity.network, self._identity.member, self._producer, entry.sequence, entry.payload
         )
-        entry.signature = self._key.sign(entry.digest).signature
+        try:
+            entry.signature = self._key.sign(entry.digest).signature
+        except Refused as error:
+            return entry.failure(*error.args)
+        self.sequence_last = max(self.sequence_last, entry.sequence)
         self._entries[entry.sequence] = entry
         heapq.heappush(self._unsent, entry.sequence)
+        return None
 
     def next_request(self, now: float) -> Optional[SubmitRequest]:
         if not self._unsent or now < self.resting_until or self._sent_alone in self._sent:
@@ -94,8 +99,8 @@ class Outbox:
             error = self._on_refusal(entry, outcome.refusal, now)
             return [(entry, error)] if error else []
         if outcome.repeat and not entry.may_have_been_sent():
-            self.add(entry)  # the key's last user gave this number to the same payload
-            return []
+            error = self.add(entry)  # the key's last user gave this number to the same payload
+            return [(entry, error)] if error else []
         if outcome.receipt.digest != entry.digest:
             return [(entry, OutcomeUnknown("internal", "the node's receipt is for another batch", entry.sequence))]
         return [(entry, outcome.receipt)]

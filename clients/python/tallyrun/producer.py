@@ -62,7 +62,9 @@ class Producer:
             self._answered.wait_for(lambda: self._closed or self._unanswered_bytes < self._window_bytes)
             if self._closed:
                 raise entry.failure("closed", "the producer is closed")
-            self._outbox.add(entry, sequence)
+            if error := self._outbox.add(entry, sequence):
+                entry.future.set_exception(error)
+                return entry.future
             self._unanswered_bytes += entry.cost()
             self._sendable.notify_all()
         return entry.future

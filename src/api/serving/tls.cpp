@@ -80,7 +80,10 @@ absl::StatusOr<Tls> Tls::load(const TlsFiles& files) {
 }
 
 std::string common_name_of(const X509* certificate) {
-  const X509_NAME* const subject = X509_get_subject_name(certificate);
+  return common_name_of(X509_get_subject_name(certificate));
+}
+
+std::string common_name_of(const X509_NAME* subject) {
   const int index = X509_NAME_get_index_by_NID(subject, NID_commonName, -1);
   if (index < 0 || X509_NAME_get_index_by_NID(subject, NID_commonName, index) >= 0) return "";
   unsigned char* text = nullptr;

@@ -25,5 +25,6 @@ struct Tls {
 
 // Empty unless it has exactly one.
 std::string common_name_of(const X509* certificate);
+std::string common_name_of(const X509_NAME* subject);
 
 }  // namespace tallyrun::api

@@ -1,0 +1,50 @@
+// A member's own certificate authority, for TLS between its node and its clients. All texts are PEM.
+#pragma once
+
+#include "absl/time/time.h"
+#include "base/time.h"
+#include "ledger/pem.h"
+#include "node/config.h"
+
+namespace tallyrun::node {
+
+// The name under which commands call the node from its own machine.
+inline constexpr std::string_view kOperatorName = "operator";
+inline constexpr int kCertificateDays = 825;
+
+struct CertificateRequest {
+  std::string name;
+  ledger::Ssl<EVP_PKEY> key;
+};
+
+// Writes a new key, and returns a request (PKCS #10) to certify it.
+absl::StatusOr<std::string> make_request(const std::string& name, const std::filesystem::path& key_file);
+// Nothing unless it is signed by its key, and has one common name. All else that it asks for is ignored.
+std::optional<CertificateRequest> parse_request(std::string_view text);
+
+class Authority {
+ public:
+  // Names the files that `create` writes, and gives the operator every role.
+  static void configure(Config& config);
+  // Also certifies the node, for these names and addresses, and the operator.
+  static absl::StatusOr<Authority> create(const Config& config, const std::string& member,
+                                          const Names& hosts);
+  static absl::StatusOr<Authority> open(const Config& config);
+
+  // The client's certificate, followed by the authority's.
+  std::string certify(const CertificateRequest& request, int days) const;
+  // Makes the certificate in that file last for so long from now.
+  absl::Status renew(const std::filesystem::path& file, int days) const;
+
+ private:
+  std::string sign(X509* certificate, int days) const;
+  ledger::Ssl<X509> draft_leaf(const std::string& name, EVP_PKEY* key, const char* usage) const;
+
+  ledger::Ssl<EVP_PKEY> key_;
+  ledger::Ssl<X509> certificate_;
+};
+
+// Of the first certificate in the file.
+absl::StatusOr<absl::Time> expiry_of(const std::filesystem::path& file);
+
+}  // namespace tallyrun::node

@@ -1,0 +1,107 @@
+"""Four members found a network with TLS. Each party has a folder, and only public files pass between them."""
+
+import re
+import shutil
+import signal
+import unittest
+
+import tallyrun
+from network import PATIENCE, PROGRAM, Process, eventually, lay_out, run, scratch
+
+
+class Party:
+    def __init__(self, test):
+        self.home, self.commands = scratch(test), 0
+
+    def __call__(self, *words, **options):
+        self.commands += 1
+        return run(PROGRAM, *words, cwd=self.home, **options)
+
+    def send(self, file, to, name=""):
+        assert "PRIVATE" not in (self.home / file).read_text()
+        return shutil.copy(self.home / file, to.home / name)
+
+
+class Founding(unittest.TestCase):
+    def found(self, size):
+        self.clerk, self.governor = Party(self), Party(self)
+        self.members, self.ledgers = ([Party(self) for _ in range(size)] for _ in range(2))
+        entries = []
+        for index, (member, ledger, spare) in enumerate(zip(self.members, self.ledgers, lay_out(self, size))):
+            address, ledger.node = re.findall(r'listen = "(.*)"', spare.config.read_text())[:2]
+            ledger("client", "create", ".", "--name", "ledger", "--node", ledger.node)
+            tls = "--api", ledger.node, "--client", ledger.send("ledger.csr", member)
+            member("member", "create", ".", "--name", f"m{index}", "--address", address, *tls)
+            member.send("clients/ledger.crt", ledger)
+            entries.append(member.send("entry.toml", self.clerk, f"m{index}.toml"))
+        self.clerk("roster", "create", *entries, "--governor", "ada=" + self.governor("keygen", "ada.key").strip())
+        self.clerk.send("proposal.toml", self.governor)
+        self.governor("roster", "sign", "--yes", "--key", "ada.key")
+        self.governor.send("proposal.toml", self.clerk)
+        self.clerk("roster", "apply")
+        for member in self.members:
+            member("member", "format", "--config", "node.toml", "--roster", self.clerk.send("roster.toml", member))
+            member.node = Process(self, member.home / "log", PROGRAM, "node", "--config", member.home / "node.toml")
+            member.node.start()
+            member.commands += 1
+
+    def test_each_party_needs_three_commands_at_most(self):
+        self.found(4)
+        for ledger in self.ledgers:
+            ledger("submit", "--config", "client.toml", "--timeout", PATIENCE, "paid")
+        for ledger in self.ledgers:
+            self.assertEqual(ledger("tail", "--config", "client.toml", "--raw", "--count", 4), 4 * "paid\n")
+        self.assertEqual(max(party.commands for party in (self.clerk, self.governor, *self.members, *self.ledgers)), 3)
+
+        ledger, stranger = self.ledgers[:2]
+        self.assertIn("api.operators", ledger("roster", "fetch", "--config", "client.toml", expect=1))
+        self.members[0]("roster", "fetch", "--config", "node.toml")
+        theirs = "--tls-certificate", stranger.home / "ledger.crt", "--tls-key", stranger.home / "tls.key"
+        ledger("status", "--config", "client.toml", *theirs, expect=1)
+        self.assertIn("needs a valid certificate", ledger("status", "--node", ledger.node, expect=1))
+        chain = ledger.home / "ledger.crt"
+        with tallyrun.Node(ledger.node, tls_ca=chain, tls_certificate=chain, tls_key=ledger.home / "tls.key") as node:
+            self.assertEqual(node.status().member_name, "m0")
+        for secret in (*ledger.home.glob("*.key"), *self.members[0].home.glob("*.key")):
+            self.assertEqual(secret.stat().st_mode & 0o777, 0o600)
+
+    def test_certificates_are_added_and_renewed_later(self):
+        self.found(1)
+        (member,), auditor, config = self.members, Party(self), ("--config", "node.toml")
+        auditor("client", "create", ".", "--name", "audit", "--node", self.ledgers[0].node, "--reader")
+        self.assertIn("Add that name", member("member", "certify", auditor.send("audit.csr", member), *config))
+        member.send("clients/audit.crt", auditor)
+        auditor("status", "--config", "client.toml", "--wait", PATIENCE)
+        self.assertIn("api.readers", auditor("tail", "--config", "client.toml", expect=1))
+
+        member("member", "renew", "--days", 5, *config)
+        self.assertRegex(member("doctor", *config), "api.crt is valid until .*; renew it")
+        member("member", "renew", *config)
+        self.assertNotIn("renew it", member("doctor", *config))
+        member.node.send(signal.SIGHUP)
+        eventually(lambda: "access_reloaded" in member.node.log.read_text())
+        member("roster", "fetch", *config)
+        strictly = "openssl", "verify", "-x509_strict", "-CAfile", "authority.crt", "-purpose", "sslserver"
+        run(*strictly, "api.crt", cwd=member.home)
+        run(*strictly, "clients/audit.crt", cwd=member.home, expect=2)  # no client can pose as the node
+
+    def test_a_request_cannot_take_the_operators_name_or_choose_a_path(self):
+        member = Party(self)
+        create = "member", "create", "m", "--name", "m", "--address", "127.0.0.1:1", "--client", "request"
+        for name, cause in (("operator", "every role"), (r"..\/api", "letters")):
+            request = "req", "-new", "-newkey", "ed25519", "-nodes", "-keyout", "key", "-out", "request"
+            run("openssl", *request, "-subj", f"/CN={name}", cwd=member.home)
+            self.assertIn(cause, member(*create, expect=1))
+        self.assertFalse((member.home / "m").exists())
+
+    def test_a_client_with_tls_is_told_that_the_node_has_none(self):
+        self.found(1)
+        (plain,), ledger = lay_out(self, 1), self.ledgers[0]
+        plain.start()
+        plain.wait_until_ready()
+        tls = "--tls-ca", "ledger.crt", "--tls-certificate", "ledger.crt", "--tls-key", "tls.key"
+        self.assertIn("without TLS", ledger("status", "--node", plain.address, *tls, expect=1))
+
+
+if __name__ == "__main__":
+    unittest.main()

@@ -1,0 +1,171 @@
+"""Keys in PEM, and keys on a PKCS#11 token, which here is SoftHSM."""
+
+import os
+import pty
+import unittest
+from pathlib import Path
+from subprocess import PIPE, STDOUT, Popen
+from unittest import mock
+
+import tallyrun
+from network import PATIENCE, PROGRAM, lay_out, run, scratch, start
+
+MODULE = "/usr/lib/softhsm/libsofthsm2.so"
+PIN, WRONG_PIN = "secret-right", "secret-wrong"
+
+
+def at_a_terminal(answer, *words):
+    child, terminal = pty.fork()
+    if child == 0:
+        os.execv(PROGRAM, [PROGRAM, *words])
+    said = b""
+    with open(terminal, "r+b", buffering=0) as line:
+        while not said.endswith(b": "):
+            said += line.read(1000)
+        line.write(answer.encode() + b"\n")
+        while said.count(b"\n") < 2:
+            said += line.read(1000)
+        os.waitpid(child, 0)
+    return said.decode()
+
+
+class WithANetwork(unittest.TestCase):
+    def setUp(self):
+        (self.member,) = lay_out(self, 1)
+        self.folder = self.member.home.parent
+
+    def command(self, *words, **options):
+        said = run(PROGRAM, *words, cwd=self.folder, start_new_session=True, **options)
+        self.assertNotIn("secret-", said)
+        return said.strip()
+
+    def enact(self, *keys):
+        self.command("roster", "sign", "--yes", "--key", *keys)
+        self.command("roster", "apply", "--offline")
+
+    def install(self, governor, governors_half, producers_half):
+        self.command("roster", "set-governors", "--governor", f"only={governors_half}")
+        self.enact(*(f"governors/{name}.key" for name in "abc"))
+        self.command("roster", "add-producer", "node0", "new", "--key", producers_half)
+        self.enact("node0/member.key", governor)
+
+
+class Pem(WithANetwork):
+    def make(self, name, *options, algorithm="ed25519"):
+        run("openssl", "genpkey", "-algorithm", algorithm, "-out", self.folder / name, *options)
+        return self.folder / name
+
+    def test_serves_members_governors_and_producers(self):
+        for name in ("governor", "producer", "member"):
+            run("openssl", "pkey", "-in", self.make(name), "-pubout", "-out", self.folder / f"{name}.pub")
+        self.install("governor", "governor.pub", "producer.pub")
+        self.command("roster", "set", "node0", "--key", "member.pub")
+        self.enact("node0/member.key", "governor")
+        (self.folder / "member").replace(self.member.home / "member.key")
+        start([self.member])
+        self.command("submit", "--config", self.member.config, "--key", "producer", "one")
+        with tallyrun.Producer(self.member.node, tallyrun.read_key(self.folder / "producer")) as producer:
+            self.assertEqual(producer.submit(b"two").result(PATIENCE).sequence, 2)
+
+    def test_either_form_is_read_as_windows_saves_it(self):
+        for file in (self.make("key"), Path(self.member.key_file)):
+            half = self.command("pubkey", file)
+            file.write_text(file.read_text(), "utf-8-sig", newline="\r\n")
+            self.assertEqual(self.command("pubkey", file), half)
+            self.assertEqual(bytes(tallyrun.read_key(file).verify_key).hex(), half)
+
+    def test_an_encrypted_key_needs_its_passphrase(self):
+        file = self.make("key", "-aes256", "-pass", f"pass:{PIN}")
+        self.assertIn("is encrypted", self.command("pubkey", file, expect=1))
+        self.assertIn("passphrase is wrong", at_a_terminal(WRONG_PIN, "pubkey", file))
+        self.assertIn(bytes(tallyrun.read_key(file, PIN.encode()).verify_key).hex(), at_a_terminal(PIN, "pubkey", file))
+
+    def test_an_unfit_key_is_refused_by_its_cause(self):
+        self.assertIn("is X25519", self.command("pubkey", self.make("other", algorithm="x25519"), expect=1))
+        for secret in (self.make("key"), self.member.key_file):  # neither may get into a roster
+            self.assertIn("public key", self.command("roster", "set-governors", "--governor", f"a={secret}", expect=1))
+
+
+class Token(WithANetwork):
+    def setUp(self):
+        super().setUp()
+        home = scratch(self)
+        (home / "tokens").mkdir()
+        (home / "softhsm.conf").write_text(f"directories.tokendir = {home}/tokens\nlog.level = ERROR\n")
+        (home / "pin").write_text(PIN + "\n")
+        self.enterContext(mock.patch.dict(os.environ, SOFTHSM2_CONF=f"{home}/softhsm.conf", XDG_STATE_HOME=str(home)))
+        run("softhsm2-util", "--init-token", "--free", "--label", "the bank", "--pin", PIN, "--so-pin", "officer")
+        (self.token,), self.drawer = (home / "tokens").iterdir(), home / "drawer"
+        self.query = f"module-path={MODULE}&pin-source=file:{home}/pin"
+
+    def uri(self, name, query=None):
+        return f"pkcs11:token=the%20bank;object={name}?{query or self.query}"
+
+    def start_with_keys_on_the_token(self):
+        self.install(self.uri("ada"), *(self.command("keygen", self.uri(name)) for name in ("ada", "ledger")))
+        start([self.member])
+
+    def test_a_governor_signs_only_one_successor(self):
+        self.start_with_keys_on_the_token()
+        for weight, status in ((2, 0), (3, 1)):
+            file = "--proposal", f"{weight}.toml"
+            self.command("roster", "set", "node0", "--weight", weight, *file)
+            said = self.command("roster", "sign", "--yes", "--key", self.uri("ada"), *file, expect=status)
+        self.assertIn("another successor", said)
+
+    def test_the_command_saves_nothing_while_the_token_is_away_and_then_goes_on(self):
+        self.start_with_keys_on_the_token()
+        words = PROGRAM, "submit", "--config", self.member.config, "--key", self.uri("ledger"), "--lines"
+        submit = self.enterContext(Popen(words, stdin=PIPE, stdout=PIPE, stderr=STDOUT, text=True, bufsize=1))
+
+        def save(payload):
+            print(payload, file=submit.stdin)
+            return submit.stdout.readline()
+
+        self.assertIn("saved as batch 1", save("one"))
+        self.token.rename(self.drawer)
+        self.assertIn('not saved: the PKCS#11 token "the bank": it is not present', save("two"))
+        self.drawer.rename(self.token)
+        self.assertIn("saved as batch 2", save("three"))
+
+    def test_so_does_python(self):
+        self.start_with_keys_on_the_token()
+        with tallyrun.Producer(self.member.node, tallyrun.read_key(self.uri("ledger"))) as producer:
+            self.assertEqual(producer.submit(b"one").result(PATIENCE).sequence, 1)
+            self.token.rename(self.drawer)
+            with self.assertRaisesRegex(tallyrun.Refused, '"the bank": it is not present'):
+                producer.submit(b"two").result(PATIENCE)
+            self.drawer.rename(self.token)
+            self.assertEqual(producer.submit(b"three").result(PATIENCE).sequence, 2)
+
+    def test_a_registered_module_is_found_and_the_pin_is_asked_for_without_echo(self):
+        half = self.command("keygen", self.uri("ada"))
+        said = at_a_terminal(PIN, "pubkey", "pkcs11:token=the%20bank")
+        self.assertEqual(said.split("\r\n")[:2], ['PIN for the PKCS#11 token "the bank": ', half])
+
+    def test_each_mistake_is_named_and_the_pin_never_is(self):
+        self.command("keygen", self.uri("ada"))
+        self.command("keygen", self.uri("ben"))
+        self.assertIn("already", self.command("keygen", self.uri("ada"), expect=1))
+        module = f"module-path={MODULE}"
+        for uri, cause in {
+            self.uri("ada", f"{module}&pin-value={WRONG_PIN}"): "the PIN is wrong",
+            self.uri("ada", module): "needs a PIN",
+            self.uri("ada", f"{module}&pin-source={PIN}"): "pin-source",
+            self.uri("cy", f"{module}&pin-value={PIN}"): "no such",
+            f"pkcs11:token=the%20bank?{self.query}": "several keys",
+            f"pkcs11:token=other,pin-value={PIN}?{module}": "not present",
+            f"pkcs11:pin={PIN}": "malformed",
+        }.items():
+            with self.subTest(cause):
+                self.assertIn(cause, self.command("pubkey", uri, expect=1))
+                with self.assertRaisesRegex((tallyrun.Refused, ValueError), cause) as raised:
+                    tallyrun.read_key(uri)
+                self.assertNotIn("secret-", str(raised.exception))
+        misplaced = self.uri("ada", f"pin-value={PIN}")
+        self.command("roster", "log", "--roster", misplaced, expect=1)
+        self.command("roster", "log", misplaced, expect=109)
+
+
+if __name__ == "__main__":
+    unittest.main()
