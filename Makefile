@@ -10,7 +10,7 @@ CTEST = ctest --output-on-failure --no-tests=error -j $(TEST_JOBS)
 SOURCES = $(shell git ls-files --cached --others --exclude-standard '*.h' '*.cpp')
 
 .PHONY: all packages test-packages configure everything demo test package sim audit-tools audit planted-bugs bench nats plots
-.PHONY: check unit-tests soak calibrate model clean
+.PHONY: release check unit-tests soak calibrate model clean
 
 all: configure
 	@cmake --build $(BUILD) -j $(JOBS) --target programs
@@ -47,6 +47,11 @@ unit-tests: everything
 package: configure
 	@cmake --build $(BUILD) -j $(JOBS) --target tallyrun python_client manual
 	@cpack --config $(BUILD)/CPackConfig.cmake -B $(BUILD)/packages
+
+release: package
+	@cmake --build $(BUILD) -j $(JOBS) --target launcher
+	@/usr/bin/python3 packaging/tarball.py $(BUILD) $(BUILD)/packages
+	@cd $(BUILD)/packages && rm -rf _CPack_Packages && sha256sum *.deb *.tar.gz | tee SHA256SUMS
 
 sim: all
 	$(BUILD)/bin/tallyrun-sim --seeds $(SEEDS)

@@ -1,9 +1,16 @@
-# Three Debian packages: the node, the Python client and the C++ client. `make package` builds them.
+# Three Debian packages: the node, the Python client and the C++ client. `make package` builds them,
+# and `make release` also the node's tarball.
 add_custom_command(
   OUTPUT tallyrun.1.gz
   COMMAND ${DEBIAN_PYTHON} ${CMAKE_CURRENT_SOURCE_DIR}/manual.py $<TARGET_FILE:tallyrun> tallyrun.1.gz
   DEPENDS tallyrun manual.py tallyrun.1.in)
 add_custom_target(manual ALL DEPENDS tallyrun.1.gz)
+
+if(NOT TALLYRUN_SANITIZE)
+  add_executable(launcher launcher.c)
+  target_compile_definitions(launcher PRIVATE _GNU_SOURCE)
+  target_link_options(launcher PRIVATE -static-pie -fuse-ld=bfd -s)
+endif()
 
 set(CMAKE_INSTALL_DEFAULT_COMPONENT_NAME node)
 install(TARGETS tallyrun)
@@ -15,7 +22,12 @@ install(FILES completion.bash DESTINATION share/bash-completion/completions RENA
 install(FILES ${CMAKE_CURRENT_BINARY_DIR}/tallyrun.1.gz DESTINATION share/man/man1)
 install(FILES node.toml ../monitoring/alerts.yml ../monitoring/dashboard.json DESTINATION share/tallyrun)
 install(DIRECTORY ../proto/tallyrun DESTINATION share/tallyrun/proto)
-install(DIRECTORY ../docs/ DESTINATION share/doc/tallyrun)
+set(documents ${CMAKE_CURRENT_BINARY_DIR}/documents)
+install(CODE "
+  file(REMOVE_RECURSE \"${documents}\")
+  execute_process(COMMAND ${DEBIAN_PYTHON} \"${CMAKE_CURRENT_SOURCE_DIR}/documents.py\" \"${documents}\"
+    COMMAND_ERROR_IS_FATAL ANY)")
+install(DIRECTORY ${documents}/ DESTINATION share/doc/tallyrun)
 install(FILES ../LICENSE DESTINATION share/doc/tallyrun RENAME copyright)
 
 set(CMAKE_INSTALL_DEFAULT_COMPONENT_NAME python)
@@ -33,7 +45,7 @@ install(TARGETS client rpc quorum ledger ed25519 base proto ARCHIVE DESTINATION 
 install(DIRECTORY ../src/base ../src/ledger ${PROJECT_BINARY_DIR}/proto/tallyrun DESTINATION include/tallyrun
   FILES_MATCHING PATTERN *.h)
 install(FILES ../clients/cpp/certificates.h ../clients/cpp/cut_reader.h
-  ../clients/cpp/node.h ../clients/cpp/producer.h ../clients/cpp/subscriber.h
+  ../clients/cpp/node.h ../clients/cpp/producer.h ../clients/cpp/signer.h ../clients/cpp/subscriber.h
   ../clients/cpp/envelope.h ../clients/cpp/record_producer.h ../clients/cpp/record_reader.h
   DESTINATION include/tallyrun/clients/cpp)
 install(FILES ${CMAKE_CURRENT_BINARY_DIR}/tallyrun.pc DESTINATION lib/pkgconfig)
@@ -58,12 +70,12 @@ set(CPACK_DEBIAN_PYTHON_PACKAGE_NAME python3-tallyrun)
 set(CPACK_DEBIAN_PYTHON_PACKAGE_SECTION python)
 set(CPACK_DEBIAN_PYTHON_PACKAGE_ARCHITECTURE all)
 set(CPACK_DEBIAN_PYTHON_DESCRIPTION "The Python client.")
-set(CPACK_DEBIAN_PYTHON_PACKAGE_DEPENDS "python3, python3-grpcio, python3-nacl, python3-protobuf, python3-zstandard")
-set(CPACK_DEBIAN_PYTHON_PACKAGE_SUGGESTS tallyrun)  # which checks rosters
+set(CPACK_DEBIAN_PYTHON_PACKAGE_DEPENDS "python3, python3-cryptography, python3-grpcio, python3-nacl, python3-protobuf, python3-zstandard")
+set(CPACK_DEBIAN_PYTHON_PACKAGE_SUGGESTS "tallyrun, python3-pykcs11")  # to check rosters, and for tokens
 
 set(CPACK_DEBIAN_CPP_PACKAGE_NAME libtallyrun-dev)
 set(CPACK_DEBIAN_CPP_PACKAGE_SECTION libdevel)
 set(CPACK_DEBIAN_CPP_DESCRIPTION "The C++ client: headers and static libraries.")
 set(CPACK_DEBIAN_CPP_PACKAGE_DEPENDS
-  "libabsl-dev, libfmt-dev, libgrpc++-dev, libprotobuf-dev, libsodium-dev, libssl-dev, libtomlplusplus-dev, libzstd-dev${ipsec_mb_package}")
+  "libabsl-dev, libfmt-dev, libgrpc++-dev, libp11-kit-dev, libprotobuf-dev, libsodium-dev, libssl-dev, libtomlplusplus-dev, libzstd-dev${ipsec_mb_package}")
 include(CPack)

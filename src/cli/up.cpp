@@ -35,7 +35,10 @@ bool is_ready(const node::LaidOutMember& member) {
 class Nodes {
  public:
   explicit Nodes(const node::Layout& layout) : members_{layout.members} {
-    const std::string program = std::filesystem::read_symlink("/proc/self/exe");
+    // In the tarball, this process is the loader.
+    const char* const launcher = secure_getenv("TALLYRUN_LAUNCHER");
+    const std::string program =
+        launcher != nullptr ? launcher : std::filesystem::read_symlink("/proc/self/exe");
     for (const node::LaidOutMember& member : members_) {
       processes_.emplace_back(std::vector<std::string>{program, "node", "--config", member.config_file},
                               log_of(member));

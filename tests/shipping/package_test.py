@@ -3,13 +3,14 @@
 import os
 import platform
 import re
+import shutil
 import signal
 import sys
 import tempfile
 import unittest
 from pathlib import Path
 
-from network import BUILD, PATIENCE, Process, lay_out, run, scratch, start
+from network import BUILD, PATIENCE, REPOSITORY, Process, lay_out, run, scratch, start
 
 CPP_PROGRAM = """
 #include "clients/cpp/producer.h"
@@ -163,6 +164,37 @@ class Packages(unittest.TestCase):
         modules = self.root / "usr/lib/python3/dist-packages"
         printed = run(sys.executable, "-c", PYTHON_PROGRAM, member.address, env={"PYTHONPATH": modules})
         self.assertEqual(printed, f"{modules}/tallyrun/__init__.py from C++\n")
+
+    def test_no_link_in_the_installed_documents_is_dead(self):
+        folder = self.root / "usr/share/doc/tallyrun"
+        text = "".join(page.read_text() for page in folder.glob("*.md"))
+        links = set(re.findall(r"\]\((?!\w+:)([^)#]+)", text))
+        self.assertIn("CHANGELOG.md", links)
+        self.assertEqual([link for link in links if not (folder / link).exists()], [])
+
+    def test_the_tarball_runs_a_network_in_an_empty_root(self):
+        folder, root = scratch(self), scratch(self)
+        run(sys.executable, REPOSITORY / "packaging/tarball.py", BUILD, folder)
+        run("tar", "-xf", *folder.iterdir(), "-C", root)
+        (top,) = root.iterdir()
+        self.assertRegex(run("readelf", "--dynamic", top / "bin/tallyrun"), r"FLAGS_1.*\bNOW\b.*\bPIE\b")
+        self.assertIn("openssl", (top / "share/doc/libraries/VERSIONS").read_text())
+        self.assertIn("=/opt/tallyrun/bin/tallyrun node", (top / "etc/systemd/system/tallyrun.service").read_text())
+        script = """ip link set lo up
+                    "$@" up net --nodes 2 &
+                    "$@" status --wait 120
+                    "$@" submit --config net/node0/node.toml --wait all unpacked
+                    "$@" tail --config net/node1/node.toml --raw --count 1"""
+        isolated = "unshare", "--map-root-user", "--net", "--pid", "--fork", "--kill-child", "sh", "-ec", script, "sh"
+        said = run(*isolated, "chroot", root, f"{top.name}/bin/tallyrun", env={"PATH": "/usr/sbin:/usr/bin:/sbin:/bin"})
+        self.assertIn("unpacked", said.splitlines())
+
+    def test_without_apt_make_says_what_is_missing(self):
+        tools = scratch(self)
+        for name in ("c++", "cmake", "make", "nproc", "pkg-config", "protoc", "sed"):
+            (tools / name).symlink_to(shutil.which(name, path=os.defpath))
+        said = run("make", "-C", REPOSITORY, "packages", env={"PATH": str(tools)}, expect=2)
+        self.assertEqual(re.findall(r"in Debian, (\S+)\)", said), ["ninja-build", "protobuf-compiler-grpc"])
 
     def test_the_manual_renders_cleanly_and_has_every_command(self):
         page = self.root / "usr/share/man/man1/tallyrun.1.gz"
