@@ -58,7 +58,8 @@ Rate loose_optimum(std::span<const Site> sites) {
     uplinks += site.uplink;
   }
   if (sites.size() < 2) return offered;
-  Rate total = std::min(offered, uplinks / static_cast<double>(sites.size() - 1));
+  const auto copies = std::max<std::ptrdiff_t>(1, std::ranges::count(sites, false, &Site::fetches) - 1);
+  Rate total = std::min(offered, uplinks / static_cast<double>(copies));
   for (const Site& site : sites) total = std::min(total, site.downlink + most_of(site));
   return total;
 }

@@ -19,6 +19,7 @@ struct Site {
   Rate demand;
   double weight = 1;
   Rate downlink_healed;  // if `downlink` is less only for a while
+  bool fetches = false;  // it is sent no copy, and what it fetches is not part of the uplinks
 };
 
 // The largest sum of sustainable rates that stay within the demands.

@@ -23,6 +23,7 @@ Planner::Network Planner::live_network(Instant now) const {
   const auto add = [&](const Peer& peer, const Report& report) {
     network.members.push_back(peer.id);
     network.sites.push_back({report.output, report.intake, report.demand, peer.weight});
+    network.sites.back().fetches = report.muted;
     network.at_best.push_back({report.output_untried ? kUnlimited : report.output,
                                report.intake_untried ? kUnlimited : report.intake, report.demand});
     // A backlog or a collapse passes, but a slow host stays slow.
@@ -41,7 +42,8 @@ Planner::Network Planner::live_network(Instant now) const {
 void Planner::solve(Instant now) {
   Network network = live_network(now);
   const std::size_t live = network.sites.size();
-  plan_.copies = std::max<std::size_t>(1, live - 1);
+  plan_.copies = std::max<std::size_t>(
+      1, std::ranges::count(std::span{network.sites}.subspan(1), false, &plan::Site::fetches));
   for (plan::Site& site : network.sites) site.demand = std::min(site.demand, stream_max(site));
   for (plan::Site& site : network.at_best) site.demand = std::min(site.demand, stream_max(site));
 

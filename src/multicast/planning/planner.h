@@ -17,7 +17,7 @@ struct Plan {
   Rate unhindered;                 // what the origins would carry without the slowest receivers
   std::vector<Rate> fair_rates;    // indexed by member
   Rate relay_capacity;             // the stream bytes that this node can rebroadcast
-  std::size_t copies = 1;          // that the network makes of each byte
+  std::size_t copies = 1;          // of each byte; a muted member is sent none
   Rate output_each;                // all uplinks, over the copies
   Rate intake_least = kUnlimited;  // of the other members
   Rate checks_least;               // of signatures, that every live member can afford

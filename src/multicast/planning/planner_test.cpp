@@ -130,11 +130,20 @@ TEST_F(Planning, PrefersTheCheaperRelayAndLeavesOutAShunnedOne) {
   EXPECT_NEAR(chosen.share_of(kAnn) + chosen.share_of(kBob) + chosen.share_of(kCarol), 1, 1e-9);
 }
 
-TEST_F(Planning, OffersNoRelayingWhileMutedOrRetiring) {
+TEST_F(Planning, OffersNoRelayingWhileRetiringOrMutedOnANarrowDownlink) {
   EXPECT_GT(relays().terms.spare, Rate{});
   EXPECT_EQ(relays(/*retiring=*/true).terms.spare, Rate{});
   context.report.muted = true;
+  context.report.intake = kLink * 4;
+  EXPECT_GT(relays().terms.spare, Rate{});
+  context.report.intake = kLink;
   EXPECT_EQ(relays().terms.spare, Rate{});
+}
+
+TEST_F(Planning, CountsNoCopyForAMutedMember) {
+  report_of(kDave).muted = true;
+  EXPECT_EQ(plan().copies, 2);
+  EXPECT_NEAR(megabytes(plan().total), 4 * 12.0 / 2, 0.01);
 }
 
 }  // namespace

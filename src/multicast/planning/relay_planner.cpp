@@ -55,8 +55,10 @@ void RelayPlanner::solve(Rate planned_by_others, double block_bytes_usual, bool 
   plan_.is_hub = election_.is_hub(rates_.total, may_meet, now);
   plan_.meeting = election_.is_meeting(now);
   plan_.stranded = election_.is_stranded();
-  // A muted member needs its downlink for repairs, and not for first hops that it cannot keep.
-  const bool unready = context_.report.muted || newcomer || context_.reaches_few || plan_.meeting;
+  // Relaying frees the others' uplinks for a muted member's repairs, unless the first hops, which it cannot
+  // keep, would take much of its downlink.
+  const bool lacks_downlink = context_.report.muted && plan_.terms.capacity > context_.report.intake / 4;
+  const bool unready = lacks_downlink || newcomer || context_.reaches_few || plan_.meeting;
   plan_.terms.spare = unready ? Rate{} : own.spare(usual_rate_);
   choose_relays(own, load, may_meet, now);
 
