@@ -31,6 +31,11 @@ void BlockCache::put(Key key, Record record) {
   order_.push_back(key);
 }
 
+bool BlockCache::has(Key key) const {
+  const std::lock_guard guard{mutex_};
+  return records_.contains(key);
+}
+
 std::optional<Record> BlockCache::get(Key key, std::size_t bytes) {
   const std::lock_guard guard{mutex_};
   if (const auto found = records_.find(key); found != records_.end()) {

@@ -18,6 +18,7 @@ class BlockCache {
   void set_bytes_max(std::size_t bytes_max);
   // Keeps this one whatever its size, since the newest block is about to be asked for.
   void put(Key key, Record record);
+  bool has(Key key) const;
   // `bytes`: how much of it is wanted.
   std::optional<Record> get(Key key, std::size_t bytes);
   // Whether, lately, nearly all blocks were read while they were here, and few were wanted soon after. If

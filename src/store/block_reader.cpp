@@ -79,8 +79,7 @@ void BlockReader::search(const std::shared_ptr<Segment>& segment, const SegmentF
 
 absl::StatusOr<Record> BlockReader::load_record(Lookup& lookup, const Entry& entry, Cache cache) {
   const BlockCache::Key key{lookup.run->segment->number, entry.position};
-  const bool uses_cache = cache == Cache::kUse || cache == Cache::kFill;
-  if (std::optional<Record> cached = uses_cache ? cache_.get(key, entry.length) : std::nullopt)
+  if (std::optional<Record> cached = cache == Cache::kUse ? cache_.get(key, entry.length) : std::nullopt)
     return *std::move(cached);
   absl::StatusOr<Record> record = [&]() -> absl::StatusOr<Record> {
     TALLYRUN_TRY(open_file(lookup));
@@ -90,19 +89,19 @@ absl::StatusOr<Record> BlockReader::load_record(Lookup& lookup, const Entry& ent
   }();
   if (!record.ok()) return note_failed_read(record.status(), lookup, entry.begin, entry.end());
   if (lookup.has_refusals) catalog_.on_read(lookup, {entry.begin.offset, entry.end().offset});
-  if (cache == Cache::kFill) cache_.put(key, *record);
   return record;
 }
 
-// However soon a block leaves the cache, it is read whole only for the first part.
+// A block is read whole only for its first part. It does not enter the cache, where it would push out what
+// the live readers are about to ask for.
 absl::StatusOr<Slice> BlockReader::load_part(Lookup& lookup, const Entry& entry, Range part) {
   const BlockCache::Key key{lookup.run->segment->number, entry.position};
   if (const std::optional<Record> cached = cache_.get(key, part.size()))
     return cached->block.part(part.begin, part.size());
   if (entry.length <= kLargeBlockBytes && !checksums_.get(key)) {
-    const absl::StatusOr<Record> record = load_record(lookup, entry, Cache::kFill);
+    const absl::StatusOr<Record> record = load_record(lookup, entry, Cache::kBypass);
     TALLYRUN_TRY(record);
-    if (entry.length > kPieceBytes) {
+    if (entry.length > kPieceBytes && part.size() < entry.length) {
       RunningChecksums checksums{0};
       add_checksums(record->block.view(), checksums);
       checksums_.put(key, std::make_shared<const RunningChecksums>(std::move(checksums)));
@@ -147,12 +146,13 @@ absl::Status BlockReader::note_failed_read(const absl::Status& read, const Looku
 }
 
 absl::Status BlockReader::walk(MemberId origin, Scale scale, std::uint64_t from, Cache cache,
-                               const Visit& visit) {
-  return walk_entries(origin, scale, from, [&](Lookup& lookup, const Entry& entry) -> absl::StatusOr<bool> {
+                               const Visit& visit, std::size_t bytes_expected) {
+  const auto take_block = [&](Lookup& lookup, const Entry& entry) -> absl::StatusOr<bool> {
     absl::StatusOr<Record> record = load_record(lookup, entry, cache);
     TALLYRUN_TRY(record);
     return visit(entry, *std::move(record));
-  });
+  };
+  return walk_entries(origin, scale, from, bytes_expected, take_block);
 }
 
 absl::StatusOr<std::vector<Slice>> BlockReader::read_parts(MemberId origin, Range range) {
@@ -165,11 +165,33 @@ absl::StatusOr<std::vector<Slice>> BlockReader::read_parts(MemberId origin, Rang
     parts.push_back(*std::move(bytes));
     return part.end < range.end;
   };
-  TALLYRUN_TRY(walk_entries(origin, &Place::offset, range.begin, take_part));
+  TALLYRUN_TRY(walk_entries(origin, &Place::offset, range.begin, range.size(), take_part));
   return parts;
 }
 
-absl::Status BlockReader::walk_entries(MemberId origin, Scale scale, std::uint64_t from, const Step& step) {
+// A stream's blocks lie scattered among the others', so the kernel cannot guess the next. Asked for one by
+// one, each would cost the disk's whole latency.
+Offset BlockReader::prefetch(Lookup& lookup, Range range) const {
+  std::vector<Range> stretches;
+  Offset end = range.begin;
+  for (const Entry& entry : lookup.run->entries) {
+    if (entry.begin.offset < range.begin || entry.begin.offset >= range.end) continue;
+    if (stretches.empty() || entry.position - stretches.back().end > kPageBytes)
+      stretches.push_back({entry.position, entry.position});
+    stretches.back().end = entry.position + kRecordHeaderBytes + entry.length;
+    end = entry.end().offset;
+  }
+  if (stretches.size() > 1 && open_file(lookup).ok()) {
+    for (const Range stretch : stretches) lookup.file->file().prefetch(stretch.begin, stretch.size());
+  }
+  return end;
+}
+
+absl::Status BlockReader::walk_entries(MemberId origin, Scale scale, std::uint64_t from,
+                                       std::size_t bytes_expected, const Step& step) {
+  // As much again, for the read that will follow this one.
+  const std::size_t bytes_ahead = 2 * std::min(bytes_expected, kLargeBlockBytes);
+  Offset prefetched = 0;
   std::optional<std::uint64_t> history;  // of the blocks visited so far
   const auto stop = [&](const absl::Status& status) { return history ? absl::OkStatus() : status; };
   while (true) {
@@ -186,8 +208,11 @@ absl::Status BlockReader::walk_entries(MemberId origin, Scale scale, std::uint64
     for (const Entry& entry : lookup.run->entries) {
       if (!lookup.run->has(entry) || entry.end().*scale <= from) continue;
       if (entry.end().offset > end.offset) return absl::OkStatus();
+      if (entry.begin.offset >= prefetched && !cache_.has({lookup.run->segment->number, entry.position}))
+        prefetched = prefetch(lookup, {entry.begin.offset, entry.begin.offset + bytes_ahead});
       const absl::StatusOr<bool> goes_on = step(lookup, entry);
-      if (absl::IsAborted(goes_on.status()) && !history) return walk_entries(origin, scale, from, step);
+      if (absl::IsAborted(goes_on.status()) && !history)
+        return walk_entries(origin, scale, from, bytes_expected, step);
       if (!goes_on.ok()) return stop(goes_on.status());
       if (!*goes_on) return absl::OkStatus();
       history = lookup.history;

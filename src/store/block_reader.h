@@ -10,14 +10,16 @@ namespace tallyrun::store {
 class BlockReader {
  public:
   // With kCheckOnly, the records that are visited are empty.
-  enum class Cache { kUse, kFill, kBypass, kCheckOnly };
+  enum class Cache { kUse, kBypass, kCheckOnly };
   using Visit = std::function<bool(const Entry&, Record)>;
 
   BlockReader(const Directory& directory, Catalog& catalog, Indexer& indexer, BlockCache& cache)
       : directory_{directory}, catalog_{catalog}, indexer_{indexer}, cache_{cache} {}
 
   // Visits blocks from the one that has `from`, for as long as `visit` says so. Fails only if it visits none.
-  absl::Status walk(MemberId origin, Scale scale, std::uint64_t from, Cache cache, const Visit& visit);
+  // `bytes_expected`: about how much that will be.
+  absl::Status walk(MemberId origin, Scale scale, std::uint64_t from, Cache cache, const Visit& visit,
+                    std::size_t bytes_expected = 0);
   // What each block has of `range`, from its beginning on. Fails as a walk does.
   absl::StatusOr<std::vector<Slice>> read_parts(MemberId origin, Range range);
   // Reads from the disk the blocks that touch `range`, and says how far it came. A refusal ends it.
@@ -31,7 +33,10 @@ class BlockReader {
   // Says whether to go on.
   using Step = std::function<absl::StatusOr<bool>(Lookup&, const Entry&)>;
 
-  absl::Status walk_entries(MemberId origin, Scale scale, std::uint64_t from, const Step& step);
+  absl::Status walk_entries(MemberId origin, Scale scale, std::uint64_t from, std::size_t bytes_expected,
+                            const Step& step);
+  // Returns the end of the last block that the disk was asked for.
+  Offset prefetch(Lookup& lookup, Range range) const;
   void retry();
   const ledger::Tip& readable_end(const Extent& extent) const;
   absl::Status open_file(Lookup& lookup) const;

@@ -79,14 +79,14 @@ absl::StatusOr<std::vector<StoredBlock>> read_blocks(Log& log, MemberId origin, 
   std::vector<StoredBlock> blocks;
   std::size_t size = 0;
   absl::Status malformed;
-  TALLYRUN_TRY(
-      log.reader.walk(origin, scale, from, BlockReader::Cache::kUse, [&](const Entry& entry, Record record) {
-        absl::StatusOr<ledger::Block> block = ledger::parse_block(std::move(record.block));
-        malformed = block.status();
-        if (!block.ok()) return false;
-        blocks.push_back({*std::move(block), entry.begin.offset, record.hash});
-        return (size += entry.length) < bytes_max;
-      }));
+  const auto take = [&](const Entry& entry, Record record) {
+    absl::StatusOr<ledger::Block> block = ledger::parse_block(std::move(record.block));
+    malformed = block.status();
+    if (!block.ok()) return false;
+    blocks.push_back({*std::move(block), entry.begin.offset, record.hash});
+    return (size += entry.length) < bytes_max;
+  };
+  TALLYRUN_TRY(log.reader.walk(origin, scale, from, BlockReader::Cache::kUse, take, bytes_max));
   if (blocks.empty() && !malformed.ok()) return absl::DataLossError(malformed.message());
   return blocks;
 }

@@ -9,6 +9,7 @@
 
 #include "base/time.h"
 #include "store/aging_bench.h"
+#include "store/reading_bench.h"
 
 namespace tallyrun::store {
 namespace {
@@ -26,6 +27,7 @@ struct Workload {
   double syncs_per_second = 1e9;
   double seconds = 3;
   std::size_t aged_segments = 0;
+  bool reads = false;
 };
 
 struct Outcome {
@@ -67,6 +69,7 @@ Outcome run_node(const Workload& workload, const std::string& directory) {
   }
 
   outcome.stored_bytes = archive->usage(store).used_bytes;
+  if (workload.reads) ReadingBench{*archive, directory}.report();
   archive.reset();
   const Instant stopped = Clock::now();
   TALLYRUN_CHECK(Archive::open(posix_file_system(), settings).value()->damage().empty());
@@ -106,6 +109,7 @@ int main(int argc, char** argv) {
   program.add_option("--kept-blocks", workload.kept_blocks, "Older blocks are trimmed");
   program.add_option("--syncs-per-second", workload.syncs_per_second, "Each node's pace");
   program.add_option("--seconds", workload.seconds, "How long to run")->check(CLI::PositiveNumber);
+  program.add_flag("--read", workload.reads, "Then times reading it, with nothing in the page cache");
   program.add_option(
       "--aged-segments", workload.aged_segments,
       "Times each step of a replica store of this many segments instead, and leaves it in the folder");
