@@ -112,8 +112,10 @@ struct Connection::Callbacks {
     Connection& self = of(user);
     const std::shared_ptr<Response>& response = self.find(id)->response_;
     if (!self.large_frames_ && response && response->bytes_unframed > kLargeFrameBytes &&
-        !self.hall_.large_framers.spent())
+        !self.hall_.large_framers.spent()) {
       self.large_frames_ = self.hall_.large_framers.charge(1);
+      self.seat_->socket.gather_records();
+    }
     return self.large_frames_ ? kLargeFrameBytes : kSmallFrameBytes;
   }
   static int frame_data(Session*, nghttp2_frame* frame, const std::uint8_t* header, std::size_t size,

@@ -54,7 +54,7 @@ std::optional<std::size_t> Socket::read(MutableByteView to) {
 }
 
 std::optional<std::size_t> Socket::write(std::span<const ByteView> pieces) {
-  if (tls_ != nullptr) return write_record(pieces);
+  if (tls_ != nullptr) return write_records(pieces);
   std::array<iovec, IOV_MAX> vectors;
   msghdr message{.msg_iov = vectors.data(), .msg_iovlen = std::min(pieces.size(), vectors.size())};
   for (std::size_t index = 0; index < message.msg_iovlen; ++index)
@@ -62,14 +62,43 @@ std::optional<std::size_t> Socket::write(std::span<const ByteView> pieces) {
   return outcome_of(sendmsg(descriptor_, &message, MSG_NOSIGNAL));
 }
 
-std::optional<std::size_t> Socket::write_record(std::span<const ByteView> pieces) {
-  if (pieces.front().size() >= kRecordBytes)
-    return outcome_of_tls(SSL_write(tls_, pieces.front().data(), kRecordBytes));
+void Socket::gather_records() {
+  if (tls_ == nullptr) return;
+  BIO* const buffer = BIO_new(BIO_f_buffer());
+  TALLYRUN_CHECK(buffer != nullptr && BIO_set_write_buffer_size(buffer, kTlsBufferBytes) == 1 &&
+                 BIO_up_ref(SSL_get_wbio(tls_)) == 1);
+  SSL_set0_wbio(tls_, BIO_push(buffer, SSL_get_wbio(tls_)));
+}
+
+// What waits in the buffer does not count as written, so the caller comes back when the socket has room.
+std::optional<std::size_t> Socket::write_records(std::span<const ByteView> pieces) {
+  BIO* const buffer = SSL_get_wbio(tls_);
+  if (buffer == SSL_get_rbio(tls_)) return write_record(pieces.front(), pieces.subspan(1));
+  const auto buffered = [&] { return BIO_ctrl_wpending(buffer); };
+  if (gathered_ == 0) {
+    for (std::size_t done = 0; !pieces.empty() && buffered() + 2 * kRecordBytes <= kTlsBufferBytes;) {
+      const std::optional<std::size_t> count = write_record(pieces.front().subspan(done), pieces.subspan(1));
+      if (!count) return std::nullopt;
+      if (*count == 0) break;
+      gathered_ += *count;
+      for (done += *count; !pieces.empty() && done >= pieces.front().size(); pieces = pieces.subspan(1))
+        done -= pieces.front().size();
+    }
+  }
+  if (BIO_flush(buffer) <= 0 && !BIO_should_retry(buffer)) return std::nullopt;
+  const std::size_t count = gathered_ - std::min(gathered_, buffered());
+  gathered_ -= count;
+  return count;
+}
+
+std::optional<std::size_t> Socket::write_record(ByteView first, std::span<const ByteView> others) {
+  if (first.size() >= kRecordBytes) return outcome_of_tls(SSL_write(tls_, first.data(), kRecordBytes));
   std::array<std::uint8_t, kRecordBytes> record;
-  std::size_t size = 0;
-  for (; !pieces.empty() && size < record.size(); pieces = pieces.subspan(1)) {
-    const std::size_t count = std::min(pieces.front().size(), record.size() - size);
-    std::memcpy(record.data() + size, pieces.front().data(), count);
+  std::ranges::copy(first, record.begin());
+  std::size_t size = first.size();
+  for (; !others.empty() && size < record.size(); others = others.subspan(1)) {
+    const std::size_t count = std::min(others.front().size(), record.size() - size);
+    std::memcpy(record.data() + size, others.front().data(), count);
     size += count;
   }
   return outcome_of_tls(SSL_write(tls_, record.data(), static_cast<int>(size)));

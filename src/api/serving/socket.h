@@ -33,16 +33,23 @@ class Socket {
   std::optional<std::size_t> read(MutableByteView to);
   // What it did not take must be offered again.
   std::optional<std::size_t> write(std::span<const ByteView> pieces);
+  // From now on it hands the kernel several TLS records at a time, and keeps this much memory for that. A
+  // call for each would take more than the encryption does.
+  static constexpr std::size_t kTlsBufferBytes = 256 << 10;
+  void gather_records();
 
   // From any thread. The owner then finds the connection over.
   void hang_up() const;
 
  private:
-  std::optional<std::size_t> write_record(std::span<const ByteView> pieces);
+  std::optional<std::size_t> write_records(std::span<const ByteView> pieces);
+  // Of `first`, and then of the others.
+  std::optional<std::size_t> write_record(ByteView first, std::span<const ByteView> others);
   std::optional<std::size_t> outcome_of_tls(int result);
 
   int descriptor_;
   SSL* tls_ = nullptr;
+  std::size_t gathered_ = 0;  // bytes that are encrypted, and that `write` has not counted yet
 };
 
 }  // namespace tallyrun::api
