@@ -195,6 +195,7 @@ void add_run_options(CLI::App& command, Arguments& arguments) {
       ->check(CLI::Range(ledger::kFeatureLevel));
   command.add_option("--directory", options.directory, "A real disk for the origin logs")
       ->check(CLI::ExistingDirectory);
+  command.add_flag("--on-disk", options.on_disk, "The replicas go there too, and soon leave the page cache");
   command.add_option("--keep", options.keep, "A folder in which to leave the nodes' logs");
   command.add_option("--trace", options.traced, "Sites whose whole status is reported each second")
       ->delimiter(',');

@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <sys/mman.h>
-#include <sys/stat.h>
 
 #include "lab/load/payloads.h"
 #include "lab/wan/descriptor.h"
@@ -31,16 +30,6 @@ absl::StatusOr<Rate> measure_writing(const fs::path& folder, Duration span) {
     if (::fdatasync(file.get()) != 0) return absl::ErrnoToStatus(errno, "cannot sync in " + folder.string());
   }
   return Rate::of(static_cast<double>(writes * kWriteBytes), Instant::clock::now() - began);
-}
-
-void evict_older_than(const fs::path& folder, Duration age) {
-  const std::time_t before = std::time(nullptr) - std::chrono::ceil<std::chrono::seconds>(age).count();
-  std::error_code gone;  // files come and go meanwhile
-  for (fs::recursive_directory_iterator entry{folder, gone}, end; entry != end; entry.increment(gone)) {
-    const wan::Descriptor file{::open(entry->path().c_str(), O_RDONLY | O_CLOEXEC)};
-    if (struct stat facts{}; ::fstat(file.get(), &facts) == 0 && facts.st_mtime <= before)
-      ::posix_fadvise(file.get(), 0, 0, POSIX_FADV_DONTNEED);
-  }
 }
 
 }  // namespace tallyrun::lab::member

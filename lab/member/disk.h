@@ -11,8 +11,4 @@ namespace tallyrun::lab::member {
 // 256.
 absl::StatusOr<Rate> measure_writing(const std::filesystem::path& folder, Duration span);
 
-// Drops from the page cache the files that have not been written for this long. Unlike this run's few seconds
-// of history, a real member's would not fit its memory.
-void evict_older_than(const std::filesystem::path& folder, Duration age);
-
 }  // namespace tallyrun::lab::member

@@ -1,11 +1,13 @@
 #include "lab/run/disk_usage.h"
 
+#include <fcntl.h>
 #include <sys/stat.h>
 
 #include <algorithm>
 #include <vector>
 
 #include "absl/container/flat_hash_set.h"
+#include "lab/wan/descriptor.h"
 
 namespace tallyrun::lab {
 
@@ -35,6 +37,16 @@ std::uint64_t allocated_bytes(std::span<const fs::path> folders, std::optional<p
       count(*open);
   }
   return bytes;
+}
+
+void evict_older_than(const fs::path& folder, Duration age) {
+  const std::time_t before = std::time(nullptr) - std::chrono::ceil<std::chrono::seconds>(age).count();
+  std::error_code gone;  // files come and go meanwhile
+  for (fs::recursive_directory_iterator entry{folder, gone}, end; entry != end; entry.increment(gone)) {
+    const wan::Descriptor file{::open(entry->path().c_str(), O_RDONLY | O_CLOEXEC)};
+    if (struct stat facts{}; ::fstat(file.get(), &facts) == 0 && facts.st_mtime <= before)
+      ::posix_fadvise(file.get(), 0, 0, POSIX_FADV_DONTNEED);
+  }
 }
 
 }  // namespace tallyrun::lab

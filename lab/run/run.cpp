@@ -8,6 +8,7 @@
 #include "base/try.h"
 #include "lab/run/director.h"
 #include "lab/run/disk_follower.h"
+#include "lab/run/disk_usage.h"
 #include "lab/run/observers.h"
 #include "lab/run/overhead.h"
 #include "lab/run/progress.h"
@@ -29,6 +30,7 @@ class Run {
       const RunOptions& options, History& history)
       : scenario_{scenario},
         workspace_{workspace},
+        on_disk_{options.on_disk},
         emulator_{*testbed.emulator},
         hosts_{testbed.hosts},
         patience_{from_seconds(options.patience_s)},
@@ -122,6 +124,7 @@ class Run {
     observers_.poll(clock_, history_);
     for (std::size_t site = 0; site < hosts_.size(); ++site) examine(site);
     progress.note(clock_.now(), clients_.totals());
+    if (on_disk_) evict_older_than(workspace_.disk(), 2s);
 
     TALLYRUN_TRY(sleep_until(tick + 500ms));
     const double nodes_seconds = record_usage();
@@ -179,6 +182,7 @@ class Run {
 
   const scenario::Scenario& scenario_;
   const Workspace& workspace_;
+  const bool on_disk_;
   wan::Emulator& emulator_;
   std::deque<Host>& hosts_;
   const Duration patience_, drain_max_;
@@ -205,7 +209,9 @@ absl::StatusOr<History> run(Setup setup, System& system, const RunOptions& optio
   measure_machine(yardstick);
   catch_interrupts();
   wan::divide_cores(scenario->sites.size());
-  const auto workspace = Workspace::create(Workspace::needs_of(*scenario), options.directory);
+  Workspace::Needs needs = Workspace::needs_of(*scenario);
+  needs.may_use_memory = !options.on_disk;
+  const auto workspace = Workspace::create(needs, options.directory);
   TALLYRUN_TRY(workspace);
 
   const std::filesystem::path logs = options.keep.empty() ? (*workspace)->disk() / "logs" : options.keep;

@@ -16,6 +16,7 @@ struct RunOptions {
   std::filesystem::path directory = "/var/tmp";
   std::filesystem::path keep;  // for the nodes' logs; empty: they are removed with the rest
   std::vector<std::size_t> traced;
+  bool on_disk = false;  // the replicas too, and the page cache keeps nothing for long
   bool ignore_syncs = false;
   Interference interference;
   std::optional<Confinement> confinement;
