@@ -26,6 +26,8 @@ struct Batch {
 // the producer's sequence (8), and the SHA-256 of each 4,096 bytes of the payload. Integers are
 // little-endian.
 Digest batch_digest(const NetworkId& network, MemberId origin, const Batch& batch);
+// The same for each, and faster.
+std::vector<Digest> batch_digests(const NetworkId& network, MemberId origin, std::span<const Batch> batches);
 
 // Hashing is most of a node's work, so a digest travels with its batch.
 struct HashedBatch {

@@ -3,11 +3,19 @@
 #include <openssl/evp.h>
 
 namespace tallyrun::ledger {
+namespace {
 
-Hasher::Hasher() : context_{EVP_MD_CTX_new(), EVP_MD_CTX_free} {
-  // Looking the algorithm up takes a global lock, and longer than hashing a small batch.
+// Making a context touches a counter that all threads share, which takes longer than hashing a small batch.
+thread_local std::unique_ptr<EVP_MD_CTX, void (*)(EVP_MD_CTX*)> spare_context{nullptr, EVP_MD_CTX_free};
+
+}  // namespace
+
+Hasher::Hasher()
+    : context_{spare_context ? spare_context.release() : EVP_MD_CTX_new(),
+               [](EVP_MD_CTX* used) { spare_context.reset(used); }} {
+  // Looking the algorithm up takes a global lock.
   static const EVP_MD* const algorithm = EVP_MD_fetch(nullptr, "SHA256", nullptr);
-  TALLYRUN_CHECK(context_ && EVP_DigestInit_ex(context_.get(), algorithm, nullptr) == 1);
+  TALLYRUN_CHECK(context_ && EVP_DigestInit_ex2(context_.get(), algorithm, nullptr) == 1);
 }
 
 Hasher::Hasher(std::string_view domain, const NetworkId& network) : Hasher{} {

@@ -1,6 +1,6 @@
 #include "ledger/leaves.h"
 
-#include <openssl/evp.h>
+#include "absl/container/inlined_vector.h"
 
 #ifdef TALLYRUN_HAS_IPSEC_MB
 #define NO_COMPAT_IMB_API_053  // its old names collide with OpenSSL's
@@ -9,25 +9,6 @@
 
 namespace tallyrun::ledger {
 namespace {
-
-ByteView leaf_of(ByteView payload, std::size_t index) {
-  const ByteView rest = payload.subspan(index * kLeafBytes);
-  return rest.first(std::min(rest.size(), kLeafBytes));
-}
-
-// Keeps its context, since making one touches a counter that all threads share.
-Digest hash_alone(ByteView leaf) {
-  thread_local const auto context = [] {
-    std::unique_ptr<EVP_MD_CTX, void (*)(EVP_MD_CTX*)> made{EVP_MD_CTX_new(), EVP_MD_CTX_free};
-    TALLYRUN_CHECK(made && EVP_DigestInit_ex2(made.get(), EVP_sha256(), nullptr) == 1);
-    return made;
-  }();
-  Digest digest;
-  TALLYRUN_CHECK(EVP_DigestInit_ex2(context.get(), nullptr, nullptr) == 1 &&
-                 EVP_DigestUpdate(context.get(), leaf.data(), leaf.size()) == 1 &&
-                 EVP_DigestFinal_ex(context.get(), digest.data(), nullptr) == 1);
-  return digest;
-}
 
 #ifdef TALLYRUN_HAS_IPSEC_MB
 
@@ -46,7 +27,7 @@ IMB_MGR* this_threads_manager() {
 
 // Hashes the first leaves, and returns how many. With AVX-512, sixteen take as long as eight do one by one.
 // The library's narrower routines are slower than OpenSSL.
-std::size_t hash_side_by_side(ByteView payload, std::span<Digest> digests) {
+std::size_t hash_side_by_side(std::span<const ByteView> leaves, std::span<Digest> digests) {
   static const bool has_avx512 = (imb_get_feature_flags() & IMB_CPUFLAGS_AVX512) == IMB_CPUFLAGS_AVX512;
   const std::size_t count = std::min(digests.size(), (digests.size() + kLanes / 2 - 1) / kLanes * kLanes);
   if (!has_avx512 || count == 0) return 0;
@@ -59,9 +40,9 @@ std::size_t hash_side_by_side(ByteView payload, std::span<Digest> digests) {
     job.cipher_direction = IMB_DIR_ENCRYPT;
     job.chain_order = IMB_ORDER_HASH_CIPHER;
     job.hash_alg = IMB_AUTH_SHA_256;
-    job.src = leaf_of(payload, index).data();
+    job.src = leaves[index].data();
     job.hash_start_src_offset_in_bytes = 0;
-    job.msg_len_to_hash_in_bytes = leaf_of(payload, index).size();
+    job.msg_len_to_hash_in_bytes = leaves[index].size();
     job.auth_tag_output = digests[index].data();
     job.auth_tag_output_len_in_bytes = sizeof(Digest);
     for (const IMB_JOB* done = IMB_SUBMIT_JOB(manager); done; done = IMB_GET_COMPLETED_JOB(manager))
@@ -75,16 +56,21 @@ std::size_t hash_side_by_side(ByteView payload, std::span<Digest> digests) {
 
 #else
 
-std::size_t hash_side_by_side(ByteView, std::span<Digest>) { return 0; }
+std::size_t hash_side_by_side(std::span<const ByteView>, std::span<Digest>) { return 0; }
 
 #endif
 
 }  // namespace
 
-std::vector<Digest> hash_leaves(ByteView payload) {
-  std::vector<Digest> digests((payload.size() + kLeafBytes - 1) / kLeafBytes);
-  for (std::size_t index = hash_side_by_side(payload, digests); index < digests.size(); ++index)
-    digests[index] = hash_alone(leaf_of(payload, index));
+std::vector<Digest> hash_leaves(std::span<const Batch> batches) {
+  absl::InlinedVector<ByteView, 256> leaves;
+  for (const Batch& batch : batches) {
+    for (ByteView rest = batch.payload.view(); !rest.empty(); rest = rest.subspan(leaves.back().size()))
+      leaves.push_back(rest.first(std::min(rest.size(), kLeafBytes)));
+  }
+  std::vector<Digest> digests(leaves.size());
+  for (std::size_t index = hash_side_by_side(leaves, digests); index < digests.size(); ++index)
+    digests[index] = sha256(leaves[index]);
   return digests;
 }
 

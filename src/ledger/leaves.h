@@ -3,13 +3,18 @@
 
 #include <vector>
 
-#include "ledger/digest.h"
+#include "ledger/batch.h"
 
 namespace tallyrun::ledger {
 
 inline constexpr std::size_t kLeafBytes = 4096;
 
-// The SHA-256 of each leaf in turn. The last leaf may be shorter, and an empty payload has none.
-std::vector<Digest> hash_leaves(ByteView payload);
+// The last leaf may be shorter, and an empty payload has none.
+inline std::size_t leaf_count(const Batch& batch) {
+  return (batch.payload.size() + kLeafBytes - 1) / kLeafBytes;
+}
+
+// The SHA-256 of each leaf of each payload, in turn.
+std::vector<Digest> hash_leaves(std::span<const Batch> batches);
 
 }  // namespace tallyrun::ledger

@@ -18,8 +18,22 @@ TEST(Leaves, AreHashedAsOneByOne) {
       std::vector<Digest> expected;
       for (std::size_t at = 0; at < payload.size(); at += kLeafBytes)
         expected.push_back(sha256(payload.subspan(at, std::min(kLeafBytes, payload.size() - at))));
-      ASSERT_EQ(hash_leaves(payload), expected) << whole << " leaves and " << rest << " bytes";
+      ASSERT_EQ(hash_leaves(std::array{Batch{.payload = {nullptr, payload}}}), expected)
+          << whole << " leaves and " << rest << " bytes";
     }
+  }
+}
+
+TEST(Leaves, OfManyBatchesGiveEachItsOwnDigest) {
+  Random random{2};
+  std::vector<Batch> batches;
+  std::vector<Digest> expected;
+  while (batches.size() < 300) {
+    Bytes payload(batches.size() % 10 == 9 ? random.next() % (3 * kLeafBytes) : batches.size() * 37 % 131);
+    for (std::uint8_t& byte : payload) byte = static_cast<std::uint8_t>(random.next());
+    batches.push_back({.producer_sequence = batches.size(), .payload = Slice::adopt(std::move(payload))});
+    expected.push_back(batch_digest({}, member_at(1), batches.back()));
+    ASSERT_EQ(batch_digests({}, member_at(1), batches), expected);
   }
 }
 

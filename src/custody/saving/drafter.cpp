@@ -63,12 +63,14 @@ void Drafter::call_up(const streams::Admission& admission, Instant now) {
 }
 
 void Drafter::check(std::vector<Id> ids) {
-  std::vector<UncheckedBatch> batches;
+  std::vector<ledger::Batch> batches;
   batches.reserve(ids.size());
-  for (const Id id : ids) batches.push_back(triage_.with_key(room_.find(id)->batch));
+  for (const Id id : ids) batches.push_back(room_.find(id)->batch);
   context_.run(
       Executor::kCompute,
-      [&context = context_, batches = std::move(batches)] { return check_signatures(context, batches); },
+      [roster = context_.roster, self = context_.self, batches = std::move(batches)] {
+        return check_signatures(*roster, self, batches);
+      },
       [this, ids = std::move(ids)](const Digests& digests, Instant) {
         for (std::size_t index = 0; index < ids.size(); ++index) {
           Submission* submission = room_.find(ids[index]);

@@ -10,21 +10,23 @@ bool is_lasting(std::optional<Reason> reason) {
 
 }  // namespace
 
-Digests check_signatures(const Context& context, std::span<const UncheckedBatch> batches) {
-  Digests digests;
+Digests check_signatures(const ledger::Roster& roster, MemberId origin,
+                         std::span<const ledger::Batch> batches) {
+  const ledger::Member& member = *roster.find_present_or_former(origin);
+  const std::vector<ledger::Digest> digests = ledger::batch_digests(roster.network, origin, batches);
   std::vector<ed25519::Claim> claims;
-  digests.reserve(batches.size()), claims.reserve(batches.size());
-  for (const auto& [batch, key, rival_keys] : batches) {
-    digests.emplace_back(ledger::batch_digest(context.network, context.self, batch));
-    claims.push_back({key, *digests.back(), batch.signature});
-  }
+  claims.reserve(batches.size());
+  for (const ledger::Batch& batch : batches)
+    claims.push_back({member.find(batch.producer)->key, digests[claims.size()], batch.signature});
   ed25519::Verifier verifier{std::move(claims)};
+  Digests of_signed(batches.size());
   for (std::size_t index = 0; index < batches.size(); ++index) {
-    const auto& [batch, key, rival_keys] = batches[index];
-    if (!verifier.is_valid(index) && !ledger::verify(rival_keys, *digests[index], batch.signature))
-      digests[index].reset();
+    const ledger::Batch& batch = batches[index];
+    if (verifier.is_valid(index) ||
+        ledger::verify(member.find(batch.producer)->rival_keys, digests[index], batch.signature))
+      of_signed[index] = digests[index];
   }
-  return digests;
+  return of_signed;
 }
 
 void Triage::set_door(Door door) {
@@ -87,19 +89,17 @@ void Triage::check_retry(Submission submission) {
   if (retry_bytes_ > budget / 4 + budget - std::min(budget, room_.memory_bytes()))
     return refuse(std::move(submission), Reason::kUnchecked);
   retry_bytes_ += bytes;
-  UncheckedBatch unchecked = with_key(submission.batch);
-  context_.run(
-      Executor::kCompute,
-      [&context = context_, unchecked = std::move(unchecked)] {
-        return check_signatures(context, {&unchecked, 1}).front();
-      },
-      [this, bytes, submission = std::move(submission)](std::optional<ledger::Digest> digest,
-                                                        Instant) mutable {
-        retry_bytes_ -= bytes;
-        submission.digest = digest;
-        if (!digest) return refuse(std::move(submission), Reason::kBadSignature);
-        answer_retry(std::move(submission));
-      });
+  auto check = [roster = context_.roster, self = context_.self, batch = submission.batch] {
+    return check_signatures(*roster, self, {&batch, 1}).front();
+  };
+  context_.run(Executor::kCompute, std::move(check),
+               [this, bytes, submission = std::move(submission)](std::optional<ledger::Digest> digest,
+                                                                 Instant) mutable {
+                 retry_bytes_ -= bytes;
+                 submission.digest = digest;
+                 if (!digest) return refuse(std::move(submission), Reason::kBadSignature);
+                 answer_retry(std::move(submission));
+               });
 }
 
 void Triage::answer_retry(Submission submission) {

@@ -6,15 +6,10 @@
 
 namespace tallyrun::custody {
 
-// A batch with its producer's key, ready to be checked on any thread.
-struct UncheckedBatch {
-  ledger::Batch batch;
-  ledger::PublicKey key;
-  std::vector<ledger::PublicKey> rival_keys;  // whose saved batches may be retried
-};
-// The digest of each that is signed.
+// The digest of each batch that its producer has signed. The roster must know the producers. On any thread.
 using Digests = std::vector<std::optional<ledger::Digest>>;
-Digests check_signatures(const Context& context, std::span<const UncheckedBatch> batches);
+Digests check_signatures(const ledger::Roster& roster, MemberId origin,
+                         std::span<const ledger::Batch> batches);
 
 // Sorts each offered batch: it waits in the room for the Drafter, is found to be a retry, or is refused.
 // A batch that may be saved is never refused.
@@ -53,9 +48,6 @@ class Triage {
   void set_rate(Rate rate) { rate_ = rate; }
   bool is_taken(ledger::Number number) const;
   bool may_submit(const ledger::Batch& batch) const;
-  UncheckedBatch with_key(const ledger::Batch& batch) const {
-    return {batch, producer_of(batch)->key, producer_of(batch)->rival_keys};
-  }
   void answer_retry(Submission submission);
   void turn_away(Submission submission, Reason reason);
   void refuse(Submission submission, Reason reason);
