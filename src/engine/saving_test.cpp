@@ -104,6 +104,21 @@ TEST(Saving, BadBatchesAreRefusedAndDoNotTakeTheirNumber) {
   EXPECT_EQ(network.refusal(0, forged), Reason::kBadSignature);
 }
 
+TEST(Saving, AnOvertakenNumberIsRefusedWithoutALookAtItsSignature) {
+  TestNetwork network{3};
+  network.start_all();
+  constexpr std::uint64_t kLast = 2 * ledger::SavedNumbers::kRunsMax + 4;
+  for (std::uint64_t number = 2; number < kLast; number += 2) network.offer(0, network.batch(0, number, "a"));
+  network.save(0, kLast, "a");
+  const auto forged = [&](std::uint64_t number) {
+    ledger::Batch batch = network.batch(0, number, "a");
+    batch.signature = {};
+    return batch;
+  };
+  EXPECT_EQ(network.refusal(0, forged(1)), Reason::kOvertaken);
+  EXPECT_EQ(network.refusal(0, forged(2)), Reason::kBadSignature) << "a forgery is never called saved";
+}
+
 TEST(Saving, OverloadIsRefusedWithAHintWhileTheAllowanceIsUsed) {
   TestNetwork network{3};
   network.settings.multicast.stream_rate_max = Rate::megabytes(0.1);

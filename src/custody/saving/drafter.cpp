@@ -46,6 +46,8 @@ void Drafter::call_up(const streams::Admission& admission, Instant now) {
     const Submission& submission = *room_.find(*id);
     if (!triage_.may_submit(submission.batch)) {
       triage_.turn_away(room_.leave(*id), Reason::kUnknownProducer);
+    } else if (triage_.is_left_behind(submission.number())) {
+      triage_.answer_retry(room_.leave(*id));
     } else if (room_.bytes() > 2 * ahead && submission.deadline < turn &&
                room_.find(room_.last())->deadline >= turn) {
       triage_.turn_away(room_.leave(*id), Reason::kNetworkBusy);

@@ -65,6 +65,11 @@ void Triage::sort(Submission submission) {
 
 bool Triage::is_taken(ledger::Number number) const { return !saver_.is_free(number); }
 
+// Refusals leave gaps, so under overload many numbers are overtaken.
+bool Triage::is_left_behind(ledger::Number number) const {
+  return is_taken(number) && retries_.find(number) != ledger::Known::kSaved && !saver_.is_saving(number);
+}
+
 const ledger::Producer* Triage::producer_of(const ledger::Batch& batch) const {
   const ledger::Member* member = context_.roster->find_present_or_former(context_.self);
   return member != nullptr ? member->find(batch.producer) : nullptr;
@@ -83,6 +88,7 @@ bool Triage::has_room_for(const Submission& submission) const {
 
 // Retries wait for no admission: they take nothing from the network.
 void Triage::check_retry(Submission submission) {
+  if (is_left_behind(submission.number())) return answer_retry(std::move(submission));
   const std::size_t bytes = submission.memory_bytes();
   // A quarter of the queue's memory comes on top for them, however full it is.
   const std::size_t budget = context_.settings.waiting_bytes();

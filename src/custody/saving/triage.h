@@ -47,6 +47,8 @@ class Triage {
   WaitingRoom& room() { return room_; }
   void set_rate(Rate rate) { rate_ = rate; }
   bool is_taken(ledger::Number number) const;
+  // Overtaken, or too old to tell. No signature would change that answer, so none is checked.
+  bool is_left_behind(ledger::Number number) const;
   bool may_submit(const ledger::Batch& batch) const;
   void answer_retry(Submission submission);
   void turn_away(Submission submission, Reason reason);
