@@ -3,29 +3,48 @@
 #include "api/status_message.h"
 
 namespace tallyrun::api {
+namespace {
+
+Duration patience_for(Duration asked) { return asked == 0s ? 2s : std::min<Duration>(asked, 60s); }
+
+}  // namespace
 
 Backend::Backend(Options options, engine::Engine& engine, custody::Workers& workers)
     : options_{std::move(options)}, engine_{engine}, workers_{workers} {
   latencies_.confirming = options_.http_listen.empty();
 }
 
-void Backend::submit(ledger::Batch batch, Duration patience, std::shared_ptr<const void> kept,
-                     custody::OnOutcome on_outcome) {
+void Backend::submit(std::vector<SubmitRequest> requests, std::shared_ptr<const void> kept,
+                     OnOutcomes on_outcomes) {
   const Instant read = Instant::clock::now();
-  custody::OnOutcome timed = [self = shared_from_this(), read,
-                              on_outcome = std::move(on_outcome)](custody::Outcome outcome) mutable {
-    if (const auto* saved = std::get_if<custody::Saved>(&outcome)) {
-      const Instant now = Instant::clock::now();
-      self->latencies_.save.add(now - read);
-      if (!std::exchange(self->latencies_.confirming, true)) self->time_confirmation(saved->receipt, now);
+  auto timed =
+      std::make_shared<OnOutcomes>([self = shared_from_this(), read, on_outcomes = std::move(on_outcomes)](
+                                       ledger::Number number, custody::Outcome outcome) mutable {
+        if (const auto* saved = std::get_if<custody::Saved>(&outcome))
+          self->time_saving(saved->receipt, read);
+        on_outcomes(number, std::move(outcome));
+      });
+  ask([requests = std::move(requests), read, kept = std::move(kept), timed = std::move(timed)](
+          engine::Engine& engine, Instant now) mutable {
+    for (auto& [batch, has_signature, admission_timeout] : requests) {
+      auto answer = [timed, number = ledger::number_of(batch)](custody::Outcome outcome) {
+        (*timed)(number, std::move(outcome));
+      };
+      if (has_signature) {
+        engine.submit(std::move(batch), read + patience_for(admission_timeout), std::move(answer), now);
+      } else {
+        answer(custody::Refusal{
+            custody::Reason::kBadSignature});  // here, so that these come no faster than others
+      }
     }
-    on_outcome(std::move(outcome));
-  };
-  ask([batch = std::move(batch), deadline = read + patience, kept = std::move(kept),
-       timed = std::move(timed)](engine::Engine& engine, Instant now) mutable {
-    engine.submit(std::move(batch), deadline, std::move(timed), now);
     kept.reset();
   });
+}
+
+void Backend::time_saving(const ledger::Receipt& receipt, Instant read) {
+  const Instant now = Instant::clock::now();
+  latencies_.save.add(now - read);
+  if (!std::exchange(latencies_.confirming, true)) time_confirmation(receipt, now);
 }
 
 void Backend::time_confirmation(const ledger::Receipt& receipt, Instant saved) {

@@ -6,6 +6,7 @@
 #include "api/latencies.h"
 #include "api/server.h"
 #include "api/serving/loop.h"
+#include "api/submit_request.h"
 #include "tallyrun/v1/monitoring.pb.h"
 
 namespace tallyrun::api {
@@ -38,13 +39,15 @@ class Backend : public std::enable_shared_from_this<Backend> {
     });
   }
 
-  // The callback runs on the engine's thread. `kept` is dropped when the engine has taken the batch.
-  void submit(ledger::Batch batch, Duration patience, std::shared_ptr<const void> kept,
-              custody::OnOutcome on_outcome);
+  // Takes many at once, since crossing to the engine's thread costs more than a small batch. The callback
+  // runs there, once for each. `kept` is dropped when the engine has taken them.
+  using OnOutcomes = absl::AnyInvocable<void(ledger::Number, custody::Outcome)>;
+  void submit(std::vector<SubmitRequest> requests, std::shared_ptr<const void> kept, OnOutcomes on_outcomes);
   // On the engine's thread.
   v1::NodeStatus status(bool brief, Instant now) const;
 
  private:
+  void time_saving(const ledger::Receipt& receipt, Instant read);
   void time_confirmation(const ledger::Receipt& receipt, Instant saved);
 
   const Options options_;

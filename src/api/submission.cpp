@@ -55,8 +55,8 @@ void submit_one(Backend& backend, const Budget& inbox, Call& call, Request reque
   if (!request.charge && inbox.spent())
     return answer(call, custody::Refusal{custody::Reason::kUnchecked, 10ms});
   submit(
-      backend, inbox, *std::move(parsed), std::move(request.charge),
-      [reply = Reply{call}.without_slot()](custody::Outcome outcome) {
+      backend, inbox, {*std::move(parsed)}, std::move(request.charge),
+      [reply = Reply{call}.without_slot()](ledger::Number, custody::Outcome outcome) {
         reply.post([outcome = std::move(outcome)](Call& call) mutable { answer(call, std::move(outcome)); });
       });
 }

@@ -11,7 +11,10 @@ constexpr std::size_t kUnwrittenMax = 1024;
 constexpr std::size_t kRequestOverhead = 512;
 constexpr std::size_t kNarrowWindowBytes = 64 << 10, kWideWindowBytesMax = 4 << 20;
 
-Duration patience_for(Duration asked) { return asked == 0s ? 2s : std::min<Duration>(asked, 60s); }
+// The most that is gathered before the inbox is charged for it.
+constexpr std::size_t kGatheredBytesMax = 64 << 10;
+
+std::size_t cost_of(const SubmitRequest& request) { return request.batch.payload.size() + kRequestOverhead; }
 
 // Counted in steps, so that time in which this thread could not write is not held against the client.
 void count_down(Loop& loop, std::weak_ptr<custody::ForwardingHold> hold, int steps) {
@@ -29,24 +32,18 @@ custody::ForwardingHold with_patience(Loop& loop, custody::ForwardingHold hold) 
   return kept;
 }
 
-void submit(Backend& backend, const Budget& inbox, SubmitRequest request, Budget::Charge arrival,
-            custody::OnOutcome on_outcome) {
-  Budget::Charge charge = inbox.charge(request.batch.payload.size() + kRequestOverhead);
+void submit(Backend& backend, const Budget& inbox, std::vector<SubmitRequest> requests,
+            Budget::Charge arrival, Backend::OnOutcomes on_outcomes) {
+  std::size_t cost = 0;
+  for (const SubmitRequest& request : requests) cost += cost_of(request);
+  Budget::Charge charge = inbox.charge(cost);
   // Each of the engine's queues has room for one batch of any size. Together they must not hold that many.
-  if (arrival && request.batch.payload.size() > backend.options().memory_bytes / 4) {
-    Slice& payload = request.batch.payload;
+  if (Slice& payload = requests.back().batch.payload;
+      arrival && payload.size() > backend.options().memory_bytes / 4)
     payload = {std::make_shared<std::pair<Slice, Budget::Charge>>(payload, arrival), payload.view()};
-  }
   if (arrival)
     charge = std::make_shared<std::array<Budget::Charge, 2>>(std::array{charge, std::move(arrival)});
-  if (request.has_signature) {
-    return backend.submit(std::move(request.batch), patience_for(request.admission_timeout),
-                          std::move(charge), std::move(on_outcome));
-  }
-  // By way of the engine all the same, so that these come no faster than others.
-  backend.ask([charge, on_outcome = std::move(on_outcome)](engine::Engine&, Instant) mutable {
-    on_outcome(custody::Refusal{custody::Reason::kBadSignature});
-  });
+  backend.submit(std::move(requests), std::move(charge), std::move(on_outcomes));
 }
 
 v1::Refusal to_message(const custody::Refusal& refusal) {
@@ -57,6 +54,44 @@ v1::Refusal to_message(const custody::Refusal& refusal) {
   message.set_retry_after_ms(std::chrono::ceil<std::chrono::milliseconds>(refusal.retry_after).count());
   return message;
 }
+
+// Brings outcomes from the engine's thread. Those that come in a row share a task.
+class SubmitStream::Answerer {
+ public:
+  explicit Answerer(Handle<SubmitStream> stream) : stream_{std::move(stream)} {}
+
+  void operator()(ledger::Number number, custody::Outcome outcome) {
+    if (const std::shared_ptr<Row> row = posted_.lock()) {
+      const std::lock_guard lock{row->mutex};
+      if (!row->outcomes.empty()) return row->outcomes.push_back({number, std::move(outcome)});
+    }
+    const auto row = std::make_shared<Row>();
+    row->outcomes.push_back({number, std::move(outcome)});
+    posted_ = row;
+    stream_.post([row](SubmitStream& stream) {
+      for (Answer& answer : row->take()) stream.on_outcome(answer.number, std::move(answer.outcome));
+    });
+  }
+
+ private:
+  struct Answer {
+    ledger::Number number;
+    custody::Outcome outcome;
+  };
+  struct Row {
+    std::mutex mutex;
+    std::vector<Answer> outcomes;  // empty once taken
+
+    std::vector<Answer> take() {
+      const std::lock_guard lock{mutex};
+      return std::exchange(outcomes, {});
+    }
+  };
+
+  Handle<SubmitStream> stream_;
+  // Only the task owns it, so that its holds are dropped also if the stream has gone.
+  std::weak_ptr<Row> posted_;
+};
 
 void SubmitStream::read() {
   const bool piles_up =
@@ -91,28 +126,36 @@ void SubmitStream::on_request(std::optional<Request> request) {
   absl::StatusOr<SubmitRequest> parsed = parse_submit_request(request->bytes);
   if (!parsed.ok()) return call_->finish(parsed.status());
   ++unanswered_;
-  custody::OnOutcome answer = [handle = handle(),
-                               producer = static_cast<std::uint32_t>(parsed->batch.producer),
-                               sequence = parsed->batch.producer_sequence](custody::Outcome outcome) {
-    handle.post([producer, sequence, outcome = std::move(outcome)](SubmitStream& stream) mutable {
-      stream.on_outcome(producer, sequence, std::move(outcome));
-    });
-  };
-  submit(backend_, budgets_.inbox, *std::move(parsed), std::move(request->charge), std::move(answer));
+  gathered_bytes_ += cost_of(*parsed);
+  gathered_.push_back(*std::move(parsed));
+  if (request->charge || gathered_bytes_ >= kGatheredBytesMax) {
+    hand_over(std::move(request->charge));
+  } else if (gathered_.size() == 1) {
+    call_->loop()->post([self = shared_from_this()] { self->hand_over(nullptr); });
+  }
   read();
 }
 
-void SubmitStream::on_outcome(std::uint32_t producer, std::uint64_t producer_sequence,
-                              custody::Outcome outcome) {
+void SubmitStream::hand_over(Budget::Charge arrival) {
+  if (gathered_.empty()) return;
+  gathered_bytes_ = 0;
+  submit(backend_, budgets_.inbox, std::exchange(gathered_, {}), std::move(arrival), Answerer{handle()});
+}
+
+void SubmitStream::on_outcome(ledger::Number number, custody::Outcome outcome) {
   --unanswered_;
   v1::SubmitResponse response;
   v1::Outcome& message = *response.add_outcomes();
-  message.set_producer(producer);
-  message.set_producer_sequence(producer_sequence);
+  message.set_producer(static_cast<std::uint32_t>(number.first));
+  message.set_producer_sequence(number.second);
   if (auto* saved = std::get_if<custody::Saved>(&outcome)) {
     *message.mutable_receipt() = rpc::to_message(saved->receipt);
     message.set_repeat(saved->repeat);
-    unwritten_.holds.push_back(with_patience(*call_->loop(), std::move(saved->hold)));
+    // The receipts of one sync share their hold.
+    if (unwritten_.hold_last.owner_before(saved->hold) || saved->hold.owner_before(unwritten_.hold_last)) {
+      unwritten_.hold_last = saved->hold;
+      unwritten_.holds.push_back(with_patience(*call_->loop(), std::move(saved->hold)));
+    }
   } else {
     *message.mutable_refusal() = to_message(std::get<custody::Refusal>(outcome));
   }

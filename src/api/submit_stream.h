@@ -8,10 +8,10 @@
 
 namespace tallyrun::api {
 
-// Hands the request's batch to the engine. Until that has taken it, `inbox` is charged and `arrival` is kept:
-// for as long as the payload lives, if that is large.
-void submit(Backend& backend, const Budget& inbox, SubmitRequest request, Budget::Charge arrival,
-            custody::OnOutcome on_outcome);
+// Hands the requests' batches to the engine. Until that has taken them, `inbox` is charged and the last one's
+// `arrival` is kept: for as long as its payload lives, if that is large.
+void submit(Backend& backend, const Budget& inbox, std::vector<SubmitRequest> requests,
+            Budget::Charge arrival, Backend::OnOutcomes on_outcomes);
 
 // Stands for `hold` while a receipt is written, but lets go of it if the client takes nothing for half a
 // second.
@@ -34,10 +34,13 @@ class SubmitStream : public std::enable_shared_from_this<SubmitStream> {
   void read();
 
  private:
+  class Answerer;
+
   Handle<SubmitStream> handle() { return {call_->loop(), weak_from_this()}; }
   void widen_window();
   void on_request(std::optional<Request> request);
-  void on_outcome(std::uint32_t producer, std::uint64_t producer_sequence, custody::Outcome outcome);
+  void hand_over(Budget::Charge arrival);
+  void on_outcome(ledger::Number number, custody::Outcome outcome);
   void write();
 
   std::shared_ptr<Call> call_;
@@ -47,6 +50,9 @@ class SubmitStream : public std::enable_shared_from_this<SubmitStream> {
 
   bool reading_ = false, writing_ = false, requests_ended_ = false;
   std::size_t unanswered_ = 0;
+  // Read in this round of the loop, and not handed over yet.
+  std::vector<SubmitRequest> gathered_;
+  std::size_t gathered_bytes_ = 0;
 
   // The next response.
   struct Unwritten {
@@ -54,6 +60,7 @@ class SubmitStream : public std::enable_shared_from_this<SubmitStream> {
     std::size_t outcomes = 0;
     Budget::Charge charge;
     std::vector<custody::ForwardingHold> holds;
+    std::weak_ptr<const void> hold_last;
   } unwritten_;
 };
 
