@@ -13,10 +13,12 @@ namespace tallyrun::lab {
 namespace {
 
 // How far signing runs ahead of the connection.
-constexpr std::size_t kJobsMax = 96;
+constexpr std::size_t kJobsMax = 2048;
 constexpr std::size_t kJobBytesMax = 6 << 20;
 // Small batches in one turn. Signing more would keep the thread from its sockets.
 constexpr std::size_t kPreparedHereMax = 16;
+// Waking a helper costs as much as signing several small batches.
+constexpr std::size_t kHelpedTogetherMax = 64;
 
 class Submitting final : public Channel {
  public:
@@ -61,11 +63,12 @@ class Submitting final : public Channel {
     prepared_here_ = 0;
     while (has_room(stream_)) {
       take_jobs(now);
-      if (jobs_.empty() || !jobs_.front().ready) return;
+      if (jobs_.empty() || !jobs_.front().ready) break;
       submit(jobs_.front());
       job_bytes_ -= jobs_.front().attempt.payload_bytes;
       jobs_.pop_front();
     }
+    ask_helper();
   }
 
   void take_jobs(Moment now) {
@@ -76,13 +79,24 @@ class Submitting final : public Channel {
       job.attempt = *attempt;
       job_bytes_ += attempt->payload_bytes;
       if (attempt->payload_bytes >= Helper::kLargeBytes || prepared_here_ == kPreparedHereMax) {
-        helpers_[helped_++ % helpers_.size()].run([this, &job] { prepare(job); });
+        for_helper_.push_back(&job);
+        for_helper_bytes_ += attempt->payload_bytes;
+        if (for_helper_.size() == kHelpedTogetherMax || for_helper_bytes_ >= Helper::kLargeBytes)
+          ask_helper();
         continue;
       }
       prepare(job);
       ++prepared_here_;
       if (jobs_.size() == 1) return;  // there is no helper to keep busy
     }
+  }
+
+  void ask_helper() {
+    if (for_helper_.empty()) return;
+    for_helper_bytes_ = 0;
+    helpers_[helped_++ % helpers_.size()].run([this, jobs = std::exchange(for_helper_, {})] {
+      for (Job* job : jobs) prepare(*job);
+    });
   }
 
   void prepare(Job& job) {
@@ -149,7 +163,8 @@ class Submitting final : public Channel {
   CallId stream_ = 0;
   std::map<Serial, ledger::Digest> digests_;  // of the unanswered
   std::deque<Job> jobs_;
-  std::size_t job_bytes_ = 0, prepared_here_ = 0, helped_ = 0;
+  std::vector<Job*> for_helper_;
+  std::size_t job_bytes_ = 0, for_helper_bytes_ = 0, prepared_here_ = 0, helped_ = 0;
   std::array<Helper, 3> helpers_{Helper{Helper::Awaited::kNo}, Helper{Helper::Awaited::kNo},
                                  Helper{Helper::Awaited::kNo}};
 };
