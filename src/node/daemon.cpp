@@ -1,5 +1,6 @@
 #include "node/daemon.h"
 #include "net/interfaces.h"
+#include "node/processor.h"
 
 #include <fmt/format.h>
 #include <sys/resource.h>
@@ -84,7 +85,8 @@ absl::Status Daemon::open_engine() {
                     .memory_bytes = budget_.engine.multicast_bytes,
                     .relaying = config_.relaying,
                     .stream_rate_max = config_.stream_rate_max,
-                    .version = {.release = this_release(), .feature_level = ledger::kFeatureLevel}},
+                    .version = {.release = this_release(), .feature_level = ledger::kFeatureLevel},
+                    .processor = measure_processor(config_)},
       .custody = {.memory_bytes = budget_.engine.custody_bytes,
                   .restart_needs_everyone = config_.restart_needs_everyone,
                   .wall_clock = [] { return std::chrono::system_clock::now(); }},
