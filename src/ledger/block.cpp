@@ -142,10 +142,7 @@ absl::StatusOr<Block> parse_block(Slice bytes) {
 
 HashedBlock hash_block(const NetworkId& network, Block parsed) {
   HashedBlock block{std::move(parsed), network};
-  block.digests.reserve(block.batches.size());
-  for (const Batch& batch : block.batches) {
-    block.digests.push_back(batch_digest(network, block.header.origin, batch));
-  }
+  block.digests = batch_digests(network, block.header.origin, block.batches);
   block.content = content_digest(block);
   block.hash = block.seal().hash(network);
   return block;
