@@ -213,7 +213,8 @@ bool Requester::ask(const Want& want, Gap gap, Instant now) {
   const std::optional<MemberId> holder = holders_.choose(need, gap, now);
   // Asking a holder that keeps refusing would only fill its uplink with refusals.
   // Nor may what nobody supplies keep a holder so busy that a backlog is never asked of it.
-  const bool can_wait = gap.attempts >= kBackOffSteps || (!is_small(gap) && gap.attempts == 0);
+  const bool can_wait =
+      gap.attempts >= kBackOffSteps || (!is_small(gap) && (gap.attempts == 0 || gap.excuses > 0));
   const Duration backlog_max = timing.holder_backlog_tolerated(can_wait);
   if (!holder || (!gap.asked && holders_.backlog(*holder, now) > backlog_max)) {
     due_ = std::min(due_, now + (holder ? timing.receipt_interval() : timing.heartbeat));
