@@ -35,7 +35,9 @@ std::vector<Bytes> examples() {
 void check(ByteView input) {
   check_round_trip(input, parse_votes);
   Voting voting{kSelf};
-  voting.reconfigure(kOfFour, 4, [](MemberId) { return ledger::PairSecret{}; });
+  voting.add_streams(4);
+  voting.reconfigure(JointConfiguration::of(kOfFour), [](MemberId) { return ledger::PairSecret{}; });
+  voting.set_current(kPeer, true);
   Instant now{};
   for (Height height = 1; height <= 3 && voting.on_votes(kPeer, input, now += 1s); ++height) {
     voting.on_block(kPeer, {{.height = height}, 1});

@@ -90,6 +90,7 @@ void StandIn::on_message(const ControlMessage& message) {
   if (message.route != ControlMessage::Route::kDirect || message.kind == ControlMessage::Kind::kVotes) return;
   if (message.kind == ControlMessage::Kind::kOneOff) {
     send_messages(custodian_.on_message(message.body));
+    send_messages(voter_.on_message(message.body));
   } else if (const std::optional<multicast::Heartbeat> heard = multicast::decode_heartbeat(message.body)) {
     heartbeat_.echo = heard->run + static_cast<std::uint32_t>(heard->serial);
     commons_.backpressure.on_report(heard->report);

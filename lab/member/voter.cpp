@@ -1,6 +1,6 @@
 #include "lab/member/voter.h"
 
-#include "quorum/configuration.h"
+#include "custody/talking/message.h"
 
 namespace tallyrun::lab::member {
 namespace {
@@ -17,9 +17,27 @@ quorum::MacKey key_with_node(const ledger::Roster& roster, const ledger::Signing
 
 Voter::Voter(const ledger::Roster& roster, std::span<const std::unique_ptr<Stream>> streams, MemberId self)
     : streams_{streams},
-      key_{key_with_node(roster, streams[index_of(self)]->keys().member)},
+      network_{roster.network},
+      own_key_{streams[index_of(self)]->keys().member},
+      key_{key_with_node(roster, own_key_)},
       writer_{self},
       voted_(streams.size()) {}
+
+std::vector<Bytes> Voter::on_message(ByteView bytes) {
+  const absl::StatusOr<custody::Message> message = custody::parse_message(bytes);
+  const auto* question = message.ok() ? std::get_if<quorum::Question>(&*message) : nullptr;
+  if (question == nullptr) return {};
+  quorum::Answer answer{.round = question->round,
+                        .epoch = kIncarnation,
+                        .heights = std::vector<quorum::Height>(streams_.size()),
+                        .standings = std::vector(streams_.size(), quorum::Standing::kCurrent)};
+  if (question->wants_promise) {
+    answer.promise.emplace().signature =
+        own_key_.sign(quorum::Promise{}.digest(network_, question->prepare, question->configuration));
+  }
+  to_acknowledge_ = 1;
+  return {custody::encode(answer)};
+}
 
 Bytes Voter::votes(const ledger::Tip& held) {
   for (std::size_t origin = 0; origin < streams_.size(); ++origin) {
@@ -27,7 +45,8 @@ Bytes Voter::votes(const ledger::Tip& held) {
     if (std::exchange(voted_[origin], tip.height) < tip.height) writer_.vote(member_at(origin), tip, false);
   }
   Bytes text;
-  writer_.write(kNode, key_, kIncarnation, kFrameBytesMax, text);
+  writer_.write(kNode, key_, {.epoch = kIncarnation, .acknowledged = std::exchange(to_acknowledge_, {})},
+                kFrameBytesMax, text);
   return text;
 }
 

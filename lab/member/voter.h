@@ -15,13 +15,18 @@ class Voter {
 
   // For the tips that have changed; perhaps nothing. `held`: of the node's stream.
   Bytes votes(const ledger::Tip& held);
+  // Answers the node's questions, as one that is current and holds nothing. Or the node would never vote.
+  std::vector<Bytes> on_message(ByteView bytes);
   void on_heartbeat() { writer_.on_heartbeat(kNode); }
 
  private:
   const std::span<const std::unique_ptr<Stream>> streams_;
+  const ledger::NetworkId network_;
+  const ledger::SigningKey& own_key_;
   const quorum::MacKey key_;
   quorum::VoteWriter writer_;
-  std::vector<quorum::Height> voted_;  // by origin
+  std::vector<quorum::Height> voted_;                        // by origin
+  std::optional<quorum::ChangeLog::Serial> to_acknowledge_;  // the node's start, which is the only one
 };
 
 }  // namespace tallyrun::lab::member

@@ -26,11 +26,13 @@ quorum::Configuration configuration_of(const scenario::Scenario& scenario) {
 
 void Votes::start(Node& node, const quorum::Voting::PairSecrets& secrets, std::span<const std::size_t> held) {
   voting_.emplace(member_at(site_));
-  voting_->reconfigure(configuration_, held.size(), secrets);
+  voting_->add_streams(held.size());
+  voting_->reconfigure(quorum::JointConfiguration::of(configuration_), secrets);
   voting_->set_epoch(++starts_);
   unsynced_ = syncing_ = {};
   synced_.assign(held.size(), 0);
   for (std::size_t origin = 0; origin < held.size(); ++origin) {
+    voting_->set_current(member_at(origin), true);
     if (held[origin] == 0) continue;
     voting_->reset(member_at(origin), link_of(origin, held[origin]));
     voting_->commit(member_at(origin), link_of(origin, std::min(held[origin], committed_at_[origin].size())));

@@ -79,37 +79,74 @@ TEST(Message, SurvivesEncoding) {
   const ChainQuery query{.origin = kOrigin, .landmark = {1, {2}}};
   const Subject subject{.kind = Subject::Kind::kProposal, .origin = kOrigin};
   Bytes all;
-  for (const Message& message :
-       std::vector<Message>{query,
-                            ChainReply{.query = query,
-                            .agrees = true,
-                            .synced = 3,
-                            .floor = 4,
-                            .promised = 5,
-                            .spared = 6,
-                            .reservation = 7},
-                            ChainReply{.instead = kFork.one, .is_behind = true},
-                            ChainReply{.has_lost_copies = true},
-                            kFork,
-                            FragmentRequest{.from = 1, .since = 2},
-                            RosterDigest{3, {4}},
-                            Fragment{.subject = subject, .version = 1, .size = 2, .from = 3, .bytes = {4, 5}},
-                            Confirmations{1, {{kOrigin, 2}}, true},
-                            Endorsement{{1}},
-                            IncarnationQuery{},
-                            IncarnationEnd{.incarnation = 1, .end = 2},
-                            HoldingsQuery{kOrigin},
-                            Holdings{kOrigin, {1, 0}},
-                            ReleasesQuery{kOrigin},
-                            ReleasesReply{kOrigin, true, {1, 0}},
-                            TailQuery{.begin = 1, .end = 2, .received = 3},
-                            TailPart{.bytes = {1}},
-                            CutoffNews{kOrigin, kCutoffs, true, 3},
-                            Countersignature{{1}}}) {
+  for (const Message& message : std::vector<Message>{
+           query,
+           ChainReply{.query = query,
+           .agrees = true,
+           .synced = 3,
+           .floor = 4,
+           .promised = 5,
+           .spared = 6,
+           .reservation = 7},
+           ChainReply{.instead = kFork.one}, kFork, FragmentRequest{.from = 1, .since = 2},
+           RosterDigest{3, {4}},
+           Fragment{.subject = subject, .version = 1, .size = 2, .from = 3, .bytes = {4, 5}},
+           Confirmations{1, {{kOrigin, 2}}, true}, Endorsement{{1}}, IncarnationQuery{},
+           IncarnationEnd{.incarnation = 1, .end = 2}, HoldingsQuery{kOrigin}, Holdings{kOrigin, {1, 0}},
+           ReleasesQuery{kOrigin}, ReleasesReply{kOrigin, true, {1, 0}},
+           TailQuery{.begin = 1, .end = 2, .received = 3}, TailPart{.bytes = {1}},
+           CutoffNews{kOrigin, kCutoffs, true, 3}, Countersignature{{1}}}) {
     expect_round_trip_and_no_prefix(message);
     Writer{all}.bytes(encode(message));
   }
-  EXPECT_EQ(fingerprint(all), 5329182030267606215U) << "an earlier release would misread these messages";
+  EXPECT_EQ(fingerprint(all), 1476309607416370211U) << "an earlier release would misread these messages";
+}
+
+TEST(Message, OfCatchingUpSurvivesEncoding) {
+  const quorum::Prepare prepare{.member = kOrigin, .epoch = 2, .nonce = 3, .signature = {4}};
+  const quorum::Question question{.prepare = prepare,
+                                  .configuration = {5},
+                                  .streams = 6,
+                                  .round = 7,
+                                  .first = kOrigin,
+                                  .wants_promise = true};
+  const quorum::Answer answer{.round = 1,
+                              .epoch = 2,
+                              .last_start = 3,
+                              .handover = {4, true},
+                              .promise = quorum::Promise{{{.height = 5}, 6}, {7}},
+                              .first = kOrigin,
+                              .heights = {8},
+                              .standings = {quorum::Standing::kIntact},
+                              .hashes = {9},
+                              .promised = {10}};
+  Bytes all;
+  for (const Message& message : std::vector<Message>{question, answer, quorum::PreparesQuery{{kOrigin}},
+                                                     quorum::Prepares{{prepare}}}) {
+    expect_round_trip_and_no_prefix(message);
+    Writer{all}.bytes(encode(message));
+  }
+  EXPECT_EQ(fingerprint(all), 15514530519076521557U) << "an earlier release would misread these messages";
+}
+
+TEST(Message, OfCatchingUpFitsAtItsLargest) {
+  constexpr std::uint64_t kMost = UINT64_MAX;
+  constexpr std::size_t kBytesOfStream = 25, kStreams = quorum::Answer::kStreamBytesMax / kBytesOfStream + 1;
+  const MemberId last = member_at(UINT16_MAX);
+  const quorum::Answer answer{kMost,
+                              kMost,
+                              kMost,
+                              {UINT32_MAX, true},
+                              quorum::Promise{{{kMost, kMost, kMost, {}, kMost}, kMost}},
+                              last,
+                              std::vector(kStreams, kMost),
+                              std::vector(kStreams, quorum::Standing::kCurrent),
+                              std::vector<quorum::Mac>(kStreams),
+                              std::vector(kStreams, kMost)};
+  const quorum::Prepares prepares{
+      std::vector(quorum::Prepares::kCountMax, quorum::Prepare{last, kMost, kMost})};
+  EXPECT_LE(encode(Message{answer}).size(), streams::kMessageBytesMax);
+  EXPECT_LE(encode(Message{prepares}).size(), streams::kMessageBytesMax);
 }
 
 TEST(Message, OfHoldingsFitsWithAllItsStreams) {

@@ -40,14 +40,14 @@ TEST_F(OldDisk, CannotSayThatABatchIsNotThereUntilItHasCaughtUp) {
   EXPECT_TRUE(absl::IsNotFound(fetch(2))) << fetch(2);
 }
 
-TEST_F(OldDisk, CannotSayItOfADeadOriginsStreamButBecomesHealthy) {
+TEST_F(OldDisk, NeedsOnlyAQuorumToSayItOfADeadOriginsStream) {
   network.kill(1);
   network.start(0);
   ASSERT_TRUE(network.run_until_serving(0));
   ASSERT_TRUE(network.run_until([&] { return fetch(1).ok(); }));
   network.run(10s);
   EXPECT_FALSE(network[0].is_catching_up(network.now));
-  EXPECT_TRUE(absl::IsUnavailable(fetch(2))) << fetch(2);
+  EXPECT_TRUE(absl::IsNotFound(fetch(2))) << fetch(2);
 }
 
 TEST_F(OldDisk, IsNeverHealthyBeforeItHasADeadOriginsStream) {

@@ -121,8 +121,15 @@ TEST_F(Commits, GoOnUnderOtherVoters) {
   network.roster = network.enact(next);
   ASSERT_EQ(network[0].set_roster(network.roster, network.now), absl::OkStatus());
 
-  EXPECT_TRUE(run_until_committed({0, 1}, 1));
+  EXPECT_FALSE(run_until_committed({0}, 1)) << "two are no quorum of the old voters";
+  network.isolate({3});
+  EXPECT_TRUE(run_until_committed({0, 1, 2}, 1));
   EXPECT_EQ(certified_until(certify(0, receipt)), 2);
+
+  network.run(2s);
+  network.isolate({2, 3});
+  EXPECT_EQ(certified_until(certify(0, network.save(0, 2, "b"))), 3);
+  EXPECT_TRUE(run_until_committed({0, 1}, 2));
 }
 
 TEST_F(Commits, OutlastAnEndThatTheGovernorsPutBeforeThem) {

@@ -19,6 +19,7 @@ Coordinator::Coordinator(const Settings& settings, Host host, std::unique_ptr<st
   for (const auto& [origin, fork] : parts_.keeper.latest().forks) halt(origin, now);
   parts_.incarnation_ends.begin_start(now);
   parts_.startup.begin(now);
+  parts_.standings.begin(now);
 }
 
 Parts::Events Coordinator::events() {
@@ -56,6 +57,7 @@ void Coordinator::follow_roster(Instant now) {
   parts_.replicator.follow_roster(now);
   parts_.fences.follow_roster(now);
   parts_.commits.follow_roster();
+  parts_.standings.follow_roster();
   parts_.certifier.follow_roster();
   parts_.cutoffs.follow_roster(now);
   parts_.fork_detector.follow_roster(now);
@@ -82,6 +84,7 @@ void Coordinator::advance(Instant now) {
   if (now >= tick_at_) tick(now);
   parts_.startup.poll(now);
   service_.poll(now);
+  parts_.standings.poll(now);
   parts_.continuity.update_mark();
   if (parts_.startup.has_ever_settled()) parts_.incarnation_ends.on_known_to_elders(now);
   if (service_.has_begun()) parts_.incarnation_ends.end_start(now);
@@ -100,7 +103,7 @@ void Coordinator::advance(Instant now) {
 }
 
 void Coordinator::follow_commits(Instant now) {
-  parts_.commits.poll(parts_.startup.incarnation(), now);
+  parts_.commits.poll(now);
   parts_.spread.on_committed(parts_.commits.point(context_.self).next_sequence);
   parts_.spread.poll(now);
   parts_.certifier.poll(now);
@@ -155,7 +158,8 @@ void Coordinator::tick(Instant now) {
   parts_.handover.tick();
   parts_.retrieval.tick(now);
   disputes_.tick(now);
-  catch_up_.tick(now);
+  parts_.standings.tick(now);
+  health_.tick(now);
   inbox_.tick();
 
   recollect_if_halted(now);
@@ -200,12 +204,12 @@ void Coordinator::tell_of_absent(Instant now) {
 }
 
 Instant Coordinator::next_deadline() const {
-  return std::min({tick_at_, notes_.next_deadline(), service_.next_deadline(),
-                   parts_.multicast.next_deadline(), parts_.startup.next_deadline(),
-                   parts_.drafter.next_deadline(), parts_.saver.next_deadline(),
-                   parts_.spread.next_deadline(), parts_.keeper.next_deadline(),
-                   parts_.floors.next_deadline(), parts_.syncer.next_deadline(), parts_.disks.next_deadline(),
-                   parts_.commits.next_deadline(), parts_.certifier.next_deadline()});
+  return std::min(
+      {tick_at_, notes_.next_deadline(), service_.next_deadline(), parts_.multicast.next_deadline(),
+       parts_.startup.next_deadline(), parts_.drafter.next_deadline(), parts_.saver.next_deadline(),
+       parts_.spread.next_deadline(), parts_.keeper.next_deadline(), parts_.floors.next_deadline(),
+       parts_.syncer.next_deadline(), parts_.disks.next_deadline(), parts_.commits.next_deadline(),
+       parts_.standings.next_deadline(), parts_.certifier.next_deadline()});
 }
 
 // Candidates come first, because a note may void them.
@@ -248,6 +252,7 @@ void Coordinator::serve(multicast::Read read) {
 
 void Coordinator::on_note(MemberId peer, const custody::Note& note, Instant now) {
   parts_.last_notes[peer] = note;
+  parts_.standings.catch_up().on_heard(peer, now);
   parts_.fences.on_note(peer, note, now);
   parts_.rosters.on_heard_of(note.roster_version, peer, now);
   if (note.roster_version <= parts_.rosters.version_seen()) parts_.agreement.on_note(peer, now);

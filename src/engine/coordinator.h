@@ -17,9 +17,9 @@ class Coordinator {
 
   Parts& parts() { return parts_; }
   Service& service() { return service_; }
-  CatchUp& catch_up() { return catch_up_; }
+  const Health& health() const { return health_; }
   custody::Status status(std::span<const MemberId> origins, Instant now) const {
-    return status_of(parts_, service_, notes_, catch_up_, origins, now);
+    return status_of(parts_, service_, notes_, health_, origins, now);
   }
 
  private:
@@ -45,8 +45,8 @@ class Coordinator {
   Service service_{parts_};
   Notes notes_;
   Disputes disputes_{parts_};
-  CatchUp catch_up_{parts_};
-  Inbox inbox_{parts_, service_, disputes_, catch_up_};
+  Health health_{parts_};
+  Inbox inbox_{parts_, service_, disputes_};
   Instant tick_at_, commit_awaited_at_ = kLongAgo;
   std::vector<MemberId> absent_;  // as last told
 };

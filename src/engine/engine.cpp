@@ -106,7 +106,7 @@ void Engine::certify(const ledger::Receipt& receipt, Instant deadline, custody::
 // An old or empty disk has forgotten the last cut. But no one stream may keep a node from giving any.
 void Engine::certify_cut(Instant deadline, custody::OnCertificate on_certificate, Instant now,
                          std::function<bool()> has_left) {
-  const auto may_jump = [&](MemberId origin) { return coordinator_->catch_up().may_jump(origin, now); };
+  const auto may_jump = [&](MemberId origin) { return coordinator_->health().may_jump(origin, now); };
   if (std::ranges::any_of(parts_.context.origins, may_jump))
     return on_certificate(absl::UnavailableError("the node has not caught up since it started"));
   parts_.certifier.certify_cut({deadline, std::move(on_certificate), std::move(has_left)});
@@ -167,7 +167,7 @@ absl::Status Engine::waive(const std::vector<MemberId>& members, Instant now) {
 
 absl::Status Engine::force_waiver(const std::vector<MemberId>& members, Instant now) {
   const custody::Context& context = parts_.context;
-  if (coordinator_->service().has_begun()) return waive_streams(members);
+  if (coordinator_->service().has_begun()) return waive_streams(members, now);
   for (const MemberId member : members) {
     if (!context.is_peer(member) && !(member == context.self && state(now) == custody::State::kRecovering)) {
       return absl::InvalidArgumentError(fmt::format("{} is not another member", context.name_of(member)));
@@ -188,16 +188,19 @@ absl::Status Engine::force_waiver(const std::vector<MemberId>& members, Instant 
   return absl::OkStatus();
 }
 
-absl::Status Engine::waive_streams(const std::vector<MemberId>& origins) {
-  CatchUp& catch_up = coordinator_->catch_up();
-  const auto may_waive = [&](MemberId origin) { return catch_up.may_waive(origin); };
+absl::Status Engine::waive_streams(const std::vector<MemberId>& origins, Instant now) {
+  const auto may_waive = [&](MemberId origin) {
+    return coordinator_->health().has_long_been_behind(origin, now) &&
+           parts_.standings.catch_up().standing(origin) < quorum::Standing::kIntact;
+  };
   if (origins.empty() || !std::ranges::all_of(origins, may_waive)) {
     return absl::FailedPreconditionError(
-        "the node is not waiting for any member, unless for a stream that it is still fetching");
+        "the node is not waiting for any member, unless for a stream that it is still fetching, or for a "
+        "quorum");
   }
-  for (const MemberId origin : origins) catch_up.waive(origin);
+  TALLYRUN_TRY(parts_.standings.declare_intact(origins));
   parts_.outbox.warn("recovery",
-                     fmt::format("the operator has waived what only a minority holds of the stream of {}",
+                     fmt::format("the operator has declared that this disk has lost nothing of {}",
                                  parts_.context.names_of(origins)));
   return absl::OkStatus();
 }
@@ -265,7 +268,7 @@ bool Engine::is_storing_stop() const {
   return parts_.startup.is_stopped() && !parts_.continuity.is_stored() && !parts_.keeper.is_failing();
 }
 
-bool Engine::is_catching_up(Instant now) const { return !coordinator_->catch_up().streams(now).empty(); }
+bool Engine::is_catching_up(Instant) const { return !coordinator_->health().streams_behind().empty(); }
 
 custody::State Engine::state(Instant now) const { return coordinator_->service().state(now); }
 

@@ -132,8 +132,8 @@ class Engine {
 
   // Lets this start go on without these members. If one holds more of this node's stream than all the
   // others, and is not back before the next batch is saved, the stream forks. The node itself stands for a
-  // past that no member remembers. Once it saves: lets it be ready without what only a minority holds of
-  // their streams.
+  // past that no member remembers. Once it saves: declares that its copies of their streams have not gone
+  // back, for when too few voters can show that of theirs.
   absl::Status waive(const std::vector<MemberId>& members, Instant now);
   // Also where that is unsafe. No API offers it: tests and the simulator play an origin that forks with it.
   absl::Status force_waiver(const std::vector<MemberId>& members, Instant now);
@@ -162,7 +162,7 @@ class Engine {
   bool is_storing_stop() const;
 
   custody::State state(Instant now) const;
-  // It is still fetching what others had saved when it started, and may once have delivered.
+  // It may lack committed batches.
   bool is_catching_up(Instant now) const;
   // Takes time in proportion to the number of members.
   // A `brief` one has only the streams of the members through which this node sends.
@@ -171,7 +171,7 @@ class Engine {
  private:
   explicit Engine(std::unique_ptr<Coordinator> coordinator, std::shared_ptr<const ledger::Roster> configured);
 
-  absl::Status waive_streams(const std::vector<MemberId>& origins);
+  absl::Status waive_streams(const std::vector<MemberId>& origins, Instant now);
 
   std::unique_ptr<Coordinator> coordinator_;
   Parts& parts_;

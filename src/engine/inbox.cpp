@@ -103,11 +103,12 @@ void Inbox::route(MemberId peer, const Message& message, Instant now) {
       [&](const Countersignature& it) { parts_.startup.on_countersignature(peer, it); },
       [&](const SignatureRequest& request) { parts_.signer.on_request(peer, request, now); },
       [&](const SignatureReply& reply) { parts_.certifier.on_reply(peer, reply); },
+      [&](const quorum::Question& question) { parts_.standings.acceptor().on_question(peer, question, now); },
+      [&](const quorum::Answer& answer) { parts_.standings.catch_up().on_answer(peer, answer); },
+      [&](const quorum::PreparesQuery& query) { parts_.standings.acceptor().on_query(peer, query); },
+      [&](const quorum::Prepares& shown) { parts_.standings.catch_up().on_prepares(peer, shown); },
       [&](const HoldingsQuery& query) { parts_.handover.on_query(peer, query); },
-      [&](const Holdings& holdings) {
-        parts_.handover.on_holdings(peer, holdings);
-        catch_up_.on_holdings(peer, holdings, now);
-      },
+      [&](const Holdings& holdings) { parts_.handover.on_holdings(peer, holdings); },
       [&](const ReleasesQuery& query) {
         if (in_service) parts_.releases.on_query(peer, query);
       },
@@ -140,8 +141,7 @@ void Inbox::on_chain_query(MemberId peer, const ChainQuery& query, Instant now) 
   if (!parts_.context.roster->find_present_or_former(query.origin)) return;
   if (in_service && parts_.context.roster->find(query.origin)) parts_.voter.on_chain_query(query);
   if (!in_service && query.origin == parts_.context.self) return;
-  ChainReply reply{.query = query, .spared = in_service ? parts_.voter.spared(query.origin) : 0};
-  catch_up_.describe(reply, now);
+  const ChainReply reply{.query = query, .spared = in_service ? parts_.voter.spared(query.origin) : 0};
   parts_.fork_detector.on_chain_query(peer, reply);
 }
 

@@ -2,7 +2,6 @@
 #pragma once
 
 #include "absl/functional/function_ref.h"
-#include "engine/catch_up.h"
 #include "engine/disputes.h"
 #include "engine/service.h"
 
@@ -10,8 +9,8 @@ namespace tallyrun::engine {
 
 class Inbox {
  public:
-  Inbox(Parts& parts, const Service& service, Disputes& disputes, CatchUp& catch_up)
-      : parts_{parts}, service_{service}, disputes_{disputes}, catch_up_{catch_up} {}
+  Inbox(Parts& parts, const Service& service, Disputes& disputes)
+      : parts_{parts}, service_{service}, disputes_{disputes} {}
 
   void on_message(MemberId peer, const custody::Message& message, Instant now);
   // Has `take` called, unless the peer's notes are too many, or have left too much to do. It repeats them.
@@ -37,7 +36,6 @@ class Inbox {
   Parts& parts_;
   const Service& service_;
   Disputes& disputes_;
-  CatchUp& catch_up_;
   std::map<MemberId, Handled> handled_;  // since the last tick
 };
 

@@ -108,11 +108,11 @@ TEST_F(KnownIssueOfAShortCopy, GoesOnFromTheFloorWithinItsRetention) {
   EXPECTED_TO_FAIL(EXPECT_TRUE(goes_on));
 }
 
-TEST_F(DamagedEverywhere, AtTheEndKeepsANodeUnreadyThoughItIsWaivedSinceAWeakQuorumHadIt) {
+TEST_F(DamagedEverywhere, AtTheEndKeepsANodeUnreadyAndCannotBeWaived) {
   save({"a", kDoomed});
   spoil_and_restart();
   expect_to_stay_unready();
-  ASSERT_EQ(network[2].waive({member_at(0)}, network.now), absl::OkStatus());
+  EXPECT_TRUE(absl::IsFailedPrecondition(network[2].waive({member_at(0)}, network.now)));
   EXPECT_FALSE(network.run_until([&] { return !network[2].is_catching_up(network.now); }));
   expect_report();
 }
@@ -146,7 +146,7 @@ void spoil_a_dead_origins_block(TestNetwork& network, const Members& holders) {
 
 TEST(ADeadOriginsDamagedBlock, IsReportedOnTheWordOfAWeakQuorumButNotOfOneMember) {
   for (const Members& holders : {Members{1}, Members{1, 2}}) {
-    TestNetwork network{5};
+    TestNetwork network{6};
     ASSERT_NO_FATAL_FAILURE(spoil_a_dead_origins_block(network, holders));
     const bool is_ready = network.run_until([&] {
       return network.state(4) == custody::State::kServing && !network[4].is_catching_up(network.now);

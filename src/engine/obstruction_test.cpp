@@ -47,17 +47,14 @@ TEST(Obstruction, ByLiesThatAreTakenBackEnds) {
   EXPECT_TRUE(network.run_until_serving(0));
 }
 
-void expect_doubt_of_m3_until_waived(TestNetwork& network, std::size_t node) {
+void expect_health(TestNetwork& network, std::size_t node) {
   EXPECT_EQ(network.state(node), State::kServing);
-  EXPECT_THAT(network.status(node).stalled_on, ElementsAre(member_at(3)));
+  EXPECT_THAT(network.status(node).catching_up_on, ElementsAre());
   EXPECT_THAT(network.read_all(node).faults, ElementsAre());
-  EXPECT_FALSE(network[2].is_catching_up(network.now)) << "it has run all along";
-  ASSERT_EQ(network[node].force_waiver({member_at(3)}, network.now), absl::OkStatus());
-  EXPECT_TRUE(network.run_until([&] { return !network[node].is_catching_up(network.now); }));
 }
 
 // m3 says that it has saved a batch, which it never supplies.
-TEST(Obstruction, ByABareWordLeavesARestartedNodeSavingAndInDoubtUntilItIsWaived) {
+TEST(Obstruction, ByABareWordDoesNothingToARestartedNode) {
   TestNetwork network{4};
   network.start_all();
   answer_claims(network, 3, [](Note& note) { note.saved = 2; });
@@ -65,7 +62,7 @@ TEST(Obstruction, ByABareWordLeavesARestartedNodeSavingAndInDoubtUntilItIsWaived
   network.start(0);
   ASSERT_TRUE(network.run_until_serving(0));
   network.run(60s);
-  expect_doubt_of_m3_until_waived(network, 0);
+  for (const std::size_t index : {0, 1, 2}) expect_health(network, index);
 }
 
 // The others hold m3's batch, so its word is true.
@@ -144,9 +141,11 @@ TEST(Obstruction, IsNotSuspectedByOneThatHasLostItsDiskAndOneThatWasAway) {
   expect_no_readiness_while_behind({1});
 }
 
-TEST(Obstruction, ByABareWordDoesNoMoreToNodesThatHaveLostTheirReplicas) {
+TEST(Obstruction, OfTwoThatHaveLostTheirReplicasIsNamedAndEndsWithARemoval) {
   TestNetwork network{4};
   network.start_all();
+  network.save(2, 1, "a");
+  network.run(1s);
   answer_claims(network, 3, [](Note& note) { note.saved = 2; });
   for (const std::size_t index : {0, 1}) {
     network.kill(index);
@@ -155,8 +154,19 @@ TEST(Obstruction, ByABareWordDoesNoMoreToNodesThatHaveLostTheirReplicas) {
     network.start(index);
   }
   network.run(60s);
-  expect_doubt_of_m3_until_waived(network, 0);
-  EXPECT_FALSE(network[1].is_catching_up(network.now)) << "to it, m3 is silent";
+  // Only m2 is known to have forgotten nothing, and the other three may have committed without it.
+  EXPECT_EQ(network.state(0), State::kServing);
+  EXPECT_THAT(network.status(0).detail, testing::HasSubstr("these voters do not answer: m3"));
+  EXPECT_THAT(network.read_all(0).faults, ElementsAre());
+  EXPECT_THAT(std::string{network[0].waive({member_at(3)}, network.now).message()},
+              testing::HasSubstr("empty or old"));
+
+  ledger::Roster next = *network.roster;
+  next.former_members = {next.members.back()};
+  next.members.pop_back();
+  ASSERT_EQ(network[0].set_roster(network.enact(next), network.now), absl::OkStatus());
+  network.run(10s);
+  for (const std::size_t index : {0, 1, 2}) expect_health(network, index);
 }
 
 }  // namespace

@@ -48,16 +48,5 @@ TEST(KnownIssueOfATrimmedStream, IsFetchedAgainForAConsumer) {
   EXPECTED_TO_FAIL(EXPECT_TRUE(network.run_until_read_to_end({0}, 3, {"a"})));
 }
 
-TEST(KnownIssueOfALoneHolder, ThatSuppliesNothingTakesTheHealthOfARunningNode) {
-  TestNetwork network{4};
-  network.start_all();
-  network.run(10s);
-  network.passes = [](std::size_t, std::size_t, ByteView datagram) { return !carries_chunk(datagram); };
-  network.save(3, 1, "a");
-  const bool notices = network.run_until([&] { return network[0].is_catching_up(network.now); });
-  ASSERT_EQ(network.read(0, 3).value(), Payloads{});
-  EXPECTED_TO_FAIL(EXPECT_TRUE(notices));
-}
-
 }  // namespace
 }  // namespace tallyrun::engine

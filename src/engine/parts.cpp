@@ -54,6 +54,7 @@ void Parts::doubt_holds(const std::set<custody::ConsumerTag>& remembered, Instan
 
 void Parts::on_settling(custody::Startup::Verdict verdict, Instant now) {
   using enum custody::Startup::Verdict;
+  standings.on_disk_judged(verdict == kLast, now);
   if (verdict == kUnproven && !recollection.would_know_of_old_disk())
     doubt_holds({custody::kAnyConsumer}, now);
   if (verdict != kOld) return;

@@ -15,6 +15,7 @@
 #include "custody/leaving/retrieval.h"
 #include "custody/saving/drafter.h"
 #include "custody/starting/recollection.h"
+#include "custody/starting/standings.h"
 #include "custody/starting/startup.h"
 #include "custody/talking/rosters.h"
 #include "custody/trimming/proposer.h"
@@ -108,7 +109,11 @@ struct Parts {
       replicator, feed,   [this](const ledger::Checkpoint& floor) { fork_detector.on_stray_floor(floor); }};
 
   custody::Commits commits{context, outbox, feed, replicator,
-                           std::bind_front(&custody::Signer::on_found, &signer)};
+                           [this](const quorum::Lookup& lookup, const quorum::Link& link) {
+                             signer.on_found(lookup, link);
+                             standings.catch_up().on_found(lookup.origin);
+                           }};
+  custody::Standings standings{context, outbox, random, keeper, continuity, commits, feed};
   custody::Signer signer{context, commits, [this](MemberId asker, const custody::SignatureReply& reply) {
                            asker == context.self ? certifier.on_reply(asker, reply)
                                                  : outbox.send(asker, reply);

@@ -1,5 +1,4 @@
 // m0 starts, and m4's stream has more than m0 holds, or is said to.
-#include "base/known_issue.h"
 #include "engine/test_hostile_origin.h"
 
 namespace tallyrun::engine {
@@ -26,6 +25,11 @@ class Readiness : public testing::Test {
   }
   bool is_ready() { return !network[0].is_catching_up(network.now); }
   bool has_batch() { return network[0].delivery().fetch(member_at(4), 1).ok(); }
+  void expect_no_denial_until_it_comes() {
+    EXPECT_TRUE(network.run_until(
+        [&] { return !absl::IsUnavailable(network[0].delivery().fetch(member_at(4), 1).status()); }));
+    EXPECT_TRUE(has_batch());
+  }
 
   TestNetwork network{5};
 };
@@ -46,20 +50,24 @@ TEST_F(Readiness, WaitsForWhatOneMemberHoldsThoughAMajoritySaysThatThereIsNoMore
   EXPECT_TRUE(has_batch());
 }
 
-TEST_F(Readiness, WaitsForWhatOnlyASlowOriginHolds) {
+TEST_F(Readiness, DoesNotWaitForWhatOnlyASlowOriginHoldsButNeverDeniesIt) {
   save_with({4});
   restart();
   ASSERT_TRUE(network.run_until([&] { return is_ready(); }));
-  EXPECT_TRUE(has_batch());
+  EXPECT_EQ(network.status(4).streams[4].next_committed, 1);
+  expect_no_denial_until_it_comes();
 }
 
 // m4 has lost its power and waits for m2 and m3, so it gives no word.
-TEST_F(Readiness, ComesThoughAnOriginIsStartingAndAllButOneOtherAreGone) {
+TEST_F(Readiness, ComesWithAQuorumThoughAnOriginIsStarting) {
   for (const std::size_t index : {2, 3, 4}) network.kill(index);
   network.node(4).slate.clear();
   network.start(4);
   restart();
+  EXPECT_FALSE(network.run_until([&] { return is_ready(); }));
+  network.start(2);
   EXPECT_TRUE(network.run_until([&] { return is_ready(); }));
+  EXPECT_EQ(network.state(4), custody::State::kStarting);
 }
 
 TEST_F(Readiness, WaitsForWhatAWeakQuorumHoldsOfADeadOriginsStreamThoughNothingComes) {
@@ -91,7 +99,7 @@ TEST_F(Readiness, DoesNotComeWithAPause) {
 
 // After a cut, one member is always the last to be heard again.
 TEST_F(Readiness, DoesNotComeWithTheEndOfACut) {
-  save_with({4});
+  save_with({3, 4});
   restart();
   network.run(5s);
   network.isolate({0});
@@ -139,7 +147,7 @@ TEST_P(ReadinessOnAStalledDisk, DoesNotCome) {
 INSTANTIATE_TEST_SUITE_P(WriteAndSync, ReadinessOnAStalledDisk,
                          testing::Values(custody::Executor::kReplicas, custody::Executor::kReplicaSync));
 
-TEST_F(Readiness, ComesThoughTheOnlyHolderDiesWhileAFenceHoldsItsBlockBack) {
+TEST_F(Readiness, WaitsForAQuorumIfTheOnlyHolderDiesWhileAFenceHoldsItsBlockBack) {
   for (const std::size_t index : {0, 1, 2}) network.kill(index);
   network.save(4, 1, "a");
   ASSERT_TRUE(network.run_until_read({3}, 4, {"a"}));
@@ -151,8 +159,11 @@ TEST_F(Readiness, ComesThoughTheOnlyHolderDiesWhileAFenceHoldsItsBlockBack) {
   network.start(3);
   network.run(4s);
   network.kill(3);
+  EXPECT_FALSE(network.run_until([&] { return is_ready(); })) << "three are no quorum";
+  EXPECT_THAT(network.status(0).detail, testing::HasSubstr("these voters do not answer: m3, m4"));
+  network.start(3);
   EXPECT_TRUE(network.run_until([&] { return is_ready(); }));
-  EXPECT_FALSE(has_batch());
+  EXPECT_TRUE(has_batch());
 }
 
 TEST_F(Readiness, WaitsForAHolderThatSuppliesNothingAndSaysSo) {
@@ -185,6 +196,18 @@ TEST_F(Readiness, IsNotLostToOneMembersWord) {
   save_with({4});
   withhold_chunks();
   EXPECT_FALSE(network.run_until([&] { return !is_ready(); }));
+}
+
+TEST_F(Readiness, IsLostToALoneHolderOfWhatIsCommitted) {
+  network.run(10s);
+  save_with({1, 2, 3, 4});
+  withhold_chunks();
+  for (const std::size_t index : {1, 4}) network.kill(index);
+  network.wipe_replicas(2);
+  network.start(2);
+  ASSERT_TRUE(network.run_until([&] { return !is_ready(); }));
+  EXPECT_FALSE(network.run_until([&] { return is_ready(); }));
+  EXPECT_THAT(network.status(0).stalled_on, testing::ElementsAre(member_at(4)));
 }
 
 TEST_F(Readiness, DoesNotOutlastALongCut) {
@@ -278,34 +301,20 @@ class EndlessOrigin : public HostileOrigin {
   History history;
 };
 
-TEST_F(EndlessOrigin, KeepsANodeUnreadyOnlyUntilItIsWaived) {
-  ASSERT_THAT(network.status(0).catching_up_on, testing::ElementsAre(kLiar));
-  EXPECT_TRUE(absl::IsFailedPrecondition(network[0].waive({member_at(3)}, network.now)));
-  ASSERT_EQ(network[0].waive({kLiar}, network.now), absl::OkStatus());
-  send_for(4s);
+TEST_F(EndlessOrigin, KeepsNoNodeUnready) {
+  EXPECT_FALSE(network[0].is_catching_up(network.now));
+  send_for(60s);
   EXPECT_FALSE(network[0].is_catching_up(network.now));
 }
 
-class KnownIssueOfAnEndlessOrigin : public EndlessOrigin {};
-
-TEST_F(KnownIssueOfAnEndlessOrigin, ANodeGetsReadyByItself) {
-  send_for(60s);
-  EXPECTED_TO_FAIL(EXPECT_FALSE(network[0].is_catching_up(network.now)));
-}
-
 // It never says how much it has saved.
-class KnownIssueOfAReticentOrigin : public EndlessOrigin {
+class ReticentOrigin : public EndlessOrigin {
  protected:
-  KnownIssueOfAReticentOrigin() { said_to_be_saved.reset(); }
+  ReticentOrigin() { said_to_be_saved.reset(); }
 };
 
-TEST_F(KnownIssueOfAReticentOrigin, ANodeThatHasAllItsBatchesGetsReadyByItself) {
-  send_for(60s);
+TEST_F(ReticentOrigin, KeepsNoNodeUnready) {
   ASSERT_EQ(stream_at(0).next_sequence, history.tip.next_sequence);
-  EXPECTED_TO_FAIL(EXPECT_FALSE(network[0].is_catching_up(network.now)));
-
-  ASSERT_EQ(network[0].waive({kLiar}, network.now), absl::OkStatus());
-  send_for(4s);
   EXPECT_FALSE(network[0].is_catching_up(network.now));
 }
 

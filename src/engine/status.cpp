@@ -29,6 +29,7 @@ custody::StreamStatus stream_status(const Parts& parts, const Service& service, 
       .tip = own ? extent.durable : extent.end,
       .floor = parts.floors.stored(origin).checkpoint.tip,
       .synced = extent.durable.offset,
+      .current = parts.standings.catch_up().standing(origin) == quorum::Standing::kCurrent,
       .floor_unproven = parts.floor_fetcher.awaits_proof(origin),
       .fenced = !own && ((memory.promised != 0 && !memory.settled) || parts.replicator.is_at_gate(origin)),
       .forked = parts.keeper.has_forked(origin) || parts.commits.is_halted(origin),
@@ -59,16 +60,28 @@ custody::StreamStatus stream_status(const Parts& parts, const Service& service, 
   return status;
 }
 
+std::string explain_health(const Parts& parts, const custody::Status& status, Instant now) {
+  const quorum::CatchUp& catch_up = parts.standings.catch_up();
+  const std::vector<MemberId> silent = catch_up.silent_voters(now);
+  const std::string cause =
+      silent.empty() ? "" : "; these voters do not answer: " + parts.context.names_of(silent);
+  if (!status.stalled_on.empty()) {
+    return "it saves and delivers, but other members may hold batches that it is not getting, of " +
+           parts.context.names_of(status.stalled_on) + cause;
+  }
+  if (!status.catching_up_on.empty())
+    return "it saves, but has not yet caught up with " + parts.context.names_of(status.catching_up_on) +
+           cause;
+  return catch_up.handover().is_underway()
+             ? "commits need the old voters too, until the new ones have caught up" + cause
+             : "";
+}
+
 std::string explain(const Parts& parts, const Service& service, const Notes& notes,
                     const custody::Status& status, Instant now) {
   switch (status.state) {
     case State::kServing:
-      if (status.catching_up_on.empty()) return "";
-      if (!status.stalled_on.empty()) {
-        return "it saves and delivers, but other members may hold batches that it is not getting, of " +
-               parts.context.names_of(status.stalled_on);
-      }
-      return "it saves, but has not yet caught up with " + parts.context.names_of(status.catching_up_on);
+      return explain_health(parts, status, now);
     case State::kStarting:
       return service.lacks_own_roster()
                  ? fmt::format("waiting for roster {}, which this member's stream names",
@@ -122,19 +135,20 @@ std::string explain(const Parts& parts, const Service& service, const Notes& not
 }  // namespace
 
 custody::Status status_of(const Parts& parts, const Service& service, const Notes& notes,
-                          const CatchUp& catch_up, std::span<const MemberId> origins, Instant now) {
+                          const Health& health, std::span<const MemberId> origins, Instant now) {
   custody::Status status{.state = service.state(now),
-                         .catching_up_on = catch_up.streams(now),
+                         .catching_up_on = health.streams_behind(),
                          .beyond_end = parts.handover.beyond_end(),
                          .incarnation = parts.startup.incarnation(),
                          .roster_version = parts.context.roster->version,
+                         .in_handover = parts.standings.catch_up().handover().is_underway(),
                          .roster_conflict = parts.rosters.rival() != nullptr,
                          .waiting_batches = parts.triage.room().size(),
                          .waiting_bytes = parts.triage.room().bytes(),
                          .last_refusal = parts.triage.last_refusal(),
                          .counters = parts.outbox.counters};
   std::ranges::copy_if(status.catching_up_on, std::back_inserter(status.stalled_on),
-                       [&](MemberId origin) { return catch_up.is_stalled(origin); });
+                       [&](MemberId origin) { return health.is_stalled(origin, now); });
   status.detail = explain(parts, service, notes, status, now);
   if (!service.has_begun() && status.state <= State::kRecovering) {
     custody::Hindrance hindrance = parts.startup.hindrance(now);
@@ -155,7 +169,7 @@ custody::Status status_of(const Parts& parts, const Service& service, const Note
     damaged_bytes[damage.origin] += damage.range.size();
   for (const MemberId origin : origins) {
     status.streams.push_back(stream_status(parts, service, notes, origin, now));
-    status.streams.back().may_jump = catch_up.may_jump(origin, now);
+    status.streams.back().may_jump = health.may_jump(origin, now);
     if (damaged_bytes.contains(origin)) status.streams.back().damaged_bytes = damaged_bytes[origin];
   }
   return status;

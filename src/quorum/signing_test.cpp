@@ -14,7 +14,8 @@ Link link(Height height) { return {{.height = height, .hash = {static_cast<std::
 class Requests : public testing::Test {
  protected:
   Requests() {
-    voting.reconfigure({.voters = {member_at(0), kAsker}, .quorum = 2}, kMembers,
+    voting.add_streams(kMembers);
+    voting.reconfigure(JointConfiguration::of({.voters = {member_at(0), kAsker}, .quorum = 2}),
                        [](MemberId) { return ledger::PairSecret{}; });
   }
   void ask(std::uint64_t round, const Tips& tips) {

@@ -4,10 +4,20 @@
 
 namespace tallyrun::quorum {
 
-void Tracker::reconfigure(const Thresholds& thresholds) {
-  thresholds_ = thresholds;
-  progress_.clear();
-  kept_.clear();
+void Tracker::on_reconfigured(const JointConfiguration& before) {
+  const auto reseat = [&]<typename Item>(std::vector<Item>& items) {
+    const std::vector<Item> earlier = std::exchange(items, {});
+    if (earlier.empty() || before.digest != configuration_->digest) return;
+    for (const MemberId voter : configuration_->voters) {
+      const std::optional<Seat> seat = before.seat_of(voter);
+      items.push_back(seat ? earlier[*seat] : Item{});
+    }
+  };
+  reseat(progress_);
+  reseat(kept_);
+  Height decided = 0;
+  for (const Progress& progress : progress_) decided = std::max(decided, height_of_quorum(progress.epoch));
+  commit(decided);
 }
 
 void Tracker::forget(Seat seat) {
@@ -17,7 +27,7 @@ void Tracker::forget(Seat seat) {
 
 void Tracker::count(Seat seat, Entry::Kind kind, const Link& link) {
   if (link.height() <= committed_) return;
-  progress_.resize(thresholds_.voters);
+  progress_.resize(configuration_->voters.size());
   named_ = std::max(named_, link.height());
   Progress& progress = progress_[seat];
   Height decided = 0;
@@ -25,24 +35,36 @@ void Tracker::count(Seat seat, Entry::Kind kind, const Link& link) {
   if (link.height() > progress.synced) {
     if (std::exchange(progress.synced, link.height()) <= committed_) ++ahead_;
     progress.epoch = link.epoch;
-    if (ahead_ >= thresholds_.quorum) decided = height_of_quorum(link.epoch);
+    if (ahead_ >= configuration_->sets.back().quorum) decided = height_of_quorum(link.epoch);
   }
   if (kind == Entry::Kind::kCommitted && link.height() > progress.committed) {
     progress.committed = link.height();
-    std::vector<Height> heights;
-    std::ranges::transform(progress_, std::back_inserter(heights), &Progress::committed);
-    decided = std::max(decided, reached_by(thresholds_.weak_quorum, std::move(heights)));
+    decided = std::max(decided, height_of_weak_quorum());
   }
   commit(decided);
 }
 
 Height Tracker::height_of_quorum(Epoch epoch) const {
-  std::vector<Height> heights;
-  heights.reserve(progress_.size());
-  for (const Progress& progress : progress_) {
-    if (progress.epoch == epoch) heights.push_back(progress.synced);
+  Height lowest = named_;
+  for (const VoterSet& set : configuration_->sets) {
+    std::vector<Height> heights;
+    heights.reserve(set.seats.size());
+    for (const Seat seat : set.seats) {
+      if (progress_[seat].epoch == epoch) heights.push_back(progress_[seat].synced);
+    }
+    lowest = std::min(lowest, reached_by(set.quorum, std::move(heights)));
   }
-  return reached_by(thresholds_.quorum, std::move(heights));
+  return lowest;
+}
+
+Height Tracker::height_of_weak_quorum() const {
+  Height highest = 0;
+  for (const VoterSet& set : configuration_->sets) {
+    std::vector<Height> heights;
+    for (const Seat seat : set.seats) heights.push_back(progress_[seat].committed);
+    highest = std::max(highest, reached_by(set.weak_quorum, std::move(heights)));
+  }
+  return highest;
 }
 
 void Tracker::commit(Height height) {
@@ -57,7 +79,7 @@ void Tracker::commit(Height height) {
 
 void Tracker::keep(Seat seat, const Entry& entry) {
   if (entry.height <= committed_) return;
-  kept_.resize(thresholds_.voters);
+  kept_.resize(configuration_->voters.size());
   named_ = std::max(named_, entry.height);
   const auto dispensability = [&](const Entry& it) {
     return std::tuple{it.height == entry.height && it.kind == entry.kind, it.height <= committed_, it.height};

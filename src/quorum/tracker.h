@@ -3,19 +3,14 @@
 //   once a quorum has voted for it or its descendants in its epoch, or
 //   once so many voters know it to be that one of them is honest.
 //
+// During a handover the first takes a quorum of each set of voters, and for the second any set will do.
 // Votes of different epochs never add up, for the reason of Raft's figure 8.
 #pragma once
 
+#include "quorum/joint.h"
 #include "quorum/vote.h"
 
 namespace tallyrun::quorum {
-
-struct Thresholds {
-  std::size_t voters = 0, quorum = 0, weak_quorum = 0;
-};
-
-// A voter's place among the voters.
-using Seat = std::size_t;
 
 class Tracker {
  public:
@@ -25,12 +20,11 @@ class Tracker {
     Entry entry;
   };
 
-  Tracker() = default;
-  explicit Tracker(const Thresholds& thresholds) : thresholds_{thresholds} {}
+  explicit Tracker(const JointConfiguration& configuration) : configuration_{&configuration} {}
 
-  const Thresholds& thresholds() const { return thresholds_; }
-  // Votes that were counted before are forgotten. The commit point stays.
-  void reconfigure(const Thresholds& thresholds);
+  // The configuration was this until now. Its votes stand only if the digest is the same, as when a handover
+  // ends. The commit point stays.
+  void on_reconfigured(const JointConfiguration& before);
   // That voter has started again.
   void forget(Seat seat);
 
@@ -60,8 +54,9 @@ class Tracker {
   using Kept = std::array<Entry, kKeptMax>;  // one at or below the commit point is a free place
 
   Height height_of_quorum(Epoch epoch) const;
+  Height height_of_weak_quorum() const;
 
-  Thresholds thresholds_;
+  const JointConfiguration* configuration_;
   Height committed_ = 0;
   // By seat. Both are empty while nothing beyond the commit point is known, as in most of a thousand streams.
   std::vector<Progress> progress_;

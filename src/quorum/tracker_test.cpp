@@ -9,7 +9,14 @@ namespace {
 
 using enum Entry::Kind;
 
-constexpr Thresholds kOfFour{.voters = 4, .quorum = 3, .weak_quorum = 2};
+Configuration voters_from(std::size_t first, std::size_t count, std::size_t quorum) {
+  Configuration configuration{.quorum = quorum};
+  for (std::size_t index = first; index < first + count; ++index)
+    configuration.voters.push_back(member_at(index));
+  return configuration;
+}
+
+const JointConfiguration kOfFour = JointConfiguration::of(voters_from(0, 4, 3));
 
 Link block(Height height, Epoch epoch = 1) { return {{.height = height}, epoch}; }
 
@@ -58,9 +65,32 @@ TEST(Tracker, AStartOrAnotherConfigurationCancelsVotesButNoCommit) {
   tracker.count(1, kVote, block(3));
   tracker.forget(1);
   tracker.count(2, kVote, block(3));
-  tracker.reconfigure(kOfFour);
+  tracker.on_reconfigured(JointConfiguration::of(voters_from(0, 4, 4)));
   tracker.count(3, kVote, block(3));
   EXPECT_EQ(tracker.committed(), 2);
+}
+
+TEST(Tracker, AHandoverTakesBothQuorumsAndItsEndLosesNoVote) {
+  const std::array both{voters_from(0, 4, 3), voters_from(3, 4, 3)};
+  JointConfiguration configuration = JointConfiguration::of(both, {1}, {});
+  Tracker tracker{configuration};
+  for (const Seat seat : {0, 1, 2}) tracker.count(seat, kVote, block(1));
+  EXPECT_EQ(tracker.committed(), 0);
+  for (const Seat seat : {4, 5, 6}) tracker.count(seat, kVote, block(2));
+  EXPECT_EQ(tracker.committed(), 1);
+  tracker.on_reconfigured(
+      std::exchange(configuration, JointConfiguration::of(std::span{both}.last(1), {1}, {})));
+  EXPECT_EQ(tracker.committed(), 2);
+}
+
+TEST(Tracker, OneLiarAmongTheOldVotersAndOneAmongTheNewAreNoWeakQuorum) {
+  const JointConfiguration configuration =
+      JointConfiguration::of(std::array{voters_from(0, 4, 3), voters_from(4, 4, 3)}, {1}, {});
+  Tracker tracker{configuration};
+  for (const Seat seat : {0, 4}) tracker.count(seat, kCommitted, block(1));
+  EXPECT_EQ(tracker.committed(), 0);
+  tracker.count(5, kCommitted, block(1));
+  EXPECT_EQ(tracker.committed(), 1);
 }
 
 TEST(Tracker, KeepsTheLowestAndTheLatestOfAVotersEarlyVotes) {
@@ -79,7 +109,8 @@ TEST(Tracker, AgreesWithTheRuleAsItIsWritten) {
   Random random{1};
   for (int run = 0; run < 200; ++run) {
     const std::size_t voters = 1 + random.below(9), quorum = voters / 2 + 1 + random.below((voters + 1) / 2);
-    Tracker tracker{{voters, quorum, voters}};
+    const JointConfiguration configuration = JointConfiguration::of(voters_from(0, voters, quorum));
+    Tracker tracker{configuration};
     std::vector<Height> tips(voters);
     for (Height committed = 0, step = 0; step < 100; ++step) {
       const Seat seat = random.below(voters);

@@ -1,4 +1,5 @@
-// A frame is its sender's epoch (varint), and then entries:
+// A frame begins with two varints: its sender's epoch, and 4 * last_start + 2 * (it has starts) + (it has an
+// acknowledgement). Those two follow, as plain structs, and then the entries:
 //
 //   abridged vote   32 * (origins skipped since the entry before, at most 6) + height % 32, MAC (4)
 //   any other       224 + kind, origin (varint), height (varint), and unless it is a query, MAC (4)
@@ -6,11 +7,19 @@
 
 #include <sodium.h>
 
+#include "base/struct_codec.h"
+
 namespace tallyrun::quorum {
 namespace {
 
 constexpr std::size_t kSkipLimit = 7;
 constexpr std::uint8_t kFirstKind = kSkipLimit * Entry::kHeightCycle;
+constexpr std::uint64_t kHasAcknowledgement = 1, kHasStarts = 2, kFlagsLimit = 4;
+
+std::uint64_t flagged_start(const VoteFrame& frame) {
+  return frame.last_start * kFlagsLimit + (frame.starts ? kHasStarts : 0) +
+         (frame.acknowledged ? kHasAcknowledgement : 0);
+}
 
 }  // namespace
 
@@ -24,8 +33,15 @@ std::size_t Entry::bytes() const {
   return 1 + varint_size(index_of(origin)) + varint_size(height) + (kind == Kind::kQuery ? 0 : sizeof mac);
 }
 
+std::size_t VoteFrame::head_bytes() const {
+  return varint_size(epoch) + varint_size(flagged_start(*this)) +
+         (starts ? encode_struct(*starts).size() : 0) + (acknowledged ? varint_size(*acknowledged) : 0);
+}
+
 void write_votes(Writer& out, const VoteFrame& frame) {
-  out.varint(frame.epoch);
+  out.varints({frame.epoch, flagged_start(frame)});
+  if (frame.starts) write_struct(out, *frame.starts);
+  if (frame.acknowledged) out.varint(*frame.acknowledged);
   std::size_t next = 0;
   for (const Entry& entry : frame.entries) {
     const std::size_t skipped = index_of(entry.origin) - std::exchange(next, index_of(entry.origin) + 1);
@@ -43,6 +59,10 @@ void write_votes(Writer& out, const VoteFrame& frame) {
 std::optional<VoteFrame> parse_votes(ByteView text) {
   Reader in{text};
   VoteFrame frame{.epoch = in.varint()};
+  const std::uint64_t flagged = in.varint();
+  frame.last_start = flagged / kFlagsLimit;
+  if ((flagged & kHasStarts) != 0) frame.starts = read_struct<Starts>(in);
+  if ((flagged & kHasAcknowledgement) != 0) frame.acknowledged = in.varint();
   frame.entries.reserve(in.left() / (1 + sizeof(Mac)));
   for (std::size_t origin = 0; in.left() > 0; ++origin) {
     Entry& entry = frame.entries.emplace_back();

@@ -4,7 +4,8 @@
 
 #include <optional>
 
-#include "quorum/chain.h"
+#include "quorum/change_log.h"
+#include "quorum/promise.h"
 
 namespace tallyrun::quorum {
 
@@ -35,10 +36,26 @@ struct Entry {
   bool operator==(const Entry&) const = default;
 };
 
-struct VoteFrame {
-  Epoch epoch = 0;             // the sender's
-  std::vector<Entry> entries;  // shortest by rising origin
+// Those of a voter's crash vector that it has numbered from `after` + 1 to `through`.
+struct Starts {
+  static constexpr std::size_t kPreparesMax = 8;
 
+  ChangeLog::Serial after = 0, through = 0;
+  std::uint64_t tag = 0;  // of the whole vector
+  std::vector<Prepare> prepares;
+
+  bool operator==(const Starts&) const = default;
+};
+
+struct VoteFrame {
+  Epoch epoch = 0;                   // the sender's
+  std::vector<Entry> entries;        // shortest by rising origin
+  ChangeLog::Serial last_start = 0;  // the votes count only where the sender's starts are known this far
+  std::optional<Starts> starts;
+  std::optional<ChangeLog::Serial> acknowledged;  // of the receiver's starts
+
+  // Without the entries.
+  std::size_t head_bytes() const;
   bool operator==(const VoteFrame&) const = default;
 };
 

@@ -22,7 +22,7 @@ TEST(VoteFrame, HasTheDocumentedLayout) {
                          {kVote, true, member_at(3), 0, 31},
                          {kCommitted, false, member_at(300), 9, 200},
                          {kQuery, false, member_at(1), 0, 6}}};
-  const Bytes text{7, 69, 1, 2, 3, 4, 31, 0, 0, 0, 0, 225, 172, 2, 200, 1, 9, 0, 0, 0, 226, 1, 6};
+  const Bytes text{7, 0, 69, 1, 2, 3, 4, 31, 0, 0, 0, 0, 225, 172, 2, 200, 1, 9, 0, 0, 0, 226, 1, 6};
 
   EXPECT_EQ(encode(frame), text);
   EXPECT_EQ(parse_votes(text), frame);
@@ -43,8 +43,8 @@ TEST(VoteFrame, AnAbridgedHeightIsRightWithinFifteenBlocksOfTheGuess) {
 }
 
 TEST(VoteFrame, WhatIsMalformedIsRefused) {
-  for (const Bytes& text :
-       {Bytes{}, Bytes{1, 0, 0}, Bytes{1, 227, 0, 0, 0, 0, 0, 0}, Bytes{1, 226, 128, 128, 4, 1}})
+  for (const Bytes& text : {Bytes{}, Bytes{1}, Bytes{1, 1}, Bytes{1, 2, 0, 0, 0, 1}, Bytes{1, 0, 0, 0},
+                            Bytes{1, 0, 227, 0, 0, 0, 0, 0, 0}, Bytes{1, 0, 226, 128, 128, 4, 1}})
     EXPECT_EQ(parse_votes(text), std::nullopt);
 }
 

@@ -16,6 +16,8 @@ class VoteWriter {
   explicit VoteWriter(MemberId self) : self_{self} {}
 
   void vote(MemberId origin, const ledger::Tip& tip, bool may_abridge);
+  // That vote is told to nobody any more.
+  void retract(MemberId origin);
   bool has_room(MemberId peer) const { return peers_.of(peer).queued.size() < kQueuedMax; }
   // True if it is the first that waits.
   bool enqueue(MemberId peer, const Entry& entry);
@@ -23,7 +25,8 @@ class VoteWriter {
   void on_heartbeat(MemberId peer);
 
   bool has_news(MemberId peer) const;
-  void write(MemberId peer, const MacKey& key, Epoch epoch, std::size_t room, Bytes& text);
+  // Adds entries to that frame, as far as there is room.
+  void write(MemberId peer, const MacKey& key, VoteFrame frame, std::size_t room, Bytes& text);
 
  private:
   struct Vote {

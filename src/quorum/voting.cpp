@@ -14,17 +14,20 @@ constexpr Duration kEpochSpanMin = 100ms;
 
 }  // namespace
 
-void Voting::reconfigure(const Configuration& configuration, std::size_t id_limit, PairSecrets secrets) {
-  secrets_ = std::move(secrets);
-  voters_ = configuration.voters;
-  const bool is_new = std::exchange(configuration_, configuration.digest()) != configuration.digest();
-  const std::size_t first = is_new ? 0 : streams_.size();
-  streams_.resize(std::max(streams_.size(), id_limit));
-  for (Stream& stream : std::span{streams_}.subspan(first))
-    stream.tracker.reconfigure({voters_.size(), configuration.quorum, configuration.weak_quorum()});
+void Voting::add_streams(std::size_t id_limit) {
+  streams_.resize(std::max(streams_.size(), id_limit), {Tracker{configuration_}});
   peers_.resize(streams_.size());
-  for (Peer& peer : peers_) peer = {.epoch = peer.epoch};
-  for (Seat seat = 0; seat < voters_.size(); ++seat) peers_.at(index_of(voters_[seat])).seat = seat;
+}
+
+void Voting::reconfigure(const JointConfiguration& configuration, PairSecrets secrets) {
+  secrets_ = std::move(secrets);
+  const JointConfiguration before = std::exchange(configuration_, configuration);
+  for (std::size_t index = 0; index < peers_.size(); ++index) {
+    peers_[index] = {.seat = configuration_.seat_of(member_at(index)), .epoch = peers_[index].epoch};
+    streams_[index].tracker.on_reconfigured(before);
+    advance(member_at(index));
+  }
+  crash_vector_.set_voters(configuration_.voters);
   vote_again();
 }
 
@@ -32,10 +35,53 @@ void Voting::set_epoch(Epoch epoch) {
   if (std::exchange(epoch_, epoch) != epoch) vote_again();
 }
 
+void Voting::set_current(MemberId origin, bool is_current) {
+  if (std::exchange(at(origin).is_current, is_current) == is_current) return;
+  if (is_current) return vote(origin);
+  writer_.retract(origin);
+  if (own_seat()) at(origin).tracker.forget(*own_seat());
+}
+
+void Voting::use_keys(const ledger::NetworkId& network, Verifier verifier,
+                      std::span<const MemberId> changed) {
+  promises_.use(network, std::move(verifier));
+  for (const MemberId member : changed) {
+    if (promises_.drop_if_unsigned(member)) cancel_votes(member);
+  }
+}
+
+void Voting::grant(const Prepare& prepare, Instant now) {
+  if (promises_.grant(prepare, now)) on_promised(prepare.member);
+}
+
+void Voting::adopt(const Prepare& prepare) {
+  if (promises_.adopt(prepare)) on_promised(prepare.member);
+}
+
+void Voting::on_promised(MemberId member) {
+  crash_vector_.on_start(member);
+  const Epoch epoch = promises_.of(member).epoch;
+  if (Peer& peer = peers_.at(index_of(member)); peer.epoch < epoch) {
+    peer.epoch = epoch;
+    cancel_votes(member);
+  }
+}
+
+void Voting::cancel_votes(MemberId voter) {
+  crash_vector_.on_epoch(voter);
+  if (const std::optional<Seat> seat = peers_.at(index_of(voter)).seat) {
+    for (Stream& stream : streams_) stream.tracker.forget(*seat);
+  }
+}
+
 const MacKey& Voting::key_for(MemberId peer) {
   std::optional<MacKey>& key = peers_.at(index_of(peer)).key;
-  if (!key) key = mac_key(secrets_(peer), configuration_);
+  if (!key) key = mac_key(secrets_(peer), configuration_.digest);
   return *key;
+}
+
+Mac Voting::mac_with(MemberId peer, MemberId voter, Epoch epoch, const ledger::Digest& block) {
+  return mac_of(key_for(peer), voter, epoch, Kind::kVote, block);
 }
 
 const ledger::Tip* Voting::find(MemberId origin, Height height) const {
@@ -60,7 +106,9 @@ void Voting::on_synced(MemberId origin, const ledger::Tip& tip) {
   const Height height = std::min(tip.height, stream.chain.end().height());
   if (height <= stream.synced.height()) return;
   const Link* link = stream.chain.find(height);
+  synced_in_all_ -= stream.synced.height();
   stream.synced = link != nullptr ? *link : Link{tip};
+  synced_in_all_ += stream.synced.height();
   awaits_commit_ = true;
   vote(origin);
   advance(origin);
@@ -68,7 +116,9 @@ void Voting::on_synced(MemberId origin, const ledger::Tip& tip) {
 
 void Voting::reset(MemberId origin, const Link& end) {
   Stream& stream = at(origin);
-  stream = {.tracker = Tracker{stream.tracker.thresholds()}, .chain = Chain{end}};
+  synced_in_all_ -= stream.synced.height();
+  stream = {.tracker = Tracker{configuration_}, .chain = Chain{end}, .is_current = stream.is_current};
+  writer_.retract(origin);
   ready_.committed.push_back(origin);
 }
 
@@ -88,7 +138,7 @@ void Voting::on_found(MemberId client, MemberId origin, const Link& link) {
 // Receivers tell an abridged height by their own ends, so it serves only while a stream grows slowly.
 void Voting::vote(MemberId origin) {
   Stream& stream = at(origin);
-  if (!own_seat() || stream.synced.height() <= stream.recalled) return;
+  if (!own_seat() || !stream.is_current || stream.synced.height() <= stream.recalled) return;
   const Height growth =
       std::max(stream.synced.height() - stream.examined, stream.examined - stream.examined_before);
   writer_.vote(origin, stream.synced.tip, growth <= Entry::kHeightCycle / 2);
@@ -104,17 +154,30 @@ void Voting::vote_again() {
 }
 
 bool Voting::write(MemberId peer, std::size_t room, Bytes& text) {
-  if (writer_.has_news(peer)) writer_.write(peer, key_for(peer), epoch_, room, text);
-  return !writer_.has_news(peer);
+  const auto has_news = [&] { return writer_.has_news(peer) || crash_vector_.has_news(peer); };
+  if (!has_news()) return true;
+  const bool has_votes = own_seat() && writer_.has_news(peer);
+  if (std::optional<VoteFrame> frame =
+          crash_vector_.begin_frame(peer, key_for(peer), epoch_, has_votes, room))
+    writer_.write(peer, key_for(peer), *std::move(frame), room, text);
+  return !has_news();
+}
+
+void Voting::share_starts(MemberId peer) {
+  crash_vector_.probe(peer);
+  ready_.has_news_for.push_back(peer);
 }
 
 bool Voting::on_votes(MemberId peer, ByteView text, Instant now) {
   const std::optional<VoteFrame> frame = parse_votes(text);
   if (!frame) return false;
-  Peer& sender = peers_.at(index_of(peer));
-  const bool counts = sender.seat && peer != self_ && follow_epoch(sender, frame->epoch, now);
+  const Peer& sender = peers_.at(index_of(peer));
+  const bool had_news = crash_vector_.has_news(peer);
+  if (frame->acknowledged && own_seat()) crash_vector_.on_acknowledged(peer, *frame->acknowledged);
+  const bool is_counted = sender.seat && peer != self_ && counts(peer, *frame, now);
+  if (!had_news && crash_vector_.has_news(peer)) ready_.has_news_for.push_back(peer);
   for (const Entry& entry : frame->entries) {
-    if (!counts || index_of(entry.origin) >= streams_.size()) break;
+    if (!is_counted || index_of(entry.origin) >= streams_.size()) break;
     at(entry.origin).tracker.prefetch(*sender.seat);
     __builtin_prefetch(&at(entry.origin).chain.end());
   }
@@ -122,7 +185,7 @@ bool Voting::on_votes(MemberId peer, ByteView text, Instant now) {
   for (const Entry& entry : frame->entries) {
     if (index_of(entry.origin) >= streams_.size()) continue;  // of a newer roster
     if (entry.kind != Kind::kQuery) {
-      if (counts) hear(*sender.seat, entry);
+      if (is_counted) hear(*sender.seat, entry);
     } else if (own_seat() && ++queries <= kQueriesMax && writer_.has_room(peer)) {
       on_query(peer, entry);
     }
@@ -130,14 +193,25 @@ bool Voting::on_votes(MemberId peer, ByteView text, Instant now) {
   return true;
 }
 
-// A node that has lost its disk counts its epochs from the beginning until it has recovered, so any other
-// epoch is taken for a new start. Frames cannot be replayed.
-bool Voting::follow_epoch(Peer& voter, Epoch epoch, Instant now) {
-  if (epoch == voter.epoch) return true;
-  if (now - voter.epoch_since < kEpochSpanMin) return false;
-  voter.epoch = epoch;
-  voter.epoch_since = now;
-  for (Stream& stream : streams_) stream.tracker.forget(*voter.seat);
+bool Voting::counts(MemberId voter, const VoteFrame& frame, Instant now) {
+  const auto learn = [this](const Prepare& start) {
+    adopt(start);
+    return promises_.of(start.member).epoch >= start.epoch;
+  };
+  // The frame may itself tell of a later start of its sender.
+  return follow_epoch(voter, frame.epoch, now) &&
+         crash_vector_.on_frame(voter, key_for(voter), frame, learn, now) &&
+         frame.epoch == peers_[index_of(voter)].epoch;
+}
+
+// Only a signed start rules the lower epochs out: no quorum may have promised one that a frame names.
+bool Voting::follow_epoch(MemberId voter, Epoch epoch, Instant now) {
+  Peer& peer = peers_[index_of(voter)];
+  if (epoch == peer.epoch) return true;
+  if (epoch < promises_.of(voter).epoch || now - peer.epoch_since < kEpochSpanMin) return false;
+  peer.epoch = epoch;
+  peer.epoch_since = now;
+  cancel_votes(voter);
   return true;
 }
 
@@ -158,7 +232,7 @@ void Voting::hear(Seat seat, Entry entry) {
 }
 
 bool Voting::check(Seat seat, const Entry& entry, const Link& link) {
-  const MemberId voter = voters_[seat];
+  const MemberId voter = configuration_.voters[seat];
   const bool fits =
       entry.mac == mac_of(key_for(voter), voter, peers_[index_of(voter)].epoch, entry.kind, link.tip.hash);
   if (fits) at(entry.origin).tracker.count(seat, entry.kind, link);
@@ -201,7 +275,7 @@ void Voting::examine() {
 
 void Voting::ask(MemberId origin) {
   Stream& stream = at(origin);
-  for (const MemberId voter : voters_) {
+  for (const MemberId voter : configuration_.voters) {
     if (voter != self_)
       tell(voter, {.kind = Kind::kQuery, .origin = origin, .height = stream.synced.height()});
   }
@@ -226,7 +300,8 @@ void Voting::on_query(MemberId peer, const Entry& query) {
 void Voting::answer(MemberId peer, MemberId origin, const Link& link) {
   const Stream& stream = at(origin);
   const Kind kind = link.height() <= stream.committed.height ? Kind::kCommitted : Kind::kVote;
-  if (!own_seat() || (kind == Kind::kVote && link.epoch != stream.synced.epoch)) return;
+  const bool may_vote = stream.is_current && link.epoch == stream.synced.epoch;
+  if (!own_seat() || (kind == Kind::kVote && !may_vote)) return;
   tell(peer, {kind, false, origin, mac_of(key_for(peer), self_, epoch_, kind, link.tip.hash), link.height()});
 }
 

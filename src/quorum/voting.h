@@ -8,7 +8,7 @@
 #include <functional>
 
 #include "base/time.h"
-#include "quorum/configuration.h"
+#include "quorum/crash_vector.h"
 #include "quorum/tracker.h"
 #include "quorum/vote_writer.h"
 
@@ -41,11 +41,33 @@ class Voting {
   };
 
   explicit Voting(MemberId self) : self_{self}, writer_{self} {}
+  Voting(const Voting&) = delete;
+  Voting& operator=(const Voting&) = delete;
 
   // Members' ids are below `id_limit`, and so must all be that are passed in later.
-  void reconfigure(const Configuration& configuration, std::size_t id_limit, PairSecrets secrets);
+  void add_streams(std::size_t id_limit);
+  void reconfigure(const JointConfiguration& configuration, PairSecrets secrets);
+  const JointConfiguration& configuration() const { return configuration_; }
+
+  // Starts.
+
   // This node's own.
   void set_epoch(Epoch epoch);
+  // It votes only where it is current.
+  void set_current(MemberId origin, bool is_current);
+  // Drops the promises that these members' keys no longer stand for.
+  void use_keys(const ledger::NetworkId& network, Verifier verifier, std::span<const MemberId> changed);
+  // As in Promises. A voter's start cancels its earlier votes.
+  void grant(const Prepare& prepare, Instant now);
+  void adopt(const Prepare& prepare);
+  const Promises& promises() const { return promises_; }
+  CrashVector::Serial last_start() const { return crash_vector_.last(); }
+  // Whether it knows all that the voter knew, in that epoch, up to that number.
+  bool knows_starts(MemberId voter, Epoch epoch, CrashVector::Serial last) const {
+    return last == 0 || (peers_.at(index_of(voter)).epoch == epoch && crash_vector_.knows(voter, last));
+  }
+  // The peer is about to count an answer of this node's.
+  void share_starts(MemberId peer);
 
   // The node's copies.
 
@@ -76,6 +98,11 @@ class Voting {
   const ledger::Tip* find(MemberId origin, Height height) const;
   // The last block that is both committed and synced here.
   const ledger::Tip& committed(MemberId origin) const { return at(origin).committed; }
+  const Link& synced(MemberId origin) const { return at(origin).synced; }
+  // The sum of those heights.
+  Height synced_in_all() const { return synced_in_all_; }
+  // What stands for that block in a vote between this node and the peer, one of which is the voter.
+  Mac mac_with(MemberId peer, MemberId voter, Epoch epoch, const ledger::Digest& block);
 
  private:
   struct Stream {
@@ -83,6 +110,7 @@ class Voting {
     Chain chain;
     Link synced;
     ledger::Tip committed;
+    bool is_current = false;
     Height recalled = 0;                       // committed before this run
     Height examined = 0, examined_before = 0;  // what was synced at the last two examinations
   };
@@ -100,7 +128,10 @@ class Voting {
 
   void vote(MemberId origin);
   void vote_again();
-  [[nodiscard]] bool follow_epoch(Peer& voter, Epoch epoch, Instant now);
+  void on_promised(MemberId member);
+  void cancel_votes(MemberId voter);
+  [[nodiscard]] bool counts(MemberId voter, const VoteFrame& frame, Instant now);
+  [[nodiscard]] bool follow_epoch(MemberId voter, Epoch epoch, Instant now);
   void hear(Seat seat, Entry entry);
   bool check(Seat seat, const Entry& entry, const Link& link);
   void advance(MemberId origin);
@@ -113,12 +144,14 @@ class Voting {
 
   const MemberId self_;
   Epoch epoch_ = 0;
-  std::vector<MemberId> voters_;
-  ledger::Digest configuration_{};
+  JointConfiguration configuration_;
+  Promises promises_;
+  CrashVector crash_vector_{promises_};
   PairSecrets secrets_;
   std::vector<Stream> streams_;
   std::vector<Peer> peers_;
   std::deque<MemberId> in_mind_;  // the origins of the chains' blocks, the oldest first
+  Height synced_in_all_ = 0;
   VoteWriter writer_;
   Ready ready_;
   bool awaits_commit_ = false;

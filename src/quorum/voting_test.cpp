@@ -21,12 +21,14 @@ class Voters : public testing::Test {
   }
   void start(std::size_t index) {
     nodes.at(index).emplace(member_at(index)).set_epoch(++starts);
+    node(index).add_streams(nodes.size());
     configure(index, 3);
+    node(index).set_current(kOrigin, true);
   }
   void configure(std::size_t index, std::size_t quorum) {
     const Configuration configuration{.voters = {member_at(0), member_at(1), member_at(2), member_at(3)},
                                       .quorum = quorum};
-    node(index).reconfigure(configuration, nodes.size(), [index](MemberId peer) {
+    node(index).reconfigure(JointConfiguration::of(configuration), [index](MemberId peer) {
       return ledger::PairSecret{static_cast<std::uint8_t>(1U << index | 1U << index_of(peer))};
     });
   }
@@ -127,7 +129,7 @@ TEST_F(Voters, HeartbeatsRepeatALostVoteOnce) {
     return bytes_sent;
   };
   EXPECT_EQ(beat(), 0);
-  EXPECT_EQ(beat(), 6);
+  EXPECT_EQ(beat(), 7);
   EXPECT_EQ(beat(), 0);
   EXPECT_EQ(committed(), (Heights{0, 0, 1, 0, 1}));
 }

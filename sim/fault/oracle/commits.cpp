@@ -95,6 +95,33 @@ void CommitOracle::on_signed(MemberId voter, MemberId origin, std::uint64_t heig
                       height, origin);
 }
 
+// That takes every voter, or a quorum with enough in it that have forgotten nothing. Those that are current
+// stay so, and so do those that have kept their disks and their marks.
+bool CommitOracle::can_voters_catch_up(MemberId origin, const std::vector<custody::Status>& statuses) {
+  const std::vector<MemberId> running = world_.running();
+  std::set<MemberId> answering, intact;
+  for (std::size_t place = 0; place < running.size(); ++place) {
+    const Record& record = world_.oracle.record(running[place]);
+    if (world_.saboteur.controls(running[place])) continue;
+    answering.insert(running[place]);
+    if (stream_in(statuses[place], origin).current || !(record.was_ever_harmed() || record.was_booted))
+      intact.insert(running[place]);
+  }
+  const auto suffices = [&](const ledger::Roster* roster) {
+    const std::vector<MemberId> voters = roster->voters();
+    const auto among = [&](const std::set<MemberId>& members) {
+      return std::ranges::count_if(voters, [&](MemberId voter) { return members.contains(voter); });
+    };
+    const auto present =
+        std::ranges::count_if(voters, [&](MemberId it) { return world_.registry.is_member(it); });
+    return among(answering) == present || (among(answering) >= quorum_of(*roster) &&
+                                           among(intact) > std::ssize(voters) - quorum_of(*roster));
+  };
+  return std::ranges::any_of(statuses, &custody::Status::in_handover)
+             ? std::ranges::all_of(world_.registry.roster()->chain(), suffices)
+             : suffices(world_.registry.roster().get());
+}
+
 std::string CommitOracle::lack_of_commits() {
   const std::vector<MemberId> running = world_.running();
   const ledger::Roster& roster = *world_.registry.roster();
@@ -120,6 +147,9 @@ std::string CommitOracle::lack_of_commits() {
       if (world_.trace.limit(is_beyond_bound(), "a commit was lost, beyond the bound")) continue;
       return fmt::format("block {} of {} was committed, and is lost", highest->height(), origin->id);
     }
+    if (world_.trace.limit(!can_voters_catch_up(origin->id, statuses),
+                           "too few voters could show that they are current"))
+      continue;
     if (std::string lack = lack_in_stream(origin->id, held[origin->id] = tip); !lack.empty()) return lack;
   }
   if (held.size() < roster.everybody().size()) return "";

@@ -1,6 +1,7 @@
 // Checks what nodes call committed, by the chronicle's record of who has synced what.
 #pragma once
 
+#include "custody/interface/status.h"
 #include "quorum/certificate.h"
 #include "sim/fault/oracle/chronicle.h"
 
@@ -29,6 +30,7 @@ class CommitOracle {
  private:
   bool has_quorum(const Entry& entry);
   bool is_beyond_bound();
+  bool can_voters_catch_up(MemberId origin, const std::vector<custody::Status>& statuses);
   std::string lack_in_stream(MemberId origin, const ledger::Tip& held);
 
   World& world_;

@@ -53,6 +53,7 @@ struct Record {
   Start next_start = Start::kMayNeedAll;  // by how its last run ended
   bool has_spare_proof = false;  // a copy of its disk, or another machine, may once have passed for its last
   bool is_stopping = false;      // in this run
+  bool was_booted = false;       // ever, so that its mark was lost
   bool is_recovering = false;
   bool has_lacked_witnesses = false;  // at a start, so that it could not tell whether its disk was old
   Moment vouched_for_at = kNone;      // by its operator, whose waiver has let an old copy of its disk pass
@@ -117,6 +118,7 @@ struct Record {
     next_start = Start::kMayNeedAll;
   }
   void on_boot() {
+    was_booted = true;
     if (next_start == Start::kNeedsMajority) next_start = Start::kNeedsAll;
   }
   Moment forgot_at() const { return lapses.empty() ? kNone : lapses.back().at; }

@@ -11,7 +11,7 @@ constexpr std::size_t kSealsMax = 4096, kSealsOfEachMin = 8;
 void Commits::follow_roster() {
   const std::size_t known = voting_.id_limit();
   configuration_ = quorum::Configuration::of(*context_.roster);
-  voting_.reconfigure(configuration_, context_.id_limit, std::bind_front(&Context::pair_secret, &context_));
+  voting_.add_streams(context_.id_limit);
   for (std::size_t index = known; index < voting_.id_limit(); ++index) take_up(member_at(index));
 }
 
@@ -90,8 +90,7 @@ bool Commits::write_votes(MemberId peer, std::size_t room, bool follows_heartbea
   return voting_.write(peer, room, text);
 }
 
-void Commits::poll(quorum::Epoch epoch, Instant now) {
-  voting_.set_epoch(epoch);
+void Commits::poll(Instant now) {
   const quorum::Voting::Ready ready =
       voting_.poll(quorum::patience(context_.periods.round_trip, context_.periods.heartbeat), now);
   for (const MemberId origin : ready.committed) on_commit(origin);

@@ -36,12 +36,15 @@ class Commits {
   void on_votes(MemberId peer, ByteView text, Instant now);
   bool write_votes(MemberId peer, std::size_t room, bool follows_heartbeat, Bytes& text);
 
-  void poll(quorum::Epoch epoch, Instant now);
+  void poll(Instant now);
   void tick(Instant now);
   Instant next_deadline() const { return std::min(voting_.next_deadline(), finder_.next_deadline()); }
 
+  // The roster's, whose voters sign certificates.
   const quorum::Configuration& configuration() const { return configuration_; }
   const quorum::Voting& voting() const { return voting_; }
+  // For the standings, which say under which configuration it votes, and on which streams.
+  quorum::Voting& voting() { return voting_; }
   // It lies on the copy. After a start it may for a while be below the record.
   const ledger::Tip& point(MemberId origin) const { return points_.of(origin); }
   bool is_halted(MemberId origin) const { return halted_.contains(origin); }

@@ -29,9 +29,9 @@ class Feed final : public Delivery {
 
     ledger::Sequence next = 0;       // the batches before it may be read
     ledger::Sequence committed = 0;  // the batches before it are, whether or not they may be read
-    // After a start, a node may lack batches that it once delivered: its disk may be an old copy, or may have
-    // lost what was not synced. It cannot tell from the disk. So it is behind until it holds all that the
-    // origin had saved when it was first heard after the start.
+    // After a start, a node may lack batches that it once delivered, and cannot tell from its disk. Once it
+    // is current it has those that were committed. Of any others, only the origin's word can tell it.
+    bool is_current = false;
     std::optional<ledger::Sequence> announced;
     // How often void batches have been taken back, and from where the last time.
     std::uint64_t take_backs = 0;

@@ -43,6 +43,7 @@ struct StreamStatus {
       tip;  // after what is retained; of its own stream, after what is synced, since governors name it
   ledger::Tip floor;  // the one that is stored
   Offset synced = 0;
+  bool current = false;         // it has caught up with the voters since its start
   bool may_jump = false;        // to a floor that the node has had no time to fetch since its start
   bool floor_unproven = false;  // a member has shown a higher floor, which too few voters have signed
   bool fenced = false;          // its origin has restarted, and not yet said where it goes on
@@ -89,6 +90,7 @@ struct Status {
   std::optional<Sequences> beyond_end;   // of a removed node: saved here, and never to be delivered
   ledger::Incarnation incarnation = 0;
   std::uint64_t roster_version = 0;
+  bool in_handover = false;      // commits need a quorum of the old voters too
   bool roster_conflict = false;  // a validly signed roster contradicts the one in force
   std::size_t waiting_batches = 0, waiting_bytes = 0;
   std::optional<Reason> last_refusal;

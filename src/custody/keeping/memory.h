@@ -10,6 +10,7 @@
 #include "custody/talking/fork.h"
 #include "ledger/checkpoint.h"
 #include "ledger/cursor.h"
+#include "quorum/hard_state.h"
 
 namespace tallyrun::custody {
 
@@ -105,6 +106,13 @@ struct WaypointMemory {
   bool operator==(const WaypointMemory&) const = default;
 };
 
+struct VotingMemory {
+  quorum::HardState state;
+  quorum::Height synced = 0;  // of all streams together: replicas that hold less have gone back
+
+  bool operator==(const VotingMemory&) const = default;
+};
+
 // All that custody keeps on disk besides blocks, floors and the roster. It is one record, so that a node
 // needs one write a period however many members there are. Each section has one writer.
 struct Memory {
@@ -122,6 +130,7 @@ struct Memory {
   std::map<MemberId, ledger::Seal> left_behind;  // Trimmer: the last block that it held before a jump
   std::map<MemberId, ledger::Tip> once_held;     // Revocations: of streams that have a revoked producer
   Offset log_end = 0;                            // Keeper: a log that ends before this has lost its tail
+  VotingMemory voting;                           // Standings
 
   const PeerMemory& peer(MemberId member) const {
     static const PeerMemory kUnknown;

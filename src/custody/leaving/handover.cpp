@@ -24,13 +24,13 @@ void Handover::ask(MemberId peer) {
 }
 
 void Handover::on_query(MemberId peer, const HoldingsQuery& query) {
-  Holdings holdings{.first = query.first, .with_damage = query.with_damage};
+  Holdings holdings{.first = query.first};
   const std::size_t end = std::min(index_of(query.first) + Holdings::kStreamsMax, context_.id_limit);
   for (std::size_t index = index_of(query.first); index < end; ++index)
     holdings.synced.push_back(context_.archive.extent(member_at(index)).durable.offset);
   // Damage is no copy, and may even be the ruin of another history.
   for (const auto& [origin, range] : context_.archive.damage()) {
-    if (query.with_damage || origin < query.first || index_of(origin) >= end) continue;
+    if (origin < query.first || index_of(origin) >= end) continue;
     Offset& synced = holdings.synced[index_of(origin) - index_of(query.first)];
     synced = std::min(synced, range.begin);
   }
@@ -39,7 +39,7 @@ void Handover::on_query(MemberId peer, const HoldingsQuery& query) {
 
 void Handover::on_holdings(MemberId peer, const Holdings& holdings) {
   std::size_t& next = inherited_[peer];
-  if (holdings.with_damage || index_of(holdings.first) != next || holdings.synced.empty()) return;
+  if (index_of(holdings.first) != next || holdings.synced.empty()) return;
   for (const Offset synced : holdings.synced) {
     // Nobody takes any more of a stream that has forked.
     if (next == estate_.size() || (synced < estate_[next] && !keeper_.has_forked(member_at(next)))) return;

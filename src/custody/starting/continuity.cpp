@@ -22,6 +22,7 @@ Continuity::Continuity(const Context& context, Kept<&Memory::continuity> memory,
   if (mark.incarnation > memory_.keeper().stored().own.incarnation) proof_ = Proof::kNone;
   if (!fits(mark)) return;
   proof_ = mark.proof;
+  votes_found_ = mark.votes;
   shared_ = std::max(shared_, mark.shared);
   if (overflow.run != run()) return;
   for (const ledger::Incarnation attempt : overflow.attempts) add_earlier(attempt);
@@ -119,7 +120,8 @@ void Continuity::update_mark() {
                   (memory_.latest().stopped ? latest : stored).counter,
                   context_.archive.extent(context_.self).durable.offset,
                   proof_,
-                  shared_};
+                  shared_,
+                  votes_};
   if (std::exchange(written_, mark) == mark) return;
   Bytes bytes = encode_struct(mark);
   Writer writer{bytes};

@@ -13,6 +13,15 @@ namespace tallyrun::custody {
 
 class Continuity {
  public:
+  // The least that the disks hold of what the node has said as a voter.
+  struct Votes {
+    std::uint64_t version = 0;  // of the hard state
+    quorum::Height synced = 0;  // of all streams together
+    quorum::Standing most{};    // no stream stands higher, whatever the disk says
+
+    bool operator==(const Votes&) const = default;
+  };
+
   Continuity(const Context& context, Kept<&Memory::continuity> memory, Slate slate);
 
   // The last incarnation that has settled, or zero.
@@ -29,6 +38,10 @@ class Continuity {
   // Whether that of these does.
   bool is_last(std::span<const MemberId> vouchers) const;
 
+  // By the mark, if there was one that fits this disk.
+  const std::optional<Votes>& votes_found() const { return votes_found_; }
+
+  void on_votes(const Votes& votes) { votes_ = votes; }
   // From now on, only everybody's word will do.
   void distrust() {
     proof_ = Proof::kNone;
@@ -57,6 +70,7 @@ class Continuity {
     Offset log_end = 0;
     Proof proof = Proof::kNone;
     ledger::Sequence shared = 0;
+    Votes votes;
 
     bool operator==(const Mark&) const = default;
   };
@@ -75,6 +89,8 @@ class Continuity {
   ledger::Sequence shared_ = memory_.latest().shared;
   bool is_settling_ = false, is_stopping_ = false;
   Overflow overflow_;
+  std::optional<Votes> votes_found_;
+  Votes votes_;
   std::optional<Mark> written_;
 };
 

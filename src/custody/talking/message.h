@@ -8,6 +8,7 @@
 #include "custody/talking/cutoff.h"
 #include "custody/talking/fork.h"
 #include "custody/talking/note.h"
+#include "quorum/answer.h"
 #include "quorum/signing.h"
 
 namespace tallyrun::custody {
@@ -28,10 +29,8 @@ struct ChainReply {
   std::uint64_t floor = 0;  // its height
   ledger::Incarnation promised = 0;
   ledger::Sequence spared = 0;  // the first that it has not synced, or that its consumers have not passed
-  std::uint64_t reservation =
-      0;                   // the roster under which it took that block, unless that was surely the latest
-  bool is_behind = false;  // it has not caught up on that stream since its start
-  bool has_lost_copies = false;  // it has started on an empty or old disk
+  // The roster under which it took that block, unless that was surely the latest.
+  std::uint64_t reservation = 0;
 
   bool operator==(const ChainReply&) const = default;
 };
@@ -107,10 +106,9 @@ struct IncarnationEnd {
   bool operator==(const IncarnationEnd&) const = default;
 };
 
-// From a member that is leaving or catching up: "How much have you synced of these streams?"
+// From a member that is leaving: "How much have you synced of these streams?"
 struct HoldingsQuery {
   MemberId first{};
-  bool with_damage = false;  // which is no copy, but shows how far a stream goes
 
   bool operator==(const HoldingsQuery&) const = default;
 };
@@ -119,8 +117,8 @@ struct Holdings {
   static constexpr std::size_t kStreamsMax = 96;
 
   MemberId first{};
-  std::vector<Offset> synced;  // of that origin, and of those with the next ids
-  bool with_damage = false;    // or else each ends before its first damage
+  std::vector<Offset>
+      synced;  // of that origin, and of those with the next ids; each ends before its first damage
 
   bool operator==(const Holdings&) const = default;
 };
@@ -179,10 +177,11 @@ struct Countersignature {
 using quorum::SignatureReply;
 using quorum::SignatureRequest;
 
-using Message = std::variant<ChainQuery, ChainReply, Fork, FragmentRequest, Fragment, Confirmations,
-                             Endorsement, RosterDigest, IncarnationQuery, IncarnationEnd, HoldingsQuery,
-                             Holdings, ReleasesQuery, ReleasesReply, TailQuery, TailPart, CutoffNews,
-                             Countersignature, SignatureRequest, SignatureReply>;
+using Message =
+    std::variant<ChainQuery, ChainReply, Fork, FragmentRequest, Fragment, Confirmations, Endorsement,
+                 RosterDigest, IncarnationQuery, IncarnationEnd, HoldingsQuery, Holdings, ReleasesQuery,
+                 ReleasesReply, TailQuery, TailPart, CutoffNews, Countersignature, SignatureRequest,
+                 SignatureReply, quorum::Question, quorum::Answer, quorum::PreparesQuery, quorum::Prepares>;
 
 Bytes encode(const Message& message);
 // UNIMPLEMENTED for a kind that only a later release knows, which is no fault of the sender.

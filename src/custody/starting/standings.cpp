@@ -1,0 +1,131 @@
+#include "custody/starting/standings.h"
+
+namespace tallyrun::custody {
+
+using quorum::Standing;
+
+namespace {
+
+// Of the standings that are lower than the disk says.
+Standing lowest_unstored(const quorum::HardState& latest, const quorum::HardState& stored) {
+  Standing lowest = Standing::kCurrent;
+  for (std::size_t index = 0; latest.version != stored.version && index < latest.standings.size(); ++index) {
+    if (index >= stored.standings.size() || latest.standings[index] < stored.standings[index])
+      lowest = std::min(lowest, latest.standings[index]);
+  }
+  return lowest;
+}
+
+}  // namespace
+
+Standings::Standings(const Context& context, Outbox& outbox, Random& random, Kept<&Memory::voting> memory,
+                     Continuity& continuity, Commits& commits, Feed& feed)
+    : context_{context},
+      outbox_{outbox},
+      memory_{memory},
+      continuity_{continuity},
+      commits_{commits},
+      feed_{feed},
+      catch_up_{context.self, commits.voting(), random, host()} {}
+
+quorum::CatchUp::Host Standings::host() const {
+  return {.sign =
+              [this](const ledger::Digest& digest) {
+                const ledger::SigningKey* key = context_.signing_key();
+                return key != nullptr ? std::optional{key->sign(digest)} : std::nullopt;
+              },
+          .verify =
+              [this](MemberId member, const ledger::Digest& digest, const ledger::Signature& signature) {
+                return ledger::verify(context_.roster->keys_of(member), digest, signature);
+              },
+          .secrets = std::bind_front(&Context::pair_secret, &context_),
+          .trimmed_to = [this](MemberId origin) { return context_.archive.extent(origin).begin.height; },
+          .end_of =
+              [this](MemberId origin) {
+                const ledger::StreamEnd* end = context_.end_of(origin);
+                return end != nullptr ? end->tip.height : UINT64_MAX;
+              },
+          .is_abandoned =
+              [this](MemberId origin) {
+                const ledger::StreamEnd* end = context_.end_of(origin);
+                return (end != nullptr && end->trimmed) || memory_.keeper().has_forked(origin) ||
+                       commits_.is_halted(origin);
+              }};
+}
+
+void Standings::follow_roster() { catch_up_.follow(*context_.roster); }
+
+// The replicas may have gone back by themselves, so they must hold what the mark says, or else the memory.
+void Standings::begin(Instant now) {
+  const VotingMemory& disk = memory_.stored();
+  const std::optional<Continuity::Votes>& marked = continuity_.votes_found();
+  was_recovering_ = memory_.keeper().latest().own.recovering;
+  has_gone_back_ =
+      was_recovering_ || commits_.voting().synced_in_all() < (marked ? marked->synced : disk.synced);
+  has_gone_back_ |= marked && disk.state.version < marked->version;
+  const Standing proven = marked ? std::min(marked->most, Standing::kIntact) : Standing::kUnproven;
+  catch_up_.start(disk.state, has_gone_back_ ? Standing::kBehind : proven);
+  feed_.set(context_.self, &Feed::Stream::is_current, true);  // its start decides that
+  tick(now);
+  store(now);
+}
+
+void Standings::on_disk_judged(bool is_last, Instant now) {
+  catch_up_.on_disk_judged(is_last);
+  store(now);
+}
+
+absl::Status Standings::declare_intact(std::span<const MemberId> origins) {
+  if (has_gone_back_) {
+    return absl::FailedPreconditionError(
+        "nothing was waived: this disk was empty or old, so the node may lack batches that ledgers have "
+        "read. "
+        "Wait for the voters, or have the governors remove those that are gone for good");
+  }
+  for (const MemberId origin : origins) catch_up_.declare_intact(origin);
+  return absl::OkStatus();
+}
+
+void Standings::poll(Instant now) {
+  const bool is_recovering = memory_.keeper().latest().own.recovering;
+  if (!std::exchange(was_recovering_, is_recovering) && is_recovering) catch_up_.start_over();
+  has_gone_back_ |= is_recovering;
+  catch_up_.on_stored(memory_.stored().state.version);
+  quorum::CatchUp::Ready ready = catch_up_.poll(now);
+  acceptor_.poll(ready);
+  for (const quorum::Letter& letter : ready.letters)
+    std::visit([&](const auto& message) { outbox_.send(letter.to, message); }, letter.message);
+  for (const quorum::Lookup& lookup : ready.lookups) commits_.look_up(lookup);
+  for (const MemberId origin : ready.changed) {
+    if (origin != context_.self)
+      feed_.set(origin, &Feed::Stream::is_current, catch_up_.standing(origin) == Standing::kCurrent);
+  }
+  store(now);
+  tell_of_handover();
+}
+
+void Standings::store(Instant now) {
+  const std::uint64_t needed = std::max(catch_up_.version_needed(), acceptor_.version_needed());
+  const std::uint64_t stored = memory_.stored().state.version;
+  VotingMemory& memory =
+      memory_.change(std::max(std::exchange(hurried_, needed), stored) < needed ? now : kNever);
+  if (memory.state.version != catch_up_.version()) memory.state = catch_up_.hard_state();
+  memory.synced = commits_.voting().synced_in_all();
+  continuity_.on_votes({stored, memory.synced, lowest_unstored(memory.state, memory_.stored().state)});
+}
+
+void Standings::tick(Instant now) {
+  const Periods& periods = context_.periods;
+  catch_up_.tick({quorum::patience(periods.round_trip, periods.heartbeat), periods.lease()}, now);
+}
+
+void Standings::tell_of_handover() {
+  const bool is_underway = catch_up_.handover().is_underway();
+  if (std::exchange(was_handing_over_, is_underway) == is_underway) return;
+  outbox_.inform("handover", is_underway
+                                 ? "the voters have changed: commits need a quorum of the old voters too, "
+                                   "until the new ones have caught up"
+                                 : "the new voters have caught up, and commit by themselves");
+}
+
+}  // namespace tallyrun::custody

@@ -1,0 +1,339 @@
+#include "quorum/catch_up.h"
+
+namespace tallyrun::quorum {
+namespace {
+
+// An epoch is a random step above the last, so two starts from copies of one disk hardly ever share one.
+constexpr Epoch kEpochStepMax = 1 << 16;
+
+}  // namespace
+
+void CatchUp::follow(const ledger::Roster& roster) {
+  network_ = roster.network;
+  std::vector<MemberId> rekeyed;
+  for (std::size_t index = 0; index < voting_.id_limit(); ++index) {
+    const std::span<const ledger::PublicKey> keys = roster.keys_of(member_at(index));
+    if (!std::ranges::equal(keys, std::exchange(keys_[member_at(index)], {keys.begin(), keys.end()})))
+      rekeyed.push_back(member_at(index));
+  }
+  voting_.use_keys(network_, host_.verify, rekeyed);
+  add_streams(index_of(roster.next_member_id()));
+  handover_.follow(roster);
+  reconfigure();
+  if (prepare_.epoch == 0) prepare();
+}
+
+// Answers count only between nodes that know the same streams. So one that is current on any has heard a
+// quorum that knew of no others, and nothing of those was committed by then.
+void CatchUp::add_streams(std::size_t count) {
+  const std::size_t before = streams_.size();
+  const Standing best =
+      before > 0 ? std::ranges::max(streams_, {}, &Stream::standing).standing : Standing::kBehind;
+  // The governors may have overruled the roster that had them.
+  for (std::size_t index = count; index < before; ++index) voting_.set_current(member_at(index), false);
+  std::erase_if(ready_.changed, [&](MemberId origin) { return index_of(origin) >= count; });
+  streams_.resize(count, {.is_handed_over = is_ready_});
+  for (std::size_t index = before; index < count; ++index) set_standing(member_at(index), best);
+  lag_.add_streams(before, count);
+}
+
+void CatchUp::reconfigure() {
+  const JointConfiguration& next = handover_.configuration();
+  // It has forgotten no vote, but has compared only heights.
+  if (!own_seat() && next.seat_of(self_)) lower_standings(Standing::kIntact);
+  if (next.digest != voting_.configuration().digest) {
+    for (Stream& stream : streams_) stream.is_handed_over = false;
+    is_ready_ = false;
+    must_store();
+  }
+  voting_.reconfigure(next, host_.secrets);
+  begin_round();
+}
+
+bool CatchUp::takes_over() const {
+  return handover_.is_underway() && own_seat() &&
+         std::ranges::binary_search(voting_.configuration().sets.back().seats, *own_seat());
+}
+
+void CatchUp::start(const HardState& stored, Standing most) {
+  changes_ = stored_ = stored.version;
+  handover_.recall_settled(stored.settled);
+  reconfigure();
+  for (const Prepare& promised : stored.promised) voting_.adopt(promised);
+  voting_.adopt(stored.own);
+  // It has lost a roster under which it may have answered.
+  if (stored.version > 0 && !handover_.has_had(stored.configuration)) most = Standing::kBehind;
+  const Standing best = stored.standings.empty() ? Standing::kCurrent : std::ranges::max(stored.standings);
+  for (std::size_t index = 0; index < streams_.size(); ++index)
+    set_standing(member_at(index),
+                 std::min(most, index < stored.standings.size() ? stored.standings[index] : best));
+  prepare();
+}
+
+void CatchUp::start_over() {
+  lower_standings(Standing::kBehind);
+  prepare();
+}
+
+void CatchUp::prepare() {
+  lower_standings(Standing::kIntact);
+  const Epoch last = voting_.promises().of(self_).epoch;
+  prepare_ = {self_, last + 1 + random_.below(kEpochStepMax), random_.next()};
+  const std::optional<ledger::Signature> signature = host_.sign(prepare_.digest(network_));
+  // A thief may have used up its epochs. It then waits until that key is retired.
+  signature&& prepare_.epoch > last ? void(prepare_.signature = *signature) : void(prepare_ = {});
+  is_announced_ = false;
+  must_store();
+  begin_round();
+}
+
+void CatchUp::follow_own_promise() {
+  if (!is_announced_ && prepare_.epoch > 0 && stored_ >= needed_) {
+    is_announced_ = true;
+    voting_.adopt(prepare_);
+    voting_.set_epoch(prepare_.epoch);
+  }
+  const Prepare& promised = voting_.promises().of(self_);
+  if (is_announced_ && promised.epoch != prepare_.epoch)
+    promised.epoch > prepare_.epoch ? start_over() : prepare();
+}
+
+void CatchUp::on_disk_judged(bool is_last) {
+  for (std::size_t index = 0; index < streams_.size(); ++index) {
+    if (streams_[index].standing == Standing::kUnproven)
+      set_standing(member_at(index), is_last ? Standing::kIntact : Standing::kBehind);
+  }
+}
+
+void CatchUp::declare_intact(MemberId origin) {
+  set_standing(origin, std::max(standing(origin), Standing::kIntact));
+}
+
+void CatchUp::lower_standings(Standing most) {
+  for (std::size_t index = 0; index < streams_.size(); ++index)
+    set_standing(member_at(index), std::min(streams_[index].standing, most));
+}
+
+void CatchUp::set_standing(MemberId origin, Standing standing) {
+  if (std::exchange(streams_[index_of(origin)].standing, standing) == standing) return;
+  ++changes_;
+  voting_.set_current(origin, standing == Standing::kCurrent);
+  to_judge_.insert(origin);
+  ready_.changed.push_back(origin);
+}
+
+HardState CatchUp::hard_state() const {
+  HardState state{version(), voting_.configuration().digest, handover_.settled_digest(), prepare_,
+                  voting_.promises().all()};
+  for (const Stream& stream : streams_) state.standings.push_back(stream.standing);
+  return state;
+}
+
+void CatchUp::begin_round() {
+  const JointConfiguration& configuration = voting_.configuration();
+  inquiry_.begin(
+      {prepare_, configuration.digest, static_cast<std::uint32_t>(streams_.size()), random_.next()},
+      configuration.voters);
+  voters_ = {};
+  holding_.clear();
+  tallies_.clear();
+  for (std::size_t index = 0; index < streams_.size(); ++index) {
+    if (streams_[index].standing == Standing::kCurrent && (streams_[index].is_handed_over || !takes_over()))
+      continue;
+    tallies_[member_at(index)];
+    to_judge_.insert(member_at(index));
+  }
+}
+
+void CatchUp::on_heard(MemberId peer, Instant now) {
+  if (!inquiry_.is_in_touch(peer, now)) lag_.forget(peer);
+  inquiry_.on_heard(peer, now);
+}
+
+void CatchUp::tick(const Pace& pace, Instant now) {
+  inquiry_.set_pace(pace);
+  for (const MemberId voter : silent_voters(now)) lag_.forget(voter);
+}
+
+std::vector<MemberId> CatchUp::silent_voters(Instant now) const {
+  std::vector<MemberId> voters = voting_.configuration().voters;
+  std::erase_if(voters, [&](MemberId voter) { return voter == self_ || inquiry_.is_in_touch(voter, now); });
+  return voters;
+}
+
+bool CatchUp::is_behind(MemberId origin) const {
+  return standing(origin) != Standing::kCurrent ||
+         lag_.is_behind(voting_.configuration(), origin, voting_.synced(origin).height());
+}
+
+void CatchUp::on_answer(MemberId voter, const Answer& answer) {
+  if (!inquiry_.awaits(voter, answer)) return;
+  if (const Prepare& promised = voting_.promises().of(voter); answer.epoch < promised.epoch)
+    return ready_.letters.push_back({voter, Prepares{{promised}}});
+  if (answer.promise &&
+      !host_.verify(voter, answer.promise->digest(network_, prepare_, question().configuration),
+                    answer.promise->signature))
+    return;
+  voters_[voter].held = answer;
+  holding_.insert(voter);
+}
+
+void CatchUp::on_prepares(MemberId peer, const Prepares& shown) {
+  std::vector<MemberId> wanted = std::exchange(voters_[peer].queried, {});
+  const bool was_queried = !wanted.empty();
+  wanted.push_back(self_);
+  for (const Prepare& other : shown.prepares) {
+    if (std::erase(wanted, other.member) == 0) continue;
+    voting_.adopt(other);
+    to_judge_.insert(other.member);
+    const bool is_rival =
+        other.member == self_ && other.epoch == prepare_.epoch && other.nonce != prepare_.nonce;
+    if (is_rival && host_.verify(self_, other.digest(network_), other.signature)) start_over();
+  }
+  if (was_queried) query_promises(peer);
+}
+
+CatchUp::Ready CatchUp::poll(Instant now) {
+  follow_own_promise();
+  if (!may_speak()) return std::exchange(ready_, {});
+  follow_starts();
+  for (const MemberId voter : std::set{holding_}) {
+    std::optional<Answer>& held = voters_[voter].held;
+    if (held && own_seat() && !held->hashes.empty() &&
+        !voting_.knows_starts(voter, held->epoch, held->last_start))
+      continue;
+    holding_.erase(voter);
+    if (held) take(voter, *std::exchange(held, std::nullopt), now);
+  }
+  judge_grown();
+  if (!to_judge_.empty()) {
+    for (const MemberId origin : std::exchange(to_judge_, {})) judge(origin);
+    get_ready();
+  }
+  if (may_speak() && is_ready_ && handover_.on_word(self_, word())) reconfigure();
+  if (may_speak()) inquiry_.poll(own_seat() && !tallies_.empty(), now, ready_.letters);
+  return std::exchange(ready_, {});
+}
+
+// A voter's start cancels its answers.
+void CatchUp::follow_starts() {
+  const Promises& promised = voting_.promises();
+  if (std::exchange(starts_seen_, promised.changes()) == promised.changes()) return;
+  for (auto& [voter, state] : voters_) {
+    if (state.epoch == 0 || state.epoch >= promised.of(voter).epoch) continue;
+    cancel_answers(voter);
+    if (!tallies_.empty() || handover_.is_underway()) inquiry_.ask_again(voter);
+  }
+}
+
+void CatchUp::cancel_answers(MemberId voter) {
+  voters_[voter].epoch = 0;
+  const Seat seat = voting_.configuration().seat_of(voter).value();
+  for (auto& [origin, tally] : tallies_) tally.forget(seat);
+}
+
+void CatchUp::take(MemberId voter, const Answer& answer, Instant now) {
+  if (!inquiry_.awaits(voter, answer) || answer.epoch < voting_.promises().of(voter).epoch) return;
+  if (voters_[voter].epoch != answer.epoch) cancel_answers(voter);
+  voters_[voter].epoch = answer.epoch;
+  inquiry_.on_answer(voter, answer, !tallies_.empty() || handover_.is_underway(), now);
+  const Seat seat = voting_.configuration().seat_of(voter).value();
+  const bool needs_hashes = own_seat().has_value();
+  for (std::size_t place = 0; place < answer.heights.size(); ++place) {
+    const MemberId origin = member_at(index_of(answer.first) + place);
+    Tally::Claim claim{.height = answer.heights[place],
+                       .is_intact = answer.standings[place] >= Standing::kIntact};
+    lag_.on_word(voter, origin, claim.height, claim.is_intact);
+    const auto tally = tallies_.find(origin);
+    if (tally == tallies_.end() || needs_hashes == answer.hashes.empty()) continue;
+    if (needs_hashes) claim = {claim.height, answer.promised[place], answer.hashes[place], claim.is_intact};
+    if (claim.promised > voting_.promises().of(origin).epoch)
+      voters_[voter].promised[origin] = claim.promised;
+    tally->second.add(seat, claim, voting_.synced(origin).height());
+    to_judge_.insert(origin);
+  }
+  query_promises(voter);
+  if (handover_.on_word(voter, answer.handover)) reconfigure();
+}
+
+// From a random place on, so that each voter supplies others.
+void CatchUp::query_promises(MemberId voter) {
+  auto& [epoch, held, promised, queried] = voters_[voter];
+  std::erase_if(promised, [&](const auto& it) { return it.second <= voting_.promises().of(it.first).epoch; });
+  if (promised.empty()) return;
+  queried.clear();
+  auto next = std::next(promised.begin(), static_cast<std::ptrdiff_t>(random_.below(promised.size())));
+  while (!promised.empty() && queried.size() < Prepares::kCountMax) {
+    if (next == promised.end()) next = promised.begin();
+    queried.push_back(next->first);
+    next = promised.erase(next);
+  }
+  ready_.letters.push_back({voter, PreparesQuery{queried}});
+}
+
+// A chain of a later epoch covers no other: only an epoch block could show that it has given up no commit.
+bool CatchUp::covers(MemberId voter, MemberId origin, const Tally::Claim& claim) {
+  if (claim.height > voting_.synced(origin).height() || claim.promised > voting_.promises().of(origin).epoch)
+    return false;
+  if (claim.height == 0 || !own_seat()) return true;
+  if (const ledger::Tip* tip = voting_.find(origin, claim.height))
+    return claim.hash == voting_.mac_with(voter, voter, voters_[voter].epoch, tip->hash);
+  if (claim.height < host_.trimmed_to(origin)) return true;
+  unread_.push_back(claim.height);
+  return false;
+}
+
+void CatchUp::on_found(MemberId origin) {
+  follow_starts();
+  judge(origin);
+  get_ready();
+}
+
+void CatchUp::judge_grown() {
+  if (std::exchange(synced_seen_, voting_.synced_in_all()) == voting_.synced_in_all()) return;
+  for (const auto& [origin, tally] : tallies_) {
+    if (streams_[index_of(origin)].judged_at != voting_.synced(origin).height()) to_judge_.insert(origin);
+  }
+}
+
+void CatchUp::judge(MemberId origin) {
+  const auto tally = tallies_.find(origin);
+  if (tally == tallies_.end() || !may_speak()) return;
+  Stream& stream = streams_[index_of(origin)];
+  stream.judged_at = voting_.synced(origin).height();
+  if (own_seat()) tally->second.set_own(*own_seat(), stream.standing >= Standing::kIntact);
+  const JointConfiguration& configuration = voting_.configuration();
+  unread_.clear();
+  const Tally::Verdict verdict =
+      tally->second.judge(configuration, [&](Seat seat, const Tally::Claim& claim) {
+        return covers(configuration.voters[seat], origin, claim);
+      });
+  stream.is_handed_over |= verdict == Tally::Verdict::kQuorum;
+  // A handover leaves an abandoned stream out. So all voters together may know nothing of it but its end.
+  const auto may_be_unknown = [&] {
+    return host_.is_abandoned(origin) && host_.end_of(origin) == UINT64_MAX;
+  };
+  if (verdict == Tally::Verdict::kQuorum || (verdict == Tally::Verdict::kEveryVoter && !may_be_unknown()))
+    set_standing(origin, Standing::kCurrent);
+  if (stream.standing == Standing::kCurrent && (stream.is_handed_over || !takes_over())) {
+    tallies_.erase(tally);
+  } else if (!unread_.empty()) {
+    ready_.lookups.push_back({self_, origin, unread_[random_.below(unread_.size())]});
+  }
+}
+
+// No forked stream may hold a handover up. The node ceases to vote on it instead.
+void CatchUp::get_ready() {
+  if (is_ready_ || !takes_over()) return;
+  std::vector<MemberId> left_out;
+  for (const auto& [origin, tally] : tallies_) {
+    if (streams_[index_of(origin)].is_handed_over) continue;
+    if (!host_.is_abandoned(origin)) return;
+    left_out.push_back(origin);
+  }
+  for (const MemberId origin : left_out) set_standing(origin, Standing::kBehind);
+  if (!left_out.empty()) must_store();
+  is_ready_ = true;
+}
+
+}  // namespace tallyrun::quorum

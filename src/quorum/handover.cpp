@@ -1,0 +1,58 @@
+#include "quorum/handover.h"
+
+#include "quorum/counting.h"
+
+namespace tallyrun::quorum {
+
+void Handover::follow(const ledger::Roster& roster) {
+  const std::vector<ledger::Digest> before = std::exchange(digests_, {});
+  history_.clear();
+  for (const ledger::Roster* step : roster.chain()) {
+    const Configuration configuration = Configuration::of(*step);
+    if (!history_.empty() && configuration == history_.back()) continue;
+    ledger::Digest digest = configuration.digest();
+    if (!digests_.empty())
+      digest = ledger::Hasher{"tallyrun handover v1", roster.network}
+                   .bytes(digests_.back())
+                   .bytes(digest)
+                   .finish();
+    history_.push_back(configuration);
+    digests_.push_back(digest);
+  }
+  if (digests_ != before) words_.clear();
+  removed_.clear();
+  for (const ledger::Member& former : roster.former_members) removed_.insert(former.id);
+  // The governors may have overruled the roster whose voters were settled.
+  const auto shared = std::ranges::mismatch(digests_, before).in1 - digests_.begin();
+  settle(std::min(settled_, static_cast<Generation>(std::max<std::ptrdiff_t>(shared, 1) - 1)));
+}
+
+void Handover::recall_settled(const ledger::Digest& digest) {
+  const auto found = std::ranges::find(digests_, digest);
+  if (found != digests_.end()) settle(static_cast<Generation>(found - digests_.begin()));
+}
+
+// As with a commit, a node sees the quorum for itself, or takes the word of so many that one is honest.
+bool Handover::on_word(MemberId voter, const Word& word) {
+  const Word taken{std::min(word.settled, latest()), word.is_ready || word.settled >= latest()};
+  if (!is_underway() || std::exchange(words_[voter], taken) == taken) return false;
+  const auto word_of = [&](Seat seat) { return words_[joint_.voters[seat]]; };
+  Generation known = settled_;
+  for (const VoterSet& set : joint_.sets) {
+    std::vector<Generation> named;
+    for (const Seat seat : set.seats) named.push_back(word_of(seat).settled);
+    known = std::max(known, reached_by(set.weak_quorum, std::move(named)));
+  }
+  const VoterSet& newest = joint_.sets.back();
+  if (newest.count([&](Seat seat) { return word_of(seat).is_ready; }) >= newest.quorum) known = latest();
+  if (known == settled_) return false;
+  settle(known);
+  return true;
+}
+
+void Handover::settle(Generation generation) {
+  settled_ = generation;
+  joint_ = JointConfiguration::of(std::span{history_}.subspan(settled_), digests_.back(), removed_);
+}
+
+}  // namespace tallyrun::quorum

@@ -1,0 +1,37 @@
+#include "quorum/lag.h"
+
+namespace tallyrun::quorum {
+
+void Lag::on_word(MemberId voter, MemberId origin, Height height, bool is_intact) {
+  std::vector<Word>& words = words_[voter];
+  words.resize(std::max(words.size(), index_of(origin) + 1));
+  Word& word = words[index_of(origin)];
+  word = {word.is_given ? std::min(word.latest, height) : height, height, true, is_intact};
+}
+
+void Lag::add_streams(std::size_t before, std::size_t now) {
+  for (auto& [voter, words] : words_) {
+    if (words.size() == before) words.resize(now, {.is_given = true, .is_intact = true});
+  }
+}
+
+bool Lag::is_behind(const JointConfiguration& configuration, MemberId origin, Height synced) const {
+  bool may_be_behind = true;
+  for (const VoterSet& set : configuration.sets) {
+    std::size_t others = 0, ahead = 0, unknown = 0;
+    for (const Seat seat : set.seats) {
+      if (configuration.voters[seat] == self_) continue;
+      const std::vector<Word>& words = words_.of(configuration.voters[seat]);
+      const Word word = index_of(origin) < words.size() ? words[index_of(origin)] : Word{};
+      ++others;
+      ahead += word.due > synced ? 1 : 0;
+      unknown += word.due <= synced && !word.is_intact ? 1 : 0;
+    }
+    if (ahead >= set.weak_quorum) return true;
+    // Of two voters, the other's word is all that there is.
+    may_be_behind &= ahead + unknown >= set.quorum || (ahead > 0 && ahead == others);
+  }
+  return may_be_behind;
+}
+
+}  // namespace tallyrun::quorum

@@ -1,0 +1,33 @@
+// Whether a node that was current may since have missed a commit. It has, if so many voters hold more that
+// one of them is honest. It may have, if those that hold more and those that do not say are a quorum.
+//
+// In a busy stream some voter is always a moment ahead, so a node is held only to each one's last word but
+// one.
+#pragma once
+
+#include "quorum/answer.h"
+
+namespace tallyrun::quorum {
+
+class Lag {
+ public:
+  explicit Lag(MemberId self) : self_{self} {}
+
+  void on_word(MemberId voter, MemberId origin, Height height, bool is_intact);
+  // The voter has fallen silent. Its next word binds at once.
+  void forget(MemberId voter) { words_[voter].clear(); }
+  // The first that the voters say of a new stream binds no sooner than any other word.
+  void add_streams(std::size_t before, std::size_t now);
+  bool is_behind(const JointConfiguration& configuration, MemberId origin, Height synced) const;
+
+ private:
+  struct Word {
+    Height due = 0, latest = 0;
+    bool is_given = false, is_intact = false;
+  };
+
+  const MemberId self_;
+  MemberMap<std::vector<Word>> words_;  // by voter, and then by origin
+};
+
+}  // namespace tallyrun::quorum
