@@ -21,14 +21,22 @@ struct Field {
   ByteView bytes;
 };
 
+// Protobuf takes no more than five bytes for these.
+std::uint64_t read_tag_or_size(Reader& reader) {
+  const std::size_t left = reader.left();
+  const std::uint64_t number = reader.varint(UINT32_MAX);
+  if (left - reader.left() > 5) reader.fail();
+  return number;
+}
+
 Field read_field(Reader& reader) {
-  Field field{reader.varint(UINT32_MAX)};
+  Field field{read_tag_or_size(reader)};
   const std::uint64_t type = field.tag & 7;
   if (field.tag >> 3 == 0) reader.fail();
   if (type == kVarint) {
     field.number = reader.varint();
   } else if (type == kSized) {
-    field.bytes = reader.sized_bytes();
+    field.bytes = reader.bytes(read_tag_or_size(reader));
   } else if (type == kFixed64 || type == kFixed32) {
     reader.bytes(type == kFixed64 ? 8 : 4);
   } else {

@@ -40,6 +40,11 @@ TEST(SubmitRequest, AgreesWithTheGeneratedCodeAlsoWhenFieldsRepeatOrAreSpoiled) 
   }
 }
 
+TEST(SubmitRequest, RefusesASizeOfSixBytesAsTheGeneratedCodeDoes) {
+  EXPECT_TRUE(parse_submit_request(Slice::adopt(std::string{"\x32\x80\x80\x80\x80\0", 6})).ok());
+  EXPECT_FALSE(parse_submit_request(Slice::adopt(std::string{"\x32\x80\x80\x80\x80\x80\0", 7})).ok());
+}
+
 TEST(SubmitRequest, KeepsItsBytesAliveOnlyIfThePayloadIsNearlyAllOfThem) {
   const auto keeps = [](const std::vector<std::size_t>& payload_sizes) {
     const auto bytes = std::make_shared<std::string>();
