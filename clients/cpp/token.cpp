@@ -4,6 +4,7 @@
 
 #include <mutex>
 
+#include "absl/strings/str_replace.h"
 #include "absl/strings/strip.h"
 #include "base/read.h"
 #include "base/try.h"
@@ -78,8 +79,9 @@ std::vector<Token> tokens_that_match(P11KitUri* uri, CK_FUNCTION_LIST** modules)
   for (; *modules != nullptr; ++modules) {
     for (const CK_SLOT_ID slot : filled_slots(**modules)) {
       CK_TOKEN_INFO info{};
-      if ((named_slot == any_slot || named_slot == slot) && (*modules)->C_GetTokenInfo(slot, &info) == CKR_OK &&
-          (info.flags & CKF_TOKEN_INITIALIZED) != 0 && p11_kit_uri_match_token_info(uri, &info) != 0)
+      if ((named_slot == any_slot || named_slot == slot) &&
+          (*modules)->C_GetTokenInfo(slot, &info) == CKR_OK && (info.flags & CKF_TOKEN_INITIALIZED) != 0 &&
+          p11_kit_uri_match_token_info(uri, &info) != 0)
         tokens.push_back({*modules, slot, info.flags});
     }
   }
@@ -99,7 +101,8 @@ class Pin {
           read_file(std::string{absl::StripPrefix(source, "file:")}, 4096);
       if (!text.ok()) return trouble("cannot read the file that pin-source names");
       // A pipe can be read only once.
-      if (!text->empty()) last_ = text->substr(0, text->find_first_of("\r\n"));
+      if (!text->empty())
+        last_ = std::string{absl::StripAsciiWhitespace(text->substr(0, text->find_first_of("\r\n")))};
     } else if (!last_ && !has_pad && ask_) {
       last_ = ask_(fmt::format("PIN for {}: ", token));
     }
@@ -292,7 +295,8 @@ class Key {
 
 absl::StatusOr<Signer> signer_on_token(const std::string& uri, const ledger::AskSecret& ask, TokenKey which) {
   Uri parsed{p11_kit_uri_new(), p11_kit_uri_free};
-  if (p11_kit_uri_parse(uri.c_str(), P11_KIT_URI_FOR_ANY, parsed.get()) != P11_KIT_URI_OK ||
+  const std::string escaped = absl::StrReplaceAll(uri, {{" ", "%20"}});  // p11-kit would drop the spaces
+  if (p11_kit_uri_parse(escaped.c_str(), P11_KIT_URI_FOR_ANY, parsed.get()) != P11_KIT_URI_OK ||
       p11_kit_uri_any_unrecognized(parsed.get()) != 0) {
     return absl::InvalidArgumentError(
         "the PKCS#11 URI is malformed; after its colon, write token=NAME;object=NAME?pin-source=FILE");

@@ -2,6 +2,7 @@
 
 import os
 import pty
+import sys
 import unittest
 from pathlib import Path
 from subprocess import PIPE, STDOUT, Popen
@@ -92,7 +93,7 @@ class Token(WithANetwork):
         home = scratch(self)
         (home / "tokens").mkdir()
         (home / "softhsm.conf").write_text(f"directories.tokendir = {home}/tokens\nlog.level = ERROR\n")
-        (home / "pin").write_text(PIN + "\n")
+        (home / "pin").write_text(PIN + " \r\n")
         self.enterContext(mock.patch.dict(os.environ, SOFTHSM2_CONF=f"{home}/softhsm.conf", XDG_STATE_HOME=str(home)))
         run("softhsm2-util", "--init-token", "--free", "--label", "the bank", "--pin", PIN, "--so-pin", "officer")
         (self.token,), self.drawer = (home / "tokens").iterdir(), home / "drawer"
@@ -140,8 +141,10 @@ class Token(WithANetwork):
 
     def test_a_registered_module_is_found_and_the_pin_is_asked_for_without_echo(self):
         half = self.command("keygen", self.uri("ada"))
-        said = at_a_terminal(PIN, "pubkey", "pkcs11:token=the%20bank")
+        said = at_a_terminal(PIN, "pubkey", "pkcs11:token=the bank")
         self.assertEqual(said.split("\r\n")[:2], ['PIN for the PKCS#11 token "the bank": ', half])
+        program = "import sys, tallyrun; print(bytes(tallyrun.read_key(sys.argv[1]).verify_key).hex())"
+        self.assertIn(half, run(sys.executable, "-c", program, f"pkcs11:token=the bank?pin-value={PIN}"))
 
     def test_each_mistake_is_named_and_the_pin_never_is(self):
         self.command("keygen", self.uri("ada"))

@@ -15,8 +15,8 @@ from .errors import Refused
 
 _TOKEN_FIELDS = {"token": "label", "manufacturer": "manufacturerID", "model": "model", "serial": "serialNumber"}
 _FIELDS = {*_TOKEN_FIELDS, "slot-id", "object", "id", "type", "pin-value", "pin-source", "module-path", "module-name"}
-# It stands for all modules that are registered with p11-kit.
-_PROXY = b"p11-kit-proxy.so"
+# As a module, it stands for all modules that are registered with p11-kit.
+_PROXY = b"libp11-kit.so.0"
 _CKK_EC_EDWARDS, _CKM_EDDSA = 0x40, 0x1057
 
 # A module has one state for the whole process, so all keys share it.
@@ -108,7 +108,7 @@ class TokenKey:
                 lines = Path(source.decode().removeprefix("file:")).read_bytes().splitlines()
             except OSError:
                 raise self._trouble("cannot read the file that pin-source names") from None
-            self._pin = lines[0] if lines else self._pin  # a pipe can be read only once
+            self._pin = lines[0].strip() if lines else self._pin  # a pipe can be read only once
         if self._pin is None and not has_pad:
             raise self._trouble("it needs a PIN; end the URI with ?pin-source=FILE")
         # A few tries would lock the token.
