@@ -41,7 +41,10 @@ StandIn::StandIn(const ledger::Roster& roster, Commons& commons, MemberId self, 
       heartbeat_due_{clock_now() + kHeartbeat * index_of(self) / commons.streams.size()} {}
 
 void StandIn::poll() {
-  while (transport_->receive([&](const Arrival& arrival) { on_datagram(arrival); }).more_waiting) continue;
+  while (transport_
+             ->receive([&](const Arrival& arrival) { on_datagram(arrival); }, [](const multicast::Burst&) {})
+             .more_waiting)
+    continue;
   const Instant now = clock_now();
   if (now >= heartbeat_due_) send_heartbeat(now);
   if (now >= votes_due_) send_votes(now);

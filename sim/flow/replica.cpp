@@ -31,7 +31,7 @@ std::size_t Replica::check(const multicast::Extract& candidate) {
   const Stream& stream = streams_[origin];
   std::size_t& next = copies_[origin].checked;
   if (origin == site_ || next == stream.blocks().size() || candidate.offset != stream.end_of(next) ||
-      !stream.matches(stream.blocks()[next], candidate.settled().view())) {
+      !stream.matches(stream.blocks()[next], candidate.bytes.view())) {
     tally_.add(kWrongBlocks, 1);
     return 0;
   }

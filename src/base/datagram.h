@@ -16,8 +16,6 @@ struct Arrival {
   // The change in how many of the sender's datagrams are missing, by the seal's counter:
   // k after a gap of k, and -1 for a late one that fills a gap.
   int missed = 0;
-  // If not null, it holds the datagram, and may be kept in place of a copy. The caller bounds that memory.
-  const Slice* storage = nullptr;
 };
 
 // Datagrams to seal and send to one peer now, in order. They lie back to back.

@@ -47,6 +47,8 @@ Engine::~Engine() = default;
 
 void Engine::on_datagram(const Arrival& arrival, Instant now) { parts_.multicast.on_datagram(arrival, now); }
 
+void Engine::on_burst(const multicast::Burst& burst, Instant now) { parts_.multicast.on_burst(burst, now); }
+
 Output Engine::poll(Instant now) {
   Output output;
   // What a peer has said may call for a reply, or let a batch in.

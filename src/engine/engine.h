@@ -68,6 +68,7 @@ class Engine {
   ~Engine();
 
   void on_datagram(const Arrival& arrival, Instant now);
+  void on_burst(const multicast::Burst& burst, Instant now);
   [[nodiscard]] Output poll(Instant now);
   // The last poll's trains have left. For a caller that may be kept waiting for a core.
   void on_sent(Instant now);

@@ -2,11 +2,11 @@
 
 namespace tallyrun::measure {
 
-void DownlinkGauge::on_datagram(MemberId from, std::size_t bytes, int missed) {
+void DownlinkGauge::on_datagram(MemberId from, std::size_t bytes, int missed, std::uint32_t count) {
   // A long gap is a cut or a restart, not a full queue.
   constexpr int kGapCounted = 8;
   sample_.bytes += static_cast<double>(bytes);
-  sample_.datagrams_received += 1;
+  sample_.datagrams_received += count;
   if (missed == 0) return;
   sample_.datagrams_lost += std::min(missed, kGapCounted);
   lost_by_sender_[from] += std::min(missed, kGapCounted);

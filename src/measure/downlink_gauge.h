@@ -12,7 +12,7 @@ namespace tallyrun::measure {
 
 class DownlinkGauge {
  public:
-  void on_datagram(MemberId from, std::size_t bytes, int missed);
+  void on_datagram(MemberId from, std::size_t bytes, int missed, std::uint32_t count = 1);
   // Ends a sample if `span` has passed and enough of the `senders` have been heard in it.
   std::optional<LinkSample> on_probe(MemberId from, Duration queue, Instant arrived, Duration span,
                                      std::size_t senders);

@@ -12,9 +12,9 @@ namespace tallyrun::measure {
 
 class LossySenders {
  public:
-  void on_datagram(MemberId from, int missed) {
+  void on_datagram(MemberId from, int missed, std::uint32_t count = 1) {
     if (senders_.size() <= index_of(from)) senders_.resize(index_of(from) + 1);
-    senders_[index_of(from)].datagrams += 1 + missed;
+    senders_[index_of(from)].datagrams += static_cast<double>(count) + missed;
     senders_[index_of(from)].lost += missed;
   }
   bool contains(MemberId sender) const { return senders_[index_of(sender)].loss > loss_usual_max_; }

@@ -42,8 +42,8 @@ void Path::OneWay::bound(Duration queue_max, Instant now) {
 
 Probe Path::probe(bool wants_echo, Instant now) const { return {tick_of(now), wants_echo, to_echo_}; }
 
-void Path::on_datagram(int missed) {
-  ++received_;
+void Path::on_datagram(int missed, std::uint32_t count) {
+  received_ += count;
   lost_ += static_cast<std::uint32_t>(missed);
 }
 

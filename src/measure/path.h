@@ -43,7 +43,7 @@ class Path {
   };
 
   Probe probe(bool wants_echo, Instant now) const;
-  void on_datagram(int missed);
+  void on_datagram(int missed, std::uint32_t count = 1);
   News on_probe(const Probe& probe, Instant arrived);
 
   bool measured() const { return round_trip_.known(); }

@@ -1,3 +1,3 @@
 tallyrun_library(multicast
   LAYERS interface wire state members planning relay origin assembly repair
-  USES streams plan measure PkgConfig::sodium)
+  USES streams plan measure absl::inlined_vector PkgConfig::sodium)

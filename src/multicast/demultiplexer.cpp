@@ -5,22 +5,49 @@
 namespace tallyrun::multicast {
 
 void Demultiplexer::on_datagram(const Arrival& arrival, Instant now) {
-  const MemberId from = arrival.from;
-  if (!context_.knows(from) || from == context_.self()) return;
-  controller_.notice_stall(now);
-  parts_.host.on_datagram(arrival.at, now);
-  Peer& sender = parts_.context.peer(from);
-  parts_.mtu_discovery.on_datagram(arrival);
-  if (MtuDiscovery::is_probe(arrival.datagram)) {
-    Arrival probe = arrival;
-    if (MtuDiscovery::follows_lost_probe(arrival)) --probe.missed;
-    return parts_.links.on_datagram(sender, probe);
-  }
-  parts_.links.on_datagram(sender, arrival);
+  const bool is_data = Splicer::takes(arrival.datagram);
+  if (!is_data || !splicer_.has_room_for(arrival)) flush(now);
+  if (!is_peer(arrival.from)) return;
+  if (is_data) return splicer_.add(arrival);
 
+  Arrivals one = Arrivals::of(arrival);
+  if (MtuDiscovery::follows_lost_probe(arrival)) --one.missed;
+  count(one, now);
+  if (!MtuDiscovery::is_probe(arrival.datagram)) read_frames(arrival.from, arrival.datagram, arrival.at, now);
+}
+
+void Demultiplexer::flush(Instant now) {
+  if (!splicer_.empty()) on_burst(splicer_.finish(), now);
+}
+
+void Demultiplexer::on_burst(const Burst& burst, Instant now) {
+  if (!is_peer(burst.from)) return;
+  count(burst, now);
+  for (const ChunkRun& run : burst.runs) on_chunks(burst.from, run, burst.first_at, now);
+  for (const Sent& sent : burst.announced) parts_.reassembler.on_sent(sent, now);
+  for (const Bytes& frames : burst.unread) read_frames(burst.from, frames, burst.last_at, now);
+
+  // A long loss takes its announcements with it. If the origin itself sent it, it lay just before this run.
+  constexpr int kLongLoss = 8;
+  if (burst.missed < kLongLoss || burst.runs.empty()) return;
+  if (const ChunkRun& run = burst.runs.front(); run.leg == Leg::kFanOut && run.origin == burst.from) {
+    const Offset lost = static_cast<Offset>(burst.missed) * context_.datagram_bytes_to(burst.from);
+    parts_.reassembler.on_lost(run.origin, {run.offset - std::min(run.offset, lost), run.offset}, now);
+  }
+}
+
+void Demultiplexer::count(const Arrivals& arrivals, Instant now) {
+  controller_.notice_stall(now);
+  for (const Instant arrived : {arrivals.first_at, arrivals.last_at}) parts_.host.on_datagram(arrived, now);
+  parts_.mtu_discovery.on_datagrams(arrivals);
+  parts_.links.on_datagrams(parts_.context.peer(arrivals.from), arrivals);
+}
+
+void Demultiplexer::read_frames(MemberId from, ByteView frames, Instant arrived, Instant now) {
+  Peer& sender = parts_.context.peer(from);
   const Overloaded handle{
       [](Padding) {},
-      [&](const Chunk& chunk) { on_chunk(arrival, chunk, now); },
+      [&](const Chunk& chunk) { on_chunks(from, chunk, arrived, now); },
       [&](const Sent& sent) { parts_.reassembler.on_sent(sent, now); },
       [&](const Have& have) {
         if (parts_.lazy_push.follows(from)) parts_.reassembler.on_have(from, have, now);
@@ -30,12 +57,12 @@ void Demultiplexer::on_datagram(const Arrival& arrival, Instant now) {
       },
       [&](const Request& request) { on_request(from, request, now); },
       [&](const Lack& lack) { parts_.requester.on_lack(from, lack, now); },
-      [&](const Probe& probe) { parts_.links.on_probe(sender, from, probe, arrival.at, now); },
+      [&](const Probe& probe) { parts_.links.on_probe(sender, from, probe, arrived, now); },
       [&](const ControlMessage& message) { on_message(from, message, now); },
       [&](HoldingsQuery) { parts_.gossip.on_query(from, parts_.own_end(), now); },
       [&](const Holdings& holdings) { on_holdings(from, holdings, now); },
   };
-  for (Reader in{arrival.datagram}; in.left() > 0;) {
+  for (Reader in{frames}; in.left() > 0;) {
     const std::optional<Frame> frame = read_frame(in);
     // A datagram holds hundreds of requests, and even reading them all would let a flood take our thread.
     if (frame && std::holds_alternative<Request>(*frame) && !parts_.repair_server.admits_request(from, now))
@@ -44,40 +71,26 @@ void Demultiplexer::on_datagram(const Arrival& arrival, Instant now) {
   }
 }
 
-void Demultiplexer::on_chunk(const Arrival& arrival, const Chunk& chunk, Instant now) {
+void Demultiplexer::on_chunks(MemberId from, const ChunkRun& run, Instant arrived, Instant now) {
   // A first hop that is not the sender's own would make the tree deeper than two.
-  if (chunk.bytes.empty() || (chunk.leg == Leg::kFirstHop && chunk.origin != arrival.from))
-    return parts_.conduct.of(arrival.from).on_malformed();
-  parts_.outbox.counters.chunk_bytes_received += chunk.bytes.size();
-  if (chunk.leg == Leg::kFirstHop) {
-    // If later bytes of its stream have come already, this chunk is on its second way and holds them up. That
-    // is
-    // not so while the origin sends a whole tail again.
-    const bool late = chunk.offset < parts_.reassembler.stream(chunk.origin).inflow.gaps().known_end() &&
-                      !context_.peer(chunk.origin).report.respreading;
-    parts_.relay.on_first_hop(chunk, arrival.at, now, late);
-  }
-  if (chunk.leg == Leg::kRepair) parts_.refetcher.on_chunk(arrival.from, chunk, now);
-  if (!is_answer(chunk.leg)) parts_.budget.on_live_bytes(chunk.bytes.size());
-  if (!splicer_.is_continued_by(arrival.from, chunk, arrival.storage)) flush(now);
-  splicer_.add(arrival.from, chunk, arrival.storage);
-
-  // A lost burst takes its announcements with it. If the origin itself sent it, it lay just before this
-  // chunk.
-  constexpr int kBurst = 8;
-  if (arrival.missed >= kBurst && chunk.leg == Leg::kFanOut && chunk.origin == arrival.from) {
-    const Offset lost = static_cast<Offset>(arrival.missed) * context_.datagram_bytes_to(arrival.from);
-    parts_.reassembler.on_lost(chunk.origin, {chunk.offset - std::min(chunk.offset, lost), chunk.offset},
-                               now);
-  }
+  if (run.bytes.empty() || (run.leg == Leg::kFirstHop && run.origin != from))
+    return parts_.conduct.of(from).on_malformed();
+  parts_.outbox.counters.chunk_bytes_received += run.bytes.size();
+  if (run.leg == Leg::kFirstHop) on_first_hops(run, arrived, now);
+  if (run.leg == Leg::kRepair) parts_.refetcher.on_chunk(from, run.whole(), now);
+  is_answer(run.leg) ? parts_.requester.on_answer(from, run, now)
+                     : parts_.budget.on_live_bytes(run.bytes.size());
+  if (context_.knows(run.origin)) parts_.planner.on_stream_bytes(run.origin, run.bytes.size());
+  parts_.reassembler.on_chunk(from, run, now);
 }
 
-void Demultiplexer::flush(Instant now) {
-  splicer_.flush([&](MemberId from, const Spliced& chunk) {
-    if (is_answer(chunk.leg)) parts_.requester.on_answer(from, chunk, now);
-    if (context_.knows(chunk.origin)) parts_.planner.on_stream_bytes(chunk.origin, chunk.bytes.size());
-    parts_.reassembler.on_chunk(from, chunk, now);
-  });
+// If later bytes of its stream have come already, a chunk is on its second way and holds them up. That is not
+// so while the origin sends a whole tail again.
+void Demultiplexer::on_first_hops(const ChunkRun& run, Instant arrived, Instant now) {
+  const Offset known_end = parts_.reassembler.stream(run.origin).inflow.gaps().known_end();
+  const bool late = run.offset < known_end && !context_.peer(run.origin).report.respreading;
+  for (std::size_t index = 0; index < run.count(); ++index)
+    parts_.relay.on_first_hop(run.chunk(index), arrived, now, late);
 }
 
 void Demultiplexer::on_holdings(MemberId from, const Holdings& holdings, Instant now) {

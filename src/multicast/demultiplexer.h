@@ -1,8 +1,8 @@
 // Reads datagrams, and hands each frame to the part that it concerns.
 #pragma once
 
-#include "multicast/assembly/splicer.h"
 #include "multicast/controller.h"
+#include "multicast/wire/splicer.h"
 
 namespace tallyrun::multicast {
 
@@ -12,12 +12,17 @@ class Demultiplexer {
       : parts_{parts}, context_{parts.context}, controller_{controller} {}
 
   void on_datagram(const Arrival& arrival, Instant now);
-  // The chunks of a train are held until it ends, or until this.
+  void on_burst(const Burst& burst, Instant now);
+  // The datagrams of a train are held until it ends, or until this.
   void flush(Instant now);
   Instant next_deadline() const { return splicer_.empty() ? kNever : kLongAgo; }
 
  private:
-  void on_chunk(const Arrival& arrival, const Chunk& chunk, Instant now);
+  bool is_peer(MemberId from) const { return context_.knows(from) && from != context_.self(); }
+  void count(const Arrivals& arrivals, Instant now);
+  void read_frames(MemberId from, ByteView frames, Instant arrived, Instant now);
+  void on_chunks(MemberId from, const ChunkRun& run, Instant arrived, Instant now);
+  void on_first_hops(const ChunkRun& run, Instant arrived, Instant now);
   void on_holdings(MemberId from, const Holdings& holdings, Instant now);
   void on_request(MemberId from, const Request& request, Instant now);
   void on_message(MemberId from, const ControlMessage& message, Instant now);

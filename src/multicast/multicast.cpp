@@ -23,6 +23,8 @@ void Multicast::on_datagram(const Arrival& arrival, Instant now) {
   demultiplexer_->on_datagram(arrival, now);
 }
 
+void Multicast::on_burst(const Burst& burst, Instant now) { demultiplexer_->on_burst(burst, now); }
+
 Actions Multicast::poll(Instant now) {
   Parts& parts = *parts_;
   controller_->notice_stall(now);

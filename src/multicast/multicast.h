@@ -14,6 +14,7 @@
 
 namespace tallyrun::multicast {
 
+struct Burst;
 struct Parts;
 class Controller;
 class Demultiplexer;
@@ -28,6 +29,8 @@ class Multicast final : public streams::Carrier {
   // Settings::memory_bytes, and no less than before.
   void set_memory(std::size_t bytes);
   void on_datagram(const Arrival& arrival, Instant now);
+  // In place of those datagrams, if the caller has a Splicer of its own.
+  void on_burst(const Burst& burst, Instant now);
   [[nodiscard]] Actions poll(Instant now);
   // The last poll's trains have left. For a caller that may be kept waiting for a core.
   void on_sent(Instant now);

@@ -55,7 +55,7 @@ class Withholding : public testing::Test {
 
  private:
   bool judge(const Extract& candidate) {
-    const Slice bytes = candidate.settled();
+    const Slice bytes = candidate.bytes.slice();
     const Offset end = candidate.offset + bytes.size();
     const bool is_true =
         bytes.size() > kLengthBytes && end <= truth.size() &&

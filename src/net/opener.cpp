@@ -14,7 +14,7 @@ constexpr std::size_t kLanes = 67;
 Opener::Opener(const Surroundings& surroundings) : surroundings_{surroundings}, lanes_(1) {}
 
 Opener::Opener(const Surroundings& surroundings, const Shard& shard)
-    : surroundings_{surroundings}, shard_{shard}, arena_{shard.lent_bytes_max}, lanes_(kLanes) {}
+    : surroundings_{surroundings}, shard_{shard}, is_shard_{true}, lanes_(kLanes) {}
 
 void Opener::open(const Message& message) {
   message.for_each_datagram([&](ByteView sealed) {
@@ -29,9 +29,8 @@ void Opener::open(const Message& message) {
 
 bool Opener::open(const SealHeader& header, ByteView sealed, const Message& message) {
   const std::size_t size = sealed.size() - kSealBytes;
-  std::uint8_t* const plaintext =
-      arena_ ? arena_->reserve(size) : const_cast<std::uint8_t*>(&sealed[kSealHeaderBytes]);
-  Lane& lane = lanes_[index_of(header.sender) % lanes_.size()];
+  auto* const plaintext = const_cast<std::uint8_t*>(&sealed[kSealHeaderBytes]);
+  Lane& lane = lane_of(header.sender);
   Opened::Run* run = open_run(lane, header);
   std::shared_ptr<Session> fetched;
   if (run == nullptr) {
@@ -49,27 +48,44 @@ bool Opener::open(const SealHeader& header, ByteView sealed, const Message& mess
     return true;
   }
   if (run == nullptr) {
+    end_burst(lane);
     lane.run = opened_.runs.size();
-    run = &opened_.runs.emplace_back();
-    run->session = std::move(fetched);
-    run->source = message.peer;
-    if (arena_) run->storage = arena_->block();
-    run->may_be_kept = arena_ && arena_->may_be_kept();
+    opened_.runs.push_back({std::move(fetched), message.peer});
+    opened_.bytes += sizeof(Opened::Run);
   }
-  run->datagrams.push_back({{plaintext, size}, message.arrived_at, header.counter, *missed});
-  opened_.bytes += size + (run->datagrams.size() == 1 ? sizeof(Opened::Run) : sizeof(Opened::Datagram));
-  if (arena_) arena_->commit(size);
+  keep(lane, header, {header.sender, {plaintext, size}, message.arrived_at, *missed});
   return true;
+}
+
+void Opener::keep(Lane& lane, const SealHeader& header, const Arrival& arrival) {
+  Opened::Run& run = opened_.runs[lane.run];
+  const bool is_data = header.key_number != kProbeKeyNumber && (header.counter & kPathMessage) == 0;
+  if (is_data) run.data_flags |= header.counter;
+  const bool is_spliced = is_data && is_shard_ && multicast::Splicer::takes(arrival.datagram);
+  if (!is_spliced || !lane.splicer.has_room_for(arrival)) end_burst(lane);
+  opened_.bytes += arrival.datagram.size();
+  if (is_spliced) return lane.splicer.add(arrival);
+  Slice plaintext = is_shard_ ? Slice::copy_of(arrival.datagram) : Slice{nullptr, arrival.datagram};
+  run.items.push_back(Opened::Datagram{std::move(plaintext), arrival.at, header.counter, arrival.missed});
+  opened_.bytes += sizeof run.items.back();
+}
+
+void Opener::end_burst(Lane& lane) {
+  if (lane.splicer.empty()) return;
+  const auto& item = opened_.runs[lane.run].items.emplace_back(lane.splicer.finish());
+  opened_.bytes += sizeof item + std::get<multicast::Burst>(item).overhead();
 }
 
 Opened::Run* Opener::open_run(const Lane& lane, const SealHeader& header) {
   if (lane.run >= opened_.runs.size()) return nullptr;
   Opened::Run& run = opened_.runs[lane.run];
-  const bool goes_on = run.session->peer == header.sender && run.session->key_number == header.key_number &&
-                       (!arena_ || run.storage.data() == arena_->block().data());
+  const bool goes_on = run.session->peer == header.sender && run.session->key_number == header.key_number;
   return goes_on ? &run : nullptr;
 }
 
-Opened Opener::take() { return std::exchange(opened_, {}); }
+Opened Opener::take() {
+  for (const Opened::Run& run : opened_.runs) end_burst(lane_of(run.session->peer));
+  return std::exchange(opened_, {});
+}
 
 }  // namespace tallyrun::net

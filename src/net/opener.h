@@ -1,9 +1,9 @@
-// Opens the datagrams of one shard of the peers, drops repeats, and sorts the rest by sender. It does no I/O.
-// Nothing else touches those peers' replay windows.
+// Opens the datagrams of one shard of the peers, drops repeats, sorts the rest by sender, and splices their
+// chunks. It does no I/O. Nothing else touches those peers' replay windows.
 #pragma once
 
 #include "absl/container/inlined_vector.h"
-#include "net/arena.h"
+#include "multicast/wire/splicer.h"
 #include "net/counters.h"
 #include "net/keyring.h"
 #include "net/udp_socket.h"
@@ -13,18 +13,17 @@ namespace tallyrun::net {
 // Fresh, authentic datagrams. Each peer's are in the order of their arrival.
 struct Opened {
   struct Datagram {
-    ByteView plaintext;
+    Slice plaintext;
     Instant arrived_at;
     std::uint32_t counter = 0;
     int missed = 0;  // as in Arrival
   };
-  // Datagrams with the same key and storage.
+  // Datagrams with the same key.
   struct Run {
     std::shared_ptr<Session> session;
-    Endpoint source;  // of the first
-    Slice storage;    // empty if they were opened in place
-    bool may_be_kept = false;
-    absl::InlinedVector<Datagram, 2> datagrams;
+    Endpoint source;               // of the first
+    std::uint32_t data_flags = 0;  // the counters' bits, but for those of path messages
+    absl::InlinedVector<std::variant<Datagram, multicast::Burst>, 2> items;
   };
 
   std::vector<Run> runs;
@@ -41,14 +40,13 @@ class Opener {
   };
   struct Shard {
     std::size_t index = 0, count = 1;
-    std::size_t lent_bytes_max = 0;
   };
 
-  // For all peers, and in place. That suits a few datagrams at a time.
+  // For all peers, on the thread that runs the protocol. Plaintexts last only as long as their messages.
   explicit Opener(const Surroundings& surroundings);
   Opener(const Surroundings& surroundings, const Shard& shard);
 
-  // Opening in place overwrites the message.
+  // It overwrites the message.
   void open(const Message& message);
   std::size_t bytes() const { return opened_.bytes; }
   Opened take();
@@ -58,15 +56,19 @@ class Opener {
   // protocol handles a run's chunks as one.
   struct Lane {
     Cipher cipher;
+    multicast::Splicer splicer;
     std::size_t run = SIZE_MAX;
   };
 
+  Lane& lane_of(MemberId peer) { return lanes_[index_of(peer) % lanes_.size()]; }
   bool open(const SealHeader& header, ByteView sealed, const Message& message);
   Opened::Run* open_run(const Lane& lane, const SealHeader& header);
+  void keep(Lane& lane, const SealHeader& header, const Arrival& arrival);
+  void end_burst(Lane& lane);
 
   const Surroundings& surroundings_;
   const Shard shard_;
-  std::optional<Arena> arena_;
+  const bool is_shard_ = false;
   std::vector<Lane> lanes_;
   Opened opened_;
 };

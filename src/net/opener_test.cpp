@@ -16,16 +16,19 @@ class OpenerTest : public testing::Test {
     }
   }
 
-  void arrive(Opener& opener, std::uint8_t peer, std::uint32_t counter, std::string_view text) {
+  void arrive(Opener& opener, std::uint8_t peer, std::uint32_t counter, std::string_view text,
+              bool is_forged = false) {
     Bytes sealed(text.size() + kSealBytes);
     cipher_.seal({{peer}}, {member_at(peer), 0, counter}, Bytes{text.begin(), text.end()}, sealed.data());
+    sealed.back() ^= is_forged ? 1 : 0;
     opener.open({.bytes = sealed, .segment_bytes = sealed.size()});
   }
   static std::vector<std::string> texts_of(const Opened& opened) {
     std::vector<std::string> texts;
     for (const Opened::Run& run : opened.runs) {
       texts.emplace_back();
-      for (const Opened::Datagram& datagram : run.datagrams) texts.back() += as_text(datagram.plaintext);
+      for (const auto& item : run.items)
+        texts.back() += as_text(std::get<Opened::Datagram>(item).plaintext.view());
     }
     return texts;
   }
@@ -61,19 +64,30 @@ TEST_F(OpenerTest, DoesNotCountLostPathMessagesAmongTheData) {
     arrive(opener, 1, counter, "x");
   const Opened opened = opener.take();
   ASSERT_THAT(texts_of(opened), ElementsAre("xxx"));
-  EXPECT_EQ(opened.runs[0].datagrams[2].missed, 0);
+  EXPECT_EQ(std::get<Opened::Datagram>(opened.runs[0].items[2]).missed, 0);
 }
 
-TEST_F(OpenerTest, LendsAsManySingleDatagramsAsFitItsAllowance) {
-  constexpr std::size_t kLentBytes = 3 * Arena::kBlockBytes;
-  const std::string text(1449, 'x');
-  Opener opener{surroundings_, {.lent_bytes_max = kLentBytes}};
-  std::vector<Opened> kept;
-  do {
-    arrive(opener, 1, kept.size(), text);
-    kept.push_back(opener.take());
-  } while (kept.back().runs.at(0).may_be_kept);
-  EXPECT_NEAR(kept.size() * text.size(), kLentBytes, 3 * text.size());
+TEST_F(OpenerTest, SplicesMingledTrainsAndLeavesOutWhatIsForgedOrRepeated) {
+  Opener opener{surroundings_, {}};
+  const auto chunk = [](Offset offset, std::string_view text) {
+    Bytes datagram;
+    Writer out{datagram};
+    write_frame(out, multicast::Chunk{.offset = offset, .bytes = as_bytes(text)});
+    return std::string{as_text(datagram)};
+  };
+  for (std::uint32_t counter = 0; counter < 3; ++counter) {
+    for (const std::uint8_t peer : {1, 2}) {
+      arrive(opener, peer, counter, chunk(counter, "x"), /*is_forged=*/true);
+      arrive(opener, peer, counter, chunk(counter, std::to_string(peer + counter)));
+      arrive(opener, peer, counter, chunk(counter + 1, "y"));
+    }
+  }
+  std::vector<std::string> texts;
+  for (const Opened::Run& run : opener.take().runs) {
+    for (const auto& item : run.items)
+      texts.emplace_back(as_text(std::get<multicast::Burst>(item).runs.at(0).bytes.view()));
+  }
+  EXPECT_THAT(texts, ElementsAre("123", "234"));
 }
 
 }  // namespace

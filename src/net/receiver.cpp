@@ -13,7 +13,6 @@ constexpr Duration kGatherTime = 1ms;
 // beginning.
 constexpr std::size_t kHandOverBytes = 1 << 20;
 constexpr int kReadsMax = 32;  // for one hand-over, or a flood of noise could put it off for good
-constexpr std::size_t kQueuesLent = 3;
 
 enum class Left { kNothingCame, kNothing, kMore };
 
@@ -53,7 +52,7 @@ absl::Status Receiver::set_threads(std::size_t threads, std::size_t queue_bytes,
   const std::size_t count = sockets_.size();
   for (std::size_t index = 0; index < count; ++index) {
     threads_.emplace_back(std::bind_front(&Receiver::work, this), std::ref(sockets_[index]),
-                          Opener::Shard{index, count, kQueuesLent * queue_bytes / count});
+                          Opener::Shard{index, count});
   }
   return grown;
 }

@@ -25,12 +25,12 @@ struct Session {
   Endpoint endpoint;        // the far end of the TCP connection
   asio::ip::address local;  // and its near end
 
-  // Only the thread that runs the protocol touches these.
-  std::uint64_t datagrams_sealed = 0;
+  // Only the thread that runs the protocol touches these. Each thread has its own cache lines.
+  alignas(64) std::uint64_t datagrams_sealed = 0;
   std::uint32_t path_messages_sealed = 0;
 
   // Only the peer's Opener touches these.
-  ReplayWindow<8192> window;  // ten milliseconds of reordering at 10 Gbit/s
+  alignas(64) ReplayWindow<8192> window;  // ten milliseconds of reordering at 10 Gbit/s
   ReplayWindow<256> path_window;
   [[nodiscard]] std::optional<int> admit(std::uint32_t counter) {
     return counter & kPathMessage ? path_window.admit(counter & kCountMax)

@@ -4,6 +4,7 @@
 
 #include <random>
 
+#include "base/overloaded.h"
 #include "net/echo_ration.h"
 #include "net/key_exchange.h"
 #include "net/receiver.h"
@@ -44,27 +45,30 @@ struct Transport::Parts {
                  sockets,
                  {settings.self, keyring, counters, std::bind_front(&Paths::on_unreadable, &paths)}} {}
 
-  std::size_t admit(const Opened::Run& run, absl::FunctionRef<void(const Arrival&)> deliver, Instant now) {
+  void admit(const Opened::Run& run, absl::FunctionRef<void(const Arrival&)> on_datagram,
+             absl::FunctionRef<void(const multicast::Burst&)> on_burst, Instant now) {
     const Session& session = *run.session;
     if (session.key_number == kProbeKeyNumber) {
-      for (const Opened::Datagram& datagram : run.datagrams) echo(run, datagram.plaintext, now);
-      return 0;
+      for (const auto& item : run.items) echo(run, std::get<Opened::Datagram>(item).plaintext.view(), now);
+      return;
     }
     keyring.heard(session, now);
-    std::size_t delivered = 0;
-    std::uint32_t flags = 0;
-    for (const auto& [plaintext, arrived_at, counter, missed] : run.datagrams) {
-      if (counter & kPathMessage) {
-        paths.on_message(session.peer, counter, plaintext, now);
-        continue;
-      }
-      deliver({session.peer, plaintext, arrived_at, missed, run.may_be_kept ? &run.storage : nullptr});
-      traffic.bytes_received += plaintext.size();
-      flags |= counter;
-      ++delivered;
-    }
-    if (delivered > 0) paths.on_data(session.peer, flags, now);
-    return delivered;
+    bool has_data = false;
+    const Overloaded deliver{[&](const multicast::Burst& burst) {
+                               on_burst(burst);
+                               traffic.bytes_received += burst.bytes;
+                               has_data = true;
+                             },
+                             [&](const Opened::Datagram& datagram) {
+                               const ByteView plaintext = datagram.plaintext.view();
+                               if (datagram.counter & kPathMessage)
+                                 return paths.on_message(session.peer, datagram.counter, plaintext, now);
+                               on_datagram({session.peer, plaintext, datagram.arrived_at, datagram.missed});
+                               traffic.bytes_received += plaintext.size();
+                               has_data = true;
+                             }};
+    for (const auto& item : run.items) std::visit(deliver, item);
+    if (has_data) paths.on_data(session.peer, run.data_flags, now);
   }
 
   void echo(const Opened::Run& run, ByteView plaintext, Instant now) {
@@ -158,13 +162,13 @@ void Transport::send(std::span<const Train> trains, Instant now) {
   parts_->paths.poll(parts_->dial_share, now);
 }
 
-Transport::Received Transport::receive(absl::FunctionRef<void(const Arrival&)> deliver) {
+Transport::Received Transport::receive(absl::FunctionRef<void(const Arrival&)> on_datagram,
+                                       absl::FunctionRef<void(const multicast::Burst&)> on_burst) {
   const auto [opened, more_waiting] = parts_->receiver.take();
-  Received received{.more_waiting = more_waiting};
   // Not the time of arrival: a node that reads late must not take its peers for silent.
   const Instant now = std::chrono::steady_clock::now();
-  for (const Opened::Run& run : opened.runs) received.datagrams += parts_->admit(run, deliver, now);
-  return received;
+  for (const Opened::Run& run : opened.runs) parts_->admit(run, on_datagram, on_burst, now);
+  return {more_waiting};
 }
 
 int Transport::descriptor() const {

@@ -4,6 +4,7 @@
 #include "absl/functional/function_ref.h"
 #include "base/datagram.h"
 #include "ledger/roster.h"
+#include "multicast/wire/splicer.h"
 #include "net/counters.h"
 #include "net/names.h"
 #include "net/path_status.h"
@@ -32,7 +33,6 @@ class Transport {
   };
 
   struct Received {
-    std::size_t datagrams = 0;
     bool more_waiting = false;
   };
 
@@ -56,7 +56,9 @@ class Transport {
   // that are due, so call it a few times a second at least.
   void send(std::span<const Train> trains, Instant now);
   // Hands over what has arrived, each datagram once. Never waits.
-  Received receive(absl::FunctionRef<void(const Arrival&)> deliver);
+  // Opening threads splice the datagrams that hold chunks, and only they yield bursts.
+  Received receive(absl::FunctionRef<void(const Arrival&)> on_datagram,
+                   absl::FunctionRef<void(const multicast::Burst&)> on_burst);
   // Readable when `receive` has something. Negative if there are opening threads, which call `wake` instead.
   int descriptor() const;
 

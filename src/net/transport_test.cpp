@@ -79,7 +79,8 @@ class TransportTest : public testing::TestWithParam<std::size_t> {
   }
   // What a node's loop does when it has nothing to say.
   void turn(std::size_t member) {
-    nodes_[member]->receive([&](const Arrival& arrival) { unread_[member] += as_text(arrival.datagram); });
+    nodes_[member]->receive([&](const Arrival& arrival) { unread_[member] += as_text(arrival.datagram); },
+                            [](const multicast::Burst&) { ADD_FAILURE() << "no text is a chunk"; });
     nodes_[member]->send({}, now());
   }
   bool reaches(std::size_t from, std::size_t to) {
@@ -153,28 +154,36 @@ TEST_P(TransportTest, KeepsEachPeersOrderWhileThreadsAreAdded) {
   }
 }
 
-TEST_P(TransportTest, LendsOnlySoMuchStorageUntilItIsGivenBack) {
-  if (GetParam() == 0) return;  // it lends nothing then
-  start(0), start(1);
-  ASSERT_TRUE(reaches(0, 1));
-  std::vector<Slice> kept;
-  std::size_t kept_bytes = 0;
-  const auto lends = [&](bool wanted) {
-    bool seen = false;
-    for (int train = 0; train < 8; ++train) send(0, 1, std::string(40 * kDatagramBytes, 'x'));
-    const auto keep = [&](const Arrival& arrival) {
-      seen |= (arrival.storage != nullptr) == wanted;
-      if (arrival.storage == nullptr) return;
-      kept.push_back(*arrival.storage);
-      kept_bytes += arrival.datagram.size();
+TEST_P(TransportTest, CarriesTheChunksOfTrainsThatAreOnlyLaidOut) {
+  start(0), start(1), start(2);
+  ASSERT_TRUE(reaches(0, 1) && reaches(0, 2));
+  Random random{1};
+  Bytes stream(150'000);
+  for (std::uint8_t& byte : stream) byte = random.next();
+  std::vector<Train> trains;
+  for (Offset offset = 0; offset < stream.size(); offset += 50'000) {
+    multicast::TrainBuilder builder{kDatagramBytes};
+    builder.add_all({multicast::Leg::kFanOut, {}, offset, ByteView{stream}.subspan(offset, 50'000)});
+    const LazyBytes datagrams = builder.finish();
+    for (const std::size_t peer : {1, 2}) trains.push_back({member_at(peer), datagrams, kDatagramBytes});
+  }
+  nodes_[0]->send(trains, now());
+
+  for (const std::size_t peer : {1, 2}) {
+    Bytes heard;
+    const auto on_burst = [&](const multicast::Burst& burst) {
+      for (const multicast::ChunkRun& run : burst.runs) Writer{heard}.bytes(run.bytes.view());
     };
-    while (nodes_[1]->receive(keep).more_waiting) continue;
-    return seen;
-  };
-  ASSERT_TRUE(eventually([&] { return lends(false); }));
-  EXPECT_LT(kept_bytes, 4 * Resources{}.queue_bytes);
-  kept.clear();
-  EXPECT_TRUE(eventually([&] { return lends(true); }));
+    const auto on_datagram = [&](const Arrival& arrival) {
+      EXPECT_TRUE(GetParam() == 0 || !multicast::Splicer::takes(arrival.datagram));
+      multicast::Splicer splicer;
+      splicer.add(arrival);
+      on_burst(splicer.finish());
+    };
+    ASSERT_TRUE(eventually(
+        [&] { return nodes_[peer]->receive(on_datagram, on_burst), heard.size() >= stream.size(); }));
+    EXPECT_TRUE(heard == stream);
+  }
 }
 
 TEST_P(TransportTest, CarriesTrainsWholeAndInOrderAcrossRenewals) {
@@ -189,7 +198,7 @@ TEST_P(TransportTest, CarriesTrainsWholeAndInOrderAcrossRenewals) {
   for (int round = 0; nodes_[0]->counters().handshakes_completed < 5; ++round) {
     for (int train = 0; train < 4; ++train) {
       std::string text(1 + random.below(100 * kDatagramBytes), 0);
-      for (char& letter : text) letter = static_cast<char>(random.next());
+      for (char& letter : text) letter = static_cast<char>(random.next() | 0x10);  // no chunk
       sent += text;
       send(0, 1, text, now() + round * Keyring::kRenewAfter);
     }

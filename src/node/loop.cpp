@@ -64,12 +64,17 @@ bool Loop::receive() {
   const Instant began = clock_now();
   Instant now = began, arrived = began;
   do {
-    const net::Transport::Received received = transport_.receive([&](const Arrival& arrival) {
+    const auto on_datagram = [&](const Arrival& arrival) {
       arrived = arrival.at;
       now = std::max(now, arrived);
       engine_.on_datagram(arrival, now);
-    });
-    if (!received.more_waiting) return false;
+    };
+    const auto on_burst = [&](const multicast::Burst& burst) {
+      arrived = burst.last_at;
+      now = std::max(now, arrived);
+      engine_.on_burst(burst, now);
+    };
+    if (!transport_.receive(on_datagram, on_burst).more_waiting) return false;
     now = clock_now();
   } while (now - began < std::clamp((now - arrived) / 4, kReadTimeMin, kReadTimeMax));
   return true;

@@ -1,1 +1,1 @@
-tallyrun_library(streams USES base absl::inlined_vector)
+tallyrun_library(streams USES base)

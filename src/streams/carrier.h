@@ -2,9 +2,10 @@
 // multicast implements it, and neither includes the other.
 #pragma once
 
+#include "base/ids.h"
+#include "base/lazy_bytes.h"
 #include "base/rate.h"
 #include "base/version.h"
-#include "streams/reassembly_buffer.h"
 
 namespace tallyrun::streams {
 
@@ -14,14 +15,7 @@ inline constexpr std::size_t kMessageBytesMax = 1000;
 struct Extract {
   MemberId origin{};
   Offset offset = 0;
-  Slice bytes;
-  std::shared_ptr<ReassemblyBuffer> buffer;  // may be null
-
-  // From any thread. Only the size of `bytes` may be used until then.
-  const Slice& settled() const {
-    if (buffer) buffer->settle();
-    return bytes;
-  }
+  LazyBytes bytes;  // a large block is joined from its pieces by the thread that first reads it
 };
 
 // What an origin may add to its stream.

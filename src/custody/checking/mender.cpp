@@ -124,7 +124,7 @@ void Mender::on_refetched(streams::Extract extract, Instant now) {
   context_.run(
       upkeep_of(context_.archive.store_of(origin)),
       [&archive = context_.archive, extract = std::move(extract)] {
-        return archive.mend(extract.origin, extract.offset, extract.bytes);
+        return archive.mend(extract.origin, extract.offset, extract.bytes.slice());
       },
       [this, origin](const absl::Status& status, Instant then) { on_mended(origin, status, then); });
 }

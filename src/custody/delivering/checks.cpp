@@ -110,7 +110,7 @@ void Checks::begin(MemberId origin, Check& check) {
         const std::shared_ptr<const Run> run = unless_voided.lock();
         if (!run) return CheckedRun{};
         std::vector<Slice> blocks;
-        for (const streams::Extract& candidate : *run) blocks.push_back(candidate.settled());
+        for (const streams::Extract& candidate : *run) blocks.push_back(candidate.bytes.slice());
         const std::uint64_t batches = executor == Executor::kBulk ? 0 : batches_claimed(blocks);
         if (batches > kBatchesUsualMax) return Claimed{batches};
         return check_run(*roster, origin, blocks);

@@ -108,7 +108,7 @@ void Lineages::on_refetched(const streams::Extract& extract) {
   if (std::exchange(found->second.is_checking, true)) return;
   context_.run(
       Executor::kBulk,
-      [network = context_.network, bytes = extract.bytes, tip = found->second.reached] {
+      [network = context_.network, bytes = extract.bytes.slice(), tip = found->second.reached] {
         return walk_back(network, bytes, tip);
       },
       std::bind_front(&Lineages::on_step, this, extract.origin));

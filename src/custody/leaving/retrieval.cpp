@@ -209,7 +209,7 @@ void Retrieval::mend(streams::Extract bytes) {
   context_.run(
       Executor::kReplicaUpkeep,
       [&archive = context_.archive, bytes = std::move(bytes)] {
-        return archive.mend(bytes.origin, bytes.offset, bytes.bytes);
+        return archive.mend(bytes.origin, bytes.offset, bytes.bytes.slice());
       },
       [this, origin](const absl::Status& status, Instant now) {
         turns_.erase(origin);
@@ -236,7 +236,7 @@ void Retrieval::on_part(MemberId former, const TailPart& part, Instant now) {
 
 std::optional<Retrieval::Stretch> Retrieval::prove(const ledger::Roster& roster,
                                                    const streams::Extract& bytes, const ledger::Tip& goal) {
-  const std::vector<Slice> parts = whole_blocks_in(bytes.bytes);
+  const std::vector<Slice> parts = whole_blocks_in(bytes.bytes.slice());
   const std::vector<SignedBlock> blocks =
       verify_run(roster.network, *roster.find_present_or_former(bytes.origin), parts);
   if (blocks.empty()) return std::nullopt;

@@ -1,26 +1,31 @@
 #include "multicast/assembly/inflow.h"
 
+#include "absl/container/inlined_vector.h"
+
 namespace tallyrun::multicast {
 namespace {
 
 constexpr std::size_t kBlockBytesMin = 32;  // less than any header
-// Smaller blocks are joined while their pieces are still in the cache.
-constexpr std::size_t kBufferBytesMin = 128 << 10;
-// Larger blocks are joined at once, because until then they take their memory twice.
-constexpr std::size_t kPutOffBytesMax = 4 << 20;
+// Joining a smaller block costs less than putting that off.
+constexpr std::size_t kLazyBytesMin = 8 << 10;
+// While it is being joined, a block takes its memory twice, and several threads may be at it. So one that is
+// larger than both this and this part of the memory is joined at once.
+constexpr std::size_t kLazyBytesMax = 4 << 20, kLazyPartOfMemory = 64;
 
 // Below the first size, overhead is over a quarter. Up to the second, copying a piece again is cheap.
 constexpr std::size_t kTinyBytes = 4 * Inflow::kPieceBytes, kJoinedBytesMax = 4 * kTinyBytes;
 
-Slice joined(ByteView first, const Scattered& rest) {
-  return Slice::build(first.size() + rest.size(), [&](MutableByteView to) {
-    rest.copy_to(std::copy(first.begin(), first.end(), to.data()));
-  });
+void join(std::span<const Slice> pieces, std::uint8_t* to) {
+  for (const Slice& piece : pieces) to = std::copy_n(piece.data(), piece.size(), to);
+}
+
+Slice joined(std::span<const Slice> pieces, std::size_t size) {
+  return Slice::build(size, [&](MutableByteView to) { join(pieces, to.data()); });
 }
 
 }  // namespace
 
-Inflow::Taken Inflow::add(const Spliced& chunk, MemberId from, Room room, Instant gap_due, Instant now) {
+Inflow::Taken Inflow::add(const ChunkRun& chunk, MemberId from, Room room, Instant gap_due, Instant now) {
   Range range = chunk.range();
   if (chunk.leg != Leg::kRepair && from != origin_) range = range.within({wary_.end, range.end});
   Taken taken;
@@ -49,8 +54,10 @@ Inflow::Taken Inflow::add(const Spliced& chunk, MemberId from, Room room, Instan
       taken.bytes_without_room += gap.range.size();
       return false;
     }
-    keep(gap.range.begin, chunk.bytes.part(gap.range.begin - chunk.offset, gap.range.size()), from,
-         assurance_of(chunk.leg), now);
+    // A part would keep the rest alive, uncounted.
+    Slice bytes = chunk.bytes.part(gap.range.begin - chunk.offset, gap.range.size());
+    if (bytes.size() < chunk.bytes.size()) bytes = Slice::copy_of(bytes.view());
+    keep(gap.range.begin, std::move(bytes), from, assurance_of(chunk.leg), now);
     taken.bytes += gap.range.size();
     return true;
   };
@@ -68,7 +75,7 @@ Inflow::Taken Inflow::add(const Spliced& chunk, MemberId from, Room room, Instan
 
 // A tiny piece is appended to the one before it, or the overhead of many could keep a block from ever
 // fitting.
-void Inflow::keep(Offset offset, Scattered bytes, MemberId from, Assurance assurance, Instant now) {
+void Inflow::keep(Offset offset, Slice bytes, MemberId from, Assurance assurance, Instant now) {
   memory_ += bytes.size();
   if (offset < head_end()) {
     if (bytes.size() > head_bytes_shed_) head_grew_ = now;
@@ -79,14 +86,11 @@ void Inflow::keep(Offset offset, Scattered bytes, MemberId from, Assurance assur
     auto& [begin, held] = *std::prev(next);
     if (begin + held.bytes.size() == offset && held.bytes.size() < kJoinedBytesMax && held.from == from &&
         held.assurance == assurance) {
-      if (buffer_) buffer_->settle();
-      held.bytes = joined(held.bytes.view(), bytes);
+      held.bytes = joined(std::array{held.bytes, bytes}, held.bytes.size() + bytes.size());
       return;
     }
   }
-  const bool fits = buffer_ && buffer_->fits({offset, offset + bytes.size()});
-  Slice kept = fits ? buffer_->write(offset, std::move(bytes)) : joined({}, bytes);
-  pieces_.emplace_hint(pieces_.end(), offset, Held{std::move(kept), from, assurance, now});
+  pieces_.emplace_hint(pieces_.end(), offset, Held{std::move(bytes), from, assurance, now});
   memory_ += kPieceBytes;
 }
 
@@ -106,7 +110,6 @@ void Inflow::on_origin_claim(Offset end, Duration moment, Instant now) {
 }
 
 void Inflow::drop_pieces_from(Offset offset) {
-  if (buffer_ && offset < buffer_->range().end) release_buffer();
   const auto first = pieces_.lower_bound(offset);
   for (auto piece = first; piece != pieces_.end(); ++piece)
     memory_ -= piece->second.bytes.size() + kPieceBytes;
@@ -154,7 +157,6 @@ void Inflow::doubt_length(Instant now) {
   for (const auto& [offset, held] : pieces_) {
     const Range sent = length.within({offset, offset + held.bytes.size()});
     if (sent.empty()) break;
-    if (buffer_) buffer_->settle();
     provenance_.record(offset, held.bytes.view(), {{sent, held.from, held.assurance, held.since}});
   }
   forget_pieces(now);
@@ -168,22 +170,6 @@ void Inflow::copy_out(MutableByteView to) const {
     std::memcpy(to.data(), piece->second.bytes.data(), size);
     to = to.subspan(size);
   }
-}
-
-void Inflow::reserve_buffer(std::size_t bytes_max) {
-  const std::size_t size = head_bytes_.value_or(0);
-  if (!buffer_ && size >= kBufferBytesMin && size <= bytes_max)
-    buffer_ = std::make_shared<ReassemblyBuffer>(Range{cut_, head_end()});
-}
-
-// Copies the pieces out of the buffer, since each would keep all of it alive, uncounted.
-void Inflow::release_buffer() {
-  if (!buffer_) return;
-  buffer_->settle();
-  const auto end = pieces_.lower_bound(buffer_->range().end);
-  for (auto piece = pieces_.begin(); piece != end; ++piece)
-    piece->second.bytes = Slice::copy_of(piece->second.bytes.view());
-  buffer_.reset();
 }
 
 void Inflow::cut_blocks(std::size_t block_bytes_max, std::vector<Extract>& candidates, Instant now,
@@ -203,27 +189,21 @@ void Inflow::cut_blocks(std::size_t block_bytes_max, std::vector<Extract>& candi
     // A false length goes to be verified by itself, and so is rejected in its turn like any false block.
     halted_ = head_is_false_;
     if (!halted_ && whole < *head_bytes_) return;
-    if (halted_) release_buffer();
-    cut(halted_ ? kLengthBytes : *head_bytes_, candidates, now);
+    cut(halted_ ? kLengthBytes : *head_bytes_, std::max(kLazyBytesMax, memory_max / kLazyPartOfMemory),
+        candidates, now);
   }
 }
 
-void Inflow::cut(std::size_t size, std::vector<Extract>& candidates, Instant now) {
+void Inflow::cut(std::size_t size, std::size_t lazy_bytes_max, std::vector<Extract>& candidates,
+                 Instant now) {
   const Offset end = cut_ + size;
-  if (!buffer_ && size >= kBufferBytesMin && size <= kPutOffBytesMax)
-    buffer_ = std::make_shared<ReassemblyBuffer>(Range{cut_, end});
-  std::optional<ReassemblyBuffer> made_now;
-  ReassemblyBuffer& buffer = buffer_ ? *buffer_ : made_now.emplace(Range{cut_, end});
-  Candidate candidate{{origin_, cut_, buffer.block(), std::move(buffer_)}, {}, now};
+  Candidate candidate{{origin_, cut_}, {}, now};
+  absl::InlinedVector<Slice, 4> parts;
   while (!pieces_.empty() && pieces_.begin()->first < end) {
     auto piece = pieces_.extract(pieces_.begin());
     Held& held = piece.mapped();
     const Range used{piece.key(), std::min(end, piece.key() + held.bytes.size())};
-    if (made_now) {
-      buffer.write(used.begin, held.bytes.view().first(used.size()));
-    } else {
-      buffer.make_sure_of(used.begin, held.bytes.part(0, used.size()));
-    }
+    parts.push_back(held.bytes.part(0, used.size()));
     std::vector<Source>& sources = candidate.sources;
     if (!sources.empty() && sources.back().from == held.from && sources.back().assurance == held.assurance &&
         sources.back().range.end == used.begin) {
@@ -240,6 +220,11 @@ void Inflow::cut(std::size_t size, std::vector<Extract>& candidates, Instant now
       pieces_.insert(std::move(piece));
     }
   }
+  if (size < kLazyBytesMin || size > lazy_bytes_max) {
+    candidate.bytes = joined(parts, size);
+  } else {
+    candidate.bytes = {size, [parts = std::move(parts)](std::uint8_t* to) { join(parts, to); }};
+  }
   memory_ += candidate.overhead();
   candidates.push_back(candidate);
   candidates_.push_back(std::move(candidate));
@@ -252,7 +237,7 @@ void Inflow::cut(std::size_t size, std::vector<Extract>& candidates, Instant now
 bool Inflow::accept(Offset end, Verdict& verdict, Instant now) {
   while (!candidates_.empty() && accepted_ + candidates_.front().bytes.size() <= end) {
     const Candidate& candidate = candidates_.front();
-    provenance_.compare(candidate.offset, candidate.settled().view(), verdict.wrong);
+    provenance_.compare(candidate.offset, candidate.bytes.view(), verdict.wrong);
     verdict.bytes += candidate.bytes.size();
     verdict.waited = now - candidate.cut_at;
     accepted_ += candidate.bytes.size();
@@ -267,11 +252,10 @@ bool Inflow::accept(Offset end, Verdict& verdict, Instant now) {
 void Inflow::reject(Instant now) {
   if (candidates_.empty()) return;
   const Candidate& wrong = candidates_.front();
-  provenance_.record(wrong.offset, wrong.settled().view(), wrong.sources);
+  provenance_.record(wrong.offset, wrong.bytes.view(), wrong.sources);
   beware_of({wrong.offset, wrong.offset + wrong.bytes.size()});
   for (const Candidate& candidate : candidates_) memory_ -= candidate.bytes.size() + candidate.overhead();
   candidates_.clear();
-  release_buffer();
   gaps_.reopen({accepted_, cut_}, now);
   cut_ = accepted_;
   head_bytes_.reset();
@@ -288,11 +272,10 @@ void Inflow::for_each_held(Range range, const std::function<bool(Offset, const S
   if (range.begin < cut_) {
     for (const Candidate& candidate : candidates_) {
       if (overlaps({candidate.offset, candidate.offset + candidate.bytes.size()}) &&
-          !offer(candidate.offset, candidate.settled()))
+          !offer(candidate.offset, candidate.bytes.slice()))
         return;
     }
   }
-  if (buffer_ && overlaps(buffer_->range())) buffer_->settle();
   auto piece = pieces_.upper_bound(range.begin);
   if (piece != pieces_.begin()) --piece;
   while (piece != pieces_.end() && piece->first < range.end && offer(piece->first, piece->second.bytes))

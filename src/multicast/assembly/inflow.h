@@ -8,9 +8,8 @@
 
 #include "multicast/assembly/gaps.h"
 #include "multicast/assembly/provenance.h"
-#include "multicast/assembly/splicer.h"
 #include "multicast/interface/events.h"
-#include "multicast/wire/frames.h"
+#include "multicast/wire/chunk_run.h"
 
 namespace tallyrun::multicast {
 
@@ -38,15 +37,12 @@ class Inflow {
     std::size_t bytes_without_room = 0;
     bool unasked = false;  // it came as a repair, for bytes that its sender was not asked for
   };
-  // `gap_due`: when to ask for any gap that this chunk reveals.
-  Taken add(const Spliced& chunk, MemberId from, Room room, Instant gap_due, Instant now);
+  // `gap_due`: when to ask for any gap that this chunk reveals. Its bytes must keep no others alive.
+  Taken add(const ChunkRun& chunk, MemberId from, Room room, Instant gap_due, Instant now);
   // Somebody says that the stream reaches this far.
   void extend(Offset end, Instant gap_due, Instant now);
   // The origin says that a block ends here, and that it had sent nothing further a moment ago.
   void on_origin_claim(Offset end, Duration moment, Instant now);
-  // Allocates the whole block in progress, unless it is small or larger than this, so that its bytes are
-  // copied only once. Only those that have come count in memory().
-  void reserve_buffer(std::size_t bytes_max);
   // Appends the blocks that are whole. Many small ones take more memory than the piece that they came in, so
   // past `memory_max` cutting pauses until an earlier block has been judged.
   void cut_blocks(std::size_t block_bytes_max, std::vector<Extract>& candidates, Instant now,
@@ -107,10 +103,9 @@ class Inflow {
     std::size_t overhead() const { return std::max(kPieceBytes, sources.size() * sizeof(Source)); }
   };
 
-  void keep(Offset offset, Scattered bytes, MemberId from, Assurance assurance, Instant now);
+  void keep(Offset offset, Slice bytes, MemberId from, Assurance assurance, Instant now);
   void copy_out(MutableByteView to) const;
-  void release_buffer();
-  void cut(std::size_t size, std::vector<Extract>& candidates, Instant now);
+  void cut(std::size_t size, std::size_t lazy_bytes_max, std::vector<Extract>& candidates, Instant now);
   void drop_pieces_from(Offset offset);
   void beware_of(Range block);
 
@@ -119,7 +114,6 @@ class Inflow {
   std::list<Candidate> candidates_;
   Offset cut_;
   std::optional<std::size_t> head_bytes_;
-  std::shared_ptr<ReassemblyBuffer> buffer_;  // of the block in progress
   Instant head_began_ = kLongAgo, head_grew_ = kLongAgo;
   std::size_t head_bytes_shed_ = 0;  // and not made up for yet
   bool head_is_false_ = false;

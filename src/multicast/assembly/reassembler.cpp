@@ -9,8 +9,7 @@ namespace {
 
 // Sixteenths of the memory. Live chunks leave a quarter to the repairs that will turn them into blocks.
 constexpr std::size_t kLive = 12, kNearlyFull = 14;
-constexpr std::size_t kLarge = 4;     // a block or a backlog that cannot count on finding room
-constexpr std::size_t kReserved = 1;  // for the buffers of blocks in progress, all streams together
+constexpr std::size_t kLarge = 4;  // a block or a backlog that cannot count on finding room
 constexpr std::size_t sixteenths(std::size_t count, std::size_t bytes) { return bytes / 16 * count; }
 constexpr std::size_t left_of(std::size_t bytes, std::size_t used) { return bytes - std::min(bytes, used); }
 
@@ -45,7 +44,6 @@ void Reassembler::change(MemberId origin, Instant now, Change apply) {
   const std::size_t memory_max = left_of(context_.memory_for_receiving(), memory_);
   apply(inflow);
   inflow.cut_blocks(context_.settings.block_bytes_max, outbox_.actions.candidates, now, memory_max);
-  inflow.reserve_buffer(sixteenths(kReserved, context_.memory_for_receiving()) / streams_.size());
   memory_ += inflow.memory();
   if (was_whole && !inflow.is_whole()) unfinished_.insert(origin);
   if (!inflow.gaps().empty()) gap_due_ = std::min(gap_due_, now + patience_);
@@ -58,7 +56,7 @@ void Reassembler::drop(MemberId origin, std::size_t bytes, Offset kept_end, Inst
 }
 
 // A member that has sent false bytes is heard only when we have asked it for verified ones.
-bool Reassembler::is_credible(MemberId from, const Spliced& chunk, Instant now) const {
+bool Reassembler::is_credible(MemberId from, const ChunkRun& chunk, Instant now) const {
   if (from == chunk.origin || chunk.leg == Leg::kRepair) return true;
   const Suppliers& suppliers = stream(chunk.origin).suppliers;
   return now >= context_.peer(from).misconduct.distrusted_until &&
@@ -87,7 +85,7 @@ std::size_t Reassembler::room_for_live() const {
   return left_of(sixteenths(kLive, limit()), shared_memory());
 }
 
-void Reassembler::on_chunk(MemberId from, const Spliced& chunk, Instant now) {
+void Reassembler::on_chunk(MemberId from, const ChunkRun& chunk, Instant now) {
   if (!is_gathered(chunk.origin) || !is_credible(from, chunk, now)) return;
   Stream& stream = at(chunk.origin);
   if (stream.inflow.head_bytes() > sixteenths(kLarge, limit())) ask_for_favour(chunk.origin, now);
@@ -125,7 +123,7 @@ bool Reassembler::has_gathered(MemberId origin, Instant since) const {
          gaps.first().asked_at < since - context_.timing.settling();
 }
 
-void Reassembler::push_out_for(const Spliced& chunk, Instant now) {
+void Reassembler::push_out_for(const ChunkRun& chunk, Instant now) {
   const std::size_t most = is_answer(chunk.leg) ? limit() : sixteenths(kLive, limit());
   const std::size_t lacking = left_of(shared_memory() + chunk.bytes.size() + Inflow::kPieceBytes, most);
   if (lacking == 0) return;

@@ -32,7 +32,7 @@ class Reassembler {
   // As set_patience, and always for the gaps that are waiting already too.
   void revise_patience(Duration patience, Instant now);
 
-  void on_chunk(MemberId from, const Spliced& chunk, Instant now);
+  void on_chunk(MemberId from, const ChunkRun& chunk, Instant now);
   void on_sent(const Sent& sent, Instant now);
   // What is missing of this range was lost, and need not be waited for.
   void on_lost(MemberId origin, Range range, Instant now);
@@ -84,7 +84,7 @@ class Reassembler {
   std::size_t shared_memory() const { return memory_ - favoured_memory(); }
   std::size_t equal_share() const;
   MemberId largest_stream(std::size_t spared_of_favoured) const;
-  void push_out_for(const Spliced& chunk, Instant now);
+  void push_out_for(const ChunkRun& chunk, Instant now);
   void drop(MemberId origin, std::size_t bytes, Offset kept_end, Instant now);
   void ask_for_favour(MemberId origin, Instant now);
   bool keeps_favour(Instant now);
@@ -94,7 +94,7 @@ class Reassembler {
   bool is_gathered(MemberId origin) const { return has_stream(origin) && stream(origin).gathering; }
   bool is_crowded_out(MemberId origin, Instant now) const;
   bool is_hopeless(MemberId origin, Instant now) const;
-  bool is_credible(MemberId from, const Spliced& chunk, Instant now) const;
+  bool is_credible(MemberId from, const ChunkRun& chunk, Instant now) const;
 
   const Context& context_;
   Outbox& outbox_;

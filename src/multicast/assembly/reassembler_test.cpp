@@ -194,17 +194,6 @@ TEST_F(SmallReassembler, KeepsToItsMemoryWhenAGapClosesBeforeManyTinyBlocks) {
   EXPECT_EQ(reassembler.memory(), 0U);
 }
 
-TEST(Splicer, JoinsOnlySoManyCrumbsThatStayInTheirDatagrams) {
-  const Slice storage = Slice::adopt(Bytes(60'000));
-  Splicer splicer;
-  const auto crumb = [&](Offset at) { return Chunk{Leg::kFanOut, kBob, at, storage.view().subspan(at, 1)}; };
-  Offset joined = 0;
-  do {
-    splicer.add(kBob, crumb(joined), &storage);
-  } while (++joined < storage.size() && splicer.is_continued_by(kBob, crumb(joined), &storage));
-  EXPECT_LT(joined, 1000);
-}
-
 TEST_F(SmallReassembler, CountsTheListOfABlocksSendersAsMemory) {
   constexpr std::uint32_t kBytes = 1000;
   const Bytes small = block_of(kBytes);

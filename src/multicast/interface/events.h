@@ -15,8 +15,6 @@ namespace tallyrun::multicast {
 using streams::Admission;
 using streams::Extract;
 using streams::kMessageBytesMax;
-using streams::ReassemblyBuffer;
-using streams::Scattered;
 
 // Asks for stored bytes of a stream, for a peer. To be answered with Multicast::on_read, always, and with
 // bytes that keep no others alive.

@@ -8,10 +8,10 @@ constexpr double kUplinkShare = 0.05;
 
 }  // namespace
 
-void MtuDiscovery::on_datagram(const Arrival& arrival) {
-  Sizes& sizes = sizes_of(arrival.from);
-  sizes.datagram_largest = std::max(sizes.datagram_largest, arrival.datagram.size());
-  sizes.datagrams_missed += arrival.missed - (follows_lost_probe(arrival) ? 1 : 0);
+void MtuDiscovery::on_datagrams(const Arrivals& arrivals) {
+  Sizes& sizes = sizes_of(arrivals.from);
+  sizes.datagram_largest = std::max(sizes.datagram_largest, arrivals.datagram_largest);
+  sizes.datagrams_missed += arrivals.missed;
 }
 
 void MtuDiscovery::report_to(MemberId addressee, Heartbeat& heartbeat) {

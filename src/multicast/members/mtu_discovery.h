@@ -4,6 +4,7 @@
 #include "multicast/state/context.h"
 #include "multicast/state/outbox.h"
 #include "multicast/wire/pacer.h"
+#include "multicast/wire/splicer.h"
 
 namespace tallyrun::multicast {
 
@@ -19,7 +20,8 @@ class MtuDiscovery {
     return arrival.missed > 0 && arrival.datagram.size() == 1 && is_probe(arrival.datagram);
   }
 
-  void on_datagram(const Arrival& arrival);
+  // A lost probe must not be among the missed.
+  void on_datagrams(const Arrivals& arrivals);
   // Puts into a heartbeat what has come from its addressee.
   void report_to(MemberId addressee, Heartbeat& heartbeat);
 

@@ -31,7 +31,7 @@ class VoteSending : public testing::Test {
   }
   Train train_of(std::size_t bytes) const {
     TrainBuilder builder{context.datagram_bytes};
-    builder.add_all({.origin = kAnn, .bytes = Bytes(bytes)});
+    builder.add_all(Chunk{.origin = kAnn, .bytes = Bytes(bytes)});
     return builder.finish_for(kBob);
   }
   std::size_t ride(Train& train, Instant now) {

@@ -57,18 +57,21 @@ measure::Capacity::Tuning Links::downlink_tuning() const {
           .queue_elsewhere = context_.timing.senders_queue()};
 }
 
-void Links::on_datagram(Measured& peer, const Arrival& arrival) {
-  const std::size_t bytes = arrival.datagram.size() + context_.settings.datagram_overhead;
+void Links::on_datagrams(Measured& peer, const Arrivals& arrivals) {
+  const auto count = static_cast<std::uint32_t>(arrivals.datagrams);
+  const std::size_t bytes = arrivals.bytes + count * context_.settings.datagram_overhead;
   // What went missing during a silence was lost to a cut, not to a full link.
-  const bool after_cut = arrival.missed > 2 && arrival.at - peer.heard > context_.timing.cut_silence();
-  const int missed = after_cut ? 0 : arrival.missed;
-  peer.heard = std::max(peer.heard, arrival.at);
-  if (arrival.missed > 0) peer.missed = peer.heard;
-  peer.path.on_datagram(missed);
-  lossy_senders_.on_datagram(arrival.from, missed);
-  downlink_gauge_.on_datagram(arrival.from, bytes, lossy_senders_.contains(arrival.from) ? 0 : missed);
+  const bool after_cut =
+      arrivals.missed > 2 && arrivals.first_at - peer.heard > context_.timing.cut_silence();
+  const int missed = after_cut ? 0 : arrivals.missed;
+  peer.heard = std::max(peer.heard, arrivals.last_at);
+  if (arrivals.missed > 0) peer.missed = peer.heard;
+  peer.path.on_datagram(missed, count);
+  lossy_senders_.on_datagram(arrivals.from, missed, count);
+  downlink_gauge_.on_datagram(arrivals.from, bytes, lossy_senders_.contains(arrivals.from) ? 0 : missed,
+                              count);
   outbox_.counters.bytes_received += bytes;
-  ++datagrams_received_;
+  datagrams_received_ += count;
   datagrams_overtaken_ += missed < 0 ? 1 : 0;
   datagrams_lost_ += missed;
 }

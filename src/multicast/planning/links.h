@@ -9,6 +9,7 @@
 #include "multicast/planning/probe_peers.h"
 #include "multicast/state/conduct.h"
 #include "multicast/state/outbox.h"
+#include "multicast/wire/splicer.h"
 
 namespace tallyrun::multicast {
 
@@ -22,7 +23,7 @@ class Links {
  public:
   Links(const Context& context, Outbox& outbox, Conduct& conduct, Instant now);
 
-  void on_datagram(Measured& sender, const Arrival& arrival);
+  void on_datagrams(Measured& sender, const Arrivals& arrivals);
   // Its clock and its counts start afresh.
   static void on_restart(Measured& peer, const Report& last, Instant now) {
     peer = {peer.heard, peer.missed, now, last.uplink};

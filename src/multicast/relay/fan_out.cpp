@@ -113,7 +113,7 @@ Train FanOut::pack_for(const Peer& receiver, bool told_only) const {
   for (const QueuedChunk& entry : round_.chunks) {
     const ChunkRun run{Leg::kFanOut, entry.origin, entry.offset, entry.bytes};
     if (entry.origin == receiver.id) continue;
-    told_only ? train.add(Sent{run.origin, run.range()}) : train.add_run(run);
+    told_only ? train.add(Sent{run.origin, run.range()}) : train.add_all(run);
   }
   return train.finish_for(receiver.id);
 }

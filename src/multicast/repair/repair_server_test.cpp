@@ -49,7 +49,7 @@ TEST_F(Answers, OfAnothersCrumbsAreNotHeldAgainstWhoAsks) {
 TEST_F(Answers, ThatWaitDoNotKeepAVoidedBlockAlive) {
   const Bytes block = block_of(200'000);
   reassembler.on_chunk(kBob, {Leg::kFanOut, kBob, 0, ByteView{block}}, kStart);
-  const Slice candidate = context.outbox.actions.candidates.at(0).settled();
+  const Slice candidate = context.outbox.actions.candidates.at(0).bytes.slice();
   server.on_request(kBob, {kBob, {100, 101}}, kStart);
   reassembler.seek(kBob, 0, true, kStart);
 

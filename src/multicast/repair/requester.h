@@ -11,6 +11,8 @@
 
 namespace tallyrun::multicast {
 
+using Spliced = ChunkRun;
+
 class Requester {
  public:
   Requester(const Context& context, Reassembler& reassembler, Refetcher& refetcher, Outbox& outbox,
@@ -36,7 +38,7 @@ class Requester {
     affordable_ = affordable;
     budget_.settle(wasted, now);
   }
-  void on_answer(MemberId from, const Spliced& chunk, Instant now);
+  void on_answer(MemberId from, const ChunkRun& chunk, Instant now);
   void on_lack(MemberId from, const Lack& lack, Instant now);
 
   void poll(Instant now);

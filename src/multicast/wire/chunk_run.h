@@ -6,6 +6,20 @@ namespace tallyrun::multicast {
 
 // Chunks that continue each other, as those of a train do. The protocol handles them as one.
 struct ChunkRun {
+  ChunkRun() = default;
+  ChunkRun(Leg its_leg, MemberId its_origin, Offset its_offset, Slice its_bytes, SequenceNumber first = 0,
+           std::size_t each = 0)
+      : leg{its_leg},
+        origin{its_origin},
+        offset{its_offset},
+        bytes{std::move(its_bytes)},
+        sequence{first},
+        chunk_bytes{each} {}
+  // These two copy one chunk.
+  ChunkRun(Leg its_leg, MemberId its_origin, Offset its_offset, ByteView copied, SequenceNumber first = 0)
+      : ChunkRun{its_leg, its_origin, its_offset, Slice::copy_of(copied), first, copied.size()} {}
+  ChunkRun(const Chunk& one) : ChunkRun{one.leg, one.origin, one.offset, one.bytes, one.sequence} {}
+
   Leg leg = Leg::kFanOut;
   MemberId origin{};
   Offset offset = 0;
@@ -13,11 +27,6 @@ struct ChunkRun {
   // First hops only: the first chunk's sequence number, and the bytes of each but the last.
   SequenceNumber sequence = 0;
   std::size_t chunk_bytes = 0;
-
-  static ChunkRun copy_of(const Chunk& chunk) {
-    return {chunk.leg,      chunk.origin,      chunk.offset, Slice::copy_of(chunk.bytes),
-            chunk.sequence, chunk.bytes.size()};
-  }
 
   Range range() const { return {offset, offset + bytes.size()}; }
   // As if it were one chunk.

@@ -200,6 +200,10 @@ std::optional<Frame> read_frame(Reader& in) {
   return frame;
 }
 
+bool begins_with_data(ByteView datagram) {
+  return !datagram.empty() && datagram.front() > kPadding && datagram.front() <= kSent;
+}
+
 std::size_t chunk_header_size(const Chunk& chunk) {
   return 1 + (chunk.leg == Leg::kFirstHop ? varint_size(chunk.sequence) : 0) +
          varint_size(index_of(chunk.origin)) + varint_size(chunk.offset) + 2;

@@ -104,6 +104,8 @@ using Frame = std::variant<Padding, Chunk, Sent, RelayReceipt, Request, Lack, Pr
 
 void write_frame(Writer& out, const Frame& frame);
 std::optional<Frame> read_frame(Reader& in);
+// With a Chunk or a Sent, by its first byte.
+bool begins_with_data(ByteView datagram);
 
 // What precedes a chunk's bytes. It ends with their count, in two bytes.
 std::size_t chunk_header_size(const Chunk& chunk);

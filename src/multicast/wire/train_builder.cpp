@@ -72,7 +72,7 @@ ChunkRun TrainBuilder::add_some(const ChunkRun& run, std::size_t datagrams_max) 
   return laid_out_.back().chunks;
 }
 
-void TrainBuilder::add_run(ChunkRun run) {
+void TrainBuilder::add_all(ChunkRun run) {
   while (!run.bytes.empty()) {
     const ChunkRun added = add_some(run, SIZE_MAX);
     run.offset += added.bytes.size();

@@ -25,9 +25,8 @@ class TrainBuilder {
   std::size_t add_some(Chunk chunk);
   // The same, but it may go on until `datagrams_max` are full. Returns the part that was added.
   ChunkRun add_some(const ChunkRun& run, std::size_t datagrams_max);
-  // Both number first hops upward from the given sequence number.
-  void add_all(const Chunk& chunk) { add_run(ChunkRun::copy_of(chunk)); }
-  void add_run(ChunkRun run);
+  // First hops are numbered upward.
+  void add_all(ChunkRun run);
 
   // Datagrams that have no room for another chunk.
   std::size_t datagrams_full() const;

@@ -1,7 +1,6 @@
 #include "multicast/wire/train_builder.h"
 
 #include "base/random.h"
-#include "multicast/assembly/splicer.h"
 #include "multicast/test_node.h"
 
 namespace tallyrun::multicast {
@@ -88,27 +87,6 @@ TEST(TrainBuilder, LaysOutTheSameDatagramsAsItWritesOneByOne) {
     ASSERT_TRUE(train.is_lazy());
     ASSERT_EQ(copy_of(train.view()), copy_of(eager.finish().view()));
   }
-}
-
-TEST(Splicer, JoinsOnlyWhatContinuesTheSameStreamFromTheSameSender) {
-  Splicer splicer;
-  splicer.add(kCarol, chunk_of({100, 200}));
-  EXPECT_FALSE(splicer.is_continued_by(kDave, chunk_of({200, 300})));
-  EXPECT_FALSE(splicer.is_continued_by(kCarol, chunk_of({201, 300})));
-  EXPECT_FALSE(splicer.is_continued_by(kCarol, chunk_of({200, 300}, Leg::kRepair)));
-  EXPECT_FALSE(splicer.is_continued_by(kCarol, chunk_of({200, 300}, Leg::kFanOut, kAnn)));
-  EXPECT_FALSE(splicer.is_continued_by(kCarol, chunk_of({200, 200 + kTrainBytesMax})));
-  ASSERT_TRUE(splicer.is_continued_by(kCarol, chunk_of({200, 300})));
-
-  splicer.add(kCarol, chunk_of({200, 300}));
-  Bytes joined;
-  splicer.flush([&](MemberId, const Spliced& spliced) {
-    Bytes bytes(spliced.bytes.size());
-    spliced.bytes.copy_to(bytes.data());
-    joined = datagram_of({Chunk{spliced.leg, spliced.origin, spliced.offset, bytes}});
-  });
-  EXPECT_EQ(joined, datagram_of({chunk_of({100, 300})}));
-  EXPECT_TRUE(splicer.empty());
 }
 
 }  // namespace

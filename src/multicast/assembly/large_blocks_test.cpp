@@ -18,17 +18,7 @@ Bytes stream_of(std::initializer_list<std::uint32_t> sizes, Random& random) {
   return stream;
 }
 
-// Mostly in datagrams that may be kept.
-Scattered scatter(ByteView bytes, Random& random) {
-  if (random.chance(0.2)) return bytes;
-  const Slice storage = Slice::copy_of(bytes);
-  Scattered scattered = Scattered::within(storage);
-  for (std::size_t at = 0; at < bytes.size(); at += 1400)
-    scattered.add(storage.view().subspan(at, std::min<std::size_t>(1400, bytes.size() - at)));
-  return scattered;
-}
-
-TEST(ReassemblyBuffer, GivesTheSameBlocksWhateverComesAndIsRejectedOrForgotten) {
+TEST(LargeBlocks, AreTheSameWhateverComesAndIsRejectedOrForgotten) {
   for (std::uint64_t seed = 0; seed < 200; ++seed) {
     Random random{seed};
     const Bytes truth = stream_of({200'000, 100, 150'000, 300'000}, random);
@@ -38,8 +28,7 @@ TEST(ReassemblyBuffer, GivesTheSameBlocksWhateverComesAndIsRejectedOrForgotten) 
       const Offset begin = random.chance(0.5) ? inflow.gaps().first_missing() : random.below(truth.size());
       const std::size_t size =
           std::min<std::size_t>(truth.size() - begin, 1 + random.below(random.chance(0.3) ? 900 : 60'000));
-      inflow.add({Leg::kFanOut, kOrigin, begin, scatter(ByteView{truth}.subspan(begin, size), random)},
-                 kOrigin, {}, {}, {});
+      inflow.add({Leg::kFanOut, kOrigin, begin, ByteView{truth}.subspan(begin, size)}, kOrigin, {}, {}, {});
       if (random.chance(0.1)) {
         inflow.for_each_held({begin, begin + 100'000}, [&](Offset offset, const Slice& held) {
           EXPECT_TRUE(as_text(held.view()) == as_text(truth).substr(offset, held.size())) << seed;
@@ -52,10 +41,9 @@ TEST(ReassemblyBuffer, GivesTheSameBlocksWhateverComesAndIsRejectedOrForgotten) 
         candidates.clear();
       }
       inflow.cut_blocks(kBlockBytesMax, candidates, {});
-      inflow.reserve_buffer(kBlockBytesMax);
     }
     Bytes gathered;
-    for (const Extract& block : candidates) Writer{gathered}.bytes(block.settled().view());
+    for (const Extract& block : candidates) Writer{gathered}.bytes(block.bytes.view());
     ASSERT_TRUE(gathered == truth) << seed;
   }
 }
