@@ -229,7 +229,7 @@ absl::StatusOr<Json> run_trial(const fs::path& program, const Options& options) 
   report["offered_mb_s"] = in / Rate::megabytes(1);
 
   const scenario::Scenario scenario = load_of(options, in);
-  const Duration kept = scenario.retention + kTrimLag;
+  const Duration kept = std::min(scenario.retention + kTrimLag, scenario.load_end());
   const auto workspace =
       Workspace::create({.replica_bytes = in.bytes_in(kept),
                          .origin_log_bytes = Rate::megabytes(options.own_mb_s).bytes_in(kept),

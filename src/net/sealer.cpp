@@ -11,15 +11,7 @@ constexpr std::size_t kJobBytes = 384 << 10;
 }  // namespace
 
 Sealer::Sealer(const Settings& settings, UdpSocket& socket, Counters& counters, Complain complain)
-    : settings_{settings}, socket_{socket}, counters_{counters}, complain_{std::move(complain)} {
-  if (settings.has_thread) thread_ = std::jthread{[this] { work(); }};
-}
-
-Sealer::~Sealer() {
-  const std::lock_guard lock{mutex_};
-  stopping_ = true;
-  job_added_.notify_all();
-}
+    : settings_{settings}, socket_{socket}, counters_{counters}, complain_{std::move(complain)} {}
 
 void Sealer::add(const Way& way, const LazyBytes& datagrams, std::size_t size) {
   TALLYRUN_CHECK(size > 0 && size + kSealBytes <= kMessageBytesMax);
@@ -42,7 +34,7 @@ void Sealer::add(const Way& way, const LazyBytes& datagrams, std::size_t size) {
 
 void Sealer::flush() {
   if (filling_.pieces.empty()) return;
-  if (!settings_.has_thread) {
+  if (!settings_.on_queued) {
     seal(filling_);
     send(filling_);
     filling_.pieces.clear();
@@ -54,21 +46,22 @@ void Sealer::flush() {
   queued_bytes_ += filling_.sealed_bytes;
   queue_.push_back(std::exchange(filling_, {}));
   lock.unlock();
-  job_added_.notify_one();
+  settings_.on_queued();
 }
 
-void Sealer::work() {
-  pthread_setname_np(pthread_self(), "seal");
-  while (const std::optional<Job> job = take_job()) {
-    seal(*job);
-    send(*job);
+bool Sealer::send_some() {
+  std::size_t sent = 0;
+  while (sent < kJobBytes && has_queued()) {
+    const Job job = take_job();
+    seal(job);
+    send(job);
+    sent += job.sealed_bytes;
   }
+  return sent > 0;
 }
 
-std::optional<Sealer::Job> Sealer::take_job() {
-  std::unique_lock lock{mutex_};
-  job_added_.wait(lock, [&] { return stopping_ || !queue_.empty(); });
-  if (queue_.empty()) return std::nullopt;
+Sealer::Job Sealer::take_job() {
+  const std::lock_guard lock{mutex_};
   Job job = std::move(queue_.front());
   queue_.pop_front();
   queued_bytes_ -= job.sealed_bytes;

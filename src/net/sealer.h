@@ -1,9 +1,9 @@
-// Seals datagrams and sends them in the order given: on the caller's thread, or on one of its own.
+// Seals datagrams and sends them in the order given: on the caller's thread, or on another.
 #pragma once
 
 #include <condition_variable>
 #include <deque>
-#include <thread>
+#include <mutex>
 
 #include "base/lazy_bytes.h"
 #include "net/counters.h"
@@ -16,17 +16,19 @@ class Sealer {
  public:
   struct Settings {
     MemberId self{};
-    bool has_thread = false;
-    std::size_t queue_bytes = 0;  // beyond this, flush waits for the thread
+    std::function<void()> on_queued;  // if set, another thread is to call send_some
+    std::size_t queue_bytes = 0;      // beyond this, flush waits for that thread
   };
 
   Sealer(const Settings& settings, UdpSocket& socket, Counters& counters, Complain complain);
-  // Sends what was flushed first.
-  ~Sealer();
 
   // All datagrams but the last are `size` long. One thread calls these two.
   void add(const Way& way, const LazyBytes& datagrams, std::size_t size);
   void flush();
+
+  // False if nothing was queued.
+  bool send_some();
+  bool has_queued() const { return queued_bytes_ > 0; }
 
  private:
   // What becomes one Message.
@@ -42,8 +44,7 @@ class Sealer {
     std::size_t sealed_bytes = 0;
   };
 
-  void work();
-  std::optional<Job> take_job();
+  Job take_job();
   void seal(const Job& job);
   void send(const Job& job);
   void report(const UdpSocket::Losses& losses);
@@ -60,11 +61,9 @@ class Sealer {
   std::vector<Message> messages_;
 
   std::mutex mutex_;
-  std::condition_variable job_added_, job_taken_;
+  std::condition_variable job_taken_;
   std::deque<Job> queue_;
-  std::size_t queued_bytes_ = 0;
-  bool stopping_ = false;
-  std::jthread thread_;
+  std::atomic<std::size_t> queued_bytes_ = 0;
 };
 
 }  // namespace tallyrun::net

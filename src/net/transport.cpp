@@ -7,8 +7,7 @@
 #include "base/overloaded.h"
 #include "net/echo_ration.h"
 #include "net/key_exchange.h"
-#include "net/receiver.h"
-#include "net/sender.h"
+#include "net/shards.h"
 #include "net/sources.h"
 
 namespace tallyrun::net {
@@ -40,10 +39,10 @@ struct Transport::Parts {
         exchange{
             settings.self,       keyring,          paths, counters, settings.complain, settings.held_keys,
             settings.on_briefed, settings.resolver},
-        sender{settings.self, sockets, counters, settings.complain},
-        receiver{settings.wake,
-                 sockets,
-                 {settings.self, keyring, counters, std::bind_front(&Paths::on_unreadable, &paths)}} {}
+        shards{settings.wake,
+               sockets,
+               {settings.self, keyring, counters, std::bind_front(&Paths::on_unreadable, &paths)},
+               settings.complain} {}
 
   void admit(const Opened::Run& run, absl::FunctionRef<void(const Arrival&)> on_datagram,
              absl::FunctionRef<void(const multicast::Burst&)> on_burst, Instant now) {
@@ -94,8 +93,7 @@ struct Transport::Parts {
   Keyring keyring;
   Paths paths;
   KeyExchange exchange;
-  Sender sender;
-  Receiver receiver;
+  Shards shards;
 };
 
 absl::StatusOr<std::unique_ptr<Transport>> Transport::open(const Settings& settings,
@@ -129,10 +127,8 @@ void Transport::set_roster(std::shared_ptr<const ledger::Roster> roster, const l
 
 void Transport::set_resources(const Resources& resources) {
   // Twice its share, since peers are not alike.
-  const std::size_t wanted =
-      2 * resources.socket_buffer_bytes / std::max<std::size_t>(resources.opening_threads, 2);
-  const absl::Status grown =
-      parts_->receiver.set_threads(resources.opening_threads, resources.queue_bytes, wanted);
+  const std::size_t wanted = 2 * resources.socket_buffer_bytes / std::max<std::size_t>(resources.threads, 2);
+  const absl::Status grown = parts_->shards.set_resources(resources, wanted);
   if (!grown.ok()) parts_->complain("few_sockets", std::string{grown.message()});
   for (std::size_t shard = 0; shard < parts_->sockets.size(); ++shard)
     parts_->sockets[shard].set_buffers(wanted);
@@ -141,7 +137,6 @@ void Transport::set_resources(const Resources& resources) {
         "small_socket_buffer",
         fmt::format("got {} bytes; set net.core.rmem_max and net.core.wmem_max to {}", granted, wanted));
   }
-  parts_->sender.set_threads(resources.sealing_threads, resources.queue_bytes);
 }
 
 void Transport::set_dial_share(double share) {
@@ -152,19 +147,19 @@ void Transport::set_dial_share(double share) {
 void Transport::send(std::span<const Train> trains, Instant now) {
   for (const Train& train : trains) {
     if (const std::optional<Way> way = parts_->paths.way_to(train.to, now)) {
-      parts_->sender.add(*way, train.datagrams, train.datagram_bytes);
+      parts_->shards.add(*way, train.datagrams, train.datagram_bytes);
       parts_->traffic.bytes_sent += train.datagrams.size();
     } else {
       ++parts_->counters.trains_without_keys;
     }
   }
-  parts_->sender.flush();
+  parts_->shards.flush();
   parts_->paths.poll(parts_->dial_share, now);
 }
 
 Transport::Received Transport::receive(absl::FunctionRef<void(const Arrival&)> on_datagram,
                                        absl::FunctionRef<void(const multicast::Burst&)> on_burst) {
-  const auto [opened, more_waiting] = parts_->receiver.take();
+  const auto [opened, more_waiting] = parts_->shards.take();
   // Not the time of arrival: a node that reads late must not take its peers for silent.
   const Instant now = std::chrono::steady_clock::now();
   for (const Opened::Run& run : opened.runs) parts_->admit(run, on_datagram, on_burst, now);
@@ -172,7 +167,7 @@ Transport::Received Transport::receive(absl::FunctionRef<void(const Arrival&)> o
 }
 
 int Transport::descriptor() const {
-  return parts_->receiver.has_threads() ? -1 : parts_->sockets[0].descriptor();
+  return parts_->shards.has_threads() ? -1 : parts_->sockets[0].descriptor();
 }
 
 const Counters& Transport::counters() const { return parts_->counters; }

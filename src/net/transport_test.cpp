@@ -57,7 +57,7 @@ class TransportTest : public testing::TestWithParam<std::size_t> {
     };
     return Transport::open({.self = member_at(member),
                             .listen = listen_[member],
-                            .resources = {.sealing_threads = GetParam(), .opening_threads = GetParam()},
+                            .resources = {.threads = GetParam()},
                             .wake = [] {},
                             .complain = complain,
                             .resolver = resolver_},
@@ -140,8 +140,7 @@ TEST_P(TransportTest, KeepsEachPeersOrderWhileThreadsAreAdded) {
   for (std::size_t number = 0; number < 100; ++number) {
     if (number % 40 == 39) {
       const std::size_t threads = GetParam() + number / 40 + 1;
-      for (const auto& node : nodes_)
-        node->set_resources({.sealing_threads = threads, .opening_threads = threads});
+      for (const auto& node : nodes_) node->set_resources({.threads = threads});
     }
     const std::string word = fmt::format("[{}]", number);
     sent += word;

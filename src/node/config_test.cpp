@@ -65,7 +65,7 @@ TEST(Budget, GrowsWithLinksThatWereNotDeclaredButOnlyWithinWhatIsSet) {
   EXPECT_EQ(grown.engine, declared.engine);
   EXPECT_EQ(grown.transport, declared.transport);
   EXPECT_EQ(budget_for({.memory_bytes = 300'000'000}, fast, fast).total_bytes, 300'000'000U);
-  EXPECT_EQ(budget_for({.threads = 0}, fast, fast).transport.sealing_threads, 0U);
+  EXPECT_EQ(budget_for({.threads = 0}, fast, fast).transport.threads, 0U);
 }
 
 TEST(Budget, AsksForNoLargerSocketBuffersThanThePackageAllows) {
