@@ -14,7 +14,9 @@ constexpr std::size_t kLanes = 67;
 Opener::Opener(const Surroundings& surroundings) : surroundings_{surroundings}, lanes_(1) {}
 
 Opener::Opener(const Surroundings& surroundings, const Shard& shard)
-    : surroundings_{surroundings}, shard_{shard}, is_shard_{true}, lanes_(kLanes) {}
+    : surroundings_{surroundings}, shard_{shard}, is_shard_{true} {
+  while (lanes_.size() < kLanes) lanes_.push_back({multicast::Splicer{pool_}});
+}
 
 void Opener::open(const Message& message) {
   message.for_each_datagram([&](ByteView sealed) {

@@ -40,6 +40,7 @@ class Opener {
   };
   struct Shard {
     std::size_t index = 0, count = 1;
+    std::size_t idle_bytes_max = 0;  // of buffers
   };
 
   // For all peers, on the thread that runs the protocol. Plaintexts last only as long as their messages.
@@ -55,8 +56,8 @@ class Opener {
   // Peers' datagrams arrive mingled. So each peer keeps its expanded key, and its run stays open: the
   // protocol handles a run's chunks as one.
   struct Lane {
-    Cipher cipher;
     multicast::Splicer splicer;
+    Cipher cipher;
     std::size_t run = SIZE_MAX;
   };
 
@@ -69,6 +70,7 @@ class Opener {
   const Surroundings& surroundings_;
   const Shard shard_;
   const bool is_shard_ = false;
+  BufferPool pool_{shard_.idle_bytes_max};
   std::vector<Lane> lanes_;
   Opened opened_;
 };

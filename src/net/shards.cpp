@@ -14,6 +14,8 @@ constexpr Duration kTick = 1ms;
 // beginning.
 constexpr std::size_t kHandOverBytes = 1 << 20;
 constexpr int kReadsMax = 32;  // for one hand-over, or a flood of noise could put it off for good
+constexpr std::size_t kIdleQueues =
+    3;  // of free buffers, since a stream that was held up returns many at once
 
 enum class Left { kNothingCame, kNothing, kMore };
 
@@ -108,7 +110,9 @@ absl::Status Shards::set_resources(const Resources& resources, std::size_t socke
   drain();
   resources_ = resources;
   while (shards_.size() < sockets_.size())
-    shards_.push_back(std::make_unique<Shard>(*this, Opener::Shard{shards_.size(), sockets_.size()}));
+    shards_.push_back(
+        std::make_unique<Shard>(*this, Opener::Shard{shards_.size(), sockets_.size(),
+                                                     kIdleQueues * resources.queue_bytes / sockets_.size()}));
   return grown;
 }
 

@@ -51,7 +51,7 @@ bool Splicer::continues_run(const Chunk& chunk) const {
 
 void Splicer::end_run() {
   if (std::exchange(run_chunks_, 0) == 0) return;
-  run_.bytes = Slice::copy_of(run_bytes_);
+  run_.bytes = pool_ != nullptr ? pool_->copy_of(run_bytes_) : Slice::copy_of(run_bytes_);
   burst_.runs.push_back(std::move(run_));
   run_bytes_.clear();
 }

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "absl/container/inlined_vector.h"
+#include "base/buffer_pool.h"
 #include "multicast/wire/train_builder.h"
 
 namespace tallyrun::multicast {
@@ -32,6 +33,9 @@ struct Burst : Arrivals {
 
 class Splicer {
  public:
+  Splicer() = default;
+  explicit Splicer(BufferPool& pool) : pool_{&pool} {}
+
   // Whether it begins as those of a train of chunks do.
   static bool takes(ByteView datagram) { return begins_with_data(datagram); }
 
@@ -45,6 +49,7 @@ class Splicer {
   bool continues_run(const Chunk& chunk) const;
   void end_run();
 
+  BufferPool* pool_ = nullptr;
   Burst burst_;
   // The run in progress. It is gathered in the cache, and goes to memory of its own in one copy.
   ChunkRun run_;
