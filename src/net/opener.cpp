@@ -29,7 +29,7 @@ void Opener::open(const Message& message) {
   });
 }
 
-bool Opener::open(const SealHeader& header, ByteView sealed, const Message& message) {
+bool Opener::open(SealHeader header, ByteView sealed, const Message& message) {
   const std::size_t size = sealed.size() - kSealBytes;
   auto* const plaintext = const_cast<std::uint8_t*>(&sealed[kSealHeaderBytes]);
   Lane& lane = lane_of(header.sender);
@@ -59,7 +59,7 @@ bool Opener::open(const SealHeader& header, ByteView sealed, const Message& mess
   return true;
 }
 
-void Opener::keep(Lane& lane, const SealHeader& header, const Arrival& arrival) {
+void Opener::keep(Lane& lane, SealHeader header, const Arrival& arrival) {
   Opened::Run& run = opened_.runs[lane.run];
   const bool is_data = header.key_number != kProbeKeyNumber && (header.counter & kPathMessage) == 0;
   if (is_data) run.data_flags |= header.counter;
@@ -78,7 +78,7 @@ void Opener::end_burst(Lane& lane) {
   opened_.bytes += sizeof item + std::get<multicast::Burst>(item).overhead();
 }
 
-Opened::Run* Opener::open_run(const Lane& lane, const SealHeader& header) {
+Opened::Run* Opener::open_run(const Lane& lane, SealHeader header) {
   if (lane.run >= opened_.runs.size()) return nullptr;
   Opened::Run& run = opened_.runs[lane.run];
   const bool goes_on = run.session->peer == header.sender && run.session->key_number == header.key_number;

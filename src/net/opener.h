@@ -62,9 +62,9 @@ class Opener {
   };
 
   Lane& lane_of(MemberId peer) { return lanes_[index_of(peer) % lanes_.size()]; }
-  bool open(const SealHeader& header, ByteView sealed, const Message& message);
-  Opened::Run* open_run(const Lane& lane, const SealHeader& header);
-  void keep(Lane& lane, const SealHeader& header, const Arrival& arrival);
+  bool open(SealHeader header, ByteView sealed, const Message& message);
+  Opened::Run* open_run(const Lane& lane, SealHeader header);
+  void keep(Lane& lane, SealHeader header, const Arrival& arrival);
   void end_burst(Lane& lane);
 
   const Surroundings& surroundings_;

@@ -1,21 +1,11 @@
 #include "net/seal.h"
 
-#include "base/codec.h"
-
 namespace tallyrun::net {
 
-std::optional<SealHeader> read_seal_header(ByteView sealed) {
-  if (sealed.size() < kSealBytes) return std::nullopt;
-  Reader reader{sealed};
-  return SealHeader{.sender = MemberId{reader.fixed<std::uint16_t>()},
-                    .key_number = reader.fixed<std::uint8_t>(),
-                    .counter = reader.fixed<std::uint32_t>()};
-}
-
 void Cipher::seal(const DatagramKey& key, SealHeader header, ByteView plaintext, std::uint8_t* sealed) {
-  std::memcpy(sealed, &header.sender, 2);
-  sealed[2] = header.key_number;
-  std::memcpy(sealed + 3, &header.counter, 4);
+  const std::uint64_t packed =
+      index_of(header.sender) | std::uint64_t{header.key_number} << 16 | std::uint64_t{header.counter} << 24;
+  std::memcpy(sealed, &packed, sizeof packed);  // the last byte is written over
   gcm_->encrypt(begin(key, sealed), plaintext, sealed + kSealHeaderBytes);
 }
 
@@ -24,14 +14,18 @@ bool Cipher::open(const DatagramKey& key, ByteView sealed, std::uint8_t* plainte
          gcm_->decrypt(begin(key, sealed.data()), sealed.subspan(kSealHeaderBytes), plaintext);
 }
 
-Gcm::Nonce Cipher::begin(const DatagramKey& key, const std::uint8_t* header) {
+Gcm::Nonce Cipher::begin(const DatagramKey& key, const std::uint8_t* sealed) {
   if (key_ != key) {
     key_ = key;
+    std::memcpy(&salt_, key.salt.data(), key.salt.size());
     gcm_->set_key(key.secret);
   }
+  // In whole words: reading one that was written in parts waits until the last datagram has been stored.
+  std::uint64_t packed = 0;
+  std::memcpy(&packed, sealed, sizeof packed);
+  const std::array words{salt_ | packed << 40, packed >> 24};
   Gcm::Nonce nonce;
-  std::memcpy(nonce.data(), key.salt.data(), key.salt.size());
-  std::memcpy(nonce.data() + key.salt.size(), header, kSealHeaderBytes);
+  std::memcpy(nonce.data(), words.data(), nonce.size());
   return nonce;
 }
 

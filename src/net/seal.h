@@ -8,7 +8,7 @@
 #include <memory>
 #include <optional>
 
-#include "base/bytes.h"
+#include "base/codec.h"
 #include "base/ids.h"
 #include "net/gcm.h"
 
@@ -33,7 +33,13 @@ struct SealHeader {
 };
 
 // Nothing if the datagram is too short to have a seal.
-std::optional<SealHeader> read_seal_header(ByteView sealed);
+inline std::optional<SealHeader> read_seal_header(ByteView sealed) {
+  if (sealed.size() < kSealBytes) return std::nullopt;
+  const auto packed = Reader{sealed}.fixed<std::uint64_t>();
+  return SealHeader{.sender = MemberId{static_cast<std::uint16_t>(packed)},
+                    .key_number = static_cast<std::uint8_t>(packed >> 16),
+                    .counter = static_cast<std::uint32_t>(packed >> 24)};
+}
 
 // Belongs to a thread, not to a key, so that any thread can take any datagram. Changing keys costs a
 // fraction of the system call that each datagram needs anyway.
@@ -45,10 +51,11 @@ class Cipher {
   [[nodiscard]] bool open(const DatagramKey& key, ByteView sealed, std::uint8_t* plaintext);
 
  private:
-  Gcm::Nonce begin(const DatagramKey& key, const std::uint8_t* header);
+  Gcm::Nonce begin(const DatagramKey& key, const std::uint8_t* sealed);
 
   std::unique_ptr<Gcm> gcm_ = fastest_gcm();
   std::optional<DatagramKey> key_;
+  std::uint64_t salt_ = 0;
 };
 
 }  // namespace tallyrun::net

@@ -27,6 +27,18 @@ TEST(Seal, OpensUnderItsOwnKeyOnly) {
   EXPECT_EQ(read_seal_header(first)->counter, 7U);
 }
 
+TEST(Seal, HasTheSaltAndTheHeaderForItsNonce) {
+  const DatagramKey key{{9}, {1, 2, 3, 4, 5}};
+  const Bytes plaintext(100, 'x');
+  Bytes sealed(plaintext.size() + kSealBytes), expected{6, 7, 8, 9, 10, 11, 0xfc};
+  Cipher{}.seal(key, {MemberId{0x0706}, 8, 0xfc0b0a09}, plaintext, sealed.data());
+  expected.resize(sealed.size());
+  const std::unique_ptr<Gcm> gcm = portable_gcm();
+  gcm->set_key(key.secret);
+  gcm->encrypt({1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 0xfc}, plaintext, &expected[kSealHeaderBytes]);
+  EXPECT_EQ(sealed, expected);
+}
+
 TEST(Seal, NoticesAnyFlippedBitOrLostEnd) {
   Cipher cipher;
   const Bytes original = sealed(cipher, kKey, "a ledger entry");

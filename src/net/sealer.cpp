@@ -5,8 +5,10 @@
 namespace tallyrun::net {
 namespace {
 
-// Large enough to repay a hand-over between threads, small enough to stay in a core's cache.
+// Large enough to repay a hand-over between threads.
 constexpr std::size_t kJobBytes = 384 << 10;
+// So much is sent at once, so that the next train is sealed into the same cache lines.
+constexpr std::size_t kSendBytes = 32 << 10;
 
 }  // namespace
 
@@ -35,7 +37,6 @@ void Sealer::add(const Way& way, const LazyBytes& datagrams, std::size_t size) {
 void Sealer::flush() {
   if (filling_.pieces.empty()) return;
   if (!settings_.on_queued) {
-    seal(filling_);
     send(filling_);
     filling_.pieces.clear();
     filling_.sealed_bytes = 0;
@@ -53,7 +54,6 @@ bool Sealer::send_some() {
   std::size_t sent = 0;
   while (sent < kJobBytes && has_queued()) {
     const Job job = take_job();
-    seal(job);
     send(job);
     sent += job.sealed_bytes;
   }
@@ -69,35 +69,40 @@ Sealer::Job Sealer::take_job() {
   return job;
 }
 
-void Sealer::seal(const Job& job) {
-  if (sealed_.size() < job.sealed_bytes) sealed_.resize(job.sealed_bytes);
-  messages_.clear();
-  std::uint8_t* end = sealed_.data();
-  const LazyBytes* written = nullptr;  // a relay sends one train to many peers
-  for (const Piece& piece : job.pieces) {
-    if (piece.train.is_lazy() && (written == nullptr || !written->is_copy_of(piece.train))) {
-      written = &piece.train;
-      if (plaintext_.size() < written->size()) plaintext_.resize(written->size());
-      written->write_to(plaintext_.data());
-    }
-    const ByteView train = piece.train.is_lazy() ? plaintext_ : piece.train.view();
-    std::uint8_t* const begin = end;
-    SealHeader header{settings_.self, piece.session->key_number, piece.first_counter};
-    Message{.bytes = train.subspan(piece.from, piece.bytes), .segment_bytes = piece.datagram_bytes}
-        .for_each_datagram([&](ByteView plaintext) {
-          cipher_.seal(piece.session->sealing_key, header, plaintext, end);
-          end += plaintext.size() + kSealBytes;
-          ++header.counter;
-        });
-    messages_.push_back({piece.route.to, {begin, end}, piece.datagram_bytes + kSealBytes});
+ByteView Sealer::plaintext_of(const LazyBytes& train) {
+  if (!train.is_lazy()) return train.view();
+  if (written_ == nullptr || !written_->is_copy_of(train)) {
+    written_ = &train;
+    plaintext_.resize(std::max(plaintext_.size(), train.size()));
+    train.write_to(plaintext_.data());
   }
+  return plaintext_;
+}
+
+std::uint8_t* Sealer::seal(const Piece& piece, std::uint8_t* to) {
+  std::uint8_t* const begin = to;
+  SealHeader header{settings_.self, piece.session->key_number, piece.first_counter};
+  const ByteView datagrams = plaintext_of(piece.train).subspan(piece.from, piece.bytes);
+  Message{.bytes = datagrams, .segment_bytes = piece.datagram_bytes}.for_each_datagram(
+      [&](ByteView plaintext) {
+        cipher_.seal(piece.session->sealing_key, header, plaintext, to);
+        to += plaintext.size() + kSealBytes;
+        ++header.counter;
+      });
+  messages_.push_back({piece.route.to, {begin, to}, piece.datagram_bytes + kSealBytes});
+  return to;
 }
 
 void Sealer::send(const Job& job) {
-  for (std::size_t begin = 0, end = 0; begin < messages_.size(); begin = end) {
-    const std::shared_ptr<const SparePort>& port = job.pieces[begin].route.from;
-    while (end < messages_.size() && job.pieces[end].route.from == port) ++end;
-    report((port ? *port->socket : socket_).send(std::span{messages_}.subspan(begin, end - begin)));
+  sealed_.resize(std::max(sealed_.size(), std::min(job.sealed_bytes, kSendBytes + kMessageBytesMax)));
+  written_ = nullptr;
+  for (auto piece = job.pieces.begin(); piece != job.pieces.end(); messages_.clear()) {
+    const std::shared_ptr<const SparePort>& port = piece->route.from;
+    std::uint8_t* end = sealed_.data();
+    while (piece != job.pieces.end() && piece->route.from == port &&
+           std::cmp_less(end - sealed_.data(), kSendBytes))
+      end = seal(*piece++, end);
+    report((port ? *port->socket : socket_).send(messages_));
   }
 }
 

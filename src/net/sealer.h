@@ -45,8 +45,10 @@ class Sealer {
   };
 
   Job take_job();
-  void seal(const Job& job);
   void send(const Job& job);
+  // Returns the end of what it wrote.
+  std::uint8_t* seal(const Piece& piece, std::uint8_t* to);
+  ByteView plaintext_of(const LazyBytes& train);
   void report(const UdpSocket::Losses& losses);
 
   const Settings settings_;
@@ -57,6 +59,7 @@ class Sealer {
 
   // Of whichever thread seals.
   Cipher cipher_;
+  const LazyBytes* written_ = nullptr;  // in `plaintext_`, since a relay sends one train to many peers
   Bytes plaintext_, sealed_;
   std::vector<Message> messages_;
 

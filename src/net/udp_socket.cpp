@@ -181,17 +181,28 @@ bool UdpSocket::send_one_by_one(const Message& message) const {
   return send_some(singles) == singles.size();
 }
 
+// Trains are read only a few at a time, so that they are opened from the cache.
+void Inbox::choose_slots() {
+  constexpr std::size_t kReadBytes = 128 << 10;
+  if (messages_.empty()) return;
+  std::size_t bytes = 1;
+  for (const Message& message : messages_) bytes += message.bytes.size();
+  slots_offered_ = std::clamp<std::size_t>(kReadBytes * messages_.size() / bytes, 2, kMessagesMax);
+}
+
 void UdpSocket::receive(Inbox& inbox) {
   constexpr std::size_t kSlots = Inbox::kMessagesMax;
   std::array<mmsghdr, kSlots> headers;
   std::array<iovec, kSlots> bodies;
   std::array<Control, kSlots> controls;
   std::array<sockaddr_in6, kSlots> sources;
-  for (std::size_t i = 0; i < kSlots; ++i) {
+  inbox.choose_slots();
+  for (std::size_t i = 0; i < inbox.slots_offered_; ++i) {
     bodies[i] = {&inbox.slots_[i * Inbox::kSlotBytes], Inbox::kSlotBytes};
     headers[i].msg_hdr = {&sources[i], sizeof sources[i], &bodies[i], 1, &controls[i], sizeof controls[i]};
   }
-  inbox.messages_.resize(std::max(0, recvmmsg(descriptor_, headers.data(), kSlots, 0, nullptr)));
+  inbox.messages_.resize(
+      std::max(0, recvmmsg(descriptor_, headers.data(), inbox.slots_offered_, 0, nullptr)));
   const auto [now, wall_now] = read_both_clocks();
   clock_.on_read(now, wall_now, !inbox.full());
 

@@ -34,16 +34,19 @@ class Inbox {
   static constexpr std::size_t kMessagesMax = 32;
 
   std::span<const Message> messages() const { return messages_; }
-  bool full() const { return messages_.size() == kMessagesMax; }
+  bool full() const { return messages_.size() == slots_offered_; }
 
  private:
   friend class UdpSocket;
   // Not a power of two, or every message would begin in the same cache set.
   static constexpr std::size_t kSlotBytes = 65536 + 192;
 
+  void choose_slots();
+
   std::unique_ptr<std::uint8_t[]> slots_ =
       std::make_unique_for_overwrite<std::uint8_t[]>(kMessagesMax * kSlotBytes);
   std::vector<Message> messages_;
+  std::size_t slots_offered_ = kMessagesMax;
 };
 
 // Never blocks, and never lets IP fragment. Any threads may send while one receives.
