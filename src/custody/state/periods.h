@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "base/time.h"
+#include "streams/lull.h"
 
 namespace tallyrun::custody {
 
@@ -34,9 +34,9 @@ struct Periods {
   }
   // For a question and its answer, even if only heartbeats carry them: 1.1 s.
   Duration exchange() const { return 2 * heartbeat + 2 * round_trip; }
-  // Twice what a renewal takes, which is a rise, a peer's sync and an exchange: 6 s. It allows for the
-  // slowest member, so this is the one to wait out.
-  Duration lease() const { return 2 * (2 * background() + exchange()); }
+  // Twice what a renewal takes, which is a rise, a peer's sync, an exchange and any lull: 6 s. It allows for
+  // the slowest member, so this is the one to wait out.
+  Duration lease() const { return 2 * (2 * background() + exchange() + streams::lull(heartbeat)); }
   // The one to act under. It is never shorter than in a network that spans the world, unless all leases are.
   // That is still enough for one renewal by the slowest member that there can be.
   Duration own_lease() const {

@@ -77,6 +77,7 @@ void Heartbeats::on_new_run(MemberId author, const Heartbeat& heartbeat) {
   router_.on_run(author, heartbeat.run);
   known.heard_directly = false;
   known.version.reset();
+  known.lull.end();
 }
 
 Heartbeats::News Heartbeats::on_heartbeat(MemberId author, const Heartbeat& heartbeat, bool direct,
@@ -117,13 +118,23 @@ void Heartbeats::poll(Instant now) {
   const std::size_t batch = (members.size() + kBatchesPerPeriod - 1) / kBatchesPerPeriod;
   if (now >= round_due_) {
     for (std::size_t i = 0; i < batch; ++i, ++turn_) {
-      send(members[turn_ % members.size()].id, false, now);
+      if (const MemberId to = members[turn_ % members.size()].id; !is_spared(to, now)) send(to, false, now);
       knock_again(members[(turn_ + members.size() * 3 / 4) % members.size()].id, now);
     }
     const Duration step = scaled(period, static_cast<double>(batch) / static_cast<double>(members.size()));
     round_due_ = std::max(round_due_, now - step) + step;
   }
   for (const MemberId peer : urgent_.take_due(context_.timing, outbox_.retries, now)) send(peer, true, now);
+}
+
+// In a lull the peers take turns, so that every round has as many. A late host keeps its news until then.
+bool Heartbeats::is_spared(MemberId to, Instant now) {
+  Correspondent& known = correspondents_[index_of(to)];
+  if (!known.lull.holds(context_, context_.peer(to), now) || known.awaits_next) return false;
+  const std::size_t members = context_.group.members.size();
+  const std::size_t rounds = 1 + context_.timing.lull() / context_.timing.heartbeat;
+  if ((turn_ / members + index_of(to)) % rounds == 0) return false;
+  return !(known.lull.is_news(context_.report, members) && outbox_.retries.spend(1, now));
 }
 
 // A member that has restarted has no keys, so a hub's first heartbeat only makes it exchange some. It knows
@@ -144,6 +155,9 @@ void Heartbeats::send(MemberId to, bool urgent, Instant now) {
   if (known.wants_version && note.size() <= kNoteBytesBesideVersion)
     heartbeat.version = context_.settings.version;
   heartbeat.wants_version = !known.version;
+  heartbeat.in_lull = known.lull.holds(context_, peer, now);
+  known.awaits_next = urgent || !heartbeat.in_lull;
+  known.lull.on_told(context_.report);
   compose_(peer, heartbeat, now);
   router_.send(to, ControlMessage::Kind::kHeartbeat, encode(heartbeat), urgent, now);
   // After the heartbeat, so that a peer knows of our restart before it reads our clock.

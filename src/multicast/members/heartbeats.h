@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "multicast/members/control_router.h"
+#include "multicast/members/lull.h"
 
 namespace tallyrun::multicast {
 
@@ -50,6 +51,8 @@ class Heartbeats {
     // If its last heartbeat was stale: the last serial that counted in the run of that heartbeat.
     std::uint64_t serial_awaited = 0;
     std::vector<RunLeft> runs_before;
+    Lull lull;
+    bool awaits_next = true;  // our last was urgent and may be lost, or told of no lull
 
     // Nothing, if that run is new to us.
     std::optional<std::uint64_t> serial_heard_in(std::uint32_t wanted) const;
@@ -57,6 +60,7 @@ class Heartbeats {
 
   bool is_stale(const Peer& author, const Heartbeat& heartbeat, bool direct, Instant now) const;
   void on_new_run(MemberId author, const Heartbeat& heartbeat);
+  bool is_spared(MemberId to, Instant now);
   void knock_again(MemberId to, Instant now);
   void send(MemberId to, bool urgent, Instant now);
 

@@ -124,6 +124,90 @@ TEST(Heartbeats, OfAHubAmongManyReachASilentMemberTwiceAPeriod) {
   EXPECT_EQ(sent[kCarol], 6);
 }
 
+// Ann and Bob are ordinary members among a thousand, and hear each other.
+class ALull : public testing::Test {
+ protected:
+  ALull() {
+    context.timing.heartbeat = 5s;
+    context.report.downlink = context.report.intake = TestNode::kLink;
+    for (Peer& peer : context.peers) peer.votes = false;
+    router.on_group();
+    heartbeats.on_group();
+    EXPECT_EQ(sent_in(8), 8);
+    sent_in(4);
+  }
+
+  int sent_in(int rounds) {
+    sent = 0;
+    for (const Instant end = now + rounds * 5s; now < end; now += 250ms) {
+      context.peer(kBob).heard = now;
+      context.peer(kBob).on_heartbeat(from_bob, true, now);
+      heartbeats.poll(now);
+    }
+    return sent;
+  }
+
+  Instant now = kStart;
+  TestContext context{1000, kAnn};
+  ControlRouter router{context, context.outbox, context.conduct, context.random};
+  Heartbeat from_bob;
+  int sent = 0;
+  bool told_of_lull = false;
+  Heartbeats heartbeats{context,
+                        router,
+                        context.outbox,
+                        context.random,
+                        [this](const Peer& to, Heartbeat& heartbeat, Instant) {
+                          if (to.id != kBob) return;
+                          ++sent;
+                          told_of_lull = decode_heartbeat(encode(heartbeat))->in_lull;
+                        },
+                        now};
+};
+
+TEST_F(ALull, LeavesOneHeartbeatInSix) {
+  EXPECT_EQ(sent_in(24), 4);
+  EXPECT_TRUE(told_of_lull);
+}
+
+TEST_F(ALull, EndsOnceEitherIsAHubOrAVoterOrOverdue) {
+  const auto expect_ended_by = [&](auto& state, auto value) {
+    const auto before = std::exchange(state, value);
+    EXPECT_EQ(sent_in(12), 12);
+    EXPECT_FALSE(told_of_lull);
+    state = before;
+    sent_in(12);
+    EXPECT_TRUE(told_of_lull);
+  };
+  for (Report* report : {&context.report, &from_bob.report}) {
+    expect_ended_by(report->terms, RelayTerms{});
+    expect_ended_by(report->overdue, true);
+  }
+  for (const MemberId member : {kAnn, kBob}) expect_ended_by(context.peer(member).votes, true);
+}
+
+TEST_F(ALull, EndsWhenThePeerRestarts) {
+  heartbeats.on_heartbeat(kBob, {.run = 2, .serial = 1}, false, now);
+  EXPECT_EQ(sent_in(8), 8);
+}
+
+TEST_F(ALull, DoesNotHoldBackWhatChangesThePlan) {
+  for (int round = 0; round < 6; ++round) {
+    context.report.intake = context.report.intake / 2;
+    EXPECT_EQ(sent_in(1), 1);
+    context.report.demand = round % 2 == 0 ? TestNode::kLink / 100 : Rate{};
+    EXPECT_EQ(sent_in(1), 1);
+  }
+}
+
+TEST_F(ALull, KeepsAMemberAliveThroughTwoLostHeartbeatsButNotForALease) {
+  context.peer(kBob).on_heartbeat({.in_lull = true}, true, now);
+  EXPECT_TRUE(context.is_live(context.peer(kBob), now + 90s));
+  EXPECT_FALSE(context.is_live(context.peer(kBob), now + 100s));
+  context.peer(kBob).on_heartbeat({}, true, now);
+  EXPECT_FALSE(context.is_live(context.peer(kBob), now + 21s));
+}
+
 TEST(HeartbeatPeriod, GrowsWithTheNetworkButNoTinyLinkDrawsItOutFar) {
   EXPECT_EQ(heartbeat_period(60, Rate::megabits(100)), 250ms);
   EXPECT_EQ(heartbeat_period(60, Rate{}), 600ms);

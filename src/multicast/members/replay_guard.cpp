@@ -13,7 +13,7 @@ void ReplayGuard::on_sending(MemberId to, Heartbeat& heartbeat, Instant now) {
   Pair& pair = pairs_[index_of(to)];
   pair.last = token_of(heartbeat);
   if (pair.aged_at == kLongAgo) pair.next_oldest = pair.last;
-  if (now - pair.aged_at > 2 * context_.timing.liveness()) {
+  if (now - pair.aged_at > 2 * context_.timing.liveness_in_lull()) {
     pair.oldest = std::exchange(pair.next_oldest, pair.last);
     pair.aged_at = now;
   }

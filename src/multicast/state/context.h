@@ -43,6 +43,7 @@ struct Context {
     for (const Group::Member& member : group.members) {
       entry(member.id).in_group = true;
       entry(member.id).weight = member.weight;
+      entry(member.id).votes = member.votes;
     }
   }
 
@@ -56,7 +57,8 @@ struct Context {
     return now - then - (then <= stalled_at ? stalled_for : 0s);
   }
   bool is_live(const Peer& peer, Instant now) const {
-    return peer.in_group && waking_time_since(peer.reported, now) < timing.liveness();
+    return peer.in_group && waking_time_since(peer.reported, now) <
+                                (peer.in_lull ? timing.liveness_in_lull() : timing.liveness());
   }
   bool is_direct(const Peer& peer, Instant now) const {
     return peer.in_group &&

@@ -20,20 +20,15 @@ struct Reported {
   Instant reported = kLongAgo;
   bool hears_us = false;  // as of that report
   bool follows_us = false;
+  bool in_lull = false;
   // From its last receipt or heartbeat. Origins steer by the sum; receivers wait only for the queue.
   Duration relay_queue{}, relay_penalty{};
 
   void on_heartbeat(const Heartbeat& heartbeat, bool echoes_us, Instant now) {
     const RelayTerms terms = heartbeat.report.terms.value_or(RelayTerms{});
-    *this = {heartbeat.report,
-             heartbeat.planned,
-             heartbeat.uplink_recalled,
-             heartbeat.held_end,
-             now,
-             echoes_us,
-             heartbeat.follows,
-             terms.queue,
-             terms.penalty};
+    *this = {
+        heartbeat.report, heartbeat.planned, heartbeat.uplink_recalled, heartbeat.held_end, now,
+        echoes_us,        heartbeat.follows, heartbeat.in_lull,         terms.queue,        terms.penalty};
   }
   void on_receipt(const RelayReceipt& receipt) {
     relay_queue = receipt.queue;
@@ -64,6 +59,7 @@ struct Peer : Reported, Measured, Sizes {
   MemberId id{};
   bool in_group = false;
   double weight = 1;
+  bool votes = false;
   // Written through Conduct.
   Misconduct misconduct;
 };

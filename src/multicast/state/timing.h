@@ -6,7 +6,7 @@
 #include <algorithm>
 #include <cmath>
 
-#include "base/time.h"
+#include "streams/lull.h"
 
 namespace tallyrun::multicast {
 
@@ -165,6 +165,8 @@ struct Timing {
   // Members.
   Duration news_delay() const { return heartbeat + round_trip_max; }    // until all have acted on a report
   Duration liveness() const { return 4 * heartbeat + round_trip_max; }  // three heartbeats may be lost
+  Duration lull() const { return streams::lull(heartbeat); }
+  Duration liveness_in_lull() const { return liveness() + 3 * lull(); }  // two may be lost
   Duration most_heard() const { return heartbeat * 3 / 4; }  // by then, most members' heartbeats have come
   Duration settling() const { return 3 * liveness(); }  // until all have noticed a start, a cut or its end
   Duration last_run_heard() const { return 30s + liveness(); }  // while the transport keeps the old keys

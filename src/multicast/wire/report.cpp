@@ -26,6 +26,7 @@ constexpr std::uint64_t kWantsVersion = 1 << 19;
 // An older peer ignores unknown flags, so a new one may announce no bytes. New fields are extensions.
 constexpr std::uint64_t kHasExtensions = 1 << 20;
 constexpr std::uint64_t kAwaitsVotes = 1 << 21;
+constexpr std::uint64_t kInLull = 1 << 22;
 constexpr std::uint64_t kVersionTag = 1;
 constexpr std::uint64_t kFollows = 1 << 10;
 constexpr std::uint64_t kIntakeLimitShift = 11, kIntakeLimitMask = 3;
@@ -86,6 +87,7 @@ Bytes encode(const Heartbeat& heartbeat) {
   for (std::size_t i = 0; i < kFlags.size(); ++i) flags |= report.*kFlags[i] ? 2U << i : 0;
   flags |= (static_cast<std::uint64_t>(report.intake_limit) & kIntakeLimitMask) << kIntakeLimitShift;
   if (heartbeat.follows) flags |= kFollows;
+  if (heartbeat.in_lull) flags |= kInLull;
   if (heartbeat.wants_version) flags |= kWantsVersion;
   if (heartbeat.version) flags |= kHasExtensions;
   if (report.overdue) flags |= kOverdue;
@@ -118,6 +120,7 @@ std::optional<Heartbeat> decode_heartbeat(ByteView bytes) {
   Report& report = heartbeat.report;
   const std::uint64_t flags = in.varint();
   heartbeat.follows = (flags & kFollows) != 0;
+  heartbeat.in_lull = flags & kInLull;
   report.overdue = flags & kOverdue;
   report.awaits_votes = flags & kAwaitsVotes;
   report.output_untried = flags & kOutputUntried;

@@ -73,6 +73,7 @@ struct Heartbeat {
   std::size_t datagrams_missed = 0;  // of the addressee's, since the last heartbeat to it
   std::optional<Version> version;    // the author's, until the addressee has it
   bool wants_version = false;        // it lacks that of the addressee's present run
+  bool in_lull = false;              // the next may take that much longer
 };
 
 Bytes encode(const Heartbeat& heartbeat);
