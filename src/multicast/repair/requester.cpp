@@ -88,8 +88,10 @@ void Requester::on_lack(MemberId from, const Lack& lack, Instant now) {
   const Duration spared = holders_.rate_of(from).time_for(bytes);
   // A neighbour often lacks a datagram only for a moment. However often, it is still the one to ask.
   const bool has_paid = !is_large && holders_.backlog(from, now) > timing.timeout_penalty();
-  holders_.burden(from, lack.busy ? timing.busy_penalty() : (has_paid ? 0s : timing.lack_penalty()) - spared,
-                  now);
+  // A busy holder refuses all that is on its way. A whole penalty for each would leave it idle for long
+  // after.
+  const Duration for_busy = std::max(spared, timing.busy_penalty() - holders_.backlog(from, now));
+  holders_.burden(from, lack.busy ? for_busy : (has_paid ? 0s : timing.lack_penalty()) - spared, now);
 }
 
 std::vector<Requester::Want> Requester::wants(Instant now) {
