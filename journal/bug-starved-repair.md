@@ -93,7 +93,7 @@ so that others are asked first, and no new gap is asked of a holder with a backl
 
 **What failed.** The last two rows are the two attempts. The second helps only the milder case, and takes away what keeps a thousand members from flooding one holder. Neither was kept.
 
-**Test.** `KnownIssue.HostsThatWaitLongForACoreFallBehindThroughASinglePeer`, which is expected to fail.
+**Test.** `ACrowdedMachine.KeepsUpThroughASinglePeer`. It failed until [refusals were charged by their bytes](a-lost-region.md).
 
 ## A large block that was mended late
 

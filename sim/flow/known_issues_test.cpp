@@ -64,23 +64,5 @@ TEST_F(KnownIssue, HostsThatWaitForACoreDoNotShareByWeight) {
   EXPECTED_TO_FAIL(EXPECT_GT(heavy_to_light(20ms), 2.5));
 }
 
-// That peer is often too busy to answer, and each time it is spared for a while, as if others could be asked.
-TEST_F(KnownIssue, HostsThatWaitLongForACoreFallBehindThroughASinglePeer) {
-  scenario::Scenario network = scenario::parse(R"(
-      name = "one peer"
-      seed = 1
-      warmup_s = 5
-      measure_s = 60
-      network = { regions = ["a"], rtt_ms = [[2]] }
-      load = { batch_bytes = [300, 8000] }
-      sites = [{ count = 7, region = "a", uplink_mbit = 40, downlink_mbit = 80, offered_mb_s = 0.05 }]
-      events = [{ at_s = 5, for_s = 60, do = "cut", sites = [1, 2, 3, 5, 6], from = [4], one_way = true }])")
-                                   .value();
-  ASSERT_LT(play_it(network)["max_ms"], 4000);
-  const Figures figures = score(play(network, {.threads = 2, .crowded = 40ms}));
-  ASSERT_EQ(figures["violations"], 0);
-  EXPECTED_TO_FAIL(EXPECT_LT(figures["max_ms"], 4000));
-}
-
 }  // namespace
 }  // namespace tallyrun::sim::flow

@@ -95,5 +95,23 @@ TEST(ACrowdedMachine, LetsAMemberThatIsFarBehindCatchUpWithAFlood) {
   }
 }
 
+// That peer is often too busy to answer, and there is no other to ask.
+TEST(ACrowdedMachine, KeepsUpThroughASinglePeer) {
+  scenario::Scenario network = scenario::parse(R"(
+      name = "one peer"
+      seed = 1
+      warmup_s = 5
+      measure_s = 60
+      network = { regions = ["a"], rtt_ms = [[2]] }
+      load = { batch_bytes = [300, 8000] }
+      sites = [{ count = 7, region = "a", uplink_mbit = 40, downlink_mbit = 80, offered_mb_s = 0.05 }]
+      events = [{ at_s = 5, for_s = 60, do = "cut", sites = [1, 2, 3, 5, 6], from = [4], one_way = true }])")
+                                   .value();
+  ASSERT_LT(score(play(network, {.threads = 2}))["max_ms"], 4000);
+  const Figures figures = score(play(network, {.threads = 2, .crowded = 40ms}));
+  ASSERT_EQ(figures["violations"], 0);
+  EXPECT_LT(figures["max_ms"], 4000);
+}
+
 }  // namespace
 }  // namespace tallyrun::sim::flow
