@@ -27,5 +27,15 @@ TEST(Planning, AsksForTheRatesThatARosterLacksAndThenNamesTheNarrowLink) {
   EXPECT_THAT(with.output, AllOf(HasSubstr("optimum is 30 MB/s"), HasSubstr("the downlink of node1, since")));
 }
 
+TEST(Planning, SizesTheDisksForTheRetentionAndAnAbsence) {
+  const Network network{3};
+  const auto plan = [&](const std::string& absence) {
+    return tallyrun({"plan", network.member(0).config.roster, "--uplink", "1 Gbit/s", "--downlink",
+                     "1 Gbit/s", "--demand", "10 MB/s", "--absence", absence});
+  };
+  EXPECT_THAT(plan("1 h").output, HasSubstr("108.0 GB  more at the median member"));
+  EXPECT_THAT(plan("1").output, HasSubstr("--absence must be a time with its unit"));
+}
+
 }  // namespace
 }  // namespace tallyrun::tests

@@ -18,6 +18,7 @@ struct PlanOptions {
   std::string file;
   std::vector<std::string> uplinks, downlinks, demands;
   double scale = 1;
+  std::string absence = "72 h";
   bool json = false;
 };
 
@@ -36,8 +37,11 @@ absl::StatusOr<PlannedNetwork> read_scenario(const std::string& file, double sca
   TALLYRUN_TRY(read);
   // Before any event.
   PlannedNetwork network{.sites = scenario::scale(*read, scale).plan_at(-1ns)};
-  for (std::size_t site = 0; site < network.sites.size(); ++site)
+  network.roster.retention = read->retention;
+  for (std::size_t site = 0; site < network.sites.size(); ++site) {
     network.names.push_back(fmt::format("site-{}", site));
+    network.roster.members.push_back({member_at(site)});
+  }
   return network;
 }
 
@@ -47,7 +51,7 @@ absl::StatusOr<PlannedNetwork> read_roster(const std::string& file) {
   TALLYRUN_TRY(roster);
   if (roster->members.size() < 2)
     return absl::InvalidArgumentError(file + ": a plan needs at least two members");
-  PlannedNetwork network;
+  PlannedNetwork network{.roster = *roster};
   for (const ledger::Member& member : roster->members) {
     network.names.push_back(member.name);
     network.sites.push_back({kUnknown, kUnknown, kUnknown, member.weight});
@@ -91,6 +95,10 @@ absl::Status run_plan(const PlanOptions& options) {
   TALLYRUN_TRY(fill_in("uplink", options.uplinks, &plan::Site::uplink, *network));
   TALLYRUN_TRY(fill_in("downlink", options.downlinks, &plan::Site::downlink, *network));
   TALLYRUN_TRY(fill_in("demand", options.demands, &plan::Site::demand, *network));
+  const std::optional<Duration> absence = node::parse_duration(options.absence);
+  if (!absence)
+    return absl::InvalidArgumentError(R"(--absence must be a time with its unit, such as "72 h")");
+  network->absence = *absence;
   put("{}", options.json ? plan_as_json(*network) : plan_as_text(*network));
   return absl::OkStatus();
 }
@@ -98,8 +106,8 @@ absl::Status run_plan(const PlanOptions& options) {
 }  // namespace
 
 void add_plan(Commands& commands) {
-  auto [command, options] =
-      commands.add("plan", "Tells what the links can carry, and which to upgrade", run_plan);
+  auto [command, options] = commands.add(
+      "plan", "Tells what the links can carry, which to upgrade, and how large the disks must be", run_plan);
   command.add_option("file", options.file, "A roster or a scenario")->required()->check(CLI::ExistingFile);
   command.add_option("--uplink", options.uplinks, "RATE for all members or NAME=RATE for one; repeatable")
       ->allow_extra_args(false);
@@ -107,6 +115,7 @@ void add_plan(Commands& commands) {
   command.add_option("--demand", options.demands, "Likewise: what a member wants to send")
       ->allow_extra_args(false);
   command.add_option("--scale", options.scale, "Multiplies a scenario's rates")->check(CLI::PositiveNumber);
+  command.add_option("--absence", options.absence, "How long one member may be away")->capture_default_str();
   command.add_flag("--json", options.json, "Prints JSON");
 }
 

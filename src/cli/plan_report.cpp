@@ -5,7 +5,10 @@
 #include <nlohmann/json.hpp>
 #include <tuple>
 
+#include "ledger/keepers.h"
+#include "node/units.h"
 #include "plan/advice.h"
+#include "plan/disks.h"
 
 namespace tallyrun::cli {
 namespace {
@@ -116,6 +119,35 @@ std::string needs(const PlannedNetwork& network, const plan::Advice& advice) {
   return text;
 }
 
+std::vector<Rate> growth_in_an_absence(const PlannedNetwork& network, const plan::Advice& advice) {
+  const ledger::Roster& roster = network.roster;
+  std::vector<std::vector<std::size_t>> rankings;
+  for (const ledger::Member& origin : roster.members) {
+    std::ranges::transform(rank_keepers(roster, origin.id, roster.keepers + 1),
+                           std::back_inserter(rankings.emplace_back()),
+                           [&](MemberId id) { return roster.find(id) - roster.members.data(); });
+  }
+  return plan::growth_in_an_absence(advice.fair_rates, rankings, roster.keepers);
+}
+
+std::string as_size(double bytes) {
+  return bytes >= 1e12 ? fmt::format("{:.1f} TB", bytes / 1e12) : fmt::format("{:.1f} GB", bytes / 1e9);
+}
+
+std::string disks(const PlannedNetwork& network, const plan::Advice& advice) {
+  std::vector<Rate> growth = growth_in_an_absence(network, advice);
+  const std::string& busiest = network.names[std::ranges::max_element(growth) - growth.begin()];
+  std::ranges::sort(growth, std::less{});
+  return fmt::format(
+      "\nWhat the disks must hold:\n  {:>10}  at every member, for a retention of {}\n"
+      "  {:>10}  more at the median member, if another is away for {}\n  {:>10}  more at {}, which keeps "
+      "most\n",
+      as_size(advice.optimum.bytes_in(network.roster.retention)),
+      node::format_duration(network.roster.retention),
+      as_size(growth[growth.size() / 2].bytes_in(network.absence)), node::format_duration(network.absence),
+      as_size(growth.back().bytes_in(network.absence)), busiest);
+}
+
 }  // namespace
 
 std::string plan_as_text(const PlannedNetwork& network) {
@@ -130,7 +162,8 @@ std::string plan_as_text(const PlannedNetwork& network) {
   } else {
     text += "The links can carry that.\n";
   }
-  return text + "\nThese are ceilings without headers. Plan on nine tenths of them.\n";
+  return text + "\nThese are ceilings without headers. Plan on nine tenths of them.\n" +
+         disks(network, advice);
 }
 
 std::string plan_as_json(const PlannedNetwork& network) {
@@ -159,11 +192,13 @@ std::string plan_as_json(const PlannedNetwork& network) {
                                 {"of", names_of(upgrade.links.sites)},
                                 {"gain_mb_s", megabytes(upgrade.gain)}});
   }
+  const std::vector<Rate> growth = growth_in_an_absence(network, advice);
   for (std::size_t site = 0; site < network.sites.size(); ++site) {
-    json["members"].push_back(
-        {{"name", network.names[site]},
-         {"fair_mb_s", megabytes(advice.fair_rates[site])},
-         {"limited_by", limit_of(network.sites[site], advice.fair_rates[site], advice)}});
+    json["members"].push_back({{"name", network.names[site]},
+                               {"fair_mb_s", megabytes(advice.fair_rates[site])},
+                               {"limited_by", limit_of(network.sites[site], advice.fair_rates[site], advice)},
+                               {"retention_gb", advice.optimum.bytes_in(network.roster.retention) / 1e9},
+                               {"absence_gb", growth[site].bytes_in(network.absence) / 1e9}});
   }
   return json.dump(2) + "\n";
 }
