@@ -130,9 +130,7 @@ std::vector<Bytes> examples() {
       seal_block({past().roster->network, liar, next}, own.tip, {}, engine::test_key(kLiar), own.seal.terms);
   const ChainQuery query{honest, Landmark::at(end.tip)};
   const Attestation largest{next, UINT64_MAX, std::vector(kConsumersMax, UINT32_MAX), UINT64_MAX};
-  Confirmations crowd{.wants_reply = true};
-  while (encode(crowd).size() < streams::kMessageBytesMax - 3)
-    crowd.proposals[member_at(crowd.proposals.size())] = 0;
+  const KeepingQuery crowd{std::vector(KeepingQuery::kStreamsMax, honest)};
 
   const Bytes wait = step(Action::kWait), agree = step(Action::kNote, encode(Note{.answer = Answer{}}));
   const auto offer = [](const Note& note, const Bytes& document) {
@@ -140,9 +138,9 @@ std::vector<Bytes> examples() {
   };
   const std::vector<std::vector<Bytes>> stories{
       {say(query), say(ChainReply{query, true, end.seal, 1000, 2, next, 3}), say(Fork{own.seal, end.seal})},
-      {say(crowd), say(Confirmations{7, {{honest, 2}}, true}), say(Endorsement{})},
-      {say(FragmentRequest{}), say(RosterDigest{1}), say(IncarnationQuery{1}), say(IncarnationEnd{1, 1}),
-       say(ReleasesQuery{}), say(ReleasesReply{{}, true, {1, 2}})},
+      {say(crowd), say(KeepingQuery{{liar}}),
+       say(Keeping{next, {{honest, {2, 3, 2, true}}}, Keeping::Signed{}})},
+      {say(FragmentRequest{}), say(RosterDigest{1}), say(IncarnationQuery{1}), say(IncarnationEnd{1, 1})},
       {frame(multicast::Chunk{multicast::Leg::kFanOut, liar, own.tip.offset, block.bytes.view()}),
        frame(multicast::Request{honest, {0, 1000}}), frame(multicast::Have{honest, 1000})},
       offer({.roster_version = 2}, encode(*past().roster)),

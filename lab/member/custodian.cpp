@@ -29,16 +29,25 @@ std::vector<Bytes> Custodian::on_note(ByteView bytes) {
   if (note->claim) promised_ = note->claim->incarnation;
   node_settled_ |= note->claim && note->claim->settled;
   if (note->attestation) counter_ = note->attestation->counter;
-  if (note->proposal <= note->floor) return {};
-  return {custody::encode(custody::FragmentRequest{{Subject::Kind::kProposal, kNode}})};
+  std::vector<Bytes> questions;
+  if (note->proposal > note->floor)
+    questions.push_back(custody::encode(custody::FragmentRequest{{Subject::Kind::kProposal, kNode}}));
+  if (proposal_) questions.push_back(custody::encode(custody::KeepingQuery{{proposal_->origin}}));
+  return questions;
 }
 
 // With one producer, a proposal fits one fragment.
-std::vector<Bytes> Custodian::endorse(const custody::Fragment& proposal) const {
-  const absl::StatusOr<ledger::Checkpoint> checkpoint = ledger::parse_checkpoint(proposal.bytes);
-  if (!checkpoint.ok()) return {};
-  return {
-      custody::encode(custody::Endorsement{own_.keys().member.sign(checkpoint->digest(roster_.network))})};
+void Custodian::sign(const custody::Fragment& proposal) {
+  if (const absl::StatusOr<ledger::Checkpoint> checkpoint = ledger::parse_checkpoint(proposal.bytes);
+      checkpoint.ok())
+    signed_ = {checkpoint->tip.mark, own_.keys().member.sign(checkpoint->digest(roster_.network))};
+}
+
+// It has released and keeps all, and has taken every floor.
+Bytes Custodian::answer(const custody::KeepingQuery& query) const {
+  custody::Keeping keeping{.incarnation = kIncarnation, .proposal = signed_};
+  for (const MemberId origin : query.origins) keeping.words[origin] = {UINT64_MAX, UINT64_MAX, UINT64_MAX};
+  return custody::encode(keeping);
 }
 
 // As often as a real origin would.
@@ -57,12 +66,11 @@ std::vector<Bytes> Custodian::on_message(ByteView bytes) {
   absl::StatusOr<custody::Message> message = custody::parse_message(bytes);
   if (!message.ok()) return {};
   if (const auto* request = std::get_if<custody::FragmentRequest>(&*message)) return fragments_for(*request);
-  if (const auto* fragment = std::get_if<custody::Fragment>(&*message)) return endorse(*fragment);
-  if (const auto* endorsement = std::get_if<custody::Endorsement>(&*message))
-    make_floor(endorsement->signature);
-  auto* confirmations = std::get_if<custody::Confirmations>(&*message);
-  if (confirmations == nullptr || !std::exchange(confirmations->wants_reply, false)) return {};
-  return {custody::encode(*message)};
+  if (const auto* query = std::get_if<custody::KeepingQuery>(&*message)) return {answer(*query)};
+  if (const auto* fragment = std::get_if<custody::Fragment>(&*message)) sign(*fragment);
+  if (const auto* keeping = std::get_if<custody::Keeping>(&*message); keeping && keeping->proposal)
+    make_floor(keeping->proposal->signature);
+  return {};
 }
 
 void Custodian::make_floor(const ledger::Signature& nodes) {
@@ -79,7 +87,7 @@ void Custodian::make_floor(const ledger::Signature& nodes) {
 std::vector<Bytes> Custodian::fragments_for(const custody::FragmentRequest& request) const {
   constexpr std::size_t kFragmentBytes = streams::kMessageBytesMax - 40;
   const bool is_floor = request.subject.kind == Subject::Kind::kFloor;
-  if (!is_floor && !proposal_) return {};
+  if (is_floor ? request.subject.origin != floor_.checkpoint.origin : !proposal_) return {};
   const Bytes document = is_floor ? ledger::encode(floor_) : ledger::encode(*proposal_);
   const std::uint64_t version = (is_floor ? floor_.checkpoint : *proposal_).tip.height;
   std::vector<Bytes> fragments;

@@ -1,5 +1,5 @@
 // The least that a peer must say to the node's custody: it answers the node's start, renews its lease,
-// confirms and endorses every proposal, and proposes the floors of its own stream. Once the node has endorsed
+// releases and signs every proposal, and proposes the floors of its own stream. Once the node has signed
 // one, it signs for all the other voters.
 #pragma once
 
@@ -37,7 +37,8 @@ class Custodian {
   };
 
   void propose(Instant now);
-  std::vector<Bytes> endorse(const custody::Fragment& proposal) const;
+  void sign(const custody::Fragment& proposal);
+  Bytes answer(const custody::KeepingQuery& query) const;
   void make_floor(const ledger::Signature& nodes);
   std::vector<Bytes> fragments_for(const custody::FragmentRequest& request) const;
 
@@ -51,6 +52,7 @@ class Custodian {
   std::deque<Waypoint> waypoints_;
   std::optional<ledger::Checkpoint> proposal_;
   ledger::Floor floor_;
+  std::optional<custody::Keeping::Signed> signed_;  // the node's last proposal
 };
 
 }  // namespace tallyrun::lab::member

@@ -107,22 +107,29 @@ TEST(Damage, AtTheEndOfItsLogDoesNotKeepAnOriginsOtherBlocksFromSpreading) {
 }
 
 // Of the three that held it, one has left and one has lost its disks.
-TEST(Floor, ThatNoLongerCountsIsSignedByTheGovernors) {
+bool needs_the_governors(MemberId wiped) {
   TestWorld world{setup_that_trims(3)};
   trim_all(world);
   world.faults.kill_for_good(kPeer);
-  world.faults.wipe(kOrigin, Disks::kBoth, 3s);
+  world.faults.wipe(wiped, Disks::kBoth, 3s);
   world.registry.dismiss(kPeer);
   world.faults.spread_roster();
-  world.subscribers.emplace_back(world, world.machine(kOrigin), Subscriber::Kind::kOwnCursor);
+  world.subscribers.emplace_back(world, world.machine(wiped), Subscriber::Kind::kOwnCursor);
   world.run_for(30s);
   Operator governors{world, world.faults};
-  ASSERT_TRUE(governors.give_up_holes());
+  const bool have_acted = governors.give_up_holes();
   world.save_everywhere(3);
   world.expect_soon("progress", [&] {
     governors.attend(false);
-    return lack_of_whole_stream(world, kPeer) + lack_of_whole_stream(world, kOrigin);
+    return lack_of_whole_stream(world, kPeer) + lack_of_whole_stream(world, wiped);
   });
+  return have_acted;
+}
+
+// Only one of the two has signed the leaver's floor in the other's copy.
+TEST(Floor, ThatNoLongerCountsIsSignedByTheGovernors) {
+  const std::array outcomes{needs_the_governors(kOrigin), needs_the_governors(kThird)};
+  EXPECT_TRUE(outcomes[0] || outcomes[1]);
 }
 
 }  // namespace

@@ -22,12 +22,13 @@ struct Profile {
   std::size_t founders_least = 0, founders_most = 0;  // zeros for the usual sizes
   std::size_t newcomers = 1;                          // who may join
   std::size_t faults_least = 2;
-  unsigned favoured = 0;   // the families of which most of its seeds have each fault
-  bool is_scarce = false;  // memory for a block or two, and loss that lasts
+  unsigned favoured = 0;      // the families of which most of its seeds have each fault
+  bool is_scarce = false;     // memory for a block or two, and loss that lasts
+  double long_faults = 0.02;  // the part that last for several leases
 };
 
 inline constexpr std::array kProfiles{
-    Profile{.name = "plain", .share = 0.6},
+    Profile{.name = "plain", .share = 0.54},
     Profile{.name = "disasters",
             .share = 0.14,
             .founders_least = 2,
@@ -48,6 +49,12 @@ inline constexpr std::array kProfiles{
             .faults_least = 4,
             .favoured = kRosterChanges | kHostility},
     Profile{.name = "scarcity", .share = 0.04, .is_scarce = true},
+    Profile{.name = "absences",
+            .share = 0.06,
+            .founders_least = 6,
+            .founders_most = 8,
+            .faults_least = 4,
+            .long_faults = 0.5},
 };
 
 }  // namespace tallyrun::sim::fault

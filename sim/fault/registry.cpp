@@ -50,6 +50,10 @@ void Registry::mark_leaving(MemberId member, bool leaving) {
   amend(member, [&](ledger::Member& entry) { entry.leaving = leaving; });
 }
 
+void Registry::suspend(MemberId member, bool suspended) {
+  amend(member, [&](ledger::Member& entry) { entry.suspended = suspended; });
+}
+
 void Registry::dismiss(MemberId member, std::optional<ledger::StreamEnd> end) { issue(without(member, end)); }
 
 void Registry::close(MemberId former, const ledger::StreamEnd& end) {

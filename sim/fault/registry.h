@@ -33,6 +33,7 @@ class Registry {
 
   // Each signs a new roster, which somebody must then give to a node.
   void admit(MemberId member);
+  void suspend(MemberId member, bool suspended);
   void mark_leaving(MemberId member, bool leaving);
   // With an end, its stream is closed there.
   void dismiss(MemberId member, std::optional<ledger::StreamEnd> end = {});

@@ -41,6 +41,7 @@ Storm::Storm(World& world, Faults& faults)
       {&Storm::ambush, kHostility, 0.1},
       {&Storm::expel, kRosterChanges, 0.07},
       {&Storm::remove_in_vain, kRosterChanges, 0.07},
+      {&Storm::suspend, kRosterChanges, 0.1},
   });
   const Profile& profile = world.setup.profile;
   std::vector<Strike> strikes;
@@ -58,7 +59,8 @@ Storm::Storm(World& world, Faults& faults)
 }
 
 Duration Storm::length() {
-  return dice_.chance(0.02) ? dice_.spread(10s, 40s) : dice_.spread(10ms, length_max_);
+  return dice_.chance(world_.setup.profile.long_faults) ? dice_.spread(10s, 40s)
+                                                        : dice_.spread(10ms, length_max_);
 }
 
 Disks Storm::disks() { return static_cast<Disks>(dice_.below(3)); }

@@ -47,6 +47,7 @@ class Storm {
   // False if all have joined.
   bool admit();
   void change_roster(MemberId member);
+  void suspend(MemberId member);
   void expel(MemberId member);
   ledger::StreamEnd end_at(const ledger::Tip& tip, bool trims) const;
   void close(MemberId former, Moment deadline);

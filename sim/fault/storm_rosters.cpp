@@ -121,6 +121,20 @@ void Storm::release(MemberId member, Moment deadline) {
   faults_.spread_roster();
 }
 
+// Mostly while it is down, so that it misses batches for good.
+void Storm::suspend(MemberId member) {
+  if (dice_.chance(0.7)) faults_.kill(member, dice_.spread(5s, 25s));
+  const auto set = [this, member](bool suspended) {
+    if (!world_.registry.is_member(member)) return;
+    world_.trace.say(Detail::kFaults, "*** {} is {}", member, suspended ? "suspended" : "reinstated");
+    world_.trace.count("roster: a suspension begins or ends");
+    world_.registry.suspend(member, suspended);
+    faults_.spread_roster();
+  };
+  set(true);
+  if (dice_.chance(0.8)) faults_.later(dice_.spread(1s, 25s), std::bind_front(set, false));
+}
+
 void Storm::revoke(MemberId member) {
   if (!world_.registry.revocation_of(member)) faults_.revoke(member);
 }

@@ -43,7 +43,7 @@ bool Subscriber::is_forgotten(const Confirmation& commit) const {
 
 ledger::Position Subscriber::position(MemberId origin) const {
   if (kind_ != Kind::kAuditor || cursor_.positions.contains(origin)) return cursor_.of(origin);
-  return {world_.chronicle.stream(origin).first_untrimmed()};
+  return {world_.chronicle.stream(origin).first_untrimmed(home())};
 }
 
 // Keeps trying for as long as the run lasts, and now and then drops a good connection.
@@ -212,7 +212,7 @@ bool Subscriber::is_true(const custody::StreamFault& fault) const {
   };
   switch (fault.kind) {
     case Kind::kTrimmed:
-      return at.next < stream.first_untrimmed();
+      return at.next < stream.first_untrimmed(home());
     case Kind::kOtherHistory:
       return is_astray(at, world_.chronicle.find_block(told_of(fault.origin).tip)) ||
              (end && is_astray(at, world_.chronicle.find_block(end->tip)));
@@ -329,7 +329,7 @@ void Subscriber::on_fault(const custody::StreamFault& fault) {
                       fault.message);
   if (fault.kind != Kind::kTrimmed && fault.kind != Kind::kOtherHistory) return;
   cursor_.positions[fault.origin] = {std::max(told_of(fault.origin).first_sequence,
-                                              world_.chronicle.stream(fault.origin).first_untrimmed())};
+                                              world_.chronicle.stream(fault.origin).first_untrimmed(home()))};
   must_commit_ = true;
   subscription_.reset();
 }

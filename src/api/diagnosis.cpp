@@ -65,6 +65,13 @@ Answer who_is_current(const v1::NodeStatus& status, const Groups& groups) {
   name_group(answer, groups, Condition::kBehind, "This node is behind on");
   const bool all = answer.text.empty();
   answer.text = all ? fmt::format("Yes, all {} members.", status.members_size()) : "No. " + answer.text;
+  std::vector<std::string> suspended;
+  for (const v1::MemberStatus& member : status.members()) {
+    if (member.suspended()) suspended.push_back(member.name());
+  }
+  if (!suspended.empty())
+    add(answer, Concern::kWarning,
+        fmt::format("Suspended, so nothing is kept for: {}.", list_text(suspended)));
   return answer;
 }
 

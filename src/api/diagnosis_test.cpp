@@ -32,6 +32,11 @@ TEST_F(Diagnosis, FindsNothingWrongWithAHealthyNetwork) {
   EXPECT_EQ(answer(0), "Yes, all 6 members.");
 }
 
+TEST_F(Diagnosis, NamesASuspendedMemberThoughItIsCurrent) {
+  member(2).set_suspended(true);
+  EXPECT_EQ(answer(0), "Yes, all 6 members. Suspended, so nothing is kept for: lima.");
+}
+
 TEST_F(Diagnosis, ANodeThatIsCatchingUpIsNotHealthy) {
   EXPECT_TRUE(is_healthy(status_));
   status_.add_catching_up_on(2);

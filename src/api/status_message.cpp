@@ -161,6 +161,7 @@ void add_members(v1::NodeStatus& message, const engine::Status& status, const le
     v1::MemberStatus& added = *(listed[member.id] = message.add_members());
     added.set_id(index_of(member.id));
     added.set_name(roster.name_of(member.id));
+    added.set_suspended(roster.find(member.id)->suspended);
     fill(added, member);
   }
   for (const ledger::Member& former : roster.former_members) {

@@ -86,20 +86,20 @@ TEST(Message, SurvivesEncoding) {
            .synced = 3,
            .floor = 4,
            .promised = 5,
-           .spared = 6,
+           .trimmed = 6,
            .reservation = 7},
            ChainReply{.instead = kFork.one}, kFork, FragmentRequest{.from = 1, .since = 2},
            RosterDigest{3, {4}},
            Fragment{.subject = subject, .version = 1, .size = 2, .from = 3, .bytes = {4, 5}},
-           Confirmations{1, {{kOrigin, 2}}, true}, Endorsement{{1}}, IncarnationQuery{},
-           IncarnationEnd{.incarnation = 1, .end = 2}, HoldingsQuery{kOrigin}, Holdings{kOrigin, {1, 0}},
-           ReleasesQuery{kOrigin}, ReleasesReply{kOrigin, true, {1, 0}},
-           TailQuery{.begin = 1, .end = 2, .received = 3}, TailPart{.bytes = {1}},
+           KeepingQuery{{kOrigin}},
+           Keeping{1, {{kOrigin, {.released = 2, .kept = 3, .floor = 4, .is_willing = true}}}, {{5, {6}}}},
+           IncarnationQuery{}, IncarnationEnd{.incarnation = 1, .end = 2}, HoldingsQuery{kOrigin},
+           Holdings{kOrigin, {1, 0}}, TailQuery{.begin = 1, .end = 2, .received = 3}, TailPart{.bytes = {1}},
            CutoffNews{kOrigin, kCutoffs, true, 3}, Countersignature{{1}}}) {
     expect_round_trip_and_no_prefix(message);
     Writer{all}.bytes(encode(message));
   }
-  EXPECT_EQ(fingerprint(all), 1476309607416370211U) << "an earlier release would misread these messages";
+  EXPECT_EQ(fingerprint(all), 7188317733275136210U) << "an earlier release would misread these messages";
 }
 
 TEST(Message, OfCatchingUpSurvivesEncoding) {
@@ -156,13 +156,6 @@ TEST(Message, OfHoldingsFitsWithAllItsStreams) {
   EXPECT_LE(encode(holdings).size(), streams::kMessageBytesMax);
 }
 
-TEST(Message, OfReleasesFitsWithAllItsStreams) {
-  const Message reply = ReleasesReply{member_at(UINT16_MAX), true,
-                                      std::vector<ledger::Sequence>(ReleasesReply::kStreamsMax, UINT64_MAX)};
-  expect_round_trip_and_no_prefix(reply);
-  EXPECT_LE(encode(reply).size(), streams::kMessageBytesMax);
-}
-
 TEST(Message, OfATailFitsWithAllItsBytes) {
   const TailQuery place{UINT64_MAX, UINT64_MAX, UINT64_MAX};
   const Message part = TailPart{place, Bytes(TailPart::kBytesMax)};
@@ -170,11 +163,12 @@ TEST(Message, OfATailFitsWithAllItsBytes) {
   EXPECT_LE(encode(part).size(), streams::kMessageBytesMax);
 }
 
-TEST(Message, OfConfirmationsFitsWithAllItsStreams) {
-  Confirmations confirmations{.salt = UINT64_MAX};
-  while (confirmations.proposals.size() < Confirmations::kStreamsMax)
-    confirmations.proposals.emplace(member_at(UINT16_MAX - confirmations.proposals.size()), UINT64_MAX);
-  EXPECT_LE(encode(confirmations).size(), streams::kMessageBytesMax);
+TEST(Message, OfKeepingFitsWithAllItsStreams) {
+  Keeping keeping{.incarnation = UINT64_MAX, .proposal = {{UINT64_MAX, {1}}}};
+  while (keeping.words.size() < KeepingQuery::kStreamsMax)
+    keeping.words[member_at(UINT16_MAX - keeping.words.size())] = {UINT64_MAX, UINT64_MAX, UINT64_MAX, true};
+  expect_round_trip_and_no_prefix(Message{keeping});
+  EXPECT_LE(encode(keeping).size(), streams::kMessageBytesMax);
 }
 
 TEST(Message, OfCutoffsFitsWithAllOfThem) {
@@ -195,9 +189,9 @@ TEST(Message, OfAnUnknownKindIsNotMalformed) {
 }
 
 TEST(Message, IsMalformedIfAValueDoesNotFit) {
-  const Bytes endorsement_of_one_byte{7 << 3 | 2, 3, 1 << 3 | 2, 1, 0};
+  const Bytes countersignature_of_one_byte{0x92, 1, 3, 1 << 3 | 2, 1, 0};
   const Bytes holdings_query_for_member_65536{11 << 3 | 2, 4, 1 << 3, 0x80, 0x80, 4};
-  for (const Bytes& bytes : {endorsement_of_one_byte, holdings_query_for_member_65536})
+  for (const Bytes& bytes : {countersignature_of_one_byte, holdings_query_for_member_65536})
     EXPECT_TRUE(absl::IsInvalidArgument(parse_message(bytes).status()));
 }
 

@@ -14,15 +14,19 @@ class ConsumerBesideALiar : public HostileOrigin {
     announce(kHonest, checkpoint_after(history));
     for (const std::size_t member : kHonest) network.tell(4, member, {.proposal = 1});
     network.run(20s);
-    announced.clear();
+    hidden = std::exchange(announced, {});
     for (const std::size_t member : kHonest) network.tell(4, member, {});
   }
   // The liar says this of every stream.
   void claim_released(ledger::Sequence next) {
     network.node(4).on_liar_polled = [this, next](const multicast::Actions& actions) {
       for (const auto& [peer, text] : actions.messages) {
-        if (std::holds_alternative<custody::ReleasesQuery>(custody::parse_message(text).value()))
-          liar->send_message(peer, encode(custody::ReleasesReply{{}, true, std::vector(5, next)}));
+        const custody::Message message = custody::parse_message(text).value();
+        const auto* query = std::get_if<custody::KeepingQuery>(&message);
+        if (query == nullptr) continue;
+        custody::Keeping keeping{UINT64_MAX};
+        for (const MemberId origin : query->origins) keeping.words[origin] = {next, next, next - 1};
+        liar->send_message(peer, encode(keeping));
       }
     };
   }
@@ -37,9 +41,24 @@ class ConsumerBesideALiar : public HostileOrigin {
   absl::Status hold(std::size_t node, ledger::Sequence next) {
     return network.commit(node, "ledger", {{{kLiar, {next}}}});
   }
+  // The liar shows its floor to all, and the node loses its own copy.
+  void expect_batch_kept_for(std::size_t node) {
+    ASSERT_EQ(hold(node, 1), absl::OkStatus());
+    ASSERT_TRUE(network.run_until_read({node}, 4, {"a"}));
+    announced = hidden;
+    network.node(4).on_liar_polled = [this](const multicast::Actions& actions) { answer(actions); };
+    for (const std::size_t member : kHonest) network.tell(4, member, {.floor = 1});
+    network.run(30s);
+    expect_kept(keepers(), {"a"});
+    network.wipe_replicas(node);
+    network.start(node);
+    EXPECT_TRUE(network.run_until_read({node}, 4, {"a"}));
+  }
+
+  std::map<MemberId, ledger::Floor> hidden;
 };
 
-// The commit must get OUT_OF_RANGE, or else hold the batch at every member.
+// The commit must get OUT_OF_RANGE, or else hold the batch at every keeper.
 TEST_F(ConsumerBesideALiar, IsNotPassedByAFloorThatWasSignedBeforeAWipeAndShownAfterIt) {
   begin(1s);
   const History history = extend({}, {"a"});
@@ -59,9 +78,9 @@ TEST_F(ConsumerBesideALiar, IsNotPassedByAFloorThatWasSignedBeforeAWipeAndShownA
   ASSERT_TRUE(committed.ok() || absl::IsOutOfRange(committed)) << committed;
 
   announced = signed_floors;
-  network.tell(4, 1, {.floor = 1});
+  for (const std::size_t member : kHonest) network.tell(4, member, {.floor = 1});
   network.run(30s);
-  EXPECT_FALSE(committed.ok() && stream_at(1).first_sequence > 1);
+  if (committed.ok()) expect_kept(keepers(), {"a"});
 }
 
 // Only the liar and m1 keep the note of m0's consumer, and m1 is wiped with m0. Resuming must say that the
@@ -115,7 +134,7 @@ TEST_F(ConsumerBesideALiar, IsNotDoubtedForANoteThatAnswersAnotherStart) {
   EXPECT_TRUE(absl::IsNotFound(network.resume(0, "another").status()));
 }
 
-TEST_F(ConsumerBesideALiar, IsToldOfAHiddenFloorHoweverManyDisksAreLostInTurn) {
+TEST_F(ConsumerBesideALiar, OutlastsAHiddenFloorHoweverManyDisksAreLostInTurn) {
   sign_hidden_floor();
   claim_released(1);
   for (const std::size_t member : kHonest) {
@@ -124,18 +143,17 @@ TEST_F(ConsumerBesideALiar, IsToldOfAHiddenFloorHoweverManyDisksAreLostInTurn) {
   }
   network.kill(3);
   network.start(3);
-  EXPECT_TRUE(absl::IsOutOfRange(hold(3, 1)));
-  EXPECT_EQ(hold(3, 2), absl::OkStatus());
+  expect_batch_kept_for(3);
 }
 
-TEST_F(ConsumerBesideALiar, IsToldOfAHiddenFloorIfOneHonestVoterHasKeptItsDisk) {
+TEST_F(ConsumerBesideALiar, OutlastsAHiddenFloorIfOneHonestKeeperHasKeptItsDisk) {
   sign_hidden_floor();
   claim_released(1);
   recover({0, 1, 2});
-  EXPECT_TRUE(absl::IsOutOfRange(hold(0, 1)));
+  expect_batch_kept_for(0);
 }
 
-TEST_F(ConsumerBesideALiar, IsToldOfAFloorThatWasHiddenBeforeItsNodeJoined) {
+TEST_F(ConsumerBesideALiar, OutlastsAFloorThatWasHiddenBeforeItsNodeJoined) {
   sign_hidden_floor();
   ledger::Roster next = *network.roster;
   next.members.push_back(test_member(5));
@@ -143,7 +161,7 @@ TEST_F(ConsumerBesideALiar, IsToldOfAFloorThatWasHiddenBeforeItsNodeJoined) {
   network.add_node();
   network.start(5);
   ASSERT_TRUE(network.run_until_serving(5));
-  EXPECT_TRUE(absl::IsOutOfRange(hold(5, 1)));
+  expect_batch_kept_for(5);
 }
 
 TEST_F(ConsumerBesideALiar, IsNotRefusedBecauseTheLiarSaysThatAllIsReleased) {
@@ -154,8 +172,9 @@ TEST_F(ConsumerBesideALiar, IsNotRefusedBecauseTheLiarSaysThatAllIsReleased) {
   EXPECT_EQ(hold(0, 1), absl::OkStatus());
 }
 
-// m1 has m0's word from before the wipe, and cannot tell whether m0 has gone on without it. m2 confirms last.
-TEST_F(ConsumerBesideALiar, IsNotPassedOnTheWordOfALostDiskByAVoterThatIsOutOfItsReach) {
+// The keepers have m0's word from before the wipe, and cannot tell whether m0 has gone on without it. m2
+// releases last.
+TEST_F(ConsumerBesideALiar, IsNotPassedOnTheWordOfALostDiskByAKeeperThatIsOutOfItsReach) {
   begin(1s);
   commit(2, 1);
   const History history = extend({}, {"a"});
@@ -166,7 +185,9 @@ TEST_F(ConsumerBesideALiar, IsNotPassedOnTheWordOfALostDiskByAVoterThatIsOutOfIt
   network.run(10s);
   commit(2, 2);
   network.run(20s);
-  EXPECT_EQ(network.status(1).counters.checkpoints_signed, 0);
+  Members others = keepers();
+  std::erase(others, 0);
+  expect_kept(others, {"a"});
 }
 
 }  // namespace

@@ -421,27 +421,24 @@ TEST_F(Consumer, ThatWasInTimeAfterAWipeIsStillInTimeAfterACrash) {
   commit(0, at({{1, 1}}));
 }
 
-TEST_F(Consumer, IsConfirmedAfterAWipeOnlyOnceWhatIsInheritedIsStored) {
+TEST_F(Consumer, IsConfirmedAfterAWipeOnlyOnceItsNodeHasTheFloors) {
   begin(3);
+  network->save(1, 1, "a");
+  for (const std::size_t node : {0, 1, 2}) ASSERT_TRUE(network->run_until_trimmed(node, 1, 2));
   network->passes = [](std::size_t, std::size_t, ByteView datagram) {
     return std::ranges::none_of(messages_in(datagram), [](const custody::Message& message) {
-      return std::holds_alternative<custody::ReleasesReply>(message);
+      return std::holds_alternative<custody::Keeping>(message);
     });
   };
   wipe(0);
   std::optional<absl::Status> answer;
   (*network)[0].commit(
-      "ledger", {}, [&](absl::Status status) { answer = std::move(status); }, network->now);
+      "ledger", at({{1, 1}}), [&](absl::Status status) { answer = std::move(status); }, network->now);
   network->run(1s);
-  TestNetwork::Node& node = network->node(0);
-  node.slow_executor = custody::Executor::kSync;
-  network->passes = [](auto...) { return true; };
-  network->run(2s);
   EXPECT_EQ(answer, std::nullopt);
-  node.slow_executor.reset();
-  std::ranges::move(std::exchange(node.hanging, {}), std::back_inserter(node.completions));
-  network->run(1s);
-  EXPECT_EQ(answer, absl::OkStatus());
+  network->passes = [](auto...) { return true; };
+  ASSERT_TRUE(network->run_until([&] { return answer.has_value(); }));
+  EXPECT_TRUE(absl::IsOutOfRange(*answer));
 }
 
 // The batch is saved after the wipe, so the lost disk cannot have released it.

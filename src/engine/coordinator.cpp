@@ -48,11 +48,11 @@ void Coordinator::follow_roster(Instant now) {
   parts_.shared_ids.follow_roster();
   service_.follow_roster();
   parts_.revocations.follow_roster();
+  parts_.keepers.follow_roster();
   parts_.spread.follow_roster();
   parts_.handover.follow_roster();
   parts_.floors.follow_roster();
-  parts_.releases.follow_roster();
-  parts_.elders_word.follow_roster();
+  parts_.releases.follow_roster(now);
   parts_.floor_fetcher.follow_roster();
   parts_.replicator.follow_roster(now);
   parts_.fences.follow_roster(now);
@@ -168,11 +168,13 @@ void Coordinator::tick(Instant now) {
   parts_.trimmer.tick(now);
   if (service_.has_begun()) {
     parts_.releases.tick(now);
-    parts_.elders_word.tick(now);
-    parts_.proposer.tick(now);
-    parts_.voter.set_proposal(context_.self, parts_.proposer.proposal());
-    parts_.voter.tick(now);
+    parts_.checkpointer.tick(now);
+    parts_.releaser.set_proposal(context_.self, parts_.checkpointer.proposal());
+    parts_.releaser.tick(now);
+    if (const auto own = parts_.releaser.sign_proposal(context_.self))
+      parts_.checkpointer.on_signed(context_.self, *own, now);
   }
+  parts_.keepers.tick(now);
   if (!service_.knows_log()) offer_own_stream_while_waiting();
   tell_of_absent(now);
 }
@@ -258,11 +260,13 @@ void Coordinator::on_note(MemberId peer, const custody::Note& note, Instant now)
   if (note.roster_version <= parts_.rosters.version_seen()) parts_.agreement.on_note(peer, now);
   parts_.floor_fetcher.on_heard_of(peer, note.floor, peer, now);
   parts_.floor_fetcher.on_heard_of(context_.self, note.floor_held, peer, now);
-  parts_.voter.on_note(peer, note, now);
+  parts_.keepers.on_note(peer, note);
+  parts_.releaser.on_note(peer, note, now);
   parts_.startup.on_note(peer, note, now);
   // A note that does not know of this start may be older than what was delivered before it.
   const bool is_fresh = note.promised == parts_.startup.incarnation();
   if (!service_.has_begun()) parts_.recollection.on_note(peer, note, is_fresh);
+  if (service_.has_begun() && is_fresh) parts_.releases.on_note(peer, note);
   if (parts_.recollection.take_rumour()) parts_.doubt_holds({custody::kAnyConsumer}, now);
   parts_.incarnation_ends.on_note(peer, note, (is_fresh || note.claim) && parts_.agreement.is_current(now),
                                   now);

@@ -129,7 +129,8 @@ TEST_F(FalseCheckpoint, BeyondTheEndMovesNobody) {
   for (const ledger::Checkpoint& checkpoint : checkpoints) {
     announce(kHonest, checkpoint);
     network.run(15s);
-    expect_kept(kHonest, {"a"});
+    expect_kept(keepers(), {"a"});
+    for (const std::size_t member : kHonest) EXPECT_EQ(stream_at(member).tip, history.tip) << member;
   }
 }
 
@@ -164,7 +165,8 @@ TEST_F(FalseCheckpoint, DoesNotPassAnyMembersNamedConsumer) {
   hand(kHonest, history);
   announce(kHonest, checkpoint_after(history));
   network.run(20s);
-  expect_kept(kHonest, {"a"});
+  expect_kept(keepers(), {"a"});
+  expect_kept({2}, {"a"});
   commit(2, 2);
   for (const std::size_t member : kHonest) EXPECT_TRUE(network.run_until_trimmed(member, 4, 2)) << member;
 }
@@ -263,7 +265,9 @@ TEST_F(FalseCheckpoint, GetsNoMemberBlamedFromWhichItIsKept) {
   announce({0, 1, 2}, checkpoint_after(history));
   for (const Instant end = network.now + 30s; network.now < end; network.run(250ms))
     ASSERT_THAT(network.status(0).pinned_by, testing::Not(testing::Contains(member_at(3))));
-  EXPECT_EQ(stream_at(0).first_sequence, 2);
+  EXPECT_THAT(network.status(0).pinned_by, ElementsAre(kLiar));
+  announce(kHonest, checkpoint_after(history));
+  EXPECT_TRUE(network.run_until_trimmed(0, 4, 2));
 }
 
 TEST_F(FalseCheckpoint, OfAnothersStreamNeedsItsSealWhateverTheVotersSign) {
@@ -284,7 +288,7 @@ TEST_F(FalseCheckpoint, OfAnothersStreamNeedsItsSealWhateverTheVotersSign) {
   EXPECT_THAT(network.node(2).log, testing::Not(testing::HasSubstr("roster floor")));
 }
 
-TEST_F(FalseCheckpoint, AMemberThatItsOriginStarvesIsNamedForThatStreamAlone) {
+TEST_F(FalseCheckpoint, AnOriginThatStarvesAMemberIsNamedForThatStreamAlone) {
   begin(1s);
   network.tell(4, 1, {.roster_version = 1, .claim = custody::Claim{incarnation + 1, 0, true}});
   network.run(1s);
@@ -293,7 +297,7 @@ TEST_F(FalseCheckpoint, AMemberThatItsOriginStarvesIsNamedForThatStreamAlone) {
   announce({0, 2, 3}, checkpoint_after(history));
   network.save(2, 1, "b");
   network.run(45s);
-  EXPECT_THAT(stream_at(0).pinned_by, ElementsAre(member_at(1)));
+  EXPECT_THAT(stream_at(0).pinned_by, ElementsAre(kLiar));
   EXPECT_THAT(network.status(0).streams[2].pinned_by, testing::IsEmpty());
 }
 

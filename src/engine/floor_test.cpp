@@ -130,8 +130,7 @@ TEST_F(Floor, OfAFounderThatWasAloneServesItsFirstPeer) {
   EXPECT_TRUE(network->run_until_read({0, 1}, 0, {"b"}, {2}));
 }
 
-// Until m7 starts, nobody knows whether it holds the batch.
-TEST_F(Floor, WithTooFewSignaturesForAGrownNetworkWaitsForTheGovernorsWhileAMemberIsSilent) {
+TEST_F(Floor, WithTooFewSignaturesForAGrownNetworkServesTheNewcomersWhileAMemberIsSilent) {
   begin(2);
   enact(0, [](ledger::Roster& roster) {
     while (roster.members.size() < 8) roster.members.push_back(test_member(roster.members.size()));
@@ -141,12 +140,6 @@ TEST_F(Floor, WithTooFewSignaturesForAGrownNetworkWaitsForTheGovernorsWhileAMemb
     network->start(joiner);
   }
   network->run(30s);
-  EXPECT_TRUE(network->status(6).streams[0].floor_unproven);
-  EXPECT_THAT(network->node(6).log, HasSubstr("tallyrun roster floor"));
-
-  enact(0, [&](ledger::Roster& roster) {
-    roster.members[0].floor = encode((*network)[1].checkpoint(member_at(0), false).value());
-  });
   network->save(0, 2, "b");
   EXPECT_TRUE(network->run_until_read({4, 5, 6}, 0, {"b"}, {2}));
   // Those who joined after m2 and m3 cannot vouch for them, so their first starts hear everybody.

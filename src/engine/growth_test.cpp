@@ -13,6 +13,11 @@ void offer_floor(TestNetwork& network, std::size_t member, const ledger::Floor& 
   network.node(0).on_liar_polled = [&founder, document = encode(floor)](const multicast::Actions& actions) {
     for (const auto& [peer, text] : actions.messages) {
       const custody::Message message = custody::parse_message(text).value();
+      if (const auto* query = std::get_if<custody::KeepingQuery>(&message)) {
+        custody::Keeping keeping{UINT64_MAX};
+        for (const MemberId origin : query->origins) keeping.words[origin].floor = 1;
+        founder.send_message(peer, encode(keeping));
+      }
       const auto* request = std::get_if<custody::FragmentRequest>(&message);
       if (request == nullptr || request->subject.kind != custody::Subject::Kind::kFloor) continue;
       founder.send_message(peer,
@@ -78,16 +83,9 @@ TEST(Growth, ThatMoreThanDoublesTheMembersHoldsBackTrimmingOnlyUntilTheStandInIs
   EXPECT_TRUE(network.run_until_trimmed(0, 0, 3));
 }
 
-TEST(Growth, ThatMoreThanTriplesThemGoesOnAtTheGovernorsWord) {
+TEST(Growth, ThatMoreThanTriplesThemDoesSoToo) {
   TestNetwork network{2};
   grow_after_a_trim(network, {7});
-  network.run(30s);
-  EXPECT_TRUE(network.status(6).streams[0].floor_unproven);
-  EXPECT_THAT(network.node(6).log, testing::HasSubstr("tallyrun roster floor"));
-
-  ledger::Roster next = *network.roster;
-  next.members[0].floor = encode(network[1].checkpoint(member_at(0), false).value());
-  ASSERT_TRUE(network[0].set_roster(network.enact(next), network.now).ok());
   EXPECT_TRUE(network.run_until_trimmed(6, 0, 2));
 }
 
@@ -130,8 +128,8 @@ TEST(Growth, DoesNotMakeAWipedNodeTakeALoneFoundersFloorOnThatOneSignature) {
   EXPECT_EQ(network.status(1).streams[0].floor.next_sequence, 1) << "nor once it has recovered";
 }
 
-// The founder turns hostile once m1 holds its batch, and shows m2 a floor that passes it. The same floor is
-// taken if nobody holds the batch.
+// The founder turns hostile once m1 holds its batch, and shows m2 a floor that passes it. Nor is that taken
+// if nobody holds the batch, since the founder had named no floor when m2 joined.
 TEST(Growth, LetsNoNewcomerSignAwayWhatAnotherHolds) {
   for (const bool is_held : {true, false}) {
     TestNetwork network{1};
@@ -155,7 +153,7 @@ TEST(Growth, LetsNoNewcomerSignAwayWhatAnotherHolds) {
     floor.signatures[member_at(0)] = test_key(0).sign(floor.checkpoint.digest(network.roster->network));
     offer_floor(network, 2, floor);
     network.run(30s);
-    EXPECT_EQ(network.status(2).streams[0].floor.next_sequence, is_held ? 1 : 2);
+    EXPECT_EQ(network.status(2).streams[0].floor.next_sequence, 1);
   }
 }
 

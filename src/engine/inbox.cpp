@@ -18,8 +18,7 @@ constexpr std::size_t kBacklogMax = 16, kBacklogMaxForNotes = 2 * kBacklogMax;
 Purpose purpose_of(const Message& message) {
   const bool asks =
       std::holds_alternative<ChainQuery>(message) || std::holds_alternative<IncarnationQuery>(message) ||
-      std::holds_alternative<HoldingsQuery>(message) || std::holds_alternative<ReleasesQuery>(message) ||
-      std::holds_alternative<TailQuery>(message);
+      std::holds_alternative<HoldingsQuery>(message) || std::holds_alternative<TailQuery>(message);
   return asks ? Purpose::kQuestion : Purpose::kNews;
 }
 
@@ -86,12 +85,11 @@ void Inbox::route(MemberId peer, const Message& message, Instant now) {
         if (const std::optional<Bytes> document = parts_.downloads.on_fragment(peer, fragment, now))
           on_fetched(peer, fragment.subject, *document, now);
       },
-      [&](const Confirmations& confirmations) {
-        if (in_service) parts_.voter.on_confirmations(peer, confirmations);
+      [&](const KeepingQuery& query) {
+        parts_.outbox.send(peer,
+                           parts_.releaser.answer(peer, query, parts_.startup.incarnation(), in_service));
       },
-      [&](const Endorsement& endorsement) {
-        if (in_service) parts_.proposer.on_endorsement(peer, endorsement, now);
-      },
+      [&](const Keeping& keeping) { on_keeping(peer, keeping, now); },
       [&](const RosterDigest& held) { parts_.rosters.on_digest(peer, held, now); },
       [&](const IncarnationQuery& query) {
         if (in_service) parts_.incarnation_ends.on_query(peer, query);
@@ -109,12 +107,6 @@ void Inbox::route(MemberId peer, const Message& message, Instant now) {
       [&](const quorum::Prepares& shown) { parts_.standings.catch_up().on_prepares(peer, shown); },
       [&](const HoldingsQuery& query) { parts_.handover.on_query(peer, query); },
       [&](const Holdings& holdings) { parts_.handover.on_holdings(peer, holdings); },
-      [&](const ReleasesQuery& query) {
-        if (in_service) parts_.releases.on_query(peer, query);
-      },
-      [&](const ReleasesReply& reply) {
-        if (in_service) parts_.releases.on_reply(peer, reply, now);
-      },
       [&](const TailQuery& query) { serve_tail(parts_.context, parts_.outbox, peer, query); },
       [&](const TailPart& part) { parts_.retrieval.on_part(peer, part, now); },
       [&](const IncarnationEnd& reply) { parts_.incarnation_ends.on_reply(peer, reply, now); }};
@@ -139,10 +131,8 @@ void Inbox::on_seal(MemberId peer, const ledger::Seal& seal, Instant now) {
 void Inbox::on_chain_query(MemberId peer, const ChainQuery& query, Instant now) {
   const bool in_service = service_.has_begun();
   if (!parts_.context.roster->find_present_or_former(query.origin)) return;
-  if (in_service && parts_.context.roster->find(query.origin)) parts_.voter.on_chain_query(query);
   if (!in_service && query.origin == parts_.context.self) return;
-  const ChainReply reply{.query = query, .spared = in_service ? parts_.voter.spared(query.origin) : 0};
-  parts_.fork_detector.on_chain_query(peer, reply);
+  parts_.fork_detector.on_chain_query(peer, {query});
 }
 
 void Inbox::on_chain_reply(MemberId peer, const ChainReply& reply, Instant now) {
@@ -150,7 +140,6 @@ void Inbox::on_chain_reply(MemberId peer, const ChainReply& reply, Instant now) 
   if (!parts_.context.roster->find_present_or_former(origin)) return;
   if (reply.instead) on_seal(peer, *reply.instead, now);
   parts_.fences.on_chain_reply(peer, reply, now);
-  parts_.voter.on_chain_reply(peer, reply);
   parts_.revocations.on_chain_reply(peer, reply, now);
   parts_.fork_detector.on_chain_reply(peer, reply);
   parts_.dead_ends.on_chain_reply(peer, reply);
@@ -158,13 +147,21 @@ void Inbox::on_chain_reply(MemberId peer, const ChainReply& reply, Instant now) 
   parts_.census.on_chain_reply(peer, reply);
   parts_.retrieval.on_chain_reply(peer, reply);
   disputes_.on_chain_reply(peer, reply, now);
-  parts_.elders_word.on_chain_reply(peer, reply);
   parts_.floor_fetcher.on_heard_of(origin, reply.floor, peer, now);
+}
+
+void Inbox::on_keeping(MemberId peer, const Keeping& keeping, Instant now) {
+  parts_.keepers.on_keeping(peer, keeping);
+  if (keeping.proposal && service_.has_begun()) parts_.checkpointer.on_signed(peer, *keeping.proposal, now);
+  for (const auto& [origin, word] : keeping.words) {
+    if (parts_.context.roster->find_present_or_former(origin))
+      parts_.floor_fetcher.on_heard_of(origin, word.floor, peer, now);
+  }
 }
 
 void Inbox::serve(MemberId peer, const FragmentRequest& request) {
   const ledger::Floor& floor = parts_.floors.known(request.subject.origin);
-  const ledger::Checkpoint* proposal = parts_.proposer.proposal();
+  const ledger::Checkpoint* proposal = parts_.checkpointer.proposal();
   if (request.subject.kind == Kind::kRoster) parts_.rosters.on_fragment_request(peer, request);
   if (request.subject.kind == Kind::kFloor && floor.checkpoint.tip.height > 0)
     parts_.downloads.serve(peer, request, floor.checkpoint.tip.height, encode(floor));
@@ -183,7 +180,7 @@ void Inbox::on_fetched(MemberId peer, Subject subject, ByteView document, Instan
     case Kind::kFloor:
       return parts_.floor_fetcher.on_fetched(peer, subject.origin, document);
     case Kind::kProposal:
-      return parts_.voter.on_fetched(peer, document);
+      return parts_.releaser.on_fetched(peer, document);
     case Kind::kCertificates:
       return parts_.cutoffs.on_fetched(subject.origin, document);
   }

@@ -30,6 +30,7 @@ class Inbox {
   void on_seal(MemberId peer, const ledger::Seal& seal, Instant now);
   void on_chain_query(MemberId peer, const custody::ChainQuery& query, Instant now);
   void on_chain_reply(MemberId peer, const custody::ChainReply& reply, Instant now);
+  void on_keeping(MemberId peer, const custody::Keeping& keeping, Instant now);
   void serve(MemberId peer, const custody::FragmentRequest& request);
   void on_fetched(MemberId peer, custody::Subject subject, ByteView document, Instant now);
 

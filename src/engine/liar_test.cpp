@@ -506,9 +506,9 @@ TEST(Liars, CannotHideAForkByFlooding) {
 }
 
 TEST_F(Liar, CannotAbortANodeWithAQuestionWhoseReplyWouldNotFit) {
-  custody::Confirmations question{.wants_reply = true};
+  custody::KeepingQuery question;
   while (encode(question).size() <= streams::kMessageBytesMax - 3)
-    question.proposals[member_at(question.proposals.size())] = 0;
+    question.origins.push_back(member_at(question.origins.size()));
   write(member_at(0), question);
   network.run(1s);
   EXPECT_EQ(network.status(0).counters.malformed_messages, 1);

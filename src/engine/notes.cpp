@@ -44,7 +44,7 @@ void Notes::remind_silent_peers(Instant now) {
 custody::Note Notes::note_for(MemberId peer) const {
   custody::Note note{
       .roster_version = headline_.roster_version,
-      .floor = parts_.floors.stored(context_.self).checkpoint.tip.height,
+      .floor = parts_.floors.height(context_.self),
       .final = headline_.final,
       .hurry = headline_.hurry,
       .prompt = std::find(prompt_peers_.begin(), prompt_peers_.end(), peer) != prompt_peers_.end(),
@@ -62,8 +62,8 @@ custody::Note Notes::note_for(MemberId peer) const {
   if (note.claim || (note.hurry && heard.counter_synced < attestation_.counter))
     note.attestation = attestation_;
 
-  if (service_.has_begun() && parts_.proposer.proposal())
-    note.proposal = parts_.proposer.proposal()->tip.height;
+  if (service_.has_begun() && parts_.checkpointer.proposal())
+    note.proposal = parts_.checkpointer.proposal()->tip.height;
   const ledger::Tip& floor = parts_.floors.known(peer).checkpoint.tip;
   if (floor.height > heard.floor) note.floor_held = floor.height;
   if (parts_.trimmer.is_taking_back(peer)) note.floor_held = std::max(floor.height, heard.floor) + 1;

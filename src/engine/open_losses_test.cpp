@@ -33,20 +33,5 @@ TEST(KnownIssueOfAMajoritysBatch, OutlastsTheRemovalOfItsAbsentHolders) {
   EXPECTED_TO_FAIL(EXPECT_NE(network.read(1, 0).value_or(Payloads{}), Payloads{"b"}));
 }
 
-TEST(KnownIssueOfATrimmedStream, IsFetchedAgainForAConsumer) {
-  TestNetwork network{4};
-  network.start_all();
-  ASSERT_EQ(network.commit(0, "books", {}), absl::OkStatus());
-  network.save(3, 1, "a");
-  ASSERT_TRUE(network.run_until_read({0, 1, 2}, 3, {"a"}));
-  network.kill(3);
-  remove_last(network, ledger::StreamEnd{.tip = network.status(1).streams[3].tip, .trimmed = true});
-  network.wipe_replicas(0);
-  network.start(0);
-  ASSERT_TRUE(network.run_until_serving(0));
-  ASSERT_TRUE(network.run_until_read_to_end({1, 2}, 3, {"a"}));
-  EXPECTED_TO_FAIL(EXPECT_TRUE(network.run_until_read_to_end({0}, 3, {"a"})));
-}
-
 }  // namespace
 }  // namespace tallyrun::engine

@@ -1,6 +1,7 @@
 #include "engine/parts.h"
 
 #include "base/codec.h"
+#include "ledger/keepers.h"
 
 namespace tallyrun::engine {
 namespace {
@@ -14,6 +15,10 @@ multicast::Group group_of(const ledger::Roster& roster, MemberId self, const cus
   for (const ledger::Member& member : roster.former_members)
     member.id == self ? group.members.push_back({self, member.weight}) : group.former.push_back(member.id);
   group.pair_key = std::bind_front(&custody::Context::pair_secret, context);
+  // With as many that may stand in for them.
+  group.keepers = [context](MemberId origin) {
+    return rank_keepers(*context->roster, origin, 2 * context->roster->keepers);
+  };
   return group;
 }
 
@@ -42,14 +47,9 @@ Parts::Parts(const Settings& settings, Host host, std::unique_ptr<store::Archive
 
 multicast::Group Parts::group() const { return group_of(*context.roster, context.self, &context); }
 
-void Parts::endorse(MemberId origin, const custody::Endorsement& endorsement, Instant now) {
-  origin == context.self ? proposer.on_endorsement(origin, endorsement, now)
-                         : outbox.send(origin, endorsement);
-}
-
 void Parts::doubt_holds(const std::set<custody::ConsumerTag>& remembered, Instant now) {
   consumers.on_recovered(remembered, now);
-  releases.on_recovered(now);
+  releases.doubt_all(now);
 }
 
 void Parts::on_settling(custody::Startup::Verdict verdict, Instant now) {
@@ -61,7 +61,7 @@ void Parts::on_settling(custody::Startup::Verdict verdict, Instant now) {
   doubt_holds(recollection.consumers(), now);
   continuity.on_recovered();
   ages.on_recovered(now);
-  proposer.on_recovered(now);
+  checkpointer.on_recovered(now);
 }
 
 }  // namespace tallyrun::engine

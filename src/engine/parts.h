@@ -18,9 +18,9 @@
 #include "custody/starting/standings.h"
 #include "custody/starting/startup.h"
 #include "custody/talking/rosters.h"
-#include "custody/trimming/proposer.h"
+#include "custody/trimming/checkpointer.h"
+#include "custody/trimming/releaser.h"
 #include "custody/trimming/trimmer.h"
-#include "custody/trimming/voter.h"
 #include "engine/engine.h"
 #include "engine/peer_jobs.h"
 
@@ -42,7 +42,7 @@ struct Parts {
 
   // The roster in force, as the multicast needs it.
   multicast::Group group() const;
-  // The disk may have forgotten what the node has promised its consumers, and the voters.
+  // The disk may have forgotten what the node has promised its consumers, and the keepers.
   void doubt_holds(const std::set<custody::ConsumerTag>& remembered, Instant now);
 
   const Events events;
@@ -69,7 +69,7 @@ struct Parts {
 
   custody::Feed feed{*archive};
   custody::Syncer syncer{context, feed, events.on_offered};
-  custody::StreamStates states{context, [this](MemberId origin) { return floors.stored(origin).checkpoint; },
+  custody::StreamStates states{context, [this](MemberId origin) { return floors.base(origin); },
                                std::bind_front(&custody::Replicator::wake, &replicator)};
   custody::IncarnationEnds incarnation_ends{context, outbox,
                                             std::bind_front(&custody::Replicator::wake, &replicator)};
@@ -85,24 +85,23 @@ struct Parts {
   custody::Fences fences{context, keeper, last_notes, agreement, replicator};
 
   custody::Floors floors{context, outbox};
-  custody::Spread spread{context, retries, saver, floors};
+  custody::Keepers keepers{context, outbox};
+  custody::Spread spread{context, retries, saver, floors, keepers};
   custody::Ages ages{context, keeper};
-  custody::Releases releases{context, outbox, keeper, floors};
+  custody::Releases releases{context, keeper, floors};
   custody::Consumers consumers{context, outbox, keeper, releases};
-  custody::EldersWord elders_word{context, ages, floors};
-  custody::FloorFetcher floor_fetcher{context, outbox, downloads, agreement, floors, elders_word};
-  custody::Proposer proposer{context, random, keeper, saver, spread, consumers, ages, floors};
-  custody::Voter voter{context,
-                       outbox,
-                       random,
-                       keeper,
-                       consumers,
-                       releases,
-                       ages,
-                       downloads,
-                       floors,
-                       std::bind_front(&Parts::endorse, this),
-                       [this](const ledger::Seal& seal) { fork_detector.examine(seal.origin, seal); }};
+  custody::FloorFetcher floor_fetcher{context,  outbox,  downloads, agreement,
+                                      releases, keepers, floors,    std::bind_front(&Parts::examine, this)};
+  custody::Checkpointer checkpointer{context,   random, keeper,   saver,   spread,
+                                     consumers, ages,   releases, keepers, floors};
+  custody::Releaser releaser{context,
+                             outbox,
+                             {keeper, replicator, feed, consumers, ages, floor_fetcher},
+                             downloads,
+                             releases,
+                             keepers,
+                             floors,
+                             std::bind_front(&Parts::examine, this)};
   custody::Trimmer trimmer{
       context,    outbox, keeper,
       consumers,  ages,   floors,
@@ -157,7 +156,7 @@ struct Parts {
   custody::Retrieval retrieval{context, outbox, lineages, replicator, feed};
 
  private:
-  void endorse(MemberId origin, const custody::Endorsement& endorsement, Instant now);
+  void examine(const ledger::Seal& seal) { fork_detector.examine(seal.origin, seal); }
   void on_settling(custody::Startup::Verdict verdict, Instant now);
 };
 

@@ -113,6 +113,26 @@ TEST(EmptyCopy, GetsWhatPeersStillHoldBelowTheGovernorsFloor) {
   EXPECT_TRUE(network.run_until_read({2}, 0, {"a"}));
 }
 
+TEST(ClosedAndTrimmedStream, IsFetchedAgainForAConsumer) {
+  TestNetwork network{4};
+  network.start_all();
+  ASSERT_EQ(network.commit(0, "books", {}), absl::OkStatus());
+  network.save(3, 1, "a");
+  ASSERT_TRUE(network.run_until_read({0, 1, 2}, 3, {"a"}));
+  network.kill(3);
+  ledger::Roster next = *network.roster;
+  next.former_members = {next.members.back()};
+  next.former_members[0].end = {.tip = network.status(1).streams[3].tip, .trimmed = true};
+  next.members.pop_back();
+  ASSERT_EQ(network[1].set_roster(network.roster = network.enact(next), network.now), absl::OkStatus());
+  network.run(15s);
+  network.wipe_replicas(0);
+  network.start(0);
+  ASSERT_TRUE(network.run_until_serving(0));
+  ASSERT_TRUE(network.run_until_read_to_end({1, 2}, 3, {"a"}));
+  EXPECT_TRUE(network.run_until_read_to_end({0}, 3, {"a"}));
+}
+
 TEST(OldLog, IsSetAsideAndNotErasedForTheGovernorsFloor) {
   TestNetwork network{3};
   network.start_all();

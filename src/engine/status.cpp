@@ -39,7 +39,7 @@ custody::StreamStatus stream_status(const Parts& parts, const Service& service, 
       .incomplete = is_told(custody::StreamFault::Kind::kIncomplete),
       .stalled = is_told(custody::StreamFault::Kind::kStalled),
       .reserved = parts.vouching.reservation(origin, extent.end.height) != 0};
-  if (const auto found = parts.voter.pinned_by().find(origin); found != parts.voter.pinned_by().end()) {
+  if (const auto found = parts.releaser.pinned_by().find(origin); found != parts.releaser.pinned_by().end()) {
     constexpr std::size_t kNamesMax = 4;
     std::copy_n(found->second.begin(), std::min(found->second.size(), kNamesMax),
                 std::back_inserter(status.pinned_by));
@@ -157,7 +157,7 @@ custody::Status status_of(const Parts& parts, const Service& service, const Note
   }
   parts.disks.report(status);
   std::set<MemberId> pinned_by;
-  for (const auto& [origin, members] : parts.voter.pinned_by())
+  for (const auto& [origin, members] : parts.releaser.pinned_by())
     pinned_by.insert(members.begin(), members.end());
   status.pinned_by.assign(pinned_by.begin(), pinned_by.end());
   status.replicas_unwritable = parts.disks.are_replicas_stalled(now) ||

@@ -6,6 +6,7 @@
 #include "custody/talking/message.h"
 #include "engine/test_network.h"
 #include "ledger/floor.h"
+#include "ledger/keepers.h"
 #include "multicast/wire/frames.h"
 
 namespace tallyrun::engine {
@@ -78,8 +79,13 @@ class HostileOrigin : public testing::Test {
     }
   }
 
-  // Hands out what it has announced, confirms whatever it is asked, and makes the most of each endorsement.
+  // Hands out what it has announced, releases and keeps whatever it is asked about, and collects signatures.
   void answer(const multicast::Actions& actions) {
+    if (network.now >= ask_at) {
+      ask_at = network.now + 500ms;
+      for (const auto& [member, floor] : announced)
+        liar->send_message(member, encode(custody::KeepingQuery{{kLiar}}));
+    }
     for (const auto& [peer, text] : actions.messages) {
       custody::Message message = custody::parse_message(text).value();
       if (!announced.contains(peer)) continue;
@@ -90,12 +96,17 @@ class HostileOrigin : public testing::Test {
         liar->send_message(peer,
                            encode(custody::Fragment{request->subject, 1, document.size(), 0, document}));
       }
-      if (auto* confirmations = std::get_if<custody::Confirmations>(&message)) {
-        if (std::exchange(confirmations->wants_reply, false)) liar->send_message(peer, encode(message));
+      if (const auto* query = std::get_if<custody::KeepingQuery>(&message)) {
+        const std::uint64_t named = custody::parse_note(network.node(4).notes[peer]).value_or(custody::Note{}).floor;
+        custody::Keeping keeping{UINT64_MAX};
+        for (const MemberId origin : query->origins)
+          keeping.words[origin] = {UINT64_MAX, UINT64_MAX, origin == kLiar ? named : 0};
+        liar->send_message(peer, encode(keeping));
       }
-      if (const auto* endorsement = std::get_if<custody::Endorsement>(&message)) {
+      if (const auto* keeping = std::get_if<custody::Keeping>(&message); keeping && keeping->proposal) {
         for (auto& [member, other] : announced) {
-          if (other.checkpoint == floor.checkpoint) other.signatures[peer] = endorsement->signature;
+          if (other.checkpoint.tip.mark == keeping->proposal->mark)
+            other.signatures[peer] = keeping->proposal->signature;
         }
       }
     }
@@ -108,6 +119,14 @@ class HostileOrigin : public testing::Test {
     ASSERT_TRUE(network.run_until([&] { return result == absl::OkStatus(); }));
   }
   custody::StreamStatus stream_at(std::size_t member) { return network.status(member).streams.at(4); }
+  // The honest ones of the liar's stream.
+  Members keepers() {
+    Members members;
+    for (const MemberId keeper : rank_keepers(*network.roster, kLiar, network.roster->keepers)) {
+      if (keeper != kLiar) members.push_back(index_of(keeper));
+    }
+    return members;
+  }
   void expect_kept(const Members& members, const Payloads& payloads) {
     for (const std::size_t member : members) {
       EXPECT_EQ(stream_at(member).first_sequence, 1) << member;
@@ -126,6 +145,7 @@ class HostileOrigin : public testing::Test {
   multicast::Multicast* liar = nullptr;
   ledger::Incarnation incarnation = 0;
   std::map<MemberId, ledger::Floor> announced;
+  Instant ask_at;
 };
 
 }  // namespace tallyrun::engine

@@ -11,17 +11,18 @@ bool is_signed_by_voter(const Roster& roster, MemberId voter, const Digest& dige
 
 void Floor::drop_invalid(const Roster& roster) {
   const Digest digest = checkpoint.digest(roster.network);
-  const std::size_t needed = roster.weak_quorum();
-  for (const auto& [voter, signature] : std::exchange(signatures, {})) {
-    if (signatures.size() < needed && is_signed_by_voter(roster, voter, digest, signature))
-      signatures[voter] = signature;
+  std::size_t lacking = roster.weak_quorum();
+  for (const auto& [signer, signature] : std::exchange(signatures, {})) {
+    const bool is_vote = lacking > 0 && is_signed_by_voter(roster, signer, digest, signature);
+    lacking -= is_vote ? 1 : 0;
+    if (is_vote || (signer == checkpoint.origin && verify(roster.keys_of(signer), digest, signature)))
+      signatures[signer] = signature;
   }
 }
 
-bool Floor::is_signed_by_origin(const Roster& roster) const {
-  const auto found = signatures.find(checkpoint.origin);
-  return found != signatures.end() &&
-         verify(roster.keys_of(checkpoint.origin), checkpoint.digest(roster.network), found->second);
+bool Floor::counts(const Roster& roster) const {
+  const auto has_signed = [&](MemberId voter) { return signatures.contains(voter); };
+  return std::cmp_greater_equal(std::ranges::count_if(roster.voters(), has_signed), roster.weak_quorum());
 }
 
 Bytes encode(const Floor& floor) {

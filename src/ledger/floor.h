@@ -1,7 +1,7 @@
-// The proof that a stream's beginning may be forgotten: a checkpoint, signed by a weak quorum of voters.
+// Where a stream may begin: a checkpoint, signed by a weak quorum of voters.
 //
-// A voter signs only once its retention is over, and every member has synced and consumed the blocks before
-// the checkpoint. One of a weak quorum is honest, so that is true, and one copy from anybody proves it.
+// A voter signs a checkpoint that is committed, that it has released, and whose retention is over. One of a
+// weak quorum is honest, so that is true. The origin's own signature adds that every member has released it.
 #pragma once
 
 #include "ledger/checkpoint.h"
@@ -12,12 +12,11 @@ struct Floor {
   Checkpoint checkpoint;
   std::map<MemberId, Signature> signatures;  // by voter, each of the checkpoint's digest
 
-  // Keeps only signatures by unretired keys of present voters, and no more than it needs to count.
+  // Keeps only signatures by unretired keys: its origin's, and as many present voters' as it needs to count.
   void drop_invalid(const Roster& roster);
-  // Provided that its signatures are valid.
-  bool counts(const Roster& roster) const { return signatures.size() >= roster.weak_quorum(); }
-  // Even if that has been removed since.
-  [[nodiscard]] bool is_signed_by_origin(const Roster& roster) const;
+  // These two provided that its signatures are valid.
+  bool counts(const Roster& roster) const;
+  bool is_signed_by_origin() const { return signatures.contains(checkpoint.origin); }
   bool operator==(const Floor&) const = default;
 };
 

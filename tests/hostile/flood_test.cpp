@@ -174,6 +174,20 @@ TEST_F(HostileFlood, OfFalseVotesAndQuestionsAboutCommits) {
   EXPECT_GT(committed(), before);
 }
 
+TEST_F(HostileFlood, OfFalseReleasesAndClaimsToKeep) {
+  const custody::KeepingQuery query{{kVictim, kBystander, kRogue}};
+  std::uint64_t count = 0;
+  endure("keeping", kManyFrames, [&] {
+    custody::Keeping keeping{.incarnation = UINT64_MAX, .proposal = custody::Keeping::Signed{++count}};
+    for (const MemberId origin : query.origins) keeping.words[origin] = {UINT64_MAX, UINT64_MAX, count, true};
+    rogue->send(keeping);
+    rogue->send(query);
+  });
+  const v1::NodeStatus seen = status();
+  for (const v1::MemberStatus& member : seen.members())
+    EXPECT_EQ(member.first_sequence(), 1) << member.name();
+}
+
 TEST_F(HostileFlood, OfBytesThatCanNeverBeVerified) {
   const Bytes bytes(60'000, 1);
   Offset offset = kFarAhead;

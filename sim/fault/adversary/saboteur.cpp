@@ -159,6 +159,7 @@ bool Saboteur::rewrite_message(MemberId from, MemberId to, custody::Message& mes
   if (const auto* piece = std::get_if<custody::Fragment>(&message))
     return zeal(from, vice_for(piece->subject)) == 0;
   if (auto* reply = std::get_if<custody::ChainReply>(&message)) show_evidence(from, to, *reply);
+  if (auto* keeping = std::get_if<custody::Keeping>(&message)) boast_of_keeping(from, to, *keeping);
   return true;
 }
 

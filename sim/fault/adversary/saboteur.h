@@ -82,6 +82,7 @@ class Saboteur {
   void announce_forgeries(MemberId from, MemberId to, custody::Note& note);
   void show_evidence(MemberId from, MemberId to, custody::ChainReply& reply);
   void show_retired_seal(MemberId from, MemberId to, custody::ChainReply& reply);
+  void boast_of_keeping(MemberId from, MemberId to, custody::Keeping& keeping);
   void answer(MemberId from, MemberId to, const custody::Message& message);
   void serve_forgery(MemberId from, MemberId to, const custody::FragmentRequest& request);
   void tell(MemberId from, MemberId to, custody::Message message);

@@ -71,20 +71,31 @@ void Saboteur::overhear(const Datagram& datagram) {
   }
 }
 
-// A forger of floors confirms and endorses whatever it hears of, and keeps every signature.
+// It has released and keeps whatever it is asked about, and has taken any floor that a forger shows, or none.
+void Saboteur::boast_of_keeping(MemberId from, MemberId to, custody::Keeping& keeping) {
+  for (auto& [origin, word] : keeping.words) {
+    if (index_of(origin) >= world_.machines.size()) continue;
+    if (tempted(from, Vice::kVouches)) word = {UINT64_MAX, UINT64_MAX, 0, true};
+    if (!tempted(from, Vice::kForgesFloors)) continue;
+    const auto& forged = forger_.checkpoint(origin, to);
+    word = {UINT64_MAX, UINT64_MAX, forged ? forged->tip.height : word.floor, true};
+  }
+}
+
+// A forger of floors signs whatever it hears of, and keeps every signature.
 void Saboteur::answer(MemberId from, MemberId to, const custody::Message& message) {
   if (const auto* request = std::get_if<custody::FragmentRequest>(&message))
     serve_forgery(from, to, *request);
   if (zeal(from, Vice::kForgesFloors) == 0) return;
-  if (const auto* asked = std::get_if<custody::Confirmations>(&message); asked && asked->wants_reply)
-    tell(from, to, custody::Confirmations{asked->salt, asked->proposals});
-  if (const auto* endorsement = std::get_if<custody::Endorsement>(&message))
-    forger_.collect(to, endorsement->signature);
+  if (const auto* keeping = std::get_if<custody::Keeping>(&message); keeping && keeping->proposal)
+    forger_.collect(to, keeping->proposal->signature);
   const auto* piece = std::get_if<custody::Fragment>(&message);
   if (piece == nullptr || piece->subject.kind != custody::Subject::Kind::kProposal) return;
   if (const absl::StatusOr<ledger::Checkpoint> proposal = ledger::parse_checkpoint(piece->bytes);
       proposal.ok())
-    tell(from, to, custody::Endorsement{forger_.sign(from, proposal->digest(world_.registry.network()))});
+    tell(from, to,
+         custody::Keeping{.proposal = {{proposal->tip.mark,
+                                        forger_.sign(from, proposal->digest(world_.registry.network()))}}});
 }
 
 void Saboteur::serve_forgery(MemberId from, MemberId to, const custody::FragmentRequest& request) {

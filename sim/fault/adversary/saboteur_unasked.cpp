@@ -30,8 +30,8 @@ void Saboteur::send(MemberId from, MemberId to, Bytes bytes) {
 }
 
 void Saboteur::harass(MemberId member, Vice vice, std::uint64_t spell) {
-  constexpr std::array kRestless{Vice::kReplays, Vice::kFloods, Vice::kBabbles, Vice::kInvents,
-                                 Vice::kRepairsUnasked};
+  constexpr std::array kRestless{Vice::kReplays, Vice::kFloods,         Vice::kBabbles,
+                                 Vice::kInvents, Vice::kRepairsUnasked, Vice::kForgesFloors};
   const std::vector<MemberId> members = world_.members();
   const MemberId victim = dice_.pick(members);
   for (int victims = 0; vice == Vice::kHoards && victims < 2; ++victims)
@@ -47,6 +47,8 @@ Bytes Saboteur::invent(MemberId member, MemberId victim, Vice vice) {
   Bytes bytes;
   Writer out{bytes};
   if (vice == Vice::kBabbles) return babble();
+  // Voters sign only when they are asked.
+  if (vice == Vice::kForgesFloors && dice_.chance(0.2)) tell(member, victim, custody::KeepingQuery{{member}});
   if (vice == Vice::kInvents) liar_.invent(out, member);
   if (vice == Vice::kReplays) {
     const Datagram& recording = dice_.pick(recorded_);

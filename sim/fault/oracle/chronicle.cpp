@@ -41,9 +41,12 @@ const Entry* Stream::block_of(const ledger::Receipt& receipt) const {
   return found == entries.end() ? nullptr : &*found;
 }
 
-ledger::Sequence Stream::first_untrimmed() const {
+ledger::Sequence Stream::first_untrimmed(std::optional<MemberId> at) const {
   ledger::Sequence first = ledger::kFirstSequence;
-  for (const Entry& entry : entries) first = std::max(first, entry.trimmed ? entry.tip.next_sequence : 0);
+  for (const Entry& entry : entries) {
+    if (entry.trimmed || (at && entry.left_by.contains(*at)))
+      first = std::max(first, entry.tip.next_sequence);
+  }
   return first;
 }
 

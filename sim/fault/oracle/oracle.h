@@ -109,6 +109,7 @@ class Oracle {
   void check_trim(MemberId trimmer, const Entry& entry);
   bool was_known_to_all(MemberId member, Moment moment);
   void check_retention(MemberId trimmer, const Entry& entry);
+  void check_left_to_keepers(MemberId member, Entry& last);
   void check_spared(MemberId member, const custody::StreamStatus& told, const Entry& floor);
   void note_erased(MemberId member, const custody::StreamStatus& told);
   void check_kept(MemberId member, const custody::StreamStatus& told, const Entry* end);

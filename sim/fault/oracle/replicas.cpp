@@ -1,5 +1,6 @@
 // What an honest member may store, and what it may drop. The same rules hold for every branch of every
 // stream, so a hostile origin is no excuse.
+#include "ledger/keepers.h"
 #include "sim/fault/world.h"
 
 namespace tallyrun::sim::fault {
@@ -86,10 +87,11 @@ void Oracle::check_extent(MemberId member, const custody::StreamStatus& told) {
     const bool is_blind = told.damaged_bytes > 0 && floor != nullptr &&
                           floor->tip.offset == told.retained.begin && first != nullptr &&
                           !world_.machine(member).holds(*first);
-    world_.trace.expect(told.retained.begin == 0 || is_blind ||
-                            (last != nullptr && last->tip.offset == told.retained.begin && last->trimmed),
-                        "no early trim", "{} begins the stream of {} at byte {}, without a floor", member,
-                        told.origin, told.retained.begin);
+    world_.trace.expect(
+        told.retained.begin == 0 || is_blind || (last != nullptr && last->tip.offset == told.retained.begin),
+        "no early trim", "{} begins the stream of {} at byte {}, where no block ends", member, told.origin,
+        told.retained.begin);
+    if (last != nullptr && !is_blind) check_left_to_keepers(member, *world_.chronicle.find_block(last->tip));
     const auto& closed = world_.machine(member).engine().roster()->find_present_or_former(told.origin)->end;
     if (floor != nullptr && floor->is_decreed) check_spared(member, told, *floor);
     closed && closed->trimmed ? note_erased(member, told) : check_kept(member, told, end);
@@ -152,6 +154,28 @@ void Oracle::check_trim(MemberId trimmer, const Entry& entry) {
     trace.expect(!subscriber.pins(entry), "no early trim",
                  "{} trims block {} of {}, which the named consumer at {} has not passed", trimmer,
                  entry.height(), origin, home);
+  }
+}
+
+// Above the floor, a member erases only what it has no more use for, and what enough members above it have.
+void Oracle::check_left_to_keepers(MemberId member, Entry& last) {
+  for (Entry* entry = &last; entry != nullptr && !entry->trimmed && entry->left_by.insert(member).second;
+       entry = entry->parent) {
+    world_.trace.count("repair: a block left to the keepers");
+    check_retention(member, *entry);
+    const auto holds_it = [&](const Subscriber& it) { return it.home() == member && it.pins(*entry); };
+    world_.trace.expect(has_held(member, *entry) && std::ranges::none_of(world_.subscribers, holds_it),
+                        "no early trim", "{} erases or skips block {} of {}, which it has not released",
+                        member, entry->height(), entry->origin());
+    const auto has_keepers = [&](const ledger::Roster* roster) {
+      const std::vector<MemberId> ranks = rank_keepers(*roster, entry->origin(), roster->members.size());
+      const auto keeps = [&](MemberId other) { return has_held(other, *entry); };
+      return std::cmp_greater_equal(std::count_if(ranks.begin(), std::ranges::find(ranks, member), keeps),
+                                    roster->keepers);
+    };
+    world_.trace.expect(std::ranges::any_of(world_.registry.issued(), has_keepers), "no early trim",
+                        "{} erases block {} of {}, which too few members above it keep", member,
+                        entry->height(), entry->origin());
   }
 }
 

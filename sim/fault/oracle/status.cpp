@@ -17,13 +17,15 @@ void Oracle::on_roster(MemberId member, std::shared_ptr<const ledger::Roster> ro
   if (!held.empty() && held.rbegin()->second == roster) return;
   held[now] = std::move(roster);
   for (const MemberId other : world_.members()) {
-    const auto has_removed_it = [&](const auto& entry) {
+    const auto leaves_it_out = [&](const auto& entry) {
       const auto& rosters = entry.second.rosters;
-      return !rosters.empty() &&
-             std::ranges::count(rosters.rbegin()->second->former_members, other, &ledger::Member::id) > 0;
+      if (rosters.empty()) return false;
+      const ledger::Roster& last = *rosters.rbegin()->second;
+      return last.find(other) != nullptr ? last.find(other)->suspended
+                                         : last.find_present_or_former(other) != nullptr;
     };
     Moment& until = record(other).left_out_until;
-    until = std::ranges::any_of(records_, has_removed_it) ? Moment::max() : std::min(until, now);
+    until = std::ranges::any_of(records_, leaves_it_out) ? Moment::max() : std::min(until, now);
   }
 }
 

@@ -69,11 +69,14 @@ void ForkDetector::on_chain_query(MemberId peer, ChainReply reply) {
   const MemberId origin = reply.query.origin;
   reply.synced = context_.archive.extent(origin).durable.offset;
   reply.floor = floors_.height(origin);
+  reply.trimmed = floors_.base(origin).tip.height;
   reply.promised = memory_.keeper().stored().peer(origin).promised;
   context_.run(
       context_.reads_of(origin),
       [&context = context_, origin, reply,
-       oldest = floors_.known(origin).checkpoint.seal]() mutable -> std::optional<ChainReply> {
+       oldest = reply.query.landmark.height <= reply.floor
+                    ? floors_.known(origin).checkpoint.seal
+                    : floors_.base(origin).seal]() mutable -> std::optional<ChainReply> {
         const Landmark landmark = reply.query.landmark;
         const Comparison comparison = compare(context.archive, origin, landmark);
         // A reply that neither agrees nor shows a seal disowns the block, so a failed read gets none.
@@ -166,7 +169,8 @@ void ForkDetector::give_up_damaged_end(MemberId origin) {
 
 void ForkDetector::examine(MemberId witness, const ledger::Seal& other) {
   // Of blocks that it does not hold, a node may still have a seal.
-  std::vector<ledger::Seal> kept{floors_.known(other.origin).checkpoint.seal};
+  std::vector<ledger::Seal> kept{floors_.known(other.origin).checkpoint.seal,
+                                 floors_.base(other.origin).seal};
   const auto& left_behind = memory_.keeper().latest().left_behind;
   if (left_behind.contains(other.origin)) kept.push_back(left_behind.at(other.origin));
 

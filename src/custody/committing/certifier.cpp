@@ -103,8 +103,8 @@ SealedTips Certifier::present_cut() const {
       sealed.seal = *seal;
     } else if (last_cut_ && last_cut_->streams.contains(origin) && last_cut_->streams.at(origin).tip == tip) {
       sealed = last_cut_->streams.at(origin);
-    } else if (const ledger::Checkpoint& floor = floors_.stored(origin).checkpoint; floor.tip == tip) {
-      sealed.seal = floor.seal;
+    } else if (const ledger::Checkpoint& base = floors_.base(origin); base.tip == tip) {
+      sealed.seal = base.seal;
     }
   }
   return cut;

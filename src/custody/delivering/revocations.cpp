@@ -2,6 +2,8 @@
 
 #include <bit>
 
+#include "ledger/keepers.h"
+
 namespace tallyrun::custody {
 namespace {
 
@@ -113,12 +115,24 @@ void Revocations::ask(MemberId origin, Appeal& appeal) {
     if (voter != context_.self && !(voter == origin && appeal.origin_vouches))
       outbox_.send(voter, ChainQuery{origin, block});
   }
+  for (const MemberId keeper : appeal.trimmed.empty() ? std::vector<MemberId>{} : keepers_of(origin)) {
+    if (!context_.is_voter(keeper)) outbox_.send(keeper, ChainQuery{origin, block});
+  }
+}
+
+// While this node was away.
+std::vector<MemberId> Revocations::keepers_of(MemberId origin) const {
+  std::vector<MemberId> keepers = rank_keepers(*context_.roster, origin, context_.roster->keepers + 1);
+  if (std::erase(keepers, context_.self) == 0 && keepers.size() > context_.roster->keepers)
+    keepers.pop_back();
+  return keepers;
 }
 
 void Revocations::on_chain_reply(MemberId peer, const ChainReply& reply, Instant now) {
   const MemberId origin = reply.query.origin;
   const Landmark& block = reply.query.landmark;
   const auto found = appeals_.find(origin);
+  if (found != appeals_.end() && reply.trimmed > block.height) found->second.trimmed[peer] = reply.trimmed;
   if (found == appeals_.end() || !reply.agrees) return;
   found->second.is_named_held |= block == found->second.named;
   if (reply.reservation != 0 && vouching_.is_outdated(origin, reply.reservation)) return;
@@ -127,9 +141,16 @@ void Revocations::on_chain_reply(MemberId peer, const ChainReply& reply, Instant
   if (!is_appealed(block)) return;
   Landmark& held = appeal.held[peer];
   if (held < block || !is_appealed(held)) held = block;
-  const auto vouches = [&](MemberId voter) {
+  const auto holds = [&](MemberId voter) {
     return (voter == origin && appeal.origin_vouches) ||
            (appeal.held[voter] >= block && is_appealed(appeal.held[voter]));
+  };
+  // A voter that has trimmed that height has taken some block there. Most keepers must say which.
+  const bool is_kept =
+      !appeal.trimmed.empty() &&
+      std::cmp_greater(2 * std::ranges::count_if(keepers_of(origin), holds), context_.roster->keepers);
+  const auto vouches = [&](MemberId voter) {
+    return holds(voter) || (is_kept && appeal.trimmed[voter] > block.height);
   };
   // Between two members, the other's word is all that there is.
   const std::size_t possible =

@@ -61,8 +61,9 @@ class Revocations {
  private:
   struct Appeal {
     std::vector<Landmark> chain;
-    bool origin_vouches = false;        // by signing, with a key that is not retired
-    std::map<MemberId, Landmark> held;  // by voter: the last of the chain that it is known to have
+    bool origin_vouches = false;                // by signing, with a key that is not retired
+    std::map<MemberId, Landmark> held;          // by voter: the last of the chain that it is known to have
+    std::map<MemberId, std::uint64_t> trimmed;  // by voter: a height
     unsigned questions = 0;
     Instant ends_at = kNever;  // unless it is open
     bool is_lost = false;
@@ -74,6 +75,7 @@ class Revocations {
 
   bool hangs_on_retired_key(const SignedBlock& block) const;
   bool leads_to(const ledger::Tip& named, const SignedBlock& block) const;
+  std::vector<MemberId> keepers_of(MemberId origin) const;
   void ask(MemberId origin, Appeal& appeal);
   void ask_who_holds(MemberId origin, const ledger::Tip& named, Appeal& appeal);
   ledger::Tip once_held(MemberId origin) const;

@@ -6,7 +6,7 @@ absl::StatusOr<ledger::Checkpoint> walk(store::Archive& archive, const ledger::N
                                         const ledger::Checkpoint& from, Goal goal) {
   constexpr std::size_t kStepBytes = 4 << 20;
   ledger::Tip tip = from.tip;
-  if (tip.offset >= goal.offset || tip.next_sequence >= goal.next_sequence) return from;
+  if (goal.is_reached_at(tip)) return from;
   const absl::Status astray = absl::NotFoundError("the stream does not go on from that checkpoint");
   std::optional<ledger::StreamState> state = from.state(network);
   if (!state) return astray;
@@ -20,7 +20,9 @@ absl::StatusOr<ledger::Checkpoint> walk(store::Archive& archive, const ledger::N
   for (const store::StoredBlock& block : *blocks) {
     const ledger::BlockHeader& header = block.header;
     if (!header.follows(tip)) return astray;
-    if (block.range().end > goal.offset || header.next_sequence() > goal.next_sequence) break;
+    if (block.range().end > goal.offset || header.next_sequence() > goal.next_sequence ||
+        header.height > goal.height)
+      break;
     if (state->advance(block)) return astray;
     tip = {block.range().end, header.height, header.next_sequence(), block.hash,
            block.batches.empty() ? tip.mark : ledger::mark_of(block.hash)};
@@ -29,6 +31,21 @@ absl::StatusOr<ledger::Checkpoint> walk(store::Archive& archive, const ledger::N
   if (last == nullptr) return from;
   return ledger::Checkpoint{from.origin, tip, state->numbers.encode(),
                             ledger::hash_block(network, *last).seal()};
+}
+
+void walk_to(const Context& context, MemberId origin, ledger::Checkpoint from, Goal goal,
+             std::function<void(absl::StatusOr<ledger::Checkpoint>, Instant)> on_arrived) {
+  from.origin = origin;
+  const std::uint64_t height = from.tip.height;
+  context.run(
+      context.reads_of(origin),
+      [&context, from = std::move(from), goal] { return walk(context.archive, context.network, from, goal); },
+      [=, &context, on_arrived = std::move(on_arrived)](absl::StatusOr<ledger::Checkpoint> reached,
+                                                        Instant now) {
+        reached.ok() && reached->tip.height > height
+            ? walk_to(context, origin, *std::move(reached), goal, on_arrived)
+            : on_arrived(std::move(reached), now);
+      });
 }
 
 }  // namespace tallyrun::custody

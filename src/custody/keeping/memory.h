@@ -70,9 +70,9 @@ struct ConsumerMemory {
 struct ReleaseMemory {
   using Sequences = std::map<MemberId, ledger::Sequence>;  // by origin
 
-  Sequences own;  // the node has agreed to trim what lies before
-  // What may have been agreed on a lost disk, or before it joined. Nothing until the voters have said.
-  std::optional<Sequences> inherited = Sequences{};
+  Sequences own;                     // the node has released what lies before
+  std::set<MemberId> beyond_doubt;   // the streams that have no floor but those which this disk has released
+  std::uint64_t roster_version = 0;  // up to which it has looked for its own suspension
 
   bool operator==(const ReleaseMemory&) const = default;
 };
@@ -93,7 +93,6 @@ struct AgeMemory {
   Duration uptime{};
   Duration recovered_at{};          // the uptime at the end of the last recovery; zero if there was none
   std::vector<Snapshot> snapshots;  // the oldest first
-  std::set<MemberId> ever_held;     // the streams of which it has had a block, or may have on a lost disk
 
   bool operator==(const AgeMemory&) const = default;
 };
@@ -126,7 +125,7 @@ struct Memory {
   std::map<MemberId, Fork> forks;                // ForkDetector
   std::map<MemberId, Cutoffs> cutoffs;           // CutoffBook
   AgeMemory ages;                                // Ages
-  WaypointMemory waypoints;                      // Proposer
+  WaypointMemory waypoints;                      // Checkpointer
   std::map<MemberId, ledger::Seal> left_behind;  // Trimmer: the last block that it held before a jump
   std::map<MemberId, ledger::Tip> once_held;     // Revocations: of streams that have a revoked producer
   Offset log_end = 0;                            // Keeper: a log that ends before this has lost its tail

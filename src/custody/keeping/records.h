@@ -18,7 +18,8 @@ struct FloorsRecord {
   static constexpr std::string_view kName = "floors";
   static constexpr std::size_t kBytesPerSignature = 8 + sizeof(ledger::Signature);
 
-  std::map<MemberId, ledger::Floor> floors;  // by origin
+  std::map<MemberId, ledger::Floor> floors;      // by origin
+  std::map<MemberId, ledger::Checkpoint> bases;  // of the copies that begin above their floors
 };
 
 // The governors' highest floor of the node's own stream.

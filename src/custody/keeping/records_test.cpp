@@ -36,10 +36,10 @@ Memory old_memory() {
   memory.consumers.named["ledger"] = {
       .cursor = {{{kOrigin, {8, {9}}}}}, .scope = Scope::kNamedStreams, .in_doubt = {kOrigin}};
   memory.consumers.lost = {10};
-  memory.releases = {.own = {{kOrigin, 20}}, .inherited = ReleaseMemory::Sequences{{kOrigin, 21}}};
+  memory.releases = {.own = {{kOrigin, 20}}};
   memory.forks[kOrigin].one = kSeal;
   memory.cutoffs[kOrigin] = {.withdrawal = {1, {2}}, .is_final = {{cutoff, true}}};
-  memory.ages = {.uptime = 11h, .recovered_at = 1h, .snapshots = {{17s, {18, 19}}}, .ever_held = {kOrigin}};
+  memory.ages = {.uptime = 11h, .recovered_at = 1h, .snapshots = {{17s, {18, 19}}}};
   memory.waypoints.to_propose = {kCheckpoint};
   memory.left_behind[kOrigin] = kSeal;
   memory.once_held[kOrigin] = kTip;
@@ -79,10 +79,9 @@ TEST(Records, SurviveEncoding) {
   for_each_record([](const auto& record) { expect_to_parse_as(encode_record(record), record); });
   Memory memory = old_memory();
   memory.consumers.named["\xff"].owner = "treasury";
-  for (const auto& inherited : {std::optional<ReleaseMemory::Sequences>{}, {ReleaseMemory::Sequences{}}}) {
-    memory.releases.inherited = inherited;
-    expect_to_parse_as(encode_record(memory), memory);
-  }
+  memory.releases.beyond_doubt = {kOrigin};
+  memory.releases.roster_version = 3;
+  expect_to_parse_as(encode_record(memory), memory);
   expect_to_parse_as(encode_record(Memory{}), Memory{});
 }
 

@@ -14,8 +14,10 @@ absl::StatusOr<Message> parse_message(ByteView bytes) {
   if (tagged->kind_case() == schema::OneOff::KIND_NOT_SET) return absl::UnimplementedError("unknown message");
   Message message;
   if (!schema::read_message(*tagged, message)) return malformed();
-  const auto* confirmations = std::get_if<Confirmations>(&message);
-  if (confirmations && confirmations->proposals.size() > Confirmations::kStreamsMax) return malformed();
+  const auto* query = std::get_if<KeepingQuery>(&message);
+  if (query && query->origins.size() > KeepingQuery::kStreamsMax) return malformed();
+  const auto* keeping = std::get_if<Keeping>(&message);
+  if (keeping && keeping->words.size() > KeepingQuery::kStreamsMax) return malformed();
   return message;
 }
 

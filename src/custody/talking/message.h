@@ -28,7 +28,7 @@ struct ChainReply {
   Offset synced = 0;
   std::uint64_t floor = 0;  // its height
   ledger::Incarnation promised = 0;
-  ledger::Sequence spared = 0;  // the first that it has not synced, or that its consumers have not passed
+  std::uint64_t trimmed = 0;  // the height up to which it has
   // The roster under which it took that block, unless that was surely the latest.
   std::uint64_t reservation = 0;
 
@@ -60,28 +60,39 @@ struct Fragment {
   bool operator==(const Fragment&) const = default;
 };
 
-// "I have synced these streams up to these proposals, and my named consumers have passed them."
-struct Confirmations {
-  static constexpr std::size_t kStreamsMax = 64;
-  // Eight bytes of a digest that the sender has salted, so that no origin can make two proposals agree in
-  // them.
-  using Tag = std::uint64_t;
+// "What have you released of these streams, and what do you keep?"
+struct KeepingQuery {
+  static constexpr std::size_t kStreamsMax = 20;
 
-  std::uint64_t salt = 0;
-  std::map<MemberId, Tag> proposals;  // by origin
-  bool wants_reply = false;           // about the same streams
+  std::vector<MemberId> origins;
 
-  Tag tag_of(const ledger::Digest& proposal) const {
-    return ledger::mark_of(ledger::Hasher{}.fixed(salt).bytes(proposal).finish());
-  }
-  bool operator==(const Confirmations&) const = default;
+  bool operator==(const KeepingQuery&) const = default;
 };
 
-// From a voter to an origin: its signature on that origin's proposal.
-struct Endorsement {
-  ledger::Signature signature{};
+struct Keeping {
+  struct Word {
+    ledger::Sequence released = 0;  // nobody need keep the batches before this one for the sender
+    // Those before this one are committed and synced there. It erases none that a member has not released,
+    // unless enough members above it keep that.
+    ledger::Sequence kept = 0;
+    std::uint64_t floor = 0;  // the height of the one that it has taken
+    bool is_willing = false;  // it has released all that the origin has asked of it
 
-  bool operator==(const Endorsement&) const = default;
+    bool operator==(const Word&) const = default;
+  };
+  // A voter's signature on a checkpoint.
+  struct Signed {
+    ledger::Mark mark = 0;
+    ledger::Signature signature{};
+
+    bool operator==(const Signed&) const = default;
+  };
+
+  ledger::Incarnation incarnation = 0;  // the sender's
+  std::map<MemberId, Word> words;       // by origin
+  std::optional<Signed> proposal;       // the asker's
+
+  bool operator==(const Keeping&) const = default;
 };
 
 // "This is the roster that I follow." It is also how a former member learns of its removal.
@@ -123,23 +134,6 @@ struct Holdings {
   bool operator==(const Holdings&) const = default;
 };
 
-// To a voter, from a member that is new or has lost its disk: "How far may these streams be trimmed?"
-struct ReleasesQuery {
-  MemberId first{};
-
-  bool operator==(const ReleasesQuery&) const = default;
-};
-
-struct ReleasesReply {
-  static constexpr std::size_t kStreamsMax = 96;
-
-  MemberId first{};
-  bool is_known = false;
-  std::vector<ledger::Sequence> safe_from;  // of that origin, and of those with the next ids
-
-  bool operator==(const ReleasesReply&) const = default;
-};
-
 // To a removed member: "Send me your blocks, from the one that holds byte `begin`, up to `end`."
 struct TailQuery {
   Offset begin = 0, end = 0;
@@ -178,10 +172,10 @@ using quorum::SignatureReply;
 using quorum::SignatureRequest;
 
 using Message =
-    std::variant<ChainQuery, ChainReply, Fork, FragmentRequest, Fragment, Confirmations, Endorsement,
-                 RosterDigest, IncarnationQuery, IncarnationEnd, HoldingsQuery, Holdings, ReleasesQuery,
-                 ReleasesReply, TailQuery, TailPart, CutoffNews, Countersignature, SignatureRequest,
-                 SignatureReply, quorum::Question, quorum::Answer, quorum::PreparesQuery, quorum::Prepares>;
+    std::variant<ChainQuery, ChainReply, Fork, FragmentRequest, Fragment, KeepingQuery, Keeping, RosterDigest,
+                 IncarnationQuery, IncarnationEnd, HoldingsQuery, Holdings, TailQuery, TailPart, CutoffNews,
+                 Countersignature, SignatureRequest, SignatureReply, quorum::Question, quorum::Answer,
+                 quorum::PreparesQuery, quorum::Prepares>;
 
 Bytes encode(const Message& message);
 // UNIMPLEMENTED for a kind that only a later release knows, which is no fault of the sender.

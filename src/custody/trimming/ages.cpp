@@ -15,11 +15,9 @@ void Ages::tick(Instant now) {
 void Ages::on_recovered(Instant now) {
   AgeMemory& memory = memory_.change(now);
   memory.recovered_at = memory.uptime = std::max(memory.uptime, Duration{1});
-  for (const ledger::Member* member : context_.roster->everybody()) memory.ever_held.insert(member->id);
 }
 
 void Ages::on_end(MemberId origin, std::uint64_t height) {
-  if (height > 0) memory_.change(kNever).ever_held.insert(origin);
   const std::vector<Snapshot>& snapshots = memory_.latest().snapshots;
   if (snapshots.empty() || snapshots.back().height_of(origin) <= height) return;
   for (Snapshot& snapshot : memory_.change(kLongAgo).snapshots) {
@@ -49,10 +47,6 @@ std::uint64_t Ages::height_past_retention(MemberId origin) const {
 
 bool Ages::has_short_memory() const {
   return memory_.latest().uptime - memory_.latest().recovered_at < context_.roster->retention;
-}
-
-bool Ages::may_have_held(MemberId origin) const {
-  return memory_.latest().ever_held.contains(origin) || memory_.keeper().latest().own.recovering;
 }
 
 }  // namespace tallyrun::custody

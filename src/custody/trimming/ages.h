@@ -21,8 +21,6 @@ class Ages {
   std::uint64_t height_past_retention(MemberId origin) const;
   // Whether the node is new or has recovered within the retention.
   bool has_short_memory() const;
-  // Any block of that stream, now or ever, on this disk or on one that is lost.
-  bool may_have_held(MemberId origin) const;
 
  private:
   void take_snapshot(AgeMemory& memory) const;

@@ -89,7 +89,7 @@ absl::Status Consumers::check(const std::string& name, const ledger::Cursor& cur
 // gets a fault.
 absl::Status Consumers::check_hold(const std::string& name, const ledger::Cursor& committed) const {
   if (!releases_.can_hold())
-    return absl::UnavailableError("too few voters have said how far the streams may be trimmed already");
+    return absl::UnavailableError("the node has not yet heard how far the streams are trimmed already");
   const auto found = memory_.latest().named.find(name);
   if (found == memory_.latest().named.end()) return absl::OkStatus();
   for (const MemberId origin : all_streams()) {

@@ -5,11 +5,13 @@ namespace tallyrun::custody {
 void FloorFetcher::on_heard_of(MemberId origin, std::uint64_t height, MemberId holder, Instant now) {
   const bool is_wanted = height > floors_.height(origin) ||
                          (height > 0 && height == floors_.height(origin) && is_unproven(origin));
-  if (!is_wanted) return;
-  if (!agreement_.is_beyond_doubt(now)) {
-    put_off_[origin] = std::max(put_off_.of(origin), height);
+  const auto& offered = offered_.of(origin);
+  const bool is_covered = !offered.empty() && !is_unproven(origin) && offered.begin()->first <= height &&
+                          height <= offered.rbegin()->first;
+  // Any other holder may have left the origin's signature out.
+  if (!is_wanted || (is_covered && (holder != origin || offered.rbegin()->second.is_signed_by_origin())))
     return;
-  }
+  if (!agreement_.is_beyond_doubt(now)) return;
   if (const auto asked = asked_.find(origin); asked != asked_.end() && asked->second.contains(holder)) return;
   downloads_.fetch({Subject::Kind::kFloor, origin}, holder, floors_.size_max(origin), now);
 }
@@ -27,23 +29,21 @@ void FloorFetcher::on_fetched(MemberId holder, MemberId origin, ByteView documen
 void FloorFetcher::check(MemberId holder, ledger::Floor floor) {
   context_.run(
       Executor::kBulk,
-      [roster = context_.roster, floor = std::move(floor)]() mutable -> std::optional<Checked> {
+      [roster = context_.roster, floor = std::move(floor)]() mutable -> std::optional<ledger::Floor> {
         // So that not even a weak quorum can invent a block.
         const ledger::Seal& seal = floor.checkpoint.seal;
         if (!seal.signed_by(roster->network,
                             roster->find_present_or_former(seal.origin)->keys_at(seal.height)))
           return std::nullopt;
-        const bool binds_origin = roster->find(seal.origin) != nullptr || floor.is_signed_by_origin(*roster);
         floor.drop_invalid(*roster);
-        return Checked{std::move(floor), binds_origin};
+        return std::move(floor);
       },
-      [this, roster = context_.roster, holder](std::optional<Checked> checked, Instant now) {
+      [this, roster = context_.roster, holder](std::optional<ledger::Floor> checked, Instant now) {
         if (checked && roster == context_.roster) on_checked(holder, *std::move(checked), now);
       });
 }
 
-void FloorFetcher::on_checked(MemberId holder, Checked checked, Instant now) {
-  auto& [floor, binds_origin] = checked;
+void FloorFetcher::on_checked(MemberId holder, ledger::Floor floor, Instant now) {
   const MemberId origin = floor.checkpoint.origin;
   if (floor.checkpoint.tip.height < floors_.height(origin)) return;
   const ledger::Digest digest = floor.checkpoint.digest(context_.network);
@@ -58,7 +58,7 @@ void FloorFetcher::on_checked(MemberId holder, Checked checked, Instant now) {
       floor.signatures.emplace(voter, countersignature.signature);
   }
   if (!floor.counts(*context_.roster)) {
-    if (binds_origin) elders_word_.on_shown(floor);
+    if (is_from_before_admission(floor)) offer(floor, now);
     unproven.is_shown = true;
     if (floor.checkpoint.tip.height > unproven.shown.height) unproven.shown = floor.checkpoint.tip;
     unproven.is_held |= holder == context_.self;
@@ -68,13 +68,78 @@ void FloorFetcher::on_checked(MemberId holder, Checked checked, Instant now) {
   unproven.is_held = false;
   if (unproven.shown.height <= floor.checkpoint.tip.height) unproven_.erase(origin);
   if (holder == context_.self) return;
-  if (floor.checkpoint.tip.height > floors_.height(origin)) asked_.erase(origin);
-  floors_.add(std::move(floor), now);
+  floor.checkpoint == floors_.known(origin).checkpoint && !floors_.is_ordered(origin)
+      ? floors_.add(std::move(floor), now)
+      : offer(std::move(floor), now);
+}
+
+// A network that has grown needs more signatures than its old floors have. A newcomer begins at one all the
+// same, if it counted under some roster between its block and the newcomer's admission.
+bool FloorFetcher::is_from_before_admission(const ledger::Floor& floor) const {
+  const ledger::Checkpoint& checkpoint = floor.checkpoint;
+  return context_.archive.extent(checkpoint.origin).end.height == 0 && releases_.has_first_disk() && releases_.is_in_doubt(checkpoint.origin) &&
+         std::ranges::any_of(context_.roster->chain(), [&](const ledger::Roster* step) {
+           return step->version >= checkpoint.seal.terms.roster_version && step->find(checkpoint.origin) &&
+                  !step->find_present_or_former(context_.self) && floor.counts(*step);
+         });
+}
+
+void FloorFetcher::offer(ledger::Floor floor, Instant now) {
+  const MemberId origin = floor.checkpoint.origin;
+  const ledger::Tip tip = floor.checkpoint.tip;
+  if (releases_.released(origin) < tip.next_sequence) on_stray_(floor.checkpoint.seal);
+  auto& offered = offered_[origin];
+  ledger::Floor& known = offered[tip.height];
+  if (known.checkpoint == floor.checkpoint && known.is_signed_by_origin())
+    floor.signatures.insert(known.signatures.extract(origin));
+  known = std::move(floor);
+  if (offered.size() > 2) offered.erase(std::next(offered.begin()));
+  take_best(origin, now);
+}
+
+bool FloorFetcher::may_take(const ledger::Floor& floor, Instant now) {
+  const MemberId origin = floor.checkpoint.origin;
+  const ledger::Tip& tip = floor.checkpoint.tip;
+  if (origin == context_.self && floor.is_signed_by_origin()) return true;
+  const bool is_released = releases_.released(origin) >= tip.next_sequence;
+  const bool counts = floor.counts(*context_.roster);
+  const ledger::Tip end = context_.archive.extent(origin).end;
+  if (!counts && !is_from_before_admission(floor)) return false;
+  if (is_released && keepers_.confirm(origin, tip)) return true;
+
+  const std::uint64_t missing = bytes_missing(floor.checkpoint, end, context_.archive.proven_damage());
+  if (!releases_.is_in_doubt(origin)) {
+    if (missing == 0) return false;
+    if (!is_released) return keepers_.have_all_taken(origin, tip);
+  }
+  return !keepers_.object(origin, tip, tip.may_follow(end) ? end.next_sequence : 0) ||
+         (counts && floor.is_signed_by_origin() && tip.height == offered_.of(origin).rbegin()->first &&
+          stalls_.has_stalled(floor.checkpoint, missing, now));
+}
+
+void FloorFetcher::take_best(MemberId origin, Instant now) {
+  auto& offered = offered_.at(origin);
+  offered.erase(offered.begin(),
+                offered.upper_bound(floors_.height(origin) - (floors_.is_ordered(origin) ? 1 : 0)));
+  const auto best = std::find_if(offered.rbegin(), offered.rend(),
+                                 [&](const auto& it) { return may_take(it.second, now); });
+  if (best != offered.rend() || offered.empty()) stalls_.forget(origin);
+  if (best == offered.rend()) return;
+  floors_.add(std::move(best->second), now);
+  offered.erase(offered.begin(), best.base());
+  asked_.erase(origin);
+  keepers_.on_floor(origin);
+}
+
+ledger::Sequence FloorFetcher::shown(MemberId origin) const {
+  const auto& offered = offered_.of(origin);
+  return offered.empty() || awaits_proof(origin) ? 0 : offered.rbegin()->second.checkpoint.tip.next_sequence;
 }
 
 void FloorFetcher::follow_roster() {
   asked_.clear();
   unproven_.clear();
+  for (const auto& [origin, offered] : std::exchange(offered_, {})) stalls_.forget(origin);
   for (const ledger::Member* member : context_.roster->everybody()) {
     if (floors_.height(member->id) > 0 && !floors_.is_ordered(member->id))
       check(context_.self, floors_.known(member->id));
@@ -82,7 +147,9 @@ void FloorFetcher::follow_roster() {
 }
 
 void FloorFetcher::tick(Instant now) {
-  if (agreement_.is_beyond_doubt(now)) put_off_ = {};
+  for (const auto& [origin, offered] : offered_) {
+    if (!offered.empty()) take_best(origin, now);
+  }
   if (now < ask_again_at_) return;
   ask_again_at_ = now + context_.periods.lease();
   std::erase_if(unproven_, [&](const auto& entry) {

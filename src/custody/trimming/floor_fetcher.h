@@ -4,43 +4,54 @@
 
 #include "custody/talking/downloads.h"
 #include "custody/talking/roster_agreement.h"
-#include "custody/trimming/elders_word.h"
+#include "custody/trimming/keepers.h"
+#include "custody/trimming/releases.h"
+#include "custody/trimming/stalls.h"
 
 namespace tallyrun::custody {
 
 // Fetches a floor from whoever names a higher one, and checks it against the present voters. After a change
 // of roster a copy may have too few signatures that count. Its holders then make up for that with their own,
 // which each collects at once, before any of them can be lost.
+//
+// The signatures do not prove that every member has released it, so it takes a floor only in these cases:
+//
+//   - It has released it, and the keepers confirm it.
+//   - It lacks blocks below it, and every keeper has taken it.
+//   - It may have released it on another disk, or was not asked, and no keeper in touch has what it lacks. A
+//     keeper that only says so is passed over after a lease, if the origin has signed.
+//   - It has signed it itself, as its origin.
 class FloorFetcher {
  public:
+  // Is given the seal of a floor that this node has not released. It may prove a fork.
+  using OnStray = std::function<void(const ledger::Seal& seal)>;
+
   FloorFetcher(const Context& context, Outbox& outbox, Downloads& downloads, const RosterAgreement& agreement,
-               Floors& floors, EldersWord& elders_word)
+               const Releases& releases, Keepers& keepers, Floors& floors, OnStray on_stray)
       : context_{context},
         outbox_{outbox},
         downloads_{downloads},
         agreement_{agreement},
+        releases_{releases},
+        keepers_{keepers},
         floors_{floors},
-        elders_word_{elders_word} {}
+        on_stray_{std::move(on_stray)} {}
 
   void on_heard_of(MemberId origin, std::uint64_t height, MemberId holder, Instant now);
   void on_fetched(MemberId holder, MemberId origin, ByteView document);
   void follow_roster();
   void tick(Instant now);
 
+  // Where the highest floor lies that it has checked, and may not take yet. Or zero.
+  ledger::Sequence shown(MemberId origin) const;
   // Whether the highest floor that this node has lately seen does not count. Other members should be asked.
   bool is_unproven(MemberId origin) const { return unproven_.contains(origin); }
   // The same, if that is a floor which it has never seen proven.
   bool awaits_proof(MemberId origin) const {
     return is_unproven(origin) && unproven_.at(origin).shown.height > floors_.height(origin);
   }
-  // The highest that a member has named, and that is not fetched while the roster is in doubt. Or zero.
-  std::uint64_t height_put_off(MemberId origin) const { return put_off_.of(origin); }
 
  private:
-  struct Checked {
-    ledger::Floor floor;
-    bool binds_origin = false;  // that has signed it, or is a member and can still object
-  };
   struct Countersignature {
     ledger::Digest of{};
     ledger::Signature signature{};
@@ -54,17 +65,26 @@ class FloorFetcher {
   };
 
   void check(MemberId holder, ledger::Floor floor);
-  void on_checked(MemberId holder, Checked checked, Instant now);
+  void on_checked(MemberId holder, ledger::Floor floor, Instant now);
+  bool is_from_before_admission(const ledger::Floor& floor) const;
+  void offer(ledger::Floor floor, Instant now);
+  bool may_take(const ledger::Floor& floor, Instant now);
+  void take_best(MemberId origin, Instant now);
 
   const Context& context_;
   Outbox& outbox_;
   Downloads& downloads_;
   const RosterAgreement& agreement_;
+  const Releases& releases_;
+  Keepers& keepers_;
   Floors& floors_;
-  EldersWord& elders_word_;
+  const OnStray on_stray_;
+  // By origin and height: the lowest and the highest. So neither a stale nor a premature one blocks the
+  // other.
+  MemberMap<std::map<std::uint64_t, ledger::Floor>> offered_;
+  Stalls stalls_{context_};
   std::map<MemberId, std::set<MemberId>> asked_;  // by origin: who has sent a copy within this lease
   std::map<MemberId, Unproven> unproven_;         // by origin
-  MemberMap<std::uint64_t> put_off_;              // by origin
   Instant ask_again_at_ = kLongAgo;
 };
 

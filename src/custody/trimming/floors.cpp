@@ -34,7 +34,9 @@ const ledger::Floor& floor_in(const Floors::Record& record, MemberId origin) {
 Floors::Floors(const Context& context, Outbox& outbox) : context_{context}, outbox_{outbox} {
   for (const Store store : kStores) {
     const Bytes record = context.archive.get(kRecord, store).value_or(Bytes{});
-    for (auto& [origin, floor] : parse_record<FloorsRecord>(record).value_or(FloorsRecord{}).floors) {
+    FloorsRecord found = parse_record<FloorsRecord>(record).value_or(FloorsRecord{});
+    bases_.merge(found.bases);
+    for (auto& [origin, floor] : found.floors) {
       const std::uint64_t height = floor.checkpoint.tip.height;
       if (origin == context.self) own_heights_[store] = height;
       if (!stored_.contains(origin) || height > stored(origin).checkpoint.tip.height)
@@ -57,9 +59,15 @@ const ledger::Floor& Floors::known(MemberId origin) const {
   return or_ordered(origin, floor_in(unstored_.contains(origin) ? unstored_ : stored_, origin));
 }
 
+const ledger::Checkpoint& Floors::base(MemberId origin) const {
+  const ledger::Checkpoint& floor = stored(origin).checkpoint;
+  const auto found = bases_.find(origin);
+  return found != bases_.end() && found->second.tip.height > floor.tip.height ? found->second : floor;
+}
+
 std::size_t Floors::size_max(MemberId origin) const {
   const std::size_t producers = context_.roster->find_present_or_former(origin)->producers.size();
-  const std::size_t signatures = std::min(context_.id_limit, ledger::kVotersMax) / 3 + 3;
+  const std::size_t signatures = std::min(context_.id_limit, ledger::kVotersMax) / 3 + 4;
   return ledger::kCheckpointOverheadMax + producers * ledger::SavedNumbers::kProducerBytesMax +
          signatures * std::max(ledger::kFloorBytesPerSignature, FloorsRecord::kBytesPerSignature);
 }
@@ -67,7 +75,7 @@ std::size_t Floors::size_max(MemberId origin) const {
 // So that the floor outlives the voters who made it: each holder's copy brings one signature that counts.
 void Floors::countersign(ledger::Floor& floor) const {
   const ledger::SigningKey* key = context_.signing_key();
-  if (key != nullptr && context_.is_voter(context_.self))
+  if (key != nullptr && (context_.is_voter(context_.self) || floor.checkpoint.origin == context_.self))
     floor.signatures[context_.self] = key->sign(floor.checkpoint.digest(context_.network));
 }
 
@@ -77,14 +85,25 @@ void Floors::add(ledger::Floor floor, Instant now) {
   const ledger::StreamEnd* end = context_.end_of(origin);
   const bool is_renewal = floor.checkpoint == known(origin).checkpoint && !floor.signatures.empty();
   if ((tip.height <= height(origin) && !is_renewal) || (end && tip.offset > end->tip.offset)) return;
-  // The others wait for its own, a stream may wait to jump, or much of the disk is at stake.
+  hurry_for(origin, tip, now);
+  countersign(floor);
+  unstored_[origin] = std::move(floor);
+}
+
+void Floors::add_base(ledger::Checkpoint base, Instant now) {
+  const MemberId origin = base.origin;
+  if (base.tip.height <= this->base(origin).tip.height || unstored_bases_.contains(origin)) return;
+  hurry_for(origin, base.tip, now);
+  unstored_bases_[origin] = std::move(base);
+}
+
+// The others wait for its own, a stream may wait to jump, or much of the disk is at stake.
+void Floors::hurry_for(MemberId origin, const ledger::Tip& tip, Instant now) {
   constexpr std::uint64_t kMuchBytes = 64 << 20;
   const store::Extent extent = context_.archive.extent(origin);
   if (origin == context_.self || tip.height > extent.end.height ||
       tip.offset > extent.begin.offset + kMuchBytes)
     store_at_ = std::min(store_at_, now + context_.periods.hurried());
-  countersign(floor);
-  unstored_[origin] = std::move(floor);
 }
 
 void Floors::follow_roster() {
@@ -139,23 +158,29 @@ void Floors::write(Store store) {
   Record fresh = unstored_;
   std::erase_if(fresh, [&](const auto& it) { return context_.archive.store_of(it.first) != store; });
   const std::uint64_t own_height = floor_in(stored_, context_.self).checkpoint.tip.height;
-  Record record = fresh;
-  if (!fresh.empty() || own_heights_[store] < own_height) record.merge(record_for(store));
+  const Bases fresh_bases = store == Store::kReplicas ? unstored_bases_ : Bases{};
+  std::optional<FloorsRecord> record;
+  if (!fresh.empty() || !fresh_bases.empty() || own_heights_[store] < own_height) {
+    record = {fresh, fresh_bases};
+    record->floors.merge(record_for(store));
+    std::erase_if(bases_, [&](const auto& it) {
+      return it.second.tip.height <= floor_in(stored_, it.first).checkpoint.tip.height;
+    });
+    if (store == Store::kReplicas) record->bases.insert(bases_.begin(), bases_.end());
+  }
   std::size_t record_bytes_max = size_max(context_.self);
   if (store == Store::kReplicas) {
-    for (const MemberId origin : context_.origins) record_bytes_max += size_max(origin);
+    for (const MemberId origin : context_.origins) record_bytes_max += 2 * size_max(origin);
   }
 
   context_.run(
       upkeep_of(store),
       [&archive = context_.archive, store, record = std::move(record), record_bytes_max] {
         set_room_aside(archive, store, record_bytes_max);
-        return record.empty()
-                   ? std::nullopt
-                   : std::optional{archive.put(kRecord, encode_record(FloorsRecord{record}), store)};
+        return record ? std::optional{archive.put(kRecord, encode_record(*record), store)} : std::nullopt;
       },
-      [this, store, own_height, fresh = std::move(fresh)](const std::optional<absl::Status>& written,
-                                                          Instant now) {
+      [this, store, own_height, fresh = std::move(fresh), fresh_bases](
+          const std::optional<absl::Status>& written, Instant now) {
         writing_.erase(store);
         if (postponed_.erase(store) > 0) store_at_ = now;
         if (!written) return;
@@ -167,6 +192,8 @@ void Floors::write(Store store) {
           stored_[origin] = floor;
           if (unstored_.at(origin) == floor) unstored_.erase(origin);
         }
+        for (const auto& [origin, base] : fresh_bases)
+          bases_[origin] = unstored_bases_.extract(origin).mapped();
       });
 }
 

@@ -8,12 +8,15 @@
 
 namespace tallyrun::custody {
 
-// The highest floor of each stream that this node has seen proven, by the voters or by the governors. It is
+// The highest floor of each stream that this node has taken, from the voters or from the governors. It is
 // stored before anything is trimmed, since it may be the last copy. It is handed to whoever asks, so that a
 // stream outlives its origin and an origin outlives its disk.
 //
 // The governors' floors are kept only in the roster, and nobody countersigns them. So they go with a roster
 // that turns out void, and the voters' floor below counts again.
+//
+// A node that leaves blocks to the keepers stores a checkpoint above the floor too: the base of its copy.
+// Nobody has signed that, and it is handed to nobody.
 class Floors {
  public:
   using Record = std::map<MemberId, ledger::Floor>;
@@ -27,21 +30,27 @@ class Floors {
   std::uint64_t height(MemberId origin) const { return known(origin).checkpoint.tip.height; }
   // Whether the known one rests on the roster alone.
   bool is_ordered(MemberId origin) const { return height(origin) > 0 && known(origin).signatures.empty(); }
+  // The stored checkpoint up to which the copy may be trimmed: the floor, or a later one.
+  const ledger::Checkpoint& base(MemberId origin) const;
   // Of an encoded floor of that stream.
   std::size_t size_max(MemberId origin) const;
 
   // A lower one is ignored.
   void add(ledger::Floor floor, Instant now);
+  void add_base(ledger::Checkpoint base, Instant now);
   // Takes the governors' floors, and signs all again with this node's present key.
   void follow_roster();
   void poll(Instant now);
   Instant next_deadline() const { return store_at_; }
 
  private:
+  using Bases = std::map<MemberId, ledger::Checkpoint>;
+
   const ledger::Floor& or_ordered(MemberId origin, const ledger::Floor& voted) const;
   bool is_to_be_erased(MemberId origin) const;
   void take_orders();
   void countersign(ledger::Floor& floor) const;
+  void hurry_for(MemberId origin, const ledger::Tip& tip, Instant now);
   Record record_for(store::Store store) const;
   void write(store::Store store);
   void note_outcome(store::Store store, const absl::Status& written);
@@ -50,6 +59,7 @@ class Floors {
   Outbox& outbox_;
   Record stored_, unstored_;  // the voters'
   Record ordered_;
+  Bases bases_, unstored_bases_;
   std::map<store::Store, std::uint64_t> own_heights_;  // of this node's floor in each record
   std::set<store::Store> writing_, postponed_, failing_;
   Instant store_at_ = kLongAgo;

@@ -1,58 +1,56 @@
 #pragma once
 
 #include "custody/keeping/keeper.h"
-#include "custody/talking/message.h"
+#include "custody/talking/note.h"
 #include "custody/trimming/floors.h"
 
 namespace tallyrun::custody {
 
-// How far each stream may be trimmed without this node being asked again. No hold below that can be kept.
+// How far this node has released each stream: nobody need keep those batches for it any more. A release is
+// stored before it is told, and is never taken back, so no consumer's hold below it can be kept.
 //
-// A node stores what it releases before it says so. But a floor may have been signed on the word of a disk
-// that is lost, or before this node joined, and its origin need not have shown it to anybody. Every member
-// had released that much, so the node inherits the word of any one honest voter: of f + 1 voters, the
-// highest.
+// A stream is in doubt while it may have a floor that this disk never released: the node is new, has lost a
+// disk, or was suspended. The doubt ends once it has the floor that the origin names after hearing of that.
 class Releases {
  public:
-  Releases(const Context& context, Outbox& outbox, Kept<&Memory::releases> memory, const Floors& floors);
+  Releases(const Context& context, Kept<&Memory::releases> memory, const Floors& floors)
+      : context_{context}, memory_{memory}, floors_{floors} {}
 
-  // The node is about to agree that the batches before `next` may go. It cannot take that back.
+  // The batches before `next`.
   void release(MemberId origin, ledger::Sequence next, Instant now);
   // As far as that is stored.
   ledger::Sequence released(MemberId origin) const;
-  // No floor lies beyond this, shown or not, and no crash makes it rise. Only while it `can_hold`.
+  // The first batch that the others still keep for a consumer of this node.
   ledger::Sequence holds_from(MemberId origin) const;
   // Of the floor that this node knows.
   ledger::Sequence floor_at(MemberId origin) const {
     return floors_.known(origin).checkpoint.tip.next_sequence;
   }
-  bool can_hold() const { return is_known() && memory_.stored().inherited.has_value(); }
 
+  bool is_in_doubt(MemberId origin) const;
+  // It has lost no disk, so a stream that is in doubt is one that it has yet to begin, or it was suspended.
+  bool has_first_disk() const;
+  // The doubt is new, and the keepers should be asked for their floors too: the origin may not say.
+  bool is_inquiring(MemberId origin) const { return is_doubt_new_ && !can_hold_ && is_in_doubt(origin); }
+  // False for the moment in which doubts are likely to end, since a hold may then prove to be too late.
+  bool can_hold() const { return can_hold_; }
   // The disk was old or empty.
-  void on_recovered(Instant now);
-  void follow_roster();
+  void doubt_all(Instant now);
+  void follow_roster(Instant now);
 
-  // These only in service. Until then the disk may be old, and a voter may still count on its word.
+  // These only in service. The note must know of this start.
+  void on_note(MemberId origin, const Note& note);
   void tick(Instant now);
-  void on_query(MemberId peer, const ReleasesQuery& query);
-  void on_reply(MemberId voter, const ReleasesReply& reply, Instant now);
 
  private:
-  bool is_known() const { return memory_.latest().inherited.has_value(); }
-  ledger::Sequence safe_from(MemberId origin) const;
-  ledger::Sequence own_bound(MemberId origin) const;
-  bool is_curious() const;
-  bool has_told_all(MemberId voter) const;
-  void ask(MemberId voter);
-  void inherit(Instant now);
+  bool is_suspended_in(const ledger::Roster& roster) const;
 
   const Context& context_;
-  Outbox& outbox_;
   Kept<&Memory::releases> memory_;
   const Floors& floors_;
-  std::map<MemberId, std::vector<ledger::Sequence>> told_;  // by voter, and then by origin
-  std::set<MemberId> ignorant_;                             // voters that are inheriting too
-  Instant ask_at_ = kLongAgo, patient_until_ = kNever;
+  std::map<MemberId, std::uint64_t> named_;  // by origin: the height of the floor that ends the doubt
+  Instant patient_until_ = kNever;
+  bool can_hold_ = false, is_doubt_new_ = false;
 };
 
 }  // namespace tallyrun::custody

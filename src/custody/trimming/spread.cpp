@@ -171,6 +171,10 @@ ledger::Sequence Spread::held_by_majority() const {
                   held_by(context_.majority_stayers(), context_.stayers));
 }
 
+ledger::Sequence Spread::held_by_all() const {
+  return held_by(keepers_.awaited().size(), keepers_.awaited());
+}
+
 void Spread::release(Queue& queue, ledger::Sequence held) {
   const auto answer_for = [&](ledger::Sequence sequence, ledger::Incarnation incarnation) {
     if (sequence < given_up_.until()) return absl::OutOfRangeError("the batch is below the governors' floor");

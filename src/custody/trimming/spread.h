@@ -6,6 +6,7 @@
 #include "custody/talking/note.h"
 #include "custody/trimming/floors.h"
 #include "custody/trimming/given_up.h"
+#include "custody/trimming/keepers.h"
 #include "custody/trimming/uptake.h"
 
 namespace tallyrun::custody {
@@ -26,8 +27,9 @@ class Spread {
     Instant next_look(Instant now) const { return has_left ? std::min(deadline, now + 250ms) : deadline; }
   };
 
-  Spread(const Context& context, const RetryState& retries, const Saver& saver, const Floors& floors)
-      : context_{context}, retries_{retries}, saver_{saver}, floors_{floors} {}
+  Spread(const Context& context, const RetryState& retries, const Saver& saver, const Floors& floors,
+         const Keepers& keepers)
+      : context_{context}, retries_{retries}, saver_{saver}, floors_{floors}, keepers_{keepers} {}
 
   void follow_roster();
   // `settled`: on this incarnation. Until then, what the peer holds may be of another history.
@@ -69,7 +71,7 @@ class Spread {
   bool needs_next_block();
   ledger::Sequence held_by(std::size_t count, std::span<const MemberId> among) const;
   ledger::Sequence held_by_majority() const;
-  ledger::Sequence held_by_all() const { return held_by(context_.peers.size(), context_.peers); }
+  ledger::Sequence held_by_all() const;
   void release(Queue& queue, ledger::Sequence held);
   void expire(Queue& queue, Instant now);
 
@@ -77,6 +79,7 @@ class Spread {
   const RetryState& retries_;
   const Saver& saver_;
   const Floors& floors_;
+  const Keepers& keepers_;
   MemberMap<Peer> peers_;
   Uptake uptake_{context_};
   GivenUp given_up_{context_};

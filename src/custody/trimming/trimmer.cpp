@@ -5,16 +5,6 @@
 namespace tallyrun::custody {
 namespace {
 
-std::uint64_t bytes_missing(const ledger::Checkpoint& floor, const ledger::Tip& end,
-                            std::span<const store::Damage> damage) {
-  const Offset offset = floor.tip.offset;
-  std::uint64_t bytes = offset - std::min(offset, end.offset);
-  for (const auto& [origin, range] : damage) {
-    if (origin == floor.origin) bytes += std::min(offset, range.end) - std::min(offset, range.begin);
-  }
-  return bytes;
-}
-
 // The first damage below the floor. If there is none, it is empty and lies at the end of the copy.
 Range first_hole(const store::Archive& archive, const ledger::Checkpoint& floor) {
   const Offset end = archive.extent(floor.origin).end.offset;
@@ -49,18 +39,21 @@ void Trimmer::tick(Instant now) {
   if (jobs_ > 0) return;
   for (const ledger::Member* member : context_.roster->everybody()) {
     const MemberId origin = member->id;
-    const ledger::Checkpoint& floor = floors_.stored(origin).checkpoint;
+    const ledger::Checkpoint& floor = floors_.base(origin);
     const store::Extent extent = context_.archive.extent(origin);
     if (extent.begin.height > floor.tip.height) take_back(origin, floor.tip, now);
     const bool is_kept = memory_.keeper().has_forked(origin) && !is_closed_at(floor);
     const bool is_empty = extent.begin == extent.end;
     // Peers keep what lies below the governors' floor, so a node that holds nothing must first ask them.
-    const bool asks_first = is_empty && !may_leave_copy(origin) && !is_closed_at(floor);
+    const bool asks_first = is_empty && !may_leave_copy(origin) &&
+                            !(is_closed_at(floor) && have_consumers_passed(origin, floor.tip.next_sequence));
     if (floor.tip.height <= extent.begin.height || is_kept || (asks_first && is_cut_off(now))) {
       forget_gap(origin);
       continue;
     }
-    const bool has_waited = has_stalled(origin, bytes_missing(floor, extent.end, damage_), now);
+    const std::uint64_t missing = bytes_missing(floor, extent.end, damage_);
+    if (missing == 0) forget_gap(origin);
+    const bool has_waited = stalls_.has_stalled(floor, missing, now);
     if (floor.tip.may_follow(extent.end)) {
       if ((is_empty && (has_waited || !asks_first)) ||
           (may_leave_copy(origin) && (has_waited || ages_.has_short_memory()))) {
@@ -80,7 +73,7 @@ void Trimmer::tick(Instant now) {
 
 // The store does not tell what was taken back from other damage.
 bool Trimmer::is_taking_back(MemberId origin) const {
-  const bool lacks_some = context_.archive.extent(origin).begin.height > floors_.height(origin) ||
+  const bool lacks_some = context_.archive.extent(origin).begin.height > floors_.base(origin).tip.height ||
                           std::ranges::count(damage_, origin, &store::Damage::origin) > 0;
   return lacks_some && context_.was_a_roster_set_aside();
 }
@@ -116,9 +109,21 @@ bool Trimmer::is_cut_off(Instant now) const {
 
 bool Trimmer::is_voted(MemberId origin) const { return !floors_.stored(origin).signatures.empty(); }
 
-// Below the voters' floor, every member has released all, and the retention is over. A node's own log cannot
-// wait for consumers, which are known only after the recovery, so it is set aside instead.
-bool Trimmer::may_leave_copy(MemberId origin) const { return is_voted(origin) || origin == context_.self; }
+// Below the voters' floor the retention is over, and every member has released all, unless it was suspended.
+// A node's own log cannot wait for consumers, which are known only after the recovery, so it is set aside.
+bool Trimmer::may_leave_copy(MemberId origin) const {
+  const auto has_read_its_copy = [&] {
+    const store::Extent extent = context_.archive.extent(origin);
+    return extent.begin == extent.end || have_consumers_passed(origin, extent.end.next_sequence);
+  };
+  return origin == context_.self || (is_voted(origin) && (has_read_its_copy() || !was_ever_suspended()));
+}
+
+bool Trimmer::was_ever_suspended() const {
+  return std::ranges::any_of(context_.roster->chain(), [&](const ledger::Roster* step) {
+    return step->find(context_.self) != nullptr && step->find(context_.self)->suspended;
+  });
+}
 
 // The governors' order covers the whole stream, whichever history of it a node was given.
 void Trimmer::on_other_history(const ledger::Checkpoint& floor, Instant now) {
@@ -134,28 +139,13 @@ void Trimmer::on_other_history(const ledger::Checkpoint& floor, Instant now) {
   replicator_.jump(origin, floor.tip, now);
 }
 
-// A trickle does not count, or a hostile holder could keep this node behind for ever.
-bool Trimmer::has_stalled(MemberId origin, std::uint64_t missing_bytes, Instant now) {
-  if (missing_bytes == 0) {
-    forget_gap(origin);
-    return false;
-  }
-  Gap& gap = gaps_.try_emplace(origin, Gap{missing_bytes, now}).first->second;
-  if (now - gap.since < context_.periods.lease()) return false;
-  const double fetched = static_cast<double>(gap.missing_bytes) - static_cast<double>(missing_bytes);
-  const double due =
-      context_.carrier.receiver_floor().bytes_in(now - gap.since) / static_cast<double>(gaps_.size());
-  gap = {missing_bytes, now};
-  return fetched < due;
-}
-
 // What readers were told is about the copy's old end.
 void Trimmer::on_growth(MemberId origin) {
-  if (gaps_.contains(origin)) tell_readers(origin, std::nullopt);
+  if (stalls_.watches(origin)) tell_readers(origin, std::nullopt);
 }
 
 void Trimmer::forget_gap(MemberId origin) {
-  if (gaps_.erase(origin) > 0) tell_readers(origin, std::nullopt);
+  if (stalls_.forget(origin)) tell_readers(origin, std::nullopt);
 }
 
 // Of a closed stream, the retrieval tells them.
@@ -210,7 +200,7 @@ void Trimmer::trim(const ledger::Checkpoint& floor, Offset until, const ledger::
       [this, floor, intact](const absl::StatusOr<ledger::Tip>& begin, Instant now) {
         --jobs_;
         const MemberId origin = floor.origin;
-        if (floors_.stored(origin).checkpoint.tip.height < floor.tip.height) return;
+        if (floors_.base(origin).tip.height < floor.tip.height) return;
         if (absl::IsNotFound(begin.status())) return on_other_history(floor, now);
         if (!begin.ok() || begin->offset > context_.archive.extent(origin).end.offset) return;
         if (may_erase_until(floor, intact, begin->offset)) context_.archive.trim(origin, *begin);

@@ -4,17 +4,19 @@
 #include "custody/trimming/ages.h"
 #include "custody/trimming/consumers.h"
 #include "custody/trimming/floors.h"
+#include "custody/trimming/stalls.h"
 
 namespace tallyrun::custody {
 
-// Forgets what lies below the stored floors. Nothing else erases or skips a block of a stream that goes on.
+// Forgets what lies below the base of each copy, which it takes for its floor. Nothing else erases or skips a
+// block of a stream that goes on.
 //
 //   - It trims blocks that it holds once its named consumers have passed them, and its own retention is over.
 //   - It gives up blocks that it lacks, or has damaged, once they have not come for a lease, and it may trim
 //     those before them.
 //   - It jumps at once to the voters' floor if it holds no block of the stream, is new or has recovered: that
 //     was made without it, or on its word before it lost its disk. Nor does it begin to fetch a closed stream
-//     that is to be erased.
+//     that is to be erased, unless a consumer needs it.
 //   - It takes back what it has trimmed or skipped by the order of a roster that no longer counts.
 class Trimmer {
  public:
@@ -40,11 +42,6 @@ class Trimmer {
   bool is_taking_back(MemberId origin) const;
 
  private:
-  struct Gap {
-    std::uint64_t missing_bytes = 0;
-    Instant since;
-  };
-
   bool is_closed_at(const ledger::Checkpoint& floor) const;
   bool have_consumers_passed(MemberId origin, ledger::Sequence next) const;
   // The blocks up to `last`, as far as this node's consumers and its retention are concerned.
@@ -53,8 +50,8 @@ class Trimmer {
   bool is_cut_off(Instant now) const;
   bool is_voted(MemberId origin) const;
   bool may_leave_copy(MemberId origin) const;
+  bool was_ever_suspended() const;
   void on_other_history(const ledger::Checkpoint& floor, Instant now);
-  bool has_stalled(MemberId origin, std::uint64_t missing_bytes, Instant now);
   void forget_gap(MemberId origin);
   void tell_readers(MemberId origin, std::optional<std::string> text);
   void give_up_first_hole(const ledger::Checkpoint& floor);
@@ -76,8 +73,8 @@ class Trimmer {
   const OnMismatch on_mismatch_;
   std::vector<store::Damage> damage_ = context_.archive.proven_damage();  // as of the last tick
 
-  std::map<MemberId, Gap> gaps_;  // by origin
-  int jobs_ = 0;                  // in progress
+  Stalls stalls_{context_};
+  int jobs_ = 0;  // in progress
 };
 
 }  // namespace tallyrun::custody

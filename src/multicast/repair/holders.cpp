@@ -9,7 +9,7 @@ constexpr std::array kTurns{Turn::kNearest, Turn::kNearest, Turn::kOrigin, Turn:
 Turn turn_of(int attempts) { return kTurns[static_cast<std::size_t>(attempts) % kTurns.size()]; }
 
 // Chance has a part in each choice, or a member that lies or is always busy could be asked for ever.
-constexpr double kOriginAsSole = 0.6, kScarceSourceFirst = 0.85, kBusyExcused = 0.75;
+constexpr double kOriginAsSole = 0.6, kScarceSourceFirst = 0.85, kBusyExcused = 0.75, kKeeperFirst = 0.6;
 constexpr int kDrawsForTrusted = 4;
 constexpr int kExcusesMax =
     16;  // for one gap. An honest holder that is busy so often is no better than a liar
@@ -66,15 +66,18 @@ std::optional<MemberId> Holders::if_direct(std::optional<MemberId> member, Insta
 }
 
 // In a large network the neighbours are the hubs. If they supply only false blocks, or none, it is worth
-// exchanging keys with the origin, which is then asked until they supply some again. A liar gains nothing by
-// that but callers of its own.
+// exchanging keys with the origin or a keeper, which is then asked until they supply some again. A liar
+// gains nothing by that but callers of its own.
 std::optional<MemberId> Holders::if_askable(std::optional<MemberId> member, const Need& need,
                                             Instant now) const {
+  if (!member || *member == context_.self()) return std::nullopt;
   const bool is_starved =
-      !context_.report.is_hub() && (need.is_hopeless || need.suppliers->latest() == need.origin);
-  const bool is_last_hope = member == need.origin && (is_starved || need.suppliers->sole().is_beset()) &&
-                            context_.is_live(context_.peer(need.origin), now);
-  return is_last_hope ? member : if_direct(member, now);
+      !context_.report.is_hub() && (need.is_hopeless || need.suppliers->latest() == member);
+  const bool is_last_hope = member == need.origin
+                                ? is_starved || need.suppliers->sole().is_beset()
+                                : is_starved && !if_direct(member, now) &&
+                                      std::ranges::count(context_.group.keepers(need.origin), *member) > 0;
+  return is_last_hope && context_.is_live(context_.peer(*member), now) ? member : if_direct(member, now);
 }
 
 std::optional<MemberId> Holders::surest(const Need& need, Instant now) const {
@@ -92,6 +95,11 @@ std::optional<MemberId> Holders::propose(const Need& need, const Gap& gap, Insta
     return source;
   const Turn turn = turn_of(gap.attempts);
   if (turn == Turn::kNearest) return nearest(need, gap, now);
+  // Nearly all claim to have more of a stream, also those who have trimmed the part that is wanted.
+  const bool may_be_trimmed = turn == Turn::kClaimant && std::cmp_greater(gap.attempts, kTurns.size());
+  if (const auto keeper =
+          may_be_trimmed && random_.chance(kKeeperFirst) ? any_keeper(need, now) : std::nullopt)
+    return keeper;
   const std::optional<MemberId> named = turn == Turn::kOrigin     ? surest(need, now)
                                         : turn == Turn::kClaimant ? if_direct(need.suppliers->claimant(), now)
                                                                   : std::nullopt;
@@ -113,6 +121,13 @@ std::optional<MemberId> Holders::nearest(const Need& need, const Gap& gap, Insta
     best = id;
   }
   return best;
+}
+
+std::optional<MemberId> Holders::any_keeper(const Need& need, Instant now) {
+  std::vector<MemberId> keepers = context_.group.keepers(need.origin);
+  std::erase_if(keepers, [&](MemberId it) { return it == need.origin || !if_askable(it, need, now); });
+  if (keepers.empty()) return std::nullopt;
+  return keepers[random_.below(keepers.size())];
 }
 
 std::optional<MemberId> Holders::anyone() {

@@ -58,6 +58,7 @@ class Holders {
   std::optional<MemberId> surest(const Need& need, Instant now) const;
   std::optional<MemberId> propose(const Need& need, const Gap& gap, Instant now);
   std::optional<MemberId> nearest(const Need& need, const Gap& gap, Instant now) const;
+  std::optional<MemberId> any_keeper(const Need& need, Instant now);
   std::optional<MemberId> anyone();
   bool is_distrusted(MemberId holder, const Need& need, Instant now) const;
 

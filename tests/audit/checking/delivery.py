@@ -9,6 +9,8 @@ from .spreading import ledger_ends
 BREAKS = {"OK", "UNAVAILABLE", "CANCELLED", "DEADLINE_EXCEEDED", "ABANDONED"}
 SOME_SECONDS = 3
 
+KEEPERS = 4
+
 
 @promise(2, "There is one history: no reader anywhere sees a batch that is later replaced")
 def there_is_one_history(record, expect):
@@ -132,7 +134,15 @@ def trims(record):
             yield fetch, fetch["origin"], fetch["sequence"]
 
 
-@promise(17, "Nothing is trimmed before its retention is over and every consumer has passed it")
+def is_left_to_keepers(trimmers, event, origin, sequence):
+    """Adds a member that has trimmed a batch which is still wanted. The origin and three others must not."""
+    trimmers[origin, sequence].add(event["member"])
+    return event["member"] != origin and (
+        "first" not in event or len(trimmers[origin, sequence]) <= len(event["first"]) - KEEPERS
+    )
+
+
+@promise(17, "Nothing is trimmed within its retention, nor at a consumer's node or the keepers before it has passed")
 def nothing_is_trimmed_early(record, expect):
     commits = collections.defaultdict(list)
     for commit in record.all("commit"):
@@ -141,8 +151,10 @@ def nothing_is_trimmed_early(record, expect):
         origin: [Highest((c["began"], c["cursor"].get(origin, 1)) for c in own) for own in commits.values()]
         for origin in record.origins
     }
+    trimmers = collections.defaultdict(set)
     for event, origin, sequence in trims(record):
         time = event["ended"] + record.skew_s
         old = time - record.sent_at(origin, sequence) >= record.retention_s
-        wanted = any(consumer.by(time) <= sequence for consumer in passed[origin])
-        expect(old and not wanted, f"{origin}/{sequence} is young or unread", event)
+        wanted_at = {member for (member, _), consumer in zip(commits, passed[origin]) if consumer.by(time) <= sequence}
+        kept = not wanted_at or event["member"] not in wanted_at and is_left_to_keepers(trimmers, event, origin, sequence)
+        expect(old and kept, f"{origin}/{sequence} is young or unread", event)

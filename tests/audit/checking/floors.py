@@ -1,8 +1,9 @@
 """What holds trimming back, and that it goes on otherwise."""
 
+import collections
 import math
 
-from .delivery import trims
+from .delivery import is_left_to_keepers, trims
 from .promise import promise
 from .reports import expect_signals, within
 
@@ -40,6 +41,10 @@ def holds_last(record, expect):
         expect(("(lost)" in listing["names"]) == listing["one_is_lost"], "not so with the stand-in", listing)
     for hold in record.ok("hold"):
         until = {origin: released_at(record, hold, origin) - record.skew_s for origin in hold["cursor"]}
+        trimmers = collections.defaultdict(set)
         for event, origin, sequence in trims(record):
             if origin in until and hold["ended"] < event["ended"] < until[origin]:
-                expect(sequence < hold["cursor"][origin], f"{origin}/{sequence} is gone", (hold, event))
+                kept = sequence < hold["cursor"][origin] or (
+                    event["member"] != hold["member"] and is_left_to_keepers(trimmers, event, origin, sequence)
+                )
+                expect(kept, f"{origin}/{sequence} is gone", (hold, event))

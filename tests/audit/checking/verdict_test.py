@@ -241,6 +241,8 @@ PLANTED = {
     "a consumer skips": (16, start(50, 4)),
     "trimmed too young": (17, status(30, 1, first={0: 3})),
     "trimmed unread": (17, status(80, 1, first={0: 4})),
+    "its origin leaves it to others": (17, status(80, 1, first={**dict.fromkeys(range(5), 1), 1: 4})),
+    "too few keep it": (17, *(status(80, member, first={**dict.fromkeys(range(5), 1), 0: 4}) for member in (1, 2))),
     "recovery does not wait": (18, fault("pause", 1, 24, 35), fault("wipe", 0, 25, 26)),
     "it does not say for whom": (
         *(18, fault("pause", 1, 44, 55), fault("wipe", 0, 45, 46)),

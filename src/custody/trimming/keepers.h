@@ -1,0 +1,83 @@
+#pragma once
+
+#include <set>
+
+#include "custody/state/context.h"
+#include "custody/talking/outbox.h"
+
+namespace tallyrun::custody {
+
+// What the other members say that they have released of each stream, and that they keep.
+//
+// Each stream ranks the members. A node may rely on as many above it as the roster has keepers. The first
+// few have nobody to rely on, so they need every member's release. Words are pulled: a question that those
+// at hand do not settle is put to whoever could settle it. So a node hears all members about the few streams
+// that it keeps, a few members about each other stream, and nobody about a stream that stands still.
+//
+// Nothing is stored. A member's words lapse when it is out of reach or starts again.
+class Keepers {
+ public:
+  Keepers(const Context& context, Outbox& outbox) : context_{context}, outbox_{outbox} {}
+
+  void follow_roster();
+  void on_note(MemberId peer, const Note& note);
+  void on_keeping(MemberId peer, const Keeping& keeping);
+  // It has a higher floor now, so only the words of the first ranks are still worth their memory.
+  void on_floor(MemberId origin);
+  // The questions of a few peers leave at each tick, about all streams together.
+  void ask(MemberId peer, MemberId origin) { peers_[peer].questions.insert(origin); }
+  void tick(Instant now);
+
+  // These ask for what they lack.
+
+  // Up to `goal`: the first batch that too few members above this node keep.
+  ledger::Sequence kept_above(MemberId origin, ledger::Sequence goal);
+  // Up to `goal`: the first batch that another member has not released. Suspended ones do not count.
+  ledger::Sequence released_by_all(MemberId origin, ledger::Sequence goal);
+  // Enough members above this node have taken that floor, or all have released it.
+  bool confirm(MemberId origin, const ledger::Tip& floor);
+  // Every keeper has taken it, in touch or not.
+  bool have_all_taken(MemberId origin, const ledger::Tip& floor);
+  // Some keeper in touch has not taken it, and may keep the batch `needed`.
+  bool object(MemberId origin, const ledger::Tip& floor, ledger::Sequence needed);
+
+  // The first few peers that are in touch.
+  std::vector<MemberId> in_touch(MemberId origin) const;
+  bool is_keeper(MemberId origin) const;
+  // Fewer than the members, so that somebody can rely on them.
+  bool are_few() const { return awaited_.size() >= context_.roster->keepers; }
+  bool is_anybody_away() const { return !away_.empty(); }
+  // The peers that are not suspended.
+  const std::vector<MemberId>& awaited() const { return awaited_; }
+  // Those who are away; or else those who do not release `goal` though they are asked to.
+  std::vector<MemberId> holding_back(MemberId origin, ledger::Sequence goal) const;
+
+ private:
+  struct Heard {
+    Keeping::Word word;
+    int asked_in_vain = 0;
+  };
+  struct Peer {
+    ledger::Incarnation incarnation = 0;  // the last that it has claimed
+    bool is_live = false;
+    std::map<MemberId, Heard> streams;
+    std::set<MemberId> questions;
+  };
+
+  const std::vector<MemberId>& ranking(MemberId origin) const { return rankings_.of(origin); }
+  // Blank if there is none.
+  Keeping::Word word_of(MemberId peer, MemberId origin) const;
+  // Up to `goal`: what enough members above this node say, and whether enough may yet get there.
+  std::pair<std::uint64_t, bool> said_above(MemberId origin, std::uint64_t Keeping::Word::*field,
+                                            std::uint64_t goal);
+  void send_questions(MemberId id, Peer& peer);
+
+  const Context& context_;
+  Outbox& outbox_;
+  MemberMap<std::vector<MemberId>> rankings_;  // by origin: the keepers, and those who may stand in for them
+  std::vector<MemberId> awaited_, away_;
+  MemberMap<Peer> peers_;
+  std::size_t turn_ = index_of(context_.self);  // among the peers
+};
+
+}  // namespace tallyrun::custody

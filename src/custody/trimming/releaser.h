@@ -1,0 +1,101 @@
+#pragma once
+
+#include "custody/delivering/replicator.h"
+#include "custody/delivering/walk.h"
+#include "custody/trimming/ages.h"
+#include "custody/trimming/consumers.h"
+#include "custody/trimming/floor_fetcher.h"
+
+namespace tallyrun::custody {
+
+// Follows the checkpoint that each origin proposes, this node's own included.
+//
+//   - It releases what lies before it, as far as that is synced, and passed by its named
+//   consumers.
+//   - If it votes, it signs the checkpoint once that is committed and released, and it has held it for the
+//   retention.
+//   - If no floor follows, because some member has not released, it leaves those blocks to the keepers: the
+//     checkpoint becomes the base of its copy.
+class Releaser {
+ public:
+  // Is given the seal of a checkpoint that may not lie on this node's chain. It may prove a fork.
+  using OnMismatch = std::function<void(const ledger::Seal& seal)>;
+  struct Sources {
+    const Keeper& keeper;
+    const Replicator& replicator;
+    const Feed& feed;
+    const Consumers& consumers;
+    const Ages& ages;
+    const FloorFetcher& fetcher;
+  };
+
+  Releaser(const Context& context, Outbox& outbox, Sources sources, Downloads& downloads, Releases& releases,
+           Keepers& keepers, Floors& floors, OnMismatch on_mismatch)
+      : context_{context},
+        outbox_{outbox},
+        sources_{sources},
+        downloads_{downloads},
+        releases_{releases},
+        keepers_{keepers},
+        floors_{floors},
+        on_mismatch_{std::move(on_mismatch)} {}
+
+  void on_note(MemberId origin, const Note& note, Instant now);
+  void on_fetched(MemberId origin, ByteView document);
+  // Null if there is none.
+  void set_proposal(MemberId origin, const ledger::Checkpoint* checkpoint);
+
+  // Until it is in service, a node cannot tell whether it has lost consumers. So it tells of no release.
+  Keeping answer(MemberId peer, const KeepingQuery& query, ledger::Incarnation incarnation, bool in_service);
+  // These only in service.
+  std::optional<Keeping::Signed> sign_proposal(MemberId origin);
+  void tick(Instant now);
+
+  // By origin: who has kept this node from trimming that stream, for a while past its retention.
+  const std::map<MemberId, std::vector<MemberId>>& pinned_by() const { return pinned_by_; }
+
+ private:
+  enum class Place { kUnknown, kOnChain, kOffChain };
+  struct Proposal {
+    ledger::Checkpoint checkpoint;
+    Place place = Place::kUnknown;
+    std::optional<std::pair<std::uint64_t, ledger::Signature>> signature;  // with the roster's version
+  };
+  // For how long something has not got to where it should have been then.
+  struct Lag {
+    std::uint64_t goal = 0;
+    Instant since = kNever;
+
+    Duration update(std::uint64_t reached, std::uint64_t wanted, Instant now);
+  };
+  struct Stream {
+    std::optional<Proposal> proposal;
+    bool is_reading = false;  // one job at a time, however fast the origin changes its proposal
+    Lag floor, base, retention;
+  };
+
+  bool has_skipped_alone(MemberId origin) const;
+  ledger::Sequence committed(MemberId origin) const;
+  ledger::Sequence wanted(MemberId origin) const;
+  ledger::Sequence releasable(MemberId origin) const;
+  bool is_ripe(const Proposal& proposal, ledger::Sequence limit) const;
+  void compare_with_chain(Stream& stream);
+  void advance(MemberId origin, Instant now);
+  void leave_to_keepers(MemberId origin, ledger::Sequence released, Instant now);
+  void find_who_pins(MemberId origin, Instant now);
+
+  const Context& context_;
+  Outbox& outbox_;
+  const Sources sources_;
+  Downloads& downloads_;
+  Releases& releases_;
+  Keepers& keepers_;
+  Floors& floors_;
+  const OnMismatch on_mismatch_;
+  MemberMap<Stream> streams_;
+  MemberMap<std::uint64_t> floors_named_;  // the height of each origin's own
+  std::map<MemberId, std::vector<MemberId>> pinned_by_;
+  bool is_full_ = false;
+};
+
+}  // namespace tallyrun::custody
