@@ -8,6 +8,12 @@ constexpr std::size_t kRoomMin = 28;
 // Fewer datagrams are written sooner than they are laid out.
 constexpr std::size_t kLaidOutMin = 3;
 
+// Copies of a datagram's size are too short for the processor to see that they go on.
+void prefetch(ByteView bytes) {
+  constexpr std::size_t kLineBytes = 64;
+  for (std::size_t at = 0; at < bytes.size(); at += kLineBytes) __builtin_prefetch(&bytes[at]);
+}
+
 }  // namespace
 
 TrainBuilder::TrainBuilder(const Train& train) : datagram_bytes_{train.datagram_bytes} {
@@ -99,6 +105,7 @@ void TrainBuilder::write(std::uint8_t* to) const {
     append(ByteView{bytes_}.subspan(done, at - done));
     done = at;
     for (std::size_t index = 0, count = chunks.count(); index < count; ++index) {
+      if (index + 2 < count) prefetch(chunks.chunk(index + 2).bytes);
       const Chunk chunk = chunks.chunk(index);
       to = write_chunk_header(chunk, to);
       append(chunk.bytes);
