@@ -16,7 +16,7 @@ member's job waits for at most two of its questions and replies, and eight of it
 
 **The tests.** `GreedyMember.HasOnlySoManyOfItsNotesHeardInAHeartbeat`,
 `GreedyMember.HasOneQuestionAtATimeWithTheWorkersAndOnlyAFewBehindIt`, `GreedyMember.HasOnlyAFewRepairsWithTheWorkersAndGetsAllInTheEnd`,
-`Answers.OfAnothersCrumbsAreNotHeldAgainstWhoAsks`, `Requester.PausesLongerAfterItHasVisitedAMembersCrumbs` and `Splicer.JoinsOnlySoManyCrumbsThatStayInTheirDatagrams`.
+`Answers.OfAnothersCrumbsAreNotHeldAgainstWhoAsks` and `Requester.PausesLongerAfterItHasVisitedAMembersCrumbs`.
 
 **The cost.** With over 2,000 gaps open, a node asks for repairs less often than every 2 ms: every 33 ms at the most gaps, which one member's
 crumbs can bring about. No format changes.

@@ -89,8 +89,7 @@ void Demultiplexer::on_chunks(MemberId from, const ChunkRun& run, Instant arrive
 void Demultiplexer::on_first_hops(const ChunkRun& run, Instant arrived, Instant now) {
   const Offset known_end = parts_.reassembler.stream(run.origin).inflow.gaps().known_end();
   const bool late = run.offset < known_end && !context_.peer(run.origin).report.respreading;
-  for (std::size_t index = 0; index < run.count(); ++index)
-    parts_.relay.on_first_hop(run.chunk(index), arrived, now, late);
+  parts_.relay.on_first_hops(run, arrived, now, late);
 }
 
 void Demultiplexer::on_holdings(MemberId from, const Holdings& holdings, Instant now) {

@@ -3,6 +3,13 @@
 #include <cmath>
 
 namespace tallyrun::multicast {
+namespace {
+
+void for_each_in(Range sequences, auto visit) {
+  for (SequenceNumber sequence = sequences.begin; sequence < sequences.end; ++sequence) visit(sequence);
+}
+
+}  // namespace
 
 void Relay::on_plan(Rate capacity, bool meets_everyone, bool for_others, Instant now) {
   change_queue(0, now);
@@ -59,8 +66,18 @@ std::vector<Offset> Relay::first_unsent() const {
   return firsts;
 }
 
-void Relay::on_first_hop(const Chunk& chunk, Instant arrived, Instant now, bool late) {
-  const ByteView bytes = chunk.bytes;
+// A fast relay queues a whole train as one entry, and a slow one each datagram.
+void Relay::on_first_hops(const ChunkRun& run, Instant arrived, Instant now, bool late) {
+  constexpr Duration kEntryTimeMax = 3ms;
+  const double fitting =
+      std::max(1.0, capacity_.bytes_in(kEntryTimeMax) / static_cast<double>(run.chunk_bytes));
+  if (fitting >= static_cast<double>(run.count())) return on_first_hop(run, arrived, now, late);
+  for (std::size_t first = 0, count = fitting; first < run.count(); first += count)
+    on_first_hop(run.part(first, count), arrived, now, late);
+}
+
+void Relay::on_first_hop(const ChunkRun& chunk, Instant arrived, Instant now, bool late) {
+  const Slice& bytes = chunk.bytes;
   ReceiveWindow& client = clients_[chunk.origin];
   // After a stall of ours, the origin has long sent it another way.
   const bool stale = now - arrived > context_.timing.given_up();
@@ -68,11 +85,11 @@ void Relay::on_first_hop(const Chunk& chunk, Instant arrived, Instant now, bool 
       !policer_.admits(chunk.origin, chunk.bytes.size(), queue_for_policer(), context_.timing, now);
   // The origin may not have heard yet that we have restarted, or stepped down.
   if (stale || full || !for_others_ || is_shedding(now)) {
-    client.on_refused(chunk.sequence, now);
+    for_each_in(chunk.sequences(), [&](SequenceNumber sequence) { client.on_refused(sequence, now); });
     (full ? outbox_.counters.bytes_dropped_for_memory : outbox_.counters.stale_relay_bytes) += bytes.size();
   } else {
-    client.on_taken(chunk.sequence, now);
-    enqueue({chunk.origin, chunk.offset, Slice::copy_of(bytes), now, chunk.sequence,
+    for_each_in(chunk.sequences(), [&](SequenceNumber sequence) { client.on_taken(sequence, now); });
+    enqueue({chunk.origin, chunk.offset, bytes, now, chunk.sequences(),
              late && !policer_.is_policed(chunk.origin, now)},
             now);
   }
@@ -80,7 +97,7 @@ void Relay::on_first_hop(const Chunk& chunk, Instant arrived, Instant now, bool 
 }
 
 void Relay::add_own(Offset offset, Slice bytes, Instant now, bool late) {
-  enqueue({context_.self(), offset, std::move(bytes), now, std::nullopt, late}, now);
+  enqueue({context_.self(), offset, std::move(bytes), now, {}, late}, now);
 }
 
 // The chunk that left its origin first goes first, so one from afar makes up here for its longer way. A late
@@ -108,8 +125,11 @@ void Relay::end_round(Instant now) {
   forget_gone(now - context_.timing.round_trip_max);
   for (Entry& entry : fan_out_.end_round(now)) {
     dequeue(entry, now);
-    if (entry.sequence)
-      entry.late ? clients_[entry.origin].on_left() : clients_[entry.origin].on_done(*entry.sequence);
+    if (!entry.sequences.empty()) {
+      ReceiveWindow& client = clients_[entry.origin];
+      for_each_in(entry.sequences,
+                  [&](SequenceNumber sequence) { entry.late ? client.on_left() : client.on_done(sequence); });
+    }
     remember(std::move(entry), now);
   }
 }
@@ -159,7 +179,7 @@ void Relay::on_woken(Instant now) {
     outbox_.counters.stale_relay_bytes += entry.bytes.size();
     return true;
   });
-  for (Entry& entry : fan_out_.chunks()) entry.sequence.reset();
+  for (Entry& entry : fan_out_.chunks()) entry.sequences = {};
   for (auto& [origin, client] : clients_) client.abandon();
   receipts_due_ = now;
 }
@@ -194,7 +214,7 @@ bool Relay::is_shedding(Instant now) const {
 
 void Relay::remember(Entry entry, Instant now) {
   if (entry.origin != context_.self()) entry.bytes = {};
-  if (memory() >= context_.memory_to_spare() || (!entry.sequence && entry.bytes.empty())) return;
+  if (memory() >= context_.memory_to_spare() || (entry.sequences.empty() && entry.bytes.empty())) return;
   entry.at = now;
   gone_bytes_ += entry.bytes.size();
   gone_.push_back(std::move(entry));
@@ -206,13 +226,13 @@ void Relay::forget_gone(Instant before) {
 }
 
 void Relay::give_back(Entry& entry, OwnChunks& own) {
-  if (entry.sequence) clients_[entry.origin].give_back(*entry.sequence);
+  for_each_in(entry.sequences, [&](SequenceNumber sequence) { clients_[entry.origin].give_back(sequence); });
   if (entry.origin == context_.self()) own.emplace_back(entry.offset, std::move(entry.bytes));
 }
 
 void Relay::withdraw(Entry& entry, OwnChunks& own, Instant now) {
   dequeue(entry, now);
-  if (entry.sequence) clients_[entry.origin].on_left();
+  for_each_in(entry.sequences, [&](SequenceNumber) { clients_[entry.origin].on_left(); });
   give_back(entry, own);
 }
 

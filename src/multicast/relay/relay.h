@@ -21,7 +21,9 @@ class Relay {
   // `capacity`: stream bytes a second that it can rebroadcast. `meets_everyone`: see FanOut.
   void on_plan(Rate capacity, bool meets_everyone, bool for_others, Instant now);
   // A `late` chunk holds up all that has overtaken it, so it goes first.
-  void on_first_hop(const Chunk& chunk, Instant arrived, Instant now, bool late = false);
+  void on_first_hops(const ChunkRun& run, Instant arrived, Instant now, bool late = false);
+  // Takes or refuses them together, as one chunk.
+  void on_first_hop(const ChunkRun& chunk, Instant arrived, Instant now, bool late = false);
   void add_own(Offset offset, Slice bytes, Instant now, bool late = false);
 
   // After a stall of this process. The origins have sent their chunks another way, so ours are dropped.

@@ -5,7 +5,6 @@
 #pragma once
 
 #include <map>
-#include <optional>
 
 #include "multicast/wire/frames.h"
 
@@ -15,8 +14,8 @@ struct QueuedChunk {
   MemberId origin{};
   Offset offset = 0;
   Slice bytes;
-  Instant at;                              // when it left its origin, and later when it left us
-  std::optional<SequenceNumber> sequence;  // to be reported once these bytes are out
+  Instant at;       // when it left its origin, and later when it left us
+  Range sequences;  // to be reported once these bytes are out
   bool late = false;
 };
 

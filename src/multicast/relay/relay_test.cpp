@@ -34,6 +34,30 @@ TEST(Relay, TakesNothingFromOthersUnlessItIsAHub) {
   EXPECT_TRUE(relay.has_train());
 }
 
+TEST(Relay, AccountsForEachChunkOfATrainWhetherItIsFastOrSlow) {
+  for (const Rate capacity : {Rate::megabytes(0.1), Rate::megabytes(5), Rate::megabytes(100)}) {
+    TestContext context{3, kAnn};
+    context.meet(kCarol, kStart);
+    Relay relay{context, context.outbox, context.random};
+    relay.on_plan(capacity, false, /*for_others=*/true, kStart);
+    const Bytes stream = block_of(40'500);
+    relay.on_first_hops({Leg::kFirstHop, kBob, 0, Slice::copy_of(stream), 0, 1000}, kStart, kStart);
+    Bytes relayed;
+    while (const std::optional<Train> train = relay.next_train(kStart)) {
+      for (const Chunk& chunk : frames_in<Chunk>(*train)) Writer{relayed}.bytes(chunk.bytes);
+    }
+    EXPECT_EQ(relayed, stream);
+    relay.poll(kStart);
+    const RelayReceipt receipt = context.take<RelayReceipt>(kBob).at(0);
+    EXPECT_EQ(receipt.done_end, 41);
+    EXPECT_TRUE(receipt.missing.empty());
+
+    relay.on_collapse(kStart, kStart);
+    relay.poll(kStart);
+    EXPECT_EQ(context.take<RelayReceipt>(kBob).at(0).missing, (std::vector<Range>{{0, 41}}));
+  }
+}
+
 // It can relay four chunks a millisecond. Bob hands it one, and Dave twelve, whatever the receipts say.
 TEST(Relay, KeepsItsQueueShortForOthersWhileOneClientFloodsIt) {
   TestContext context{4, kAnn};

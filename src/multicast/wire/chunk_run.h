@@ -31,8 +31,19 @@ struct ChunkRun {
   Range range() const { return {offset, offset + bytes.size()}; }
   // As if it were one chunk.
   Chunk whole() const { return {leg, origin, offset, bytes.view(), sequence}; }
-  // These two need `chunk_bytes`.
+  // The rest need `chunk_bytes`.
   std::size_t count() const { return (bytes.size() + chunk_bytes - 1) / chunk_bytes; }
+  Range sequences() const { return {sequence, sequence + count()}; }
+  // A copy of so many chunks at most, which keeps no others alive.
+  ChunkRun part(std::size_t first, std::size_t count_max) const {
+    const ByteView rest = bytes.view().subspan(first * chunk_bytes);
+    return {leg,
+            origin,
+            offset + first * chunk_bytes,
+            Slice::copy_of(rest.first(std::min(rest.size(), count_max * chunk_bytes))),
+            sequence + first,
+            chunk_bytes};
+  }
   Chunk chunk(std::size_t index) const {
     const ByteView rest = bytes.view().subspan(index * chunk_bytes);
     return {leg, origin, offset + index * chunk_bytes, rest.first(std::min(rest.size(), chunk_bytes)),
