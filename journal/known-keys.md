@@ -18,7 +18,7 @@ the key again. Both can be done once for each key.
 | our comb of ten teeth | not timed alone; a node's CPU fell by 0.4%, which is within the noise | 49 kB |
 
 We found no Debian library that checks in batches, or keeps a key's table for variable-time use. Batches would also change which odd signatures pass.
-Compiler options (`-O3`, BMI2, scheduling) gained nothing. Vector multiplication would perhaps halve the rest, on some processors, in code that few could review; we did not build it.
+Compiler options (`-O3`, BMI2, scheduling) gained nothing. Vector multiplication would perhaps halve the rest, on some processors, in code that few could review; we did not build it. [Later we did](eight-at-a-time.md), and it gained far more than that.
 
 Side by side in one run of `five-continents`, a node took 0.318 cores with libsodium and 0.256 with the tables.
 
