@@ -43,7 +43,7 @@ void Requester::put_off(Gap& gap, bool holder_busy, Instant now) {
   due_ = std::min(due_, gap.due);
 }
 
-void Requester::on_answer(MemberId from, const Spliced& chunk, Instant now) {
+void Requester::on_answer(MemberId from, const ChunkRun& chunk, Instant now) {
   if (!reassembler_.has_stream(chunk.origin)) return;
   const Gap* gap = reassembler_.stream(chunk.origin).inflow.gaps().after(chunk.offset);
   const Peer& holder = context_.peer(from);

@@ -11,8 +11,6 @@
 
 namespace tallyrun::multicast {
 
-using Spliced = ChunkRun;
-
 class Requester {
  public:
   Requester(const Context& context, Reassembler& reassembler, Refetcher& refetcher, Outbox& outbox,
