@@ -90,6 +90,12 @@ TEST_F(AHost, ThatAloneIsALittleLateGivesNothingAway) {
   EXPECT_EQ(std::min(host.output(), host.intake()), kUnlimited);
 }
 
+TEST_F(AHost, AmongFewThatAreAllALittleLateGivesNothingAway) {
+  context.set_group(group_of(12, kAnn));
+  run(10s, timing.lateness_tolerated() * 3 / 4);
+  EXPECT_EQ(std::min(output_least, intake_least), kUnlimited);
+}
+
 TEST_F(AHost, ThatTakesTurnAfterTurnIsLateByTheAgeOfItsBacklog) {
   for (; now < kStart + 2s; now += 1ms) {
     host.on_datagram(now - 500ms, now);
