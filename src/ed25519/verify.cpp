@@ -33,12 +33,10 @@ class KnownKeys {
   // A table costs as much as a check. If more keys are in use than fit, they must not keep pushing each other
   // out.
   static constexpr std::size_t kMissesPerEviction = 16;
-  // Nor should the tables double the work of a large network's first minute. A busy key still gets one soon.
-  static constexpr std::size_t kKeysAtOnce = 256, kMissesPerTable = 4;
 
   bool make_room() {
     const std::lock_guard lock{mutex_};
-    if (keys_.size() < kKeysMax) return keys_.size() < kKeysAtOnce || ++misses_ % kMissesPerTable == 0;
+    if (keys_.size() < kKeysMax) return true;
     if (++misses_ % kMissesPerEviction != 0) return false;
     keys_.erase(
         std::next(keys_.begin(), static_cast<std::ptrdiff_t>(misses_ / kMissesPerEviction % kKeysMax)));
