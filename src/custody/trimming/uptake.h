@@ -20,7 +20,8 @@ class Uptake {
   void follow_roster() { count(); }
   void on_word(MemberId peer, Word word, Instant now) {
     Peer& known = peers_[peer];
-    const Instant was_due_at = std::exchange(known.spoke_at, now) + context_.periods.heartbeat;
+    const Duration lull = streams::lull(context_.periods.heartbeat);
+    const Instant was_due_at = std::exchange(known.spoke_at, now) + context_.periods.heartbeat + lull;
     const bool stores = word == Word::kHasStoredMore || word == Word::kLacksNothing;
     known.underway_since = word == Word::kUnderway ? std::min(known.underway_since, now) : kNever;
     // After every restart, a block is underway for a moment to a disk that will not take it.
@@ -33,7 +34,7 @@ class Uptake {
     // After a silence, what it has stored since its last word may be as old as that.
     if (stores) known.stored_at = word == Word::kHasStoredMore ? std::min(was_due_at, now) : now;
     const Instant counted_at = stores ? majority_stored_at_ : majority_got_on_at_;
-    if (counted_at < now - context_.periods.background()) count();
+    if (counted_at < now - context_.periods.background() - lull) count();
   }
 
   bool majority_stores(Instant now) const {
