@@ -25,6 +25,11 @@ An archive can still be replaced by an older whole one, or begin later than it d
 
 A block's file and place follow from its offset in the stream. After a crash the writer writes the same bytes to the same places, so it never truncates, and an old `index` that is put back destroys nothing.
 
+A second reader found two faults in the first version. A cut leaves out a stream that was closed with `--trim`, so its last blocks were skipped in silence; such a stream now ends where the roster says.
+And an archive from a backup could not go on, since its consumer was ahead; a start now rewinds it.
+Five more followed: a stream that was first seen after a trim began late in silence; the writer went on behind a short file; `--once` succeeded at a node that was catching up;
+`--since` skipped with `--from new`; and a second archive moved the first one's consumer. Each now waits or is refused.
+
 One run, one local node, 600 batches of 1 MB, all in the page cache:
 
 | | seconds | of CPU |

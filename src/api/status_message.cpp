@@ -169,7 +169,10 @@ void add_members(v1::NodeStatus& message, const engine::Status& status, const le
     v1::MemberStatus& added = *(listed[former.id] = message.add_former_members());
     added.set_id(index_of(former.id));
     added.set_name(former.name);
-    if (former.end) added.set_end_sequence(former.end->tip.next_sequence);
+    if (former.end) {
+      added.set_end_sequence(former.end->tip.next_sequence);
+      *added.mutable_end() = rpc::to_message(former.end->tip);
+    }
   }
   for (const custody::StreamStatus& stream : status.custody.streams) {
     const auto found = listed.find(stream.origin);

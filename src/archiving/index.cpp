@@ -18,7 +18,7 @@ constexpr std::uint64_t kFileBytes = 256 << 20;
 constexpr std::string_view kIndexFile = "index";
 
 absl::StatusOr<Index> from_message(const v1::ArchiveIndex& message) {
-  Index index;
+  Index index{.begun = message.begun()};
   if (!rpc::copy_exactly(message.network(), index.network))
     return absl::DataLossError("the index names no network");
   for (const v1::ArchiveIndex::Stream& stream : message.streams()) {
@@ -39,6 +39,7 @@ absl::StatusOr<Index> from_message(const v1::ArchiveIndex& message) {
 v1::ArchiveIndex to_message(const Index& index) {
   v1::ArchiveIndex message;
   message.set_format(kFormat);
+  message.set_begun(index.begun);
   message.set_network(index.network.data(), index.network.size());
   for (const auto& [origin, stream] : index.streams) {
     v1::ArchiveIndex::Stream& added = *message.add_streams();
@@ -69,6 +70,7 @@ Place Place::at(const ledger::Tip& next) const {
 
 std::vector<MemberId> Index::origins() const {
   std::set<MemberId> origins;
+  for (const auto& [origin, stream] : streams) origins.insert(origin);
   for (const quorum::Certificate& certificate : certificates) {
     for (const auto& [origin, tip] : certificate.streams) origins.insert(origin);
   }

@@ -33,8 +33,9 @@ struct Index {
   ledger::NetworkId network{};
   std::map<MemberId, Stream> streams;
   std::vector<quorum::Certificate> certificates;  // the newest first
+  bool begun = false;  // until then, a stream may begin with the oldest block that the node has
 
-  // Of every stream that the certificates show to exist, so that none can be left out unnoticed.
+  // Also of the streams that only the certificates name, so that none can be left out unnoticed.
   std::vector<MemberId> origins() const;
   // The newest that has this stream's end as a tip, or null.
   const quorum::Certificate* certificate_of(MemberId origin) const;

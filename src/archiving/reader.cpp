@@ -52,8 +52,13 @@ absl::Status Reader::check_ends() const {
   for (const quorum::Certificate& certificate : index_.certificates)
     TALLYRUN_TRY(quorum::verify(certificate, roster_));
   for (const auto& [origin, stream] : index_.streams) {
-    if (index_.certificate_of(origin) == nullptr)
-      return absl::DataLossError("the index has no certificate for the stream of " + roster_.name_of(origin));
+    const ledger::Member* member = roster_.find_present_or_former(origin);
+    const bool is_closed_there = member != nullptr && member->end && member->end->tip == stream.end.tip;
+    if (is_closed_there || index_.certificate_of(origin) != nullptr) continue;
+    return absl::DataLossError(
+        fmt::format("neither a certificate nor this roster names the archive's end of the stream of {}; try "
+                    "the newest roster",
+                    roster_.name_of(origin)));
   }
   return absl::OkStatus();
 }

@@ -21,6 +21,18 @@ absl::Status check_unused(const std::filesystem::path& folder) {
   return error ? absl::ErrnoToStatus(error.value(), "cannot list " + folder.string()) : absl::OkStatus();
 }
 
+// To go on behind a hole would let the node trim what belongs there.
+absl::Status check_last_files(const std::filesystem::path& folder, const Index& index) {
+  for (const auto& [origin, stream] : index.streams) {
+    const std::filesystem::path path = stream.end.file(folder, origin);
+    std::error_code missing;
+    const std::uint64_t size = std::filesystem::file_size(path, missing);
+    if ((missing ? 0 : size) < stream.end.file_position)
+      return absl::DataLossError(path.string() + " is missing, or shorter than the index says");
+  }
+  return absl::OkStatus();
+}
+
 }  // namespace
 
 absl::StatusOr<Writer> Writer::open(std::filesystem::path folder, const ledger::NetworkId& network) {
@@ -34,6 +46,7 @@ absl::StatusOr<Writer> Writer::open(std::filesystem::path folder, const ledger::
   TALLYRUN_TRY(index);
   if (index->network != network)
     return absl::FailedPreconditionError(folder.string() + " is an archive of another network");
+  TALLYRUN_TRY(check_last_files(folder, *index));
   return Writer{std::move(folder), *std::move(lock), *std::move(index)};
 }
 
@@ -58,15 +71,17 @@ absl::Status Writer::append(MemberId origin, const Slice& bytes) {
   return absl::OkStatus();
 }
 
-absl::Status Writer::certify(const quorum::Certificate& cut) {
+absl::Status Writer::certify(const quorum::Certificate& cut, const quorum::Tips& goals) {
   TALLYRUN_TRY(close_file());
   Index next = index_;
   next.certificates.insert(next.certificates.begin(), cut);
-  for (const auto& [origin, sealed] : cut.streams) {
-    if (end(origin) == sealed.tip) next.streams[origin] = appended_.at(origin);
+  for (const auto& [origin, goal] : goals) {
+    if (end(origin) == goal) next.streams[origin] = appended_.at(origin);
   }
+  next.begun |= std::ranges::all_of(goals, [&](const auto& goal) { return end(goal.first) == goal.second; });
   std::set<const quorum::Certificate*> needed;
   for (const auto& [origin, stream] : next.streams) needed.insert(next.certificate_of(origin));
+  needed.erase(nullptr);
   std::vector<quorum::Certificate> kept;
   kept.reserve(needed.size());
   for (const quorum::Certificate* certificate : needed) kept.push_back(*certificate);

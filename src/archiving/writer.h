@@ -15,13 +15,14 @@ class Writer {
   static absl::StatusOr<Writer> open(std::filesystem::path folder, const ledger::NetworkId& network);
 
   const ledger::NetworkId& network() const { return index_.network; }
+  bool has_begun() const { return index_.begun; }
   // After all that was appended. Nothing if the stream has not begun.
   std::optional<ledger::Tip> end(MemberId origin) const;
   void begin(MemberId origin, const ledger::Tip& tip);
   // FAILED_PRECONDITION unless the block follows the end.
   absl::Status append(MemberId origin, const Slice& bytes);
-  // Makes the streams durable that now end at the cut's tips.
-  absl::Status certify(const quorum::Certificate& cut);
+  // Makes the streams durable that now end at their `goals`: the cut's tips, or ends that the roster names.
+  absl::Status certify(const quorum::Certificate& cut, const quorum::Tips& goals);
   // After all that is durable.
   ledger::Cursor cursor() const;
 

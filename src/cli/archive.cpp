@@ -27,6 +27,18 @@ absl::StatusOr<quorum::Certificate> cut_at(const client::Node& node) {
   return rpc::from_message(*cut);
 }
 
+quorum::Tips with_closed_streams(quorum::Tips tips, const v1::NodeStatus& status) {
+  for (const v1::MemberStatus& former : status.former_members()) {
+    const absl::StatusOr<ledger::Tip> end = rpc::from_message(former.end());
+    if (end.ok() && end->height > 0) tips.emplace(member_at(former.id()), *end);
+  }
+  return tips;
+}
+
+bool has_caught_up(const v1::NodeStatus& status) {
+  return status.catching_up_on().empty() && status.state() != "recovering";
+}
+
 // Copies one cut after another. The node's troubles are reported and outlasted; the folder's end the run.
 class Archiver {
  public:
@@ -34,33 +46,67 @@ class Archiver {
       : options_{options}, node_{std::move(node)}, status_{std::move(status)}, writer_{std::move(writer)} {}
 
   absl::Status run() {
-    // From here on, nothing is trimmed ahead of the archive.
-    absl::Status held = commit();
-    for (; client::is_passing(held); held = commit()) std::this_thread::sleep_for(kBetweenCuts);
+    TALLYRUN_TRY(check_name());
+    // From here on, nothing is trimmed ahead of the archive, which may have been put back from a backup.
+    absl::Status held = commit(&client::Node::rewind);
+    for (; client::is_passing(held); held = commit(&client::Node::rewind))
+      std::this_thread::sleep_for(kBetweenCuts);
     TALLYRUN_TRY(held);
     for (;; std::this_thread::sleep_for(kBetweenCuts)) {
       is_waiting_ = false;
+      if (options_.once && !wanted_ && has_caught_up(status_)) wanted_ = status_;
       TALLYRUN_TRY(copy_cut());
-      if (options_.once && !is_waiting_) return outcome_;
+      if (options_.once && !is_waiting_ && has_all_wanted()) return outcome_;
     }
   }
 
  private:
+  // Two archives under one name would let the node trim what the slower one lacks.
+  absl::Status check_name() const {
+    if (writer_.has_begun() || !writer_.cursor().positions.empty()) return absl::OkStatus();
+    const auto consumers = node_.consumers();
+    TALLYRUN_TRY(consumers);
+    const auto namesake = consumers->find(options_.consumer);
+    if (namesake == consumers->end() || namesake->second.positions.empty()) return absl::OkStatus();
+    return absl::FailedPreconditionError(fmt::format(
+        "the consumer {} belongs to another reader; choose a name with --consumer", options_.consumer));
+  }
+
+  // Or a fault has been reported.
+  bool has_all_wanted() {
+    const ledger::Cursor archived = writer_.cursor();
+    const auto is_archived = [&](const v1::MemberStatus& member) {
+      return archived.of(member_at(member.id())).next >= member.next_sequence();
+    };
+    if (!outcome_.ok() ||
+        (wanted_ && std::all_of(wanted_->members().begin(), wanted_->members().end(), is_archived)))
+      return true;
+    tell(wanted_ ? "waiting: the node's last batches are not committed yet"
+                 : "waiting: the node is " + status_.state());
+    return false;
+  }
+
   absl::Status copy_cut() {
     const absl::StatusOr<quorum::Certificate> cut = cut_at(node_);
     if (!cut.ok()) return wait_out(cut.status());
     if (cut->network != writer_.network())
       return absl::FailedPreconditionError("the node is now of another network");
-    for (const auto& [origin, sealed] : cut->streams) TALLYRUN_TRY(copy(origin, sealed.tip));
-    TALLYRUN_TRY(writer_.certify(*cut));
-    return wait_out(commit());
+    // After the cut, which leaves out a stream that was closed and is to be trimmed.
+    absl::StatusOr<v1::NodeStatus> status = node_.status();
+    if (!status.ok()) return wait_out(status.status());
+    status_ = *std::move(status);
+    const quorum::Tips goals = with_closed_streams(cut->tips(), status_);
+    for (const auto& [origin, goal] : goals) TALLYRUN_TRY(copy(origin, goal));
+    TALLYRUN_TRY(writer_.certify(*cut, goals));
+    return wait_out(commit(&client::Node::commit));
   }
 
   absl::Status copy(MemberId origin, const ledger::Tip& goal) {
     const auto reached = [&] { return writer_.end(origin).value_or(ledger::Tip{}).offset; };
     while (reached() < goal.offset) {
       const bool is_new = !writer_.end(origin);
-      const absl::StatusOr<v1::Blocks> fetched = node_.fetch_blocks(origin, reached(), /*or_oldest=*/is_new);
+      const absl::StatusOr<v1::Blocks> fetched =
+          node_.fetch_blocks(origin, reached(), /*or_oldest=*/is_new && !writer_.has_begun());
       if (!fetched.ok()) return pass_over(origin, fetched.status());
       if (is_new) TALLYRUN_TRY(begin(origin, fetched->begin()));
       if (!is_new && fetched->blocks().empty())
@@ -86,8 +132,8 @@ class Archiver {
     return absl::OkStatus();
   }
 
-  absl::Status commit() {
-    absl::Status status = node_.commit(options_.consumer, writer_.cursor());
+  absl::Status commit(decltype(&client::Node::commit) how) {
+    absl::Status status = (node_.*how)(options_.consumer, writer_.cursor(), /*only_these_streams=*/false);
     if (client::is_passing(status)) tell_of_wait(status);
     // Such a commit is stored. If the node has trimmed those batches too, copying says so.
     return absl::IsOutOfRange(status) ? absl::OkStatus() : status;
@@ -124,7 +170,8 @@ class Archiver {
 
   const Options& options_;
   const client::Node node_;
-  const v1::NodeStatus status_;
+  v1::NodeStatus status_;
+  std::optional<v1::NodeStatus> wanted_;  // for a single run: what the node held once it had caught up
   archiving::Writer writer_;
   std::map<std::string, Instant> told_at_;
   absl::Status outcome_;
@@ -156,7 +203,8 @@ void add_archive(Commands& commands) {
       ->required();
   command.add_option("--consumer", options.consumer, "The name under which it holds back trimming")
       ->capture_default_str();
-  command.add_flag("--once", options.once, "Stop when all that is committed now has been archived");
+  command.add_flag("--once", options.once,
+                   "Stop when the node has caught up, and all that it then holds is archived");
   options.target.add_flags(command);
   command.footer(
       "`tallyrun verify FOLDER` checks an archive, and `tallyrun tail --archive FOLDER` prints it.");

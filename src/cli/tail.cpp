@@ -128,6 +128,20 @@ absl::StatusOr<v1::NodeStatus> await_names(const Options& options, const client:
   }
 }
 
+void tell_of_trims(const v1::SubscribeRequest& request, const v1::NodeStatus& status) {
+  const ledger::Cursor sought = rpc::from_message(request.cursor()).value_or(ledger::Cursor{});
+  const auto& named = request.origins();
+  for (const auto* members : {&status.members(), &status.former_members()}) {
+    for (const v1::MemberStatus& member : *members) {
+      if (!named.empty() && std::count(named.begin(), named.end(), member.id()) == 0) continue;
+      if (member.first_sequence() > ledger::kFirstSequence &&
+          !sought.positions.contains(member_at(member.id())))
+        put(stderr, "tallyrun: the batches of {} before {} are trimmed, and may be of that time\n",
+            member.name(), member.first_sequence());
+    }
+  }
+}
+
 v1::NodeStatus names_in(const ledger::Roster& roster) {
   v1::NodeStatus names;
   for (const ledger::Member* member : roster.everybody()) {
@@ -178,6 +192,8 @@ absl::Status run_tail(const Options& options) {
   const absl::StatusOr<ledger::WallTime> since =
       options.since ? parse_time(*options.since) : ledger::WallTime{};
   TALLYRUN_TRY(since);
+  if (options.since && options.from == "new")
+    return absl::InvalidArgumentError("--since excludes --from new");
   if (!options.archive.empty()) return replay_archive(options, Since{*since});
   const absl::StatusOr<client::Node> node = options.target.connect();
   TALLYRUN_TRY(node);
@@ -190,6 +206,7 @@ absl::Status run_tail(const Options& options) {
     const absl::StatusOr<v1::Cursor> cursor = node->seek(*since, origins);
     TALLYRUN_TRY(cursor);
     *request->mutable_cursor() = *cursor;
+    if (options.from == "oldest") tell_of_trims(*request, *status);
   }
 
   const bool needs_nodes_word = options.from != "beginning" || !options.consumer.empty();

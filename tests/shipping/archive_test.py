@@ -82,6 +82,30 @@ class Auditing(unittest.TestCase):
         self.assertEqual(self.replay().split(), list("abcABCD"))
         self.assertEqual(self.replay("--origin", "1", "-n", "2").split(), list("AB"))
 
+    def test_a_backup_goes_on(self):
+        self.save(0, "a")
+        run(*self.archiver, "--once")
+        backup = shutil.copytree(self.folder, self.folder.with_name("backup"))
+        self.save(0, "b")
+        run(*self.archiver, "--once")
+        shutil.rmtree(self.folder)
+        backup.rename(self.folder)
+        run(*self.archiver, "--once")
+        self.assertEqual(self.replay(), "a\nb\n")
+
+    def test_a_stream_that_is_closed_and_to_be_trimmed_is_archived_to_its_end(self):
+        self.save(1, "a")
+        run(*self.archiver, "--once")
+        self.save(1, "b")
+        at_first = ["--config", self.members[0].config]
+        for change in [["remove", "node1"], ["close", "node1", "--trim", *at_first]]:
+            run(PROGRAM, "roster", *change, cwd=self.roster.parent)
+            keys = self.roster.parent.glob("governors/*.key")
+            run(PROGRAM, "roster", "sign", "--yes", "--key", *keys, cwd=self.roster.parent)
+            run(PROGRAM, "roster", "apply", *at_first, cwd=self.roster.parent)
+        run(*self.archiver, "--once")
+        self.assertEqual(self.replay(), "a\nb\n")
+
     def test_a_full_disk_loses_nothing(self):
         self.save(0, "a" * 3000, "b" * 3000)
         run("prlimit", "--fsize=4000", *self.archiver, "--once", expect=1)

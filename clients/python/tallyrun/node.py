@@ -1,5 +1,5 @@
 import time
-from datetime import datetime
+from datetime import datetime, timezone
 from pathlib import Path
 from typing import Any, Iterable, NamedTuple, Optional, Union
 
@@ -121,7 +121,8 @@ class Node:
         return self._persist(self.cuts.Prove, request, f"batch {sequence} was not proven")
 
     def seek(self, since: datetime, origins: Iterable[int] = ()) -> Cursor:
-        """Where a Subscriber must begin, to get all that was saved at or after that time."""
+        """Where a Subscriber must begin, to get all that was saved at or after that time; without a zone, UTC."""
+        since = since.replace(tzinfo=since.tzinfo or timezone.utc)
         request = audit_pb2.SeekRequest(time_ms=max(0, int(since.timestamp() * 1000)), origins=origins)
         return cursor_from_message(self._persist(self.audit.Seek, request, "the node cannot say"))
 
