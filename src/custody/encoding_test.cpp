@@ -166,7 +166,8 @@ TEST(Message, OfATailFitsWithAllItsBytes) {
 TEST(Message, OfKeepingFitsWithAllItsStreams) {
   Keeping keeping{.incarnation = UINT64_MAX, .proposal = {{UINT64_MAX, {1}}}};
   while (keeping.words.size() < KeepingQuery::kStreamsMax)
-    keeping.words[member_at(UINT16_MAX - keeping.words.size())] = {UINT64_MAX, UINT64_MAX, UINT64_MAX, true};
+    keeping.words[member_at(UINT16_MAX - keeping.words.size())] = {UINT64_MAX, UINT64_MAX, UINT64_MAX, true,
+                                                                   UINT64_MAX};
   expect_round_trip_and_no_prefix(Message{keeping});
   EXPECT_LE(encode(keeping).size(), streams::kMessageBytesMax);
 }

@@ -138,6 +138,35 @@ TEST_F(Keepers, AreWaitedForByAMemberThatReturnsWhileAllOfThemAreDown) {
   EXPECT_TRUE(network.run_until_read({ranked[kLast]}, 0, saved));
 }
 
+TEST_F(Keepers, AreSucceededWhenEachInTurnIsSuspendedAndReinstated) {
+  network.kill(ranked[kLast]);
+  save(3);
+  for (const std::size_t rank : {1, 2, 3}) {
+    Members holders{0, 1, 2, 3};
+    ASSERT_EQ(holders_of(1), holders);
+    suspend(rank);
+    std::erase(holders, rank);
+    holders.push_back(4);
+    ASSERT_EQ(holders_of(1), holders);
+    suspend(rank, false);
+  }
+}
+
+TEST_F(Keepers, NeitherTrimNorLeaveBeforeTheirSuccessorsHaveCopies) {
+  network.kill(ranked[kLast]);
+  save(3);
+  ASSERT_THAT(holders_of(1), ElementsAre(0, 1, 2, 3));
+  network.passes = [](std::size_t, std::size_t, ByteView datagram) { return !carries_chunk(datagram); };
+  enact([&](ledger::Roster& roster) { roster.members[ranked[1]].leaving = true; });
+  suspend(2);
+  const auto may_leave = [&] { return network.status(0).streams[ranked[1]].handed_over; };
+  EXPECT_THAT(holders_of(1), ElementsAre(0, 1, 2, 3));
+  EXPECT_FALSE(may_leave());
+  network.passes = [](auto...) { return true; };
+  EXPECT_THAT(holders_of(1), ElementsAre(0, 3, 4, 5));
+  EXPECT_TRUE(may_leave());
+}
+
 TEST_F(Keepers, LeaveTheOthersACheckpointToGoOnFrom) {
   network.kill(ranked[kLast]);
   save(3);

@@ -125,7 +125,8 @@ void Notes::update_headline(Instant now) {
       .claim = parts_.startup.claim(),
       .hurry = !founding && (lease_is_short || now - service_.awaited_at() < periods.background()),
       .final = service_.has_begun() && service_.state(now) == custody::State::kLeaving &&
-               parts_.saver.idle() && parts_.handover.is_done(parts_.saver.saved().next_sequence)};
+               parts_.saver.idle() && parts_.releaser.has_handed_over() &&
+               parts_.handover.is_done(parts_.saver.saved().next_sequence)};
   if (next == headline_) return;
   // Peers would keep an unsigned one in place of the last that counts, and a removal may turn out void.
   const ledger::SigningKey* key = context_.signing_key();

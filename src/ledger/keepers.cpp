@@ -11,7 +11,7 @@ std::vector<MemberId> rank_keepers(const Roster& roster, MemberId origin, std::s
   for (const Member& member : roster.members) {
     if (member.id == origin) {
       scored.emplace_back(0, origin);
-    } else if (!member.suspended) {
+    } else if (!member.suspended && !member.leaving) {
       scored.emplace_back(Random{stream + index_of(member.id)}.next() | 1, member.id);
     }
   }

@@ -5,9 +5,9 @@
 
 namespace tallyrun::ledger {
 
-// The first `count`: the origin while it is a member, and then those who are not suspended, by rendezvous
-// hashing. So a change of the roster never changes the order of two members, and each keeps as many streams
-// as any other.
+// The first `count`: the origin while it is a member, and then those who are neither suspended nor leaving,
+// by rendezvous hashing. So a change of the roster never changes the order of two members, and each keeps as
+// many streams as any other.
 std::vector<MemberId> rank_keepers(const Roster& roster, MemberId origin, std::size_t count);
 
 }  // namespace tallyrun::ledger

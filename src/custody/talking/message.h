@@ -62,7 +62,7 @@ struct Fragment {
 
 // "What have you released of these streams, and what do you keep?"
 struct KeepingQuery {
-  static constexpr std::size_t kStreamsMax = 20;
+  static constexpr std::size_t kStreamsMax = 16;
 
   std::vector<MemberId> origins;
 
@@ -75,8 +75,9 @@ struct Keeping {
     // Those before this one are committed and synced there. It erases none that a member has not released,
     // unless enough members above it keep that.
     ledger::Sequence kept = 0;
-    std::uint64_t floor = 0;  // the height of the one that it has taken
-    bool is_willing = false;  // it has released all that the origin has asked of it
+    std::uint64_t floor = 0;         // the height of the one that it has taken
+    bool is_willing = false;         // it has released all that the origin has asked of it
+    ledger::Sequence kept_from = 0;  // zero if its copy is whole from its floor on
 
     bool operator==(const Word&) const = default;
   };

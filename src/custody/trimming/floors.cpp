@@ -97,6 +97,13 @@ void Floors::add_base(ledger::Checkpoint base, Instant now) {
   unstored_bases_[origin] = std::move(base);
 }
 
+// An empty one takes its place in the record.
+void Floors::drop_base(MemberId origin, Instant now) {
+  bases_.erase(origin);
+  unstored_bases_[origin] = {origin};
+  store_at_ = std::min(store_at_, now);
+}
+
 // The others wait for its own, a stream may wait to jump, or much of the disk is at stake.
 void Floors::hurry_for(MemberId origin, const ledger::Tip& tip, Instant now) {
   constexpr std::uint64_t kMuchBytes = 64 << 20;
@@ -192,8 +199,9 @@ void Floors::write(Store store) {
           stored_[origin] = floor;
           if (unstored_.at(origin) == floor) unstored_.erase(origin);
         }
-        for (const auto& [origin, base] : fresh_bases)
-          bases_[origin] = unstored_bases_.extract(origin).mapped();
+        for (const auto& [origin, base] : fresh_bases) {
+          if (unstored_bases_.at(origin) == base) bases_[origin] = unstored_bases_.extract(origin).mapped();
+        }
       });
 }
 

@@ -38,6 +38,7 @@ class Floors {
   // A lower one is ignored.
   void add(ledger::Floor floor, Instant now);
   void add_base(ledger::Checkpoint base, Instant now);
+  void drop_base(MemberId origin, Instant now);
   // Takes the governors' floors, and signs all again with this node's present key.
   void follow_roster();
   void poll(Instant now);

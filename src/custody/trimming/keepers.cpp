@@ -79,24 +79,46 @@ Keeping::Word Keepers::word_of(MemberId peer, MemberId origin) const {
   return found != streams.end() ? found->second.word : Keeping::Word{};
 }
 
+// A stand-in may have trimmed what is older than its turn. So a copy that begins too late counts only in
+// place of a keeper that is away or has stopped.
 std::pair<std::uint64_t, bool> Keepers::said_above(MemberId origin, std::uint64_t Keeping::Word::*field,
-                                                   std::uint64_t goal) {
+                                                   ledger::Sequence from, std::uint64_t goal) {
   const std::size_t needed = context_.roster->keepers;
   std::vector<std::uint64_t> said;
-  std::size_t hopeful = 0;
+  std::size_t rank = 0, hopeful = 0, vacant = 0;
   for (const MemberId id : ranking(origin)) {
     if (id == context_.self || hopeful == needed) break;
-    if (!peers_.of(id).is_live) continue;
-    Heard& heard = peers_.at(id).streams[origin];
-    said.push_back(std::min(heard.word.*field, goal));
-    said.back() == goal ? void(heard.asked_in_vain = 0) : ask(id, origin);
-    hopeful += heard.asked_in_vain < kAskingsMax ? 1 : 0;
+    Heard& heard = peers_[id].streams[origin];
+    const bool is_live = peers_.at(id).is_live, is_partial = heard.word.kept_from > from;
+    const bool counts = !is_partial || (rank >= needed && vacant > 0);
+    said.push_back(counts ? std::min(heard.word.*field, goal) : 0);
+    if (said.back() == goal) {
+      heard.asked_in_vain = 0;
+    } else if (is_live) {
+      ask(id, origin);
+    }
+    const bool has_stopped = !is_live || heard.asked_in_vain == kAskingsMax;
+    hopeful += has_stopped ? 0 : 1;
+    vacant += rank++ < needed && has_stopped && !is_partial ? 1 : 0;
+    vacant -= is_partial && counts ? 1 : 0;
   }
   return {quorum::reached_by(needed, std::move(said)), hopeful == needed};
 }
 
-ledger::Sequence Keepers::kept_above(MemberId origin, ledger::Sequence goal) {
-  return is_keeper(origin) ? 0 : said_above(origin, &Keeping::Word::kept, goal).first;
+ledger::Sequence Keepers::kept_above(MemberId origin, ledger::Sequence from, ledger::Sequence goal) {
+  return is_keeper(origin) ? 0 : said_above(origin, &Keeping::Word::kept, from, goal).first;
+}
+
+// One may lie, or be away.
+bool Keepers::are_whole(MemberId origin) {
+  int lacking = 0;
+  for (const MemberId keeper : appointed(origin)) {
+    if (keeper == context_.self) continue;
+    const Keeping::Word word = word_of(keeper, origin);
+    lacking += word.kept <= ledger::kFirstSequence || word.kept_from > 0 ? 1 : 0;
+    ask(keeper, origin);
+  }
+  return lacking <= 1;
 }
 
 ledger::Sequence Keepers::released_by_all(MemberId origin, ledger::Sequence goal) {
@@ -111,7 +133,7 @@ ledger::Sequence Keepers::released_by_all(MemberId origin, ledger::Sequence goal
 }
 
 bool Keepers::confirm(MemberId origin, const ledger::Tip& floor) {
-  const auto [height, is_hopeful] = said_above(origin, &Keeping::Word::floor, floor.height);
+  const auto [height, is_hopeful] = said_above(origin, &Keeping::Word::floor, UINT64_MAX, floor.height);
   return is_hopeful ? height == floor.height
                     : released_by_all(origin, floor.next_sequence) == floor.next_sequence;
 }
@@ -144,6 +166,10 @@ std::vector<MemberId> Keepers::in_touch(MemberId origin) const {
     if (peers_.of(id).is_live && keepers.size() < context_.roster->keepers) keepers.push_back(id);
   }
   return keepers;
+}
+
+std::span<const MemberId> Keepers::appointed(MemberId origin) const {
+  return std::span{ranking(origin)}.first(std::min(context_.roster->keepers, ranking(origin).size()));
 }
 
 bool Keepers::is_keeper(MemberId origin) const {

@@ -30,12 +30,14 @@ class Keepers {
 
   // These ask for what they lack.
 
-  // Up to `goal`: the first batch that too few members above this node keep.
-  ledger::Sequence kept_above(MemberId origin, ledger::Sequence goal);
+  // From `from` up to `goal`: the first batch that too few members above this node keep.
+  ledger::Sequence kept_above(MemberId origin, ledger::Sequence from, ledger::Sequence goal);
   // Up to `goal`: the first batch that another member has not released. Suspended ones do not count.
   ledger::Sequence released_by_all(MemberId origin, ledger::Sequence goal);
   // Enough members above this node have taken that floor, or all have released it.
   bool confirm(MemberId origin, const ledger::Tip& floor);
+  // All appointed keepers but one have whole copies, without this node.
+  bool are_whole(MemberId origin);
   // Every keeper has taken it, in touch or not.
   bool have_all_taken(MemberId origin, const ledger::Tip& floor);
   // Some keeper in touch has not taken it, and may keep the batch `needed`.
@@ -43,6 +45,9 @@ class Keepers {
 
   // The first few peers that are in touch.
   std::vector<MemberId> in_touch(MemberId origin) const;
+  // The first few, in touch or not.
+  std::span<const MemberId> appointed(MemberId origin) const;
+  // This node is one of those, or stands in for one that is out of touch.
   bool is_keeper(MemberId origin) const;
   // Fewer than the members, so that somebody can rely on them.
   bool are_few() const { return awaited_.size() >= context_.roster->keepers; }
@@ -69,7 +74,7 @@ class Keepers {
   Keeping::Word word_of(MemberId peer, MemberId origin) const;
   // Up to `goal`: what enough members above this node say, and whether enough may yet get there.
   std::pair<std::uint64_t, bool> said_above(MemberId origin, std::uint64_t Keeping::Word::*field,
-                                            std::uint64_t goal);
+                                            ledger::Sequence from, std::uint64_t goal);
   void send_questions(MemberId id, Peer& peer);
 
   const Context& context_;

@@ -40,7 +40,8 @@ Keeping Releaser::answer(MemberId peer, const KeepingQuery& query, ledger::Incar
     keeping.words[origin] = {.released = sources_.keeper.has_forked(origin) ? 0 : released,
                              .kept = is_sound ? committed(origin) : ledger::kFirstSequence,
                              .floor = floors_.height(origin),
-                             .is_willing = in_service && released >= wanted(origin)};
+                             .is_willing = in_service && released >= wanted(origin),
+                             .kept_from = is_sound ? kept_from(origin) : UINT64_MAX};
   }
   if (in_service && keeping.words.contains(peer)) keeping.proposal = sign_proposal(peer);
   return keeping;
@@ -78,6 +79,12 @@ bool Releaser::has_skipped_alone(MemberId origin) const {
 ledger::Sequence Releaser::committed(MemberId origin) const {
   return std::clamp(sources_.feed.stream(origin).committed, ledger::kFirstSequence,
                     context_.archive.extent(origin).durable.next_sequence);
+}
+
+ledger::Sequence Releaser::kept_from(MemberId origin) const {
+  const ledger::Sequence first =
+      std::max(floors_.base(origin).tip.next_sequence, context_.archive.extent(origin).begin.next_sequence);
+  return first > releases_.floor_at(origin) ? first : 0;
 }
 
 // No more is released than somebody has use for, since a new consumer can hold only the rest.
@@ -129,6 +136,7 @@ void Releaser::tick(Instant now) {
   is_full_ =
       std::ranges::any_of(context_.origins, std::bind_front(&Replicator::cannot_store, &sources_.replicator));
   pinned_by_.clear();
+  has_handed_over_ = context_.is_leaving(context_.self);
   for (const ledger::Member* member : context_.roster->everybody()) advance(member->id, now);
   for (const ledger::Member& member : context_.roster->members) {
     if (!member.suspended) find_who_pins(member.id, now);
@@ -147,7 +155,10 @@ void Releaser::advance(MemberId origin, Instant now) {
 
   const ledger::Sequence released = releases_.released(origin), floor = releases_.floor_at(origin);
   const Duration lag = stream.floor.update(floor, released, now);
+  take_back_if_appointed(origin, now);
   if (released <= floor) return;
+  if (context_.is_leaving(context_.self) && keepers_.are_few())
+    has_handed_over_ &= keepers_.are_whole(origin);
   if (keepers_.is_keeper(origin)) keepers_.released_by_all(origin, released);  // so that it knows in time
   if (lag > context_.periods.lease() || keepers_.is_anybody_away()) leave_to_keepers(origin, released, now);
 }
@@ -158,7 +169,8 @@ void Releaser::leave_to_keepers(MemberId origin, ledger::Sequence released, Inst
   Stream& stream = streams_.at(origin);
   const ledger::Checkpoint& base = floors_.base(origin);
   if (origin == context_.self || released <= base.tip.next_sequence) return;
-  ledger::Sequence limit = std::min(keepers_.kept_above(origin, released), committed(origin));
+  ledger::Sequence limit =
+      std::min(keepers_.kept_above(origin, base.tip.next_sequence, released), committed(origin));
   if (is_full_ && keepers_.are_few()) limit = std::max(limit, keepers_.released_by_all(origin, released));
   limit = std::min(limit, releasable(origin));
   const Duration lag = stream.base.update(base.tip.next_sequence, released, now);
@@ -177,6 +189,24 @@ void Releaser::leave_to_keepers(MemberId origin, ledger::Sequence released, Inst
           });
 }
 
+// A stand-in does not, or every restart of a keeper would move all that it keeps. Nor does a node that is
+// short of room or behind, and a floor that is on its way gets a moment.
+void Releaser::take_back_if_appointed(MemberId origin, Instant now) {
+  const ledger::Sequence first = kept_from(origin);
+  const bool is_due = first > 0 && origin != context_.self && !is_full_ &&
+                      std::ranges::count(keepers_.appointed(origin), context_.self) > 0 &&
+                      wanted(origin) <= context_.archive.extent(origin).end.next_sequence &&
+                      !sources_.keeper.has_forked(origin) && keepers_.released_by_all(origin, first) < first;
+  if (streams_.at(origin).appointment.update(0, is_due ? 1 : 0, now) <= context_.periods.lease()) return;
+  const ledger::Tip& floor = floors_.stored(origin).checkpoint.tip;
+  outbox_.inform("keeper",
+                 fmt::format("this node has become a keeper of the stream of {}, and fetches its batches "
+                             "{} to {} again; until then they count as damaged",
+                             context_.name_of(origin), floor.next_sequence, first - 1));
+  floors_.drop_base(origin, now);
+  context_.archive.untrim(origin, floor);
+}
+
 // Where it has to keep, the others that have not released; or else this node itself; or else the origin,
 // which has proposed nothing that will do.
 void Releaser::find_who_pins(MemberId origin, Instant now) {
@@ -189,8 +219,9 @@ void Releaser::find_who_pins(MemberId origin, Instant now) {
     return;
   std::vector<MemberId> members;
   if (const ledger::Sequence released = releases_.released(origin);
-      keepers_.is_keeper(origin) || (released > floors_.base(origin).tip.next_sequence &&
-                                     keepers_.kept_above(origin, released) < released)) {
+      keepers_.is_keeper(origin) ||
+      (released > floors_.base(origin).tip.next_sequence &&
+       keepers_.kept_above(origin, floors_.base(origin).tip.next_sequence, released) < released)) {
     keepers_.released_by_all(origin, released);
     members = keepers_.holding_back(origin, wanted(origin));
   }

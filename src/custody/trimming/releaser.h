@@ -16,6 +16,7 @@ namespace tallyrun::custody {
 //   retention.
 //   - If no floor follows, because some member has not released, it leaves those blocks to the keepers: the
 //     checkpoint becomes the base of its copy.
+//   - If the roster then appoints it a keeper, it takes them back, and the mender fetches them.
 class Releaser {
  public:
   // Is given the seal of a checkpoint that may not lie on this node's chain. It may prove a fork.
@@ -51,6 +52,8 @@ class Releaser {
   std::optional<Keeping::Signed> sign_proposal(MemberId origin);
   void tick(Instant now);
 
+  // Of a member that is leaving: enough others keep what is unreleased.
+  bool has_handed_over() const { return has_handed_over_; }
   // By origin: who has kept this node from trimming that stream, for a while past its retention.
   const std::map<MemberId, std::vector<MemberId>>& pinned_by() const { return pinned_by_; }
 
@@ -71,7 +74,7 @@ class Releaser {
   struct Stream {
     std::optional<Proposal> proposal;
     bool is_reading = false;  // one job at a time, however fast the origin changes its proposal
-    Lag floor, base, retention;
+    Lag floor, base, retention, appointment;
   };
 
   bool has_skipped_alone(MemberId origin) const;
@@ -82,6 +85,7 @@ class Releaser {
   void compare_with_chain(Stream& stream);
   void advance(MemberId origin, Instant now);
   void leave_to_keepers(MemberId origin, ledger::Sequence released, Instant now);
+  void take_back_if_appointed(MemberId origin, Instant now);
   void find_who_pins(MemberId origin, Instant now);
 
   const Context& context_;
@@ -95,7 +99,7 @@ class Releaser {
   MemberMap<Stream> streams_;
   MemberMap<std::uint64_t> floors_named_;  // the height of each origin's own
   std::map<MemberId, std::vector<MemberId>> pinned_by_;
-  bool is_full_ = false;
+  bool is_full_ = false, has_handed_over_ = false;
 };
 
 }  // namespace tallyrun::custody
