@@ -88,6 +88,24 @@ TEST_F(Floor, IsRenewedAlsoByAnOriginThatHasRestartedSince) {
   }
 }
 
+TEST_F(Floor, ReachesAMemberThatLacksItWhenItsOtherSignerIsRemoved) {
+  for (const std::size_t removed : {1, 2}) {
+    begin(3);
+    network->passes = [](std::size_t, std::size_t, ByteView datagram) {
+      return std::ranges::none_of(messages_in(datagram), [](const custody::Message& message) {
+        const auto* request = std::get_if<custody::FragmentRequest>(&message);
+        return request != nullptr && request->subject.kind == custody::Subject::Kind::kFloor;
+      });
+    };
+    network->save(0, 2, "b");
+    ASSERT_TRUE(network->run_until_trimmed(0, 0, 3));
+    remove(removed, 0);
+    network->run(2s);
+    network->passes = [](auto...) { return true; };
+    EXPECT_TRUE(network->run_until_trimmed(3 - removed, 0, 3)) << removed;
+  }
+}
+
 TEST_F(Floor, OutlivesItsOriginsRemovalAndThenEitherHoldersDisk) {
   for (const std::size_t wiped : {1, 2}) {
     begin(3);

@@ -27,9 +27,10 @@ void Checkpointer::tick(Instant now) {
   });
   add_waypoint(memory.to_propose, now);
   shorten_replay(memory, now);
-  if (proposal_ && proposal_->checkpoint.tip.height <= floor) proposal_.reset();
+  if (proposal_ && proposal_->checkpoint.tip.height < floor + (proposal_->signatures.is_complete() ? 1 : 0))
+    proposal_.reset();
   // Voters that have trimmed past a proposal can never sign it.
-  if (!proposal_ || proposal_->signatures.is_complete() || now - proposal_->made_at > 4 * patience())
+  if (!proposal_ || proposal_->signatures.is_complete() || proposal_->made_at < now - 4 * patience())
     propose_waypoint(memory.to_propose, now);
   step_back(now);
   if (!proposal_ || proposal_->signatures.is_complete()) return;
@@ -137,9 +138,14 @@ void Checkpointer::propose_by_walk(ledger::Sequence goal, Instant now) {
           });
 }
 
+// A floor that no longer counts is proposed again, for the members that have not taken it yet.
 void Checkpointer::follow_roster() {
   if (std::exchange(checked_under_, context_.roster) == context_.roster) return;
   if (proposal_) propose(proposal_->checkpoint, proposal_->made_at);
+  if (ledger::Floor own = floors_.known(context_.self); !proposal_ && !own.signatures.empty()) {
+    own.drop_invalid(*context_.roster);
+    if (!own.counts(*context_.roster)) propose(std::move(own.checkpoint), kLongAgo);
+  }
   for (auto& [height, floor] : certified_) floor.drop_invalid(*context_.roster);
   std::erase_if(certified_, [&](const auto& it) { return !it.second.counts(*context_.roster); });
 }
@@ -167,7 +173,8 @@ void Checkpointer::on_signed(MemberId voter, const Keeping::Signed& word, Instan
 void Checkpointer::raise_floor(Instant now) {
   if (certified_.empty()) return;
   const ledger::Sequence released =
-      keepers_.released_by_all(context_.self, releases_.released(context_.self));
+      std::max(releases_.floor_at(context_.self),
+               keepers_.released_by_all(context_.self, releases_.released(context_.self)));
   while (!certified_.empty() && certified_.begin()->second.checkpoint.tip.next_sequence <= released)
     floors_.add(std::move(certified_.extract(certified_.begin()).mapped()), now);
 }

@@ -79,6 +79,7 @@ class Releaser {
 
   bool has_skipped_alone(MemberId origin) const;
   ledger::Sequence committed(MemberId origin) const;
+  ledger::Sequence kept_from(MemberId origin) const;
   ledger::Sequence wanted(MemberId origin) const;
   ledger::Sequence releasable(MemberId origin) const;
   bool is_ripe(const Proposal& proposal, ledger::Sequence limit) const;
