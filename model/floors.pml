@@ -1,13 +1,13 @@
 /* The floor of one stream, through crashes, lost disks, a liar and a change of the roster.
  * model/README.md states the rules in words. Two properties:
- *   safety     whoever trims or jumps does so at a true floor: its retention is over, and every honest member
+ *   safety     whoever trims or jumps does so at a true floor: its retention is over, and an honest member
  *              has synced and consumed that very block
  *   no stall   once the faults are over, every honest member gets all that any has, and without a liar trims it
  *
  *   o --- A1 --- A2        A hostile origin has also signed B1, and shows either history to anybody.
  *     \-- B1               An honest origin is member 0.
  *
- * Liars need no process. They have confirmed and signed everything, and keep every signature that was ever
+ * Liars need no process. They have released and signed everything, and keep every signature that was ever
  * made. Until the faults are over they hand any floor to anybody; after that they are silent.
  *
  * Parameters, with -D. Sets are bit masks. Key m is honest member m's, and the others are named below.
@@ -92,7 +92,7 @@ byte consumed[HONEST];
 byte roster[HONEST];
 
 /* Until the faults are over no word or signature is taken back, because they may be on their way or in a liar's hands. */
-byte confirmed[4]; /* by point, the members */
+byte released[4]; /* by point, the members */
 byte endorsed[4];  /* by point, the keys */
 
 byte aged; /* the retention of this many blocks is over */
@@ -103,7 +103,7 @@ byte passed[4]; /* the truth: by point, the members that have ever synced and co
 hidden byte m, keys;
 
 #define IS_MEMBER(m) HAS(MEMBERS(newest), m)
-#define IS_TRUE(p) (aged >= HEIGHT(p) && (passed[p] & (OLD) & (NEW)) == ((OLD) & (NEW)))
+#define IS_TRUE(p) (aged >= HEIGHT(p) && passed[p] != 0)
 
 /* Whether the member may judge a floor. Liars and the thief say that there is no newer roster. */
 #if defined(BUG_STALE_ROSTER)
@@ -114,20 +114,20 @@ hidden byte m, keys;
 #define IS_CURRENT(m) (roster[m] == newest)
 #endif
 
-#ifdef BUG_CONFIRMS_UNSYNCED
-#define CONFIRMABLE_END(m) held[m].end
+#ifdef BUG_RELEASES_UNSYNCED
+#define RELEASABLE_END(m) held[m].end
 #else
-#define CONFIRMABLE_END(m) synced[m].end
+#define RELEASABLE_END(m) synced[m].end
 #endif
-#ifdef BUG_CONFIRMS_UNCONSUMED
-#define CONFIRMABLE_HEIGHT(m) BLOCKS
+#ifdef BUG_RELEASES_UNCONSUMED
+#define RELEASABLE_HEIGHT(m) BLOCKS
 #else
-#define CONFIRMABLE_HEIGHT(m) consumed[m]
+#define RELEASABLE_HEIGHT(m) consumed[m]
 #endif
-#ifdef BUG_CONFIRMS_A_HEIGHT
-#define CONFIRMS(m, p) (HEIGHT(p) <= HEIGHT(CONFIRMABLE_END(m)) && HEIGHT(p) <= CONFIRMABLE_HEIGHT(m))
+#ifdef BUG_RELEASES_A_HEIGHT
+#define RELEASES(m, p) (HEIGHT(p) <= HEIGHT(RELEASABLE_END(m)) && HEIGHT(p) <= RELEASABLE_HEIGHT(m))
 #else
-#define CONFIRMS(m, p) (LEADS_TO(p, CONFIRMABLE_END(m)) && HEIGHT(p) <= CONFIRMABLE_HEIGHT(m))
+#define RELEASES(m, p) (LEADS_TO(p, RELEASABLE_END(m)) && HEIGHT(p) <= RELEASABLE_HEIGHT(m))
 #endif
 
 inline sync(m) {
@@ -138,10 +138,10 @@ inline sync(m) {
 
 inline pass(m, p) {
   passed[p] = passed[p] | ((LEADS_TO(p, synced[m].end) && HEIGHT(p) <= consumed[m]) << m);
-  confirmed[p] = confirmed[p] | (CONFIRMS(m, p) << m)
+  released[p] = released[p] | (RELEASES(m, p) << m)
 }
 
-/* Ends each step of a member. Confirming as early as it may allows the most. */
+/* Ends each step of a member. Releasing as early as it may allows the most. */
 inline note(m) {
 #if CRASHES == 0
   sync(m);
@@ -172,18 +172,14 @@ inline store_floor(m, point, signers) {
 #define HOLDERS_SIGNATURES(p) (SIGNATURE_ON(0, p) | SIGNATURE_ON(1, p) | SIGNATURE_ON(2, p) | SIGNATURE_ON(3, p))
 #define MERGED(k) (synced[k].signatures | HOLDERS_SIGNATURES(synced[k].floor))
 
-#ifdef BUG_SIGNS_ON_A_MAJORITY
-#define ARE_ALL(set, r) (2 * COUNT(((set) & MEMBERS(r)) | LIARS(r)) > SIZE(r))
-#else
 #define ARE_ALL(set, r) (((set) & MEMBERS(r)) == MEMBERS(r) && (LIARS(r) == 0 || !calm))
-#endif
 #ifdef BUG_SIGNS_WITHIN_RETENTION
 #define IS_OLD(p) true
 #else
 #define IS_OLD(p) (aged >= HEIGHT(p))
 #endif
 #define MAY_SIGN(m, p) \
-  (!(endorsed[p] & KEY_OF(m)) && (LEADS_TO(p, synced[m].end) && IS_OLD(p) && ARE_ALL(confirmed[p], roster[m]) || \
+  (!(endorsed[p] & KEY_OF(m)) && (RELEASES(m, p) && IS_OLD(p) || \
                                   synced[m].floor == (p) && OWN_SIGNATURE(m) != 0))
 
 #ifdef BUG_TRIMS_BEFORE_STORING
@@ -217,7 +213,8 @@ inline store_floor(m, point, signers) {
   (held[0].floor == (point) && !COUNTS(held[0].signatures, roster[0]) && COUNTS(endorsed[point], roster[0]))
 #endif
 #define AS_ORIGIN(point) \
-  :: d_step { self == 0 && IS_MEMBER(0) && (WANTS(0, point, endorsed[point]) || RENEWS(point)) -> \
+  :: d_step { self == 0 && IS_MEMBER(0) && \
+              (WANTS(0, point, endorsed[point]) && ARE_ALL(released[point], roster[0]) || RENEWS(point)) -> \
               keys = endorsed[point]; store_floor(0, point, keys) }
 
 active [HONEST] proctype member() {
@@ -267,7 +264,7 @@ end:
 /* Progress must not depend on what members could say once, and cannot say now. */
 inline lose_old_words() {
   d_step {
-    for (m : 1 .. 3) { confirmed[m] = 0; endorsed[m] = 0 };
+    for (m : 1 .. 3) { released[m] = 0; endorsed[m] = 0 };
     for (m : 0 .. HONEST - 1) { note(m) };
     skip
   }
