@@ -69,6 +69,8 @@ absl::Status print_batch(const Options& options, const v1::NodeStatus& status, c
                          std::uint64_t& left, std::string& unwritten, absl::Status& outcome) {
   constexpr std::size_t kUnwrittenMax = 64 << 10;
   const bool is_consumer = !options.consumer.empty();
+  // Unpacking may report a batch, which must come after those before it.
+  if (options.format.records) TALLYRUN_TRY(write_lines(stdout, std::exchange(unwritten, {})));
   const std::vector<Slice> parts = options.format.parts_of(status, run, index, outcome);
   for (std::size_t part = 0; part < parts.size() && (left > 0 || is_consumer); ++part) {
     const std::string line = options.format.line(status, run, index, part, parts[part]);
