@@ -7,8 +7,14 @@
 
 namespace tallyrun::lab::member {
 
-// How fast one file in this folder can be written with O_DIRECT, 8 MiB at a time, with a sync after every
-// 256.
-absl::StatusOr<Rate> measure_writing(const std::filesystem::path& folder, Duration span);
+struct Writing {
+  Rate rate;
+  Duration pause_max{};  // between the ends of two writes
+};
+
+// How fast a file of up to `file_bytes` in this folder can be written, round and round: with O_DIRECT, 8 MiB
+// at a time, and a sync after every 256 MiB.
+absl::StatusOr<Writing> measure_writing(const std::filesystem::path& folder, double file_bytes,
+                                        Duration span);
 
 }  // namespace tallyrun::lab::member

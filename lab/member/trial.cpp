@@ -24,7 +24,7 @@ namespace fs = std::filesystem;
 using Json = nlohmann::ordered_json;
 
 constexpr Duration kPatience = 30s;
-constexpr Duration kDiskTrial = 10s;
+constexpr Duration kDiskTrial = 30s;
 constexpr std::size_t kBlockBytesMax = 1 << 20, kBatchOverheadMax = 80;
 constexpr double kOfSlowDisk = 0.8;
 constexpr Duration kTrimLag = 15s;     // at most, beyond the retention
@@ -220,11 +220,13 @@ absl::StatusOr<Json> run_trial(const fs::path& program, const Options& options) 
               {"coalesced_max", options.coalesced_max}};
   Rate in = Rate::megabytes(options.in_mb_s);
   if (options.on_disk) {
-    const absl::StatusOr<Rate> disk = measure_writing(
-        options.directory, std::min<Duration>(kDiskTrial, from_seconds(options.measure_s / 10)));
+    const absl::StatusOr<Writing> disk =
+        measure_writing(options.directory, in.bytes_in(from_seconds(options.retention_s) + kTrimLag / 3),
+                        std::min<Duration>(kDiskTrial, from_seconds(options.measure_s / 10)));
     TALLYRUN_TRY(disk);
-    report["disk_mb_s"] = *disk / Rate::megabytes(1);
-    in = std::min(in, *disk * kOfSlowDisk);
+    report["disk_mb_s"] = disk->rate / Rate::megabytes(1);
+    report["disk_pause_max_ms"] = ratio(disk->pause_max, 1ms);
+    in = std::min(in, disk->rate * kOfSlowDisk);
   }
   report["offered_mb_s"] = in / Rate::megabytes(1);
 
@@ -270,7 +272,9 @@ std::string verdict(const Json& report) {
   const auto line = [&]<typename... Keys>(std::string_view form, Keys... keys) {
     text += fmt::format(fmt::runtime(form), report.value(keys, double{NAN})...);
   };
-  if (report.contains("disk_mb_s")) line("  the disk  writes {:.0f} MB/s by itself\n", "disk_mb_s");
+  if (report.contains("disk_mb_s"))
+    line("  the disk  writes {:.0f} MB/s by itself, and its longest pause was {:.0f} ms\n", "disk_mb_s",
+         "disk_pause_max_ms");
   line("  in        {:.0f} of {:.0f} MB/s read by the subscriber; {:.1f} MB/s had to be sent again\n",
        "in_mb_s", "offered_mb_s", "repaired_mb_s");
   line("            {:.0f} batches a second; the node allowed the origins {:.0f} MB/s at least\n",
