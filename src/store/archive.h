@@ -37,7 +37,7 @@ struct Settings {
   // Each store keeps about this many files in mind, and 256 times as many runs. Index files have the rest.
   std::size_t roots_max = 256;
   // Trimmed segments are freed by about this much at a time, which takes a disk some milliseconds.
-  std::uint64_t slice_bytes = 32 << 20;
+  std::uint64_t slice_bytes = 16 << 20;
   Migration migrate_record = unchanged;
 };
 

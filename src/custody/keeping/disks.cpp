@@ -6,6 +6,7 @@ using store::Store;
 
 // In each round.
 constexpr std::size_t kCompactBytes = 16 << 20;
+constexpr int kRestsPerStep = 7;
 
 Duration Disks::period_of(const Gauge& gauge) const {
   return (gauge.is_at_rest ? 2 : 1) * context_.periods.background();
@@ -18,6 +19,7 @@ Instant Disks::due(const Gauge& gauge) const {
 void Disks::poll(Instant now) {
   for (const Store store : {Store::kOrigin, Store::kReplicas}) {
     if (now >= due(gauge_of(store))) make_round(store, now);
+    if (now >= gauge_of(store).tidy_at) go_on_tidying(store, now);
   }
 }
 
@@ -40,21 +42,27 @@ void Disks::make_round(Store store, Instant now) {
           archive.compact(kCompactBytes).IgnoreError();  // the next round tries again
         return std::pair{archive.usage(store), is_untidy};
       },
-      [this, store, span](const std::pair<store::Usage, bool>& outcome, Instant) {
+      [this, store, span](const std::pair<store::Usage, bool>& outcome, Instant then) {
         const auto& [usage, is_untidy] = outcome;
         gauge_of(store).working = false;
         read_gauge(store, usage, span);
-        if (is_untidy && !std::exchange(gauge_of(store).tidying, true)) go_on_tidying(store);
+        if (is_untidy && !std::exchange(gauge_of(store).tidying, true)) go_on_tidying(store, then);
       });
 }
 
-// Each step is a job of its own, so that records and mending wait for one at most.
-void Disks::go_on_tidying(Store store) {
+// Each step is a job of its own, so that records and mending wait for one at most. A disk that frees blocks
+// writes little meanwhile, so while it has room the steps take only a part of its time. A busy store does not
+// grow for that, since it writes over what is not yet freed.
+void Disks::go_on_tidying(Store store, Instant now) {
+  gauge_of(store).tidy_at = kNever;
   context_.run(
       upkeep_of(store), [&archive = context_.archive, store] { return archive.tidy(store).value_or(false); },
-      [this, store](bool is_untidy, Instant) {
-        gauge_of(store).tidying = is_untidy;
-        if (is_untidy) go_on_tidying(store);
+      [this, store, now](bool is_untidy, Instant then) {
+        Gauge& gauge = gauge_of(store);
+        gauge.tidying = is_untidy;
+        const bool has_room = gauge.usage.room_bytes > gauge.usage.used_bytes / 8;
+        const Duration rest = std::min(kRestsPerStep * (then - now), context_.periods.background());
+        if (is_untidy) gauge.tidy_at = has_room ? then + rest : then;
       });
 }
 

@@ -13,7 +13,9 @@ class Disks {
   Disks(const Context& context, Outbox& outbox) : context_{context}, outbox_{outbox} {}
 
   void poll(Instant now);
-  Instant next_deadline() const { return std::min(due(origin_), due(replicas_)); }
+  Instant next_deadline() const {
+    return std::min({due(origin_), due(replicas_), origin_.tidy_at, replicas_.tidy_at});
+  }
 
   // The last of the origin log's disk is kept for records and mending, without which nothing is trimmed.
   bool is_nearly_full() const;
@@ -27,6 +29,7 @@ class Disks {
     Forecast forecast;
     bool failed = false;
     Instant rounded_at = kLongAgo;
+    Instant tidy_at = kNever;
     bool working = false, tidying = false;
     bool is_at_rest = false;  // it has room, its last round found it unchanged, and no read is to be repeated
   };
@@ -35,7 +38,7 @@ class Disks {
   Duration period_of(const Gauge& gauge) const;
   Instant due(const Gauge& gauge) const;
   void make_round(store::Store store, Instant now);
-  void go_on_tidying(store::Store store);
+  void go_on_tidying(store::Store store, Instant now);
   void read_gauge(store::Store store, const store::Usage& usage, Duration span);
 
   const Context& context_;
