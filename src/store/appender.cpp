@@ -72,7 +72,7 @@ void Appender::carry_out(std::span<Step> steps) {
 std::span<Appender::Step> Appender::carry_out_some(std::span<Step> steps) {
   const std::lock_guard appending{mutex_};
   const Room room = measure_room();
-  const std::uint64_t bytes_max = std::min(directory_.options.segment_bytes, room.segment_bytes_max());
+  const std::uint64_t bytes_max = room.segment_bytes_max() / 8;
   std::vector<Outgoing> blocks;
   absl::flat_hash_map<MemberId, Extent> extents;  // as they will be
   std::uint64_t bytes = 0;
@@ -183,6 +183,7 @@ absl::Status Appender::make_room(const Room& room) {
   TALLYRUN_TRY(spares_.take(number));
   absl::StatusOr<std::shared_ptr<const SegmentFile>> file = directory_.open_segment(number, Access::kWrite);
   TALLYRUN_TRY(file);
+  (*file)->file().stop_reading_ahead();
   active_records_ = 0;
   spare_bytes_ = (*file)->file().size().value_or(0);
   catalog_.begin_segment(*std::move(file));

@@ -7,6 +7,9 @@
 namespace tallyrun::store {
 namespace {
 
+// A sync may have to wait until the disk has read this.
+constexpr std::size_t kBytesAheadMax = 2 << 20;
+
 absl::Status damaged(MemberId origin) {
   return absl::DataLossError(fmt::format(
       "that part of stream {} is damaged here, and not yet mended from a peer", index_of(origin)));
@@ -36,6 +39,7 @@ absl::Status BlockReader::open_file(Lookup& lookup) const {
   absl::StatusOr<std::shared_ptr<const SegmentFile>> file =
       directory_.open_segment(lookup.run->segment->number, Access::kRead);
   lookup.file = file.value_or(nullptr);
+  if (file.ok()) lookup.file->file().stop_reading_ahead();
   return file.status();
 }
 
@@ -146,13 +150,13 @@ absl::Status BlockReader::note_failed_read(const absl::Status& read, const Looku
 }
 
 absl::Status BlockReader::walk(MemberId origin, Scale scale, std::uint64_t from, Cache cache,
-                               const Visit& visit, std::size_t bytes_expected) {
+                               const Visit& visit, std::size_t bytes_ahead) {
   const auto take_block = [&](Lookup& lookup, const Entry& entry) -> absl::StatusOr<bool> {
     absl::StatusOr<Record> record = load_record(lookup, entry, cache);
     TALLYRUN_TRY(record);
     return visit(entry, *std::move(record));
   };
-  return walk_entries(origin, scale, from, bytes_expected, take_block);
+  return walk_entries(origin, scale, from, bytes_ahead, take_block);
 }
 
 absl::StatusOr<std::vector<Slice>> BlockReader::read_parts(MemberId origin, Range range) {
@@ -174,23 +178,24 @@ absl::StatusOr<std::vector<Slice>> BlockReader::read_parts(MemberId origin, Rang
 Offset BlockReader::prefetch(Lookup& lookup, Range range) const {
   std::vector<Range> stretches;
   Offset end = range.begin;
+  std::size_t blocks = 0;
   for (const Entry& entry : lookup.run->entries) {
     if (entry.begin.offset < range.begin || entry.begin.offset >= range.end) continue;
     if (stretches.empty() || entry.position - stretches.back().end > kPageBytes)
       stretches.push_back({entry.position, entry.position});
     stretches.back().end = entry.position + kRecordHeaderBytes + entry.length;
     end = entry.end().offset;
+    ++blocks;
   }
-  if (stretches.size() > 1 && open_file(lookup).ok()) {
+  if (blocks > 1 && open_file(lookup).ok()) {
     for (const Range stretch : stretches) lookup.file->file().prefetch(stretch.begin, stretch.size());
   }
   return end;
 }
 
 absl::Status BlockReader::walk_entries(MemberId origin, Scale scale, std::uint64_t from,
-                                       std::size_t bytes_expected, const Step& step) {
-  // As much again, for the read that will follow this one.
-  const std::size_t bytes_ahead = 2 * std::min(bytes_expected, kLargeBlockBytes);
+                                       std::size_t bytes_ahead, const Step& step) {
+  bytes_ahead = std::min(bytes_ahead, kBytesAheadMax);
   Offset prefetched = 0;
   std::optional<std::uint64_t> history;  // of the blocks visited so far
   const auto stop = [&](const absl::Status& status) { return history ? absl::OkStatus() : status; };
@@ -212,7 +217,7 @@ absl::Status BlockReader::walk_entries(MemberId origin, Scale scale, std::uint64
         prefetched = prefetch(lookup, {entry.begin.offset, entry.begin.offset + bytes_ahead});
       const absl::StatusOr<bool> goes_on = step(lookup, entry);
       if (absl::IsAborted(goes_on.status()) && !history)
-        return walk_entries(origin, scale, from, bytes_expected, step);
+        return walk_entries(origin, scale, from, bytes_ahead, step);
       if (!goes_on.ok()) return stop(goes_on.status());
       if (!*goes_on) return absl::OkStatus();
       history = lookup.history;
@@ -226,10 +231,12 @@ Offset BlockReader::check(MemberId origin, Range range) {
   while (!range.empty()) {
     const Offset begin = range.begin = catalog_.first_intact(origin, range.begin);
     if (range.empty()) break;
-    walk(origin, &Place::offset, begin, Cache::kCheckOnly, [&](const Entry& entry, Record) {
+    const auto pass = [&](const Entry& entry, Record) {
       range.begin = entry.end().offset;
       return !range.empty();
-    }).IgnoreError();  // the catalog has been told
+    };
+    walk(origin, &Place::offset, begin, Cache::kCheckOnly, pass, range.size())
+        .IgnoreError();  // the catalog has been told
     if (range.begin == begin && catalog_.first_intact(origin, begin) == begin) break;
   }
   return range.begin;

@@ -17,9 +17,9 @@ class BlockReader {
       : directory_{directory}, catalog_{catalog}, indexer_{indexer}, cache_{cache} {}
 
   // Visits blocks from the one that has `from`, for as long as `visit` says so. Fails only if it visits none.
-  // `bytes_expected`: about how much that will be.
+  // `bytes_ahead`: how much the disk should be asked for at once.
   absl::Status walk(MemberId origin, Scale scale, std::uint64_t from, Cache cache, const Visit& visit,
-                    std::size_t bytes_expected = 0);
+                    std::size_t bytes_ahead = 0);
   // What each block has of `range`, from its beginning on. Fails as a walk does.
   absl::StatusOr<std::vector<Slice>> read_parts(MemberId origin, Range range);
   // Reads from the disk the blocks that touch `range`, and says how far it came. A refusal ends it.
@@ -33,7 +33,7 @@ class BlockReader {
   // Says whether to go on.
   using Step = std::function<absl::StatusOr<bool>(Lookup&, const Entry&)>;
 
-  absl::Status walk_entries(MemberId origin, Scale scale, std::uint64_t from, std::size_t bytes_expected,
+  absl::Status walk_entries(MemberId origin, Scale scale, std::uint64_t from, std::size_t bytes_ahead,
                             const Step& step);
   // Returns the end of the last block that the disk was asked for.
   Offset prefetch(Lookup& lookup, Range range) const;

@@ -86,7 +86,9 @@ absl::StatusOr<std::vector<StoredBlock>> read_blocks(Log& log, MemberId origin, 
     blocks.push_back({*std::move(block), entry.begin.offset, record.hash});
     return (size += entry.length) < bytes_max;
   };
-  TALLYRUN_TRY(log.reader.walk(origin, scale, from, BlockReader::Cache::kUse, take, bytes_max));
+  // As much again, for this reader's next call. A peer, in read_bytes, may make that at another holder.
+  const std::size_t bytes_ahead = 2 * std::min(bytes_max, SIZE_MAX / 2);
+  TALLYRUN_TRY(log.reader.walk(origin, scale, from, BlockReader::Cache::kUse, take, bytes_ahead));
   if (blocks.empty() && !malformed.ok()) return absl::DataLossError(malformed.message());
   return blocks;
 }

@@ -30,6 +30,8 @@ class File {
 
   // Fills all of `to`, or fails; at the file's end with OUT_OF_RANGE.
   virtual absl::Status read(std::uint64_t position, MutableByteView to) = 0;
+  // From now on the disk reads only what is asked for. The kernel's guess may be megabytes.
+  virtual void stop_reading_ahead() {}
   // These bytes will soon be read, so the disk may begin. Does not wait for it.
   virtual void prefetch(std::uint64_t /*position*/, std::uint64_t /*size*/) {}
   // Writes the parts back to back. After a failure, any beginning of them may have been written.

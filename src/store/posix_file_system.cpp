@@ -84,6 +84,8 @@ class PosixFile : public File {
     return absl::OkStatus();
   }
 
+  void stop_reading_ahead() override { ::posix_fadvise(descriptor_, 0, 0, POSIX_FADV_RANDOM); }
+
   void prefetch(std::uint64_t position, std::uint64_t size) override {
     ::posix_fadvise(descriptor_, static_cast<off_t>(position), static_cast<off_t>(size), POSIX_FADV_WILLNEED);
   }

@@ -3,8 +3,8 @@
 namespace tallyrun::custody {
 namespace {
 
-// Enough to hide a disk's latency. With more, the first blocks would only wait longer for their sync.
-constexpr std::size_t kGroupBytes = 7 << 20;
+// A disk that others keep busy may take 20 ms over any write. With this much, that still lets 3 GB/s through.
+constexpr std::size_t kGroupBytes = 60 << 20;
 
 }  // namespace
 
