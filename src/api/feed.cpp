@@ -15,7 +15,7 @@ constexpr std::size_t kResponseBytes = 1 << 20;
 constexpr Duration kReadFromCache = 100us;
 // Longer than a burst takes, and short enough for the page cache to have all that is unread.
 constexpr Duration kBehindYetLive = 2s;
-constexpr std::size_t kAheadMax = 4;
+constexpr std::size_t kAheadMax = 8;
 
 // Reading ahead is a luxury, for which no other subscriber should have to wait.
 bool can_afford_more(const Budget& outbox) {
@@ -81,16 +81,22 @@ void Feed::read_ahead() {
   if (!laborious_ || reading_ahead_ || ahead_.size() >= kAheadMax || !can_afford_more(outbox_)) return;
   reading_ahead_ = true;
   asio::thread_pool& pool = is_live() ? readers_ : replayers_;
-  asio::post(pool, [subscription = subscription_, outbox = outbox_, handle = handle()] {
-    std::optional<Reading> reading;
-    if (can_afford_more(outbox)) reading = Reading::of(*subscription, outbox);
-    handle.post(
-        [reading = std::move(reading)](Feed& feed) mutable { feed.on_read_ahead(std::move(reading)); });
+  // Several in a row, since this thread hears of each only between two writes.
+  asio::post(pool, [subscription = subscription_, outbox = outbox_, handle = handle(),
+                    wanted = kAheadMax - ahead_.size()] {
+    for (std::size_t left = wanted; left > 0;) {
+      std::optional<Reading> reading;
+      if (can_afford_more(outbox)) reading = Reading::of(*subscription, outbox);
+      left = reading && reading->laborious ? left - 1 : 0;
+      handle.post([reading = std::move(reading), left](Feed& feed) mutable {
+        feed.on_read_ahead(std::move(reading), /*is_last=*/left == 0);
+      });
+    }
   });
 }
 
-void Feed::on_read_ahead(std::optional<Reading> reading) {
-  reading_ahead_ = false;
+void Feed::on_read_ahead(std::optional<Reading> reading, bool is_last) {
+  reading_ahead_ = !is_last;
   if (!call_->open()) return;
   if (!reading) return wake();
   note(*reading);

@@ -44,7 +44,7 @@ class Feed : public std::enable_shared_from_this<Feed> {
   void read();
   void on_read(const Reading& reading);
   void read_ahead();
-  void on_read_ahead(std::optional<Reading> reading);
+  void on_read_ahead(std::optional<Reading> reading, bool is_last);
   void send(const Reading& reading);
   void write(const Encoded& response);
 
