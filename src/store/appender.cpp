@@ -110,7 +110,7 @@ absl::Status Appender::restore(Offset offset, std::span<const ledger::HashedBloc
 absl::Status Appender::write(std::span<Outgoing> blocks, const Room& room) {
   TALLYRUN_TRY(make_room(room));
   const std::shared_ptr<const Segment> active = catalog_.active();
-  File* const direct = direct_file(*active);
+  File* const direct = direct_file(*active, bytes_of_records(blocks));
   const absl::StatusOr<std::uint64_t> size =
       direct != nullptr ? active->file->write_records_directly(*direct, active->size, blocks)
                         : active->file->write_records(active->size, blocks, spare_bytes_);
@@ -130,8 +130,8 @@ absl::Status Appender::write(std::span<Outgoing> blocks, const Room& room) {
 
 // A reader that is behind could not catch up from a disk that is busy with writing, so it gets the page cache
 // (journal/direct-writes.md).
-File* Appender::direct_file(const Segment& active) {
-  if (!is_fast_ || !cache_.suffices()) {
+File* Appender::direct_file(const Segment& active, std::uint64_t write_bytes) {
+  if (!policy_.allows_direct(write_bytes) || !cache_.suffices()) {
     direct_.reset();
     return nullptr;
   }

@@ -2,13 +2,12 @@
 // they take turns. Nothing that it writes is durable until the Committer has synced it.
 #pragma once
 
-#include <atomic>
-
 #include "store/block_cache.h"
 #include "store/catalog.h"
 #include "store/directory.h"
 #include "store/room.h"
 #include "store/spares.h"
+#include "store/write_policy.h"
 
 namespace tallyrun::store {
 
@@ -26,8 +25,8 @@ class Appender {
   // `history`.
   absl::Status restore(Offset offset, std::span<const ledger::HashedBlock> blocks, std::uint64_t history);
 
-  // Whether so much is written that the page cache's copy is a cost, and the padding of direct writes none.
-  void set_fast(bool is_fast) { is_fast_ = is_fast; }
+  // So much was written since the last call. Without any, all goes through the page cache.
+  void plan(std::uint64_t bytes) { policy_.plan(bytes); }
 
   // The other store lies on the same disk. Only while opening.
   void share_disk_with(const Catalog& neighbour) { neighbour_ = &neighbour; }
@@ -57,7 +56,7 @@ class Appender {
   absl::Status check_fit(std::uint64_t bytes, std::uint64_t room_bytes) const;
   absl::Status write(std::span<Outgoing> blocks, const Room& room);
   // Null if the next write should go through the page cache.
-  File* direct_file(const Segment& active);
+  File* direct_file(const Segment& active, std::uint64_t write_bytes);
   bool is_full(const Segment& active, const Room& room) const;
   absl::Status make_room(const Room& room);
 
@@ -69,7 +68,7 @@ class Appender {
   std::mutex mutex_;
   std::size_t active_records_ = 0;
   std::uint64_t spare_bytes_ = 0;  // what the active segment had when it was begun
-  std::atomic<bool> is_fast_ = false;
+  WritePolicy policy_{directory_.options.segment_bytes};
   // The active segment once more, while it is written directly. Null if it would not open so.
   std::optional<std::unique_ptr<File>> direct_;
 };

@@ -3,6 +3,7 @@
 #include "base/random.h"
 #include "store/direct_parts.h"
 #include "store/test_streams.h"
+#include "store/write_policy.h"
 
 namespace tallyrun::store {
 namespace {
@@ -47,6 +48,19 @@ TEST(DirectParts, LeaveWholePagesWhereTheyLie) {
   EXPECT_EQ(direct.parts()[1].size(), 9 * kPageBytes);
 }
 
+TEST(WritePolicy, LeavesADiskThatIsSlowToAnswerToThePageCacheIfThatCanKeepUp) {
+  WritePolicy policy{8 << 20};
+  policy.plan(400'000'000);
+  EXPECT_TRUE(policy.allows_direct(1'000'000));
+  EXPECT_FALSE(policy.allows_direct(20'000'000));
+  policy.plan(400'000'000);
+  EXPECT_FALSE(policy.allows_direct(1'000'000));
+  for (int second = 0; second < 10; ++second) policy.plan(400'000'000);
+  EXPECT_TRUE(policy.allows_direct(1'000'000));
+  policy.plan(1'500'000'000);
+  EXPECT_TRUE(policy.allows_direct(60'000'000));
+}
+
 class DirectWrite : public ArchiveFixture {
  protected:
   DirectWrite() {
@@ -66,7 +80,7 @@ class DirectWrite : public ArchiveFixture {
   }
 
   void become_fast() {
-    receive(10, /*is_read=*/true);
+    receive(30, /*is_read=*/true);
     archive->plan(Store::kReplicas);
   }
 
@@ -93,9 +107,9 @@ TEST_F(DirectWrite, IsOnlyForAStoreThatIsFast) {
 
 TEST_F(DirectWrite, GivesWayToThePageCacheWhileTheReaderIsAway) {
   become_fast();
-  receive(16, /*is_read=*/false);
+  receive(24, /*is_read=*/false);
   EXPECT_FALSE(is_next_write_direct());
-  receive(70, /*is_read=*/true);
+  receive(130, /*is_read=*/true);
   EXPECT_TRUE(is_next_write_direct());
 
   ASSERT_OK(archive->sync(Store::kReplicas));
@@ -110,9 +124,9 @@ TEST_F(DirectWrite, LeavesDamageToBeFoundAndMended) {
   const auto [path, size] = segments("replicas").back();
   disk.flip_bit(path, 8 * (size - kLargeBytes / 2));
   lose_power();
-  const Range last = peer.range(20, 20);
+  const Range last = peer.range(40, 40);
   EXPECT_EQ(archive->damage(), (std::vector<Damage>{{kPeer, last}}));
-  EXPECT_TRUE(absl::IsDataLoss(archive->read_block(kPeer, 20).status()));
+  EXPECT_TRUE(absl::IsDataLoss(archive->read_block(kPeer, 40).status()));
   ASSERT_OK(archive->mend(kPeer, last.begin, peer.slice(last)));
   expect_whole(peer);
 }

@@ -23,11 +23,10 @@ struct Log {
 
   // The origin log is never padded: `resubmit` must find its records by their lengths alone.
   void plan() {
-    constexpr std::uint64_t kPlansAhead = 8, kSegmentsOfFastLog = 16;
+    constexpr std::uint64_t kPlansAhead = 8;
     const std::uint64_t written = catalog.take_bytes_written();
     spares.set_bytes_wanted(std::min(kPlansAhead * written, directory.free_bytes() / 4));
-    appender.set_fast(options().store == Store::kReplicas &&
-                      written >= kSegmentsOfFastLog * options().segment_bytes);
+    if (options().store == Store::kReplicas) appender.plan(written);
   }
 
   // Room comes first, and then memory.
