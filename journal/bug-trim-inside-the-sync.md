@@ -25,3 +25,4 @@ Three runs each, in turn, on 18 cores of a fresh 32-core machine, in ms:
 
 A pause of about 100 ms remains, where the aim is none. That is about what one segment of 512 MiB takes to unlink, so we guess that ext4's journal makes a sync wait for the file that is being removed.
 We did not trace it, nor try a larger trim. Truncating a file in slices before it is removed would be the next thing to try.
+It was [tried since](reading-old-blocks.md#four-real-nodes), and needed rests between the slices.
