@@ -174,7 +174,9 @@ bool Reassembler::is_outgrown_by(std::uint64_t backlog_bytes, Instant now) const
   if (backlog_bytes <= sixteenths(kLarge, context_.memory_for_receiving())) return false;
   std::vector<std::uint64_t> behind;
   for (const Peer& origin : context_.peers) {
-    const Offset end = context_.is_live(origin, now) ? origin.report.stream_end : 0;
+    // One that is behind itself may be the only holder of its tail, which must then come through the relays.
+    const Offset end =
+        context_.is_live(origin, now) && !origin.report.catching_up ? origin.report.stream_end : 0;
     behind.push_back(left_of(end, stream(origin.id).inflow.gaps().first_missing()));
   }
   const auto honest = behind.begin() + static_cast<std::ptrdiff_t>(context_.group.hostile_max());
