@@ -81,7 +81,7 @@ from 22.4 to 26.2, and the tentative p99 from 573 to 1,203 ms.
 | each member's hub bundles the sixteen frames | about 36,000 datagrams, by arithmetic. But it adds a wait, and one dead or hostile hub stalls its members' commits. Not built |
 | **prompt votes only where somebody awaits a commit** | a flag in the heartbeat. The others' votes ride on the data, or leave after a quarter of a heartbeat |
 
-So a network in which every member reads committed batches still pays the full price. That must be solved before committed reading becomes the default.
+So a network in which every member reads committed batches still pays the full price. [Once the network has settled, that price is small](rare-heartbeats.md#wrong-guesses).
 
 ## Not tried
 
