@@ -110,6 +110,7 @@ class Oracle {
   bool was_known_to_all(MemberId member, Moment moment);
   void check_retention(MemberId trimmer, const Entry& entry);
   void check_left_to_keepers(MemberId member, Entry& last);
+  bool is_released_by_all(const Entry& entry);
   void check_spared(MemberId member, const custody::StreamStatus& told, const Entry& floor);
   void note_erased(MemberId member, const custody::StreamStatus& told);
   void check_kept(MemberId member, const custody::StreamStatus& told, const Entry* end);

@@ -157,7 +157,9 @@ void Oracle::check_trim(MemberId trimmer, const Entry& entry) {
   }
 }
 
-// Above the floor, a member erases only what it has no more use for, and what enough members above it have.
+// Above the floor, a member erases only what it has no more use for, and what enough members above it have
+// had. So many must have it still, or have lost it to a fault. On a full disk it may also erase what nobody
+// needs.
 void Oracle::check_left_to_keepers(MemberId member, Entry& last) {
   for (Entry* entry = &last; entry != nullptr && !entry->trimmed && entry->left_by.insert(member).second;
        entry = entry->parent) {
@@ -167,6 +169,16 @@ void Oracle::check_left_to_keepers(MemberId member, Entry& last) {
     world_.trace.expect(has_held(member, *entry) && std::ranges::none_of(world_.subscribers, holds_it),
                         "no early trim", "{} erases or skips block {} of {}, which it has not released",
                         member, entry->height(), entry->origin());
+    if (is_released_by_all(*entry)) continue;
+    const auto has_not_erased = [&](const Machine& it) {
+      return has_held(it.id(), *entry) &&
+             (!entry->left_by.contains(it.id()) || !record(it.id()).is_truthful() ||
+              (it.id() != member && world_.machine(it.id()).holds(*entry)));
+    };
+    world_.trace.expect(
+        std::cmp_greater_equal(std::ranges::count_if(world_.machines, has_not_erased), ledger::kKeepersMin),
+        "no early trim", "{} erases one of the last copies of block {} of {}", member, entry->height(),
+        entry->origin());
     const auto has_keepers = [&](const ledger::Roster* roster) {
       const std::vector<MemberId> ranks = rank_keepers(*roster, entry->origin(), roster->members.size());
       const auto keeps = [&](MemberId other) { return has_held(other, *entry); };
@@ -177,6 +189,14 @@ void Oracle::check_left_to_keepers(MemberId member, Entry& last) {
                         "{} erases block {} of {}, which too few members above it keep", member,
                         entry->height(), entry->origin());
   }
+}
+
+bool Oracle::is_released_by_all(const Entry& entry) {
+  return std::ranges::all_of(audience_of(entry), [&](MemberId member) {
+    const auto holds_it = [&](const Subscriber& it) { return it.home() == member && it.pins(entry); };
+    return !was_known_to_all(member, entry.sealed_at) || !record(member).is_truthful() ||
+           (has_held(member, entry) && std::ranges::none_of(world_.subscribers, holds_it));
+  });
 }
 
 bool Oracle::was_known_to_all(MemberId member, Moment moment) {

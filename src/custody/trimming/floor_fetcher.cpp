@@ -77,7 +77,8 @@ void FloorFetcher::on_checked(MemberId holder, ledger::Floor floor, Instant now)
 // same, if it counted under some roster between its block and the newcomer's admission.
 bool FloorFetcher::is_from_before_admission(const ledger::Floor& floor) const {
   const ledger::Checkpoint& checkpoint = floor.checkpoint;
-  return context_.archive.extent(checkpoint.origin).end.height == 0 && releases_.has_first_disk() && releases_.is_in_doubt(checkpoint.origin) &&
+  return context_.archive.extent(checkpoint.origin).end.height == 0 && releases_.has_first_disk() &&
+         releases_.is_in_doubt(checkpoint.origin) &&
          std::ranges::any_of(context_.roster->chain(), [&](const ledger::Roster* step) {
            return step->version >= checkpoint.seal.terms.roster_version && step->find(checkpoint.origin) &&
                   !step->find_present_or_former(context_.self) && floor.counts(*step);
@@ -112,7 +113,10 @@ bool FloorFetcher::may_take(const ledger::Floor& floor, Instant now) {
     if (missing == 0) return false;
     if (!is_released) return keepers_.have_all_taken(origin, tip);
   }
-  return !keepers_.object(origin, tip, tip.may_follow(end) ? end.next_sequence : 0) ||
+  // An earlier roster's weak quorum may be hostile by now. But those who were there must have its true
+  // floors.
+  const std::vector<MemberId> witnesses = counts ? std::vector<MemberId>{} : context_.elders();
+  return !keepers_.object(origin, tip, tip.may_follow(end) ? end.next_sequence : 0, witnesses) ||
          (counts && floor.is_signed_by_origin() && tip.height == offered_.of(origin).rbegin()->first &&
           stalls_.has_stalled(floor.checkpoint, missing, now));
 }

@@ -148,14 +148,15 @@ bool Keepers::have_all_taken(MemberId origin, const ledger::Tip& floor) {
   return have_some && keepers.empty();
 }
 
-bool Keepers::object(MemberId origin, const ledger::Tip& floor, ledger::Sequence needed) {
+bool Keepers::object(MemberId origin, const ledger::Tip& floor, ledger::Sequence needed,
+                     std::span<const MemberId> witnesses) {
   const std::vector<MemberId> keepers = in_touch(origin);
   bool objects = keepers.empty();
   for (const MemberId keeper : keepers) {
     const Keeping::Word word = word_of(keeper, origin);
     if (word.floor >= floor.height) continue;
     ask(keeper, origin);
-    objects |= word == Keeping::Word{} || word.kept > needed;
+    objects |= word == Keeping::Word{} || word.kept > needed || std::ranges::count(witnesses, keeper) > 0;
   }
   return objects;
 }

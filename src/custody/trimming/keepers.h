@@ -40,8 +40,9 @@ class Keepers {
   bool are_whole(MemberId origin);
   // Every keeper has taken it, in touch or not.
   bool have_all_taken(MemberId origin, const ledger::Tip& floor);
-  // Some keeper in touch has not taken it, and may keep the batch `needed`.
-  bool object(MemberId origin, const ledger::Tip& floor, ledger::Sequence needed);
+  // Some keeper in touch has not taken it, and may keep the batch `needed` or is one of the `witnesses`.
+  bool object(MemberId origin, const ledger::Tip& floor, ledger::Sequence needed,
+              std::span<const MemberId> witnesses);
 
   // The first few peers that are in touch.
   std::vector<MemberId> in_touch(MemberId origin) const;
