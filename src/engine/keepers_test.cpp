@@ -153,17 +153,19 @@ TEST_F(Keepers, AreSucceededWhenEachInTurnIsSuspendedAndReinstated) {
 }
 
 TEST_F(Keepers, NeitherTrimNorLeaveBeforeTheirSuccessorsHaveCopies) {
+  save(1);
+  ASSERT_THAT(holders_of(1), IsEmpty());
   network.kill(ranked[kLast]);
   save(3);
-  ASSERT_THAT(holders_of(1), ElementsAre(0, 1, 2, 3));
+  ASSERT_THAT(holders_of(2), ElementsAre(0, 1, 2, 3));
   network.passes = [](std::size_t, std::size_t, ByteView datagram) { return !carries_chunk(datagram); };
   enact([&](ledger::Roster& roster) { roster.members[ranked[1]].leaving = true; });
   suspend(2);
   const auto may_leave = [&] { return network.status(0).streams[ranked[1]].handed_over; };
-  EXPECT_THAT(holders_of(1), ElementsAre(0, 1, 2, 3));
+  EXPECT_THAT(holders_of(2), ElementsAre(0, 1, 2, 3));
   EXPECT_FALSE(may_leave());
   network.passes = [](auto...) { return true; };
-  EXPECT_THAT(holders_of(1), ElementsAre(0, 3, 4, 5));
+  EXPECT_THAT(holders_of(2), ElementsAre(0, 3, 4, 5));
   EXPECT_TRUE(may_leave());
 }
 

@@ -17,6 +17,7 @@ void Keepers::follow_roster() {
   const ledger::Roster& roster = *context_.roster;
   for (const ledger::Member* origin : roster.everybody())
     rankings_[origin->id] = ledger::rank_keepers(roster, origin->id, kRanksEach * roster.keepers);
+  for (auto& [id, peer] : peers_) peer.streams.clear();
   awaited_ = context_.peers;
   std::erase_if(awaited_, [&](MemberId peer) { return roster.find(peer)->suspended; });
 }
@@ -110,12 +111,12 @@ ledger::Sequence Keepers::kept_above(MemberId origin, ledger::Sequence from, led
 }
 
 // One may lie, or be away.
-bool Keepers::are_whole(MemberId origin) {
+bool Keepers::are_whole(MemberId origin, ledger::Sequence goal) {
   int lacking = 0;
   for (const MemberId keeper : appointed(origin)) {
     if (keeper == context_.self) continue;
     const Keeping::Word word = word_of(keeper, origin);
-    lacking += word.kept <= ledger::kFirstSequence || word.kept_from > 0 ? 1 : 0;
+    lacking += word.kept < goal || word.kept_from > 0 ? 1 : 0;
     ask(keeper, origin);
   }
   return lacking <= 1;

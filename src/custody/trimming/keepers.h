@@ -14,7 +14,7 @@ namespace tallyrun::custody {
 // at hand do not settle is put to whoever could settle it. So a node hears all members about the few streams
 // that it keeps, a few members about each other stream, and nobody about a stream that stands still.
 //
-// Nothing is stored. A member's words lapse when it is out of reach or starts again.
+// Nothing is stored. A member's words lapse when it is out of reach or starts again, and with the roster.
 class Keepers {
  public:
   Keepers(const Context& context, Outbox& outbox) : context_{context}, outbox_{outbox} {}
@@ -36,8 +36,8 @@ class Keepers {
   ledger::Sequence released_by_all(MemberId origin, ledger::Sequence goal);
   // Enough members above this node have taken that floor, or all have released it.
   bool confirm(MemberId origin, const ledger::Tip& floor);
-  // All appointed keepers but one have whole copies, without this node.
-  bool are_whole(MemberId origin);
+  // All appointed keepers but one have whole copies up to `goal`, without this node.
+  bool are_whole(MemberId origin, ledger::Sequence goal);
   // Every keeper has taken it, in touch or not.
   bool have_all_taken(MemberId origin, const ledger::Tip& floor);
   // Some keeper in touch has not taken it, and may keep the batch `needed` or is one of the `witnesses`.

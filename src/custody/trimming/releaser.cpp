@@ -158,7 +158,7 @@ void Releaser::advance(MemberId origin, Instant now) {
   take_back_if_appointed(origin, now);
   if (released <= floor) return;
   if (context_.is_leaving(context_.self) && keepers_.are_few())
-    has_handed_over_ &= keepers_.are_whole(origin);
+    has_handed_over_ &= keepers_.are_whole(origin, released);
   if (keepers_.is_keeper(origin)) keepers_.released_by_all(origin, released);  // so that it knows in time
   if (lag > context_.periods.lease() || keepers_.is_anybody_away()) leave_to_keepers(origin, released, now);
 }
