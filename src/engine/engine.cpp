@@ -169,7 +169,7 @@ absl::Status Engine::waive(const std::vector<MemberId>& members, Instant now) {
 
 absl::Status Engine::force_waiver(const std::vector<MemberId>& members, Instant now) {
   const custody::Context& context = parts_.context;
-  if (coordinator_->service().has_begun()) return waive_streams(members, now);
+  if (coordinator_->service().has_begun()) return declare_intact(members, now);
   for (const MemberId member : members) {
     if (!context.is_peer(member) && !(member == context.self && state(now) == custody::State::kRecovering)) {
       return absl::InvalidArgumentError(fmt::format("{} is not another member", context.name_of(member)));
@@ -190,7 +190,7 @@ absl::Status Engine::force_waiver(const std::vector<MemberId>& members, Instant 
   return absl::OkStatus();
 }
 
-absl::Status Engine::waive_streams(const std::vector<MemberId>& origins, Instant now) {
+absl::Status Engine::declare_intact(const std::vector<MemberId>& origins, Instant now) {
   const auto may_waive = [&](MemberId origin) {
     return coordinator_->health().has_long_been_behind(origin, now) &&
            parts_.standings.catch_up().standing(origin) < quorum::Standing::kIntact;
@@ -200,10 +200,8 @@ absl::Status Engine::waive_streams(const std::vector<MemberId>& origins, Instant
         "the node is not waiting for any member, unless for a stream that it is still fetching, or for a "
         "quorum");
   }
-  TALLYRUN_TRY(parts_.standings.declare_intact(origins));
-  parts_.outbox.warn("recovery",
-                     fmt::format("the operator has declared that this disk has lost nothing of {}",
-                                 parts_.context.names_of(origins)));
+  TALLYRUN_TRY(parts_.standings.declare_intact());
+  parts_.outbox.warn("recovery", "the operator has declared that this disk has not gone back");
   return absl::OkStatus();
 }
 

@@ -133,8 +133,8 @@ class Engine {
 
   // Lets this start go on without these members. If one holds more of this node's stream than all the
   // others, and is not back before the next batch is saved, the stream forks. The node itself stands for a
-  // past that no member remembers. Once it saves: declares that its copies of their streams have not gone
-  // back, for when too few voters can show that of theirs.
+  // past that no member remembers. Once it saves, and has long been behind on their streams: declares that
+  // its disk has not gone back, for when too few voters can show that of theirs.
   absl::Status waive(const std::vector<MemberId>& members, Instant now);
   // Also where that is unsafe. No API offers it: tests and the simulator play an origin that forks with it.
   absl::Status force_waiver(const std::vector<MemberId>& members, Instant now);
@@ -172,7 +172,7 @@ class Engine {
  private:
   explicit Engine(std::unique_ptr<Coordinator> coordinator, std::shared_ptr<const ledger::Roster> configured);
 
-  absl::Status waive_streams(const std::vector<MemberId>& origins, Instant now);
+  absl::Status declare_intact(const std::vector<MemberId>& origins, Instant now);
 
   std::unique_ptr<Coordinator> coordinator_;
   Parts& parts_;

@@ -7,6 +7,7 @@ using Stream = custody::Feed::Stream;
 void Health::tick(Instant now) {
   started_at_ = started_at_.value_or(now);
   if (!heard_majority_at_ && parts_.agreement.is_current(now)) heard_majority_at_ = now;
+  awaits_origins_ = now < heard_majority_at_.value_or(now) + 2 * context_.periods.lease();
   damaged_.clear();
   for (const auto& [origin, range] : parts_.archive->unreadable()) {
     const ledger::StreamEnd* closed = context_.end_of(origin);
@@ -36,7 +37,8 @@ bool Health::is_behind(MemberId origin) const {
   if (has_rivals || (closed != nullptr && closed->trimmed)) return false;
   if (damaged_.contains(origin)) return true;
   if (stream.end) return std::max(stream.next, ledger::kFirstSequence) < stream.end->next;
-  return parts_.standings.catch_up().is_behind(origin);
+  return parts_.standings.catch_up().is_behind(origin) ||
+         (awaits_origins_ && stream.announced && stream.is_behind());
 }
 
 bool Health::is_stalled(MemberId origin, Instant now) const {

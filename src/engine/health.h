@@ -31,6 +31,9 @@ class Health {
   std::map<MemberId, Progress> behind_;  // by origin, as of the last tick
   std::set<MemberId> damaged_;
   std::optional<Instant> started_at_, heard_majority_at_;
+  // After a start it also waits for what each origin says that it has saved, since its readers may have had
+  // that. But not for long: the word may be false.
+  bool awaits_origins_ = true;
 };
 
 }  // namespace tallyrun::engine

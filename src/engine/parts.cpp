@@ -54,7 +54,9 @@ void Parts::doubt_holds(const std::set<custody::ConsumerTag>& remembered, Instan
 
 void Parts::on_settling(custody::Startup::Verdict verdict, Instant now) {
   using enum custody::Startup::Verdict;
-  standings.on_disk_judged(verdict == kLast, now);
+  // Those who vouch for a clean stop may all have slept, or have been restored too. Only a disk that has
+  // never run goes by their word, or a network would commit nothing until its last founder had started.
+  standings.on_disk_judged(verdict == kWaived || (verdict == kLast && continuity.run() == 0), now);
   if (verdict == kUnproven && !recollection.would_know_of_old_disk())
     doubt_holds({custody::kAnyConsumer}, now);
   if (verdict != kOld) return;

@@ -50,9 +50,11 @@ TEST_F(Readiness, WaitsForWhatOneMemberHoldsThoughAMajoritySaysThatThereIsNoMore
   EXPECT_TRUE(has_batch());
 }
 
-TEST_F(Readiness, DoesNotWaitForWhatOnlyASlowOriginHoldsButNeverDeniesIt) {
+TEST_F(Readiness, WaitsTwoLeasesForWhatOnlyASlowOriginHoldsAndNeverDeniesIt) {
   save_with({4});
   restart();
+  network.run(8s);
+  EXPECT_FALSE(is_ready());
   ASSERT_TRUE(network.run_until([&] { return is_ready(); }));
   EXPECT_EQ(network.status(4).streams[4].next_committed, 1);
   expect_no_denial_until_it_comes();

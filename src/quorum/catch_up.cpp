@@ -105,8 +105,9 @@ void CatchUp::on_disk_judged(bool is_last) {
   }
 }
 
-void CatchUp::declare_intact(MemberId origin) {
-  set_standing(origin, std::max(standing(origin), Standing::kIntact));
+void CatchUp::declare_intact() {
+  for (std::size_t index = 0; index < streams_.size(); ++index)
+    set_standing(member_at(index), std::max(streams_[index].standing, Standing::kIntact));
 }
 
 void CatchUp::lower_standings(Standing most) {

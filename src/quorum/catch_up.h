@@ -44,8 +44,8 @@ class CatchUp {
   void start_over();
   // It has been shown, or cannot be shown any more, that the node last ran on this disk.
   void on_disk_judged(bool is_last);
-  // By the operator's word.
-  void declare_intact(MemberId origin);
+  // By the operator's word, the disk has never gone back.
+  void declare_intact();
 
   HardState hard_state() const;
   std::uint64_t version() const { return changes_ + voting_.promises().changes(); }

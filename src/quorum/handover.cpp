@@ -32,19 +32,21 @@ void Handover::recall_settled(const ledger::Digest& digest) {
   if (found != digests_.end()) settle(static_cast<Generation>(found - digests_.begin()));
 }
 
-// As with a commit, a node sees the quorum for itself, or takes the word of so many that one is honest.
+// As with a commit, a node sees the quorum for itself, or takes the word of so many that one is honest. No
+// set of voters is believed about a later one, since it may be long past and mostly hostile.
 bool Handover::on_word(MemberId voter, const Word& word) {
   const Word taken{std::min(word.settled, latest()), word.is_ready || word.settled >= latest()};
   if (!is_underway() || std::exchange(words_[voter], taken) == taken) return false;
-  const auto word_of = [&](Seat seat) { return words_[joint_.voters[seat]]; };
   Generation known = settled_;
-  for (const VoterSet& set : joint_.sets) {
+  for (Generation generation = settled_ + 1; generation <= latest(); ++generation) {
     std::vector<Generation> named;
-    for (const Seat seat : set.seats) named.push_back(word_of(seat).settled);
-    known = std::max(known, reached_by(set.weak_quorum, std::move(named)));
+    for (const MemberId its : history_[generation].voters) named.push_back(words_[its].settled);
+    known = std::max(known,
+                     std::min(generation, reached_by(history_[generation].weak_quorum(), std::move(named))));
   }
   const VoterSet& newest = joint_.sets.back();
-  if (newest.count([&](Seat seat) { return word_of(seat).is_ready; }) >= newest.quorum) known = latest();
+  if (newest.count([&](Seat seat) { return words_[joint_.voters[seat]].is_ready; }) >= newest.quorum)
+    known = latest();
   if (known == settled_) return false;
   settle(known);
   return true;

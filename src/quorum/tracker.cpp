@@ -57,14 +57,13 @@ Height Tracker::height_of_quorum(Epoch epoch) const {
   return lowest;
 }
 
+// A node that has lost its disk has every set that there ever was, and the first may be mostly hostile by
+// now.
 Height Tracker::height_of_weak_quorum() const {
-  Height highest = 0;
-  for (const VoterSet& set : configuration_->sets) {
-    std::vector<Height> heights;
-    for (const Seat seat : set.seats) heights.push_back(progress_[seat].committed);
-    highest = std::max(highest, reached_by(set.weak_quorum, std::move(heights)));
-  }
-  return highest;
+  const VoterSet& newest = configuration_->sets.back();
+  std::vector<Height> heights;
+  for (const Seat seat : newest.seats) heights.push_back(progress_[seat].committed);
+  return reached_by(newest.weak_quorum, std::move(heights));
 }
 
 void Tracker::commit(Height height) {

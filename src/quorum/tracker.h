@@ -3,8 +3,8 @@
 //   once a quorum has voted for it or its descendants in its epoch, or
 //   once so many voters know it to be that one of them is honest.
 //
-// During a handover the first takes a quorum of each set of voters, and for the second any set will do.
-// Votes of different epochs never add up, for the reason of Raft's figure 8.
+// During a handover the first takes a quorum of each set of voters, and only the newest counts for the
+// second. Votes of different epochs never add up, for the reason of Raft's figure 8.
 #pragma once
 
 #include "quorum/joint.h"

@@ -83,11 +83,11 @@ TEST(Tracker, AHandoverTakesBothQuorumsAndItsEndLosesNoVote) {
   EXPECT_EQ(tracker.committed(), 2);
 }
 
-TEST(Tracker, OneLiarAmongTheOldVotersAndOneAmongTheNewAreNoWeakQuorum) {
+TEST(Tracker, OnlyTheNewestVotersMakeAWeakQuorum) {
   const JointConfiguration configuration =
       JointConfiguration::of(std::array{voters_from(0, 4, 3), voters_from(4, 4, 3)}, {1}, {});
   Tracker tracker{configuration};
-  for (const Seat seat : {0, 4}) tracker.count(seat, kCommitted, block(1));
+  for (const Seat seat : {0, 1, 4}) tracker.count(seat, kCommitted, block(1));
   EXPECT_EQ(tracker.committed(), 0);
   tracker.count(5, kCommitted, block(1));
   EXPECT_EQ(tracker.committed(), 1);

@@ -79,7 +79,7 @@ class HostileFlood : public testing::Test {
   void endure_any(const std::string& kind, const std::function<void(Arbitrary&)>& attack) {
     Arbitrary arbitrary;
     endure(kind, kManyFrames, [&] {
-      const auto& [stream_ends, note, request] = rogue->heard();
+      const auto& [stream_ends, note, request, question] = rogue->heard();
       const std::uint64_t incarnation = note.claim ? note.claim->incarnation : 0;
       arbitrary.true_figures = {incarnation, note.promised, note.roster_version};
       std::ranges::copy(stream_ends, std::back_inserter(arbitrary.true_figures));
@@ -186,6 +186,38 @@ TEST_F(HostileFlood, OfFalseReleasesAndClaimsToKeep) {
   const v1::NodeStatus seen = status();
   for (const v1::MemberStatus& member : seen.members())
     EXPECT_EQ(member.first_sequence(), 1) << member.name();
+}
+
+// All are truly signed: ever higher epochs, and promises with tips and epochs that nobody has.
+TEST_F(HostileFlood, OfStartsAndFalseAnswers) {
+  const auto committed = [&] { return status().members(index_of(kBystander)).next_committed(); };
+  ASSERT_TRUE(eventually([&] { return rogue->flush(), rogue->heard().question.streams > 0; }));
+  const ledger::SigningKey& key = rogue->identity().keys.front();
+  const ledger::NetworkId& id = rogue->identity().roster->network;
+  quorum::Prepare start{kRogue};
+  const std::uint64_t before = committed();
+  endure("starts", kManyFrames, [&] {
+    quorum::Question question = rogue->heard().question;
+    const std::vector<std::uint64_t> boasts(question.streams, UINT64_MAX - ++start.epoch);
+    quorum::Promise promise{{{.height = boasts.front()}}};
+    promise.signature = key.sign(promise.digest(id, question.prepare, question.configuration));
+    rogue->send(custody::Message{quorum::Answer{question.round,
+                                                start.epoch,
+                                                0,
+                                                {UINT32_MAX, true},
+                                                promise,
+                                                {},
+                                                boasts,
+                                                std::vector(boasts.size(), quorum::Standing::kCurrent),
+                                                std::vector<quorum::Mac>(boasts.size()),
+                                                boasts}});
+    start.signature = key.sign(start.digest(id));
+    question.prepare = start;
+    question.wants_promise = question.wants_hashes = true;
+    rogue->send(custody::Message{question});
+  });
+  EXPECT_GT(committed(), before);
+  EXPECT_TRUE(eventually([&] { return status().state() == "serving"; }));
 }
 
 TEST_F(HostileFlood, OfBytesThatCanNeverBeVerified) {

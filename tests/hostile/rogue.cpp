@@ -131,6 +131,7 @@ void Rogue::on_message(const ControlMessage& message) {
     const custody::Message parsed = custody::parse_message(message.body).value();
     if (const auto* request = std::get_if<custody::FragmentRequest>(&parsed))
       heard_.fragment_request = *request;
+    if (const auto* question = std::get_if<quorum::Question>(&parsed)) heard_.question = *question;
     return;
   }
   if (message.kind == ControlMessage::Kind::kVotes) return;

@@ -19,6 +19,7 @@ class Rogue {
     std::vector<Offset> stream_ends;  // as far as it has verified them
     custody::Note note;
     std::optional<custody::FragmentRequest> fragment_request;
+    quorum::Question question;
   };
 
   Rogue(const Network& network, std::size_t self, std::size_t victim);

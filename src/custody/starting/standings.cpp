@@ -65,7 +65,6 @@ void Standings::begin(Instant now) {
   has_gone_back_ |= marked && disk.state.version < marked->version;
   const Standing proven = marked ? std::min(marked->most, Standing::kIntact) : Standing::kUnproven;
   catch_up_.start(disk.state, has_gone_back_ ? Standing::kBehind : proven);
-  feed_.set(context_.self, &Feed::Stream::is_current, true);  // its start decides that
   tick(now);
   store(now);
 }
@@ -75,14 +74,14 @@ void Standings::on_disk_judged(bool is_last, Instant now) {
   store(now);
 }
 
-absl::Status Standings::declare_intact(std::span<const MemberId> origins) {
+absl::Status Standings::declare_intact() {
   if (has_gone_back_) {
     return absl::FailedPreconditionError(
         "nothing was waived: this disk was empty or old, so the node may lack batches that ledgers have "
         "read. "
         "Wait for the voters, or have the governors remove those that are gone for good");
   }
-  for (const MemberId origin : origins) catch_up_.declare_intact(origin);
+  catch_up_.declare_intact();
   return absl::OkStatus();
 }
 
@@ -96,10 +95,8 @@ void Standings::poll(Instant now) {
   for (const quorum::Letter& letter : ready.letters)
     std::visit([&](const auto& message) { outbox_.send(letter.to, message); }, letter.message);
   for (const quorum::Lookup& lookup : ready.lookups) commits_.look_up(lookup);
-  for (const MemberId origin : ready.changed) {
-    if (origin != context_.self)
-      feed_.set(origin, &Feed::Stream::is_current, catch_up_.standing(origin) == Standing::kCurrent);
-  }
+  for (const MemberId origin : ready.changed)
+    feed_.set(origin, &Feed::Stream::is_current, catch_up_.standing(origin) == Standing::kCurrent);
   store(now);
   tell_of_handover();
 }

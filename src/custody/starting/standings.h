@@ -17,8 +17,8 @@ class Standings {
   void follow_roster();
   void begin(Instant now);
   void on_disk_judged(bool is_last, Instant now);
-  // The operator's word that no copy of these streams has gone back. Refused where the node knows better.
-  absl::Status declare_intact(std::span<const MemberId> origins);
+  // The operator's word that the disk has not gone back. Refused where the node knows better.
+  absl::Status declare_intact();
 
   quorum::CatchUp& catch_up() { return catch_up_; }
   const quorum::CatchUp& catch_up() const { return catch_up_; }

@@ -372,9 +372,10 @@ void Startup::settle(const Survey::Tally& tally, Instant now) {
   if (std::exchange(memory.recovering, false)) {
     on_settling_(Verdict::kOld, now);
     evidence_.on_recovered(memory);
+  } else if (survey_.has_waivers()) {
+    on_settling_(Verdict::kWaived, now);
   } else {
-    const bool is_last = continuity_.is_last(tally.vouchers) || survey_.has_waivers();
-    on_settling_(is_last ? Verdict::kLast : Verdict::kUnproven, now);
+    on_settling_(continuity_.is_last(tally.vouchers) ? Verdict::kLast : Verdict::kUnproven, now);
   }
   first_counter_ = memory.counter;
   continuity_.on_settled(incarnation(), now);

@@ -27,7 +27,8 @@ class Startup {
  public:
   // What a start has found out about its disk.
   enum class Verdict {
-    kLast,      // by the continuity, or by the operator's word
+    kLast,      // by the continuity
+    kWaived,    // the last, by the operator's word
     kUnproven,  // nobody has shown anything newer
     kOld,       // or empty
   };
