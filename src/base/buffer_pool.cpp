@@ -10,13 +10,19 @@ BufferPool::BufferPool(std::size_t idle_bytes_max) {
   }
 }
 
-Slice BufferPool::copy_of(ByteView bytes) {
-  if (bytes.size() <= kBytesMin || bytes.size() > kBytesMax) return Slice::copy_of(bytes);
-  const std::shared_ptr<FreeList>& list = lists_[(bytes.size() - kBytesMin - 1) / kStepBytes];
+Slice BufferPool::join(std::span<const ByteView> parts) {
+  std::size_t size = 0;
+  for (const ByteView part : parts) size += part.size();
+  const auto fill = [&](MutableByteView to) {
+    std::uint8_t* end = to.data();
+    for (const ByteView part : parts) end = std::copy(part.begin(), part.end(), end);
+  };
+  if (size <= kBytesMin || size > kBytesMax || !lists_.front()) return Slice::build(size, fill);
+  const std::shared_ptr<FreeList>& list = lists_[(size - kBytesMin - 1) / kStepBytes];
   std::shared_ptr<std::uint8_t> owner{list->take().release(),
                                       [list](std::uint8_t* buffer) { list->give(Buffer{buffer}); }};
-  std::memcpy(owner.get(), bytes.data(), bytes.size());
-  const ByteView copy{owner.get(), bytes.size()};
+  const MutableByteView copy{owner.get(), size};
+  fill(copy);
   return {std::move(owner), copy};
 }
 

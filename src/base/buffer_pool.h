@@ -9,15 +9,17 @@
 
 namespace tallyrun {
 
-// Its slices may outlive it, on any thread.
+// Copies share their buffers. Its slices may outlive it, on any thread.
 class BufferPool {
  public:
   static constexpr std::size_t kBytesMin = 16 << 10, kBytesMax = 64 << 10, kStepBytes = 4 << 10;
 
+  // Recycles nothing.
+  BufferPool() = default;
   explicit BufferPool(std::size_t idle_bytes_max);
 
-  // Other sizes come from the allocator.
-  Slice copy_of(ByteView bytes);
+  // Copies the parts back to back. Other sizes come from the allocator.
+  Slice join(std::span<const ByteView> parts);
 
  private:
   using Buffer = std::unique_ptr<std::uint8_t[]>;

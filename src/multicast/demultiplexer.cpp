@@ -8,7 +8,10 @@ void Demultiplexer::on_datagram(const Arrival& arrival, Instant now) {
   const bool is_data = Splicer::takes(arrival.datagram);
   if (!is_data || !splicer_.has_room_for(arrival)) flush(now);
   if (!is_peer(arrival.from)) return;
-  if (is_data) return splicer_.add(arrival);
+  if (is_data) {
+    splicer_.add(arrival);
+    return splicer_.keep_copy();
+  }
 
   Arrivals one = Arrivals::of(arrival);
   if (MtuDiscovery::follows_lost_probe(arrival)) --one.missed;

@@ -27,6 +27,13 @@ void Opener::open(const Message& message) {
     ++surroundings_.counters.datagrams_unreadable;
     if (header) surroundings_.on_unreadable(header->sender, message.arrived_at);
   });
+  leave_message();
+}
+
+// So a train that came whole is copied only once.
+void Opener::leave_message() {
+  Lane* const lane = std::exchange(lane_in_message_, nullptr);
+  if (lane != nullptr) lane->splicer.is_full() ? end_burst(*lane) : lane->splicer.keep_copy();
 }
 
 bool Opener::open(SealHeader header, ByteView sealed, const Message& message) {
@@ -66,7 +73,11 @@ void Opener::keep(Lane& lane, SealHeader header, const Arrival& arrival) {
   const bool is_spliced = is_data && is_shard_ && multicast::Splicer::takes(arrival.datagram);
   if (!is_spliced || !lane.splicer.has_room_for(arrival)) end_burst(lane);
   opened_.bytes += arrival.datagram.size();
-  if (is_spliced) return lane.splicer.add(arrival);
+  if (is_spliced) {
+    if (lane_in_message_ != &lane) leave_message();
+    lane_in_message_ = &lane;
+    return lane.splicer.add(arrival);
+  }
   Slice plaintext = is_shard_ ? Slice::copy_of(arrival.datagram) : Slice{nullptr, arrival.datagram};
   run.items.push_back(Opened::Datagram{std::move(plaintext), arrival.at, header.counter, arrival.missed});
   opened_.bytes += sizeof run.items.back();

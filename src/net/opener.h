@@ -66,12 +66,14 @@ class Opener {
   Opened::Run* open_run(const Lane& lane, SealHeader header);
   void keep(Lane& lane, SealHeader header, const Arrival& arrival);
   void end_burst(Lane& lane);
+  void leave_message();
 
   const Surroundings& surroundings_;
   const Shard shard_;
   const bool is_shard_ = false;
   BufferPool pool_{shard_.idle_bytes_max};
   std::vector<Lane> lanes_;
+  Lane* lane_in_message_ = nullptr;  // whose splicer points into the message that is being opened
   Opened opened_;
 };
 

@@ -3,6 +3,11 @@
 namespace tallyrun::multicast {
 
 // A short datagram ends a train.
+bool Splicer::is_full() const {
+  return burst_.bytes != burst_.datagrams * burst_.datagram_largest ||
+         burst_.bytes + burst_.datagram_largest > kTrainBytesMax;
+}
+
 bool Splicer::has_room_for(const Arrival& arrival) const {
   return empty() || (arrival.from == burst_.from && arrival.missed == 0 &&
                      burst_.bytes == burst_.datagrams * burst_.datagram_largest &&
@@ -37,23 +42,31 @@ bool Splicer::add(const Frame& frame) {
     run_ = {chunk->leg, chunk->origin, chunk->offset, Slice{}, chunk->sequence, chunk->bytes.size()};
   }
   ++run_chunks_;
-  Writer{run_bytes_}.bytes(chunk->bytes);
+  run_bytes_ += chunk->bytes.size();
+  run_parts_.push_back(chunk->bytes);
   return true;
 }
 
 bool Splicer::continues_run(const Chunk& chunk) const {
   return run_chunks_ > 0 && chunk.leg == run_.leg && chunk.origin == run_.origin &&
-         chunk.offset == run_.offset + run_bytes_.size() &&
+         chunk.offset == run_.offset + run_bytes_ &&
          (chunk.leg != Leg::kFirstHop ||
-          (chunk.sequence == run_.sequence + run_chunks_ &&
-           run_bytes_.size() == run_chunks_ * run_.chunk_bytes && chunk.bytes.size() <= run_.chunk_bytes));
+          (chunk.sequence == run_.sequence + run_chunks_ && run_bytes_ == run_chunks_ * run_.chunk_bytes &&
+           chunk.bytes.size() <= run_.chunk_bytes));
+}
+
+void Splicer::keep_copy() {
+  for (const ByteView part : std::span{run_parts_}.subspan(1)) Writer{run_copied_}.bytes(part);
+  run_parts_.assign(1, run_copied_);
 }
 
 void Splicer::end_run() {
-  if (std::exchange(run_chunks_, 0) == 0) return;
-  run_.bytes = pool_ != nullptr ? pool_->copy_of(run_bytes_) : Slice::copy_of(run_bytes_);
+  if (run_chunks_ == 0) return;
+  run_.bytes = pool_.join(run_parts_);
   burst_.runs.push_back(std::move(run_));
-  run_bytes_.clear();
+  run_chunks_ = run_bytes_ = 0;
+  run_copied_.clear();
+  run_parts_.assign(1, {});
 }
 
 Burst Splicer::finish() {

@@ -34,14 +34,18 @@ struct Burst : Arrivals {
 class Splicer {
  public:
   Splicer() = default;
-  explicit Splicer(BufferPool& pool) : pool_{&pool} {}
+  explicit Splicer(BufferPool pool) : pool_{std::move(pool)} {}
 
   // Whether it begins as those of a train of chunks do.
   static bool takes(ByteView datagram) { return begins_with_data(datagram); }
 
   bool empty() const { return burst_.datagrams == 0; }
   bool has_room_for(const Arrival& arrival) const;
+  // No other datagram of this train is to be expected.
+  bool is_full() const;
+  // The datagram must last until the next call of one of the two below.
   void add(const Arrival& arrival);
+  void keep_copy();
   Burst finish();
 
  private:
@@ -49,12 +53,13 @@ class Splicer {
   bool continues_run(const Chunk& chunk) const;
   void end_run();
 
-  BufferPool* pool_ = nullptr;
+  BufferPool pool_;
   Burst burst_;
-  // The run in progress. It is gathered in the cache, and goes to memory of its own in one copy.
+  // The run in progress. Its first part is `run_copied_`, and the others still lie in their datagrams.
   ChunkRun run_;
-  std::size_t run_chunks_ = 0;
-  Bytes run_bytes_;
+  std::size_t run_chunks_ = 0, run_bytes_ = 0;
+  Bytes run_copied_;
+  std::vector<ByteView> run_parts_{ByteView{}};
 };
 
 }  // namespace tallyrun::multicast

@@ -38,6 +38,18 @@ TEST(Splicer, MakesOneRunOfAWholeTrain) {
   }
 }
 
+TEST(Splicer, NeedsNoDatagramOfWhichItHasKeptACopy) {
+  Splicer splicer;
+  std::vector<Bytes> datagrams;
+  for (Offset offset = 0; offset < 500; offset += 100) {
+    splicer.add({kBob, datagrams.emplace_back(datagram_of({chunk_of({offset, offset + 100})}))});
+    if (offset % 200 == 0) continue;
+    splicer.keep_copy();
+    for (Bytes& datagram : datagrams) std::ranges::fill(datagram, 0xff);
+  }
+  EXPECT_EQ(datagram_of({splicer.finish().runs.at(0).whole()}), datagram_of({chunk_of({0, 500})}));
+}
+
 TEST(Splicer, JoinsOnlyWhatContinuesTheSameStreamOnTheSameLeg) {
   const auto runs = [](const Chunk& first, const Chunk& second) {
     return spliced({datagram_of({first}), datagram_of({second})}).runs.size();
