@@ -52,7 +52,7 @@ std::vector<Bytes> examples() {
                       .output = rate,
                       .intake = rate,
                       .demand = rate,
-                      .terms = RelayTerms{{rate, rate}}};
+                      .terms = RelayTerms{rate}};
   const Bytes heartbeat = encode(Heartbeat{.serial = 1, .report = report});
   const Bytes block = block_of(100);
   const MemberId peer{1};
@@ -69,6 +69,7 @@ std::vector<Bytes> examples() {
                      0, block},
       HoldingsQuery{},
       Have{member_at(2), 700},
+      RelayState{60ms, 0.9},
       Holdings{peer, {500, 600}}};
   Bytes input;
   for (const Frame& frame : frames) {

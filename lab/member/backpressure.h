@@ -23,11 +23,11 @@ class Backpressure {
   Rate intake() const { return intake_; }
   // It wants no live chunks, and fetches all that it needs.
   bool is_muted() const { return muted_; }
-  // The factor by which its queue cuts what it is given to relay. See multicast/origin/grants.h.
+  // The factor by which its queue cuts what it is given to relay. See multicast/origin/routes.h.
   double relay_factor() const {
     const multicast::Timing timing;
     const Duration excess = relay_queue_.load() - timing.relay_queue_target();
-    return std::exp(-std::clamp(ratio(excess, timing.grant_response()), 0.0, kExponentMax));
+    return std::exp(-std::clamp(ratio(excess, timing.trips(2, 3)), 0.0, kExponentMax));
   }
 
  private:

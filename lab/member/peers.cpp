@@ -53,8 +53,7 @@ absl::Status Peers::add(const scenario::Scenario& scenario, const node::LaidOutM
   commons_.streams[index] = std::make_unique<Stream>(
       scenario, *roster_, member.id, Stream::Keys{*key, *producer_key}, traffic_.block_batches);
   const Rate demand = scenario.sites[index].offered;
-  stand_ins_.emplace_back(*roster_, commons_, member.id, demand, traffic_.first_hops * (demand / offered_),
-                          *std::move(transport));
+  stand_ins_.emplace_back(*roster_, commons_, member.id, demand, *std::move(transport));
   return absl::OkStatus();
 }
 

@@ -14,15 +14,15 @@ constexpr std::size_t kDatagramBytesSafe = 1100;
 
 Instant clock_now() { return Instant::clock::now(); }
 
-// Those of a relay in a full network: half of it is for others, and they have booked it.
+// Those of a relay in a full network.
 multicast::RelayTerms terms_among(const Commons& commons) {
   const Rate capacity = commons.link / static_cast<double>(commons.streams.size() - 2);
-  return {{.capacity = capacity, .spare = capacity / 2, .pressure = 1}};
+  return {.capacity = capacity, .load = 1};
 }
 
 }  // namespace
 
-StandIn::StandIn(const ledger::Roster& roster, Commons& commons, MemberId self, Rate demand, Rate planned,
+StandIn::StandIn(const ledger::Roster& roster, Commons& commons, MemberId self, Rate demand,
                  std::unique_ptr<net::Transport> transport)
     : commons_{commons},
       self_{self},
@@ -36,8 +36,7 @@ StandIn::StandIn(const ledger::Roster& roster, Commons& commons, MemberId self, 
                             .intake = commons.link,
                             .demand = demand,
                             .round_trip_farthest = kRoundTripTold,
-                            .terms = terms_among(commons)},
-                 .planned = planned},
+                            .terms = terms_among(commons)}},
       heartbeat_due_{clock_now() + kHeartbeat * index_of(self) / commons.streams.size()} {}
 
 void StandIn::poll() {

@@ -42,8 +42,7 @@ class StandIn {
     Duration delay;
   };
 
-  // `planned`: how much of its stream goes through the node.
-  StandIn(const ledger::Roster& roster, Commons& commons, MemberId self, Rate demand, Rate planned,
+  StandIn(const ledger::Roster& roster, Commons& commons, MemberId self, Rate demand,
           std::unique_ptr<net::Transport> transport);
 
   // Reads what has come, and answers it.

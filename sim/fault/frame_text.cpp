@@ -20,6 +20,7 @@ struct Describer {
     return part(kLegs.at(static_cast<std::size_t>(chunk.leg) - 1), chunk.origin, chunk.range());
   }
   std::string operator()(const Sent& sent) const { return part("sent", sent.origin, sent.range); }
+  std::string operator()(const RelayState&) const { return "relay state"; }
   std::string operator()(const Have& have) const { return part("have", have.origin, {0, have.end}); }
   std::string operator()(const Request& request) const {
     return part("request", request.origin, request.range);

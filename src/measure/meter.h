@@ -11,6 +11,12 @@ class Meter {
  public:
   explicit Meter(Duration memory) : memory_{memory} {}
 
+  // The rate stays as it is.
+  void set_memory(Duration memory, Instant now) {
+    add(0, now);
+    bytes_ *= ratio(memory, memory_);
+    memory_ = memory;
+  }
   void add(double bytes, Instant now) {
     bytes_ = faded(now) + bytes;
     at_ = std::max(at_, now);

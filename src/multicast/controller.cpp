@@ -23,9 +23,8 @@ void Controller::renew_report(Instant now) {
     return link.is_starting() && now - link.congested_at() > context_.timing.sanction();
   };
   const Leeway& host = context_.timing.host;
-  RelayTerms terms = relaying.terms;
-  terms.queue = parts_.relay.queue_smoothed(now);
-  terms.penalty = parts_.relay.penalty(now);
+  const RelayState relay = parts_.relay.state(now);
+  const RelayTerms terms{relaying.offered, relay.queue, parts_.relay.penalty(now), relay.load};
   parts_.context.report = {
       .uplink = links.uplink,
       .uplink_used = links.uplink_used,
@@ -73,8 +72,7 @@ void Controller::replan(Instant now) {
   renew_report(now);
   parts_.planner.solve(now);
   if (whole) {
-    parts_.relay_planner.solve(parts_.relay.planned_by_others(now), parts_.dispatcher.block_bytes_usual(),
-                               retiring_since_.has_value(), now);
+    parts_.relay_planner.solve(retiring_since_.has_value(), now);
     renew_report(now);
     parts_.reassembler.forget_hopeless(now);
     parts_.reassembler.judge_accused(now);
@@ -87,7 +85,7 @@ void Controller::replan(Instant now) {
   rates_due_ = kNever;
   if (!parts_.budget.decision().losing) parts_.reassembler.set_patience(chunk_patience(context_, now), now);
   const RelayPlan& relaying = parts_.relay_planner.plan();
-  parts_.relay.on_plan(parts_.planner.plan().relay_capacity, relaying.meets_everyone,
+  parts_.relay.on_plan(parts_.planner.plan().relay_capacity, /*meets_everyone=*/relaying.is_hub,
                        /*for_others=*/relaying.is_hub && !relaying.meeting, now);
   parts_.dispatcher.on_plan(now);
 }
@@ -200,7 +198,8 @@ void Controller::follow_uplink(Instant now) {
       collapse.overflowed == news ? std::optional{parts_.links.uplink_clear_until()} : std::nullopt;
   parts_.dispatcher.take_back(parts_.relay.on_collapse(dropping, now));
   for (const Peer& peer : context_.peers) {
-    if (peer.planned > Rate{}) parts_.heartbeats.hurry(peer.id);
+    if (peer.in_group && parts_.relay.policer().relayed_for(peer.id, now) > Rate{})
+      parts_.heartbeats.hurry(peer.id);
   }
 }
 

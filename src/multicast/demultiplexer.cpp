@@ -56,8 +56,9 @@ void Demultiplexer::read_frames(MemberId from, ByteView frames, Instant arrived,
         if (parts_.lazy_push.follows(from)) parts_.reassembler.on_have(from, have, now);
       },
       [&](const RelayReceipt& receipt) {
-        if (parts_.dispatcher.on_receipt(from, receipt, now)) sender.on_receipt(receipt);
+        if (parts_.dispatcher.on_receipt(from, receipt, now)) sender.on_receipt(receipt, now);
       },
+      [&](const RelayState& state) { sender.on_relay_state(state, now); },
       [&](const Request& request) { on_request(from, request, now); },
       [&](const Lack& lack) { parts_.requester.on_lack(from, lack, now); },
       [&](const Probe& probe) { parts_.links.on_probe(sender, from, probe, arrived, now); },

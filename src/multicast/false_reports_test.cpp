@@ -159,7 +159,7 @@ TEST(TheFloor, IsNotMovedByFewerThanAThird) {
 
 TEST(FalseReports, CannotHoldAnOriginBelowATenth) {
   using Lie = std::function<void(Report&)>;
-  const Lie attract = [](Report& it) { it.terms->capacity = it.terms->spare = kHuge; };
+  const Lie attract = [](Report& it) { it.terms->capacity = kHuge; };
   const std::map<std::string, std::vector<Lie>> lies{
       {"nothing at all", {[](Report& it) { it = {}; }}},
       {"no intake", {[](Report& it) { it.intake = {}; }}},
@@ -168,10 +168,11 @@ TEST(FalseReports, CannotHoldAnOriginBelowATenth) {
       {"a narrow downlink, wanted by all",
        {[](Report& it) { it.intake = kOffered * 0.11, it.demand = kHuge; }}},
       {"endless demand", {[](Report& it) { it.output = it.demand = kHuge; }}},
-      {"a tiny relay with much to spare", {attract, [](Report& it) { it.terms->capacity = kOffered / 100; }}},
-      {"a relay under pressure", {attract, [](Report& it) { it.terms->pressure = 1e6; }}},
+      {"a tiny relay", {[](Report& it) { it.terms->capacity = kOffered / 100; }}},
+      {"an overloaded relay", {attract, [](Report& it) { it.terms->load = 1e6; }}},
       {"a relay with a large penalty", {attract, [](Report& it) { it.terms->penalty = 60s; }}},
       {"a relay with a long queue", {attract, [](Report& it) { it.terms->queue = 60s; }}},
+      {"a relay with a queue that is just believed", {attract, [](Report& it) { it.terms->queue = 190ms; }}},
       {"far away and late", {[](Report& it) { it.round_trip_farthest = it.lateness = 60s; }}}};
   for (const auto& [name, parts] : lies) {
     TestNode ann{kMembers};
@@ -182,14 +183,6 @@ TEST(FalseReports, CannotHoldAnOriginBelowATenth) {
     EXPECT_GT(part_admitted(ann, 30s), 0.095) << name;
     EXPECT_EQ(ann.node.round_trip_max(), 100ms) << name;
   }
-}
-
-TEST(FalsePlans, CannotMakeARelayLookFull) {
-  TestNode ann{kMembers};
-  for (const std::size_t liar : kLiars) ann.planned[liar] = kHuge;
-  ann.run(2s);
-  const ControlMessage message = ann.sent_to<ControlMessage>(kBob).back();
-  EXPECT_LT(decode_heartbeat(message.body)->report.terms->pressure, 1.0 / 3);
 }
 
 }  // namespace

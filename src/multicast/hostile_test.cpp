@@ -168,7 +168,7 @@ TEST(HostilePeer, CannotTurnAPlanIntoNonsenseWithExtremeFigures) {
     for (Report& report : ann.reports) {
       report = {{figure()}, {figure()}, {figure()}, {figure()}, {figure()},
                 {figure()}, {figure()}, {figure()}, 0,          span()};
-      report.terms = RelayTerms{{{figure()}, {figure()}, figure(), span()}, span()};
+      report.terms = RelayTerms{{figure()}, span(), span(), figure()};
     }
     ann.node.on_offered(100'000, ann.now);
     ann.run(250ms);
@@ -185,7 +185,7 @@ TEST(HostilePeer, CannotTurnAPlanIntoNonsenseWithExtremeFigures) {
 TEST(HostilePeer, CannotStopAdmissionByAttractingAStreamAndThenGrantingNothing) {
   const Rate huge{1e13};
   for (const RelayTerms lie :
-       {RelayTerms{{Rate{}, huge}}, RelayTerms{{huge, huge, 1e9}}, RelayTerms{{huge, huge}, 60s}}) {
+       {RelayTerms{Rate{1}}, RelayTerms{.capacity = huge, .load = 1e9}, RelayTerms{huge, 60s}}) {
     TestNode ann{4};
     ann.reports[index_of(kBob)].terms = lie;
     ann.run(5s);

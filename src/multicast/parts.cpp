@@ -11,7 +11,6 @@ Parts::Parts(const Settings& settings, std::uint64_t seed, Instant now)
                  outbox,
                  random,
                  [this](const Peer& addressee, Heartbeat& heartbeat, Instant at) {
-                   heartbeat.planned = planner.plan().rate * relay_planner.plan().share_of(addressee.id);
                    heartbeat.held_end = reassembler.stream(addressee.id).inflow.accepted();
                    mtu_discovery.report_to(addressee.id, heartbeat);
                    heartbeat.follows = lazy_push.follows(addressee.id);

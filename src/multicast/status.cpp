@@ -12,7 +12,7 @@ Status status_of(const Parts& parts, Instant now) {
                 .limiting_member = plan.limiting_member,
                 .round_trip_max = context.timing.round_trip_max,
                 .heartbeat_period = context.timing.heartbeat,
-                .relay_queue = parts.relay.queue_smoothed(now),
+                .relay_queue = parts.relay.state(now).queue,
                 .memory_bytes = parts.reassembler.memory() + parts.relay.memory() +
                                 parts.dispatcher.memory() + parts.repair_server.memory() +
                                 parts.refetcher.memory(),
@@ -38,8 +38,8 @@ Status status_of(const Parts& parts, Instant now) {
         .downlink_used = report.downlink_used,
         .demand = report.demand,
         .fair_rate = plan.fair_rates[index_of(member.id)],
-        .relay_share = parts.relay_planner.plan().share_of(member.id),
-        .relayed_for = peer.planned,
+        .relay_share = parts.dispatcher.routes().share_of(member.id),
+        .relayed_for = parts.relay.policer().relayed_for(member.id, now),
         .path_congested = peer.core.congested(),
         .path_mtu = context.datagram_bytes_to(member.id) + context.settings.datagram_overhead,
         .bytes_behind = gaps.known_end() - gaps.first_missing(),

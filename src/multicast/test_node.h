@@ -70,11 +70,10 @@ class TestNode {
       : node{settings, group_of(members, kAnn), 1, now},
         reports(members,
                 {.uplink = kLink, .downlink = kLink, .output = kLink, .intake = kLink, .gathering = true}),
-        planned(members),
         mtus(members, SIZE_MAX),
         paths_(members),
         largest_(members) {
-    for (Report& report : reports) report.terms = RelayTerms{{kLink / members, kLink / members}};
+    for (Report& report : reports) report.terms = RelayTerms{kLink / members};
     run(1s);
   }
 
@@ -108,7 +107,6 @@ class TestNode {
   Instant now = kStart;
   Multicast node;
   std::vector<Report> reports;
-  std::vector<Rate> planned;      // through Ann
   std::vector<std::size_t> mtus;  // of the paths from Ann
   std::set<MemberId> followers;
   std::uint32_t run_of_peers = 0;
@@ -129,7 +127,7 @@ class TestNode {
            {ControlMessage{.body = encode(Heartbeat{.run = run_of_peers,
                                                     .serial = serial_,
                                                     .report = reports[peer],
-                                                    .planned = planned[peer],
+
                                                     .datagram_largest = std::exchange(largest_[peer], 0),
                                                     .follows = followers.contains(member_at(peer))})}});
   }

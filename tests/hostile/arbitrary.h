@@ -30,8 +30,6 @@ class Arbitrary {
       value.end = value.begin + number();
     } else if constexpr (std::same_as<Value, ByteView>) {
       value = ByteView{noise_}.subspan(random_.below(kBytesMax), 1 + random_.below(kBytesMax));
-    } else if constexpr (std::same_as<Value, multicast::RelayTerms>) {
-      value = {draw<plan::Seller>(), draw<Duration>(), draw<Duration>()};
     } else if constexpr (ByteArray<Value> || ByteString<Value>) {
       if constexpr (ByteString<Value>) value.resize(random_.below(kBytesMax));
       std::copy_n(&noise_[random_.below(kBytesMax)], value.size(), value.begin());

@@ -140,12 +140,6 @@ class Mutator {
     return std::visit([&](auto& value) { return mutate(value, slant.about(variant.index() + 1)); }, variant);
   }
 
-  // Reflection cannot see through a base class.
-  bool falsify(multicast::RelayTerms& terms, Slant slant) {
-    const bool changed = mutate<plan::Seller>(terms, slant.about(1));
-    return mutate(terms.queue, slant.about(2)) || changed;
-  }
-
   template <typename Value>
   bool falsify(Value& value, Slant slant) {
     if constexpr (std::is_enum_v<Value>) {

@@ -137,7 +137,7 @@ bool Saboteur::rewrite_contents(MemberId from, MemberId to, Contents& contents) 
     Report& report = contents.heartbeat->report;
     for (Rate* rate : {&report.uplink, &report.downlink, &report.output, &report.intake})
       *rate = *rate * (1000 * boasting);
-    if (report.terms) report.terms = RelayTerms{{.capacity = report.output, .spare = report.output}};
+    if (report.terms) report.terms = RelayTerms{.capacity = report.output};
   }
   if (contents.note) announce_forgeries(from, to, *contents.note);
   if (contents.message && !rewrite_message(from, to, *contents.message)) return false;

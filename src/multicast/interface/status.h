@@ -22,8 +22,8 @@ struct MemberStatus {
   // As the member reports them. Links count whole IP packets; the others count stream bytes.
   Rate uplink, uplink_used, downlink, downlink_used, demand;
   Rate fair_rate;
-  double relay_share = 0;  // the planned part of this node's stream that it relays; for self: sent directly
-  Rate relayed_for;        // how much of its stream it plans to relay through this node
+  double relay_share = 0;  // the part of this node's stream that it lately relayed; for self: sent directly
+  Rate relayed_for;        // how much of its stream this node has lately relayed
   bool path_congested = false;
   std::size_t path_mtu = 0;        // the largest IP packet that this node sends to it
   std::uint64_t bytes_behind = 0;  // how much of its stream is known to exist but is not here yet

@@ -5,8 +5,9 @@
 namespace tallyrun::multicast {
 namespace {
 
-// The part of the hubs' uplinks beyond which they need help.
-constexpr double kBusy = 0.6;
+// The part of the hubs' uplinks beyond which they need help, and that beyond which small uplinks must help
+// too.
+constexpr double kBusy = 0.6, kFull = 0.85;
 // With this many, no more become hubs as bridges. Otherwise one hub that falsely says it is stranded could
 // make hubs of all its neighbours.
 constexpr std::size_t kHubsBeyondBridging = 192;
@@ -16,6 +17,7 @@ constexpr std::size_t kHubsBeyondBridging = 192;
 constexpr int kFanOutsToWait = 100, kWaitDivisorMin = 5;
 constexpr Duration kWaitMin = 4s, kWaitMax = 40s;
 constexpr double kUplinkToHelp = 0.9;        // of the mean: a smaller one would not relieve busy hubs
+constexpr double kUplinkWhenFull = 0.125;    // all smaller ones together have less than this part
 constexpr std::size_t kMembersPerPlace = 8;  // of the largest network in which all are hubs
 
 }  // namespace
@@ -103,7 +105,8 @@ bool HubElection::is_needed(const Census& census, Rate load, bool may_meet, Inst
   // A new hub exchanges keys with everybody. While the others manage, a node that has just started waits with
   // that. So hubs that restart together take turns, and one that keeps crashing costs nothing.
   if (now < probation_ends_ && census.hubs >= 2 * fewest() && !hubs_are_busy) return false;
-  return census.of_hubs < enough() || (hubs_are_busy && own * census.live > census.of_all * kUplinkToHelp);
+  const double least = load * census.live > census.of_hubs * kFull ? kUplinkWhenFull : kUplinkToHelp;
+  return census.of_hubs < enough() || (hubs_are_busy && own * census.live > census.of_all * least);
 }
 
 // A hub steps down only by a wide margin, and counts only larger hubs. Equals would each rely on the others,

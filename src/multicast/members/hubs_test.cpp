@@ -73,6 +73,12 @@ TEST(Hubs, GetHelpWhenTheyAreBusyButNotFromSmallUplinks) {
   EXPECT_FALSE(becomes_hub(70, kUplink / 10, load));
 }
 
+TEST(Hubs, GetHelpFromHalfTheMeanUplinkOnlyWhenTheyAreFull) {
+  const Rate full = kUplink * 70 / 200;
+  EXPECT_FALSE(becomes_hub(70, kUplink / 2, full * 0.7));
+  EXPECT_TRUE(becomes_hub(70, kUplink / 2, full));
+}
+
 // Ann elects herself while she hears of no hub. Whether she still is one after hearing of 150.
 bool stays_hub(Rate own_uplink, Rate load) {
   TestContext context{200, kAnn};

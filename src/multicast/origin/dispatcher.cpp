@@ -19,18 +19,17 @@ constexpr SequenceNumber kFirstSequenceNumbers = SequenceNumber{1} << 34;
 }  // namespace
 
 void Dispatcher::on_plan(Instant now) {
-  grants_.on_plan();
   if (const Range withheld = audit_.poll(now); !withheld.empty()) withheld_ = withheld;
-  update_grants(now);
-  audit_.on_grants(grants_.granted(), relays_.rate_sure, grants_.shortest_of(relays_.rate_sure), now);
+  update_routes(now);
 }
 
-void Dispatcher::update_grants(Instant now) {
+void Dispatcher::update_routes(Instant now) {
   const Instant kept_from =
       memory() < context_.memory_to_spare() ? now - context_.timing.round_trip_max : kNever;
   for (auto& [id, window] : windows_) window.forget_done(kept_from);
-  grants_.update(windows_, block_bytes_usual_, now);
-  rate_ = std::min(grants_.granted(), plan_.ceiling);
+  routes_.update(windows_, block_bytes_usual_, now);
+  own_relay_.set_queue_common(routes_.queue_common());
+  rate_ = std::min(routes_.rate(), plan_.ceiling);
   burst_bytes_ = burst_allowed();
   pacer_.set_rate(pace(), 0s, now);
 }
@@ -39,7 +38,7 @@ void Dispatcher::update_grants(Instant now) {
 Rate Dispatcher::pace() const {
   const Rate for_block = Rate::of(block_bytes_usual_, context_.timing.stream_burst());
   const auto for_sharers = [&](double sharers) {
-    return std::min({for_block, grants_.capacity() / 2, plan_.intake_least / sharers});
+    return std::min({for_block, routes_.capacity() / 2, plan_.intake_least / sharers});
   };
   // Haste that lasts as long as a standing queue is no burst, and would overflow the downlinks.
   const std::size_t bytes = std::max(bytes_waiting(), context_.report.place.value_or(Place{}).bytes);
@@ -49,14 +48,9 @@ Rate Dispatcher::pace() const {
                   for_sharers(kDownlinkDivisor));
 }
 
-// One train fills half of the relay's round. On a small uplink of ours it is shorter, or our probes would
-// take it for a standing queue.
 std::size_t Dispatcher::train_bytes(MemberId relay) const {
-  const Timing& timing = context_.timing;
-  const double bytes = std::min(grants_.capacity_of(relay).bytes_in(timing.fan_out_round() / 2),
-                                context_.report.uplink.bytes_in(timing.link_queue_tolerated() / 2));
   const std::size_t size = context_.datagram_bytes_to(relay);
-  return Context::datagrams_for(bytes, size) *
+  return Context::datagrams_for(routes_.train_bytes(relay), size) *
          (size - static_cast<std::size_t>(Context::kChunkHeaderBytes + kSequenceBytes));
 }
 
@@ -65,7 +59,7 @@ double Dispatcher::burst_allowed() const {
   if (plan_.downlink_overflows) return rate_.bytes_in(2 * context_.timing.host.turn);
   // A block leaves at once if the relays can soak it up, and the narrowest downlink's buffer can too.
   const Timing& timing = context_.timing;
-  const double soaked_up = std::min(grants_.capacity().bytes_in(timing.relay_burst()),
+  const double soaked_up = std::min(routes_.capacity().bytes_in(timing.relay_burst()),
                                     plan_.intake_least.bytes_in(timing.downlink_burst()));
   return std::max(rate_.bytes_in(timing.stream_burst()), soaked_up);
 }
@@ -98,33 +92,33 @@ bool Dispatcher::on_receipt(MemberId from, const RelayReceipt& receipt, Instant 
 
 void Dispatcher::poll(Instant now) {
   if (is_idle()) return;
-  bool grants_stale = now - grants_.updated() > context_.timing.receipt_interval() / 2;
+  bool routes_stale = now - routes_.updated() > context_.timing.receipt_interval() / 2;
   for (auto& [id, window] : windows_) {
     const Peer& relay = context_.peer(id);
     if (relays_.has_room && now >= window.hedge_due(relay, context_.timing)) {
       const double copies = std::ceil(static_cast<double>(window.bytes_open()) / context_.datagram_payload());
       outbox_.retries.spend(copies * static_cast<double>(plan_.copies), now) ? window.hedge(returned_, now)
                                                                              : window.forgo_hedge();
-      grants_stale = true;
+      routes_stale = true;
     }
     if (now < window.check_due(relay, context_.timing)) continue;
     if (window.check(relay, context_.timing, returned_, now)) ++outbox_.counters.stalled_relays;
     // An echo clears the suspicion only if its probe is the younger of the two.
     if (relay.in_group && window.suspected(relay)) outbox_.send(id, relay.path.probe(true, now + 1us));
-    grants_stale = true;
+    routes_stale = true;
   }
-  if (!grants_stale) return;
-  update_grants(now);
+  if (!routes_stale) return;
+  update_routes(now);
   is_awaiting_ = std::ranges::any_of(
       windows_, [](const auto& entry) { return entry.second.memory() > 0 || entry.second.bytes_open() > 0; });
 }
 
 Instant Dispatcher::next_deadline() const {
   if (is_idle()) return kNever;
-  // While work waits on the grants, they must follow our own relay's queue even if no datagram comes.
+  // While work waits, the rate must follow our own relay's queue even if no datagram comes.
   Instant due = bytes_waiting() == 0 && !own_relay_.has_train()
                     ? kNever
-                    : grants_.updated() + context_.timing.receipt_interval();
+                    : routes_.updated() + context_.timing.receipt_interval();
   for (const auto& [id, window] : windows_) {
     due = std::min(due, window.check_due(context_.peer(id), context_.timing));
     if (relays_.has_room) due = std::min(due, window.hedge_due(context_.peer(id), context_.timing));
@@ -166,10 +160,10 @@ std::optional<Train> Dispatcher::next_train(Instant now) {
   while (now >= train_due()) {
     // Returned chunks go first, so one that every relay keeps handing back would hold up the whole stream.
     const bool is_shunned = !returned_.empty() && returned_.front().relays_tried >= kRelaysTriedMax;
-    const MemberId relay = is_shunned ? context_.self() : grants_.quickest(now);
+    const MemberId relay = is_shunned ? context_.self() : routes_.quickest();
     Piece piece = take(train_bytes(relay));
     const auto size = static_cast<double>(piece.bytes.size());
-    grants_.charge(relay, size, now);
+    routes_.charge(relay, size);
     pacer_.charge(size, now);
     audit_.on_assigned(relay, {piece.offset, piece.offset + piece.bytes.size()}, now);
     if (relay != context_.self()) return first_hop(relay, std::move(piece), now);

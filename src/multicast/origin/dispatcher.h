@@ -2,8 +2,9 @@
 // peer soonest.
 #pragma once
 
-#include "multicast/origin/grants.h"
 #include "multicast/origin/relay_audit.h"
+#include "multicast/origin/routes.h"
+#include "multicast/wire/pacer.h"
 
 namespace tallyrun::multicast {
 
@@ -17,7 +18,7 @@ class Dispatcher {
         own_relay_{own_relay},
         outbox_{outbox},
         random_{random},
-        grants_{context, plan, relays, own_relay},
+        routes_{context, plan, relays, own_relay, random},
         audit_{context, conduct} {}
 
   void on_plan(Instant now);
@@ -39,6 +40,7 @@ class Dispatcher {
   std::optional<Train> next_train(Instant now);
   Instant train_due() const;
 
+  const Routes& routes() const { return routes_; }
   Rate rate() const { return rate_; }
   std::size_t bytes_waiting() const { return bytes_fresh_ + bytes_again_; }
   std::size_t bytes_to_send_again() const { return bytes_again_; }
@@ -57,7 +59,7 @@ class Dispatcher {
     return !is_awaiting_ && bytes_waiting() == 0 && returned_.empty() && !own_relay_.has_train();
   }
   bool has_bytes_to_send_again() const { return !again_.empty() && may_send_again(); }
-  void update_grants(Instant now);
+  void update_routes(Instant now);
   double burst_allowed() const;
   Rate pace() const;
   std::size_t train_bytes(MemberId relay) const;
@@ -70,7 +72,7 @@ class Dispatcher {
   Relay& own_relay_;
   Outbox& outbox_;
   Random& random_;
-  Grants grants_;
+  Routes routes_;
   Range withheld_;
   RelayAudit audit_;
 
@@ -79,7 +81,7 @@ class Dispatcher {
   SendWindow::Returned returned_;
   std::optional<Offset> dispatched_end_;
 
-  Grants::SendWindows windows_;
+  Routes::SendWindows windows_;
   bool is_awaiting_ = false;  // some relay holds a chunk, or may yet give one back
   Rate rate_;
   Pacer pacer_;

@@ -10,10 +10,11 @@ class OneRelay : public testing::Test {
  protected:
   OneRelay() {
     context.meet(kBob, kStart);
-    context.peer(kBob).report.terms = RelayTerms{{TestNode::kLink, TestNode::kLink}};
+    context.peer(kBob).report.terms = RelayTerms{TestNode::kLink};
+    context.report.downlink = TestNode::kLink;
     plan.rate = relays.rate_announced = plan.allowance = plan.ceiling = TestNode::kLink;
+    plan.copies = 2;
     plan.relay_capacity = Rate{1000};
-    relays.shares = {{kBob, 1}};
     dispatcher.on_plan(kStart);
   }
 

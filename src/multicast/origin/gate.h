@@ -1,5 +1,5 @@
 // Admission: how fast, and in how large blocks, this origin may save. Batches wait here, before they are
-// saved, so that every queue after it can stay short. The rate is the sum of the grants (grants.h).
+// saved, so that every queue after it can stay short. The rate comes from routes.h.
 #pragma once
 
 #include "measure/meter.h"

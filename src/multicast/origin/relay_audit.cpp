@@ -14,15 +14,12 @@ constexpr int kRelapseFactor = 4;
 constexpr Duration kTermMax = 10min;
 constexpr double kHandedBackMany = 0.4;
 
-// An origin is starved while it is granted less than this part of its plan.
-constexpr double kStarved = 0.2;
-
 constexpr double kRecordKept = 0.9;    // with each assignment, so that a record is of the last ten or so
 constexpr double kShortfallSpan = 20;  // assignments
-constexpr double kPressureOfRoom = 0.5;
+constexpr double kLoadOfRoom = 0.5;
 
 bool claims_room(const Peer& relay) {
-  return relay.report.is_hub() && relay.report.terms->pressure < kPressureOfRoom;
+  return relay.report.is_hub() && relay.report.terms->load < kLoadOfRoom;
 }
 
 }  // namespace
@@ -138,20 +135,6 @@ bool RelayAudit::judge(MemberId relay, Record& record, Instant now) {
   record.failing_from = kNever;
   shun(relay, record.term, now);
   return true;
-}
-
-void RelayAudit::on_grants(Rate granted, Rate planned, std::optional<MemberId> shortest, Instant now) {
-  const Timing& timing = context_.timing;
-  const Duration passed =
-      std::clamp<Duration>(now - std::min(now, std::exchange(granted_at_, now)), 0s, timing.heartbeat);
-  // Starving counts for more than its absence, so that a pause now and then does not hide it.
-  starved_for_ = granted < planned * kStarved ? starved_for_ + passed
-                                              : std::max<Duration>(starved_for_ - passed / 2, 0s);
-  if (starved_for_ < timing.liveness() + timing.standing_queue() || !shortest) return;
-  conduct_.of(*shortest).on_overstated(now);
-  // Long enough that all who may be hostile can take their turn, and most of the time is still ours.
-  const auto turns = static_cast<Duration::rep>(context_.group.members.size());
-  shun(*shortest, timing.sanction() + turns * std::exchange(starved_for_, 0s), now);
 }
 
 // An honest relay can seem to fail. So no more relays are left out at once than may be hostile.

@@ -15,9 +15,6 @@ class RelayAudit {
   // In stream order.
   void on_assigned(MemberId relay, Range range, Instant now);
   void on_request(MemberId from, Range range);
-  // A relay can draw a stream to itself by a fine offer, and then grant it next to nothing. If the origin's
-  // grants stay far below its plan, the relay that falls shortest is to blame.
-  void on_grants(Rate granted, Rate planned, std::optional<MemberId> shortest, Instant now);
   // If a relay has just been found to withhold: the part of the stream in which its recent chunks lie.
   Range poll(Instant now);
 
@@ -58,8 +55,7 @@ class RelayAudit {
   Conduct& conduct_;
   std::deque<Assignment> recent_;
   std::deque<MemberId> shunned_;
-  Duration starved_for_{};
-  Instant granted_at_ = kNever, polled_at_ = kLongAgo;
+  Instant polled_at_ = kLongAgo;
   std::map<MemberId, Record> records_;
   std::map<MemberId, Shortfall> shortfalls_;
 };

@@ -192,10 +192,8 @@ Rate Planner::relay_capacity() const {
   const auto copies = static_cast<double>(plan_.copies);
   const bool relays = context_.settings.relaying && plan_.copies > 1;
   const Rate own = std::clamp(plan_.allowance, plan_.rate, plan_.rate * kSurge);
-  const bool is_helped = std::ranges::any_of(context_.neighbours, [&](MemberId id) {
-    const std::optional<RelayTerms>& terms = context_.peer(id).report.terms;
-    return terms && terms->spare > Rate{};
-  });
+  const bool is_helped = std::ranges::any_of(
+      context_.neighbours, [&](MemberId id) { return context_.peer(id).report.offers_to_relay(); });
   const Rate beside_first_hops = relays ? (output - own) / (copies - 1) : Rate{};
   return std::max({beside_first_hops, relays && is_helped ? Rate{} : output / copies, kTrickle});
 }

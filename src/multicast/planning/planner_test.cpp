@@ -18,7 +18,7 @@ class Planning : public testing::Test {
                            .output = kLink,
                            .intake = kLink * 2,
                            .demand = kLink,
-                           .terms = RelayTerms{{kLink / 3, kLink / 6, 1}}};
+                           .terms = RelayTerms{kLink / 3}};
     }
   }
 
@@ -29,7 +29,7 @@ class Planning : public testing::Test {
   }
   const RelayPlan& relays(bool retiring = false) {
     plan();
-    relay_planner.solve(Rate{}, 0, retiring, kStart);
+    relay_planner.solve(retiring, kStart);
     return relay_planner.plan();
   }
   static double megabytes(Rate rate) { return rate / Rate::megabytes(1); }
@@ -63,7 +63,7 @@ TEST_F(Planning, OffersNoRelayingWithTheUplinkThatASurgeOfItsOwnStreamWouldTake)
 TEST_F(Planning, KeepsItsOwnRelayForItsOwnStreamIfNoNeighbourOffersOne) {
   for (const MemberId peer : {kBob, kCarol, kDave}) {
     report_of(peer).demand = {};
-    report_of(peer).terms->spare = {};
+    report_of(peer).terms->capacity = {};
   }
   EXPECT_NEAR(megabytes(plan().relay_capacity), 12.0 / 3, 0.01);
 }
@@ -121,23 +121,14 @@ TEST_F(Planning, WithoutAMajorityAdmitsOnlyWhatItCouldSendToEveryoneItself) {
   EXPECT_LE(plan().allowance, plan().ceiling);
 }
 
-TEST_F(Planning, PrefersTheCheaperRelayAndLeavesOutAShunnedOne) {
-  report_of(kCarol).terms->price = 4 * context.timing.relay_softness();
-  context.conduct.of(kDave).shun_until(kStart + 1s);
-  const RelayPlan& chosen = relays();
-  EXPECT_GT(chosen.share_of(kBob), chosen.share_of(kCarol));
-  EXPECT_EQ(chosen.share_of(kDave), 0);
-  EXPECT_NEAR(chosen.share_of(kAnn) + chosen.share_of(kBob) + chosen.share_of(kCarol), 1, 1e-9);
-}
-
 TEST_F(Planning, OffersNoRelayingWhileRetiringOrMutedOnANarrowDownlink) {
-  EXPECT_GT(relays().terms.spare, Rate{});
-  EXPECT_EQ(relays(/*retiring=*/true).terms.spare, Rate{});
+  EXPECT_GT(relays().offered, Rate{});
+  EXPECT_EQ(relays(/*retiring=*/true).offered, Rate{});
   context.report.muted = true;
   context.report.intake = kLink * 4;
-  EXPECT_GT(relays().terms.spare, Rate{});
+  EXPECT_GT(relays().offered, Rate{});
   context.report.intake = kLink;
-  EXPECT_EQ(relays().terms.spare, Rate{});
+  EXPECT_EQ(relays().offered, Rate{});
 }
 
 TEST_F(Planning, CountsNoCopyForAMutedMember) {

@@ -1,5 +1,4 @@
-// Chooses through whom this origin sends, and on what terms this node relays for others. Each call is one
-// step of an iteration that all nodes run together (plan/relay_shares.h), so there is one in each heartbeat.
+// Decides, once in each heartbeat, whether this node relays for others.
 #pragma once
 
 #include "multicast/members/hubs.h"
@@ -9,15 +8,10 @@
 namespace tallyrun::multicast {
 
 struct RelayPlan {
-  std::vector<plan::RelayShare> shares;                    // with this node itself for the direct part
-  RelayTerms terms;                                        // offered only by a hub
+  Rate offered;                                            // by a hub: its relay's capacity, or nothing
   bool is_hub = false, meeting = false, stranded = false;  // see Report
-  bool meets_everyone = false;                             // as a hub, or since the relays are full
-  Rate rate_announced;    // as much of our rate as the relays have had time to hear of
-  Rate rate_sure;         // as much of that as no false report can have added to
+  Rate rate_announced;    // as much of our rate as the other origins have had time to plan with
   bool has_room = false;  // for second copies, with slack left on every link
-
-  double share_of(MemberId relay) const { return plan::share_of(shares, relay); }
 };
 
 class RelayPlanner {
@@ -26,24 +20,18 @@ class RelayPlanner {
       : context_{context}, rates_{rates}, retries_{retries}, election_{context, random} {}
 
   const RelayPlan& plan() const { return plan_; }
-  // `planned_by_others`: what they will send through our relay.
-  void solve(Rate planned_by_others, double block_bytes_usual, bool retiring, Instant now);
+  void solve(bool retiring, Instant now);
 
  private:
-  void follow_usual_figures(double block_bytes_usual);
-  std::vector<plan::RelayOffer> offers(double spread, Instant now) const;
-  void choose_relays(const plan::OwnRelay& own, double load, bool may_meet, Instant now);
-  void set_price(Rate planned_by_others, Instant now);
+  bool can_relay(Instant now) const;
 
   const Context& context_;
   const Plan& rates_;
   const RetryBudget& retries_;
   HubElection election_;
   RelayPlan plan_;
-  std::array<Rate, 3> recent_rates_{};  // of as many heartbeats as a plan takes to come back as a pressure
-  // Without the noise of arrivals, which relay shares should not follow.
-  Rate usual_rate_, usual_total_;
-  double usual_block_length_ = 0;
+  std::array<Rate, 3> recent_rates_{};  // of as many heartbeats as the others take to slow down for it
+  Rate usual_total_;                    // without the noise of arrivals
 };
 
 }  // namespace tallyrun::multicast

@@ -29,19 +29,33 @@ void FanOut::choose_receivers(bool meets_everyone, bool losing, Instant now) {
   sparing_flooded_ = kFewDivisor * flooded <= receivers_.size();
 }
 
-void FanOut::begin_round(RelayQueue& queue, double bytes) {
+void FanOut::begin_round(RelayQueue& queue, double bytes, RelayState state) {
   std::size_t size = context_.settings.datagram_bytes;
   for (const MemberId id : receivers_) size = std::min(size, context_.datagram_bytes_to(id));
   const std::size_t datagrams = Context::datagrams_for(bytes, size);
   TrainBuilder train{size};
   round_.announced = std::exchange(to_announce_, {});
   announcement_due_ = kNever;
+  round_.state = state;
+  round_.bytes = 0;
+  train.add(state);
   for (const Sent& sent : round_.announced) train.add(sent);
   while (!queue.empty() && (round_.chunks.empty() || train.datagrams_full() < datagrams))
     pack(queue, train, datagrams);
   round_.packings = {train.finish_for(context_.self())};
   round_.receivers = receivers_;
   turn_ = 0;
+}
+
+void FanOut::restate(RelayState state) {
+  round_.state = state;
+  round_.packings = {pack_again(round_.packings.front().datagram_bytes)};
+}
+
+double FanOut::bytes_done() const {
+  return is_in_round()
+             ? static_cast<double>(round_.bytes * turn_) / static_cast<double>(round_.receivers.size())
+             : 0;
 }
 
 // Moves as much of the queue's head into the round as fits a train of this many datagrams.
@@ -52,6 +66,7 @@ void FanOut::pack(RelayQueue& queue, TrainBuilder& train, std::size_t datagrams)
     const ChunkRun rest{Leg::kFanOut, head.origin, head.offset + added, head.bytes.after(added)};
     added += train.add_some(rest, datagrams).bytes.size();
   } while (added < head.bytes.size() && train.datagrams_full() < datagrams);
+  round_.bytes += added;
   if (added == head.bytes.size()) {
     round_.chunks.push_back(std::move(head));
     queue.pop_front();
@@ -95,27 +110,32 @@ Train FanOut::next_train() {
   const Peer& receiver = context_.peer(round_.receivers[turn_++]);
   const bool told_only = is_told_only(receiver);
   const auto is_its_own = [&](const QueuedChunk& entry) { return entry.origin == receiver.id; };
-  if (told_only || std::ranges::any_of(round_.chunks, is_its_own)) return pack_for(receiver, told_only);
-
   const std::size_t size = context_.datagram_bytes_to(receiver.id);
+  if (told_only || std::ranges::any_of(round_.chunks, is_its_own))
+    return pack_again(size, receiver.id, told_only);
+
   const Train& smallest = round_.packings.front();
   const bool will_do =
       smallest.datagram_bytes <= size && smallest.datagrams.size() + size > smallest.count() * size;
   auto packing =
       will_do ? round_.packings.begin() : std::ranges::find(round_.packings, size, &Train::datagram_bytes);
-  if (packing == round_.packings.end()) packing = round_.packings.insert(packing, pack_for(receiver, false));
+  if (packing == round_.packings.end()) packing = round_.packings.insert(packing, pack_again(size));
   return {receiver.id, packing->datagrams, packing->datagram_bytes};
 }
 
-Train FanOut::pack_for(const Peer& receiver, bool told_only) const {
-  TrainBuilder train{context_.datagram_bytes_to(receiver.id)};
+Train FanOut::pack_again(std::size_t datagram_bytes, std::optional<MemberId> spared, bool told_only) const {
+  TrainBuilder train{datagram_bytes};
+  train.add(round_.state);
+  bool has_news = !round_.announced.empty();
   for (const Sent& sent : round_.announced) train.add(sent);
   for (const QueuedChunk& entry : round_.chunks) {
     const ChunkRun run{Leg::kFanOut, entry.origin, entry.offset, entry.bytes};
-    if (entry.origin == receiver.id) continue;
+    if (entry.origin == spared) continue;
+    has_news = true;
     told_only ? train.add(Sent{run.origin, run.range()}) : train.add_all(run);
   }
-  return train.finish_for(receiver.id);
+  // An origin that is spared the whole round has our receipts.
+  return has_news || !spared ? train.finish_for(spared.value_or(context_.self())) : Train{};
 }
 
 }  // namespace tallyrun::multicast

@@ -22,7 +22,11 @@ class FanOut {
   void choose_receivers(bool meets_everyone, bool losing, Instant now);
 
   // Takes about `bytes` from the queue.
-  void begin_round(RelayQueue& queue, double bytes);
+  void begin_round(RelayQueue& queue, double bytes, RelayState state);
+  // For the rest of a round that lasts long.
+  void restate(RelayState state);
+  // The round's bytes, times the part of the receivers that have had them.
+  double bytes_done() const;
   bool is_in_round() const { return turn_ < round_.receivers.size(); }
   // For the next receiver in the round. It may be empty.
   Train next_train();
@@ -38,6 +42,8 @@ class FanOut {
 
  private:
   struct Round {
+    RelayState state;
+    std::size_t bytes = 0;  // of the chunks
     std::vector<QueuedChunk> chunks;
     std::vector<Sent> announced;
     std::vector<Train> packings;  // each in datagrams of another size, the smallest first
@@ -45,7 +51,8 @@ class FanOut {
   };
 
   void pack(RelayQueue& queue, TrainBuilder& train, std::size_t datagrams);
-  Train pack_for(const Peer& receiver, bool told_only) const;
+  Train pack_again(std::size_t datagram_bytes, std::optional<MemberId> spared = {},
+                   bool told_only = false) const;
   void announce(const Sent& sent);
   bool is_told_only(const Peer& receiver);
 

@@ -3,13 +3,11 @@
 namespace tallyrun::multicast {
 namespace {
 
-// At this many times its target, a queue has made honest origins give up a third of their grants.
+// At this many times its target, a queue has made honest origins slow down, or go elsewhere.
 constexpr double kLong = 2;
 // A client may hold this many times the room that is left (Choudhury and Hahne's dynamic threshold). Alone
 // it can fill four fifths of the queue, and however many try, some is left for the next.
 constexpr double kHeldPerRoom = 4;
-// Streams come in bursts, and a stream that swells is planned for before it is sent.
-constexpr double kPlanPerTraffic = 4;
 
 }  // namespace
 
@@ -43,11 +41,10 @@ bool Policer::is_policed(MemberId id, Instant now) const {
   return client != clients_.end() && now < client->second.policed_until;
 }
 
-Rate Policer::credible_plan(MemberId id, Rate planned, Rate equal_share, Instant now) const {
+Rate Policer::relayed_for(MemberId id, Instant now) const {
   const auto client = clients_.find(id);
-  const bool has_record = client != clients_.end() && !is_policed(id, now);
-  const Rate traffic = has_record ? client->second.queued.rate(now) : Rate{};
-  return std::min(planned, equal_share + traffic * kPlanPerTraffic);
+  // In whole bytes, so that it ends.
+  return {client == clients_.end() ? 0 : std::floor(client->second.queued.rate(now).bytes_per_second)};
 }
 
 }  // namespace tallyrun::multicast

@@ -28,9 +28,7 @@ class Policer {
   void on_left(MemberId client, std::size_t bytes);
 
   bool is_policed(MemberId client, Instant now) const;
-  // As much of the rate that the client says it plans to send as its traffic bears out. The plans decide
-  // how the relay is shared out, so a false one would take a part from everybody else.
-  Rate credible_plan(MemberId client, Rate planned, Rate equal_share, Instant now) const;
+  Rate relayed_for(MemberId client, Instant now) const;
 
  private:
   struct Client {

@@ -1,7 +1,5 @@
 #include "multicast/relay/relay.h"
 
-#include <cmath>
-
 namespace tallyrun::multicast {
 namespace {
 
@@ -12,24 +10,21 @@ void for_each_in(Range sequences, auto visit) {
 }  // namespace
 
 void Relay::on_plan(Rate capacity, bool meets_everyone, bool for_others, Instant now) {
-  change_queue(0, now);
   capacity_ = capacity;
+  taken_.set_memory(context_.timing.relay_load_memory(step()), now);
   for_others_ = for_others;
   fan_out_.choose_receivers(meets_everyone, now - collapsed_ < context_.timing.collapse_losses(), now);
   forget_gone(now - context_.timing.round_trip_max);
 }
 
-void Relay::change_queue(std::ptrdiff_t bytes, Instant now) {
-  queue_smoothed_ = queue_smoothed(now);
-  queue_changed_ = now;
-  queued_bytes_ += bytes;
-}
+RelayState Relay::state(Instant now) const { return {queue(), taken_.rate(now) / capacity_}; }
 
-Duration Relay::queue_smoothed(Instant now) const {
-  const Duration present = queue();
-  if (now == queue_changed_) return queue_smoothed_;
-  return present + scaled(queue_smoothed_ - present,
-                          std::exp(-ratio(now - queue_changed_, context_.timing.relay_queue_smoothing())));
+// A few chunks that meet by chance fill a small relay for a long time. Handing one back costs its origin a
+// round trip, and the network one copy.
+bool Relay::is_slower_than_retry(MemberId origin) const {
+  const Timing& timing = context_.timing;
+  const Duration retry = context_.peer(origin).path.round_trip() + queue_common_ + timing.one_way();
+  return step() > timing.fan_out_round() && queue() > step() && queue() + step() > retry;
 }
 
 Policer::Queue Relay::queue_for_policer() const {
@@ -38,21 +33,11 @@ Policer::Queue Relay::queue_for_policer() const {
   const double memory_free =
       static_cast<double>(context_.memory_for_relaying()) - static_cast<double>(memory());
   // A small relay idles unless the next datagram is waiting.
-  return {
-      .capacity = capacity_,
-      .length = length,
-      .target = std::max(capacity_.bytes_in(timing.relay_queue_target()), 2 * context_.datagram_payload()),
-      .room = std::min(memory_free, capacity_.bytes_in(timing.relay_queue_max()) - length)};
-}
-
-Rate Relay::planned_by_others(Instant now) const {
-  const Rate equal_share = capacity_ / static_cast<double>(context_.group.members.size());
-  Rate planned;
-  for (const Peer& peer : context_.peers) {
-    if (context_.is_live(peer, now))
-      planned += policer_.credible_plan(peer.id, peer.planned, equal_share, now);
-  }
-  return planned;
+  return {.capacity = capacity_,
+          .length = length,
+          .target = std::max(capacity_.bytes_in(std::max(queue_common_, timing.relay_queue_target())),
+                             2 * context_.datagram_payload()),
+          .room = std::min(memory_free, capacity_.bytes_in(timing.relay_queue_max()) - length)};
 }
 
 std::vector<Offset> Relay::first_unsent() const {
@@ -83,8 +68,9 @@ void Relay::on_first_hop(const ChunkRun& chunk, Instant arrived, Instant now, bo
   const bool stale = now - arrived > context_.timing.given_up();
   const bool full =
       !policer_.admits(chunk.origin, chunk.bytes.size(), queue_for_policer(), context_.timing, now);
+  const bool busy = is_shedding(now) || (!late && is_slower_than_retry(chunk.origin));
   // The origin may not have heard yet that we have restarted, or stepped down.
-  if (stale || full || !for_others_ || is_shedding(now)) {
+  if (stale || full || !for_others_ || busy) {
     for_each_in(chunk.sequences(), [&](SequenceNumber sequence) { client.on_refused(sequence, now); });
     (full ? outbox_.counters.bytes_dropped_for_memory : outbox_.counters.stale_relay_bytes) += bytes.size();
   } else {
@@ -103,7 +89,8 @@ void Relay::add_own(Offset offset, Slice bytes, Instant now, bool late) {
 // The chunk that left its origin first goes first, so one from afar makes up here for its longer way. A late
 // one has a head start, and no more, so that a stream of late chunks cannot starve the rest.
 void Relay::enqueue(Entry entry, Instant now) {
-  change_queue(static_cast<std::ptrdiff_t>(entry.bytes.size()), now);
+  queued_bytes_ += entry.bytes.size();
+  taken_.add(static_cast<double>(entry.bytes.size()), now);
   policer_.on_queued(entry.origin, entry.bytes.size(), now);
   if (entry.origin != context_.self())
     entry.at -= std::min(context_.peer(entry.origin).path.round_trip() / 2, context_.timing.one_way());
@@ -111,20 +98,21 @@ void Relay::enqueue(Entry entry, Instant now) {
   queue_.add(std::move(entry));
 }
 
-void Relay::dequeue(const Entry& entry, Instant now) {
-  change_queue(-static_cast<std::ptrdiff_t>(entry.bytes.size()), now);
+void Relay::dequeue(const Entry& entry) {
+  queued_bytes_ -= entry.bytes.size();
   policer_.on_left(entry.origin, entry.bytes.size());
 }
 
 void Relay::begin_round(Instant now) {
-  fan_out_.begin_round(queue_, capacity_.bytes_in(context_.timing.fan_out_round()));
+  fan_out_.begin_round(queue_, capacity_.bytes_in(context_.timing.fan_out_round()), state(now));
+  stated_ = now;
   if (!fan_out_.is_in_round()) end_round(now);
 }
 
 void Relay::end_round(Instant now) {
   forget_gone(now - context_.timing.round_trip_max);
   for (Entry& entry : fan_out_.end_round(now)) {
-    dequeue(entry, now);
+    dequeue(entry);
     if (!entry.sequences.empty()) {
       ReceiveWindow& client = clients_[entry.origin];
       for_each_in(entry.sequences,
@@ -140,6 +128,11 @@ std::optional<Train> Relay::next_train(Instant now) {
       begin_round(now);
       continue;
     }
+    // The nearest receivers come last, and steer by it most.
+    if (now - stated_ > 2 * context_.timing.fan_out_round()) {
+      fan_out_.restate(state(now));
+      stated_ = now;
+    }
     Train train = fan_out_.next_train();
     if (!fan_out_.is_in_round()) end_round(now);
     if (!train.datagrams.empty()) return train;
@@ -154,7 +147,7 @@ void Relay::poll(Instant now) {
   }
   if (now < receipts_due_) return;
   receipts_due_ = kNever;
-  const Duration queue = queue_smoothed(now);
+  const Duration queue = this->queue();
   // A node that does not relay for others says so, or they would hand what it refuses straight back.
   const Duration penalty_told = for_others_ ? penalty(now) : context_.timing.round_trip_max;
   for (auto& [origin, client] : clients_) {
@@ -175,7 +168,7 @@ Instant Relay::next_deadline() const {
 void Relay::on_woken(Instant now) {
   queue_.erase_if([&](const Entry& entry) {
     if (entry.origin == context_.self()) return false;
-    dequeue(entry, now);
+    dequeue(entry);
     outbox_.counters.stale_relay_bytes += entry.bytes.size();
     return true;
   });
@@ -191,13 +184,13 @@ Relay::OwnChunks Relay::on_collapse(std::optional<Instant> dropping, Instant now
     forget_gone(*dropping);
     for (Entry& entry : std::exchange(gone_, {})) give_back(entry, own);
     gone_bytes_ = 0;
-    for (Entry& entry : fan_out_.abandon_round()) withdraw(entry, own, now);
+    for (Entry& entry : fan_out_.abandon_round()) withdraw(entry, own);
   }
   double room = dropping ? 0 : capacity_.bytes_in(context_.timing.relay_queue_target());
   queue_.erase_if([&](Entry& entry) {
     const bool is_surplus = room <= 0;
     room -= static_cast<double>(entry.bytes.size());
-    if (is_surplus) withdraw(entry, own, now);
+    if (is_surplus) withdraw(entry, own);
     return is_surplus;
   });
   return own;
@@ -207,7 +200,7 @@ Duration Relay::penalty(Instant now) const {
   return std::max<Duration>(collapsed_ + context_.timing.collapse_penalty() - now, 0s);
 }
 
-// After a collapse the origins keep to their old grants until they have heard, so we refuse the excess.
+// After a collapse the origins keep to their old rates until they have heard, so we refuse the excess.
 bool Relay::is_shedding(Instant now) const {
   return now - collapsed_ < context_.timing.round_trip_max && queue() > context_.timing.shedding_queue();
 }
@@ -230,8 +223,8 @@ void Relay::give_back(Entry& entry, OwnChunks& own) {
   if (entry.origin == context_.self()) own.emplace_back(entry.offset, std::move(entry.bytes));
 }
 
-void Relay::withdraw(Entry& entry, OwnChunks& own, Instant now) {
-  dequeue(entry, now);
+void Relay::withdraw(Entry& entry, OwnChunks& own) {
+  dequeue(entry);
   for_each_in(entry.sequences, [&](SequenceNumber) { clients_[entry.origin].on_left(); });
   give_back(entry, own);
 }

@@ -20,6 +20,8 @@ class Relay {
 
   // `capacity`: stream bytes a second that it can rebroadcast. `meets_everyone`: see FanOut.
   void on_plan(Rate capacity, bool meets_everyone, bool for_others, Instant now);
+  // What a chunk would find at the other relays.
+  void set_queue_common(Duration queue) { queue_common_ = queue; }
   // A `late` chunk holds up all that has overtaken it, so it goes first.
   void on_first_hops(const ChunkRun& run, Instant arrived, Instant now, bool late = false);
   // Takes or refuses them together, as one chunk.
@@ -41,11 +43,7 @@ class Relay {
   void poll(Instant now);
   Instant next_deadline() const;
 
-  Duration queue() const { return capacity_.time_for(static_cast<double>(queued_bytes_)); }
-  // Averaged over a few rounds, for origins to steer by.
-  Duration queue_smoothed(Instant now) const;
-  // What the other members plan to send through it, as far as that is credible.
-  Rate planned_by_others(Instant now) const;
+  RelayState state(Instant now) const;
   // By origin: the first offset that is still to be sent, or kOffsetMax.
   std::vector<Offset> first_unsent() const;
   const Policer& policer() const { return policer_; }
@@ -60,8 +58,13 @@ class Relay {
   using Entry = QueuedChunk;
 
   void enqueue(Entry entry, Instant now);
-  void change_queue(std::ptrdiff_t bytes, Instant now);
-  void dequeue(const Entry& entry, Instant now);
+  Duration queue() const {
+    return capacity_.time_for(static_cast<double>(queued_bytes_) - fan_out_.bytes_done());
+  }
+  // The fan-out of one datagram.
+  Duration step() const { return capacity_.time_for(context_.datagram_payload()); }
+  bool is_slower_than_retry(MemberId origin) const;
+  void dequeue(const Entry& entry);
   Policer::Queue queue_for_policer() const;
   void begin_round(Instant now);
   void end_round(Instant now);
@@ -69,7 +72,7 @@ class Relay {
   void remember(Entry entry, Instant now);
   void forget_gone(Instant before);
   void give_back(Entry& entry, OwnChunks& own);
-  void withdraw(Entry& entry, OwnChunks& own, Instant now);
+  void withdraw(Entry& entry, OwnChunks& own);
 
   const Context& context_;
   Outbox& outbox_;
@@ -79,8 +82,9 @@ class Relay {
 
   RelayQueue queue_;
   std::size_t queued_bytes_ = 0;
-  Duration queue_smoothed_{};
-  Instant queue_changed_ = kLongAgo;
+  Duration queue_common_ = context_.timing.relay_queue_target();
+  measure::Meter taken_{1s};
+  Instant stated_ = kLongAgo;  // in the present round
 
   // What has lately left, with the bytes only if they are our own.
   std::deque<Entry> gone_;

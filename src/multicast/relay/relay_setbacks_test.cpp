@@ -41,6 +41,30 @@ class Setbacks : public testing::Test {
   std::vector<Train> trains;
 };
 
+TEST_F(Setbacks, ASmallRelayHandsBackWhatAnotherWouldSendSoonerButNotTwice) {
+  for (SequenceNumber sequence = 0; sequence < 30; ++sequence) hand(sequence);
+  const Duration queue = relay.state(now).queue;
+  EXPECT_GT(queue, context.timing.one_way());
+  EXPECT_LT(queue, context.timing.round_trip_max);
+  EXPECT_EQ(receipt().missing.at(0).end, 30U);
+
+  hand(30, /*late=*/true);
+  relay.set_queue_common(1s);
+  hand(31);
+  EXPECT_NEAR(ratio(relay.state(now).queue - queue, 20ms), 2, 1e-3);
+}
+
+TEST_F(Setbacks, ALongRoundTellsItsLastReceiversTheQueueAsItIsThen) {
+  hand(0);
+  const Train first = relay.next_train(now).value();
+  EXPECT_NEAR(ratio(frames_in<RelayState>(first).at(0).queue, 1ms), 20, 3);
+  now += 3 * context.timing.fan_out_round();
+  for (SequenceNumber sequence = 1; sequence < 5; ++sequence) hand(sequence);
+  const Train second = relay.next_train(now).value();
+  EXPECT_NEAR(ratio(frames_in<RelayState>(second).at(0).queue, 1ms), 96, 5);
+  EXPECT_EQ(frames_in<Chunk>(second).at(0).range(), frames_in<Chunk>(first).at(0).range());
+}
+
 TEST_F(Setbacks, ALateChunkOvertakesFreshOnesButNotThoseThatHaveWaitedLong) {
   hand(0);
   now += context.timing.round_trip_max;

@@ -82,7 +82,7 @@ TEST(Relay, KeepsItsQueueShortForOthersWhileOneClientFloodsIt) {
       for (const Chunk& chunk : frames_in<Chunk>(train.view()))
         bytes_of_bob += chunk.origin == kBob ? chunk.bytes.size() : 0;
     }
-    if (now > kStart + 5s) queue_longest = std::max(queue_longest, relay.queue());
+    if (now > kStart + 5s) queue_longest = std::max(queue_longest, relay.state(now).queue);
   }
   EXPECT_GT(bytes_of_bob, 49'800 * bytes.size());
   EXPECT_LT(queue_longest, context.timing.round_trip_max);

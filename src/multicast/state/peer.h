@@ -13,7 +13,6 @@ namespace tallyrun::multicast {
 // What it last said.
 struct Reported {
   Report report;
-  Rate planned;  // of its stream, through this node
   // What it says of this node, which counts only as far as it is vouched for. See Heartbeat.
   Rate uplink_recalled;
   Offset held_end = 0;
@@ -21,18 +20,34 @@ struct Reported {
   bool hears_us = false;  // as of that report
   bool follows_us = false;
   bool in_lull = false;
-  // From its last receipt or heartbeat. Origins steer by the sum; receivers wait only for the queue.
+  // From its last round, receipt or heartbeat. Origins steer by the sum; receivers wait only for the queue.
   Duration relay_queue{}, relay_penalty{};
+  double relay_load = 0;
+  Instant relay_heard = kLongAgo;
 
   void on_heartbeat(const Heartbeat& heartbeat, bool echoes_us, Instant now) {
     const RelayTerms terms = heartbeat.report.terms.value_or(RelayTerms{});
-    *this = {
-        heartbeat.report, heartbeat.planned, heartbeat.uplink_recalled, heartbeat.held_end, now,
-        echoes_us,        heartbeat.follows, heartbeat.in_lull,         terms.queue,        terms.penalty};
+    *this = {heartbeat.report,
+             heartbeat.uplink_recalled,
+             heartbeat.held_end,
+             now,
+             echoes_us,
+             heartbeat.follows,
+             heartbeat.in_lull,
+             terms.queue,
+             terms.penalty,
+             terms.load,
+             now};
   }
-  void on_receipt(const RelayReceipt& receipt) {
+  void on_receipt(const RelayReceipt& receipt, Instant now) {
     relay_queue = receipt.queue;
     relay_penalty = receipt.penalty;
+    relay_heard = now;
+  }
+  void on_relay_state(const RelayState& state, Instant now) {
+    relay_queue = state.queue;
+    relay_load = state.load;
+    relay_heard = now;
   }
 };
 

@@ -23,6 +23,7 @@ struct Timing {
   static constexpr Duration kRoundTripMin = 100ms;
   static constexpr Duration kRoundTripMax = 1s;
   static constexpr Duration kTurnMin = 1ms;
+  static constexpr Duration kShareMemory = 30s;  // of the relays' shares, which only the status shows
 
   // From the survey of the network.
   Duration round_trip_max = 300ms;
@@ -71,17 +72,17 @@ struct Timing {
   Duration admission_credit() const { return trips(1, 6); }   // the unused time that may be made up for
   Duration dispatch_backlog() const { return trips(1, 30); }  // beyond one block; more closes the gate
 
-  // Dispatch and grants. A burst may be this long for the stream, for all relays, or for the narrowest
+  // Dispatch. A burst may be this long for the stream, for all relays, or for the narrowest
   // downlink.
   Duration stream_burst() const { return trips(1, 4); }
   Duration relay_burst() const { return trips(1, 6); }
   Duration downlink_burst() const { return trips(1, 30); }
   Duration receipt_interval() const { return trips(1, 15); }
-  Duration grant_response() const { return trips(2, 3); }  // the excess queue that cuts a grant to 1/e
-  Duration block_time_max() const { return trips(2); }     // a longer block could not keep the promise anyway
-  Duration fan_out_time_max() const { return trips(4); }   // of one datagram; keeps a tiny relay comparable
-  Duration relay_queue_memory() const { return 10 * heartbeat; }  // an origin's, of a relay's usual queue
-  Duration relay_softness() const { return trips(1, 12); }  // a relay that is slower by this gets 1/e as much
+  Duration way_usual() const { return trips(3, 5); }      // through a near relay to the last peer
+  Duration rate_response() const { return trips(3, 2); }  // the excess queue that cuts the rate to 1/e
+  // Of a relay's load and of its usual queue. `step`: its time to send one datagram to everybody.
+  Duration relay_load_memory(Duration step = {}) const { return std::max(trips(6), 16 * step); }
+  Duration relay_queue_memory(Duration step) const { return trips(16) + 60 * step; }
 
   // An origin's patience with a relay. A second copy is sent after `hedge`, which is never less than a time
   // slice, and the relay counts as stalled after three lost receipts. Both are beyond the round trip to it.
@@ -106,9 +107,9 @@ struct Timing {
   // Relaying.
   // Enough that the uplink seldom idles, also on a host that is a few time slices late.
   Duration relay_queue_target() const { return std::max<Duration>({trips(1, 5), 30ms, fan_out_round()}); }
+  Duration relay_queue_least() const { return relay_queue_target() * 3 / 4; }  // before steps are allowed for
   Duration relay_queue_max() const { return trips(8); }  // beyond it, chunks are refused
   Duration queue_spread() const { return trips(2); }     // how much longer one honest queue may be than most
-  Duration relay_queue_smoothing() const { return trips(1, 12); }  // more than a round
   // Longer rounds cost fewer system calls.
   Duration fan_out_round() const { return scaled(trips(1, 16), host.stretch); }
   Duration head_start() const { return trips(2, 3); }  // of a chunk that is on its second way
@@ -170,8 +171,7 @@ struct Timing {
   Duration most_heard() const { return heartbeat * 3 / 4; }  // by then, most members' heartbeats have come
   Duration settling() const { return 3 * liveness(); }  // until all have noticed a start, a cut or its end
   Duration last_run_heard() const { return 30s + liveness(); }  // while the transport keeps the old keys
-  Duration price_discovery() const { return heartbeat + news_delay(); }  // to hear the prices and set ours
-  Duration first_meetings() const { return trips(6); }  // two key exchanges with the farthest member
+  Duration first_meetings() const { return trips(6); }          // two key exchanges with the farthest member
   Duration equally_near() const { return trips(1, 50); }
   Duration rate_news_batching() const { return heartbeat / 20; }  // so that one solution serves many reports
 

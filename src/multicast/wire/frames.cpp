@@ -17,12 +17,16 @@ enum Type : std::uint8_t {
   kHoldingsQuery,
   kHoldings,
   kHave,
+  kRelayState,
 };
 
 // The types of later releases. Each is followed by its length, so that this one can skip it.
 constexpr std::uint8_t kLaterTypeMin = 32, kLaterTypeMax = 127;
 
 constexpr std::size_t kChunkHeaderBytesMax = 1 + 3 * varint_size(UINT64_MAX) + 2;
+// A RelayState has one byte for the root of its queue in these units, and one for its load in percent.
+constexpr Duration kQueueUnit = 250us;
+constexpr double kPercent = 100;
 constexpr std::uint64_t kListMax = 256;
 constexpr unsigned kOneOffFlag = 1, kUrgentFlag = 2, kVotesFlag = 16;
 
@@ -47,6 +51,12 @@ struct FrameWriter {
     byte(kHave);
     write(out, have.origin);
     out.varint(have.end);
+  }
+  void operator()(const RelayState& state) const {
+    byte(kRelayState);
+    for (const double figure :
+         {std::sqrt(std::max(0.0, ratio(state.queue, kQueueUnit))), state.load * kPercent})
+      byte(static_cast<unsigned>(std::max(0.0, std::min<double>(UINT8_MAX, std::round(figure)))));
   }
   void operator()(const Lack& lack) const {
     stream_range(kLack, lack.origin, lack.range);
@@ -124,6 +134,11 @@ RelayReceipt read_receipt(Reader& in) {
   return receipt;
 }
 
+RelayState read_relay_state(Reader& in) {
+  const int root = in.fixed<std::uint8_t>();
+  return {root * root * kQueueUnit, in.fixed<std::uint8_t>() / kPercent};
+}
+
 Probe read_probe(Reader& in) {
   const std::uint64_t flags = in.varint(3);
   Probe probe{in.fixed<measure::Tick>(), (flags & 1) != 0};
@@ -182,6 +197,8 @@ Frame read_body(Reader& in, std::uint8_t type) {
       return HoldingsQuery{};
     case kHoldings:
       return read_holdings(in);
+    case kRelayState:
+      return read_relay_state(in);
     case kHave:
       return Have{read_member(in), in.varint(kOffsetMax)};
     default:

@@ -44,6 +44,12 @@ struct Have {
   Offset end = 0;
 };
 
+// A relay's word to everybody, at the head of each round.
+struct RelayState {
+  Duration queue{};  // until all that it holds has left
+  double load = 0;   // what it has lately been given, over its capacity
+};
+
 // A relay's word to one origin.
 struct RelayReceipt {
   SequenceNumber seen_end = 0;
@@ -100,7 +106,7 @@ struct Padding {};
 
 using measure::Probe;
 using Frame = std::variant<Padding, Chunk, Sent, RelayReceipt, Request, Lack, Probe, ControlMessage,
-                           HoldingsQuery, Holdings, Have>;
+                           HoldingsQuery, Holdings, Have, RelayState>;
 
 void write_frame(Writer& out, const Frame& frame);
 std::optional<Frame> read_frame(Reader& in);

@@ -26,6 +26,7 @@ std::vector<Frame> one_of_each() {
           ControlMessage{ControlMessage::Kind::kOneOff, ControlMessage::Route::kFromForwarder, true, kCarol,
                          UINT64_MAX, kText},
           HoldingsQuery{},
+          RelayState{64ms, 0.9},
           Have{kDave, kOffsetMax},
           Holdings{kCarol, {0, 1, kOffsetMax}}};
 }
@@ -50,6 +51,16 @@ TEST(Frames, KeepEveryFieldOfAFirstHopAndItsReceipt) {
   EXPECT_EQ(std::tuple(receipt.seen_end, receipt.done_end, receipt.missing),
             std::tuple(90, 70, std::vector<Range>{{71, 73}, {80, 81}}));
   EXPECT_NEAR(to_seconds(receipt.queue), 0.025, 1e-5);
+}
+
+TEST(Frames, KeepARelaysStateInThreeBytesAndCapWhatDoesNotFit) {
+  const Bytes datagram = datagram_of({RelayState{60ms, 0.9}, RelayState{1h, 1e9}});
+  EXPECT_EQ(datagram.size(), 6U);
+  const std::vector<RelayState> states = frames_in<RelayState>(datagram);
+  EXPECT_NEAR(ratio(states.at(0).queue, 1ms), 60, 4);
+  EXPECT_DOUBLE_EQ(states.at(0).load, 0.9);
+  EXPECT_GT(states.at(1).queue, 16s);
+  EXPECT_DOUBLE_EQ(states.at(1).load, 2.55);
 }
 
 TEST(Frames, AreRefusedWhenCutShortAnywhere) {
@@ -91,9 +102,8 @@ TEST(Quantity, IsKeptToAFewPartsInTenThousand) {
 }
 
 TEST(Heartbeat, KeepsItsFieldsApart) {
-  Heartbeat sent{7,     8,  {{1e3}, {2e3}, {3e3}, {4e3}, {5e3}, {6e3}, {7e3}, {11e3}, 99, 300ms},
-                 {8e3}, 55, kText};
-  sent.report.terms = RelayTerms{{{9e3}, {10e3}, 0.75, 40ms}, 20ms};
+  Heartbeat sent{7, 8, {{1e3}, {2e3}, {3e3}, {4e3}, {5e3}, {6e3}, {7e3}, {9e3}, 99, 300ms}, 55, kText};
+  sent.report.terms = RelayTerms{{8e3}, 20ms, 40ms, 0.75};
   sent.report.intake_limit = IntakeLimit::kBacklog;
   sent.report.place = Place{3, 16'000'000, true};
   const Bytes bytes = encode(sent);
@@ -104,15 +114,14 @@ TEST(Heartbeat, KeepsItsFieldsApart) {
   EXPECT_EQ(std::tuple(heard.run, heard.serial, report.stream_end, heard.held_end, copy_of(heard.note)),
             std::tuple(7, 8, 99, 55, kText));
   double expected = 0;
-  for (const Rate rate :
-       {report.uplink, report.uplink_used, report.downlink, report.downlink_used, report.output,
-        report.intake, report.demand, heard.planned, terms.capacity, terms.spare, report.checks})
+  for (const Rate rate : {report.uplink, report.uplink_used, report.downlink, report.downlink_used,
+                          report.output, report.intake, report.demand, terms.capacity, report.checks})
     EXPECT_NEAR(rate.bytes_per_second, expected += 1e3, 5);
   EXPECT_EQ(report.intake_limit, IntakeLimit::kBacklog);
   EXPECT_EQ(report.place, sent.report.place);
-  EXPECT_NEAR(terms.pressure, 0.75, 1e-3);
+  EXPECT_NEAR(terms.load, 0.75, 1e-3);
   EXPECT_NEAR(ratio(report.round_trip_farthest, 300ms), 1, 1e-3);
-  EXPECT_NEAR(ratio(terms.price, 40ms), 1, 1e-3);
+  EXPECT_NEAR(ratio(terms.penalty, 40ms), 1, 1e-3);
   EXPECT_NEAR(ratio(terms.queue, 20ms), 1, 1e-3);
 }
 

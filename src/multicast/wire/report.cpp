@@ -31,21 +31,17 @@ constexpr std::uint64_t kVersionTag = 1;
 constexpr std::uint64_t kFollows = 1 << 10;
 constexpr std::uint64_t kIntakeLimitShift = 11, kIntakeLimitMask = 3;
 constexpr std::uint64_t kAwaitsSerial = 1 << 13;
-constexpr double kPressureScale = 1e4;
+constexpr double kLoadScale = 1e4;
 
 void write(Writer& out, const RelayTerms& terms) {
   multicast::write(out, terms.capacity);
-  multicast::write(out, terms.spare);
-  write_quantity(out, terms.pressure * kPressureScale);
-  multicast::write(out, terms.price);
   multicast::write(out, terms.queue);
   multicast::write(out, terms.penalty);
+  write_quantity(out, terms.load * kLoadScale);
 }
 
 RelayTerms read_terms(Reader& in) {
-  return {{read_rate(in), read_rate(in), read_quantity(in) / kPressureScale, read_duration(in)},
-          read_duration(in),
-          read_duration(in)};
+  return {read_rate(in), read_duration(in), read_duration(in), read_quantity(in) / kLoadScale};
 }
 
 void write(Writer& out, const Place& place) {
@@ -103,7 +99,6 @@ Bytes encode(const Heartbeat& heartbeat) {
   write(out, report.lateness);
   if (report.is_hub()) write(out, *report.terms);
   if (report.place) write(out, *report.place);
-  write(out, heartbeat.planned);
   write(out, heartbeat.uplink_recalled);
   out.varint(heartbeat.held_end);
   out.varint(heartbeat.datagram_largest);
@@ -134,7 +129,6 @@ std::optional<Heartbeat> decode_heartbeat(ByteView bytes) {
   report.lateness = read_duration(in);
   if ((flags & 1) != 0) report.terms = read_terms(in);
   if ((flags & kHasPlace) != 0) report.place = read_place(in);
-  heartbeat.planned = read_rate(in);
   heartbeat.uplink_recalled = read_rate(in);
   heartbeat.held_end = in.varint(kOffsetMax);
   heartbeat.datagram_largest = in.varint(UINT16_MAX);

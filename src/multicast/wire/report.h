@@ -5,14 +5,16 @@
 
 #include "base/codec.h"
 #include "base/ids.h"
+#include "base/rate.h"
 #include "base/version.h"
-#include "plan/relay_shares.h"
 
 namespace tallyrun::multicast {
 
 // On what terms a member relays.
-struct RelayTerms : plan::Seller {
+struct RelayTerms {
+  Rate capacity;                // the stream bytes that it can rebroadcast, or none while it takes no chunks
   Duration queue{}, penalty{};  // as in a RelayReceipt
+  double load = 0;              // as in a RelayState
 };
 
 // Why a member takes in no more than it does. repair/downlink_budget.h explains each.
@@ -56,13 +58,13 @@ struct Report {
 
   // Hubs, and only they, offer to relay.
   bool is_hub() const { return terms.has_value(); }
+  bool offers_to_relay() const { return terms && terms->capacity > Rate{}; }
 };
 
 struct Heartbeat {
   std::uint32_t run = 0;  // drawn anew at each start
   std::uint64_t serial = 0;
   Report report;
-  Rate planned;         // how much of its stream the author plans to relay through the addressee
   Offset held_end = 0;  // how much it holds of the addressee's stream
   ByteView note;
   std::size_t datagram_largest = 0;  // from the addressee, since the last heartbeat to it

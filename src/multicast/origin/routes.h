@@ -1,0 +1,89 @@
+// Through which relay each chunk goes, and how fast this origin may send.
+//
+// Every round of a relay tells everybody its queue and its load, and the queues are the only prices. A chunk
+// goes to the relay through which it should reach the last peer soonest. All origins hear the same news, so
+// each counts only on its credit: the part of the relay's capacity that it has of the relay's traffic.
+// Together they then fill a short queue once, and not once each.
+//
+// The mean of all queues scales the fair rate. It is the same for every origin, so they stay fair.
+#pragma once
+
+#include "multicast/origin/send_window.h"
+#include "multicast/planning/relay_planner.h"
+#include "multicast/relay/relay.h"
+
+namespace tallyrun::multicast {
+
+class Routes {
+ public:
+  using SendWindows = std::map<MemberId, SendWindow>;
+
+  Routes(const Context& context, const Plan& plan, const RelayPlan& relays, const Relay& own_relay,
+         Random& random)
+      : context_{context}, plan_{plan}, relays_{relays}, own_relay_{own_relay}, random_{random} {}
+
+  void update(const SendWindows& windows, double block_bytes_usual, Instant now);
+  Instant updated() const { return updated_; }
+
+  // What we may admit.
+  Rate rate() const { return rate_; }
+  // Of the relays that can be used, together.
+  Rate capacity() const { return capacity_; }
+  // Their mean queue, or its target if that is longer.
+  Duration queue_common() const { return queue_common_; }
+
+  // It may be this node.
+  MemberId quickest() const;
+  // One first hop to that relay should hold about so many.
+  double train_bytes(MemberId relay) const { return route_to(relay).train_bytes; }
+  void charge(MemberId relay, double bytes);
+  // The part of our stream that has lately gone through that member.
+  double share_of(MemberId relay) const;
+
+ private:
+  struct Route {
+    // What the relay says.
+    Rate capacity;
+    RelayState state;
+    Duration penalty{};
+    Duration way{};     // to the last peer, if its queue is empty
+    Duration detour{};  // as much of that as is unusually long
+    Duration blind{};   // for which what we send is missing from its news
+
+    // What we have sent it. Each fades: over `blind`, at its capacity, and over two longer spans.
+    double bytes_unseen = 0, bytes_queued = 0, bytes_lately = 0;
+    Rate used;
+
+    Duration queue_usual{};
+    Rate credit;
+    double train_bytes = 0;
+    double phase = 0;  // see predict
+    Instant phase_drawn = kLongAgo;
+    double arrival = 0;  // of one more chunk, in seconds; only for comparing
+  };
+
+  Route& route_to(MemberId relay) { return routes_[index_of(relay)]; }
+  const Route& route_to(MemberId relay) const { return routes_[index_of(relay)]; }
+  bool is_usable(const Peer& relay, const SendWindows& windows, Instant now) const;
+  void find_usable(const SendWindows& windows, Instant now);
+  void hear(MemberId relay, Instant now);
+  Duration soonest() const;
+  void forget(Duration passed);
+  void give_credit(Route& route, double block_bytes, Duration passed, Instant now);
+  static void predict(Route& route);
+  void set_rate(const SendWindows& windows, double block_bytes, Instant now);
+
+  const Context& context_;
+  const Plan& plan_;
+  const RelayPlan& relays_;
+  const Relay& own_relay_;
+  Random& random_;
+  std::vector<Route> routes_;  // indexed by member
+  std::vector<MemberId> usable_;
+  Rate rate_, capacity_;
+  Duration queue_common_{};
+  double bytes_lately_ = 0;
+  Instant updated_ = kLongAgo;
+};
+
+}  // namespace tallyrun::multicast
