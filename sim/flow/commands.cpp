@@ -26,6 +26,7 @@ struct Request {
   double crowded_ms = 0;
   std::size_t threads = std::max(1U, std::thread::hardware_concurrency() / 2);
   bool direct = false, committed = false, json = false, trace = false, sites = false, print = false;
+  bool wide = false;
   std::vector<std::size_t> traced_sites;
 };
 
@@ -110,8 +111,8 @@ int play_drawn(const Request& request) {
   if (last < first) throw CLI::ValidationError{"--seeds", "must not run backwards"};
   std::vector<absl::StatusOr<scenario::Scenario>> parsed;
   for (std::uint64_t seed = first; seed <= last; ++seed) {
-    if (request.print) fmt::print("{}", draw_scenario(seed));
-    parsed.push_back(scenario::parse(draw_scenario(seed)));
+    if (request.print) fmt::print("{}", draw_scenario(seed, request.wide));
+    parsed.push_back(scenario::parse(draw_scenario(seed, request.wide)));
   }
   return request.print ? 0 : play_all(parsed, request);
 }
@@ -154,6 +155,9 @@ void add_commands(CLI::App& app, int& exit_code) {
   CLI::App& drawn = *app.add_subcommand("random", "Scores the multicast on networks drawn at random");
   drawn.add_option("--seeds", request->seeds, "N for all figures, or FIRST..LAST for a table")->required();
   drawn.add_flag("--print", request->print, "Print the scenario file instead of playing it");
+  // Gains large networks and outages. Off, since those take minutes, and a seed then draws another network.
+  // For judging a change to the control system: journal/queues-as-prices.md.
+  drawn.add_flag("--wide", request->wide, "Draw up to 300 sites, and outages");
   add_common_options(drawn, *request);
   drawn.callback([request, &exit_code] { exit_code = play_drawn(*request); });
 }

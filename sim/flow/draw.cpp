@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <array>
 #include <cmath>
 #include <vector>
 
@@ -13,8 +14,8 @@ namespace {
 
 class Sketch {
  public:
-  explicit Sketch(std::uint64_t seed) : seed_{seed}, random_{Random{seed}.next()} {
-    sites_.resize(std::lround(between(4, 80)));
+  Sketch(std::uint64_t seed, bool wide) : seed_{seed}, wide_{wide}, random_{Random{seed}.next()} {
+    sites_.resize(std::lround(between(4, wide ? 300 : 80)));
     draw_map();
     draw_links();
     draw_demands();
@@ -189,6 +190,8 @@ class Sketch {
       text += write_event("set_path", fmt::format("loss_percent = {:.2f}", between(0.3, 20)));
     if (trait("slow-disk", 0.12))
       text += write_event("slow_disk", fmt::format("sync_ms = {:.0f}", between(20, 500)));
+    if (wide_ && trait("outage", 0.25))
+      text += write_event(std::array{"pause", "kill", "cut"}[random_.below(3)], "");
     return text;
   }
 
@@ -208,6 +211,7 @@ class Sketch {
   }
 
   std::uint64_t seed_;
+  bool wide_;
   Random random_;
   std::vector<std::string_view> traits_;
   std::vector<std::vector<long>> round_trips_;
@@ -217,6 +221,6 @@ class Sketch {
 
 }  // namespace
 
-std::string draw_scenario(std::uint64_t seed) { return Sketch{seed}.write(); }
+std::string draw_scenario(std::uint64_t seed, bool wide) { return Sketch{seed, wide}.write(); }
 
 }  // namespace tallyrun::sim::flow

@@ -98,6 +98,18 @@ TEST(DrawScenario, WritesValidFilesWhoseLightLoadFitsTheLinks) {
   }
 }
 
+TEST(DrawScenario, WideOnesAreValidAndIncludeLargeNetworksAndOutages) {
+  std::size_t sites_most = 0, outages = 0;
+  for (std::uint64_t seed = 0; seed < 50; ++seed) {
+    const auto scenario = scenario::parse(draw_scenario(seed, /*wide=*/true));
+    ASSERT_TRUE(scenario.ok()) << scenario.status();
+    sites_most = std::max(sites_most, scenario->sites.size());
+    outages += scenario->name.ends_with("outage") ? 1 : 0;
+  }
+  EXPECT_GT(sites_most, 150U);
+  EXPECT_GT(outages, 3U);
+}
+
 TEST(DrawScenario, DrawsEveryImpairment) {
   std::string all;
   for (std::uint64_t seed = 0; seed < 50; ++seed) all += draw_scenario(seed);

@@ -38,13 +38,21 @@ constexpr std::pair<const char*, const char*> kColumns[] = {{"seed", "seed"},
                                                             {"wire", "wire_expansion"},
                                                             {"memory", "peak_memory_mb"}};
 
-std::vector<std::string_view> misses_of(const Figures& figures) {
+std::vector<std::string_view> misses_of(const scenario::Scenario& scenario, const Figures& figures) {
   std::vector<std::string_view> misses;
   if (figures["violations"] != 0) misses.emplace_back("VIOLATION");
-  if (figures["share_of_optimum"] < kShareMin) misses.emplace_back("share");
-  if (figures["worst_origin_share"] < kOriginShareMin) misses.emplace_back("fairness");
+  // Through an outage, the promise is the bystanders'.
+  const bool has_outage = std::ranges::any_of(scenario.events, [](const scenario::Event& event) {
+    using enum scenario::Action;
+    return event.action == kPause || event.action == kKill || event.action == kCut;
+  });
+  if (figures[has_outage ? "bystander_share" : "share_of_optimum"] <
+      (has_outage ? kOriginShareMin : kShareMin))
+    misses.emplace_back("share");
+  if (!has_outage && figures["worst_origin_share"] < kOriginShareMin) misses.emplace_back("fairness");
   if (figures.value("saved_size_ratio", 1.0) < kSizeRatioMin) misses.emplace_back("size");
-  if (figures["p99_ms"] >= 2 * figures["round_trip_ms"].get<double>()) misses.emplace_back("latency");
+  if (figures[has_outage ? "bystander_p99_ms" : "p99_ms"] >= 2 * figures["round_trip_ms"].get<double>())
+    misses.emplace_back("latency");
   return misses;
 }
 
@@ -59,7 +67,7 @@ Figures row_of(const scenario::Scenario& scenario, const Figures& figures) {
   for (const auto& [column, key] : kColumns) row[column] = figures.value(key, Figures{});
   row["buffer"] = scenario.network.buffer / 1ms;
   row["loss%"] = largest_loss(scenario) * 100;
-  const std::vector<std::string_view> misses = misses_of(figures);
+  const std::vector<std::string_view> misses = misses_of(scenario, figures);
   row["misses"] = misses.empty() ? "-" : fmt::format("{}", fmt::join(misses, ","));
   return row;
 }
@@ -74,7 +82,7 @@ std::string summarise(std::span<const scenario::Scenario> scenarios, std::span<c
     if (scores[index]["share_of_optimum"] < kCollapsedShare) ++collapsed;
     if (largest_loss(scenarios[index]) > kPromisedLossMax) continue;
     ++promised;
-    if (misses_of(scores[index]).empty()) ++kept;
+    if (misses_of(scenarios[index], scores[index]).empty()) ++kept;
   }
   return fmt::format(
       "{}{} of {} under half of their optimum\n{} of the {} with at most 1% loss keep the promise\n",
