@@ -88,6 +88,7 @@ void Routes::hear(MemberId relay, Instant now) {
   route.way = (round_trip + (is_own ? own : peer.report).round_trip_farthest) / 2 + step;
   route.detour = std::max<Duration>(route.way - timing.way_usual(), 0s);
   route.blind = round_trip + (round + timing.receipt_interval()) / 2;
+  if (!is_own) route.blind += timing.grace(peer.report.lateness);
 }
 
 Duration Routes::soonest() const {

@@ -91,7 +91,7 @@ TEST_F(TwoRelays, OneThatOffersNothingOrIsShunnedIsNotUsed) {
 }
 
 TEST_F(TwoRelays, APenaltyRepelsLikeAQueue) {
-  bob.relay_penalty = 400ms;
+  bob.relay_penalty = 550ms;
   EXPECT_EQ(send_block(100'000), 0);
 }
 
