@@ -1,5 +1,7 @@
 # Prices instead of a global plan
 
+[Queues have since replaced these prices](queues-as-prices.md). The last commit with them is 3ff14894.
+
 ## The problem
 
 Fair rates need only each member's links and demand. Relay shares need more: to send each stream through *near* relays, the
