@@ -33,5 +33,23 @@ TEST(KnownIssueOfAMajoritysBatch, OutlastsTheRemovalOfItsAbsentHolders) {
   EXPECTED_TO_FAIL(EXPECT_NE(network.read(1, 0).value_or(Payloads{}), Payloads{"b"}));
 }
 
+TEST(KnownIssueOfAWaiver, IsRefusedWhenAHolderHasLostOnlyItsReplicas) {
+  TestNetwork network{5};
+  network.start_all();
+  for (const std::size_t index : {1, 2}) network.kill(index);
+  const auto snapshot = network.node(0).disk.snapshot();
+  network.save(0, 1, "a");
+  ASSERT_TRUE(network.run_until_read({3, 4}, 0, {"a"}));
+  network.kill(4);
+  network.wipe_replicas(3);
+  network.rewind(0, *snapshot);
+  for (const std::size_t index : {0, 1, 2, 3}) network.start(index);
+  network.run(10s);
+  network[0].waive({member_at(4)}, network.now).IgnoreError();  // a fix may refuse it
+  network.offer(0, network.batch(0, 2, "b"), 15s);
+  const bool is_replaced = network.run_until_read({1}, 0, {"b"});
+  EXPECTED_TO_FAIL(EXPECT_FALSE(is_replaced));
+}
+
 }  // namespace
 }  // namespace tallyrun::engine
