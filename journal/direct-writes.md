@@ -64,7 +64,8 @@ One thread sends 2 GiB to a reader on loopback. Two runs on a busy machine, in c
 `sendfile` would save 0.05, but needs the page cache, which costs 0.16 or more. It would also send bytes that no checksum has passed, from pages that are written over once their segment is a spare.
 `vmsplice` leaves the node's own memory in the reader's socket, also after it is used for something else. Neither was built into the node.
 
-TLS records now go to the kernel 256 KiB at a time. A subscriber that is behind gets up to eight responses read in a row, since its sending thread was idle for 18% of the time. Neither is timed in a node.
+TLS records now go to the kernel 256 KiB at a time. Replays of 105 MB on a very busy machine took the sending thread 0.94 to 1.53 core-seconds a GB before, and 0.64 to 0.99 after, in six runs each.
+Those also had the next change. A subscriber that is behind gets up to eight responses read in a row, since its sending thread was idle for 18% of the time. That is not timed by itself.
 
 ## What is left
 
