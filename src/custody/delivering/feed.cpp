@@ -200,10 +200,9 @@ class Feed::Subscriber final : public Subscription {
     const std::string fact =
         fmt::format("the stream of member {} ended before batch {}", index_of(origin), end.next);
     if (!reader.is_floating() && !is_at(reader.position(), end)) {
-      // Others may have read what is committed, so nobody is told to take that back.
-      if (is_committed_ && reader.has_passed(end.next - 1) &&
-          reader.position().next <= feed_.stream(origin).committed) {
-        const std::string text = fact + ", but in another history than the one that is committed";
+      // Others may have read what this reader has, even if the node has forgotten that commit in a restart.
+      if (is_committed_) {
+        const std::string text = fact + ", which leaves out batches that were read as committed";
         report({origin, Kind::kForked, text}, reading);
         return stop(origin, absl::DataLossError(text));
       }
