@@ -65,6 +65,14 @@ When four voters give way to four others, on whole engines 10 ms apart with one 
 [`catch_up.pml`](../model/catch_up.pml) has the rules as built, with the departures above. Two larger cases are too slow for every change, and were run once: three voters that become two, with two lost disks (8.9 million states),
 and four voters with two lost disks (3.7 million). Both are safe. The second was run *without* the rule that a start cancels its voter's answers. With one place and no epochs of blocks, the model does not need that rule. The code keeps it.
 
+## The simulator
+
+Its storms now change the voters while disks are lost, and let all but one of a committing quorum forget. Its liars answer that they are current and hold nothing. Two new rules judge that.
+Of the new planted bugs, `current-before-fetching` broke 3 of the first 8 seeds, and `no-handover` 2 of the first 68. `wiped-but-intact` broke none of 200, which is why the forgetting quorum was added; it has not been run against that yet.
+
+The new seeds found one older wrong answer. If the governors closed a stream on another branch, or before a commit that a restart had made the node forget, a committed reader was told `OTHER_HISTORY`, which means "take it back". It is now told `FORKED`.
+They also showed that commits under a void roster are not handed over. That stays until rosters are committed.
+
 ## What is left
 
 - A node on the losing branch of a fork stays there, and cannot read a cut (`KnownIssueOfALosingBranch.…`). To move it, it must first be able to keep the blocks that it leaves: they may be the only copy of batches that had receipts.

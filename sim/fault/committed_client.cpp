@@ -10,6 +10,13 @@ CommittedClient::CommittedClient(World& world, Machine& machine, Dice dice)
     : world_{world}, machine_{machine}, dice_{dice} {
   machine_.on_exit([this] { subscription_.reset(); });
   act();
+  watch();
+}
+
+void CommittedClient::watch() {
+  const bool is_new = world_.timeline.now() - machine_.started_at() < 3s;
+  world_.timeline.after(is_new || !machine_.is_up() ? 50ms : 1s, [this] { watch(); });
+  if (machine_.is_up()) world_.commits.on_status(home(), machine_.status().custody);
 }
 
 void CommittedClient::act() {
@@ -81,7 +88,7 @@ void CommittedClient::on_cut(const quorum::Certificate& cut) {
   for (const auto& [origin, before] : std::exchange(cut_, cut.tips())) {
     const ledger::Member* member = machine_.engine().roster()->find_present_or_former(origin);
     const bool is_left_out = member == nullptr || (member->end && member->end->trimmed);
-    world_.trace.expect(cut_[origin].height >= before.height || may_forget || is_left_out,
+    world_.trace.expect(cut_[origin].height >= before.height || may_forget || is_left_out || record.has_lied,
                         "a cut never goes back", "that of {} had block {} of {}, and now has {}", home(),
                         before.height, origin, cut_[origin].height);
   }

@@ -18,6 +18,7 @@ class CommittedClient {
 
  private:
   void act();
+  void watch();
   void subscribe();
   void read();
   void on_fault(const custody::StreamFault& fault);

@@ -28,7 +28,13 @@ struct Profile {
 };
 
 inline constexpr std::array kProfiles{
-    Profile{.name = "plain", .share = 0.54},
+    Profile{.name = "plain", .share = 0.48},
+    Profile{.name = "handovers",
+            .share = 0.06,
+            .founders_least = 5,
+            .founders_most = 8,
+            .faults_least = 8,
+            .favoured = kDiskFaults | kRosterChanges},
     Profile{.name = "disasters",
             .share = 0.14,
             .founders_least = 2,

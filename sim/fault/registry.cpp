@@ -126,6 +126,12 @@ void Registry::set_retention(Duration retention) {
   issue(std::move(roster));
 }
 
+void Registry::set_voters(const std::set<MemberId>& voters) {
+  ledger::Roster roster = ledger::child_of(roster_);
+  for (ledger::Member& member : roster.members) member.voter = voters.contains(member.id);
+  issue(std::move(roster));
+}
+
 void Registry::amend(MemberId member, const std::function<void(ledger::Member&)>& change) {
   ledger::Roster roster = ledger::child_of(roster_);
   change(*std::ranges::find(is_member(member) ? roster.members : roster.former_members, member,

@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <map>
+#include <set>
 
 #include "ledger/checkpoint.h"
 #include "sim/fault/dice.h"
@@ -33,6 +34,7 @@ class Registry {
 
   // Each signs a new roster, which somebody must then give to a node.
   void admit(MemberId member);
+  void set_voters(const std::set<MemberId>& voters);
   void suspend(MemberId member, bool suspended);
   void mark_leaving(MemberId member, bool leaving);
   // With an end, its stream is closed there.

@@ -24,6 +24,7 @@ Storm::Storm(World& world, Faults& faults)
       {&Storm::rewind, kDiskFaults, 0.3},
       {&Storm::damage, kDiskFaults, 0.25},
       {&Storm::rewind_out_of_sight, kDiskFaults, 0.2},
+      {&Storm::forget_commits, kDiskFaults, 0.05},
       {&Storm::fill, kDiskFaults, 0.15},
       {&Storm::fill_most_replicas, kDiskFaults, 0.02},
       {&Storm::fail_syncs, kDiskFaults, 0.15},
@@ -42,6 +43,7 @@ Storm::Storm(World& world, Faults& faults)
       {&Storm::expel, kRosterChanges, 0.07},
       {&Storm::remove_in_vain, kRosterChanges, 0.07},
       {&Storm::suspend, kRosterChanges, 0.1},
+      {&Storm::change_voters, kRosterChanges, 0.1},
   });
   const Profile& profile = world.setup.profile;
   std::vector<Strike> strikes;
@@ -115,6 +117,23 @@ void Storm::hide_tail(MemberId member, MemberId witness) {
     faults_.partition({member, witness}, hidden);
   });
   faults_.later(age, [=, this] { faults_.partition({witness}, dice_.spread(1s, 8s)); });
+}
+
+// Just a quorum commits, while the others sleep. All of it but the holder then forget that, and meet the
+// others.
+void Storm::forget_commits(MemberId holder) {
+  std::vector<MemberId> others = world_.members();
+  const auto sleepers = std::ssize(others) / 3;
+  std::erase(others, holder);
+  const Duration age = dice_.spread(1s, 4s);
+  const Disks which = disks();
+  faults_.partition({others.begin(), others.begin() + sleepers}, age);
+  for (Producer& producer : world_.producers) producer.produce(1, age / 2);
+  for (const MemberId member : std::span{others}.subspan(sleepers)) {
+    dice_.chance(0.5) ? faults_.rewind(member, which, age, 100ms)
+                      : faults_.later(age, [=, this] { faults_.wipe(member, which, 100ms); });
+  }
+  faults_.later(age, [=, this] { faults_.partition({holder}, dice_.spread(1s, 8s)); });
 }
 
 void Storm::damage(MemberId member) {

@@ -29,6 +29,7 @@ class Storm {
   void rewind(MemberId member);
   void rewind_out_of_sight(MemberId member);
   void hide_tail(MemberId member, MemberId witness);
+  void forget_commits(MemberId holder);
   void damage(MemberId member);
   void fill(MemberId member);
   void fill_most_replicas(MemberId member);
@@ -47,6 +48,8 @@ class Storm {
   // False if all have joined.
   bool admit();
   void change_roster(MemberId member);
+  void change_voters(MemberId member);
+  void seat(const std::set<MemberId>& voters);
   void suspend(MemberId member);
   void expel(MemberId member);
   ledger::StreamEnd end_at(const ledger::Tip& tip, bool trims) const;

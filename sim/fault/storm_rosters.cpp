@@ -23,6 +23,31 @@ void Storm::change_roster(MemberId member) {
   change == 1 && can_bear(world_, {}, {member}) ? faults_.dismiss(member) : faults_.rotate_key(member);
 }
 
+// For a while, and often while a disk is lost. Few enough must be hostile, however few vote.
+void Storm::change_voters(MemberId member) {
+  std::set<MemberId> voters;
+  if (world_.members().size() <= ledger::kVotersMin) return;
+  for (const std::size_t count = dice_.size(ledger::kVotersMin, world_.members().size() - 1);
+       voters.size() < count;)
+    voters.insert(anybody());
+  const auto is_hostile = [&](const Machine& it) { return world_.oracle.record(it.id()).hostile; };
+  if (3 * std::ranges::count_if(world_.machines, is_hostile) >= std::ssize(voters)) return;
+  seat(voters);
+  if (dice_.chance(0.5)) dice_.chance(0.5) ? wipe(member) : rewind(member);
+  faults_.later(length(), [this] {
+    const std::vector<MemberId> members = world_.members();
+    seat({members.begin(), members.end()});
+  });
+  if (dice_.chance(0.5)) faults_.later(dice_.spread(1ms, 2s), [this] { change_voters(anybody()); });
+}
+
+void Storm::seat(const std::set<MemberId>& voters) {
+  world_.trace.say(Detail::kFaults, "*** the voters are {}", fmt::join(voters, ", "));
+  world_.trace.count("roster: the voters change");
+  world_.registry.set_voters(voters);
+  faults_.spread_roster();
+}
+
 // Often while it is cut off, so that it alone has its last batches.
 void Storm::expel(MemberId member) {
   if (!can_bear(world_, {}, {member})) return;

@@ -9,11 +9,15 @@ using multicast::ControlMessage;
 void FalseVoter::add_lies(MemberId liar, MemberId victim, const ControlMessage& truth, Writer& out) {
   if (const auto votes = quorum::parse_votes(truth.body); votes && truth.kind == ControlMessage::Kind::kVotes)
     epochs_[liar] = votes->epoch;
+  if (const std::optional<custody::Message> message = contents_of(truth).message)
+    lie_about_starts(liar, *message, out);
   const std::shared_ptr<const ledger::Roster> roster = world_.machine(victim).roster();
   if (!roster || roster->find(victim) == nullptr || !dice_.chance(0.2)) return;
   const ledger::PairSecret secret =
       world_.registry.keys_of(liar).front().pair_secret(roster->find(victim)->key(), roster->network).value();
-  const quorum::MacKey key = quorum::mac_key(secret, quorum::Configuration::of(*roster).digest());
+  quorum::Handover handover;
+  handover.follow(*roster);
+  const quorum::MacKey key = quorum::mac_key(secret, handover.configuration().digest);
 
   quorum::VoteFrame frame{dice_.chance(0.9) ? epochs_[liar] : dice_.next()};
   for (const Machine& origin : world_.machines) {
@@ -27,6 +31,11 @@ void FalseVoter::add_lies(MemberId liar, MemberId victim, const ControlMessage& 
                              dice_.chance(0.8) ? held->height() : dice_.next() >> dice_.below(64)});
   }
   if (frame.entries.empty()) return;
+  if (dice_.chance(0.2)) {
+    frame.starts =
+        quorum::Starts{.through = dice_.below(9), .prepares = {forge_start(liar, {victim, 1U << 20})}};
+    frame.acknowledged = dice_.next() >> dice_.below(64);
+  }
   Bytes text;
   Writer body{text};
   quorum::write_votes(body, frame);
@@ -37,6 +46,30 @@ void FalseVoter::add_lies(MemberId liar, MemberId victim, const ControlMessage& 
       dice_.next(), wanted.origin, 1, 0, {std::max<quorum::Height>(wanted.height, 1)}};
   requests_[{victim, request.round}] = request;
   write_with(out, {.kind = ControlMessage::Kind::kOneOff}, {.message = request}, liar, world_.registry);
+}
+
+quorum::Prepare FalseVoter::forge_start(MemberId liar, quorum::Prepare start) {
+  start.epoch += dice_.below(3);
+  start.nonce = dice_.next();
+  start.signature = world_.registry.keys_of(liar).front().sign(start.digest(world_.registry.network()));
+  return start;
+}
+
+// The lie comes first, so it is the one that counts.
+void FalseVoter::lie_about_starts(MemberId liar, custody::Message truth, Writer& out) {
+  if (auto* question = std::get_if<quorum::Question>(&truth); question != nullptr && dice_.chance(0.1)) {
+    question->prepare = forge_start(liar, question->prepare);
+  } else if (auto* answer = std::get_if<quorum::Answer>(&truth)) {
+    std::ranges::fill(answer->heights, dice_.chance(0.8) ? 0 : dice_.next() >> dice_.below(64));
+    std::ranges::fill(answer->standings, quorum::Standing::kCurrent);
+    std::ranges::fill(answer->promised, 0);
+    answer->last_start = 0;
+    answer->handover = {UINT32_MAX, true};
+  } else {
+    return;
+  }
+  world_.trace.count("hostile: a lie about a start");
+  write_with(out, {.kind = ControlMessage::Kind::kOneOff}, {.message = truth}, liar, world_.registry);
 }
 
 void FalseVoter::overhear(const Datagram& datagram) {

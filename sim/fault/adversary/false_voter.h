@@ -1,7 +1,11 @@
 // Lies about commits that have the right MACs. A liar tells each victim that it has synced, or knows to be
 // committed, whatever that victim holds. And it asks the victim to sign that.
+//
+// It answers a start with anything, mostly that it is current and holds nothing. It ends every handover at
+// once. And it asks each voter for another epoch, and tells of starts that never were.
 #pragma once
 
+#include "custody/talking/message.h"
 #include "multicast/wire/frames.h"
 #include "quorum/signing.h"
 #include "quorum/vote.h"
@@ -21,6 +25,9 @@ class FalseVoter {
   void overhear(const Datagram& datagram);
 
  private:
+  void lie_about_starts(MemberId liar, custody::Message truth, Writer& out);
+  quorum::Prepare forge_start(MemberId liar, quorum::Prepare start);
+
   World& world_;
   Dice dice_;
   std::map<MemberId, quorum::Epoch> epochs_;

@@ -10,7 +10,7 @@ std::ptrdiff_t quorum_of(const ledger::Roster& roster) { return (2 * std::ssize(
 }  // namespace
 
 // A member that has skipped to a floor stands for all below it.
-bool CommitOracle::has_quorum(const Entry& entry) {
+bool CommitOracle::has_quorum(const Entry& entry, const std::vector<const ledger::Roster*>& rosters) {
   std::set<MemberId> holders;
   for (const Entry& later : world_.chronicle.stream(entry.origin()).entries) {
     if (!later.descends_from(entry)) continue;
@@ -20,20 +20,90 @@ bool CommitOracle::has_quorum(const Entry& entry) {
   const auto may_vote = [&](MemberId voter) {
     return holders.contains(voter) || world_.oracle.record(voter).has_lied;
   };
-  return std::ranges::any_of(world_.registry.issued(), [&](const ledger::Roster* roster) {
+  return std::ranges::any_of(rosters, [&](const ledger::Roster* roster) {
     return std::ranges::count_if(roster->voters(), may_vote) >= quorum_of(*roster);
   });
 }
 
-// Two quorums need have no voter in common that is honest and remembers its votes.
+// Without liars, fewer than a quorum of disks may go back before all have caught up again. With any, two
+// quorums must share a voter that is honest and has kept its disk. A disk that has gone back unnoticed is a
+// liar.
 bool CommitOracle::is_beyond_bound() {
-  const auto is_unreliable = [&](MemberId voter) {
-    return world_.oracle.record(voter).has_lied || world_.oracle.record(voter).was_ever_harmed();
+  const auto misleads = [&](MemberId voter) {
+    const Record& record = world_.oracle.record(voter);
+    return record.has_lied || record.vouched_for_at >= 0s || record.replicas_touched_in_run > 0 ||
+           record.damaged_in_run > 0;
   };
-  return std::ranges::any_of(world_.registry.issued(), [&](const ledger::Roster* roster) {
-    return std::ranges::count_if(roster->voters(), is_unreliable) >=
-           2 * quorum_of(*roster) - std::ssize(roster->voters());
+  const auto is_unreliable = [&](MemberId voter) {
+    const Record& record = world_.oracle.record(voter);
+    return misleads(voter) || std::max(record.harmed_at, record.replicas_harmed_at) >= all_current_at_;
+  };
+  const auto is_removed = [&](MemberId voter) {
+    return !world_.registry.is_member(voter) || world_.oracle.record(voter).left_out_until >= 0s;
+  };
+  was_beyond_bound_ |= std::ranges::any_of(world_.registry.issued(), [&](const ledger::Roster* roster) {
+    const std::vector<MemberId> voters = roster->voters();
+    const std::ptrdiff_t quorum = quorum_of(*roster), overlap = 2 * quorum - std::ssize(voters);
+    const auto is_lost = [&](MemberId voter) { return is_unreliable(voter) || is_removed(voter); };
+    return std::ranges::count_if(voters, is_unreliable) >= overlap &&
+           (std::ranges::any_of(voters, misleads) || std::ranges::count_if(voters, is_lost) >= quorum);
   });
+  return was_beyond_bound_;
+}
+
+bool CommitOracle::is_excused(const Entry& committed) {
+  const auto ends_before = [&](const ledger::Roster* roster) {
+    const ledger::Member* origin = roster->find_present_or_former(committed.origin());
+    if (origin == nullptr || !origin->end) return false;
+    const Entry* last = world_.chronicle.find_block(origin->end->tip);
+    return last == nullptr || !last->descends_from(committed);
+  };
+  return world_.trace.limit(is_beyond_bound(), "a commit was forgotten, beyond the bound") ||
+         world_.trace.limit(std::ranges::any_of(world_.registry.issued(), ends_before),
+                            "a stream was closed before a commit");
+}
+
+// Once its voters decide alone, a quorum of them has had all that is committed, but for streams that have
+// forked or were erased.
+void CommitOracle::check_handover(MemberId member) {
+  const std::shared_ptr<const ledger::Roster> roster = world_.machine(member).engine().roster();
+  if (!handed_over_.insert(roster->version).second) return;
+  std::vector<const ledger::Roster*> overruled = world_.registry.issued();
+  std::erase_if(overruled, [&](const ledger::Roster* it) { return roster->descends_from(it->digest()); });
+  for (const auto& [origin, entry] : highest_) {
+    const Stream& stream = world_.chronicle.stream(origin);
+    if (entry == nullptr || stream.may_fork() || roster->version != world_.registry.roster()->version)
+      continue;
+    world_.trace.expect(has_quorum(*entry, {roster.get()}) || is_excused(*entry) ||
+                            world_.trace.limit(has_quorum(*entry, overruled), "a commit under a void roster"),
+                        "voters hand over",
+                        "{} goes by the voters of roster {} alone, of whom too few have had block {} of {}",
+                        member, roster->version, entry->height(), origin);
+  }
+}
+
+void CommitOracle::on_status(MemberId member, const custody::Status& status) {
+  const Machine& machine = world_.machine(member);
+  const Record& record = world_.oracle.record(member);
+  for (const custody::StreamStatus& told : status.streams) {
+    const auto later = history_[told.origin].lower_bound(machine.started_at());
+    if (!told.current || later == history_[told.origin].begin() || record.has_lied) continue;
+    const Entry &owed = *std::prev(later)->second, *end = world_.chronicle.find_block(told.tip);
+    const bool holds_it = end != nullptr ? end->descends_from(owed) : told.tip.height >= owed.height();
+    world_.trace.expect(holds_it || is_excused(owed), "a node catches up before it votes",
+                        "{} is current on {} without block {}, which was committed before its start", member,
+                        told.origin, owed.height());
+  }
+  if (!status.in_handover && !record.has_lied) check_handover(member);
+  if (status.in_handover || !std::ranges::all_of(status.streams, &custody::StreamStatus::current)) return;
+  current_in_run_of_[member] = machine.started_at();
+  const auto has_caught_up = [&](MemberId it) {
+    const Record& its = world_.oracle.record(it);
+    return current_in_run_of_.contains(it) &&
+           current_in_run_of_[it] > std::max(its.harmed_at, its.replicas_harmed_at);
+  };
+  if (std::ranges::all_of(world_.members(), has_caught_up) && !is_beyond_bound())
+    all_current_at_ = world_.timeline.now();
 }
 
 void CommitOracle::on_committed(MemberId member, const ledger::Digest& hash) {
@@ -45,11 +115,12 @@ void CommitOracle::on_committed(MemberId member, const ledger::Digest& hash) {
     return;
   checked_.insert(entry);
   trace.count("answer: committed");
-  trace.expect(has_quorum(*entry), "a commit is true",
+  trace.expect(has_quorum(*entry, world_.registry.issued()), "a commit is true",
                "{} has committed block {} of {}, which only {} had synced", member, entry->height(),
                entry->origin(), entry->synced_by.size());
   const Entry*& highest = highest_[entry->origin()];
-  if (highest == nullptr || entry->descends_from(*highest)) highest = entry;
+  if (highest == nullptr || entry->descends_from(*highest))
+    history_[entry->origin()][world_.timeline.now()] = highest = entry;
   trace.expect(
       highest->descends_from(*entry) || trace.limit(is_beyond_bound(), "commits differ, beyond the bound"),
       "committed readers agree", "{} has committed a block {} of {} that is of another history", member,
@@ -88,7 +159,9 @@ void CommitOracle::on_certificate(MemberId member, const quorum::Certificate& ce
 }
 
 void CommitOracle::on_signed(MemberId voter, MemberId origin, std::uint64_t height) {
-  const auto is_committed = [&](const Entry& entry) { return entry.height() == height && has_quorum(entry); };
+  const auto is_committed = [&](const Entry& entry) {
+    return entry.height() == height && has_quorum(entry, world_.registry.issued());
+  };
   world_.trace.expect(world_.oracle.record(voter).hostile ||
                           std::ranges::any_of(world_.chronicle.stream(origin).entries, is_committed),
                       "a certificate is true", "{} has signed for block {} of {}, which no quorum has", voter,
@@ -104,7 +177,8 @@ bool CommitOracle::can_voters_catch_up(MemberId origin, const std::vector<custod
     const Record& record = world_.oracle.record(running[place]);
     if (world_.saboteur.controls(running[place])) continue;
     answering.insert(running[place]);
-    if (stream_in(statuses[place], origin).current || !(record.was_ever_harmed() || record.was_booted))
+    if (stream_in(statuses[place], origin).current ||
+        !(record.was_ever_harmed() || record.was_booted || record.has_lied))
       intact.insert(running[place]);
   }
   const auto suffices = [&](const ledger::Roster* roster) {

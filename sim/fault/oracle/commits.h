@@ -15,6 +15,7 @@ class CommitOracle {
 
   // The member has told a client that the block of this hash is committed.
   void on_committed(MemberId member, const ledger::Digest& hash);
+  void on_status(MemberId member, const custody::Status& status);
   // It has told a reader of committed batches that those are not in its history.
   void on_other_history(MemberId member, MemberId origin);
   // It has halted the stream rather than give up a committed block.
@@ -28,14 +29,22 @@ class CommitOracle {
   std::string lack_of_commits();
 
  private:
-  bool has_quorum(const Entry& entry);
+  bool has_quorum(const Entry& entry,
+                  const std::vector<const ledger::Roster*>& rosters);  // under any of them
   bool is_beyond_bound();
+  bool is_excused(const Entry& committed);
+  void check_handover(MemberId member);
   bool can_voters_catch_up(MemberId origin, const std::vector<custody::Status>& statuses);
   std::string lack_in_stream(MemberId origin, const ledger::Tip& held);
 
   World& world_;
-  std::map<MemberId, const Entry*> highest_;  // by origin
+  std::map<MemberId, const Entry*> highest_;                    // by origin
+  std::map<MemberId, std::map<Moment, const Entry*>> history_;  // of those
   std::set<const Entry*> checked_;
+  std::map<MemberId, Moment> current_in_run_of_;  // the last in which each was seen current on all streams
+  std::set<std::uint64_t> handed_over_;           // the rosters whose handovers were checked
+  Moment all_current_at_{};
+  bool was_beyond_bound_ = false;
 };
 
 }  // namespace tallyrun::sim::fault
