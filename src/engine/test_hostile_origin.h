@@ -97,7 +97,8 @@ class HostileOrigin : public testing::Test {
                            encode(custody::Fragment{request->subject, 1, document.size(), 0, document}));
       }
       if (const auto* query = std::get_if<custody::KeepingQuery>(&message)) {
-        const std::uint64_t named = custody::parse_note(network.node(4).notes[peer]).value_or(custody::Note{}).floor;
+        const std::uint64_t named =
+            custody::parse_note(network.node(4).notes[peer]).value_or(custody::Note{}).floor;
         custody::Keeping keeping{UINT64_MAX};
         for (const MemberId origin : query->origins)
           keeping.words[origin] = {UINT64_MAX, UINT64_MAX, origin == kLiar ? named : 0};
