@@ -38,6 +38,9 @@ before any code. To begin, read the first three.
 | [A slow replica disk becomes backpressure](slow-replica-disk.md) | How is a disk noticed that hides behind the page cache? |
 | [What is sent must be acknowledged](validating-paths.md) | How does a pair find an address that works? |
 | [Carrying votes](carrying-votes.md) | How do votes reach everybody cheaply? |
+| [Queues in place of prices, shares and grants](queues-as-prices.md) | How are two hundred uplinks filled? |
+| [A lost region, and the last tenth of load](a-lost-region.md) | Why did the survivors halve, and where do batches wait near saturation? |
+| [Rare heartbeats, and what a thousand members still cost](rare-heartbeats.md) | Must every member talk to every other? |
 
 ## Keeping batches
 
@@ -65,6 +68,9 @@ before any code. To begin, read the first three.
 | [A stream whose trouble has no proven cause is stalled](stalled-streams.md) | What is a reader told when the cause is unknown? |
 | [Formats that can change](tagged-formats.md) | What is protobuf, and what stays packed? |
 | [Commit points and certificates inside the node](commit-points.md) | How does a node learn what is committed? |
+| [Releases and keepers](keepers.md) | Who holds what an absent member lacks? |
+| [Voters that catch up, and handovers](voters-that-catch-up.md) | When may a node that has started vote again? |
+| [Times in blocks, and archives](archives.md) | What can an auditor check without a node? |
 
 ## The process
 
@@ -86,6 +92,13 @@ before any code. To begin, read the first three.
 | [Many payments in one batch](records.md) | How are payments packed, compressed and answered? |
 | [Single datagrams: pack them, sort them, and shard by peer](several-sockets.md) | How are single datagrams read at full rate? |
 | [Which user is calling?](who-is-calling.md) | How are other users of the machine kept out? |
+| [Taking the bytes off the engine's thread](bytes-off-the-engine.md) | What stopped a member at 1.4 GB/s? |
+| [From a verified block to the disk and the subscriber](direct-writes.md) | `O_DIRECT`, more writers, or `sendfile`? |
+| [Catching up from a disk](reading-old-blocks.md) | Why is a backlog that no cache holds slow to fetch? |
+| [Small batches: signatures eight at a time](eight-at-a-time.md) | What does a small batch cost? |
+| [A node's surroundings](a-nodes-surroundings.md) | What do a blocked log, a proxy or a container do to a node? |
+| [Founding with TLS, and keys on tokens](keys-and-founding.md) | How do members get their keys and certificates? |
+| [The tarball](the-tarball.md) | How does the program run in an empty root? |
 
 ## Bugs
 
@@ -232,6 +245,7 @@ An L lost data or gave a wrong answer, an S was a crash or a security hole, and 
 | [The figures with votes](figures-with-votes.md) | What do `thousand`, `true-rates` and one member reach on real nodes? |
 | [Where the lab flattered the node](lab-flattery.md) | Where was the lab kinder than a real host? |
 | [A quicker check](a-quicker-check.md) | Why did CI take 28 minutes? |
+| [Trying to break keepers, voters, direct writes and the archive](breaking-keepers-and-voters.md) | What did a second reader break in them? |
 
 [trade-off-runs.csv](trade-off-runs.csv) has the simulated runs behind the choices of relays, repair and stalls, and
 [mechanism-runs.csv](mechanism-runs.csv) those in which a mechanism was switched off.
