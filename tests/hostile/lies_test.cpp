@@ -1,0 +1,92 @@
+// node3 tells node0 lies that are well formed. Each test also shows that the same words count where one
+// member's word may, so it fails if the liar falls behind the protocol.
+#include <gtest/gtest.h>
+
+#include <csignal>
+
+#include "quorum/configuration.h"
+#include "quorum/vote.h"
+#include "tests/hostile/rogue.h"
+
+namespace tallyrun::tests {
+namespace {
+
+constexpr std::size_t kVictim = 0, kBystander = 1, kSpare = 2, kRogue = 3;
+
+class HostileLies : public testing::Test {
+ protected:
+  void SetUp() override {
+    for (const std::size_t member : {kVictim, kBystander, kSpare}) network.start(member);
+    for (const std::size_t member : {kVictim, kBystander, kSpare}) ASSERT_TRUE(network.becomes_ready(member));
+    rogue.emplace(network, kRogue, kVictim);
+  }
+
+  bool saves_a_batch() const {
+    return tallyrun({"submit", "paid", "--config", network.member(kVictim).config_file}).exit_code == 0;
+  }
+  v1::MemberStatus victims_stream() const { return network.api(kVictim).status().value().members(kVictim); }
+
+  // Says that it has synced the victim's last block, which it never stored, and that this is committed.
+  void vouch_for_the_tip() {
+    using Kind = quorum::Entry::Kind;
+    const node::Identity& self = rogue->identity();
+    const ledger::PublicKey victims_key = self.roster->find(member_at(kVictim))->key();
+    const quorum::MacKey key =
+        quorum::mac_key(self.keys.front().pair_secret(victims_key, self.roster->network).value(),
+                        quorum::Configuration::of(*self.roster).digest());
+    const v1::Tip tip = victims_stream().tip();
+    ledger::Digest block{};
+    std::ranges::copy(tip.hash(), block.begin());
+    quorum::VoteFrame frame;
+    for (const Kind kind : {Kind::kVote, Kind::kCommitted}) {
+      frame.entries.push_back(
+          {kind, false, member_at(kVictim), quorum::mac_of(key, self.self, 0, kind, block), tip.height()});
+    }
+    Bytes text;
+    Writer out{text};
+    write_votes(out, frame);
+    rogue->send(multicast::ControlMessage{.kind = multicast::ControlMessage::Kind::kVotes, .body = text});
+    rogue->flush();
+  }
+
+  // Says that it has released and keeps all of the victim's stream, and has taken any floor.
+  void release_everything() {
+    rogue->send(
+        custody::Keeping{.words = {{member_at(kVictim), {UINT64_MAX, UINT64_MAX, UINT64_MAX, true}}}});
+    rogue->flush();
+  }
+
+  Network network{kRogue + 1};
+  std::optional<Rogue> rogue;
+};
+
+TEST_F(HostileLies, InVotesCountOnlyOnce) {
+  const auto committed = [&] { return vouch_for_the_tip(), victims_stream().next_committed() - 1; };
+  network.stop(kSpare, SIGKILL);
+  ASSERT_TRUE(saves_a_batch());
+  ASSERT_TRUE(eventually([&] { return committed() == 1; }));
+
+  network.process(kBystander).signal(SIGSTOP);
+  EXPECT_TRUE(saves_a_batch());
+  for (int lies = 0; lies < 200; ++lies) ASSERT_EQ(committed(), 1);
+  network.process(kBystander).signal(SIGCONT);
+  EXPECT_TRUE(eventually([&] { return committed() == 2; }));
+}
+
+TEST_F(HostileLies, InReleasesEraseNothingThatAnotherMembersConsumerHolds) {
+  const auto stream = [&] { return release_everything(), victims_stream(); };
+  ASSERT_EQ(network.api(kBystander).commit("books", {}), absl::OkStatus());
+  ASSERT_EQ(network.edit_roster({"set-retention", "1 s"}).exit_code, 0);
+  ASSERT_TRUE(network.publish_roster(kVictim));
+  ++rogue->note.roster_version;
+  ASSERT_TRUE(saves_a_batch());
+
+  const std::array bystander{kBystander};
+  ASSERT_TRUE(eventually([&] { return std::ranges::equal(stream().pinned_by(), bystander); }));
+  EXPECT_EQ(stream().first_sequence(), 1);
+  ASSERT_EQ(network.api(kBystander).remove_consumer("books"), absl::OkStatus());
+  EXPECT_TRUE(eventually([&] { return stream().first_sequence() == 2; }));
+}
+
+}  // namespace
+}  // namespace tallyrun::tests
