@@ -32,8 +32,25 @@ For one round of floors of all streams, a node hears this many words. They are c
 A question is repeated until its answer is enough, then as now. Nothing is asked about a stream that stands still, also during an absence.
 The roofline of `long-absence` is four copies of 90 s at 5 MB/s, which is 1,800 MB.
 
+## Measured: the disks' figure is missed
+
+`tallyrun-lab run scenarios/long-absence.toml` on a fresh 32-core machine, in turn with the same scenario without its event and with 20 s scored. Seeds 1, 2 and 3:
+
+| | without the fault | with it |
+| --- | --- | --- |
+| `disk_peak_mb` | 7,674; 7,722; 7,783 | 31,845; 31,550; 32,886 |
+| `site_disk_peak_mb` | 133; 134; 136 | 582; 593; 599 |
+| `catch_up_s` | | 42.3; 41.3; 39.6 |
+| `bystander_p99_ms` | 235; 236; 235 | 235; 236; 236 |
+
+Only the dead member's client was refused, and there was no violation. But the disks grew by 24,000 MB, where 3,000 are allowed.
+
+The cause was read from the code, and not confirmed by a run. All replicas share their segments, so one kept stream pins every file. The compactor waits until the disk is nearly full, and then copies 16 MB in a round.
+Either it must also run, and keep pace, while a node has left blocks to the keepers, or the streams that a node keeps need segments of their own. The second copies nothing, except at a stand-in.
+
 ## Wrong guesses
 
+- **"What is trimmed is free."** Every test asked which batches a node holds, and none how large its files are.
 - **"A keeper's word needs no beginning."** We argued that whatever a member has trimmed is safe at four above it. That holds only while the ranking stands. A check on real processes suspended the keepers in turn, and then let them leave in turn:
   the copies went 4, 3, 2, 1, 0, and a committed batch was lost with no disk at fault. The model has one ranking, and the simulator's oracle asked who had ever held a block, so neither saw it. Now a word says where the copy begins,
   an appointed keeper fetches what it had trimmed, and a leaver waits for that.
@@ -45,6 +62,9 @@ The roofline of `long-absence` is four copies of 90 s at 5 MB/s, which is 1,800 
 
 ## What is left
 
+- The files do not shrink, as above.
+- Old batches no longer pass along any chain of paths, since the members between have trimmed them. That is our guess at why one simulated seed in 300 makes no progress under lasting cuts.
+- In one seed of 1,900 a node erased one of the last four copies, and in another campaign one did so just after a leaver stayed after all. Two nodes under different rankings may count on each other, since a word names no roster.
 - `custody/trimming` did not shrink. The all-to-all voting, the elders' word and the inheriting of releases went, but keeping, bases and the rules for taking a floor are larger.
 - A successor fetches through the mender: backwards, a megabyte in each round trip, and shown as damage. A stand-in for a dead keeper fetches nothing older than its turn.
 - A member that is further behind than the retention learns of commits only when it reaches blocks that the voters still know. The origin's certified checkpoints could tell it sooner.
