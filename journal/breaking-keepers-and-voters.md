@@ -10,7 +10,7 @@ Each case ran once or twice, on a busy machine. A reboot was played by deleting 
 | 3b8ed7e2 | While a member was away, a stream's four keepers left as planned, and no copy of a committed batch remained. Suspending three and wiping the fourth did the same. | A node said that it kept what it had trimmed, and no successor fetched it. | mended in fe367bd2 |
 | d8a0a18d | The planned removals still lost it, if the stream had been trimmed once before. | The leaver went by its successors' old words. | mended in 6b410e9d |
 | ec6600e4 | Two of four voters were put back from cold backups beside one that had slept. They committed a second batch in place of a committed one. | Witnesses of a clean stop were taken as proof of a disk. | mended in e257f206 |
-| ec6600e4 | A node that had lost its replicas said `NOT_FOUND` of a batch that its default reader had got. At 58899ff9 it said "cannot say yet". | A quorum knows only what is committed. | open |
+| ec6600e4 | A node that had lost its replicas said `NOT_FOUND` of a batch that its default reader had got. At 58899ff9 it said "cannot say yet". | A quorum knows only what is committed. | mended: a node denies a batch only once its origin has answered too |
 | 80b67136 | A snapshot, one holder's lost replicas and one waiver replaced a batch that a majority held. | A holder counts as wiped only if it has lost the origin log's disk too. | a known issue, until waivers go |
 | fd02a790 | An archive passed over batches with exit status 0: the end of a stream closed with `--trim`, a stream's beginning after a suspension, and 42 of 61 at a node that was catching up. It wrote on behind a lost file, moved another archive's consumer, and could not go on from a backup. `--since` skipped in silence in three ways. | It took the node's cut for all that there is, and its index for its files. | mended in 7d24f881 |
 
@@ -39,6 +39,6 @@ A wiped node waits twelve seconds for a floor while a member is away, but it did
 
 ## The changed tests
 
-`OldDisk.NeedsOnlyAQuorumToSayItOfADeadOriginsStream` demanded the very answer that its predecessor forbade; that is the denied batch above.
+`OldDisk.CannotSayItOfADeadOriginsStreamButBecomesHealthy` had been changed to demand the very denial that it forbade. It is restored.
 Several tests of health now wait for a quorum where a majority did, and two no longer wait for what only an origin holds. Those of trimming ask only the keepers to keep. Both follow from the design, and the changelog lists them.
 The rest ask as much as before, or more.

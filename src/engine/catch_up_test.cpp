@@ -40,14 +40,14 @@ TEST_F(OldDisk, CannotSayThatABatchIsNotThereUntilItHasCaughtUp) {
   EXPECT_TRUE(absl::IsNotFound(fetch(2))) << fetch(2);
 }
 
-TEST_F(OldDisk, NeedsOnlyAQuorumToSayItOfADeadOriginsStream) {
+TEST_F(OldDisk, CannotSayItOfADeadOriginsStreamButBecomesHealthy) {
   network.kill(1);
   network.start(0);
   ASSERT_TRUE(network.run_until_serving(0));
   ASSERT_TRUE(network.run_until([&] { return fetch(1).ok(); }));
   network.run(10s);
   EXPECT_FALSE(network[0].is_catching_up(network.now));
-  EXPECT_TRUE(absl::IsNotFound(fetch(2))) << fetch(2);
+  EXPECT_TRUE(absl::IsUnavailable(fetch(2))) << fetch(2);
 }
 
 TEST_F(OldDisk, IsNeverHealthyBeforeItHasADeadOriginsStream) {
@@ -55,6 +55,28 @@ TEST_F(OldDisk, IsNeverHealthyBeforeItHasADeadOriginsStream) {
   network.start(0);
   ASSERT_TRUE(network.run_until([&] { return !network[0].is_catching_up(network.now); }));
   EXPECT_EQ(fetch(1), absl::OkStatus());
+}
+
+TEST(UncommittedBatch, IsNotDeniedByANodeThatHasDeliveredAndLostIt) {
+  TestNetwork network{4};
+  network.start_all();
+  for (const std::size_t index : {2, 3}) network.kill(index);
+  network.save(0, 1, "a");
+  ASSERT_TRUE(network.run_until_read({1}, 0, {"a"}));
+  network.kill(0);
+  network.wipe_replicas(1);
+  for (const std::size_t index : {2, 3}) network.start(index);
+
+  const auto is_denied = [&] {
+    return absl::IsNotFound(network[1].delivery().fetch(member_at(0), 1).status());
+  };
+  for (const char* start : {"first", "second"}) {
+    network.kill(1);
+    network.start(1);
+    EXPECT_FALSE(network.run_until(is_denied)) << "after its " << start << " start";
+  }
+  network.start(0);
+  EXPECT_TRUE(network.run_until_read({1}, 0, {"a"}));
 }
 
 TEST(Newcomer, ThatCannotSaveYetKeepsNobodyFromKnowingWhereItsStreamBegins) {

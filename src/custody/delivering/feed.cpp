@@ -279,7 +279,7 @@ absl::StatusOr<Run> Feed::fetch(MemberId origin, ledger::Sequence sequence) {
     }
     if (sequence >= ledger::kFirstSequence && sequence < archive_.extent(origin).end.next_sequence)
       return absl::UnavailableError(batch + " is here, but not offered yet");
-    const bool may_lack = !known.is_current || sequence < known.announced.value_or(0);
+    const bool may_lack = !known.is_current || sequence < known.announced.value_or(UINT64_MAX);
     if (!recovered_ || (known.next > 0 && may_lack))
       return absl::UnavailableError(batch + ": cannot say yet, the node has not caught up since it started");
     return absl::NotFoundError(batch + " is not here yet");
