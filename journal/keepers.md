@@ -14,7 +14,7 @@ None of the losers was built. Their costs are counted, not measured.
 | Each node has a floor of its own, at any certified checkpoint | Starts, `Await` and the search for forks all read a floor as "nobody needs what lies below". A wiped node would have to choose among floors, and a lagging one has missed the checkpoints that it needs. |
 | **One floor as before, and a private base above it** | Chosen. The floor keeps its meaning and its format, so stored ones count unchanged. A base is a whole checkpoint, so a node can still judge the next block, sign a cut and prove a fork. |
 | Signed releases, and a node skips only when shown its own | Exact after a lost disk. But among a thousand it is 1,000 signatures and 4,000 checks at each node for each round of floors, and a new record. A wiped node would also stall for good once the keepers had lost that record, or its key was retired. |
-| **Unsigned releases that lapse at a start** | Chosen. A node with its disk knows what it released. One without asks the keepers, whom it must trust for the data anyway. The price is But 13. |
+| **Unsigned releases that lapse at a start** | Chosen. A node with its disk knows what it released. One without asks the keepers, whom it must trust for the data anyway. The price is But 35. |
 | Certify a checkpoint as a cut is certified, as soon as it commits | Anybody could get that for any tip, so it proves nothing about the retention. It also names a configuration, which old floors do not. |
 | **A voter signs what is committed, released and past its retention** | Chosen. It is the same weak quorum and the same collector. A node trims no further than the origin has proposed, so voters can still check what they sign. |
 | Release as soon as the retention is over | Among three members, a new consumer would be told that it is too late for batches that all still hold. So a node releases only up to the origin's proposal. |
