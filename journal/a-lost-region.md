@@ -68,4 +68,14 @@ Simulated, seed 1, 15 s scored. Each cell is the tentative and the committed p99
 | and no origin above 1.25 times its planned rate and a quarter of the network's room | | | 411; 532 |
 | and none above its planned rate and a tenth of that room | | | 369; 493 |
 
+The version that we kept has 203; 337 at 0.016, 240; 376 at 0.08, 418; 539 at 0.144, 410; 532 at 0.15 and 394; 518 at 0.16. So the committed p99 stays under 600 ms, though not under 450.
+
 **The 330 ms at 0.144 are missed.** The links would allow what saturation shows, but only by making batches wait before they are saved: the last row refuses 106 batches and not 36. We did not keep it.
+
+## Few members that are all short of CPU
+
+`f84724b4` let few members tolerate 20 ms of lateness before they send less, however late all of them are. `eight --cores 0.5` then had a p99 of 605 to 691 ms in five seeds, at a share of 0.67.
+The rule before it gave 374 to 472 ms at 0.58. The threshold now halves once most members are over 20 ms late, which gives 441 to 507 ms at 0.64.
+
+With that, a late member no longer made up for 30 s of a flood within a minute. It left the origins 70% of what it could fetch, which takes 70 s. It now leaves them 57%, which is the same 4/3 of its absence as elsewhere.
+With both changes, and relays chosen by their queues, `region-lost` has 0.92, 492 ms and 22.1 s, simulated.

@@ -57,7 +57,7 @@ void DownlinkBudget::judge_holders(Rate intake, bool was_behind, const Timing& t
     if (span < timing.backlog_trend()) return;
     const Rate received = Rate::of(static_cast<double>(backlog_.received_bytes - mark_.received_bytes), span);
     const Rate gain = Rate::of(static_cast<double>(mark_.bytes) - static_cast<double>(backlog_.bytes), span);
-    const Rate affordable = std::max(received * (1 - kRepairsBehind), intake * kSupplyMin);
+    const Rate affordable = std::max(received * (kLiveCatchingUp / kUse), intake * kSupplyMin);
     supply_limit_ = gain < received * kGainMin ? affordable : std::max(supply_limit_, affordable);
   }
   mark_ = backlog_;

@@ -118,7 +118,7 @@ TEST_F(Budget, ReportsWhatFewHoldersReallySupplyIfTheBacklogDoesNotShrink) {
   backlog.bytes = bytes_in(1s);
   backlog.reaches_few = true;
   for (int step = 0; step < 60; ++step, pass(100ms)) backlog.received_bytes += bytes_in(100ms) / 10;
-  EXPECT_NEAR(budget.decision().live / kLink, 0.07, 0.01);
+  EXPECT_NEAR(budget.decision().live / kLink, 0.057, 0.005);
   backlog.reaches_few = false;
   EXPECT_GT(pass(100ms).live / kLink, 0.35);
 }
@@ -131,7 +131,7 @@ TEST_F(Budget, ReportsWhatItReallyFetchesIfItIsMutedAndFallsFurtherBehind) {
     backlog.received_bytes += bytes_in(100ms) / 10;
     backlog.bytes += bytes_in(100ms) / 20;
   }
-  EXPECT_NEAR(budget.decision().live / kLink, 0.07, 0.01);
+  EXPECT_NEAR(budget.decision().live / kLink, 0.057, 0.005);
   backlog.outgrows_memory = false;
   EXPECT_GE(pass(100ms).live / kLink, 0.35);
 }
