@@ -68,10 +68,11 @@ and four voters with two lost disks (3.7 million). Both are safe. The second was
 ## The simulator
 
 Its storms now change the voters while disks are lost, and let all but one of a committing quorum forget. Its liars answer that they are current and hold nothing. Two new rules judge that.
-Of the new planted bugs, `current-before-fetching` broke 3 of the first 8 seeds, and `no-handover` 2 of the first 68. `wiped-but-intact` broke none of 200, which is why the forgetting quorum was added; it has not been run against that yet.
+Of the new planted bugs, `current-before-fetching` broke 3 of the first 8 seeds, and `no-handover` 2 of the first 68. `wiped-but-intact` broke none of 200, which is why the forgetting quorum was added. It then broke 2 of 400.
 
 The new seeds found one older wrong answer. If the governors closed a stream on another branch, or before a commit that a restart had made the node forget, a committed reader was told `OTHER_HISTORY`, which means "take it back". It is now told `FORKED`.
 They also showed that commits under a void roster are not handed over. That stays until rosters are committed.
+Seeds 1 to 1,100 then broke no rule of commits. Three broke rules of the keepers.
 
 ## What is left
 

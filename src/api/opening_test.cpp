@@ -11,6 +11,10 @@ TEST(Opening, OfNewBatchesMissesNoneWhileItWaitsForADeadMembersStream) {
   network.save(1, 1, "old");
   ASSERT_TRUE(network.run_until_read({0}, 1, {"old"}));
   for (const std::size_t index : {0, 3}) network.kill(index);
+  // With a quorum's answers it would have nothing to wait for.
+  network.passes = [](std::size_t from, std::size_t, ByteView datagram) {
+    return from != 2 || engine::messages_in(datagram).empty();
+  };
   network.start(0);
   ASSERT_TRUE(network.run_until_serving(0));
 
