@@ -23,6 +23,23 @@ A small relay needs 119 ms to send one datagram to everybody. To be busy it must
 An origin gives each chunk to the soonest of all hubs. It counts only on its part of each relay, which it works out from the relay's load. The mean of all queues scales every origin's fair rate alike.
 That removed 450 lines with the tests, a loop, two of 69 mechanisms, and two defences against liars, who can no longer claim a plan or a pressure.
 
+## The result
+
+Whole scenarios with seed 1, at e9128556. None had a violation.
+
+| scenario | share | worst origin | p99 in ms |
+| --- | --- | --- | --- |
+| `two-hundred-full` | 0.904 | 0.757 | 660 |
+| `five-continents` | 0.920 | 0.916 | 333 |
+| `big-batches` | 0.910 | 0.896 | 591 |
+| `narrow-downlink` | 0.910 | 0.899 | 259 |
+| `stalled-relay` | 1.000 | 0.987 | 322, the bystanders' |
+| `eight` | 0.929 | 0.912 | 386 |
+
+It has a cost. Before, `eight` had a p99 of 375 ms, a shortened `five-continents` 298, and a third of `opening-bell` 404 where it now has 471. `big-batches` has almost no margin.
+A first version ran on nine small random networks that it was not tuned on. On eight, its share was within 0.01 of the old design's, and its p99 from 12% shorter to 6% longer. Both designs failed on the ninth, which has narrow paths.
+Not yet run: `two-hundred-full --scale 5`, and `random --wide --scale 4`.
+
 ## What each part gains
 
 To save time, most of this ran on `five-continents` and `big-batches` with a third of the members and of each uplink, and on `two-hundred-full` with a quarter. A datagram's fan-out then takes as long as in the original.
@@ -50,13 +67,13 @@ The first five rows are without votes.
 
 ## Where the capacity goes
 
-Ten seconds of `two-hundred-full` with everybody a hub, before the last tuning: 90.6% batches, about 4.1% headers, 0.9% block headers, 2.0% control, 2.4% idle, and no repairs.
+In that run of `two-hundred-full`: 90.4% batches, 4.3% headers, 0.9% block headers, 2.0% control, 2.3% idle, and 0.02% duplicates.
 
 | uplink | members | in use | control | mean queue |
 | --- | --- | --- | --- | --- |
-| 20 Mbit/s | 138 | 94.3% | 1.8% | 156 ms |
-| 40 Mbit/s | 50 | 98.8% | 3.8% | 174 ms |
-| 250 Mbit/s | 12 | 99.8% | 0.9% | 189 ms |
+| 20 Mbit/s | 138 | 94.3% | 1.9% | 175 ms |
+| 40 Mbit/s | 50 | 99.1% | 3.9% | 219 ms |
+| 250 Mbit/s | 12 | 99.8% | 1.0% | 248 ms |
 
 Control is heartbeats, probes, receipts and votes; the simulator does not count them apart. An origin below the fair level gets all that it offers, so ten busy origins with 40% of the traffic bear every overhead.
 For them to have 0.75, the network needs a share of about 0.91; for 0.85 it needs 0.94, which headers and control do not leave.
