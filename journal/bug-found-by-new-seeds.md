@@ -11,7 +11,7 @@ Each test was seen to fail without its fix. A seed replays only with the build t
 | 28010405 | **An innocent stream was halted.** | An origin that had appended its first block, and not yet saved it, set an empty seal against a waived holder's. An empty seal names the first member. | It names a fork only once it has saved. | `LateHolder.HaltsNoOtherStreamWhileTheOriginSavesItsFirstBlock` |
 | 28008557 | **A named cursor went back in silence.** | The disk was an old copy, and the only peer that knew better had been wiped or removed. Nobody showed anything newer, so there was no recovery, and only a recovery counted its witnesses. | So does any start that cannot prove its disk to be the last. | `Consumer.DoesNotGoBackWithAnOldDiskBecauseItsKeeperWasWiped` |
 | 78 | A void removal left a member without witnesses. | Without a key in its roster it sent unsigned attestations, and its peers kept those. | It keeps to the last that it has signed. | `VoidRemoval.DoesNotCostTheRemovedMemberItsWitnesses` |
-| 28050353 | A consumer that had been in time was told that it came too late. | A crash lost what the node had inherited of the releases, and by then the voters had released more. | A hold is confirmed only once that is stored. | `Consumer.IsConfirmedAfterAWipeOnlyOnceWhatIsInheritedIsStored` |
+| 28050353 | A consumer that had been in time was told that it came too late. | A crash lost what the node had inherited of the releases, and by then the voters had released more. | A hold is confirmed only once that is stored. | `Consumer.IsConfirmedAfterAWipeOnlyOnceItsNodeHasTheFloors` |
 | 28051642 and many more | A closed stream never reached its end, and nobody was told. | After a write had failed, the node fetched nothing from the expelled member until a write succeeded. | It tries again. | `ClosedAhead.ArrivesOnceDisksThatWereFullHaveRoomAgain` |
 | 28073829 | Nor did it if its origin had been expelled in the middle of a start. | The fence of that start held back the blocks that the governors had named. | What is proven to lead to the named end passes. | `ClosedAhead.ArrivesAlthoughItsOriginWasExpelledInTheMiddleOfAStart` |
 | 28081412 | Damage in a closed stream stayed, although the expelled member had those bytes. | Only the stream's end was asked of it. | So is damage. The store proves it by hash. | `ClosedAhead.DamageIsMendedFromTheExpelledMemberIfNoOtherHasThatPart` |

@@ -56,7 +56,7 @@ The fence then gives way as for a dead origin: `BesideAFailedStart.NorDoesOne…
 **Cost.** A node that cannot write or read back a stream of which others hold more stays unready. A start that follows a failed one may get such a peer's answer two exchanges later.
 
 A second reader found that this kept nodes unready for good, on real processes. A block waited at the fence of a failed start, and its only holder died. The holder's word now outlived its silence, and the block still counted as arriving.
-It does so only while its origin or a holder is heard: `Readiness.ComesThoughTheOnlyHolderDies…`.
+It does so only while its origin or a holder is heard: `Readiness.WaitsForAQuorumIfTheOnlyHolderDies…`.
 
 A tester of the promises found a node unready for good beside a halted origin that had saved more. A forked stream takes no block, which looked like a wait for the node's own disk, so the roll call that would have given it up never began.
 It now begins at once: `AMemberWithTheShorterSideOfAFork.GetsReady`.
