@@ -100,6 +100,10 @@ bool Saboteur::tamper(Datagram& datagram) {
 void Saboteur::rewrite(MemberId from, MemberId to, Frame frame, Writer& out) {
   Bytes bytes;
   if (auto* chunk = std::get_if<Chunk>(&frame); chunk && !rewrite_chunk(from, to, *chunk, bytes)) return;
+  if (zeal(from, Vice::kBoasts) > 0) {  // its queue would give it away
+    if (auto* state = std::get_if<RelayState>(&frame)) *state = {};
+    if (auto* receipt = std::get_if<RelayReceipt>(&frame)) receipt->queue = receipt->penalty = {};
+  }
   const auto* envelope = std::get_if<ControlMessage>(&frame);
   const bool is_carried = envelope && envelope->route == ControlMessage::Route::kFromForwarder;
   if (is_carried && tempted(from, Vice::kWithholds)) return;
