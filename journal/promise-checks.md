@@ -703,3 +703,68 @@ Started again on the same disks and left alone, the consumer read all that was l
 
 *The lab's allowance for a moved batch* (386fa823) asks all that the scoring asks: a later sequence, the same everywhere, once, and a wipe or rollback of the origin
 that covers the receipt and began before any default subscriber's read. Its tests have no move to an earlier sequence, and no rollback too short to reach the receipt.
+
+## After keepers, voters that catch up, and the sharded data path
+
+Checked by someone who wrote none of it, on 32 cores that others kept at a load of 100 to 300. So no run had idle cores, and no figure here is a benchmark.
+
+### The second checker is stricter
+
+| what | now |
+| --- | --- |
+| "may have been rewound" | Only as But 14 says: since its last confirmed commit the node lost power, and before it served again the rest of a majority lost their disks. |
+| one consumer hid the others | In a new episode each of the first two stalls past the retention, and is in turn the only one that holds. Their nodes lose power meanwhile. |
+| `TRIMMED` for the tentative reader | Only for a batch whose retention is over. |
+| a batch that was read, and is gone | But 4 no longer exists. It takes two lost disks, that of the reader's node among them. |
+| a long absence | New: a member is away for over three retentions, and three others lose their replicas before it returns. |
+| T1 | New: every reader gets the same time for a batch, between its sending and its first reading. |
+
+Two checks follow changed promises. P28 asks every node to wait for the retention and its own consumers, and the origin and three others to wait for all consumers.
+`HoldsCut` may say `OUT_OF_RANGE`, but only of a tip that the reader has passed and whose retention is over. `ReadCut` must then succeed.
+
+**A wrong guess.** In three runs the readers of cuts stopped for good, after a wipe or a join. I blamed `ReadCut`, but the checker had logged `HoldsCut` under that name, and repeated it without end.
+The error was true. A node that catches up gives a stale cut, and all but the keepers may now have trimmed its tips. So a validator must not take that error for a passing one.
+
+| commit | seed | what was played | outcome |
+| --- | --- | --- | --- |
+| d8a0a18d | 53004, 53009, 53010 | 18 episodes | kept, beyond But 1 and 3 |
+| d8a0a18d | 53003, 53007, 53008 | 11 episodes | **Q4 and Q7** as first written. In 53008 also **P2 and P18**: the stuck readers held back 700 MB, which two wiped members took 218 s to fetch, at a third of their downlinks |
+| 72578bc0 | 53003, 53008 | the same, with that check replaced; 28 such cuts were read | kept, beyond But 1 and 14 |
+| 72578bc0 | 53007 | the same | stopped to free the machine, and not judged |
+
+### The audit, the reproductions and others
+
+| commit | seed | what was played | outcome |
+| --- | --- | --- | --- |
+| d8a0a18d, and one part at 72578bc0 | 53005, 53006, 53011, 53012 | the audit: six episodes of trimming, and parts 1 to 18 of 24 | 55 kept, none broken; 67 not tried |
+| d8a0a18d | | 24 reproductions of answers, custody and stores | 20 showed nothing, and H9 on btrfs showed. **Three could not run**: see below |
+| 72578bc0 | 53015 | 80,000 small batches of two keys, at a node that was paused so that they piled up. 12,153 had one of seven kinds of false signature | every verdict was libsodium's, and three ledgers read just the true ones |
+| 72578bc0 | 53014 | changes of voters and keepers beside an absent member | an error of the script: after a loss of power a node waits for the absent, as documented |
+
+Two reproductions waive a member at an empty disk, which is now refused. In the third, one of four members is dead and another has a damaged copy of its stream.
+That leaves no quorum for the stream, so the two sound nodes stay `stalled`, though they save and deliver. They used to become healthy.
+
+### Half an hour of heavy use
+
+At 09884fd8, with seed 53002, five members were offered 130 or 170 MB/s, with a retention of 5 s. One after another was away for a minute: killed, stopped, cut off or without power.
+After each return some node was struck as it removed segments. One had a real disk, whose files were dropped from the page cache before each replay and return. The others had disks in memory.
+A first start, 53001, was ended after two minutes, since its load fell with each absence.
+
+| | |
+| --- | --- |
+| time, and turns | 1,810 s, eight |
+| saved, and replayed | 114 GB in 1,341,219 batches, and 99 GB |
+| lost, repeated, altered or out of order | none. It drained in a second, and all disks passed `verify` |
+| mean rate | **63 MB/s, so the aim of over 100 was missed**. The best minute had 166, with a member away |
+| a segment open for `O_DIRECT` | in 119 samples, a second or more apart |
+| catching up | 55 to 65 s three times, and **over 150 s five times**, while saving fell as low as 15 MB/s |
+| peaks | 15.6 GB on the real disk; 1,164 MB of memory, of the 2,067 allowed |
+
+### Hostile members, and second readings
+
+`tests/hostile` floods a node with false votes, promises and releases on the present wire. But its votes had random MACs, so none was ever counted, and its releases came within
+a retention that never ended. Neither could show a wrong commit or trim. `HostileLies` now tells lies that are heard, and shows that they are. False promises are still judged only by
+progress and memory, and no real node hears a lying keeper among more than four members.
+
+The audit's checks 17 and 59, the model of floors and the simulator's oracle follow the new P28. The audit is less strict than it could be: it adds up only those members that have trimmed to the very same batch.
+The oracle's new allowance for `too_old` is the one that stands beside P14. Each of P2, P5, P8, P27 to P30, P35, P56 and P66 has its change and reason beside it, or a link to the reason.
