@@ -96,9 +96,9 @@ void HostController::judge(std::uint64_t received_bytes, Instant now) {
   constexpr double kOutputMin = 0.15, kIntakeMin = 0.001;  // of the links
   constexpr double kAboveUse = 1.1;                        // the use of one heartbeat is too noisy to go by
   // Sending less is worth its price only once saving work has failed, or where this host alone is late.
-  // Among few members rounds never grow, and it has failed once most of them are twice as late.
-  const double failure = std::max(leeway_.stretch, stretch_for(timing.lateness_of_hubs / 2, 2));
-  const Duration tolerated = scaled(Timing::lateness_tolerated(), 1 / failure);
+  // Among few members rounds do not grow, but the threshold falls all the same, or delay would pay.
+  const Duration tolerated =
+      scaled(Timing::lateness_tolerated(), 1 / stretch_for(timing.lateness_of_hubs, kStretchMax));
   output_.follow({span, standing, own.uplink_used, std::min(output_.rate(), own.uplink_used * kAboveUse)},
                  {tolerated, timing.news_delay(), own.uplink * kOutputMin, own.uplink});
   // Taking in less shortens only a queue of what we took in, and nobody can make up for it. So a wait

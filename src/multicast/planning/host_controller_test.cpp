@@ -90,10 +90,11 @@ TEST_F(AHost, ThatAloneIsALittleLateGivesNothingAway) {
   EXPECT_EQ(std::min(host.output(), host.intake()), kUnlimited);
 }
 
-TEST_F(AHost, AmongFewThatAreAllALittleLateGivesNothingAway) {
+TEST_F(AHost, AmongFewThatAreAllALittleLateSendsLessButTakesInAll) {
   context.set_group(group_of(12, kAnn));
   run(10s, timing.lateness_tolerated() * 3 / 4);
-  EXPECT_EQ(std::min(output_least, intake_least), kUnlimited);
+  EXPECT_LT(output_least, kUnlimited);
+  EXPECT_EQ(intake_least, kUnlimited);
 }
 
 TEST_F(AHost, ThatTakesTurnAfterTurnIsLateByTheAgeOfItsBacklog) {
