@@ -14,6 +14,14 @@ bool was_just_readmitted(const Record& own, MemberId member, Moment now) {
          std::next(own.rosters.rbegin())->second->find(member) == nullptr;
 }
 
+// A newcomer's producers here have ids that do not follow from their keys. A replaced roster may have given
+// such an id to another key, and only the node's log could tell.
+bool may_have_shared_ids(const Record& own, MemberId member, const ledger::Roster& roster) {
+  const std::vector<const ledger::Roster*> chain = roster.chain();
+  return own.harmed_at >= 0s && chain.front()->find(member) == nullptr &&
+         std::ranges::any_of(chain, [](const ledger::Roster* step) { return !step->replaces.empty(); });
+}
+
 }  // namespace
 
 void Oracle::on_receipt(MemberId origin, Submission& submission, const ledger::Receipt& receipt) {
@@ -48,7 +56,9 @@ void Oracle::on_refusal(MemberId origin, Submission& submission, Reason reason) 
       break;
     case absl::StatusCode::kOutOfRange:
       // Only the highest runs of a producer's numbers are remembered for ever.
-      true_answer = stream.block_of(ledger::Sequence{ledger::SavedNumbers::kRunsMax}) != nullptr;
+      true_answer = stream.block_of(ledger::Sequence{ledger::SavedNumbers::kRunsMax}) != nullptr ||
+                    (entry != nullptr &&
+                     may_have_shared_ids(record(origin), origin, *world_.machine(origin).engine().roster()));
       break;
     case absl::StatusCode::kAborted:
       true_answer =
