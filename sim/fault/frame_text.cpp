@@ -37,6 +37,8 @@ struct Describer {
       return fmt::format(" message{}({})", route, ledger::to_hex(message.body));
     if (message.kind == ControlMessage::Kind::kVotes)
       return fmt::format(" votes{}({})", route, ledger::to_hex(message.body));
+    if (message.kind == ControlMessage::Kind::kRepair)
+      return fmt::format(" forwarded{}({})", route, frames_as_text(message.body));
     const std::optional<Heartbeat> heartbeat = decode_heartbeat(message.body);
     return fmt::format(" heartbeat{}({})", route, heartbeat ? ledger::to_hex(heartbeat->note) : "malformed");
   }

@@ -116,6 +116,8 @@ void Demultiplexer::on_request(MemberId from, const Request& request, Instant no
 void Demultiplexer::on_message(MemberId from, const ControlMessage& message, Instant now) {
   const std::optional<ControlRouter::Delivery> delivery = parts_.router.on_message(from, message, now);
   if (!delivery) return;
+  if (delivery->kind == ControlMessage::Kind::kRepair)
+    return on_forwarded_repair(delivery->author, delivery->body, now);
   if (delivery->kind != ControlMessage::Kind::kHeartbeat) {
     Actions& actions = parts_.outbox.actions;
     (delivery->kind == ControlMessage::Kind::kVotes ? actions.votes : actions.messages)
@@ -124,6 +126,19 @@ void Demultiplexer::on_message(MemberId from, const ControlMessage& message, Ins
     on_heartbeat(delivery->author, *heartbeat, message.route == ControlMessage::Route::kDirect, now);
   } else {
     parts_.conduct.of(delivery->author).on_malformed();
+  }
+}
+
+void Demultiplexer::on_forwarded_repair(MemberId author, ByteView body, Instant now) {
+  Reader in{body};
+  const Frame frame = read_frame(in).value_or(Padding{});
+  if (const auto* request = std::get_if<Request>(&frame)) {
+    if (parts_.repair_server.admits_request(author, now))
+      parts_.repair_server.on_forwarded_request(author, *request, now);
+  } else if (const auto* chunk = std::get_if<Chunk>(&frame); chunk != nullptr && chunk->leg == Leg::kRepair) {
+    on_chunks(author, *chunk, now, now);
+  } else {
+    parts_.conduct.of(author).on_malformed();
   }
 }
 

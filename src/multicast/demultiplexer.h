@@ -26,6 +26,7 @@ class Demultiplexer {
   void on_holdings(MemberId from, const Holdings& holdings, Instant now);
   void on_request(MemberId from, const Request& request, Instant now);
   void on_message(MemberId from, const ControlMessage& message, Instant now);
+  void on_forwarded_repair(MemberId author, ByteView body, Instant now);
   void on_heartbeat(MemberId author, const Heartbeat& heartbeat, bool direct, Instant now);
 
   Parts& parts_;

@@ -7,7 +7,8 @@ namespace tallyrun::sim::fault {
 using namespace multicast;
 
 Contents contents_of(const ControlMessage& envelope) {
-  if (envelope.kind == ControlMessage::Kind::kVotes) return {};
+  if (envelope.kind == ControlMessage::Kind::kVotes || envelope.kind == ControlMessage::Kind::kRepair)
+    return {};
   if (envelope.kind == ControlMessage::Kind::kOneOff) {
     const absl::StatusOr<custody::Message> message = custody::parse_message(envelope.body);
     return message.ok() ? Contents{.message = *message} : Contents{};

@@ -34,6 +34,8 @@ const ledger::Roster& roster_at(const Record& record, Moment moment) {
 void Oracle::overhear(const Datagram& datagram, const multicast::ControlMessage& envelope) {
   using Route = multicast::ControlMessage::Route;
   if (envelope.route == Route::kFromForwarder) return;
+  if (envelope.kind == multicast::ControlMessage::Kind::kRepair)
+    return on_sent({datagram.from, datagram.to, Slice::copy_of(envelope.body)});
   Record& addressee = record(envelope.route == Route::kDirect ? datagram.to : envelope.far_end);
   const std::optional<custody::Note> note = contents_of(envelope).note;
   if (!note || note->promised != addressee.incarnation) return;

@@ -106,7 +106,7 @@ std::optional<MemberId> ControlRouter::forwarder_to(MemberId to, ControlMessage:
   const std::optional<MemberId> known = address.forwarder;
   // A question and its answer would hardly ever both take a detour. So half of the one-offs go the way that
   // has worked; those of one instant go together, since they may be the fragments of a document.
-  const bool is_one_off = kind == ControlMessage::Kind::kOneOff;
+  const bool is_one_off = kind == ControlMessage::Kind::kOneOff || kind == ControlMessage::Kind::kRepair;
   if (!is_hub && is_one_off && std::exchange(address.tossed_at, now) != now)
     address.goes_back = random_.chance(kEven);
   const bool trusts_known = is_hub       ? usual
@@ -236,6 +236,12 @@ void ControlRouter::poll(Instant now) {
     if (one_off_quota_.spend(to, static_cast<double>(text.size()), Rate::of(kBytesEach, timing.heartbeat),
                              context_.report.uplink / kUplinkDivisor, timing.liveness(), now))
       send(to, ControlMessage::Kind::kOneOff, text, true, now);
+  }
+  // A quota of their own, so that they starve no start.
+  for (const auto& [to, frame] : std::exchange(outbox_.forwarded_repairs, {})) {
+    if (repair_quota_.spend(to, static_cast<double>(frame.size()), Rate::of(kBytesEach / 2, timing.heartbeat),
+                            context_.report.uplink / (2 * kUplinkDivisor), timing.liveness(), now))
+      send(to, ControlMessage::Kind::kRepair, frame, true, now);
   }
   for (const MemberId to : urgent_.take_due(context_.timing, outbox_.retries, now)) hand_over(to);
 }

@@ -47,7 +47,9 @@ class ControlRouter {
   void send_one_off(MemberId to, Bytes text) { one_offs_.emplace_back(to, std::move(text)); }
 
   void poll(Instant now);
-  Instant next_deadline() const { return one_offs_.empty() ? urgent_.next_deadline() : kLongAgo; }
+  Instant next_deadline() const {
+    return one_offs_.empty() && outbox_.forwarded_repairs.empty() ? urgent_.next_deadline() : kLongAgo;
+  }
 
  private:
   struct Held {
@@ -93,7 +95,7 @@ class ControlRouter {
   Instant second_drawn_at_ = kLongAgo;
   UrgentQueue urgent_;
   std::vector<std::pair<MemberId, Bytes>> one_offs_;
-  SharedQuota one_off_quota_;
+  SharedQuota one_off_quota_, repair_quota_;
 };
 
 }  // namespace tallyrun::multicast

@@ -25,6 +25,35 @@ std::optional<MemberId> Holders::choose(const Need& need, const Gap& gap, Instan
   return holder;
 }
 
+// Forwarders carry control messages ahead of all data, and only so many. So this is a last resort, and takes
+// a small part of the narrowest uplink that may be on the way.
+std::optional<MemberId> Holders::keeper_out_of_reach(const Need& need, const Gap& gap, Instant now) {
+  constexpr int kAttemptsFirst = 24, kAttemptsOnceSupplied = 2;
+  constexpr double kUplinkShare = 0.025;
+  if (gap.attempts < kAttemptsOnceSupplied || now < forward_at_) return std::nullopt;
+  const auto is_fit = [&](MemberId it) {
+    return it != context_.self() && context_.is_live(context_.peer(it), now) && !if_direct(it, now) &&
+           !is_distrusted(it, need, now);
+  };
+  std::optional<MemberId> keeper = need.suppliers->latest();
+  if (keeper && !is_fit(*keeper)) keeper.reset();
+  const bool is_due = gap.attempts >= kAttemptsFirst || (keeper && !need.verified_only);
+  if (!is_due) return std::nullopt;
+
+  std::vector<MemberId> keepers = context_.group.keepers(need.origin);
+  std::erase_if(keepers, std::not_fn(is_fit));
+  if (keepers.empty() || !random_.chance(kKeeperFirst)) return std::nullopt;
+  if (!keeper || !random_.chance(kScarceSourceFirst)) keeper = keepers[random_.below(keepers.size())];
+
+  Rate narrowest = context_.peer(*keeper).report.uplink;
+  for (const MemberId id : context_.neighbours)
+    narrowest = std::min(narrowest, context_.peer(id).report.uplink);
+  const Rate least = Rate::of(kForwardedRequestBytes, context_.timing.heartbeat);
+  const Rate rate = keeper == need.suppliers->latest() ? std::max(least, narrowest * kUplinkShare) : least;
+  forward_at_ = now + rate.time_for(kForwardedRequestBytes);
+  return keeper;
+}
+
 std::optional<MemberId> Holders::sole_supplier(const Need& need, Instant now) {
   const Timing& timing = context_.timing;
   SoleSupplier& sole = need.suppliers->sole();

@@ -16,6 +16,9 @@ inline constexpr double kRepairShare = 0.4;
 // A gap of up to so many datagrams is a loss, and urgent. A larger one is part of a backlog.
 inline constexpr std::size_t kSmallDatagrams = 8;
 
+// Through a forwarder: what fits a control message, and the most that one request gets.
+inline constexpr std::size_t kForwardedChunkBytes = 960, kForwardedRequestBytes = 4 * kForwardedChunkBytes;
+
 class Holders {
  public:
   struct Need {
@@ -32,6 +35,8 @@ class Holders {
   }
 
   std::optional<MemberId> choose(const Need& need, const Gap& gap, Instant now);
+  // Whom to ask through a forwarder instead, since all who are in reach may have trimmed the bytes.
+  std::optional<MemberId> keeper_out_of_reach(const Need& need, const Gap& gap, Instant now);
   // Whom to ask for a lost datagram as well, if all are so far that there would be no time to ask again.
   std::optional<MemberId> second_to(MemberId first, const Need& need, Instant now) const;
   // Whether a holder's being busy should use up that attempt. It says nothing of who has the bytes.
@@ -64,6 +69,7 @@ class Holders {
 
   const Context& context_;
   Random& random_;
+  Instant forward_at_ = kLongAgo;  // the next request through a forwarder, at the earliest
   std::vector<Instant> busy_until_;
   std::vector<Instant> answered_until_;  // when we sent the newest request that it has come to
 };

@@ -62,6 +62,15 @@ void RepairServer::on_request(MemberId from, const Request& request, Instant now
   outbox_.send(from, Lack{origin, request.range, /*busy=*/true});
 }
 
+void RepairServer::on_forwarded_request(MemberId from, const Request& request, Instant now) {
+  const MemberId origin = request.origin;
+  abandon_stalled_reads(now);
+  if (!reassembler_.has_stream(origin) || would_hang(origin) || room_for(from) == 0) return;
+  const Offset end =
+      std::min(reassembler_.stream(origin).inflow.accepted(), request.range.begin + kForwardedRequestBytes);
+  read({from, origin, request.range.within({0, end}), now, /*is_forwarded=*/true});
+}
+
 void RepairServer::put_off(MemberId from, const Request& request) {
   outbox_.send(from, Lack{request.origin, request.range, /*busy=*/true});
 }
@@ -103,7 +112,7 @@ Offset RepairServer::serve_unverified(MemberId client, MemberId origin, Range ra
 }
 
 void RepairServer::read(const Reading& reading) {
-  const auto& [client, origin, range, asked_at] = reading;
+  const auto& [client, origin, range, asked_at, is_forwarded] = reading;
   if (range.empty()) return;
   account(client, static_cast<std::ptrdiff_t>(range.size() + kAnswerBytes));
   readings_.emplace(next_read_, reading);
@@ -117,11 +126,11 @@ void RepairServer::abandon_stalled_reads(Instant now) {
     return;
   search_at_ = now + kReadTimeMax / 8;
   std::erase_if(readings_, [&](const auto& entry) {
-    const auto& [client, origin, range, asked_at] = entry.second;
+    const auto& [client, origin, range, asked_at, is_forwarded] = entry.second;
     if (origin == context_.self() || now - std::max(asked_at, clients_[client].read_at) < kReadTimeMax)
       return false;
     account(client, -static_cast<std::ptrdiff_t>(range.size() + kAnswerBytes));
-    put_off(client, {origin, range});
+    if (!is_forwarded) put_off(client, {origin, range});
     abandoned_.emplace(entry.first, origin);
     return true;
   });
@@ -138,12 +147,14 @@ void RepairServer::on_read(std::uint64_t id, Slice bytes, Instant now) {
   abandoned_.erase(id);
   auto found = readings_.extract(id);
   if (found.empty()) return;
-  const auto [client, origin, range, asked_at] = found.mapped();
+  const auto [client, origin, range, asked_at, is_forwarded] = found.mapped();
   if (origin != context_.self()) clients_[client].read_at = now;
   account(client, -static_cast<std::ptrdiff_t>(range.size() + kAnswerBytes));
-  if (bytes.empty()) return outbox_.send(client, Lack{origin, range});
+  if (bytes.empty() && !is_forwarded) outbox_.send(client, Lack{origin, range});
+  if (bytes.empty()) return;
   TALLYRUN_CHECK(bytes.size() <= range.size());
-  read({client, origin, {range.begin + bytes.size(), range.end}, asked_at});
+  read({client, origin, {range.begin + bytes.size(), range.end}, asked_at, is_forwarded});
+  if (is_forwarded) return answer_by_forwarder(client, {Leg::kRepair, origin, range.begin, bytes.view()});
   answer(client, {Leg::kRepair, origin, {range.begin, std::move(bytes)}});
 }
 
@@ -152,6 +163,15 @@ void RepairServer::answer(MemberId to, Answer answer) {
   std::deque<Answer>& answers = clients_[to].answers;
   if (answers.empty()) turns_.push_back(to);
   answers.push_back(std::move(answer));
+}
+
+void RepairServer::answer_by_forwarder(MemberId to, Chunk rest) {
+  while (!rest.bytes.empty()) {
+    const std::size_t size = std::min(rest.bytes.size(), kForwardedChunkBytes);
+    outbox_.send_by_forwarder(to, Chunk{rest.leg, rest.origin, rest.offset, rest.bytes.first(size)});
+    rest.offset += size;
+    rest.bytes = rest.bytes.subspan(size);
+  }
 }
 
 Train RepairServer::next_train() {

@@ -17,6 +17,8 @@ class RepairServer {
   // To be asked before anything is done for a request.
   bool admits_request(MemberId from, Instant now);
   void on_request(MemberId from, const Request& request, Instant now);
+  // Answers through a forwarder too, with stored bytes or not at all.
+  void on_forwarded_request(MemberId from, const Request& request, Instant now);
   // Answers "busy": the bytes are coming another way.
   void put_off(MemberId from, const Request& request);
   void on_read(std::uint64_t id, Slice bytes, Instant now);
@@ -46,6 +48,7 @@ class RepairServer {
     MemberId origin{};
     Range range;
     Instant asked_at;
+    bool is_forwarded = false;
   };
 
   std::size_t room_for(MemberId client);
@@ -56,6 +59,7 @@ class RepairServer {
   void abandon_stalled_reads(Instant now);
   bool would_hang(MemberId origin) const;
   void answer(MemberId to, Answer answer);
+  void answer_by_forwarder(MemberId to, Chunk rest);
   void account(MemberId client, std::ptrdiff_t bytes);
 
   const Context& context_;

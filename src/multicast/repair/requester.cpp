@@ -212,7 +212,8 @@ bool Requester::ask(const Want& want, Gap gap, Instant now) {
   Holders::Need need = want.need;
   need.verified_only = gap.range.begin < want.wary_end;
   need.is_hopeless = gap.attempts >= kAttemptsHopeless;
-  const std::optional<MemberId> holder = holders_.choose(need, gap, now);
+  const std::optional<MemberId> out_of_reach = holders_.keeper_out_of_reach(need, gap, now);
+  const std::optional<MemberId> holder = out_of_reach ? out_of_reach : holders_.choose(need, gap, now);
   // Asking a holder that keeps refusing would only fill its uplink with refusals.
   // Nor may what nobody supplies keep a holder so busy that a backlog is never asked of it.
   const bool can_wait =
@@ -223,17 +224,20 @@ bool Requester::ask(const Want& want, Gap gap, Instant now) {
     return false;
   }
 
-  const Range range = gap.range.within({gap.range.begin, gap.range.begin + request_bytes(*holder)});
+  const std::uint64_t bytes_max = out_of_reach ? kForwardedRequestBytes : request_bytes(*holder);
+  const Range range = gap.range.within({gap.range.begin, gap.range.begin + bytes_max});
   const auto bytes = static_cast<double>(range.size());
   holders_.burden(*holder, holders_.rate_of(*holder).time_for(bytes), now);
-  send_request(*holder, need, range, now);
+  const Request request = pay_for_request(*holder, need, range, now);
+  out_of_reach ? outbox_.send_by_forwarder(*holder, request) : outbox_.send(*holder, request);
   // A second copy would cost a late host more than the answer earns. One that is muted receives only what it
   // asks for, so its budget would never grow again.
   const std::optional<MemberId> second =
       is_small(gap) && affordable_ == kUnlimited ? holders_.second_to(*holder, need, now) : std::nullopt;
-  if (second) send_request(*second, need, range, now);
+  if (second) outbox_.send(*second, pay_for_request(*second, need, range, now));
 
-  const Instant due = now + patience_with(*holder, gap, now);
+  const Instant due = now + patience_with(*holder, gap, now) +
+                      (out_of_reach ? timing.heartbeat + 2 * timing.round_trip_max : 0s);
   want.gaps->change(range, [&](Gap& asked) {
     asked = {asked.range, due, gap.attempts + 1, holder, now, asked.asked ? asked.asked : asked.asked_before};
     asked.excuses = gap.excuses;
@@ -243,15 +247,14 @@ bool Requester::ask(const Want& want, Gap gap, Instant now) {
   return true;
 }
 
-void Requester::send_request(MemberId holder, const Holders::Need& need, Range range, Instant now) {
+Request Requester::pay_for_request(MemberId holder, const Holders::Need& need, Range range, Instant now) {
   const auto bytes = static_cast<double>(range.size());
   // A tiny request costs a whole datagram, even if it is refused, so that their number is bounded too.
   pacer_.charge(std::max(bytes, context_.datagram_payload()), now);
   asked_.add(bytes, now);
   budget_.settle(kRequestCost, now);
-  outbox_.send(holder,
-               Request{need.origin, range, need.verified_only || need.suppliers->must_verify(holder, now)});
   ++outbox_.counters.repair_requests;
+  return {need.origin, range, need.verified_only || need.suppliers->must_verify(holder, now)};
 }
 
 // A request is served in one burst, which neither link's buffer should notice.

@@ -67,7 +67,7 @@ class Requester {
   void ask_large(std::vector<Want>& wants, Instant now);
   bool ask_next_large(Want& want, Instant now);
   bool ask(const Want& want, Gap gap, Instant now);
-  void send_request(MemberId holder, const Holders::Need& need, Range range, Instant now);
+  Request pay_for_request(MemberId holder, const Holders::Need& need, Range range, Instant now);
   std::uint64_t request_bytes(MemberId holder) const;
   Duration patience_with(MemberId holder, const Gap& gap, Instant now) const;
   void put_off(Gap& gap, bool holder_busy, Instant now);

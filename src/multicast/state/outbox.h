@@ -16,9 +16,15 @@ struct Outbox {
   void send(MemberId to, const Frame& frame) {
     control.try_emplace(to, datagram_bytes).first->second.add(frame);
   }
+  // A request or its answer, for a member to which there is no direct path. It may be dropped.
+  void send_by_forwarder(MemberId to, const Frame& frame) {
+    Writer out{forwarded_repairs.emplace_back(to, Bytes{}).second};
+    write_frame(out, frame);
+  }
 
   const std::size_t datagram_bytes;
   std::map<MemberId, TrainBuilder> control;
+  std::vector<std::pair<MemberId, Bytes>> forwarded_repairs;
   std::vector<Train> mtu_probes;
   Actions actions;
   Counters counters;

@@ -28,7 +28,7 @@ constexpr std::size_t kChunkHeaderBytesMax = 1 + 3 * varint_size(UINT64_MAX) + 2
 constexpr Duration kQueueUnit = 250us;
 constexpr double kPercent = 100;
 constexpr std::uint64_t kListMax = 256;
-constexpr unsigned kOneOffFlag = 1, kUrgentFlag = 2, kVotesFlag = 16;
+constexpr unsigned kOneOffFlag = 1, kUrgentFlag = 2, kVotesFlag = 16, kRepairFlag = 32;
 
 bool is_numbered(const ControlMessage& message) {
   return message.kind != ControlMessage::Kind::kHeartbeat && message.route != ControlMessage::Route::kDirect;
@@ -93,6 +93,7 @@ struct FrameWriter {
     byte(kControlMessage);
     byte((message.kind == ControlMessage::Kind::kOneOff ? kOneOffFlag : 0) |
          (message.kind == ControlMessage::Kind::kVotes ? kVotesFlag : 0) |
+         (message.kind == ControlMessage::Kind::kRepair ? kRepairFlag : 0) |
          (message.urgent ? kUrgentFlag : 0) | static_cast<unsigned>(message.route) << 2);
     if (message.route != ControlMessage::Route::kDirect) {
       write(out, message.far_end);
@@ -149,13 +150,14 @@ Probe read_probe(Reader& in) {
 
 ControlMessage read_message(Reader& in) {
   using enum ControlMessage::Kind;
-  const std::uint64_t flags = in.varint(2 * kVotesFlag - 1);
-  const bool is_one_off = (flags & kOneOffFlag) != 0, has_votes = (flags & kVotesFlag) != 0;
-  ControlMessage message{is_one_off  ? kOneOff
-                         : has_votes ? kVotes
-                                     : kHeartbeat,
+  const std::uint64_t flags = in.varint(2 * kRepairFlag - 1);
+  const std::uint64_t kind = flags & (kOneOffFlag | kVotesFlag | kRepairFlag);
+  ControlMessage message{kind == kOneOffFlag   ? kOneOff
+                         : kind == kVotesFlag  ? kVotes
+                         : kind == kRepairFlag ? kRepair
+                                               : kHeartbeat,
                          static_cast<ControlMessage::Route>(flags >> 2 & 3), (flags & kUrgentFlag) != 0};
-  if ((is_one_off && has_votes) || message.route > ControlMessage::Route::kFromForwarder) in.fail();
+  if (std::popcount(kind) > 1 || message.route > ControlMessage::Route::kFromForwarder) in.fail();
   if (message.route != ControlMessage::Route::kDirect) {
     message.far_end = read_member(in);
     message.tag = in.fixed<std::uint64_t>();

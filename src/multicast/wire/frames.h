@@ -78,9 +78,9 @@ struct Lack {
 // Control frames fit the datagram that every path carries, so a longer body is malformed.
 inline constexpr std::size_t kControlBytesMax = 1200;
 
-// A heartbeat, a one-off message or some votes, on one leg of its way.
+// A heartbeat, a one-off message, some votes or a frame of a repair, on one leg of its way.
 struct ControlMessage {
-  enum class Kind : std::uint8_t { kHeartbeat, kOneOff, kVotes };
+  enum class Kind : std::uint8_t { kHeartbeat, kOneOff, kVotes, kRepair };
   enum class Route : std::uint8_t { kDirect, kToForwarder, kFromForwarder };
 
   Kind kind = Kind::kHeartbeat;
