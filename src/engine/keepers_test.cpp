@@ -138,6 +138,18 @@ TEST_F(Keepers, AreWaitedForByAMemberThatReturnsWhileAllOfThemAreDown) {
   EXPECT_TRUE(network.run_until_read({ranked[kLast]}, 0, saved));
 }
 
+TEST_F(Keepers, SupplyThroughAForwarderAMemberThatIsCutOffFromThemAll) {
+  network.kill(ranked[kLast]);
+  save(3, 30'000);
+  ASSERT_THAT(holders_of(3), ElementsAre(0, 1, 2, 3));
+  network.passes = [&](std::size_t from, std::size_t to, ByteView) {
+    const auto is_keeper = [&](std::size_t it) { return std::count(&ranked[0], &ranked[4], it) > 0; };
+    return !(from == ranked[kLast] && is_keeper(to)) && !(to == ranked[kLast] && is_keeper(from));
+  };
+  expect_to_catch_up(kLast);
+  EXPECT_THAT(holders_of(3), IsEmpty());
+}
+
 TEST_F(Keepers, AreSucceededWhenEachInTurnIsSuspendedAndReinstated) {
   network.kill(ranked[kLast]);
   save(3);
@@ -150,6 +162,16 @@ TEST_F(Keepers, AreSucceededWhenEachInTurnIsSuspendedAndReinstated) {
     ASSERT_EQ(holders_of(1), holders);
     suspend(rank, false);
   }
+}
+
+TEST_F(Keepers, DoNotCountOnAStandInThatHasTrimmedWhileItWasSuspended) {
+  suspend(4);
+  network.run(10s);
+  network.kill(ranked[1]);
+  save(3);
+  ASSERT_THAT(holders_of(3), ElementsAre(0, 2, 3, 5));
+  suspend(4, false);
+  EXPECT_THAT(holders_of(3), ElementsAre(0, 2, 3, 5));
 }
 
 TEST_F(Keepers, NeitherTrimNorLeaveBeforeTheirSuccessorsHaveCopies) {

@@ -65,6 +65,13 @@ const ledger::Checkpoint& Floors::base(MemberId origin) const {
   return found != bases_.end() && found->second.tip.height > floor.tip.height ? found->second : floor;
 }
 
+const ledger::Checkpoint& Floors::known_base(MemberId origin) const {
+  const ledger::Checkpoint& stored = base(origin);
+  const auto found = unstored_bases_.find(origin);
+  return found != unstored_bases_.end() && found->second.tip.height > stored.tip.height ? found->second
+                                                                                        : stored;
+}
+
 std::size_t Floors::size_max(MemberId origin) const {
   const std::size_t producers = context_.roster->find_present_or_former(origin)->producers.size();
   const std::size_t signatures = std::min(context_.id_limit, ledger::kVotersMax) / 3 + 4;

@@ -32,6 +32,8 @@ class Floors {
   bool is_ordered(MemberId origin) const { return height(origin) > 0 && known(origin).signatures.empty(); }
   // The stored checkpoint up to which the copy may be trimmed: the floor, or a later one.
   const ledger::Checkpoint& base(MemberId origin) const;
+  // Also one that is not stored yet.
+  const ledger::Checkpoint& known_base(MemberId origin) const;
   // Of an encoded floor of that stream.
   std::size_t size_max(MemberId origin) const;
 

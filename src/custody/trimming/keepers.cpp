@@ -25,6 +25,7 @@ void Keepers::follow_roster() {
 // After a start, it may have forgotten what it has released, and lost what it has kept.
 void Keepers::on_note(MemberId peer, const Note& note) {
   Peer& known = peers_[peer];
+  known.roster_version = note.roster_version;
   if (note.claim && std::exchange(known.incarnation, note.claim->incarnation) != note.claim->incarnation)
     known.streams.clear();
 }
@@ -33,8 +34,11 @@ void Keepers::on_keeping(MemberId peer, const Keeping& keeping) {
   Peer& known = peers_[peer];
   if (keeping.incarnation < known.incarnation) return;
   for (const auto& [origin, word] : keeping.words) {
-    if (const auto asked = known.streams.find(origin); asked != known.streams.end())
-      asked->second.word = word;
+    const auto asked = known.streams.find(origin);
+    if (asked == known.streams.end()) continue;
+    asked->second.word = word;
+    // By an older ranking, it may yet leave its copy to this node.
+    if (known.roster_version < context_.roster->version) asked->second.word.kept_from = UINT64_MAX;
   }
 }
 
@@ -52,7 +56,7 @@ void Keepers::tick(Instant now) {
   for (const MemberId id : ids) {
     Peer& peer = peers_[id];
     peer.is_live = context_.carrier.is_live(id, now);
-    if (!peer.is_live) peer = {peer.incarnation};
+    if (!peer.is_live) peer = {peer.incarnation, peer.roster_version};
   }
   away_ = awaited_;
   std::erase_if(away_, [&](MemberId id) { return peers_.at(id).is_live; });
@@ -80,19 +84,17 @@ Keeping::Word Keepers::word_of(MemberId peer, MemberId origin) const {
   return found != streams.end() ? found->second.word : Keeping::Word{};
 }
 
-// A stand-in may have trimmed what is older than its turn. So a copy that begins too late counts only in
-// place of a keeper that is away or has stopped.
+// A copy that begins too late never counts: under another ranking, its holder may have relied on this node.
 std::pair<std::uint64_t, bool> Keepers::said_above(MemberId origin, std::uint64_t Keeping::Word::*field,
                                                    ledger::Sequence from, std::uint64_t goal) {
   const std::size_t needed = context_.roster->keepers;
   std::vector<std::uint64_t> said;
-  std::size_t rank = 0, hopeful = 0, vacant = 0;
+  std::size_t hopeful = 0;
   for (const MemberId id : ranking(origin)) {
     if (id == context_.self || hopeful == needed) break;
     Heard& heard = peers_[id].streams[origin];
-    const bool is_live = peers_.at(id).is_live, is_partial = heard.word.kept_from > from;
-    const bool counts = !is_partial || (rank >= needed && vacant > 0);
-    said.push_back(counts ? std::min(heard.word.*field, goal) : 0);
+    const bool is_live = peers_.at(id).is_live;
+    said.push_back(heard.word.kept_from <= from ? std::min(heard.word.*field, goal) : 0);
     if (said.back() == goal) {
       heard.asked_in_vain = 0;
     } else if (is_live) {
@@ -100,8 +102,6 @@ std::pair<std::uint64_t, bool> Keepers::said_above(MemberId origin, std::uint64_
     }
     const bool has_stopped = !is_live || heard.asked_in_vain == kAskingsMax;
     hopeful += has_stopped ? 0 : 1;
-    vacant += rank++ < needed && has_stopped && !is_partial ? 1 : 0;
-    vacant -= is_partial && counts ? 1 : 0;
   }
   return {quorum::reached_by(needed, std::move(said)), hopeful == needed};
 }

@@ -65,6 +65,7 @@ class Keepers {
   };
   struct Peer {
     ledger::Incarnation incarnation = 0;  // the last that it has claimed
+    std::uint64_t roster_version = 0;
     bool is_live = false;
     std::map<MemberId, Heard> streams;
     std::set<MemberId> questions;

@@ -82,8 +82,8 @@ ledger::Sequence Releaser::committed(MemberId origin) const {
 }
 
 ledger::Sequence Releaser::kept_from(MemberId origin) const {
-  const ledger::Sequence first =
-      std::max(floors_.base(origin).tip.next_sequence, context_.archive.extent(origin).begin.next_sequence);
+  const ledger::Sequence first = std::max(floors_.known_base(origin).tip.next_sequence,
+                                          context_.archive.extent(origin).begin.next_sequence);
   return first > releases_.floor_at(origin) ? first : 0;
 }
 
@@ -182,10 +182,10 @@ void Releaser::leave_to_keepers(MemberId origin, ledger::Sequence released, Inst
       std::exchange(stream.is_reading, true))
     return;
   walk_to(context_, origin, base, goal,
-          [this, &stream](absl::StatusOr<ledger::Checkpoint> reached, Instant at) {
+          [this, &stream, roster = context_.roster](absl::StatusOr<ledger::Checkpoint> reached, Instant at) {
             stream.is_reading = false;
             stream.base = {};
-            if (reached.ok()) floors_.add_base(*std::move(reached), at);
+            if (reached.ok() && roster == context_.roster) floors_.add_base(*std::move(reached), at);
           });
 }
 
