@@ -58,13 +58,20 @@ Either it must also run, and keep pace, while a node has left blocks to the keep
 - **"The keepers' word is enough to erase."** In the simulator, a node erased its side of a fork because four keepers held the other side. It now leaves to them only what it knows to be committed.
 - **"An origin need not propose a floor again."** The old model had a case against exactly that: a member that lacks the floor when its other signer is removed.
 - **"Only the fetching needs the keepers."** A returning member takes a revoked producer's blocks on the word of a weak quorum that holds them, and most voters no longer do. A voter that has trimmed that height now counts for the block that most keepers hold.
+- **"A stand-in that has trimmed can count for a keeper that is away."** It trimmed only because four above it had those blocks, we argued. But a suspended member relies on any four, and the absent keeper need not be one.
+  Once it is reinstated, the fourth of them relies on it in turn. One simulated seed in 2,000 went down to three copies just after a reinstatement. That rule is gone. Reading for the cause showed three more ways to such a circle, closed without a test:
+  a base that was not yet stored, a walk that ended under a later roster, and a word from a node with an older one.
+- **"Whoever lacks blocks can reach a keeper."** Repairs took only direct paths, and the members between had trimmed. Under lasting cuts, between one seed in 300 and one in 2,000 stalled. Those members could keep what a live peer lacks,
+  but that does nothing for one that returns behind a cut, and a slow one would fill every disk. So after 24 attempts a request goes through a forwarder, as a control message.
+- **"That `too_old` comes from skipping a signature."** It was [the stated answer](bug-h16-junk-stays.md#a-void-producers-numbers) of a wiped newcomer after a replaced roster. The oracle had never been told of it.
 - A forwarder reads what it carries, so it can collect voters' signatures. That is why the origin signs a floor last, and why no node takes one on signatures alone.
 
 ## What is left
 
 - The files do not shrink, as above.
-- Old batches no longer pass along any chain of paths, since the members between have trimmed them. That is our guess at why one simulated seed in 300 makes no progress under lasting cuts.
-- In one seed of 1,900 a node erased one of the last four copies, and in another campaign one did so just after a leaver stayed after all. Two nodes under different rankings may count on each other, since a word names no roster.
+- Old batches cross at most one forwarder, four chunks to a request, and within a fortieth of the narrowest neighbour's uplink or one request a heartbeat. That rate was not measured.
+- A word names no roster, so it is judged by its sender's last note. A word that a note overtakes, or one under a rival roster of the same version, may still let two nodes count on each other.
+- A member that catches up while a keeper is away finds only three whole copies. It keeps that stream as the fourth, so it needs the room.
 - `custody/trimming` did not shrink. The all-to-all voting, the elders' word and the inheriting of releases went, but keeping, bases and the rules for taking a floor are larger.
 - A successor fetches through the mender: backwards, a megabyte in each round trip, and shown as damage. A stand-in for a dead keeper fetches nothing older than its turn.
 - A member that is further behind than the retention learns of commits only when it reaches blocks that the voters still know. The origin's certified checkpoints could tell it sooner.

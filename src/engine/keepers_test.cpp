@@ -3,6 +3,7 @@
 
 #include <gmock/gmock.h>
 
+#include "base/known_issue.h"
 #include "engine/test_network.h"
 
 namespace tallyrun::engine {
@@ -248,6 +249,23 @@ TEST_F(Keepers, AskNobodyAboutAStreamThatStandsStill) {
     return true;
   };
   network.run(10s);
+}
+
+using KnownIssueOfFarKeepers = Keepers;
+
+TEST_F(KnownIssueOfFarKeepers, SupplyNoMemberThatIsThreeHopsAway) {
+  network.isolate({ranked[kLast]});
+  save(3);
+  ASSERT_THAT(holders_of(3), ElementsAre(0, 1, 2, 3));
+  network.heal();
+  network.passes = [&](std::size_t from, std::size_t to, ByteView) {
+    const auto rank_of = [&](std::size_t it) { return std::ranges::find(ranked, it) - ranked.begin(); };
+    return std::max(rank_of(from), rank_of(to)) <= 5 || std::abs(rank_of(from) - rank_of(to)) == 1;
+  };
+  const bool has_read = network.run_until_read({ranked[kLast]}, 0, saved);
+  EXPECTED_TO_FAIL(EXPECT_TRUE(has_read));
+  network.passes = [](auto...) { return true; };
+  EXPECT_TRUE(network.run_until_read({ranked[kLast]}, 0, saved));
 }
 
 using Suspension = Keepers;
