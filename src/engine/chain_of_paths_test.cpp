@@ -1,6 +1,7 @@
 // Lasting cuts in a network that elects its hubs leave only paths which nobody has had a reason to try.
 #include "base/known_issue.h"
 #include "engine/test_network.h"
+#include "ledger/keepers.h"
 
 namespace tallyrun::engine {
 namespace {
@@ -86,7 +87,12 @@ TEST_F(ChainOfPaths, IsNoLongerSearchedForOnceTheCutHasHealed) {
 class KnownIssueOfEmptyHubs : public ChainOfPaths {};
 
 TEST_F(KnownIssueOfEmptyHubs, AMemberGetsADeadOriginsBatchFromAHolderThatIsNoHub) {
-  const std::size_t reader = others[0], origin = others[1], holder = others[2];
+  const std::size_t reader = others[0], origin = others[1];
+  // A keeper, or one that may stand in, would be asked through a hub.
+  const auto asked = rank_keepers(*network.roster, member_at(origin), 2 * network.roster->keepers);
+  const std::size_t holder = *std::find_if(others.begin() + 2, others.end(), [&](std::size_t it) {
+    return std::ranges::count(asked, member_at(it)) == 0;
+  });
   Members supplied{holder};
   network.passes = [&](std::size_t, std::size_t to, ByteView datagram) {
     return std::ranges::count(supplied, to) > 0 || !carries_chunk(datagram);
