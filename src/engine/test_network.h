@@ -49,7 +49,11 @@ inline std::vector<custody::Message> messages_in(ByteView datagram) {
 
 inline bool carries_chunk(ByteView datagram) {
   for (Reader in{datagram}; in.left() > 0;) {
-    if (std::holds_alternative<multicast::Chunk>(multicast::read_frame(in).value())) return true;
+    const multicast::Frame frame = multicast::read_frame(in).value();
+    const auto* envelope = std::get_if<multicast::ControlMessage>(&frame);
+    const bool is_forwarded = envelope && envelope->kind == multicast::ControlMessage::Kind::kRepair;
+    if (is_forwarded ? carries_chunk(envelope->body) : std::holds_alternative<multicast::Chunk>(frame))
+      return true;
   }
   return false;
 }
