@@ -15,7 +15,7 @@ constexpr Duration kEpochSpanMin = 100ms;
 }  // namespace
 
 void Voting::add_streams(std::size_t id_limit) {
-  streams_.resize(std::max(streams_.size(), id_limit), {Tracker{configuration_}});
+  streams_.resize(std::max(streams_.size(), id_limit), {Tracker{configuration_}, Chain{}});
   peers_.resize(streams_.size());
 }
 
