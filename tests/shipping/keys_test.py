@@ -95,6 +95,9 @@ class Token(WithANetwork):
         (home / "softhsm.conf").write_text(f"directories.tokendir = {home}/tokens\nlog.level = ERROR\n")
         (home / "pin").write_text(PIN + " \r\n")
         self.enterContext(mock.patch.dict(os.environ, SOFTHSM2_CONF=f"{home}/softhsm.conf", XDG_STATE_HOME=str(home)))
+        # SoftHSM leaks its copy of the curve's name, and the report does not reach beyond OpenSSL.
+        (home / "leaks").write_text("leak:libcrypto.so\n")
+        self.enterContext(mock.patch.dict(os.environ, LSAN_OPTIONS=f"suppressions={home}/leaks:print_suppressions=0"))
         run("softhsm2-util", "--init-token", "--free", "--label", "the bank", "--pin", PIN, "--so-pin", "officer")
         (self.token,), self.drawer = (home / "tokens").iterdir(), home / "drawer"
         self.query = f"module-path={MODULE}&pin-source=file:{home}/pin"

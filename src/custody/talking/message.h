@@ -69,18 +69,21 @@ struct KeepingQuery {
   bool operator==(const KeepingQuery&) const = default;
 };
 
-struct Keeping {
-  struct Word {
-    ledger::Sequence released = 0;  // nobody need keep the batches before this one for the sender
-    // Those before this one are committed and synced there. It erases none that a member has not released,
-    // unless enough members above it keep that.
-    ledger::Sequence kept = 0;
-    std::uint64_t floor = 0;         // the height of the one that it has taken
-    bool is_willing = false;         // it has released all that the origin has asked of it
-    ledger::Sequence kept_from = 0;  // zero if its copy is whole from its floor on
+// What a member says of one stream.
+struct KeepingWord {
+  ledger::Sequence released = 0;  // nobody need keep the batches before this one for the sender
+  // Those before this one are committed and synced there. It erases none that a member has not released,
+  // unless enough members above it keep that.
+  ledger::Sequence kept = 0;
+  std::uint64_t floor = 0;         // the height of the one that it has taken
+  bool is_willing = false;         // it has released all that the origin has asked of it
+  ledger::Sequence kept_from = 0;  // zero if its copy is whole from its floor on
 
-    bool operator==(const Word&) const = default;
-  };
+  bool operator==(const KeepingWord&) const = default;
+};
+
+struct Keeping {
+  using Word = KeepingWord;
   // A voter's signature on a checkpoint.
   struct Signed {
     ledger::Mark mark = 0;
