@@ -11,9 +11,24 @@ KEEPERS = 4
 OWED = 2
 
 
+def splitmix(seed):
+    mixed = (seed + 0x9E3779B97F4A7C15) % 2**64
+    mixed = (mixed ^ mixed >> 30) * 0xBF58476D1CE4E5B9 % 2**64
+    mixed = (mixed ^ mixed >> 27) * 0x94D049BB133111EB % 2**64
+    return mixed ^ mixed >> 31
+
+
+def ranked(members):
+    """As ledger::rank_keepers has them, for the first one's stream."""
+    stream = splitmix(int.from_bytes(members[0].node.describe().network[:8], "little"))
+    return members[:1] + sorted(members[1:], key=lambda member: splitmix(stream + members.index(member)))
+
+
 class AnAbsentMembersBatch(unittest.TestCase):
-    def setUp(self):
-        *self.present, self.absent = start(lay_out(self, 9, "--retention", "1 s"))
+    def begin(self, rank_of_absent):
+        self.present = start(lay_out(self, 9, "--retention", "1 s"))
+        self.absent = ranked(self.present)[rank_of_absent]
+        self.present.remove(self.absent)
         self.origin, self.folder = self.present[0], self.absent.home.parent
         run(PROGRAM, "submit", "--config", self.origin.config, "old")
         everybody = [*self.present, self.absent]
@@ -45,6 +60,7 @@ class AnAbsentMembersBatch(unittest.TestCase):
             self.assertEqual(next(reader)[0].payload, b"owed")
 
     def test_outlasts_the_planned_removal_of_all_its_keepers(self):
+        self.begin(rank_of_absent=1)
         keepers = self.holders()
         stays = next(member for member in self.present if member not in keepers)
         for keeper in keepers:
@@ -54,6 +70,7 @@ class AnAbsentMembersBatch(unittest.TestCase):
         self.expect_it_on_return()
 
     def test_outlasts_the_suspension_of_three_keepers_and_the_lost_disk_of_the_fourth(self):
+        self.begin(rank_of_absent=-1)  # A keeper whose successor is the absent member must keep its copy.
         for keeper in self.holders()[1:]:
             self.enact(self.origin, "suspend", keeper.home.name)
             eventually(lambda: keeper not in self.holders(), "the suspended keeper to trim")
