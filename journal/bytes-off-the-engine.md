@@ -75,7 +75,7 @@ In the flow simulator, with `--scale 0.05`, 8 s of warm-up and 10 s scored:
 | 5 | 1 to 4 | 0.89, 0.91, 0.94, 0.92 | 0.91, 0.91, 0.92, 0.92 | 366 to 461 | 460 to 496 |
 | 8 | 1 | 0.69 | 0.67 | 700 | 684 |
 
-**The lab has not confirmed this gain**, as the next table shows, and its p99 there is worse.
+**The lab has not confirmed this gain**, as the next table shows, and its p99 there is worse. So we [took it back](late-hosts-in-the-lab.md).
 
 ## The figures
 

@@ -7,7 +7,7 @@
 
 All figures are from single runs, most of them shortened, on a virtual machine with 32 cores that other work shared. The same build cost up
 to 40% more CPU a byte from one minute to the next, so the shares below show the order of events and little more.
-[The benchmarks](../docs/benchmarks.md#one-node-at-full-rate) have the final runs.
+[The benchmarks](earlier-benchmarks.md#one-node-at-full-rate) have the final runs.
 
 ## First, too much work
 

@@ -163,7 +163,7 @@ In turn on a fresh machine of 32 cores, with `--warmup 12 --measure 15`:
 | `true-rates` | `88358b7` | 0.68 · 0.72 · 0.73 | 0.63 · 0.68 · 0.68 | 391 · 368 · 368 | 15.5 · 15.9 · 16.7 |
 | | `da98cb2` | 0.77 · 0.75 · 0.63 | 0.71 · 0.70 · 0.59 | 405 · **824** · 587 | 16.1 · 15.9 · 15.4 |
 
-At full length on another idle machine of 32 cores. It made 337,000 to 362,000 signature checks a second, where that of [the published figures](../docs/benchmarks.md#the-latest-figures) made over 500,000.
+At full length on another idle machine of 32 cores. It made 337,000 to 362,000 signature checks a second, where that of [the published figures](earlier-benchmarks.md#before-votes) made over 500,000.
 
 | scenario | commit | share | worst origin | p99, ms | nodes' cores |
 | --- | --- | --- | --- | --- | --- |
