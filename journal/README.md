@@ -246,6 +246,8 @@ An L lost data or gave a wrong answer, an S was a crash or a security hole, and 
 | [Where the lab flattered the node](lab-flattery.md) | Where was the lab kinder than a real host? |
 | [A quicker check](a-quicker-check.md) | Why did CI take 28 minutes? |
 | [Trying to break keepers, voters, direct writes and the archive](breaking-keepers-and-voters.md) | What did a second reader break in them? |
+| [Late hosts in the lab](late-hosts-in-the-lab.md) | Why did the tail of `true-rates` grow, and how does this build compare with the first release? |
+| [The benchmarks of earlier builds](earlier-benchmarks.md) | What was measured before votes? |
 
 [trade-off-runs.csv](trade-off-runs.csv) has the simulated runs behind the choices of relays, repair and stalls, and
 [mechanism-runs.csv](mechanism-runs.csv) those in which a mechanism was switched off.
