@@ -768,3 +768,17 @@ progress and memory, and no real node hears a lying keeper among more than four 
 
 The audit's checks 17 and 59, the model of floors and the simulator's oracle follow the new P28. The audit is less strict than it could be: it adds up only those members that have trimmed to the very same batch.
 The oracle's new allowance for `too_old` is the one that stands beside P14. Each of P2, P5, P8, P27 to P30, P35, P56 and P66 has its change and reason beside it, or a link to the reason.
+
+### Not repeated after the last fixes
+
+**The check was not repeated on the final code.** The last commit that it ran on is 72578bc0. So repairs through a forwarder, the stricter count of stand-ins' copies,
+the mended answer of `Fetch` and the last changes to rates have had no outside check: for 47646096 and later, every promise is not checked.
+
+| up to 72578bc0, by the second checker | promises |
+| --- | --- |
+| kept | P3, P5a, P5b, P6 to P17, P20, P21, P23 to P26, P28, P29, P31 to P35, P50, P55, P56, P60, Q1 to Q7 and T1. P18, but for the 218 s above |
+| broken, as a But admits | P1 (But 3), P2 and P5c (But 1), P22 (But 14) |
+| not checked | P4, P19, P27, P30, P36 to P49, P51 to P54, P57 to P59 and P61 to P67. The audit covers some of these |
+
+Still to be played on real nodes under load: a suspension, archives that are killed, a loss of power during direct writes, and a storm on a starved core.
+Nobody else has read the second checker's changes yet.
