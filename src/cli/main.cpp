@@ -1,6 +1,7 @@
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <grpc/support/cpu.h>
+#include <openssl/crypto.h>
 #include <unistd.h>
 
 #include "base/version.h"
@@ -72,6 +73,8 @@ void fill_closed_streams(int, char**, char**) {
 }  // namespace tallyrun::cli
 
 int main(int argc, char** argv) {
+  // gRPC's threads may still use OpenSSL while the process exits.
+  OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);
   CLI::App program{"Tallyrun: every member's signed batches, delivered to every other member.", "tallyrun"};
   program.set_version_flag("--version", tallyrun::cli::version_text());
   tallyrun::cli::Commands commands{program};
