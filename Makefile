@@ -132,8 +132,10 @@ tsan:
 	@$(MAKE) --no-print-directory configure BUILD=$(BUILD)/tsan CMAKE_FLAGS=-DTALLYRUN_SANITIZE=thread
 	@cmake --build $(BUILD)/tsan -j $(JOBS) --target tallyrun $(THREADED:=_test)
 
+# A sanitized node needs a whole core to keep up with a flood, so those tests run last, by themselves.
 test-asan: test-packages asan
-	@$(CTEST) --test-dir $(BUILD)/asan
+	@$(CTEST) --test-dir $(BUILD)/asan -E '^hostile'
+	@$(CTEST) --test-dir $(BUILD)/asan -R '^hostile'
 
 test-tsan: tsan
 	@$(CTEST) --test-dir $(BUILD)/tsan -R "^($$(echo $(THREADED) | tr ' ' '|'))(\.[0-9]+)?$$"

@@ -4,6 +4,7 @@
 
 #include <csignal>
 
+#include "clients/cpp/producer.h"
 #include "quorum/configuration.h"
 #include "quorum/vote.h"
 #include "tests/hostile/rogue.h"
@@ -62,12 +63,16 @@ class HostileLies : public testing::Test {
 
 TEST_F(HostileLies, InVotesCountOnlyOnce) {
   const auto committed = [&] { return vouch_for_the_tip(), victims_stream().next_committed() - 1; };
-  network.stop(kSpare, SIGKILL);
   ASSERT_TRUE(saves_a_batch());
-  ASSERT_TRUE(eventually([&] { return committed() == 1; }));
+  ASSERT_TRUE(eventually([&] { return rogue->flush(), victims_stream().next_committed() == 2; }));
 
+  // The victim saves only while its lease lasts, so the producer stands ready.
+  const ledger::SigningKey key = ledger::read_key_file(network.member(kVictim).producer_key).value();
+  const auto producer = client::Producer::open(network.api(kVictim), key, {}).value();
   network.process(kBystander).signal(SIGSTOP);
-  EXPECT_TRUE(saves_a_batch());
+  network.stop(kSpare, SIGKILL);
+  producer->submit(std::string{"paid again"}, [](const auto& receipt) { EXPECT_TRUE(receipt.ok()); });
+  EXPECT_TRUE(eventually([&] { return victims_stream().tip().next_sequence() == 3; }));
   for (int lies = 0; lies < 200; ++lies) ASSERT_EQ(committed(), 1);
   network.process(kBystander).signal(SIGCONT);
   EXPECT_TRUE(eventually([&] { return committed() == 2; }));
