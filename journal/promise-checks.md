@@ -782,3 +782,5 @@ the mended answer of `Fetch` and the last changes to rates have had no outside c
 
 Still to be played on real nodes under load: a suspension, archives that are killed, a loss of power during direct writes, and a storm on a starved core.
 Nobody else has read the second checker's changes yet.
+
+Afterwards one of the authors ran four short audits on a1d72b3c, with seeds 53101 to 53104, on a loaded machine. Between them they kept 28 of the audit's promises and broke none. The others were not tried.

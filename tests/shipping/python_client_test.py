@@ -139,10 +139,10 @@ class Saving(ClientTest):
         self.assertIsInstance(producer.submit(b"pay B", sequence=1).exception(PATIENCE), Refused)
 
     def test_the_oldest_batch_of_a_wiped_node_lies_at_the_floor(self):
-        origin, wiped, _ = start(lay_out(self, 3, "--retention", "1 s"))
+        origin, wiped, _ = members = start(lay_out(self, 3, "--retention", "1 s"))
         producer = self.producer(origin, patience=PATIENCE)
         producer.submit(b"trimmed").result(PATIENCE)
-        eventually(lambda: origin.node.status().members[0].first_sequence > 1, "a trim")
+        eventually(lambda: all(it.node.status().members[0].first_sequence > 1 for it in members), "a trim")
         wiped.stop()
         shutil.rmtree(wiped.home / "data" / "replicas")
         wiped.start()
