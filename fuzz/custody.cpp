@@ -13,20 +13,16 @@ std::vector<Bytes> examples() {
   using namespace custody;
   const ledger::Seal seal = sample_blocks(1).front().seal();
   Memory memory;
-  memory.peers = {{.promised = 4, .served = Attestation{4}}};
   memory.forks[member_at(0)] = {seal, seal};
   memory.consumers.named["ledger"].cursor.positions[member_at(1)] = {3, 5};
-  return {encode(Note{.claim = Claim{8, 100},
-                      .attestation = Attestation{8},
-                      .answer = Answer{.end = 100},
-                      .kept = Attestation{}}),
+  return {encode(Note{.pulse = {8, 100}, .saved = 3}),
           encode(Message{ChainQuery{member_at(1), {2, {3}}}}),
           encode(Message{ChainReply{.instead = seal}}),
           encode(Message{Fork{seal, seal}}),
           encode(Message{FragmentRequest{{Subject::Kind::kFloor, member_at(1)}, 900}}),
           encode(Message{KeepingQuery{{member_at(1)}}}),
           encode(Message{Keeping{7, {{member_at(1), {2, 3, 4, true}}}, Keeping::Signed{}}}),
-          encode(Message{CutoffNews{member_at(1), {{1}, {{{2, 3, 4}, true}}}, true, 2}}),
+          encode(Message{BranchReply{.proof = {{.promises = {{member_at(1), {}}}}}, .promises = 1}}),
           encode(Message{Fragment{.version = 2, .size = 3, .bytes = {1, 2, 3}}}),
           Bytes{0xc2, 0x3e, 0xff, 0xff, 0xff, 0x04},  // an unknown field that claims 10 MB
           encode_record(memory)};
@@ -37,7 +33,7 @@ void check(ByteView input) {
   check_round_trip(input, custody::parse_message);
   if (const auto memory = custody::parse_record<custody::Memory>(input))
     TALLYRUN_CHECK(custody::parse_record<custody::Memory>(encode_record(*memory)) == memory);
-  for (const std::string_view name : {"custody", "floors", "producers", "reservations"})
+  for (const std::string_view name : {"custody", "floors", "producers"})
     custody::migrate_record(name, custody::untagged::kFormat5, input).IgnoreError();
   custody::migrate_record("custody", custody::untagged::kFormat3, input).IgnoreError();
 }

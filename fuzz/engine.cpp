@@ -1,5 +1,7 @@
 // Three live engines with saved and trimmed history, and whatever a fourth member says to them meanwhile.
 //   input = (action:1 member:1 length bytes)*
+#include <fmt/format.h>
+
 #include <bitset>
 
 #include "custody/talking/message.h"
@@ -86,8 +88,8 @@ class Story {
     for (const auto& [peer, text] : actions.notes) {
       const std::optional<Note> heard = parse_note(text);
       std::optional<Note> own = parse_note(network_.node(kLiar).notes[peer]);
-      if (!heard || !heard->claim || !own) continue;
-      if (std::exchange(own->promised, heard->claim->incarnation) != heard->claim->incarnation)
+      if (!heard || heard->settled || !own) continue;
+      if (std::exchange(own->echo.epoch, heard->pulse.epoch) != heard->pulse.epoch)
         network_.tell(kLiar, index_of(peer), *own);
     }
     for (const auto& [peer, text] : actions.messages) {
@@ -129,26 +131,25 @@ std::vector<Bytes> examples() {
   const ledger::HashedBlock block =
       seal_block({past().roster->network, liar, next}, own.tip, {}, engine::test_key(kLiar), own.seal.terms);
   const ChainQuery query{honest, Landmark::at(end.tip)};
-  const Attestation largest{next, UINT64_MAX, std::vector(kConsumersMax, UINT32_MAX), UINT64_MAX};
   const KeepingQuery crowd{std::vector(KeepingQuery::kStreamsMax, honest)};
 
-  const Bytes wait = step(Action::kWait), agree = step(Action::kNote, encode(Note{.answer = Answer{}}));
+  const Bytes wait = step(Action::kWait), agree = step(Action::kNote, encode(Note{}));
   const auto offer = [](const Note& note, const Bytes& document) {
     return std::vector{step(Action::kDocument, document), step(Action::kNote, encode(note))};
   };
   const std::vector<std::vector<Bytes>> stories{
-      {say(query), say(ChainReply{query, true, end.seal, 1000, 2, next, 3}), say(Fork{own.seal, end.seal})},
+      {say(query), say(ChainReply{query, true, end.seal, 1000, 2, next}), say(Fork{own.seal, end.seal})},
       {say(crowd), say(KeepingQuery{{liar}}),
        say(Keeping{next, {{honest, {2, 3, 2, true}}}, Keeping::Signed{}})},
-      {say(FragmentRequest{}), say(RosterDigest{1}), say(IncarnationQuery{1}), say(IncarnationEnd{1, 1})},
+      {say(FragmentRequest{}), say(RosterDigest{1}), say(BranchQuery{}), say(BranchReply{})},
+      {say(OrphanOffer{{1}}), say(OrphanVerdict{{1}, true})},
       {frame(multicast::Chunk{multicast::Leg::kFanOut, liar, own.tip.offset, block.bytes.view()}),
        frame(multicast::Request{honest, {0, 1000}}), frame(multicast::Have{honest, 1000})},
       offer({.roster_version = 2}, encode(*past().roster)),
       offer({.floor = 2, .floor_held = 2}, encode(ledger::Floor{end, {{liar, {}}}})),
       offer({.proposal = 1, .held = ledger::Reach::at(end.tip)}, encode(own)),
-      offer({.saved = 2, .claim = Claim{next, 1, true}, .hurry = true, .attestation = largest}, {}),
-      {step(Action::kWipe),
-       step(Action::kNote, encode(Note{.answer = Answer{1000, {5}, true}, .kept = largest}))}};
+      offer({.pulse = {next, UINT64_MAX}, .saved = 2, .hurry = true}, {}),
+      {step(Action::kWipe), step(Action::kNote, encode(Note{.held = {1000}}))}};
 
   std::vector<Bytes> inputs;
   for (const std::vector<Bytes>& story : stories) {

@@ -12,6 +12,7 @@
 #include "lab/member/trial.h"
 #include "lab/nats/nats.h"
 #include "lab/remote/drive.h"
+#include "lab/remote/host.h"
 #include "lab/remote/time_service.h"
 #include "lab/run/run.h"
 #include "lab/run/tallyrun_system.h"
@@ -37,6 +38,8 @@ struct Arguments {
   double nats_link_use = kNatsLinkUse;
   std::optional<ledger::FeatureLevel> feature_level;
   int port = 7400;
+  bool emulated = false, open_apis = false;
+  std::string name;
   std::string listen = "0.0.0.0:7399";
 };
 
@@ -86,8 +89,7 @@ Result do_member(const Arguments& arguments) {
 }
 
 Result do_run(const Arguments& arguments) {
-  if (const Setup& setup = arguments.setup;
-      setup.system == "nats" && (setup.committed || setup.tentative || setup.certificates))
+  if (const Setup& setup = arguments.setup; setup.system == "nats" && (setup.tentative || setup.certificates))
     return absl::InvalidArgumentError("NATS has no commits and no certificates");
   const auto history = run(arguments.setup, *system_for(arguments), arguments.run);
   return history.ok() ? present(*history, arguments) : history.status();
@@ -105,7 +107,14 @@ Result do_check(const Arguments& arguments) {
 }
 
 Result do_layout(const Arguments& arguments) {
-  return passed_if(lay_out(arguments.setup, arguments.hosts, arguments.port, arguments.drive.network));
+  const auto write = arguments.emulated ? lay_out_emulated : lay_out;
+  return passed_if(write(arguments.setup, arguments.hosts, arguments.port, arguments.drive.network));
+}
+
+Result do_host(const Arguments& arguments) {
+  return passed_if(
+      host_sites(arguments.setup, {node_program(arguments), arguments.drive.network, arguments.hosts,
+                                   arguments.name, arguments.port, arguments.open_apis}));
 }
 
 Result do_drive(const Arguments& arguments) {
@@ -141,7 +150,6 @@ void add_scenario_options(CLI::App& command, Arguments& arguments) {
 }
 
 void add_client_options(CLI::App& command, Setup& setup) {
-  command.add_flag("--committed", setup.committed, "Scores subscribers that read only what is committed");
   command.add_flag("--tentative", setup.tentative,
                    "Adds at each site a subscriber that reads before the commit");
   command.add_flag("--certificates", setup.certificates,
@@ -202,6 +210,8 @@ void add_run_options(CLI::App& command, Arguments& arguments) {
   command.add_option("--patience", options.patience_s,
                      "Seconds of silence that end the drain, or mean a hang");
   command.add_option("--drain", options.drain_s_max, "Seconds after which the drain ends in any case");
+  command.add_option("--saves-afterwards", options.saves_afterwards,
+                     "Further batches that each node must save in the drain");
   // Shows that the lab catches a node that does not sync; there is no figure. Off, since every run then
   // fails. For testing the lab itself: journal/lab-durability.md.
   command.add_flag("--ignore-syncs", options.ignore_syncs, "Plants a bug: the nodes' syncs do nothing");
@@ -224,15 +234,29 @@ void add_member_options(CLI::App& command, Arguments& arguments, member::Options
   add("--block-batches", options.block_batches, "Batches in each of the others' blocks")
       ->check(CLI::Range(1, 16'384));
   add("--coalesced", options.coalesced_max, kCoalescedHelp)->check(kCoalescedRange);
+  add("--subscriptions", options.subscriptions, "Between which the ledger divides the streams")
+      ->check(CLI::Range(1, 16));
+  command.add_flag("--tentative", options.tentative, "Read without waiting for the votes");
   add("--warmup", options.warmup_s, "Seconds")->check(CLI::NonNegativeNumber);
   add("--measure", options.measure_s, "Seconds")->check(CLI::PositiveNumber);
   add("--retention", options.retention_s, "Seconds")->check(CLI::PositiveNumber);
-  command.add_flag("--committed", options.committed, "The subscriber reads only what is committed");
   add("--seed", options.seed, "Of the load");
   add("--directory", options.directory, "A real disk")->check(CLI::ExistingDirectory);
   add("--log", options.log, "A file for the node's log");
   command.add_option("--program", arguments.program, "The node's program; default: beside this one");
   command.add_option("--json", arguments.json, "Writes the report");
+}
+
+void add_host_options(CLI::App& command, Arguments& arguments) {
+  add_scenario_options(command, arguments);
+  command.add_option("--network", arguments.drive.network, "What `layout --emulated` wrote")->required();
+  command.add_option("--hosts", arguments.hosts, "As `layout` was given them")->required()->delimiter(',');
+  command.add_option("--name", arguments.name, "This host, among them")->required();
+  command.add_option("--port", arguments.port, "UDP, between the hosts")->check(CLI::Range(1, 65535));
+  command.add_option("--program", arguments.program, "The node's program; default: beside this one");
+  // Lets the clients outlive this host; there is no figure. Off, since whoever reaches the host can then use
+  // its nodes. For a host that is to lose power: journal/separate-machines.md.
+  command.add_flag("--open-apis", arguments.open_apis, "Lets anybody use the nodes at this host's address");
 }
 
 void add_drive_options(CLI::App& command, Arguments& arguments) {
@@ -289,7 +313,9 @@ void add_commands(CLI::App& program, ExitCode& code) {
       ->delimiter(',');
   layout.add_option("--port", arguments->port, "The first; each site of a host takes two")
       ->check(CLI::Range(1, 65534));
+  layout.add_flag("--emulated", arguments->emulated, "For `host`; prints each host's sites");
 
+  add_host_options(add("host", "Several machines: runs some nodes on emulated links", do_host), *arguments);
   add_drive_options(add("drive", "Several machines: runs the clients of some sites", do_drive), *arguments);
   add("clock", "Several machines: tells the time until Ctrl-C", do_clock)
       .add_option("--listen", arguments->listen, "UDP");

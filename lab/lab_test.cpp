@@ -83,15 +83,24 @@ TEST_F(Lab, FindsNoViolationOnEightSaturatedSitesNorInTheirSavedHistory) {
   EXPECT_EQ(report(), first);
 }
 
+// How much is saved among the faults depends on the machine. That every node saves again does not.
 TEST_F(Lab, FindsNoViolationUnderEveryKindOfEvent) {
-  ASSERT_EQ(start_run({"lab/short-faults.toml"}).wait(), 0) << output();
-  const nlohmann::json sites = report()["sites"];
-  for (const auto& site : sites) EXPECT_GT(site["saved"], 100) << output();
+  ASSERT_EQ(
+      start_run({"lab/short-faults.toml", "--saves-afterwards=101", "--history", folder / "history"}).wait(),
+      0)
+      << output();
+  EXPECT_GT(report()["saved"], 0) << output();
+  const History history = read_history(folder / "history").value();
+  const auto is_saved_afterwards = [end = scenario_of(history.setup)->load_end()](const Offer& offer) {
+    return offer.due > end && offer.outcome == Outcome::kSaved;
+  };
+  for (const SiteHistory& site : history.sites)
+    EXPECT_GT(std::ranges::count_if(site.offers, is_saved_afterwards), 100) << output();
 }
 
 TEST_F(Lab, FindsNoViolationInCommitsOrCertificatesUnderEveryKindOfEvent) {
-  ASSERT_EQ(start_run({"lab/short-faults.toml", "--committed", "--tentative", "--certificates", "--history",
-                       folder / "history"})
+  ASSERT_EQ(start_run({"lab/short-faults.toml", "--tentative", "--certificates", "--saves-afterwards=101",
+                       "--history", folder / "history"})
                 .wait(),
             0)
       << output();
@@ -195,7 +204,6 @@ TEST_F(Lab, HasOneRealMemberDeliverRelayServeAndTrimAmongStandIns) {
                     "--measure=20",
                     "--retention=4",
                     "--own=1",
-                    "--committed",
                     "--link=1000",
                     "--coalesced=4",
                     "--block-batches=3",
@@ -211,6 +219,14 @@ TEST_F(Lab, HasOneRealMemberDeliverRelayServeAndTrimAmongStandIns) {
         "below_floors_mb", "delivery_p99_ms", "relay_p99_ms", "node_cores"})
     EXPECT_GT(figures.at(key), 0) << key;
   EXPECT_TRUE(fs::is_empty(disk()));
+}
+
+TEST_F(Lab, ReadsEveryStreamOfOneRealMemberOnceThroughSeveralSubscriptions) {
+  const Words words{"member",  "--members=8", "--subscriptions=3",   "--in=20",     "--out=80",
+                    "--own=1", "--link=1000", "--warmup=1",          "--measure=3", "--directory",
+                    disk(),    "--json",      folder / "report.json"};
+  ASSERT_EQ(start("tallyrun-lab", words).wait(), 0) << output();
+  EXPECT_GT(report().at("delivery_p99_ms"), 0);
 }
 
 int first_of_free_ports(int count) {

@@ -10,12 +10,16 @@
  *              that they are current and hold nothing
  *   G0, G1, G2 the honest voters of each generation, as bits
  *   STARTS     up to two starts, of which LOSSES are on an old or empty disk
+ *   SPARES     the voters that have a second node, as bits. Any number of them may go on with its disk
  *   BUG_...    breaks one rule
  *
  * Any step may wait for ever, and no vote is lost. So a block counts as committed once some member could count it.
  */
 #ifndef LIARS
 #define LIARS 0
+#endif
+#ifndef SPARES
+#define SPARES 0
 #endif
 #define BIT(i) (1 << (i))
 #define IN(set, i) (((set) >> (i)) & 1)
@@ -143,6 +147,11 @@ inline ask(other) {
 #else
 #define BLOCKING(k) (seats[k] - quorum[k] + 1)
 #endif
+#ifdef BUG_SPARES_ARE_EVERY_VOTER
+#define HEARS_NO_SPARE true
+#else
+#define HEARS_NO_SPARE ((SPARES & ~(intact[me] | ((standing[me] >= INTACT) << me))) == 0)
+#endif
 inline judge() {
   holds = true; by_quorum = true;
 #ifdef BUG_ONLY_NEW_ANSWERS
@@ -153,7 +162,7 @@ inline judge() {
     set = AMONG(heard[me] | BIT(me), k) >= quorum[k] &&
           AMONG(intact[me] | ((standing[me] >= INTACT) << me), k) >= BLOCKING(k);
     by_quorum = by_quorum && set;
-    holds = holds && (set || AMONG(heard[me] | BIT(me), k) == seats[k])
+    holds = holds && (set || (AMONG(heard[me] | BIT(me), k) == seats[k] && HEARS_NO_SPARE))
   }
 #ifdef BUG_EVERY_VOTER_MAKES_READY
   by_quorum = holds;
@@ -182,7 +191,7 @@ inline start() {
 inline lose_disk(kept) {
   d_step {
     started < STARTS && lost < LOSSES &&
-        SIZE(forgetful | BIT(me)) < quorum[0] && SIZE(forgetful | BIT(me)) < quorum[LAST];
+        SIZE((forgetful | BIT(me)) & ~SPARES) < quorum[0] && SIZE((forgetful | BIT(me)) & ~SPARES) < quorum[LAST];
     forgetful = (lost + 1 < LOSSES -> forgetful | BIT(me) : 0);
     lost++; block[me] = kept; standing[me] = BEHIND; roster[me] = 0; settled[me] = 0; starts[me] = 0;
     start()

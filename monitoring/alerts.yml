@@ -22,11 +22,18 @@ groups:
         annotations:
           summary: "{{ $labels.member }} has signed two histories, and its stream is halted."
 
-      - alert: TallyrunStreamDisputed
-        expr: tallyrun_member_disputed == 1
+      - alert: TallyrunBatchesSetAside
+        expr: tallyrun_orphans_set_aside_total > 0
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.instance }} may have read batches of {{ $labels.member }} that others have not; see its log."
+          summary: "{{ $labels.instance }} could not save again some batches that had receipts; its log names the file."
+
+      - alert: TallyrunStreamFrozen
+        expr: tallyrun_member_frozen == 1
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "The voters cannot agree where a roster takes effect in the stream of {{ $labels.member }}; see the log of {{ $labels.instance }}."
 
       - alert: TallyrunStreamInvalid
         expr: tallyrun_member_invalid == 1
@@ -57,7 +64,7 @@ groups:
         expr: tallyrun_roster_conflict == 1
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.instance }} has seen two signed rosters that conflict; the governors must overrule one."
+          summary: "{{ $labels.instance }} has seen two rosters in force that conflict; the governors must give up one side."
 
       - alert: TallyrunRosterChanged
         expr: changes(tallyrun_roster_version[30m]) > 0

@@ -74,4 +74,4 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical, instance: a}
             exp_annotations:
-              summary: "a has seen two signed rosters that conflict; the governors must overrule one."
+              summary: "a has seen two rosters in force that conflict; the governors must give up one side."

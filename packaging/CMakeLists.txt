@@ -14,7 +14,7 @@ endif()
 
 set(CMAKE_INSTALL_DEFAULT_COMPONENT_NAME node)
 install(TARGETS tallyrun)
-install(FILES tallyrun.service DESTINATION /lib/systemd/system)
+install(FILES tallyrun.service tallyrun-port.service DESTINATION /lib/systemd/system)
 install(FILES sysusers.conf DESTINATION lib/sysusers.d RENAME tallyrun.conf)
 install(FILES tmpfiles.conf DESTINATION lib/tmpfiles.d RENAME tallyrun.conf)
 install(FILES sysctl.conf DESTINATION lib/sysctl.d RENAME 30-tallyrun.conf)

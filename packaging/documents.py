@@ -9,6 +9,7 @@ REPOSITORY = Path(__file__).resolve().parents[1]
 TOP_PAGES = ("README.md", "CHANGELOG.md", "SECURITY.md")
 # Where the repository's files are installed, as seen from the manual.
 PLACES = {
+    "docs/README.md": "index.md",
     "docs/": "",
     "proto/": "../../tallyrun/proto/",
     "monitoring/alerts.yml": "../../tallyrun/alerts.yml",
@@ -33,7 +34,8 @@ def relinked(page: Path) -> str:
 def main(folder: Path) -> None:
     shutil.copytree(REPOSITORY / "docs", folder, dirs_exist_ok=True)
     for page in (*REPOSITORY.glob("docs/*.md"), *(REPOSITORY / name for name in TOP_PAGES)):
-        (folder / page.name).write_text(relinked(page))
+        name = PLACES.get(str(page.relative_to(REPOSITORY)), page.name)
+        (folder / name).write_text(relinked(page))
 
 
 if __name__ == "__main__":

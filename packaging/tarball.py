@@ -43,8 +43,8 @@ def lay_out(build: Path, top: Path) -> None:
     (top / "bin").rename(top / "libexec")
     (top / "lib").rename(top / "etc")
     (staged / "lib/systemd").rename(top / "etc/systemd")
-    unit = top / "etc/systemd/system/tallyrun.service"
-    unit.write_text(unit.read_text().replace("/usr/", "/opt/tallyrun/").replace("man:tallyrun(1) ", ""))
+    for unit in (top / "etc/systemd/system").iterdir():
+        unit.write_text(unit.read_text().replace("/usr/", "/opt/tallyrun/").replace("man:tallyrun(1) ", ""))
 
     libraries = libraries_of(top / "libexec/tallyrun")
     for folder, files in (("bin", {"tallyrun": build / "packaging/launcher"}), ("lib", libraries)):

@@ -10,7 +10,7 @@ if(NOT TALLYRUN_SANITIZE)
 endif()
 
 # `make sim` runs more.
-add_test(NAME seeds COMMAND tallyrun-sim --seeds 1..200 --jobs 4)
+add_test(NAME seeds COMMAND nice -n 8 $<TARGET_FILE:tallyrun-sim> --seeds 1..200 --jobs 4)
 set_tests_properties(seeds PROPERTIES COST 200)
 
 # `make planted-bugs` is slow and seldom run, so this notices when the code has moved away from a patch.

@@ -36,11 +36,11 @@ class Governance : public UnderLoad {
       roster.sign(*ledger::read_key_file(network_.governor_key(governor)));
     return ledger::to_toml(roster);
   }
-  bool all_have(std::uint64_t version, bool conflict = false) {
+  bool all_have(std::uint64_t version) {
     return eventually([&] {
       for (std::size_t member = 0; member < network_.size(); ++member) {
         const v1::NodeStatus status = network_.api(member).status().value_or(v1::NodeStatus{});
-        if (status.roster_version() != version || status.roster_conflict() != conflict) return false;
+        if (status.roster_version() != version || status.roster_conflict()) return false;
       }
       return true;
     });
@@ -90,7 +90,7 @@ TEST_F(Governance, NobodyIsImpersonatedAndALostKeyTakesTheRecoveryQuorum) {
   ASSERT_TRUE(load_->flows());
 }
 
-TEST_F(Governance, AStaleEditUndoesNoRevocationAndItsConflictIsOverruled) {
+TEST_F(Governance, AStaleEditUndoesNoRevocationAndItsGovernorsAreToldWhy) {
   const std::string second = make_key(file("second.key"));
   ASSERT_RAN(network_.edit_roster({"add-producer", "node2", "second", "--key", second}));
   ASSERT_TRUE(network_.publish_roster(0));
@@ -115,27 +115,23 @@ TEST_F(Governance, AStaleEditUndoesNoRevocationAndItsConflictIsOverruled) {
           .ok());
   network_.configure(3, [&](node::Config& config) { config.roster = file("stale.toml"); });
   network_.start(3);
-  ASSERT_TRUE(all_have(3, /*conflict=*/true));
-  expect_all_logged("level=error event=roster_conflict");
-  EXPECT_THAT(tallyrun({"status", "--config", network_.member(0).config_file}).output, HasSubstr("CONFLICT"));
-  EXPECT_TRUE(
-      absl::IsAborted(network_.api(2).apply_roster(*node::read_text_file(file("stale.toml"))).status()));
+  ASSERT_TRUE(all_have(3));
+  for (const std::size_t member : {2, 3}) {
+    const absl::Status lost =
+        network_.api(member).apply_roster(*node::read_text_file(file("stale.toml"))).status();
+    EXPECT_THAT(lost.ToString(), ContainsRegex("ABORTED.*can never take effect.*'second' is revoked"));
+  }
   ASSERT_TRUE(load_->flows());
-
-  EXPECT_THAT(at(0, "fetch").output, HasSubstr("CONFLICT"));
-  EXPECT_THAT(network_.roster({"overrule", file("rival.toml")}).output,
-              ContainsRegex("DROPPED from [^\n]*rival.toml: node1's weight changes from 1 to 2"));
-  for (const std::size_t governor : {0, 1, 2}) ASSERT_RAN(sign(governor));
-  ASSERT_RAN(at(1, "apply"));
-  ASSERT_TRUE(all_have(5));
   const auto revoked = client::Producer::open(network_.api(2), *ledger::read_key_file(file("second.key")));
   EXPECT_TRUE(!revoked.ok() || absl::IsPermissionDenied((*revoked)->save("too late").status()));
 
   // Its file still holds the roster that lost.
   network_.stop(3, SIGKILL);
   network_.start(3);
-  ASSERT_TRUE(all_have(5));
+  ASSERT_TRUE(all_have(3));
   ASSERT_TRUE(load_->flows());
+  ASSERT_RAN(stale({"fetch", "--node", network_.member(3).config.api_listen}));
+  EXPECT_THAT(stale({"log"}).output, AllOf(HasSubstr("is revoked"), testing::Not(HasSubstr("weight"))));
 }
 
 TEST_F(Governance, TwoGovernorsOfThreeWhoSignedDifferentProposalsAgreeOnOne) {
@@ -176,7 +172,7 @@ TEST_F(Governance, AReplacedRemovalRemovesNobodyThoughAMemberThatWasAwayStartsFr
   ASSERT_TRUE(load_->flows());
 }
 
-TEST_F(Governance, AForgottenProposalThatIsCompletedLaterCanStillBeVoided) {
+TEST_F(Governance, AForgottenProposalThatIsCompletedLaterRemovesNobody) {
   ASSERT_RAN(network_.roster({"remove", "node1"}));
   ASSERT_RAN(sign(2));
   const std::string revived = force(*node::read_proposal(network_.proposal()), {1});
@@ -184,11 +180,7 @@ TEST_F(Governance, AForgottenProposalThatIsCompletedLaterCanStillBeVoided) {
   ASSERT_RAN(network_.edit_roster({"set", "node1", "--weight", "2"}));
   ASSERT_TRUE(network_.publish_roster(0));
   ASSERT_TRUE(absl::IsAborted(network_.api(0).apply_roster(revived).status()));
-
-  EXPECT_THAT(at(0, "fetch").output, HasSubstr("CONFLICT"));
-  ASSERT_RAN(network_.edit_roster({"replace", file("rival.toml")}));
-  ASSERT_TRUE(network_.publish_roster(0));
-  ASSERT_TRUE(all_have(4));
+  ASSERT_TRUE(all_have(2));
   EXPECT_EQ(network_.api(0).status()->members_size(), 4);
 }
 
@@ -207,7 +199,7 @@ TEST(GovernorsFloor, LetsAStreamGoOnWhenEveryCopyOfItIsLost) {
   EXPECT_THAT(network.enact_proposal().output, HasSubstr("1 more governor"));
   EXPECT_THAT(network.roster({"sign", "--yes", "--key", network.governor_key(2)}).output,
               AllOf(HasSubstr("node0's stream gets a floor after batch 1 "), HasSubstr("WARNING")));
-  ASSERT_RAN(network.roster({"apply", "--offline"}));
+  ASSERT_RAN(network.roster({"apply", "--node", network.member(1).config.api_listen}));
 
   for (const std::size_t member : {0, 1}) network.stop(member, SIGKILL);
   for (const std::size_t member : {0, 1})
@@ -217,10 +209,12 @@ TEST(GovernorsFloor, LetsAStreamGoOnWhenEveryCopyOfItIsLost) {
   EXPECT_THAT(submit("kept").output, HasSubstr("saved as batch 2 of node0"));
   for (const std::size_t member : {0, 1, 2}) {
     EXPECT_THAT(network.log(member), HasSubstr("node0's stream gets a floor"));
-    EXPECT_EQ(tallyrun({"tail", "--config", network.member(member).config_file, "--from", "oldest", "--raw",
-                        "--count", "1"})
-                  .output,
-              "kept\n");
+    const Ran read = tallyrun({"tail", "--config", network.member(member).config_file, "--from", "oldest",
+                               "--raw", "--count", "1"});
+    // A reader is told if the commit takes longer than a lease.
+    const std::string notices = "(tallyrun: (waiting|this may have to wait)[^\n]*\n)*";
+    EXPECT_THAT(read.output, testing::MatchesRegex(std::string{notices}.append("kept\n").append(notices)));
+    EXPECT_EQ(read.exit_code, 0);
   }
 }
 

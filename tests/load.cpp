@@ -34,7 +34,8 @@ void Load::produce_at(std::size_t member, const std::filesystem::path& key_file)
   auto producer = client::Producer::open(network_.api(member), ledger::read_key_file(key_file).value(),
                                          {.patience = 120s});
   ASSERT_EQ(producer.status(), absl::OkStatus());
-  Writer& writer = writers_.emplace_back(Writer{.member = member, .producer = *std::move(producer)});
+  Writer& writer = writers_.emplace_back(
+      Writer{.member = member, .origin = network_.member(member).id, .producer = *std::move(producer)});
   writer.thread = std::jthread{[this, &writer, seed = writers_.size()] { write(writer, seed); }};
 }
 
@@ -76,7 +77,7 @@ void Load::submit(Writer& writer, const std::string& payload) {
                             }
                             ASSERT_EQ(receipt.status(), absl::OkStatus()) << "at node" << writer.member;
                             ++writer.saved;
-                            EXPECT_EQ(receipt->origin, member_at(writer.member));
+                            EXPECT_EQ(receipt->origin, writer.origin);
                             EXPECT_TRUE(saved_[receipt->origin].emplace(receipt->sequence, digest).second)
                                 << "a sequence was given twice";
                           });

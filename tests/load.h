@@ -40,6 +40,7 @@ class Load {
 
   struct Writer {
     std::size_t member = 0;
+    MemberId origin{};
     std::size_t unanswered = 0;
     std::size_t saved = 0;
     bool stopping = false, may_halt = false;

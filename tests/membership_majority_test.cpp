@@ -1,4 +1,4 @@
-// Members are added and removed one at a time, at a node that is in touch with a majority.
+// Members are added and removed one at a time, by a quorum of the voters.
 #include <gmock/gmock.h>
 
 #include "tests/network.h"
@@ -20,23 +20,27 @@ Ran enact_at(const Network& network, std::size_t node, const std::vector<std::st
   return apply_at(network, node);
 }
 
-TEST(HalfANetwork, RemovesAMemberOfTheOtherHalfOnlyByHand) {
+TEST(HalfANetwork, RemovesAMemberOfTheOtherHalfOnlyAsALastResort) {
   Network network{4};
   for (const std::size_t member : {0, 1}) network.start(member);
   ASSERT_TRUE(eventually([&] { return network.api(0).status().ok(); }));
-  EXPECT_THAT(enact_at(network, 0, {"remove", "node3"}).output, HasSubstr("takes a majority"));
+  EXPECT_THAT(enact_at(network, 0, {"remove", "node3"}).output, HasSubstr("have not committed"));
   EXPECT_EQ(network.api(0).status()->roster_version(), 1);
 
-  ASSERT_EQ(network.roster({"apply", "--offline"}).exit_code, 0);
-  ASSERT_EQ(apply_at(network, 0).exit_code, 0);
-  EXPECT_EQ(network.api(0).status()->roster_version(), 2);
+  EXPECT_THAT(enact_at(network, 0, {"last-resort", "node2", "--amend"}).output, HasSubstr("1 more governor"));
+  ASSERT_EQ(network.roster({"sign", "--yes", "--key", network.governor_key(2)}).exit_code, 0);
+  EXPECT_THAT(apply_at(network, 0).output, HasSubstr("Apply it at each voter's node"));
+  ASSERT_TRUE(eventually([&] { return network.api(1).status().ok(); }));
+  ASSERT_EQ(apply_at(network, 1).exit_code, 0);
+  EXPECT_EQ(network.api(0).status()->members_size(), 2);
+  EXPECT_TRUE(eventually([&] { return network.api(0).status()->ready(); }));
 }
 
 TEST(HalfANetwork, DoesNotCountThoseThatItHeardAMomentAgo) {
   Network network{4};
   ASSERT_TRUE(network.start_all());
   for (const std::size_t member : {2, 3}) network.stop(member, SIGKILL);
-  EXPECT_THAT(enact_at(network, 0, {"remove", "node3"}).output, HasSubstr("takes a majority"));
+  EXPECT_THAT(enact_at(network, 0, {"remove", "node3"}).output, HasSubstr("have not committed"));
 }
 
 TEST(Newcomers, ThatHaveNotStartedCannotOutnumberTheOthers) {
@@ -54,7 +58,7 @@ TEST(Newcomers, ThatHaveNotStartedCannotOutnumberTheOthers) {
   EXPECT_THAT(enact_at(network, 0, {"add", entries[0], entries[1]}).output, HasSubstr("but no more"));
   EXPECT_EQ(enact_at(network, 0, {"add", entries[0]}).exit_code, 0);
   EXPECT_EQ(enact_at(network, 0, {"add", entries[1]}).exit_code, 0);
-  EXPECT_THAT(enact_at(network, 0, {"add", entries[2]}).output, HasSubstr("takes a majority"));
+  EXPECT_THAT(enact_at(network, 0, {"add", entries[2]}).output, HasSubstr("have not committed"));
 }
 
 }  // namespace

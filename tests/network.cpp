@@ -6,6 +6,7 @@
 
 #include "ledger/governance.h"
 #include "ledger/roster_file.h"
+#include "ledger/test_votes.h"
 #include "node/proposal.h"
 #include "node/text_file.h"
 
@@ -109,10 +110,19 @@ Ran Network::edit_roster(std::vector<std::string> arguments) {
   return proposed.exit_code == 0 ? enact_proposal() : proposed;
 }
 
+void Network::commit_roster() const {
+  ledger::Roster roster = ledger::read_roster_file(edited_roster()).value();
+  roster.commit = endorse(*roster.parent.roster, roster.digest(), [&](const ledger::Member& voter) {
+    return ledger::read_key_file(directory() / voter.name / "member.key").value();
+  });
+  EXPECT_EQ(node::write_text_file(edited_roster(), ledger::to_toml(roster)), absl::OkStatus());
+}
+
 bool Network::publish_roster(std::size_t through) {
   const absl::StatusOr<std::uint64_t> version =
       api(through).apply_roster(node::read_text_file(edited_roster()).value());
   EXPECT_EQ(version.status(), absl::OkStatus());
+  EXPECT_EQ(this->roster({"fetch", "--node", member(through).config.api_listen}).exit_code, 0);
   const ledger::Roster roster = ledger::read_roster_file(edited_roster()).value();
   return std::all_of(processes_.begin(), processes_.end(), [&](const auto& running) {
     const client::Node node = api(running.first);
@@ -122,10 +132,10 @@ bool Network::publish_roster(std::size_t through) {
   });
 }
 
-std::size_t Network::adopt(const std::string& name) {
+std::size_t Network::adopt(const std::string& name, std::optional<MemberId> id) {
   const std::filesystem::path home = directory() / name;
-  layout_.members.push_back({member_at(size()), home / "node.toml", node::producer_key_file(home),
-                             node::load_config(home / "node.toml").value()});
+  layout_.members.push_back({id.value_or(member_at(size())), home / "node.toml",
+                             node::producer_key_file(home), node::load_config(home / "node.toml").value()});
   return size() - 1;
 }
 

@@ -49,6 +49,8 @@ class Network {
   Ran enact_proposal() const;
   // Both of these.
   Ran edit_roster(std::vector<std::string> arguments);
+  // As if the voters had committed the edited roster, and stopped before they knew it.
+  void commit_roster() const;
   // Hands that copy to one node, and waits until all that are running have it.
   [[nodiscard]] bool publish_roster(std::size_t through);
   std::filesystem::path edited_roster() const { return directory() / "edited.toml"; }
@@ -57,7 +59,8 @@ class Network {
     return layout_.governor_keys.at(index);
   }
   // Takes in a member that was made in the directory of that name. Returns its index.
-  std::size_t adopt(const std::string& name);
+  // With an `id`, it is a second node of that member.
+  std::size_t adopt(const std::string& name, std::optional<MemberId> id = {});
 
  private:
   node::TemporaryDirectory directory_;

@@ -99,7 +99,7 @@ TEST_F(RosterChange, AMemberThatWasExpelledWhileItWasDownIsToldAtItsNextStart) {
   }
 }
 
-TEST_F(RosterChange, ARemovedMembersStreamReachesAWipedMemberAndEndsWhereItWasClosed) {
+TEST_F(RosterChange, ARemovedMembersStreamReachesAWipedMemberAndEndsWithoutAnOperator) {
   for (const std::size_t member : {2, 3}) load_->stop_producing_at(member);
   ASSERT_TRUE(load_->flows());
   load_->stop_subscribing_at(3);
@@ -108,7 +108,6 @@ TEST_F(RosterChange, ARemovedMembersStreamReachesAWipedMemberAndEndsWhereItWasCl
   EXPECT_NE(network_.edit_roster({"close", "node3", "--node", node0}).exit_code, 0);
   network_.stop(3, SIGKILL);
   ASSERT_TRUE(change({"remove", "node3"}));
-  ASSERT_TRUE(change({"close", "node3", "--node", node0}));
 
   network_.stop(2, SIGKILL);
   std::filesystem::remove_all(network_.directory() / "node2" / "data");
@@ -122,111 +121,50 @@ TEST_F(RosterChange, ARemovedMembersStreamReachesAWipedMemberAndEndsWhereItWasCl
   ASSERT_TRUE(load_->flows());
 }
 
-// The others lose their copies of node3's batch, and come back with the roster that expels it.
 class ExpelledMember : public testing::Test {
  protected:
   void SetUp() override {
     ASSERT_TRUE(network_.start_all());
+    ASSERT_EQ(
+        tallyrun({"submit", "--config", network_.member(3).config_file, "--wait", "all", "last"}).exit_code,
+        0);
     ASSERT_EQ(network_.edit_roster({"remove", "node3"}).exit_code, 0);
-    const std::string key = node::producer_key_file(network_.directory() / "node3");
-    ASSERT_EQ(tallyrun({"submit", "--node", api_of(3), "--key", key, "stranded"}).exit_code, 0);
-    for (const std::size_t member : {0, 1, 2}) network_.stop(member, SIGKILL);
-    for (const std::size_t member : {0, 1, 2}) {
-      const std::filesystem::path home = network_.directory() / fmt::format("node{}", member);
-      ASSERT_GT(std::filesystem::remove_all(home / "data" / "replicas"), 0);
-      network_.configure(member, [&](node::Config& config) { config.roster = network_.edited_roster(); });
-      network_.start(member);
-    }
-    ASSERT_TRUE(network_.becomes_ready(0));
     ASSERT_TRUE(network_.publish_roster(0));
-    ASSERT_EQ(stream().next_sequence(), 1);
-    EXPECT_NE(network_.roster({"close", "node3", "--trim", "--node", api_of(3)}).exit_code, 0);
-    ASSERT_TRUE(eventually([&] {
-      return network_.roster({"close", "node3", "--node", api_of(0)}).exit_code == 0;
-    }));
-    const Ran closed = network_.edit_roster({"close", "node3", "--amend", "--node", api_of(3)});
-    ASSERT_EQ(closed.exit_code, 0) << closed.output;
+    ASSERT_THAT(tail(),
+                testing::AllOf(testing::HasSubstr("last"), testing::HasSubstr("ended before batch 2")));
   }
   std::string api_of(std::size_t member) const { return network_.member(member).config.api_listen; }
-  v1::MemberStatus stream() const { return network_.api(0).status().value().former_members(0); }
   std::string tail() const { return tallyrun({"tail", "--node", api_of(0), "--origin", "node3"}).output; }
 
   Network network_{4};
 };
 
-TEST_F(ExpelledMember, HandsOverWhatTheGovernorsNameAtItsOwnNode) {
-  ASSERT_TRUE(network_.publish_roster(0));
-  ASSERT_TRUE(eventually([&] { return stream().next_sequence() == 2; }));
-  EXPECT_THAT(tail(), testing::HasSubstr("stranded"));
+TEST_F(ExpelledMember, LearnsWhereItsStreamEndsAndHasNoSayInThat) {
+  EXPECT_TRUE(
+      eventually([&] { return network_.api(3).status()->detail().ends_with("after all that it saved"); }));
+  EXPECT_THAT(network_.roster({"close", "node3", "--shorten", "--node", api_of(3)}).output,
+              testing::HasSubstr("has no say"));
 }
 
-TEST_F(ExpelledMember, ThatIsGoneIsNamedInTheStatusUntilTheGovernorsShortenItsStream) {
-  network_.stop(3, SIGKILL);
-  ASSERT_TRUE(network_.publish_roster(0));
-  ASSERT_TRUE(eventually([&] { return stream().incomplete(); }));
-  EXPECT_THAT(tallyrun({"status", "--node", api_of(0)}).output,
-              testing::HasSubstr("Nobody supplies the end"));
+TEST_F(ExpelledMember, WhoseEndAllHaveLostIsNamedInTheStatusUntilTheGovernorsShortenItsStream) {
+  for (const std::size_t member : {0, 1, 2, 3}) network_.stop(member, SIGTERM);
+  for (const std::size_t member : {0, 1, 2}) {
+    ASSERT_GT(std::filesystem::remove_all(network_.member(member).config.replicas), 0);
+    network_.start(member);
+  }
+  ASSERT_TRUE(eventually([&] {
+    return tallyrun({"status", "--node", api_of(0)}).output.find("Nobody supplies the end") !=
+           std::string::npos;
+  }));
 
   EXPECT_NE(network_.roster({"close", "node3", "--node", api_of(0)}).exit_code, 0);
   ASSERT_TRUE(eventually([&] {
     return network_.roster({"close", "node3", "--shorten", "--node", api_of(0)}).exit_code == 0;
   }));
+  ASSERT_EQ(network_.roster({"sign", "--yes", "--key", network_.governor_key(2)}).exit_code, 0);
   ASSERT_EQ(network_.enact_proposal().exit_code, 0);
   ASSERT_TRUE(network_.publish_roster(0));
   EXPECT_THAT(tail(), testing::HasSubstr("ended before batch 1"));
-}
-
-TEST(ExpelledMemberWithoutItsDisk, CannotEndItsStreamBeforeWhatWasDelivered) {
-  Network network{4};
-  ASSERT_TRUE(network.start_all());
-  const std::string node0 = network.member(0).config.api_listen, node3 = network.member(3).config.api_listen;
-  const std::string key = node::producer_key_file(network.directory() / "node3");
-  ASSERT_EQ(tallyrun({"submit", "--node", node3, "--key", key, "--wait", "all", "delivered"}).exit_code, 0);
-  network.stop(3, SIGKILL);
-  std::filesystem::remove_all(network.directory() / "node3" / "data");
-  ASSERT_EQ(network.edit_roster({"remove", "node3"}).exit_code, 0);
-  ASSERT_TRUE(network.publish_roster(0));
-  network.configure(3, [&](node::Config& config) { config.roster = network.edited_roster(); });
-  network.start(3);
-  ASSERT_TRUE(eventually([&] { return network.api(3).status().ok(); }));
-
-  ASSERT_THAT(network.roster({"close", "node3", "--node", node3}).output,
-              testing::HasSubstr("at a member's node first"));
-  ASSERT_TRUE(eventually([&] { return network.roster({"close", "node3", "--node", node0}).exit_code == 0; }));
-  EXPECT_NE(network.roster({"close", "node3", "--amend", "--node", node3}).exit_code, 0);
-  EXPECT_NE(network.roster({"close", "node3", "--amend", "--shorten", "--node", node3}).exit_code, 0);
-}
-
-// Its backup ends in a long batch that all have lost, and a short one was delivered in that place.
-TEST(ExpelledMemberOnAnOldDisk, CannotMoveItsEndToAnotherHistory) {
-  Network network{4};
-  ASSERT_TRUE(network.start_all());
-  const std::string node0 = network.member(0).config.api_listen, node3 = network.member(3).config.api_listen;
-  const auto submit = [&](const std::string& payload) {
-    return tallyrun({"submit", "--config", network.member(3).config_file, "--wait", "all", payload})
-        .exit_code;
-  };
-  const auto data_of = [&](std::size_t member) {
-    return network.directory() / fmt::format("node{}", member) / "data";
-  };
-  ASSERT_EQ(submit("lost with every disk"), 0);
-  for (const std::size_t member : {0, 1, 2, 3}) network.stop(member, SIGKILL);
-  for (const std::size_t member : {0, 1, 2}) std::filesystem::remove_all(data_of(member) / "replicas");
-  std::filesystem::rename(data_of(3), network.directory() / "backup");
-  ASSERT_TRUE(network.start_all());
-  ASSERT_EQ(submit("kept"), 0);
-  network.stop(3, SIGKILL);
-  std::filesystem::remove_all(data_of(3));
-  std::filesystem::rename(network.directory() / "backup", data_of(3));
-  ASSERT_EQ(network.edit_roster({"remove", "node3"}).exit_code, 0);
-  ASSERT_TRUE(network.publish_roster(0));
-  network.configure(3, [&](node::Config& config) { config.roster = network.edited_roster(); });
-  network.start(3);
-  ASSERT_TRUE(eventually([&] { return network.api(3).status().ok(); }));
-
-  ASSERT_TRUE(eventually([&] { return network.roster({"close", "node3", "--node", node0}).exit_code == 0; }));
-  EXPECT_THAT(network.roster({"close", "node3", "--amend", "--node", node3}).output,
-              testing::HasSubstr("it is of another history"));
 }
 
 // Its stream has outgrown what the others can store, and only trimming it would make room.
@@ -258,7 +196,7 @@ TEST(ExpelledMemberBesideFullDisks, HasItsStreamClosedOnlyOnTheWordThatTheRestIs
   }));
 }
 
-TEST(Retirement, IsNotNamedByANodeThatCannotStoreTheStreamUnlessTheGovernorsInsist) {
+TEST(Retirement, CostsNoBatchThoughTheNodeThatIsAskedCannotStoreTheStream) {
   Network network{3};
   ASSERT_TRUE(network.start_all());
   const std::string config = network.member(1).config_file, node0 = network.member(0).config.api_listen;
@@ -272,81 +210,13 @@ TEST(Retirement, IsNotNamedByANodeThatCannotStoreTheStreamUnlessTheGovernorsInsi
   ASSERT_EQ(tallyrun({"submit", "--config", config, "--wait", "majority", "--file", large}).exit_code, 0);
   ASSERT_TRUE(eventually([&] { return network.api(0).status()->replicas_unwritable(); }));
   ASSERT_TRUE(network.publish_roster(1));
+  ASSERT_EQ(network.edit_roster({"retire-keys", "node1", "--node", node0}).exit_code, 0);
+  ASSERT_TRUE(network.publish_roster(1));
+  ASSERT_TRUE(eventually([&] { return !network.api(2).status()->members(1).frozen(); }));
 
-  Ran ran;
-  ASSERT_TRUE(eventually([&] {
-    ran = network.roster({"retire-keys", "node1", "--node", node0});
-    return ran.exit_code == 0 || ran.output.find("cannot store") != std::string::npos;
-  }));
-  EXPECT_NE(ran.exit_code, 0);
-  EXPECT_TRUE(eventually([&] {
-    return network.roster({"retire-keys", "node1", "--shorten", "--node", node0}).exit_code == 0;
-  }));
-}
-
-TEST(NamedBlock, IsMovedBackToANodesShorterCopyOnlyIfTheGovernorsInsist) {
-  Network network{3};
-  ASSERT_TRUE(network.start_all());
-  const std::string config = network.member(1).config_file, node0 = network.member(0).config.api_listen;
-  ASSERT_EQ(
-      tallyrun({"member", "rotate-key", "--config", config, "--proposal", network.proposal()}).exit_code, 0);
-  ASSERT_EQ(network.enact_proposal().exit_code, 0);
-  ASSERT_EQ(network.edit_roster({"revoke-producer", "node1", "producer"}).exit_code, 0);
-  ASSERT_TRUE(network.publish_roster(0));
-  ASSERT_TRUE(eventually([&] {
-    return network.roster({"retire-keys", "node1", "--node", node0}).exit_code == 0;
-  }));
-  ledger::Roster draft = node::read_proposal(network.proposal()).value();
-  ledger::Member& member = draft.members[1];
-  member.retired_keys.at(0).last =
-      member.producers.at(0).ratified = {1000, 1, 2, {1}};  // as if named elsewhere
-  ASSERT_EQ(node::write_proposal(network.proposal(), draft), absl::OkStatus());
-
-  for (std::vector<std::string> words :
-       {std::vector<std::string>{"retire-keys", "node1"}, {"ratify", "node1", "producer"}}) {
-    SCOPED_TRACE(words[0]);
-    words.insert(words.end(), {"--amend", "--node", node0});
-    Ran ran;
-    ASSERT_TRUE(eventually([&] {
-      ran = network.roster(words);
-      return ran.exit_code == 0 || ran.output.find("names block 1 already") != std::string::npos;
-    }));
-    EXPECT_NE(ran.exit_code, 0);
-    words.emplace_back("--shorten");
-    EXPECT_TRUE(eventually([&] { return network.roster(words).exit_code == 0; }));
-  }
-}
-
-// An origin whose key was retired too early is not ready, since nobody stores its stream any more.
-TEST(Retirement, IsMovedOnAtANodeThatIsNotReadyButHasMore) {
-  Network network{3};
-  ASSERT_TRUE(network.start_all());
-  const std::string config = network.member(1).config_file, node1 = network.member(1).config.api_listen;
-  const auto retire_at = [&](std::size_t member) {
-    return network.roster({"retire-keys", "node1", "--node", network.member(member).config.api_listen});
-  };
-  ASSERT_EQ(
-      tallyrun({"member", "rotate-key", "--config", config, "--proposal", network.proposal()}).exit_code, 0);
-  ASSERT_EQ(network.enact_proposal().exit_code, 0);
-  ASSERT_TRUE(network.publish_roster(0));
-  ASSERT_TRUE(eventually([&] { return retire_at(0).exit_code == 0; }));
-  ASSERT_EQ(network.enact_proposal().exit_code, 0);
-  ASSERT_TRUE(network.publish_roster(0));
-  network.stop(2, SIGKILL);
-  const std::string key = node::producer_key_file(network.directory() / "node1");
-  ASSERT_EQ(tallyrun({"submit", "--node", node1, "--key", key, "more"}).exit_code, 0);
   network.stop(0, SIGKILL);
-  network.stop(1, SIGKILL);
-
-  network.start(2);
-  ASSERT_TRUE(eventually([&] { return network.api(2).status().ok(); }));
-  EXPECT_THAT(retire_at(2).output, testing::HasSubstr("must be ready"));
-  network.stop(2, SIGKILL);
-  network.start(1);
-  ASSERT_TRUE(eventually([&] { return network.api(1).status().ok(); }));
-  EXPECT_THAT(retire_at(1).output, testing::HasSubstr("wait for a majority"));
-  EXPECT_THAT(network.roster({"retire-keys", "node1", "--shorten", "--node", node1}).output,
-              testing::HasSubstr("signs nothing after batch 1"));
+  network.start(0);
+  EXPECT_TRUE(eventually([&] { return network.api(0).fetch(MemberId{1}, 1).ok(); }));
 }
 
 TEST(LostRoster, IsNoReasonToDenyAMemberOrAProducer) {
@@ -442,6 +312,7 @@ class Rotation : public RosterChange {
               0);
     ASSERT_EQ(network_.enact_proposal().exit_code, 0);
     for (const std::size_t member : away) network_.stop(member, SIGTERM);
+    if (away.size() > 1) network_.commit_roster();
     ASSERT_TRUE(network_.publish_roster(given_to));
     for (const std::size_t member : away) network_.start(member);
     for (const std::size_t member : away) {
@@ -523,6 +394,7 @@ TEST(MovedMember, SpreadsItsNewAddressThoughNoPeerCanReachIt) {
   network.configure(2, [&](node::Config& config) { config.listen = address; });
   network.start(2);
   ASSERT_TRUE(eventually([&] { return network.api(2).status().ok(); }));
+  network.commit_roster();
   EXPECT_TRUE(network.publish_roster(2));
 }
 
@@ -563,6 +435,7 @@ TEST(OldKey, IsNotDestroyedUntilAMajorityAcceptsTheNext) {
       tallyrun({"member", "rotate-key", "--config", config, "--proposal", network.proposal()}).exit_code, 0);
   ASSERT_EQ(network.enact_proposal().exit_code, 0);
   for (const std::size_t member : {0, 2, 3}) network.stop(member, SIGTERM);
+  network.commit_roster();
   ASSERT_TRUE(network.publish_roster(1));
   const Ran finished = tallyrun({"member", "finish-rotation", "--config", config});
   EXPECT_NE(finished.exit_code, 0);
@@ -594,21 +467,10 @@ TEST_F(RosterChange, AStreamIsNotClosedNorAKeyRetiredInTheProposalThatCallsForIt
   }
 }
 
-TEST_F(RosterChange, AStolenKeyIsRetiredAndItsStreamClosedWhileAMemberIsSilent) {
-  const auto change_despite_silence = [&](const std::string& command, const std::string& member,
-                                          const std::string& silent) {
-    Ran ran;
-    EXPECT_TRUE(eventually([&] {
-      std::filesystem::remove(network_.proposal());
-      ran = network_.roster({command, member, "--node", network_.member(0).config.api_listen});
-      return ran.exit_code == 0 &&
-             ran.output.find("WARNING: the node does not hear " + silent) != std::string::npos;
-    })) << ran.output;
-    return network_.enact_proposal().exit_code == 0 && network_.publish_roster(0);
-  };
-  for (const std::size_t member : {2, 3}) load_->stop_producing_at(member);
+TEST_F(RosterChange, AStolenKeyIsRetiredAndItsStreamEndedWhileItsMemberIsSilent) {
+  load_->stop_producing_at(3);
   ASSERT_TRUE(load_->flows());
-  for (const std::size_t member : {2, 3}) load_->stop_subscribing_at(member);
+  load_->stop_subscribing_at(3);
   ASSERT_EQ(tallyrun({"member", "rotate-key", "--config", network_.member(3).config_file, "--proposal",
                       network_.proposal()})
                 .exit_code,
@@ -616,27 +478,12 @@ TEST_F(RosterChange, AStolenKeyIsRetiredAndItsStreamClosedWhileAMemberIsSilent) 
   ASSERT_EQ(network_.enact_proposal().exit_code, 0);
   network_.stop(3, SIGKILL);
   ASSERT_TRUE(network_.publish_roster(0));
-  ASSERT_TRUE(change_despite_silence("retire-keys", "node3", "node3"));
+  ASSERT_TRUE(change({"retire-keys", "node3", "--node", network_.member(0).config.api_listen}));
+  ASSERT_TRUE(eventually([&] { return !network_.api(0).status()->members(3).frozen(); }));
 
   ASSERT_TRUE(change({"remove", "node3"}));
   ASSERT_TRUE(load_->flows());
-  network_.stop(2, SIGKILL);
-  ASSERT_TRUE(change_despite_silence("close", "node3", "node2"));
-  EXPECT_TRUE(network_.api(0).status()->former_members(0).has_end_sequence());
-}
-
-TEST_F(RosterChange, OnlyARevokedProducerIsRatifiedAndByTheHashOfANodesCopy) {
-  load_->stop_producing_at(0);
-  ASSERT_TRUE(load_->flows());
-  const std::vector<std::string> ratify{"ratify", "node0", "producer", "--node",
-                                        network_.member(0).config.api_listen};
-  EXPECT_THAT(network_.roster(ratify).output, testing::HasSubstr("not revoked"));
-  ASSERT_TRUE(change({"revoke-producer", "node0", "producer"}));
-  ASSERT_TRUE(change(ratify));
-  const ledger::Tip ratified =
-      ledger::read_roster_file(network_.edited_roster())->members[0].producers[0].ratified;
-  EXPECT_GT(ratified.height, 0);
-  EXPECT_EQ(ratified, rpc::from_message(network_.api(0).status()->members(0).tip()).value());
+  EXPECT_TRUE(eventually([&] { return network_.api(0).status()->former_members(0).has_end_sequence(); }));
 }
 
 TEST_F(RosterChange, AProducerSubmitsOnlyBetweenItsAdditionAndItsRevocation) {

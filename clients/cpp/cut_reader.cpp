@@ -13,8 +13,7 @@ absl::StatusOr<ledger::Cursor> cursor_after(const v1::Certificate& cut, ledger::
   for (const auto& [origin, tip] : parsed->tips()) {
     if (tip.next_sequence <= start.of(origin).next) continue;
     // A position names the last block that has batches.
-    const bool has_batches = ledger::mark_of(tip.hash) == tip.mark;
-    start.positions[origin] = {tip.next_sequence, has_batches ? tip.hash : ledger::Digest{}};
+    start.positions[origin] = ledger::Position::at(tip);
   }
   return start;
 }

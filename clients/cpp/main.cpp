@@ -21,9 +21,7 @@ void send_all(Producer& producer, Compression compression, const Lines& lines, s
 }
 
 void read_all(const Node& node, const Lines& lines, std::size_t count) {
-  v1::SubscribeRequest request;
-  request.set_mode(v1::SubscribeRequest::MODE_COMMITTED);
-  Subscriber subscriber{node, request};
+  Subscriber subscriber{node, {}};
   RecordReader reader{subscriber, [](const Record&, const absl::Status& why) { TALLYRUN_CHECK(why.ok()); }};
   for (std::size_t index = 0; index < count; ++index)
     TALLYRUN_CHECK(as_text(reader.next().value().payload.view()) == lines[index % lines.size()]);

@@ -112,6 +112,17 @@ absl::Status Node::await(const ledger::Receipt& receipt, v1::Level level, Instan
   return persist(channel_, deadline, &v1::Submission::Stub::Await, await_request(receipt, level)).status();
 }
 
+absl::StatusOr<ledger::Receipt> Node::follow(const ledger::Receipt& receipt, ledger::ProducerId producer,
+                                             std::uint64_t number, v1::Level level) const {
+  v1::AwaitRequest request = await_request(receipt, level);
+  request.set_producer(static_cast<std::uint32_t>(producer));
+  request.set_producer_sequence(number);
+  const auto response =
+      persist(channel_, Instant::clock::now() + timeout_, &v1::Submission::Stub::Await, request);
+  TALLYRUN_TRY(response);
+  return response->has_moved() ? rpc::from_message(response->moved()) : receipt;
+}
+
 absl::StatusOr<v1::CertifiedReceipt> Node::certify(const ledger::Receipt& receipt) const {
   v1::AwaitRequest request = await_request(receipt, v1::LEVEL_COMMITTED);
   request.set_certify(true);
@@ -192,10 +203,8 @@ absl::Status Node::remove_consumer(const std::string& consumer) const {
   return call(channel_, timeout_, &v1::Delivery::Stub::RemoveConsumer, request).status();
 }
 
-absl::Status Node::waive(const std::vector<MemberId>& members) const {
-  v1::WaiveMembersRequest request;
-  for (const MemberId member : members) request.add_members(index_of(member));
-  return call(channel_, timeout_, &v1::Operation::Stub::WaiveMembers, request).status();
+absl::Status Node::declare_current() const {
+  return call(channel_, timeout_, &v1::Operation::Stub::DeclareCurrent, v1::DeclareCurrentRequest{}).status();
 }
 
 absl::StatusOr<std::uint64_t> Node::apply_roster(const std::string& roster_toml) const {

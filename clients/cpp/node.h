@@ -41,6 +41,9 @@ class Node {
   // Outlasts a restart of the node. Covers the earlier receipts of the same incarnation; see Producer::await.
   absl::Status await(const ledger::Receipt& receipt, v1::Level level) const;
   absl::Status await(const ledger::Receipt& receipt, v1::Level level, Instant deadline) const;
+  // For one batch, wherever it is or comes to be after the node has lost its disk. Gives its receipt there.
+  absl::StatusOr<ledger::Receipt> follow(const ledger::Receipt& receipt, ledger::ProducerId producer,
+                                         std::uint64_t number, v1::Level level) const;
 
   // These outlast a restart too. certificates.h checks what they give, and cut_reader.h reads a cut.
   // Waits until the batch is committed.
@@ -64,7 +67,7 @@ class Node {
   absl::StatusOr<std::map<std::string, ConsumerCursor>> consumers() const;
   absl::Status remove_consumer(const std::string& consumer) const;
 
-  absl::Status waive(const std::vector<MemberId>& members) const;
+  absl::Status declare_current() const;
   // Returns the roster's version.
   absl::StatusOr<std::uint64_t> apply_roster(const std::string& roster_toml) const;
   absl::StatusOr<v1::GetRosterResponse> roster() const;

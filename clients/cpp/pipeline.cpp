@@ -26,21 +26,22 @@ bool is_number_lost(const v1::Outcome& outcome, bool in_doubt) {
   return (outcome.repeat() || reason == "already_saved") && !in_doubt;
 }
 
+void fail(const PendingBatch& batch, const absl::Status& why) {
+  const Producer::Done& done = batch.receipt ? batch.on_settled : batch.on_answered;
+  if (!batch.in_doubt) return done(why);
+  const std::string number = std::to_string(batch.number());
+  absl::Status unknown = absl::UnknownError(
+      absl::StrCat("an attempt may have saved it, as number ", number, "; ", why.message()));
+  unknown.SetPayload(kNumberInDoubt, absl::Cord{number});
+  done(unknown);
+}
+
 }  // namespace
 
 std::optional<std::uint64_t> number_in_doubt(const absl::Status& answer) {
   const auto text = answer.GetPayload(kNumberInDoubt);
   std::uint64_t number = 0;
   return text && absl::SimpleAtoi(std::string{*text}, &number) ? std::optional{number} : std::nullopt;
-}
-
-void Pipeline::Entry::fail(const absl::Status& why) const {
-  if (!in_doubt) return done(why);
-  const std::string number = std::to_string(request.batch().producer_sequence());
-  absl::Status unknown = absl::UnknownError(
-      absl::StrCat("an attempt may have saved it, as number ", number, "; ", why.message()));
-  unknown.SetPayload(kNumberInDoubt, absl::Cord{number});
-  done(unknown);
 }
 
 Pipeline::Pipeline(const Node& node, const Signer& key, v1::Identity identity, ledger::ProducerId producer,
@@ -50,7 +51,17 @@ Pipeline::Pipeline(const Node& node, const Signer& key, v1::Identity identity, l
       producer_{producer},
       identity_{std::move(identity)},
       patience_{options.patience},
-      sequence_last_{identity_.producer_sequence_last()} {
+      uncommitted_bytes_max_{options.uncommitted_bytes},
+      sequence_last_{std::max(identity_.producer_sequence_last() + 1, identity_.producer_sequence_fresh()) -
+                     1},
+      uncommitted_{channel_, loop_, [this](std::optional<Entry> unconfirmed, const absl::Status& answer) {
+                     if (unconfirmed) on_unconfirmed(*std::move(unconfirmed), answer);
+                     if (uncommitted_.bytes() > uncommitted_bytes_max_ && !answer.ok()) {
+                       obstacle_ = "too many earlier batches wait for their commit";
+                       give_up_overdue();
+                     }
+                     write();
+                   }} {
   TALLYRUN_CHECK(rpc::copy_exactly(identity_.network(), network_));
   loop_.post([this, options] {
     connect();
@@ -61,29 +72,33 @@ Pipeline::Pipeline(const Node& node, const Signer& key, v1::Identity identity, l
 Pipeline::~Pipeline() {
   loop_.post([this] {
     closing_ = true;
+    for (Entry& entry : uncommitted_.take_all()) send_again(std::move(entry));
     if (stream_) stream_->context.TryCancel();
     if (greeting_) greeting_->context.TryCancel();
   });
   loop_.stop();
   doubt_the_sent();
-  for (auto& [sequence, entry] : unsent_) entry.fail(absl::CancelledError("the producer was destroyed"));
+  for (auto& [sequence, entry] : unsent_) fail(entry, absl::CancelledError("the producer was destroyed"));
 }
 
-void Pipeline::submit(std::optional<std::uint64_t> number, std::string payload, Producer::Done done) {
-  Entry entry{
-      .deadline = Instant::clock::now() + patience_, .done = std::move(done), .in_doubt = number.has_value()};
+void Pipeline::submit(std::optional<std::uint64_t> number, std::string payload, Producer::Done on_answered,
+                      Producer::Done on_settled) {
+  Entry entry{.deadline = Instant::clock::now() + patience_,
+              .on_answered = std::move(on_answered),
+              .on_settled = std::move(on_settled),
+              .in_doubt = number.has_value()};
   entry.request.mutable_batch()->set_payload(std::move(payload));
   if (number) entry.request.mutable_batch()->set_producer_sequence(*number);
   loop_.post([this, number, entry = std::move(entry)]() mutable {
     if (number && (sent_.contains(*number) || unsent_.contains(*number))) {
-      return entry.fail(
-          absl::FailedPreconditionError("a batch of that number is under way; repeat it later"));
+      return fail(entry,
+                  absl::FailedPreconditionError("a batch of that number is under way; repeat it later"));
     }
     // gRPC would end the whole call over a far too large one.
     if (entry.request.batch().payload().size() <= identity_.payload_bytes_max())
       return enqueue(std::move(entry), number);
-    entry.fail(absl::InvalidArgumentError("a batch has at most " +
-                                          std::to_string(identity_.payload_bytes_max()) + " bytes"));
+    fail(entry, absl::InvalidArgumentError("a batch has at most " +
+                                           std::to_string(identity_.payload_bytes_max()) + " bytes"));
   });
 }
 
@@ -96,7 +111,7 @@ void Pipeline::enqueue(Entry entry, std::optional<std::uint64_t> number) {
   entry.digest =
       ledger::batch_digest(network_, member_at(identity_.member()), {producer_, sequence, {}, borrowed});
   const absl::StatusOr<ledger::Signature> signature = key_.sign(entry.digest);
-  if (!signature.ok()) return entry.fail(signature.status());
+  if (!signature.ok()) return fail(entry, signature.status());
   sequence_last_ = std::max(sequence_last_, sequence);
   batch.set_signature(signature->data(), signature->size());
   unsent_.emplace(sequence, std::move(entry));
@@ -136,6 +151,7 @@ void Pipeline::read() {
   stream_->call->Read(&stream_->response, loop_.then([this](bool ok) {
     if (!ok) return on_broken();
     for (const v1::Outcome& outcome : stream_->response.outcomes()) on_outcome(outcome);
+    if (!closing_) uncommitted_.ask();
     read();
     write();
   }));
@@ -144,7 +160,8 @@ void Pipeline::read() {
 void Pipeline::write() {
   if (!stream_ || !stream_->writable || resting_ || unsent_.empty()) return;
   if (!sent_.empty() && sent_.begin()->second.rejections > 0) return;
-  Entry& entry = sent_.insert(unsent_.extract(unsent_.begin())).position->second;
+  if (uncommitted_.bytes() > uncommitted_bytes_max_ || sent_.contains(unsent_.begin()->first)) return;
+  Entry& entry = sent_.insert(unsent_.extract(unsent_.begin()))->second;
   const Duration left = std::clamp<Duration>(entry.deadline - Instant::clock::now(), 100ms, 60s);
   entry.request.set_admission_timeout_ms(left / 1ms);
   stream_->writable = false;
@@ -165,18 +182,24 @@ void Pipeline::on_outcome(const v1::Outcome& outcome) {
   }
   if (!outcome.has_receipt()) return on_refusal(std::move(answered), outcome.refusal());
   const absl::StatusOr<ledger::Receipt> receipt = rpc::from_message(outcome.receipt());
-  if (receipt.ok() && receipt->digest == entry.digest) return entry.done(receipt);
+  if (receipt.ok() && receipt->digest == entry.digest) {
+    if (!std::exchange(entry.receipt, *receipt)) std::exchange(entry.on_answered, nullptr)(receipt);
+    return uncommitted_.add(std::move(entry));
+  }
   entry.in_doubt = true;
-  entry.fail(absl::InternalError("the node's receipt is for another batch"));
+  fail(entry, absl::InternalError("the node's receipt is for another batch"));
 }
 
 void Pipeline::on_refusal(Entries::node_type answered, const v1::Refusal& refusal) {
   Entry& entry = answered.mapped();
   const absl::Status why{static_cast<absl::StatusCode>(refusal.code()), refusal.message()};
+  // The node has forgotten the receipt, but can look it up.
+  if (entry.has_own_receipt() && (absl::IsAlreadyExists(why) || absl::IsOutOfRange(why)))
+    return uncommitted_.add(std::move(entry));
   entry.in_doubt |= absl::IsUnavailable(why);
-  const bool worth_retrying = entry.in_doubt || Instant::clock::now() < entry.deadline;
+  const bool worth_retrying = entry.in_doubt || entry.receipt || Instant::clock::now() < entry.deadline;
   if (!absl::IsUnavailable(why) && !(absl::IsResourceExhausted(why) && worth_retrying))
-    return entry.fail(why);
+    return fail(entry, why);
 
   unsent_.insert(std::move(answered));
   obstacle_ = refusal.message();
@@ -186,6 +209,19 @@ void Pipeline::on_refusal(Entries::node_type answered, const v1::Refusal& refusa
     give_up_overdue();
     write();
   });
+}
+
+void Pipeline::on_unconfirmed(Entry entry, const absl::Status& answer) {
+  entry.in_doubt = !absl::IsAborted(answer);
+  if (!entry.in_doubt) return enqueue(std::move(entry));
+  std::exchange(entry.was_unconfirmed, true) ? fail(entry, answer) : send_again(std::move(entry));
+}
+
+void Pipeline::send_again(Entry entry) {
+  entry.in_doubt = true;
+  entry.deadline = Instant::clock::now() + patience_;
+  const std::uint64_t number = entry.number();
+  unsent_.emplace(number, std::move(entry));
 }
 
 void Pipeline::on_broken() {
@@ -206,19 +242,23 @@ void Pipeline::on_rejected(std::uint64_t oldest, const grpc::Status& status) {
   const auto found = unsent_.find(oldest);
   if (found == unsent_.end() || ++found->second.rejections < kRejectionsMax) return;
   const std::size_t bytes = found->second.request.batch().payload().size();
-  unsent_.extract(found).mapped().fail(absl::AbortedError(
-      absl::StrCat("every call with this batch of ", bytes,
-                   " bytes is rejected, perhaps by a proxy's limit: ", status.error_message())));
+  fail(unsent_.extract(found).mapped(),
+       absl::AbortedError(
+           absl::StrCat("every call with this batch of ", bytes,
+                        " bytes is rejected, perhaps by a proxy's limit: ", status.error_message())));
 }
 
+// The node may come back with another disk.
 void Pipeline::doubt_the_sent() {
+  for (Entry& entry : uncommitted_.take_all()) send_again(std::move(entry));
   for (auto& [sequence, entry] : sent_) entry.in_doubt = true;
   unsent_.merge(sent_);
 }
 
 void Pipeline::give_up_overdue() {
   const Instant now = Instant::clock::now();
-  give_up(unsent_, [&](const Entry& entry) { return !entry.in_doubt && entry.deadline <= now; });
+  give_up(unsent_,
+          [&](const Entry& entry) { return !entry.in_doubt && !entry.receipt && entry.deadline <= now; });
 }
 
 // On a timer of its own, for a silent node causes no other event.
@@ -234,8 +274,10 @@ void Pipeline::keep_giving_up_unanswered(Duration patience_in_doubt) {
 void Pipeline::give_up(Entries& entries, absl::FunctionRef<bool(const Entry&)> is_hopeless) {
   for (auto next = entries.begin(); next != entries.end();) {
     const auto present = next++;
-    if (is_hopeless(present->second))
-      entries.extract(present).mapped().fail(absl::ResourceExhaustedError(obstacle_));
+    if (!is_hopeless(present->second)) continue;
+    const Entry entry = std::move(entries.extract(present).mapped());
+    entry.has_own_receipt() ? entry.on_settled(absl::DeadlineExceededError(obstacle_))
+                            : fail(entry, absl::ResourceExhaustedError(obstacle_));
   }
 }
 

@@ -4,8 +4,7 @@
 #include <map>
 
 #include "absl/functional/function_ref.h"
-#include "clients/cpp/producer.h"
-#include "rpc/loop.h"
+#include "clients/cpp/uncommitted.h"
 
 namespace tallyrun::client {
 
@@ -16,23 +15,13 @@ class Pipeline {
   ~Pipeline();
 
   // From any thread. All else happens on the loop's. With a number, an earlier attempt is in doubt.
-  void submit(std::optional<std::uint64_t> number, std::string payload, Producer::Done done);
+  void submit(std::optional<std::uint64_t> number, std::string payload, Producer::Done on_answered,
+              Producer::Done on_settled);
 
  private:
-  struct Entry {
-    v1::SubmitRequest request;
-    ledger::Digest digest{};
-    Instant deadline;
-    Producer::Done done;
-    // An attempt's outcome is unknown, so it must not be given up as refused.
-    bool in_doubt = false;
-    // Calls in a row that were rejected while it was their oldest unanswered batch. After one it goes alone.
-    int rejections = 0;
-
-    void fail(const absl::Status& why) const;
-  };
-  // By producer_sequence.
-  using Entries = std::map<std::uint64_t, Entry>;
+  using Entry = PendingBatch;
+  // By producer_sequence. A batch that is repeated before its commit is here twice, and goes once at a time.
+  using Entries = std::multimap<std::uint64_t, Entry>;
 
   struct Stream {
     grpc::ClientContext context;
@@ -56,6 +45,8 @@ class Pipeline {
   void write();
   void on_outcome(const v1::Outcome& outcome);
   void on_refusal(Entries::node_type answered, const v1::Refusal& refusal);
+  void on_unconfirmed(Entry entry, const absl::Status& answer);
+  void send_again(Entry entry);
   void on_broken();
   void on_rejected(std::uint64_t oldest, const grpc::Status& status);
   void doubt_the_sent();
@@ -68,10 +59,12 @@ class Pipeline {
   const ledger::ProducerId producer_;
   const v1::Identity identity_;
   const Duration patience_;
+  const std::size_t uncommitted_bytes_max_;
   ledger::NetworkId network_{};
 
   std::uint64_t sequence_last_;
   Entries unsent_, sent_;
+  Uncommitted uncommitted_;
   std::shared_ptr<Stream> stream_;
   std::unique_ptr<Greeting> greeting_;
   std::string obstacle_ = "the node does not answer";  // the latest

@@ -9,9 +9,6 @@
 namespace tallyrun::client {
 namespace {
 
-// What a batch takes of the window besides its payload, so that tiny ones are bounded too.
-constexpr std::size_t kBatchOverhead = 1024;
-
 absl::StatusOr<v1::Identity> describe_patiently(const Node& node, ledger::ProducerId producer) {
   const Instant deadline = Instant::clock::now() + node.timeout();
   while (true) {
@@ -50,6 +47,7 @@ Producer::Producer(const Node& node, const Signer& key, const v1::Identity& iden
     : node_{node},
       window_bytes_{options.window_bytes},
       payload_bytes_max_{identity.payload_bytes_max()},
+      on_moved_{options.on_moved},
       pipeline_{std::make_unique<Pipeline>(node, key, identity, producer, options)} {}
 
 Producer::~Producer() = default;
@@ -61,25 +59,47 @@ void Producer::repeat(std::uint64_t number, std::string payload, Done done) {
 }
 
 void Producer::send(std::optional<std::uint64_t> number, std::string payload, Done done) {
-  const std::size_t bytes = payload.size() + kBatchOverhead;
+  const std::size_t bytes = payload.size() + PendingBatch::kOverhead;
   std::unique_lock lock{mutex_};
   answered_.wait(lock, [&] { return unanswered_bytes_ == 0 || unanswered_bytes_ + bytes <= window_bytes_; });
   unanswered_bytes_ += bytes;
+  const std::uint64_t id = ++id_last_;
   lock.unlock();
 
-  pipeline_->submit(number, std::move(payload), [this, bytes, done = std::move(done)](auto answer) {
-    if (answer.ok()) remember(*answer);
+  auto on_answered = [this, id, bytes, done = std::move(done)](absl::StatusOr<ledger::Receipt> answer) {
+    std::unique_lock guard{mutex_};
+    if (answer.ok()) uncommitted_.emplace_hint(uncommitted_.end(), id, *answer);
+    guard.unlock();
     done(std::move(answer));
-    const std::lock_guard guard{mutex_};
+    guard.lock();
     unanswered_bytes_ -= bytes;
     answered_.notify_all();
-  });
+  };
+  pipeline_->submit(number, std::move(payload), std::move(on_answered),
+                    [this, id](const auto& committed) { settle(id, committed); });
 }
 
-void Producer::remember(const ledger::Receipt& receipt) {
-  const std::lock_guard guard{mutex_};
-  LastReceipt& last = last_receipts_[receipt.incarnation];
-  if (receipt.sequence >= last.receipt.sequence) last = {receipt};
+void Producer::settle(std::uint64_t id, const absl::StatusOr<ledger::Receipt>& committed) {
+  std::unique_lock lock{mutex_};
+  const ledger::Receipt first = uncommitted_.at(id);
+  if (committed.ok() && *committed != first && on_moved_) {
+    lock.unlock();
+    on_moved_(first, *committed);
+    lock.lock();
+  }
+  if (committed.ok()) {
+    LastReceipt& last = last_receipts_[committed->incarnation];
+    if (committed->sequence >= last.receipt.sequence) last = {*committed};
+  } else if (absl::IsDeadlineExceeded(committed.status())) {
+    failure_.Update(committed.status());
+  } else if (!absl::IsFailedPrecondition(failure_)) {
+    failure_ = absl::FailedPreconditionError(
+        absl::StrCat("batch ", first.sequence, " may have lost its place: ", committed.status().message()));
+    committed.status().ForEachPayload(
+        [&](auto name, const auto& payload) { failure_.SetPayload(name, payload); });
+  }
+  uncommitted_.erase(id);
+  answered_.notify_all();
 }
 
 void Producer::flush() {
@@ -93,10 +113,22 @@ absl::StatusOr<ledger::Receipt> Producer::save(std::string payload) {
   return answer->get_future().get();
 }
 
+absl::Status Producer::await_commits(Instant deadline) {
+  std::unique_lock lock{mutex_};
+  const bool are_settled = answered_.wait_until(lock, deadline, [this, last = id_last_] {
+    return uncommitted_.empty() || uncommitted_.begin()->first > last;
+  });
+  if (are_settled || !failure_.ok()) return failure_;
+  return absl::DeadlineExceededError(
+      absl::StrCat("batch ", uncommitted_.begin()->second.sequence, ": it is not known to be committed"));
+}
+
 absl::Status Producer::await(v1::Level level) {
   flush();
   const Instant deadline = Instant::clock::now() + node_.timeout();
+  if (level != v1::LEVEL_SAVED) TALLYRUN_TRY(await_commits(deadline));
   std::unique_lock lock{mutex_};
+  if (level == v1::LEVEL_SAVED || level == v1::LEVEL_COMMITTED) return failure_;
   const std::map<ledger::Incarnation, LastReceipt> receipts = last_receipts_;
   lock.unlock();
   for (const auto& [incarnation, asked] : receipts) {

@@ -20,6 +20,11 @@ struct ProducerOptions {
   std::optional<Duration> patience_in_doubt;
   // submit blocks while this much is unanswered.
   std::size_t window_bytes = 32 << 20;
+  // Batches are kept until they are committed. Beyond this much, no more are sent.
+  std::size_t uncommitted_bytes = 256 << 20;
+  // For a batch that is committed elsewhere than its receipt said, since the node has lost its disk. On the
+  // producer's thread.
+  std::function<void(const ledger::Receipt& first, const ledger::Receipt& committed)> on_moved;
 };
 
 // Of a batch whose answer was UNKNOWN.
@@ -27,6 +32,9 @@ std::optional<std::uint64_t> number_in_doubt(const absl::Status& answer);
 
 // Only one Producer may use a key at a time. Batches are saved in the order of submission, except that a
 // refused or resent batch may be overtaken; to rule that out, flush between batches.
+//
+// It keeps each batch until it is committed, and sends it again if the node may have lost it. So call `await`
+// before destroying it.
 class Producer {
  public:
   // Called once for each batch, on the producer's thread; it must not block. There are three answers:
@@ -51,8 +59,9 @@ class Producer {
   // Submits, and waits for the answer.
   absl::StatusOr<ledger::Receipt> save(std::string payload);
   // Flushes, and waits within the node's timeout until every batch that got a receipt has spread so far.
-  // NOT_FOUND: some were lost with the node's disk. OUT_OF_RANGE: some are too old to tell.
-  // These stay true, so asking again gives the same. To await only later batches, open another producer.
+  // Any level but LEVEL_SAVED includes the commit. FAILED_PRECONDITION: some batch may have lost its place,
+  // and could not be saved again; see number_in_doubt. OUT_OF_RANGE: some are too old to tell. These stay
+  // true, so asking again gives the same. To await only later batches, open another producer.
   absl::Status await(v1::Level level);
 
   std::size_t payload_bytes_max() const { return payload_bytes_max_; }
@@ -67,14 +76,19 @@ class Producer {
            const ProducerOptions& options);
 
   void send(std::optional<std::uint64_t> number, std::string payload, Done done);
-  void remember(const ledger::Receipt& receipt);
+  void settle(std::uint64_t id, const absl::StatusOr<ledger::Receipt>& committed);
+  absl::Status await_commits(Instant deadline);
 
   const Node node_;
   const std::size_t window_bytes_, payload_bytes_max_;
+  const decltype(ProducerOptions::on_moved) on_moved_;
   std::mutex mutex_;
   std::condition_variable answered_;
   std::size_t unanswered_bytes_ = 0;
-  // A receipt vouches only for its own incarnation: the next may have begun on another disk.
+  std::uint64_t id_last_ = 0;
+  std::map<std::uint64_t, ledger::Receipt> uncommitted_;  // the first receipts, in the order of submission
+  absl::Status failure_;                                  // the gravest of a batch that had a receipt
+  // Of the committed ones. A receipt vouches only for its own incarnation.
   std::map<ledger::Incarnation, LastReceipt> last_receipts_;
   std::unique_ptr<Pipeline> pipeline_;
 };

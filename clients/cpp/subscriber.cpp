@@ -23,8 +23,11 @@ absl::StatusCode code_of(const v1::StreamFault& fault) {
 
 }  // namespace
 
-Subscriber::Subscriber(Node node, v1::SubscribeRequest request, OnFault on_fault)
-    : node_{std::move(node)}, request_{std::move(request)}, on_fault_{std::move(on_fault)} {}
+Subscriber::Subscriber(Node node, v1::SubscribeRequest request, OnFault on_fault, OnWait on_wait)
+    : node_{std::move(node)},
+      request_{std::move(request)},
+      on_fault_{std::move(on_fault)},
+      on_wait_{std::move(on_wait)} {}
 
 Subscriber::~Subscriber() { cancel(); }
 
@@ -85,6 +88,11 @@ absl::Status Subscriber::advance(const v1::SubscribeResponse& response) {
       reported_.erase({run.origin(), kind});
   }
   for (const v1::StreamFault& fault : response.faults()) TALLYRUN_TRY(report(fault));
+  // Each call begins without a wait.
+  if (const std::string& reason = response.waiting().reason();
+      response.has_waiting() || response.has_start()) {
+    if (std::exchange(waiting_, reason) != reason && on_wait_) on_wait_(reason);
+  }
   if (response.has_start()) {
     absl::StatusOr<ledger::Cursor> start = rpc::from_message(response.start());
     TALLYRUN_TRY(start);

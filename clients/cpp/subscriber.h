@@ -13,13 +13,15 @@ class Subscriber {
  public:
   // Is told, from within `next`, that one stream has stopped or forked. The others go on.
   using OnFault = std::function<void(const v1::StreamFault&)>;
+  // Is told, in the same way, why batches do not commit; and an empty reason once they do again.
+  using OnWait = std::function<void(const std::string& reason)>;
 
   // It waits for a node that is away, for as long as it takes. A stream's fault cannot go unnoticed: without
   // `on_fault` it is an error of `next`.
-  Subscriber(Node node, v1::SubscribeRequest request, OnFault on_fault = nullptr);
+  Subscriber(Node node, v1::SubscribeRequest request, OnFault on_fault = nullptr, OnWait on_wait = nullptr);
   ~Subscriber();
 
-  // Blocks until there are batches or, with MODE_TENTATIVE, news of their commit.
+  // Blocks until there are committed batches or, with MODE_TENTATIVE, any batches or news of their commit.
   // An error is final: CANCELLED, or one that Delivery.Subscribe lists.
   absl::StatusOr<v1::SubscribeResponse> next();
   // The position after all that `next` has returned: what to store with the batches' effects.
@@ -37,6 +39,8 @@ class Subscriber {
   Node node_;
   v1::SubscribeRequest request_;
   OnFault on_fault_;
+  OnWait on_wait_;
+  std::string waiting_;
   ledger::Cursor start_, cursor_;
   // The node repeats its faults after each break, and `on_fault_` need not hear them again.
   std::set<std::pair<std::uint32_t, v1::StreamFault::Kind>> reported_;

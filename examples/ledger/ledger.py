@@ -94,6 +94,10 @@ def raise_alarm(fault: tallyrun.StreamFault):
     print(f"ALARM, the stream of member {fault.origin}: {fault}", file=sys.stderr)
 
 
+def tell_of_wait(reason: str) -> None:
+    print(f"transfers wait: {reason}" if reason else "transfers wait no longer", file=sys.stderr)
+
+
 def follow(node: tallyrun.Node, path: str):
     database = sqlite3.connect(path, isolation_level=None)
     database.executescript(SCHEMA)
@@ -101,7 +105,7 @@ def follow(node: tallyrun.Node, path: str):
     cursor = stored_cursor(database)
     check_nothing_is_missed(node, cursor)
     threading.Thread(target=hold_back_trimming, args=(node, path), daemon=True).start()
-    subscriber = tallyrun.Subscriber(node, cursor, linger_ms=5, on_fault=raise_alarm)
+    subscriber = tallyrun.Subscriber(node, cursor, linger_ms=5, on_fault=raise_alarm, on_wait=tell_of_wait)
     for batches in subscriber:
         database.execute("BEGIN IMMEDIATE")
         if stored_cursor(database) != cursor:

@@ -58,8 +58,13 @@ struct Channel::Callbacks {
     call.sent = 0;
     return 0;
   }
+  static int on_frame_begun(Session*, const nghttp2_frame_hd* frame, void* user) {
+    of(user).data_due_ = frame->type == NGHTTP2_DATA ? frame->length : 0;
+    return 0;
+  }
   static int on_data(Session*, std::uint8_t, CallId id, const std::uint8_t* data, std::size_t size,
                      void* user) {
+    of(user).data_due_ -= size;
     of(user).receive(of(user).calls_.at(id), {data, size});
     return 0;
   }
@@ -84,6 +89,7 @@ Channel::Channel() {
   nghttp2_session_callbacks_set_send_callback(callbacks, Callbacks::write);
   nghttp2_session_callbacks_set_send_data_callback(callbacks, Callbacks::write_data);
   nghttp2_session_callbacks_set_data_source_read_length_callback(callbacks, Callbacks::frame_size);
+  nghttp2_session_callbacks_set_on_begin_frame_callback(callbacks, Callbacks::on_frame_begun);
   nghttp2_session_callbacks_set_on_data_chunk_recv_callback(callbacks, Callbacks::on_data);
   nghttp2_session_callbacks_set_on_header_callback(callbacks, Callbacks::on_header);
   nghttp2_session_callbacks_set_on_stream_close_callback(callbacks, Callbacks::on_close);
@@ -100,12 +106,14 @@ Channel::Channel() {
 }
 
 // Nearly all that comes next belongs to the large message in progress, so it is read to its place there. What
-// does not is handled before the message's own bytes close up over it.
+// does not is handled before the message's own bytes close up over it. A read ends with the next frame's
+// header, or all that follows would have to be moved.
 MutableByteView Channel::room(MutableByteView spare) {
   for (auto& [id, call] : calls_) {
     if (call.incoming.room().size() < kLargeBytes / 8) continue;
     read_into_ = call.incoming.message();
-    return call.incoming.room();
+    const MutableByteView room = call.incoming.room();
+    return room.first(std::min(room.size(), data_due_ + kFrameHeaderBytes));
   }
   // The next message is probably like the last. If it will not fit, only its beginning should be copied.
   return message_bytes_last_ < spare.size() / 2 ? spare : spare.first(kLargeBytes / 8);

@@ -72,6 +72,7 @@ class Channel : public Conversation {
   Slice read_into_;  // kept alive while it is read to, even if its call ends
   Sighting sighting_;
   bool is_in_read_buffer_ = false;  // the message that is being handled
+  std::size_t data_due_ = 0;        // of the frame in progress
   std::size_t message_bytes_last_ = 0;
   bool hung_up_ = false;
 };

@@ -7,7 +7,6 @@
 namespace tallyrun::lab {
 namespace {
 
-constexpr const char* kConsumer = "lab";
 constexpr Duration kPunctual = 3ms;
 // A longer retraction is reported as a fault of the stream.
 constexpr std::size_t kTrailBlocks = 128;
@@ -42,17 +41,22 @@ bool read_batch(ByteView message, Subscriber::Batch& batch) {
 
 class Consuming final : public Channel {
  public:
-  Consuming(Subscriber& subscriber, CommitSchedule schedule, Memory& memory)
-      : subscriber_{subscriber}, schedule_{schedule}, memory_{memory} {
+  Consuming(Subscriber& subscriber, CommitSchedule schedule, Partition partition, Memory& memory)
+      : subscriber_{subscriber},
+        schedule_{schedule},
+        consumer_{partition.count == 1 ? "lab" : "lab-" + std::to_string(partition.first)},
+        memory_{memory} {
     v1::SubscribeRequest request;
     request.set_linger_ms(2);
-    if (subscriber.mode() == ReadMode::kCommitted) request.set_mode(v1::SubscribeRequest::MODE_COMMITTED);
+    for (std::size_t origin = partition.first; partition.count > 1 && origin < subscriber.origins();
+         origin += partition.count)
+      request.add_origins(origin);
     if (is_tentative()) request.set_mode(v1::SubscribeRequest::MODE_TENTATIVE);
     forget_commits();
     take_moves(*request.mutable_cursor());
     forget_commits();
     // Once it has read something, its own cursor is all that counts, and its commits keep the consumer.
-    if (request.cursor().positions().empty() && !is_tentative()) request.set_consumer(kConsumer);
+    if (request.cursor().positions().empty() && !is_tentative()) request.set_consumer(consumer_);
     call("Delivery/Subscribe", request,
          {[this](const Slice& bytes) { return take(bytes); },
           [this](const absl::Status& status) { end(status); }});
@@ -160,7 +164,7 @@ class Consuming final : public Channel {
     const std::int64_t round = (now + schedule_.phase) / schedule_.period;
     if (is_tentative() || committing_ || std::exchange(round_, round) == round) return;
     v1::CommitRequest request;
-    request.set_consumer(kConsumer);
+    request.set_consumer(consumer_);
     take_moves(*request.mutable_cursor());
     if (request.cursor().positions().empty()) return;
     committing_ = true;
@@ -187,6 +191,7 @@ class Consuming final : public Channel {
 
   Subscriber& subscriber_;
   CommitSchedule schedule_;
+  std::string consumer_;
   Memory& memory_;
   std::int64_t round_ = 0;  // of the schedule, at the last commit
   bool committing_ = false;
@@ -196,11 +201,12 @@ class Consuming final : public Channel {
 
 }  // namespace
 
-Opener consuming(Subscriber& subscriber, CommitSchedule schedule) {
+Opener consuming(Subscriber& subscriber, CommitSchedule schedule, Partition partition) {
   auto memory = std::make_shared<Memory>();
   memory->places.resize(subscriber.origins());
-  return
-      [&subscriber, schedule, memory] { return std::make_unique<Consuming>(subscriber, schedule, *memory); };
+  return [&subscriber, schedule, partition, memory] {
+    return std::make_unique<Consuming>(subscriber, schedule, partition, *memory);
+  };
 }
 
 }  // namespace tallyrun::lab

@@ -13,8 +13,12 @@ Opener submitting(std::size_t site, const Signer& sign, Producer& producer);
 struct CommitSchedule {
   Duration period{}, phase{};
 };
+// Every `count`th stream, from the `first` on.
+struct Partition {
+  std::size_t first = 0, count = 1;
+};
 // As a named consumer that keeps its own cursor. A tentative subscriber has no name, and commits nothing.
-Opener consuming(Subscriber& subscriber, CommitSchedule schedule);
+Opener consuming(Subscriber& subscriber, CommitSchedule schedule, Partition partition = {});
 Opener certifying(Auditor& auditor);
 Opener observing(Inquiry& inquiry);
 

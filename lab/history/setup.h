@@ -16,8 +16,7 @@ struct Setup {
   double load_factor = 1;  // of offered rates
   std::optional<double> warmup_s, measure_s;
   std::optional<std::size_t> coalesced_max;
-  bool committed = false;  // the subscribers that are scored read only what is committed
-  bool tentative = false;  // each site has a second subscriber, which does not wait for that
+  bool tentative = false;  // each site has a second subscriber, which does not wait for commits
   bool certificates = false;
   std::string system = "tallyrun";
   std::string storage;

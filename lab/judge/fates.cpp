@@ -101,7 +101,8 @@ bool Fates::destroyed_by(const Fate& fate, Moment latest) const {
   const Offer& offer = *fate.offer;
   return std::any_of(faults_[fate.origin].begin(), faults_[fate.origin].end(), [&](const Fault& fault) {
     if (std::max(offer.sent, offer.answer.absent) > fault.when.end || fault.when.begin > latest) return false;
-    if (fault.event->action == scenario::Action::kWipe) return true;
+    if (fault.event->action == scenario::Action::kWipe || fault.event->action == scenario::Action::kFailover)
+      return true;
     const Moment rewound_to = moment_of(fault.when.begin - fault.event->age);
     return fault.event->action == scenario::Action::kRollback && offer.answer.at >= rewound_to;
   });

@@ -37,7 +37,6 @@ Json scores_of(const Report& report) {
 Json run_of(const Report& report) {
   return {{"scenario", report.scenario.name},
           {"system", report.setup.system},
-          {"committed", report.setup.committed},
           {"seed", report.scenario.seed},
           {"scale", report.setup.scale},
           {"load_factor", report.setup.load_factor},

@@ -21,17 +21,21 @@ absl::StatusOr<sockaddr_in> resolve(const std::string& address) {
 
 wan::Descriptor open_tcp_socket() {
   wan::Descriptor socket{::socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)};
+  tune_tcp_socket(socket.get());
+  return socket;
+}
+
+void tune_tcp_socket(int socket) {
   const int on = 1;
-  ::setsockopt(socket.get(), IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
+  ::setsockopt(socket, IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
   // BBR would pace even loopback.
   constexpr std::string_view kUnpaced = "reno";
-  ::setsockopt(socket.get(), IPPROTO_TCP, TCP_CONGESTION, kUnpaced.data(), kUnpaced.size());
+  ::setsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, kUnpaced.data(), kUnpaced.size());
   // A machine that loses power closes nothing, so a client that only listens must ask every second.
   const int second = 1;
-  ::setsockopt(socket.get(), SOL_SOCKET, SO_KEEPALIVE, &on, sizeof on);
-  ::setsockopt(socket.get(), IPPROTO_TCP, TCP_KEEPIDLE, &second, sizeof second);
-  ::setsockopt(socket.get(), IPPROTO_TCP, TCP_KEEPINTVL, &second, sizeof second);
-  return socket;
+  ::setsockopt(socket, SOL_SOCKET, SO_KEEPALIVE, &on, sizeof on);
+  ::setsockopt(socket, IPPROTO_TCP, TCP_KEEPIDLE, &second, sizeof second);
+  ::setsockopt(socket, IPPROTO_TCP, TCP_KEEPINTVL, &second, sizeof second);
 }
 
 Connection::Connection(wan::Descriptor socket, sockaddr_in address, Opener opener)

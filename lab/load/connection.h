@@ -13,6 +13,8 @@ namespace tallyrun::lab {
 absl::StatusOr<sockaddr_in> resolve(const std::string& address);
 // In the calling thread's network namespace, where it stays.
 wan::Descriptor open_tcp_socket();
+// Gives a socket from elsewhere the options of one from open_tcp_socket().
+void tune_tcp_socket(int socket);
 
 class Connection {
  public:

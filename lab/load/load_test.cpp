@@ -65,6 +65,21 @@ TEST_F(ProducerTest, KeepsOfferingWhileNothingCanBeSentAndCountsThatAsRefused) {
   EXPECT_TRUE(producer.progress().finished);
 }
 
+TEST_F(ProducerTest, GoesOnAfterTheLoadUntilEnoughIsSaved) {
+  producer.save_afterwards(2);
+  producer.advance(13s);
+  producer.saved(producer.next(13s)->serial, 1, 1, {13s, 13s});
+  producer.refused(producer.next(13s)->serial, {13s, 13s});
+  producer.advance(13s);
+  EXPECT_FALSE(producer.next(13s)) << "it must not flood a node that refuses";
+  producer.advance(60s);
+  EXPECT_FALSE(producer.progress().finished);
+  producer.saved(producer.next(60s)->serial, 1, 2, {60s, 60s});
+  producer.advance(90s);
+  EXPECT_FALSE(producer.next(90s));
+  EXPECT_TRUE(producer.progress().finished);
+}
+
 TEST_F(ProducerTest, RetriesWhatIsInDoubtEvenAfterItsDeadline) {
   producer.advance(1s);
   for (Serial serial = 0; serial < 3; ++serial) ASSERT_EQ(producer.next(1s)->serial, serial);

@@ -10,7 +10,9 @@ Producer::Producer(const scenario::Scenario& scenario, std::size_t site, SiteHis
       history_{history},
       payloads_{scenario.seed},
       load_{scenario, site},
-      upcoming_{load_.next()} {}
+      upcoming_{load_.next()},
+      load_end_{moment_of(scenario.load_end())},
+      owed_batch_bytes_{static_cast<std::uint32_t>(mean_batch_bytes(scenario.sites[site].batch_bytes))} {}
 
 Moment Producer::advance(Moment now) {
   if (!std::exchange(sent_this_turn_, false)) rested_ = turn_;
@@ -28,10 +30,21 @@ Moment Producer::advance(Moment now) {
     offers[stale_.front()].answer = {now, now};
     ++progress_.refused;
   }
-  if (!upcoming_ && !waiting() && unanswered_.empty()) progress_.finished = true;
-  const Moment due = waiting() || unsigned_ > 0 ? now : upcoming_ ? moment_of(upcoming_->due) : kNotYet;
+  if (!upcoming_ && !waiting() && unanswered_.empty()) {
+    progress_.finished = owed_ == 0;
+    offer_owed(now);
+  }
+  const Moment next_due = upcoming_ ? moment_of(upcoming_->due) : owed_ > 0 ? offer_owed_at_ : kNotYet;
+  const Moment due = waiting() || unsigned_ > 0 ? now : next_due;
   if (auditor_ != nullptr) auditor_->expect_receipts(unanswered_.empty() ? due : now);
   return due;
+}
+
+// A node may refuse them all at once, so the rounds are a deadline apart.
+void Producer::offer_owed(Moment now) {
+  if (now <= offer_owed_at_) return;
+  offer_owed_at_ = now + deadline_;
+  history_.offers.insert(history_.offers.end(), owed_, {.due = now, .bytes = owed_batch_bytes_});
 }
 
 bool Producer::waiting() const {
@@ -88,6 +101,7 @@ void Producer::saved(Serial serial, std::uint64_t incarnation, std::uint64_t seq
   }
   progress_.saved_bytes += offer->bytes;
   ++progress_.saved;
+  if (offer->due > load_end_) --owed_;
 }
 
 void Producer::unsure(Serial serial, Moment now) {

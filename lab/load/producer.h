@@ -48,6 +48,10 @@ class Producer {
   // Before the first batch: `watcher` is shown each signature before it is sent.
   void show_signatures(std::function<void(Serial, ByteView)> watcher) { watcher_ = std::move(watcher); }
   void show_receipts(Auditor& auditor) { auditor_ = &auditor; }
+  // When the load is over, it goes on offering batches until so many of those are saved.
+  void save_afterwards(std::size_t batches) { owed_ = batches; }
+  // How many of them are not saved yet.
+  std::size_t owed() const { return owed_; }
   Auditor* auditor() const { return auditor_; }
   const std::vector<Failure>& complaints() const { return complaints_; }
   Punctuality punctuality() const { return punctuality_; }
@@ -61,6 +65,7 @@ class Producer {
   const Progress& progress() const { return progress_; }
 
  private:
+  void offer_owed(Moment now);
   bool waiting() const;
   Serial take_waiting();
   Offer* answer(Serial serial, Sighting sighting);
@@ -71,6 +76,9 @@ class Producer {
   Payloads payloads_;
   scenario::Load load_;
   std::optional<scenario::Offer> upcoming_;
+  Moment load_end_, offer_owed_at_ = load_end_;
+  std::uint32_t owed_batch_bytes_;
+  std::size_t owed_ = 0;
   // Not sent yet: all from `fresh_` on, and those that are near their deadline.
   Serial fresh_ = 0;
   std::deque<Serial> stale_;

@@ -9,7 +9,7 @@
 namespace tallyrun::lab {
 
 // A tentative subscriber is a site's second.
-enum class ReadMode { kDefault, kCommitted, kTentative };
+enum class ReadMode { kDefault, kTentative };
 
 class Subscriber {
  public:

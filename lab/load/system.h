@@ -25,6 +25,13 @@ struct Installation {
   std::filesystem::path in_memory;  // a file that a `power_loss` takes with it
   std::string client_address;       // IP:port, as seen from inside the site
   std::size_t tcp_window = 0;       // bytes that a connection may have in flight; zero for the default
+
+  // For a `failover`. The second node has another address, but takes the first's folders and clients.
+  struct Failover {
+    std::vector<std::string> second_command, first_command;
+    std::vector<std::filesystem::path> first_data;  // where the first finds its `data` when it returns
+  };
+  std::optional<Failover> failover;
 };
 
 // What a node says of itself.

@@ -10,15 +10,15 @@ using custody::Subject;
 Bytes Custodian::note(const ledger::Tip& held, Instant now) {
   propose(now);
   custody::Note note{.roster_version = roster_.version,
+                     .pulse = {kIncarnation, 1},
                      .floor = floor_.checkpoint.tip.height,
                      .proposal = proposal_ ? proposal_->tip.height : 0,
-                     .promised = promised_,
-                     .counter_synced = counter_,
+                     .settled = true,
+                     .echo = heard_ ? heard_->pulse : custody::Pulse{},
                      .held = ledger::Reach::at(held),
                      .consumed = held.next_sequence};
-  if (!is_ready()) note.claim = {.incarnation = kIncarnation, .settled = true};
-  if (heard_ && heard_->claim) note.saved = own_.end().next_sequence;
-  if (!node_settled_) note.answer = {.intact = true};
+  if (heard_ && heard_->wants_saved) note.saved = own_.end().next_sequence;
+  note.is_witness = !is_ready();
   return custody::encode(note);
 }
 
@@ -26,9 +26,6 @@ std::vector<Bytes> Custodian::on_note(ByteView bytes) {
   const std::optional<custody::Note> note = custody::parse_note(bytes);
   if (!note) return {};
   heard_ = note;
-  if (note->claim) promised_ = note->claim->incarnation;
-  node_settled_ |= note->claim && note->claim->settled;
-  if (note->attestation) counter_ = note->attestation->counter;
   std::vector<Bytes> questions;
   if (note->proposal > note->floor)
     questions.push_back(custody::encode(custody::FragmentRequest{{Subject::Kind::kProposal, kNode}}));
@@ -45,7 +42,7 @@ void Custodian::sign(const custody::Fragment& proposal) {
 
 // It has released and keeps all, and has taken every floor.
 Bytes Custodian::answer(const custody::KeepingQuery& query) const {
-  custody::Keeping keeping{.incarnation = kIncarnation, .proposal = signed_};
+  custody::Keeping keeping{.incarnation = kIncarnation, .proposal = signed_, .roster = roster_mark_};
   for (const MemberId origin : query.origins) keeping.words[origin] = {UINT64_MAX, UINT64_MAX, UINT64_MAX};
   return custody::encode(keeping);
 }

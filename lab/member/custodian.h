@@ -1,4 +1,4 @@
-// The least that a peer must say to the node's custody: it answers the node's start, renews its lease,
+// The least that a peer must say to the node's custody: it renews the node's lease,
 // releases and signs every proposal, and proposes the floors of its own stream. Once the node has signed
 // one, it signs for all the other voters.
 #pragma once
@@ -22,9 +22,7 @@ class Custodian {
   std::vector<Bytes> on_message(ByteView bytes);
 
   // The node counts this peer's stream as begun, and has itself settled.
-  bool is_ready() const {
-    return heard_ && heard_->promised == kIncarnation && !heard_->answer && node_settled_;
-  }
+  bool is_ready() const { return heard_ && heard_->echo.epoch == kIncarnation && heard_->settled; }
   Offset floor() const { return floor_.checkpoint.tip.offset; }
   std::uint64_t blocks_trimmed_by_node() const { return heard_ ? heard_->floor : 0; }  // of its own stream
   // Where the oldest part of the stream begins that the node must still hold for a while.
@@ -43,12 +41,10 @@ class Custodian {
   std::vector<Bytes> fragments_for(const custody::FragmentRequest& request) const;
 
   const ledger::Roster& roster_;
+  const ledger::Mark roster_mark_ = ledger::mark_of(roster_.digest());
   const std::span<const std::unique_ptr<Stream>> streams_;
   const Stream& own_;
   std::optional<custody::Note> heard_;
-  ledger::Incarnation promised_ = 0;
-  std::uint64_t counter_ = 0;
-  bool node_settled_ = false;
   std::deque<Waypoint> waypoints_;
   std::optional<ledger::Checkpoint> proposal_;
   ledger::Floor floor_;

@@ -9,6 +9,7 @@
 #include "lab/member/delays.h"
 #include "lab/member/disk.h"
 #include "lab/member/peers.h"
+#include "lab/member/readers.h"
 #include "lab/run/disk_usage.h"
 #include "lab/run/overhead.h"
 #include "lab/run/progress.h"
@@ -71,8 +72,8 @@ class Trial {
         peers_{peers},
         node_{node},
         on_disk_{options.on_disk},
-        subscriber_{scenario.seed, scenario.sites.size(), history_,
-                    options.committed ? ReadMode::kCommitted : ReadMode::kDefault} {}
+        readers_{scenario, options.subscriptions,
+                 options.tentative ? ReadMode::kTentative : ReadMode::kDefault} {}
 
   absl::Status play(const sockaddr_in& api, const ledger::SigningKey& producer_key) {
     for (const Instant began = Instant::clock::now(); !peers_.are_ready();) {
@@ -81,12 +82,10 @@ class Trial {
         return absl::DeadlineExceededError("the node did not start");
     }
     clock_.zero = Instant::clock::now() + 1s;
-    Loop reading{clock_, 1ms}, saving{clock_, 1ms};
-    reading.add({open_tcp_socket(), api,
-                 consuming(subscriber_, {std::clamp<Duration>(scenario_.retention / 4, 250ms, 5s)})});
+    Loop saving{clock_, 1ms};
     saving.add({open_tcp_socket(), api, submitting(index_of(kNode), QuickSigner{producer_key}, producer_)},
                [this](Moment now) { return producer_.advance(now); });
-    reading.start();
+    readers_.start(api, clock_, {std::clamp<Duration>(scenario_.retention / 4, 250ms, 5s)});
     saving.start();
     peers_.begin_load(clock_.zero);
 
@@ -94,8 +93,9 @@ class Trial {
     first_ = read();
     TALLYRUN_TRY(watch_until(scenario_.load_end()));
     last_ = read();
-    for (std::uint64_t count = 0; std::exchange(count, subscriber_.count()) != subscriber_.count();)
+    for (std::uint64_t count = 0; std::exchange(count, readers_.batches()) != readers_.batches();)
       TALLYRUN_TRY(pass_until(Instant::clock::now() + 3s));
+    readers_.stop(history_);
     peers_.stop();
     return absl::OkStatus();
   }
@@ -125,7 +125,7 @@ class Trial {
     json["below_floors_mb"] = static_cast<double>(trimmed) / 1e6;
     json["own_blocks_below_floor"] = peers_.stand_ins().front().custodian().blocks_trimmed_by_node();
     json.update(judge_delays(scenario_, clock_, peers_, history_));
-    for (const auto* complaints : {&subscriber_.complaints(), &producer_.complaints()}) {
+    for (const auto* complaints : {&std::as_const(history_).failures, &producer_.complaints()}) {
       json["violations"] = json["violations"].get<std::size_t>() + complaints->size();
       for (const Failure& failure : *complaints) json["complaints"].push_back(failure.what);
     }
@@ -147,7 +147,7 @@ class Trial {
     return {Instant::clock::now(),
             cpu_seconds_of(node_.id()),
             cpu_seconds_by_thread(node_.id()),
-            subscriber_.bytes(),
+            readers_.bytes(),
             peers_.total(&Totals::wire_bytes_received),
             peers_.total(&Totals::first_hop_bytes),
             peers_.total(&Totals::relayed_bytes),
@@ -155,7 +155,7 @@ class Trial {
             peers_.total(&Totals::repair_bytes_sent),
             producer_.progress().saved_bytes,
             producer_.progress().saved,
-            subscriber_.count()};
+            readers_.batches()};
   }
 
   absl::Status pass_until(Instant instant) {
@@ -169,7 +169,7 @@ class Trial {
     constexpr int kSecondsPerLine = 5;
     for (int second = 1; clock_.now() < moment_of(end); ++second) {
       const std::uint64_t stored = allocated_bytes({&workspace_.memory(), 1}, node_.id());
-      const std::uint64_t delivered = subscriber_.bytes();
+      const std::uint64_t delivered = readers_.bytes();
       stored_peak_ = std::max(stored_peak_, stored);
       if (scenario_.scores(clock_.now()))
         intake_least_ = std::min(intake_least_, peers_.commons().backpressure.intake());
@@ -177,10 +177,10 @@ class Trial {
       const Instant began = Instant::clock::now();
       TALLYRUN_TRY(pass_until(std::min(began + 1s, clock_.zero + end)));
       if (second % kSecondsPerLine != 0) continue;
-      fmt::print(stderr, "{:5.0f} s  read {:.0f} MB/s, with {:.0f} MB stored\n", to_seconds(clock_.now()),
-                 static_cast<double>(subscriber_.bytes() - delivered) / 1e6 /
-                     to_seconds(Instant::clock::now() - began),
-                 static_cast<double>(stored) / 1e6);
+      fmt::print(
+          stderr, "{:5.0f} s  read {:.0f} MB/s, with {:.0f} MB stored\n", to_seconds(clock_.now()),
+          static_cast<double>(readers_.bytes() - delivered) / 1e6 / to_seconds(Instant::clock::now() - began),
+          static_cast<double>(stored) / 1e6);
     }
     overhead_.note(scenario_, cpu_seconds_of(node_.id()), std::max<Duration>(clock_.now(), end));
     return absl::OkStatus();
@@ -193,7 +193,7 @@ class Trial {
   const bool on_disk_;
   Clock clock_;
   SiteHistory history_;
-  Subscriber subscriber_;
+  Readers readers_;
   Producer producer_{scenario_, index_of(kNode), history_};
   Overhead overhead_;
   Reading first_, last_;

@@ -6,6 +6,7 @@ namespace tallyrun::lab::member {
 namespace {
 
 constexpr std::size_t kFrameBytesMax = 1000;
+constexpr std::size_t kAnsweredMax = 64;  // streams, which fit one message
 
 quorum::MacKey key_with_node(const ledger::Roster& roster, const ledger::SigningKey& own) {
   const ledger::PublicKey& nodes = roster.members[index_of(kNode)].keys.front();
@@ -25,13 +26,26 @@ Voter::Voter(const ledger::Roster& roster, std::span<const std::unique_ptr<Strea
 
 std::vector<Bytes> Voter::on_message(ByteView bytes) {
   const absl::StatusOr<custody::Message> message = custody::parse_message(bytes);
-  const auto* question = message.ok() ? std::get_if<quorum::Question>(&*message) : nullptr;
+  if (!message.ok()) return {};
+  if (const auto* request = std::get_if<quorum::Attest>(&*message))
+    return {custody::encode(quorum::Attested{request->round, kIncarnation})};
+  if (const auto* query = std::get_if<quorum::AttestationQuery>(&*message)) {
+    const auto count = static_cast<std::uint32_t>(query->held.size());
+    return {custody::encode(quorum::AttestationReply{query->round, kIncarnation, count})};
+  }
+  const auto* question = std::get_if<quorum::Question>(&*message);
   if (question == nullptr) return {};
+  const std::size_t count = std::min(streams_.size() - index_of(question->first), kAnsweredMax);
+  const std::size_t hashes = question->wants_hashes ? count : 0;
   quorum::Answer answer{.round = question->round,
                         .epoch = kIncarnation,
-                        .heights = std::vector<quorum::Height>(streams_.size()),
-                        .standings = std::vector(streams_.size(), quorum::Standing::kCurrent)};
+                        .first = question->first,
+                        .heights = std::vector<quorum::Height>(count),
+                        .standings = std::vector(count, quorum::Standing::kCurrent),
+                        .hashes = std::vector<quorum::Mac>(hashes),
+                        .promised = std::vector<quorum::Epoch>(hashes)};
   if (question->wants_promise) {
+    answer.tip.emplace();
     answer.promise.emplace().signature =
         own_key_.sign(quorum::Promise{}.digest(network_, question->prepare, question->configuration));
   }

@@ -11,7 +11,7 @@ namespace tallyrun::lab {
 // `link_use` of what its true links can send straight to every peer. Zero leaves them unpaced.
 std::unique_ptr<System> make_nats(double link_use);
 
-// See docs/lab-nats.md.
+// See lab/README.md.
 inline constexpr double kNatsLinkUse = 0.7;
 
 }  // namespace tallyrun::lab

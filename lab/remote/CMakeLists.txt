@@ -1,1 +1,1 @@
-tallyrun_library(lab_remote USES lab_run)
+tallyrun_library(lab_remote USES lab_run TEST_USES net)

@@ -3,10 +3,13 @@
 #include <fmt/format.h>
 
 #include "base/read.h"
+#include "base/try.h"
+#include "lab/remote/host.h"
 #include "lab/remote/time_service.h"
 #include "lab/run/observers.h"
 #include "lab/run/progress.h"
 #include "lab/run/tallyrun_system.h"
+#include "lab/wan/site.h"
 
 namespace tallyrun::lab {
 namespace {
@@ -71,6 +74,25 @@ absl::Status lay_out(const Setup& setup, const std::vector<std::string>& hosts, 
     plan.config.api_listen = fmt::format("127.0.0.1:{}", own_port + 1);
   }
   return node::lay_out_network(directory, plans, scenario->retention).status();
+}
+
+absl::Status lay_out_emulated(const Setup& setup, const std::vector<std::string>& hosts, int port,
+                              const std::filesystem::path& directory) {
+  const auto scenario = scenario_of(setup);
+  TALLYRUN_TRY(scenario);
+  std::vector<node::MemberPlan> plans;
+  std::vector<std::vector<std::size_t>> sites_on(hosts.size());
+  for (const std::size_t host : deal_sites(*scenario, hosts.size())) {
+    const std::size_t site = plans.size();
+    node::MemberPlan& plan = plans.emplace_back(member_plan(*scenario, site));
+    plan.address = fmt::format("{}:{}", wan::address_of(site), port);
+    plan.config.api_listen = fmt::format("127.0.0.1:{}", port + 1 + site);
+    sites_on[host].push_back(site);
+  }
+  TALLYRUN_TRY(node::lay_out_network(directory, plans, scenario->retention));
+  for (std::size_t host = 0; host < hosts.size(); ++host)
+    fmt::print("{} {}\n", hosts[host], fmt::join(sites_on[host], ","));
+  return absl::OkStatus();
 }
 
 absl::StatusOr<History> drive(Setup setup, const DriveOptions& options) {

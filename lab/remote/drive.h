@@ -12,6 +12,11 @@ namespace tallyrun::lab {
 absl::Status lay_out(const Setup& setup, const std::vector<std::string>& hosts, int port,
                      const std::filesystem::path& directory);
 
+// The same for host_sites(), where the nodes have the emulator's addresses. The API of site i gets `port` + 1
+// + i. Prints a line for each host, with its name and its sites.
+absl::Status lay_out_emulated(const Setup& setup, const std::vector<std::string>& hosts, int port,
+                              const std::filesystem::path& directory);
+
 struct DriveOptions {
   std::filesystem::path network;   // as lay_out wrote it
   std::vector<std::size_t> sites;  // whose clients run here

@@ -7,7 +7,7 @@ Clients::Site::Site(const scenario::Scenario& scenario, Endpoint way, History& h
   const auto subscribe = [&](ReadMode mode) {
     subscribers.emplace_back(scenario.seed, scenario.sites.size(), history.sites[endpoint.site], mode);
   };
-  subscribe(history.setup.committed ? ReadMode::kCommitted : ReadMode::kDefault);
+  subscribe(ReadMode::kDefault);
   if (history.setup.tentative) subscribe(ReadMode::kTentative);
 }
 
@@ -55,6 +55,11 @@ void Clients::stop() {
       std::ranges::copy(client.complaints(), std::back_inserter(history_.sites[site.endpoint.site].failures));
     };
     take_from(site.producer);
+    if (site.producer.owed() > 0) {
+      SiteHistory& its = history_.sites[site.endpoint.site];
+      its.failures.push_back(
+          {its.offers.empty() ? Moment{} : its.offers.back().due, "did not save again after the load"});
+    }
     std::ranges::for_each(site.subscribers, take_from);
   }
 }

@@ -1,5 +1,7 @@
 #include "lab/run/director.h"
 
+#include <set>
+
 #include "lab/run/sleep.h"
 #include "lab/wan/punctual.h"
 
@@ -13,7 +15,10 @@ absl::StatusOr<std::vector<Occurrence>> Director::play(Clock clock, const std::s
   const std::vector<Event>& events = scenario_.events;
   std::vector<Occurrence> occurrences(events.size());
   absl::Status status;
-  for (const Duration time : scenario_.turning_points()) {
+  const std::vector<Duration> turning_points = scenario_.turning_points();
+  std::set times(turning_points.begin(), turning_points.end());
+  for (const Event& event : events) times.insert(event.return_at.value_or(event.end));
+  for (const Duration time : times) {
     if (!sleep_until(clock.zero + time, stop)) return absl::CancelledError();
     // Whatever is to happen together does, before the slower work on the disks.
     for (std::size_t index = 0; index < events.size(); ++index) {
@@ -24,6 +29,9 @@ absl::StatusOr<std::vector<Occurrence>> Director::play(Clock clock, const std::s
     for (std::size_t index = 0; index < events.size(); ++index) {
       if (events[index].begin == time)
         status.Update(damage_disks(events[index], clock.zero + occurrences[index].begin));
+      for (const std::size_t site : events[index].sites) {
+        if (events[index].return_at == time) status.Update(hosts_[site].bring_first_back());
+      }
       if (events[index].end != time) continue;
       status.Update(undo(events[index]));
       occurrences[index].end = clock.now();

@@ -50,7 +50,9 @@ absl::Status Host::start() {
 absl::Status Host::spawn() {
   process_.reset();
   cpu_seconds_before_ += std::exchange(cpu_seconds_, 0);
-  wan::Command command{.arguments = installation_.command, .output = log_};
+  wan::Command command{
+      .arguments = has_failed_over_ ? installation_.failover->second_command : installation_.command,
+      .output = log_};
   if (disk_) command.environment = disk_->environment();
   auto process = site_.spawn(command);
   if (!process.ok()) return process.status();
@@ -85,9 +87,34 @@ absl::Status Host::damage_disk(const scenario::Event& event, Instant struck) {
     std::filesystem::remove(installation().in_memory, ignored);
   if (!disk_) return absl::OkStatus();
   disk_->follow();
+  if (event.action == scenario::Action::kFailover) return fail_over();
   if (event.action == scenario::Action::kPowerLoss) return disk_->lose_power();
   if (event.action == scenario::Action::kRollback) return disk_->roll_back(struck - event.age);
   if (event.action == scenario::Action::kWipe) return disk_->wipe();
+  return absl::OkStatus();
+}
+
+absl::Status Host::fail_over() {
+  if (!installation_.failover) return absl::UnimplementedError("this system has no failover");
+  std::error_code error;
+  for (std::size_t index = 0; index < installation_.data.size() && !error; ++index) {
+    std::filesystem::copy(installation_.data[index], installation_.failover->first_data[index],
+                          std::filesystem::copy_options::recursive, error);
+  }
+  if (error) return absl::InternalError("cannot keep the first node's disk: " + error.message());
+  std::filesystem::remove(installation_.in_memory, error);
+  const std::lock_guard lock{mutex_};
+  has_failed_over_ = true;
+  return disk_->wipe();
+}
+
+absl::Status Host::bring_first_back() {
+  const std::lock_guard lock{mutex_};
+  if (!has_failed_over_) return absl::UnimplementedError("this system has no failover");
+  auto process = site_.spawn({.arguments = installation_.failover->first_command,
+                              .output = std::filesystem::path{log_}.replace_extension("first.log")});
+  if (!process.ok()) return process.status();
+  first_ = *std::move(process);
   return absl::OkStatus();
 }
 
@@ -108,6 +135,10 @@ bool Host::undisturbed() {
 }
 
 void Host::account() {
+  if (const auto code = first_ ? first_->exit_code() : std::nullopt) {
+    death_ = fmt::format("has a first node that died with code {}", *code);
+    first_.reset();
+  }
   if (!process_ || kills_ > 0) return;
   cpu_seconds_ = std::max(cpu_seconds_, cpu_seconds_of(process_->id()));
   rss_peak_ = std::max(rss_peak_, rss_peak_of(process_->id()));

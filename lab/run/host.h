@@ -35,6 +35,8 @@ class Host {
   // After kill().
   absl::Status damage_disk(const scenario::Event& event, Instant struck);
   absl::Status restart();
+  // After a failover, the first node starts beside the second. No client and no fault reaches it.
+  absl::Status bring_first_back();
   // Also after a restart.
   void confine_to(const cpu_set_t& cores);
 
@@ -48,6 +50,7 @@ class Host {
 
  private:
   absl::Status spawn();
+  absl::Status fail_over();
   void account();
 
   const wan::Site& site_;
@@ -57,7 +60,8 @@ class Host {
   std::unique_ptr<powerloss::Disk> disk_;
 
   std::mutex mutex_;
-  std::optional<wan::Process> process_;
+  std::optional<wan::Process> process_, first_;
+  bool has_failed_over_ = false;
   std::optional<std::string> death_;
   std::optional<cpu_set_t> cores_;
   int pauses_ = 0, kills_ = 0;

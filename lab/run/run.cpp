@@ -40,7 +40,10 @@ class Run {
         history_{history},
         observers_{scenario, system, testbed.endpoints, options.traced},
         clients_{scenario, system, testbed.endpoints, history},
-        excused_until_(hosts_.size(), Instant::clock::now()) {}
+        excused_until_(hosts_.size(), Instant::clock::now()) {
+    for (std::size_t site = 0; site < hosts_.size(); ++site)
+      clients_.producer(site).save_afterwards(options.saves_afterwards);
+  }
 
   // Nodes that take too long get their load anyway, and are judged by what they do with it.
   absl::Status start_nodes() {

@@ -9,6 +9,7 @@
 #include "lab/wan/process.h"
 #include "node/in_parallel.h"
 #include "node/slate_file.h"
+#include "node/text_file.h"
 #include "scenario/voters.h"
 
 namespace tallyrun::lab {
@@ -39,6 +40,23 @@ absl::Status format_with(const std::filesystem::path& program, const node::Layou
                              " cannot format the stores; does it have that feature level?");
 }
 
+// A site has one IP address, so its two nodes differ in their ports.
+absl::StatusOr<Installation::Failover> lay_out_failover(const std::filesystem::path& program,
+                                                        const node::LaidOutMember& member,
+                                                        const node::MemberPlan& plan) {
+  node::Config first = member.config, second = member.config;
+  second.listen = plan.other_addresses.front();
+  first.api_listen = "127.0.0.1:7411";
+  first.origin_log += ".first";
+  first.replicas += ".first";
+  const std::filesystem::path home = member.config_file.parent_path();
+  TALLYRUN_TRY(node::write_text_file(home / "first.toml", node::to_toml(first)));
+  TALLYRUN_TRY(node::write_text_file(home / "second.toml", node::to_toml(second)));
+  return Installation::Failover{.second_command = {program, "node", "--config", home / "second.toml"},
+                                .first_command = {program, "node", "--config", home / "first.toml"},
+                                .first_data = {first.origin_log, first.replicas}};
+}
+
 }  // namespace
 
 node::MemberPlan member_plan(const scenario::Scenario& scenario, std::size_t site) {
@@ -57,6 +75,7 @@ absl::StatusOr<std::vector<Installation>> TallyrunSystem::install(const scenario
   for (std::size_t site = 0; site < scenario.sites.size(); ++site) {
     node::MemberPlan& plan = plans.emplace_back(member_plan(scenario, site));
     plan.address = grounds.hosts[site] + ":7400";
+    if (scenario.fails_over(site)) plan.other_addresses = {grounds.hosts[site] + ":7410"};
     plan.config.origin_log = logs / "data" / plan.name / "origin";
     plan.config.replicas = grounds.memory / "data" / plan.name / "replicas";
     plan.config.relaying = options_.relaying;
@@ -76,6 +95,10 @@ absl::StatusOr<std::vector<Installation>> TallyrunSystem::install(const scenario
                              .data = {member.config.origin_log, member.config.replicas},
                              .in_memory = node::slate_file(layout->network, member.id),
                              .client_address = member.config.api_listen});
+    if (!scenario.fails_over(index_of(member.id))) continue;
+    const auto failover = lay_out_failover(options_.program, member, plans[index_of(member.id)]);
+    TALLYRUN_TRY(failover);
+    installations.back().failover = *failover;
   }
   return installations;
 }

@@ -12,29 +12,13 @@ using scenario::Action;
 // Searching costs about a core for each 500 MB/s, so in a faster network only the first sites are watched.
 constexpr Rate kWatchedRateMax = Rate::megabytes(100);
 
-wan::Topology topology_of(const scenario::Scenario& scenario) {
-  wan::Topology topology{
-      .one_way_delay = [&scenario](std::size_t from,
-                                   std::size_t to) { return scenario.round_trip(from, to) / 2; },
-      .mtu = static_cast<int>(scenario.network.mtu),
-      .buffer = scenario.network.buffer,
-      .loss = scenario.network.loss,
-      .loss_burst = scenario.network.loss_burst,
-      .jitter = scenario.network.jitter,
-      .jitter_in_order = scenario.network.jitter_in_order,
-      .coalesced_max = scenario.network.coalesced_max,
-      .seed = scenario.seed};
-  for (const scenario::Site& site : scenario.sites)
-    topology.sites.push_back({site.uplink, site.downlink, site.mtu});
-  return topology;
-}
-
 // How far back the site's disk must be able to go. Nothing if no event harms it.
 std::optional<Duration> disk_history(const scenario::Scenario& scenario, std::size_t site) {
   std::optional<Duration> history;
   for (const scenario::Event& event : scenario.events) {
     const bool harms = event.action == Action::kPowerLoss || event.action == Action::kWipe ||
-                       event.action == Action::kRollback || event.action == Action::kSlowDisk;
+                       event.action == Action::kRollback || event.action == Action::kFailover ||
+                       event.action == Action::kSlowDisk;
     if (!harms || std::count(event.sites.begin(), event.sites.end(), site) == 0) continue;
     history = std::max(history.value_or(0s), event.action == Action::kRollback ? event.age + 5s : 0s);
   }
@@ -58,6 +42,23 @@ absl::Status journal_disks(const scenario::Scenario& scenario, bool ignore_syncs
 }
 
 }  // namespace
+
+wan::Topology topology_of(const scenario::Scenario& scenario) {
+  wan::Topology topology{
+      .one_way_delay = [&scenario](std::size_t from,
+                                   std::size_t to) { return scenario.round_trip(from, to) / 2; },
+      .mtu = static_cast<int>(scenario.network.mtu),
+      .buffer = scenario.network.buffer,
+      .loss = scenario.network.loss,
+      .loss_burst = scenario.network.loss_burst,
+      .jitter = scenario.network.jitter,
+      .jitter_in_order = scenario.network.jitter_in_order,
+      .coalesced_max = scenario.network.coalesced_max,
+      .seed = scenario.seed};
+  for (const scenario::Site& site : scenario.sites)
+    topology.sites.push_back({site.uplink, site.downlink, site.mtu});
+  return topology;
+}
 
 absl::Status build_testbed(const scenario::Scenario& scenario, System& system, const Workspace& workspace,
                            const TestbedOptions& options, Testbed& testbed) {

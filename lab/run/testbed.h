@@ -23,6 +23,9 @@ struct TestbedOptions {
   Interference interference;
 };
 
+// It refers to the scenario.
+wan::Topology topology_of(const scenario::Scenario& scenario);
+
 absl::Status build_testbed(const scenario::Scenario& scenario, System& system, const Workspace& workspace,
                            const TestbedOptions& options, Testbed& testbed);
 

@@ -14,6 +14,12 @@ struct LinkCounters {
   std::uint64_t dropped = 0;  // Packets that found the queue full.
 };
 
+// Of the datagrams from other hosts. One that is overtaken counts as lost too.
+struct TrunkCounters {
+  std::uint64_t received = 0;
+  std::uint64_t lost = 0;
+};
+
 // How well the emulator kept its schedule. A packet counts once when it is read and once when it is written.
 struct Lateness {
   std::uint64_t packets = 0;

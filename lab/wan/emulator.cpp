@@ -8,6 +8,7 @@
 #include <numeric>
 #include <vector>
 
+#include "base/try.h"
 #include "lab/wan/egress.h"
 #include "lab/wan/ingress.h"
 #include "lab/wan/network.h"
@@ -22,11 +23,11 @@ constexpr Duration kBeat = 400us;
 // With 0.9, its threads stood still for over 100 ms at a time on a full machine.
 constexpr double kBusyShareHigh = 0.75;
 
-// The most that the network can carry.
+// The most that this host's part of the network can carry.
 Rate capacity(const Topology& topology) {
   Rate uplinks, downlinks;
   for (const Access& access : topology.sites) uplinks += access.uplink, downlinks += access.downlink;
-  return std::min(uplinks, downlinks);
+  return std::min(uplinks, downlinks) / std::max(1.0, static_cast<double>(topology.placement.hosts.size()));
 }
 
 // The sites are divided among so many readers, and as many writers: one for each Gbit/s. All together they
@@ -62,14 +63,16 @@ int device_queue_length(const Topology& topology, const Access& access) {
 
 // Destroyed from the bottom up: threads first, and memory after the packets that use it.
 struct Emulator::Parts {
-  explicit Parts(const Topology& topology) : network{topology}, pools(shard_count(topology)) {}
+  explicit Parts(const Topology& topology)
+      : network{topology}, trunk{topology.placement}, pools(shard_count(topology)) {}
 
   void start_threads(const Topology& topology) {
     while (egresses.size() < pools.size()) egresses.emplace_back(network, sites);
-    for (FramePool& pool : pools) ingresses.emplace_back(network, egresses, pool);
+    for (FramePool& pool : pools) ingresses.emplace_back(network, egresses, trunk, pool);
     // Each site goes to the reader that has the least so far.
     std::vector<Rate> loads(ingresses.size());
     for (std::size_t index = 0; index < sites.size(); ++index) {
+      if (!topology.placement.is_here(index)) continue;
       const auto least = std::ranges::min_element(loads);
       *least += network.uplink(index).rate();
       ingresses[least - loads.begin()].watch(index, sites[index].device());
@@ -78,8 +81,19 @@ struct Emulator::Parts {
 
     std::vector<Ticker::Task> tasks;
     for (Ingress& ingress : ingresses) tasks.push_back(task_of(std::bind_front(&Ingress::collect, &ingress)));
-    for (Egress& egress : egresses) tasks.push_back(task_of(std::bind_front(&Egress::deliver, &egress)));
+    // The first of each kind have the most to do, and should not share a thread.
+    for (auto egress = egresses.rbegin(); egress != egresses.rend(); ++egress)
+      tasks.push_back(task_of(std::bind_front(&Egress::deliver, &*egress)));
+    if (!topology.placement.hosts.empty()) tasks.push_back(trunk_task());
     ticker.emplace("wan-emulator", Urgency::kNetwork, kBeat, kBusyShareHigh, std::move(tasks));
+  }
+
+  Ticker::Task trunk_task() {
+    return [this, to_egresses = Switch{egresses}, flights = std::vector<Flight>{}]() mutable {
+      trunk.exchange(flights);
+      to_egresses.hand_over(flights);
+      return false;
+    };
   }
 
   void reserve_frames(double bytes, const std::vector<Rate>& loads) {
@@ -109,6 +123,7 @@ struct Emulator::Parts {
 
   Network network;
   std::vector<Site> sites;
+  Trunk trunk;
   std::deque<FramePool> pools;
   std::deque<Egress> egresses;
   std::deque<Ingress> ingresses;
@@ -119,7 +134,12 @@ struct Emulator::Parts {
 absl::StatusOr<std::unique_ptr<Emulator>> Emulator::start(const Topology& topology) {
   TALLYRUN_CHECK(!topology.sites.empty());
   auto parts = std::make_unique<Parts>(topology);
+  if (!topology.placement.hosts.empty()) TALLYRUN_TRY(parts->trunk.open());
   for (const Access& access : topology.sites) {
+    if (!topology.placement.is_here(parts->sites.size())) {
+      parts->sites.emplace_back();
+      continue;
+    }
     absl::StatusOr<Site> site =
         Site::create(parts->sites.size(), topology.mtu, device_queue_length(topology, access));
     if (!site.ok()) return site.status();
@@ -163,6 +183,8 @@ LinkCounters Emulator::path_counters(std::size_t from, std::size_t to) const {
   const Link* bottleneck = parts_->network.path(from, to).bottleneck;
   return bottleneck ? bottleneck->counters() : LinkCounters{};
 }
+
+TrunkCounters Emulator::trunk_counters() const { return parts_->trunk.counters(); }
 
 Lateness Emulator::lateness() const {
   Lateness total;

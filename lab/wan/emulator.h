@@ -1,4 +1,4 @@
-// A wide-area network on one machine. Every packet between two sites goes this way:
+// A wide-area network on one machine, or spread over several. Every packet between two sites goes this way:
 //
 //   site -> TUN -> uplink queue -> core: cut, MTU, rate, loss, delay, jitter -> downlink queue -> TUN -> site
 #pragma once
@@ -20,6 +20,7 @@ class Emulator {
   static absl::StatusOr<std::unique_ptr<Emulator>> start(const Topology& topology);
   ~Emulator();
 
+  // Only one that is on this host has a namespace.
   const Site& site(std::size_t index) const;
 
   void set_uplink(std::size_t site, Rate rate);
@@ -38,6 +39,7 @@ class Emulator {
   LinkCounters downlink_counters(std::size_t site) const;
   // All zero for a path that was never limited.
   LinkCounters path_counters(std::size_t from, std::size_t to) const;
+  TrunkCounters trunk_counters() const;
   Lateness lateness() const;
 
  private:

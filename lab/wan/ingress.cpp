@@ -13,12 +13,12 @@ constexpr int kMostReadsInTurn = 256;
 
 }  // namespace
 
-Ingress::Ingress(Network& network, std::deque<Egress>& egresses, FramePool& frames)
+Ingress::Ingress(Network& network, std::deque<Egress>& egresses, Trunk& trunk, FramePool& frames)
     : network_{network},
-      egresses_{egresses},
+      switch_{egresses},
+      trunk_{trunk},
       frames_{frames},
-      poller_{::epoll_create1(EPOLL_CLOEXEC)},
-      by_egress_(egresses.size()) {}
+      poller_{::epoll_create1(EPOLL_CLOEXEC)} {}
 
 void Ingress::watch(std::size_t site, int device) {
   epoll_event readable{.events = EPOLLIN, .data = {.u64 = ports_.size()}};
@@ -35,7 +35,8 @@ void Ingress::collect(Lateness& lateness) {
     if (!port.left_unread) port.empty_at = std::max(port.empty_at, polled_before);
     drain(port, lateness);
   }
-  hand_over();
+  trunk_.divert(flights_);
+  switch_.hand_over(flights_);
 }
 
 void Ingress::drain(Port& port, Lateness& lateness) {
@@ -55,9 +56,9 @@ void Ingress::drain(Port& port, Lateness& lateness) {
   }
 }
 
-void Ingress::hand_over() {
-  for (Flight& flight : flights_) by_egress_[flight.to % egresses_.size()].push_back(std::move(flight));
-  flights_.clear();
+void Switch::hand_over(std::vector<Flight>& flights) {
+  for (Flight& flight : flights) by_egress_[flight.to % egresses_.size()].push_back(std::move(flight));
+  flights.clear();
   for (std::size_t index = 0; index < egresses_.size(); ++index) egresses_[index].expect(by_egress_[index]);
 }
 

@@ -9,14 +9,27 @@
 #include "lab/wan/egress.h"
 #include "lab/wan/frame_pool.h"
 #include "lab/wan/network.h"
+#include "lab/wan/trunk.h"
 
 namespace tallyrun::lab::wan {
 
-// Reads what some of the sites send, passes it through the network, and hands it to its egress. Site i
-// belongs to egress i modulo their number.
+// Hands each flight to its egress. Site i belongs to egress i modulo their number.
+class Switch {
+ public:
+  explicit Switch(std::deque<Egress>& egresses) : egresses_{egresses}, by_egress_(egresses.size()) {}
+
+  // Leaves `flights` empty.
+  void hand_over(std::vector<Flight>& flights);
+
+ private:
+  std::deque<Egress>& egresses_;
+  std::vector<std::vector<Flight>> by_egress_;
+};
+
+// Reads what some of the sites send, passes it through the network, and hands it to its egress or its host.
 class Ingress {
  public:
-  Ingress(Network& network, std::deque<Egress>& egresses, FramePool& frames);
+  Ingress(Network& network, std::deque<Egress>& egresses, Trunk& trunk, FramePool& frames);
 
   void watch(std::size_t site, int device);
   void collect(Lateness& lateness);
@@ -31,17 +44,16 @@ class Ingress {
   };
 
   void drain(Port& port, Lateness& lateness);
-  void hand_over();
 
   Network& network_;
-  std::deque<Egress>& egresses_;
+  Switch switch_;
+  Trunk& trunk_;
   FramePool& frames_;
   Descriptor poller_;
   Instant polled_at_ = Instant::clock::now();
   std::vector<Port> ports_;
   std::vector<epoll_event> ready_;
   std::vector<Flight> flights_;
-  std::vector<std::vector<Flight>> by_egress_;
 };
 
 }  // namespace tallyrun::lab::wan

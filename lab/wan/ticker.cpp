@@ -10,8 +10,8 @@ namespace {
 
 // A thread calls for help once it has been too busy by this much.
 constexpr Duration kOverworkMax = 2ms;
-// Below this part of being too busy, half as many threads would not be: they also wake half as often.
-constexpr double kLowOfHigh = 0.53;
+// What one thread would take for the work of two, since it wakes half as often as they do.
+constexpr double kMergedCost = 0.94;
 constexpr Duration kReviewPeriod = 250ms;
 
 }  // namespace
@@ -70,11 +70,14 @@ bool Ticker::run_tasks(std::size_t thread, std::size_t awake) {
 }
 
 void Ticker::review(std::size_t awake, Instant now) {
-  Duration most{};
-  for (Lane& lane : lanes_) most = std::max(most, Duration{lane.worked.exchange(0)});
-  const double busy_share = ratio(most, now - std::exchange(reviewed_, now));
-  busy_share_max_ = std::max<double>(busy_share_max_, busy_share);
-  if (busy_share < kLowOfHigh * busy_share_high_) change_awake(awake, (awake + 1) / 2);
+  const Duration span = now - std::exchange(reviewed_, now);
+  std::vector<double> merged((awake + 1) / 2);
+  for (std::size_t thread = 0; thread < lanes_.size(); ++thread) {
+    const double busy_share = ratio(Duration{lanes_[thread].worked.exchange(0)}, span);
+    busy_share_max_ = std::max<double>(busy_share_max_, busy_share);
+    merged[thread % merged.size()] += kMergedCost * busy_share;
+  }
+  if (std::ranges::max(merged) < busy_share_high_) change_awake(awake, merged.size());
 }
 
 void Ticker::change_awake(std::size_t from, std::size_t to) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <netinet/in.h>
+
 #include <cstddef>
 #include <cstdint>
 #include <functional>
@@ -17,6 +19,15 @@ struct Access {
   std::size_t mtu = SIZE_MAX;  // Larger packets to or from the site vanish in the core.
 };
 
+// Which sites are on which host. Without hosts, all are on this one.
+struct Placement {
+  std::vector<sockaddr_in> hosts;  // Where their emulators listen. They trust each other.
+  std::size_t own_host = 0;
+  std::vector<std::size_t> host_of_site;
+
+  bool is_here(std::size_t site) const { return hosts.empty() || host_of_site[site] == own_host; }
+};
+
 // The network as it is at the start.
 struct Topology {
   std::vector<Access> sites;
@@ -29,6 +40,7 @@ struct Topology {
   bool jitter_in_order = false;          // A packet also waits for those before it on its path.
   std::size_t coalesced_max = SIZE_MAX;  // Segments that reach a site in one frame.
   std::uint64_t seed = 1;
+  Placement placement;
 };
 
 }  // namespace tallyrun::lab::wan

@@ -1,5 +1,6 @@
 #include "sim/fault/committed_client.h"
 
+#include "sim/fault/oracle/boundaries.h"
 #include "sim/fault/oracle/progress.h"
 
 namespace tallyrun::sim::fault {
@@ -62,7 +63,7 @@ void CommittedClient::on_fault(const custody::StreamFault& fault) {
 
 bool CommittedClient::has_cut(const quorum::Tips& tips) {
   const bool has_all = std::ranges::all_of(tips, [&](const auto& wanted) {
-    const auto& end = world_.registry.roster()->find_present_or_former(wanted.first)->end;
+    const auto end = end_under(*world_.registry.file(), wanted.first);
     return (end && end->trimmed) || cut_[wanted.first].height >= wanted.second.height;
   });
   if (!has_all) ask_for_cut();

@@ -62,6 +62,7 @@ void Disk::written(const std::string& path, std::uint64_t position, ByteView byt
     if (copy.state == Copy::State::kStranded && covered && copy.path == path)
       copy.state = Copy::State::kDirty;
   }
+  if (path.find("/orphans/") != std::string::npos) return;
   if (Entry* entry = watchers_.on_write(bytes)) copies_.push_back({entry, path, position});
 }
 

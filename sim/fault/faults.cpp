@@ -18,7 +18,6 @@ void Faults::kill(MemberId member, Duration length) {
 
 void Faults::stop(MemberId member, Duration length, std::function<void()> meanwhile) {
   note(member, "is stopped", length);
-  world_.oracle.record(member).on_stop();
   ++pending_;
   world_.machine(member).retire([=, this, meanwhile = std::move(meanwhile), since = world_.timeline.now()] {
     --pending_;
@@ -31,15 +30,14 @@ void Faults::stop(MemberId member, Duration length, std::function<void()> meanwh
 void Faults::move(MemberId member, Duration length) {
   note(member, "moves to another machine", length);
   hold(member, length);
-  world_.oracle.record(member).has_spare_proof = true;
-  world_.oracle.record(member).next_start = Record::Start::kMayNeedAll;
+  world_.oracle.record(member).was_booted = true;
   world_.machine(member).move();
 }
 
 void Faults::cut_power(MemberId member, Duration length) {
   note(member, "loses power", length);
   hold(member, length);
-  world_.oracle.record(member).on_boot();
+  world_.oracle.record(member).was_booted = true;
   world_.machine(member).lose_power();
 }
 
@@ -77,8 +75,6 @@ void Faults::rewind(MemberId member, Disks disks, Duration age, Duration length)
   std::vector<std::pair<Disk*, Disk::Backup>> backups;
   for (Disk* disk : disks_of(member, disks)) backups.emplace_back(disk, disk->backup());
   world_.trace.say(Detail::kFaults, "{} is backed up", member);
-  // It may be as it was formatted.
-  world_.oracle.record(member).has_spare_proof |= world_.oracle.record(member).settled_at < 0s;
   later(age, [=, this, taken_at = world_.timeline.now(), replacements = replacements_[member]] {
     if (replacements != replacements_[member]) return;
     note(member, fmt::format("has {} rewound", name_of(disks)), length);
@@ -90,12 +86,8 @@ void Faults::rewind(MemberId member, Disks disks, Duration age, Duration length)
 }
 
 void Faults::restore(MemberId member, Disk& disk, const Disk::Backup& backup) {
-  const std::set<Entry*> before = disk.blocks();
   harm(member, &disk == &world_.machine(member).replicas() ? Disks::kReplicas : Disks::kOriginLog);
   disk.restore(backup);
-  for (Entry* entry : disk.blocks()) {
-    if (entry->origin() != member && !before.contains(entry)) world_.oracle.on_restored(member, *entry);
-  }
 }
 
 void Faults::damage(MemberId member, Disks disks) {
@@ -189,20 +181,23 @@ void Faults::spread_roster() {
   const std::shared_ptr<const ledger::Roster> roster = world_.registry.roster();
   std::vector<MemberId> running = world_.running();
   // Whoever knows an honest member that has the roster, or that will get it, needs no help.
+  const bool spreads = world_.registry.enacted()->commit.has_value();
   std::set<MemberId> informed;
   for (std::size_t round = 0; round < running.size(); ++round) {
     for (const MemberId member : running) {
       const ledger::Roster& held = *world_.machine(member).roster();
       const auto is_known = [&](MemberId other) { return held.find(other) != nullptr; };
-      if (held.version == roster->version || std::ranges::any_of(informed, is_known)) informed.insert(member);
+      if (held.version == roster->version || (spreads && std::ranges::any_of(informed, is_known)))
+        informed.insert(member);
     }
   }
   std::erase_if(running, [&](MemberId member) { return informed.contains(member); });
   if (running.empty()) return;
   Machine& machine = world_.machine(dice_.pick(running));
   world_.trace.say(Detail::kFaults, "{} is given roster {}", machine.id(), roster->version);
-  machine.enter(0s,
-                [&machine, roster](Instant now) { machine.engine().set_roster(roster, now).IgnoreError(); });
+  machine.enter(0s, [&machine, file = world_.registry.file()](Instant now) {
+    machine.engine().set_roster(file, now).IgnoreError();
+  });
 }
 
 void Faults::revoke(MemberId member) {
@@ -223,7 +218,7 @@ void Faults::rotate_key(MemberId member) {
 void Faults::retire_key(MemberId member) {
   note(member, "has its oldest key retired", 0s);
   world_.oracle.record(member).key_retired_at = world_.timeline.now();
-  world_.registry.retire_key(member, world_.chronicle.stream(member).tip());
+  world_.registry.retire_key(member);
   spread_roster();
 }
 
@@ -234,25 +229,13 @@ void Faults::dismiss(MemberId member) {
   spread_roster();
 }
 
-void Faults::waive(MemberId member, const std::vector<MemberId>& absent, bool is_forced) {
+void Faults::declare_current(MemberId member) {
   Machine& machine = world_.machine(member);
   machine.enter(0s, [=, this, &machine](Instant now) {
-    // This operator insists, if the node objects that a member has just been heard.
-    const auto is_taken = [&] {
-      return (is_forced ? machine.engine().force_waiver(absent, now) : machine.engine().waive(absent, now))
-          .ok();
-    };
-    if (const bool at_once = is_taken(); !at_once && !is_taken()) return;
-    note(member, "may go on without the absent", 0s);
-    // The dead cannot contradict it, so they are no excuse for a fork.
-    Record& record = world_.oracle.record(member);
-    record.has_waived = true;
-    for (const multicast::MemberStatus& other : machine.status().multicast.members) {
-      if (std::ranges::count(absent, other.id) == 0 || world_.oracle.record(other.id).dead) continue;
-      record.waivers[other.id] = record.away_at[other.id] = world_.timeline.now();
-      record.back_in_time.erase(other.id);
-      if (other.live) record.away_at.erase(other.id);
-    }
+    if (!machine.engine().declare_current(now).ok()) return;
+    note(member, "is declared current", 0s);
+    if (Record& record = world_.oracle.record(member); record.was_ever_harmed())
+      record.vouched_for_at = world_.timeline.now();
   });
 }
 
@@ -290,10 +273,7 @@ void Faults::hold(MemberId member, Duration length) {
 
 void Faults::harm(MemberId member, Disks disks) {
   Record& record = world_.oracle.record(member);
-  if (disks != Disks::kReplicas) {
-    record.harmed_at = world_.timeline.now();
-    record.next_start = Record::Start::kMayNeedAll;
-  }
+  if (disks != Disks::kReplicas) record.harmed_at = world_.timeline.now();
   if (disks != Disks::kOriginLog) record.replicas_harmed_at = world_.timeline.now();
   std::erase_if(record.extents, [&](const auto& extent) {
     return disks != (extent.first == member ? Disks::kReplicas : Disks::kOriginLog);

@@ -19,6 +19,8 @@ class Faults {
       MemberId member, Duration length, std::function<void()> meanwhile = [] {});
   // Kills it, and starts it on its spare machine.
   void move(MemberId member, Duration length);
+  // To a second node, and back after `length`. The first runs beside it meanwhile. Each change takes `gap`.
+  void fail_over(MemberId member, Duration length, Duration gap);
   void cut_power(MemberId member, Duration length);
   // Between two of the steps that its stores take next.
   void crash_in_a_write(MemberId member, bool loses_power, Duration length);
@@ -52,8 +54,8 @@ class Faults {
   void rotate_key(MemberId member);
   // Its oldest, at the end of its stream.
   void retire_key(MemberId member);
-  // A forced one is what an origin does that breaks the rules.
-  void waive(MemberId member, const std::vector<MemberId>& absent, bool is_forced = false);
+  // Whether or not that is true.
+  void declare_current(MemberId member);
   void dismiss(MemberId member);
 
   void later(Duration delay, std::function<void()> action);

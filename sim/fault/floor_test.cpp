@@ -57,9 +57,10 @@ TEST(Floor, OfALiarMovesNobodyAfterEveryDiskIsLost) {
   for (const MemberId member : world.members()) world.faults.wipe(member, Disks::kBoth, 100ms);
   for (const Vice vice : {Vice::kForgesFloors, Vice::kNeverSettles}) world.saboteur.corrupt(kPeer, vice, 1);
   world.save(kPeer, 10, 10s);
-  world.run_for(200ms);
-  for (const MemberId member : world.members()) world.faults.waive(member, {member});
-  world.run_for(2800ms);
+  for (int tries = 0; tries < 15; ++tries) {  // each is refused until all have answered
+    world.run_for(200ms);
+    for (const MemberId member : world.members()) world.faults.declare_current(member);
+  }
   world.saboteur.corrupt(kPeer, Vice::kKeepsBlocksBack, 1);
   world.faults.kill(kOrigin, 20s);
   world.run_for(25s);
@@ -113,7 +114,9 @@ bool needs_the_governors(MemberId wiped) {
   world.faults.kill_for_good(kPeer);
   world.faults.wipe(wiped, Disks::kBoth, 3s);
   world.registry.dismiss(kPeer);
+  world.registry.take_last_resort();
   world.faults.spread_roster();
+  world.faults.later(3100ms, [&] { world.faults.spread_roster(); });
   world.subscribers.emplace_back(world, world.machine(wiped), Subscriber::Kind::kOwnCursor);
   world.run_for(30s);
   Operator governors{world, world.faults};

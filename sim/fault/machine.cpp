@@ -22,6 +22,7 @@ struct Machine::Process {
   std::size_t datagrams_waiting = 0;
   Moment poll_due = kNoMoment;
   int overdue_polls = 0;
+  std::map<MemberId, Incumbent> incumbents;
 };
 
 Machine::Machine(World& world, MemberId id)
@@ -47,7 +48,10 @@ Disk::Watchers Machine::watchers() {
 
 const engine::Settings& Machine::settings() const { return world_.setup.settings[index_of(id_)]; }
 bool Machine::is_awake() const { return process_ && process_->paused_until <= world_.timeline.now(); }
-engine::Engine& Machine::engine() { return *process_->engine; }
+engine::Engine& Machine::engine() {
+  TALLYRUN_CHECK(is_up());  // after a broken rule the world stands still, and nothing starts again
+  return *process_->engine;
+}
 engine::Status Machine::status() { return engine().status(now()); }
 Instant Machine::now() const { return clock_.read(world_.timeline.now()); }
 
@@ -116,7 +120,8 @@ void Machine::start() {
   const auto schedule = [this](Duration delay, Action action) { enter(delay, std::move(action)); };
   process_.reset(new Process{Crew{schedule, dice_.split(), world_.setup.paces[index_of(id_)]}});
   // A node's file of the roster is not always kept up to date.
-  if (!roster_ || dice_.chance(0.5)) roster_ = world_.registry.roster();
+  const auto file = !roster_ || dice_.chance(0.5) ? world_.registry.file() : roster_;
+  if (!roster_) roster_ = file;
   origin_log_.on_start();
   replicas_.on_start();
   engine::Settings with_clock = settings();
@@ -128,7 +133,7 @@ void Machine::start() {
       {.files = mounts_,
        .workers = process_->crew,
        .keys = world_.registry.keys_of(id_),
-       .roster = roster_,
+       .roster = file,
        .seed = dice_.next(),
        .slate = {slate_, [this](ByteView bytes) { slate_.assign(bytes.begin(), bytes.end()); }}},
       clock_.read(started_at_));
@@ -175,12 +180,17 @@ void Machine::receive(const Datagram& datagram) {
   if (!process_ || process_->datagrams_waiting == kSocketDatagramsMax) return;
   // The transport has sessions only with those whom its roster lists, and none outlives a restart.
   if (!roster_->find_present_or_former(datagram.from) || datagram.sent_at < started_at_) return;
-  world_.oracle.on_received(datagram);
   ++process_->datagrams_waiting;
   perform(run_, [this, datagram, at = clock_.read(world_.timeline.now())](Instant now) {
     --process_->datagrams_waiting;
+    process_->incumbents[datagram.from].appoint(HostId{0});
+    process_->incumbents[datagram.from].on_heard(HostId{0}, now);
     engine().on_datagram({datagram.from, datagram.bytes.view(), at, datagram.missed}, now);
   });
+}
+
+bool Machine::would_turn_clone_away(MemberId member) {
+  return process_->incumbents[member].wait_for(HostId{1}, engine().lease(), now()) > 0s;
 }
 
 void Machine::poll_at(Moment moment) {

@@ -1,6 +1,7 @@
 // One member's computer: its disks, its clock, and the process that runs the real engine.
 #pragma once
 
+#include "base/incumbent.h"
 #include "engine/engine.h"
 #include "sim/fault/crew.h"
 #include "sim/fault/disk.h"
@@ -23,6 +24,7 @@ class Machine {
   const engine::Settings& settings() const;
   Disk& origin_log() { return origin_log_; }
   Disk& replicas() { return replicas_; }
+  Bytes& slate() { return slate_; }
   bool holds(const Entry& entry) { return disk_for(entry.origin()).holds(entry); }
   bool has_bytes_of(const Entry& entry) { return disk_for(entry.origin()).has_bytes_of(entry); }
 
@@ -55,6 +57,8 @@ class Machine {
   // Runs `action` in the present process after a delay, or later if it is paused, or never if it has ended.
   void enter(Duration delay, Action action);
   void receive(const Datagram& datagram);
+  // While it is up: it has heard that member's own machine within a lease.
+  bool would_turn_clone_away(MemberId member);
   // Runs whenever the process ends, while the engine still exists.
   void on_exit(std::function<void()> listener) { exit_listeners_.push_back(std::move(listener)); }
 

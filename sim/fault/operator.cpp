@@ -14,71 +14,68 @@ bool asks_to_move_log_aside(const custody::Status& status) {
 }  // namespace
 
 void Operator::attend(bool is_overdue) {
+  if (is_overdue) enact_without_voters();
   faults_.spread_roster();
   for (const MemberId member : world_.running()) {
     if (world_.oracle.record(member).halted_at_commits.empty()) continue;
     faults_.wipe(member, Disks::kReplicas, 0s);
     world_.oracle.record(member).halted_at_commits.clear();
   }
-  // The chronicle learns that a lost block is given up only from the block that replaces it.
-  for (Producer& producer : world_.producers) {
-    const bool serves = world_.oracle.record(producer.origin()).state == custody::State::kServing;
-    if (serves && producer.is_done() && is_behind_its_chain(producer.origin())) producer.produce(1, 0s);
-  }
   for (const MemberId member : world_.running()) {
+    if (!world_.machine(member).is_up()) continue;
     const custody::Status status = world_.machine(member).status().custody;
-    std::vector<MemberId> dead = status.waiting_for;
-    std::erase_if(dead, [&](MemberId other) { return !world_.oracle.record(other).dead; });
-    if (!dead.empty() && needs(member, status, dead)) go_on_without(member, status, dead);
-    dismiss_stand_in(member, status);
+    if (status.state != custody::State::kServing) restore_quorum(member, is_overdue);
     if (world_.trace.limit(
             status.detail.starts_with("its disk is empty, and no member") && !is_remembered(member),
             "no member remembered an origin"))
-      faults_.waive(member, {member});
+      faults_.declare_current(member);
     if (!is_overdue || status.roster_version < world_.registry.roster()->version) continue;
-    waive_holders_of_ruins(member, status);
-    waive_liars(member, status);
+    wipe_holders_of_ruins(member, status);
     press_withholder(member, status);
-    for (const custody::StreamStatus& told : status.streams) name_block_if_stranded(told);
     move_stray_ruin_aside(member, status);
   }
 }
 
-// Where the node would refuse a waiver, the governors remove those members.
-void Operator::go_on_without(MemberId origin, const custody::Status& status,
-                             const std::vector<MemberId>& members) {
-  if (status.detail.find("safe to waive") != std::string::npos || status.state == custody::State::kHalted)
-    return faults_.waive(origin, members);
-  for (const MemberId member : members) {
-    if (world_.registry.is_member(member)) faults_.dismiss(member);
+// Operators who know their disks to be current say so. If that does not help, the governors remove the dead
+// and the liars.
+void Operator::restore_quorum(MemberId origin, bool is_overdue) {
+  const Record& its = world_.oracle.record(origin);
+  if (world_.trace.limit(is_overdue && its.settled_at < 0s && !its.was_ever_harmed(),
+                         "a first start was cut short"))
+    faults_.declare_current(origin);
+  if (!world_.trace.limit(!world_.commits.has_working_quorum(origin), "too few voters were left")) return;
+  for (const MemberId member : world_.members()) {
+    const Record& record = world_.oracle.record(member);
+    if (record.dead || (record.has_lied && world_.saboteur.controls(member))) {
+      if (is_overdue) faults_.dismiss(member);
+    } else if (!record.was_ever_harmed()) {
+      faults_.declare_current(member);
+    }
   }
 }
 
-// Once every consumer that it knows of is back.
-void Operator::dismiss_stand_in(MemberId member, const custody::Status& status) {
-  Machine& machine = world_.machine(member);
-  const std::string name{custody::kLostConsumers};
-  const auto is_missing = [&](const Subscriber& it) {
-    return it.home() == member && it.kind() == Subscriber::Kind::kNamed && !it.is_known();
-  };
-  const bool has_started = status.state == custody::State::kServing ||
-                           status.state == custody::State::kNotReplicated ||
-                           status.state == custody::State::kHalted;
-  if (!has_started || std::ranges::any_of(world_.subscribers, is_missing) ||
-      std::ranges::count(machine.engine().consumers(), name, &custody::Consumer::name) == 0)
+void Operator::enact_without_voters() {
+  Registry& registry = world_.registry;
+  if (registry.enacted()->version == registry.roster()->version || registry.roster()->is_last_resort())
     return;
-  world_.trace.expect(world_.trace.limit(world_.oracle.record(member).may_doubt_cursors(),
-                                         "nobody could name a node's lost consumers"),
-                      "an error is true", "{} has lost no disk, but says that it has lost consumers", member);
-  machine.enter(0s, [&machine, name](Instant now) {
-    machine.engine().remove_consumer(
-        name, [](const absl::Status&) {}, now);
-  });
+  // If so many have forgotten that it has ended, they wait for former voters that know better.
+  const bool have_forgotten_handover =
+      world_.commits.is_beyond_bound() && std::ranges::any_of(world_.running(), [&](MemberId it) {
+        return world_.machine(it).status().custody.in_handover;
+      });
+  const auto has_quorum = [&](const ledger::Member& it) { return world_.commits.has_working_quorum(it.id); };
+  if (!world_.trace.limit(
+          std::ranges::none_of(registry.enacted()->members, has_quorum) || have_forgotten_handover,
+          "too few voters were left"))
+    return;
+  world_.trace.say(Detail::kFaults, "*** the governors do without the voters");
+  world_.trace.count("roster: a last resort");
+  registry.take_last_resort();
 }
 
 // If the only honest copy of its tail is damaged, a start that needs that member's word waits for the
 // operator.
-void Operator::waive_holders_of_ruins(MemberId origin, const custody::Status& status) {
+void Operator::wipe_holders_of_ruins(MemberId origin, const custody::Status& status) {
   const Offset end = stream_in(status, origin).retained.end;
   const auto has_lied = [&](MemberId member) { return world_.oracle.record(member).has_lied; };
   for (const Entry& entry : world_.chronicle.stream(origin).entries) {
@@ -87,11 +84,13 @@ void Operator::waive_holders_of_ruins(MemberId origin, const custody::Status& st
   std::vector<MemberId> holders = status.waiting_for;
   std::erase_if(holders, [&](MemberId holder) {
     Machine& machine = world_.machine(holder);
-    return !machine.is_up() || stream_in(machine.status().custody, origin).damaged_bytes == 0;
+    if (!machine.is_up()) return true;
+    // The governors make no floor of a liar's word, so what only a liar has trimmed is as good as damaged.
+    const custody::StreamStatus copy = stream_in(machine.status().custody, origin);
+    return copy.damaged_bytes == 0 && !(has_lied(holder) && copy.retained.begin > end);
   });
-  if (world_.trace.limit(!holders.empty() && needs(origin, status, holders),
-                         "the only copy of a tail was damaged"))
-    faults_.waive(origin, holders, /*is_forced=*/true);
+  if (!world_.trace.limit(!holders.empty(), "the only copy of a tail was damaged")) return;
+  for (const MemberId holder : holders) faults_.wipe(holder, Disks::kReplicas, 0s);
 }
 
 // A backup may end in a replaced block. If that is damaged, nobody can mend it, and it proves nothing.
@@ -132,16 +131,7 @@ void Operator::offer_again(const Entry& entry) {
   }
 }
 
-// A liar can keep a start waiting that needs its word, but status names it.
-void Operator::waive_liars(MemberId origin, const custody::Status& status) {
-  std::vector<MemberId> liars = status.waiting_for;
-  std::erase_if(liars, [&](MemberId other) { return !world_.oracle.record(other).has_lied; });
-  if (world_.trace.limit(!liars.empty() && needs(origin, status, liars), "a liar held up a start"))
-    go_on_without(origin, status, liars);
-}
-
-// So can a member that alone has the next block of its stream, and withholds it. A waiver would give that
-// block up, so the member is made to hand it over.
+// A start may need the word of a member that alone has the next block of its stream, and withholds it.
 void Operator::press_withholder(MemberId origin, const custody::Status& status) {
   const std::vector<Entry*>& chain = world_.chronicle.stream(origin).chain;
   const std::uint64_t height = stream_in(status, origin).tip.height;
@@ -153,27 +143,6 @@ void Operator::press_withholder(MemberId origin, const custody::Status& status) 
     world_.saboteur.end(holders[0], Vice::kWithholds);
 }
 
-// A start after a mere crash needs only half of its peers, of whom one knew its last run. But one that is new
-// or has lost its memory may be no witness, no answer can be compared where either side is damaged, and a
-// starter's own garbage may have spoiled what its peers keep. One that begins again, since a waived member is
-// back, needs everyone.
-bool Operator::needs(MemberId starter, const custody::Status& status, const std::vector<MemberId>& members) {
-  const Record& own = world_.oracle.record(starter);
-  const auto is_witness = [&](MemberId member) {
-    Record& record = world_.oracle.record(member);
-    return member != starter && std::ranges::count(members, member) == 0 && record.harmed_at < 0s &&
-           (record.joined_at <= own.joined_at || own.heard.contains(member)) &&
-           !record.extents[starter].is_damaged && world_.oracle.record(starter).is_truthful();
-  };
-  const auto witnesses = std::ranges::count_if(world_.running(), is_witness);
-  const bool has_voucher = std::ranges::any_of(
-      world_.running(), [&](MemberId member) { return is_witness(member) && own.heard.contains(member); });
-  return own.next_start != Record::Start::kNeedsMajority || !has_voucher ||
-         status.state == custody::State::kRecovering || !own.waivers.empty() ||
-         world_.setup.settings[0].custody.restart_needs_everyone ||
-         2 * witnesses < std::ssize(world_.members()) - 1 || stream_in(status, starter).damaged_bytes > 0;
-}
-
 // By a founder that has kept its memory, and whose answer must count.
 bool Operator::is_remembered(MemberId origin) {
   return std::ranges::any_of(world_.running(), [&](MemberId member) {
@@ -181,76 +150,6 @@ bool Operator::is_remembered(MemberId origin) {
     return member != origin && record.harmed_at < 0s && record.joined_at < 0s &&
            world_.oracle.record(origin).is_truthful() && world_.oracle.record(origin).key_retired_at < 0s;
   });
-}
-
-bool Operator::is_behind_its_chain(MemberId origin) {
-  const std::vector<Entry*>& chain = world_.chronicle.stream(origin).chain;
-  return !chain.empty() && !chain.back()->trimmed &&
-         chain.back()->sealed_in_run != world_.machine(origin).run() &&
-         std::ranges::all_of(world_.oracle.holders_of(*chain.back()), [&](MemberId holder) {
-           return world_.oracle.record(holder).has_lied ||
-                  world_.oracle.record(origin).waivers.contains(holder);
-         });
-}
-
-// The last block to which the members can lead a stream that has stopped. Null if the one that the governors
-// have named is on the way.
-const Entry* Operator::block_to_name(const custody::StreamStatus& told, const ledger::Tip& named) {
-  const auto& end = world_.registry.roster()->find_present_or_former(told.origin)->end;
-  const Entry* last = nullptr;
-  for (const Entry* entry : std::span{world_.chronicle.stream(told.origin).chain}.subspan(told.tip.height)) {
-    if (end && entry->height() > end->tip.height) break;
-    if (last != nullptr && count_holders(*entry) == 0) break;  // the first has been offered
-    if (entry->tip == named) return nullptr;
-    last = entry;
-  }
-  return last;
-}
-
-// The oracle is not sure of a copy in a file that was damaged anywhere. The governors go by its node's word.
-std::size_t Operator::count_holders(const Entry& entry) {
-  const auto says_so = [&](Machine& machine) {
-    const custody::StreamStatus copy = stream_in(machine.status().custody, entry.origin());
-    const Entry* end = world_.chronicle.find_block(copy.tip);
-    return copy.damaged_bytes == 0 && copy.retained.begin <= entry.range().begin && end != nullptr &&
-           end->descends_from(entry);
-  };
-  return std::ranges::count_if(suppliers_of(world_, entry.origin()), [&](MemberId member) {
-    Machine& machine = world_.machine(member);
-    return !world_.saboteur.controls(member) &&
-           (machine.holds(entry) || (machine.has_bytes_of(entry) && says_so(machine)));
-  });
-}
-
-// Too few can vouch for a block to show that it is older than a revocation, or than the retirement of its
-// key.
-void Operator::name_block_if_stranded(const custody::StreamStatus& told) {
-  const std::vector<Entry*>& chain = world_.chronicle.stream(told.origin).chain;
-  if (world_.oracle.record(told.origin).has_lied || told.tip.height >= chain.size()) return;
-  const Entry& next = *chain[told.tip.height];
-  const std::shared_ptr<const ledger::Roster> roster = world_.registry.roster();
-  const ledger::Member& origin = *roster->find_present_or_former(told.origin);
-  const bool is_retired = !next.block.signed_by(origin.keys);
-  // Of a block beyond the retirement, the log tells.
-  const bool is_beyond = is_retired && next.height() > origin.retired_keys.back().last.height;
-  if (!told.stalled && !(is_beyond && count_holders(next) > 0)) return;
-  const auto vouches = [&](MemberId voter) {
-    Machine& machine = world_.machine(voter);
-    if (voter == told.origin && !is_retired) return true;
-    if (!machine.is_up() || world_.oracle.record(voter).hostile || !machine.holds(next)) return false;
-    const custody::StreamStatus copy = stream_in(machine.status().custody, told.origin);
-    return copy.tip.height >= next.height() && !copy.reserved;
-  };
-  if (std::cmp_greater_equal(std::ranges::count_if(roster->voters(), vouches), roster->weak_quorum())) return;
-  if (const Entry* last = is_retired ? block_to_name(told, origin.retired_keys.back().last) : nullptr) {
-    world_.trace.limit(true, "the governors retired a key again");
-    world_.registry.retire_again(told.origin, last->tip);
-  }
-  const ledger::Producer& producer = *origin.find(Registry::kSecondProducer);
-  if (const Entry* last = producer.revoked_in ? block_to_name(told, producer.ratified) : nullptr) {
-    world_.trace.limit(true, "the governors ratified a revoked producer's blocks");
-    world_.registry.ratify(told.origin, last->tip);
-  }
 }
 
 bool Operator::give_up_holes() {

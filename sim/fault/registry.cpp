@@ -15,6 +15,7 @@ Registry::Registry(Dice dice, std::size_t founders, Duration retention)
   roster.governance = ledger::with_default_quorums({{"governor", governor_key_.public_key()}});
   for (std::size_t index = 0; index < founders; ++index) roster.members.push_back(enrol(member_at(index)));
   issue(std::move(roster));
+  enacted_ = roster_;
 }
 
 const ledger::SigningKey& Registry::producer_key(ledger::ProducerId producer) const {
@@ -29,15 +30,47 @@ std::optional<std::uint64_t> Registry::revocation_of(MemberId member) const {
   return roster_->find_present_or_former(member)->find(kSecondProducer)->revoked_in;
 }
 
-std::vector<const ledger::Roster*> Registry::issued() const {
-  std::vector<const ledger::Roster*> rosters = roster_->chain();
-  for (const auto& roster : void_) rosters.push_back(roster.get());
-  return rosters;
+bool Registry::on_enacted(const std::shared_ptr<const ledger::Roster>& roster) {
+  if (rival_ && standing_of(*rival_, *roster) == ledger::Standing::kKnown) {
+    const std::shared_ptr<const ledger::Roster> lost = std::exchange(roster_, rival_);
+    for (const ledger::Roster* step : lost->chain()) {
+      if (step->version <= rival_->version) continue;
+      ledger::Roster again = *step;
+      again.parent = {roster_->digest(), roster_};
+      again.signatures.clear();
+      for (const auto& [member, keys] : keys_) {
+        for (const ledger::SigningKey& key : keys) {
+          if (step->is_signed_by(key.public_key())) again.sign(key);
+        }
+      }
+      issue(std::move(again));
+    }
+  }
+  if (standing_of(*roster, *roster_) != ledger::Standing::kKnown || !check_votes(*roster).ok()) return false;
+  const auto same_text = [](const auto& one, const auto& other) { return one.text == other.text; };
+  ledger::VotesOfChain known = votes_of(*enacted_);
+  for (const auto& [digest, votes] : votes_of(*roster)) {
+    const std::vector<ledger::Decision>& before = known[digest].decisions;
+    const auto [one, other] = std::ranges::mismatch(before, votes.decisions, same_text);
+    if (one != before.end() && other != votes.decisions.end()) return false;
+  }
+  enacted_ = join(enacted_, roster).value();
+  if (rival_ && enacted_->version >= rival_->version) rival_ = nullptr;
+  return true;
 }
 
-bool Registry::has_issued(const ledger::Roster& roster) const {
-  return std::ranges::any_of(issued(),
-                             [&](const ledger::Roster* it) { return it == &roster || *it == roster; });
+std::shared_ptr<const ledger::Roster> Registry::contest(MemberId member) {
+  const std::shared_ptr<const ledger::Roster> parent = roster_;
+  amend(member, [](ledger::Member& entry) { entry.producers[0].name = "rival"; });
+  rival_ = std::exchange(roster_, parent);
+  amend(member, [](ledger::Member& entry) { entry.producers[0].name = "p0"; });
+  return rival_;
+}
+
+void Registry::take_last_resort() {
+  ledger::Roster roster = ledger::child_of(roster_);
+  ++roster.version;
+  issue(std::move(roster));
 }
 
 void Registry::admit(MemberId member) {
@@ -62,12 +95,9 @@ void Registry::close(MemberId former, const ledger::StreamEnd& end) {
 
 std::shared_ptr<const ledger::Roster> Registry::withdraw_dismissal(MemberId member,
                                                                    std::optional<ledger::StreamEnd> end) {
-  void_.push_back(complete(without(member, end)));
-  ledger::Roster replacement = ledger::child_of(roster_);
-  ++replacement.version;
-  replacement.replaces = {void_.back()->digest()};
-  issue(std::move(replacement));
-  return void_.back();
+  std::shared_ptr<const ledger::Roster> withdrawn = complete(without(member, end));
+  issue(ledger::child_of(roster_));
+  return withdrawn;
 }
 
 ledger::Roster Registry::without(MemberId member, std::optional<ledger::StreamEnd> end) const {
@@ -90,30 +120,17 @@ void Registry::rotate_key(MemberId member) {
   issue(std::move(roster));
 }
 
-void Registry::retire_key(MemberId member, const ledger::Tip& last) {
+void Registry::retire_key(MemberId member) {
   retired_keys_.insert_or_assign(member, keys_.at(member).back());
   keys_.at(member).pop_back();
   amend(member, [&](ledger::Member& entry) {
-    entry.retired_keys.push_back({entry.keys.back(), last});
+    entry.retired_keys.push_back({entry.keys.back()});
     entry.keys.pop_back();
   });
 }
 
-void Registry::retire_again(MemberId member, const ledger::Tip& last) {
-  ledger::Roster roster = ledger::child_of(roster_);
-  const auto entry = std::ranges::find(is_member(member) ? roster.members : roster.former_members, member,
-                                       &ledger::Member::id);
-  for (ledger::RetiredKey& retired : entry->retired_keys) retired.last = last;
-  roster.sign(keys_.at(member).front());
-  issue(std::move(roster));
-}
-
 void Registry::revoke(MemberId member) {
   amend(member, [&](ledger::Member& entry) { entry.producers.back().revoked_in = roster_->version + 1; });
-}
-
-void Registry::ratify(MemberId member, const ledger::Tip& last) {
-  amend(member, [&](ledger::Member& entry) { entry.producers.back().ratified = last; });
 }
 
 void Registry::decree(const ledger::Checkpoint& floor) {

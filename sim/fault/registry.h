@@ -6,6 +6,7 @@
 #include <set>
 
 #include "ledger/checkpoint.h"
+#include "ledger/roster_log.h"
 #include "sim/fault/dice.h"
 
 namespace tallyrun::sim::fault {
@@ -21,9 +22,13 @@ class Registry {
   const std::shared_ptr<const ledger::Roster>& roster() const { return roster_; }
   const ledger::NetworkId& network() const { return roster_->network; }
   bool is_member(MemberId member) const { return roster_->find(member) != nullptr; }
-  // The void ones too.
-  std::vector<const ledger::Roster*> issued() const;
-  bool has_issued(const ledger::Roster& roster) const;
+  std::vector<const ledger::Roster*> issued() const { return roster_->chain(); }
+  // The newest that any node has put in force.
+  const std::shared_ptr<const ledger::Roster>& enacted() const { return enacted_; }
+  // As an operator has it: the newest, with all that the voters have signed.
+  std::shared_ptr<const ledger::Roster> file() const { return join(enacted_, roster_).value(); }
+  // If it is the rival, what was issued after the loser is issued again. False if it contradicts another.
+  [[nodiscard]] bool on_enacted(const std::shared_ptr<const ledger::Roster>& roster);
   // The newest first.
   const std::vector<ledger::SigningKey>& keys_of(MemberId member) const { return keys_.at(member); }
   // Null unless it has retired one.
@@ -40,15 +45,17 @@ class Registry {
   // With an end, its stream is closed there.
   void dismiss(MemberId member, std::optional<ledger::StreamEnd> end = {});
   void close(MemberId former, const ledger::StreamEnd& end);
+  // It changes nothing of weight, and nor does the rival that is returned. Either may win.
+  std::shared_ptr<const ledger::Roster> contest(MemberId member);
+  bool is_contested() const { return rival_ != nullptr; }
+  void take_last_resort();
   // The new roster changes nothing, but replaces the one that is returned, which is fully signed too.
   std::shared_ptr<const ledger::Roster> withdraw_dismissal(MemberId member,
                                                            std::optional<ledger::StreamEnd> end);
   void rotate_key(MemberId member);
   // The oldest, of a member that has several.
-  void retire_key(MemberId member, const ledger::Tip& last);
-  void retire_again(MemberId member, const ledger::Tip& last);
+  void retire_key(MemberId member);
   void revoke(MemberId member);
-  void ratify(MemberId member, const ledger::Tip& last);
   void decree(const ledger::Checkpoint& floor);
   void set_retention(Duration retention);
 
@@ -65,8 +72,7 @@ class Registry {
   std::vector<ledger::SigningKey> producer_keys_;  // the same at every member, since keys are slow to make
   std::map<MemberId, std::vector<ledger::SigningKey>> keys_;
   std::map<MemberId, ledger::SigningKey> retired_keys_;  // the last of each
-  std::shared_ptr<const ledger::Roster> roster_;
-  std::vector<std::shared_ptr<const ledger::Roster>> void_;
+  std::shared_ptr<const ledger::Roster> roster_, enacted_, rival_;
 };
 
 }  // namespace tallyrun::sim::fault

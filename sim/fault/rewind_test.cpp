@@ -23,61 +23,21 @@ void rewind_out_of_sight(TestWorld& world, Duration age) {
   world.run_for(25s);
 }
 
-void expect_wait_for_the_holder(TestWorld& world) {
-  EXPECT_NE(world.status(kOrigin).state, State::kServing);
-  EXPECT_THAT(world.status(kOrigin).waiting_for, ElementsAre(kPeer));
-  world.settle();
-  EXPECT_EQ(world.status(kOrigin).state, State::kServing);
-  EXPECT_FALSE(world.chronicle.stream(kOrigin).has_branches());
-}
-
-void expect_alarm_everywhere(TestWorld& world) {
-  world.run_for(6s);
-  world.settle();
-  EXPECT_EQ(world.status(kOrigin).state, State::kHalted);
-  for (const MemberId member : world.members()) {
-    EXPECT_TRUE(world.status(member).streams.at(index_of(kOrigin)).forked);
-    EXPECT_TRUE(world.oracle.record(member).has_complained);
+TEST(Rewind, GoesOnWithoutTheHolderWhoseBatchesAreSavedAgainOnceItIsBack) {
+  for (const Duration age : {310ms, 8000ms}) {
+    TestWorld world{plain_setup(5)};
+    rewind_out_of_sight(world, age);
+    EXPECT_EQ(world.status(kOrigin).state, State::kServing);
+    world.run_for(20s);
+    world.settle();
+    const Stream& stream = world.chronicle.stream(kOrigin);
+    EXPECT_TRUE(stream.has_branches());
+    EXPECT_FALSE(stream.may_fork());
+    for (const Entry& entry : stream.entries) {
+      for (const ledger::Batch& batch : entry.block.batches)
+        EXPECT_NE(stream.block_of(batch.producer, batch.producer_sequence), nullptr);
+    }
   }
-}
-
-TEST(ShortRewind, ForksTheStreamIfTheHolderIsWaivedAndEveryMemberSaysSo) {
-  TestWorld world{plain_setup(5)};
-  rewind_out_of_sight(world, 310ms);
-  world.faults.waive(kOrigin, {kPeer}, /*is_forced=*/true);
-  expect_alarm_everywhere(world);
-  EXPECT_TRUE(world.has_met("limit: a held block replaced"));
-}
-
-TEST(ShortRewind, IsStillReportedAfterEveryMemberHasLostPower) {
-  TestWorld world{plain_setup(5)};
-  rewind_out_of_sight(world, 310ms);
-  world.faults.waive(kOrigin, {kPeer}, /*is_forced=*/true);
-  expect_alarm_everywhere(world);
-  for (const MemberId member : world.members()) {
-    world.faults.cut_power(member, 1s);
-    world.oracle.record(member).has_complained = false;
-  }
-  expect_alarm_everywhere(world);
-}
-
-TEST(ShortRewind, WaitsForTheHolder) {
-  TestWorld world{plain_setup(5)};
-  rewind_out_of_sight(world, 310ms);
-  expect_wait_for_the_holder(world);
-}
-
-TEST(LongRewind, IsNoticedWithoutTheHolder) {
-  TestWorld world{plain_setup(5)};
-  rewind_out_of_sight(world, 8s);
-  expect_wait_for_the_holder(world);
-}
-
-TEST(LongRewind, ForksLoudlyIfTheOperatorWaivesTheHolder) {
-  TestWorld world{plain_setup(5)};
-  rewind_out_of_sight(world, 8s);
-  world.faults.waive(kOrigin, {kPeer}, /*is_forced=*/true);
-  expect_alarm_everywhere(world);
 }
 
 // Only the peer gets the origin's last batches. Then both lose their disks, and the stream goes on without
@@ -94,7 +54,6 @@ TEST(RestoredBackup, BringsALostCommitBackThatHaltsItsHolderAloneUntilItsReplica
   world.run_for(8s);
   world.settle();
   ASSERT_TRUE(world.has_met("limit: saved batches lost with a disk"));
-  ASSERT_FALSE(world.chronicle.stream(kOrigin).may_fork());
 
   world.faults.kill(kPeer, 100ms);
   world.faults.restore(kPeer, replicas, backup);
@@ -105,7 +64,6 @@ TEST(RestoredBackup, BringsALostCommitBackThatHaltsItsHolderAloneUntilItsReplica
   world.run_for(1s);
   world.save(kOrigin, 2);
   world.settle();
-  EXPECT_TRUE(world.has_met("repair: a lost block is void"));
   EXPECT_TRUE(world.has_met("limit: a commit was void, beyond the bound"));
   EXPECT_EQ(world.status(kOrigin).state, State::kServing);
   for (const MemberId member : world.members()) {
@@ -129,7 +87,7 @@ TEST(RestoredBackup, ThatEndsInAReplacedBlockGivesWayToBlocksOfARetiredKey) {
   world.settle();
   world.registry.rotate_key(kOrigin);
   origin.engine().add_key(world.registry.keys_of(kOrigin).front(), origin.now());
-  world.registry.retire_key(kOrigin, world.chronicle.stream(kOrigin).tip());
+  world.registry.retire_key(kOrigin);
   world.faults.spread_roster();
   world.run_for(5s);
 

@@ -34,7 +34,6 @@ engine::Settings draw_settings(Dice& dice, const Load& load, Duration& retention
   settings.custody.memory_bytes = dice.size(32 << 10, 8 << 20);
   settings.custody.payload_bytes_max = load.payload_bytes_max;
   if (dice.chance(0.7)) retention = std::chrono::round<std::chrono::milliseconds>(dice.spread(1ms, 5s));
-  settings.custody.restart_needs_everyone = dice.chance(0.1);
   settings.multicast.block_bytes_max = settings.custody.block_bytes_max();
   settings.store.segment_bytes = dice.size(1 << 10, 1 << 20);
   settings.store.cache_bytes = dice.size(1, 1 << 20);
@@ -111,13 +110,12 @@ std::string describe(const Setup& setup) {
   std::string text = fmt::format(
       "{}: {} members, {} batches a producer of up to {} bytes, a storm of {:.1f} s\n"
       "  loss {:.3f}, duplication {:.3f}, straggling {:.3f}, jitter {:.4f} s\n"
-      "  memory {} + {}, segments {}, blocks up to {}, retention {:.3f} s{}{}{}",
+      "  memory {} + {}, segments {}, blocks up to {}, retention {:.3f} s{}{}",
       setup.profile.name, setup.founders, setup.load.batches, setup.load.payload_bytes_max,
       to_seconds(setup.storm), setup.weather.loss, setup.weather.duplication, setup.weather.straggling,
       to_seconds(setup.weather.jitter), settings.multicast.memory_bytes, settings.custody.memory_bytes,
       settings.store.segment_bytes, settings.multicast.block_bytes_max, to_seconds(setup.retention),
       settings.multicast.relaying ? "" : ", no relaying",
-      settings.custody.restart_needs_everyone ? ", a restart needs everyone" : "",
       setup.founders > settings.multicast.all_hubs_up_to ? ", hubs are elected" : "");
   for (std::size_t index = 0; index < setup.sites.size(); ++index) {
     const Site& site = setup.sites[index];

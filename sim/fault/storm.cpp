@@ -36,12 +36,13 @@ Storm::Storm(World& world, Faults& faults)
       {&Storm::leave, kRosterChanges, 0.1},
       {&Storm::revoke, kRosterChanges, 0.05},
       {&Storm::retire_key, kRosterChanges, 0.05},
-      {&Storm::waive_rashly, kProcessFaults, 0.05},
+      {&Storm::declare_rashly, kProcessFaults, 0.05},
       {&Storm::corrupt, kHostility, 0.25},
       {&Storm::corrupt_several, kHostility, 0.3},
       {&Storm::ambush, kHostility, 0.1},
       {&Storm::expel, kRosterChanges, 0.07},
       {&Storm::remove_in_vain, kRosterChanges, 0.07},
+      {&Storm::contest, kRosterChanges, 0.15},
       {&Storm::suspend, kRosterChanges, 0.1},
       {&Storm::change_voters, kRosterChanges, 0.1},
   });
@@ -58,6 +59,9 @@ Storm::Storm(World& world, Faults& faults)
       when += dice_.spread(100us, 1s);
     }
   }
+  // With dice of its own, so that the other seeds tell the stories that they are known for.
+  if (Dice own{~Dice{dice_}.next()}; own.chance(0.1))
+    faults.later(own.up_to(world.setup.storm), [this] { fail_over(anybody()); });
 }
 
 Duration Storm::length() {
@@ -192,11 +196,8 @@ void Storm::flap(MemberId member) {
   if (other != member) faults_.flap(member, other, length());
 }
 
-void Storm::waive_rashly(MemberId) {
-  for (Machine& machine : world_.machines) {
-    if (!machine.is_up() || machine.status().custody.state != custody::State::kRecovering) continue;
-    faults_.waive(machine.id(), machine.status().custody.waiting_for, /*is_forced=*/true);
-  }
+void Storm::declare_rashly(MemberId) {
+  for (const MemberId member : world_.running()) faults_.declare_current(member);
 }
 
 void Storm::corrupt(MemberId member) {

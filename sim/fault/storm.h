@@ -30,6 +30,7 @@ class Storm {
   void rewind_out_of_sight(MemberId member);
   void hide_tail(MemberId member, MemberId witness);
   void forget_commits(MemberId holder);
+  void fail_over(MemberId member);
   void damage(MemberId member);
   void fill(MemberId member);
   void fill_most_replicas(MemberId member);
@@ -38,7 +39,7 @@ class Storm {
   void cut(MemberId member);
   void partition(MemberId member);
   void flap(MemberId member);
-  void waive_rashly(MemberId member);
+  void declare_rashly(MemberId member);
   void corrupt(MemberId member);
   void corrupt_several(MemberId member);
   void ambush(MemberId member);
@@ -54,9 +55,11 @@ class Storm {
   void expel(MemberId member);
   ledger::StreamEnd end_at(const ledger::Tip& tip, bool trims) const;
   void close(MemberId former, Moment deadline);
+  void contest(MemberId member);
   void remove_in_vain(MemberId member);
   void leave(MemberId member);
   void release(MemberId member, Moment deadline);
+  void upset_boundary(MemberId member);
   void revoke(MemberId member);
   void retire_key(MemberId member);
 

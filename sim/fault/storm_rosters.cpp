@@ -1,9 +1,19 @@
 // What the governors do during a storm.
 #include "sim/fault/adversary/conspiracy.h"
+#include "sim/fault/oracle/boundaries.h"
 #include "sim/fault/oracle/progress.h"
 #include "sim/fault/storm.h"
 
 namespace tallyrun::sim::fault {
+namespace {
+
+void hand(const std::shared_ptr<const ledger::Roster>& roster, Machine& machine) {
+  if (machine.is_up())
+    machine.enter(
+        0s, [&machine, roster](Instant now) { machine.engine().set_roster(roster, now).IgnoreError(); });
+}
+
+}  // namespace
 
 bool Storm::admit() {
   const auto newcomer = std::ranges::find(world_.machines, 0U, &Machine::run);
@@ -48,13 +58,18 @@ void Storm::seat(const std::set<MemberId>& voters) {
   faults_.spread_roster();
 }
 
-// Often while it is cut off, so that it alone has its last batches.
-void Storm::expel(MemberId member) {
-  if (!can_bear(world_, {}, {member})) return;
-  if (dice_.chance(0.6)) faults_.partition({member}, dice_.spread(1s, 5s));
+// Often the member is cut off, so that it alone has its last batches, or a disk is lost during the freeze.
+void Storm::upset_boundary(MemberId member) {
+  if (dice_.chance(0.6)) faults_.partition({member}, dice_.spread(1s, 20s));
   for (Producer& producer : world_.producers) {
     if (producer.origin() == member) producer.produce(2, 500ms);
   }
+  if (dice_.chance(0.3)) faults_.later(dice_.spread(100ms, 3s), [this] { wipe(anybody()); });
+}
+
+void Storm::expel(MemberId member) {
+  if (!can_bear(world_, {}, {member})) return;
+  upset_boundary(member);
   faults_.dismiss(member);
   faults_.later(dice_.spread(100ms, 8s), [=, this] { close(member, world_.timeline.now() + 10s); });
 }
@@ -67,26 +82,24 @@ ledger::StreamEnd Storm::end_at(const ledger::Tip& tip, bool trims) const {
   return end;
 }
 
-// As `roster close` does, at a member or at the expelled node. It may be done again, to move the end or to
-// trim.
+// As `roster close` does. Mostly it only has the stream erased, once the voters have ended it. The governors
+// may also name an end without waiting, and move that.
 void Storm::close(MemberId former, Moment deadline) {
-  const std::optional<ledger::StreamEnd> before =
-      world_.registry.roster()->find_present_or_former(former)->end;
-  Machine& asked = world_.machine(dice_.chance(0.4) ? former : anybody());
-  const bool can_answer =
-      asked.is_up() && !world_.oracle.record(asked.id()).hostile && asked.roster()->find(former) == nullptr;
+  const std::optional<ledger::StreamEnd> before = end_under(*world_.registry.file(), former);
+  const auto removal = ledger::Withdrawals::of(*world_.registry.file(), former).removal;
+  Machine& asked = world_.machine(anybody());
+  const bool can_answer = asked.is_up() && !world_.oracle.record(asked.id()).hostile &&
+                          asked.roster()->find(former) == nullptr && (before || dice_.chance(0.05));
   const ledger::Tip tip = can_answer ? stream_in(asked.status().custody, former).tip : ledger::Tip{};
   Entry* last = world_.chronicle.find_block(tip);
-  if (last == nullptr || (before && tip.offset < before->tip.offset)) {
+  if (last == nullptr || (before && tip.offset < before->tip.offset) || (removal && tip != removal->tip)) {
     if (world_.timeline.now() < deadline) faults_.later(500ms, [=, this] { close(former, deadline); });
     return;
   }
-  const bool trims = dice_.chance(before ? 0.7 : 0.1);
+  const bool trims = before && dice_.chance(0.5);
   world_.trace.say(Detail::kFaults, "*** the stream of {} is {} at {}, after block {}", former,
                    trims ? "closed and trimmed" : "closed", asked.id(), tip.height);
-  world_.trace.count(trims                  ? "roster: a closed stream is trimmed"
-                     : asked.id() == former ? "roster: a stream is closed at its expelled node"
-                                            : "roster: a stream is closed at a member");
+  world_.trace.count(trims ? "roster: a closed stream is trimmed" : "roster: a stream is closed at a member");
   if (trims) world_.oracle.on_decreed(*last);
   world_.registry.close(former, end_at(tip, trims));
   faults_.spread_roster();
@@ -94,20 +107,38 @@ void Storm::close(MemberId former, Moment deadline) {
     faults_.later(dice_.spread(100ms, 8s), [=, this] { close(former, deadline); });
 }
 
-// The governors withdraw a proposal to remove the member. Somebody completes it, and one node gets that
-// first.
+// The governors sign two successors, and every node gets one. Often one is then cut off, or loses its disk.
+void Storm::contest(MemberId member) {
+  if (world_.registry.is_contested()) return;
+  world_.trace.say(Detail::kFaults, "*** the governors sign two rosters");
+  world_.trace.count("roster: two rivals");
+  const std::array rivals{world_.registry.contest(member), world_.registry.roster()};
+  const auto offer = [=, this](MemberId to) { hand(rivals[dice_.below(2)], world_.machine(to)); };
+  for (const MemberId each : world_.members())
+    faults_.later(dice_.spread(100us, 50ms), std::bind_front(offer, each));
+  faults_.later(dice_.spread(5ms, 1s), [=, this] {
+    if (dice_.chance(0.7)) faults_.partition({anybody()}, length());
+    if (dice_.chance(0.7)) dice_.chance(0.5) ? wipe(member) : rewind(member);
+    faults_.later(length(), std::bind_front(offer, member));
+  });
+}
+
+// The governors withdraw a proposal to remove the member. Somebody completes it, and gives it to a node that
+// may not have heard of that.
 void Storm::remove_in_vain(MemberId member) {
   Machine& misled = world_.machine(anybody());
-  if (!can_bear(world_, {}, {member}) || !misled.is_up()) return;
+  if (!can_bear(world_, {}, {member}) || !misled.is_up() || world_.registry.is_contested()) return;
   std::optional<ledger::StreamEnd> end;
-  if (dice_.chance(0.5)) end = end_at(stream_in(misled.status().custody, member).tip, /*trims=*/false);
-  world_.trace.say(Detail::kFaults, "*** {} is given a void roster that removes {}{}", misled.id(), member,
-                   end ? " and closes its stream" : "");
-  world_.trace.count("roster: a removal is void");
-  misled.enter(0s, [&misled, removal = world_.registry.withdraw_dismissal(member, end)](Instant now) {
-    misled.engine().set_roster(removal, now).IgnoreError();
-  });
-  faults_.later(length(), [this] { faults_.spread_roster(); });
+  if (dice_.chance(0.5)) end = end_at(stream_in(misled.status().custody, member).tip, dice_.chance(0.5));
+  if (dice_.chance(0.7)) faults_.partition({misled.id()}, dice_.spread(1s, 5s));
+  faults_.later(dice_.spread(500ms, 3s),
+                [&, member, removal = world_.registry.withdraw_dismissal(member, end)] {
+                  if (world_.registry.enacted()->version < removal->version) return;
+                  world_.trace.say(Detail::kFaults, "*** {} is given a withdrawn roster that removes {}",
+                                   misled.id(), member);
+                  world_.trace.count("roster: a removal has lost");
+                  hand(removal, misled);
+                });
 }
 
 // A planned removal, often while another member is away, so that majorities depend on the leaver.
@@ -136,7 +167,7 @@ void Storm::release(MemberId member, Moment deadline) {
     world_.trace.say(Detail::kFaults, "*** {} is released", member);
     world_.trace.count("roster: a member is released");
     world_.oracle.on_released(member, told.tip);
-    world_.registry.dismiss(member, ledger::StreamEnd{told.tip});
+    world_.registry.dismiss(member);
   } else if (world_.timeline.now() < deadline) {
     return faults_.later(dice_.spread(50ms, 1s), [=, this] { release(member, deadline); });
   } else {
@@ -161,7 +192,9 @@ void Storm::suspend(MemberId member) {
 }
 
 void Storm::revoke(MemberId member) {
-  if (!world_.registry.revocation_of(member)) faults_.revoke(member);
+  if (world_.registry.revocation_of(member)) return;
+  upset_boundary(member);
+  faults_.revoke(member);
 }
 
 // As the guide says: first a new key, and once the member has used that for a while, the end of the old one.

@@ -34,6 +34,8 @@ class Story {
         if (dice_.chance(0.3)) endure_retired_key();
         break;
     }
+    if (dice_.chance(0.25)) endure_orphans();
+    expect_rescues();
     audit();
     take_the_last_resort();
     if (dice_.chance(0.5) && world_.setup.retention < 1min && is_unscathed() &&
@@ -85,11 +87,12 @@ class Story {
     }
   }
 
-  // Only a tree of paths is sure to be open. Saving needs a majority within two hops, so it is a star unless
+  // Only a tree of paths is sure to be open. Saving needs a quorum within two hops, so it is a star unless
   // the network is so small that any tree will do.
   void endure_cuts() {
     std::vector<MemberId> members = world_.running();
-    const bool is_star = members.size() > 5 || members != world_.members() || dice_.chance(0.5);
+    const bool is_star = members.size() > 4 || members != world_.registry.roster()->voters() ||
+                         members != world_.members() || dice_.chance(0.5);
     std::swap(members.front(), dice_.pick(members));
     const double severity = dice_.spread(0.3, 1.5);
     std::vector<std::pair<MemberId, MemberId>> cuts;
@@ -113,16 +116,16 @@ class Story {
 
   // As many stay away as can, while one of the others restarts.
   void endure_absences() {
-    if (world_.setup.settings[0].custody.restart_needs_everyone || !is_unscathed()) return;
+    if (!is_unscathed()) return;
     world_.trace.count("ordeal: a restart with a minority absent");
-    // It then needs a waiver, so the absent must be no majority together with it.
     const bool loses_power = dice_.chance(0.3);
     std::vector<MemberId> absent;
-    for (auto members = world_.running();
-         2 * (members.size() - 1) > world_.members().size() + (loses_power ? 1 : 0);
-         members = world_.running()) {
-      world_.machine(absent.emplace_back(dice_.pick(members))).hold();
-      world_.trace.say(Detail::kFaults, "*** {} stays away", absent.back());
+    for (std::size_t tries = world_.members().size(); tries > 0 && world_.running().size() > 1; --tries) {
+      const std::vector<MemberId> present = world_.running();
+      const MemberId member = dice_.pick(present);
+      if (!has_quorum_without(member)) continue;
+      world_.machine(absent.emplace_back(member)).hold();
+      world_.trace.say(Detail::kFaults, "*** {} stays away", member);
     }
     const std::vector<MemberId> members = world_.running();
     const MemberId starter = dice_.pick(members);
@@ -133,21 +136,54 @@ class Story {
       dice_.chance(0.5) ? faults_.stop(starter, 100ms) : faults_.kill(starter, 100ms);
     }
     while (world_.machine(starter).run() == run) world_.run_for(200ms);
-    if (loses_power && !absent.empty()) await_waiver(starter, absent);
+    // Its operator knows that the disk has not gone back since it was last current.
+    if (loses_power && !world_.commits.has_working_quorum(starter)) faults_.declare_current(starter);
     settle("progress with a minority absent");
     for (const MemberId member : absent) world_.machine(member).release();
   }
 
-  // It names the absent, and all other streams go on meanwhile.
-  void await_waiver(MemberId starter, const std::vector<MemberId>& absent) {
-    for (Producer& producer : world_.producers) producer.produce(1, 300ms);
-    world_.expect_soon("progress while a start waits", [&] {
-      const std::vector<MemberId> named = world_.machine(starter).status().custody.waiting_for;
-      const auto is_named = [&](MemberId member) { return std::ranges::count(named, member) > 0; };
-      return std::ranges::all_of(absent, is_named) ? lack_of_progress(world_, starter)
-                                                   : fmt::format("{} does not name the absent", starter);
-    });
-    faults_.waive(starter, world_.machine(starter).status().custody.waiting_for);
+  // Only one member gets the end of a stream, and is away while its origin loses its disk, once or twice.
+  void endure_orphans() {
+    const std::vector<MemberId> members = world_.running();
+    if (world_.trace.failed() || members.size() < 4 || !is_unscathed()) return;
+    const MemberId origin = dice_.pick(members), holder = dice_.pick(members);
+    if (origin == holder || !has_quorum_without(holder)) return;
+    world_.trace.count("ordeal: orphans");
+    faults_.partition({origin, holder}, 2s);
+    for (Producer& producer : world_.producers) {
+      if (producer.origin() == origin) producer.produce(4, 500ms);
+    }
+    world_.run_for(1500ms);
+    faults_.kill(holder, dice_.spread(2s, 15s));
+    for (std::size_t losses = dice_.between(1, 2); losses > 0; --losses) {
+      faults_.wipe(origin, Disks::kOriginLog, 600ms);
+      world_.run_for(dice_.spread(1s, 8s));
+    }
+    while (!faults_.are_over() && !world_.trace.failed()) world_.run_for(200ms);
+    if (dice_.chance(0.3)) {
+      world_.run_for(dice_.spread(100ms, 2s));
+      faults_.cut_power(holder, 100ms);
+      world_.run_for(200ms);
+    }
+    settle("progress after orphans");
+  }
+
+  // Before the audit, in which the producers send everything again.
+  void expect_rescues() {
+    if (!world_.trace.failed() && !world_.rescues.lack_of_rescues().empty())
+      world_.expect_soon("an orphan is saved again", [this] { return world_.rescues.lack_of_rescues(); });
+  }
+
+  bool has_quorum_without(MemberId member) {
+    const std::vector<MemberId> voters = world_.registry.roster()->voters();
+    const auto votes = [&](MemberId other) {
+      return other != member && std::ranges::count(voters, other) > 0;
+    };
+    const auto hands_over = [&](MemberId other) {
+      return world_.machine(other).status().custody.in_handover;
+    };
+    return 3 * std::ranges::count_if(world_.running(), votes) >= 2 * std::ssize(voters) &&
+           std::ranges::none_of(world_.running(), hands_over);
   }
 
   void endure_hostility() {

@@ -1,5 +1,6 @@
 #include "sim/fault/subscriber.h"
 
+#include "sim/fault/oracle/boundaries.h"
 #include "sim/fault/oracle/progress.h"
 #include "sim/fault/world.h"
 
@@ -31,11 +32,6 @@ bool Subscriber::pins(const Entry& entry) const {
   return !is_forgotten(*first_hold_);
 }
 
-bool Subscriber::is_known() const {
-  return std::ranges::count(machine_.engine().consumers(), kName, &custody::Consumer::name) > 0;
-}
-
-// A commit is confirmed once a majority would notice its loss. Only a false witness can hide it.
 bool Subscriber::is_forgotten(const Confirmation& commit) const {
   return world_.oracle.record(home()).has_lied ||
          world_.oracle.may_have_forgotten({home(), commit.began, commit.ended});
@@ -204,17 +200,24 @@ bool Subscriber::is_true(const custody::StreamFault& fault) const {
   const ledger::Position at = cursor_.of(fault.origin);
   const Record& own = world_.oracle.record(home());
   if (is_beyond_promises(fault.origin)) return true;
-  const std::optional<ledger::StreamEnd>& end =
-      machine_.engine().roster()->find_present_or_former(fault.origin)->end;
+  const std::optional<ledger::StreamEnd> end = end_under(*machine_.engine().roster(), fault.origin);
   const auto goes_further = [&] {
     if (!end) return is_damaged_elsewhere(fault.origin);
-    return is_astray(ledger::Position::at(end->tip), world_.chronicle.find_block(told_of(fault.origin).tip));
+    return is_astray(end->position(), world_.chronicle.find_block(told_of(fault.origin).tip));
   };
   switch (fault.kind) {
     case Kind::kTrimmed:
       return at.next < stream.first_untrimmed(home());
     case Kind::kOtherHistory:
-      return is_astray(at, world_.chronicle.find_block(told_of(fault.origin).tip)) ||
+      if (std::ranges::any_of(own.retractions, [&](const Record::Retraction& it) {
+            return it.origin == fault.origin && it.at >= machine_.started_at() && it.first < at.next &&
+                   at.next <= it.last + 1;
+          }))
+        return true;
+      // The oracle reads the node's log only at its next poll. Until then the node must disown that batch.
+      return (is_astray(at, stream.end()) &&
+              absl::IsUnavailable(machine_.engine().delivery().fetch(fault.origin, at.next - 1).status())) ||
+             is_astray(at, world_.chronicle.find_block(told_of(fault.origin).tip)) ||
              (end && is_astray(at, world_.chronicle.find_block(end->tip)));
     case Kind::kForked:
       return own.halted_at_commits.contains(fault.origin) || stream.may_fork() ||
@@ -223,92 +226,12 @@ bool Subscriber::is_true(const custody::StreamFault& fault) const {
       return told_of(fault.origin).damaged_bytes > 0 && own.was_ever_harmed();
     case Kind::kIncomplete:
       return goes_further() || told_of(fault.origin).floor.height > told_of(fault.origin).tip.height;
-    case Kind::kDisputed:
-      return is_key_in_doubt(fault.origin) || must_keep_void_block(fault.origin);
     case Kind::kInvalid:
       return world_.oracle.record(fault.origin).has_lied;
     case Kind::kStalled:
-      if (goes_further()) return true;
       break;
   }
-  // What lies before the block may not be stored yet. A reader must have had that, unless the stream is the
-  // node's own.
-  const auto is_next = [&](const auto& is_so) {
-    return std::ranges::any_of(
-        stream.entries, [&, height = told_of(fault.origin).tip.height + 1](const Entry& entry) {
-          const bool is_reached = fault.origin == home() || at.next >= entry.block.header.first_sequence;
-          return (entry.height() == height || (entry.height() > height && is_reached)) && is_so(entry);
-        });
-  };
-  const auto is_revoked = [&](const Entry& entry) {
-    return world_.registry.revocation_of(fault.origin) &&
-           std::ranges::count(entry.block.batches, Registry::kSecondProducer, &ledger::Batch::producer) > 0;
-  };
-  const auto is_retired = [&](const Entry& entry) {
-    return !entry.block.signed_by(machine_.roster()->keys_of(fault.origin)) && may_lack_vouchers(entry);
-  };
-  const auto has_no_key = [&](const Entry& entry) {
-    return std::ranges::any_of(
-        machine_.roster()->find_present_or_former(fault.origin)->retired_keys,
-        [&](const ledger::RetiredKey& it) {
-          return entry.height() > it.last.height && entry.block.signed_by({&it.key, 1});
-        });
-  };
-  return world_.oracle.record(fault.origin).has_lied ||
-         world_.trace.limit(is_next(has_no_key), "a key was retired before the next block") ||
-         world_.trace.limit(is_next(is_retired), "too few could vouch for a block under a retired key") ||
-         world_.trace.limit(is_next([&](const Entry& it) { return is_revoked(it) && may_lack_vouchers(it); }),
-                            "too few could vouch for a revoked producer's block");
-}
-
-// The node has a block under a retired key. Or a peer has the next, and the origin cannot be asked about it.
-bool Subscriber::is_key_in_doubt(MemberId origin) const {
-  const Stream& stream = world_.chronicle.stream(origin);
-  const auto is_held = [&](const Entry& entry) {
-    return origin == home() || entry.stored_at.contains(home()) || entry.trimmed;
-  };
-  const auto is_in_doubt = [&](const ledger::RetiredKey& retired) {
-    const bool waits_there = told_of(origin).tip.height == retired.last.height && may_have_missed(origin);
-    return stream.has_branches() || stream.has_stray_seal ||
-           std::ranges::any_of(stream.entries, [&](const Entry& entry) {
-             const bool is_awaited = waits_there && entry.height() == retired.last.height + 1;
-             return entry.height() > retired.last.height && (is_held(entry) || is_awaited) &&
-                    entry.block.signed_by({&retired.key, 1});
-           });
-  };
-  return std::ranges::any_of(machine_.engine().roster()->find_present_or_former(origin)->retired_keys,
-                             is_in_doubt);
-}
-
-// Its copy has a void block that it may not give up: a sound one lies above it, or the stream is closed.
-bool Subscriber::must_keep_void_block(MemberId origin) const {
-  const bool is_closed = machine_.engine().roster()->find_present_or_former(origin)->end.has_value();
-  const auto is_stored = [&](const Entry& entry) { return entry.stored_at.contains(home()); };
-  const auto binds_it = [&](const Record::Cutoff& cutoff) {
-    return std::ranges::any_of(world_.chronicle.stream(origin).entries, [&](const Entry& entry) {
-      if (!is_stored(entry)) return false;
-      return cutoff.excludes(entry) ? is_closed : entry.parent != nullptr && cutoff.excludes(*entry.parent);
-    });
-  };
-  return origin != home() && std::ranges::any_of(world_.oracle.record(origin).cutoffs, binds_it);
-}
-
-// At some time of late too few voters were there to vouch for it.
-bool Subscriber::may_lack_vouchers(const Entry& entry) const {
-  const ledger::Roster& roster = *machine_.roster();
-  const Moment now = world_.timeline.now(), since = lately();
-  const auto is_there = [&](MemberId member) {
-    const Record& record = world_.oracle.record(member);
-    return world_.machine(member).is_up() && !record.hostile && !record.was_disturbed(since, now);
-  };
-  const auto vouches = [&](MemberId voter) {
-    const auto stored = entry.stored_at.find(voter);
-    return voter != home() && is_there(voter) && stored != entry.stored_at.end() && stored->second < since &&
-           world_.machine(voter).holds(entry) &&
-           !stream_in(world_.machine(voter).status().custody, entry.origin()).reserved;
-  };
-  return !is_there(home()) ||
-         std::cmp_less(std::ranges::count_if(roster.voters(), vouches), roster.weak_quorum());
+  return goes_further() || world_.oracle.record(fault.origin).has_lied;
 }
 
 custody::StreamStatus Subscriber::told_of(MemberId origin) const {

@@ -27,8 +27,6 @@ class Subscriber {
   Kind kind() const { return kind_; }
   // Whether the block must be kept for it.
   bool pins(const Entry& entry) const;
-  // Its node has stored it.
-  bool is_known() const;
   ledger::Position position(MemberId origin) const;
 
  private:
@@ -43,9 +41,6 @@ class Subscriber {
   bool is_damaged_at(MemberId peer, const Entry& entry) const;
   bool is_damaged_elsewhere(MemberId origin) const;
   bool is_true(const custody::StreamFault& fault) const;
-  bool is_key_in_doubt(MemberId origin) const;
-  bool must_keep_void_block(MemberId origin) const;
-  bool may_lack_vouchers(const Entry& entry) const;
   custody::StreamStatus told_of(MemberId origin) const;
   void connect_soon();
   void connect(Instant now);

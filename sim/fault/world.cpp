@@ -18,7 +18,7 @@ void tell_of_streams(World& world) {
       world.trace.say(Detail::kFaults, "{} has of {}: batches [{},{}), bytes [{},{}), {} damaged{}{}{}{}",
                       machine.id(), stream.origin, stream.first_sequence, stream.next_sequence,
                       stream.retained.begin, stream.retained.end, stream.damaged_bytes,
-                      stream.fenced ? ", fenced" : "", stream.forked ? ", forked" : "",
+                      !stream.current ? ", not current" : "", stream.forked ? ", forked" : "",
                       stream.invalid || stream.stalled ? ", invalid or stalled" : "",
                       stream.floor.height > 0 ? fmt::format(", floor at byte {}", stream.floor.offset) : "");
     }

@@ -6,6 +6,7 @@
 #include "sim/fault/machine.h"
 #include "sim/fault/oracle/commits.h"
 #include "sim/fault/oracle/oracle.h"
+#include "sim/fault/oracle/rescues.h"
 #include "sim/fault/producer.h"
 #include "sim/fault/registry.h"
 #include "sim/fault/setup.h"
@@ -46,6 +47,7 @@ struct World {
   Chronicle chronicle;
   Oracle oracle{*this};
   CommitOracle commits{*this};
+  RescueOracle rescues{*this};
   Saboteur saboteur;
   // For a check that listens in for a while.
   struct {

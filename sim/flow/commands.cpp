@@ -25,12 +25,13 @@ struct Request {
   std::pair<double, double> halved_s;
   double crowded_ms = 0;
   std::size_t threads = std::max(1U, std::thread::hardware_concurrency() / 2);
-  bool direct = false, committed = false, json = false, trace = false, sites = false, print = false;
-  bool wide = false;
+  bool direct = false, tentative = false, json = false, trace = false, sites = false, print = false;
+  bool wide = false, policed = false;
   std::vector<std::size_t> traced_sites;
 };
 
 scenario::Scenario adjust(scenario::Scenario scenario, const Request& request) {
+  scenario.network.policed = request.policed;
   scenario.seed = request.seed.value_or(scenario.seed);
   for (scenario::Site& site : scenario.sites) site.offered = site.offered * request.load;
   for (scenario::Event& event : scenario.events) event.offered = event.offered * request.load;
@@ -44,7 +45,7 @@ Options options_of(const Request& request, std::size_t threads) {
           .halved_from = from_seconds(request.halved_s.first),
           .halved_until = from_seconds(request.halved_s.second),
           .crowded = from_seconds(request.crowded_ms / 1000),
-          .awaits_commits = request.committed};
+          .reads_committed = !request.tentative};
 }
 
 int play_one(const scenario::Scenario& scenario, const Request& request) {
@@ -132,7 +133,10 @@ void add_common_options(CLI::App& command, Request& request) {
   // Gains only a baseline. Off, since in the lab's `five-continents` the worst origin then had 0.16 of its
   // share, and not 0.92 (docs/benchmarks.md). For judging what relays bring: journal/shallow-trees.md.
   command.add_flag("--direct", request.direct, "Turn relaying off");
-  command.add_flag("--committed", request.committed, "Let every site await commits; matters above 96 sites");
+  // Gains links that show no queue. Off, since scenarios and the lab have buffers. For judging a change to
+  // the link estimate: journal/remembering-a-limit.md.
+  command.add_flag("--policed", request.policed, "Make each link a token bucket as deep as its buffer");
+  command.add_flag("--tentative", request.tentative, "Score subscribers that do not wait for commits");
   command.add_flag("--json", request.json, "Print JSON");
   command.add_flag("--trace", request.trace, "For a single run: a line for each second");
   command.add_flag("--sites", request.sites, "For a single run: a line for each site");

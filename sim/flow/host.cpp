@@ -25,6 +25,7 @@ std::optional<Duration> span_lost_by(const scenario::Event& event, const scenari
     case Action::kPowerLoss:
       return kReplicaSyncPeriod;
     case Action::kWipe:
+    case Action::kFailover:
       return scenario.retention;
     case Action::kRollback:
       return event.age;
@@ -120,7 +121,8 @@ void Host::wake(Duration now) {
     send(train, now);
     work.bytes_sent += train.datagrams.size();
   }
-  for (const multicast::Extract& candidate : actions.candidates) work.batches += replica_.check(candidate);
+  for (const multicast::Extract& candidate : actions.candidates)
+    work.batches += replica_.check(candidate, now);
   for (const multicast::Read& read : actions.reads) replica_.read(read, now);
   votes_.on_votes(node, actions.votes, now);
   votes_.run(node, now);
@@ -133,7 +135,7 @@ void Host::wake(Duration now) {
   work.trains_sent = actions.trains.size();
   work.blocks = actions.candidates.size();
   // To the thread that stores, and to the subscriber's.
-  work.hand_overs = actions.reads.size() + (replica_.store(pace.store_interval, now) ? 2 : 0);
+  work.hand_overs = actions.reads.size() + (actions.candidates.empty() ? 0 : 2);
   work.handshakes = seals_.take_handshakes();
   cpu_time_ += work.cpu_time();
   tally_.add(kTurns, 1);

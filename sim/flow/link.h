@@ -7,10 +7,10 @@
 namespace tallyrun::sim::flow {
 
 // One direction of an edge link or a narrow path, with a drop-tail queue. Times count from the start of the
-// run.
+// run. A policer is a token bucket: it drops the same packets, and passes the others at once.
 class Link {
  public:
-  explicit Link(Duration buffer) : buffer_{buffer} {}
+  explicit Link(Duration buffer, bool polices = false) : buffer_{buffer}, polices_{polices} {}
 
   void set_rate(Rate rate, Duration now) {
     capacity_before_ = capacity_until(now);
@@ -26,11 +26,13 @@ class Link {
   // When the packet's last bit has passed; nothing if the queue is full.
   std::optional<Duration> pass(std::size_t bytes, Duration now) {
     if (queue(now) > buffer_) return std::nullopt;
-    return free_at_ = std::max(free_at_, now) + rate_.time_for(static_cast<double>(bytes));
+    free_at_ = std::max(free_at_, now) + rate_.time_for(static_cast<double>(bytes));
+    return polices_ ? now : free_at_;
   }
 
  private:
   Duration buffer_;
+  bool polices_;
   Rate rate_;
   Duration rate_since_{};
   double capacity_before_ = 0;

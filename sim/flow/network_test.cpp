@@ -39,6 +39,14 @@ TEST_F(TwoSites, PacketsQueueOnTheUplinkAndItsTailIsDropped) {
   EXPECT_EQ(sender_.tally(0s)[kDroppedAtUplink], 2000);
 }
 
+TEST(Policer, DropsWhatABufferWouldAndDelaysNothing) {
+  Link policer{2500us, /*polices=*/true};
+  policer.set_rate(Rate::megabytes(1), 0s);
+  for (int packet = 0; packet < 3; ++packet) EXPECT_EQ(policer.pass(1000, 0s), 0s);
+  EXPECT_EQ(policer.pass(1000, 0s), std::nullopt);
+  EXPECT_EQ(policer.pass(1000, 1ms), 1ms);
+}
+
 TEST_F(TwoSites, ANarrowDownlinkDropsWhatItCannotQueue) {
   scenario_.sites[1].downlink = Rate::megabytes(0.1);
   receiver_.follow_scenario(0s);

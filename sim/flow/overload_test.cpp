@@ -113,5 +113,48 @@ TEST(ACrowdedMachine, KeepsUpThroughASinglePeer) {
   EXPECT_LT(figures["max_ms"], 4000);
 }
 
+TEST(HostsThatWaitForACore, ShareByWeight) {
+#ifdef __SANITIZE_ADDRESS__
+  GTEST_SKIP() << "too slow under a sanitizer";
+#endif
+  scenario::Scenario network = scenario::parse(R"(
+      name = "weights"
+      seed = 1
+      warmup_s = 10
+      measure_s = 15
+      network = { regions = ["a"], rtt_ms = [[2]] }
+      load = { batch_bytes = [1000, 200000] }
+      sites = [{ count = 8, region = "a", uplink_mbit = 40, downlink_mbit = 40, offered_mb_s = 0.03 }])")
+                                   .value();
+  network.sites[0].offered = network.sites[1].offered = Rate::megabytes(8);
+  network.sites[0].weight = 3;
+  const auto bytes_saved = [&](const SiteRecord& site) {
+    double bytes = 0;
+    for (const Block& block : site.blocks) {
+      if (block.saved_at >= network.warmup && block.saved_at < network.load_end())
+        bytes += static_cast<double>(block.batch_bytes);
+    }
+    return bytes;
+  };
+  const auto heavy_to_light = [&](Duration crowded) {
+    const Record record = play(network, {.threads = 2, .crowded = crowded});
+    return bytes_saved(record.sites[0]) / bytes_saved(record.sites[1]);
+  };
+  ASSERT_GT(heavy_to_light(0ms), 2.5);
+  EXPECT_GT(heavy_to_light(20ms), 2.5);
+}
+
+// Four nodes with the default settings, on one busy machine.
+TEST(HostsThatWaitForACore, FindTheirUndeclaredLinksInSeconds) {
+  scenario::Scenario network = seven_alike(Rate::megabytes(3.75), 5s);
+  network.warmup = 4s;
+  network.sites.resize(4);
+  for (scenario::Site& site : network.sites) {
+    site.uplink = site.downlink = Rate::megabits(10'000);
+    site.declared_uplink = site.declared_downlink = {};
+  }
+  EXPECT_GT(score(play(network, {.crowded = 15ms}))["share_of_optimum"], 0.9);
+}
+
 }  // namespace
 }  // namespace tallyrun::sim::flow

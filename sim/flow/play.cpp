@@ -43,7 +43,7 @@ Record play(const scenario::Scenario& scenario, const Options& options) {
               sample_times_of(scenario),
               Core{sites, workers, std::clamp(scenario.round_trip_min() / 2, kWindowMin, kWindowMax)},
               Machine{options.crowded},
-              options.awaits_commits};
+              options.reads_committed};
   for (std::size_t site = 0; site < sites; ++site) world.streams.emplace_back(scenario, site);
   Random seeds{~scenario.seed};
   std::deque<Host> hosts;
@@ -61,7 +61,7 @@ Record play(const scenario::Scenario& scenario, const Options& options) {
     if (draining_for > options.drain_max || (draining_for > 0s && drained(world, hosts))) break;
   }
 
-  Record record{scenario, world.sample_times};
+  Record record{scenario, world.sample_times, {}, options.reads_committed};
   for (const Host& host : hosts) record.sites.push_back(host.record());
   return record;
 }

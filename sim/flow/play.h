@@ -14,7 +14,7 @@ struct Options {
   Duration halved_from{}, halved_until{};                  // when they get only half of those
   Duration crowded{};  // the mean wait for a core that other programs cause
   Duration drain_max = 30s;
-  bool awaits_commits = false;  // at every site, and not only at the voters
+  bool reads_committed = false;  // otherwise a block counts once it is stored, and only voters await votes
 };
 
 Record play(const scenario::Scenario& scenario, const Options& options);

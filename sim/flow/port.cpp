@@ -19,8 +19,8 @@ Port::Port(const scenario::Scenario& scenario, std::size_t site, Core& core, std
       site_{site},
       core_{core},
       random_{seed},
-      uplink_{scenario.network.buffer},
-      downlink_{scenario.network.buffer},
+      uplink_{scenario.network.buffer, scenario.network.policed},
+      downlink_{scenario.network.buffer, scenario.network.policed},
       paths_(scenario.sites.size()) {
   follow_scenario(0s);
 }

@@ -36,6 +36,13 @@ class Promises : public testing::Test {
 
 TEST_F(Promises, HoldWhenTheUplinksAreFull) { expect_kept(); }
 
+TEST_F(Promises, HoldBehindPolicers) {
+  network.network.policed = true;
+  network = scale(network, 3);
+  network.warmup = 20s;
+  expect_kept();
+}
+
 TEST_F(Promises, HoldWhenOneDownlinkIsTheLimit) {
   network.sites[3].downlink = network.sites[3].declared_downlink = Rate::megabits(12);
   expect_kept();

@@ -42,7 +42,12 @@ struct Record {
   // The start, the end of the load, and whole seconds before and after the end of the warm-up.
   std::vector<Duration> sample_times;
   std::vector<SiteRecord> sites;
+  bool reads_committed = false;
 
+  // When that site's subscriber could read each of the origin's blocks.
+  const std::vector<Duration>& read_at(std::size_t site, std::size_t origin) const {
+    return (reads_committed ? sites[site].committed_at : sites[site].accepted_at)[origin];
+  }
   // The first sample at or after `time`, or else the last.
   std::size_t sample_at(Duration time) const {
     return std::lower_bound(sample_times.begin(), sample_times.end() - 1, time) - sample_times.begin();

@@ -17,7 +17,6 @@ void Replica::start(Node& node, Duration now) {
 }
 
 void Replica::crash(Duration kept_until) {
-  verified_.clear();
   storing_.clear();
   reading_.clear();
   for (Copy& copy : copies_) {
@@ -26,7 +25,7 @@ void Replica::crash(Duration kept_until) {
   }
 }
 
-std::size_t Replica::check(const multicast::Extract& candidate) {
+std::size_t Replica::check(const multicast::Extract& candidate, Duration now) {
   const std::size_t origin = index_of(candidate.origin);
   const Stream& stream = streams_[origin];
   std::size_t& next = copies_[origin].checked;
@@ -35,16 +34,8 @@ std::size_t Replica::check(const multicast::Extract& candidate) {
     tally_.add(kWrongBlocks, 1);
     return 0;
   }
-  verified_.push_back(origin);
+  storing_.emplace_back(now + kWorkTime, origin);
   return stream.blocks()[next++].batches;
-}
-
-bool Replica::store(Duration interval, Duration now) {
-  if (verified_.empty() || now < store_due_) return false;
-  store_due_ = now + interval;
-  for (const std::size_t origin : std::exchange(verified_, {}))
-    storing_.emplace_back(now + kWorkTime, origin);
-  return true;
 }
 
 void Replica::read(const multicast::Read& read, Duration now) {
@@ -64,9 +55,8 @@ void Replica::run(Node& node, Duration now) {
 }
 
 Duration Replica::next_deadline() const {
-  return std::min({verified_.empty() ? Duration::max() : store_due_,
-                   storing_.empty() ? Duration::max() : storing_.front().first,
-                   reading_.empty() ? Duration::max() : reading_.front().first});
+  return std::min(storing_.empty() ? Duration::max() : storing_.front().first,
+                  reading_.empty() ? Duration::max() : reading_.front().first);
 }
 
 void Replica::accept(Node& node, std::size_t origin, Duration now) {

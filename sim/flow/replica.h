@@ -21,10 +21,8 @@ class Replica {
   // Forgets unfinished work, and the blocks that were first accepted after `kept_until`.
   void crash(Duration kept_until);
 
-  // Returns how many batches it holds.
-  std::size_t check(const multicast::Extract& candidate);
-  // Begins to store what has been checked, unless it did so less than `interval` ago. True if it does.
-  bool store(Duration interval, Duration now);
+  // Begins to store it, and returns how many batches it holds.
+  std::size_t check(const multicast::Extract& candidate, Duration now);
   void read(const multicast::Read& read, Duration now);
   void run(Node& node, Duration now);
   Duration next_deadline() const;
@@ -51,9 +49,7 @@ class Replica {
   std::size_t site_;
   Votes& votes_;
   std::vector<Copy> copies_;
-  std::vector<std::size_t> verified_;  // origins
-  Pending<std::size_t> storing_;
-  Duration store_due_{};
+  Pending<std::size_t> storing_;  // origins
   Pending<multicast::Read> reading_;
   std::size_t blocks_accepted_ = 0;
   Tally tally_;

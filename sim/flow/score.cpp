@@ -3,8 +3,8 @@
 #include <cmath>
 
 #include "lab/scoring/phases.h"
-#include "lab/scoring/samples.h"
 #include "lab/scoring/scores.h"
+#include "sim/flow/stages.h"
 
 namespace tallyrun::sim::flow {
 namespace {
@@ -16,13 +16,13 @@ std::vector<Duration> arrivals_at(const Record& record, std::size_t site) {
   std::vector<Duration> arrivals;
   for (std::size_t origin = 0; origin < record.sites.size(); ++origin) {
     const std::vector<Block>& blocks = record.sites[origin].blocks;
-    const std::vector<Duration>& accepted_at = record.sites[site].accepted_at[origin];
+    const std::vector<Duration>& read_at = record.read_at(site, origin);
     const std::size_t first = arrivals.size();
     arrivals.resize(first + record.sites[origin].offers.size(), kForever);
-    for (std::size_t index = 0; index < (origin == site ? blocks.size() : accepted_at.size()); ++index) {
+    for (std::size_t index = 0; index < (origin == site ? blocks.size() : read_at.size()); ++index) {
       const Block& block = blocks[index];
       std::fill_n(&arrivals[first + block.first_offer], block.batches,
-                  origin == site ? block.saved_at : accepted_at[index]);
+                  origin == site ? block.saved_at : read_at[index]);
     }
   }
   return arrivals;
@@ -40,9 +40,8 @@ void add_batches(const Record& record, std::uint16_t origin, std::vector<scoring
   for (std::size_t index = 0; index < blocks.size(); ++index) {
     Duration delivered = blocks[index].saved_at;
     for (std::size_t site = 0; site < record.sites.size(); ++site) {
-      const std::vector<Duration>& accepted_at = record.sites[site].accepted_at[origin];
-      if (site != origin)
-        delivered = std::max(delivered, index < accepted_at.size() ? accepted_at[index] : kForever);
+      const std::vector<Duration>& read_at = record.read_at(site, origin);
+      if (site != origin) delivered = std::max(delivered, index < read_at.size() ? read_at[index] : kForever);
     }
     for (scoring::Batch& batch :
          std::span{batches}.subspan(first + blocks[index].first_offer, blocks[index].batches)) {
@@ -71,27 +70,6 @@ double plan_churn(const Record& record) {
     }
   }
   return churn;
-}
-
-// Until the last other site could give the batch to a committed reader.
-void add_commit_latencies(const Record& record, Figures& figures) {
-  scoring::Samples latencies;
-  for (std::size_t origin = 0; origin < record.sites.size(); ++origin) {
-    const std::vector<Block>& blocks = record.sites[origin].blocks;
-    for (std::size_t index = 0; index < blocks.size(); ++index) {
-      if (!record.scenario.scores(blocks[index].saved_at)) continue;
-      Duration last = blocks[index].saved_at;
-      for (std::size_t site = 0; site < record.sites.size(); ++site) {
-        const std::vector<Duration>& times = record.sites[site].committed_at[origin];
-        if (site != origin) last = std::max(last, index < times.size() ? times[index] : kForever);
-      }
-      for (std::size_t batch = 0; batch < blocks[index].batches; ++batch)
-        latencies.add(scoring::milliseconds_between(blocks[index].saved_at, last));
-    }
-  }
-  figures["committed_p50_ms"] = latencies.quantile(0.5);
-  figures["committed_p99_ms"] = latencies.quantile(0.99);
-  figures["committed_max_ms"] = latencies.quantile(1);
 }
 
 std::size_t count_violations(const Record& record, const scoring::Run& run) {
@@ -163,7 +141,9 @@ Figures score(const Record& record) {
       {"scenario", record.scenario.name}, {"seed", record.scenario.seed}, {"sites", record.sites.size()}};
   figures["round_trip_ms"] = to_milliseconds(record.scenario.round_trip_max());
   figures.update(keys_of(scores));
-  add_commit_latencies(record, figures);
+  figures["tentative_p99_ms"] = tentative_p99_ms(record);
+  figures["instant_votes_p99_ms"] = instant_votes_p99_ms(record);
+  figures["distance_p99_ms"] = distance_p99_ms(record);
   name_worst_origins(scores.origins, figures);
   figures["plan_churn"] = plan_churn(record);
   figures["violations"] = count_violations(record, run);

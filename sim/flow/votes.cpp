@@ -68,13 +68,13 @@ void Votes::sync(const Node& node, Duration now) {
   if (unsynced_.empty() || now < sync_due_) return;
   syncing_ = std::exchange(unsynced_, {});
   synced_at_ = now + kSyncTime;
-  sync_due_ = now + custody::Periods{.round_trip = node.multicast.round_trip_max()}.between_replica_syncs(
-                        synced_.size());
+  sync_due_ = now + custody::Periods{.round_trip = node.multicast.round_trip_max()}.between_replica_syncs();
 }
 
 void Votes::run(Node& node, Duration now) {
-  sync(node, now);
   multicast::Multicast& carrier = node.multicast;
+  if (!syncing_.empty() && now >= synced_at_) carrier.on_sync_ended(node.at(now));
+  sync(node, now);
   const quorum::Voting::Ready ready =
       voting_->poll(quorum::patience(carrier.round_trip_max(), carrier.heartbeat_period()), node.at(now));
   for (const MemberId origin : ready.committed) deliver(index_of(origin), now);

@@ -12,6 +12,8 @@ namespace {
 constexpr std::size_t kCursorBytesMax = 256 << 10;
 // Of a subscription that waits to learn where the streams begin. Each look costs the engine a status.
 constexpr Duration kBetweenLooks = 250ms;
+// A Fetch that follows an Await finds the batch here and its votes on their way, and need not fail for that.
+constexpr Duration kFetchWaitMax = 2s, kBetweenFetches = 10ms;
 
 // A subscription keeps tables by member. Those of the roster cost the same for everybody, but a cursor may
 // also name members that the node has not heard of yet.
@@ -74,12 +76,17 @@ void subscribe(Backend& backend, const Budget& cursors, Call& call, const v1::Su
   open(backend, call, *std::move(opening), begin);
 }
 
-void fetch(Backend& backend, Call& call, const v1::FetchRequest& request) {
+void fetch(Backend& backend, Call& call, const v1::FetchRequest& request, Duration wait = kFetchWaitMax) {
   const absl::StatusOr<MemberId> origin = rpc::to_member(request.origin());
   if (!origin.ok()) return call.finish(origin.status());
+  if (wait > 0s && backend.delivery().awaits_commit(*origin, request.sequence())) {
+    return Reply{call}.after(kBetweenFetches, [&backend, request, wait](Call& call) {
+      if (call.open()) fetch(backend, call, request, wait - kBetweenFetches);
+    });
+  }
   const auto read = [&backend, origin = *origin, sequence = request.sequence(),
                      outbox = call.route().outbox] {
-    absl::StatusOr<custody::Run> run = backend.delivery().fetch(origin, sequence);
+    absl::StatusOr<custody::Run> run = backend.delivery().fetch_committed(origin, sequence);
     Budget::Charge charge = run.ok() ? outbox.charge(run->block->bytes.size()) : nullptr;
     return std::pair{std::move(run), std::move(charge)};
   };

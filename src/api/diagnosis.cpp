@@ -43,14 +43,15 @@ Answer who_is_current(const v1::NodeStatus& status, const Groups& groups) {
     add(answer, Concern::kAlarm,
         "This node cannot store the others' streams: that disk is full, stalled or has failed.");
   if (status.roster_conflict())
-    add(answer, Concern::kAlarm, "Two signed rosters CONFLICT; the governors must overrule one.");
+    add(answer, Concern::kAlarm, "Two rosters in force CONFLICT; the governors must give up one side.");
   name_group(answer, groups, Condition::kForked, "Halted for signing two histories");
   name_group(answer, groups, Condition::kInvalid, "Stopped at a block that is not valid");
   name_group(answer, groups, Condition::kStalled, "Stalled at this node");
   for (const auto* members : {&status.members(), &status.former_members()}) {
     for (const v1::MemberStatus& it : *members) {
-      if (it.disputed())
-        add(answer, Concern::kAlarm, fmt::format("Our copy of the stream of {} is DISPUTED.", it.name()));
+      if (it.frozen())
+        add(answer, Concern::kWarning,
+            fmt::format("The stream of {} is frozen until the voters set its boundary.", it.name()));
       if (it.damaged_bytes() > 0)
         add(answer, Concern::kWarning,
             fmt::format("Part of our copy of the stream of {} cannot be read.", it.name()));

@@ -12,10 +12,9 @@ namespace {
 
 // Large enough to hide gRPC's cost for each message, and well under the 4 MiB that clients take by default.
 constexpr std::size_t kResponseBytes = 1 << 20;
-constexpr Duration kReadFromCache = 100us;
 // Longer than a burst takes, and short enough for the page cache to have all that is unread.
 constexpr Duration kBehindYetLive = 2s;
-constexpr std::size_t kAheadMax = 8;
+constexpr std::size_t kAheadMax = 16;  // a reader is woken when half of them have gone
 
 // Reading ahead is a luxury, for which no other subscriber should have to wait.
 bool can_afford_more(const Budget& outbox) {
@@ -34,8 +33,13 @@ void Feed::start(custody::Delivery& delivery, custody::Interest interest) {
 bool Feed::is_live() const { return behind_since_ > Instant::clock::now() - kBehindYetLive; }
 
 void Feed::note(const Reading& reading) {
-  laborious_ = reading.laborious;
-  behind_since_ = reading.full ? std::min(behind_since_, Instant::clock::now()) : kNever;
+  has_backlog_ = reading.full;
+  // Just after a start a node offers less than it has, so a reader that has got nothing yet may be far
+  // behind.
+  const bool is_untried = behind_since_ == kLongAgo && reading.content.ok() && reading.content->runs.empty();
+  const bool is_behind =
+      reading.full || is_untried || (reading.content.ok() && reading.content->awaits_backlog);
+  behind_since_ = is_behind ? std::min(behind_since_, Instant::clock::now()) : kNever;
 }
 
 void Feed::wake() {
@@ -44,13 +48,11 @@ void Feed::wake() {
 }
 
 Feed::Reading Feed::Reading::of(custody::Subscription& subscription, const Budget& outbox) {
-  const Instant began = Instant::clock::now();
   Reading reading{subscription.read(kResponseBytes)};
   if (!reading.content.ok()) return reading;
   std::size_t bytes = 0;
   for (const custody::Run& run : reading.content->runs) bytes += run.block->bytes.size();
   reading.full = bytes >= kResponseBytes;
-  reading.laborious = reading.full && Instant::clock::now() - began > kReadFromCache;
   reading.charge = outbox.charge(bytes);
   return reading;
 }
@@ -78,7 +80,7 @@ void Feed::on_read(const Reading& reading) {
 }
 
 void Feed::read_ahead() {
-  if (!laborious_ || reading_ahead_ || ahead_.size() >= kAheadMax || !can_afford_more(outbox_)) return;
+  if (!has_backlog_ || reading_ahead_ || ahead_.size() > kAheadMax / 2 || !can_afford_more(outbox_)) return;
   reading_ahead_ = true;
   asio::thread_pool& pool = is_live() ? readers_ : replayers_;
   // Several in a row, since this thread hears of each only between two writes.
@@ -87,7 +89,7 @@ void Feed::read_ahead() {
     for (std::size_t left = wanted; left > 0;) {
       std::optional<Reading> reading;
       if (can_afford_more(outbox)) reading = Reading::of(*subscription, outbox);
-      left = reading && reading->laborious ? left - 1 : 0;
+      left = reading && reading->full ? left - 1 : 0;
       handle.post([reading = std::move(reading), left](Feed& feed) mutable {
         feed.on_read_ahead(std::move(reading), /*is_last=*/left == 0);
       });

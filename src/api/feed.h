@@ -12,8 +12,8 @@ namespace tallyrun::api {
 // a slow subscriber has yet to get stays in the stores.
 class Feed : public std::enable_shared_from_this<Feed> {
  public:
-  // `readers` read from the disk while this thread sends: one that did both would be too slow for a
-  // subscriber that has fallen behind the cache ever to catch up. `replayers` do all the reading while it is
+  // `readers` read a backlog while this thread sends: one that did both would be too slow for a
+  // subscriber that has fallen behind ever to catch up. `replayers` do all the reading while it is
   // not live (journal/bug-replays-starve-the-ledger.md).
   Feed(Call& call, Duration linger, asio::thread_pool& readers, asio::thread_pool& replayers,
        const Loop* calls_loop)
@@ -31,8 +31,7 @@ class Feed : public std::enable_shared_from_this<Feed> {
   struct Reading {
     absl::StatusOr<custody::Reading> content;
     bool full = false;
-    bool laborious = false;  // full, and not from the cache
-    Budget::Charge charge;   // while it waits
+    Budget::Charge charge;  // while it waits
 
     static Reading of(custody::Subscription& subscription, const Budget& outbox);
   };
@@ -59,8 +58,8 @@ class Feed : public std::enable_shared_from_this<Feed> {
   bool idle_ = false;   // waits for the engine's call, or for a reader
   bool woken_ = false;  // since the latest read began
   bool reading_ahead_ = false;
-  bool laborious_ = false;           // the latest reading was
-  Instant behind_since_ = kLongAgo;  // all readings since then were full
+  bool has_backlog_ = false;         // the latest reading was full
+  Instant behind_since_ = kLongAgo;  // all readings since then were full, or awaited a backlog
   std::deque<Reading> ahead_;
 };
 

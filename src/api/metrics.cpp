@@ -109,8 +109,8 @@ void add_stream(Metrics& metrics, const v1::MemberStatus& member, const std::str
     metrics.add("member_" + name, help, value, {{"member", label}});
   };
   add("forked", "Whether it has signed two histories.", member.forked());
-  add("disputed", "Whether members may have read different batches of its stream, with no fork proven.",
-      member.disputed());
+  add("frozen", "Whether its stream waits for the voters to agree where a roster takes effect in it.",
+      member.frozen());
   add("invalid", "Whether its stream stops at a block that breaks the rules.", member.invalid());
   add("stalled", "Whether readers are told that its stream stands still.", member.stalled());
   add("incomplete", "Whether its stream goes further, and nobody supplies the rest.", member.incomplete());

@@ -4,17 +4,32 @@
 
 #include "absl/strings/ascii.h"
 #include "base/try.h"
+#include "ledger/boundary.h"
 #include "rpc/convert.h"
 
 namespace tallyrun::api {
 namespace {
 
-bool is_starting(custody::State state) {
-  return state == custody::State::kStarting || state == custody::State::kRecovering;
-}
+bool has_old_disk(custody::State state) { return state == custody::State::kRecovering || stands_by(state); }
+
+bool is_starting(custody::State state) { return state == custody::State::kStarting || has_old_disk(state); }
 
 bool is_known(const engine::Engine& engine, const std::string& consumer) {
   return std::ranges::count(engine.consumers(), consumer, &custody::Consumer::name) > 0;
+}
+
+bool is_catching_up(const custody::StreamStatus& stream, const custody::Status& status) {
+  return !stream.forked && std::ranges::count(status.stalled_on, stream.origin) == 0 &&
+         (is_starting(status.state) ||
+          (!stream.current && std::ranges::count(status.catching_up_on, stream.origin) > 0));
+}
+
+// What lies beyond the commit point may be replaced. A node that is starting, or has fetched its copy again,
+// may have yet to learn that point. So it names the end of its copy, with the hash by which a reader would
+// notice.
+ledger::Position where_new_begins(const custody::StreamStatus& stream, bool may_lag) {
+  const ledger::Position end = ledger::Position::at(stream.tip);
+  return may_lag && end.has_hash() ? end : ledger::Position{stream.next_committed};
 }
 
 }  // namespace
@@ -43,7 +58,7 @@ absl::StatusOr<Opening> Opening::of(const v1::SubscribeRequest& request, custody
 
   Opening opening;
   opening.interest_ = {{origins.begin(), origins.end()}, *std::move(cursor)};
-  opening.interest_.committed = request.mode() == v1::SubscribeRequest::MODE_COMMITTED;
+  opening.interest_.committed = request.mode() != v1::SubscribeRequest::MODE_TENTATIVE;
   opening.interest_.hears_of_commits = request.mode() == v1::SubscribeRequest::MODE_TENTATIVE;
   opening.consumer_ = request.consumer();
   opening.caller_ = std::move(caller);
@@ -53,7 +68,7 @@ absl::StatusOr<Opening> Opening::of(const v1::SubscribeRequest& request, custody
 }
 
 bool Opening::open(engine::Engine& engine, const OnOpen& on_open, Instant now) {
-  const bool is_recovering = engine.state(now) == custody::State::kRecovering;
+  const bool is_recovering = has_old_disk(engine.state(now));
   is_placed_ =
       start_ == v1::SubscribeRequest::START_BEGINNING || (!is_recovering && find_places(engine, now));
   if (!is_placed_ && !is_recovering && !is_known(engine, consumer_)) return false;
@@ -71,15 +86,22 @@ bool Opening::find_places(const engine::Engine& engine, Instant now) {
   for (const custody::StreamStatus& stream : status.streams) {
     if (!origins.empty() && !std::ranges::binary_search(origins, stream.origin)) continue;
     if (interest_.cursor.positions.contains(stream.origin)) continue;
+    if (start_ == v1::SubscribeRequest::START_NEW && engine.has_gone_back() &&
+        is_catching_up(stream, status)) {
+      has_all = false;  // what it fetches again is not new
+      continue;
+    }
     has_all &= !stream.may_jump;
-    const ledger::Sequence next = is_starting(status.state) ? stream.tip.next_sequence : stream.next_offered;
-    const ledger::Sequence wanted = start_ == v1::SubscribeRequest::START_NEW ? next : stream.first_sequence;
-    ledger::Position& place =
-        places_.positions.try_emplace(stream.origin, ledger::Position{wanted}).first->second;
-    place.next = std::max(place.next, stream.first_sequence);
+    const ledger::Position wanted =
+        start_ == v1::SubscribeRequest::START_NEW
+            ? where_new_begins(stream, is_starting(status.state) || engine.may_lag(stream.origin))
+            : ledger::Position{stream.first_sequence};
+    ledger::Position& place = places_.positions.try_emplace(stream.origin, wanted).first->second;
+    ledger::Sequence next = std::max(std::min(place.next, stream.tip.next_sequence), stream.first_sequence);
     // The node's copy may lie beyond the end that the governors have set.
-    if (const auto& end = engine.roster()->find_present_or_former(stream.origin)->end)
-      place.next = std::min(place.next, end->tip.next_sequence);
+    if (const auto end = ledger::Withdrawals::of(*engine.roster(), stream.origin).end)
+      next = std::min(next, end->tip.next_sequence);
+    if (next != place.next) place = {next};
   }
   return has_all;
 }

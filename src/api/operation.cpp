@@ -6,16 +6,9 @@
 namespace tallyrun::api {
 namespace {
 
-void waive(Backend& backend, Call& call, const v1::WaiveMembersRequest& request) {
-  std::vector<MemberId> members;
-  for (const std::uint32_t number : request.members()) {
-    const absl::StatusOr<MemberId> member = rpc::to_member(number);
-    if (!member.ok()) return call.finish(member.status());
-    members.push_back(*member);
-  }
-  backend.ask([members = std::move(members), reply = Reply{call}](engine::Engine& engine, Instant now) {
-    reply(engine.waive(members, now));
-  });
+void declare_current(Backend& backend, Call& call) {
+  backend.ask(
+      [reply = Reply{call}](engine::Engine& engine, Instant now) { reply(engine.declare_current(now)); });
 }
 
 void offer_roster(Backend& backend, Call& call, std::string_view text,
@@ -59,7 +52,6 @@ void get_roster(Backend& backend, Call& call) {
   backend.ask([reply = Reply{call}](engine::Engine& engine, Instant) {
     v1::GetRosterResponse response;
     response.set_roster_toml(ledger::to_toml(*engine.roster()));
-    if (const auto rival = engine.rival_roster()) response.set_rival_toml(ledger::to_toml(*rival));
     reply(response);
   });
 }
@@ -111,9 +103,8 @@ void compare_copies(Backend& backend, Call& call, const v1::CompareCopiesRequest
 
 void add_operation(Router& router, Backend& backend) {
   const std::string service = "tallyrun.v1.Operation";
-  router.add<v1::WaiveMembersRequest>(
-      {service, "WaiveMembers", Role::kOperator, ThreadGroup::kCalls, 4, 16 << 10},
-      [&](Call& call, const auto& request) { waive(backend, call, request); });
+  router.add<v1::DeclareCurrentRequest>({service, "DeclareCurrent", Role::kOperator, ThreadGroup::kCalls, 4},
+                                        [&](Call& call, const auto&) { declare_current(backend, call); });
   router.add<v1::ApplyRosterRequest>(
       {service, "ApplyRoster", Role::kOperator, ThreadGroup::kCalls, 4, 4 << 20},
       [&](Call& call, auto request) { apply_roster(backend, call, std::move(request)); });

@@ -114,8 +114,6 @@ v1::StreamFault::Kind to_message(custody::StreamFault::Kind kind) {
       return v1::StreamFault::KIND_STALLED;
     case Kind::kIncomplete:
       return v1::StreamFault::KIND_INCOMPLETE;
-    case Kind::kDisputed:
-      return v1::StreamFault::KIND_DISPUTED;
     case Kind::kInvalid:
       break;
   }
@@ -151,6 +149,12 @@ Encoded encode_subscribe_response(const custody::Reading& reading) {
                    Encoder::number_size(index_of(origin)) + Encoder::number_size(next));
     encoder.number(v1::Position::kOriginFieldNumber, index_of(origin));
     encoder.number(v1::Position::kNextSequenceFieldNumber, next);
+  }
+  if (reading.waiting) {
+    v1::Waiting waiting;
+    waiting.set_reason(*reading.waiting);
+    encoder.nested(v1::SubscribeResponse::kWaitingFieldNumber, waiting.ByteSizeLong());
+    if (!waiting.reason().empty()) encoder.copy(v1::Waiting::kReasonFieldNumber, as_bytes(waiting.reason()));
   }
   return encoder.finish();
 }

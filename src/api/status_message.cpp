@@ -1,5 +1,6 @@
 #include "api/status_message.h"
 
+#include "ledger/boundary.h"
 #include "rpc/convert.h"
 
 namespace tallyrun::api {
@@ -48,6 +49,8 @@ void fill(v1::NodeStatus& message, const custody::Counters& counters) {
   named["blocks_fenced"] = counters.blocks_fenced;
   named["blocks_mended"] = counters.blocks_mended;
   named["checkpoints_signed"] = counters.checkpoints_signed;
+  named["orphans_saved"] = counters.orphans_saved;
+  named["orphans_set_aside"] = counters.orphans_set_aside;
   named["jumps"] = counters.jumps;
   named["malformed_messages"] = counters.malformed_messages;
   named["stream_bytes_received"] = counters.bytes_received;
@@ -139,14 +142,13 @@ void fill(v1::MemberStatus& message, const custody::StreamStatus& stream) {
   message.set_first_sequence(stream.first_sequence);
   message.set_next_sequence(stream.next_sequence);
   message.set_next_committed(stream.next_committed);
-  message.set_fenced(stream.fenced);
   message.set_forked(stream.forked);
   for (const MemberId member : stream.pinned_by) message.add_pinned_by(index_of(member));
   message.set_handed_over(stream.handed_over);
   message.set_invalid(stream.invalid);
   message.set_stalled(stream.stalled);
   message.set_incomplete(stream.incomplete);
-  message.set_disputed(stream.disputed);
+  message.set_frozen(stream.frozen);
   message.set_damaged_bytes(stream.damaged_bytes);
   message.set_not_storing(stream.not_storing);
   message.set_own_bytes_unheld(stream.own_bytes_unheld);
@@ -169,9 +171,9 @@ void add_members(v1::NodeStatus& message, const engine::Status& status, const le
     v1::MemberStatus& added = *(listed[former.id] = message.add_former_members());
     added.set_id(index_of(former.id));
     added.set_name(former.name);
-    if (former.end) {
-      added.set_end_sequence(former.end->tip.next_sequence);
-      *added.mutable_end() = rpc::to_message(former.end->tip);
+    if (const auto end = ledger::Withdrawals::of(roster, former.id).end) {
+      added.set_end_sequence(end->tip.next_sequence);
+      *added.mutable_end() = rpc::to_message(end->tip);
     }
   }
   for (const custody::StreamStatus& stream : status.custody.streams) {

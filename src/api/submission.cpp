@@ -11,7 +11,7 @@ constexpr Duration kAwaitMax = 10min;
 constexpr std::size_t kWideWindows = 4;
 
 absl::StatusOr<v1::Identity> describe(const engine::Engine& engine, const Options& options,
-                                      const v1::DescribeRequest& request) {
+                                      const v1::DescribeRequest& request, Instant now) {
   const auto roster = engine.roster();
   const ledger::Member* self = roster->find(options.self);
   if (self == nullptr) return absl::FailedPreconditionError("this node has left the roster");
@@ -29,9 +29,12 @@ absl::StatusOr<v1::Identity> describe(const engine::Engine& engine, const Option
     added.set_public_key(producer.key.data(), producer.key.size());
   }
   if (request.has_producer()) {
-    const auto last = engine.high_water(static_cast<ledger::ProducerId>(request.producer()));
+    const auto producer = static_cast<ledger::ProducerId>(request.producer());
+    TALLYRUN_TRY(engine.check_not_replaced(now));
+    const auto last = engine.high_water(producer);
     TALLYRUN_TRY(last);
     identity.set_producer_sequence_last(*last);
+    identity.set_producer_sequence_fresh(engine.fresh_number(producer));
   }
   return identity;
 }
@@ -61,6 +64,54 @@ void submit_one(Backend& backend, const Budget& inbox, Call& call, Request reque
       });
 }
 
+struct Awaited {
+  ledger::Receipt receipt;
+  std::optional<ledger::Number> number;  // by which to follow it
+  custody::Level level{};
+  bool certify = false, has_moved = false;
+  Instant deadline;
+  Reply reply;
+  std::function<bool()> has_left;
+};
+
+void await_at_place(Backend& backend, const Awaited& awaited);
+
+void follow(Backend& backend, const Awaited& awaited) {
+  const auto on_receipt = [shared = backend.weak_from_this(),
+                           moved = awaited](const absl::StatusOr<ledger::Receipt>& receipt) mutable {
+    if (!receipt.ok()) return moved.reply(receipt.status());
+    moved.has_moved = std::exchange(moved.receipt, *receipt) != *receipt;
+    moved.number.reset();
+    if (const std::shared_ptr<Backend> backend = shared.lock()) await_at_place(*backend, moved);
+  };
+  backend.ask([awaited, on_receipt](engine::Engine& engine, Instant now) {
+    engine.follow(awaited.receipt, *awaited.number, awaited.deadline, on_receipt, now, awaited.has_left);
+  });
+}
+
+void await_at_place(Backend& backend, const Awaited& awaited) {
+  const auto on_done = [shared = backend.weak_from_this(), awaited](const absl::Status& status) {
+    const std::shared_ptr<Backend> backend = shared.lock();
+    if (backend == nullptr) return;
+    if (awaited.number && (absl::IsFailedPrecondition(status) || absl::IsOutOfRange(status)))
+      return follow(*backend, awaited);
+    if (!status.ok()) return awaited.reply(status);
+    if (awaited.certify) {
+      return awaited.reply.post([&backend = *backend, awaited](Call& call) {
+        await_certificate(backend, call, awaited.receipt, awaited.deadline);
+      });
+    }
+    // An empty response needs no room, which large proofs may have taken.
+    if (!awaited.has_moved) return awaited.reply(status);
+    v1::AwaitResponse response;
+    *response.mutable_moved() = rpc::to_message(awaited.receipt);
+    awaited.reply(response);
+  };
+  backend.ask([awaited, on_done](engine::Engine& engine, Instant now) {
+    engine.await(awaited.receipt, awaited.level, awaited.deadline, on_done, now, awaited.has_left);
+  });
+}
+
 void await(Backend& backend, Call& call, const v1::AwaitRequest& request) {
   constexpr std::array kLevels{custody::Level::kSaved, custody::Level::kHeldByMajority,
                                custody::Level::kDeliveredToAll, custody::Level::kCommitted};
@@ -70,12 +121,15 @@ void await(Backend& backend, Call& call, const v1::AwaitRequest& request) {
   if (request.certify() && request.level() != v1::LEVEL_COMMITTED)
     return call.finish(absl::InvalidArgumentError("a certificate needs LEVEL_COMMITTED"));
 
-  const Instant deadline = std::min(call.deadline(), Instant::clock::now() + kAwaitMax);
-  if (request.certify()) return await_certificate(backend, call, *receipt, deadline);
-  backend.ask([receipt = *receipt, level = kLevels[request.level()], deadline, reply = Reply{call},
-               caller = call.weak_from_this()](engine::Engine& engine, Instant now) {
-    engine.await(receipt, level, deadline, reply, now, [caller] { return caller.expired(); });
-  });
+  const ledger::Number number{static_cast<ledger::ProducerId>(request.producer()),
+                              request.producer_sequence()};
+  await_at_place(backend, {.receipt = *receipt,
+                           .number = number.second == 0 ? std::nullopt : std::optional{number},
+                           .level = kLevels[request.level()],
+                           .certify = request.certify(),
+                           .deadline = std::min(call.deadline(), Instant::clock::now() + kAwaitMax),
+                           .reply = Reply{call},
+                           .has_left = [caller = call.weak_from_this()] { return caller.expired(); }});
 }
 
 }  // namespace
@@ -90,8 +144,8 @@ void add_submission(Router& router, Backend& backend) {
 
   router.add<v1::DescribeRequest>(
       {service, "Describe", Role::kSubmitter}, [&](Call& call, const v1::DescribeRequest& request) {
-        backend.ask([&backend, request, reply = Reply{call}](engine::Engine& engine, Instant) {
-          const absl::StatusOr<v1::Identity> identity = describe(engine, backend.options(), request);
+        backend.ask([&backend, request, reply = Reply{call}](engine::Engine& engine, Instant now) {
+          const absl::StatusOr<v1::Identity> identity = describe(engine, backend.options(), request, now);
           identity.ok() ? reply(*identity) : reply(identity.status());
         });
       });

@@ -4,6 +4,7 @@
 
 #include "base/try.h"
 #include "custody/delivering/verify.h"
+#include "ledger/boundary.h"
 #include "store/file_system.h"
 
 namespace tallyrun::archiving {
@@ -52,8 +53,8 @@ absl::Status Reader::check_ends() const {
   for (const quorum::Certificate& certificate : index_.certificates)
     TALLYRUN_TRY(quorum::verify(certificate, roster_));
   for (const auto& [origin, stream] : index_.streams) {
-    const ledger::Member* member = roster_.find_present_or_former(origin);
-    const bool is_closed_there = member != nullptr && member->end && member->end->tip == stream.end.tip;
+    const std::optional<ledger::StreamEnd> end = ledger::Withdrawals::of(roster_, origin).end;
+    const bool is_closed_there = end && end->tip == stream.end.tip;
     if (is_closed_there || index_.certificate_of(origin) != nullptr) continue;
     return absl::DataLossError(
         fmt::format("neither a certificate nor this roster names the archive's end of the stream of {}; try "

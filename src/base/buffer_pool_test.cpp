@@ -26,5 +26,18 @@ TEST(BufferPool, CopiesAnySizeAndMayEndBeforeItsSlices) {
   }
 }
 
+TEST(BufferPool, JoinsPartsOfAnyLengthsInOrder) {
+  BufferPool pool{1 << 20};
+  Bytes bytes(40'001);
+  for (std::size_t at = 0; at < bytes.size(); ++at) bytes[at] = at % 251;
+  for (const std::size_t longest : {1, 5, 16, 17, 40, 1437}) {
+    std::vector<ByteView> parts;
+    for (ByteView rest = bytes; !rest.empty(); rest = rest.subspan(parts.back().size()))
+      parts.push_back(rest.first(std::min(rest.size(), parts.size() * 7 % (longest + 1))));
+    EXPECT_TRUE(as_text(pool.join(parts).view()) == as_text(bytes)) << longest;
+    ++bytes[longest], ++bytes.back();
+  }
+}
+
 }  // namespace
 }  // namespace tallyrun

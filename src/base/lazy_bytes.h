@@ -13,8 +13,10 @@ namespace tallyrun {
 // Copies share their bytes, and any thread may use one.
 class LazyBytes {
  public:
-  // Writes all of them. Several threads may call it at once.
-  using Write = std::function<void(std::uint8_t* to)>;
+  // Is told how far they have been written. What it does meanwhile hides the writer's wait for memory.
+  using OnProgress = std::function<void(const std::uint8_t* end)>;
+  // Writes all of them, and need not tell its progress. Several threads may call it at once.
+  using Write = std::function<void(std::uint8_t* to, const OnProgress& on_progress)>;
 
   LazyBytes() = default;
   LazyBytes(Slice written) : written_{std::move(written)} {}
@@ -29,9 +31,11 @@ class LazyBytes {
   const Slice& slice() const;
   ByteView view() const { return slice().view(); }
   // Keeps nothing.
-  void write_to(std::uint8_t* to) const;
+  void write_to(std::uint8_t* to, const OnProgress& on_progress = ignore) const;
 
  private:
+  static void ignore(const std::uint8_t*) {}
+
   struct Lazy {
     std::shared_mutex mutex;
     Write write;

@@ -9,7 +9,7 @@ namespace tallyrun {
 namespace {
 
 LazyBytes lazy_copy_of(const std::shared_ptr<const std::string>& text) {
-  return {text->size(), [text](std::uint8_t* to) { std::ranges::copy(*text, to); }};
+  return {text->size(), [text](std::uint8_t* to, const auto&) { std::ranges::copy(*text, to); }};
 }
 
 TEST(LazyBytes, HoldsItsSourceUntilItHasKeptTheBytes) {

@@ -4,7 +4,7 @@
 
 namespace tallyrun {
 
-Release this_release() { return {TALLYRUN_RELEASE}; }
+Version this_version() { return {{TALLYRUN_RELEASE}}; }
 
 std::string to_string(Release release) {
   return fmt::format("{}.{}.{}", release.major, release.minor, release.patch);

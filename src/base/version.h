@@ -16,7 +16,6 @@ struct Release {
   bool operator==(const Release&) const = default;
 };
 
-Release this_release();
 std::string to_string(Release release);
 
 // What a node tells its peers of its program. It is all numbers, so no peer's text reaches a log or a page.
@@ -27,5 +26,8 @@ struct Version {
 
   bool operator==(const Version&) const = default;
 };
+
+// Without the feature level, which the roster's code knows.
+Version this_version();
 
 }  // namespace tallyrun

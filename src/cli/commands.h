@@ -63,6 +63,7 @@ class Commands {
 
 // Running a network.
 void add_up(Commands& commands);
+void add_hold_port(Commands& commands);
 void add_init(Commands& commands);
 void add_node(Commands& commands);
 void add_doctor(Commands& commands);
@@ -76,7 +77,7 @@ void add_tail(Commands& commands);
 void add_cut(Commands& commands);
 void add_status(Commands& commands);
 void add_consumer(Commands& commands);
-void add_waive(Commands& commands);
+void add_declare_current(Commands& commands);
 void add_resubmit(Commands& commands);
 
 // Planning.

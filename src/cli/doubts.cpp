@@ -14,6 +14,7 @@ std::size_t Doubts::clear_if_in_stream(const store::StoredBlock& block) {
 }
 
 bool Doubts::is_in_stream(const store::StoredBlock& block) {
+  if (block.hash == ledger::Digest{}) return false;  // an orphan
   if (!floor_hash_) floor_hash_ = floor_hash();
   if (block.hash == floor_hash_) return true;
   const absl::StatusOr<v1::Run> run = node_.fetch(origin_, block.header.first_sequence);
@@ -46,6 +47,7 @@ void Doubts::for_each_retained(const std::function<void(const v1::Batch&)>& visi
   v1::SubscribeRequest request;
   request.add_origins(own->id());
   request.set_start(v1::SubscribeRequest::START_OLDEST);
+  request.set_mode(v1::SubscribeRequest::MODE_TENTATIVE);
   grpc::ClientContext context;
   context.set_deadline(std::chrono::system_clock::now() + node_.timeout());
   const auto call = v1::Delivery::Stub{node_.channel()}.Subscribe(&context, request);

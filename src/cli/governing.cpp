@@ -13,7 +13,6 @@
 #include "ledger/roster_changes.h"
 #include "ledger/roster_file.h"
 #include "node/signing_log.h"
-#include "node/text_file.h"
 
 namespace tallyrun::cli {
 namespace {
@@ -132,86 +131,55 @@ absl::Status merge(const Options& options) {
   return propose(options.files.proposal, *std::move(proposal));
 }
 
-// The governors took those proposals to be incomplete.
-absl::Status check_replaces_none_in_force(const client::Node& node, const Roster& roster) {
+absl::StatusOr<Roster> roster_at(const Target& target, const client::Node& node) {
   const absl::StatusOr<v1::GetRosterResponse> answer = node.roster();
-  TALLYRUN_TRY(answer);
-  const absl::StatusOr<Roster> present =
-      ledger::parse_roster_toml(answer->roster_toml(), "the node's roster");
-  TALLYRUN_TRY(present);
-  if (!ledger::is_void(*present, roster)) return absl::OkStatus();
-  return absl::AbortedError(
-      fmt::format("version {}, which this replaces, was completed and is in force at that node; fetch it, "
-                  "and propose the change anew",
-                  present->version));
+  if (!answer.ok()) return target.explain(answer.status());
+  return ledger::parse_roster_toml(answer->roster_toml(), "the node's roster");
 }
 
-// Or the two sides of a partition could remove each other, and newcomers could outnumber all who have run.
-absl::Status check_majority_is_there(const client::Node& node, const Roster& roster) {
-  const Roster& parent = *roster.parent.roster;
-  if (roster.overrules_all() ||
-      std::ranges::equal(roster.members, parent.members, {}, &ledger::Member::id, &ledger::Member::id))
-    return absl::OkStatus();
-  const absl::StatusOr<v1::NodeStatus> status = node.status();
-  TALLYRUN_TRY(status);
-  if (status->roster_version() >= roster.version) return absl::OkStatus();
-  // They are asked anew, since a member still counts as live for a while after a cut.
-  const absl::StatusOr<v1::CompareCopiesResponse> answers = node.compare_copies(member_at(status->member()));
-  TALLYRUN_TRY(answers);
-  const auto is_there = [&](const v1::MemberStatus& it) {
-    return std::ranges::count(answers->silent(), it.id()) == 0 && parent.find(member_at(it.id())) != nullptr;
-  };
-  const std::ptrdiff_t count = std::ranges::count_if(status->members(), is_there);
-  if (2 * count > std::ssize(parent.members)) return absl::OkStatus();
-  return absl::FailedPreconditionError(fmt::format(
-      "the node is in touch with only {} of {} members, and to add or remove one takes a majority. If the "
-      "others "
-      "are gone for good, and not merely cut off, run `tallyrun roster apply --offline`, and then this again",
-      count, parent.members.size()));
-}
-
-absl::Status hand_to_node(const Target& target, const Roster& roster, bool is_proposed) {
-  const absl::StatusOr<client::Node> node = target.connect(3min);  // asking the members may take a lease
+// Returns the roster that is in force afterwards, with the voters' signatures.
+absl::StatusOr<Roster> enact_at(const Target& target, const Roster& roster) {
+  const absl::StatusOr<client::Node> node =
+      target.connect(3min);  // longer than the node waits for the voters
   TALLYRUN_TRY(node);
-  if (is_proposed) TALLYRUN_TRY(target.explain(check_majority_is_there(*node, roster)));
-  if (!roster.replaces.empty()) TALLYRUN_TRY(target.explain(check_replaces_none_in_force(*node, roster)));
   TALLYRUN_TRY(target.explain(node->apply_roster(ledger::to_toml(roster)).status()));
-  put("The node has roster {}, and passes it on.\n", roster.version);
-  return absl::OkStatus();
+  absl::StatusOr<Roster> enacted = roster_at(target, *node);
+  TALLYRUN_TRY(enacted);
+  if (enacted->commit || !enacted->is_last_resort()) {
+    put("The node has roster {}, and passes it on.\n", roster.version);
+  } else {
+    put("The node has roster {}. Apply it at each voter's node: it spreads only once {} of them have it.\n",
+        roster.version, enacted->commit_quorum());
+  }
+  return enacted;
 }
 
 absl::Status apply(const Options& options) {
   const auto& [roster_file, proposal_file] = options.files;
   std::error_code ignored;
   const bool is_proposed = std::filesystem::exists(proposal_file, ignored);
-  const absl::StatusOr<Roster> roster = ledger::read_roster_file(is_proposed ? proposal_file : roster_file);
+  absl::StatusOr<Roster> roster = ledger::read_roster_file(is_proposed ? proposal_file : roster_file);
   TALLYRUN_TRY(roster);
   const bool is_founding = roster->parent.roster == nullptr;
-  if (!options.offline && !is_founding) TALLYRUN_TRY(hand_to_node(options.target, *roster, is_proposed));
-  if (!is_proposed) return absl::OkStatus();
+  if (!options.offline && !is_founding) roster = enact_at(options.target, *roster);
+  TALLYRUN_TRY(roster);
   TALLYRUN_TRY(node::update_roster_file(roster_file, *roster));
+  if (!is_proposed) return absl::OkStatus();
   if (!std::filesystem::equivalent(proposal_file, roster_file, ignored))
     std::filesystem::remove(proposal_file, ignored);
   put("{} has version {}, with {} members.\n", roster_file.string(), roster->version, roster->members.size());
+  if (options.offline && !is_founding && !roster->is_last_resort())
+    put("It takes effect once a node has put it to the voters, and they have committed it.\n");
   return absl::OkStatus();
 }
 
 absl::Status fetch(const Options& options) {
   const absl::StatusOr<client::Node> node = options.target.connect();
   TALLYRUN_TRY(node);
-  const absl::StatusOr<v1::GetRosterResponse> answer = node->roster();
-  if (!answer.ok()) return options.target.explain(answer.status());
-  const absl::StatusOr<Roster> roster = ledger::parse_roster_toml(answer->roster_toml(), "the node's roster");
+  const absl::StatusOr<Roster> roster = roster_at(options.target, *node);
   TALLYRUN_TRY(roster);
-  if (!answer->rival_toml().empty()) {
-    const Path rival = options.files.roster.parent_path() / "rival.toml";
-    const absl::StatusOr<Roster> ours = ledger::read_roster_file(options.files.roster);
-    const bool has_lost = ours.ok() && ledger::is_void(*roster, *ours);
-    TALLYRUN_TRY(node::write_text_file(rival, has_lost ? answer->roster_toml() : answer->rival_toml()));
-    put("CONFLICT: the node has seen two signed rosters. The other one is now in {}.\n", rival.string());
-  }
   TALLYRUN_TRY(node::update_roster_file(options.files.roster, *roster));
-  put("The node has roster {}; {} is up to date.\n", roster->version, options.files.roster.string());
+  put("The node has roster {}; {} is no older than that.\n", roster->version, options.files.roster.string());
   return absl::OkStatus();
 }
 
@@ -268,10 +236,10 @@ void add_governing(Commands& commands, CLI::App& group) {
     command.add_option("copies", options.copies, "Copies that were signed apart")->required();
   }
   {
-    auto [command, options] =
-        offer("apply", "Give the signed proposal to one node, from where it spreads", apply);
-    // Needs no running node; nothing was measured. Off, since no node then checks or spreads the roster. For
-    // a file that goes to nodes which are down. See journal/governing-the-roster.md.
+    auto [command, options] = offer(
+        "apply", "Give the signed proposal to one node, and wait until the voters have committed it", apply);
+    // Needs no running node; nothing was measured. Off, since the roster then waits until a node reads that
+    // file. For nodes that are down. See journal/governing-the-roster.md.
     command.add_flag("--offline", options.offline, "Only make it the roster file");
     command.footer("The proposal then becomes the roster file. Without a proposal, that file is given.");
     options.target.add_flags(command);

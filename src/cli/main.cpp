@@ -28,6 +28,7 @@ void add_all(Commands& commands) {
   add_up(commands);
   add_init(commands);
   add_node(commands);
+  add_hold_port(commands);
   add_doctor(commands);
   add_keygen(commands);
   add_member(commands);
@@ -39,7 +40,7 @@ void add_all(Commands& commands) {
   add_cut(commands);
   add_status(commands);
   add_consumer(commands);
-  add_waive(commands);
+  add_declare_current(commands);
   add_resubmit(commands);
 
   // Planning.
@@ -54,7 +55,7 @@ std::string version_text() {
   return fmt::format(
       "tallyrun {}\nwire format {} (speaks from {})\ndisk format {} (reads from {})\nroster format {} (reads "
       "from {})\nfeature level {}",
-      to_string(this_release()), kWireVersion, kWireVersionMin, store::kFormatVersion,
+      to_string(this_version().release), this_version().wire, kWireVersionMin, store::kFormatVersion,
       store::kFormatVersionMin, ledger::kRosterFormat, ledger::kRosterFormatMin, ledger::kFeatureLevel);
 }
 

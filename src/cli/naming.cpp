@@ -2,9 +2,13 @@
 
 #include <fmt/format.h>
 
+#include <thread>
+
 #include "base/try.h"
 #include "cli/put.h"
+#include "ledger/boundary.h"
 #include "ledger/roster_file.h"
+#include "ledger/roster_log.h"
 #include "node/roster_edits.h"
 #include "rpc/convert.h"
 
@@ -14,10 +18,8 @@ namespace {
 using ledger::Roster;
 
 enum class Purpose : std::uint8_t {
-  kToEnd,      // the stream
-  kToRetire,   // a key, whose later blocks then wait
-  kToLetPass,  // blocks that wait. Their only holder may not be ready, and any progress will do
-  kToGiveUp    // what lies before. The copy may well be damaged, and most members gone
+  kToEnd,    // the stream
+  kToGiveUp  // what lies before. The copy may well be damaged, and most members gone
 };
 
 // What the node says of itself, and of its copy of the stream.
@@ -26,7 +28,7 @@ struct Copy {
   v1::MemberStatus stream;
   MemberId origin{};
   ledger::Tip tip;
-  ledger::Digest roster{};  // that the node follows
+  Roster roster;  // that the node follows
   // What naming it would give up, each as "the fact; the advice".
   std::vector<std::string> losses;
 
@@ -37,12 +39,12 @@ struct Copy {
 };
 
 // Another network may have members of the same names and numbers.
-absl::StatusOr<ledger::Digest> ask_for_roster(const client::Node& node, const Roster& draft) {
+absl::StatusOr<Roster> ask_for_roster(const client::Node& node, const Roster& draft) {
   const absl::StatusOr<v1::GetRosterResponse> answer = node.roster();
   TALLYRUN_TRY(answer);
-  const absl::StatusOr<Roster> its = ledger::parse_roster_toml(answer->roster_toml(), "the node's roster");
+  absl::StatusOr<Roster> its = ledger::parse_roster_toml(answer->roster_toml(), "the node's roster");
   TALLYRUN_TRY(its);
-  if (its->network == draft.network) return its->digest();
+  if (its->network == draft.network) return its;
   return absl::FailedPreconditionError("the node belongs to another network");
 }
 
@@ -51,7 +53,7 @@ absl::StatusOr<Copy> ask_node(const Roster& draft, const Naming& naming) {
   TALLYRUN_TRY(node);
   const absl::StatusOr<v1::NodeStatus> status = node->status();
   if (!status.ok()) return naming.target.explain(status.status());
-  const absl::StatusOr<ledger::Digest> roster = ask_for_roster(*node, draft);
+  const absl::StatusOr<Roster> roster = ask_for_roster(*node, draft);
   if (!roster.ok()) return naming.target.explain(roster.status());
   const absl::StatusOr<const v1::MemberStatus*> stream = find_member(*status, naming.member);
   TALLYRUN_TRY(stream);
@@ -80,7 +82,7 @@ absl::Status check_is_current(const Copy& copy, const Roster& draft) {
   if (node.roster_version() != version)
     return absl::FailedPreconditionError(
         fmt::format("the node must have roster {}; apply that first", version));
-  if (copy.roster != draft.parent.digest)
+  if (copy.roster.digest() != draft.parent.digest)
     return absl::FailedPreconditionError(fmt::format("the node follows a rival of roster {}", version));
   if (!node.ready() && node.state() != "disk_full" && node.state() != "not_replicated" &&
       node.state() != "network_busy")
@@ -97,7 +99,7 @@ absl::Status check_keeps_up(Copy& copy) {
   if (std::ranges::count(copy.node.catching_up_on(), copy.stream.id()) > 0 &&
       std::ranges::count(copy.node.stalled_on(), copy.stream.id()) == 0)
     return absl::FailedPreconditionError("the node is catching up on that stream; try again");
-  if (copy.node.replicas_unwritable() && !copy.is_own()) {
+  if (copy.node.replicas_unwritable()) {
     copy.losses.emplace_back(
         "the node cannot store the others' streams, so it may lack batches that are delivered; ask another "
         "or, if none can, the one that has the most, with --shorten");
@@ -122,22 +124,17 @@ void lose_of_a_history(Copy& copy, const Naming& naming, std::string loss) {
 }
 
 // What the node itself knows against its copy. That it stops at an invalid block is nothing of the kind: so
-// may every copy, and the members say if theirs do not. And a dispute is what a retirement is moved to end.
+// may every copy, and the members say if theirs do not.
 void note_flaws(Copy& copy, const Naming& naming, Purpose purpose) {
   if (copy.node.roster_conflict()) {
     copy.losses.emplace_back(
         "the node knows of a rival roster, under which the stream may have gone on; "
-        "overrule that first, or leave it out with --shorten");
+        "end that conflict first, or leave it out with --shorten");
   }
   if (copy.stream.forked()) {
     lose_of_a_history(copy, naming,
                       "the stream has forked, so members may have read another history; "
                       "choose the one that is to stand, and ask a node that has it, with --shorten");
-  }
-  if (copy.stream.disputed() && (purpose == Purpose::kToEnd || purpose == Purpose::kToGiveUp)) {
-    lose_of_a_history(copy, naming,
-                      "the node's copy is disputed, so members may have read another history; "
-                      "ask another node, or leave that out with --shorten");
   }
   if (copy.stream.damaged_bytes() > 0 && !naming.trim && purpose != Purpose::kToGiveUp) {
     copy.losses.emplace_back(
@@ -146,13 +143,11 @@ void note_flaws(Copy& copy, const Naming& naming, Purpose purpose) {
   }
 }
 
-// It cannot wait for everybody: the machine whose key is to be retired may be gone, and any member could keep
-// silent.
+// It cannot wait for everybody: any member could keep silent.
 absl::Status check_others(Copy& copy, const v1::CompareCopiesResponse& others, const Roster& draft,
-                          const Naming& naming, Purpose purpose) {
+                          const Naming& naming) {
   const std::string silent = names_of(others.silent(), draft);
-  const bool hears_majority = 2 * others.silent_size() < copy.node.members_size();
-  if (!hears_majority && purpose != Purpose::kToLetPass)
+  if (2 * others.silent_size() >= copy.node.members_size())
     return absl::FailedPreconditionError(
         fmt::format("the node must hear a majority that has its roster, but does not hear {}", silent));
   for (const auto& [members, what] :
@@ -162,8 +157,7 @@ absl::Status check_others(Copy& copy, const v1::CompareCopiesResponse& others, c
         "by their own word, these hold {} of the stream: {}; ask one of them, or leave that out with "
         "--shorten",
         what, names_of(*members, draft));
-    const bool is_harmless = purpose == Purpose::kToLetPass && members == &others.ahead();
-    is_harmless ? warn_of(loss) : lose_of_a_history(copy, naming, loss);
+    lose_of_a_history(copy, naming, loss);
   }
   if (naming.trim && others.behind_size() > 0) {
     lose_of_a_history(copy, naming,
@@ -172,12 +166,7 @@ absl::Status check_others(Copy& copy, const v1::CompareCopiesResponse& others, c
                                   "and trim once they have caught up, or give that up with --shorten",
                                   names_of(others.behind(), draft)));
   }
-  if (!hears_majority) {
-    copy.losses.push_back(fmt::format(
-        "the node does not hear {}, and if they have another history, this would halt it; wait "
-        "for a majority or, if the stream has not gone on without this copy, insist with --shorten",
-        silent));
-  } else if (!silent.empty() && naming.trim) {
+  if (!silent.empty() && naming.trim) {
     copy.losses.push_back(
         fmt::format("the node does not hear {}, and --trim would erase for good what only they hold, and "
                     "what they lack; wait "
@@ -200,53 +189,31 @@ absl::StatusOr<v1::CompareCopiesResponse> compare_copies(const Copy& copy, const
   return others;
 }
 
-// Shows that the copy is fit for the purpose, and brings its tip up to date.
-absl::Status show_fit(Copy& copy, const Roster& draft, const Naming& naming, Purpose purpose) {
-  if (purpose != Purpose::kToLetPass) {
-    TALLYRUN_TRY(check_is_current(copy, draft));
-    TALLYRUN_TRY(check_keeps_up(copy));
-  }
-  note_flaws(copy, naming, purpose);
-  if (copy.is_own() && draft.find(copy.origin) == nullptr && purpose == Purpose::kToLetPass)
-    return absl::OkStatus();  // a removed member hears nobody
+// Shows that the stream may end where the copy does, and brings its tip up to date.
+absl::Status show_fit_for_end(Copy& copy, const Roster& draft, const Naming& naming) {
+  TALLYRUN_TRY(check_is_current(copy, draft));
+  TALLYRUN_TRY(check_keeps_up(copy));
+  note_flaws(copy, naming, Purpose::kToEnd);
   const absl::StatusOr<v1::CompareCopiesResponse> others = compare_copies(copy, naming);
   TALLYRUN_TRY(others);
   const absl::StatusOr<ledger::Tip> tip = rpc::from_message(others->tip());
   TALLYRUN_TRY(tip);
   copy.tip = *tip;
-  return check_others(copy, *others, draft, naming, purpose);
+  return check_others(copy, *others, draft, naming);
 }
 
 // That a copy is longer is not enough: an old disk may end in blocks that were lost, and replaced since. What
 // is trimmed, every member has had.
-absl::Status check_leads_through(const Copy& copy, ledger::Position named, const Naming& naming) {
-  if (named == ledger::Position::at(copy.tip)) return absl::OkStatus();
+absl::Status check_leads_through(const Copy& copy, const ledger::Tip& tip, const Naming& naming) {
+  if (tip == copy.tip) return absl::OkStatus();
+  const ledger::Position named = ledger::Position::at(tip);
   const absl::StatusOr<ledger::Position> held = ask_for_position(copy, named.next, naming);
-  if (held.ok() ? *held == named : absl::IsOutOfRange(held.status())) return absl::OkStatus();
+  if (held.ok() ? named.may_be_after(held->hash) && ledger::mark_of(held->hash) == tip.mark
+                : absl::IsOutOfRange(held.status()))
+    return absl::OkStatus();
   return absl::FailedPreconditionError(fmt::format(
       "the node's copy does not go on from batch {} of {} as the roster names it: {}", named.next - 1,
       copy.stream.name(), held.ok() ? "it is of another history" : std::string{held.status().message()}));
-}
-
-// A node that lags, or has another history, would take back what the governors have let stand.
-absl::Status check_keeps(const Copy& copy, const ledger::Tip& named, const Naming& naming) {
-  if (named == ledger::Tip{}) return absl::OkStatus();
-  if (copy.tip.height >= named.height) return check_leads_through(copy, ledger::Position::at(named), naming);
-  return absl::FailedPreconditionError(
-      fmt::format("the roster names block {} already, but the node's copy ends at block {}; ask another node "
-                  "or, if nobody can supply the rest, give it up with --shorten",
-                  named.height, copy.tip.height));
-}
-
-// What is ratified or retired passes by the way back from the named block. No member takes one beyond the end
-// of its stream, so none could show that way.
-absl::StatusOr<ledger::Tip> tip_within_end(Copy& copy, const ledger::Member& member, const Naming& naming) {
-  if (!member.end || copy.tip.offset <= member.end->tip.offset) return copy.tip;
-  copy.losses.emplace_back(
-      "the node's copy goes on beyond the stream's end; move the end there first with `roster close`, or "
-      "name only the end with --shorten");
-  TALLYRUN_TRY(check_leads_through(copy, member.end->position(), naming));
-  return member.end->tip;
 }
 
 absl::StatusOr<const ledger::Member*> origin_of(const Copy& copy, const Roster& draft) {
@@ -268,44 +235,6 @@ absl::Status close_at(Copy& copy, Roster& draft, const Naming& naming) {
   return absl::OkStatus();
 }
 
-// A removed member's own node is never ready, and hears nobody. But it may be the only one to have the end.
-// Its disk may be old or empty, so its word can only add to what the members have, even with --shorten. That
-// still gets past damage, which nobody mends there.
-absl::Status close_at_its_own_node(Copy& copy, const ledger::Member& member, Roster& draft,
-                                   const Naming& naming) {
-  if (naming.trim)
-    return absl::FailedPreconditionError(
-        "--trim would erase what is not handed over yet; ask a member's node");
-  if (!member.end || (naming.shorten && copy.tip.offset < member.end->tip.offset)) {
-    return absl::FailedPreconditionError(
-        fmt::format("{} may have less than the members have delivered; close the stream at a member's node "
-                    "first, and then move the end on from here, with --amend",
-                    member.name));
-  }
-  TALLYRUN_TRY(show_fit(copy, draft, naming, Purpose::kToLetPass));
-  TALLYRUN_TRY(check_leads_through(copy, member.end->position(), naming));
-  put("WARNING: this is the word of {} itself, which may have signed more since its removal. All that leads "
-      "to that end will be delivered, as long as its node runs until a member has it.\n",
-      member.name);
-  return close_at(copy, draft, naming);
-}
-
-// The first retirement leaves the earlier ones as they are. Repeated, it moves them all. To move them on, any
-// node will do that has more: if only the origin has, it is not ready, since nobody stores its stream.
-absl::Status show_fit_for_retirement(Copy& copy, const ledger::Member& member, const Roster& draft,
-                                     const Naming& naming) {
-  if (member.keys.size() > 1) return show_fit(copy, draft, naming, Purpose::kToRetire);
-  absl::Status keeps_all;
-  bool moves_on = false;
-  for (const ledger::RetiredKey& key : member.retired_keys) {
-    keeps_all.Update(check_keeps(copy, key.last, naming));
-    moves_on |= copy.tip.height > key.last.height;
-  }
-  if (keeps_all.ok() && moves_on) return show_fit(copy, draft, naming, Purpose::kToLetPass);
-  copy.lose_unless(keeps_all);
-  return show_fit(copy, draft, naming, Purpose::kToRetire);
-}
-
 absl::Status close_there(Copy& copy, Roster& draft, const Naming& naming) {
   const absl::StatusOr<const ledger::Member*> member = origin_of(copy, draft);
   TALLYRUN_TRY(member);
@@ -315,11 +244,27 @@ absl::Status close_there(Copy& copy, Roster& draft, const Naming& naming) {
                     "in the next proposal",
                     (*member)->name));
   }
-  if (copy.is_own()) return close_at_its_own_node(copy, **member, draft, naming);
-  TALLYRUN_TRY(show_fit(copy, draft, naming, Purpose::kToEnd));
+  if (copy.is_own()) return absl::FailedPreconditionError("a removed member has no say; ask a member's node");
+  TALLYRUN_TRY(show_fit_for_end(copy, draft, naming));
+  // The signers must see where the voters have ended it.
+  const auto parent = with_votes(draft.parent.roster, votes_of(copy.roster));
+  TALLYRUN_TRY(parent);
+  draft.parent.roster = *parent;
+  const ledger::Withdrawals withdrawn = ledger::Withdrawals::of(copy.roster, copy.origin);
+  if (withdrawn.removal && copy.tip.offset > withdrawn.removal->tip.offset &&
+      copy.stream.next_committed() <= withdrawn.removal->tip.next_sequence)
+    return absl::FailedPreconditionError("the node is dropping what lies beyond the stream's end; try again");
+  if (!withdrawn.end || (withdrawn.end->tip != copy.tip && !(*member)->end)) {
+    copy.losses.push_back(fmt::format(
+        "{}, so ledgers may have read more than this copy; {}, or let the recovery quorum sign this end, "
+        "with "
+        "--shorten",
+        withdrawn.end ? "the voters have ended the stream elsewhere" : "the voters have not ended the stream",
+        withdrawn.end ? "ask another node" : "wait for them"));
+  }
   const std::optional<ledger::StreamEnd>& end = (*member)->end;
   if (end && copy.tip.offset >= end->tip.offset)
-    copy.lose_unless(check_leads_through(copy, end->position(), naming));
+    copy.lose_unless(check_leads_through(copy, end->tip, naming));
   return close_at(copy, draft, naming);
 }
 
@@ -331,40 +276,19 @@ absl::Status release_there(Copy& copy, Roster& draft, const Naming& naming) {
         naming.member));
   }
   note_flaws(copy, naming, Purpose::kToEnd);
-  if (!copy.losses.empty())
-    return absl::FailedPreconditionError("that takes `roster remove`, and then `roster close`");
-  TALLYRUN_TRY(node::remove_member(draft, naming.member));
-  return close_at(copy, draft, naming);
+  if (!copy.losses.empty()) return absl::FailedPreconditionError("that takes `roster remove`");
+  return node::remove_member(draft, naming.member);
 }
 
 absl::Status retire_there(Copy& copy, Roster& draft, const Naming& naming) {
-  const absl::StatusOr<const ledger::Member*> found = origin_of(copy, draft);
-  TALLYRUN_TRY(found);
-  const ledger::Member& member = **found;
-  const ledger::Member* const before = draft.parent.roster ? draft.parent.roster->find(member.id) : nullptr;
-  if (before != nullptr && before->key() != member.key()) {
-    return absl::FailedPreconditionError(
-        fmt::format("{} still signs with the key that would be retired; apply its new key first, and retire "
-                    "the old one in the next proposal",
-                    member.name));
-  }
-  TALLYRUN_TRY(show_fit_for_retirement(copy, member, draft, naming));
-  const absl::StatusOr<ledger::Tip> last = tip_within_end(copy, member, naming);
-  TALLYRUN_TRY(last);
-  return node::retire_keys(draft, member.id, *last);
-}
-
-// The node need not be ready, nor have the latest roster: it is often the only one that has those blocks.
-absl::Status ratify_there(Copy& copy, Roster& draft, const Naming& naming) {
   const absl::StatusOr<const ledger::Member*> member = origin_of(copy, draft);
   TALLYRUN_TRY(member);
-  TALLYRUN_TRY(show_fit(copy, draft, naming, Purpose::kToLetPass));
-  for (const ledger::Producer& producer : (*member)->producers) {
-    if (producer.name == naming.producer) copy.lose_unless(check_keeps(copy, producer.ratified, naming));
-  }
-  const absl::StatusOr<ledger::Tip> last = tip_within_end(copy, **member, naming);
-  TALLYRUN_TRY(last);
-  return node::ratify_producer(draft, copy.origin, naming.producer, *last);
+  if (std::ranges::count(copy.roster.keys_of(copy.origin), (*member)->key()) > 0)
+    return node::retire_keys(draft, copy.origin);
+  return absl::FailedPreconditionError(fmt::format(
+      "{} still signs with the key that would be retired; apply its new key first, and retire the "
+      "old one in the next proposal",
+      naming.member));
 }
 
 // Such batches would be erased undelivered, or turn out lost and be replaced.
@@ -430,7 +354,14 @@ absl::Status name_with(absl::Status (*edit)(Copy&, Roster&, const Naming&), Rost
 
 }  // namespace
 
+// The voters take a few seconds after a removal.
 absl::Status close_stream(Roster& draft, const Naming& naming) {
+  constexpr int kLooksMax = 50;
+  for (int looks = 0; looks < kLooksMax && !naming.shorten; ++looks) {
+    const absl::StatusOr<Copy> copy = ask_node(draft, naming);
+    if (!copy.ok() || !copy->stream.frozen()) break;
+    std::this_thread::sleep_for(200ms);
+  }
   return name_with(close_there, draft, naming);
 }
 absl::Status release(Roster& draft, const Naming& naming) { return name_with(release_there, draft, naming); }
@@ -440,6 +371,5 @@ absl::Status retire_keys(Roster& draft, const Naming& naming) {
 absl::Status set_floor(Roster& draft, const Naming& naming) {
   return name_with(set_floor_there, draft, naming);
 }
-absl::Status ratify(Roster& draft, const Naming& naming) { return name_with(ratify_there, draft, naming); }
 
 }  // namespace tallyrun::cli

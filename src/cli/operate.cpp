@@ -12,18 +12,16 @@ namespace {
 
 struct Options {
   Target target;
-  std::vector<std::string> members;
   std::string consumer;
   bool json = false;
 };
 
-absl::Status run_waive(const Options& options) {
+absl::Status run_declare_current(const Options& options) {
   const absl::StatusOr<client::Node> node = options.target.connect();
   TALLYRUN_TRY(node);
   const absl::StatusOr<v1::NodeStatus> status = node->status();
   if (!status.ok()) return options.target.explain(status.status());
-  const absl::StatusOr<std::vector<MemberId>> members = find_members(*status, options.members);
-  return members.ok() ? node->waive(*members) : members.status();
+  return node->declare_current();
 }
 
 std::uint64_t batches_unread(const client::ConsumerCursor& cursor, const v1::NodeStatus& status) {
@@ -60,11 +58,10 @@ absl::Status run_remove(const Options& options) {
 
 }  // namespace
 
-void add_waive(Commands& commands) {
+void add_declare_current(Commands& commands) {
   auto [command, options] = commands.add(
-      "waive", "Let a node that last ran on this very disk start without absent members", run_waive);
-  command.add_option("members", options.members, "Together with the node, they must be no majority")
-      ->required();
+      "declare-current", "Tell a node that it last ran on this very disk, which is no restored copy",
+      run_declare_current);
   options.target.add_flags(command);
 }
 

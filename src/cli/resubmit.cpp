@@ -1,13 +1,15 @@
-// Offers a node the intact batches of an origin log that was moved aside. They are sent as their producers
-// signed them, so no key is needed, and none is saved twice.
+// Offers a node the intact batches of an origin log that was moved aside, or of orphans that were set aside.
+// They are sent as their producers signed them, so no key is needed, and none is saved twice.
 #include <fmt/core.h>
 
+#include <fstream>
 #include <thread>
 
 #include "base/try.h"
 #include "cli/doubts.h"
 #include "cli/put.h"
 #include "cli/target.h"
+#include "custody/keeping/orphan_files.h"
 #include "ledger/checkpoint.h"
 #include "ledger/roster_file.h"
 #include "rpc/convert.h"
@@ -19,6 +21,7 @@ namespace {
 struct Options {
   Target target;
   std::string directory;
+  std::filesystem::path extract_to;
   ledger::Sequence from = ledger::kFirstSequence;
   double timeout_seconds = 60;
 };
@@ -136,14 +139,50 @@ class Resubmitter {
   std::uint64_t saved_ = 0, refused_ = 0, unknown_ = 0;
 };
 
+absl::StatusOr<store::Salvage> salvage(const std::string& path, const ledger::NetworkId& network,
+                                       const store::Salvager& salvager) {
+  if (std::filesystem::is_directory(path)) return store::salvage(store::posix_file_system(), path, salvager);
+  const absl::StatusOr<Slice> parcel = custody::read_parcel(store::posix_file_system(), path);
+  TALLYRUN_TRY(parcel);
+  store::Salvage found{.damaged_bytes = parcel->size()};
+  for (const ledger::Block& block : custody::blocks_of(*parcel)) {
+    found.damaged_bytes -= block.bytes.size();
+    TALLYRUN_TRY(salvager.on_block({block, 0, hash_block(network, block).hash}));
+  }
+  if (found.damaged_bytes == parcel->size())
+    return absl::InvalidArgumentError(path + " is no file of orphans");
+  return found;
+}
+
+absl::Status extract(const Options& options) {
+  const auto write_payloads = [&](const store::StoredBlock& block) {
+    for (ledger::Sequence sequence = std::max(options.from, block.header.first_sequence);
+         sequence < block.header.next_sequence(); ++sequence) {
+      const ledger::Batch& batch = block.batches[sequence - block.header.first_sequence];
+      const std::string path = options.extract_to / fmt::format("batch-{}-epoch-{}-producer-{}-number-{}",
+                                                                sequence, block.header.incarnation,
+                                                                static_cast<std::uint32_t>(batch.producer),
+                                                                batch.producer_sequence);
+      if (!(std::ofstream{path, std::ios::binary} << as_text(batch.payload.view()) << std::flush))
+        return absl::ErrnoToStatus(errno, "cannot write " + path);
+    }
+    return absl::OkStatus();
+  };
+  return salvage(options.directory, {}, {write_payloads}).status();
+}
+
 absl::Status run_resubmit(const Options& options) {
+  if (!options.extract_to.empty()) return extract(options);
   const absl::StatusOr<client::Node> node = options.target.connect(from_seconds(options.timeout_seconds));
   TALLYRUN_TRY(node);
+  // Without it no block of a file is recognised in the stream, and their batches are compared one by one.
+  ledger::NetworkId network{};
+  std::ignore = rpc::copy_exactly(node->describe().value_or(v1::Identity{}).network(), network);
   Resubmitter resubmitter{options, *node};
   const absl::StatusOr<store::Salvage> found =
-      store::salvage(store::posix_file_system(), options.directory,
-                     {.on_block = [&](const store::StoredBlock& block) { return resubmitter.offer(block); },
-                      .on_break = [&] { resubmitter.settle_doubts(); }});
+      salvage(options.directory, network,
+              {.on_block = [&](const store::StoredBlock& block) { return resubmitter.offer(block); },
+               .on_break = [&] { resubmitter.settle_doubts(); }});
   TALLYRUN_TRY(found);
   resubmitter.settle_doubts();
   put("{} intact batches are in the stream, and {} bytes are damaged\n", resubmitter.saved(),
@@ -164,8 +203,13 @@ void add_resubmit(Commands& commands) {
   auto [command, options] = commands.add(
       "resubmit", "Offer a node the intact batches of its origin log that was moved aside", run_resubmit);
   command
-      .add_option("directory", options.directory, "That origin log, or one in use that has *.lost-* files")
+      .add_option("directory", options.directory,
+                  "That origin log, one in use that has *.lost-* files, or a file orphans/*.set-aside")
       ->required()
+      ->check(CLI::ExistingPath);
+  command
+      .add_option("--extract", options.extract_to,
+                  "Offer nothing, and write each payload to a file in this directory")
       ->check(CLI::ExistingDirectory);
   command.add_option("--from", options.from, "Leave out the batches before this sequence");
   command
@@ -173,7 +217,8 @@ void add_resubmit(Commands& commands) {
                   "Seconds to wait for each batch, and to search the stream")
       ->check(CLI::Range(1.0, 86400.0));
   options.target.add_flags(command);
-  command.footer("Run it before the producers go on, or they may use those batches' numbers for others.");
+  command.footer(
+      "A batch that is refused needs a new signature: --extract it, and give it to `submit --file`.");
 }
 
 }  // namespace tallyrun::cli

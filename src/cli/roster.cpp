@@ -10,9 +10,9 @@
 #include "ledger/governance.h"
 #include "ledger/hex.h"
 #include "ledger/roster_chain.h"
+#include "ledger/roster_changes.h"
 #include "ledger/roster_file.h"
 #include "net/address.h"
-#include "node/overruling.h"
 #include "node/roster_edits.h"
 #include "node/text_file.h"
 
@@ -23,7 +23,7 @@ using ledger::Roster;
 
 struct Options : Naming {
   node::RosterFiles files;
-  std::vector<std::string> entries, governors, rivals, addresses;
+  std::vector<std::string> entries, governors, rivals, gone, addresses;
   std::optional<std::uint32_t> quorum, recovery_quorum;
   ledger::FeatureLevel feature_level = 0;
   std::string quorum_share;
@@ -62,7 +62,7 @@ std::optional<ledger::PublicKey> key_in(const Options& options) {
 
 absl::Status remove(Roster& roster, const Options& options) {
   TALLYRUN_TRY(node::remove_member(roster, options.member));
-  put("This expels {}: its last batches are delivered only if `roster close` names them. If it is honest, "
+  put("This expels {}: its last batches are delivered only if a voter has them. If it is honest, "
       "use `roster leave`.\n",
       options.member);
   return absl::OkStatus();
@@ -159,15 +159,12 @@ absl::Status create(const Options& options) {
   return propose(options.files.proposal, std::move(roster));
 }
 
-absl::StatusOr<Roster> read_rival(const std::string& file, const Roster& draft) {
-  absl::StatusOr<Roster> rival = node::read_proposal(file);
-  if (!rival.ok() || (draft.parent.roster && ledger::common_ancestor(*rival, draft))) return rival;
-  return absl::InvalidArgumentError(file + " is another network's");
-}
-
-void print_dropped(const Roster& draft, const Roster& rival, const std::string& file) {
-  for (const std::string& change : node::changes_dropped(draft, rival))
-    put("DROPPED from {}: {}\n", file, change);
+absl::Status last_resort(Roster& roster, const Options& options) {
+  if (!roster.parent.roster) return absl::FailedPreconditionError("the first roster needs no voters");
+  roster.version = std::max(roster.version, roster.parent.roster->version + 2);
+  roster.replaces.clear();
+  for (const std::string& name : options.gone) TALLYRUN_TRY(node::remove_member(roster, name));
+  return absl::OkStatus();
 }
 
 // The proposal under way may be among those to be replaced. Then the draft begins afresh.
@@ -179,41 +176,28 @@ absl::Status replace(const Options& options) {
   absl::StatusOr<Roster> draft =
       node::open_draft({options.files.roster, afresh ? "" : options.files.proposal}, options.amend);
   TALLYRUN_TRY(draft);
-  if (draft->overrules_all())
-    return absl::FailedPreconditionError(
-        "the proposal overrules all below its version; any --amend raises that");
-  for (const std::string& name : options.rivals) {
-    if (const std::optional<ledger::Digest> digest = ledger::from_hex<ledger::Digest>(name)) {
-      node::replace(*draft, *digest);
+  if (!draft->parent.roster) return absl::FailedPreconditionError("a first roster replaces none");
+  if (draft->is_last_resort())
+    return absl::FailedPreconditionError("a last resort replaces none; any --amend raises its version");
+  for (const std::string& file : options.rivals) {
+    // Its version is taken to be the draft's.
+    if (const std::optional<ledger::Digest> digest = ledger::from_hex<ledger::Digest>(file)) {
+      draft->replaces.insert(*digest);
+      ++draft->version;
       continue;
     }
-    const absl::StatusOr<Roster> rival = read_rival(name, *draft);
+    const absl::StatusOr<Roster> rival = node::read_proposal(file);
     TALLYRUN_TRY(rival);
+    if (!ledger::common_ancestor(*rival, *draft))
+      return absl::InvalidArgumentError(file + " is another network's");
     node::replace(*draft, *rival);
-    print_dropped(*draft, *rival, name);
+    std::vector<std::string> dropped = ledger::describe_changes(*rival);
+    for (const std::string& kept : ledger::describe_changes(*draft)) std::erase(dropped, kept);
+    for (const std::string& change : dropped) {
+      if (!change.starts_with("WARNING")) put("DROPPED from {}: {}\n", file, change);
+    }
   }
   return propose(options.files.proposal, *std::move(draft));
-}
-
-absl::Status overrule(Roster& draft, const Options& options) {
-  if (!draft.replaces.empty())
-    return absl::FailedPreconditionError("a proposal cannot both replace and overrule");
-  std::map<std::string, Roster> rivals;
-  for (const std::string& file : options.rivals) {
-    const absl::StatusOr<Roster> rival = read_rival(file, draft);
-    TALLYRUN_TRY(rival);
-    if (!ledger::check_step(*rival).ok())
-      return absl::FailedPreconditionError(
-          file + " is a proposal that lacks signatures; void it with `tallyrun roster replace`");
-    node::skip_past(draft, rivals[file] = *rival);
-  }
-  for (const auto& [file, rival] : rivals) {
-    if (ledger::is_void(rival, draft) ||
-        ledger::standing_of(rival, *draft.parent.roster) != ledger::Standing::kKnown)
-      TALLYRUN_TRY(node::carry_over(draft, rival));
-  }
-  for (const auto& [file, rival] : rivals) print_dropped(draft, rival, file);
-  return absl::OkStatus();
 }
 
 std::string public_key_in_digits(const std::string& text) {
@@ -253,8 +237,9 @@ void add_roster(Commands& commands) {
     command.add_option("--governor", options.governors, "NAME=KEY, once for each of them")
         ->allow_extra_args(false);
     command.add_option("--quorum", options.quorum, "How many must sign; by default just over half");
-    command.add_option("--recovery-quorum", options.recovery_quorum,
-                       "How many for a lost key, a conflict or other governors; by default over two thirds");
+    command.add_option(
+        "--recovery-quorum", options.recovery_quorum,
+        "How many for a lost key, a last resort or other governors; by default over two thirds");
   }
   offer_for_member("leave", "Let a member stop saving, and hand over its stream", edit<leave>);
   {
@@ -266,8 +251,9 @@ void add_roster(Commands& commands) {
   offer_for_member("reinstate", "Lift a member's suspension", edit<reinstate>);
   offer_for_member("remove", "Expel a member at once", edit<remove>);
   {
-    auto [command, options] = offer_for_member(
-        "close", "End a removed member's stream where a node's copy ends", edit<close_stream>);
+    auto [command, options] =
+        offer_for_member("close", "Have a removed member's stream erased, or end one that the voters cannot",
+                         edit<close_stream>);
     // Frees the disks; by how much was not measured. Off, since no member can fetch the stream afterwards.
     // For when all have it: journal/bug-h16-junk-stays.md.
     command.add_flag(
@@ -280,12 +266,8 @@ void add_roster(Commands& commands) {
     options.target.add_flags(command);
   }
   {
-    auto [command, options] = offer_for_member(
-        "retire-keys", "Let a member's older keys stand only for a node's copy", edit<retire_keys>);
-    // Lets a stolen key be retired when every disk is full; nothing was measured. Off, since the batches
-    // beyond that node's copy then wait for the governors: journal/bug-closing-at-full-disks.md.
-    command.add_flag("--shorten", options.shorten,
-                     "Take the word of a node that has, or may have, less than others or than is named");
+    auto [command, options] =
+        offer_for_member("retire-keys", "Let a member's older keys sign nothing more", edit<retire_keys>);
     options.target.add_flags(command);
   }
   {
@@ -312,17 +294,6 @@ void add_roster(Commands& commands) {
   }
   {
     auto [command, options] =
-        offer_for_member("ratify", "Let a revoked producer's batches in a node's copy stand", edit<ratify>);
-    command.add_option("producer", options.producer, "The producer's name")->required();
-    // For a named block that is lost; nothing was measured. Off, since the batches beyond that node's copy
-    // then wait for the governors again: journal/bug-named-block-moved-back.md.
-    command.add_flag(
-        "--shorten", options.shorten,
-        "Take the word of a node that has less than is ratified, or more than is to be delivered");
-    options.target.add_flags(command);
-  }
-  {
-    auto [command, options] =
         offer("set-retention", "Change how long every member keeps a batch", edit<set_retention>);
     add_retention(command, "retention", options.retention)->required();
   }
@@ -343,7 +314,7 @@ void add_roster(Commands& commands) {
     // member that has another. For a member that only claims to, or an origin whose batches are not wanted:
     // journal/bug-floor-unchecked.md.
     command.add_flag("--shorten", options.shorten,
-                     "Give up what only the origin has, or pass over another history or a rival roster");
+                     "Give up what only the origin has, or pass over another history");
     options.target.add_flags(command);
   }
   {
@@ -361,12 +332,14 @@ void add_roster(Commands& commands) {
   offer_for_member("lost-key", "Let the recovery quorum sign in place of a member", edit<declare_key_lost>);
   offer("propose", "Begin a proposal that is to be edited by hand", edit<change_nothing>);
   {
-    auto [command, options] = offer("replace", "Void proposals that some governors have signed", replace);
+    auto [command, options] = offer("replace", "Withdraw proposals that some governors have signed", replace);
     command.add_option("proposals", options.rivals, "Their files or digests")->required();
   }
   {
-    auto [command, options] = offer("overrule", "Settle a conflict between rosters in force", edit<overrule>);
-    command.add_option("rivals", options.rivals, "The rosters that are to lose")->required();
+    auto [command, options] =
+        offer("last-resort", "Change the roster without the voters, when no quorum of them is left",
+              edit<last_resort>);
+    command.add_option("members", options.gone, "Those that are gone for good");
   }
   add_governing(commands, group);
 }

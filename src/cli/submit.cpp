@@ -34,7 +34,7 @@ struct Options {
   std::filesystem::path certificate;
   Input input;
   std::uint64_t repeated = 0;
-  std::string wait = "saved";
+  std::string wait;
   double timeout_seconds = 30;
   bool json = false, records = false, zstd = false;
   double linger_seconds = to_seconds(client::RecordOptions{}.linger);
@@ -101,6 +101,26 @@ class Answers {
   std::map<std::size_t, Answer> early_;
   std::optional<ledger::Receipt> last_;
   std::size_t told_ = 0, refused_ = 0, unknown_ = 0;
+};
+
+// The batches that are committed elsewhere than their printed receipts say.
+class Moves {
+ public:
+  void add(const ledger::Receipt& first, const ledger::Receipt& committed) {
+    const std::string line =
+        fmt::format("moved: batch {} with digest {} is committed as batch {}, digest {}\n", first.sequence,
+                    ledger::to_hex(first.digest), committed.sequence, ledger::to_hex(committed.digest));
+    std::fputs(line.c_str(), stderr);
+    moved_[first.digest] = committed;
+  }
+  // Once all are committed.
+  ledger::Receipt follow(const ledger::Receipt& first) const {
+    const auto found = moved_.find(first.digest);
+    return found == moved_.end() ? first : found->second;
+  }
+
+ private:
+  std::map<ledger::Digest, ledger::Receipt> moved_;
 };
 
 absl::StatusOr<std::string> find_key(const Options& options) {
@@ -175,11 +195,23 @@ absl::Status explain_wait(const absl::Status& spread) {
   if (spread.ok()) return spread;
   const std::string why{spread.message()};
   if (absl::IsNotFound(spread) || absl::IsOutOfRange(spread) || absl::IsFailedPrecondition(spread))
-    return with_exit_status(kExitUnknown, absl::DataLossError("some of these receipts may be void: " + why));
+    return with_exit_status(
+        kExitUnknown, absl::DataLossError("some of these batches are not known to be committed: " + why));
   return with_exit_status(
       kExitSavedOnly,
       absl::DeadlineExceededError(fmt::format(
           "saved, but not yet spread that far ({}); `tallyrun status` shows who is behind", why)));
+}
+
+// Unasked, it still stays for the commit, since nobody else could send the batches again. That may run out.
+absl::Status wait_as_asked(const Options& options, client::Producer& producer, bool is_all_saved) {
+  if (options.wait == "saved" && options.certificate.empty()) return absl::OkStatus();
+  const bool is_named = is_all_saved && !options.wait.empty() && options.wait != "saved";
+  const absl::Status spread = producer.await(is_named ? kLevels.at(options.wait) : v1::LEVEL_COMMITTED);
+  if (is_named || !options.certificate.empty() || !absl::IsDeadlineExceeded(spread))
+    return explain_wait(spread);
+  std::fputs("saved, but not yet committed; `tallyrun status` shows who is behind\n", stderr);
+  return absl::OkStatus();
 }
 
 absl::Status certify(const client::Node& node, const ledger::Receipt& receipt, std::ofstream& file) {
@@ -205,7 +237,10 @@ absl::Status submit(const Options& options) {
   TALLYRUN_TRY(status);
   absl::StatusOr<KeyLock> lock = lock_key(*key_file, deadline);
   TALLYRUN_TRY(lock);
-  const auto producer = client::Producer::open(*node, *key, within(timeout));
+  Moves moves;
+  client::ProducerOptions producing = within(timeout);
+  producing.on_moved = std::bind_front(&Moves::add, &moves);
+  const auto producer = client::Producer::open(*node, *key, producing);
   TALLYRUN_TRY(producer);
 
   std::ofstream certificate;
@@ -214,10 +249,12 @@ absl::Status submit(const Options& options) {
 
   std::signal(SIGPIPE, SIG_IGN);  // the exit status must say what was saved
   const auto last = save_all(options, status->member_name(), **producer);
-  TALLYRUN_TRY(last);
   lock->reset();
-  if (options.wait != "saved") TALLYRUN_TRY(explain_wait((*producer)->await(kLevels.at(options.wait))));
-  if (certificate.is_open() && *last) TALLYRUN_TRY(certify(*node, **last, certificate));
+  const absl::Status spread = wait_as_asked(options, **producer, last.ok());
+  if (!spread.ok() && exit_status_of(spread) == kExitUnknown) return spread;
+  TALLYRUN_TRY(last);
+  TALLYRUN_TRY(spread);
+  if (certificate.is_open() && *last) TALLYRUN_TRY(certify(*node, moves.follow(**last), certificate));
   if (std::ferror(stdout) == 0) return absl::OkStatus();
   return with_exit_status(
       kExitSavedOnly, absl::UnavailableError("saved, but the receipts cannot be written to standard output"));
@@ -271,8 +308,9 @@ void add_submit(Commands& commands) {
   command.add_option("--key", options.key,
                      "The producer's key: a file or a PKCS#11 URI. By default it is found by --config");
   command
-      .add_option("--wait", options.wait,
-                  "Also wait until the batches are committed, or a majority or all hold them")
+      .add_option(
+          "--wait", options.wait,
+          "How far the batches must get. Without it, they must be saved, and it stays for their commit")
       ->check(CLI::IsMember(kLevels));
   command.add_option("--certificate", options.certificate,
                      "Also write to this file the proof that the last batch is committed, for `verify`");

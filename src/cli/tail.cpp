@@ -28,7 +28,7 @@ struct Options {
   std::optional<std::string> since;
   std::filesystem::path archive, roster;
   std::uint64_t count = UINT64_MAX;
-  bool committed = false;
+  bool tentative = false;
   BatchFormat format;
 };
 
@@ -47,6 +47,10 @@ void print(const Options& options, const v1::NodeStatus& status, const v1::Strea
       fault.message());
 }
 
+void print_wait(const std::string& reason) {
+  put(stderr, "tallyrun: {}\n", reason.empty() ? "waiting no longer" : "waiting: " + reason);
+}
+
 absl::StatusOr<v1::SubscribeRequest> request_for(const Options& options, const v1::NodeStatus& status) {
   v1::SubscribeRequest request;
   for (const std::string& origin : options.origins) {
@@ -57,7 +61,7 @@ absl::StatusOr<v1::SubscribeRequest> request_for(const Options& options, const v
     request.add_origins(member.ok() ? (*member)->id() : number);
   }
   request.set_consumer(options.consumer);
-  if (options.committed) request.set_mode(v1::SubscribeRequest::MODE_COMMITTED);
+  if (options.tentative) request.set_mode(v1::SubscribeRequest::MODE_TENTATIVE);
   if (options.from == "oldest") request.set_start(v1::SubscribeRequest::START_OLDEST);
   if (options.from == "new") request.set_start(v1::SubscribeRequest::START_NEW);
   return request;
@@ -217,10 +221,11 @@ absl::Status run_tail(const Options& options) {
         status->detail());
 
   absl::Status outcome;
-  client::Subscriber subscriber{*node, *request, [&](const v1::StreamFault& fault) {
-                                  print(options, *status, fault);
-                                  outcome = absl::DataLossError("not every stream could be read; see above");
-                                }};
+  const auto on_fault = [&](const v1::StreamFault& fault) {
+    print(options, *status, fault);
+    outcome = absl::DataLossError("not every stream could be read; see above");
+  };
+  client::Subscriber subscriber{*node, *request, on_fault, print_wait};
   // A consumer has yet to commit when its reader goes away.
   if (!options.consumer.empty()) std::signal(SIGPIPE, SIG_IGN);
   Committer committer{*node, options.consumer, !options.origins.empty()};
@@ -252,7 +257,11 @@ void add_tail(Commands& commands) {
   command.add_option("--roster", options.roster, "The roster to check that archive against")->needs(archive);
   command.add_option("-n,--count", options.count,
                      "Stop after this many batches or records; a consumer finishes its batch of records");
-  command.add_flag("--committed", options.committed, "Only batches that a quorum of the voters has on disk");
+  command
+      .add_flag("--tentative", options.tentative,
+                "Print batches before they commit; one that is taken back is a fault")
+      ->excludes(consumer)
+      ->excludes(archive);
   options.format.add_flags(command);
   options.target.add_flags(command);
   command.footer(

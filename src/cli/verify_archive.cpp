@@ -27,6 +27,7 @@ nlohmann::json check(const archiving::Reader& reader, MemberId origin) {
 std::string verdict(const nlohmann::json& report) {
   if (report.contains("problem")) return "FAILED: " + report["problem"].get<std::string>();
   const ledger::Sequence first = report["first_sequence"], last = report["last_sequence"];
+  if (last == 0) return "no batches";
   if (last < first) return fmt::format("no batches; the archive began after batch {}", last);
   return fmt::format("batches {} to {} are intact and committed", first, last);
 }

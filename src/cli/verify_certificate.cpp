@@ -6,6 +6,7 @@
 #include "cli/certificate_file.h"
 #include "cli/put.h"
 #include "clients/cpp/certificates.h"
+#include "ledger/boundary.h"
 #include "ledger/hex.h"
 #include "quorum/configuration.h"
 
@@ -24,11 +25,12 @@ absl::StatusOr<std::uint64_t> judge(const v1::CertifiedReceipt& given, const std
   return client::verify(given, roster, *payload);
 }
 
-nlohmann::json keys_of(const ledger::Member& member) {
+nlohmann::json keys_of(const ledger::Roster& roster, const ledger::Member& member) {
   nlohmann::json keys = nlohmann::json::array(), retired = nlohmann::json::array();
   for (const ledger::PublicKey& key : member.keys) keys.push_back(ledger::to_hex(key));
-  for (const auto& [key, last] : member.retired_keys)
-    retired.push_back({{"key", ledger::to_hex(key)}, {"last_height", last.height}});
+  for (const ledger::RetiredKey& it : member.retired_keys)
+    retired.push_back(
+        {{"key", ledger::to_hex(it.key)}, {"last_height", last_height_of(it, roster, member.id)}});
   return {{"id", index_of(member.id)}, {"name", member.name}, {"keys", keys}, {"retired_keys", retired}};
 }
 
@@ -57,7 +59,7 @@ absl::Status verify_certificate(const std::string& file, const std::string& payl
 
 void print_keys(const ledger::Roster& roster) {
   nlohmann::json all{{"network", ledger::to_hex(roster.network)}, {"version", roster.version}};
-  for (const ledger::Member* member : roster.everybody()) all["members"].push_back(keys_of(*member));
+  for (const ledger::Member* member : roster.everybody()) all["members"].push_back(keys_of(roster, *member));
   for (const ledger::Roster* step : roster.chain()) {
     const quorum::Configuration configuration = quorum::Configuration::of(*step);
     all["configurations"][ledger::to_hex(configuration.digest())] = {

@@ -7,7 +7,6 @@ namespace tallyrun::custody {
 namespace {
 
 constexpr MemberId kOrigin{300};
-const Cutoffs kCutoffs{{1, {2}}, {{{3, 4, 5, {6}}, true}}};
 const Fork kFork{{kOrigin, 1, 2, {3}, {4}}, {kOrigin, 5, 2, {6}, {7}}};
 
 template <typename Value>
@@ -26,30 +25,9 @@ void expect_round_trip_and_no_prefix(const Message& message) {
 
 ledger::Mark fingerprint(ByteView bytes) { return ledger::mark_of(ledger::sha256(bytes)); }
 
-const Attestation kAttestation{1, 2, {3}, 5, {4}};
-
 TEST(Note, SurvivesEncoding) {
-  Note note{1,
-            2,
-            3,
-            4,
-            true,
-            Claim{5, 6, true, 2, {3, 4}},
-            7,
-            true,
-            true,
-            std::nullopt,
-            8,
-            9,
-            {11, 12},
-            10,
-            true,
-            14,
-            Answer{15, {16, {17}}, true, true},
-            kAttestation};
+  const Note note{1, {5, 6}, 2, 3, 4, true, true, true, {8, 9}, {11, 12}, 10, true, true, true, 14};
   expect_round_trip_and_no_prefix(note, parse_note);
-  note.attestation = kAttestation;
-  EXPECT_EQ(parse_note(encode(note)), note);
 }
 
 TEST(Note, OfALaterReleaseIsReadWithoutItsFlagsAndExtensions) {
@@ -58,16 +36,15 @@ TEST(Note, OfALaterReleaseIsReadWithoutItsFlagsAndExtensions) {
   bytes.erase(bytes.begin());
   bytes.insert(bytes.begin(), flags_512_and_8192.begin(), flags_512_and_8192.end());
   Writer{bytes}.bytes(extension_5);
-  Writer{bytes}.bytes(encode_struct(kAttestation));
-  EXPECT_EQ(parse_note(bytes), (Note{.roster_version = 3, .attestation = kAttestation}));
+  EXPECT_EQ(parse_note(bytes), (Note{.roster_version = 3}));
 }
 
 // Eight of its bytes are the mark of what is held.
 TEST(Note, IsSmallAfterAnHourOfService) {
   const Note note{.roster_version = 3,
+                  .pulse = {5, 3600},
                   .floor = 15'000,
-                  .promised = 5 << 24,
-                  .counter_synced = 3600,
+                  .echo = {5, 3600},
                   .held = {40'000, UINT64_MAX},
                   .consumed = 39'980};
   EXPECT_LE(encode(note).size(), 18 + sizeof(ledger::Mark));
@@ -80,26 +57,19 @@ TEST(Message, SurvivesEncoding) {
   const Subject subject{.kind = Subject::Kind::kProposal, .origin = kOrigin};
   Bytes all;
   for (const Message& message : std::vector<Message>{
-           query,
-           ChainReply{.query = query,
-           .agrees = true,
-           .synced = 3,
-           .floor = 4,
-           .promised = 5,
-           .trimmed = 6,
-           .reservation = 7},
+           query, ChainReply{.query = query, .agrees = true, .synced = 3, .floor = 4, .trimmed = 6},
            ChainReply{.instead = kFork.one}, kFork, FragmentRequest{.from = 1, .since = 2},
            RosterDigest{3, {4}},
            Fragment{.subject = subject, .version = 1, .size = 2, .from = 3, .bytes = {4, 5}},
            KeepingQuery{{kOrigin}},
            Keeping{1, {{kOrigin, {.released = 2, .kept = 3, .floor = 4, .is_willing = true}}}, {{5, {6}}}},
-           IncarnationQuery{}, IncarnationEnd{.incarnation = 1, .end = 2}, HoldingsQuery{kOrigin},
-           Holdings{kOrigin, {1, 0}}, TailQuery{.begin = 1, .end = 2, .received = 3}, TailPart{.bytes = {1}},
-           CutoffNews{kOrigin, kCutoffs, true, 3}, Countersignature{{1}}}) {
+           BranchQuery{kOrigin, {1, {2}}, 3}, HoldingsQuery{kOrigin}, Holdings{kOrigin, {1, 0}},
+           BranchReply{
+               .committed = 1, .proof = {{.epoch = 2, .nonce = 3, .parent = {4, 5}}}, .promises = 6}}) {
     expect_round_trip_and_no_prefix(message);
     Writer{all}.bytes(encode(message));
   }
-  EXPECT_EQ(fingerprint(all), 7188317733275136210U) << "an earlier release would misread these messages";
+  EXPECT_EQ(fingerprint(all), 9714479878629337755U) << "an earlier release would misread these messages";
 }
 
 TEST(Message, OfCatchingUpSurvivesEncoding) {
@@ -114,7 +84,8 @@ TEST(Message, OfCatchingUpSurvivesEncoding) {
                               .epoch = 2,
                               .last_start = 3,
                               .handover = {4, true},
-                              .promise = quorum::Promise{{{.height = 5}, 6}, {7}},
+                              .promise = quorum::Promise{{5, 6}, 4, {7}},
+                              .tip = ledger::Tip{.height = 6},
                               .first = kOrigin,
                               .heights = {8},
                               .standings = {quorum::Standing::kIntact},
@@ -126,7 +97,7 @@ TEST(Message, OfCatchingUpSurvivesEncoding) {
     expect_round_trip_and_no_prefix(message);
     Writer{all}.bytes(encode(message));
   }
-  EXPECT_EQ(fingerprint(all), 15514530519076521557U) << "an earlier release would misread these messages";
+  EXPECT_EQ(fingerprint(all), 2461445136137697708U) << "an earlier release would misread these messages";
 }
 
 TEST(Message, OfCatchingUpFitsAtItsLargest) {
@@ -137,7 +108,8 @@ TEST(Message, OfCatchingUpFitsAtItsLargest) {
                               kMost,
                               kMost,
                               {UINT32_MAX, true},
-                              quorum::Promise{{{kMost, kMost, kMost, {}, kMost}, kMost}},
+                              quorum::Promise{{kMost, kMost}, UINT32_MAX},
+                              ledger::Tip{kMost, kMost, kMost, {}, kMost},
                               last,
                               std::vector(kStreams, kMost),
                               std::vector(kStreams, quorum::Standing::kCurrent),
@@ -156,13 +128,6 @@ TEST(Message, OfHoldingsFitsWithAllItsStreams) {
   EXPECT_LE(encode(holdings).size(), streams::kMessageBytesMax);
 }
 
-TEST(Message, OfATailFitsWithAllItsBytes) {
-  const TailQuery place{UINT64_MAX, UINT64_MAX, UINT64_MAX};
-  const Message part = TailPart{place, Bytes(TailPart::kBytesMax)};
-  for (const Message& message : {Message{place}, part}) expect_round_trip_and_no_prefix(message);
-  EXPECT_LE(encode(part).size(), streams::kMessageBytesMax);
-}
-
 TEST(Message, OfKeepingFitsWithAllItsStreams) {
   Keeping keeping{.incarnation = UINT64_MAX, .proposal = {{UINT64_MAX, {1}}}};
   while (keeping.words.size() < KeepingQuery::kStreamsMax)
@@ -172,16 +137,19 @@ TEST(Message, OfKeepingFitsWithAllItsStreams) {
   EXPECT_LE(encode(keeping).size(), streams::kMessageBytesMax);
 }
 
-TEST(Message, OfCutoffsFitsWithAllOfThem) {
-  CutoffNews news{member_at(UINT16_MAX), {{UINT64_MAX}}, true, UINT64_MAX};
-  while (news.cutoffs.is_final.size() < Cutoffs::kCountMax)
-    news.cutoffs.is_final[{UINT64_MAX - news.cutoffs.is_final.size(), UINT64_MAX, UINT64_MAX}] = true;
-  EXPECT_LE(encode(news).size(), streams::kMessageBytesMax);
+TEST(Message, OfAProofFitsWithAllItsPromises) {
+  constexpr std::uint64_t kMost = UINT64_MAX;
+  const MemberId last = member_at(UINT16_MAX);
+  quorum::EpochProof proof{last, kMost, kMost, {}, {kMost, kMost}};
+  while (proof.promises.size() < BranchReply::kPromisesMax)
+    proof.promises[member_at(UINT16_MAX - proof.promises.size())] = {{kMost, kMost}, UINT32_MAX};
+  EXPECT_LE(encode(BranchReply{{last, {kMost}, kMost}, kMost, true, proof, UINT32_MAX}).size(),
+            streams::kMessageBytesMax);
 }
 
 TEST(Message, OfALaterReleaseIsReadWithoutItsFields) {
-  const Bytes incarnation_query_with_field_9{9 << 3 | 2, 4, 1 << 3, 7, 9 << 3, 1};
-  EXPECT_EQ(parse_message(incarnation_query_with_field_9).value(), Message{IncarnationQuery{7}});
+  const Bytes holdings_query_with_field_9{11 << 3 | 2, 4, 1 << 3, 7, 9 << 3, 1};
+  EXPECT_EQ(parse_message(holdings_query_with_field_9).value(), Message{HoldingsQuery{MemberId{7}}});
 }
 
 TEST(Message, OfAnUnknownKindIsNotMalformed) {
@@ -190,9 +158,9 @@ TEST(Message, OfAnUnknownKindIsNotMalformed) {
 }
 
 TEST(Message, IsMalformedIfAValueDoesNotFit) {
-  const Bytes countersignature_of_one_byte{0x92, 1, 3, 1 << 3 | 2, 1, 0};
+  const Bytes digest_of_one_byte{8 << 3 | 2, 3, 2 << 3 | 2, 1, 0};
   const Bytes holdings_query_for_member_65536{11 << 3 | 2, 4, 1 << 3, 0x80, 0x80, 4};
-  for (const Bytes& bytes : {countersignature_of_one_byte, holdings_query_for_member_65536})
+  for (const Bytes& bytes : {digest_of_one_byte, holdings_query_for_member_65536})
     EXPECT_TRUE(absl::IsInvalidArgument(parse_message(bytes).status()));
 }
 

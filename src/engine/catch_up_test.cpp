@@ -97,7 +97,7 @@ TEST(Newcomer, ThatCannotSaveYetKeepsNobodyFromKnowingWhereItsStreamBegins) {
   EXPECT_FALSE(network[0].is_catching_up(network.now));
 }
 
-// m3 is dead, and its stream is trimmed up to its last batch. So floors are fetched only after two leases.
+// m3 is dead, and its stream is trimmed up to its last batch.
 class BelowAFloor : public testing::Test {
  protected:
   void SetUp() override {

@@ -27,7 +27,7 @@ class ChainOfPaths : public testing::Test {
 
 TEST_F(ChainOfPaths, BetweenTwoMembersThatAreNoHubsReachesAMinorityWithHubsOfItsOwn) {
   Members minority{hubs[0], hubs[1]};
-  minority.insert(minority.end(), others.begin(), others.begin() + 8);
+  minority.insert(minority.end(), others.begin(), others.begin() + 6);  // the rest are a quorum
   const auto is_in_minority = [&](std::size_t index) { return std::ranges::count(minority, index) > 0; };
   network.passes = [&](std::size_t from, std::size_t to, ByteView) {
     return is_in_minority(from) == is_in_minority(to);
@@ -75,12 +75,13 @@ TEST_F(ChainOfPaths, ToAnOriginThatIsNoHubServesAMemberToWhichNoHubSuppliesAnyth
 }
 
 TEST_F(ChainOfPaths, IsNoLongerSearchedForOnceTheCutHasHealed) {
-  const std::size_t starter = others[0], witness = others[1];
-  network.kill(witness);
+  const std::size_t starter = others[0];
+  const Members absent(others.begin() + 1, others.begin() + 10);
+  for (const std::size_t index : absent) network.kill(index);
   network.wipe(starter);
   network.start(starter);
   ASSERT_TRUE(network.run_until([&] { return is_hub(starter); }));
-  network.start(witness);
+  for (const std::size_t index : absent) network.start(index);
   EXPECT_TRUE(network.run_until([&] { return !is_hub(starter); }));
 }
 

@@ -14,6 +14,8 @@ class Commits : public testing::Test {
   Commits() {
     network.polls_only_when_due = true;
     network.start_all();
+    for (const std::size_t node : {0, 1, 2, 3})
+      EXPECT_TRUE(network.run_until([&] { return !network[node].is_catching_up(network.now); }));
   }
 
   std::unique_ptr<custody::Subscription> subscribe(std::size_t node) {
@@ -76,6 +78,43 @@ TEST_F(Commits, WaitForAQuorumWhileTentativeReadersDoNot) {
   EXPECT_TRUE(run_until_committed({0, 1, 2}, 2));
   EXPECT_EQ(awaited, absl::OkStatus());
   EXPECT_EQ(certified_until(certify(0, receipt)), 3);
+}
+
+TEST_F(Commits, AReaderLearnsWhyItWaitsAndWhenThatIsOver) {
+  const auto reader = subscribe(1);
+  network.run(20s);
+  EXPECT_TRUE(reader->read(SIZE_MAX)->empty());
+  network.isolate({2, 3});
+  network.save(0, 1, "a");
+  network.run(20s);
+  for (const auto& told : {reader->read(SIZE_MAX).value(), subscribe(1)->read(SIZE_MAX).value()}) {
+    EXPECT_THAT(told.waiting, testing::Optional(testing::EndsWith("hears only 2. Silent: m2, m3")));
+    EXPECT_TRUE(told.runs.empty() && told.faults.empty());
+  }
+  EXPECT_TRUE(reader->read(SIZE_MAX)->empty());
+  EXPECT_EQ(network[1].delivery().fetch_committed(member_at(0), 1).status().code(), Code::kUnavailable);
+
+  network.heal();
+  network.run(20s);
+  const custody::Reading told = reader->read(SIZE_MAX).value();
+  EXPECT_EQ(told.waiting, "");
+  EXPECT_EQ(told.runs.size(), 1);
+  EXPECT_TRUE(network[1].delivery().fetch_committed(member_at(0), 1).ok());
+}
+
+TEST_F(Commits, AreNotPassedByANamedConsumer) {
+  ASSERT_EQ(network.commit(1, "ledger", {}), absl::OkStatus());
+  network.isolate({2, 3});
+  network.save(0, 1, "a");
+  ASSERT_TRUE(network.run_until([&] { return network[1].delivery().awaits_commit(member_at(0), 1); }));
+  const ledger::Cursor after{{{member_at(0), {2}}}};
+  EXPECT_EQ(network.commit(1, "ledger", after).code(), Code::kUnavailable);
+
+  network.heal();
+  ASSERT_TRUE(run_until_committed({1}, 1));
+  ASSERT_TRUE(network.run_until_serving(1));
+  EXPECT_EQ(network.resume(1, "ledger")->of(member_at(0)).next, 1);
+  EXPECT_EQ(network.commit(1, "ledger", after), absl::OkStatus());
 }
 
 TEST_F(Commits, SurviveARestartWithoutAnyPeer) {

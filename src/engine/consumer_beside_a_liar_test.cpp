@@ -24,18 +24,46 @@ class ConsumerBesideALiar : public HostileOrigin {
         const custody::Message message = custody::parse_message(text).value();
         const auto* query = std::get_if<custody::KeepingQuery>(&message);
         if (query == nullptr) continue;
-        custody::Keeping keeping{UINT64_MAX};
+        custody::Keeping keeping{.incarnation = UINT64_MAX,
+                                 .roster = ledger::mark_of(network.roster->digest())};
         for (const MemberId origin : query->origins) keeping.words[origin] = {next, next, next - 1};
         liar->send_message(peer, encode(keeping));
       }
     };
   }
+  // Besides, it says that it is current and holds nothing, and that it has stored each attestation.
+  void pose_as_a_voter() {
+    auto& on_polled = network.node(4).on_liar_polled;
+    on_polled = [this, before = on_polled](const multicast::Actions& actions) {
+      before(actions);
+      for (const auto& [peer, text] : actions.messages) {
+        if (const auto reply = voters_reply(custody::parse_message(text).value()))
+          liar->send_message(peer, encode(*reply));
+      }
+    };
+  }
+  std::optional<custody::Message> voters_reply(const custody::Message& message) const {
+    constexpr quorum::Epoch kEpoch = UINT64_MAX / 2;
+    if (const auto* request = std::get_if<quorum::Attest>(&message))
+      return quorum::Attested{request->round, kEpoch};
+    if (const auto* query = std::get_if<quorum::AttestationQuery>(&message))
+      return quorum::AttestationReply{query->round, kEpoch, UINT32_MAX};
+    const auto* question = std::get_if<quorum::Question>(&message);
+    if (question == nullptr) return std::nullopt;
+    quorum::Answer reply{.round = question->round, .epoch = kEpoch, .promise = quorum::Promise{}};
+    reply.promise->signature = test_key(4).sign(
+        reply.promise->digest(network.roster->network, question->prepare, question->configuration));
+    reply.tip.emplace();
+    reply.heights.resize(question->streams);
+    reply.standings.resize(question->streams, quorum::Standing::kCurrent);
+    reply.hashes.resize(question->streams);
+    reply.promised.resize(question->streams);
+    return reply;
+  }
   void recover(const Members& members) {
     for (const std::size_t member : members) network.wipe(member);
     for (const std::size_t member : members) network.start(member);
     network.run(10s);
-    for (const std::size_t member : members)
-      ASSERT_TRUE(network[member].force_waiver({kLiar}, network.now).ok());
     for (const std::size_t member : members) ASSERT_TRUE(network.run_until_serving(member));
   }
   absl::Status hold(std::size_t node, ledger::Sequence next) {
@@ -72,7 +100,6 @@ TEST_F(ConsumerBesideALiar, IsNotPassedByAFloorThatWasSignedBeforeAWipeAndShownA
   network.wipe(0);
   network.start(0);
   network.run(10s);
-  ASSERT_TRUE(network[0].force_waiver({kLiar}, network.now).ok());
   ASSERT_TRUE(network.run_until_serving(0));
   const absl::Status committed = network.commit(0, "ledger", {{{kLiar, {1}}}});
   ASSERT_TRUE(committed.ok() || absl::IsOutOfRange(committed)) << committed;
@@ -83,21 +110,18 @@ TEST_F(ConsumerBesideALiar, IsNotPassedByAFloorThatWasSignedBeforeAWipeAndShownA
   if (committed.ok()) expect_kept(keepers(), {"a"});
 }
 
-// Only the liar and m1 keep the note of m0's consumer, and m1 is wiped with m0. Resuming must say that the
-// consumer may have been lost.
+// The liar, m1 and m2 keep m0's attestation, and m1 is wiped with m0.
 TEST_F(ConsumerBesideALiar, IsNotForgottenIfOneKeeperIsWipedAndTheOtherLies) {
   network.start_all();
-  network.isolate({2, 3});
+  network.isolate({3});
   ASSERT_TRUE(network.commit(0, "ledger", {}).ok());
   turn_hostile();
   network.node(4).on_liar_polled = [this](const multicast::Actions& actions) {
     for (const auto& [peer, text] : actions.notes) {
       const std::optional<custody::Note> heard = custody::parse_note(text);
-      if (!heard || !heard->claim) continue;
-      network.tell(4, index_of(peer),
-                   {.promised = heard->claim->incarnation, .answer = custody::Answer{.intact = true}});
+      if (!heard || heard->settled) continue;
+      network.tell(4, index_of(peer), {.echo = heard->pulse});
     }
-    network.countersign(4, actions);
   };
   for (const std::size_t member : {0, 1}) network.wipe(member);
   network.heal();
@@ -120,14 +144,14 @@ TEST_F(ConsumerBesideALiar, IsNotDoubtedForANoteThatAnswersAnotherStart) {
   network.node(4).on_liar_polled = [&](const multicast::Actions& actions) {
     for (const auto& [peer, text] : actions.notes) {
       const std::optional<custody::Note> heard = custody::parse_note(text);
-      if (index_of(peer) == 0 && heard && heard->claim) claimed = heard->claim->incarnation;
+      if (index_of(peer) == 0 && heard) claimed = heard->pulse.epoch;
     }
   };
   network.start(0);
   network.run(3s);
-  network.tell(4, 0, {.promised = claimed, .answer = custody::Answer{.intact = true}});
+  network.tell(4, 0, {.echo = {claimed}});
   network.run(1s);
-  network.tell(4, 0, {.promised = 7, .answer = custody::Answer{}});
+  network.tell(4, 0, {.echo = {7}});
   network.run(1s);
   network.start(3);
   ASSERT_TRUE(network.run_until_serving(0));
@@ -149,6 +173,7 @@ TEST_F(ConsumerBesideALiar, OutlastsAHiddenFloorHoweverManyDisksAreLostInTurn) {
 TEST_F(ConsumerBesideALiar, OutlastsAHiddenFloorIfOneHonestKeeperHasKeptItsDisk) {
   sign_hidden_floor();
   claim_released(1);
+  pose_as_a_voter();
   recover({0, 1, 2});
   expect_batch_kept_for(0);
 }
@@ -176,6 +201,7 @@ TEST_F(ConsumerBesideALiar, IsNotRefusedBecauseTheLiarSaysThatAllIsReleased) {
 // releases last.
 TEST_F(ConsumerBesideALiar, IsNotPassedOnTheWordOfALostDiskByAKeeperThatIsOutOfItsReach) {
   begin(1s);
+  pose_as_a_voter();
   commit(2, 1);
   const History history = extend({}, {"a"});
   hand(kHonest, history);

@@ -1,7 +1,7 @@
 // A named consumer resumes at its confirmed commit, or gets an error. Nothing that it holds is trimmed.
 #include <gmock/gmock.h>
 
-#include "base/known_issue.h"
+#include "custody/trimming/consumers.h"
 #include "engine/test_network.h"
 
 namespace tallyrun::engine {
@@ -161,8 +161,6 @@ TEST_F(Consumer, OfOneStreamIsNotWidenedByItsFirstCommitAfterAWipe) {
   commit(2, at({{0, 1}}));
   ASSERT_TRUE(network->resume(2, "ledger", {{member_at(0)}}).ok());
   network->save(1, 1, "a");
-  EXPECT_EQ(oldest_after_a_while(1, 1), 1) << "it may have had that stream too";
-  remove_consumer(2, custody::kLostConsumers);
   EXPECT_EQ(oldest_after_a_while(1, 1), 2);
 }
 
@@ -198,7 +196,7 @@ TEST_F(ReturningConsumer, ThatHasAReaderForEachStreamIsOneOfAllAgain) {
   EXPECT_TRUE(holds_a_newcomers_stream());
 }
 
-TEST_F(ReturningConsumer, MayBeOneOfAllForAsLongAsItHasAStandIn) {
+TEST_F(ReturningConsumer, IsOneOfAllThoughItIsBackForOnlyOne) {
   read_one_stream(0);
   EXPECT_TRUE(holds_a_newcomers_stream());
 }
@@ -232,7 +230,8 @@ TEST_F(Consumer, ThatWasLostMustBringEveryPosition) {
   fill({0, 1});
   commit(2, at({{0, 3}, {1, 3}}));
   wipe(2);
-  for (const std::size_t origin : {0, 1}) ASSERT_TRUE(network->run_until_held(2, origin, 3));
+  for (const std::size_t origin : {0, 1})
+    ASSERT_TRUE(network->run_until([&] { return network->status(2).streams[origin].next_committed >= 3; }));
   EXPECT_TRUE(IsFailedPrecondition(network->resume(2, "ledger", {.cursor = at({{0, 3}})}).status()));
   const ledger::Cursor whole = at({{0, 3}, {1, 3}, {2, 1}});
   EXPECT_EQ(network->resume(2, "ledger", {.cursor = whole}).value(), whole);
@@ -259,13 +258,11 @@ TEST_F(Consumer, ThatIsBackForOneStreamStillHoldsTheOthersUntilAnOperatorSaysSo)
   wipe(2);
   ASSERT_TRUE(network->resume(2, "ledger", {{member_at(0)}, at({{0, 1}})}).ok());
   EXPECT_EQ(oldest_after_a_while(1, 1), 1);
-  EXPECT_EQ((*network)[2].consumers().at(0).name, custody::kLostConsumers);
+  EXPECT_EQ((*network)[2].consumers().at(0).name, "ledger");
 
-  remove_consumer(2, custody::kLostConsumers);
-  network->save(0, 1, "b");
+  remove_consumer(2, "ledger");
   EXPECT_EQ(oldest_after_a_while(1, 1), 2);
-  EXPECT_EQ(oldest_after_a_while(0, 0), 1);
-  EXPECT_EQ((*network)[2].consumers().size(), 1);
+  EXPECT_THAT((*network)[2].consumers(), testing::IsEmpty());
 }
 
 TEST_F(Consumer, IsNotForgottenBecauseItsNodesKeyWasRetired) {
@@ -279,9 +276,8 @@ TEST_F(Consumer, IsNotForgottenBecauseItsNodesKeyWasRetired) {
   wipe(2);
   EXPECT_TRUE(IsFailedPrecondition(resume(2))) << "the doubt itself must outlive a disk";
 
+  EXPECT_EQ(oldest_after_a_while(0, 0), 1);
   commit(2, at({{0, 2}, {1, 1}, {2, 1}}));
-  EXPECT_EQ(oldest_after_a_while(0, 0), 1) << "there may have been others";
-  remove_consumer(2, custody::kLostConsumers);
   EXPECT_EQ(oldest_after_a_while(0, 0), 2);
   EXPECT_TRUE(absl::IsNotFound(network->resume(2, "other").status()));
 }
@@ -299,7 +295,7 @@ TEST_F(Consumer, DoesNotGoBackWithAnOldDiskBecauseItsNodesKeyWasRetired) {
 }
 
 TEST_F(Consumer, IsNotForgottenBecauseItsKeeperWasWipedToo) {
-  begin(3);
+  begin(4);
   network->isolate({0});
   commit(2, {});
   for (const std::size_t node : {1, 2}) network->wipe(node);
@@ -310,7 +306,7 @@ TEST_F(Consumer, IsNotForgottenBecauseItsKeeperWasWipedToo) {
 }
 
 TEST_F(Consumer, IsNotForgottenBecauseItsKeeperWasRemoved) {
-  begin(3);
+  begin(4);
   network->isolate({0});
   commit(2, {});
   network->kill(1);
@@ -324,9 +320,9 @@ TEST_F(Consumer, IsNotForgottenBecauseItsKeeperWasRemoved) {
   EXPECT_TRUE(IsFailedPrecondition(resume(2)));
 }
 
-// Nobody is left who could show that the disk is old.
+// Only m3 is left to show that the disk is old.
 TEST_F(Consumer, DoesNotGoBackWithAnOldDiskBecauseItsKeeperWasWiped) {
-  begin(3);
+  begin(4);
   fill({1});
   commit(0, at({{1, 1}}));
   network->kill(2);
@@ -335,12 +331,12 @@ TEST_F(Consumer, DoesNotGoBackWithAnOldDiskBecauseItsKeeperWasWiped) {
   network->rewind(0, *copy);
   network->node(0).slate.clear();
   network->wipe(1);
+  network->kill(3);
   network->start_all();
   EXPECT_TRUE(IsFailedPrecondition(resume(0))) << resume(0);
 }
 
-// Any three peers may have kept a note. One of them may lie, and one is wiped too.
-TEST_F(Consumer, NoneIsSuspectedWhileEveryMajorityHasAnHonestWitness) {
+TEST_F(Consumer, NoneIsSuspectedAfterTwoNodesWereWiped) {
   begin(6);
   network->run(2s);
   for (const std::size_t node : {3, 4}) network->wipe(node);
@@ -408,6 +404,7 @@ TEST_F(Consumer, ThatWasInTimeAfterAWipeIsStillInTimeAfterACrash) {
   network->wipe(0);
   network->start(0);
   ASSERT_TRUE(network->run_until([&] { return network->state(0) == custody::State::kStarting; }));
+  ASSERT_TRUE(network->run_until([&] { return network->status(0).streams[0].current; }));
   network->kill(2);
   absl::Status status;
   do status = network->commit(0, "ledger", at({{1, 1}}));
@@ -466,10 +463,8 @@ TEST_F(Consumer, IsNotHandedACursorThatAKillTakesBack) {
   EXPECT_EQ(before.of(member_at(0)).next, 3);
 }
 
-class KnownIssueOfAWitness : public Consumer {
- protected:
-  // m2 loses its disk, and m1 its power ten seconds later.
-  absl::Status resume_after_both_losses(bool is_peer_back_in_between) {
+TEST_F(Consumer, IsNotDoubtedAfterALossOfPowerBecauseAPeerWasWipedBefore) {
+  for (const bool is_peer_back_in_between : {true, false}) {
     begin(3);
     commit(1, at({{0, 1}}));
     network->wipe(2);
@@ -480,19 +475,70 @@ class KnownIssueOfAWitness : public Consumer {
     network->node(1).disk.lose_power();
     if (!is_peer_back_in_between) network->start(2);
     restart(1);
-    return resume(1);
+    EXPECT_EQ(resume(1), absl::OkStatus());
+    EXPECT_EQ((*network)[1].consumers().size(), 1);
   }
-};
+}
 
-TEST_F(KnownIssueOfAWitness, ThatWasWipedBeforeALossOfPowerCastsNoDoubtOnACurrentDisk) {
-  EXPECT_EQ(resume_after_both_losses(/*is_peer_back_in_between=*/true), absl::OkStatus());
-  const absl::Status resumed = resume_after_both_losses(/*is_peer_back_in_between=*/false);
-  EXPECTED_TO_FAIL(EXPECT_EQ(resumed, absl::OkStatus()));
-  EXPECT_EQ((*network)[1].consumers().at(0).name, custody::kLostConsumers);
+TEST_F(Consumer, IsConfirmedByAQuorumAndNotByAMajority) {
+  begin(5);
+  network->run(2s);
+  network->isolate({3, 4});
+  EXPECT_TRUE(absl::IsUnavailable(network->commit(0, "ledger", {})));
+  network->isolate({4});
+  network->run(5s);
+  EXPECT_EQ(network->commit(0, "ledger", {}), absl::OkStatus());
+}
 
-  // The remedy.
-  commit(1, at({{0, 1}, {1, 1}, {2, 1}}));
-  EXPECT_EQ(resume(1), absl::OkStatus());
+TEST_F(Consumer, OutlastsEveryDiskWhileItsNodeIsAway) {
+  begin(4);
+  commit(2, {});
+  network->save(2, 1, "own");
+  network->save(0, 1, "unread");
+  ASSERT_TRUE(network->run_until_read({0, 1, 3}, 0, {"unread"}));
+  network->wipe(2);
+  for (const std::size_t voter : {0, 1, 3}) {
+    network->wipe(voter);
+    network->start(voter);
+    network->run(20s);
+  }
+  restart(2);
+  EXPECT_TRUE(IsFailedPrecondition(resume(2))) << resume(2);
+  EXPECT_EQ(oldest_after_a_while(0, 0), 1);
+}
+
+TEST_F(Consumer, IsHandedOverToNewVoters) {
+  begin(8);
+  const auto let_vote = [&](std::size_t first) {
+    enact([&](ledger::Roster& roster) {
+      for (std::size_t index = 0; index < 8; ++index)
+        roster.members[index].voter = index >= first && index < first + 4;
+    });
+    network->run(20s);
+  };
+  let_vote(0);
+  commit(3, {});
+  network->wipe(3);
+  let_vote(4);
+  restart(3);
+  EXPECT_TRUE(IsFailedPrecondition(resume(3))) << resume(3);
+}
+
+TEST_F(Consumer, WithALongNameAmongManyComesBackUnderAShortOne) {
+  begin(3);
+  const auto name_of = [](std::size_t index) { return fmt::format("{:x>64}", index); };
+  for (std::size_t index = 0; index < custody::Consumers::kCountMax; ++index)
+    ASSERT_EQ(network->commit(2, name_of(index), {}), absl::OkStatus());
+  wipe(2);
+  EXPECT_TRUE(IsFailedPrecondition(network->resume(2, name_of(0)).status()));
+  EXPECT_EQ(network->commit(2, name_of(0), at({{0, 1}, {1, 1}, {2, 1}})), absl::OkStatus());
+  EXPECT_EQ(network->resume(2, name_of(0)).status(), absl::OkStatus());
+  remove_consumer(2, name_of(1));
+  network->run(2s);
+  remove_consumer(2, (*network)[2].consumers().back().name);
+  network->run(2s);
+  EXPECT_EQ((*network)[2].consumers().size(), custody::Consumers::kCountMax - 2);
+  EXPECT_THAT((*network)[2].consumers().back().name, testing::StartsWith("~"));
 }
 
 }  // namespace

@@ -27,17 +27,11 @@ class Coordinator {
   void follow_end(const ledger::Member& member, Instant now);
   void follow_commits(Instant now);
   void offer_own_stream();
-  void offer_own_stream_while_waiting();
   void tick(Instant now);
-  void recollect_if_halted(Instant now);
   void tell_of_absent(Instant now);
   void serve(multicast::Read read);
   void on_note(MemberId peer, const custody::Note& note, Instant now);
   void on_growth(MemberId origin, const ledger::Tip& end);
-  void on_contradiction(MemberId witness, const custody::Fork& fork, Instant now);
-  void on_fork(const custody::Fork& fork, Instant now);
-  void halt(MemberId origin, Instant now);
-  void lift_void_halts(Instant now);
 
   Parts parts_;
   const custody::Context& context_ = parts_.context;
@@ -47,7 +41,7 @@ class Coordinator {
   Disputes disputes_{parts_};
   Health health_{parts_};
   Inbox inbox_{parts_, service_, disputes_};
-  Instant tick_at_, commit_awaited_at_ = kLongAgo;
+  Instant started_at_, tick_at_, commit_awaited_at_ = kLongAgo;
   std::vector<MemberId> absent_;  // as last told
 };
 

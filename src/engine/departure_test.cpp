@@ -73,13 +73,13 @@ TEST_F(Departure, TellsTheMembersClientsThatItIsLeavingAndOfNoFork) {
 TEST_F(Departure, LeavesAStreamThatWipedAndNewMembersGet) {
   remove();
   wipe(1);
-  EXPECT_TRUE(network.run_until_read({1}, 3, {"a"}));
+  EXPECT_TRUE(network.run_until_read_to_end({1}, 3, {"a"}));
 
   next.members.push_back(test_member(4));
   apply();
   network.add_node();
   network.start(4);
-  EXPECT_TRUE(network.run_until_read({4}, 3, {"a"}));
+  EXPECT_TRUE(network.run_until_read_to_end({4}, 3, {"a"}));
 }
 
 TEST_F(Departure, WhatOnlyOneMemberGotAllGet) {
@@ -87,7 +87,7 @@ TEST_F(Departure, WhatOnlyOneMemberGotAllGet) {
   save(2, "b", {2});
   remove();
   network.heal();
-  EXPECT_TRUE(network.run_until_read({0, 1, 2}, 3, {"a", "b"}));
+  EXPECT_TRUE(network.run_until_read_to_end({0, 1, 2}, 3, {"a", "b"}));
 }
 
 // m0 recovers without what only m3 holds of its stream. m1 hears of that start, but does not get the roster.
@@ -102,14 +102,14 @@ TEST_F(Departure, WhatItAloneHeldOfAnothersStreamDoesNotComeBack) {
   };
   const auto old_roster = network.roster;
   network.start(0);
-  remove();
   ASSERT_TRUE(network.run_until_serving(0));
+  network.save(0, 2, "b");
+  remove();
   network.run(1s);
 
   network.isolate({1, 3});
   network.roster = old_roster;
   network.start(3);
-  network.save(0, 2, "b");
   network.run(20s);
   network.heal();
   EXPECT_TRUE(network.run_until_read({1}, 0, {"b"}));
@@ -132,7 +132,7 @@ TEST_F(Departure, AWipedMemberGoesOnFromTheLastCheckpoint) {
   save(2, "b", {0});
   remove();
   wipe(1);
-  EXPECT_TRUE(network.run_until_read({1}, 3, {"b"}, {2}));
+  EXPECT_TRUE(network.run_until([&] { return read(1, {2}) == Reading(1, kNotFound); }));
   EXPECT_TRUE(absl::IsOutOfRange(network.read(1, 3).status()));
 }
 
@@ -275,6 +275,18 @@ TEST_F(KnownIssueOfADeadMember, DamageIsMendedAsFarAsPeersHaveItThoughAnIntactBl
   EXPECT_TRUE(delivers_what_all_held());
 }
 
+TEST_F(KnownIssueOfADeadMember, APeersDamagedEndLetsASoundNodeGetHealthy) {
+  lose_at_m1({"doomed"});
+  network.kill(0);
+  network.start(0);
+  ASSERT_TRUE(network.run_until_serving(0));
+  const auto is_healthy = [&] { return !network[0].is_catching_up(network.now); };
+  EXPECTED_TO_FAIL(EXPECT_TRUE(network.run_until(is_healthy)));
+
+  network.start(3);
+  EXPECT_TRUE(network.run_until(is_healthy));
+}
+
 TEST_F(DeadMember, AnEndBehindTheOnlyPeersDamageIsCalledStalled) {
   lose_at_m1({"doomed", "intact"});
   remove();
@@ -295,14 +307,12 @@ TEST_F(Departure, DamageIsStillMended) {
     if (path.starts_with("replicas") && path.ends_with(".segment")) network.node(1).disk.lose_file(path);
   }
   network.start(1);
-  EXPECT_TRUE(network.run_until_read({1}, 3, {"a"}));
+  EXPECT_TRUE(network.run_until_read_to_end({1}, 3, {"a"}));
 }
 
 TEST_F(Departure, ASubscriberIsToldWhenItHasReadAClosedStreamToItsEnd) {
   remove();
-  EXPECT_EQ(read(1), Reading(1, kOk));
   network.wipe(1);
-  close_at(0);
   network.start(1);
   EXPECT_EQ(read(1), Reading(0, kOk)) << "it has not got there yet";
   EXPECT_TRUE(network.run_until([&] { return read(1) == Reading(1, kNotFound); }));

@@ -12,7 +12,8 @@ void Disputes::on_dispute(const multicast::Dispute& dispute) {
 
 void Disputes::on_chain_reply(MemberId peer, const custody::ChainReply& reply, Instant now) {
   const auto found = inquiries_.find({reply.query.origin, peer});
-  if (found == inquiries_.end() || reply.query != found->second.query || !reply.agrees) return;
+  if (found == inquiries_.end() || reply.query != found->second.query || !reply.agrees || reply.has_truncated)
+    return;
   // By way of a floor beyond those bytes, it may have come over from the other history since.
   const multicast::Dispute& dispute = found->second.dispute;
   const ledger::Tip& floor = parts_.floors.known(dispute.origin).checkpoint.tip;

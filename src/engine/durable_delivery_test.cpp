@@ -1,4 +1,4 @@
-// A ledger reads only what is on two disks: its origin's, and one more.
+// A ledger reads only what a quorum has synced.
 #include <gtest/gtest.h>
 
 #include "engine/test_network.h"
@@ -15,7 +15,7 @@ TEST_P(ALedger, HasReadOnlyWhatOutlivesAPowerLossAndOneDisk) {
   network.start_all();
   network.run(2100ms);
   network.save(0, 1, "a");
-  ASSERT_TRUE(network.run_until_read({GetParam()}, 0, {"a"}));
+  ASSERT_TRUE(network.run_until_committed({GetParam()}, 0, {"a"}));
   network.wipe(0);
   for (const std::size_t index : {1, 2}) {
     network.kill(index);

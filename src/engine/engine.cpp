@@ -1,6 +1,7 @@
 #include "engine/engine.h"
 
 #include "custody/delivering/inventory.h"
+#include "custody/delivering/walk.h"
 #include "custody/keeping/migration.h"
 #include "engine/coordinator.h"
 
@@ -35,7 +36,7 @@ absl::StatusOr<std::unique_ptr<Engine>> Engine::open(const Settings& settings, H
       coordinator->service().state(now) != custody::State::kRemoved) {
     return absl::FailedPreconditionError("the roster lists none of this node's keys");
   }
-  parts.rosters.begin(configured);
+  parts.rosters.begin(configured, now);
   return std::unique_ptr<Engine>{new Engine{std::move(coordinator), configured}};
 }
 
@@ -73,6 +74,19 @@ Instant Engine::next_deadline() const { return coordinator_->next_deadline(); }
 
 const multicast::Pace& Engine::pace() const { return parts_.multicast.pace(); }
 
+void Engine::on_verdict(MemberId peer, const Verdict& verdict, Instant now) {
+  coordinator_->service().failover().on_verdict(peer, verdict, now);
+}
+
+Posture Engine::posture() const { return coordinator_->service().failover().posture(); }
+
+absl::Status Engine::check_not_replaced(Instant now) const {
+  if (!coordinator_->service().may_be_replaced(now)) return absl::OkStatus();
+  return absl::UnavailableError("the node is out of touch, and this member's other node may have taken over");
+}
+
+Duration Engine::lease() const { return parts_.context.periods.own_lease(); }
+
 void Engine::submit(ledger::Batch batch, Instant deadline, custody::OnOutcome on_outcome, Instant now) {
   custody::Submission submission{.batch = std::move(batch), .arrived = now, .deadline = deadline};
   submission.callbacks.push_back(std::move(on_outcome));
@@ -82,17 +96,20 @@ void Engine::submit(ledger::Batch batch, Instant deadline, custody::OnOutcome on
 void Engine::await(const ledger::Receipt& receipt, custody::Level level, Instant deadline,
                    custody::OnDone on_done, Instant now, std::function<bool()> has_left) {
   if (!coordinator_->service().has_begun())
-    return on_done(absl::UnavailableError("the node has not recovered yet"));
-  auto answer = [this, on_done = std::move(on_done)](const absl::Status& status) mutable {
+    return on_done(absl::UnavailableError("the node is still starting"));
+  auto answer = [this, doubt = check_not_replaced(now),
+                 on_done = std::move(on_done)](const absl::Status& status) mutable {
+    if (absl::IsNotFound(status) && !doubt.ok()) return on_done(doubt);
     if (!absl::IsNotFound(status) || !parts_.keeper.has_forked(parts_.context.self)) return on_done(status);
     on_done(absl::FailedPreconditionError(
         "this member's stream has forked, and the other history may have the batch"));
   };
-  if (receipt.origin != parts_.context.self || receipt.sequence < ledger::kFirstSequence ||
-      receipt.sequence >= parts_.saver.saved().next_sequence) {
-    return answer(absl::NotFoundError("this node has saved no such batch"));
-  }
   parts_.spread.await(receipt, level, {deadline, std::move(answer), std::move(has_left)}, now);
+}
+
+void Engine::follow(const ledger::Receipt& receipt, ledger::Number number, Instant deadline,
+                    custody::OnReceipt on_receipt, Instant now, std::function<bool()> has_left) {
+  parts_.follower.follow({receipt, number, deadline, std::move(on_receipt), std::move(has_left)}, now);
 }
 
 void Engine::certify(const ledger::Receipt& receipt, Instant deadline, custody::OnCertificate on_certificate,
@@ -115,21 +132,24 @@ void Engine::certify_cut(Instant deadline, custody::OnCertificate on_certificate
 }
 
 absl::StatusOr<std::uint64_t> Engine::high_water(ledger::ProducerId producer) const {
-  if (!coordinator_->service().has_begun()) return absl::UnavailableError("the node has not recovered yet");
+  if (!coordinator_->service().has_begun()) return absl::UnavailableError("the node is still starting");
   if (parts_.keeper.has_forked(parts_.context.self))
     return absl::FailedPreconditionError(
         "this member's stream has forked, and each history has its own numbers");
   return parts_.retries.numbers().highest(producer).value_or(0);
 }
 
+std::uint64_t Engine::fresh_number(ledger::ProducerId producer) const {
+  return parts_.fresh_numbers.of(producer);
+}
+
 custody::Delivery& Engine::delivery() { return parts_.feed; }
 
 std::shared_ptr<const custody::Inventory> Engine::inventory() const {
-  MemberMap<ledger::Sequence> next_committed;
+  MemberMap<ledger::Tip> committed;
   for (const ledger::Member* member : roster()->everybody())
-    next_committed[member->id] = parts_.commits.point(member->id).next_sequence;
-  return std::make_shared<const custody::Inventory>(parts_.context.archive, roster(),
-                                                    std::move(next_committed));
+    committed[member->id] = parts_.commits.point(member->id);
+  return std::make_shared<const custody::Inventory>(parts_.context.archive, roster(), std::move(committed));
 }
 
 void Engine::commit(const std::string& consumer, const ledger::Cursor& cursor, custody::OnDone on_done,
@@ -148,7 +168,7 @@ absl::Status Engine::act_as(const custody::Caller& caller, const std::string& co
 }
 
 void Engine::remove_consumer(const std::string& consumer, custody::OnDone on_done, Instant now) {
-  if (!coordinator_->service().has_begun() && !parts_.consumers.is_recollected())
+  if (!coordinator_->service().has_begun() && !parts_.consumers.are_known())
     return on_done(absl::UnavailableError("the node does not know yet which consumers it has had"));
   parts_.consumers.remove(consumer, std::move(on_done), now);
 }
@@ -157,50 +177,21 @@ void Engine::resume(const std::string& consumer, const custody::Interest& intere
                     custody::OnResumed on_resumed, Instant now) {
   if (!coordinator_->service().has_begun())
     return on_resumed(absl::UnavailableError("the node does not know yet whether its disk is current"));
+  const auto is_brought = [&](MemberId origin) { return interest.cursor.positions.contains(origin); };
+  const bool brings_all = interest.origins.empty() ? is_brought(parts_.context.self) &&
+                                                         std::ranges::all_of(parts_.context.peers, is_brought)
+                                                   : std::ranges::all_of(interest.origins, is_brought);
+  if (const absl::Status status = check_not_replaced(now); !brings_all && !status.ok())
+    return on_resumed(status);
   parts_.consumers.resume(consumer, interest, std::move(on_resumed), now);
 }
 
 std::vector<custody::Consumer> Engine::consumers() const { return parts_.consumers.list(); }
 
-absl::Status Engine::waive(const std::vector<MemberId>& members, Instant now) {
-  if (!coordinator_->service().has_begun()) TALLYRUN_TRY(parts_.startup.check_waiver(members));
-  return force_waiver(members, now);
-}
-
-absl::Status Engine::force_waiver(const std::vector<MemberId>& members, Instant now) {
-  const custody::Context& context = parts_.context;
-  if (coordinator_->service().has_begun()) return declare_intact(members, now);
-  for (const MemberId member : members) {
-    if (!context.is_peer(member) && !(member == context.self && state(now) == custody::State::kRecovering)) {
-      return absl::InvalidArgumentError(fmt::format("{} is not another member", context.name_of(member)));
-    }
-  }
-  std::vector<MemberId> back;
-  for (const MemberId member : members) {
-    if (parts_.startup.objects_to_waiver(member, now)) back.push_back(member);
-  }
-  if (!back.empty()) {
-    return absl::FailedPreconditionError(fmt::format(
-        "nobody was waived, since {} has just been heard, and may hold batches that this node lacks. "
-        "Look at the status again; a second waiver is final",
-        context.names_of(back)));
-  }
-  for (const MemberId member : members) parts_.startup.waive(member, now);
-  parts_.outbox.warn("recovery", fmt::format("the operator has waived {}", context.names_of(members)));
-  return absl::OkStatus();
-}
-
-absl::Status Engine::declare_intact(const std::vector<MemberId>& origins, Instant now) {
-  const auto may_waive = [&](MemberId origin) {
-    return coordinator_->health().has_long_been_behind(origin, now) &&
-           parts_.standings.catch_up().standing(origin) < quorum::Standing::kIntact;
-  };
-  if (origins.empty() || !std::ranges::all_of(origins, may_waive)) {
-    return absl::FailedPreconditionError(
-        "the node is not waiting for any member, unless for a stream that it is still fetching, or for a "
-        "quorum");
-  }
-  TALLYRUN_TRY(parts_.standings.declare_intact());
+absl::Status Engine::declare_current(Instant) {
+  if (const Failover& failover = coordinator_->service().failover(); failover.has_rival())
+    return absl::FailedPreconditionError(failover.explain());
+  TALLYRUN_TRY(parts_.startup.declare_current());
   parts_.outbox.warn("recovery", "the operator has declared that this disk has not gone back");
   return absl::OkStatus();
 }
@@ -210,11 +201,14 @@ absl::StatusOr<ledger::Checkpoint> Engine::checkpoint(MemberId origin, bool at_e
   if (!context.roster->find_present_or_former(origin)) return absl::NotFoundError("there is no such member");
   const ledger::Checkpoint& floor = parts_.floors.stored(origin).checkpoint;
   const ledger::Tip end = parts_.archive->extent(origin).end;
-  if (floor.is_sound(context.network) && (!at_end || floor.tip.height >= end.height)) return floor;
-  if (end.height == 0) return absl::FailedPreconditionError("this node holds nothing of that stream");
+  if (floor.is_sound(context.network) && (!at_end || floor.tip.next_sequence >= end.next_sequence))
+    return floor;
+  if (end.next_sequence == ledger::kFirstSequence)
+    return absl::FailedPreconditionError("this node holds nothing of that stream");
   if (origin == context.self && coordinator_->service().has_begun()) return parts_.saver.checkpoint();
 
-  if (const auto checkpoint = parts_.states.checkpoint_at(origin, end)) return *checkpoint;
+  if (const auto checkpoint = parts_.states.checkpoint_at(origin, end))
+    return custody::before_epoch_blocks(*parts_.archive, context.network, *checkpoint);
   const bool is_damaged =
       std::ranges::count(parts_.archive->proven_damage(), origin, &store::Damage::origin) > 0;
   return absl::UnavailableError(
@@ -226,19 +220,18 @@ void Engine::compare_copies(MemberId origin, custody::OnCopies on_copies, Instan
   parts_.census.take(origin, std::move(on_copies), now);
 }
 
-absl::Status Engine::set_roster(std::shared_ptr<const ledger::Roster> roster, Instant now) {
-  return parts_.rosters.adopt(std::move(roster), now);
+absl::Status Engine::set_roster(const std::shared_ptr<const ledger::Roster>& roster, Instant now) {
+  parts_.succession.wake();
+  return parts_.rosters.adopt(roster, ledger::Source::kOperator, now);
 }
 
 void Engine::apply_roster(std::shared_ptr<const ledger::Roster> roster, custody::OnDone on_done,
                           Instant now) {
-  const absl::Status status = set_roster(std::move(roster), now);
-  status.ok() ? parts_.rosters.await_storing(std::move(on_done)) : on_done(status);
+  parts_.succession.wake();
+  parts_.rosters.apply(std::move(roster), std::move(on_done), now);
 }
 
 std::shared_ptr<const ledger::Roster> Engine::roster() const { return parts_.context.roster; }
-
-std::shared_ptr<const ledger::Roster> Engine::rival_roster() const { return parts_.rosters.rival(); }
 
 void Engine::add_key(const ledger::SigningKey& key, Instant now) {
   parts_.context.keys.push_back(key);
@@ -254,19 +247,19 @@ void Engine::set_memory(const Memory& memory) {
 void Engine::retire(Instant now) {
   coordinator_->service().retire();
   parts_.multicast.retire(now);
-  parts_.keeper.hurry(now);
+  parts_.keeper.flush(now);
   parts_.commits.record().hurry();
   parts_.states.stop();
 }
 
 bool Engine::retired(Instant now) const {
-  return parts_.startup.is_stopped() && parts_.continuity.is_stored() && parts_.states.is_stored() &&
-         parts_.multicast.retired(now);
+  return parts_.startup.is_stopped() && (parts_.keeper.is_idle() || parts_.keeper.is_failing()) &&
+         parts_.states.is_stored() && parts_.multicast.retired(now);
 }
 
-bool Engine::is_storing_stop() const {
-  return parts_.startup.is_stopped() && !parts_.continuity.is_stored() && !parts_.keeper.is_failing();
-}
+bool Engine::has_gone_back() const { return parts_.standings.has_gone_back(); }
+
+bool Engine::may_lag(MemberId origin) const { return parts_.standings.may_lag(origin); }
 
 bool Engine::is_catching_up(Instant) const { return !coordinator_->health().streams_behind().empty(); }
 

@@ -5,6 +5,7 @@
 // it again at next_deadline.
 #pragma once
 
+#include "base/incumbent.h"
 #include "custody/interface/caller.h"
 #include "custody/interface/certificates.h"
 #include "custody/interface/copies.h"
@@ -54,8 +55,8 @@ struct Status {
   multicast::Status multicast;
 };
 
-// Marks empty stores as those of a member who has never run. Its first start then needs only over
-// half of the members before it; on unmarked ones it must hear them all. Never use it to replace a lost disk.
+// Marks empty stores as those of a member who has never run. Unmarked ones count as a disk that
+// was lost. Never use it to replace a lost disk.
 absl::Status format(store::FileSystem& files, const store::Settings& settings);
 
 class Coordinator;
@@ -75,15 +76,28 @@ class Engine {
   Instant next_deadline() const;
   const multicast::Pace& pace() const;
 
+  // Failover: the transport talks with one node of each member, as in base/incumbent.h.
+
+  void on_verdict(MemberId peer, const Verdict& verdict, Instant now);
+  Posture posture() const;
+  // UNAVAILABLE while this member's other node may have done more than this one knows.
+  absl::Status check_not_replaced(Instant now) const;
+  // For so long an origin may go on saving after it was last heard.
+  Duration lease() const;
+
   // Saving.
 
   // Neither hashes nor copies the payload. A batch that is not admitted by `deadline` is refused.
   void submit(ledger::Batch batch, Instant deadline, custody::OnOutcome on_outcome, Instant now);
-  // NOT_FOUND: this node has saved no such batch. DEADLINE_EXCEEDED. RESOURCE_EXHAUSTED: too many wait.
-  // FAILED_PRECONDITION: its stream has forked, and this history lacks the batch.
+  // NOT_FOUND: this node has given no such receipt. DEADLINE_EXCEEDED. RESOURCE_EXHAUSTED: too many wait.
+  // FAILED_PRECONDITION: the batch has lost that place with a disk, or to a fork.
   // CANCELLED: soon after `has_left`, which any thread may ask, has said that the caller waits no more.
   void await(const ledger::Receipt& receipt, custody::Level level, Instant deadline, custody::OnDone on_done,
              Instant now, std::function<bool()> has_left = nullptr);
+  // Waits until a batch that has lost its place has a new one. ABORTED: it never will, for its number is
+  // taken. OUT_OF_RANGE: that is too old to tell.
+  void follow(const ledger::Receipt& receipt, ledger::Number number, Instant deadline,
+              custody::OnReceipt on_receipt, Instant now, std::function<bool()> has_left = nullptr);
   // Awaits the commit, and then has the voters certify a tip of this node's stream: the batch's block, or one
   // up to 4 MiB later. It fails as await does.
   void certify(const ledger::Receipt& receipt, Instant deadline, custody::OnCertificate on_certificate,
@@ -96,6 +110,8 @@ class Engine {
   // The producer's highest saved sequence, or 0. UNAVAILABLE until the node has recovered.
   // FAILED_PRECONDITION: its stream has forked.
   absl::StatusOr<std::uint64_t> high_water(ledger::ProducerId producer) const;
+  // From this number on, not even an orphan has one. Only while high_water answers.
+  std::uint64_t fresh_number(ledger::ProducerId producer) const;
 
   // Reading.
 
@@ -131,38 +147,34 @@ class Engine {
 
   // Operating.
 
-  // Lets this start go on without these members. If one holds more of this node's stream than all the
-  // others, and is not back before the next batch is saved, the stream forks. The node itself stands for a
-  // past that no member remembers. Once it saves, and has long been behind on their streams: declares that
-  // its disk has not gone back, for when too few voters can show that of theirs.
-  absl::Status waive(const std::vector<MemberId>& members, Instant now);
-  // Also where that is unsafe. No API offers it: tests and the simulator play an origin that forks with it.
-  absl::Status force_waiver(const std::vector<MemberId>& members, Instant now);
+  // The operator's word that this disk has not gone back, for when too few voters can show that of theirs. If
+  // it has, committed batches may be replaced. FAILED_PRECONDITION: the node knows better, or has no need.
+  absl::Status declare_current(Instant now);
   // For the governors to make a floor of: the one that this node has stored or, if there is none or `at_end`,
   // the end of what it holds. It may read the disk.
   absl::StatusOr<ledger::Checkpoint> checkpoint(MemberId origin, bool at_end) const;
   // Asks every member what it holds of a stream, which may take a lease. RESOURCE_EXHAUSTED: too many ask.
   void compare_copies(MemberId origin, custody::OnCopies on_copies, Instant now);
-  // Checks every step up to a newer roster, stores it and spreads it. FAILED_PRECONDITION: it is outdated.
-  // ABORTED: it conflicts with the one in force.
-  absl::Status set_roster(std::shared_ptr<const ledger::Roster> roster, Instant now);
-  // The same, but done only once a disk has it. UNAVAILABLE: it is in force, but neither disk takes it.
+  // Checks every step up to a newer roster. It takes what the voters have committed, and a last resort, and
+  // puts the rest to the vote. FAILED_PRECONDITION: it is outdated. ABORTED: another has taken its place.
+  absl::Status set_roster(const std::shared_ptr<const ledger::Roster>& roster, Instant now);
+  // The same, but done only once it is in force and a disk has it. UNAVAILABLE: not yet.
   void apply_roster(std::shared_ptr<const ledger::Roster> roster, custody::OnDone on_done, Instant now);
   std::shared_ptr<const ledger::Roster> roster() const;
-  // One that conflicts with it, until either is overruled; otherwise null.
-  std::shared_ptr<const ledger::Roster> rival_roster() const;
   // Adds to Host::keys, ahead of a roster that names it.
   void add_key(const ledger::SigningKey& key, Instant now);
   // No part may be smaller than it was.
   void set_memory(const Memory& memory);
-  // Before a planned stop: admits no more, notes that on its disk, and hands over relay duty. True once
+  // Before a planned stop: admits no more, and hands over relay duty. True once
   // nothing is left to do.
   void retire(Instant now);
   bool retired(Instant now) const;
-  // If the process ends meanwhile, its next start must hear every member.
-  bool is_storing_stop() const;
 
   custody::State state(Instant now) const;
+  // It has started on a store that had lost batches.
+  bool has_gone_back() const;
+  // So it may hold old batches of that stream, and not know yet that they are committed.
+  bool may_lag(MemberId origin) const;
   // It may lack committed batches.
   bool is_catching_up(Instant now) const;
   // Takes time in proportion to the number of members.
@@ -171,8 +183,6 @@ class Engine {
 
  private:
   explicit Engine(std::unique_ptr<Coordinator> coordinator, std::shared_ptr<const ledger::Roster> configured);
-
-  absl::Status declare_intact(const std::vector<MemberId>& origins, Instant now);
 
   std::unique_ptr<Coordinator> coordinator_;
   Parts& parts_;

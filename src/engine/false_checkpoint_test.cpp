@@ -290,9 +290,11 @@ TEST_F(FalseCheckpoint, OfAnothersStreamNeedsItsSealWhateverTheVotersSign) {
 
 TEST_F(FalseCheckpoint, AnOriginThatStarvesAMemberIsNamedForThatStreamAlone) {
   begin(1s);
-  network.tell(4, 1, {.roster_version = 1, .claim = custody::Claim{incarnation + 1, 0, true}});
+  network.passes = [](std::size_t, std::size_t to, ByteView datagram) {
+    return to != 1 || as_text(datagram).find("withheld") == std::string_view::npos;
+  };
   network.run(1s);
-  const History history = extend({}, {"a"});
+  const History history = extend({}, {"withheld"});
   hand({0, 2, 3}, history);
   announce({0, 2, 3}, checkpoint_after(history));
   network.save(2, 1, "b");
@@ -303,9 +305,7 @@ TEST_F(FalseCheckpoint, AnOriginThatStarvesAMemberIsNamedForThatStreamAlone) {
 
 TEST_F(HostileOrigin, ThatIsRemovedCannotKeepItsStreamFencedOffByItsLastWord) {
   begin(24h);
-  network.tell(
-      4, 1,
-      {.roster_version = 99, .claim = custody::Claim{incarnation + 1, 0, true}, .previous = incarnation});
+  network.tell(4, 1, {.roster_version = 99, .pulse = {incarnation + 1}, .settled = true});
   network.run(1s);
   hand({0, 2, 3}, extend({}, {"a"}));
   network.kill(4);

@@ -160,8 +160,7 @@ TEST_F(Floor, WithTooFewSignaturesForAGrownNetworkServesTheNewcomersWhileAMember
   network->run(30s);
   network->save(0, 2, "b");
   EXPECT_TRUE(network->run_until_read({4, 5, 6}, 0, {"b"}, {2}));
-  // Those who joined after m2 and m3 cannot vouch for them, so their first starts hear everybody.
-  EXPECT_THAT(network->status(2).waiting_for, testing::ElementsAre(member_at(7)));
+  EXPECT_TRUE(network->run_until_read({2, 3}, 0, {"b"}, {2}));
   network->add_node();
   network->start(7);
   EXPECT_TRUE(network->run_until_read({2, 3, 7}, 0, {"b"}, {2}));

@@ -66,7 +66,6 @@ TEST_F(Hoarder, CannotKeepARestartedMemberOutByReplaying) {
   network.start(0);
   replay(50);
   EXPECT_TRUE(m0_seems_alive());
-  EXPECT_FALSE(network.status(1).streams[0].fenced);
   EXPECT_EQ(network.state(0), custody::State::kServing);
 }
 

@@ -49,7 +49,7 @@ TEST_F(Framing, DoesNotMakeAHolderSuspectThatLosesItsDiskAndFetchesTheOtherHisto
   network.wipe(0);
   network.heal();
   network.start(0);
-  network.tell(4, 0, {.claim = custody::Claim{incarnation, 0, true}});
+  network.tell(4, 0, {.pulse = {incarnation}, .settled = true});
   network.run(2s);
   ASSERT_EQ(stream_at(0).next_sequence, 3);
   network.run(30s);

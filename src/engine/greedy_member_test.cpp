@@ -75,9 +75,7 @@ TEST_F(GreedyMember, CannotPileUpChecksByRestartingItsStream) {
   network.node(0).slow_executor = Executor::kBulk;
   for (ledger::Incarnation next = incarnation + 1; next < incarnation + 30; ++next) {
     send_bytes(0, block.bytes.view());
-    custody::Attestation attestation{next, 1};
-    attestation.signature = test_key(4).sign(attestation.digest(network.roster->network, kLiar));
-    network.tell(4, 0, {.claim = custody::Claim{next}, .attestation = attestation});
+    network.tell(4, 0, {.pulse = {next}});
     network.run(100ms);
   }
   EXPECT_GT(jobs_waiting(), 0);
@@ -146,7 +144,7 @@ TEST_F(GreedyMember, CannotPileUpLookUpsWithNotesThatNameOldBlocks) {
   const ledger::Incarnation present = network.status(0).incarnation;
   for (std::uint64_t serial = 1'000'000; serial < 1'000'400; ++serial) {
     const ledger::Sequence held = serial % 2 == 0 ? 2 : 0;
-    const Bytes note = encode(custody::Note{.promised = present, .held = {held}});
+    const Bytes note = encode(custody::Note{.echo = {present}, .held = {held}});
     say(multicast::ControlMessage{.body = encode(multicast::Heartbeat{.serial = serial, .note = note})});
   }
   const int before = network.node(0).jobs;
@@ -162,13 +160,13 @@ TEST_F(GreedyMember, HasOnlySoManyOfItsNotesHeardInAHeartbeat) {
   network.isolate({0});
   network.run(100ms);
   for (std::uint64_t serial = 1; serial <= 2000; ++serial) {
-    const Bytes note = encode(custody::Note{.claim = custody::Claim{incarnation + serial}});
+    const Bytes note = encode(custody::Note{.pulse = {incarnation + serial}});
     const multicast::Heartbeat heartbeat{.serial = 1'000'000 + serial, .note = note};
     say(multicast::ControlMessage{.body = encode(heartbeat)});
   }
   ledger::Incarnation promised = 0;
   network.node(4).on_liar_polled = [&](const multicast::Actions& actions) {
-    for (const auto& [peer, text] : actions.notes) promised = custody::parse_note(text).value().promised;
+    for (const auto& [peer, text] : actions.notes) promised = custody::parse_note(text).value().echo.epoch;
   };
   network.isolate({0, 4});
   network.run(3s);
@@ -415,33 +413,17 @@ TEST_F(KnownIssueOfManyProducers, TheirNumbersStayWithinTheMemoryLimit) {
   EXPECTED_TO_FAIL(EXPECT_LE(held.size(), context.settings.memory_bytes));
 }
 
-TEST(ANote, MayNameNoMoreConsumersThanANodeCanHave) {
-  const custody::Attestation padded{.consumers =
-                                        std::vector<custody::ConsumerTag>(custody::kConsumersMax + 1)};
-  EXPECT_FALSE(custody::parse_note(encode(custody::Note{.attestation = padded})));
-  EXPECT_FALSE(custody::parse_note(encode(custody::Note{.kept = padded})));
-}
-
 // Much of a note repeats what its recipient has chosen, and one that fitted no datagram would end its writer.
 TEST(ANote, OfTheLargestSizeFitsTheDatagramThatEveryPathCarries) {
   constexpr std::uint64_t kAny = UINT64_MAX;
-  const custody::Attestation full{kAny, kAny, std::vector(custody::kConsumersMax, UINT32_MAX), kAny};
-  custody::Attestation own = full;
-  std::ranges::fill(own.consumers, (1 << 28) - 1);
-  const Bytes note = encode(custody::Note{
-      .roster_version = kAny,
-      .floor = kAny,
-      .proposal = kAny,
-      .saved = kAny,
-      .claim = custody::Claim{kAny, kAny, true, kAny, std::vector(custody::Claim::kAttemptsMax, kAny)},
-      .previous = kAny,
-      .attestation = own,
-      .promised = kAny,
-      .counter_synced = kAny,
-      .held = {kAny},
-      .floor_held = kAny,
-      .answer = custody::Answer{kAny, {kAny}},
-      .kept = full});
+  const Bytes note = encode(custody::Note{.roster_version = kAny,
+                                          .pulse = {kAny, kAny},
+                                          .floor = kAny,
+                                          .proposal = kAny,
+                                          .saved = kAny,
+                                          .echo = {kAny, kAny},
+                                          .held = {kAny},
+                                          .floor_held = kAny});
   multicast::Heartbeat heartbeat{.serial = kAny, .note = note};
   heartbeat.serial_awaited = heartbeat.held_end = heartbeat.report.stream_end = kAny;
   heartbeat.report.terms.emplace();

@@ -72,14 +72,10 @@ TEST(Growth, ThatDoublesTheMembersHoldsBackNoTrimming) {
 }
 
 // As an earlier release could sign it. m2 starts first, and hears of too few who have run before.
-TEST(Growth, ThatMoreThanDoublesTheMembersHoldsBackTrimmingOnlyUntilTheStandInIsRemoved) {
+TEST(Growth, ThatMoreThanDoublesTheMembersHoldsBackNoTrimmingEither) {
   TestNetwork network{2};
   grow_after_a_trim(network, {5});
   network.save(0, 2, "b");
-  EXPECT_FALSE(network.run_until_trimmed(0, 0, 3));
-
-  network[2].remove_consumer(
-      std::string{custody::kLostConsumers}, [](const absl::Status&) {}, network.now);
   EXPECT_TRUE(network.run_until_trimmed(0, 0, 3));
 }
 
@@ -115,17 +111,10 @@ TEST(Growth, DoesNotMakeAWipedNodeTakeALoneFoundersFloorOnThatOneSignature) {
   network.run(30s);
   EXPECT_EQ(network.status(1).streams[0].floor.next_sequence, 1);
 
-  network.node(0).on_liar_polled = [&, offer = network.node(0).on_liar_polled](const auto& actions) {
-    offer(actions);
-    network.countersign(0, actions);
-  };
-  network.tell(0, 1,
-               {.floor = floor.checkpoint.tip.height,
-                .promised = network.status(1).incarnation,
-                .answer = custody::Answer{.intact = true}});
+  network.tell(0, 1, {.floor = floor.checkpoint.tip.height, .echo = {network.status(1).incarnation}});
   network.run(30s);
-  EXPECT_THAT(network.node(1).log, testing::ContainsRegex("every member must answer.*goes on from"));
-  EXPECT_EQ(network.status(1).streams[0].floor.next_sequence, 1) << "nor once it has recovered";
+  EXPECT_EQ(network.state(1), custody::State::kRecovering);
+  EXPECT_EQ(network.status(1).streams[0].floor.next_sequence, 1) << "nor on the founder's note";
 }
 
 // The founder turns hostile once m1 holds its batch, and shows m2 a floor that passes it. Nor is that taken
@@ -181,7 +170,9 @@ TEST(Growth, LetsNoLoneElderSignAwayWhatOnlyAnExpelledOriginHolds) {
     network.save(1, 1, "a");
     ledger::Floor floor{network[1].checkpoint(member_at(1), false).value()};
     network.kill(1);
-    network.passes = [](std::size_t, std::size_t, ByteView datagram) { return !carries_chunk(datagram); };
+    network.passes = [](std::size_t, std::size_t, ByteView datagram) {
+      return !carries_chunk(datagram) && !carries<quorum::BallotWord>(datagram);  // so the stream has no end
+    };
     ledger::Roster next = *network.roster;
     while (next.members.size() < 4) next.members.push_back(test_member(next.members.size()));
     next.former_members.push_back(next.members[1]);

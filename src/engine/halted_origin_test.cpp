@@ -17,17 +17,11 @@ class AHaltedOrigin : public testing::Test {
     network.start_all();
     receipt = network.save(0, 1, "a");
     ASSERT_TRUE(network.run_until_read({1, 2, 3, 4}, 0, {"a"}));
-    network.isolate({0, 1, 2});
-    for (const std::uint64_t number : {2, 3})
-      of_one_history.push_back(network.save(0, number, "one history"));
-    ASSERT_TRUE(network.run_until_read({1, 2}, 0, {"a", "one history", "one history"}));
-    network.wipe(0);
-    network.isolate({1, 2});
-    network.start(0);
-    ASSERT_TRUE(network[0].force_waiver({member_at(1), member_at(2)}, network.now).ok());
-    ASSERT_TRUE(network.run_until_serving(0));
-    remove_stand_in();
     before_the_fork();
+    network.isolate({1, 2});
+    for (const std::uint64_t number : {2, 3})
+      of_one_history.push_back(network.save_at_clone(0, {1, 2}, number, "one history"));
+    ASSERT_TRUE(network.run_until_read({1, 2}, 0, {"a", "one history", "one history"}));
     network.save(0, 4, "another");
     network.run(1s);
     network.heal();
@@ -37,10 +31,6 @@ class AHaltedOrigin : public testing::Test {
     network.kill(0);
   }
 
-  void remove_stand_in() {
-    network[0].remove_consumer(
-        std::string{custody::kLostConsumers}, [](const absl::Status&) {}, network.now);
-  }
   // m4 saves a batch, and the governors have its stream erased.
   void order_erasure() {
     network.save(4, 1, "b");
@@ -81,12 +71,13 @@ TEST_F(AHaltedOrigin, DoesNotRefuseASavedBatchWhoseReceiptItHasForgotten) {
   EXPECT_EQ(network.refusal(0, network.batch(0, 1, "a")), Reason::kAlreadySaved);
 }
 
-TEST_F(AHaltedOrigin, CannotSayWhileItsLogIsLost) {
+TEST_F(AHaltedOrigin, SaysThatItCanNeverTellOnceItsLogIsLost) {
   network.wipe(0);
   network.start(0);
   ASSERT_TRUE(network.run_until([&] { return network.state(0) == custody::State::kHalted; }));
   network.isolate({0});
-  EXPECT_EQ(network.refusal(0, network.batch(0, 2, "one history")), Reason::kRecovering);
+  EXPECT_EQ(network.refusal(0, network.batch(0, 1, "a")), Reason::kTooOld);
+  EXPECT_EQ(network.refusal(0, network.batch(0, 2, "one history")), Reason::kTooOld);
 }
 
 TEST_F(AHaltedOrigin, StillShowsAndDeliversWhatItHas) {
@@ -130,7 +121,8 @@ TEST_F(AHaltedOriginThatHadAConsumer, KeepsAClosedStreamUntilTheOperatorRemovesT
   network.run(20s);
   order_erasure();
   EXPECT_FALSE(network.run_until_trimmed(0, 4, 2));
-  remove_stand_in();
+  network[0].remove_consumer(
+      "ledger", [](const absl::Status&) {}, network.now);
   EXPECT_TRUE(network.run_until_trimmed(0, 4, 2));
 }
 

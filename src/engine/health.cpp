@@ -13,14 +13,55 @@ void Health::tick(Instant now) {
     const ledger::StreamEnd* closed = context_.end_of(origin);
     if (closed == nullptr || range.begin < closed->tip.offset) damaged_.insert(origin);
   }
-  std::map<MemberId, Progress> before = std::exchange(behind_, {});
+  std::map<MemberId, Instant> before = std::exchange(behind_, {});
   for (const MemberId origin : streams_behind()) {
-    Progress& progress = behind_[origin] = before.try_emplace(origin, Progress{now, now}).first->second;
+    Instant& moved_at = behind_[origin] = before.try_emplace(origin, now).first->second;
     // A block that has been turned away is gathered again and again, but is not underway.
     if (parts_.replicator.grew_at(origin) > now - context_.periods.exchange() ||
         parts_.replicator.is_underway(origin, now))
-      progress.moved_at = now;
+      moved_at = now;
   }
+  note_uncommitted(now);
+}
+
+// A stream that has ended or forked keeps no reader waiting.
+void Health::note_uncommitted(Instant now) {
+  std::erase_if(uncommitted_, [&](const auto& entry) { return index_of(entry.first) >= context_.id_limit; });
+  for (std::size_t index = 0; index < context_.id_limit; ++index) {
+    const MemberId origin = member_at(index);
+    const ledger::Sequence first = parts_.commits.point(origin).next_sequence;
+    if (first >= parts_.commits.voting().synced(origin).tip.next_sequence ||
+        !parts_.feed.awaits_commit(origin, first) || parts_.keeper.has_forked(origin) ||
+        parts_.commits.is_halted(origin)) {
+      uncommitted_.erase(origin);
+    } else if (Uncommitted& known = uncommitted_[origin]; known.first != first) {
+      known = {first, now};
+    }
+  }
+}
+
+std::string Health::why_readers_wait(Instant now) const {
+  const Instant lease_ago = now - context_.periods.lease();
+  if (started_at_.value_or(now) > lease_ago) return {};
+  const std::vector<MemberId> silent = parts_.standings.catch_up().silent_voters(now);
+  const quorum::JointConfiguration& configuration = parts_.commits.voting().configuration();
+  for (const quorum::VoterSet& voters : configuration.sets) {
+    const std::size_t heard = voters.count(
+        [&](quorum::Seat seat) { return !std::ranges::binary_search(silent, configuration.voters[seat]); });
+    if (heard >= voters.quorum) continue;
+    return fmt::format(
+        "no quorum: a commit takes {} of the {} voters, and this node hears only {}. Silent: {}",
+        voters.quorum, voters.seats.size(), heard, context_.names_of(silent));
+  }
+  std::vector<MemberId> origins;
+  for (const auto& [origin, uncommitted] : uncommitted_) {
+    if (uncommitted.since <= lease_ago) origins.push_back(origin);
+  }
+  if (origins.empty()) return {};
+  return fmt::format(
+      "too few votes for batches of {}: voters are catching up, or those members have yet to "
+      "finish a start",
+      context_.names_of(origins));
 }
 
 std::vector<MemberId> Health::streams_behind() const {
@@ -33,8 +74,7 @@ bool Health::is_behind(MemberId origin) const {
   const Stream stream = parts_.feed.stream(origin);
   const ledger::StreamEnd* closed = context_.end_of(origin);
   // What the others hold is then no measure. Its readers are told.
-  const bool has_rivals = stream.forked || stream.disputes.contains(custody::Feed::Ground::kRetiredKey);
-  if (has_rivals || (closed != nullptr && closed->trimmed)) return false;
+  if (stream.forked || (closed != nullptr && closed->trimmed)) return false;
   if (damaged_.contains(origin)) return true;
   if (stream.end) return std::max(stream.next, ledger::kFirstSequence) < stream.end->next;
   return parts_.standings.catch_up().is_behind(origin) ||
@@ -44,12 +84,7 @@ bool Health::is_behind(MemberId origin) const {
 bool Health::is_stalled(MemberId origin, Instant now) const {
   const Stream stream = parts_.feed.stream(origin);
   return stream.stop() != nullptr || (stream.unmended && damaged_.contains(origin)) ||
-         (behind_.contains(origin) && now - behind_.at(origin).moved_at > 2 * context_.periods.lease());
-}
-
-bool Health::has_long_been_behind(MemberId origin, Instant now) const {
-  return behind_.contains(origin) && index_of(origin) < context_.id_limit &&
-         now - behind_.at(origin).behind_since > 2 * context_.periods.lease();
+         (behind_.contains(origin) && now - behind_.at(origin) > 2 * context_.periods.lease());
 }
 
 // Readers of all streams wait for this, so no one stream may keep it true, nor may the lack of a majority.

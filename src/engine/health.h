@@ -15,20 +15,24 @@ class Health {
   std::vector<MemberId> streams_behind() const;
   // Of one of those: it stands still.
   bool is_stalled(MemberId origin, Instant now) const;
-  bool has_long_been_behind(MemberId origin, Instant now) const;
   // Whether this node's copy, empty or old, may lie below a floor that it has had no time to fetch.
   bool may_jump(MemberId origin, Instant now) const;
+  // Why readers of committed batches wait. Empty unless that has lasted for a lease.
+  std::string why_readers_wait(Instant now) const;
 
  private:
-  struct Progress {
-    Instant behind_since, moved_at;
+  struct Uncommitted {
+    ledger::Sequence first = 0;
+    Instant since;
   };
 
   bool is_behind(MemberId origin) const;
+  void note_uncommitted(Instant now);
 
   const Parts& parts_;
   const custody::Context& context_;
-  std::map<MemberId, Progress> behind_;  // by origin, as of the last tick
+  std::map<MemberId, Instant> behind_;  // when each of those streams last moved
+  std::map<MemberId, Uncommitted> uncommitted_;
   std::set<MemberId> damaged_;
   std::optional<Instant> started_at_, heard_majority_at_;
   // After a start it also waits for what each origin says that it has saved, since its readers may have had

@@ -16,18 +16,18 @@ using Purpose = PeerJobs::Purpose;
 constexpr std::size_t kBacklogMax = 16, kBacklogMaxForNotes = 2 * kBacklogMax;
 
 Purpose purpose_of(const Message& message) {
-  const bool asks =
-      std::holds_alternative<ChainQuery>(message) || std::holds_alternative<IncarnationQuery>(message) ||
-      std::holds_alternative<HoldingsQuery>(message) || std::holds_alternative<TailQuery>(message);
+  const bool asks = std::holds_alternative<ChainQuery>(message) ||
+                    std::holds_alternative<BranchQuery>(message) ||
+                    std::holds_alternative<HoldingsQuery>(message);
   return asks ? Purpose::kQuestion : Purpose::kNews;
 }
 
-// It may have the rosters, or the one that voids its removal, and hand over the end of its stream.
+// It may have the rosters, show that it follows others.
 bool is_business_of_former_member(const Message& message) {
   if (const auto* request = std::get_if<FragmentRequest>(&message))
     return request->subject.kind == Kind::kRoster;
   if (const auto* fragment = std::get_if<Fragment>(&message)) return fragment->subject.kind == Kind::kRoster;
-  return std::holds_alternative<RosterDigest>(message) || std::holds_alternative<TailPart>(message);
+  return std::holds_alternative<RosterDigest>(message);
 }
 
 }  // namespace
@@ -41,15 +41,13 @@ bool Inbox::has_time_for(MemberId peer, const Message& message) {
   if (std::holds_alternative<FragmentRequest>(message))
     return ++handled_[peer].documents <= kDocumentsPerTick;
   if (const auto* fragment = std::get_if<Fragment>(&message))
-    return !is_behind ||
-           (fragment->subject.kind != Kind::kFloor && fragment->subject.kind != Kind::kCertificates);
-  if (std::holds_alternative<TailPart>(message)) return true;  // it is only copied, and only if asked for
+    return !is_behind || fragment->subject.kind != Kind::kFloor;
   // A round takes one from each voter, and checks no more than it needs.
   if (std::holds_alternative<SignatureReply>(message)) return true;
   if (std::holds_alternative<SignatureRequest>(message))
     return ++handled_[peer].signatures <= kSignaturesPerTick;
-  if (const auto* news = std::get_if<CutoffNews>(&message))
-    return (handled_[peer].checks += 1 + news->cutoffs.is_final.size()) <= kChecksPerTick;
+  // One proof is checked for each question.
+  if (std::holds_alternative<BranchReply>(message)) return !is_behind;
   const auto* reply = std::get_if<ChainReply>(&message);
   const bool reads = reply ? reply->instead.has_value() : purpose_of(message) == Purpose::kQuestion;
   if (!reads) return ++handled_[peer].checks <= kChecksPerTick;
@@ -79,73 +77,65 @@ void Inbox::route(MemberId peer, const Message& message, Instant now) {
   const Overloaded handlers{
       [&](const ChainQuery& query) { on_chain_query(peer, query, now); },
       [&](const ChainReply& reply) { on_chain_reply(peer, reply, now); },
-      [&](const Fork& fork) { on_fork(peer, fork, now); },
+      [&](const Fork& fork) { on_fork(fork, now); },
       [&](const FragmentRequest& wanted) { serve(peer, wanted); },
       [&](const Fragment& fragment) {
         if (const std::optional<Bytes> document = parts_.downloads.on_fragment(peer, fragment, now))
           on_fetched(peer, fragment.subject, *document, now);
       },
       [&](const KeepingQuery& query) {
-        parts_.outbox.send(peer,
-                           parts_.releaser.answer(peer, query, parts_.startup.incarnation(), in_service));
+        parts_.outbox.send(peer, parts_.releaser.answer(peer, query, parts_.startup.epoch(), in_service));
       },
       [&](const Keeping& keeping) { on_keeping(peer, keeping, now); },
       [&](const RosterDigest& held) { parts_.rosters.on_digest(peer, held, now); },
-      [&](const IncarnationQuery& query) {
-        if (in_service) parts_.incarnation_ends.on_query(peer, query);
+      [&](const BranchQuery& query) { parts_.branches.on_query(peer, query); },
+      [&](const BranchReply& reply) {
+        // Before the branch is dropped, and the evidence with it.
+        if (reply.instead && parts_.context.roster->find_present_or_former(reply.instead->origin))
+          parts_.fork_detector.examine(*reply.instead);
+        parts_.branches.on_reply(peer, reply, now);
       },
-      [&](const CutoffNews& news) {
-        parts_.cutoffs.on_news(peer, news, now);
-        parts_.hearings.on_news(peer, news, now);
-      },
-      [&](const Countersignature& it) { parts_.startup.on_countersignature(peer, it); },
       [&](const SignatureRequest& request) { parts_.signer.on_request(peer, request, now); },
       [&](const SignatureReply& reply) { parts_.certifier.on_reply(peer, reply); },
       [&](const quorum::Question& question) { parts_.standings.acceptor().on_question(peer, question, now); },
-      [&](const quorum::Answer& answer) { parts_.standings.catch_up().on_answer(peer, answer); },
+      [&](const quorum::Answer& answer) {
+        if (parts_.succession.covers(peer, answer, now)) parts_.attestations.on_answer(peer, answer, now);
+      },
+      [&](const quorum::BallotWord& word) { parts_.succession.on_word(peer, word, now); },
+      [&](const quorum::AttestationQuery& query) { parts_.attestations.on_query(peer, query); },
+      [&](const quorum::AttestationReply& reply) { parts_.attestations.on_reply(peer, reply, now); },
+      [&](const quorum::Attest& request) { parts_.attestations.on_attest(peer, request, now); },
+      [&](const quorum::Attested& reply) { parts_.attester.on_attested(peer, reply); },
       [&](const quorum::PreparesQuery& query) { parts_.standings.acceptor().on_query(peer, query); },
       [&](const quorum::Prepares& shown) { parts_.standings.catch_up().on_prepares(peer, shown); },
       [&](const HoldingsQuery& query) { parts_.handover.on_query(peer, query); },
       [&](const Holdings& holdings) { parts_.handover.on_holdings(peer, holdings); },
-      [&](const TailQuery& query) { serve_tail(parts_.context, parts_.outbox, peer, query); },
-      [&](const TailPart& part) { parts_.retrieval.on_part(peer, part, now); },
-      [&](const IncarnationEnd& reply) { parts_.incarnation_ends.on_reply(peer, reply, now); }};
+      [&](const OrphanOffer& offer) { parts_.rescuer.on_offer(peer, offer, now); },
+      [&](const OrphanVerdict& verdict) { parts_.orphan_holder.on_verdict(peer, verdict); }};
   std::visit(handlers, message);
 }
 
-void Inbox::on_fork(MemberId peer, const Fork& fork, Instant now) {
-  if (parts_.keeper.has_forked(fork.one.origin) || !fork.is_proven(*parts_.context.roster)) return;
-  if (parts_.cutoffs.dismisses(fork)) parts_.cutoffs.exchange(fork.one.origin, peer);
-  parts_.hearings.open(peer, fork, now);
-}
-
-// That peer holds the block. If it is void, the peer should know.
-void Inbox::on_seal(MemberId peer, const ledger::Seal& seal, Instant now) {
-  if (parts_.cutoffs.is_void(seal)) return parts_.cutoffs.exchange(seal.origin, peer);
-  if (seal.origin != parts_.context.self) return;
-  parts_.startup.on_seal(peer, seal, now);
-  if (const std::optional<Fork> fork = parts_.startup.fork_shown_by(seal))
-    parts_.hearings.open(peer, *fork, now);
+void Inbox::on_fork(const Fork& fork, Instant now) {
+  if (!parts_.keeper.has_forked(fork.one.origin) && fork.is_proven(*parts_.context.roster))
+    parts_.fork_detector.record(fork, now);
 }
 
 void Inbox::on_chain_query(MemberId peer, const ChainQuery& query, Instant now) {
   const bool in_service = service_.has_begun();
   if (!parts_.context.roster->find_present_or_former(query.origin)) return;
   if (!in_service && query.origin == parts_.context.self) return;
-  parts_.fork_detector.on_chain_query(peer, {query});
+  parts_.fork_detector.on_chain_query(
+      peer, {.query = query, .has_truncated = parts_.commits.has_truncated(query.origin)});
 }
 
 void Inbox::on_chain_reply(MemberId peer, const ChainReply& reply, Instant now) {
   const MemberId origin = reply.query.origin;
   if (!parts_.context.roster->find_present_or_former(origin)) return;
-  if (reply.instead) on_seal(peer, *reply.instead, now);
-  parts_.fences.on_chain_reply(peer, reply, now);
   parts_.revocations.on_chain_reply(peer, reply, now);
-  parts_.fork_detector.on_chain_reply(peer, reply);
-  parts_.dead_ends.on_chain_reply(peer, reply);
+  parts_.fork_detector.on_chain_reply(reply);
   parts_.remote_damage.on_chain_reply(peer, reply, now);
   parts_.census.on_chain_reply(peer, reply);
-  parts_.retrieval.on_chain_reply(peer, reply);
+  parts_.shortfalls.on_chain_reply(peer, reply);
   disputes_.on_chain_reply(peer, reply, now);
   parts_.floor_fetcher.on_heard_of(origin, reply.floor, peer, now);
 }
@@ -163,26 +153,26 @@ void Inbox::serve(MemberId peer, const FragmentRequest& request) {
   const ledger::Floor& floor = parts_.floors.known(request.subject.origin);
   const ledger::Checkpoint* proposal = parts_.checkpointer.proposal();
   if (request.subject.kind == Kind::kRoster) parts_.rosters.on_fragment_request(peer, request);
+  if (request.subject.kind == Kind::kMotion) parts_.succession.on_fragment_request(peer, request);
+  if (request.subject.kind == Kind::kOrphans) parts_.orphan_holder.on_request(peer, request);
   if (request.subject.kind == Kind::kFloor && floor.checkpoint.tip.height > 0)
     parts_.downloads.serve(peer, request, floor.checkpoint.tip.height, encode(floor));
   if (request.subject.kind == Kind::kProposal && proposal != nullptr)
     parts_.downloads.serve(peer, request, proposal->tip.height, encode(*proposal));
-  if (request.subject.kind == Kind::kCertificates) {
-    const ByteView certificates = parts_.cutoffs.certificates(request.subject.origin);
-    parts_.downloads.serve(peer, request, certificates.size(), certificates);
-  }
 }
 
 void Inbox::on_fetched(MemberId peer, Subject subject, ByteView document, Instant now) {
   switch (subject.kind) {
     case Kind::kRoster:
       return parts_.rosters.on_fetched(peer, document, now);
+    case Kind::kMotion:
+      return parts_.succession.on_fetched(peer, document);
     case Kind::kFloor:
       return parts_.floor_fetcher.on_fetched(peer, subject.origin, document);
+    case Kind::kOrphans:
+      return parts_.rescuer.on_fetched(peer, Slice::copy_of(document), now);
     case Kind::kProposal:
       return parts_.releaser.on_fetched(peer, document);
-    case Kind::kCertificates:
-      return parts_.cutoffs.on_fetched(subject.origin, document);
   }
 }
 

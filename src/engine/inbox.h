@@ -26,8 +26,7 @@ class Inbox {
 
   [[nodiscard]] bool has_time_for(MemberId peer, const custody::Message& message);
   void route(MemberId peer, const custody::Message& message, Instant now);
-  void on_fork(MemberId peer, const custody::Fork& fork, Instant now);
-  void on_seal(MemberId peer, const ledger::Seal& seal, Instant now);
+  void on_fork(const custody::Fork& fork, Instant now);
   void on_chain_query(MemberId peer, const custody::ChainQuery& query, Instant now);
   void on_chain_reply(MemberId peer, const custody::ChainReply& reply, Instant now);
   void on_keeping(MemberId peer, const custody::Keeping& keeping, Instant now);

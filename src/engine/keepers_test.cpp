@@ -78,6 +78,23 @@ TEST_F(Keepers, AloneKeepWhatAnAbsentMemberLacksAndNameIt) {
   EXPECT_THAT(holders_of(10), IsEmpty());
 }
 
+TEST_F(Keepers, FreeTheDiskOfOtherStreamsThatShareTheirSegments) {
+  const auto keeps = [&](std::size_t member, std::size_t origin) {
+    return std::ranges::count(rank_keepers(*network.roster, member_at(origin), 5), member_at(member)) > 0;
+  };
+  const std::size_t keeper = ranked[1];
+  const auto other = std::ranges::find_if(ranked, [&](std::size_t it) { return !keeps(keeper, it); });
+  ASSERT_LT(other - ranked.begin(), kLast);
+  network.kill(ranked[kLast]);
+  for (std::uint64_t number = 1; number <= 40; ++number) {
+    network.save(*other, number, std::string(3000, 'a'));
+    save(1);
+  }
+  ASSERT_THAT(holders_of(1), ElementsAre(0, 1, 2, 3));
+  EXPECT_LT(network.status(keeper).replica_bytes, 40 * 600);
+  expect_to_catch_up(kLast);
+}
+
 TEST_F(Keepers, AreAsManyAsTheRosterAsksFor) {
   enact([](ledger::Roster& roster) { roster.keepers = 6; });
   network.kill(ranked[kLast]);
@@ -147,7 +164,17 @@ TEST_F(Keepers, SupplyThroughAForwarderAMemberThatIsCutOffFromThemAll) {
     const auto is_keeper = [&](std::size_t it) { return std::count(&ranked[0], &ranked[4], it) > 0; };
     return !(from == ranked[kLast] && is_keeper(to)) && !(to == ranked[kLast] && is_keeper(from));
   };
-  expect_to_catch_up(kLast);
+  network.start(ranked[kLast]);
+  // It reads as they come: the first batch's retention may be over before the last is there.
+  const auto reader = network[ranked[kLast]].delivery().subscribe({{member_at(0)}}, [] {});
+  Payloads read;
+  EXPECT_TRUE(network.run_until([&] {
+    const custody::Reading reading = reader->read(SIZE_MAX).value();
+    for (const custody::Run& run : reading.runs) {
+      for (const ledger::Batch& batch : run.batches) read.emplace_back(as_text(batch.payload.view()));
+    }
+    return read == saved;
+  }));
   EXPECT_THAT(holders_of(3), IsEmpty());
 }
 
@@ -163,6 +190,18 @@ TEST_F(Keepers, AreSucceededWhenEachInTurnIsSuspendedAndReinstated) {
     ASSERT_EQ(holders_of(1), holders);
     suspend(rank, false);
   }
+}
+
+TEST_F(Keepers, HaveASuccessorThatFetchesInLargeStepsAndWarnsOfNoDamage) {
+  constexpr std::uint64_t kMegabytes = 20;
+  network.kill(ranked[kLast]);
+  save(kMegabytes, 1'000'000);
+  ASSERT_THAT(holders_of(kMegabytes), ElementsAre(0, 1, 2, 3));
+  suspend(3);
+  ASSERT_TRUE(network.run_until([&] { return copy(3).first_sequence > kMegabytes; }));
+  EXPECT_EQ(network.read(ranked[4], 0).value().size(), kMegabytes);
+  EXPECT_LT(network.status(ranked[4]).counters.blocks_mended, kMegabytes / 2) << "it counts steps";
+  EXPECT_THAT(network.node(ranked[4]).log, testing::Not(testing::HasSubstr("damaged bytes")));
 }
 
 TEST_F(Keepers, DoNotCountOnAStandInThatHasTrimmedWhileItWasSuspended) {
@@ -190,6 +229,72 @@ TEST_F(Keepers, NeitherTrimNorLeaveBeforeTheirSuccessorsHaveCopies) {
   network.passes = [](auto...) { return true; };
   EXPECT_THAT(holders_of(2), ElementsAre(0, 3, 4, 5));
   EXPECT_TRUE(may_leave());
+}
+
+// The last keeper and the next in rank, who change places if the first is suspended. The last member gets no
+// batch, though it is in touch.
+class KeepersAnswer : public Keepers {
+ protected:
+  void SetUp() override {
+    Keepers::SetUp();
+    for (const std::size_t rank : {3, 4}) ASSERT_EQ(hold(rank, 1), absl::OkStatus());
+    network.passes = [this](std::size_t, std::size_t to, ByteView datagram) {
+      return to != ranked[kLast] || !carries_chunk(datagram);
+    };
+    save(1);
+    ASSERT_THAT(holders_of(1), ElementsAre(0, 1, 2, 3, 4));
+  }
+  // From now on the two hear each other's answers only when the test says so, and nobody can fetch.
+  void delay_answers() {
+    network.passes = [this](std::size_t from, std::size_t to, ByteView datagram) {
+      const bool is_late = std::minmax(from, to) == std::minmax(ranked[3], ranked[4]) &&
+                           std::ranges::any_of(messages_in(datagram), [](const custody::Message& it) {
+                             return std::holds_alternative<custody::Keeping>(it);
+                           });
+      if (is_late) first_answers.try_emplace({from, to}, datagram.begin(), datagram.end());
+      return !is_late && !carries_chunk(datagram);
+    };
+  }
+  void deliver_answers() {
+    for (const auto& [way, datagram] : first_answers)
+      network[way.second].on_datagram({member_at(way.first), datagram, network.now}, network.now);
+  }
+
+  std::map<std::pair<std::size_t, std::size_t>, Bytes> first_answers;
+};
+
+TEST_F(KeepersAnswer, ThatIsDelayedAcrossAChangeOfRosterCostsNoCopy) {
+  delay_answers();
+  ASSERT_EQ(hold(3, 2), absl::OkStatus());
+  ASSERT_TRUE(network.run_until([&] { return first_answers.contains({ranked[4], ranked[3]}); }));
+  ASSERT_EQ(hold(4, 2), absl::OkStatus());
+  network.run(10s);
+  deliver_answers();
+  ASSERT_THAT(holders_of(1), ElementsAre(0, 1, 2, 3));
+  suspend(3);
+  network.run(10s);
+  deliver_answers();
+  EXPECT_THAT(holders_of(1), ElementsAre(0, 1, 2, 3));
+}
+
+TEST_F(KeepersAnswer, UnderARivalRosterCostsNoCopy) {
+  ledger::Roster next = *network.roster;
+  network.enact(next);
+  delay_answers();
+  for (const std::size_t rank : {0, 1, 2, 3, 4}) {
+    ledger::Roster rival = next;
+    rival.members[ranked[rank == 4 ? 4 : 3]].suspended = true;
+    ++rival.version;  // as a last resort
+    rival.commit.reset();
+    rival.signatures.clear();
+    rival.sign(test_key(0, kGovernorKey));
+    ASSERT_EQ(network[ranked[rank]].set_roster(std::make_shared<const ledger::Roster>(rival), network.now),
+              absl::OkStatus());
+  }
+  for (const std::size_t rank : {3, 4}) ASSERT_EQ(hold(rank, 2), absl::OkStatus());
+  network.run(10s);
+  deliver_answers();
+  EXPECT_THAT(holders_of(1), ElementsAre(0, 1, 2, 3, 4));
 }
 
 TEST_F(Keepers, LeaveTheOthersACheckpointToGoOnFrom) {

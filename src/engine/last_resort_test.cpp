@@ -108,11 +108,11 @@ TEST_F(KnownIssueOfAShortCopy, GoesOnFromTheFloorWithinItsRetention) {
   EXPECTED_TO_FAIL(EXPECT_TRUE(goes_on));
 }
 
-TEST_F(DamagedEverywhere, AtTheEndKeepsANodeUnreadyAndCannotBeWaived) {
+TEST_F(DamagedEverywhere, AtTheEndKeepsANodeUnreadyAndCannotBeDeclaredAway) {
   save({"a", kDoomed});
   spoil_and_restart();
   expect_to_stay_unready();
-  EXPECT_TRUE(absl::IsFailedPrecondition(network[2].waive({member_at(0)}, network.now)));
+  EXPECT_TRUE(absl::IsFailedPrecondition(network[2].declare_current(network.now)));
   EXPECT_FALSE(network.run_until([&] { return !network[2].is_catching_up(network.now); }));
   expect_report();
 }
@@ -223,7 +223,7 @@ TEST_F(LastResort, IsNotTheAdviceWhereOnlyTheOriginHasTheBatchesBehindTheDamage)
 TEST_F(LastResort, ThatHaltsTheOriginLeavesItItsLog) {
   network.start_all();
   network.isolate({0});
-  for (const std::uint64_t number : {1, 2, 3}) network.save(0, number, "lost");
+  for (const std::uint64_t number : {1, 2, 3, 4}) network.save(0, number, "lost");
   ledger::Roster next = *network.roster;
   next.members[0].floor = encode(network[0].checkpoint(member_at(0), /*at_end=*/true).value());
   network.wipe(0);

@@ -38,13 +38,13 @@ class Liar : public testing::Test {
     }
   }
 
-  // Agrees to whatever m0 claims, with the lies that `edit` adds.
-  void answer_claims(std::function<void(Note&)> edit) {
+  // Agrees to whatever m0 says, with the lies that `edit` adds.
+  void answer_notes(std::function<void(Note&)> edit) {
     network.node(4).on_liar_polled = [this, edit](const multicast::Actions& actions) {
       for (const auto& [peer, text] : actions.notes) {
         const std::optional<Note> heard = custody::parse_note(text);
-        if (peer != member_at(0) || !heard || !heard->claim) continue;
-        Note note{.promised = heard->claim->incarnation, .answer = custody::Answer{.intact = true}};
+        if (peer != member_at(0) || !heard || heard->settled) continue;
+        Note note{.echo = heard->pulse};
         edit(note);
         tell(0, note);
       }
@@ -113,16 +113,13 @@ class LiarAboutNumbers : public Liar, public testing::WithParamInterface<std::ui
 INSTANTIATE_TEST_SUITE_P(AtEachLimit, LiarAboutNumbers, testing::Values(1ULL << 56, 1ULL << 63, UINT64_MAX));
 
 TEST_P(LiarAboutNumbers, CannotUseUpAnothersIncarnations) {
-  tell(0, {.promised = GetParam(), .kept = custody::Attestation{GetParam()}});
+  tell(0, {.echo = {GetParam()}});
   restart(0);
   expect_no_lasting_harm();
 }
 
 TEST_P(LiarAboutNumbers, CannotUseUpAnothersCounter) {
-  answer_claims([](Note& note) {
-    note.counter_synced = GetParam();
-    note.kept = {.counter = GetParam()};
-  });
+  answer_notes([](Note& note) { note.echo.counter = GetParam(); });
   restart(0);
   expect_no_lasting_harm();
 }
@@ -138,8 +135,9 @@ TEST_F(Liar, CanHaltAStreamWithItsRetiredKeyOnlyWhileTheRosterListsIt) {
   rotate(1, false);
   ASSERT_TRUE(network[2].set_roster(network.enact(next), network.now).ok());
   for (const std::size_t origin : {0, 1}) {
-    const auto seal = [&](ledger::Incarnation incarnation) {
-      return seal_block({next.network, member_at(origin), incarnation}, {}, {}, test_key(origin)).seal();
+    const auto seal = [&](std::uint64_t roster_version) {
+      return seal_block({next.network, member_at(origin), 1}, {}, {}, test_key(origin), {roster_version})
+          .seal();
     };
     write(member_at(2), custody::Fork{seal(1), seal(2)});
   }
@@ -194,6 +192,8 @@ class Thief : public Liar {
 };
 
 TEST_F(Thief, CannotExtendTheStream) {
+  ASSERT_TRUE(network.run_until_serving(0));
+  tip = network.status(1).streams[0].tip;
   const ledger::HashedBlock block = forge(tip, UINT64_MAX / 2);
   Bytes datagram;
   Writer writer{datagram};
@@ -220,74 +220,10 @@ TEST_F(Thief, TheOldBlocksStillReachAWipedMember) {
   EXPECT_TRUE(network.run_until_read({2}, 0, {"a"}));
 }
 
-// No lie is needed for that: a datagram may be late.
-// The datagram, with a claim to have adopted nothing in place of the true one.
-Bytes with_false_claim(ByteView datagram) {
-  Bytes bytes;
-  Writer out{bytes};
-  for (Reader in{datagram}; in.left() > 0;) {
-    multicast::Frame frame = multicast::read_frame(in).value();
-    auto* message = std::get_if<multicast::ControlMessage>(&frame);
-    Bytes text, body;
-    if (message != nullptr && message->kind == multicast::ControlMessage::Kind::kHeartbeat) {
-      multicast::Heartbeat heartbeat = multicast::decode_heartbeat(message->body).value();
-      if (std::optional<Note> note = custody::parse_note(heartbeat.note); note && note->claim) {
-        note->claim->adopted = 0;
-        heartbeat.note = text = encode(*note);
-      }
-      message->body = body = encode(heartbeat);
-    }
-    write_frame(out, frame);
-  }
-  return bytes;
-}
-
-TEST(FalseClaim, FencesTheStreamOffOnlyWhileItIsRepeated) {
-  TestNetwork network{2};
-  network.start_all();
-  network.isolate({0});
-  network.save(0, 1, "a");
-  network.kill(0);
-  network.run(1s);
-  network.heal();
-  network.passes = [&](std::size_t from, std::size_t, ByteView datagram) {
-    if (from == 0)
-      network[1].on_datagram({member_at(0), with_false_claim(datagram), network.now}, network.now);
-    return from != 0;
-  };
-  network.start(0);
-  network.run(10s);
-  ASSERT_EQ(network.read(1, 0).value(), Payloads{});
-  network.passes = [](auto...) { return true; };
-  EXPECT_TRUE(network.run_until_read({1}, 0, {"a"}));
-}
-
-TEST_F(Liar, DoesNotMakeItsConsumersForgottenWithAnOldNote) {
-  using custody::Attestation;
-  Note heard;
-  network.node(4).on_liar_polled = [&](const multicast::Actions& actions) {
-    for (const auto& [peer, text] : actions.notes) {
-      if (peer == member_at(0)) heard = custody::parse_note(text).value();
-    }
-  };
-  network.run(1s);
-  const ledger::Incarnation next = 1ULL << 40;
-  for (Note note : {Note{.attestation = Attestation{heard.promised, 100, {1}}},
-                    Note{.attestation = Attestation{heard.promised, 99}},
-                    Note{.claim = custody::Claim{next}, .attestation = Attestation{next}}}) {
-    note.attestation->signature = test_key(4).sign(note.attestation->digest(network.roster->network, kLiar));
-    tell(0, note);
-    network.run(2s);
-  }
-  EXPECT_EQ(heard.kept.value().consumers.size(), 1);
-}
-
 TEST_F(Liar, CannotStopANodeThatHasSavedNothingYet) {
   const ledger::Incarnation incarnation = network.status(0).incarnation;
-  const custody::Answer more{.end = 1000, .landmark = {5}};
-  for (const Note& note :
-       {Note{.promised = 1ULL << 50}, Note{.promised = 1ULL << 50, .kept = custody::Attestation{1ULL << 50}},
-        Note{.promised = incarnation, .answer = more}}) {
+  for (const Note& note : {Note{.echo = {1ULL << 50}}, Note{.echo = {incarnation, 1ULL << 50}},
+                           Note{.echo = {incarnation}, .held = {1000}}}) {
     tell(0, note);
     network.run(2s);
   }
@@ -302,26 +238,20 @@ class LiarInAnAnswer : public Liar, public testing::WithParamInterface<void (*)(
 
 INSTANTIATE_TEST_SUITE_P(OfEachKind, LiarInAnAnswer,
                          testing::Values([](Note& note) { note.roster_version = 99; },
-                                         [](Note& note) {
-                                           note.answer = {1000, {5}, true}, note.floor_held = 5;
-                                         },
-                                         [](Note& note) { note.kept = {++note.promised}; }));
+                                         [](Note& note) { note.held = {1000}, note.floor_held = 5; },
+                                         [](Note& note) { ++note.echo.epoch; }));
 
-TEST_P(LiarInAnAnswer, DoesNotHoldUpAnOrdinaryStartAlsoWhileAnotherIsAway) {
-  answer_claims(GetParam());
-  network.kill(3);
+TEST_P(LiarInAnAnswer, DoesNotHoldUpAnOrdinaryStart) {
+  answer_notes(GetParam());
   restart(0);
   EXPECT_TRUE(network.run_until_serving(0));
-  EXPECT_THAT(network.node(0).log, testing::Not(testing::HasSubstr("every member must answer")));
+  EXPECT_THAT(network.node(0).log, testing::Not(testing::HasSubstr("empty, old or damaged")));
 }
 
-TEST_P(LiarInAnAnswer, IsNamedIfARecoveryWaitsForIt) {
-  answer_claims(GetParam());
+TEST_P(LiarInAnAnswer, DoesNotHoldUpARecovery) {
+  answer_notes(GetParam());
   network.wipe(0);
   network.start(0);
-  network.run(20s);
-  EXPECT_THAT(network.status(0).waiting_for, ElementsAre(kLiar));
-  ASSERT_TRUE(network[0].force_waiver({kLiar}, network.now).ok());
   EXPECT_TRUE(network.run_until_serving(0));
 }
 
@@ -330,7 +260,7 @@ TEST_F(Liar, CannotCountAsAHolderWithAnotherHistory) {
   const ledger::Receipt receipt = network.save(0, 1, "a");
   const ledger::Reach true_one = ledger::Reach::at(network.status(0).streams[0].tip);
   for (const ledger::Reach held : {ledger::Reach{true_one.next, true_one.mark + 1}, true_one}) {
-    tell(0, {.promised = network.status(0).incarnation, .held = held});
+    tell(0, {.echo = {network.status(0).incarnation}, .held = held});
     std::optional<absl::Status> result;
     network[0].await(
         receipt, custody::Level::kHeldByMajority, network.now + 2s,
@@ -348,16 +278,14 @@ TEST_F(Liar, CannotMakeAWaitingStartDeliverItsOwnBatchWithAnotherHistory) {
   ledger::Tip twin = end;
   twin.hash.fill(7);
   const auto answer = [&](const ledger::Tip& tip, Duration span) {
-    tell(0, {.promised = network.status(0).incarnation,
-             .held = ledger::Reach::at(tip),
-             .answer = custody::Answer{tip.offset, custody::Landmark::at(tip), true, true}});
+    tell(0, {.echo = {network.status(0).incarnation}, .held = ledger::Reach::at(tip)});
     network.run(span);
   };
   restart(0);
   for (Duration span = 300ms; span < 500ms; span += 2ms) {
     answer({}, span);
     answer(twin, 100ms);
-    ASSERT_THAT(network.read(0, 0).value(), ElementsAre());
+    ASSERT_THAT(network.read_committed(0, 0), ElementsAre());
   }
   answer(end, 0s);
   EXPECT_TRUE(network.run_until_read({0}, 0, {"a"}));
@@ -383,7 +311,7 @@ TEST_F(Liar, CannotUseUpTheAnswersThatOthersNeed) {
   EXPECT_EQ(answers, 10);
 }
 
-TEST_F(Liar, CannotMakeAMemberGiveUpMoreThanADamagedEndByRepeatingItself) {
+TEST_F(Liar, CannotMakeAMemberGiveUpADamagedEndThatIsCommitted) {
   network.save(0, 1, "a");
   Payloads payloads{"a"};
   for (std::uint64_t number = 2; number <= 5; ++number)
@@ -406,8 +334,7 @@ TEST_F(Liar, CannotMakeAMemberGiveUpMoreThanADamagedEndByRepeatingItself) {
   for (int count = 0; count < 2; ++count)
     write(member_at(1), custody::ChainReply{.query = {member_at(0)}, .instead = other.seal()});
   network.run(1s);
-  ASSERT_THAT(network.node(1).log, testing::HasSubstr("is not in a peer's history"));
-  EXPECT_GT(network.status(1).streams[0].next_sequence, 1);
+  EXPECT_EQ(network.status(1).streams[0].tip.next_sequence, 6);
   EXPECT_EQ(network.status(1).streams[0].first_sequence, 1);
   network.heal();
   EXPECT_TRUE(network.run_until_read({1}, 0, payloads));
@@ -448,7 +375,7 @@ TEST(FalseClaim, AndABoastOfANewerRosterDoNotOutliveTheirOrigin) {
   network.turn_liar(0);
   network.isolate({0, 1});
   network.start(1);
-  network.tell(0, 1, {.roster_version = 99, .claim = custody::Claim{incarnation + 1, 0, true}});
+  network.tell(0, 1, {.roster_version = 99, .pulse = {incarnation + 1}, .settled = true});
   network.run(2s);
   network.kill(0);
   network.heal();
@@ -521,12 +448,12 @@ TEST_F(Liar, IsNamedAloneIfItConfirmsNothing) {
 }
 
 TEST_F(Liar, CannotSayInAdvanceThatItHasABlock) {
-  tell(0, {.promised = network.status(0).incarnation, .held = {2}});
+  tell(0, {.echo = {network.status(0).incarnation}, .held = {2}});
   network.run(1s);
   network.isolate({0});
   network.save(0, 1, "a");
   network.run(1s);
-  EXPECT_EQ(network.read(0, 0).value(), Payloads{});
+  EXPECT_EQ(network.read_committed(0, 0), Payloads{});
 }
 
 TEST(Liars, CannotTakeAnUplinkWithShortQuestions) {

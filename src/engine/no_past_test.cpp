@@ -12,7 +12,7 @@ using testing::HasSubstr;
 void expect_to_wait(TestNetwork& network) {
   network.run(30s);
   EXPECT_EQ(network.state(0), State::kRecovering);
-  EXPECT_THAT(network.status(0).detail, HasSubstr("`tallyrun waive m0`"));
+  EXPECT_THAT(network.status(0).detail, HasSubstr("`tallyrun declare-current`"));
 }
 
 std::shared_ptr<const ledger::Roster> with_newcomer(TestNetwork& network) {
@@ -29,10 +29,11 @@ TEST(NoPast, MembersThatHaveAllLostTheirDisksBeginAgainOnlyWhenEachIsTold) {
   network.save(0, 1, "a");
   for (const std::size_t index : {0, 1}) network.wipe(index);
   for (const std::size_t index : {0, 1}) network.start(index);
-  ASSERT_TRUE(network[1].waive({member_at(1)}, network.now).ok());
+  expect_to_wait(network);
+  ASSERT_TRUE(network[1].declare_current(network.now).ok());
   ASSERT_TRUE(network.run_until_serving(1));
   expect_to_wait(network);
-  ASSERT_TRUE(network[0].waive({member_at(0)}, network.now).ok());
+  ASSERT_TRUE(network[0].declare_current(network.now).ok());
   EXPECT_EQ(network.save(0, 2, "b").sequence, 1);
 }
 

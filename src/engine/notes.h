@@ -9,7 +9,7 @@ namespace tallyrun::engine {
 class Notes {
  public:
   Notes(Parts& parts, const Service& service, Instant now)
-      : parts_{parts}, context_{parts.context}, service_{service}, polled_at_{now}, choose_at_{now} {
+      : parts_{parts}, context_{parts.context}, service_{service}, polled_at_{now} {
     parts.multicast.write_notes_with(std::bind_front(&Notes::write, this));
   }
 
@@ -31,37 +31,36 @@ class Notes {
   // What this node says to every peer alike.
   struct Headline {
     std::uint64_t roster_version = 0;
-    custody::OwnMemory own;
-    std::optional<custody::Claim> claim;
-    bool hurry = false, final = false;
+    custody::Pulse pulse;
+    bool settled = false, hurry = false;
+    bool hurries_all = false;  // a lease needs only the voters
+    bool final = false;
 
     bool operator==(const Headline&) const = default;
   };
   struct Correspondent {
-    Bytes sent_at_once;        // the last note that was
-    bool is_attested = false;  // it has been sent the present attestation
-    bool heard = false;
-    Instant live_since = kNever;  // as first seen
+    Bytes sent_at_once;  // the last note that was
+    bool heard = false, was_settled = false;
   };
 
   custody::Note note_for(MemberId peer) const;
-  void name_last_heard(custody::Claim& claim, ledger::Incarnation promised) const;
-  bool lets_speak_first(MemberId peer);
+  bool hurries(MemberId peer) const {
+    return headline_.hurry && (headline_.hurries_all || context_.is_voter(peer));
+  }
+  bool awaits(MemberId peer) const;
   Bytes write(MemberId peer);
   void send_if_changed(MemberId peer);
   void update_headline(Instant now);
   void remind_silent_peers(Instant now);
-  void choose_prompt_peers(Instant now);
 
   Parts& parts_;
   const custody::Context& context_;
   const Service& service_;
+  custody::Kept<&custody::Memory::echoes> echoes_{parts_.keeper};
   Headline headline_;
-  custody::Attestation attestation_;
   MemberMap<Correspondent> correspondents_;
-  std::vector<MemberId> prompt_peers_;
   custody::Reminders reminders_;
-  Instant polled_at_, choose_at_, reply_at_ = kLongAgo;
+  Instant polled_at_, reply_at_ = kLongAgo;
   bool owes_replies_ = false;
 };
 

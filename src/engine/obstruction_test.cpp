@@ -1,4 +1,4 @@
-// A hostile member can hold up a start only for as long as status names it, and the operator lets it.
+// A hostile member cannot hold up a start that has a quorum without it.
 #include <gmock/gmock.h>
 
 #include "engine/test_network.h"
@@ -10,41 +10,30 @@ using custody::Note;
 using custody::State;
 using testing::ElementsAre;
 
-// The liar replies to each claim of m0's with a note that agrees, but for what `edit` changes.
-void answer_claims(TestNetwork& network, std::size_t liar, std::function<void(Note&)> edit) {
+// The liar replies to each note of m0's with a note that agrees, but for what `edit` changes.
+void answer_notes(TestNetwork& network, std::size_t liar, std::function<void(Note&)> edit) {
   network.turn_liar(liar);
   network.node(liar).on_liar_polled = [&network, liar, edit](const multicast::Actions& actions) {
     for (const auto& [peer, text] : actions.notes) {
       const std::optional<Note> heard = custody::parse_note(text);
-      if (peer != member_at(0) || !heard || !heard->claim) continue;
-      Note note{.promised = heard->claim->incarnation, .answer = custody::Answer{.intact = true}};
+      if (peer != member_at(0) || !heard) continue;
+      Note note{.settled = true, .echo = heard->pulse};
       edit(note);
       network.tell(liar, 0, note);
     }
-    network.countersign(liar, actions);
   };
 }
 
-// m3 names blocks that do not exist once for each claim, and takes that back. A recovery that adopted them
-// each time would ask everybody again, for ever.
-TEST(Obstruction, ByLiesThatAreTakenBackEnds) {
+TEST(Obstruction, ByNamingBlocksThatDoNotExistCostsARecoveryASecond) {
   TestNetwork network{4};
   network.start_all();
   network.save(0, 1, "a");
   ASSERT_TRUE(network.run_until_read({1, 2}, 0, {"a"}));
-  std::map<ledger::Incarnation, Instant> first_heard_at;
-  const Instant shifty_from = network.now + 10s;
-  answer_claims(network, 3, [&](Note& note) {
-    const Instant since = first_heard_at.try_emplace(note.promised, network.now).first->second;
-    if (network.now < shifty_from || network.now < since + 100ms)
-      note.answer = {.end = 1 << 30, .landmark = {.height = 1000}, .intact = true};
-  });
+  answer_notes(network, 3, [](Note& note) { note.held.next = 1000; });
   network.wipe(0);
   network.start(0);
-  network.run(9s);
-  ASSERT_EQ(network.state(0), State::kRecovering);
-  EXPECT_THAT(network.status(0).waiting_for, ElementsAre(member_at(3)));
-  EXPECT_TRUE(network.run_until_serving(0));
+  network.run(3s);
+  EXPECT_EQ(network.state(0), State::kServing);
 }
 
 void expect_health(TestNetwork& network, std::size_t node) {
@@ -57,7 +46,7 @@ void expect_health(TestNetwork& network, std::size_t node) {
 TEST(Obstruction, ByABareWordDoesNothingToARestartedNode) {
   TestNetwork network{4};
   network.start_all();
-  answer_claims(network, 3, [](Note& note) { note.saved = 2; });
+  answer_notes(network, 3, [](Note& note) { note.saved = 2; });
   network.kill(0);
   network.start(0);
   ASSERT_TRUE(network.run_until_serving(0));
@@ -79,42 +68,15 @@ TEST(Obstruction, IsNotSuspectedWhileAMajorityHoldsMore) {
   EXPECT_THAT(network.status(0).catching_up_on, ElementsAre(member_at(3)));
 }
 
-// m3 is gone whenever the operator looks, and speaks up as soon as it is waived.
-TEST(Obstruction, ByComingAndGoingEndsWithTheSecondWaiver) {
-  TestNetwork network{4};
-  network.start_all();
-  answer_claims(network, 3, [](Note& note) {
-    note.held.next = 1000;
-    note.answer = {.end = 1 << 30, .landmark = {.height = 1000}, .intact = true};
-  });
-  network.wipe(0);
-  network.start(0);
-  for (int waivers = 0; waivers < 2; ++waivers) {
-    network.isolate({3});
-    network.run(10s);
-    ASSERT_THAT(network.status(0).waiting_for, ElementsAre(member_at(3)));
-    ASSERT_TRUE(network[0].force_waiver({member_at(3)}, network.now).ok());
-    network.heal();
-    network.run(10s);
-  }
-  EXPECT_EQ(network.state(0), State::kServing);
-}
-
-// m3 makes m0 begin again, and the others hand back what m0 has attested since its start.
 TEST(Obstruction, CastsNoDoubtOnADiskThatIsCurrent) {
   TestNetwork network{4};
   network.start_all();
-  answer_claims(network, 3, [](Note& note) { note.held.next = 1000; });
-  network.isolate({3});
-  network.kill(0);
-  network.node(0).slate.clear();
+  answer_notes(network, 3, [](Note& note) { note.held.next = note.echo.counter = 1000; });
+  network.lose_power(0);
   network.start(0);
-  ASSERT_TRUE(network[0].force_waiver({member_at(3)}, network.now).ok());
   ASSERT_TRUE(network.run_until_serving(0));
-  network.heal();
-  network.run(20s);
-  EXPECT_THAT(network.node(0).log, testing::HasSubstr("m3 was waived, but is back"));
-  EXPECT_THAT(network.node(0).log, testing::Not(testing::HasSubstr("the disk is empty, old or damaged")));
+  EXPECT_FALSE(network.run_until([&] { return network.state(0) != State::kServing; }));
+  EXPECT_EQ(network.status(0).incarnation, 2);
 }
 
 // The origin is honest, and its stream arrives slowly.
@@ -146,7 +108,7 @@ TEST(Obstruction, OfTwoThatHaveLostTheirReplicasIsNamedAndEndsWithARemoval) {
   network.start_all();
   network.save(2, 1, "a");
   network.run(1s);
-  answer_claims(network, 3, [](Note& note) { note.saved = 2; });
+  answer_notes(network, 3, [](Note& note) { note.saved = 2; });
   for (const std::size_t index : {0, 1}) {
     network.kill(index);
     for (const char* copy : {"0", "1", "2"})
@@ -155,10 +117,10 @@ TEST(Obstruction, OfTwoThatHaveLostTheirReplicasIsNamedAndEndsWithARemoval) {
   }
   network.run(60s);
   // Only m2 is known to have forgotten nothing, and the other three may have committed without it.
-  EXPECT_EQ(network.state(0), State::kServing);
-  EXPECT_THAT(network.status(0).detail, testing::HasSubstr("these voters do not answer: m3"));
+  EXPECT_EQ(network.state(0), State::kStarting);
+  EXPECT_THAT(network.status(0).detail, testing::HasSubstr("waiting for an answer from m3"));
   EXPECT_THAT(network.read_all(0).faults, ElementsAre());
-  EXPECT_THAT(std::string{network[0].waive({member_at(3)}, network.now).message()},
+  EXPECT_THAT(std::string{network[0].declare_current(network.now).message()},
               testing::HasSubstr("empty or old"));
 
   ledger::Roster next = *network.roster;

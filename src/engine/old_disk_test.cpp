@@ -12,12 +12,6 @@ using testing::ElementsAre;
 using testing::HasSubstr;
 using Image = std::shared_ptr<const store::MemoryFileSystem::Image>;
 
-void lose_power(TestNetwork& network, std::size_t index) {
-  network.kill(index);
-  network.node(index).slate.clear();
-  network.node(index).disk.lose_power();
-}
-
 void add_member(TestNetwork& network, std::size_t newcomer, std::size_t at) {
   ledger::Roster next = *network.roster;
   next.members.push_back(test_member(newcomer));
@@ -101,8 +95,7 @@ TEST_F(OldCopy, OfAStoppedNodeGainsNothingByCrashingOrStoppingAgain) {
 TEST_F(OldCopy, OfAFormattedDiskWaitsForTheHolder) {
   const Image image = copy();
   for (const std::size_t index : {0, 1}) network.start(index);
-  for (const std::size_t index : {0, 1})
-    ASSERT_TRUE(network[index].force_waiver({member_at(2)}, network.now).ok());
+  for (const std::size_t index : {0, 1}) ASSERT_TRUE(network[index].declare_current(network.now).ok());
   save_and_swap_peers();
   boot_and_restore(image);
   expect_wait_for_the_holder(network);
@@ -123,8 +116,7 @@ TEST_F(OldCopy, WithItsMarkWaitsIfTheNodeHasRunOnAnotherMachine) {
   expect_wait_for_the_holder(network);
 }
 
-// The only peer that was live at the stop was waived by the next start, and vouches for the copy. The mark
-// knows better.
+// m2 has not heard of the later start.
 TEST_F(OldCopy, OfAStoppedNodeIsGivenAwayByTheMarkOfALaterStart) {
   network.start_all();
   network.kill(1);
@@ -132,14 +124,13 @@ TEST_F(OldCopy, OfAStoppedNodeIsGivenAwayByTheMarkOfALaterStart) {
   network.stop(0);
   const Image image = copy();
   for (const std::size_t index : {0, 1}) network.start(index);
-  ASSERT_TRUE(network[0].force_waiver({member_at(2)}, network.now).ok());
   save_and_swap_peers();
   restore(image);
   expect_wait_for_the_holder(network);
 }
 
-// The start after the stop has waived m1, so m1 cannot know of it, and vouches for the copy.
-TEST_F(OldCopy, OfAStoppedNodeWaitsAfterABootThoughAWaivedMemberVouchesForIt) {
+// The start after the stop went on without m1, which cannot know of it.
+TEST_F(OldCopy, OfAStoppedNodeWaitsAfterABootThoughItsOnlyPeerKnowsNoBetter) {
   network.start_all();
   network.kill(2);
   network.run(10s);
@@ -147,7 +138,6 @@ TEST_F(OldCopy, OfAStoppedNodeWaitsAfterABootThoughAWaivedMemberVouchesForIt) {
   const auto backup = network.node(0).disk.snapshot();
   network.kill(1);
   for (const std::size_t index : {0, 2}) network.start(index);
-  ASSERT_TRUE(network[0].force_waiver({member_at(1)}, network.now).ok());
   ASSERT_TRUE(network.run_until_serving(0));
   network.save(0, 1, "a");
   ASSERT_TRUE(network.run_until_read({2}, 0, {"a"}));
@@ -162,28 +152,6 @@ TEST_F(OldCopy, OfAStoppedNodeWaitsAfterABootThoughAWaivedMemberVouchesForIt) {
   EXPECT_EQ(network.save(0, 2, "b").sequence, 2);
 }
 
-// m1 has seen nothing since m0 lost the block that only its backup has. m0 went on without it, and without
-// m1.
-TEST(OldCopyOfALostBlock, IsNotSpreadOnTheWordOfOneWaivedMember) {
-  TestNetwork network{4};
-  network.start_all();
-  network.isolate({0});
-  network.save(0, 1, "lost");
-  const Image image = network.node(0).disk.snapshot();
-  network.wipe(0);
-  network.isolate({1});
-  network.run(2s);
-  network.start(0);
-  ASSERT_TRUE(network[0].force_waiver({member_at(1)}, network.now).ok());
-  network.save(0, 2, "a");
-  ASSERT_TRUE(network.run_until_read({2, 3}, 0, {"a"}));
-  network.rewind(0, *image);
-  network.isolate({0, 1});
-  network.start(0);
-  network.run(30s);
-  EXPECT_EQ(network.read(1, 0).value(), Payloads{});
-}
-
 // None of them has heard m0, whose only peer was m1.
 TEST(Newcomers, AreNoWitnessesOfAnOldDisk) {
   TestNetwork network{2};
@@ -194,6 +162,7 @@ TEST(Newcomers, AreNoWitnessesOfAnOldDisk) {
   for (const std::size_t newcomer : {2, 3}) add_member(network, newcomer, 1);
   network.run(10s);
   network.kill(1);
+  network.lose_power(0);
   network.rewind(0, *image);
   network.start(0);
   network.run(30s);
@@ -201,17 +170,17 @@ TEST(Newcomers, AreNoWitnessesOfAnOldDisk) {
   EXPECT_THAT(network.status(0).waiting_for, ElementsAre(member_at(1)));
 }
 
-// Only m0 knows of m3. On an old disk it would hear everyone that it knows of, and replace the block.
-TEST(Newcomers, TakeNothingWhileOnlyTheOriginKnowsOfThem) {
+// Only m0 knows of m3. On an old disk it would go on without the block.
+TEST(Newcomers, ReadNothingWhileOnlyTheOriginKnowsOfThem) {
   TestNetwork network{3};
   network.start_all();
   network.isolate({0, 3});
   network.save(0, 1, "a");
   add_member(network, 3, 0);
   network.run(30s);
-  EXPECT_EQ(network.status(3).streams[0].tip.height, 0);
+  EXPECT_EQ(network.read_committed(3, 0), Payloads{});
   network.heal();
-  EXPECT_TRUE(network.run_until_read({3}, 0, {"a"}));
+  EXPECT_TRUE(network.run_until_committed({3}, 0, {"a"}));
 }
 
 // m0's machine is put back with its memory. A second network, which runs exactly as the first, stays at that
@@ -275,7 +244,7 @@ TEST_F(Reverted, RecoversWhatALaterRunHasSaved) {
   EXPECT_TRUE(snapshot.run_until_read({0, 1, 2}, 0, {"a", "b", "c"}));
 }
 
-// The parameter is the size of the network. As many members are away as leave a majority.
+// The parameter is the size of the network. As many members are away as leave a quorum.
 class MinorityAbsent : public testing::TestWithParam<std::size_t> {
  protected:
   void SetUp() override {
@@ -284,14 +253,14 @@ class MinorityAbsent : public testing::TestWithParam<std::size_t> {
     network.run(2s);
   }
   void take_minority_down() {
-    for (std::size_t index = GetParam() / 2 + 1; index < GetParam(); ++index) {
+    for (std::size_t index = network.roster->commit_quorum(); index < GetParam(); ++index) {
       network.kill(index);
       absent.push_back(member_at(index));
     }
   }
-  // After a boot, half of the peers are too few: the other half may know a run that has waived them.
+  // After a boot among three, one peer cannot show that the other has committed nothing more.
   void expect_to_go_on_once_most_peers_are_there() {
-    if (2 * absent.size() == GetParam() - 1) {
+    if (GetParam() == 3) {
       EXPECT_FALSE(network.run_until_serving(0));
       EXPECT_EQ(network.status(0).waiting_for, absent);
       network.start(index_of(absent.front()));
@@ -307,13 +276,13 @@ class MinorityAbsent : public testing::TestWithParam<std::size_t> {
   std::vector<MemberId> absent;
 };
 
-INSTANTIATE_TEST_SUITE_P(Members, MinorityAbsent, testing::Values(3, 4, 5));
+INSTANTIATE_TEST_SUITE_P(Members, MinorityAbsent, testing::Values(3, 4, 6));
 
 TEST_P(MinorityAbsent, APlannedRebootGoesOnWithMostPeers) {
   take_minority_down();
   network.run(10s);
   network.stop(0);
-  lose_power(network, 0);
+  network.lose_power(0);
   network.start(0);
   expect_to_go_on_once_most_peers_are_there();
 }
@@ -335,12 +304,12 @@ TEST_P(MinorityAbsent, AProcessThatCrashesAgainAndAgainGoesOn) {
   expect_to_go_on();
 }
 
-TEST_P(MinorityAbsent, AStartThatIsStoppedKeepsItsVouchers) {
+TEST_P(MinorityAbsent, AStartThatIsStoppedLosesNothing) {
   take_minority_down();
   network.run(10s);
   for (int boots = 0; boots < 3; ++boots) {
     network.stop(0);
-    lose_power(network, 0);
+    network.lose_power(0);
     network.start(0);
     network.run(300ms);
     ASSERT_EQ(network.state(0), State::kStarting);
@@ -348,36 +317,23 @@ TEST_P(MinorityAbsent, AStartThatIsStoppedKeepsItsVouchers) {
   expect_to_go_on_once_most_peers_are_there();
 }
 
-TEST_P(MinorityAbsent, AfterALossOfPowerOnlySavingWaits) {
+TEST_P(MinorityAbsent, AfterALossOfPowerItsLastBatchKeepsItsPlace) {
   take_minority_down();
   network.isolate({0});
   network.save(0, 2, "b");
-  lose_power(network, 0);
+  network.lose_power(0);
   network.run(1s);
   network.heal();
   network.start(0);
   EXPECT_TRUE(network.run_until_read({1, 0}, 0, {"a", "b"}));
   network.save(1, 1, "c");
   EXPECT_TRUE(network.run_until_read({0}, 1, {"c"}));
-
-  network.run(30s);
-  EXPECT_EQ(network.state(0), State::kStarting);
-  EXPECT_EQ(network.status(0).waiting_for, absent);
-  std::vector<MemberId> waived = absent;
-  if (2 * (absent.size() + 1) > network.roster->members.size()) {
-    ASSERT_TRUE(absl::IsFailedPrecondition(network[0].waive(absent, network.now)));
-    network.start(index_of(waived.back()));
-    waived.pop_back();
-    network.run(10s);
-  }
-  if (!waived.empty()) {
-    EXPECT_THAT(network.status(0).detail, HasSubstr("safe to waive them if"));
-    ASSERT_TRUE(network[0].waive(waived, network.now).ok());
-  }
+  if (GetParam() == 3) network.start(2);
+  ASSERT_TRUE(network.run_until_serving(0));
   EXPECT_EQ(network.save(0, 3, "d").sequence, 3);
 }
 
-// m4 is dead, so each start of m0 waits a moment for it. The first is heard, and the next ones are not.
+// m4 is dead. The first start of m0 is heard, and the next ones are not.
 class CrashLoop : public testing::Test {
  protected:
   void run(int unheard) {
@@ -387,7 +343,6 @@ class CrashLoop : public testing::Test {
     network.kill(0);
     network.start(0);
     network.run(150ms);
-    ASSERT_THAT(network.status(0).waiting_for, ElementsAre(member_at(4)));
     network.isolate({0});
     for (; unheard > 0; --unheard) {
       network.kill(0);
@@ -403,12 +358,12 @@ class CrashLoop : public testing::Test {
   TestNetwork network{5};
 };
 
-TEST_F(CrashLoop, WithAnUnheardStartNeedsOnlyAMajority) {
+TEST_F(CrashLoop, WithAnUnheardStartNeedsOnlyAQuorum) {
   run(1);
   EXPECT_TRUE(network.run_until_serving(0));
 }
 
-TEST_F(CrashLoop, WithMoreUnheardStartsThanAClaimNamesNeedsOnlyAMajority) {
+TEST_F(CrashLoop, WithManyUnheardStartsNeedsOnlyAQuorum) {
   run(40);
   EXPECT_TRUE(network.run_until_serving(0));
 }
@@ -429,7 +384,7 @@ void loop_unheard(TestNetwork& network, int starts, bool ends_with_reboot = fals
   }
   if (ends_with_reboot) {
     network.stop(0);
-    lose_power(network, 0);
+    network.lose_power(0);
   }
   network.kill(0);
   network.run(100ms);
@@ -438,7 +393,7 @@ void loop_unheard(TestNetwork& network, int starts, bool ends_with_reboot = fals
   network.start(0);
 }
 
-TEST(LongCrashLoop, NeedsOnlyAMajority) {
+TEST(LongCrashLoop, NeedsOnlyAQuorum) {
   for (const int starts : {5, 388, 400, 1000}) {
     TestNetwork network{3};
     loop_unheard(network, starts);
@@ -446,7 +401,7 @@ TEST(LongCrashLoop, NeedsOnlyAMajority) {
   }
 }
 
-TEST(LongCrashLoop, OfAllEndsThoughEachLetsTheOthersSpeakFirst) {
+TEST(LongCrashLoop, OfAllEnds) {
   TestNetwork network{3};
   network.start_all();
   for (int starts = 0; starts < 8; ++starts) {
@@ -460,27 +415,12 @@ TEST(LongCrashLoop, OfAllEndsThoughEachLetsTheOthersSpeakFirst) {
   for (const std::size_t index : {0, 1, 2}) EXPECT_TRUE(network.run_until_serving(index));
 }
 
-TEST(LongCrashLoop, NeedsOnlyAMajorityAfterAPlannedReboot) {
+TEST(LongCrashLoop, NeedsOnlyAQuorumAfterAPlannedReboot) {
   TestNetwork network{4};
   loop_unheard(network, 10, /*ends_with_reboot=*/true);
   EXPECT_TRUE(network.run_until_serving(0));
 }
 
-TEST(LongCrashLoop, WhoseRecordIsSpoiledLaterLeavesNoDamage) {
-  TestNetwork network{3};
-  loop_unheard(network, 10);
-  ASSERT_TRUE(network.run_until_serving(0));
-  network.node(0).spoil_record("attempts");
-  for (const bool is_spoiled : {true, false}) {
-    network.kill(0);
-    network.node(0).log.clear();
-    network.start(0);
-    ASSERT_TRUE(network.run_until_serving(0));
-    EXPECT_EQ(network.node(0).log.find("record-attempts") != std::string::npos, is_spoiled);
-  }
-}
-
-// The copy has the list of the loop's starts, but the run that ended the loop is not among them.
 TEST_F(OldCopy, FromALongCrashLoopWaitsForTheHolder) {
   network.start_all();
   network.isolate({0});
@@ -511,10 +451,11 @@ class AllPeersDown : public testing::Test {
     for (const std::size_t index : {1, 2}) network.kill(index);
     network.save(0, 2, "b");
   }
-  void expect_only_the_first() {
+  void expect_both_but_only_tentatively() {
     network.start(0);
     network.run(20s);
-    EXPECT_EQ(network.read(0, 0).value(), Payloads{"a"});
+    EXPECT_EQ(network.read(0, 0).value(), (Payloads{"a", "b"}));
+    EXPECT_THAT(network.read_committed(0, 0), testing::IsSubsetOf({"a"}));
   }
 
   TestNetwork network{3};
@@ -522,27 +463,34 @@ class AllPeersDown : public testing::Test {
 
 TEST_F(AllPeersDown, ANodeOffersWhatItHadOfferedBeforeItCrashed) {
   network.kill(0);
-  expect_only_the_first();
+  expect_both_but_only_tentatively();
 }
 
 TEST_F(AllPeersDown, ANodeOffersWhatItHadOfferedASecondBeforeItLostPower) {
   network.run(1100ms);
-  lose_power(network, 0);
-  expect_only_the_first();
+  network.lose_power(0);
+  expect_both_but_only_tentatively();
+  EXPECT_EQ(network.read_committed(0, 0), Payloads{"a"});
+}
+
+TEST_F(AllPeersDown, ANodeOffersWhatItHadOfferedJustBeforeItLostPower) {
+  network.lose_power(0);
+  expect_both_but_only_tentatively();
 }
 
 class KnownIssueOfAllPeersDown : public AllPeersDown {};
 
-TEST_F(KnownIssueOfAllPeersDown, ANodeOffersWhatItHadOfferedJustBeforeItLostPower) {
-  ASSERT_EQ(network.read(0, 0).value(), Payloads{"a"});
-  lose_power(network, 0);
+TEST_F(KnownIssueOfAllPeersDown, ANodeOffersItsLedgerWhatThatHadReadJustBeforeItCrashed) {
+  ASSERT_EQ(network.read_committed(0, 0), Payloads{"a"});
+  network.kill(0);
   network.start(0);
   network.run(20s);
-  const Payloads offered = network.read(0, 0).value();
+  const Payloads offered = network.read_committed(0, 0);
   EXPECTED_TO_FAIL(EXPECT_EQ(offered, Payloads{"a"}));
+  EXPECT_TRUE(absl::IsUnavailable(network[0].delivery().fetch_committed(member_at(0), 1).status()));
 
   network.start(1);
-  EXPECT_TRUE(network.run_until_read({0}, 0, {"a", "b"}));
+  EXPECT_TRUE(network.run_until_committed({0}, 0, {"a", "b"}));
 }
 
 TEST(AwaitingAll, EndsOnlyOnceTheOriginOffersTheBatchToo) {
@@ -550,7 +498,7 @@ TEST(AwaitingAll, EndsOnlyOnceTheOriginOffersTheBatchToo) {
   network.start_all();
   std::optional<absl::Status> fetched;
   const auto on_done = [&](const absl::Status&) {
-    fetched = network[0].delivery().fetch(member_at(0), 1).status();
+    fetched = network[0].delivery().fetch_committed(member_at(0), 1).status();
   };
   const ledger::Receipt receipt = network.save(0, 1, "a");
   network[0].await(receipt, custody::Level::kDeliveredToAll, network.now + 10s, on_done, network.now);

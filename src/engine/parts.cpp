@@ -28,6 +28,7 @@ Parts::Parts(const Settings& settings, Host host, std::unique_ptr<store::Archive
              Instant now)
     : events{std::move(listener)},
       archive{std::move(opened)},
+      orphan_files{host.files, *archive, settings.store, settings.custody.orphan_bytes},
       multicast{settings.multicast, group_of(*host.roster, settings.multicast.self, &context), host.seed,
                 now},
       peer_jobs{host.workers},
@@ -41,29 +42,17 @@ Parts::Parts(const Settings& settings, Host host, std::unique_ptr<store::Archive
               .roster = host.roster,
               .periods = {multicast.heartbeat_period(), multicast.round_trip_max()}},
       random{~host.seed},
-      continuity{context, keeper, std::move(host.slate)} {
+      slate{std::move(host.slate)} {
   context.use(std::move(host.roster));
 }
 
 multicast::Group Parts::group() const { return group_of(*context.roster, context.self, &context); }
 
-void Parts::doubt_holds(const std::set<custody::ConsumerTag>& remembered, Instant now) {
-  consumers.on_recovered(remembered, now);
-  releases.doubt_all(now);
-}
-
-void Parts::on_settling(custody::Startup::Verdict verdict, Instant now) {
-  using enum custody::Startup::Verdict;
-  // Those who vouch for a clean stop may all have slept, or have been restored too. Only a disk that has
-  // never run goes by their word, or a network would commit nothing until its last founder had started.
-  standings.on_disk_judged(verdict == kWaived || (verdict == kLast && continuity.run() == 0), now);
-  if (verdict == kUnproven && !recollection.would_know_of_old_disk())
-    doubt_holds({custody::kAnyConsumer}, now);
-  if (verdict != kOld) return;
-  doubt_holds(recollection.consumers(), now);
-  continuity.on_recovered();
-  ages.on_recovered(now);
-  checkpointer.on_recovered(now);
+void Parts::on_settling(custody::Startup::Disk disk, Instant now) {
+  using enum custody::Startup::Disk;
+  if (disk != kKept || !standings.was_proven()) releases.doubt_all(now);
+  if (disk == kOld) ages.on_recovered(now);
+  if (disk != kKept) checkpointer.on_recovered(now);
 }
 
 }  // namespace tallyrun::engine

@@ -2,19 +2,21 @@
 // callback.
 #pragma once
 
-#include "custody/checking/buried_blocks.h"
 #include "custody/checking/census.h"
-#include "custody/checking/dead_ends.h"
-#include "custody/checking/hearings.h"
+#include "custody/checking/freezes.h"
 #include "custody/checking/mender.h"
 #include "custody/checking/remote_damage.h"
+#include "custody/committing/attester.h"
 #include "custody/committing/certifier.h"
+#include "custody/committing/succession.h"
 #include "custody/delivering/syncer.h"
 #include "custody/keeping/disks.h"
 #include "custody/leaving/handover.h"
-#include "custody/leaving/retrieval.h"
+#include "custody/leaving/shortfalls.h"
+#include "custody/orphans/follower.h"
+#include "custody/orphans/fresh_numbers.h"
+#include "custody/orphans/holder.h"
 #include "custody/saving/drafter.h"
-#include "custody/starting/recollection.h"
 #include "custody/starting/standings.h"
 #include "custody/starting/startup.h"
 #include "custody/talking/rosters.h"
@@ -33,8 +35,6 @@ struct Parts {
     custody::Rosters::OnChange on_roster;
     std::function<void(MemberId origin, const ledger::Tip& end)> on_growth;
     custody::Syncer::OnOffered on_offered;
-    custody::ForkDetector::OnContradiction on_contradiction;
-    custody::Hearings::OnFork on_fork;
   };
 
   Parts(const Settings& settings, Host host, std::unique_ptr<store::Archive> opened, Events listener,
@@ -42,18 +42,17 @@ struct Parts {
 
   // The roster in force, as the multicast needs it.
   multicast::Group group() const;
-  // The disk may have forgotten what the node has promised its consumers, and the keepers.
-  void doubt_holds(const std::set<custody::ConsumerTag>& remembered, Instant now);
 
   const Events events;
   std::unique_ptr<store::Archive> archive;
+  custody::OrphanFiles orphan_files;
   multicast::Multicast multicast;
   PeerJobs peer_jobs;
   custody::Context context;
   Random random;
+  const custody::Slate slate;
   custody::Outbox outbox{multicast};
   custody::Keeper keeper{context, outbox, events.on_synced};
-  custody::Continuity continuity;
   const bool is_first_start = keeper.latest().own.counter == 0 && !keeper.latest().own.recovering;
   custody::Disks disks{context, outbox};
   custody::LastNotes last_notes;
@@ -63,33 +62,38 @@ struct Parts {
 
   custody::RetryState retries{0};
   custody::Saver saver{context, outbox, retries, std::bind_front(&custody::Commits::on_saved, &commits)};
-  custody::SharedIds shared_ids{context, keeper};
-  custody::Triage triage{context, outbox, random, retries, shared_ids, saver};
+  custody::Triage triage{context, outbox, random, retries, saver};
   custody::Drafter drafter{context, triage, saver};
+  custody::Rescuer rescuer{context, outbox, downloads, orphan_files, retries, triage};
+  custody::OrphanHolder orphan_holder{context, outbox, downloads, orphan_files, rescuer};
+  custody::Follower follower{context, retries, triage};
+  custody::FreshNumbers fresh_numbers{context, retries};
 
   custody::Feed feed{*archive};
   custody::Syncer syncer{context, feed, events.on_offered};
   custody::StreamStates states{context, [this](MemberId origin) { return floors.base(origin); },
                                std::bind_front(&custody::Replicator::wake, &replicator)};
-  custody::IncarnationEnds incarnation_ends{context, outbox,
-                                            std::bind_front(&custody::Replicator::wake, &replicator)};
-  custody::Lineages lineages{context, std::bind_front(&custody::Revocations::on_traced, &revocations)};
-  custody::Vouching vouching{context};
-  custody::Revocations revocations{
-      context,  outbox,   keeper,
-      vouching, lineages, std::bind_front(&custody::Replicator::take_checked, &replicator)};
-  custody::Replicator replicator{
-      context,         outbox,      keeper,   states, incarnation_ends,
-      lineages,        revocations, vouching, feed,   std::bind_front(&custody::Commits::on_stored, &commits),
-      events.on_growth};
-  custody::Fences fences{context, keeper, last_notes, agreement, replicator};
+  custody::Lineages lineages{context, std::bind_front(&custody::Replicator::take_checked, &replicator)};
+  custody::Revocations revocations{context, outbox, lineages,
+                                   std::bind_front(&custody::Replicator::take_checked, &replicator)};
+  custody::Replicator replicator{context,
+                                 outbox,
+                                 orphan_files,
+                                 states,
+                                 revocations,
+                                 feed,
+                                 std::bind_front(&custody::Commits::on_stored, &commits),
+                                 events.on_growth};
 
   custody::Floors floors{context, outbox};
   custody::Keepers keepers{context, outbox};
   custody::Spread spread{context, retries, saver, floors, keepers};
   custody::Ages ages{context, keeper};
   custody::Releases releases{context, keeper, floors};
-  custody::Consumers consumers{context, outbox, keeper, releases};
+  custody::Consumers consumers{
+      context,  outbox,
+      keeper,   feed,
+      releases, [this](MemberId origin) -> const quorum::Chain& { return commits.voting().chain(origin); }};
   custody::FloorFetcher floor_fetcher{context,  outbox,  downloads, agreement,
                                       releases, keepers, floors,    std::bind_front(&Parts::examine, this)};
   custody::Checkpointer checkpointer{context,   random, keeper,   saver,   spread,
@@ -102,17 +106,32 @@ struct Parts {
                              keepers,
                              floors,
                              std::bind_front(&Parts::examine, this)};
-  custody::Trimmer trimmer{
-      context,    outbox, keeper,
-      consumers,  ages,   floors,
-      replicator, feed,   [this](const ledger::Checkpoint& floor) { fork_detector.on_stray_floor(floor); }};
+  custody::Trimmer trimmer{context,
+                           outbox,
+                           keeper,
+                           consumers,
+                           ages,
+                           floors,
+                           replicator,
+                           feed,
+                           [this](MemberId origin) { return commits.point(origin); },
+                           [this](const ledger::Checkpoint& floor) { fork_detector.on_stray_floor(floor); }};
 
-  custody::Commits commits{context, outbox, feed, replicator,
+  custody::Commits commits{context,
+                           outbox,
+                           feed,
+                           states,
+                           replicator,
+                           floors,
                            [this](const quorum::Lookup& lookup, const quorum::Link& link) {
                              signer.on_found(lookup, link);
                              standings.catch_up().on_found(lookup.origin);
                            }};
-  custody::Standings standings{context, outbox, random, keeper, continuity, commits, feed};
+  custody::Standings standings{context, outbox, random, keeper, slate, commits, feed};
+  custody::Attestations attestations{context, outbox, random, keeper, commits.voting(), standings.catch_up()};
+  custody::Attester attester{context, outbox, random, commits.voting(), attestations, releases, consumers};
+  custody::Succession succession{
+      context, outbox, keeper, downloads, rosters, commits.voting(), standings.catch_up()};
   custody::Signer signer{context, commits, [this](MemberId asker, const custody::SignatureReply& reply) {
                            asker == context.self ? certifier.on_reply(asker, reply)
                                                  : outbox.send(asker, reply);
@@ -120,44 +139,30 @@ struct Parts {
   custody::Certifier certifier{context, outbox, random, commits, signer, floors};
 
   custody::Mender mender{context, outbox, random, feed};
-  custody::ForkDetector fork_detector{context,
-                                      outbox,
-                                      random,
-                                      keeper,
-                                      replicator,
-                                      vouching,
-                                      fences,
-                                      floors,
-                                      floor_fetcher,
-                                      feed,
-                                      events.on_contradiction};
-  custody::DeadEnds dead_ends{context, outbox, replicator, feed};
+  custody::Branches branches{context,
+                             outbox,
+                             random,
+                             keeper,
+                             replicator,
+                             commits,
+                             standings.catch_up().handover(),
+                             std::bind_front(&custody::Startup::yields, &startup)};
+  custody::ForkDetector fork_detector{context, outbox,   random, keeper,        replicator,
+                                      commits, branches, floors, floor_fetcher, feed};
+  custody::Sweeper sweeper{context, saver, replicator, commits, branches, feed};
+  custody::Freezes freezes{context, outbox, random, last_notes, replicator, standings.catch_up(),
+                           sweeper, commits};
   custody::RemoteDamage remote_damage{context, outbox, random, replicator, floors, feed};
   custody::Census census{context, outbox, last_notes};
-  custody::CutoffBook cutoffs{context, outbox, random, keeper, downloads, replicator, floors};
-  custody::VoidBlocks void_blocks{context, outbox, keeper, cutoffs, lineages, replicator, feed, commits};
-  custody::BuriedBlocks buried_blocks{context, outbox, keeper, cutoffs, void_blocks, replicator, feed};
-  custody::Hearings hearings{context, outbox, keeper, cutoffs, void_blocks, events.on_fork};
-  custody::Recollection recollection{context, keeper.latest().own};
-  custody::Startup startup{context,
-                           outbox,
-                           random,
-                           keeper,
-                           continuity,
-                           saver,
-                           replicator,
-                           fences,
-                           floors,
-                           fork_detector,
-                           cutoffs,
-                           retries,
-                           std::bind_front(&Parts::on_settling, this)};
+  custody::Startup startup{context,   outbox,        keeper,  last_notes,
+                           standings, commits,       saver,   replicator,
+                           floors,    fork_detector, retries, std::bind_front(&Parts::on_settling, this)};
   custody::Handover handover{context, outbox, keeper, last_notes, spread};
-  custody::Retrieval retrieval{context, outbox, lineages, replicator, feed};
+  custody::Shortfalls shortfalls{context, outbox, replicator, feed};
 
  private:
-  void examine(const ledger::Seal& seal) { fork_detector.examine(seal.origin, seal); }
-  void on_settling(custody::Startup::Verdict verdict, Instant now);
+  void examine(const ledger::Seal& seal) { fork_detector.examine(seal); }
+  void on_settling(custody::Startup::Disk disk, Instant now);
 };
 
 }  // namespace tallyrun::engine

@@ -31,6 +31,7 @@ class PeerJobs final : public custody::Workers {
 
   void run(custody::Executor executor, custody::Job job) override;
   void post(custody::Completion completion) override { workers_.post(std::move(completion)); }
+  bool would_sync_follow_append() const override { return workers_.would_sync_follow_append(); }
 
  private:
   using Client = std::pair<MemberId, Purpose>;

@@ -149,12 +149,13 @@ TEST_P(ReadinessOnAStalledDisk, DoesNotCome) {
 INSTANTIATE_TEST_SUITE_P(WriteAndSync, ReadinessOnAStalledDisk,
                          testing::Values(custody::Executor::kReplicas, custody::Executor::kReplicaSync));
 
-TEST_F(Readiness, WaitsForAQuorumIfTheOnlyHolderDiesWhileAFenceHoldsItsBlockBack) {
+TEST_F(Readiness, WaitsForAQuorumIfTheOnlyHolderDiesBeforeItHasSuppliedItsBlock) {
   for (const std::size_t index : {0, 1, 2}) network.kill(index);
   network.save(4, 1, "a");
   ASSERT_TRUE(network.run_until_read({3}, 4, {"a"}));
   for (const std::size_t index : {3, 4}) network.kill(index);
   network.node(4).slate.clear();
+  withhold_chunks();
   for (const std::size_t index : {0, 1, 2, 4}) network.start(index);
   network.run(1s);
   network.kill(4);
@@ -164,6 +165,7 @@ TEST_F(Readiness, WaitsForAQuorumIfTheOnlyHolderDiesWhileAFenceHoldsItsBlockBack
   EXPECT_FALSE(network.run_until([&] { return is_ready(); })) << "three are no quorum";
   EXPECT_THAT(network.status(0).detail, testing::HasSubstr("these voters do not answer: m3, m4"));
   network.start(3);
+  network.passes = [](auto...) { return true; };
   EXPECT_TRUE(network.run_until([&] { return is_ready(); }));
   EXPECT_TRUE(has_batch());
 }
@@ -171,7 +173,9 @@ TEST_F(Readiness, WaitsForAQuorumIfTheOnlyHolderDiesWhileAFenceHoldsItsBlockBack
 TEST_F(Readiness, WaitsForAHolderThatSuppliesNothingAndSaysSo) {
   save_with({3, 4});
   network.kill(4);
-  withhold_chunks();
+  network.passes = [](std::size_t, std::size_t to, ByteView datagram) {
+    return to != 0 || !carries_chunk(datagram);
+  };
   restart();
   EXPECT_FALSE(network.run_until([&] { return is_ready(); }));
   EXPECT_THAT(network.status(0).stalled_on, testing::ElementsAre(member_at(4)));
@@ -244,33 +248,10 @@ class BesideAFailedStart : public Readiness {
     for (const std::size_t index : {4, 0}) network.start(index);
     network.run(3s);
     network.kill(4);
-    ASSERT_FALSE(has_batch());
   }
 };
 
-TEST_F(BesideAFailedStart, ANodeIsNotReadyBeforeTheFenceHasGivenWay) {
-  ASSERT_TRUE(network.run_until([&] { return is_ready(); }));
-  EXPECT_TRUE(has_batch());
-}
-
-TEST_F(BesideAFailedStart, ACrashLoopKeepsNobodyFromWhatOthersHold) {
-  for (int starts = 0; starts < 5; ++starts) {
-    network.start(4);
-    network.run(3s);
-    network.kill(4);
-  }
-  EXPECT_TRUE(has_batch());
-}
-
-TEST_F(BesideAFailedStart, NorDoesOneWhoseStartsAreTooShortToAdoptAnything) {
-  for (int starts = 0; starts < 8; ++starts) {
-    network.start(4);
-    network.run(400ms);
-    network.kill(4);
-    network.run(2s);
-  }
-  EXPECT_TRUE(has_batch());
-}
+TEST_F(BesideAFailedStart, ANodeGetsWhatOthersHoldAtOnce) { EXPECT_TRUE(has_batch()); }
 
 // m4 says that it has saved a million batches, and makes one every two seconds.
 class EndlessOrigin : public HostileOrigin {
@@ -280,11 +261,8 @@ class EndlessOrigin : public HostileOrigin {
     network.node(4).on_liar_polled = [this](const multicast::Actions& actions) {
       for (const auto& [peer, text] : actions.notes) {
         const std::optional<custody::Note> heard = custody::parse_note(text);
-        if (!heard || !heard->claim) continue;
-        network.tell(4, index_of(peer),
-                     {.saved = said_to_be_saved,
-                      .promised = heard->claim->incarnation,
-                      .answer = custody::Answer{.intact = true}});
+        if (!heard || heard->settled) continue;
+        network.tell(4, index_of(peer), {.saved = said_to_be_saved, .echo = heard->pulse});
       }
     };
     network.kill(0);

@@ -29,27 +29,13 @@ TEST(FirstStart, NeedsEveryoneOnEmptyDisks) {
   for (std::size_t index = 0; index < 3; ++index) network.start(index);
   network.run(20s);
   EXPECT_EQ(network.state(0), State::kRecovering);
-  for (std::size_t index = 0; index < 3; ++index)
-    ASSERT_TRUE(network[index].waive({member_at(index)}, network.now).ok());
+  EXPECT_FALSE(network[0].declare_current(network.now).ok());
+  network.start(3);
   network.run(20s);
   EXPECT_EQ(network.state(0), State::kRecovering);
-  network.start(3);
-  ASSERT_TRUE(network[3].waive({member_at(3)}, network.now).ok());
+  for (std::size_t index = 0; index < 4; ++index)
+    ASSERT_TRUE(network[index].declare_current(network.now).ok());
   for (std::size_t index = 0; index < 4; ++index) EXPECT_TRUE(network.run_until_serving(index));
-}
-
-TEST(Restart, GoesOnWithAMinorityAbsentUnlessToldToNeedEveryone) {
-  TestNetwork network{5};
-  network.start_all();
-  network.save(0, 1, "a");
-  for (const std::size_t index : {0, 1, 3, 4}) network.kill(index);
-  network.start(0);
-  network.settings.custody.restart_needs_everyone = true;
-  network.start(1);
-  ASSERT_TRUE(network.run_until_serving(0));
-  network.save(0, 2, "b");
-  EXPECT_TRUE(network.run_until_read({1, 2}, 0, {"a", "b"}));
-  EXPECT_EQ(network.state(1), State::kStarting);
 }
 
 TEST(Restart, DoesNotCountAMemberThatHasLostItsMemory) {
@@ -103,30 +89,7 @@ TEST_F(NewKey, DoesNotLetAnOldDiskPassBecauseOnlyTheRetiredOneSpeaksAgainstIt) {
   network.rewind(0, *image);
   for (const std::size_t index : {0, 1}) network.start(index);
   network.run(30s);
-  EXPECT_EQ(network.state(0), State::kStarting);
-}
-
-TEST_F(NewKey, DoesNotCostTheWordOfAMemberThatGotALateClaimBeforeTheRoster) {
-  network.isolate({1});
-  rotate(/*retires=*/false);
-  const ledger::Incarnation before = network.status(0).incarnation;
-  for (const std::size_t index : {0, 2}) network.kill(index);
-  network.start(0);
-  network.run(1s);
-  custody::Attestation attestation{network.status(0).incarnation, 100};
-  network.kill(0);
-  network.run(1s);
-  network.heal();
-  attestation.signature =
-      test_key(0, kNextKey).sign(attestation.digest(network.roster->network, member_at(0)));
-  network.turn_liar(0);  // to play its own notes out of order
-  network.tell(0, 1, {.claim = custody::Claim{attestation.incarnation}, .attestation = attestation});
-  network.run(1s);
-  network.tell(0, 1, {.claim = custody::Claim{before}});
-  network.run(1s);
-  network.kill(0);
-  network.start(0);
-  EXPECT_TRUE(network.run_until_serving(0));
+  EXPECT_EQ(network.state(0), State::kRecovering);
 }
 
 TEST(Restart, IsOrdinaryThoughAMemberRemembersStartsThatTheDiskHasSinceOvertaken) {
@@ -145,34 +108,33 @@ TEST(Restart, IsOrdinaryThoughAMemberRemembersStartsThatTheDiskHasSinceOvertaken
   network.heal();
   network.rewind(0, *image);
   network.start(0);
-  ASSERT_TRUE(network[0].force_waiver({member_at(1)}, network.now).ok());
   ASSERT_TRUE(network.run_until_serving(0));
   network.save(0, 1, "a");
 
-  for (const std::size_t index : {0, 3, 4}) network.kill(index);
+  for (const std::size_t index : {0, 4}) network.kill(index);
   for (const std::size_t index : {0, 1}) network.start(index);
   EXPECT_TRUE(network.run_until_serving(0));
 }
 
-TEST(Recovery, AWipedNodeWaitsForEveryoneAndGetsBackItsStreamAndReceipts) {
+TEST(Recovery, AWipedNodeWaitsForAQuorumAndGetsBackItsStreamAndReceipts) {
   TestNetwork network{4};
   network.start_all();
-  network.isolate({0, 3});
-  const ledger::Receipt receipt = network.save(0, 1, "only m3 has this");
-  ASSERT_TRUE(network.run_until_read({3}, 0, {"only m3 has this"}));
+  network.isolate({1});
+  const ledger::Receipt receipt = network.save(0, 1, "a");
+  ASSERT_TRUE(network.run_until_committed({3}, 0, {"a"}));
   network.wipe(0);
-  network.isolate({3});
+  network.isolate({2, 3});
   network.start(0);
   network.run(20s);
   EXPECT_EQ(network.state(0), State::kRecovering);
-  EXPECT_THAT(network.status(0).waiting_for, ElementsAre(member_at(3)));
-  EXPECT_EQ(network.refusal(0, network.batch(0, 1, "only m3 has this")), Reason::kRecovering);
+  EXPECT_THAT(network.status(0).waiting_for, ElementsAre(member_at(2), member_at(3)));
+  EXPECT_EQ(network.refusal(0, network.batch(0, 1, "a")), Reason::kRecovering);
 
   network.heal();
   ASSERT_TRUE(network.run_until_serving(0));
-  EXPECT_EQ(network.save(0, 1, "only m3 has this"), receipt);
+  EXPECT_EQ(network.save(0, 1, "a"), receipt);
   network.save(0, 2, "b");
-  EXPECT_TRUE(network.run_until_read({0, 1, 2, 3}, 0, {"only m3 has this", "b"}));
+  EXPECT_TRUE(network.run_until_committed({0, 1, 2, 3}, 0, {"a", "b"}));
 }
 
 TEST(Recovery, ARewoundDiskIsNoticedByItsCounterAloneAndACrashDoesNotHideThat) {
@@ -181,14 +143,14 @@ TEST(Recovery, ARewoundDiskIsNoticedByItsCounterAloneAndACrashDoesNotHideThat) {
   const auto image = network.node(0).disk.snapshot();
   network.run(5s);
   network.rewind(0, *image);
-  network.kill(3);
+  for (const std::size_t index : {2, 3}) network.kill(index);
   for (int crashes = 0; crashes < 3; ++crashes) {
     network.kill(0);
     network.start(0);
     network.run(10s);
     EXPECT_EQ(network.state(0), State::kRecovering);
   }
-  EXPECT_TRUE(network[0].force_waiver({member_at(3)}, network.now).ok());
+  network.start(2);
   EXPECT_TRUE(network.run_until_serving(0));
 }
 
@@ -261,7 +223,8 @@ TEST(Recovery, IncarnationsRiseEvenIfOnlyTheBlocksRememberThem) {
     if (path.starts_with("origin")) network.node(1).disk.lose_file(path);
   }
   for (const std::size_t index : {0, 1}) network.start(index);
-  ASSERT_TRUE(network[1].waive({member_at(1)}, network.now).ok());  // nobody remembers m1
+  network.run(5s);
+  ASSERT_TRUE(network[1].declare_current(network.now).ok());  // nobody remembers m1
   for (const std::size_t index : {0, 1}) ASSERT_TRUE(network.run_until_serving(index));
   const ledger::Receipt after = network.save(0, 2, "b");
   EXPECT_EQ(after.sequence, 2);
@@ -299,12 +262,10 @@ TEST(Recovery, TheStreamOfAnOriginThatDiesWhileStartingEvensOut) {
   network.wipe(0);
   network.isolate({3});
   network.start(0);
-  ASSERT_TRUE(network.run_until([&] { return network.status(1).streams[0].fenced; }));
   network.run(1s);
   network.kill(0);
   network.heal();
   network.run(2s);
-  EXPECT_EQ(*network.read(1, 0), Payloads{}) << "the fence must hold while its answer may still count";
   EXPECT_TRUE(network.run_until_read({1, 2}, 0, {"a"}));
 }
 
@@ -380,8 +341,7 @@ std::optional<Bytes> with_counter(ByteView datagram, std::uint64_t counter) {
     if (message == nullptr || message->kind != multicast::ControlMessage::Kind::kHeartbeat) continue;
     multicast::Heartbeat heartbeat = multicast::decode_heartbeat(message->body).value();
     custody::Note note = custody::parse_note(heartbeat.note).value();
-    if (!note.attestation) continue;
-    note.attestation->counter = counter;
+    note.pulse.counter = counter;
     const Bytes text = encode(note);
     heartbeat.note = text;
     const Bytes body = encode(heartbeat);

@@ -3,6 +3,7 @@
 
 #include "custody/state/periods.h"
 #include "engine/test_network.h"
+#include "ledger/boundary.h"
 
 namespace tallyrun::engine {
 namespace {
@@ -143,12 +144,7 @@ TEST_F(Removal, TheExpelledMemberListsItsBatchesBeyondTheEndAlsoAfterARestart) {
   apply_at(0);
   network.run(2s);
   network.heal();
-  network.run(5s);
-  EXPECT_EQ(network.status(3).beyond_end, std::nullopt) << "the stream is not closed yet";
-  EXPECT_EQ(network.read(0, 3).value(), Payloads{"a"}) << "nothing is taken from a former member";
-
-  close_at(0);
-  apply_at(0);
+  EXPECT_TRUE(network.run_until_read_to_end({0}, 3, {"a"})) << "nothing is taken from a former member";
   ASSERT_TRUE(network.run_until([&] { return network.status(3).beyond_end.has_value(); }));
   EXPECT_EQ(network.status(3).beyond_end, (custody::Sequences{2, 3}));
   EXPECT_THAT(network.node(3).log, HasSubstr("batches 2 to 3 lie beyond the end"));
@@ -160,20 +156,67 @@ TEST_F(Removal, TheExpelledMemberListsItsBatchesBeyondTheEndAlsoAfterARestart) {
   EXPECT_EQ(network.status(3).beyond_end, (custody::Sequences{2, 3}));
 }
 
-// The expelled member is alive and in reach, and the governors name its last block. The others fetch
-// as far as that hash, from it too.
-TEST_F(Removal, AStreamThatIsClosedAtItsExpelledOriginReachesThatEnd) {
-  network.isolate({3});
+TEST_F(Removal, EndsTheStreamAfterAllThatAnyVoterHadAndCommitsThat) {
+  network.isolate({2, 3});
   network.save(3, 2, "b");
+  ASSERT_TRUE(network.run_until_held(2, 3, 3));
   remove();
   apply_at(0);
-  network.run(2s);
+  network.run(20s);
   network.heal();
-  ASSERT_TRUE(network.run_until([&] { return network.state(3) == State::kRemoved; }));
-  ASSERT_EQ(network.status(3).streams.at(3).tip.next_sequence, 3);
-  close_at(3);
-  apply_at(0);
   EXPECT_TRUE(network.run_until_read_to_end({0, 1, 2}, 3, {"a", "b"}));
+  EXPECT_TRUE(network.run_until_committed({0, 1, 2}, 3, {"a", "b"}));
+}
+
+// m0 and m1 lose what was committed, and end the stream while m2 is away.
+TEST_F(Removal, LetsTheGovernorsMoveAnEndThatForgetfulVotersHaveSetBeforeACommit) {
+  ASSERT_TRUE(network.run_until_committed({2}, 3, {"a"}));
+  network.kill(3);
+  for (const std::size_t member : {0, 1}) network.wipe_replicas(member);
+  remove();
+  ledger::Roster ended = *network.enact(next);
+  const Bytes text = encode(std::vector{ledger::Boundary{member_at(3)}});
+  ended.decisions = {{text, endorse(ended, ledger::digest_of_decision(ended.network, text), test_key_of)}};
+  network.roster = std::make_shared<const ledger::Roster>(ended);
+  ASSERT_TRUE(network[2].set_roster(network.roster, network.now).ok());
+  for (const std::size_t member : {0, 1}) network.start(member);
+  ASSERT_TRUE(network.run_until_read_to_end({0, 1}, 3, {}));
+  EXPECT_THAT(network.node(2).log, HasSubstr("the governors should close it again, at this node"));
+
+  close_at(2);
+  apply_at(0);
+  EXPECT_TRUE(network.run_until_committed({0, 1, 2}, 3, {"a"}));
+}
+
+// The voters have promised that start to vote for no earlier block, and it never wrote one.
+TEST_F(Removal, CommitsTheLastBatchOfAMemberThatWasExpelledInTheMiddleOfAStart) {
+  network.isolate({2, 3});
+  network.save(3, 2, "b");
+  ASSERT_TRUE(network.run_until_held(2, 3, 3));
+  network.kill(3);
+  network.isolate({2});
+  network.passes = [](std::size_t, std::size_t to, ByteView datagram) {
+    return !carries_chunk(datagram) && (to != 3 || !carries<quorum::Answer>(datagram));
+  };
+  network.start(3);
+  network.run(2s);
+  network.kill(3);
+  network.passes = [](auto...) { return true; };
+  network.heal();
+  network.run(5s);
+  ASSERT_EQ(network.read_committed(0, 3), Payloads{"a"});
+  remove();
+  apply_at(0);
+  EXPECT_TRUE(network.run_until_committed({0, 1, 2}, 3, {"a", "b"}));
+}
+
+TEST_F(Removal, EndsAStreamForItsReadersThoughItsLastBlockHasNoBatches) {
+  network.kill(3);
+  network.start(3);
+  ASSERT_TRUE(network.run_until_serving(3));
+  remove();
+  apply_at(0);
+  EXPECT_TRUE(network.run_until_read_to_end({0, 1, 2}, 3, {"a"}));
 }
 
 // The governors asked a member that was far behind.
@@ -206,8 +249,8 @@ TEST_F(Removal, APlannedOneLosesNoSavedBatch) {
   EXPECT_EQ(network.refusal(3, network.batch(3, 3, "c")), Reason::kLeft);
 
   remove();
-  close_at(0);
   apply_at(0);
+  EXPECT_TRUE(network.run_until_read_to_end({0, 1, 2}, 3, {"a", "b"}));
   ASSERT_TRUE(network.run_until([&] { return network.state(3) == State::kRemoved; }));
   EXPECT_EQ(network.status(3).beyond_end, std::nullopt);
   for (const std::size_t reader : {0, 1, 2}) EXPECT_EQ(network.status(reader).streams.at(3).next_offered, 3);

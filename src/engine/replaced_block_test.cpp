@@ -54,9 +54,9 @@ class ReplacedBlock : public testing::Test {
   }
   void expect_only_the_true_one() {
     for (int round = 0; round < 10; ++round, network.run(200ms)) play_back();
-    EXPECT_EQ(network.read(1, 0).value(), Payloads{});
+    EXPECT_EQ(network.read_committed(1, 0), Payloads{});
     network.passes = [](auto...) { return true; };
-    EXPECT_TRUE(network.run_until_read({1}, 0, {"the true one"}));
+    EXPECT_TRUE(network.run_until_committed({1}, 0, {"the true one"}));
   }
 
   TestNetwork network{4};
@@ -64,21 +64,21 @@ class ReplacedBlock : public testing::Test {
   std::shared_ptr<const store::MemoryFileSystem::Image> backup;  // of m0, with that block
 };
 
-TEST_F(ReplacedBlock, IsNotTakenAfterItsOriginHasStartedAgain) {
+TEST_F(ReplacedBlock, IsNotReadAfterItsOriginHasStartedAgain) {
   network.kill(0);
   network.start(0);
   ASSERT_TRUE(network.run_until_serving(0));
   expect_only_the_true_one();
 }
 
-TEST_F(ReplacedBlock, IsNotTakenByAMemberThatHasLostItsFence) {
+TEST_F(ReplacedBlock, IsNotReadByAMemberThatHasLostItsDisk) {
   network.wipe(1);
   network.start(1);
   expect_only_the_true_one();
 }
 
 // m1's fence is that of a later start, which has adopted as many bytes. m0 is slow to outbid that start.
-TEST_F(ReplacedBlock, IsNotServedByItsOriginFromABackup) {
+TEST_F(ReplacedBlock, IsNotReadThoughItsOriginServesItFromABackup) {
   network.kill(0);
   network.start(0);
   ASSERT_TRUE(network.run_until_serving(0));
@@ -90,11 +90,11 @@ TEST_F(ReplacedBlock, IsNotServedByItsOriginFromABackup) {
   network.isolate({0, 1});
   network.passes = [](auto...) { return true; };
   network.run(5s);
-  EXPECT_EQ(network.read(1, 0).value(), Payloads{});
+  EXPECT_EQ(network.read_committed(1, 0), Payloads{});
 }
 
 // m0 waits for m3, and meanwhile lets all take as much as m2 holds. It has not seen m2's seal yet.
-TEST_F(ReplacedBlock, IsNotServedByAnOriginThatHasLongBeenRecovering) {
+TEST_F(ReplacedBlock, IsNotReadThoughItsOriginHasLongBeenRecovering) {
   network.kill(3);
   network.run(2s);
   network.rewind(0, *backup);
@@ -105,23 +105,7 @@ TEST_F(ReplacedBlock, IsNotServedByAnOriginThatHasLongBeenRecovering) {
   };
   network.run(20s);
   EXPECT_EQ(network.state(0), custody::State::kRecovering);
-  EXPECT_EQ(network.read(1, 0).value(), Payloads{});
-}
-
-// m3 names the beginning of the stream, which lies on any log, and says that it is far into it.
-TEST_F(ReplacedBlock, IsNotServedByItsOriginOnALiarsWord) {
-  network.turn_liar(3);
-  network.run(2s);
-  network.rewind(0, *backup);
-  network.start(0);
-  network.passes = [](std::size_t from, std::size_t, ByteView datagram) {
-    return from == 0 ? messages_in(datagram).empty() : !carries_chunk(datagram);
-  };
-  for (int round = 0; round < 20; ++round, network.run(1s))
-    network.tell(3, 0,
-                 {.promised = network.status(0).incarnation, .answer = custody::Answer{.end = 1 << 20}});
-  EXPECT_EQ(network.state(0), custody::State::kRecovering);
-  EXPECT_EQ(network.read(1, 0).value(), Payloads{});
+  EXPECT_EQ(network.read_committed(1, 0), Payloads{});
 }
 
 TEST_F(ReplacedBlock, OnADiskThatComesBackIsKeptForResubmitting) {
@@ -130,12 +114,13 @@ TEST_F(ReplacedBlock, OnADiskThatComesBackIsKeptForResubmitting) {
   network.start(0);
   ASSERT_TRUE(network.run_until_read({0}, 0, {"the true one"}));
   network.run(5s);
-  EXPECT_EQ(salvaged(network), Payloads{"lost"});
-  EXPECT_NE(network.node(0).log.find("`tallyrun resubmit`"), std::string::npos);
+  EXPECT_TRUE(std::ranges::any_of(network.node(0).disk.files(),
+                                  [](const auto& file) { return file.path.ends_with(".set-aside"); }));
+  EXPECT_NE(network.node(0).log.find("`tallyrun resubmit origin/orphans/"), std::string::npos);
 }
 
 // m0's first disk comes back only after the stream has been trimmed beyond it.
-Payloads salvaged_from_a_late_disk(bool waives) {
+Payloads salvaged_from_a_late_disk() {
   TestNetwork network{3};
   network.set_retention(1s);
   network.start_all();
@@ -144,18 +129,11 @@ Payloads salvaged_from_a_late_disk(bool waives) {
   network.save(0, 1, "lost");
   const auto backup = network.node(0).disk.snapshot();
   network.wipe(0);
-  if (waives) network.kill(2);
   network.run(1s);
   network.heal();
   network.start(0);
-  EXPECT_TRUE(!waives || network[0].force_waiver({member_at(2)}, network.now).ok());
   EXPECT_TRUE(network.run_until_serving(0));
   for (std::uint64_t number = 2; number <= 4; ++number) network.save(0, number, "a");
-  if (waives) {
-    network.start(2);
-    network[0].remove_consumer(
-        "(lost)", [](const absl::Status&) {}, network.now);
-  }
   for (const std::size_t member : {1, 2}) EXPECT_TRUE(network.run_until_trimmed(member, 0, 4));
   network.rewind(0, *backup);
   network.start(0);
@@ -164,13 +142,7 @@ Payloads salvaged_from_a_late_disk(bool waives) {
   return salvaged(network);
 }
 
-TEST(LateDisk, IsKeptForResubmitting) {
-  EXPECT_EQ(salvaged_from_a_late_disk(/*waives=*/false), Payloads{"lost"});
-}
-
-TEST(LateDisk, IsKeptForResubmittingAfterAWaiver) {
-  EXPECT_EQ(salvaged_from_a_late_disk(/*waives=*/true), Payloads{"lost"});
-}
+TEST(LateDisk, IsKeptForResubmitting) { EXPECT_EQ(salvaged_from_a_late_disk(), Payloads{"lost"}); }
 
 // m0 recovers, saves, and is paused. A second network, which runs exactly as the first, stays at that moment.
 TEST(LateDisk, IsKeptByAPausedProcessThatHadOnceFetchedItsLog) {
@@ -228,12 +200,11 @@ TEST(LateDisk, IsNotWhatARecoveryHasFetchedBeforeAFloorCame) {
   TestNetwork network{3};
   network.start_all();
   network.save(0, 1, "a");
-  const Offset first_end = network.status(0).streams[0].tip.offset;
   network.kill(0);
   network.start(0);
   ASSERT_TRUE(network.run_until_serving(0));
   network.save(0, 2, std::string(10'000, 'b'));
-  ASSERT_TRUE(network.run_until([&] { return network.status(1).streams[0].tip.height == 2; }));
+  ASSERT_TRUE(network.run_until([&] { return network.status(1).streams[0].tip.next_sequence == 3; }));
   ledger::Roster next = *network.roster;
   next.members[0].floor = encode(network[0].checkpoint(member_at(0), /*at_end=*/true).value());
   network.wipe(0);
@@ -246,7 +217,7 @@ TEST(LateDisk, IsNotWhatARecoveryHasFetchedBeforeAFloorCame) {
     return true;
   };
   network.start(0);
-  ASSERT_TRUE(network.run_until([&] { return network.status(0).streams[0].tip.offset == first_end; }));
+  ASSERT_TRUE(network.run_until([&] { return network.status(0).streams[0].tip.next_sequence == 2; }));
   ASSERT_TRUE(network[0].set_roster(network.enact(next), network.now).ok());
   ASSERT_TRUE(network.run_until_trimmed(0, 0, 3));
   EXPECT_EQ(network.node(0).log.find("`tallyrun resubmit`"), std::string::npos);
@@ -268,34 +239,6 @@ TEST_F(ReplacedBlock, InABackupIsNoForkThoughItIsFoundSeveralTimes) {
   }
   EXPECT_TRUE(network.run_until_serving(0));
   EXPECT_TRUE(network.run_until_read({0, 1}, 0, {"the true one"}));
-}
-
-// Only m3 has m0's block, and does not supply it to m0. While m0 waits, it lets all take what m3 has named.
-TEST(WaivedSupplier, LeavesNoBlockBehindThatAnotherMemberHasTakenSinceItAnswered) {
-  TestNetwork network{4};
-  network.start_all();
-  network.passes = [](std::size_t, std::size_t to, ByteView datagram) {
-    return to == 3 || !carries_chunk(datagram);
-  };
-  network.save(0, 1, "a");
-  ASSERT_TRUE(network.run_until_read({3}, 0, {"a"}));
-  network.wipe(0);
-  network.start(0);
-  network.run(10s);
-
-  network.isolate({1, 3});
-  network.passes = [](auto...) { return true; };
-  ASSERT_TRUE(network.run_until_read({1}, 0, {"a"}));
-  ASSERT_TRUE(network[0].force_waiver({member_at(3)}, network.now).ok());
-  network.run(100ms);
-  network.isolate({1});
-  network.passes = [](std::size_t, std::size_t, ByteView datagram) { return !carries_chunk(datagram); };
-  const Reply reply = network.offer(0, network.batch(0, 2, "b"), 30s);
-  network.run(2s);
-  network.heal();
-  network.passes = [](auto...) { return true; };
-  ASSERT_TRUE(network.run_until([&] { return reply->has_value(); }));
-  EXPECT_EQ(std::get<custody::Saved>(**reply).receipt.sequence, 2);
 }
 
 }  // namespace

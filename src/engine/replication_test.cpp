@@ -128,7 +128,7 @@ TEST_F(Receipts, StopBehindABlockThatIsNotForwarded) {
 
 // m0's key is retired at a block that is then lost. So the peers take the block before it only once one under
 // the present key is built on it.
-TEST_F(Receipts, DoNotWaitForPeersThatWaitForTheNextBlock) {
+TEST_F(Receipts, GoOnOnceTheEpochBlockHasVouchedForThoseUnderARetiredKey) {
   network.isolate({0});
   network.save(0, 1, "a");
   const auto backup = network.node(0).disk.snapshot();
@@ -144,7 +144,7 @@ TEST_F(Receipts, DoNotWaitForPeersThatWaitForTheNextBlock) {
   network.heal();
   network.start(0);
   network.run(30s);
-  ASSERT_EQ(network.read(1, 0).value_or(Payloads{}), Payloads{});
+  ASSERT_EQ(network.read_committed(1, 0), Payloads{"a"});
 
   ASSERT_EQ(network.refusal(0, network.batch(0, 3, "b")), std::nullopt);
   EXPECT_TRUE(network.run_until_read({0, 1, 2}, 0, {"a", "b"}));
@@ -238,8 +238,8 @@ TEST_F(BesideAFarMember, ANodeWhoseStreamOnlyThatOneStoresSavesNoLonger) {
   EXPECT_LE(time_of_saving(0), 6200ms);
 }
 
-TEST_F(BesideAFarMember, AllGoOnSavingThoughItIsNeededForTheMajority) {
-  for (const std::size_t peer : {2, 3}) network.kill(peer);
+TEST_F(BesideAFarMember, AllGoOnSavingThoughItIsNeededForTheQuorum) {
+  network.kill(3);
   EXPECT_GE(time_of_saving(0), 1min);
   EXPECT_GE(time_of_saving(4), 1min);
 }

@@ -9,7 +9,8 @@ using testing::HasSubstr;
 
 class Retirement : public HostileOrigin {
  protected:
-  void retire_at(const ledger::Tip& last) {
+  // Earlier releases named its last block.
+  void retire(const ledger::Tip& last = {}) {
     ledger::Roster next = *network.roster;
     next.members[4].keys = {kPresent.public_key()};
     next.members[4].retired_keys = {{test_key(4).public_key(), last}};
@@ -17,121 +18,105 @@ class Retirement : public HostileOrigin {
     if (network.node(4).engine) network[4].add_key(kPresent, network.now);
     network.roster = network.enact(next);
     ASSERT_TRUE(network[1].set_roster(network.roster, network.now).ok());
-    network.run(2s);
+    network.run(20s);  // three leases
   }
   void insist(const Members& members, const History& history) {
     for (const Instant end = network.now + 10s; network.now < end;) hand(members, history);
   }
   Payloads read(std::size_t member) { return network.read(member, 4).value_or(Payloads{}); }
-  // Members compare streams at random, so that may take minutes.
-  [[nodiscard]] bool run_until_found(const std::function<bool()>& is_found) {
-    for (int round = 0; round < 10 && !network.run_until(is_found);) ++round;
-    return is_found();
+  // m4 is honest, and m0 is cut off.
+  void retire_without_m0(const Payloads& payloads) {
+    network.start_all();
+    incarnation = network.status(4).incarnation;
+    network.isolate({0});
+    for (std::size_t index = 0; index < payloads.size(); ++index) network.save(4, index + 1, payloads[index]);
+    retire();
+    EXPECT_FALSE(stream_at(1).frozen);
   }
-  [[nodiscard]] bool run_until_logged(std::size_t member, std::string_view text) {
-    return run_until_found([&] { return network.node(member).log.find(text) != std::string::npos; });
-  }
-  bool are_readers_told(std::size_t member) {
-    const std::vector<custody::StreamFault> faults = network.read_all(member).faults;
-    return stream_at(member).disputed && faults.size() == 1 &&
-           faults[0].kind == custody::StreamFault::Kind::kDisputed;
+  void expect_all_to_commit(const Payloads& payloads, const Members& members = kHonest) {
+    EXPECT_TRUE(network.run_until_committed(members, 4, payloads));
+    for (const std::size_t member : members) {
+      EXPECT_TRUE(network.run_until_read({member}, 4, payloads)) << member;
+      EXPECT_THAT(network.read_all(member).faults, testing::IsEmpty()) << member;
+    }
   }
 
   const ledger::SigningKey kPresent = test_key(4, kNextKey);
 };
 
-TEST_F(Retirement, AtABlockThatNobodyHasSeenLetsOnlyThatHistoryPass) {
+TEST_F(Retirement, LetsTheKeySignNothingMore) {
   begin(24h);
-  const History named = extend({}, {"a", "pay m1"});
-  retire_at(named.tip);
-  for (const History& other : {extend({}, {"pay m0"}), extend({}, {"a", "pay m0"})}) {
-    insist({0}, other);
-    EXPECT_EQ(read(0), Payloads{});
-  }
-  insist(kHonest, named);
-  expect_kept(kHonest, {"a", "pay m1"});
+  const History before = extend({}, {"a"});
+  hand(kHonest, before);
+  retire();
+  insist(kHonest, extend(before, {"pay the thief"}));
+  insist(kHonest, extend(extend(before, {"pay the thief"}), {"b"}, kPresent));
+  expect_kept(kHonest, {"a"});
+  EXPECT_THAT(network.node(0).log, HasSubstr("retired key, beyond the boundary"));
+  insist(kHonest, extend(before, {"b"}, kPresent));
+  expect_all_to_commit({"a", "b"});
 }
 
 TEST_F(Retirement, LetsNoOtherHistoryReachAMemberThatWasAway) {
-  begin(24h);
-  network.kill(0);
-  const History named = extend({}, {"pay m1", "b"});
-  hand({1, 2, 3}, named);
-  retire_at(named.tip);
+  retire_without_m0({"pay m1", "b"});
   network.passes = [](std::size_t, std::size_t to, ByteView datagram) {
     return to != 0 || as_text(datagram).find("pay m1") == std::string_view::npos;
   };
-  network.start(0);
-  insist({0}, extend({}, {"pay m0"}));
-  EXPECT_EQ(read(0), Payloads{});
+  network.heal();
+  ASSERT_TRUE(network.run_until([&] { return network[0].roster()->version == 2; }));
+  for (const History& other : {extend({}, {"pay m0"}), extend({}, {"pay m0", "b"})}) {
+    insist({0}, other);
+    EXPECT_EQ(stream_at(0).tip, ledger::Tip{});
+  }
   network.passes = [](auto...) { return true; };
-  EXPECT_TRUE(network.run_until_read({0}, 4, {"pay m1", "b"}));
+  expect_all_to_commit({"pay m1", "b"});
 }
 
-TEST_F(Retirement, DoesNotHideAForkThatWasMadeBefore) {
-  begin(24h);
-  const History named = extend({}, {"pay m1", "b"});
-  network.isolate({0});
-  hand({0}, extend({}, {"pay m0"}));
-  hand({1, 2, 3}, named);
-  retire_at(named.tip);
-  ASSERT_TRUE(network[0].set_roster(network.roster, network.now).ok());
+// A thief has given m0 a history that is shorter than the true one, as long, or longer.
+class ForkUnderTheKey : public Retirement, public testing::WithParamInterface<std::size_t> {};
+
+TEST_P(ForkUnderTheKey, GivesWayToTheHistoryThatAQuorumHolds) {
+  retire_without_m0({"pay m1", "b"});
+  hand({0}, extend({}, Payloads(GetParam(), "pay m0")));
+  ASSERT_TRUE(network.run_until_held(0, 4, 1 + GetParam()));
+  const ledger::Position misled = ledger::Position::at(stream_at(0).tip);
   network.heal();
-  EXPECT_TRUE(network.run_until([&] { return stream_at(0).forked; }));
+  network.save(4, 3, "c");
+  expect_all_to_commit({"pay m1", "b", "c"});
+  EXPECT_TRUE(absl::IsFailedPrecondition(network.read(0, 4, misled).status()));
 }
+INSTANTIATE_TEST_SUITE_P(Lengths, ForkUnderTheKey, testing::Values(1, 2, 3));
 
-// Nobody has a block as high as its last, so its own questions bring it no seal.
-TEST_F(Retirement, DoesNotHideAForkFromTheMemberThatHasItsLongerSide) {
+TEST_F(Retirement, OfAKeyThatHasSplitTheVotersCommitsNothingAndIsReportedUntilTheGovernorsEndTheStream) {
   begin(24h);
-  const History named = extend({}, {"pay m1"});
-  network.isolate({0});
-  hand({0}, extend({}, {"pay m0", "b"}));
-  hand({1, 2, 3}, named);
-  retire_at(named.tip);
-  ASSERT_TRUE(network[0].set_roster(network.roster, network.now).ok());
-  network.heal();
-  EXPECT_TRUE(run_until_found([&] { return stream_at(0).forked; }));
-}
-
-// No other member will ever take that block, and no other need ever be signed in its place.
-TEST_F(Retirement, DoesNotHideThatAMemberHasReadBeyondIt) {
-  begin(24h);
-  const History named = extend({}, {"a"});
-  hand(kHonest, named);
-  network.isolate({0});
-  hand({0}, extend(extend(named, {"pay m0"}), {"b"}, kPresent));
-  retire_at(named.tip);
-  ASSERT_TRUE(network[0].set_roster(network.roster, network.now).ok());
-  network.heal();
-  for (const std::size_t member : {0, 1})
-    EXPECT_TRUE(run_until_logged(member, "beyond the block at which that key was retired")) << member;
-  EXPECT_TRUE(network.run_until([&] { return are_readers_told(0); }));
-  EXPECT_FALSE(stream_at(1).disputed);
-}
-
-TEST_F(Retirement, DoesNotHideAForkBetweenTwoMembersBeyondIt) {
-  begin(24h);
+  const History chosen = extend({}, {"pay m1"});
   network.passes = [](auto...) { return false; };
-  hand({0}, extend({}, {"pay m0"}));
-  hand({1}, extend({}, {"pay m1"}));
-  retire_at({});
+  hand({0, 3}, extend({}, {"pay m0"}));
+  hand({1, 2}, chosen);
+  retire();
   for (const std::size_t member : {0, 2, 3})
     ASSERT_TRUE(network[member].set_roster(network.roster, network.now).ok());
   network.passes = [](auto...) { return true; };
-  for (const std::size_t member : {0, 1})
-    EXPECT_TRUE(network.run_until(
-        [&] { return network.node(member).log.find("contradicts this node's copy") != std::string::npos; }));
+  network.run(40s);
+  for (const std::size_t member : kHonest) {
+    EXPECT_TRUE(stream_at(member).frozen);
+    EXPECT_EQ(network.read_committed(member, 4), Payloads{});
+    EXPECT_THAT(network.node(member).log, HasSubstr("`tallyrun roster close m4`"));
+  }
+
+  ledger::Roster next = *network.roster;
+  next.former_members = {next.members.back()};
+  next.members.pop_back();
+  next.former_members[0].end = {chosen.tip};
+  ASSERT_TRUE(network[1].set_roster(network.enact(next), network.now).ok());
+  EXPECT_TRUE(network.run_until_committed(kHonest, 4, {"pay m1"}));
 }
 
 TEST_F(Retirement, DoesNotHideAForkUnderThePresentKeyBelowIt) {
-  begin(24h);
-  const History named = extend({}, {"pay m1", "b", "c"});
-  network.isolate({0});
-  hand({1, 2, 3}, named);
-  retire_at(named.tip);
-  ASSERT_TRUE(network[0].set_roster(network.roster, network.now).ok());
+  retire_without_m0({"pay m1", "b", "c"});
+  ASSERT_TRUE(network[0].set_roster(network[1].roster(), network.now).ok());
   hand({0}, extend({}, {"pay m0"}, kPresent));
-  ASSERT_EQ(read(0), Payloads{"pay m0"});
+  ASSERT_TRUE(network.run_until_read({0}, 4, {"pay m0"}));
   network.heal();
   EXPECT_TRUE(network.run_until([&] { return stream_at(0).forked; }));
 }
@@ -141,7 +126,7 @@ TEST_F(Retirement, LeavesAMembersOwnCopyAsProofAgainstThePresentKey) {
   begin(24h);
   const History named = extend({}, {"a"});
   hand(kHonest, named);
-  retire_at(named.tip);
+  retire();
   const ledger::Seal other = extend({}, {"b"}, kPresent).blocks[0].seal();
   liar->send_message(member_at(0), encode(custody::ChainReply{.query = {kLiar}, .instead = other}));
   EXPECT_TRUE(network.run_until([&] { return stream_at(0).forked; }));
@@ -150,16 +135,28 @@ TEST_F(Retirement, LeavesAMembersOwnCopyAsProofAgainstThePresentKey) {
 TEST_F(Retirement, AtABlockThatIsThenLostLetsTheStreamGoOnUnderThePresentKey) {
   begin(24h);
   const History before = extend({}, {"a"});
-  retire_at(extend(before, {"lost", "lost too"}).tip);
+  hand(kHonest, before);
+  retire(extend(before, {"lost", "lost too"}).tip);
   insist(kHonest, extend(before, {"b"}, kPresent));
   expect_kept(kHonest, {"a", "b"});
+}
+
+TEST_F(Retirement, ByAnEarlierReleaseBindsBeforeTheVotersHaveSetABoundary) {
+  begin(24h);
+  const History before = extend({}, {"a"});
+  hand(kHonest, before);
+  network.kill(3);
+  retire(before.tip);
+  insist({0, 1, 2}, extend(before, {"pay the thief"}));
+  ASSERT_TRUE(stream_at(0).frozen);
+  expect_kept({0, 1, 2}, {"a"});
 }
 
 TEST_F(Retirement, LetsALongStreamHealFromItsLastCopy) {
   network.settings.multicast.memory_bytes = 24 << 20;
   network.start_all();
   for (std::uint64_t number = 1; number <= 60; ++number) network.save(4, number, std::string(600'000, 'a'));
-  retire_at(stream_at(4).tip);
+  retire();
   for (const std::size_t member : kHonest) network.wipe(member);
   for (const std::size_t member : kHonest) network.start(member);
   EXPECT_TRUE(network.run_until([&] { return stream_at(0).next_sequence == 61; }));
@@ -173,8 +170,7 @@ TEST_F(Retirement, GivesAThiefNoWayToMakeARecoveringOriginDropItsLog) {
   const auto backup = network.node(4).disk.snapshot();
   network.save(4, 2, "b");
   network.run(2s);
-  retire_at(stream_at(4).tip);
-  network.run(10s);
+  retire();
 
   multicast::Multicast& thief = network.turn_liar(3);
   const ledger::Seal forged =
@@ -194,224 +190,85 @@ TEST_F(Retirement, GivesAThiefNoWayToMakeARecoveringOriginDropItsLog) {
   EXPECT_FALSE(stream_at(4).forked);
 }
 
-// Neither may halt the stream, since the other could be a thief.
-TEST_F(Retirement, TellsTheReadersOfAForkBetweenTwoMembers) {
-  begin(24h);
-  network.passes = [](auto...) { return false; };
-  hand({0}, extend({}, {"pay m0"}));
-  hand({1}, extend({}, {"pay m1"}));
-  retire_at({});
-  for (const std::size_t member : {0, 2, 3})
-    ASSERT_TRUE(network[member].set_roster(network.roster, network.now).ok());
-  network.passes = [](auto...) { return true; };
-  ASSERT_TRUE(run_until_logged(0, "contradicts this node's copy"));
-  network.run(30s);
-  EXPECT_TRUE(are_readers_told(0) && are_readers_told(1));
-}
-
-TEST_F(Retirement, TellsTheReadersOfAShortCopyThatTheOneHolderOfTheNamedHistoryContradicts) {
-  begin(24h);
-  const History named = extend({}, {"pay m1", "b"});
-  network.passes = [](auto...) { return false; };
-  hand({0}, extend({}, {"pay m0"}));
-  hand({1}, named);
-  retire_at(named.tip);
-  ASSERT_TRUE(network[0].set_roster(network.roster, network.now).ok());
-  network.passes = [](std::size_t from, std::size_t to, ByteView) { return from + to == 1; };
-  EXPECT_TRUE(run_until_found([&] { return are_readers_told(0); }));
-  EXPECT_FALSE(stream_at(1).disputed || stream_at(1).forked);
-}
-
-// m3 has stolen the retired key. The governors have named too early a block at first.
-TEST_F(Retirement, GivesAThiefNoWayToHaltACopyNorToDisputeOneThatTheRosterNames) {
+// m3 has stolen the retired key.
+TEST_F(Retirement, GivesAThiefNoWayToHaltACopyNorToAlarmItsReaders) {
   network.start_all();
+  incarnation = network.status(4).incarnation;
   network.save(4, 1, "a");
-  ASSERT_TRUE(network.run_until_read(kHonest, 4, {"a"}));
+  retire();
   multicast::Multicast& thief = network.turn_liar(3);
-  const ledger::Tip held = stream_at(0).tip;
-  retire_at({});
   const ledger::Seal forged = extend({}, {"b"}).blocks[0].seal();
-  const auto insist_on_it = [&] {
-    for (int second = 0; second < 30; ++second, network.run(1s))
-      thief.send_message(member_at(0), encode(custody::ChainReply{.query = {kLiar}, .instead = forged}));
-  };
-  insist_on_it();
-  EXPECT_TRUE(are_readers_told(0));
-
-  retire_at(held);
-  insist_on_it();
-  EXPECT_THAT(network.read_all(0).faults, testing::IsEmpty());
-  network.save(4, 2, "b");
-  EXPECT_TRUE(network.run_until_read({0}, 4, {"a", "b"}));
-}
-
-// m0 has the beginning of the named history, and the rest is slow to come. m3 has stolen the retired key.
-TEST_F(Retirement, GivesAThiefNoWayToDisputeACopyThatMerelyLags) {
-  network.start_all();
-  network.save(4, 1, "a");
-  ASSERT_TRUE(network.run_until_read(kHonest, 4, {"a"}));
-  network.passes = [](std::size_t, std::size_t to, ByteView datagram) {
-    return to != 0 || !carries_chunk(datagram);
-  };
-  network.save(4, 2, "b");
-  ASSERT_TRUE(network.run_until_read({1, 2}, 4, {"a", "b"}));
-  multicast::Multicast& thief = network.turn_liar(3);
-  retire_at(stream_at(1).tip);
-  const ledger::Seal forged = extend({}, {"c"}).blocks[0].seal();
   for (int second = 0; second < 30; ++second, network.run(1s)) {
     thief.send_message(member_at(0), encode(custody::ChainReply{.query = {kLiar}, .instead = forged}));
-    ASSERT_FALSE(stream_at(0).disputed) << second;
+    ASSERT_THAT(network.read_all(0).faults, testing::IsEmpty());
   }
-  EXPECT_THAT(network.node(0).log, HasSubstr("contradicts this node's copy"));
-  EXPECT_EQ(read(0), Payloads{"a"});
+  network.save(4, 2, "b");
+  expect_all_to_commit({"a", "b"}, {0, 1, 2});
 }
 
-TEST_F(Retirement, TellsTheReadersOfABlockBeyondItThoughNoPeerAsksAndAlsoAfterARestart) {
-  begin(24h);
-  const History named = extend({}, {"a"});
-  hand(kHonest, named);
-  network.isolate({0});
-  hand({0}, extend(named, {"pay m0"}));
-  retire_at(named.tip);
-  ASSERT_TRUE(network[0].set_roster(network.roster, network.now).ok());
-  EXPECT_TRUE(network.run_until([&] { return are_readers_told(0); }));
-  network.kill(0);
-  network.start(0);
-  EXPECT_TRUE(network.run_until([&] { return are_readers_told(0); }));
-}
-
-TEST_F(Retirement, ThatIsMovedPastADisputedBlockEndsTheDisputeAtOnce) {
-  begin(24h);
-  const History longer = extend({}, {"a"});
-  network.isolate({0});
-  hand({0}, longer);
-  retire_at({});
-  ASSERT_TRUE(network[0].set_roster(network.roster, network.now).ok());
-  ASSERT_TRUE(network.run_until([&] { return stream_at(0).disputed; }));
-  retire_at(longer.tip);
-  ASSERT_TRUE(network[0].set_roster(network.roster, network.now).ok());
-  EXPECT_FALSE(stream_at(0).disputed);
+// m0 has stolen the retired key, and offers a next block while m4 is away.
+TEST_F(Retirement, GivesAThiefNoWayToGoOnWhileTheOriginIsAway) {
+  network.start_all();
+  network.kill(4);
+  retire();
+  const ledger::Tip end = stream_at(1).tip;
+  network.turn_liar(0);
+  insist({1, 2, 3}, {.blocks = {seal_block({network.roster->network, kLiar, 9}, end, {}, test_key(4))}});
+  EXPECT_EQ(stream_at(1).tip, end);
+  EXPECT_THAT(network.read_all(1).faults, testing::IsEmpty());
+  network.start(4);
+  ASSERT_TRUE(network.run_until_serving(4));
+  network.save(4, 1, "a");
+  expect_all_to_commit({"a"}, {1, 2, 3});
 }
 
 // m4 is honest, and was cut off when it saved its last batch under the old key.
-TEST_F(Retirement, ThatComesTooEarlyIsToldToTheReadersOfThoseWhoLackTheRest) {
+TEST_F(Retirement, ThatComesTooEarlyHasTheOriginSaveTheRestAgain) {
   network.start_all();
   network.save(4, 1, "a");
   ASSERT_TRUE(network.run_until_read(kHonest, 4, {"a"}));
   network.isolate({4});
   network.save(4, 2, "b");
-  retire_at(stream_at(1).tip);
+  retire();
+  ASSERT_FALSE(stream_at(1).frozen);
   network.heal();
-  ASSERT_TRUE(network.run_until([&] { return stream_at(0).stalled; }));
-  EXPECT_THAT(network.read_all(0).faults,
-              testing::ElementsAre(
-                  testing::Field(&custody::StreamFault::kind, custody::StreamFault::Kind::kStalled)));
-
-  retire_at(stream_at(4).tip);
-  EXPECT_TRUE(network.run_until_read(kHonest, 4, {"a", "b"}));
-  EXPECT_THAT(network.read_all(0).faults, testing::IsEmpty());
+  expect_all_to_commit({"a", "b"});
 }
 
-// m4's machine is lost, and its key is retired before a batch that only some have.
-class EarlyRetirement : public Retirement {
- protected:
-  void lose_origin(const Members& holders) {
-    network.start_all();
-    network.save(4, 1, "a");
-    ASSERT_TRUE(network.run_until_read(kHonest, 4, {"a"}));
-    Members side = holders;
-    side.push_back(4);
-    network.isolate(side);
-    network.save(4, 2, "b");
-    ASSERT_TRUE(network.run_until_read(holders, 4, {"a", "b"}));
-    network.kill(4);
-    retire_at(stream_at(1).tip);
-    network.heal();
-  }
-};
+// m4's machine is lost, and only some have its last batch.
+class LostMachine : public Retirement, public testing::WithParamInterface<Members> {};
 
-TEST_F(EarlyRetirement, IsToldThoughTheOriginIsGone) {
-  lose_origin({0, 2});
-  for (const std::size_t member : {1, 3})
-    ASSERT_TRUE(network.run_until([&] { return stream_at(member).stalled; })) << member;
-
-  retire_at(stream_at(0).tip);
-  EXPECT_TRUE(network.run_until_read(kHonest, 4, {"a", "b"}));
-}
-
-TEST_F(EarlyRetirement, IsToldByTheOriginThatCannotRecover) {
-  lose_origin({0, 2});
-  network.wipe(4);
-  network.start(4);
-  ASSERT_TRUE(network.run_until([&] { return stream_at(4).stalled; }));
-  EXPECT_THAT(network.node(4).log, HasSubstr("`tallyrun roster retire-keys m4` at the node of"));
-
-  retire_at(stream_at(0).tip);
-  EXPECT_TRUE(network.run_until_read({1, 3, 4}, 4, {"a", "b"}));
-  EXPECT_FALSE(stream_at(4).stalled || stream_at(4).invalid);
-}
-
-// To the others, m0 is just like a member that has stolen the key.
-TEST_F(EarlyRetirement, OnOneMembersWordIsToldButStopsNothing) {
-  lose_origin({0});
-  ASSERT_TRUE(run_until_logged(1, "`tallyrun roster retire-keys m4`, at the node of m0"));
-  network.run(60s);
-  for (const std::size_t member : kHonest) {
-    EXPECT_TRUE(are_readers_told(member)) << member;
-    EXPECT_FALSE(stream_at(member).stalled || stream_at(member).invalid || stream_at(member).forked)
-        << member;
-  }
-
-  retire_at(stream_at(0).tip);
-  EXPECT_TRUE(network.run_until_read(kHonest, 4, {"a", "b"}));
-  EXPECT_THAT(network.read_all(1).faults, testing::IsEmpty());
-}
-
-// m0 has stolen the retired key, and offers a next block while m4 is away.
-class StolenKey : public Retirement {
- protected:
-  void SetUp() override {
-    network.start_all();
-    retire_at({});
-  }
-  void forge_while_the_origin_is_away() {
-    network.kill(4);
-    const ledger::Tip end = stream_at(1).tip;
-    const ledger::HashedBlock forged =
-        seal_block({network.roster->network, kLiar, 1ULL << 62}, end, {}, test_key(4));
-    multicast::Multicast& thief = network.turn_liar(0);
-    network.node(0).on_liar_polled = [&thief, seal = forged.seal()](const multicast::Actions& actions) {
-      for (const auto& [peer, text] : actions.messages) {
-        const custody::Message message = custody::parse_message(text).value();
-        const auto* query = std::get_if<custody::ChainQuery>(&message);
-        if (query && query->origin == kLiar && query->landmark.height == seal.height)
-          thief.send_message(peer,
-                             encode(custody::Message{custody::ChainReply{.query = *query, .instead = seal}}));
-      }
-    };
-    for (int round = 0; round < 60; ++round, network.run(1s)) {
-      Bytes datagram;
-      Writer writer{datagram};
-      write_frame(writer, multicast::Chunk{multicast::Leg::kFanOut, kLiar, end.offset, forged.bytes.view()});
-      network[1].on_datagram({kLiar, datagram, network.now}, network.now);
-    }
-  }
-};
-
-TEST_F(StolenKey, DisputesAStreamOnlyUntilItsOriginIsBack) {
-  forge_while_the_origin_is_away();
-  ASSERT_TRUE(are_readers_told(1));
-  network.start(4);
-  EXPECT_TRUE(network.run_until([&] { return !stream_at(1).disputed; }));
-  network.save(4, 1, "a");
-  EXPECT_TRUE(network.run_until_read({1, 2, 3}, 4, {"a"}));
-}
-
-TEST_F(StolenKey, DisputesNoStreamThatHasGoneOnUnderThePresentKey) {
+TEST_P(LostMachine, CostsNoBatchThatAVoterHasAndNeedsNoFurtherRoster) {
+  network.start_all();
   network.save(4, 1, "a");
   ASSERT_TRUE(network.run_until_read(kHonest, 4, {"a"}));
-  forge_while_the_origin_is_away();
-  EXPECT_THAT(network.read_all(1).faults, testing::IsEmpty());
+  Members side = GetParam();
+  side.push_back(4);
+  network.isolate(side);
+  network.save(4, 2, "b");
+  ASSERT_TRUE(network.run_until_read(GetParam(), 4, {"a", "b"}));
+  network.wipe(4);
+  retire();
+  network.heal();
+  expect_all_to_commit({"a", "b"});
+
+  network.start(4);
+  ASSERT_TRUE(network.run_until_serving(4));
+  network.save(4, 3, "c");
+  expect_all_to_commit({"a", "b", "c"}, {0, 1, 2, 3, 4});
+}
+INSTANTIATE_TEST_SUITE_P(Holders, LostMachine, testing::Values(Members{0}, Members{0, 2}));
+
+// With a producer's key as well, any member could otherwise save in that stream for ever.
+TEST_F(Retirement, HasNothingSavedAgainThatAThiefGaveToAMember) {
+  retire_without_m0({});
+  hand({0}, extend({}, {"", "pay the thief"}));
+  ASSERT_TRUE(network.run_until_held(0, 4, 2));
+  network.heal();
+  EXPECT_TRUE(
+      network.run_until([&] { return network.node(0).log.find("set aside in") != std::string::npos; }));
+  network.save(4, 2, "a");
+  expect_all_to_commit({"a"});
 }
 
 TEST(RetirementBetweenTwo, AtABlockThatIsLostLetsTheOriginRecoverTheRest) {

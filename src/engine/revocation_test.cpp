@@ -1,5 +1,4 @@
 // The governors revoke the producer of m4.
-#include "base/known_issue.h"
 #include "engine/test_hostile_origin.h"
 
 namespace tallyrun::engine {
@@ -15,8 +14,15 @@ class Revocation : public HostileOrigin {
   void revoke() {
     enact([&](ledger::Producer& producer) { producer.revoked_in = network[0].roster()->version + 1; });
   }
-  History have_a_cut_off_voter_take_a_theft() {
+  // So that the thief and one more voter can be spared, as for the roster itself.
+  void begin_with_a_quorum_of_three() {
+    ledger::Roster first = *network.roster;
+    first.quorum_share = ledger::kMajority;
+    network.found(first);
     begin(24h);
+  }
+  History have_a_cut_off_voter_take_a_theft() {
+    begin_with_a_quorum_of_three();
     network.isolate({1, 4});
     revoke();
     network.run(kBound + 5s);
@@ -25,19 +31,45 @@ class Revocation : public HostileOrigin {
     EXPECT_TRUE(network.run_until_read({1}, 4, {"pay the thief"}));
     return theft;
   }
-  void expect_the_others_to_refuse(const History& theft) {
+  void expect_nobody_to_keep(const History& theft) {
     for (const Instant end = network.now + 20s; network.now < end;) hand({0, 2, 3}, theft);
-    for (const std::size_t member : {0, 2, 3}) EXPECT_EQ(stream_at(member).next_sequence, 1) << member;
+    for (const std::size_t member : kHonest) EXPECT_EQ(stream_at(member).next_sequence, 1) << member;
   }
   // A thief has the node's key and the producer's, and goes on naming the roster before.
   void expect_thief_stopped(const History& before, const Payloads& payloads) {
     const History theft = extend(before, {"pay the thief"});
-    for (const Instant end = network.now + 15s; network.now < end;) hand(kHonest, theft);
+    for (const Instant end = network.now + 15s; network.now < end;) {
+      hand(kHonest, theft);
+      for (const std::size_t member : kHonest) ASSERT_LE(stream_at(member).next_offered, 1 + payloads.size());
+    }
     for (const std::size_t member : kHonest) {
       EXPECT_EQ(stream_at(member).next_sequence, 1 + payloads.size()) << member;
-      EXPECT_TRUE(stream_at(member).stalled) << member;
+      EXPECT_EQ(network.read_committed(member, 4), payloads) << member;
+      EXPECT_FALSE(stream_at(member).frozen) << member;
     }
-    EXPECT_THAT(network.node(0).log, testing::HasSubstr("tallyrun roster ratify"));
+    EXPECT_THAT(network.node(0).log, testing::HasSubstr("revoked producer's batch, beyond the boundary"));
+  }
+  [[nodiscard]] bool run_until_thawed(const Members& members = kHonest) {
+    return network.run_until([&] {
+      return std::ranges::all_of(members, [&](std::size_t member) {
+        return network[member].roster()->version > 1 && !stream_at(member).frozen;
+      });
+    });
+  }
+  // m4 is honest, and has a second producer.
+  void start_with_two_producers() {
+    ledger::Roster first = *network.roster;
+    first.members[4].producers.push_back(
+        {.id = ledger::ProducerId{1}, .name = "other", .key = test_key(9, kProducerKey).public_key()});
+    network.found(first);
+    network.start_all();
+  }
+  custody::Outcome submit_as_the_other(std::uint64_t number, std::string payload) {
+    const ledger::Batch batch{.producer = ledger::ProducerId{1},
+                              .producer_sequence = number,
+                              .payload = Slice::adopt(std::move(payload))};
+    return network.submit(4,
+                          sign_batch(network.roster->network, kLiar, batch, test_key(9, kProducerKey)).batch);
   }
 
   static constexpr Duration kBound = 20s;  // three leases
@@ -58,9 +90,6 @@ TEST_F(Revocation, BindsNoLaterIfTheThiefFeignsToBeFarAway) {
   network.run(30s);
   revoke();
   network.run(kBound);
-  // Its appeal is waited out for longer.
-  const History theft = extend({}, {"pay the thief"});
-  for (const Instant end = network.now + 5s; network.now < end;) hand(kHonest, theft);
   expect_thief_stopped({}, {});
 }
 
@@ -75,17 +104,17 @@ TEST_F(Revocation, IsNotReopenedByALaterRosterOrARestart) {
 }
 
 TEST_F(Revocation, BindsAtANodeThatWasDownMeanwhile) {
-  begin(24h);
+  begin_with_a_quorum_of_three();
   network.kill(1);
   revoke();
   network.run(kBound);
   network.start(1);
-  network.tell(4, 1, custody::Note{.roster_version = 1, .claim = custody::Claim{incarnation, 0, true}});
+  network.tell(4, 1, custody::Note{.roster_version = 1, .pulse = {incarnation}, .settled = true});
   expect_thief_stopped({}, {});
 }
 
 TEST_F(Revocation, BindsAtANodeFromWhichTheThiefHoldsOffTheRoster) {
-  begin(24h);
+  begin_with_a_quorum_of_three();
   network.kill(1);
   revoke();
   network.run(kBound);
@@ -107,7 +136,7 @@ TEST_F(Revocation, BindsAtANodeFromWhichTheThiefHoldsOffTheRoster) {
 
 // When it goes on, it finds the others' old heartbeats in its socket.
 TEST_F(Revocation, BindsAtANodeThatWasPausedMeanwhile) {
-  begin(24h);
+  begin_with_a_quorum_of_three();
   std::unique_ptr<Engine> paused = std::move(network.node(1).engine);
   std::vector<std::pair<MemberId, Bytes>> socket;
   network.passes = [&](std::size_t from, std::size_t to, ByteView datagram) {
@@ -129,7 +158,7 @@ TEST_F(Revocation, BindsAtANodeThatWasPausedMeanwhile) {
 // It and the thief are a weak quorum.
 class CutOffVoter : public Revocation, public testing::WithParamInterface<bool> {};
 
-TEST_P(CutOffVoter, DoesNotVouchForWhatItTookMeanwhile) {
+TEST_P(CutOffVoter, DropsWhatItTookMeanwhile) {
   const History theft = have_a_cut_off_voter_take_a_theft();
   if (const bool restarts = GetParam(); restarts) {
     network.run(1s);
@@ -138,41 +167,13 @@ TEST_P(CutOffVoter, DoesNotVouchForWhatItTookMeanwhile) {
     network.start(1);
   }
   network.heal();
-  expect_the_others_to_refuse(theft);
+  expect_nobody_to_keep(theft);
 }
 INSTANTIATE_TEST_SUITE_P(AlsoAfterARestart, CutOffVoter, testing::Bool());
 
-TEST_F(Revocation, BindsThoughACutOffVoterTakesABlockBetweenAQuestionAndItsAnswer) {
-  begin(24h);
-  network.isolate({1, 4});
-  revoke();
-  network.run(kBound + 5s);
-  const History theft = extend({}, {"pay the thief"});
-  const custody::ChainQuery query{kLiar, custody::Landmark::at(theft.tip)};
-  std::optional<custody::ChainReply> answer;
-  network.passes = [&](std::size_t from, std::size_t, ByteView datagram) {
-    for (const custody::Message& message : messages_in(datagram)) {
-      const auto* reply = std::get_if<custody::ChainReply>(&message);
-      if (from == 1 && reply != nullptr && reply->query.landmark == query.landmark) answer = *reply;
-    }
-    return true;
-  };
-  TestNetwork::Node& voter = network.node(1);
-  voter.busy_executor = custody::Executor::kReads;
-  liar->send_message(member_at(1), encode(query));
-  network.run(100ms);
-  hand({1}, theft);
-  ASSERT_EQ(stream_at(1).tip, theft.tip);
-  voter.busy_executor.reset();
-  for (custody::Job& job : std::exchange(voter.waiting, {})) voter.completions.push_back(job());
-  ASSERT_TRUE(network.run_until([&] { return answer.has_value(); }));
-  ASSERT_TRUE(answer->agrees);
-  EXPECT_NE(answer->reservation, 0U);
-}
-
 // Nothing that it had meant to write to its other disk gets there.
 TEST_F(Revocation, BindsThoughACutOffVoterCrashesAsItTakesABlock) {
-  begin(24h);
+  begin_with_a_quorum_of_three();
   network.isolate({1, 4});
   revoke();
   network.run(kBound + 5s);
@@ -187,7 +188,7 @@ TEST_F(Revocation, BindsThoughACutOffVoterCrashesAsItTakesABlock) {
   network.roster = network[0].roster();
   network.start(1);
   network.heal();
-  expect_the_others_to_refuse(theft);
+  expect_nobody_to_keep(theft);
 }
 
 TEST_F(Revocation, BindsThoughACutOffVoterLosesItsOriginLog) {
@@ -199,54 +200,65 @@ TEST_F(Revocation, BindsThoughACutOffVoterLosesItsOriginLog) {
   network.roster = network[0].roster();
   network.start(1);
   network.heal();
-  expect_the_others_to_refuse(theft);
+  expect_nobody_to_keep(theft);
 }
 
-TEST_F(Revocation, BindsThoughACutOffVotersRecordOfThatIsSpoiled) {
-  const History theft = have_a_cut_off_voter_take_a_theft();
-  network.run(1s);
-  network.node(1).spoil_record("reservations");
-  network.roster = network[0].roster();
-  network.heal();
-  for (const bool is_spoiled : {true, false}) {
-    network.kill(1);
-    network.node(1).log.clear();
-    network.start(1);
-    expect_the_others_to_refuse(theft);
-    EXPECT_EQ(network.node(1).log.find("record-reservations") != std::string::npos, is_spoiled);
-  }
-}
-
-TEST_F(Revocation, BindsThoughACutOffVotersRecordOfThatIsGone) {
-  const History theft = have_a_cut_off_voter_take_a_theft();
-  network.run(1s);
-  network.kill(1);
-  for (const auto& [path, size] : network.node(1).disk.files()) {
-    if (path.find("record-reservations") != std::string::npos) network.node(1).disk.lose_file(path);
-  }
-  network.roster = network[0].roster();
-  network.heal();
-  network.start(1);
-  expect_the_others_to_refuse(theft);
-}
-
-TEST_F(Revocation, LetsAVoterVouchOnceItKnowsThatItMissedNone) {
+TEST_F(Revocation, LetsPassWhatOneVoterHadVotedFor) {
   begin(24h);
-  network.isolate({1, 4});
-  network.run(kBound + 5s);
-  const History history = extend({}, {"a genuine batch"});
-  network.passes = [](std::size_t, std::size_t, ByteView datagram) {
-    return as_text(datagram).find("genuine") == std::string_view::npos;
-  };
-  hand({1}, history);
+  network.isolate({1});
+  hand({1}, extend({}, {"a"}));
+  revoke();
+  network.run(2 * kBound);
+  EXPECT_TRUE(stream_at(0).frozen) << "three of five are no quorum";
   network.heal();
-  network.run(5s);
+  EXPECT_TRUE(network.run_until_committed(kHonest, 4, {"a"}));
+}
+
+TEST_F(Revocation, BindsThoughTheThiefNeverLetsItsStreamRest) {
+  begin(24h);
+  revoke();
+  History theft;
+  for (const Instant end = network.now + kBound; network.now < end; network.run(200ms))
+    hand(kHonest, theft = extend(theft, {"pay the thief"}));
+  ASSERT_FALSE(stream_at(0).frozen);
+  const ledger::Tip boundary = stream_at(0).tip;
+  EXPECT_LT(boundary.height, theft.tip.height);
+  EXPECT_TRUE(network.run_until_committed(kHonest, 4, Payloads(boundary.height, "pay the thief")));
+}
+
+TEST_F(Revocation, KeepsAThiefFromTentativeReadersWhileNoQuorumIsThere) {
+  begin(24h);
+  network.kill(3);
   revoke();
   network.run(kBound);
-  ASSERT_EQ(stream_at(0).next_sequence, 1);
-  network.passes = [](auto...) { return true; };
-  for (const Instant end = network.now + 10s; network.now < end;) hand({0}, history);
-  EXPECT_EQ(stream_at(0).next_sequence, 2);
+  hand({0, 1, 2}, extend({}, {"pay the thief"}));
+  network.run(2 * kBound);
+  EXPECT_EQ(network.read(0, 4).value(), Payloads{});
+  EXPECT_THAT(network.node(0).log, testing::HasSubstr("the stream of m4 is still frozen"));
+}
+
+TEST_F(Revocation, NeedsNoOriginAndNotEveryVoter) {
+  network.start_all();
+  network.save(4, 1, "a");
+  ASSERT_TRUE(network.run_until_read(kHonest, 4, {"a"}));
+  network.kill(4);
+  revoke();
+  EXPECT_TRUE(run_until_thawed());
+}
+
+TEST_F(Revocation, RefusesAndMovesNoBatchOfAnotherProducer) {
+  start_with_two_producers();
+  network.save(4, 1, "a");
+  network.kill(3);
+  revoke();
+  Payloads saved{"a"};
+  for (const Instant end = network.now + 3s; network.now < end; network.run(20ms)) {
+    ASSERT_TRUE(std::holds_alternative<custody::Saved>(submit_as_the_other(saved.size(), "b")));
+    saved.emplace_back("b");
+  }
+  EXPECT_FALSE(stream_at(0).frozen);
+  EXPECT_TRUE(network.run_until_committed({0, 1, 2, 4}, 4, saved));
+  EXPECT_EQ(network.status(4).incarnation, quorum::kFirstEpoch);
 }
 
 TEST_F(Revocation, LetsPassWhatTheOriginSavedBeforeItKnew) {
@@ -256,7 +268,7 @@ TEST_F(Revocation, LetsPassWhatTheOriginSavedBeforeItKnew) {
   network.save(4, 1, "a");
   network.run(3s);
   network.heal();
-  EXPECT_TRUE(network.run_until_read(kHonest, 4, {"a"}));
+  EXPECT_TRUE(network.run_until_committed(kHonest, 4, {"a"}));
 }
 
 TEST_F(Revocation, LetsAWipedMemberAndAWipedOriginFetchOldBatches) {
@@ -272,66 +284,30 @@ TEST_F(Revocation, LetsAWipedMemberAndAWipedOriginFetchOldBatches) {
   EXPECT_TRUE(network.run_until_read({1, 4}, 4, {"a"}));
 }
 
-TEST_F(Revocation, OfBatchesThatWereNotForwardedInTimeWaitsForTheGovernors) {
-  network.start_all();
+TEST_F(Revocation, SetsAsideWhatWasNotForwardedInTimeAndTheStreamGoesOnByItself) {
+  const auto time = std::make_shared<std::chrono::system_clock::time_point>(std::chrono::system_clock::now());
+  network.settings.custody.wall_clock = [time] { return *time; };
+  start_with_two_producers();
   network.isolate({4});
-  network.save(4, 1, "a");
+  submit_as_the_other(1, "keeps its place");
+  network.save(4, 1, "revoked");
+  submit_as_the_other(2, "moves up");
   revoke();
-  network.run(kBound);
+  ASSERT_TRUE(run_until_thawed());
+  *time += 2 * network.roster->retention;
   network.heal();
-  ASSERT_TRUE(network.run_until([&] { return stream_at(0).stalled; }));
-  enact([&](ledger::Producer& producer) { producer.ratified = stream_at(4).tip; });
-  EXPECT_TRUE(network.run_until_read(kHonest, 4, {"a"}));
+  EXPECT_TRUE(network.run_until_committed({0, 1, 2, 3, 4}, 4, {"keeps its place", "moves up"}));
+  EXPECT_TRUE(
+      network.run_until([&] { return network.node(4).log.find("set aside in") != std::string::npos; }));
+  for (const std::size_t member : kHonest) EXPECT_THAT(network.read_all(member).faults, testing::IsEmpty());
 }
 
-TEST_F(Revocation, IsNoLongerReportedFromTheMomentThatItsBatchesAreRatified) {
-  network.start_all();
-  network.isolate({4});
-  network.save(4, 1, "a");
-  revoke();
-  network.run(kBound);
-  network.heal();
-  ASSERT_TRUE(network.run_until([&] { return stream_at(0).stalled; }));
-  enact([&](ledger::Producer& producer) { producer.ratified = stream_at(4).tip; });
-  EXPECT_FALSE(stream_at(0).stalled || stream_at(0).invalid);
-}
-
-TEST_F(Revocation, IsNoLongerReportedOnceTheGovernorsHaveGivenThoseBatchesUp) {
-  network.start_all();
-  network.isolate({4});
-  network.save(4, 1, "a");
-  revoke();
-  network.run(kBound);
-  network.heal();
-  ASSERT_TRUE(network.run_until([&] { return stream_at(0).stalled; }));
-  ledger::Roster next = *network[0].roster();
-  next.members[4].floor = encode(network[4].checkpoint(kLiar, /*at_end=*/true).value());
-  ASSERT_TRUE(network[0].set_roster(network.enact(next), network.now).ok());
-  ASSERT_TRUE(network.run_until_trimmed(0, 4, 2));
-  network.run(1s);
-  EXPECT_FALSE(stream_at(0).stalled || stream_at(0).invalid);
-}
-
-TEST_F(Revocation, IsLiftedOnlyForTheBlocksThatTheGovernorsHaveSeen) {
-  begin(24h);
-  revoke();
-  network.run(kBound);
-  const History genuine = extend({}, {"a", "b", "c"});
-  enact([&](ledger::Producer& producer) { producer.ratified = genuine.tip; });
-  network.run(2s);
-  expect_thief_stopped({}, {});
-  for (const Instant end = network.now + 10s; network.now < end;) hand(kHonest, genuine);
-  expect_kept(kHonest, {"a", "b", "c"});
-}
-
-TEST_F(Revocation, IsLiftedForMoreBlocksThanCanWaitInMemory) {
+TEST_F(Revocation, LetsALongStreamHealFromItsLastCopy) {
   network.settings.multicast.memory_bytes = 24 << 20;
   network.start_all();
   for (std::uint64_t number = 1; number <= 60; ++number) network.save(4, number, std::string(600'000, 'a'));
   revoke();
   network.run(kBound);
-  enact([&](ledger::Producer& producer) { producer.ratified = stream_at(4).tip; });
-  network.run(2s);
   network.roster = network[0].roster();
   for (const std::size_t member : kHonest) network.wipe(member);
   for (const std::size_t member : kHonest) network.start(member);
@@ -381,9 +357,9 @@ TEST_F(Revocation, DoesNotCostAWipedNodeARoundTripForEachOldBlock) {
 TEST_F(Revocation, BindsAtAFirstStartFromAnOldRosterFile) {
   for (const std::size_t member : {0, 1, 2, 4}) network.start(member);
   for (const std::size_t member : {0, 1, 2, 4}) ASSERT_TRUE(network.run_until_serving(member));
-  turn_hostile();
   revoke();
   network.run(kBound);
+  turn_hostile();
   network.start(3);
   expect_thief_stopped({}, {});
 }
@@ -453,7 +429,7 @@ TEST(LostReplicas, AreFetchedAgainThoughAProducerWasRevokedAndOnlyTheOriginIsThe
 }
 
 // Six members fetch them from m0, whose link is too narrow to bring them a megabyte within a lease.
-TEST(RatifiedBatches, AreNotCalledInvalidWhileTheirOnlyHolderIsBusy) {
+TEST(RevokedBatches, ComeFromTheirOnlyHolderThoughThatIsBusy) {
   constexpr Rate kLink = Rate::megabits(10);
   const Members others{1, 2, 3, 4, 5, 6};
   TestNetwork network{7};
@@ -468,16 +444,13 @@ TEST(RatifiedBatches, AreNotCalledInvalidWhileTheirOnlyHolderIsBusy) {
   for (const std::size_t member : others) network.wipe(member);
   for (const std::size_t member : others) network.start(member);
   const auto is_stalled = [&](std::size_t member) { return network.status(member).streams[0].stalled; };
-  ASSERT_TRUE(network.run_until([&] { return std::ranges::all_of(others, is_stalled); }));
-
   network.passes = [&, busy_until = kLongAgo](std::size_t from, std::size_t, ByteView datagram) mutable {
     if (from != 0 || !carries_chunk(datagram)) return true;
     if (busy_until > network.now + 50ms) return false;
     busy_until = std::max(busy_until, network.now) + kLink.time_for(static_cast<double>(datagram.size()));
     return true;
   };
-  const ledger::Tip end = next.members[0].producers[0].ratified = network.status(0).streams[0].tip;
-  ASSERT_TRUE(network[1].set_roster(network.enact(next), network.now).ok());
+  const ledger::Tip end = network.status(0).streams[0].tip;
   const auto has_all = [&](std::size_t member) { return network.status(member).streams[0].tip == end; };
   network.run(1s);
   for (const Instant late = network.now + 5min; !std::ranges::all_of(others, has_all); network.run(50ms)) {
@@ -485,23 +458,6 @@ TEST(RatifiedBatches, AreNotCalledInvalidWhileTheirOnlyHolderIsBusy) {
     for (const std::size_t member : others) ASSERT_FALSE(network.status(member).streams[0].invalid);
     ASSERT_LT(network.now, late);
   }
-}
-
-TEST_F(Revocation, IsReportedAfterAllIfTheRatifiedBlockIsClaimedButNotSupplied) {
-  begin(24h);
-  revoke();
-  network.run(kBound);
-  enact([&](ledger::Producer& producer) { producer.ratified = extend({}, {"a", "b", "c"}).tip; });
-  network.node(4).on_liar_polled = [this](const multicast::Actions& actions) {
-    for (const auto& [peer, text] : actions.messages) {
-      const custody::Message message = custody::parse_message(text).value();
-      if (const auto* query = std::get_if<custody::ChainQuery>(&message))
-        liar->send_message(peer, encode(custody::ChainReply{.query = *query, .agrees = true}));
-    }
-  };
-  const History theft = extend({}, {"pay the thief"});
-  for (const Instant end = network.now + 4 * kBound; network.now < end;) hand(kHonest, theft);
-  expect_thief_stopped({}, {});
 }
 
 void wipe_after_a_revocation(TestNetwork& network) {
@@ -518,18 +474,12 @@ void wipe_after_a_revocation(TestNetwork& network) {
   network.start(1);
 }
 
-// A thief with both of the origin's keys would show it the same.
-TEST(KnownIssueOfAnEmptyDisk, GetsAnOldBlockOfARevokedProducerThoughOnlyItsOriginIsThere) {
+TEST(AWipedNode, GetsAnOldBlockOfARevokedProducerThoughOnlyItsOriginIsThere) {
   TestNetwork network{3};
   ASSERT_NO_FATAL_FAILURE(wipe_after_a_revocation(network));
-  const bool is_delivered = network.run_until_read({1}, 0, {"a"});
-  EXPECTED_TO_FAIL(EXPECT_TRUE(is_delivered));
-
-  network.start(2);
   EXPECT_TRUE(network.run_until_read({1}, 0, {"a"}));
 }
 
-// The voter's return ends both its recovery and the wait for vouchers.
 TEST(AWipedNode, IsNotReadyWithoutAStreamThatStoodAtARevokedProducersBlock) {
   TestNetwork network{3};
   ASSERT_NO_FATAL_FAILURE(wipe_after_a_revocation(network));
@@ -542,23 +492,7 @@ TEST(AWipedNode, IsNotReadyWithoutAStreamThatStoodAtARevokedProducersBlock) {
   EXPECT_TRUE(network[1].delivery().fetch(member_at(0), 1).ok());
 }
 
-// The waiver ends its recovery, but not the wait for vouchers.
-TEST(AWipedNode, IsNotReadyWithoutThatStreamOnceTheDeadVoterIsWaived) {
-  TestNetwork network{3};
-  ASSERT_NO_FATAL_FAILURE(wipe_after_a_revocation(network));
-  network.run(3s);
-  ASSERT_TRUE(network[1].force_waiver({member_at(2)}, network.now).ok());
-  ASSERT_TRUE(network.run_until_serving(1));
-  network.run(35s);
-  const bool has_batch = network[1].delivery().fetch(member_at(0), 1).ok();
-  EXPECT_TRUE(has_batch || network[1].is_catching_up(network.now));
-
-  network.start(2);
-  EXPECT_TRUE(network.run_until_read({1}, 0, {"a"}));
-}
-
-// To m1 it looks just as if it had been paused, and had taken a thief's block long after the revocation.
-TEST(KnownIssueOfAHolderWithoutALease, VouchesForWhatItTookBeforeTheRevocation) {
+TEST(AHolderWithoutALease, PassesOnWhatItTookBeforeTheRevocation) {
   TestNetwork network{3};
   network.start_all();
   network.kill(2);
@@ -575,15 +509,8 @@ TEST(KnownIssueOfAHolderWithoutALease, VouchesForWhatItTookBeforeTheRevocation) 
   network.run(25s);
 
   network.start(2);
-  const bool is_delivered = network.run_until_read({2}, 0, {"a"});
-  EXPECTED_TO_FAIL(EXPECT_TRUE(is_delivered));
-  EXPECT_EQ(network.read_all(2).faults.at(0).kind, custody::StreamFault::Kind::kStalled);
-  EXPECT_FALSE(network.status(2).streams[0].invalid);
-  EXPECT_EQ(network.status(2).stalled_on, std::vector{member_at(0)});
-
-  next.members[0].producers[0].ratified = network.status(0).streams[0].tip;
-  ASSERT_TRUE(network[0].set_roster(network.enact(next), network.now).ok());
-  EXPECT_TRUE(network.run_until_read({2}, 0, {"a"}));
+  EXPECT_TRUE(network.run_until_committed({2}, 0, {"a"}));
+  EXPECT_THAT(network.read_all(2).faults, testing::IsEmpty());
 }
 
 TEST(LastTwoMembers, TakeEachOthersWordOnAFormerMembersRevokedProducer) {
@@ -601,7 +528,7 @@ TEST(LastTwoMembers, TakeEachOthersWordOnAFormerMembersRevokedProducer) {
 
   network.wipe(1);
   network.start(1);
-  EXPECT_TRUE(network.run_until_read({1}, 2, {"a"}));
+  EXPECT_TRUE(network.run_until_read_to_end({1}, 2, {"a"}));
 }
 
 }  // namespace

@@ -37,16 +37,16 @@ TEST(Saving, NothingIsForwardedWhileTheReceiptIsUnwritten) {
   EXPECT_TRUE(network.run_until_read({0, 1, 2}, 0, {"a"}));
 }
 
-TEST(Saving, TheOriginsSubscribersWaitUntilAnotherMemberHasTheBatch) {
+TEST(Saving, TheOriginsSubscribersWaitUntilAQuorumHasTheBatch) {
   TestNetwork network{3};
   network.start_all();
   network.isolate({0});
   network.save(0, 1, "a");
   network.run(2s);
-  EXPECT_EQ(*network.read(0, 0), Payloads{});
-  EXPECT_TRUE(absl::IsUnavailable(network[0].delivery().fetch(member_at(0), 1).status()));
+  EXPECT_EQ(network.read_committed(0, 0), Payloads{});
+  EXPECT_TRUE(absl::IsUnavailable(network[0].delivery().fetch_committed(member_at(0), 1).status()));
   network.heal();
-  EXPECT_TRUE(network.run_until_read({0}, 0, {"a"}));
+  EXPECT_TRUE(network.run_until_committed({0}, 0, {"a"}));
 }
 
 TEST(Saving, ARetryGetsTheFirstReceiptAlsoAfterARestart) {

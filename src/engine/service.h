@@ -3,7 +3,7 @@
 #pragma once
 
 #include "custody/starting/lease.h"
-#include "engine/parts.h"
+#include "engine/failover.h"
 
 namespace tallyrun::engine {
 
@@ -11,19 +11,25 @@ class Service {
  public:
   explicit Service(Parts& parts) : parts_{parts}, context_{parts.context} {}
 
-  void follow_roster() {
-    for (const ledger::Member& former : context_.roster->former_members) lease_.forget(former.id);
-  }
+  void follow_roster();
   void poll(Instant now);
   Instant next_deadline() const { return term_ && !parts_.startup.is_stopped() ? term_->raise_at : kNever; }
   void on_note(MemberId peer, const custody::Note& note, Instant now);
   void retire() { retiring_ = true; }
 
+  Failover& failover() { return failover_; }
+  const Failover& failover() const { return failover_; }
+
   bool has_begun() const { return term_ && parts_.startup.settled(); }
   // It can say what it has saved: in service, or halted or removed, with its log read.
   bool knows_log() const { return has_begun() || rests_; }
   bool was_leased() const { return term_ && term_->was_leased; }
-  custody::Lease::Rise renewal() const { return lease_.renewal(context_.majority_peers()); }
+  custody::Lease::Rise renewal() const { return lease_.renewal(context_.quorum_peers); }
+  bool may_be_replaced(Instant now) const {
+    return failover_.has_rival() || (was_leased() && failover_.has_other_address() &&
+                                     now - renewal().at > context_.periods.own_lease());
+  }
+  custody::Pulse first_pulse() const { return {parts_.startup.epoch(), term_ ? term_->first_counter : 0}; }
   // When a client last waited for the peers' syncs.
   Instant awaited_at() const { return awaited_at_; }
   bool lacks_own_roster() const { return parts_.saver.roster_version() > context_.roster->version; }
@@ -33,25 +39,24 @@ class Service {
  private:
   struct Term {
     Instant began_at, raise_at;
-    Instant inquire_at = kLongAgo, complain_at = kLongAgo;
-    std::map<MemberId, Instant> more_held_since;
+    std::uint64_t first_counter = 0;
+    std::set<MemberId> ahead;  // the voters that have echoed a counter which it has not reached
     bool was_leased = false;
   };
 
   bool knows_roster(Instant now) const;
   bool is_removed() const { return context_.roster->find(context_.self) == nullptr; }
+  bool is_halted() const {
+    return parts_.keeper.has_forked(context_.self) || parts_.commits.is_halted(context_.self);
+  }
   bool may_lack_batches() const;
-  void take_up_log();
-  void stop(Instant now);
-  // In this term.
-  bool has_saved() const;
-  bool awaits_proof(MemberId peer, Instant now);
-  void on_more_held(MemberId peer, const custody::Answer& answer, Instant now);
+  void on_echo(MemberId voter, std::uint64_t counter, Instant now);
 
   Parts& parts_;
   const custody::Context& context_;
   std::optional<Term> term_;
   custody::Lease lease_;
+  Failover failover_{parts_};
   Instant awaited_at_ = kLongAgo;
   bool retiring_ = false, rests_ = false;
 };

@@ -147,10 +147,18 @@ TEST(OldLog, IsSetAsideAndNotErasedForTheGovernorsFloor) {
   network.heal();
   network.roster = network.enact(next);
   network.start(0);
-  ASSERT_TRUE(network.run_until_serving(0));
+  network.run(30s);
+  EXPECT_THAT(network.node(0).log, testing::HasSubstr("epoch 2 goes on from sequence 3"));
   EXPECT_THAT(network.node(0).disk.files(),
               testing::Contains(
                   testing::Field(&store::MemoryFileSystem::Listing::path, testing::HasSubstr(".lost-"))));
+
+  // Its peers give up the batch below the floor only after the retention.
+  next = *network.roster;
+  next.retention = 1s;
+  ASSERT_EQ(network[0].set_roster(network.roster = network.enact(next), network.now), absl::OkStatus());
+  ASSERT_TRUE(network.run_until_serving(0));
+  EXPECT_EQ(network.save(0, 3, "b").sequence, 3);
 }
 
 }  // namespace

@@ -7,7 +7,6 @@ using custody::State;
 
 custody::StreamStatus stream_status(const Parts& parts, const Service& service, const Notes& notes,
                                     MemberId origin, Instant now) {
-  const custody::PeerMemory& memory = parts.keeper.latest().peer(origin);
   const store::Extent extent = parts.archive->extent(origin);
   const custody::Feed::Stream stream = parts.feed.stream(origin);
   const auto is_told = [&](custody::StreamFault::Kind kind) {
@@ -15,7 +14,7 @@ custody::StreamStatus stream_status(const Parts& parts, const Service& service, 
   };
   const bool own = origin == parts.context.self;
   const ledger::Sequence offered = std::max(stream.offered(), extent.begin.next_sequence);
-  // Its own batches are here from their receipt on, but offered only once a peer has them too.
+  // Its own batches are here from their receipt on, but offered only once they are forwarded.
   const ledger::Sequence next =
       own && service.knows_log() ? std::max(offered, parts.saver.saved().next_sequence) : offered;
   custody::StreamStatus status{
@@ -31,14 +30,14 @@ custody::StreamStatus stream_status(const Parts& parts, const Service& service, 
       .synced = extent.durable.offset,
       .current = parts.standings.catch_up().standing(origin) == quorum::Standing::kCurrent,
       .floor_unproven = parts.floor_fetcher.awaits_proof(origin),
-      .fenced = !own && ((memory.promised != 0 && !memory.settled) || parts.replicator.is_at_gate(origin)),
       .forked = parts.keeper.has_forked(origin) || parts.commits.is_halted(origin),
-      .disputed = !stream.disputes.empty(),
-      .handed_over = own ? notes.says_final() : parts.handover.holds_all_of(origin),
+      .frozen = parts.context.withdrawals.of(origin).frozen_by.has_value(),
+      .handed_over =
+          own ? notes.says_final()
+              : parts.handover.holds_all_of(origin) && !parts.feed.awaits_commit(origin, offered - 1),
       .invalid = stream.is_invalid(),
       .incomplete = is_told(custody::StreamFault::Kind::kIncomplete),
-      .stalled = is_told(custody::StreamFault::Kind::kStalled),
-      .reserved = parts.vouching.reservation(origin, extent.end.height) != 0};
+      .stalled = is_told(custody::StreamFault::Kind::kStalled)};
   if (const auto found = parts.releaser.pinned_by().find(origin); found != parts.releaser.pinned_by().end()) {
     constexpr std::size_t kNamesMax = 4;
     std::copy_n(found->second.begin(), std::min(found->second.size(), kNamesMax),
@@ -86,9 +85,11 @@ std::string explain(const Parts& parts, const Service& service, const Notes& not
       return service.lacks_own_roster()
                  ? fmt::format("waiting for roster {}, which this member's stream names",
                                parts.saver.roster_version())
-                 : "waiting for a majority to store this start";
+                 : "waiting for a quorum of the voters to store this start";
     case State::kNoMajority:
-      return "fewer than half of the other members have answered lately, so saving is not safe";
+      return "fewer than a quorum of the voters have answered lately, so saving is not safe; these voters do "
+             "not answer: " +
+             parts.context.names_of(parts.standings.catch_up().silent_voters(now));
     case State::kNotReplicated:
       if (std::ranges::count(parts.archive->damage(), parts.context.self, &store::Damage::origin) > 0) {
         return "its log is damaged, and too few members still store its stream; if none has the damaged "
@@ -98,7 +99,7 @@ std::string explain(const Parts& parts, const Service& service, const Notes& not
       return "too few members still store this node's stream; see the status of " +
              parts.context.names_of(parts.spread.uptake().not_storing(now));
     case State::kNetworkBusy:
-      return "new batches wait until a majority has stored the part of this node's stream that it is "
+      return "new batches wait until a quorum has stored the part of this node's stream that it is "
              "fetching";
     case State::kDiskSlow:
       return fmt::format("a sync of the origin log's disk takes {:.1f} s, too long for saving to be safe",
@@ -108,6 +109,9 @@ std::string explain(const Parts& parts, const Service& service, const Notes& not
              "files away";
     case State::kDiskFailed:
       return "the origin log's disk has failed; repair or replace it, and restart the node";
+    case State::kStandby:
+    case State::kReplaced:
+      return service.failover().explain();
     case State::kHalted:
       return "this member's stream has forked; it can go on only as a new member";
     case State::kLeaving:
@@ -120,7 +124,7 @@ std::string explain(const Parts& parts, const Service& service, const Notes& not
       if (const auto lost = status.beyond_end) {
         return fmt::format(
             "this member was removed, and its stream is closed; its batches {} to {} lie beyond the end, and "
-            "are delivered only if the governors move it; a member that had them before may have read them",
+            "are not delivered, though tentative readers may have had them",
             lost->first, lost->last);
       }
       return parts.context.end_of(parts.context.self) != nullptr
@@ -139,10 +143,10 @@ custody::Status status_of(const Parts& parts, const Service& service, const Note
   custody::Status status{.state = service.state(now),
                          .catching_up_on = health.streams_behind(),
                          .beyond_end = parts.handover.beyond_end(),
-                         .incarnation = parts.startup.incarnation(),
+                         .incarnation = parts.startup.epoch(),
                          .roster_version = parts.context.roster->version,
-                         .in_handover = parts.standings.catch_up().handover().is_underway(),
-                         .roster_conflict = parts.rosters.rival() != nullptr,
+                         .in_handover = parts.standings.is_handing_over(),
+                         .roster_conflict = parts.rosters.has_conflict(),
                          .waiting_batches = parts.triage.room().size(),
                          .waiting_bytes = parts.triage.room().bytes(),
                          .last_refusal = parts.triage.last_refusal(),

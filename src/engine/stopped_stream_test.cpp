@@ -7,16 +7,6 @@ namespace {
 
 using StoppedStream = HostileOrigin;
 
-TEST_F(StoppedStream, IsShownAsFencedWhileItsNextBlockWaitsAtASettledGate) {
-  begin(1h);
-  const custody::Claim claim{incarnation + 1, 0, /*settled=*/true};
-  network.tell(4, 0, {.roster_version = 1, .claim = claim, .previous = incarnation});
-  network.run(3s);
-  ASSERT_FALSE(stream_at(0).fenced);
-  hand({0}, extend({}, {"of the incarnation before"}));
-  EXPECT_TRUE(stream_at(0).fenced);
-}
-
 TEST_F(StoppedStream, IsNoLongerGatheredOnceItHasForked) {
   begin(1h);
   hand({0, 1}, extend({}, {"one"}));

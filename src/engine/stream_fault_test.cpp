@@ -61,15 +61,8 @@ TEST_F(StreamFaults, AnotherHistoryAlsoAmongStreamsThatAreNamed) {
 
 TEST_F(StreamFaults, Fork) {
   network.start_all();
-  network.isolate({0, 4});
-  const auto image = network.node(0).disk.snapshot();
-  network.save(0, 1, "one");
-  ASSERT_TRUE(network.run_until_read({4}, 0, {"one"}));
-  network.rewind(0, *image);
   network.isolate({4});
-  network.start(0);
-  ASSERT_TRUE(network[0].force_waiver({member_at(4)}, network.now).ok());
-  ASSERT_TRUE(network.run_until_serving(0));
+  network.save_at_clone(0, {4}, 1, "one");
   network.save(0, 2, "the other");
   subscribe(2);
   network.heal();

@@ -99,7 +99,8 @@ class HostileOrigin : public testing::Test {
       if (const auto* query = std::get_if<custody::KeepingQuery>(&message)) {
         const std::uint64_t named =
             custody::parse_note(network.node(4).notes[peer]).value_or(custody::Note{}).floor;
-        custody::Keeping keeping{UINT64_MAX};
+        custody::Keeping keeping{.incarnation = UINT64_MAX,
+                                 .roster = ledger::mark_of(network.roster->digest())};
         for (const MemberId origin : query->origins)
           keeping.words[origin] = {UINT64_MAX, UINT64_MAX, origin == kLiar ? named : 0};
         liar->send_message(peer, encode(keeping));

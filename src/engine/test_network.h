@@ -2,6 +2,7 @@
 // draws its stories at random.
 #pragma once
 
+#include <fmt/format.h>
 #include <gtest/gtest.h>
 
 #include <deque>
@@ -11,6 +12,7 @@
 #include "custody/talking/note.h"
 #include "engine/engine.h"
 #include "ledger/governance.h"
+#include "ledger/test_votes.h"
 #include "multicast/multicast.h"
 #include "multicast/wire/frames.h"
 #include "store/memory_file_system.h"
@@ -26,6 +28,11 @@ inline ledger::SigningKey test_key(std::size_t number, std::uint8_t purpose = 0)
   return ledger::SigningKey{ledger::Seed{static_cast<std::uint8_t>(number), purpose, 1}};
 }
 inline constexpr std::uint8_t kProducerKey = 1, kGovernorKey = 2, kNextKey = 3;
+
+inline ledger::SigningKey test_key_of(const ledger::Member& member) {
+  const ledger::SigningKey next = test_key(index_of(member.id), kNextKey);
+  return std::ranges::count(member.keys, next.public_key()) > 0 ? next : test_key(index_of(member.id));
+}
 
 inline ledger::Member test_member(std::size_t index) {
   return {.id = member_at(index),
@@ -45,6 +52,13 @@ inline std::vector<custody::Message> messages_in(ByteView datagram) {
       messages.push_back(custody::parse_message(envelope->body).value());
   }
   return messages;
+}
+
+template <typename... Kinds>
+bool carries(ByteView datagram) {
+  return std::ranges::any_of(messages_in(datagram), [](const custody::Message& message) {
+    return (std::holds_alternative<Kinds>(message) || ...);
+  });
 }
 
 inline bool carries_chunk(ByteView datagram) {
@@ -117,17 +131,16 @@ class TestNetwork {
     while (nodes_.size() < size) add_node();
   }
 
-  // Makes `next` the signed successor of the roster that was enacted last. Gives it to no node.
+  // Makes `next` the committed successor of the roster that was enacted last. Gives it to no node.
   std::shared_ptr<const ledger::Roster> enact(ledger::Roster& next) {
     next.version = enacted_ ? enacted_->version + 1 : 1;
     next.parent = {enacted_ ? enacted_->digest() : ledger::Digest{}, enacted_};
     next.signatures.clear();
     next.sign(test_key(0, kGovernorKey));
-    for (const std::string& name : ledger::approval_of(next).members_missing) {
-      const ledger::Member& member = *enacted_->find_present_or_former(name);
-      const ledger::SigningKey first = test_key(index_of(member.id));
-      next.sign(member.key() == first.public_key() ? first : test_key(index_of(member.id), kNextKey));
-    }
+    for (const std::string& name : ledger::approval_of(next).members_missing)
+      next.sign(test_key_of(*enacted_->find_present_or_former(name)));
+    next.decisions.clear();
+    next.commit = enacted_ ? std::optional{endorse(*enacted_, next.digest(), test_key_of)} : std::nullopt;
     return enacted_ = std::make_shared<const ledger::Roster>(next);
   }
 
@@ -151,6 +164,17 @@ class TestNetwork {
   Node& node(std::size_t index) { return nodes_.at(index); }
   Engine& operator[](std::size_t index) { return *node(index).engine; }
   custody::State state(std::size_t index) { return (*this)[index].state(now); }
+  // For the message of a failure.
+  std::string story() {
+    std::string text;
+    for (std::size_t index = 0; index < nodes_.size(); ++index)
+      text += fmt::format("m{}: {}\n{}", index, node(index).engine ? status(index).detail : "down",
+                          node(index).log);
+    return text;
+  }
+  ~TestNetwork() {
+    if (testing::Test::HasFailure()) std::cout << story();
+  }
   custody::Status status(std::size_t index) { return (*this)[index].status(now).custody; }
 
   void start(std::size_t index) {
@@ -195,17 +219,33 @@ class TestNetwork {
     node(liar).notes[member_at(member)] = encode(note);
     node(liar).liar->hurry_note(member_at(member));
   }
-  // Whatever cutoffs the liar has been asked to.
-  void countersign(std::size_t liar, const multicast::Actions& actions) {
-    for (const auto& [origin, text] : actions.messages) {
-      const custody::Message message = custody::parse_message(text).value();
-      const auto* news = std::get_if<custody::CutoffNews>(&message);
-      if (news == nullptr || news->proposed == 0) continue;
-      const custody::Cutoff& cutoff = news->cutoffs.is_final.rbegin()->first;
-      const ledger::Digest digest = cutoff.digest_to_countersign(*roster, origin);
-      node(liar).liar->send_message(
-          origin, encode(custody::Message{custody::Countersignature{test_key(liar).sign(digest)}}));
-    }
+  // As a second node with the origin's key would: in its present epoch, after what these members hold.
+  ledger::Receipt save_at_clone(std::size_t origin, const Members& holders, std::uint64_t number,
+                                std::string payload) {
+    const MemberId id = member_at(origin);
+    const ledger::Tip tip = status(holders.front()).streams.at(origin).tip;
+    ledger::StreamState state = (*this)[holders.front()]
+                                    .checkpoint(id, true)
+                                    .value_or(ledger::Checkpoint{})
+                                    .state(roster->network)
+                                    .value();
+    const ledger::HashedBatch hashed = sign_batch(
+        roster->network, id, batch(origin, number, std::move(payload)), test_key(origin, kProducerKey));
+    state.numbers.add(number_of(hashed.batch));
+    state.roster_version = version_to_name(*roster, id);
+    const ledger::HashedBlock block = seal_block({roster->network, id, status(origin).incarnation}, tip,
+                                                 {&hashed, 1}, test_key(origin), state.terms());
+    Bytes datagram;
+    Writer writer{datagram};
+    write_frame(writer, multicast::Chunk{multicast::Leg::kFanOut, id, tip.offset, block.bytes.view()});
+    for (const std::size_t holder : holders) (*this)[holder].on_datagram({id, datagram, now}, now);
+    run(40ms);
+    return block.receipt(0);
+  }
+  void lose_power(std::size_t index) {
+    kill(index);
+    node(index).slate.clear();
+    node(index).disk.lose_power();
   }
   void wipe(std::size_t index) {
     kill(index);
@@ -327,6 +367,25 @@ class TestNetwork {
         for (const ledger::Batch& batch : run.batches) payloads.emplace_back(as_text(batch.payload.view()));
       }
     }
+  }
+  // The same for one that reads only what is committed.
+  Payloads read_committed(std::size_t reader, std::size_t origin) {
+    const auto subscription =
+        (*this)[reader].delivery().subscribe({.origins = {member_at(origin)}, .committed = true}, [] {});
+    Payloads payloads;
+    for (auto reading = subscription->read(SIZE_MAX); reading.ok() && !reading->runs.empty();
+         reading = subscription->read(SIZE_MAX)) {
+      for (const custody::Run& run : reading->runs) {
+        for (const ledger::Batch& batch : run.batches) payloads.emplace_back(as_text(batch.payload.view()));
+      }
+    }
+    return payloads;
+  }
+  [[nodiscard]] bool run_until_committed(const Members& readers, std::size_t origin,
+                                         const Payloads& payloads) {
+    return std::ranges::all_of(readers, [&](std::size_t reader) {
+      return run_until([&] { return read_committed(reader, origin) == payloads; });
+    });
   }
   // All that a new subscriber to every stream gets now.
   custody::Reading read_all(std::size_t reader, const ledger::Cursor& from = {}) {

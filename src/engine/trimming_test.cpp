@@ -69,7 +69,7 @@ TEST_F(Trimming, WaitsForANamedConsumerEvenWhenItsNodeIsWiped) {
   network.run(40s);
   EXPECT_EQ(*network.read(2, 0), Payloads{"a"});
   EXPECT_EQ(oldest(0), 1);
-  EXPECT_EQ(network[2].consumers().at(0).name, custody::kLostConsumers);
+  EXPECT_EQ(network[2].consumers().at(0).name, "ledger");
   EXPECT_TRUE(absl::IsFailedPrecondition(resume(2).status()));
   commit(2, 2);
   EXPECT_TRUE(network.run_until_trimmed(0, 0, 2));
@@ -244,8 +244,6 @@ TEST(NewMember, AndARewoundOneGetPastWhatTheOriginHasTrimmed) {
   network.roster = network.enact(next);
   network.add_node();
   for (const std::size_t node : {1, 2}) network.start(node);
-  ASSERT_TRUE(
-      network[2].force_waiver({member_at(0)}, network.now).ok());  // one of two elders is not over half
   ASSERT_TRUE(network.run_until_read({2}, 0, {"a"}));
   network.start(0);
   network.save(0, 3, "c");
@@ -314,9 +312,10 @@ TEST(FullDisk, ACheckpointThatItCouldNotStoreStillCountsInARecovery) {
 
   network.wipe(0);
   network.start(0);
+  EXPECT_FALSE(network.run_until_serving(0)) << "m1 can store no promise";
+  disk.set_capacity(UINT64_MAX);
   EXPECT_TRUE(network.run_until_serving(0));
   EXPECT_EQ(network.save(0, 4, "b").sequence, 4);
-  disk.set_capacity(UINT64_MAX);
   EXPECT_TRUE(network.run_until_read({1}, 0, {"b"}, {4}));
 }
 

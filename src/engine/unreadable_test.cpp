@@ -124,18 +124,13 @@ TEST_F(Unreadable, ForLongIsNoReasonToGiveUpWhatAConsumerHolds) {
   EXPECT_TRUE(network.run_until_read({2}, 0, {large}));
 }
 
-// m0 has waived m2, and has gone on without the block that only m2 holds. That block proves the fork.
+// Only m2 holds the block of m0's clone. That block proves the fork.
 TEST_F(Unreadable, ForLongIsNoReasonToCutOffAnEnd) {
   network.start_all();
-  network.save(0, 1, large);
+  network.isolate({2});
+  network.save_at_clone(0, {2}, 1, large);
   ASSERT_TRUE(network.run_until_read({2}, 0, {large}));
   network.kill(2);
-  network.run(1s);  // its last notes would end the waiver
-  for (const std::size_t node : {0, 1}) network.wipe(node);
-  for (const std::size_t node : {0, 1}) {
-    network.start(node);
-    ASSERT_TRUE(network[node].force_waiver({member_at(2)}, network.now).ok());
-  }
   ASSERT_EQ(network.save(0, 2, "b").sequence, 1);
   network.isolate({2});
   network.start(2);

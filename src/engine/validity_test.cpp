@@ -77,10 +77,23 @@ class Validity : public testing::Test {
     settings.owner = {author.network, kOrigin};
     auto archive = store::Archive::open(network.node(kStolen).disk, settings).value();
     tip = archive->extent(kOrigin).end;
-    ASSERT_TRUE(archive->append(seal_block(author, tip, hashed, test_key(kStolen), state.terms())).ok());
+    const ledger::HashedBlock block = seal_block(author, tip, hashed, test_key(kStolen), state.terms());
+    forged = block.bytes;
+    ASSERT_TRUE(archive->append(block).ok());
     ASSERT_TRUE(archive->sync(store::Store::kOrigin).ok());
     archive.reset();
     network.start(kStolen);
+  }
+
+  // A node's own program would drop that block from its log.
+  void forge_beyond_the_boundary(const std::vector<ledger::Batch>& batches, std::uint64_t roster_version) {
+    forge(batches, roster_version);
+    network.kill(kStolen);
+    Bytes datagram;
+    Writer writer{datagram};
+    write_frame(writer, multicast::Chunk{multicast::Leg::kFanOut, kOrigin, tip.offset, forged.view()});
+    for (const std::size_t member : kHonest)
+      network[member].on_datagram({kOrigin, datagram, network.now}, network.now);
   }
 
   // No honest member has the forged block, each tells its subscribers why, and the other streams go on.
@@ -106,6 +119,7 @@ class Validity : public testing::Test {
   ledger::Roster next = *network.roster;
   ledger::StreamState state;  // as the thief keeps it
   ledger::Tip tip;            // before the forged block
+  Slice forged;
 };
 
 TEST_F(Validity, AThiefsBlockPassesIfItBreaksNoRule) {
@@ -236,7 +250,7 @@ TEST_F(Validity, WhatWasSavedBeforeARevocationStaysValidAndTheStreamNeverGoesBac
   network.start(2);
   ASSERT_TRUE(network.run_until_read(kHonest, kStolen, {"before", "after"}));
 
-  forge({batch(2, "with the revoked key")}, 2);
+  forge_beyond_the_boundary({batch(2, "with the revoked key")}, 2);
   expect_refused("goes back from roster 3 to 2");
 }
 
@@ -244,7 +258,7 @@ TEST_F(Validity, ARevokedProducerUnderTheRosterThatRevokesIt) {
   next.members[kStolen].producers[0].revoked_in = 2;
   network.roster = network.enact(next);
   network.start_all();
-  forge({batch(1, "with the revoked key")}, 2);
+  forge_beyond_the_boundary({batch(1, "with the revoked key")}, 2);
   expect_refused("may not sign under roster 2");
 }
 

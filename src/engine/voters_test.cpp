@@ -1,8 +1,8 @@
 // Voters that start on other disks, and rosters that change them, through whole engines.
 #include <gmock/gmock.h>
 
-#include "base/known_issue.h"
 #include "custody/delivering/inventory.h"
+#include "engine/test_damage.h"
 #include "engine/test_hostile_origin.h"
 
 namespace tallyrun::engine {
@@ -71,28 +71,28 @@ TEST_F(Electorate, ColdBackupsCommitNoSecondHistory) {
   network.run(1s);
   for (const std::size_t index : {0, 1}) network.rewind(index, *backups.at(index));
   for (const std::size_t index : {0, 1, 3}) network.start(index);
-  ASSERT_TRUE(network.run_until_serving(0));
-  network.run(10s);
+  network.run(30s);
   EXPECT_TRUE(absl::IsUnavailable(network[1].delivery().fetch(member_at(0), 1).status()));
   EXPECT_TRUE(absl::IsUnavailable(network[0].delivery().fetch(member_at(0), 1).status()));
-  EXPECT_FALSE(commits(3, network.save(0, 2, "other").sequence));
+  EXPECT_EQ(network.refusal(0, network.batch(0, 2, "other")), custody::Reason::kRecovering);
   EXPECT_TRUE(network[1].is_catching_up(network.now));
 }
 
-// m3 answers their starts, but not as a voter.
+// m3 is in touch, but does not answer.
 TEST_F(Electorate, NeedsEveryVoterOrTheOperatorsWordAfterAllHaveLostPower) {
   network.start_all();
   lose_power({0, 1, 2, 3});
   network.passes = [](std::size_t from, std::size_t, ByteView datagram) {
     return from != 3 || messages_in(datagram).empty();
   };
-  network.start_all();
-  EXPECT_FALSE(commits(1, network.save(0, 1, "a").sequence));
-  EXPECT_THAT(network.status(1).detail, testing::HasSubstr("these voters do not answer: m3"));
+  for (const std::size_t index : {0, 1, 2, 3}) network.start(index);
+  EXPECT_FALSE(network.run_until_serving(0));
+  EXPECT_THAT(network.status(1).detail, testing::HasSubstr("waiting for an answer from m3"));
 
   for (const std::size_t index : {1, 2})
-    ASSERT_EQ(network[index].waive({member_at(3)}, network.now), absl::OkStatus());
-  EXPECT_TRUE(commits(1, 1));
+    ASSERT_EQ(network[index].declare_current(network.now), absl::OkStatus());
+  ASSERT_TRUE(network.run_until_serving(0));
+  EXPECT_TRUE(commits(1, network.save(0, 1, "a").sequence));
   EXPECT_TRUE(gets_healthy(0));
 }
 
@@ -115,6 +115,21 @@ TEST_F(Electorate, ReplicasThatGoBackByThemselvesAreNotTakenForIntact) {
   EXPECT_TRUE(commits(1, 1));
 }
 
+TEST_F(Electorate, CommitsAndIsHealthyWithOneDeadAndOneDamaged) {
+  network.start_all();
+  for (const std::size_t origin : {0, 3}) {
+    network.save(origin, 1, fmt::format("the batch of m{}", origin));
+    ASSERT_TRUE(network.run_until_committed({1, 2}, origin, {fmt::format("the batch of m{}", origin)}));
+  }
+  for (const std::size_t index : {2, 3}) network.kill(index);
+  for (const auto* text : {"the batch of m0", "the batch of m3"}) spoil_text(network.node(2).disk, text);
+  network.start(2);
+  ASSERT_TRUE(network.run_until_committed({2}, 3, {"the batch of m3"}));
+  EXPECT_TRUE(commits(2, network.save(0, 2, "b").sequence));
+  network.run(30s);
+  for (const std::size_t index : {0, 1, 2}) EXPECT_EQ(network.status(index).detail, "");
+}
+
 // m3 loses its replicas after a commit, and the origin hands it another history first.
 class ForkAfterACommit : public HostileOrigin {
  protected:
@@ -128,17 +143,19 @@ class ForkAfterACommit : public HostileOrigin {
     network.run(15s);
     hand({3}, other = extend({}, {"b"}));
     expect_fork_reported();
+    misled = stream_at(3);
     network.passes = [](auto...) { return true; };
     network.run(30s);
   }
 
   History committed, other;
+  custody::StreamStatus misled;  // at m3, until it could fetch again
 };
 
 TEST_F(ForkAfterACommit, GetsNoVoteFromTheVoterThatForgot) {
-  ASSERT_EQ(stream_at(3).tip, other.tip);
-  EXPECT_FALSE(stream_at(3).current);
-  EXPECT_EQ(stream_at(3).next_committed, 1);
+  EXPECT_EQ(stream_at(3).tip, committed.tip);
+  EXPECT_FALSE(misled.current);
+  EXPECT_EQ(misled.next_committed, 1);
 }
 
 TEST_F(ForkAfterACommit, ClosedOnTheOtherSideTellsNoCommittedReaderToTakeAnythingBack) {
@@ -154,11 +171,8 @@ TEST_F(ForkAfterACommit, ClosedOnTheOtherSideTellsNoCommittedReaderToTakeAnythin
   EXPECT_EQ(subscription->read(SIZE_MAX).status().code(), absl::StatusCode::kDataLoss);
 }
 
-using KnownIssueOfALosingBranch = ForkAfterACommit;
-
-TEST_F(KnownIssueOfALosingBranch, ItsHolderComesToHoldTheCommittedOne) {
-  EXPECTED_TO_FAIL(
-      EXPECT_EQ(network[3].inventory()->missing({{kLiar, committed.tip}}).status(), absl::OkStatus()));
+TEST_F(ForkAfterACommit, LeavesTheHolderOfTheLosingBranchWithTheCommittedOne) {
+  EXPECT_EQ(network[3].inventory()->missing({{kLiar, committed.tip}}).status(), absl::OkStatus());
 }
 
 class EightMembers : public Electorate {
@@ -186,6 +200,7 @@ TEST_F(EightMembers, HandOverToFourOtherVotersUnderLoadAndEveryCertificateHolds)
   for (std::uint64_t number = 2; number <= 20; ++number) {
     const Instant began = network.now;
     ASSERT_TRUE(commits(7, network.save(0, number, "a").sequence));
+    ASSERT_TRUE(gets_healthy(7));
     EXPECT_LT(network.now - began, 1s);
     cuts.push_back(cut_at(7));
   }

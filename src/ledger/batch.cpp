@@ -22,11 +22,17 @@ Digest batch_digest(const NetworkId& network, MemberId origin, const Batch& batc
 
 std::vector<Digest> batch_digests(const NetworkId& network, MemberId origin, std::span<const Batch> batches) {
   const std::vector<Digest> leaves = hash_leaves(batches);
+  std::span<const Digest> all = leaves;
+  return batch_digests(network, origin, batches, all);
+}
+
+std::vector<Digest> batch_digests(const NetworkId& network, MemberId origin, std::span<const Batch> batches,
+                                  std::span<const Digest>& leaves) {
   std::vector<Digest> digests;
   digests.reserve(batches.size());
-  for (const Digest* next = leaves.data(); const Batch& batch : batches) {
-    digests.push_back(digest_of(network, origin, batch, next));
-    next += leaf_count(batch);
+  for (const Batch& batch : batches) {
+    digests.push_back(digest_of(network, origin, batch, leaves.data()));
+    leaves = leaves.subspan(leaf_count(batch));
   }
   return digests;
 }

@@ -1,13 +1,15 @@
 //     block = length:u32 origin incarnation height first_sequence batch_count previous:32 terms stamp?
-//             batch* signature:64
+//             epoch? batch* signature:64
 //     terms = roster_version numbers:32
 //     stamp = time (latest - time)
+//     epoch = proof_length proof
 //     batch = producer producer_sequence signature:64 payload_length payload
 //
 // Fields without a size are varints. `length` counts the whole block. Above its sixteen bits, `origin` has a
 // flag for each optional part.
 #include "ledger/block.h"
 
+#include "ledger/leaves.h"
 #include "ledger/outline.h"
 
 namespace tallyrun::ledger {
@@ -15,12 +17,13 @@ namespace {
 
 constexpr std::size_t kBatchBytesMin = 3 + sizeof(Signature);
 constexpr std::string_view kContentDomain = "tallyrun block v1";
-constexpr std::uint32_t kHasStamp = 1 << 16;
+constexpr std::uint32_t kHasStamp = 1 << 16, kOpensEpoch = 1 << 17;
 constexpr std::uint64_t kMillisecondsMax = (std::uint64_t{1} << 49) - 1;  // seven bytes
 
 void write_header(Writer& writer, const BlockHeader& header) {
   const bool has_stamp = header.stamp != Stamp{};
-  writer.varint(index_of(header.origin) | (has_stamp ? kHasStamp : 0));
+  writer.varint(index_of(header.origin) | (has_stamp ? kHasStamp : 0) |
+                (header.opens_epoch ? kOpensEpoch : 0));
   writer.varint(header.incarnation);
   writer.varint(header.height);
   writer.varint(header.first_sequence);
@@ -39,7 +42,7 @@ Stamp read_stamp(Reader& reader) {
 }
 
 BlockHeader read_header(Reader& reader) {
-  const std::uint64_t flagged_origin = reader.varint(UINT16_MAX | kHasStamp);
+  const std::uint64_t flagged_origin = reader.varint(UINT16_MAX | kHasStamp | kOpensEpoch);
   return {.origin = member_at(flagged_origin & UINT16_MAX),
           .incarnation = reader.varint(),
           .height = reader.varint(INT64_MAX),
@@ -47,7 +50,8 @@ BlockHeader read_header(Reader& reader) {
           .batch_count = reader.varint(kBlockBatchesMax),
           .previous = reader.array<sizeof(Digest)>(),
           .terms = {reader.varint(INT64_MAX), reader.array<sizeof(Digest)>()},
-          .stamp = (flagged_origin & kHasStamp) != 0 ? read_stamp(reader) : Stamp{}};
+          .stamp = (flagged_origin & kHasStamp) != 0 ? read_stamp(reader) : Stamp{},
+          .opens_epoch = (flagged_origin & kOpensEpoch) != 0};
 }
 
 void write_batch(Writer& writer, const Batch& batch) {
@@ -63,10 +67,14 @@ Batch read_up_to_payload(Reader& reader) {
           .signature = reader.array<sizeof(Signature)>()};
 }
 
+Slice read_part(Reader& reader, const Slice& block) {
+  const ByteView part = reader.sized_bytes();
+  return reader.ok() ? block.part(part.data() - block.data(), part.size()) : Slice{};
+}
+
 Batch read_batch(Reader& reader, const Slice& block) {
   Batch batch = read_up_to_payload(reader);
-  const ByteView payload = reader.sized_bytes();
-  if (reader.ok()) batch.payload = block.part(payload.data() - block.data(), payload.size());
+  batch.payload = read_part(reader, block);
   return batch;
 }
 
@@ -89,8 +97,8 @@ Digest content_digest(const HashedBlock& block) {
 }
 
 // With zeros for the signature.
-Bytes encode(const BlockHeader& header, std::span<const HashedBatch> batches) {
-  std::size_t size_max = kBlockOverheadMax;
+Bytes encode(const BlockHeader& header, ByteView epoch_proof, std::span<const HashedBatch> batches) {
+  std::size_t size_max = kBlockOverheadMax + epoch_proof.size();
   for (const HashedBatch& hashed : batches) size_max += encoded_size(hashed.batch);
   TALLYRUN_CHECK(size_max <= UINT32_MAX);
   Bytes bytes;
@@ -98,6 +106,7 @@ Bytes encode(const BlockHeader& header, std::span<const HashedBatch> batches) {
   Writer writer{bytes};
   writer.fixed(std::uint32_t{0});
   write_header(writer, header);
+  if (header.opens_epoch) writer.sized_bytes(epoch_proof);
   for (const HashedBatch& hashed : batches) write_batch(writer, hashed.batch);
   writer.bytes(Signature{});
   const auto length = static_cast<std::uint32_t>(bytes.size());
@@ -130,6 +139,7 @@ absl::StatusOr<Block> parse_block(Slice bytes) {
   Reader reader{block.bytes.view()};
   if (reader.fixed<std::uint32_t>() != block.bytes.size()) reader.fail();
   block.header = read_header(reader);
+  if (block.header.opens_epoch) block.epoch_proof = read_part(reader, block.bytes);
   if (block.header.batch_count > reader.left() / kBatchBytesMin) reader.fail();
   if (reader.ok()) block.batches.reserve(block.header.batch_count);
   while (reader.ok() && block.batches.size() < block.header.batch_count) {
@@ -140,16 +150,31 @@ absl::StatusOr<Block> parse_block(Slice bytes) {
   return block;
 }
 
-HashedBlock hash_block(const NetworkId& network, Block parsed) {
-  HashedBlock block{std::move(parsed), network};
-  block.digests = batch_digests(network, block.header.origin, block.batches);
-  block.content = content_digest(block);
-  block.hash = block.seal().hash(network);
-  return block;
+std::vector<HashedBlock> hash_blocks(const NetworkId& network, std::vector<Block> blocks) {
+  std::vector<std::span<const Batch>> batches;
+  batches.reserve(blocks.size());
+  for (const Block& block : blocks) batches.emplace_back(block.batches);
+  const std::vector<Digest> leaves = hash_leaves(batches);
+  std::span<const Digest> leaves_left = leaves;
+  std::vector<HashedBlock> hashed;
+  hashed.reserve(blocks.size());
+  for (Block& parsed : blocks) {
+    HashedBlock& block = hashed.emplace_back(HashedBlock{std::move(parsed), network});
+    block.digests = batch_digests(network, block.header.origin, block.batches, leaves_left);
+    block.content = content_digest(block);
+    block.hash = block.seal().hash(network);
+  }
+  return hashed;
+}
+
+HashedBlock hash_block(const NetworkId& network, Block block) {
+  std::vector<Block> one;
+  one.push_back(std::move(block));
+  return std::move(hash_blocks(network, std::move(one)).front());
 }
 
 HashedBlock seal_block(const Author& author, const Tip& tip, std::span<const HashedBatch> batches,
-                       const SigningKey& key, const Terms& terms) {
+                       const SigningKey& key, const Terms& terms, ByteView epoch_proof) {
   const auto bytes = std::make_shared<Bytes>(encode({.origin = author.origin,
                                                      .incarnation = author.incarnation,
                                                      .height = tip.height + 1,
@@ -157,8 +182,9 @@ HashedBlock seal_block(const Author& author, const Tip& tip, std::span<const Has
                                                      .batch_count = batches.size(),
                                                      .previous = tip.hash,
                                                      .terms = terms,
-                                                     .stamp = author.stamp},
-                                                    batches));
+                                                     .stamp = author.stamp,
+                                                     .opens_epoch = !epoch_proof.empty()},
+                                                    epoch_proof, batches));
   absl::StatusOr<Block> parsed = parse_block({bytes, *bytes});
   TALLYRUN_CHECK(parsed.ok());
   HashedBlock block{*std::move(parsed), author.network};
@@ -196,6 +222,7 @@ std::optional<OutlinedBlock> parse_outline(const NetworkId& network, const Outli
   Reader reader{outline.bytes};
   reader.fixed<std::uint32_t>();
   const BlockHeader header = read_header(reader);
+  if (header.opens_epoch) reader.sized_bytes();
   std::vector<HashedBatch> batches;
   while (reader.ok() && batches.size() < header.batch_count) {
     Batch batch = read_up_to_payload(reader);

@@ -5,6 +5,7 @@
 #include "ledger/checkpoint.h"
 #include "ledger/cursor.h"
 #include "ledger/hex.h"
+#include "ledger/outline.h"
 
 namespace tallyrun::ledger {
 namespace {
@@ -95,6 +96,13 @@ TEST(Seal, ProvesItsHeightWithoutTheBlock) {
   EXPECT_TRUE(seal.signed_by(kAuthor.network, kKeys));
   seal.height += 1;
   EXPECT_FALSE(seal.signed_by(kAuthor.network, kKeys));
+}
+
+TEST(Block, CoversItsEpochProofWithItsHash) {
+  const HashedBlock block = seal_block(kAuthor, {}, {}, kKey, {}, Bytes(3000, 1));
+  EXPECT_EQ(parse_block(block.bytes).value().epoch_proof.size(), 3000);
+  EXPECT_EQ(parse_outline(kAuthor.network, outline_of(block)).value_or(OutlinedBlock{}).hash, block.hash);
+  EXPECT_NE(seal_block(kAuthor, {}, {}, kKey, {}, Bytes(3000, 2)).hash, block.hash);
 }
 
 TEST(Checkpoint, IsRefusedBeyondWhatMembersCanTellEachOther) {

@@ -13,8 +13,10 @@ struct Position {
   // origin could find two blocks that agree in a part. All zeros are "do not check".
   Digest hash{};
 
-  // No honest origin writes a block without batches. After one, this matches no reader's position.
-  static Position at(const Tip& tip) { return {tip.next_sequence, tip.hash}; }
+  // After a block without batches, such as an epoch block, the tip does not have the hash.
+  static Position at(const Tip& tip) {
+    return {tip.next_sequence, mark_of(tip.hash) == tip.mark ? tip.hash : Digest{}};
+  }
   bool has_hash() const { return hash != Digest{}; }
   bool may_be_after(const Digest& block) const { return !has_hash() || hash == block; }
   bool operator==(const Position&) const = default;

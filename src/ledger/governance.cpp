@@ -4,6 +4,9 @@
 
 #include <algorithm>
 
+#include "ledger/boundary.h"
+#include "ledger/roster_log.h"
+
 namespace tallyrun::ledger {
 namespace {
 
@@ -37,15 +40,25 @@ std::vector<const Member*> members_concerned(const Roster& parent, const Roster&
   return concerned;
 }
 
+// The voters have judged a roster that they have committed, and earlier releases had no such rule.
+bool ends_stream_in_voters_place(const Roster& parent, const Roster& roster, const Member& after) {
+  const Member* const before = parent.find_present_or_former(after.id);
+  if (!after.end || roster.commit || (before && before->end == after.end) || votes_of(parent).empty())
+    return false;
+  const std::optional<StreamEnd> end = Withdrawals::of(parent, after.id).end;
+  return !end || end->tip != after.end->tip || end->last_read != after.end->last_read;
+}
+
 std::string reason_for_recovery(const Roster& parent, const Roster& roster) {
   if (!roster.lost_keys.empty()) return "it declares a member's key lost";
   for (const Member* after : roster.everybody()) {
     const Member* const before = parent.find_present_or_former(after->id);
     if (before ? after->floor != before->floor : !after->floor.empty()) return "it sets a stream's floor";
+    if (ends_stream_in_voters_place(parent, roster, *after)) return "it ends a stream in the voters' place";
   }
   // Otherwise an ordinary quorum could appoint a recovery quorum of its own.
   if (roster.governance != parent.governance) return "it changes the governors or their quorums";
-  return roster.overrules_all() ? "it overrules other rosters" : "";
+  return roster.is_last_resort() ? "it takes effect without the voters" : "";
 }
 
 std::vector<std::string> governors_who_signed(const Governance& governance, const Signatures& signatures) {
@@ -93,12 +106,6 @@ Approval approval_of(const Roster& roster) {
       approval.members_missing.push_back(member->name);
   }
   return approval;
-}
-
-bool has_recovery_quorum_of(const Roster& other, const Roster& roster) {
-  return governors_who_signed(other.governance, roster.signatures).size() >=
-             other.governance.recovery_quorum ||
-         all_have_signed(other.members, roster.signatures);
 }
 
 bool lists_quorum_of(const Roster& roster, const Signatures& signatures) {

@@ -23,10 +23,8 @@ struct Approval {
   std::string shortfall() const;  // "1 more governor and member east"
 };
 
-// These three look only at whose signatures are listed; check_step verifies them.
+// These two look only at whose signatures are listed; check_step verifies them.
 Approval approval_of(const Roster& roster);
-// Whether `roster` has the recovery quorum of another branch's governors, or all of its members.
-bool has_recovery_quorum_of(const Roster& other, const Roster& roster);
 // Whether a quorum of that roster's governors, or all of its members, are among the signers.
 bool lists_quorum_of(const Roster& roster, const Signatures& signatures);
 // That, and their signatures hold. It verifies nobody else's, so a long list costs no more.

@@ -12,25 +12,32 @@ namespace {
 
 #ifdef TALLYRUN_HAS_IPSEC_MB
 
-constexpr std::size_t kLanes = 16;
+// With AVX-512, sixteen leaves take as long as eight do one by one. With the SHA instructions, two take
+// little longer than one. The library's other routines are slower than OpenSSL.
+std::size_t count_lanes() {
+  const auto has = [](std::uint64_t features) { return (imb_get_feature_flags() & features) == features; };
+  if (has(IMB_CPUFLAGS_AVX512)) return 16;
+  return has(IMB_CPUFLAGS_SSE | IMB_FEATURE_SHANI) ? 2 : 1;
+}
 
 // It holds the lanes' state, so each thread has its own.
 IMB_MGR* this_threads_manager() {
   thread_local const auto manager = [] {
     std::unique_ptr<IMB_MGR, void (*)(IMB_MGR*)> made{alloc_mb_mgr(0), free_mb_mgr};
     TALLYRUN_CHECK(made != nullptr);
-    init_mb_mgr_avx512(made.get());
+    // Left to itself, it would prefer AVX2 to the SHA instructions on some processors.
+    count_lanes() == 2 ? init_mb_mgr_sse(made.get()) : init_mb_mgr_avx512(made.get());
     return made;
   }();
   return manager.get();
 }
 
-// Hashes the first leaves, and returns how many. With AVX-512, sixteen take as long as eight do one by one.
-// The library's narrower routines are slower than OpenSSL.
+// Hashes the first leaves, and returns how many.
 std::size_t hash_side_by_side(std::span<const ByteView> leaves, std::span<Digest> digests) {
-  static const bool has_avx512 = (imb_get_feature_flags() & IMB_CPUFLAGS_AVX512) == IMB_CPUFLAGS_AVX512;
+  static const std::size_t kLanes = count_lanes();
+  if (kLanes == 1) return 0;
   const std::size_t count = std::min(digests.size(), (digests.size() + kLanes / 2 - 1) / kLanes * kLanes);
-  if (!has_avx512 || count == 0) return 0;
+  if (count == 0) return 0;
 
   IMB_MGR* const manager = this_threads_manager();
   std::size_t completed = 0;
@@ -62,11 +69,13 @@ std::size_t hash_side_by_side(std::span<const ByteView>, std::span<Digest>) { re
 
 }  // namespace
 
-std::vector<Digest> hash_leaves(std::span<const Batch> batches) {
+std::vector<Digest> hash_leaves(std::span<const std::span<const Batch>> lists) {
   absl::InlinedVector<ByteView, 256> leaves;
-  for (const Batch& batch : batches) {
-    for (ByteView rest = batch.payload.view(); !rest.empty(); rest = rest.subspan(leaves.back().size()))
-      leaves.push_back(rest.first(std::min(rest.size(), kLeafBytes)));
+  for (const std::span<const Batch> batches : lists) {
+    for (const Batch& batch : batches) {
+      for (ByteView rest = batch.payload.view(); !rest.empty(); rest = rest.subspan(leaves.back().size()))
+        leaves.push_back(rest.first(std::min(rest.size(), kLeafBytes)));
+    }
   }
   std::vector<Digest> digests(leaves.size());
   for (std::size_t index = hash_side_by_side(leaves, digests); index < digests.size(); ++index)

@@ -3,7 +3,7 @@
 
 #include <vector>
 
-#include "ledger/batch.h"
+#include "ledger/block.h"
 
 namespace tallyrun::ledger {
 
@@ -15,6 +15,13 @@ inline std::size_t leaf_count(const Batch& batch) {
 }
 
 // The SHA-256 of each leaf of each payload, in turn.
-std::vector<Digest> hash_leaves(std::span<const Batch> batches);
+std::vector<Digest> hash_leaves(std::span<const std::span<const Batch>> lists);
+inline std::vector<Digest> hash_leaves(std::span<const Batch> batches) { return hash_leaves({&batches, 1}); }
+// batch_digests, from the first of `leaves`. Those are then dropped.
+std::vector<Digest> batch_digests(const NetworkId& network, MemberId origin, std::span<const Batch> batches,
+                                  std::span<const Digest>& leaves);
+
+// hash_block for each, of any origins. Blocks that are too small to fill the lanes do so together.
+std::vector<HashedBlock> hash_blocks(const NetworkId& network, std::vector<Block> blocks);
 
 }  // namespace tallyrun::ledger

@@ -11,6 +11,7 @@
 #include "base/try.h"
 #include "ledger/batch.h"
 #include "ledger/cursor.h"
+#include "ledger/endorsement.h"
 #include "ledger/feature_level.h"
 #include "ledger/quorum_share.h"
 
@@ -24,9 +25,10 @@ struct Producer {
   PublicKey key{};
   std::uint64_t added_in = 1;               // the first version under which it may sign
   std::optional<std::uint64_t> revoked_in;  // the first under which it may not
-  // The governors' word that its batches in the blocks that lead here stand, however late they arrive.
+  // Only earlier releases set it. The boundary of a revocation now takes in what was ratified.
   Tip ratified;
-  // To which overruled rosters had given this id. They share its numbers, so such an id is always revoked.
+  // To which rival rosters of earlier releases had given this id. They share its numbers, so such an id is
+  // always revoked.
   std::vector<PublicKey> rival_keys;
 
   bool has_key(const PublicKey& it) const { return it == key || std::ranges::count(rival_keys, it) > 0; }
@@ -40,14 +42,13 @@ struct Producer {
   bool operator==(const Producer&) const = default;
 };
 
-// An id stands for the numbers that were used under it. A rival or void roster may give the member a producer
-// too, and counting on would give both the same. This one takes three bytes in a block.
+// An id stands for the numbers that were used under it. This one takes three bytes in a block.
 ProducerId producer_id_of(const PublicKey& key);
 
-// It stands only for the blocks that lead to `last`, and proves no fork.
+// It stands only for the blocks up to its boundary, and proves no fork. See boundary.h.
 struct RetiredKey {
   PublicKey key{};
-  Tip last;
+  Tip last;  // only earlier releases named one
 
   bool operator==(const RetiredKey&) const = default;
 };
@@ -113,7 +114,7 @@ struct Governor {
 struct Governance {
   std::vector<Governor> governors;
   std::uint32_t quorum = 0;  // over half of them, so that any two quorums share a governor
-  // Larger, if there are governors to spare: for a lost key, a floor, a conflict, or a change of the
+  // Larger, if there are governors to spare: for a lost key, a floor, a last resort, or a change of the
   // governance.
   std::uint32_t recovery_quorum = 0;
 
@@ -145,13 +146,17 @@ struct Roster {
   std::vector<Member> former_members;
   // Members who cannot sign this version, although it gives them a new key or producer.
   std::set<MemberId> lost_keys;
-  // The digests of proposals that this one replaces. They are void, whoever signs them later.
+  // The digests of proposals that this one withdraws. It skips past their versions.
   std::set<Digest> replaces;
   FeatureLevel feature_level = kFeatureLevel;  // it never falls
   QuorumShare quorum_share;
   std::size_t keepers = kKeepersMin;
   bool is_in_format3 = false;  // only its digest differs for that, and its successors are not
   Signatures signatures;       // each of the digest
+  // The voters' part, which the digest does not cover either. See roster_log.h.
+  std::optional<Endorsement> commit;
+  std::vector<Decision> decisions;  // made while this version was the newest
+  bool predates_votes = false;      // it is from a file of an earlier release, which cannot show a commit
 
   // Among the present members; null if there is none.
   const Member* find(MemberId id) const;
@@ -175,10 +180,9 @@ struct Roster {
 
   std::vector<const Roster*> chain() const;  // from the first roster to this one
   bool descends_from(const Digest& ancestor) const;
-  // A roster that competes with others takes a version beyond theirs, like a higher ballot in Paxos.
   bool skips_versions() const { return parent.roster && version > parent.roster->version + 1; }
-  // Unless it names those that it replaces, it overrules every branch that has not got as far.
-  bool overrules_all() const { return skips_versions() && replaces.empty(); }
+  // It takes the recovery quorum, and no vote. A skipped version marks it.
+  bool is_last_resort() const { return skips_versions() && replaces.empty(); }
 
   Digest digest() const;  // of how it differs from its parent, and of the parent's digest
   void sort();            // members and producers, by id

@@ -5,12 +5,13 @@
 #include <algorithm>
 
 #include "ledger/governance.h"
+#include "ledger/roster_log.h"
 #include "ledger/validity.h"
 
 namespace tallyrun::ledger {
 namespace {
 
-// So that no roster can take a version that leaves no room to overrule it.
+// So that no roster can take a version that leaves no room for others.
 constexpr std::uint64_t kSkipMax = 1 << 16;
 
 // What an entry says about the versions up to `version`.
@@ -29,8 +30,8 @@ bool covers(const Producer* after, const Producer* before, std::uint64_t version
              std::min(before->revoked_in.value_or(UINT64_MAX), version + 1);
 }
 
-// Otherwise members would judge one block differently, depending on which roster they have. After a conflict
-// they have done so already, and a roster that overrules may allow whatever either side allowed.
+// Otherwise members would judge one block differently, depending on which roster they have. Earlier
+// releases settled rival rosters with a last resort that allowed whatever either side had.
 absl::Status check_producers(const Member& before, const Member& after, const Roster& roster) {
   const std::uint64_t version = roster.parent.roster->version;
   for (const Member* listing : {&before, &after}) {
@@ -42,8 +43,8 @@ absl::Status check_producers(const Member& before, const Member& after, const Ro
             fmt::format(R"(producer "{}" of "{}" must stay ratified)", was->name, before.name));
       }
       const bool keeps_key = !was || (is && is->key == was->key);
-      if (keeps_key &&
-          (roster.overrules_all() ? covers(is, was, version) : past_of(was, version) == past_of(is, version)))
+      if (keeps_key && (roster.is_last_resort() ? covers(is, was, version)
+                                                : past_of(was, version) == past_of(is, version)))
         continue;
       return absl::InvalidArgumentError(
           fmt::format("producer {} of \"{}\" must keep its key and its past; add or revoke one only in a "
@@ -54,10 +55,13 @@ absl::Status check_producers(const Member& before, const Member& after, const Ro
   return absl::OkStatus();
 }
 
+// Those also gave both names to an id that the rivals had given to two newcomers.
 bool keeps_name(const Member& before, const Member& after, const Roster& roster) {
+  constexpr std::size_t kLettersOfEach = 30;
   const bool is_shared =
-      roster.overrules_all() && !roster.find(after.id) && after.keys_at(0).size() > before.keys_at(0).size();
-  return after.name == before.name || (is_shared && after.name.starts_with(name_for_both(before.name, "")));
+      roster.is_last_resort() && !roster.find(after.id) && after.keys_at(0).size() > before.keys_at(0).size();
+  return after.name == before.name ||
+         (is_shared && after.name.starts_with(before.name.substr(0, kLettersOfEach) + "-or-"));
 }
 
 absl::Status check_link(const Roster& roster) {
@@ -81,28 +85,6 @@ absl::Status check_link(const Roster& roster) {
       fmt::format("the roster has version {}; it needs {}", roster.version, least));
 }
 
-// An id names a stream, which a node that has followed `branch` may hold. Each side may have given it to
-// another newcomer, and only that one's key verifies what it has saved.
-bool keeps_ids(const Roster& branch, const Roster& next) {
-  const Roster* const shared = common_ancestor(branch, next);
-  return std::ranges::all_of(branch.everybody(), [&](const Member* before) {
-    const Member* const after = next.find_present_or_former(before->id);
-    return after && ((shared && shared->find_present_or_former(before->id)) || after->has_had(before->key()));
-  });
-}
-
-// A node that has followed `branch` may have saved or delivered whatever that allowed.
-bool keeps_signers(const Roster& branch, const Roster& next) {
-  return std::ranges::all_of(branch.everybody(), [&](const Member* before) {
-    const Member& after = *next.find_present_or_former(before->id);
-    const std::uint64_t version = version_to_name(branch, before->id);
-    return std::ranges::all_of(before->keys, [&](const PublicKey& key) { return after.has_had(key); }) &&
-           std::ranges::all_of(before->producers, [&](const Producer& was) {
-             return covers(after.find(was.id), &was, version);
-           });
-  });
-}
-
 // A key that is retired under one id may go on under another, if rival rosters gave its owner both.
 absl::Status check_new_keys(const Roster& roster) {
   std::set<PublicKey> retired;
@@ -121,16 +103,36 @@ absl::Status check_new_keys(const Roster& roster) {
   return absl::OkStatus();
 }
 
-// Whether a node may leave `loser`. What a void roster has revoked need not stay so.
-bool overrules(const Roster& winner, const Roster& loser) {
-  return std::ranges::any_of(winner.chain(), [&](const Roster* step) {
-    if (!step->skips_versions() || step->version <= loser.version || !has_recovery_quorum_of(loser, *step) ||
-        !keeps_ids(loser, *step))
-      return false;
-    return is_void(loser, *step) ? check_keeps_revocations(*loser.parent.roster, *step).ok()
-                                 : step->overrules_all() && check_keeps_revocations(loser, *step).ok() &&
-                                       keeps_signers(loser, *step);
+// Even if a later version has forgotten the key.
+bool has_ever_had(const Roster& roster, MemberId member, const PublicKey& key) {
+  return std::ranges::any_of(roster.chain(), [&](const Roster* step) {
+    const Member* const then = step->find_present_or_former(member);
+    return then != nullptr && then->has_had(key);
   });
+}
+
+absl::Status check_keeps_revocations(const Roster& parent, const Roster& next) {
+  for (const Member* before : parent.everybody()) {
+    const Member* const after = next.find_present_or_former(before->id);
+    // An id names a stream, so one that was forgotten could be given to another.
+    if (!after || (!parent.find(before->id) && next.find(before->id))) {
+      return absl::InvalidArgumentError(
+          fmt::format("\"{}\" must stay listed under id {}, as a former member once it has left; to come "
+                      "back it needs a new id",
+                      before->name, index_of(before->id)));
+    }
+    if (after->key() != before->key() && has_ever_had(parent, before->id, after->key()))
+      return absl::InvalidArgumentError(fmt::format("\"{}\" cannot go back to an older key", before->name));
+    for (const Producer& was : before->producers) {
+      const Producer* const is = after->find(was.id);
+      if (was.revoked_in <= parent.version && was.revoked_in && is && is->has_key(was.key) &&
+          is->may_sign_under(next.version)) {
+        return absl::InvalidArgumentError(
+            fmt::format(R"(producer "{}" of "{}" must stay revoked)", was.name, before->name));
+      }
+    }
+  }
+  return absl::OkStatus();
 }
 
 }  // namespace
@@ -141,45 +143,11 @@ Roster child_of(std::shared_ptr<const Roster> parent) {
   child.lost_keys.clear();
   child.replaces.clear();
   child.signatures.clear();
-  child.is_in_format3 = false;
+  child.commit.reset();
+  child.decisions.clear();
+  child.is_in_format3 = child.predates_votes = false;
   child.parent = {parent->digest(), std::move(parent)};
   return child;
-}
-
-std::string name_for_both(std::string_view ours, std::string_view theirs) {
-  constexpr std::size_t kLettersOfEach = 30;  // a name has 64
-  return fmt::format("{}-or-{}", ours.substr(0, kLettersOfEach), theirs.substr(0, kLettersOfEach));
-}
-
-bool has_ever_had(const Roster& roster, MemberId member, const PublicKey& key) {
-  return std::ranges::any_of(roster.chain(), [&](const Roster* step) {
-    const Member* const then = step->find_present_or_former(member);
-    return then != nullptr && then->has_had(key);
-  });
-}
-
-absl::Status check_keeps_revocations(const Roster& branch, const Roster& next) {
-  for (const Member* before : branch.everybody()) {
-    const Member* const after = next.find_present_or_former(before->id);
-    // An id names a stream, so one that was forgotten could be given to another.
-    if (!after || (!branch.find(before->id) && next.find(before->id))) {
-      return absl::InvalidArgumentError(
-          fmt::format("\"{}\" must stay listed under id {}, as a former member once it has left; to come "
-                      "back it needs a new id",
-                      before->name, index_of(before->id)));
-    }
-    if (after->key() != before->key() && has_ever_had(branch, before->id, after->key()))
-      return absl::InvalidArgumentError(fmt::format("\"{}\" cannot go back to an older key", before->name));
-    for (const Producer& was : before->producers) {
-      const Producer* const is = after->find(was.id);
-      if (was.revoked_in <= branch.version && was.revoked_in && is && is->has_key(was.key) &&
-          is->may_sign_under(next.version)) {
-        return absl::InvalidArgumentError(
-            fmt::format(R"(producer "{}" of "{}" must stay revoked)", was.name, before->name));
-      }
-    }
-  }
-  return absl::OkStatus();
 }
 
 absl::Status check_proposal(const Roster& roster) {
@@ -207,7 +175,7 @@ absl::Status check_step(const Roster& roster) {
         "a signature does not match roster {}; after an edit, everybody must sign again", roster.version));
   }
   const Approval approval = approval_of(roster);
-  if (approval.is_complete()) return absl::OkStatus();
+  if (approval.is_complete()) return check_votes(roster);
   return absl::InvalidArgumentError(
       fmt::format("roster {} still needs the signature of {}", roster.version, approval.shortfall()));
 }
@@ -230,18 +198,11 @@ const Roster* common_ancestor(const Roster& one, const Roster& other) {
   return b.first ? a.first : nullptr;
 }
 
-bool is_void(const Roster& roster, const Roster& by) {
-  const Digest digest = roster.digest();
-  return roster.parent.roster &&
-         std::ranges::any_of(by.chain(), [&](const Roster* step) { return step->replaces.contains(digest); });
-}
-
 Standing standing_of(const Roster& offered, const Roster& present) {
   const Roster* const shared = common_ancestor(offered, present);
   if (!shared) return Standing::kForeign;
-  if (shared->version == offered.version || overrules(present, offered)) return Standing::kKnown;
-  if (shared->version == present.version || overrules(offered, present)) return Standing::kNewer;
-  return is_void(offered, present) ? Standing::kKnown : Standing::kConflict;
+  if (shared->version == offered.version) return Standing::kKnown;
+  return shared->version == present.version ? Standing::kNewer : Standing::kConflict;
 }
 
 }  // namespace tallyrun::ledger

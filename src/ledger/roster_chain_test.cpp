@@ -7,6 +7,7 @@
 #include "ledger/roster_changes.h"
 #include "ledger/roster_codec.h"
 #include "ledger/roster_file.h"
+#include "ledger/test_votes.h"
 
 namespace tallyrun::ledger {
 namespace {
@@ -244,50 +245,100 @@ TEST(RosterConflict, IsNotWonByTheLongerBranch) {
   EXPECT_EQ(standing_of(*founded(4), *first), Standing::kForeign);
 }
 
-TEST(RosterConflict, IsSettledByTheRecoveryQuorumWithoutUndoingARevocation) {
-  const Shared first = founded(), revoked = child(first, revoke), stale = child(first, reweigh);
+SigningKey voters_key(const Member& member) { return key_of(member.name); }
+
+Shared committed(const Shared& proposal) {
+  Roster roster = *proposal;
+  roster.commit = endorse(*roster.parent.roster, roster.digest(), voters_key);
+  return std::make_shared<const Roster>(roster);
+}
+
+Shared decided(const Shared& before, const Bytes& text) {
+  Roster roster = *before;
+  roster.decisions.push_back({text, endorse(roster, digest_of_decision(roster.network, text), voters_key)});
+  return std::make_shared<const Roster>(roster);
+}
+
+TEST(RosterLog, TakesEffectAsFarAsItsLastCommit) {
+  const Shared first = founded(), second = committed(child(first, reweigh)), third = child(second, revoke);
+  EXPECT_EQ(enacted_part(child(first, revoke), Source::kOperator), first);
+  EXPECT_EQ(*enacted_part(parse_roster(encode(*third)).value(), Source::kOperator), *second);
+  EXPECT_EQ(parse_roster_toml(to_toml(*second), "").value(), *second);
+  EXPECT_EQ(parse_roster_toml(to_toml(*third), "").value(), *third);
+}
+
+TEST(RosterLog, NeedsThePrecommitsOfAQuorumOfItsVoters) {
+  const Shared first = founded(), second = committed(child(first, reweigh));
+  const std::vector<Edit> forgeries{
+      [](Roster& it) { it.commit->signatures.erase(MemberId{0}); },
+      [](Roster& it) { it.commit->signatures[MemberId{0}] = it.commit->signatures[MemberId{1}]; },
+      [](Roster& it) { it.commit->signatures[MemberId{9}] = {}; },
+      [](Roster& it) { ++it.commit->round; },
+      [](Roster& it) { it.commit->phase = Phase::kConfirm; },
+      [&](Roster& it) { it.commit = committed(child(first, revoke))->commit; },
+      [&](Roster& it) {
+        it.commit->phase = Phase::kPrevote;
+        for (auto& [voter, signature] : it.commit->signatures)
+          signature = voters_key(*it.find(voter))
+                          .sign(statement(slot_after(*first), Phase::kPrevote, 1, it.digest()));
+      }};
+  for (const Edit& forge : forgeries) {
+    Roster forged = *second;
+    forge(forged);
+    EXPECT_FALSE(parse_offered_roster(encode(forged), first).ok());
+    EXPECT_FALSE(parse_offered_roster(encode_votes(forged), child(first, reweigh)).ok());
+    EXPECT_FALSE(parse_roster_toml(to_toml(forged), "").ok());
+  }
+}
+
+TEST(RosterLog, LetsNoDecisionBeLeftOutRepeatedOrChanged) {
+  const Shared second = committed(child(founded(), revoke)), later = decided(decided(second, {1}), {2});
+  const Shared third = committed(child(later, reweigh));
+  EXPECT_EQ(position_of(parse_roster_toml(to_toml(*third), "").value()), (LogPosition{3, 2}));
+  EXPECT_EQ(position_of(*parse_offered_roster(encode_votes(*later), second).value()), (LogPosition{2, 2}));
+  EXPECT_EQ(position_of(*join(later, child(second, reweigh)).value()), (LogPosition{3, 2}));
+  const std::vector<Edit> forgeries{
+      [](Roster& it) { it.decisions.pop_back(); }, [](Roster& it) { it.decisions[1] = it.decisions[0]; },
+      [](Roster& it) { it.decisions[0] = it.decisions[1]; }, [](Roster& it) { it.decisions[0].text = {3}; }};
+  for (const Edit& forge : forgeries) {
+    Roster parent = *later, forged = *third;
+    forge(parent);
+    forged.parent.roster = std::make_shared<const Roster>(parent);
+    EXPECT_FALSE(parse_offered_roster(encode(forged), second).ok());
+  }
+}
+
+TEST(LastResort, TakesTheRecoveryQuorumAndAnOperatorAndUndoesNothing) {
+  const Shared first = founded(), revoked = committed(child(first, revoke));
   const Edit skip = [](Roster& it) { ++it.version; };
-  EXPECT_FALSE(passes(stale, skip, kQuorum));
-  EXPECT_EQ(standing_of(*child(stale, skip, kRecoveryQuorum), *revoked), Standing::kConflict);
-
-  const Shared settled = child(revoked, skip, kRecoveryQuorum);
-  EXPECT_TRUE(check_chain(*settled, *stale).ok());
-  EXPECT_EQ(standing_of(*settled, *stale), Standing::kNewer);
-  EXPECT_EQ(standing_of(*child(settled, reweigh), *stale), Standing::kNewer);
-  EXPECT_EQ(standing_of(*stale, *settled), Standing::kKnown);
-  EXPECT_EQ(standing_of(*settled, *child(child(stale, reweigh), reweigh)), Standing::kConflict);
+  EXPECT_FALSE(passes(first, skip, kQuorum));
+  EXPECT_TRUE(passes(first, skip, kRecoveryQuorum));
+  const Shared rescue = child(first, skip, kRecoveryQuorum);
+  EXPECT_EQ(enacted_part(rescue, Source::kOperator), rescue);
+  EXPECT_EQ(enacted_part(rescue, Source::kPeer), first);
+  EXPECT_TRUE(absl::IsAborted(join(revoked, rescue).status()));
 }
 
-Edit replacing(const Shared& proposal) {
-  return [=](Roster& it) {
-    it.version = proposal->version + 1;
-    it.replaces = {proposal->digest()};
+// Rivals had given one id to two newcomers, and another to two producers.
+TEST(RosterChain, OfAnEarlierReleaseStillOpensWithItsReplacementsAndOverrulings) {
+  const Shared replacement = child(founded(), [](Roster& it) {
+    ++it.version;
+    it.replaces = {Digest{1}};
+    it.members.push_back(member(3, "x", "x"));
+  });
+  const Edit overrule = [](Roster& it) {
+    ++it.version;
+    remove_last(it);
+    it.former_members[0].name = "x-or-y";
+    it.former_members[0].keys.push_back(public_key("y"));
+    revoke(it);
+    it.members[0].producers[0].rival_keys = {public_key("rival")};
+    it.predates_votes = true;
   };
-}
-
-TEST(Replacement, VoidsWhatItNamesForGoodAndNothingElse) {
-  const Shared first = founded(), removal = child(first, remove_last);
-  ASSERT_TRUE(passes(first, replacing(removal)));
-  const Shared replacement = child(first, replacing(removal));
-  EXPECT_EQ(standing_of(*removal, *replacement), Standing::kKnown);
-  EXPECT_EQ(standing_of(*removal, *child(replacement, reweigh)), Standing::kKnown);
-  EXPECT_EQ(standing_of(*child(first, reweigh), *replacement), Standing::kConflict);
-  EXPECT_EQ(standing_of(*child(removal, revoke), *replacement), Standing::kConflict);
-  EXPECT_FALSE(passes(removal, [&](Roster& it) { replacing(removal)(it), ++it.version; }));
-}
-
-TEST(Replacement, TakesANodeOffAVoidRosterOnlyByTheRecoveryQuorum) {
-  const Shared first = founded(), removal = child(first, remove_last);
-  const Shared replacement = child(first, replacing(removal));
-  EXPECT_EQ(standing_of(*replacement, *removal), Standing::kConflict);
-  EXPECT_EQ(standing_of(*child(first, replacing(removal), kRecoveryQuorum), *removal), Standing::kNewer);
-  const Edit skip = [](Roster& it) { it.version += 2; };
-  EXPECT_EQ(standing_of(*child(replacement, skip, kRecoveryQuorum), *removal), Standing::kNewer);
-  EXPECT_EQ(standing_of(*child(removal, skip, kRecoveryQuorum), *replacement), Standing::kNewer);
-
-  const Shared admission = child(first, [](Roster& it) { it.members.push_back(member(3, "new", "new")); });
-  EXPECT_EQ(standing_of(*child(first, replacing(admission), kRecoveryQuorum), *admission),
-            Standing::kConflict);
+  const Shared settled = child(replacement, overrule, {"a", "b", "c", "d", "m0", "x"});
+  EXPECT_EQ(parse_roster(encode(*settled)).value()->digest(), settled->digest());
+  EXPECT_THAT(to_toml(*settled), testing::Not(HasSubstr("votes =")));
+  EXPECT_EQ(parse_roster_toml(to_toml(*settled), "").value(), *settled);
 }
 
 TEST(OfferedRoster, MustBeginAsOursDoes) {

@@ -98,7 +98,7 @@ void compare_keys(Lines& lines, const Member& before, const Member& after) {
   for (const RetiredKey& retired : after.retired_keys) {
     if (std::ranges::count(before.retired_keys, retired) == 0)
       say(lines, "{}'s former key {} signs nothing {}", after.name, to_hex(retired.key),
-          text_of(retired.last));
+          retired.last == Tip{} ? "more" : text_of(retired.last));
   }
   for (const PublicKey& key : before.keys_at(0)) {
     if (std::ranges::count(after.keys_at(0), key) == 0)
@@ -168,7 +168,8 @@ void compare_members(Lines& lines, const Roster& before, const Roster& after) {
 
 std::vector<std::string> describe_changes(const Roster& before, const Roster& after) {
   const auto& [network, version, parent, governance, receiver_floor, retention, members, former_members,
-               lost_keys, replaces, feature_level, quorum_share, keepers, is_in_format3, signatures] = after;
+               lost_keys, replaces, feature_level, quorum_share, keepers, is_in_format3, signatures, commit,
+               decisions, predates_votes] = after;
   Lines lines;
   compare(lines, before.governance, governance);
   if (!before.members.empty() && feature_level > before.feature_level) {
@@ -206,7 +207,11 @@ std::optional<std::string> warning_of_retention(Duration before, Duration after)
 std::vector<std::string> describe_changes(const Roster& roster) {
   Lines lines = describe_changes(roster.parent.roster ? *roster.parent.roster : Roster{}, roster);
   if (lines.empty()) lines.emplace_back("no change");
-  if (roster.overrules_all()) lines.emplace_back("it overrules all other rosters below that version");
+  if (roster.is_last_resort()) {
+    lines.emplace_back(
+        "WARNING: this is a last resort, which takes effect without the voters. If a quorum of them "
+        "still runs anywhere, the network splits, and ledgers may differ");
+  }
   for (const Digest& digest : roster.replaces) say(lines, "it voids proposal {:.16}", to_hex(digest));
   return lines;
 }

@@ -1,5 +1,7 @@
 // Fields without a size are varints. Texts, floors and contents begin with their length.
-//   chain      = step+
+//   chain      = (step | votes)+
+//   votes      = "TRV1" roster_digest:32 (0 | 1 endorsement) count (decision endorsement)*
+//   endorsement = phase decisions round count (voter_id signature:64)*
 //   step       = ("TRR4" | "TRR5") contents count (key:32 signature:64)*
 //   contents   = parent:32 network:16 [feature_level] version governance floor_bytes_per_second retention_ms
 //                count lost_key_id* count replaced_digest:32* count member* [extensions]
@@ -20,8 +22,10 @@
 #include <cmath>
 
 #include "base/extensions.h"
+#include "base/struct_codec.h"
 #include "ledger/governance.h"
 #include "ledger/roster_chain.h"
+#include "ledger/roster_log.h"
 
 namespace tallyrun::ledger {
 namespace {
@@ -33,6 +37,7 @@ constexpr std::uint64_t kTrimmed = 1, kHasLastRead = 2;
 constexpr std::uint64_t kQuorumShareTag = 1, kKeepersTag = 2;
 constexpr std::uint64_t kOtherAddressesTag = 1, kSuspendedTag = 2;
 constexpr std::string_view kMagicStem = kRosterMagic.substr(0, kRosterMagic.size() - 1);
+constexpr std::string_view kVotesMagic = "TRV1";
 
 // Each entry holds a key, which bounds what a false count can make us allocate.
 std::size_t read_count(Reader& reader) { return reader.varint(reader.left() / sizeof(PublicKey)); }
@@ -223,11 +228,35 @@ struct Step {
 
 absl::Status malformed() { return absl::InvalidArgumentError("malformed roster"); }
 
-absl::StatusOr<std::vector<Step>> split(ByteView chain) {
+// A chain as it was sent. Its steps follow `base`, the last roster that is known already, if there is one.
+struct News {
+  Shared base;
   std::vector<Step> steps;
+  VotesOfChain votes;
+};
+
+// Each decision holds a signature, which bounds what a false count can make us allocate.
+Votes read_votes(Reader& reader) {
+  Votes votes{read_struct<std::optional<Endorsement>>(reader)};
+  for (std::uint64_t left = reader.varint(); left > 0 && reader.ok(); --left) {
+    if (votes.decisions.emplace_back(read_struct<Decision>(reader)).commit.signatures.empty()) reader.fail();
+  }
+  return votes;
+}
+
+absl::StatusOr<News> split(ByteView chain) {
+  News news;
+  std::vector<Step>& steps = news.steps;
   Reader reader{chain};
   do {
-    const std::optional<int> format = format_of_step(reader.bytes(kRosterMagic.size()));
+    const ByteView magic = reader.bytes(kRosterMagic.size());
+    if (as_text(magic) == kVotesMagic) {
+      const Digest digest = reader.array<sizeof(Digest)>();
+      news.votes[digest] = read_votes(reader);
+      if (!reader.ok()) return malformed();
+      continue;
+    }
+    const std::optional<int> format = format_of_step(magic);
     if (!format) return malformed();
     TALLYRUN_TRY(check_roster_format(*format));
     const ByteView contents = reader.sized_bytes();
@@ -245,7 +274,7 @@ absl::StatusOr<std::vector<Step>> split(ByteView chain) {
       return malformed();
     steps.push_back(std::move(step));
   } while (!reader.done());
-  return steps;
+  return news;
 }
 
 absl::Status check_quorum(const Roster& judge, const Step& step) {
@@ -254,7 +283,7 @@ absl::Status check_quorum(const Roster& judge, const Step& step) {
       fmt::format("a later roster lacks a quorum of the governors of version {}", judge.version));
 }
 
-absl::StatusOr<Shared> expand(const Step& step, const Shared& parent) {
+absl::StatusOr<Shared> expand(const Step& step, const Shared& parent, const VotesOfChain& votes) {
   if (parent) TALLYRUN_TRY(check_quorum(*parent, step));
   TALLYRUN_TRY(check_feature_level(step.feature_level));
   Roster roster = parent ? child_of(parent) : Roster{};
@@ -273,39 +302,40 @@ absl::StatusOr<Shared> expand(const Step& step, const Shared& parent) {
   read_members(reader, roster);
   if (has_extensions(roster)) read_extensions_of(reader, roster);
   roster.signatures = step.signatures;
+  if (const auto found = votes.find(step.digest); found != votes.end()) {
+    roster.commit = found->second.commit;
+    roster.decisions = found->second.decisions;
+  }
   if (!reader.done() || roster.digest() != step.digest)
     return step.is_in_format3 ? absl::InvalidArgumentError(std::string{kLimitOfFormat3}) : malformed();
   TALLYRUN_TRY(check_step(roster));
   return std::make_shared<const Roster>(std::move(roster));
 }
 
-// The last roster that is known already, if any, and the steps that follow it.
-struct News {
-  Shared base;
-  std::vector<Step> steps;
-};
-
 absl::StatusOr<News> find_news(ByteView chain, const Shared& trusted) {
-  absl::StatusOr<std::vector<Step>> steps = split(chain);
-  TALLYRUN_TRY(steps);
+  absl::StatusOr<News> news = split(chain);
+  TALLYRUN_TRY(news);
+  std::vector<Step>& steps = news->steps;
+  news->base = trusted;
+  if (steps.empty()) return trusted ? news : malformed();
   std::map<Digest, Shared> known{{Digest{}, nullptr}};
   if (trusted) known[trusted->digest()] = trusted;
   for (const Roster* step = trusted.get(); step != nullptr; step = step->parent.roster.get())
     known[step->parent.digest] = step->parent.roster;
-  if (!known.contains(steps->front().parent)) return absl::NotFoundError("the roster's parent is unknown");
+  if (!known.contains(steps.front().parent)) return absl::NotFoundError("the roster's parent is unknown");
 
-  const auto first = std::ranges::find_if(*steps, [&](const Step& it) { return !known.contains(it.digest); });
-  const Shared base = known.at(first == steps->end() ? steps->back().digest : first->parent);
-  if (trusted && !base)
+  const auto first = std::ranges::find_if(steps, [&](const Step& it) { return !known.contains(it.digest); });
+  news->base = known.at(first == steps.end() ? steps.back().digest : first->parent);
+  if (trusted && !news->base)
     return absl::InvalidArgumentError("the roster does not descend from this network's first");
-  steps->erase(steps->begin(), first);
-  return News{base, *std::move(steps)};
+  steps.erase(steps.begin(), first);
+  return news;
 }
 
 absl::StatusOr<Shared> expand(const News& news) {
-  absl::StatusOr<Shared> last = news.base;
+  absl::StatusOr<Shared> last = with_votes(news.base, news.votes);
   for (const Step& step : news.steps) {
-    if (last.ok()) last = expand(step, *last);
+    if (last.ok()) last = expand(step, *last, news.votes);
   }
   return last;
 }
@@ -328,14 +358,14 @@ absl::Status check_roster_format(std::int64_t format) {
 
 absl::Status check_roster_format(ByteView chain) {
   if (chain.empty()) return absl::OkStatus();
-  const absl::StatusOr<std::vector<Step>> steps = split(chain);
+  const absl::StatusOr<News> news = split(chain);
   if (const std::optional<int> format = format_of_step(chain);
-      format && absl::IsInvalidArgument(steps.status()))
+      format && absl::IsInvalidArgument(news.status()))
     return absl::FailedPreconditionError(
         fmt::format("the roster is in format {}, but does not parse", *format));
-  TALLYRUN_TRY(steps);
-  if (steps->back().is_in_format3) return parse_roster(chain).status();
-  return check_feature_level(steps->back().feature_level);
+  TALLYRUN_TRY(news);
+  if (news->steps.empty() || news->steps.back().is_in_format3) return parse_roster(chain).status();
+  return check_feature_level(news->steps.back().feature_level);
 }
 
 Bytes encode_contents(const Roster& roster) {
@@ -363,6 +393,16 @@ Digest digest_of_contents(int format, const NetworkId& network, ByteView content
   return Hasher{fmt::format("tallyrun roster v{}", format), network}.bytes(contents).finish();
 }
 
+Bytes encode_votes(const Roster& roster) {
+  Bytes bytes;
+  if (!roster.commit && roster.decisions.empty()) return bytes;
+  Writer writer{bytes};
+  writer.bytes(as_bytes(kVotesMagic));
+  writer.bytes(roster.digest());
+  write_struct(writer, Votes{roster.commit, roster.decisions});
+  return bytes;
+}
+
 Bytes encode_step(const Roster& roster) {
   Bytes bytes;
   Writer writer{bytes};
@@ -373,6 +413,7 @@ Bytes encode_step(const Roster& roster) {
     writer.bytes(key);
     writer.bytes(signature);
   }
+  writer.bytes(encode_votes(roster));
   return bytes;
 }
 

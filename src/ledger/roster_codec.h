@@ -36,7 +36,9 @@ absl::Status check_roster_format(ByteView chain);
 Bytes encode_contents(const Roster& roster);
 Digest digest_of_contents(int format, const NetworkId& network, ByteView contents);
 
-// That, and its signatures.
+// What the voters have added to this version. Empty if they have not.
+Bytes encode_votes(const Roster& roster);
+// Both, and its signatures.
 Bytes encode_step(const Roster& roster);
 // Every step from the first roster to this one.
 Bytes encode(const Roster& roster);

@@ -170,14 +170,30 @@ Governance read_governance(TomlFields& fields, absl::Status& status) {
   return governance;
 }
 
+std::string to_base64(ByteView bytes) { return absl::Base64Escape(std::string{as_text(bytes)}); }
+
+// Empty if it is malformed.
+std::string from_base64(const std::string& text) {
+  std::string bytes;
+  absl::Base64Unescape(text, &bytes);
+  return bytes;
+}
+
+absl::StatusOr<Roster> add_votes(Roster roster, const toml::node* votes) {
+  if (votes == nullptr || votes->value<std::string>() == "") return roster;
+  const auto voted = parse_roster(as_bytes(from_base64(votes->value_or(std::string{}))),
+                                  std::make_shared<const Roster>(roster));
+  if (voted.ok() && (*voted)->digest() == roster.digest()) return **voted;
+  return error_at(votes->source(), "the votes are damaged; fetch the roster again");
+}
+
 // Checks every step of the history.
 Roster::Parent read_parent(TomlFields& fields, const std::shared_ptr<const Roster>& trusted,
                            absl::Status& status) {
   Roster::Parent parent{fields.has("parent") ? fields.hex<Digest>("parent") : Digest{}};
   const toml::table* const history = fields.table("history");
   if (!history) return parent;
-  std::string bytes;
-  absl::Base64Unescape(TomlFields{*history, {"base64"}, status}.text("base64"), &bytes);  // empty if it fails
+  const std::string bytes = from_base64(TomlFields{*history, {"base64", "votes"}, status}.text("base64"));
   const absl::StatusOr<std::shared_ptr<const Roster>> chain = parse_roster(as_bytes(bytes), trusted);
   if (chain.ok()) parent.roster = *chain;
   if (!chain.ok())
@@ -284,7 +300,10 @@ std::string to_toml(const Roster& roster) {
   if (roster.parent.roster) {
     text += fmt::format(
         "\n# Every earlier roster; `tallyrun roster log` shows them.\n[history]\nbase64 = \"{}\"\n",
-        absl::Base64Escape(std::string{as_text(encode(*roster.parent.roster))}));
+        to_base64(encode(*roster.parent.roster)));
+    if (const Bytes votes = encode_votes(roster); !votes.empty() || !roster.predates_votes)
+      text += fmt::format("# The voters' signatures, once they have committed this one.\nvotes = \"{}\"\n",
+                          to_base64(votes));
   }
   return text;
 }
@@ -335,7 +354,10 @@ absl::StatusOr<Roster> parse_roster_toml(std::string_view text, std::string_view
   TALLYRUN_TRY(locate(find_flaw(roster), *file));
   if (signature == SignatureCheck::kRequire) status = check_step(roster);
   if (!status.ok()) return error_at(file->get("version")->source(), std::string{status.message()});
-  return roster;
+  if (signature == SignatureCheck::kIgnore) return roster;
+  const toml::node* const votes = file->at_path("history.votes").node();
+  roster.predates_votes = roster.parent.roster && votes == nullptr;
+  return add_votes(std::move(roster), votes);
 }
 
 absl::StatusOr<Member> parse_member_toml(std::string_view text, std::string_view file_name) {

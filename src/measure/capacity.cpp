@@ -9,11 +9,15 @@ namespace {
 constexpr Rate kFirstGuess = Rate::megabits(20);  // a smaller link overflows at first, but not by much
 constexpr Rate kRateMin = Rate::megabits(0.2);    // still carries heartbeats and probes
 
-// Climbing. The rate grows by kCreep a second after a queue, and e times faster with each unit of `climbed_`.
-constexpr double kCreep = 0.004, kClimbedMax = 6;
-constexpr double kClimbedAfterFlood = 3.5;  // a reading taken during heavy loss is too low, so start briskly
-constexpr double kSecondsPerUnit = 0.45;    // and one reaction, so that a slow loop speeds up slowly
-constexpr double kStepSecondsMax = 0.5;     // of one sample: a long silence proves no more than a short one
+// Climbing. The rate's distance from the limit changes e-fold in this time and a reaction, so that a slow
+// loop speeds up slowly.
+constexpr double kClimbSeconds = 0.45;
+// A limit is in doubt by half of what parts it from the reading before, within these bounds.
+constexpr double kDoubtMin = 0.002, kDoubtMax = 0.05;
+// Passing a limit that showed itself by loss makes batches late. Until the rate is this far above it, that is
+// tried so many times as slowly.
+constexpr double kCareUpTo = 0.04, kCare = 8;
+constexpr double kStepSecondsMax = 0.5;  // of one sample: a long silence proves no more than a short one
 constexpr double kOvershootMax = 0.2, kDetectionSeconds = 0.1;  // the growth until a queue is seen
 constexpr double kRipple = 1.08;  // up to this far above the last reading, a rate is only a trial
 // For this long after a queue, the rate passes the reading only if kStrictness times less of it goes unused.
@@ -26,7 +30,9 @@ constexpr double kDrift = 0.1;
 constexpr Duration kRestMin = 5s, kRestMax = 2min, kSpellGap = 10min;
 
 // Draining. The queue should go within some reactions, but no faster than kDrainMax of the link allows.
-constexpr double kRestart = 0.99;  // the part of the capacity that is sent once it has gone
+constexpr double kRestart = 0.99;           // the part of the capacity that is sent once it has gone
+constexpr double kRestartAfterLoss = 0.95;  // a policer's bucket must fill again
+constexpr double kYielded = 0.98;           // below this part, such a link surely drops nothing
 constexpr double kDrainMax = 0.15;
 constexpr int kDrainReactions = 3;
 constexpr Duration kDrainTimeMin = 300ms;
@@ -50,7 +56,7 @@ constexpr double kRiseMax = 1.03;
 // ones more often than the small ones, so heavy loss costs more bytes than it seems.
 double part_arrived(double loss) {
   constexpr double kLossMax = 0.95, kBias = 1.5;
-  return std::pow(1 - std::clamp(loss, 0.0, kLossMax), loss > OverloadDetector::kLossHeavy ? kBias : 1);
+  return std::pow(1 - std::clamp(loss, 0.0, kLossMax), loss > kLossHeavy ? kBias : 1);
 }
 
 }  // namespace
@@ -78,22 +84,35 @@ void Capacity::on_sample(LinkSample sample, Tuning tuning, Instant now) {
   if (drain_) drain_->follow(sample);
   if (sample.span <= 0s) return;
   detector_.add(sample, tuning);
-  if (const auto overload = detector_.standing_queue(drain_ ? 0s : queue_least)) {
-    if (!is_hiccup(*overload, tuning)) back_off(*overload, tuning, now);
+  // What is lost within a reaction of our yielding was sent before it.
+  const auto dropping = now - overflowed_at() < tuning.reaction
+                            ? std::nullopt
+                            : loss_watch_.on_sample(sample, use(), tuning.paths_to_convince);
+  const auto queueing = detector_.standing_queue(drain_ ? 0s : queue_least);
+  // The probe peers' news of a collapse is fresher than that of all paths.
+  const bool is_abrupt = queueing && (queueing->loss > 0 || queueing->choked);
+  if (dropping && !is_abrupt) return back_off(*dropping, tuning, now);
+  if (queueing) {
+    if (!is_hiccup(*queueing, tuning)) back_off(*queueing, tuning, now);
     return;
   }
-  if (const auto overload = detector_.judge_policer()) return back_off(*overload, tuning, now);
   if (drain_ && detector_.is_busy()) return;
 
   if (drain_) end_drain(tuning);
   detector_.learn_ambient_loss();
   cross_traffic_.on_clear(steady(), sample.span);
-  if (starting_) return suppose(detector_.use() * tuning.startup_gain);
+  if (starting_) return suppose(detector_.use() * (tuning.startup_gain / tuning.pace_kept));
   climb(sample, tuning, now);
 }
 
 void Capacity::suppose(Rate rate) {
   if (starting_) measured_ = rate_ = std::clamp(rate, rate_, kUnlimited);
+}
+
+LossWatch::Use Capacity::use() const {
+  if (starting_ || detector_.use() < measured_ * kUseWithRoom) return LossWatch::Use::kUnknownOrLow;
+  if (steady() > measured_) return LossWatch::Use::kBeyond;
+  return rate_ > measured_ * (drops_ ? kYielded : 1) ? LossWatch::Use::kAtLimit : LossWatch::Use::kBelow;
 }
 
 bool Capacity::was_well_used() const { return detector_.use() > drain_->capacity_before * kUseOfIdle; }
@@ -113,6 +132,7 @@ void Capacity::back_off(const Overload& overload, const Tuning& tuning, Instant 
   if (is_first)
     drain_ = Drain{.since = now,
                    .capacity_before = steady(),
+                   .reading_before = measured_,
                    .was_starting = std::exchange(starting_, false),
                    .since_peak = {0s, overload.stretch.queue},
                    .at_peak = overload.stretch.rate()};
@@ -129,15 +149,14 @@ void Capacity::back_off(const Overload& overload, const Tuning& tuning, Instant 
     const double drain =
         ratio(overload.stretch.queue, std::max(kDrainReactions * tuning.reaction, kDrainTimeMin));
     rate_ = measured_ * (kRestart - std::min(drain, kDrainMax));
-    if (!is_first && overload.loss < OverloadDetector::kLossHeavy)
+    if (!is_first && overload.loss < kLossHeavy)
       cross_traffic_.on_yielded(scaled(now - congested_at_, 1 - rate_ / measured_));
   }
-  climbed_ = 0;
   congested_at_ = now;
 }
 
 void Capacity::watch_for_collapse(const Overload& overload, Instant now) {
-  const bool overflows = overload.loss > OverloadDetector::kLossHeavy;
+  const bool overflows = overload.loss > kLossHeavy;
   const bool has_shrunk = measured_ <= drain_->capacity_before * kShrunk;
   const bool is_abrupt = has_shrunk ? was_well_used() && (overload.choked || overflows)
                                     : overflows && detector_.use() < measured_ * kUseOfQuiet;
@@ -158,6 +177,13 @@ Rate Capacity::read_off(const Overload& overload, const Tuning& tuning, Instant 
         carried,
         (stretch.queue < jitter_.most() ? measured_ : std::min(measured_, rate_ / kRestart)) * kFade);
 
+  // Likewise between light losses, which bursts may have caused. And what a policer's bucket let through
+  // beyond the last reading is no capacity.
+  if (loss > 0 && loss < kLossHeavy && stretch.queue < 2 * tuning.queue_tolerated && !drain_->was_starting) {
+    carried = std::max(carried, std::min(measured_, detector_.use() / kUseWithRoom) * (1 - loss / 2));
+    if (steady() == measured_) carried = std::min(carried, measured_ / kRestart);
+  }
+
   // Loss is counted on few paths, and a sample that happens to show none would undo the news of a collapse.
   if (now - collapse_.overflowed < kCautiousReactions * tuning.reaction)
     carried = std::min(carried, measured_ * kRiseMax);
@@ -165,8 +191,7 @@ Rate Capacity::read_off(const Overload& overload, const Tuning& tuning, Instant 
   const Rate from =
       drain_->was_starting || (choked && was_well_used()) ? std::min(rate_, detector_.use()) : rate_;
   const Rate before = stall_watch_.rate_a_reaction_ago(from, tuning, now);
-  return std::max(
-      {carried, before / (loss > OverloadDetector::kLossHeavy ? kFallMaxWithLoss : kFallMax), kRateMin});
+  return std::max({carried, before / (loss > kLossHeavy ? kFallMaxWithLoss : kFallMax), kRateMin});
 }
 
 void Capacity::Drain::follow(const LinkSample& sample) {
@@ -184,12 +209,13 @@ bool Capacity::Drain::is_refuted() const { return since_peak.rate() > at_peak * 
 void Capacity::take_back() {
   measured_ = drain_->capacity_before;
   starting_ = drain_->was_starting;
+  drops_ = false;
   rate_ = measured_ * kRestart;
   drain_.reset();
 }
 
 void Capacity::end_drain(const Tuning& tuning) {
-  const bool overflowed = std::max(overflowed_at_, collapse_.overflowed) >= drain_->since;
+  const bool overflowed = overflowed_at() >= drain_->since;
   const bool was_real = overflowed || drain_->is_collapse || cross_traffic_.holds_queue();
   // A start overshoots so far that a full link leaves no doubt.
   if (drain_->was_starting && !overflowed &&
@@ -200,15 +226,23 @@ void Capacity::end_drain(const Tuning& tuning) {
   // During a short stall the link seems slower than it is. What left while the queue fell is a lower bound.
   if (!was_real && drain_->since_peak.span > 0s)
     measured_ = std::max(measured_, std::min(drain_->since_peak.rate(), drain_->capacity_before));
-  if (tuning.bytes_include_lost && collapse_.overflowed >= drain_->since) climbed_ = kClimbedAfterFlood;
-  rate_ = measured_ * kRestart;
+  doubt_ = drain_->was_starting ? kDoubtMax : std::abs(std::log(measured_ / drain_->reading_before)) / 2;
+  const bool dropped =
+      overflowed && (!drain_->is_collapse || drain_->since_peak.queue < 2 * tuning.queue_tolerated);
+  // One such reading proves little: a downlink also misses what its senders' uplinks drop.
+  drops_ = dropped && doubt_ < kDoubtMax;
+  // A downlink is still busy with what the collapse dropped, and a second overflow would drop that again.
+  if (drain_->is_collapse && !tuning.bytes_include_lost) doubt_ = 0;
+  rate_ = measured_ * (dropped ? kRestartAfterLoss : kRestart);
   drain_.reset();
 }
 
 void Capacity::climb(const LinkSample& sample, const Tuning& tuning, Instant now) {
   // What has kept arriving without a queue is proof of that much capacity, however far we had climbed.
   const Rate arriving = std::min(detector_.use(), sample.rate());
-  if (!tuning.bytes_include_lost && arriving > rate_ * kRipple) rate_ = arriving;
+  // Not so at a policer's limit, whose bucket lets bursts through.
+  if (!tuning.bytes_include_lost && (!drops_ || steady() > measured_) && arriving > rate_ * kRipple)
+    rate_ = arriving;
   // A burst leaves at whatever rate we pace it, and is over before its queue convinces. So only lasting use
   // takes an uplink above its reading. On a downlink, bytes lost at random count as use, or a lossy one would
   // never seem busy enough to climb.
@@ -216,16 +250,24 @@ void Capacity::climb(const LinkSample& sample, const Tuning& tuning, Instant now
                     : rate_ > measured_        ? arriving
                                                : sample.rate();
   // While another link is the bottleneck, this rate could climb far above its own link unnoticed.
+  // Our own bursts try an uplink all the same, and if it queues them no harm is done.
+  const bool is_risky = drops_ || !tuning.bytes_include_lost;
   const bool is_past_limit =
-      rate_ > measured_ && now - congested_at_ < kLimitMemory && now - fell_at_ > kLimitMemory;
+      is_risky && rate_ > measured_ && now - congested_at_ < kLimitMemory && now - fell_at_ > kLimitMemory;
   const double unused_max = (1 - tuning.use_to_climb) / (is_past_limit ? kStrictness : 1);
   const double seconds = std::min(to_seconds(sample.span), kStepSecondsMax);
-  if (used < rate_ * (1 - unused_max)) return drift_back(seconds, now);
+  if (used < rate_ * (1 - unused_max) * tuning.pace_kept) return drift_back(seconds, now);
 
-  const double reaction = to_seconds(tuning.reaction);
-  climbed_ = std::min(kClimbedMax, climbed_ + seconds / (kSecondsPerUnit + reaction));
-  const double growth = std::min(kCreep * std::exp(climbed_), kOvershootMax / (reaction + kDetectionSeconds));
-  rate_ = std::min(rate_ * (1 + growth * seconds), kUnlimited);
+  rate_ = std::min(rate_ * (1 + growth(to_seconds(tuning.reaction)) * seconds), kUnlimited);
+}
+
+// In a second. As in CUBIC, it is least at the limit, and grows with the distance on either side.
+double Capacity::growth(double reaction_seconds) const {
+  const double distance = std::log(rate_ / (measured_ * kRestart));
+  const bool is_near = distance > -kDoubtMin && distance < kCareUpTo;
+  const double seconds = (kClimbSeconds + reaction_seconds) * (is_near && drops_ ? kCare : 1);
+  return std::min((std::clamp(doubt_, kDoubtMin, kDoubtMax) + std::abs(distance)) / seconds,
+                  kOvershootMax / (reaction_seconds + kDetectionSeconds));
 }
 
 void Capacity::note_fall(Instant now) {

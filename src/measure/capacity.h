@@ -1,15 +1,17 @@
 // Finds a link's capacity from the traffic on it, and follows it as it changes.
 //
 // While a queue stands on a link, what comes out of it is exactly its capacity. So we creep up until a
-// short queue forms, read the capacity off, drain the queue, and start again just below. The longer no
-// queue forms, the faster we climb. A link that has fallen so far that nobody uses it is in time given
-// another chance.
+// short queue forms, read the capacity off, drain the queue, and start again just below. The farther
+// we get beyond that limit, the faster we climb. A link that drops in place of queueing is read off its
+// losses, and tried more gently. A link that has fallen so far that nobody uses it is in time given another
+// chance.
 //
 // An unknown link starts as in BBR: the rate is a multiple of what the link carries, until a queue forms.
 #pragma once
 
 #include "measure/cross_traffic.h"
 #include "measure/jitter.h"
+#include "measure/loss_watch.h"
 #include "measure/stall_watch.h"
 
 namespace tallyrun::measure {
@@ -35,6 +37,7 @@ class Capacity {
   // How much of a delay may be no queue.
   Duration jitter() const { return jitter_.most(); }
   Instant congested_at() const { return congested_at_; }
+  Instant overflowed_at() const { return std::max(overflowed_at_, collapse_.overflowed); }
 
   // A well-used link has lost much of its capacity, or a quiet one has been swamped, too fast for the usual
   // steering.
@@ -48,7 +51,7 @@ class Capacity {
   // From an overload until its queue is gone.
   struct Drain {
     Instant since;
-    Rate capacity_before;
+    Rate capacity_before, reading_before;
     bool was_starting;
     bool was_stall = false;
     bool is_collapse = false;
@@ -61,6 +64,7 @@ class Capacity {
     bool is_refuted() const;
   };
 
+  LossWatch::Use use() const;
   bool was_well_used() const;
   bool is_hiccup(const Overload& overload, const Tuning& tuning) const;
   void back_off(const Overload& overload, const Tuning& tuning, Instant now);
@@ -69,18 +73,21 @@ class Capacity {
   void take_back();
   void end_drain(const Tuning& tuning);
   void climb(const LinkSample& sample, const Tuning& tuning, Instant now);
+  double growth(double reaction_seconds) const;
   void note_fall(Instant now);
   void drift_back(double seconds, Instant now);
 
   Jitter jitter_;
   OverloadDetector detector_;
+  LossWatch loss_watch_;
   CrossTraffic cross_traffic_;
   StallWatch stall_watch_;
 
   Rate rate_;
   Rate measured_;
   bool starting_;
-  double climbed_ = 0;
+  double doubt_ = 0;    // the part by which `measured_` may be wrong
+  bool drops_ = false;  // the link lost datagrams at a reading that confirmed the one before
   std::optional<Drain> drain_;
   Collapse collapse_;
   Instant congested_at_ = kLongAgo;

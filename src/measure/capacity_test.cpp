@@ -23,6 +23,7 @@ class Bottleneck {
   struct Outcome {
     double share = 0;  // of the link, that carried our bytes
     Duration queue_mean{};
+    double loss_worst = 0;
   };
 
   Outcome run(Duration span) {
@@ -32,6 +33,7 @@ class Bottleneck {
       const LinkSample& sample = on_the_way_.emplace_back(carry());
       outcome.share += sample.bytes / capacity.bytes_in(kStep) / static_cast<double>(steps);
       outcome.queue_mean += sample.queue / steps;
+      outcome.loss_worst = std::max(outcome.loss_worst, sample.loss());
       now_ += kStep;
       if (on_the_way_.size() <= 2) continue;
       estimate.on_sample(on_the_way_.front(), tuning, now_);
@@ -45,6 +47,7 @@ class Bottleneck {
   Rate capacity = kLink;
   Rate demand = kUnlimited;
   Duration buffer = 50ms;
+  bool polices = false;  // the buffer is a bucket of tokens, and delays nothing
   double loss = 0;
   // The way beyond the link adds from `delay` to `delay + jitter`.
   Duration delay{}, jitter{};
@@ -55,7 +58,7 @@ class Bottleneck {
   static constexpr double kDatagramBytes = 1500;
 
   LinkSample carry() {
-    const double sent = std::min(estimate.rate(), demand).bytes_in(kStep);
+    const double sent = std::min(estimate.rate() * tuning.pace_kept, demand).bytes_in(kStep);
     const double served = std::min(queued_ + sent, capacity.bytes_in(kStep));
     const double dropped = std::max(0.0, queued_ + sent - served - capacity.bytes_in(buffer));
     queued_ += sent - served - dropped;
@@ -63,9 +66,14 @@ class Bottleneck {
     for (int datagram = 0; datagram < served / kDatagramBytes; ++datagram)
       lost += random_.chance(loss) ? 1 : 0;
     const Duration beyond = delay + (jitter > 0s ? random_.up_to(jitter) : 0s);
+    const Losses losses{served / kDatagramBytes - lost, lost + dropped / kDatagramBytes};
+    const Duration queue = polices ? 0s : std::max(capacity.time_for(queued_), rival_queue);
     return {kStep + delay - std::exchange(delay_before_, delay),
-            std::max(capacity.time_for(queued_), rival_queue) + beyond, served,
-            served / kDatagramBytes - lost, lost + dropped / kDatagramBytes};
+            queue + beyond,
+            served,
+            losses.received,
+            losses.lost,
+            losses};
   }
 
   Random random_{1};
@@ -227,6 +235,28 @@ TEST(Capacity, IsFoundFromLossAloneBehindAPolicer) {
   link.run(10s);
   EXPECT_GT(link.run(20s).share, 0.85);
   EXPECT_LT(link.estimate.rate(), kLink * 1.4);
+}
+
+TEST(Capacity, RemembersAPolicersLimitAndStillFollowsItsRise) {
+  Bottleneck link{kLink};
+  link.polices = true;
+  link.run(20s);
+  const Bottleneck::Outcome outcome = link.run(60s);
+  EXPECT_GT(outcome.share, 0.97);
+  EXPECT_LT(outcome.loss_worst, 0.05);
+
+  link.capacity = kLink * 3;
+  link.run(25s);
+  EXPECT_GT(link.run(10s).share, 0.95);
+}
+
+TEST(Capacity, IsFoundByALateHostThatSendsOnlyHalfOfItsRate) {
+  for (const Rate hint : {Rate{}, kLink / 10}) {
+    Bottleneck link{hint};
+    link.tuning.pace_kept = 0.5;
+    link.run(8s);
+    EXPECT_GT(link.estimate.steady(), kLink * 0.9);
+  }
 }
 
 TEST(Capacity, KeepsItsPartBesideAQueueThatNeverDrains) {

@@ -6,10 +6,7 @@ void DownlinkGauge::on_datagram(MemberId from, std::size_t bytes, int missed, st
   // A long gap is a cut or a restart, not a full queue.
   constexpr int kGapCounted = 8;
   sample_.bytes += static_cast<double>(bytes);
-  sample_.datagrams_received += count;
-  if (missed == 0) return;
-  sample_.datagrams_lost += std::min(missed, kGapCounted);
-  lost_by_sender_[from] += std::min(missed, kGapCounted);
+  sample_.all_paths.add(from, count, std::min(missed, kGapCounted));
 }
 
 std::optional<LinkSample> DownlinkGauge::on_probe(MemberId from, Duration queue, Instant arrived,
@@ -23,13 +20,9 @@ std::optional<LinkSample> DownlinkGauge::on_probe(MemberId from, Duration queue,
 
   LinkSample sample = sample_;
   sample.span = arrived - opened_.value_or(arrived);
-  sample.datagrams_lost = std::max(sample.datagrams_lost, 0.0);
-  constexpr double kNearlyAll = 0.8;
-  const auto lost_most = [&](const auto& sender) {
-    return sender.second > sample.datagrams_lost * kNearlyAll;
-  };
-  sample.lost_on_one_path =
-      senders > 1 && std::any_of(lost_by_sender_.begin(), lost_by_sender_.end(), lost_most);
+  sample.all_paths.lost = std::max(sample.all_paths.lost, 0.0);
+  sample.datagrams_received = sample.all_paths.received;
+  sample.datagrams_lost = sample.all_paths.lost;
   *this = {};
   opened_ = arrived;
   return sample;

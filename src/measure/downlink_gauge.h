@@ -1,11 +1,9 @@
 // A queue on our downlink delays the probes of every peer alike, so it is the least of their delays.
 #pragma once
 
-#include <map>
 #include <optional>
 #include <set>
 
-#include "base/ids.h"
 #include "measure/link_sample.h"
 
 namespace tallyrun::measure {
@@ -20,7 +18,6 @@ class DownlinkGauge {
  private:
   std::optional<Instant> opened_;
   LinkSample sample_{0s, Duration::max()};
-  std::map<MemberId, double> lost_by_sender_;
   std::set<MemberId> heard_;
 };
 

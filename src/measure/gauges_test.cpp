@@ -133,7 +133,7 @@ TEST_F(Downlink, TellsLossOnOnePathFromLossOnSeveral) {
   for (const std::size_t lossy : {1, 2}) {
     for (std::size_t sender = 0; sender < lossy; ++sender) gauge.on_datagram(member_at(sender), 1500, 3);
     probe(1, 0s, lossy * 40ms);
-    EXPECT_EQ(probe(2, 0s, lossy * 40ms).value().lost_on_one_path, lossy == 1);
+    EXPECT_EQ(probe(2, 0s, lossy * 40ms).value().all_paths.paths.count(), lossy);
   }
 }
 

@@ -1,8 +1,27 @@
 #pragma once
 
+#include <bitset>
+
+#include "base/ids.h"
 #include "base/rate.h"
 
 namespace tallyrun::measure {
+
+// Loss on this scale is never chance.
+inline constexpr double kLossHeavy = 0.15;
+
+// Counts of datagrams.
+struct Losses {
+  double received = 0, lost = 0;
+  std::bitset<64> paths;  // that lost any, by member; in a large network, members share a bit
+
+  // `more_lost` is negative for datagrams that were only overtaken.
+  void add(MemberId peer, double more_received, double more_lost) {
+    received += more_received;
+    lost += more_lost;
+    if (more_lost > 0) paths.set(index_of(peer) % paths.size());
+  }
+};
 
 // What a link did since the sample before.
 struct LinkSample {
@@ -11,10 +30,25 @@ struct LinkSample {
   double bytes = 0;
   double datagrams_received = 0;
   double datagrams_lost = 0;
-  bool lost_on_one_path = false;  // which may be that path's fault, or a sender's pretence
+  // Of an uplink, those two count only the probe peers' paths. This is far more, but up to a heartbeat older.
+  Losses all_paths;
 
+  void append(const LinkSample& next) {
+    span += next.span;
+    queue = next.queue;
+    bytes += next.bytes;
+    datagrams_received += next.datagrams_received;
+    datagrams_lost += next.datagrams_lost;
+  }
   Rate rate() const { return Rate::of(bytes, span); }
   double loss() const { return datagrams_lost / std::max(1.0, datagrams_received + datagrams_lost); }
+};
+
+// A stretch of time in which a link was given more than it carries.
+struct Overload {
+  LinkSample stretch;
+  double loss = 0;      // beyond the ambient; zero if there was only a queue
+  bool choked = false;  // the link carries much less than it did a moment ago
 };
 
 // How closely a link can be watched and steered.
@@ -27,6 +61,8 @@ struct LinkTuning {
   bool may_be_shallow = false;            // the buffer may hold no more than the tolerated queue
   Duration jitter_max = Duration::max();  // on a busy link; more is the queueing of bursts
   Duration queue_elsewhere{};             // so long a one may stand on all the senders' uplinks at once
+  std::size_t paths_to_convince = 0;      // loss on fewer may be their fault, or their members' pretence
+  double pace_kept = 1;  // the part of its rate that a late host sends, though it has more to send
 };
 
 }  // namespace tallyrun::measure

@@ -1,5 +1,5 @@
-// A full downlink drops every sender's datagrams alike. A few senders that lose far more than the rest have
-// bad paths, or pretend to, and their losses say nothing of the link.
+// A full link drops every path's datagrams alike. A few paths that lose far more than the rest are bad, or
+// their members pretend so, and their losses say nothing of the link.
 #pragma once
 
 #include <algorithm>
@@ -12,12 +12,13 @@ namespace tallyrun::measure {
 
 class LossySenders {
  public:
-  void on_datagram(MemberId from, int missed, std::uint32_t count = 1) {
+  void on_datagram(MemberId from, double missed, double count = 1) {
     if (senders_.size() <= index_of(from)) senders_.resize(index_of(from) + 1);
-    senders_[index_of(from)].datagrams += static_cast<double>(count) + missed;
+    senders_[index_of(from)].datagrams += count + missed;
     senders_[index_of(from)].lost += missed;
   }
   bool contains(MemberId sender) const { return senders_[index_of(sender)].loss > loss_usual_max_; }
+  double loss_usual_max() const { return loss_usual_max_; }
 
   // Once a heartbeat. No more than `few` senders stand out afterwards.
   void judge(std::size_t few) {

@@ -1,5 +1,6 @@
 #include "measure/overload_detector.h"
 
+#include <algorithm>
 #include <cmath>
 
 namespace tallyrun::measure {
@@ -15,7 +16,6 @@ constexpr double kLossWithQueue = 0.02;
 // heartbeats' rate.
 constexpr double kDatagramsLostMin = 5;
 constexpr double kDeviationsOfChance = 4;  // of the ambient loss, on top
-constexpr double kDatagramsPolicedMin = 25;
 constexpr Duration kUseMemory = 300ms;
 constexpr double kAmbientStep = 0.02;  // so that the ambient loss is a mean of about fifty samples
 constexpr int kBusyDivisor = 3;        // a link is busy from this part of the tolerated queue on
@@ -40,7 +40,11 @@ std::optional<Overload> OverloadDetector::standing_queue(Duration queue_least) c
   const bool is_plain =
       is_choked(last) || (last.loss() > 2 * kLossHeavy && last.datagrams_lost >= kDatagramsLostMin);
   if (busy_samples_ < (is_plain ? kSamplesToConvince - 1 : kSamplesToConvince)) return std::nullopt;
-  const LinkSample stretch = newest(busy_samples_ - 1);
+  // If the link chokes while our own probing has a queue on it, what it carried before is no longer true.
+  const auto first_busy = samples_.rbegin() + static_cast<std::ptrdiff_t>(busy_samples_ - 1);
+  const auto unchoked =
+      std::find_if_not(samples_.rbegin(), first_busy, [&](const auto& it) { return is_choked(it); });
+  const LinkSample stretch = newest(is_choked(last) ? unchoked - samples_.rbegin() : busy_samples_ - 1);
   const bool overflows = lately().loss > kLossWithQueue;
   if (!overflows && stretch.queue <= queue_least) return std::nullopt;
   return Overload{stretch, overflows ? stretch.loss() - loss_ambient_ : 0, is_choked(stretch)};
@@ -48,15 +52,6 @@ std::optional<Overload> OverloadDetector::standing_queue(Duration queue_least) c
 
 bool OverloadDetector::is_choked(const LinkSample& sample) const {
   return sample.queue > queue_of_choking_ && sample.rate() < use_ * kUseOfChoking;
-}
-
-std::optional<Overload> OverloadDetector::judge_policer() {
-  const LinkSample& last = samples_.back();
-  lossy_samples_ = last.loss() > kLossHeavy && !last.lost_on_one_path ? lossy_samples_ + 1 : 0;
-  if (lossy_samples_ < kSamplesToConvince) return std::nullopt;
-  const Overload overload = lately();
-  const bool policed = overload.loss > kLossHeavy && overload.stretch.datagrams_lost >= kDatagramsPolicedMin;
-  return policed ? std::optional{overload} : std::nullopt;
 }
 
 void OverloadDetector::learn_ambient_loss() {
@@ -74,14 +69,9 @@ void OverloadDetector::take_loss_for_ambient() {
 }
 
 LinkSample OverloadDetector::newest(std::size_t count) const {
-  LinkSample total{0s, samples_.back().queue};
-  for (auto sample = samples_.end() - static_cast<std::ptrdiff_t>(count); sample != samples_.end();
-       ++sample) {
-    total.span += sample->span;
-    total.bytes += sample->bytes;
-    total.datagrams_received += sample->datagrams_received;
-    total.datagrams_lost += sample->datagrams_lost;
-  }
+  LinkSample total{};
+  for (auto sample = samples_.end() - static_cast<std::ptrdiff_t>(count); sample != samples_.end(); ++sample)
+    total.append(*sample);
   return total;
 }
 

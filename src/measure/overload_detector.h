@@ -8,24 +8,12 @@
 
 namespace tallyrun::measure {
 
-// A stretch of time in which a link was given more than it carries.
-struct Overload {
-  LinkSample stretch;
-  double loss = 0;      // beyond the ambient; zero if there was only a queue
-  bool choked = false;  // the link carries much less than it did a moment ago
-};
-
 class OverloadDetector {
  public:
-  // Loss on this scale is never chance.
-  static constexpr double kLossHeavy = 0.15;
-
   void add(const LinkSample& sample, const LinkTuning& tuning);
   bool is_busy() const { return busy_samples_ > 0; }
   // A queue that has lasted, and is longer than `queue_least` or overflows.
   std::optional<Overload> standing_queue(Duration queue_least) const;
-  // Heavy loss that has lasted, with no queue to announce it. Counts the newest sample towards that.
-  std::optional<Overload> judge_policer();
 
   // Takes the newest sample's loss for the link's nature, unless it had a queue.
   void learn_ambient_loss();
@@ -41,8 +29,8 @@ class OverloadDetector {
   bool is_choked(const LinkSample& sample) const;
 
   std::deque<LinkSample> samples_;
-  // How many of the newest samples ended with a queue, and how many lost heavily.
-  std::size_t busy_samples_ = 0, lossy_samples_ = 0;
+  // How many of the newest samples ended with a queue.
+  std::size_t busy_samples_ = 0;
   double loss_ambient_ = 0, ambient_datagrams_ = 0;
   Duration queue_of_choking_{};
   Rate use_;

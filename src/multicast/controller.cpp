@@ -110,7 +110,7 @@ void Controller::survey(Instant now) {
 void Controller::take_measurements(Instant now) {
   Links& links = parts_.links;
   links.take_figures(now);
-  parts_.host.judge(parts_.outbox.counters.chunk_bytes_received, now);
+  parts_.host.judge(parts_.outbox.counters.chunk_bytes_received, parts_.outbox.counters.bytes_sent(), now);
   parts_.context.timing.overtaking = links.overtaking(now);
   // A huge block is still leaving long after its client has stopped asking, and should be gone in a second.
   const auto unsent = static_cast<double>(parts_.dispatcher.bytes_waiting() + parts_.respread.bytes_left());

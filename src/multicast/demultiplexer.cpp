@@ -79,13 +79,15 @@ void Demultiplexer::on_chunks(MemberId from, const ChunkRun& run, Instant arrive
   // A first hop that is not the sender's own would make the tree deeper than two.
   if (run.bytes.empty() || (run.leg == Leg::kFirstHop && run.origin != from))
     return parts_.conduct.of(from).on_malformed();
-  parts_.outbox.counters.chunk_bytes_received += run.bytes.size();
+  if (!is_parity(run.offset)) parts_.outbox.counters.chunk_bytes_received += run.bytes.size();
   if (run.leg == Leg::kFirstHop) on_first_hops(run, arrived, now);
   if (run.leg == Leg::kRepair) parts_.refetcher.on_chunk(from, run.whole(), now);
   is_answer(run.leg) ? parts_.requester.on_answer(from, run, now)
                      : parts_.budget.on_live_bytes(run.bytes.size());
+  if (is_parity(run.offset)) return parts_.parity.on_parity(run, now);
   if (context_.knows(run.origin)) parts_.planner.on_stream_bytes(run.origin, run.bytes.size());
   parts_.reassembler.on_chunk(from, run, now);
+  parts_.parity.on_stream_bytes(run, now);
 }
 
 // If later bytes of its stream have come already, a chunk is on its second way and holds them up. That is not

@@ -18,6 +18,7 @@ void fan_out(TestNode& ann, MemberId from, MemberId origin, Offset offset, ByteV
     ann.hear(from, {Chunk{Leg::kFanOut, origin, offset + at, part}});
   }
   ann.run(1ms);
+  ann.run(ann.node.pace().store_interval);
 }
 
 std::size_t bytes_of(const std::vector<Chunk>& chunks, MemberId origin) {

@@ -41,8 +41,9 @@ Actions Multicast::poll(Instant now) {
   parts.uplink.poll(controller_->sending_rate(now), now);
   if (const std::optional<Read> read = parts.respread.poll()) parts.outbox.actions.reads.push_back(*read);
   parts.host.end_turn(!parts.outbox.actions.trains.empty(), now);
+  Actions due = parts.coalescer.take_due(pace(), now);
   controller_->expect_poll(std::max({now, pace().turn_until, next_deadline()}));
-  return std::exchange(parts.outbox.actions, {});
+  return due;
 }
 
 void Multicast::set_memory(std::size_t bytes) { parts_->context.settings.memory_bytes = bytes; }
@@ -54,10 +55,11 @@ Instant Multicast::next_deadline() const {
   // Chores can wait for the turn that the gathered datagrams will bring anyway.
   const Instant chores = std::min({controller_->next_deadline(), parts.links.next_deadline(),
                                    parts.heartbeats.next_deadline(), parts.lazy_push.next_deadline()});
-  return std::min(
-      {std::max(chores, pace().gather_until), demultiplexer_->next_deadline(), parts.router.next_deadline(),
-       parts.vote_sender.next_deadline(), parts.former_members.next_deadline(), parts.relay.next_deadline(),
-       parts.dispatcher.next_deadline(), parts.requester.next_deadline(), parts.uplink.next_deadline()});
+  return std::min({std::max(chores, pace().gather_until), demultiplexer_->next_deadline(),
+                   parts.router.next_deadline(), parts.vote_sender.next_deadline(),
+                   parts.former_members.next_deadline(), parts.relay.next_deadline(),
+                   parts.dispatcher.next_deadline(), parts.requester.next_deadline(),
+                   parts.uplink.next_deadline(), parts.coalescer.next_deadline()});
 }
 
 const Pace& Multicast::pace() const { return parts_->host.pace(); }
@@ -73,10 +75,6 @@ void Multicast::suspend(MemberId origin) {
     reassembler.seek(origin, reassembler.stream(origin).inflow.accepted(), false, kLongAgo);
 }
 
-void Multicast::suspend_after(MemberId origin, Offset end, Instant now) {
-  if (parts_->reassembler.has_stream(origin)) parts_->reassembler.suspend_after(origin, end, now);
-}
-
 void Multicast::accept(MemberId origin, Offset end, Instant now) {
   if (!parts_->reassembler.has_stream(origin)) return;
   const Inflow::Verdict verdict = parts_->reassembler.accept(origin, end, now);
@@ -84,7 +82,10 @@ void Multicast::accept(MemberId origin, Offset end, Instant now) {
 }
 
 void Multicast::on_sync_begun(Instant now) { parts_->host.on_sync_begun(now); }
-void Multicast::on_sync_ended(Instant now) { parts_->host.on_sync_ended(now); }
+void Multicast::on_sync_ended(Instant now) {
+  parts_->host.on_sync_ended(now);
+  parts_->coalescer.on_sync_ended();
+}
 
 void Multicast::reject(MemberId origin, Instant now) {
   if (parts_->reassembler.has_stream(origin)) parts_->reassembler.reject(origin, now);
@@ -139,7 +140,7 @@ void Multicast::publish(Slice block, Instant now) {
   const MemberId self = parts_->context.self();
   const Offset offset = parts_->reassembler.stream(self).inflow.accepted();
   parts_->reassembler.seek(self, offset + block.size(), false, now);
-  parts_->dispatcher.publish(offset, std::move(block));
+  parts_->dispatcher.publish(offset, std::move(block), now);
 }
 
 void Multicast::retire(Instant now) { controller_->retire(now); }

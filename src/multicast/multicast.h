@@ -40,7 +40,6 @@ class Multicast final : public streams::Carrier {
   // What custody calls; carrier.h says what each does.
   void seek(MemberId origin, Offset offset, Instant now) override;
   void suspend(MemberId origin) override;
-  void suspend_after(MemberId origin, Offset end, Instant now) override;
   void accept(MemberId origin, Offset end, Instant now) override;
   void on_sync_begun(Instant now) override;
   void on_sync_ended(Instant now) override;

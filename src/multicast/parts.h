@@ -5,6 +5,8 @@
 //   Links (measure) -> Heartbeats (tell everyone) -> Planner, RelayPlanner -> Gate, Dispatcher, Relay
 #pragma once
 
+#include "multicast/assembly/parity_decoder.h"
+#include "multicast/coalescer.h"
 #include "multicast/members/former_members.h"
 #include "multicast/members/heartbeats.h"
 #include "multicast/members/mtu_discovery.h"
@@ -36,6 +38,7 @@ struct Parts {
   Conduct conduct{context, context.peers};
 
   HostController host{context};
+  Coalescer coalescer{outbox.actions};
   Links links{context, outbox, conduct, started};
   MtuDiscovery mtu_discovery{context, context.peers, outbox};
   ControlRouter router{context, outbox, conduct, random};
@@ -50,6 +53,7 @@ struct Parts {
   Gate gate{context, planner.plan(), dispatcher, random};
   Respread respread{context, dispatcher};
   Reassembler reassembler{context, outbox, conduct};
+  ParityDecoder parity{context, reassembler};
   DownlinkBudget budget;
   Refetcher refetcher{context, outbox};
   Requester requester{context, reassembler, refetcher, outbox, random};

@@ -15,7 +15,7 @@ Status status_of(const Parts& parts, Instant now) {
                 .relay_queue = parts.relay.state(now).queue,
                 .memory_bytes = parts.reassembler.memory() + parts.relay.memory() +
                                 parts.dispatcher.memory() + parts.repair_server.memory() +
-                                parts.refetcher.memory(),
+                                parts.refetcher.memory() + parts.parity.memory(),
                 .counters = parts.outbox.counters};
   status.members.reserve(context.group.members.size());
   for (const Group::Member& member : context.group.members) {

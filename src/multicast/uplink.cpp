@@ -12,11 +12,14 @@ constexpr Duration kCredit = 3ms;
 
 void Uplink::poll(Rate rate, Instant now) {
   const Duration credit = context_.timing.host.turn + kCredit + context_.timing.host.uplink_slack;
+  if (has_backlog_)
+    outbox_.counters.uplink_time_lost += std::max<Duration>(now - credit - pacer_.clear_at(), 0s);
   pacer_.set_rate(rate, credit, now);
   repair_share_.set_rate(rate * kRepairShare, credit, now);
   control_share_.set_rate(rate / 2, context_.timing.heartbeat, now);
   send_control(now);
   while (pacer_.debt(now) <= 0 && send_data(now)) continue;
+  has_backlog_ = relay_.has_train() || repairs_.has_train() || dispatcher_.train_due() <= now;
 }
 
 void Uplink::send_control(Instant now) {

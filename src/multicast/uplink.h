@@ -42,6 +42,7 @@ class Uplink {
   Pacer pacer_;
   Pacer repair_share_;
   Pacer control_share_;
+  bool has_backlog_ = false;    // the last poll left data waiting for the pacer
   double lead_over_round_ = 0;  // since it was due: the bytes of first hops, less its own
 };
 

@@ -8,9 +8,8 @@ namespace {
 constexpr Rate kRate{100'000};
 constexpr Duration kSpan = 10s;
 
-// What Ann fans out of an endless queue, as a part of her uplink, beside control messages of `control` in
-// all.
-double share_of_data(Rate control, Duration step = 5ms, Duration slack = {}) {
+// Ann has an endless queue to fan out, beside control messages of `control` in all.
+Counters counters_after(Rate control, Duration step, Duration slack = {}) {
   TestContext context{2, kAnn};
   context.timing.host.uplink_slack = slack;
   context.meet(kBob, kStart);
@@ -33,7 +32,12 @@ double share_of_data(Rate control, Duration step = 5ms, Duration slack = {}) {
     if (!body.empty()) context.outbox.send(kBob, ControlMessage{.body = body});
     uplink.poll(kRate, now);
   }
-  return static_cast<double>(context.outbox.counters.fan_out_bytes_sent) / kRate.bytes_in(kSpan);
+  return context.outbox.counters;
+}
+
+// What she fans out, as a part of her uplink.
+double share_of_data(Rate control, Duration step = 5ms, Duration slack = {}) {
+  return static_cast<double>(counters_after(control, step, slack).fan_out_bytes_sent) / kRate.bytes_in(kSpan);
 }
 
 TEST(Uplink, GivesDataWhatControlLeaves) {
@@ -49,6 +53,12 @@ TEST(Uplink, KeepsAboutHalfForDataHoweverMuchControlThereIs) {
 TEST(Uplink, MakesUpForLatePollsAsFarAsItsSlackGoes) {
   EXPECT_LT(share_of_data(Rate{}, 12ms), 0.9);
   EXPECT_NEAR(share_of_data(Rate{}, 12ms, 8ms), 1, 0.02);
+}
+
+TEST(Uplink, CountsAsLostOnlyTheTimeThatItCouldNotMakeUpFor) {
+  for (const Duration step : {3ms, 12ms, 50ms})
+    EXPECT_NEAR(ratio(counters_after(Rate{}, step).uplink_time_lost, kSpan), 1 - share_of_data(Rate{}, step),
+                0.02);
 }
 
 }  // namespace

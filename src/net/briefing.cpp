@@ -5,6 +5,7 @@
 #include "base/codec.h"
 #include "ledger/roster_chain.h"
 #include "ledger/roster_codec.h"
+#include "ledger/roster_log.h"
 
 namespace tallyrun::net {
 namespace {
@@ -33,15 +34,16 @@ Bytes briefing_for(ByteView standing, const ledger::Roster& roster) {
   const std::vector<const ledger::Roster*> chain = roster.chain();
   const auto next =
       std::ranges::find_if(chain, is_listeners, [](const auto* step) { return step->parent.digest; });
-  // A listener on a branch that was overruled needs all of it. One that is ahead looks the same.
-  const bool diverges = next == chain.end();
+  // Each ends with a proof, and the next briefing goes on from there.
   Bytes steps;
-  for (auto step = diverges ? chain.begin() : next; step != chain.end(); ++step) {
-    const Bytes encoded = ledger::encode_step(**step);
-    // The next briefing goes on from there.
-    if (!diverges && !steps.empty() && steps.size() + encoded.size() > kShortBriefingBytes) break;
-    Writer{steps}.bytes(encoded);
+  std::size_t proven = 0;
+  for (auto step = next; step != chain.end(); ++step) {
+    Writer{steps}.bytes(ledger::encode_step(**step));
+    if (proven > 0 && steps.size() > kShortBriefingBytes) break;
+    if ((*step)->commit) proven = steps.size();
   }
+  if (proven == 0) return {};
+  steps.resize(proven);
   Bytes briefing;
   Writer writer{briefing};
   writer.fixed(static_cast<std::uint32_t>(steps.size()));
@@ -57,8 +59,9 @@ std::size_t decode_length(ByteView length) {
 std::shared_ptr<const ledger::Roster> newer_roster_in(ByteView steps,
                                                       const std::shared_ptr<const ledger::Roster>& present) {
   const auto offered = ledger::parse_offered_roster(steps, present);
-  return offered.ok() && ledger::standing_of(**offered, *present) == ledger::Standing::kNewer ? *offered
-                                                                                              : nullptr;
+  if (!offered.ok()) return nullptr;
+  const auto enacted = enacted_part(*offered, ledger::Source::kPeer);
+  return ledger::standing_of(*enacted, *present) == ledger::Standing::kNewer ? enacted : nullptr;
 }
 
 }  // namespace tallyrun::net

@@ -9,6 +9,8 @@
 
 #include "ledger/governance.h"
 #include "ledger/roster_chain.h"
+#include "ledger/roster_codec.h"
+#include "ledger/test_votes.h"
 #include "net/free_ports.h"
 #include "net/handshake.h"
 #include "net/transport.h"
@@ -26,6 +28,9 @@ ledger::SigningKey key_of(std::string_view name) {
 Shared signed_by(std::string_view signer, Roster roster) {
   roster.sign(key_of(signer));
   roster.sign(key_of("member"));
+  if (roster.parent.roster)
+    roster.commit =
+        endorse(*roster.parent.roster, roster.digest(), [](const auto& it) { return key_of(it.name); });
   return std::make_shared<const Roster>(std::move(roster));
 }
 
@@ -63,6 +68,16 @@ TEST(Briefing, BringsNothingThatIsUnsignedOlderOrInConflict) {
   EXPECT_EQ(briefed(first, child(first, 1h, "stranger")), nullptr);
   EXPECT_EQ(briefed(second, first), nullptr);
   EXPECT_EQ(briefed(second, child(child(first, 2h))), nullptr);
+}
+
+TEST(Briefing, BringsNeitherAProposalNorALastResortThatNobodyHasConfirmed) {
+  const Shared first = founded();
+  for (const std::uint64_t version : {2, 3}) {
+    Roster next = ledger::child_of(first);
+    next.version = version;
+    next.sign(key_of("governor"));
+    EXPECT_EQ(newer_roster_in(encode_step(next), first), nullptr);
+  }
 }
 
 TEST(Briefing, TellsAStrangerNeitherTheRosterNorWhetherItHasChanged) {
@@ -153,6 +168,8 @@ class OutdatedListener : public Listener {
     rotated.members[0].retired_keys = {{key_of("member").public_key(), {}}};
     Roster later = ledger::child_of(signed_by("governor", std::move(rotated)));
     later.sign(key_of("governor"));
+    later.commit =
+        endorse(*later.parent.roster, later.digest(), [&](const auto&) { return key_of(successor); });
     return std::make_shared<const Roster>(std::move(later));
   }
   bool is_ever_briefed(const Shared& roster) {

@@ -1,4 +1,4 @@
-// AES-128-GCM with no associated data, from either of two libraries. They write the same bytes.
+// AES-128-GCM with no associated data, in three implementations. They write the same bytes.
 #pragma once
 
 #include <array>
@@ -25,7 +25,9 @@ class Gcm {
 
 // OpenSSL's, which runs anywhere.
 std::unique_ptr<Gcm> portable_gcm();
-// Intel's on x86-64, which uses vector AES and spends far less on each call. Elsewhere the portable one.
+// Our own. Null unless the processor has AVX2 and vector AES.
+std::unique_ptr<Gcm> avx2_gcm();
+// Intel's with AVX-512; else our own; else Intel's, which spends far less on each call than the portable one.
 std::unique_ptr<Gcm> fastest_gcm();
 
 }  // namespace tallyrun::net

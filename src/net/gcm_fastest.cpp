@@ -55,10 +55,12 @@ class VectorGcm final : public Gcm {
 #endif
 
 std::unique_ptr<Gcm> fastest_gcm() {
+  std::unique_ptr<Gcm> own = avx2_gcm();
 #ifdef TALLYRUN_HAS_IPSEC_MB
-  if (routines() != nullptr) return std::make_unique<VectorGcm>(routines());
+  if (routines() != nullptr && (!own || routines()->used_arch == IMB_ARCH_AVX512))
+    return std::make_unique<VectorGcm>(routines());
 #endif
-  return portable_gcm();
+  return own ? std::move(own) : portable_gcm();
 }
 
 }  // namespace tallyrun::net

@@ -38,7 +38,7 @@ void Handshake::answer(std::shared_ptr<const TlsContext> briefed_as) {
   briefed_as_ = std::move(briefed_as);
   start_tls(std::nullopt, Purpose::kKeys, [this] {
     if (tls_->purpose() == Purpose::kBriefing) return accept_briefing();
-    hear(1, [this] { accept_keys(); });
+    hear(Greeting::kBytes, [this] { accept_keys(); });
   });
 }
 
@@ -71,27 +71,48 @@ void Handshake::start_tls(std::optional<MemberId> dialled, Purpose purpose, Then
 void Handshake::offer_keys(std::uint8_t key_number) {
   const std::shared_ptr<Session> session = tls_->export_session(key_number, far_end_);
   session->local = near_end_;
-  observer_.on_keys(session);
+  if (!observer_.self.stands_by()) observer_.on_keys(session);
   // If the write fails, the peer has hung up, and the read finds its reason.
-  tls_->write(Bytes{key_number});
-  hear(1 + sizeof(std::uint64_t), [this, session] {
-    Reader answer{heard_};
-    if (answer.fixed<std::uint8_t>() != session->key_number)
-      return end(absl::InternalError("it confirmed another key"));
-    observer_.on_confirmed(*session);
-    if (answer.fixed<std::uint64_t>() < context_->roster().version && observer_.on_outdated)
+  tls_->write(encode(Greeting{key_number, observer_.self}));
+  hear(Greeting::kBytes, [this, session] {
+    const Greeting reply = parse_greeting(heard_);
+    session->host = reply.node.host;
+    observer_.on_verdict(session->peer, reply);
+    const absl::Status outcome = conclude(*session, reply);
+    outcome.ok() ? observer_.on_confirmed(*session) : observer_.on_void(*session);
+    if (reply.roster_version < context_->roster().version && observer_.on_outdated)
       observer_.on_outdated(session->peer);
-    end(absl::OkStatus());
+    end(outcome);
   });
 }
 
+absl::Status Handshake::conclude(const Session& session, const Greeting& reply) const {
+  if (reply.key_number != session.key_number) return absl::InternalError("it confirmed another key");
+  if (session.key_number == kProbeKeyNumber) return absl::OkStatus();
+  if (reply.node.stands_by())
+    return absl::UnavailableError("the node at " + to_string(far_end_) + " stands by");
+  if (reply.rival || observer_.self.stands_by()) return absl::AbortedError("this node must wait for another");
+  if (const std::optional<Rival> rival = observer_.find_rival(session)) {
+    return absl::UnavailableError("a second node answers at " + to_string(far_end_) + ", while the one at " +
+                                  to_string(rival->endpoint) + " was heard lately");
+  }
+  return absl::OkStatus();
+}
+
 void Handshake::accept_keys() {
-  const std::shared_ptr<Session> session = tls_->export_session(heard_.front(), far_end_);
+  const Greeting greeting = parse_greeting(heard_);
+  const std::shared_ptr<Session> session =
+      tls_->export_session(greeting.key_number, {far_end_.address(), greeting.node.port});
   session->local = near_end_;
-  observer_.on_keys(session);
-  observer_.on_confirmed(*session);
-  Writer{heard_}.fixed(context_->roster().version);
-  say(heard_, [this] { end(absl::OkStatus()); });
+  session->host = greeting.node.host;
+  const Greeting reply{greeting.key_number, observer_.self, context_->roster().version,
+                       observer_.find_rival(*session)};
+  if (greeting.key_number == kProbeKeyNumber ||
+      (!reply.rival && !reply.node.stands_by() && !greeting.node.stands_by())) {
+    observer_.on_keys(session);
+    observer_.on_confirmed(*session);
+  }
+  say(encode(reply), [this] { end(absl::OkStatus()); });
 }
 
 void Handshake::accept_briefing() {

@@ -3,16 +3,18 @@
 //   dialler                          listener
 //      | ------- mutual TLS 1.3 ------- |
 //      | opens with the new keys        |
-//      | --------- key number --------> | opens and seals with them
-//      | <-- key number, roster version |
+//      | ---------- greeting ---------> | opens and seals with them
+//      | <--------- greeting ---------- |
 //      | seals with them                |
 //
-// So no datagram arrives before its key, and a renewal loses nothing. Or else one briefing: see briefing.h.
+// So no datagram arrives before its key, and a renewal loses nothing. No keys are kept if either side stands
+// by, or talks with a rival of the other. Or else one briefing: see briefing.h.
 #pragma once
 
 #include <asio/ip/tcp.hpp>
 #include <asio/steady_timer.hpp>
 
+#include "net/greeting.h"
 #include "net/tls.h"
 
 namespace tallyrun::net {
@@ -21,9 +23,15 @@ namespace tallyrun::net {
 class Handshake : public std::enable_shared_from_this<Handshake> {
  public:
   struct Observer {
-    std::function<void(const std::shared_ptr<Session>&)> on_keys;  // open with them from now on
-    std::function<void(const Session&)> on_confirmed;              // the peer has them too
-    // Always, once, and last. UNAUTHENTICATED: the two rosters differ about a key.
+    Introduction self;
+    std::function<void(const std::shared_ptr<Session>&)> on_keys;      // open with them from now on
+    std::function<void(const Session&)> on_confirmed;                  // the peer has them too
+    std::function<void(const Session&)> on_void = [](const auto&) {};  // in place of that
+    std::function<std::optional<Rival>(const Session&)> find_rival = [](const auto&) { return std::nullopt; };
+    // What the listener has said.
+    std::function<void(MemberId, const Greeting&)> on_verdict = [](auto...) {};
+    // Always, once, and last. UNAUTHENTICATED: the two rosters differ about a key. ABORTED: this node stands
+    // by, or is turned away.
     std::function<void(const absl::Status&)> on_ended;
     std::function<void(MemberId)> on_outdated;  // the listener has an older roster
     // The rest is for a listener: its standing, whether it will hear so much, and what it has heard.
@@ -48,6 +56,7 @@ class Handshake : public std::enable_shared_from_this<Handshake> {
 
   void start_tls(std::optional<MemberId> dialled, TlsConnection::Purpose purpose, Then then);
   void offer_keys(std::uint8_t key_number);
+  absl::Status conclude(const Session& session, const Greeting& reply) const;
   void accept_keys();
   void accept_briefing();
   void say(Bytes bytes, Then then);

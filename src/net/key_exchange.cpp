@@ -53,7 +53,8 @@ std::shared_ptr<const ledger::Roster> with_former_members(const ledger::Roster& 
 }  // namespace
 
 KeyExchange::KeyExchange(MemberId self, Keyring& keyring, Paths& paths, Counters& counters, Complain complain,
-                         HeldKeys held_keys, OnBriefed on_briefed, Names::Resolve resolver)
+                         HeldKeys held_keys, OnBriefed on_briefed, OnVerdict on_verdict,
+                         Names::Resolve resolver)
     : self_{self},
       keyring_{keyring},
       paths_{paths},
@@ -61,6 +62,7 @@ KeyExchange::KeyExchange(MemberId self, Keyring& keyring, Paths& paths, Counters
       complain_{std::move(complain)},
       held_keys_{std::move(held_keys)},
       on_briefed_{std::move(on_briefed)},
+      on_verdict_{std::move(on_verdict)},
       addresses_{loop_, std::move(resolver), std::bind_front(&KeyExchange::on_addresses, this)} {}
 
 KeyExchange::~KeyExchange() { loop_.stop(); }
@@ -69,6 +71,7 @@ absl::Status KeyExchange::start(const Endpoint& local, std::shared_ptr<const led
                                 const ledger::SigningKey& key) {
   const Tcp::endpoint endpoint{local.address(), local.port()};
   listening_ = local.address();
+  introduction_ = {host_id(local), local.port()};
   asio::error_code error;
   acceptor_.open(endpoint.protocol(), error);
   if (!error) acceptor_.set_option(Tcp::acceptor::reuse_address{true}, error);
@@ -191,7 +194,7 @@ void KeyExchange::on_dial_ended(MemberId peer, const absl::Status& outcome) {
   keyring_.dial_ended(peer, outcome.ok(), now());
   asio::post(loop_, [this] { start_dials(); });
   const ledger::Member* const member = tls_->roster().find(peer);
-  if (outcome.ok() || member == nullptr) return;
+  if (outcome.ok() || absl::IsAborted(outcome) || member == nullptr) return;
   if (absl::IsUnauthenticated(outcome)) brief(peer);
   unreachable_.insert(peer);
   addresses_.on_dial_failed(peer);
@@ -316,14 +319,36 @@ void KeyExchange::on_keys(const std::shared_ptr<Session>& session, const TlsCont
   if (present->key() != began_under.roster().find(peer)->key()) keyring_.identity_changed(peer, now());
 }
 
+void KeyExchange::on_confirmed(const Session& session) {
+  if (keyring_.confirm(session)) paths_.on_moved(session.peer, session.endpoint, now());
+  ++counters_.handshakes_completed;
+}
+
+// A node at its member's only address never waits: any other is from before a reboot, or before a move.
+std::optional<Rival> KeyExchange::rival_of(const Session& session) {
+  if (tls_->roster().find(session.peer) == nullptr) return std::nullopt;
+  const std::vector<Listed> listed = addresses_.listed(session.peer);
+  if (listed.size() == 1 && listed.front().endpoint == session.endpoint) return std::nullopt;
+  return keyring_.rival_of(session, now());
+}
+
+void KeyExchange::on_verdict(MemberId peer, const Greeting& reply) {
+  Verdict verdict{.posture = reply.node.posture};
+  if (reply.rival) {
+    keyring_.postpone(peer, reply.rival->wait, now());
+    verdict.rival = to_string(reply.rival->endpoint);
+  }
+  if (on_verdict_) on_verdict_(peer, std::move(verdict));
+}
+
 Handshake::Observer KeyExchange::observer(std::shared_ptr<const TlsContext> context, OnEnded on_ended) {
   return {
+      .self = {introduction_.host, introduction_.port, keyring_.posture()},
       .on_keys = [this, context = std::move(context)](const auto& session) { on_keys(session, *context); },
-      .on_confirmed =
-          [this](const Session& session) {
-            keyring_.confirm(session);
-            ++counters_.handshakes_completed;
-          },
+      .on_confirmed = std::bind_front(&KeyExchange::on_confirmed, this),
+      .on_void = std::bind_front(&Keyring::remove, &keyring_),
+      .find_rival = std::bind_front(&KeyExchange::rival_of, this),
+      .on_verdict = std::bind_front(&KeyExchange::on_verdict, this),
       .on_ended = std::move(on_ended),
       .on_outdated = [this](MemberId peer) { brief(peer); },
       .on_briefing = [this] { return encode_standing(*roster_); },

@@ -25,9 +25,11 @@ class KeyExchange {
 
   using HeldKeys = std::function<std::vector<ledger::SigningKey>()>;
   using OnBriefed = std::function<void(std::shared_ptr<const ledger::Roster> newer)>;
+  using OnVerdict = std::function<void(MemberId peer, Verdict)>;
 
   KeyExchange(MemberId self, Keyring& keyring, Paths& paths, Counters& counters, Complain complain,
-              HeldKeys held_keys, OnBriefed on_briefed, Names::Resolve resolver = resolve);
+              HeldKeys held_keys, OnBriefed on_briefed, OnVerdict on_verdict,
+              Names::Resolve resolver = resolve);
   ~KeyExchange();
 
   absl::Status start(const Endpoint& local, std::shared_ptr<const ledger::Roster> roster,
@@ -63,6 +65,9 @@ class KeyExchange {
   bool make_room_for(const Caller& newcomer);
   Handshake::Observer observer(std::shared_ptr<const TlsContext> context, OnEnded on_ended);
   void on_keys(const std::shared_ptr<Session>& session, const TlsContext& began_under);
+  void on_confirmed(const Session& session);
+  std::optional<Rival> rival_of(const Session& session);
+  void on_verdict(MemberId peer, const Greeting& reply);
 
   const MemberId self_;
   Keyring& keyring_;
@@ -71,12 +76,14 @@ class KeyExchange {
   const Complain complain_;
   const HeldKeys held_keys_;
   const OnBriefed on_briefed_;
+  const OnVerdict on_verdict_;
 
   asio::io_context loop_{1};
   asio::ip::tcp::acceptor acceptor_{loop_};
   asio::steady_timer accept_pause_{loop_};
   AddressBook addresses_;
   asio::ip::address listening_;
+  Introduction introduction_;
   std::vector<asio::ip::address> sources_;
   Instant sources_found_at_ = kLongAgo;
   std::shared_ptr<const ledger::Roster> roster_;

@@ -1,5 +1,7 @@
 #include "net/keyring.h"
 
+#include <utility>
+
 namespace tallyrun::net {
 namespace {
 
@@ -33,6 +35,7 @@ void Keyring::dismiss(MemberId peer) {
 
 void Keyring::identity_changed(MemberId peer, Instant now) {
   const std::lock_guard lock{mutex_};
+  entry(peer).incumbent.depose();
   for (Held& held : entry(peer).sessions) {
     held.renew_at = kLongAgo;
     held.expires_at = std::min(held.expires_at, now + kGrace);
@@ -42,6 +45,26 @@ void Keyring::identity_changed(MemberId peer, Instant now) {
 void Keyring::end_trust(MemberId peer) {
   const std::lock_guard lock{mutex_};
   entry(peer).trusted_until = kLongAgo;
+}
+
+void Keyring::set_lease(Duration lease) {
+  const std::lock_guard lock{mutex_};
+  lease_ = lease;
+}
+
+void Keyring::set_posture(Posture posture) {
+  const std::lock_guard lock{mutex_};
+  if ((std::exchange(posture_, posture) == Posture::kStandingBy) == (posture == Posture::kStandingBy)) return;
+  for (Peer& peer : peers_) {
+    peer.sessions.clear();
+    peer.dial_not_before = kLongAgo;
+    peer.dial_pause = kDialPauseMin;
+  }
+}
+
+Posture Keyring::posture() {
+  const std::lock_guard lock{mutex_};
+  return posture_;
 }
 
 std::shared_ptr<Session> Keyring::for_sealing(MemberId id, Instant now) {
@@ -71,6 +94,7 @@ void Keyring::heard(const Session& session, Instant now) {
   const auto held = find_session(peer.sessions, session);
   if (held == peer.sessions.end()) return;
   held->confirmed = true;
+  if (held->host) peer.incumbent.on_heard(*held->host, now);
   peer.heard_at = now;
   peer.trusted_until = kLongAgo;
   peer.trust = kTrustMin;
@@ -102,7 +126,7 @@ std::uint8_t Keyring::unused_key_number(MemberId peer) {
 void Keyring::add(std::shared_ptr<Session> session, Instant now) {
   const std::lock_guard lock{mutex_};
   Peer* const peer = find(session->peer);
-  if (peer == nullptr) return;
+  if (peer == nullptr || (posture_ == Posture::kStandingBy && session->key_number != kProbeKeyNumber)) return;
   std::vector<Held>& sessions = peer->sessions;
   std::erase_if(sessions, [&](const Held& held) { return held.session->key_number == session->key_number; });
   if (sessions.size() == kSessionsMax) {
@@ -115,16 +139,38 @@ void Keyring::add(std::shared_ptr<Session> session, Instant now) {
       {std::move(session), now, now + kRenewAfter - random_.up_to(kRenewAfter / 4), expires_at});
 }
 
-void Keyring::confirm(const Session& session) {
+std::optional<Rival> Keyring::rival_of(const Session& session, Instant now) {
+  const std::lock_guard lock{mutex_};
+  const Peer& peer = entry(session.peer);
+  const Duration wait = peer.incumbent.wait_for(session.host, lease_, now);
+  return wait > 0s ? std::optional{Rival{peer.incumbent_at, wait}} : std::nullopt;
+}
+
+bool Keyring::confirm(const Session& session) {
   const std::lock_guard lock{mutex_};
   Peer& peer = entry(session.peer);
   const auto held = find_session(peer.sessions, session);
-  if (held == peer.sessions.end() || session.key_number == kProbeKeyNumber) return;
+  if (held == peer.sessions.end() || session.key_number == kProbeKeyNumber) return false;
   held->confirmed = true;
+  held->host = session.host;
   peer.trusted_until = held->added_at + peer.trust;
   peer.trust = std::min(2 * peer.trust, kTrustMax);
   peer.wanted = false;
   peer.dial_pause = kDialPauseMin;
+  peer.incumbent_at = session.endpoint;
+  std::erase_if(peer.sessions, [&](const Held& other) { return other.host && other.host != session.host; });
+  return peer.incumbent.appoint(session.host);
+}
+
+void Keyring::remove(const Session& session) {
+  const std::lock_guard lock{mutex_};
+  std::erase_if(entry(session.peer).sessions,
+                [&](const Held& held) { return held.session.get() == &session; });
+}
+
+void Keyring::postpone(MemberId peer, Duration wait, Instant now) {
+  const std::lock_guard lock{mutex_};
+  entry(peer).turned_away_until = now + std::min(wait, lease_);
 }
 
 void Keyring::charge(MemberId peer, Instant now) {
@@ -153,7 +199,7 @@ Keyring::Peer* Keyring::find(MemberId id) {
 }
 
 void Keyring::want(MemberId id, Peer& peer, Instant now, bool only_doubted) {
-  if (peer.dialling || now < peer.dial_not_before) return;
+  if (peer.dialling || now < std::max(peer.dial_not_before, peer.turned_away_until)) return;
   peer.wanted = peer.dialling = true;
   peer.only_doubted = only_doubted;
   dial_(id);

@@ -1,7 +1,8 @@
 // Every peer's sessions, and the decision to get a new one. It does no I/O. Any thread may call.
 //
 // A datagram names its key, so several sessions can be open at once. Each side seals with the newest that
-// the other is known to have. That one rule covers simultaneous dials, renewal and restarts.
+// the other is known to have. That one rule covers simultaneous dials, renewal and restarts. All of a peer's
+// sessions are with one of its nodes, the incumbent.
 #pragma once
 
 #include <functional>
@@ -9,6 +10,7 @@
 #include <vector>
 
 #include "base/random.h"
+#include "net/greeting.h"
 #include "net/session.h"
 
 namespace tallyrun::net {
@@ -42,6 +44,12 @@ class Keyring {
   // The next exchange may end otherwise than the last, as one side has a newer roster.
   void end_trust(MemberId peer);
 
+  // For so long a peer's incumbent must be silent before another of its nodes gets keys.
+  void set_lease(Duration lease);
+  // A node that stands by has no sessions. So it dials whenever it has something to send.
+  void set_posture(Posture posture);
+  Posture posture();
+
   // Null if there is no session yet; one has been asked for then.
   std::shared_ptr<Session> for_sealing(MemberId peer, Instant now);
   std::shared_ptr<Session> for_opening(MemberId peer, std::uint8_t key_number, Instant now);
@@ -56,7 +64,13 @@ class Keyring {
   std::uint8_t unused_key_number(MemberId peer);
   // The session opens datagrams at once, and seals them once it is confirmed that the peer has it too.
   void add(std::shared_ptr<Session> session, Instant now);
-  void confirm(const Session& session);
+  // The incumbent, if the session is with another node and that must still wait.
+  std::optional<Rival> rival_of(const Session& session, Instant now);
+  // Its node becomes the incumbent. True if it was not.
+  bool confirm(const Session& session);
+  void remove(const Session& session);
+  // The peer has turned this node away for so long.
+  void postpone(MemberId peer, Duration wait, Instant now);
   // The dial has cost the peer an exchange, whether or not that ended in time.
   void charge(MemberId peer, Instant now);
   void dial_ended(MemberId peer, bool succeeded, Instant now);
@@ -68,17 +82,20 @@ class Keyring {
     Instant renew_at;
     Instant expires_at = kNever;
     bool confirmed = false;
+    std::optional<HostId> host;  // once the exchange has ended
   };
   struct Peer {
     bool member = false;
     std::vector<Held> sessions;  // oldest first
+    Incumbent incumbent;
+    Endpoint incumbent_at;
     Instant heard_at = kLongAgo;
     Instant trusted_until = kLongAgo;
     Duration trust = kTrustMin;
     bool wanted = false;
     bool only_doubted = false;  // it has keys that may be good
     bool dialling = false;
-    Instant dial_not_before = kLongAgo;
+    Instant dial_not_before = kLongAgo, turned_away_until = kLongAgo;
     Duration dial_pause = kDialPauseMin;
   };
 
@@ -92,6 +109,8 @@ class Keyring {
   Random random_;
   std::vector<Peer> peers_;
   Instant doubts_paid_until_ = kLongAgo;
+  Duration lease_{};
+  Posture posture_{};
 };
 
 }  // namespace tallyrun::net

@@ -29,6 +29,13 @@ void Path::on_connected(const Endpoint& far_end, Instant now) {
   on_news(now);
 }
 
+void Path::on_moved(const Endpoint& far_end, Instant now) {
+  route_.reset();
+  search_.reset();
+  return_at_ = kNever;
+  on_connected(far_end, now);
+}
+
 // The first route needs no challenge if the key exchange went the same way, which saves a round trip.
 void Path::on_news(Instant now) {
   if (search_) search_->next_round = std::min(search_->next_round, search_->last_round + kPatience);

@@ -53,6 +53,8 @@ class Path {
   void set_listed(std::vector<Listed> listed, Instant now);
   // Keys were exchanged over a TCP connection with that far end.
   void on_connected(const Endpoint& far_end, Instant now);
+  // The same, with another node of the peer's than before. The route led to that one.
+  void on_moved(const Endpoint& far_end, Instant now);
 
   // There is something to send.
   void on_needed(Instant now);

@@ -59,6 +59,13 @@ void Paths::on_connected(MemberId peer, const Endpoint& far_end, Instant now) {
   entry(peer).path.on_connected(far_end, now);
 }
 
+void Paths::on_moved(MemberId peer, const Endpoint& far_end, Instant now) {
+  const std::lock_guard lock{mutex_};
+  const std::optional<Route> before = entry(peer).path.route();
+  entry(peer).path.on_moved(far_end, now);
+  tell_of_change(peer, before);
+}
+
 std::optional<Way> Paths::way_to(MemberId id, Instant now) {
   std::shared_ptr<Session> session = keyring_.for_sealing(id, now);
   if (!session) return std::nullopt;
@@ -86,9 +93,12 @@ void Paths::on_message(MemberId id, std::uint32_t counter, ByteView plaintext, I
   if (counter & kAcknowledges) peer.path.on_ack(now);
   send(id, peer.path, peer.path.on_message(message, now), now);
   watch(id, peer, now);
+  tell_of_change(id, before);
+}
 
-  const std::optional<Route>& route = peer.path.route();
-  if (!before || route == before) return;
+void Paths::tell_of_change(MemberId id, const std::optional<Route>& before) {
+  const std::optional<Route>& route = entry(id).path.route();
+  if (!before || !route || route == before) return;
   ++counters_.paths_changed;
   complain_("path_changed", fmt::format("{} is now reached at {}{}", roster_->name_of(id),
                                         to_string(route->to), route->from ? ", from a spare port" : ""));
@@ -134,8 +144,8 @@ PathStatuses Paths::statuses(Instant now) {
 }
 
 Paths::Peer& Paths::entry(MemberId id) {
-  const auto found = peers_.find(id);
-  return found != peers_.end() ? found->second : peers_.emplace(id, Peer{Path{host_}}).first->second;
+  Peer* const found = peers_.find(id);
+  return found != nullptr ? *found : peers_.try_emplace(id, Peer{Path{host_}});
 }
 
 void Paths::watch(MemberId id, Peer& peer, Instant now) {

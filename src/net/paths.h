@@ -2,8 +2,8 @@
 #pragma once
 
 #include <deque>
-#include <unordered_map>
 
+#include "base/member_map.h"
 #include "ledger/roster.h"
 #include "net/counters.h"
 #include "net/keyring.h"
@@ -24,6 +24,7 @@ class Paths {
   void set_sources(std::vector<asio::ip::address> sources);
   void set_listed(MemberId peer, std::vector<Listed> listed, Instant now);
   void on_connected(MemberId peer, const Endpoint& far_end, Instant now);
+  void on_moved(MemberId peer, const Endpoint& far_end, Instant now);
 
   // Nothing while keys or a route are lacking. They are being sought then.
   std::optional<Way> way_to(MemberId peer, Instant now);
@@ -45,6 +46,7 @@ class Paths {
   };
 
   Peer& entry(MemberId id);
+  void tell_of_change(MemberId id, const std::optional<Route>& before);
   void watch(MemberId id, Peer& peer, Instant now);
   void send(MemberId id, Path& path, const Path::Sendings& sendings, Instant now);
   std::vector<std::shared_ptr<const SparePort>> fresh_ports(Instant now);
@@ -59,7 +61,7 @@ class Paths {
   std::mutex mutex_;
   std::shared_ptr<const ledger::Roster> roster_;
   Path::Host host_;
-  std::unordered_map<MemberId, Peer> peers_;
+  MemberMap<Peer> peers_;
   std::deque<MemberId> watched_;  // those that may be busy, in turn
   Instant polled_at_ = kLongAgo;
   Cipher cipher_;

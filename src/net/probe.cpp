@@ -100,7 +100,10 @@ absl::StatusOr<std::shared_ptr<Session>> exchange_keys(const Prober& prober, Mem
                                                        const Endpoint& endpoint, std::uint8_t key_number) {
   asio::io_context loop;
   absl::StatusOr<std::shared_ptr<Session>> result;
-  const Handshake::Observer observer{.on_keys = [&](const auto& session) { result = session; },
+  const ledger::Member* const self = prober.roster->find(prober.key.public_key());
+  const Address own = parse_address(self != nullptr ? self->address : "").value_or(Address{});
+  const Handshake::Observer observer{.self = {.port = own.port},
+                                     .on_keys = [&](const auto& session) { result = session; },
                                      .on_confirmed = [](const Session&) {},
                                      .on_ended =
                                          [&](const absl::Status& outcome) {

@@ -9,6 +9,9 @@ namespace {
 constexpr std::size_t kJobBytes = 384 << 10;
 // So much is sent at once, so that the next train is sealed into the same cache lines.
 constexpr std::size_t kSendBytes = 32 << 10;
+// Of the caller's sending, in the queue. It was paced, but a thread that is late sends all of it in one
+// burst, which the link's buffer must hold.
+constexpr Duration kQueueSpanMax = 5ms;
 
 }  // namespace
 
@@ -42,8 +45,12 @@ void Sealer::flush() {
     filling_.sealed_bytes = 0;
     return;
   }
+  filling_.queued_at = Instant::clock::now();
   std::unique_lock lock{mutex_};
-  job_taken_.wait(lock, [&] { return queued_bytes_ <= settings_.queue_bytes; });
+  job_taken_.wait(lock, [&] {
+    return queue_.empty() || (queued_bytes_ <= settings_.queue_bytes &&
+                              filling_.queued_at - queue_.front().queued_at <= kQueueSpanMax);
+  });
   queued_bytes_ += filling_.sealed_bytes;
   queue_.push_back(std::exchange(filling_, {}));
   lock.unlock();
@@ -69,26 +76,26 @@ Sealer::Job Sealer::take_job() {
   return job;
 }
 
-ByteView Sealer::plaintext_of(const LazyBytes& train) {
-  if (!train.is_lazy()) return train.view();
-  if (written_ == nullptr || !written_->is_copy_of(train)) {
-    written_ = &train;
-    plaintext_.resize(std::max(plaintext_.size(), train.size()));
-    train.write_to(plaintext_.data());
-  }
-  return plaintext_;
-}
-
 std::uint8_t* Sealer::seal(const Piece& piece, std::uint8_t* to) {
   std::uint8_t* const begin = to;
+  const LazyBytes& train = piece.train;
+  if (train.is_lazy()) plaintext_.resize(std::max(plaintext_.size(), train.size()));
+  ByteView left = (train.is_lazy() ? ByteView{plaintext_} : train.view()).subspan(piece.from, piece.bytes);
   SealHeader header{settings_.self, piece.session->key_number, piece.first_counter};
-  const ByteView datagrams = plaintext_of(piece.train).subspan(piece.from, piece.bytes);
-  Message{.bytes = datagrams, .segment_bytes = piece.datagram_bytes}.for_each_datagram(
-      [&](ByteView plaintext) {
-        cipher_.seal(piece.session->sealing_key, header, plaintext, to);
-        to += plaintext.size() + kSealBytes;
-        ++header.counter;
-      });
+  const auto seal_until = [&](const std::uint8_t* end) {
+    for (; !left.empty(); ++header.counter) {
+      const ByteView plaintext = left.first(std::min(left.size(), piece.datagram_bytes));
+      if (std::to_address(plaintext.end()) > end) return;
+      cipher_.seal(piece.session->sealing_key, header, plaintext, to);
+      to += plaintext.size() + kSealBytes;
+      left = left.subspan(plaintext.size());
+    }
+  };
+  if (train.is_lazy() && (written_ == nullptr || !written_->is_copy_of(train))) {
+    written_ = &train;
+    train.write_to(plaintext_.data(), std::cref(seal_until));
+  }
+  seal_until(std::to_address(left.end()));
   messages_.push_back({piece.route.to, {begin, to}, piece.datagram_bytes + kSealBytes});
   return to;
 }

@@ -17,7 +17,7 @@ class Sealer {
   struct Settings {
     MemberId self{};
     std::function<void()> on_queued;  // if set, another thread is to call send_some
-    std::size_t queue_bytes = 0;      // beyond this, flush waits for that thread
+    std::size_t queue_bytes = 0;      // beyond this, or a few milliseconds, flush waits for that thread
   };
 
   Sealer(const Settings& settings, UdpSocket& socket, Counters& counters, Complain complain);
@@ -42,13 +42,13 @@ class Sealer {
   struct Job {
     std::vector<Piece> pieces;
     std::size_t sealed_bytes = 0;
+    Instant queued_at;
   };
 
   Job take_job();
   void send(const Job& job);
   // Returns the end of what it wrote.
   std::uint8_t* seal(const Piece& piece, std::uint8_t* to);
-  ByteView plaintext_of(const LazyBytes& train);
   void report(const UdpSocket::Losses& losses);
 
   const Settings settings_;

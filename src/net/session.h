@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/incumbent.h"
 #include "base/replay_window.h"
 #include "base/time.h"
 #include "net/address.h"
@@ -22,8 +23,9 @@ struct Session {
   std::uint8_t key_number = 0;
   DatagramKey sealing_key;
   DatagramKey opening_key;
-  Endpoint endpoint;        // the far end of the TCP connection
+  Endpoint endpoint;        // the far end of the TCP connection, with the port on which the peer listens
   asio::ip::address local;  // and its near end
+  HostId host{};            // from the peer's greeting on. Only the thread of the key exchanges touches it
 
   // Only the thread that runs the protocol touches these. Each thread has its own cache lines.
   alignas(64) std::uint64_t datagrams_sealed = 0;

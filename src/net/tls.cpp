@@ -26,7 +26,7 @@ std::string alpn_name_of(int version) { return fmt::format("tallyrun/{}", versio
 // As an ALPN list, the best first.
 std::string wire_versions() {
   std::string list;
-  for (int version = kWireVersion; version >= kWireVersionMin; --version)
+  for (int version = this_version().wire; version >= kWireVersionMin; --version)
     list += static_cast<char>(alpn_name_of(version).size()) + alpn_name_of(version);
   return list;
 }

@@ -36,9 +36,15 @@ struct Transport::Parts {
         keyring{settings.self, [this](MemberId peer) { exchange.dial(peer); }, std::random_device{}()},
         paths{settings.self, sockets[0],        keyring,
               counters,      settings.complain, [this](MemberId peer) { exchange.look_up(peer); }},
-        exchange{
-            settings.self,       keyring,          paths, counters, settings.complain, settings.held_keys,
-            settings.on_briefed, settings.resolver},
+        exchange{settings.self,
+                 keyring,
+                 paths,
+                 counters,
+                 settings.complain,
+                 settings.held_keys,
+                 settings.on_briefed,
+                 settings.on_verdict,
+                 settings.resolver},
         shards{settings.wake,
                sockets,
                {settings.self, keyring, counters, std::bind_front(&Paths::on_unreadable, &paths)},
@@ -88,6 +94,8 @@ struct Transport::Parts {
   EchoRation echoes;
   Traffic traffic;
   double dial_share = 1;
+  Duration lease{};  // these two are as the keyring was told, whose lock is not taken in every turn
+  Posture posture{};
   Counters counters;
   SocketGroup sockets;
   Keyring keyring;
@@ -144,6 +152,14 @@ void Transport::set_dial_share(double share) {
   parts_->exchange.set_dial_share(share);
 }
 
+void Transport::set_lease(Duration lease) {
+  if (std::exchange(parts_->lease, lease) != lease) parts_->keyring.set_lease(lease);
+}
+
+void Transport::set_posture(Posture posture) {
+  if (std::exchange(parts_->posture, posture) != posture) parts_->keyring.set_posture(posture);
+}
+
 void Transport::send(std::span<const Train> trains, Instant now) {
   for (const Train& train : trains) {
     if (const std::optional<Way> way = parts_->paths.way_to(train.to, now)) {
@@ -154,6 +170,7 @@ void Transport::send(std::span<const Train> trains, Instant now) {
     }
   }
   parts_->shards.flush();
+  parts_->shards.follow_load(now);
   parts_->paths.poll(parts_->dial_share, now);
 }
 
@@ -166,9 +183,7 @@ Transport::Received Transport::receive(absl::FunctionRef<void(const Arrival&)> o
   return {more_waiting};
 }
 
-int Transport::descriptor() const {
-  return parts_->shards.has_threads() ? -1 : parts_->sockets[0].descriptor();
-}
+int Transport::descriptor() const { return parts_->shards.descriptor(); }
 
 const Counters& Transport::counters() const { return parts_->counters; }
 

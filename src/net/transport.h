@@ -3,6 +3,7 @@
 
 #include "absl/functional/function_ref.h"
 #include "base/datagram.h"
+#include "base/incumbent.h"
 #include "ledger/roster.h"
 #include "multicast/wire/splicer.h"
 #include "net/counters.h"
@@ -29,6 +30,8 @@ class Transport {
     std::function<std::vector<ledger::SigningKey>()> held_keys;
     // That thread calls this with a newer roster, checked, from a peer whose key this node does not know.
     std::function<void(std::shared_ptr<const ledger::Roster>)> on_briefed;
+    // And this after each dial that a peer has answered.
+    std::function<void(MemberId peer, Verdict)> on_verdict;
     Names::Resolve resolver = resolve;  // of the peers' names
   };
 
@@ -51,15 +54,19 @@ class Transport {
   void set_resources(const Resources& resources);
   // Of the dials and challenges that a node makes at once, for a host that is short of CPU. The others wait.
   void set_dial_share(double share);
+  // For so long a peer's node must be silent before another node of the same member is heard.
+  void set_lease(Duration lease);
+  // While it stands by, nothing is sent or received. A train only causes a dial, for the peer's verdict.
+  void set_posture(Posture posture);
 
   // A train to a peer without keys or a route is dropped, and those are sought. It also sends the challenges
   // that are due, so call it a few times a second at least.
   void send(std::span<const Train> trains, Instant now);
   // Hands over what has arrived, each datagram once. Never waits.
-  // Opening threads splice the datagrams that hold chunks, and only they yield bursts.
+  // A transport that may have threads splices the datagrams that hold chunks into bursts.
   Received receive(absl::FunctionRef<void(const Arrival&)> on_datagram,
                    absl::FunctionRef<void(const multicast::Burst&)> on_burst);
-  // Readable when `receive` has something. Negative if there are opening threads, which call `wake` instead.
+  // Readable when `receive` has something. Negative while there are threads, which call `wake` instead.
   int descriptor() const;
 
   Traffic traffic() const;

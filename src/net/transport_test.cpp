@@ -60,6 +60,11 @@ class TransportTest : public testing::TestWithParam<std::size_t> {
                             .resources = {.threads = GetParam()},
                             .wake = [] {},
                             .complain = complain,
+                            .on_verdict =
+                                [complain](MemberId, const Verdict& verdict) {
+                                  complain("",
+                                           verdict.rival ? "turned away for " + *verdict.rival : "welcome");
+                                },
                             .resolver = resolver_},
                            roster(), keys_[member]);
   }
@@ -150,6 +155,28 @@ TEST_P(TransportTest, KeepsEachPeersOrderWhileThreadsAreAdded) {
   for (const std::size_t peer : {1, 2}) {
     EXPECT_TRUE(eventually([&] { return receive(peer, heard[peer]), heard[peer].ends_with(sent); }))
         << heard[peer];
+  }
+}
+
+// A caller that does not read counts as behind, and gets threads. They have little to do, and end.
+TEST_P(TransportTest, KeepsEachPeersOrderWhileThreadsComeAndGo) {
+  start(0), start(1), start(2);
+  nodes_[0]->set_resources({.threads = 4, .threads_follow_load = true});
+  ASSERT_TRUE(reaches(0, 1) && reaches(2, 0));
+  std::string sent;
+  for (const bool wants_threads : {true, false, true}) {
+    ASSERT_TRUE(eventually([&] {
+      const std::string word = fmt::format("[{}]", sent.size());
+      sent += word;
+      send(0, 1, word), send(2, 0, word);
+      turn(1), turn(2);
+      if (!wants_threads) turn(0);
+      return (nodes_[0]->descriptor() < 0) == wants_threads;
+    }));
+  }
+  for (const std::size_t member : {0, 1}) {
+    std::string heard;
+    EXPECT_TRUE(eventually([&] { return receive(member, heard), heard.ends_with(sent); })) << heard;
   }
 }
 
@@ -297,6 +324,50 @@ TEST_P(TransportTest, FindsAMemberThatHasGoneToItsOtherAddress) {
     EXPECT_EQ(nodes_[1]->paths().at(MemberId{0}).address, listen_[0]);
   }
   EXPECT_EQ(nodes_[1]->counters().paths_changed, 1U);
+}
+
+TEST_P(TransportTest, TalksWithASecondNodeOfAMemberOnlyOnceTheFirstHasBeenSilentForALease) {
+  roster_.members[0].other_addresses = {to_string(endpoint(3))};
+  start(0), start(1);
+  nodes_[1]->set_lease(1h);
+  ASSERT_TRUE(reaches(0, 1));
+  std::unique_ptr<Transport> other = std::move(nodes_[0]);
+  listen_[0] = to_string(endpoint(3));
+  start(0);
+  EXPECT_TRUE(complains_of(0, 1, "turned away for " + to_string(endpoint(0))));
+  std::swap(nodes_[0], other);
+  ASSERT_TRUE(reaches(0, 1) && reaches(1, 0));
+  EXPECT_EQ(other->counters().handshakes_completed, 0U);
+
+  std::swap(nodes_[0], other);
+  nodes_[1]->set_lease(1ms);
+  ASSERT_TRUE(reaches(0, 1) && reaches(1, 0));
+  EXPECT_EQ(nodes_[1]->paths().at(MemberId{0}).address, listen_[0]);
+}
+
+TEST_P(TransportTest, DialsPastANodeThatStandsBy) {
+  roster_.members[0].other_addresses = {to_string(endpoint(3))};
+  start(0), start(1);
+  nodes_[0]->set_posture(Posture::kStandingBy);
+  EXPECT_TRUE(complains_of(0, 1, "welcome"));
+  const std::unique_ptr<Transport> standby = std::move(nodes_[0]);
+  listen_[0] = to_string(endpoint(3));
+  start(0);
+  EXPECT_TRUE(reaches(1, 0));
+  EXPECT_EQ(standby->counters().handshakes_completed, 0U);
+}
+
+TEST_P(TransportTest, LetsNoThiefKeepAMembersNewKeyOut) {
+  roster_.members[0].other_addresses = {to_string(endpoint(3))};
+  start(0), start(1);
+  nodes_[1]->set_lease(1h);
+  ASSERT_TRUE(reaches(0, 1));
+  keys_[0] = ledger::SigningKey::generate();
+  roster_.members[0].keys = {keys_[0].public_key()};
+  nodes_[1]->set_roster(roster(), keys_[1]);
+  listen_[0] = to_string(endpoint(3));
+  start(0);
+  EXPECT_TRUE(reaches(0, 1) && reaches(1, 0));
 }
 
 TEST_P(TransportTest, DialsFromTheAddressThatItListensOn) {

@@ -47,8 +47,6 @@ Budget budget_for(const Config& config, Rate uplink, Rate downlink, const Machin
   const auto percent = [&](std::size_t share) { return shared / 100 * share; };
   const std::size_t threads_wanted = config.threads.value_or(default_threads(link, machine));
   const std::size_t threads = std::min(threads_wanted, shared / kBytesOfAThread);
-  // A hand-over costs more than sealing a slow uplink's few trains while they are in the cache.
-  const bool threads_seal = config.threads || uplink >= kRateOfAThread;
   // Its own blocks reach a subscriber only once a peer has them, and reading them again would cost a core.
   const bool fast = shared > kFastMemoryBytes;
   return {.total_bytes = total,
@@ -59,7 +57,7 @@ Budget budget_for(const Config& config, Rate uplink, Rate downlink, const Machin
           .transport = {.socket_buffer_bytes =
                             static_cast<std::size_t>(std::clamp(link.bytes_in(kSocketTime), 0x1p22, 0x1p28)),
                         .threads = threads,  // single datagrams take half a core of each
-                        .threads_seal = threads_seal,
+                        .threads_follow_load = !config.threads,
                         .queue_bytes = percent(1)},  // the rest is for the allocator and the connections
           .working_bytes = std::min(shared / 5 * 3, static_cast<std::size_t>(link.bytes_in(
                                                         threads > 0 ? kFastWorkingTime : kWorkingTime))),

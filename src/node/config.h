@@ -49,7 +49,6 @@ struct Config {
   std::filesystem::path origin_log;
   std::filesystem::path replicas;
   // Off by default. custody/interface/settings.h says what it gains, and when to turn it on.
-  bool restart_needs_everyone = false;
 
   // Unset, they follow the declared links.
   std::optional<std::size_t> memory_bytes;

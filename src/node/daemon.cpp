@@ -16,8 +16,6 @@ namespace {
 
 // Handing over takes a few round trips. If the peers do not answer, they have stopped relying on us anyway.
 constexpr Duration kRetireTimeMax = 5s;
-// For a slow disk. Both together are less than systemd allows.
-constexpr Duration kStoreTimeMax = 20s;
 
 api::Access access_in(const Config& config) {
   return {{config.tls_certificate, config.tls_key, config.tls_client_ca},
@@ -85,10 +83,9 @@ absl::Status Daemon::open_engine() {
                     .memory_bytes = budget_.engine.multicast_bytes,
                     .relaying = config_.relaying,
                     .stream_rate_max = config_.stream_rate_max,
-                    .version = {.release = this_release(), .feature_level = ledger::kFeatureLevel},
+                    .version = {this_version().release, this_version().wire, ledger::kFeatureLevel},
                     .processor = measure_processor(config_)},
       .custody = {.memory_bytes = budget_.engine.custody_bytes,
-                  .restart_needs_everyone = config_.restart_needs_everyone,
                   .wall_clock = [] { return std::chrono::system_clock::now(); }},
       .store = {.origin_directory = config_.origin_log,
                 .replica_directory = config_.replicas,
@@ -129,6 +126,12 @@ absl::Status Daemon::open_transport() {
        .on_briefed =
            [this](const std::shared_ptr<const ledger::Roster>& newer) {
              mailbox_.post([this, newer](Instant now) { engine_->set_roster(newer, now).IgnoreError(); });
+           },
+       .on_verdict =
+           [this](MemberId peer, Verdict verdict) {
+             mailbox_.post([this, peer, verdict = std::move(verdict)](Instant now) {
+               engine_->on_verdict(peer, verdict, now);
+             });
            }},
       roster, *key);
   TALLYRUN_TRY(transport);
@@ -196,7 +199,6 @@ void Daemon::retire() {
   const bool in_time = await([this](Instant now) { return engine_->retired(now); }, kRetireTimeMax);
   log_.write(LogLevel::kInfo, "stopping",
              in_time ? "relay duty is handed over" : "gave up handing over relay duty");
-  if (!in_time) await([this](Instant) { return !engine_->is_storing_stop(); }, kStoreTimeMax);
 }
 
 bool Daemon::await(std::function<bool(Instant)> holds, Duration patience) {
@@ -211,6 +213,8 @@ bool Daemon::await(std::function<bool(Instant)> holds, Duration patience) {
 void Daemon::after_poll(const engine::Output& output, Instant now) {
   for (const custody::Notice& notice : output.notices) log_.tell(notice, now);
   if (output.roster) follow_roster(now);
+  transport_->set_lease(engine_->lease());
+  transport_->set_posture(engine_->posture());
   follow_traffic(now);
   purger_.watch(budget_.total_bytes, now);
   if (awaited_ && awaited_->holds(now)) std::exchange(awaited_, std::nullopt)->promise.set_value();

@@ -39,8 +39,14 @@ Finding examine_roster(const Config& config, const Identity& identity) {
   const std::string file = config.roster.string();
   if (identity.roster->digest() == identity.roster_in_file->digest()) return {Verdict::kFine, "roster", fact};
   if (ledger::standing_of(*identity.roster_in_file, *identity.roster) == ledger::Standing::kConflict) {
-    return {Verdict::kFailure, "roster",
-            fmt::format("{}, and {} conflicts with it; tell the governors", fact, file)};
+    return {
+        Verdict::kFailure, "roster",
+        fmt::format("{}, and {} conflicts with it; update that with `tallyrun roster fetch`", fact, file)};
+  }
+  if (identity.roster_in_file->version > identity.roster->version) {
+    return {Verdict::kWarning, "roster",
+            fmt::format("{}, and version {} in {} awaits the voters", fact, identity.roster_in_file->version,
+                        file)};
   }
   return {Verdict::kWarning, "roster",
           fmt::format("{}, but after a lost disk the node would start from version {} in {}; update that "
@@ -151,8 +157,11 @@ Finding examine_socket_buffers(std::size_t wanted) {
 
 // Only a warning, since a router may forward the one to the other.
 std::optional<Finding> examine_port(const Config& config, const ledger::Member& self) {
-  const auto listened = net::parse_address(config.listen), listed = net::parse_address(self.address);
-  if (!listened.ok() || !listed.ok() || listened->port == listed->port) return std::nullopt;
+  const auto listened = net::parse_address(config.listen);
+  for (const std::string& address : self.addresses()) {
+    const auto listed = net::parse_address(address);
+    if (!listened.ok() || !listed.ok() || listened->port == listed->port) return std::nullopt;
+  }
   return Finding{Verdict::kWarning, "address",
                  fmt::format("peers send to {}, but the node listens on port {}; change either, or forward "
                              "both TCP and UDP",

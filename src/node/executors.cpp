@@ -19,6 +19,7 @@ Executors::Executors(std::size_t threads, Mailbox& mailbox) : mailbox_{mailbox} 
   pools_.emplace_back("replica sync", mailbox, Urgency::kUrgent);
   pools_.emplace_back("replica upkeep", mailbox, Urgency::kRoutine);
   pools_.emplace_back("origin reads", mailbox, Urgency::kUrgent);
+  pool_of(custody::Executor::kReplicas).set_threads(2);
   set_threads(threads);
 }
 
@@ -31,27 +32,27 @@ void Executors::set_threads(std::size_t threads) {
   pool_of(custody::Executor::kBulk).set_threads(std::max<std::size_t>(2 * threads, 2), kComputeNiceness);
 }
 
+// A small node syncs on the thread that has just appended. If that takes long, the pool's other thread goes
+// on appending. There is never more than one sync at a time.
 void Executors::run(custody::Executor executor, custody::Job job) {
-  if (executor == custody::Executor::kCompute && works_in_place_) return in_place_.push_back(std::move(job));
-  pool_of(executor).add(std::move(job));
+  using enum custody::Executor;
+  if (executor == kCompute && works_in_place_) return in_place_.push_back(std::move(job));
+  if (executor == kReplicaSync && would_sync_follow_append()) return pool_of(kReplicas).add(std::move(job));
+  pool_of(executor).add(std::move(job), /*is_barrier=*/executor == kReplicas);
 }
 
-void Executors::end_turn(Pace pace) {
-  if (!in_place_.empty()) work_in_place(pace.spare_time);
-  const Instant now = std::chrono::steady_clock::now();
-  const bool stores = now >= next_deadline();
-  if (stores) store_due_ = now + pace.store_interval;
-  for (Pool& pool : pools_) {
-    if (stores || &pool != &pool_of(custody::Executor::kReplicas)) pool.release();
-  }
+bool Executors::would_sync_follow_append() const {
+  return works_in_place_ && pools_.at(static_cast<std::size_t>(custody::Executor::kReplicas)).holds_jobs();
 }
 
-Instant Executors::next_deadline() const {
-  return pools_.at(static_cast<std::size_t>(custody::Executor::kReplicas)).holds_jobs() ? store_due_ : kNever;
+void Executors::end_turn() {
+  for (Pool& pool : pools_) pool.release();
+  if (!in_place_.empty()) mailbox_.wake();
 }
 
 // Each job is completed at once, so that a block which was verified in this turn is also stored in it.
-void Executors::work_in_place(Duration spare_time) {
+bool Executors::work_in_place(Duration spare_time) {
+  if (in_place_.empty()) return false;
   Instant now = std::chrono::steady_clock::now();
   for (const Instant until = now + spare_time; !in_place_.empty(); in_place_.pop_front()) {
     if (now >= until) {
@@ -62,7 +63,7 @@ void Executors::work_in_place(Duration spare_time) {
     now = std::chrono::steady_clock::now();
     if (completion) completion(now);
   }
-  mailbox_.wake();  // the engine must be polled again
+  return true;
 }
 
 void Executors::stop() {

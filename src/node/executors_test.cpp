@@ -19,6 +19,7 @@ class ExecutorsTest : public testing::Test {
     });
   }
   void complete(std::size_t count) {
+    std::ignore = executors_.work_in_place(0s);
     executors_.end_turn();
     while (completed_.size() < count) {
       mailbox_.sleep(kNever, -1);
@@ -59,7 +60,8 @@ TEST_F(ExecutorsTest, BulkWorkHoldsUpNeitherTheEngineNorOtherChecks) {
   std::promise<void> done;
   const std::shared_future<void> gate = done.get_future();
   for (int i = 0; i < 10; ++i) run(Executor::kBulk, 0, gate);
-  executors_.end_turn({.spare_time = 1h});
+  EXPECT_FALSE(executors_.work_in_place(1h));
+  executors_.end_turn();
   run(Executor::kCompute, 1);
   complete(1);
   done.set_value();
@@ -69,20 +71,35 @@ TEST_F(ExecutorsTest, BulkWorkHoldsUpNeitherTheEngineNorOtherChecks) {
 TEST_F(ExecutorsTest, ASmallNodeComputesInPlaceButOnlyWhenItsTurnEnds) {
   run(Executor::kCompute, 1);
   EXPECT_TRUE(completed_.empty());
-  executors_.end_turn({.spare_time = 1h});
+  EXPECT_TRUE(executors_.work_in_place(1h));
   EXPECT_EQ(completed_, std::vector{1});
-  mailbox_.sleep(kNever, -1);  // returns, so the engine is polled again
+
+  run(Executor::kCompute, 2);
+  executors_.end_turn();
+  mailbox_.sleep(kNever, -1);  // returns, so there is another turn
 }
 
-TEST_F(ExecutorsTest, ALateHostStoresAtIntervalsAndSaysWhenTheNextIsDue) {
+TEST_F(ExecutorsTest, ASyncFollowsTheAppendsOfItsTurnAndHoldsUpNoLaterOnes) {
+  EXPECT_FALSE(executors_.would_sync_follow_append());
+  std::promise<void> disk;
   run(Executor::kReplicas, 1);
-  executors_.end_turn({.store_interval = 1h});
-  EXPECT_EQ(executors_.next_deadline(), kNever);
+  EXPECT_TRUE(executors_.would_sync_follow_append());
+  run(Executor::kReplicaSync, 0, disk.get_future());
   run(Executor::kReplicas, 2);
-  run(Executor::kReads, 3);
   complete(2);
-  EXPECT_EQ(std::count(completed_.begin(), completed_.end(), 2), 0);
-  EXPECT_NE(executors_.next_deadline(), kNever);
+  run(Executor::kReplicas, 3);
+  complete(3);
+  disk.set_value();
+  complete(4);
+
+  std::promise<void> append;
+  run(Executor::kReplicas, 4, append.get_future());
+  run(Executor::kReplicaSync, 0);
+  run(Executor::kReads, 5);
+  complete(5);
+  append.set_value();
+  complete(7);
+  EXPECT_EQ(completed_, (std::vector{1, 2, 3, 0, 5, 4, 0}));
 }
 
 TEST(Mailbox, OnlyUrgentNewsEndsADoze) {

@@ -42,6 +42,13 @@ absl::StatusOr<Identity> load_identity(const Config& config) {
         return Identity{member->id, *keys, roster, in_file};
     }
   }
+  if (in_file->descends_from(roster->digest())) {
+    return absl::FailedPreconditionError(fmt::format(
+        "{} does not show that the voters have committed version {}, and version {} does not list the key in "
+        "{}; apply it at a running node, and use the file that `tallyrun roster apply` or `fetch` then "
+        "writes",
+        config.roster.string(), in_file->version, roster->version, config.key.string()));
+  }
   return absl::FailedPreconditionError(
       fmt::format("the key in {} belongs to no member of roster {}; name this member's key, or put the "
                   "present roster in {}",

@@ -34,23 +34,25 @@ void Loop::run(const std::stop_token& stop) {
     for (custody::Completion& completion : mailbox_.take()) completion(began);
     if (stop.stop_requested()) return;
     const bool more_waiting = receive();
-
-    const Instant now = clock_now();
-    const engine::Output output = engine_.poll(now);
-    const multicast::Pace& pace = engine_.pace();
-    transport_.set_dial_share(pace.dial_share);
-    transport_.send(output.trains, now);
-    engine_.on_sent(clock_now());
-    executors_.end_turn({.spare_time = std::max(pace.store_interval, kComputeTimeMin),
-                         .store_interval = pace.store_interval});
-    after_poll_(output, now);
+    poll();
+    if (executors_.work_in_place(std::max(engine_.pace().spare_time, kComputeTimeMin))) poll();
+    executors_.end_turn();
     if (!more_waiting) rest();
   }
 }
 
+void Loop::poll() {
+  const Instant now = clock_now();
+  const engine::Output output = engine_.poll(now);
+  transport_.set_dial_share(engine_.pace().dial_share);
+  transport_.send(output.trains, now);
+  engine_.on_sent(clock_now());
+  after_poll_(output, now);
+}
+
 void Loop::rest() {
   const multicast::Pace& pace = engine_.pace();
-  const Instant deadline = std::min(engine_.next_deadline(), executors_.next_deadline());
+  const Instant deadline = engine_.next_deadline();
   if (clock_now() >= std::max(pace.turn_until, pace.gather_until)) {
     mailbox_.sleep(deadline, transport_.descriptor());
   } else if (pace.gather_until <= pace.turn_until) {

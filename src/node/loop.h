@@ -20,6 +20,7 @@ class Loop {
   void run(const std::stop_token& stop);
   // True if more is waiting.
   bool receive();
+  void poll();
   void rest();
 
   engine::Engine& engine_;

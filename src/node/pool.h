@@ -22,11 +22,19 @@ class Pool {
   }
 
   // Jobs wait for `release`, so that a thread wakes once for all that a turn of the engine gave it.
-  void add(custody::Job job) { held_.push_back(std::move(job)); }
+  // No job begins while a barrier runs, so barriers are serial whatever the number of threads.
+  void add(custody::Job job, bool is_barrier = false) { held_.push_back({std::move(job), is_barrier}); }
   void release();
   bool holds_jobs() const { return !held_.empty(); }
 
  private:
+  struct Queued {
+    custody::Job job;
+    bool is_barrier = false;
+  };
+
+  // Needs the lock.
+  std::size_t jobs_ready() const;
   void work(int niceness);
 
   const char* const name_;
@@ -34,13 +42,13 @@ class Pool {
   Mailbox& mailbox_;
   const Mailbox::Urgency urgency_;
   int niceness_ = 0;
-  std::vector<custody::Job> held_;
+  std::vector<Queued> held_;
 
   std::mutex mutex_;
   std::condition_variable released_;
-  std::deque<custody::Job> queue_;
+  std::deque<Queued> queue_;
   std::size_t busy_ = 0;
-  bool stopping_ = false;
+  bool at_barrier_ = false, stopping_ = false;
   std::vector<std::jthread> threads_;
 };
 

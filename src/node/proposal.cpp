@@ -5,7 +5,7 @@
 #include "ledger/governance.h"
 #include "ledger/roster_chain.h"
 #include "ledger/roster_file.h"
-#include "node/overruling.h"
+#include "ledger/roster_log.h"
 #include "node/text_file.h"
 
 namespace tallyrun::node {
@@ -22,15 +22,15 @@ bool has_governors_signature(const Roster& proposal) {
   return !ledger::approval_of(proposal).governors_signed.empty();
 }
 
-// A signature stays valid for what it was given to, so the new draft must prevail over that.
+// A signature stays valid for what it was given to, so the new draft must take that one's place.
 Roster reopen(const Roster& proposal) {
   Roster draft = proposal;
   draft.signatures.clear();
   if (!has_governors_signature(proposal)) return draft;
   if (!proposal.parent.roster) {
     draft.network = ledger::new_network_id();
-  } else if (proposal.overrules_all()) {
-    skip_past(draft, proposal);
+  } else if (proposal.is_last_resort()) {
+    ++draft.version;
   } else {
     replace(draft, proposal);
   }
@@ -41,7 +41,8 @@ std::ptrdiff_t count_members_only_in(const Roster& one, const Roster& other) {
   return std::ranges::count_if(one.members, [&](const ledger::Member& it) { return !other.find(it.id); });
 }
 
-// Under any other id, a producer could inherit the numbers of one that a void or rival roster has added.
+// Under any other id, a producer could inherit the numbers of one that an earlier release's void roster has
+// added.
 absl::Status check_new_producers(const ledger::Member* before, const ledger::Member& after) {
   for (const ledger::Producer& producer : after.producers) {
     const ledger::ProducerId id = ledger::producer_id_of(producer.key);
@@ -53,10 +54,10 @@ absl::Status check_new_producers(const ledger::Member* before, const ledger::Mem
   return absl::OkStatus();
 }
 
-// For what is yet to be signed. A roster in force need not satisfy this, nor one that carries a rival over.
+// For what is yet to be signed. A roster in force need not satisfy this, nor a last resort.
 absl::Status check_may_be_proposed(const Roster& proposal) {
   const Roster* const parent = proposal.parent.roster.get();
-  if (parent == nullptr || proposal.overrules_all()) return absl::OkStatus();
+  if (parent == nullptr || proposal.is_last_resort()) return absl::OkStatus();
   if (count_members_only_in(proposal, *parent) > 1 || count_members_only_in(*parent, proposal) > 1) {
     return absl::FailedPreconditionError(
         "a roster may add one member and remove one, but no more; apply that before you propose the next");
@@ -107,7 +108,13 @@ absl::StatusOr<Roster> open_draft(const RosterFiles& files, bool amend) {
       "another file "
       "with --proposal, or {}",
       files.proposal.string(),
-      has_governors_signature(*under_way) ? "void it with `tallyrun roster replace`" : "delete it"));
+      has_governors_signature(*under_way) ? "withdraw it with `tallyrun roster replace`" : "delete it"));
+}
+
+void replace(Roster& draft, const Roster& proposal) {
+  draft.replaces.insert(proposal.digest());
+  draft.replaces.insert(proposal.replaces.begin(), proposal.replaces.end());
+  draft.version = std::max({draft.version, draft.parent.roster->version + 2, proposal.version + 1});
 }
 
 absl::Status check_current(const Roster& proposal, const Path& roster_file) {
@@ -117,29 +124,29 @@ absl::Status check_current(const Roster& proposal, const Path& roster_file) {
   TALLYRUN_TRY(present);
   if (!ledger::common_ancestor(proposal, *present))
     return absl::FailedPreconditionError(fmt::format("{} is another network's roster", roster_file.string()));
-  const bool would_win = proposal.version > present->version && proposal.overrules_all();
-  if (would_win || proposal.descends_from(present->digest())) return absl::OkStatus();
+  if (proposal.descends_from(present->digest())) return absl::OkStatus();
   return absl::FailedPreconditionError(fmt::format(
       "the proposal is outdated: {} has gone on to version {}{}", roster_file.string(), present->version,
       is_in_chain(proposal, *present) ? ", and includes it" : " without it; propose the change anew"));
 }
 
 absl::Status update_roster_file(const Path& file, const Roster& roster) {
-  const absl::StatusOr<Roster> present = ledger::read_roster_file(file);
-  if (!absl::IsNotFound(present.status())) TALLYRUN_TRY(present);
-  switch (present.ok() ? ledger::standing_of(roster, *present) : ledger::Standing::kNewer) {
-    case ledger::Standing::kNewer:
-      return write_text_file(file, ledger::to_toml(roster));
-    case ledger::Standing::kKnown:
-      return absl::OkStatus();
-    case ledger::Standing::kForeign:
-      return absl::FailedPreconditionError(fmt::format("{} is another network's roster", file.string()));
-    case ledger::Standing::kConflict:
-      break;
-  }
-  return absl::AbortedError(fmt::format(
-      "roster {} conflicts with {}; keep both files, and settle it with `tallyrun roster overrule`",
-      roster.version, file.string()));
+  absl::StatusOr<Roster> present = ledger::read_roster_file(file);
+  if (absl::IsNotFound(present.status())) return write_text_file(file, ledger::to_toml(roster));
+  TALLYRUN_TRY(present);
+  if (!ledger::common_ancestor(roster, *present))
+    return absl::FailedPreconditionError(fmt::format("{} is another network's roster", file.string()));
+  const auto ours = std::make_shared<const Roster>(*std::move(present)),
+             theirs = std::make_shared<const Roster>(roster);
+  // The file may end with a proposal that has lost.
+  const bool has_lost =
+      standing_of(*enacted_part(theirs, ledger::Source::kOperator), *ours) == ledger::Standing::kConflict;
+  const auto joined = join(has_lost ? enacted_part(ours, ledger::Source::kPeer) : ours, theirs);
+  if (joined.ok())
+    return *joined == ours ? absl::OkStatus() : write_text_file(file, ledger::to_toml(**joined));
+  return absl::AbortedError(
+      fmt::format("roster {} conflicts with {}, which has another successor of version {}", roster.version,
+                  file.string(), ledger::common_ancestor(roster, *ours)->version));
 }
 
 }  // namespace tallyrun::node

@@ -21,11 +21,14 @@ absl::Status write_proposal(const std::filesystem::path& file, ledger::Roster pr
 // amended. Then the draft is that proposal without signatures, and replaces it if a governor has signed.
 absl::StatusOr<ledger::Roster> open_draft(const RosterFiles& files, bool amend);
 
+// Makes `draft` withdraw a proposal, and all that that replaced.
+void replace(ledger::Roster& draft, const ledger::Roster& proposal);
+
 // Refuses a proposal that could not be written, or that the roster file has left behind. The file may be
 // missing, or older.
 absl::Status check_current(const ledger::Roster& proposal, const std::filesystem::path& roster_file);
 
-// Brings a roster file up to date. Never goes back, and refuses to replace one that conflicts.
+// Brings a roster file up to date. Never goes back, and gives up only a proposal that has lost.
 absl::Status update_roster_file(const std::filesystem::path& file, const ledger::Roster& roster);
 
 }  // namespace tallyrun::node

@@ -111,18 +111,12 @@ absl::Status close_stream(ledger::Roster& roster, MemberId former, const ledger:
   return absl::FailedPreconditionError("only a former member's stream can be closed; remove it first");
 }
 
-absl::Status retire_keys(ledger::Roster& roster, MemberId member, const ledger::Tip& last) {
+absl::Status retire_keys(ledger::Roster& roster, MemberId member) {
   ledger::Member* const found = to_edit(roster.find_present_or_former(member));
   if (!found) return absl::NotFoundError(fmt::format("the roster has no member {}", index_of(member)));
   std::vector<ledger::PublicKey>& keys = found->keys;
-  std::vector<ledger::RetiredKey>& retired = found->retired_keys;
-  if (keys.size() == 1 && retired.empty())
-    return absl::FailedPreconditionError(fmt::format("{} has had no other key", found->name));
-  // Nobody can tell which of them has signed the block that waits.
-  if (keys.size() == 1) {
-    for (ledger::RetiredKey& key : retired) key.last = last;
-  }
-  for (; keys.size() > 1; keys.pop_back()) retired.push_back({keys.back(), last});
+  if (keys.size() == 1) return absl::FailedPreconditionError(fmt::format("{} has no other key", found->name));
+  for (; keys.size() > 1; keys.pop_back()) found->retired_keys.push_back({keys.back()});
   return absl::OkStatus();
 }
 
@@ -162,19 +156,6 @@ absl::Status revoke_producer(ledger::Roster& roster, std::string_view member, st
   const auto producer = find_named((*found)->producers, "producer", name);
   TALLYRUN_TRY(producer);
   if (!(*producer)->revoked_in) (*producer)->revoked_in = roster.version;
-  return absl::OkStatus();
-}
-
-absl::Status ratify_producer(ledger::Roster& roster, MemberId member, std::string_view name,
-                             const ledger::Tip& last) {
-  ledger::Member* const found = to_edit(roster.find_present_or_former(member));
-  if (!found) return absl::NotFoundError(fmt::format("the roster has no member {}", index_of(member)));
-  const auto producer = find_named(found->producers, "producer", name);
-  TALLYRUN_TRY(producer);
-  if (!(*producer)->revoked_in)
-    return absl::FailedPreconditionError(
-        fmt::format(R"(producer "{}" is not revoked, so its batches stand anyway)", name));
-  (*producer)->ratified = last;
   return absl::OkStatus();
 }
 

@@ -14,8 +14,8 @@ absl::Status remove_member(ledger::Roster& roster, std::string_view name);
 // Again, to move the end or to trim.
 absl::Status close_stream(ledger::Roster& roster, MemberId former, const ledger::StreamEnd& end,
                           bool may_shorten);
-// All but its present key stand only for the blocks that lead to `last`. Again, to move that for them all.
-absl::Status retire_keys(ledger::Roster& roster, MemberId member, const ledger::Tip& last);
+// All but its newest.
+absl::Status retire_keys(ledger::Roster& roster, MemberId member);
 
 struct MemberChange {
   std::vector<std::string> addresses;  // in place of all that it has, unless empty
@@ -28,9 +28,6 @@ absl::Status change_member(ledger::Roster& roster, std::string_view name, const 
 absl::Status add_producer(ledger::Roster& roster, std::string_view member, std::string name,
                           const ledger::PublicKey& key);
 absl::Status revoke_producer(ledger::Roster& roster, std::string_view member, std::string_view name);
-// These two are for a former member as well.
-absl::Status ratify_producer(ledger::Roster& roster, MemberId member, std::string_view name,
-                             const ledger::Tip& last);
 absl::Status set_floor(ledger::Roster& roster, const ledger::Checkpoint& floor);
 
 }  // namespace tallyrun::node

@@ -8,16 +8,15 @@ namespace {
 using ledger::RetiredKey;
 using testing::ElementsAre;
 
-TEST(RetiringKeys, AgainMovesThemAllAndNotOnlyTheLatest) {
+TEST(RetiringKeys, NamesNoBlockAndLeavesEarlierRetirementsAlone) {
   constexpr ledger::PublicKey kFirst{{1}}, kSecond{{2}}, kThird{{3}};
-  constexpr ledger::Tip kEarly{100, 1, 2, {1}}, kLate{200, 2, 3, {2}};
+  constexpr ledger::Tip kEarly{100, 1, 2, {1}};
   ledger::Roster roster{.members = {{.keys = {kThird, kSecond}, .retired_keys = {{kFirst, kEarly}}}}};
   const std::vector<RetiredKey>& retired = roster.members[0].retired_keys;
 
-  ASSERT_TRUE(retire_keys(roster, MemberId{0}, kLate).ok());
-  EXPECT_THAT(retired, ElementsAre(RetiredKey{kFirst, kEarly}, RetiredKey{kSecond, kLate}));
-  ASSERT_TRUE(retire_keys(roster, MemberId{0}, kLate).ok());
-  EXPECT_THAT(retired, ElementsAre(RetiredKey{kFirst, kLate}, RetiredKey{kSecond, kLate}));
+  ASSERT_TRUE(retire_keys(roster, MemberId{0}).ok());
+  EXPECT_THAT(retired, ElementsAre(RetiredKey{kFirst, kEarly}, RetiredKey{kSecond}));
+  EXPECT_FALSE(retire_keys(roster, MemberId{0}).ok());
 }
 
 }  // namespace

@@ -33,7 +33,7 @@ absl::Status log_signing(const std::filesystem::path& key_file, const ledger::Ro
     if (its_digest == digest) return absl::OkStatus();
     if (its_network != network) continue;
     const bool prevails =
-        its_parent != parent || roster.overrules_all() ||
+        its_parent != parent || roster.is_last_resort() ||
         roster.replaces.contains(ledger::from_hex<ledger::Digest>(its_digest).value_or(ledger::Digest{}));
     if (its_version < roster.version && prevails) continue;
     return absl::AlreadyExistsError(

@@ -1,6 +1,6 @@
-// A governor signs ever higher versions, and a second child of one roster only if that voids or overrules the
-// first. Any two quorums share a governor, so of two children that are complete, one prevails. What a key has
-// signed is listed beside it, in KEY.signed:
+// A governor signs ever higher versions, and a second child of one roster only if that replaces the first or
+// is a last resort. So no governor leaves a choice to the voters unawares. What a key has signed is listed
+// beside it, in KEY.signed:
 //
 //   network parent_digest version digest
 #pragma once

@@ -45,16 +45,12 @@ void Acceptor::poll(CatchUp::Ready& ready) {
 
 Answer Acceptor::answer(const Question& question, std::vector<Lookup>& lookups) {
   const MemberId asker = question.prepare.member;
-  Answer answer{question.round,       catch_up_.question().prepare.epoch,
-                voting_.last_start(), catch_up_.word(),
-                std::nullopt,         question.first};
-  if (question.wants_promise) {
-    Promise& promise = answer.promise.emplace(Promise{voting_.synced(asker)});
-    promise.signature = catch_up_.host()
-                            .sign(promise.digest(network_, question.prepare, question.configuration))
-                            .value_or(ledger::Signature{});
-  }
-  if (question.wants_hashes) voting_.share_starts(asker);
+  Answer answer{.round = question.round,
+                .epoch = catch_up_.epoch(),
+                .last_start = voting_.last_start(),
+                .handover = catch_up_.word(),
+                .first = question.first};
+  if (question.wants_hashes || question.wants_promise) voting_.share_starts(asker);
   std::size_t bytes = 0;
   for (std::size_t index = index_of(question.first);
        index < question.streams && bytes < Answer::kStreamBytesMax; ++index) {
@@ -62,6 +58,10 @@ Answer Acceptor::answer(const Question& question, std::vector<Lookup>& lookups) 
     const ledger::Tip tip = tip_to_name(origin, question.wants_hashes, lookups);
     bytes += varint_size(answer.heights.emplace_back(tip.height)) + sizeof(Standing);
     answer.standings.push_back(catch_up_.standing(origin));
+    if (origin == asker && question.wants_promise) {
+      answer.promise = catch_up_.promise(question.prepare);
+      answer.tip = voting_.synced(asker).tip;
+    }
     if (!question.wants_hashes) continue;
     answer.hashes.push_back(voting_.mac_with(asker, self_, answer.epoch, tip.hash));
     bytes += varint_size(answer.promised.emplace_back(voting_.promises().of(origin).epoch)) + sizeof(Mac);

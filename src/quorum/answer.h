@@ -4,6 +4,7 @@
 
 #include <variant>
 
+#include "quorum/ballot_state.h"
 #include "quorum/handover.h"
 #include "quorum/hard_state.h"
 #include "quorum/vote.h"
@@ -29,13 +30,16 @@ struct Answer {
   Epoch epoch = 0;                   // the voter's
   ChangeLog::Serial last_start = 0;  // in its crash vector
   Handover::Word handover;
+  // If that is wanted, in the part that has the asker's own stream; and with it, that stream's tip.
   std::optional<Promise> promise;
+  std::optional<ledger::Tip> tip;
   MemberId first{};
   // Of that origin, and of those with the next ids.
   std::vector<Height> heights;
   std::vector<Standing> standings;
   std::vector<Mac> hashes;
   std::vector<Epoch> promised;  // with the hashes
+  BallotProgress ballot;
 
   bool operator==(const Answer&) const = default;
 };

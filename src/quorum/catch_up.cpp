@@ -3,13 +3,28 @@
 namespace tallyrun::quorum {
 namespace {
 
-// An epoch is a random step above the last, so two starts from copies of one disk hardly ever share one.
-constexpr Epoch kEpochStepMax = 1 << 16;
+// The promises to a retired key lapse, so a member that has lost its disk may never learn of those epochs.
+Epoch spent_by_retired_keys(const ledger::Roster& roster, MemberId member) {
+  Epoch spent = 0;
+  std::vector<ledger::RetiredKey> before;
+  for (const ledger::Roster* step : roster.chain()) {
+    const ledger::Member* entry = step->find(member);
+    if (entry != nullptr && std::exchange(before, entry->retired_keys) != entry->retired_keys)
+      spent = last_epoch_of(step->version - 1);
+  }
+  return spent;
+}
 
 }  // namespace
 
 void CatchUp::follow(const ledger::Roster& roster) {
   network_ = roster.network;
+  spent_ = std::max(spent_, spent_by_retired_keys(roster, self_));
+  limit_ = last_epoch_of(roster.version);
+  with_other_addresses_.clear();
+  for (const ledger::Member& member : roster.members) {
+    if (!member.other_addresses.empty()) with_other_addresses_.insert(member.id);
+  }
   std::vector<MemberId> rekeyed;
   for (std::size_t index = 0; index < voting_.id_limit(); ++index) {
     const std::span<const ledger::PublicKey> keys = roster.keys_of(member_at(index));
@@ -20,6 +35,8 @@ void CatchUp::follow(const ledger::Roster& roster) {
   add_streams(index_of(roster.next_member_id()));
   handover_.follow(roster);
   reconfigure();
+  for (std::size_t index = 0; index < streams_.size(); ++index)
+    voting_.set_removed(member_at(index), roster.find(member_at(index)) == nullptr);
   if (prepare_.epoch == 0) prepare();
 }
 
@@ -29,9 +46,6 @@ void CatchUp::add_streams(std::size_t count) {
   const std::size_t before = streams_.size();
   const Standing best =
       before > 0 ? std::ranges::max(streams_, {}, &Stream::standing).standing : Standing::kBehind;
-  // The governors may have overruled the roster that had them.
-  for (std::size_t index = count; index < before; ++index) voting_.set_current(member_at(index), false);
-  std::erase_if(ready_.changed, [&](MemberId origin) { return index_of(origin) >= count; });
   streams_.resize(count, {.is_handed_over = is_ready_});
   for (std::size_t index = before; index < count; ++index) set_standing(member_at(index), best);
   lag_.add_streams(before, count);
@@ -46,6 +60,7 @@ void CatchUp::reconfigure() {
     is_ready_ = false;
     must_store();
   }
+  ++changes_;  // also where only a handover has ended
   voting_.reconfigure(next, host_.secrets);
   begin_round();
 }
@@ -55,7 +70,12 @@ bool CatchUp::takes_over() const {
          std::ranges::binary_search(voting_.configuration().sets.back().seats, *own_seat());
 }
 
-void CatchUp::start(const HardState& stored, Standing most) {
+Tally::Doubt CatchUp::doubt_about(MemberId voter, Standing standing) const {
+  if (standing < Standing::kCurrent && with_other_addresses_.contains(voter)) return Tally::Doubt::kSpare;
+  return standing == Standing::kBehind ? Tally::Doubt::kLost : Tally::Doubt::kNone;
+}
+
+void CatchUp::start(const HardState& stored, Standing most, Epoch spent) {
   changes_ = stored_ = stored.version;
   handover_.recall_settled(stored.settled);
   reconfigure();
@@ -67,21 +87,54 @@ void CatchUp::start(const HardState& stored, Standing most) {
   for (std::size_t index = 0; index < streams_.size(); ++index)
     set_standing(member_at(index),
                  std::min(most, index < stored.standings.size() ? stored.standings[index] : best));
+  trusts_disk_ = std::min(most, best) >= Standing::kIntact;
+  // A first start that has met nobody goes on, as when a founder is restarted before the others have come.
+  const bool goes_on = stored.own.epoch == kFirstEpoch && best == Standing::kUnproven &&
+                       most >= Standing::kIntact && stored.promised.size() <= 1 && own_seat();
+  spent_ = std::max({spent_, spent, stored.own.epoch, most == Standing::kBehind ? kFirstEpoch : 0});
   prepare();
+  if (!goes_on) return;
+  prepare_ = stored.own;
+  begin_round();
+}
+
+void CatchUp::distrust_disk() {
+  if (trusts_disk_ || epoch() == kFirstEpoch) return start_over();
+  for (std::size_t index = 0; index < streams_.size(); ++index) {
+    if (streams_[index].standing == Standing::kUnproven) set_standing(member_at(index), Standing::kBehind);
+  }
+}
+
+void CatchUp::fall_behind() {
+  if (std::ranges::max(streams_, {}, &Stream::standing).standing > Standing::kBehind) start_over();
+}
+
+void CatchUp::recheck() {
+  if (std::ranges::max(streams_, {}, &Stream::standing).standing < Standing::kCurrent) return;
+  lower_standings(Standing::kIntact);
+  begin_round();
+}
+
+void CatchUp::outbid(Epoch spent) {
+  spent_ = std::max(spent_, spent);
+  if (epoch() > 0 && epoch() <= spent) prepare();
 }
 
 void CatchUp::start_over() {
+  trusts_disk_ = false;
+  spent_ = std::max(spent_, kFirstEpoch);
   lower_standings(Standing::kBehind);
   prepare();
 }
 
 void CatchUp::prepare() {
   lower_standings(Standing::kIntact);
-  const Epoch last = voting_.promises().of(self_).epoch;
-  prepare_ = {self_, last + 1 + random_.below(kEpochStepMax), random_.next()};
+  const Epoch last = std::max(spent_, voting_.promises().of(self_).epoch);
+  prepare_ = {self_, last + 1, random_.next()};
   const std::optional<ledger::Signature> signature = host_.sign(prepare_.digest(network_));
   // A thief may have used up its epochs. It then waits until that key is retired.
-  signature&& prepare_.epoch > last ? void(prepare_.signature = *signature) : void(prepare_ = {});
+  prepare_.signature = signature.value_or(ledger::Signature{});
+  if (!signature || last >= limit_) prepare_ = {};
   is_announced_ = false;
   must_store();
   begin_round();
@@ -90,22 +143,32 @@ void CatchUp::prepare() {
 void CatchUp::follow_own_promise() {
   if (!is_announced_ && prepare_.epoch > 0 && stored_ >= needed_) {
     is_announced_ = true;
+    spent_ = prepare_.epoch;
     voting_.adopt(prepare_);
     voting_.set_epoch(prepare_.epoch);
   }
   const Prepare& promised = voting_.promises().of(self_);
-  if (is_announced_ && promised.epoch != prepare_.epoch)
-    promised.epoch > prepare_.epoch ? start_over() : prepare();
+  if (!is_announced_ || promised == prepare_) return;
+  if (promised.epoch < prepare_.epoch) return prepare();
+  has_forgotten_start_ = true;
+  start_over();
 }
 
-void CatchUp::on_disk_judged(bool is_last) {
-  for (std::size_t index = 0; index < streams_.size(); ++index) {
-    if (streams_[index].standing == Standing::kUnproven)
-      set_standing(member_at(index), is_last ? Standing::kIntact : Standing::kBehind);
-  }
+// A copy of a formatted disk looks like the disk itself. But a voter promises the first epoch only once, and
+// every quorum has one of any majority of the others. So this node has never been current before.
+void CatchUp::judge_first_start() {
+  const JointConfiguration& configuration = voting_.configuration();
+  const auto vouches = [&](const VoterSet& set) {
+    const std::size_t others = set.count([&](Seat seat) { return seat != own_seat(); });
+    return others == 0 ||
+           2 * set.count([&](Seat seat) { return voters_.of(configuration.voters[seat]).vouches; }) > others;
+  };
+  if (epoch() == kFirstEpoch && !trusts_disk_ && std::ranges::all_of(configuration.sets, vouches))
+    declare_intact();
 }
 
 void CatchUp::declare_intact() {
+  trusts_disk_ = true;
   for (std::size_t index = 0; index < streams_.size(); ++index)
     set_standing(member_at(index), std::max(streams_[index].standing, Standing::kIntact));
 }
@@ -130,6 +193,44 @@ HardState CatchUp::hard_state() const {
   return state;
 }
 
+Offset CatchUp::end_named() const {
+  Offset end = 0;
+  for (const auto& [voter, state] : voters_) end = std::max(end, state.own_end);
+  return end;
+}
+
+std::vector<MemberId> CatchUp::unheard() const {
+  const auto tally = tallies_.find(self_);
+  std::vector<MemberId> voters;
+  for (Seat seat = 0; tally != tallies_.end() && seat < voting_.configuration().voters.size(); ++seat) {
+    if (seat != own_seat() && !tally->second.has_heard(seat))
+      voters.push_back(voting_.configuration().voters[seat]);
+  }
+  return voters;
+}
+
+Promise CatchUp::promise(const Prepare& prepare) const {
+  Promise promise{voting_.synced(prepare.member).rank(), handover_.settled()};
+  promise.signature =
+      host_.sign(promise.digest(network_, prepare, question().configuration)).value_or(ledger::Signature{});
+  return promise;
+}
+
+std::optional<EpochProof> CatchUp::prove_epoch(const Rank& parent) const {
+  if (!may_speak() || standing(self_) != Standing::kCurrent) return std::nullopt;
+  EpochProof proof{self_, prepare_.epoch, prepare_.nonce, question().configuration, parent};
+  std::map<MemberId, Promise> promises = inquiry_.promises();
+  if (own_seat()) promises[self_] = promise(prepare_);
+  for (const auto& [voter, given] : promises) {
+    if (!proof.covers(given) || given.settled < handover_.settled()) continue;
+    proof.promises[voter] = given;
+    if (!proof.has_quorums(voting_.configuration())) continue;
+    proof.signature = host_.sign(proof.digest(network_)).value_or(ledger::Signature{});
+    return proof;
+  }
+  return std::nullopt;
+}
+
 void CatchUp::begin_round() {
   const JointConfiguration& configuration = voting_.configuration();
   inquiry_.begin(
@@ -138,6 +239,8 @@ void CatchUp::begin_round() {
   voters_ = {};
   holding_.clear();
   tallies_.clear();
+  answered_ = {};
+  has_heard_enough_ = false;
   for (std::size_t index = 0; index < streams_.size(); ++index) {
     if (streams_[index].standing == Standing::kCurrent && (streams_[index].is_handed_over || !takes_over()))
       continue;
@@ -189,7 +292,9 @@ void CatchUp::on_prepares(MemberId peer, const Prepares& shown) {
     to_judge_.insert(other.member);
     const bool is_rival =
         other.member == self_ && other.epoch == prepare_.epoch && other.nonce != prepare_.nonce;
-    if (is_rival && host_.verify(self_, other.digest(network_), other.signature)) start_over();
+    if (!is_rival || !host_.verify(self_, other.digest(network_), other.signature)) continue;
+    has_forgotten_start_ = true;
+    start_over();
   }
   if (was_queried) query_promises(peer);
 }
@@ -200,7 +305,7 @@ CatchUp::Ready CatchUp::poll(Instant now) {
   follow_starts();
   for (const MemberId voter : std::set{holding_}) {
     std::optional<Answer>& held = voters_[voter].held;
-    if (held && own_seat() && !held->hashes.empty() &&
+    if (held && (held->promise || (own_seat() && !held->hashes.empty())) &&
         !voting_.knows_starts(voter, held->epoch, held->last_start))
       continue;
     holding_.erase(voter);
@@ -212,7 +317,7 @@ CatchUp::Ready CatchUp::poll(Instant now) {
     get_ready();
   }
   if (may_speak() && is_ready_ && handover_.on_word(self_, word())) reconfigure();
-  if (may_speak()) inquiry_.poll(own_seat() && !tallies_.empty(), now, ready_.letters);
+  if (may_speak()) inquiry_.poll(opened_ != epoch(), own_seat() && !tallies_.empty(), now, ready_.letters);
   return std::exchange(ready_, {});
 }
 
@@ -223,7 +328,7 @@ void CatchUp::follow_starts() {
   for (auto& [voter, state] : voters_) {
     if (state.epoch == 0 || state.epoch >= promised.of(voter).epoch) continue;
     cancel_answers(voter);
-    if (!tallies_.empty() || handover_.is_underway()) inquiry_.ask_again(voter);
+    if (is_asking()) inquiry_.ask_again(voter);
   }
 }
 
@@ -231,13 +336,15 @@ void CatchUp::cancel_answers(MemberId voter) {
   voters_[voter].epoch = 0;
   const Seat seat = voting_.configuration().seat_of(voter).value();
   for (auto& [origin, tally] : tallies_) tally.forget(seat);
+  answered_.forget(seat);
 }
 
 void CatchUp::take(MemberId voter, const Answer& answer, Instant now) {
   if (!inquiry_.awaits(voter, answer) || answer.epoch < voting_.promises().of(voter).epoch) return;
   if (voters_[voter].epoch != answer.epoch) cancel_answers(voter);
   voters_[voter].epoch = answer.epoch;
-  inquiry_.on_answer(voter, answer, !tallies_.empty() || handover_.is_underway(), now);
+  inquiry_.on_answer(voter, answer, is_asking(), now);
+  if (answer.tip) voters_[voter].own_end = answer.tip->offset;
   const Seat seat = voting_.configuration().seat_of(voter).value();
   const bool needs_hashes = own_seat().has_value();
   for (std::size_t place = 0; place < answer.heights.size(); ++place) {
@@ -245,21 +352,40 @@ void CatchUp::take(MemberId voter, const Answer& answer, Instant now) {
     Tally::Claim claim{.height = answer.heights[place],
                        .is_intact = answer.standings[place] >= Standing::kIntact};
     lag_.on_word(voter, origin, claim.height, claim.is_intact);
+    if (origin == self_) voters_[voter].vouches = answer.standings[place] > Standing::kBehind;
     const auto tally = tallies_.find(origin);
     if (tally == tallies_.end() || needs_hashes == answer.hashes.empty()) continue;
     if (needs_hashes) claim = {claim.height, answer.promised[place], answer.hashes[place], claim.is_intact};
+    if (origin == self_ && !needs_hashes) {
+      if (!answer.promise) continue;
+      claim.hash = voting_.mac_with(voter, voter, answer.epoch, answer.tip.value_or(ledger::Tip{}).hash);
+    }
     if (claim.promised > voting_.promises().of(origin).epoch)
       voters_[voter].promised[origin] = claim.promised;
+    claim.doubt = doubt_about(voter, answer.standings[place]);
     tally->second.add(seat, claim, voting_.synced(origin).height());
     to_judge_.insert(origin);
   }
+  if (needs_hashes && !answer.hashes.empty()) count_answer(voter, std::ranges::max(answer.standings));
   query_promises(voter);
+  judge_first_start();
   if (handover_.on_word(voter, answer.handover)) reconfigure();
+}
+
+void CatchUp::count_answer(MemberId voter, Standing best) {
+  const JointConfiguration& configuration = voting_.configuration();
+  const Standing own = std::ranges::max(streams_, {}, &Stream::standing).standing;
+  answered_.add(configuration.seat_of(voter).value(),
+                {.is_intact = best >= Standing::kIntact, .doubt = doubt_about(voter, best)}, 0);
+  answered_.set_own(own_seat().value(), own >= Standing::kIntact, doubt_about(self_, own));
+  has_heard_enough_ |=
+      answered_.judge(configuration, [](auto&&...) { return true; }) != Tally::Verdict::kTooFew;
 }
 
 // From a random place on, so that each voter supplies others.
 void CatchUp::query_promises(MemberId voter) {
-  auto& [epoch, held, promised, queried] = voters_[voter];
+  std::map<MemberId, Epoch>& promised = voters_[voter].promised;
+  std::vector<MemberId>& queried = voters_[voter].queried;
   std::erase_if(promised, [&](const auto& it) { return it.second <= voting_.promises().of(it.first).epoch; });
   if (promised.empty()) return;
   queried.clear();
@@ -272,11 +398,11 @@ void CatchUp::query_promises(MemberId voter) {
   ready_.letters.push_back({voter, PreparesQuery{queried}});
 }
 
-// A chain of a later epoch covers no other: only an epoch block could show that it has given up no commit.
+// A voter that names an orphan counts once it has dropped that, and has answered again.
 bool CatchUp::covers(MemberId voter, MemberId origin, const Tally::Claim& claim) {
   if (claim.height > voting_.synced(origin).height() || claim.promised > voting_.promises().of(origin).epoch)
     return false;
-  if (claim.height == 0 || !own_seat()) return true;
+  if (claim.height == 0 || (!own_seat() && origin != self_)) return true;
   if (const ledger::Tip* tip = voting_.find(origin, claim.height))
     return claim.hash == voting_.mac_with(voter, voter, voters_[voter].epoch, tip->hash);
   if (claim.height < host_.trimmed_to(origin)) return true;
@@ -302,7 +428,9 @@ void CatchUp::judge(MemberId origin) {
   if (tally == tallies_.end() || !may_speak()) return;
   Stream& stream = streams_[index_of(origin)];
   stream.judged_at = voting_.synced(origin).height();
-  if (own_seat()) tally->second.set_own(*own_seat(), stream.standing >= Standing::kIntact);
+  if (own_seat())
+    tally->second.set_own(*own_seat(), stream.standing >= Standing::kIntact,
+                          doubt_about(self_, stream.standing));
   const JointConfiguration& configuration = voting_.configuration();
   unread_.clear();
   const Tally::Verdict verdict =

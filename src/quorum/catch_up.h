@@ -6,6 +6,7 @@
 #pragma once
 
 #include "base/random.h"
+#include "quorum/epoch_proof.h"
 #include "quorum/inquiry.h"
 #include "quorum/lag.h"
 #include "quorum/tally.h"
@@ -38,12 +39,16 @@ class CatchUp {
 
   // The node's disk.
 
-  // Once it has a roster. No stream stands higher than `most`.
-  void start(const HardState& stored, Standing most);
-  // The disk has turned out old. Its votes so far are cancelled.
-  void start_over();
-  // It has been shown, or cannot be shown any more, that the node last ran on this disk.
-  void on_disk_judged(bool is_last);
+  // Once it has a roster. No stream stands higher than `most`. The epochs up to `spent` may have been used.
+  void start(const HardState& stored, Standing most, Epoch spent = 0);
+  // The disk has turned out old. If the node has relied on it, it starts again, which cancels its votes.
+  void distrust_disk();
+  // The member has run on another disk since, though this one may lack none of its own stream.
+  void fall_behind();
+  // It may have, so the node must hear the voters again.
+  void recheck();
+  // Its stream has a block of that epoch. It starts again, unless its own is later.
+  void outbid(Epoch spent);
   // By the operator's word, the disk has never gone back.
   void declare_intact();
 
@@ -67,9 +72,33 @@ class CatchUp {
 
   bool may_speak() const { return stored_ >= needed_ && prepare_.epoch > 0 && is_announced_; }
   const Question& question() const { return inquiry_.question(); }
-  // Of this start, under the present configuration.
-  const std::map<MemberId, Promise>& promises() const { return inquiry_.promises(); }
+
+  // The node's own stream.
+
+  // Zero if it can have none.
+  Epoch epoch() const { return prepare_.epoch; }
+  // By its mark, its formatting or its operator, the disk has not gone back.
+  bool trusts_disk() const { return trusts_disk_; }
+  // It has been shown a start of its own that its disk did not know.
+  bool has_forgotten_start() const { return has_forgotten_start_; }
+  // The most bytes that any voter says it holds.
+  Offset end_named() const;
+  // The voters whose answers on it do not count yet.
+  std::vector<MemberId> unheard() const;
+  // For an epoch block after that one. Nothing until it is current there, and a quorum's promises allow it.
+  std::optional<EpochProof> prove_epoch(const Rank& parent) const;
+  // It needs no more promises.
+  void on_epoch_opened() { opened_ = epoch(); }
+  // Its own, as a voter.
+  Promise promise(const Prepare& prepare) const;
+
   Standing standing(MemberId origin) const { return streams_.at(index_of(origin)).standing; }
+  // It is current and, if it is taking over from other voters, has all that they have committed.
+  bool has_taken_over(MemberId origin) const {
+    return standing(origin) == Standing::kCurrent && !tallies_.contains(origin);
+  }
+  // Enough voters have answered for it to be current on a stream, if it held all that they name.
+  bool has_heard_enough() const { return has_heard_enough_; }
   // It is not current, or may have missed a commit since.
   bool is_behind(MemberId origin) const;
   // The voters that have not answered lately.
@@ -89,22 +118,29 @@ class CatchUp {
     std::optional<Answer> held;          // until this node knows its crash vector
     std::map<MemberId, Epoch> promised;  // where that is more than this node has
     std::vector<MemberId> queried;       // of those
+    Offset own_end = 0;                  // of this node's stream
+    bool vouches = false;  // it has promised this start, and does not know of a loss of its disk
   };
 
   std::optional<Seat> own_seat() const { return voting_.configuration().seat_of(self_); }
   bool takes_over() const;
+  Tally::Doubt doubt_about(MemberId voter, Standing standing) const;
+  bool is_asking() const { return !tallies_.empty() || handover_.is_underway() || opened_ != epoch(); }
   void must_store() { ++changes_, needed_ = version(); }
   void set_standing(MemberId origin, Standing standing);
   void lower_standings(Standing most);
   void add_streams(std::size_t count);
   void reconfigure();
   void prepare();
+  void start_over();
+  void judge_first_start();
   void follow_own_promise();
   void begin_round();
 
   void follow_starts();
   void cancel_answers(MemberId voter);
   void take(MemberId voter, const Answer& answer, Instant now);
+  void count_answer(MemberId voter, Standing best);
   void query_promises(MemberId voter);
   bool covers(MemberId voter, MemberId origin, const Tally::Claim& claim);
   void judge(MemberId origin);
@@ -117,19 +153,23 @@ class CatchUp {
   const Host host_;
   ledger::NetworkId network_{};
   MemberMap<std::vector<ledger::PublicKey>> keys_;
+  std::set<MemberId> with_other_addresses_;
   Handover handover_;
   Inquiry inquiry_;
   Lag lag_{self_};
   Prepare prepare_;
+  Epoch spent_ = 0, limit_ = 0, opened_ = 0;
   std::vector<Stream> streams_;
   std::map<MemberId, Tally> tallies_;  // of the streams on which it is catching up
+  Tally answered_;                     // whatever they name
+  bool has_heard_enough_ = false;
   std::set<MemberId> to_judge_, holding_;
   std::vector<Height> unread_;  // of the stream that is being judged: named, held, and not in mind
   MemberMap<Voter> voters_;
   Ready ready_;
   std::uint64_t changes_ = 0, needed_ = 0, stored_ = 0, starts_seen_ = 0;
   Height synced_seen_ = 0;
-  bool is_announced_ = false, is_ready_ = false;
+  bool is_announced_ = false, is_ready_ = false, trusts_disk_ = false, has_forgotten_start_ = false;
 };
 
 }  // namespace tallyrun::quorum

@@ -24,9 +24,9 @@ ledger::Signature signature_of(MemberId member, const ledger::Digest& digest) {
   return signature;
 }
 
-Link link(Height height, std::uint64_t history = 0) {
+Link link(Height height, std::uint64_t history = 0, Epoch epoch = kFirstEpoch) {
   return {{.height = height, .hash = std::bit_cast<ledger::Digest>(std::array<Height, 4>{height, history})},
-          1};
+          epoch};
 }
 
 // All that is sent in one step arrives in that step, and a hard state is stored in the next.
@@ -91,10 +91,10 @@ class Rejoining : public testing::Test {
     node.voting.on_block(kOrigin, block);
     node.voting.on_synced(kOrigin, block.tip);
   }
-  void store(const Members& holders, Height until, std::uint64_t history = 0) {
+  void store(const Members& holders, Height until, std::uint64_t history = 0, Epoch epoch = kFirstEpoch) {
     for (const std::size_t index : holders) {
       for (std::vector<Link>& blocks = disks[index].blocks; blocks.size() < until;)
-        sync(*nodes[index], blocks.emplace_back(link(blocks.size() + 1, history)));
+        sync(*nodes[index], blocks.emplace_back(link(blocks.size() + 1, history, epoch)));
     }
   }
 
@@ -119,6 +119,7 @@ class Rejoining : public testing::Test {
     }
     CatchUp::Ready ready = catch_up.poll(now);
     acceptor.poll(ready);
+    if (catch_up.standing(member_at(from)) == kCurrent) catch_up.on_epoch_opened();
     for (const Letter& letter : ready.letters) deliver(from, letter);
     const Voting::Ready news = voting.poll(kPace.retry, now);
     for (const MemberId peer : news.has_news_for) send_votes(from, peer);
@@ -150,6 +151,10 @@ class Rejoining : public testing::Test {
   bool hands_over(std::size_t index) { return nodes[index]->catch_up.handover().is_underway(); }
   const Prepare& promised(std::size_t voter, std::size_t member) {
     return nodes[voter]->voting.promises().of(member_at(member));
+  }
+
+  bool is_valid(const EpochProof& proof, std::size_t judge) {
+    return proof.is_valid({}, nodes[judge]->catch_up.handover(), host(member_at(judge)).verify);
   }
 
   Random random{1};
@@ -193,13 +198,13 @@ TEST_F(FourVoters, AQuorumIsEnoughOnceTheNodeHoldsWhatItNamed) {
   store({2}, 5);
   run();
   EXPECT_EQ(standing(2), kCurrent);
-  EXPECT_EQ(nodes[2]->catch_up.promises().size(), 2);
+  EXPECT_EQ(nodes[2]->catch_up.prove_epoch({}).value_or(EpochProof{}).promises.size(), 3);
 }
 
 TEST_F(FourVoters, WithoutProofOfTheirDisksTheyNeedEveryVoter) {
   nodes[3].reset();
   for (const std::size_t index : {0, 1, 2}) start(index, kUnproven);
-  nodes[0]->catch_up.on_disk_judged(true);
+  nodes[0]->catch_up.declare_intact();
   run(30s);
   EXPECT_EQ(standing(0), kIntact);
   start(3, kUnproven);
@@ -217,6 +222,93 @@ TEST_F(FourVoters, IntactDisksCountButNotOneThatHadNotCaughtUp) {
   nodes[1]->catch_up.declare_intact();
   run(kPace.lease + 1s);
   EXPECT_EQ(standing(2), kCurrent);
+}
+
+TEST_F(FourVoters, APromiseStopsVotesUntilABlockOfItsEpochFollows) {
+  start(0, kIntact);
+  run(1s);
+  store({0, 1, 2, 3, 4}, 1);
+  run(10s);
+  EXPECT_EQ(committed(4), 0);
+  store({0, 1, 2, 4}, 2, /*history=*/0, nodes[0]->catch_up.epoch());
+  run(2 * kStep);
+  EXPECT_EQ(committed(4), 2);
+}
+
+TEST_F(FourVoters, AWipedVoterKeepsThePromiseThatItHasForgotten) {
+  start(0, kIntact);
+  run(1s);
+  for (const std::size_t index : {1, 2, 3}) wipe(index), run(3s);
+  store({1, 2, 3, 4}, 1);
+  run(10s);
+  EXPECT_EQ(standing(3), kCurrent);
+  EXPECT_EQ(committed(4), 0);
+}
+
+TEST_F(FourVoters, AProofOrphansOnlyWhatNoQuorumHeld) {
+  store({0, 1, 2}, 2);
+  start(0, kIntact);
+  run(1s);
+  EXPECT_FALSE(nodes[0]->catch_up.prove_epoch({kFirstEpoch, 1}));
+  const EpochProof proof = nodes[0]->catch_up.prove_epoch({kFirstEpoch, 2}).value_or(EpochProof{});
+  ASSERT_TRUE(is_valid(proof, 5));
+  EXPECT_TRUE(proof.orphans({kFirstEpoch, 3}));
+  EXPECT_FALSE(proof.orphans({kFirstEpoch, 2}) || proof.orphans({proof.epoch, 3}));
+
+  const std::vector<std::function<void(EpochProof&)>> forgeries{
+      [](EpochProof& it) { --it.parent.height; },
+      [](EpochProof& it) { ++it.epoch; },
+      [](EpochProof& it) { ++it.configuration[0]; },
+      [](EpochProof& it) { it.promises.erase(member_at(1)); },
+      [](EpochProof& it) { it.promises[member_at(1)].tip = {}; },
+      [&](EpochProof& it) {
+        it.promises.erase(member_at(1));
+        it.promises[member_at(5)] = nodes[5]->catch_up.promise({kOrigin, it.epoch, it.nonce});
+      }};
+  for (const auto& forge : forgeries) {
+    EpochProof forged = proof;
+    forge(forged);
+    forged.signature = signature_of(kOrigin, forged.digest({}));
+    EXPECT_FALSE(is_valid(forged, 5));
+  }
+}
+
+TEST_F(FourVoters, WhatNewVotersPromiseDuringAHandoverProvesNothingWithoutTheOld) {
+  enact({4, 5, 6, 7});
+  EpochProof proof{kOrigin, 9, 0, nodes[4]->catch_up.question().configuration};
+  for (const std::size_t index : {4, 5, 6})
+    proof.promises[member_at(index)] = nodes[index]->catch_up.promise({kOrigin, 9});
+  proof.signature = signature_of(kOrigin, proof.digest({}));
+  run(3s);
+  ASSERT_FALSE(hands_over(4));
+  EXPECT_FALSE(is_valid(proof, 4));
+}
+
+TEST_F(FourVoters, TruncatingKeepsTheCommitPointAndNeverPassesIt) {
+  store({0, 1, 2}, 2);
+  store({1}, 4);
+  run(1s);
+  EXPECT_FALSE(nodes[1]->voting.truncate(kOrigin, link(1)));
+  EXPECT_TRUE(nodes[1]->voting.truncate(kOrigin, link(3)));
+  EXPECT_EQ(nodes[1]->voting.synced(kOrigin), link(3));
+  EXPECT_EQ(committed(1), 2);
+}
+
+TEST_F(Rejoining, AFormattedDiskCountsAsIntactOnlyAtItsFirstUse) {
+  found(4, {0, 1, 2, 3}, 3);
+  EXPECT_EQ(standing(2), kCurrent);
+  for (const std::size_t index : {1, 2}) disks[index] = {}, start(index, kUnproven);
+  run(30s);
+  EXPECT_EQ(standing(2), kBehind);
+}
+
+TEST_F(Rejoining, AnOriginThatDoesNotVoteComparesItsOwnStreamByHash) {
+  found(5, {1, 2, 3, 4}, 5);
+  store({1, 2, 3}, 1);
+  store({0}, 2, /*history=*/1);
+  start(0, kUnproven);
+  run(30s);
+  EXPECT_NE(standing(0), kCurrent);
 }
 
 TEST_F(FourVoters, NoVoterAnswersBeforeItHasStoredItsPromise) {

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "ledger/boundary.h"
 #include "ledger/hex.h"
 
 namespace tallyrun::quorum {
@@ -38,9 +39,7 @@ absl::Status check_voters(const Certificate& certificate, const Configuration& c
 }
 
 absl::Status check_origin(const ledger::Seal& seal, const ledger::Roster& roster) {
-  const ledger::Member* const member = roster.find_present_or_former(seal.origin);
-  if (member != nullptr && seal.signed_by(roster.network, member->keys_at(seal.height)))
-    return absl::OkStatus();
+  if (seal.signed_by(roster.network, keys_at(roster, seal.origin, seal.height))) return absl::OkStatus();
   return is_false(fmt::format("{} did not sign its block {} with a key that roster version {} gives it",
                               roster.name_of(seal.origin), seal.height, roster.version));
 }

@@ -8,6 +8,9 @@ void Handover::follow(const ledger::Roster& roster) {
   const std::vector<ledger::Digest> before = std::exchange(digests_, {});
   history_.clear();
   for (const ledger::Roster* step : roster.chain()) {
+    for (const ledger::Member& former : step->former_members) {
+      if (step->is_last_resort() && step->parent.roster->find(former.id)) excused_.insert(former.id);
+    }
     const Configuration configuration = Configuration::of(*step);
     if (!history_.empty() && configuration == history_.back()) continue;
     ledger::Digest digest = configuration.digest();
@@ -22,14 +25,22 @@ void Handover::follow(const ledger::Roster& roster) {
   if (digests_ != before) words_.clear();
   removed_.clear();
   for (const ledger::Member& former : roster.former_members) removed_.insert(former.id);
-  // The governors may have overruled the roster whose voters were settled.
-  const auto shared = std::ranges::mismatch(digests_, before).in1 - digests_.begin();
-  settle(std::min(settled_, static_cast<Generation>(std::max<std::ptrdiff_t>(shared, 1) - 1)));
+  settle(settled_);
 }
 
 void Handover::recall_settled(const ledger::Digest& digest) {
   const auto found = std::ranges::find(digests_, digest);
   if (found != digests_.end()) settle(static_cast<Generation>(found - digests_.begin()));
+}
+
+// The voters that were removed since an earlier digest still count under it.
+std::optional<JointConfiguration> Handover::recall(const ledger::Digest& digest, Generation settled) const {
+  const auto last = static_cast<Generation>(std::ranges::find(digests_, digest) - digests_.begin());
+  if (last > latest()) return std::nullopt;
+  const Generation first = std::min({settled, settled_, last});
+  const auto sets = std::span{history_}.subspan(first, last - first + 1);
+  return last == latest() ? JointConfiguration::of(sets, digest, removed_, excused_)
+                          : JointConfiguration::of(sets, digest, {});
 }
 
 // As with a commit, a node sees the quorum for itself, or takes the word of so many that one is honest. No
@@ -54,7 +65,7 @@ bool Handover::on_word(MemberId voter, const Word& word) {
 
 void Handover::settle(Generation generation) {
   settled_ = generation;
-  joint_ = JointConfiguration::of(std::span{history_}.subspan(settled_), digests_.back(), removed_);
+  joint_ = JointConfiguration::of(std::span{history_}.subspan(settled_), digests_.back(), removed_, excused_);
 }
 
 }  // namespace tallyrun::quorum

@@ -32,6 +32,8 @@ class Handover {
   bool is_underway() const { return settled_ < latest(); }
   Generation settled() const { return settled_; }
   const ledger::Digest& settled_digest() const { return digests_.at(settled_); }
+  // The configurations that were in force under that digest, while that generation was the last settled one.
+  std::optional<JointConfiguration> recall(const ledger::Digest& digest, Generation settled) const;
   bool has_had(const ledger::Digest& digest) const { return std::ranges::count(digests_, digest) > 0; }
 
  private:
@@ -41,7 +43,7 @@ class Handover {
   // By generation. Each digest covers those before, so a configuration that comes back has another.
   std::vector<Configuration> history_;
   std::vector<ledger::Digest> digests_;
-  std::set<MemberId> removed_;
+  std::set<MemberId> removed_, excused_;
   Generation settled_ = 0;
   std::map<MemberId, Word> words_;
   JointConfiguration joint_;

@@ -37,13 +37,14 @@ bool Inquiry::awaits(MemberId voter, const Answer& answer) const {
   const std::size_t count = answer.heights.size();
   const bool is_whole = answer.standings.size() == count && answer.promised.size() == answer.hashes.size() &&
                         (answer.hashes.empty() || answer.hashes.size() == count);
+  const bool has_own_stream = index_of(question_.prepare.member) - index_of(answer.first) < count;
   return source.is_asked && answer.round == question_.round && answer.first == source.next && is_whole &&
          count > 0 && index_of(answer.first) + count <= question_.streams &&
-         (answer.promise || promises_.contains(voter));
+         (answer.promise ? answer.tip.has_value() : !has_own_stream || promises_.contains(voter));
 }
 
 void Inquiry::on_answer(MemberId voter, const Answer& answer, bool is_catching_up, Instant now) {
-  if (answer.promise) promises_.try_emplace(voter, *answer.promise);
+  if (answer.promise) promises_[voter] = *answer.promise;
   Source& source = sources_[voter];
   source.is_asked = false;
   source.answered_at = now;
@@ -54,7 +55,7 @@ void Inquiry::on_answer(MemberId voter, const Answer& answer, bool is_catching_u
   schedule(source, now + source.pause);
 }
 
-void Inquiry::poll(bool wants_hashes, Instant now, std::vector<Letter>& letters) {
+void Inquiry::poll(bool wants_promises, bool wants_hashes, Instant now, std::vector<Letter>& letters) {
   if (now < due_) return;
   due_ = kNever;
   for (const MemberId voter : voters_) {
@@ -63,7 +64,7 @@ void Inquiry::poll(bool wants_hashes, Instant now, std::vector<Letter>& letters)
     if (now >= source.ask_at) {
       Question question = question_;
       question.first = source.next;
-      question.wants_promise = !promises_.contains(voter);
+      question.wants_promise = wants_promises || !promises_.contains(voter);
       question.wants_hashes = wants_hashes;
       letters.push_back({voter, question});
       source.is_asked = true;

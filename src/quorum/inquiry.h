@@ -28,10 +28,11 @@ class Inquiry {
   bool awaits(MemberId voter, const Answer& answer) const;
   // While the node is catching up it soon asks again, and then ever less often.
   void on_answer(MemberId voter, const Answer& answer, bool is_catching_up, Instant now);
-  // Of the voters that have answered.
+  // The latest of each voter.
   const std::map<MemberId, Promise>& promises() const { return promises_; }
 
-  void poll(bool wants_hashes, Instant now, std::vector<Letter>& letters);
+  // It wants the first promise of each voter anyway.
+  void poll(bool wants_promises, bool wants_hashes, Instant now, std::vector<Letter>& letters);
   Instant next_deadline() const { return due_; }
 
  private:

@@ -7,7 +7,8 @@ JointConfiguration JointConfiguration::of(const Configuration& configuration) {
 }
 
 JointConfiguration JointConfiguration::of(std::span<const Configuration> configurations,
-                                          const ledger::Digest& digest, const std::set<MemberId>& removed) {
+                                          const ledger::Digest& digest, const std::set<MemberId>& removed,
+                                          const std::set<MemberId>& excused) {
   std::set<MemberId> voters;
   for (const Configuration& configuration : configurations)
     std::ranges::set_difference(configuration.voters, removed, std::inserter(voters, voters.end()));
@@ -19,8 +20,11 @@ JointConfiguration JointConfiguration::of(std::span<const Configuration> configu
     }
     const std::size_t left = seats.size(), blocking = configuration.voters.size() - configuration.quorum + 1;
     if (left == 0) continue;
-    joint.sets.push_back({std::move(seats), std::min(configuration.quorum, left), std::min(blocking, left),
-                          configuration.weak_quorum()});
+    std::size_t quorum = configuration.quorum;
+    for (const MemberId voter : configuration.voters)
+      quorum -= quorum > blocking && excused.contains(voter) ? 1 : 0;
+    joint.sets.push_back(
+        {std::move(seats), std::min(quorum, left), std::min(blocking, left), configuration.weak_quorum()});
   }
   return joint;
 }

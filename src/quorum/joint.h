@@ -29,9 +29,10 @@ struct JointConfiguration {
 
   static JointConfiguration of(const Configuration& configuration);
   // A removed voter's seat stays empty. If the governors have removed so many that no quorum is left, it
-  // takes all that are.
+  // takes all that are. Those that a last resort has removed are `excused`: the rest need only be so many
+  // that every quorum has one of them.
   static JointConfiguration of(std::span<const Configuration> configurations, const ledger::Digest& digest,
-                               const std::set<MemberId>& removed);
+                               const std::set<MemberId>& removed, const std::set<MemberId>& excused = {});
 
   std::optional<Seat> seat_of(MemberId member) const;
 };

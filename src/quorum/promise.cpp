@@ -9,9 +9,9 @@ ledger::Digest Prepare::digest(const ledger::NetworkId& network) const {
 
 ledger::Digest Promise::digest(const ledger::NetworkId& network, const Prepare& prepare,
                                const ledger::Digest& configuration) const {
-  ledger::Hasher hasher{"tallyrun promise v1", network};
+  ledger::Hasher hasher{"tallyrun promise v2", network};
   hasher.bytes(prepare.digest(network)).bytes(configuration);
-  return hasher.fixed(tip.epoch).fixed(tip.height()).bytes(tip.tip.hash).finish();
+  return hasher.fixed(tip.epoch).fixed(tip.height).fixed(settled).finish();
 }
 
 void Promises::use(const ledger::NetworkId& network, Verifier verifier) {

@@ -1,5 +1,6 @@
 // The first phase of Paxos, for one member's stream. A member that starts signs a Prepare for a higher epoch.
-// Each voter promises at most one for each epoch, and none below one that it has promised.
+// Each voter promises at most one for each epoch, and none below one that it has promised. From then on it
+// votes for no block of an earlier epoch.
 #pragma once
 
 #include <functional>
@@ -8,6 +9,7 @@
 #include "base/time.h"
 #include "ledger/keys.h"
 #include "quorum/chain.h"
+#include "quorum/handover.h"
 
 namespace tallyrun::quorum {
 
@@ -26,9 +28,10 @@ struct Prepare {
   bool operator==(const Prepare&) const = default;
 };
 
-// A voter's word that it has synced that Prepare, with its tip of that member's stream.
+// A voter's word that it has synced that Prepare, and how far it held that member's stream afterwards.
 struct Promise {
-  Link tip;
+  Rank tip;
+  Generation settled = 0;  // by the voter's knowledge: the configurations from this one on were in force
   ledger::Signature signature{};
 
   ledger::Digest digest(const ledger::NetworkId& network, const Prepare& prepare,

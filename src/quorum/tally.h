@@ -1,7 +1,11 @@
 // Counts the answers about one stream. The node is current on it once it has heard
 //
 //   a quorum, itself included, of whom so many are current or intact that every quorum has one of them, or
-//   else every voter.
+//   else every voter. That is no proof if a quorum of them may have left their proper disks at another
+//   address.
+//
+// A mark cannot tell whether its member has since run at another address. So a spare that is intact counts as
+// such only among a whole quorum of intact voters.
 //
 // An answer counts only once the node holds what it names, so to name what does not exist is to be silent.
 #pragma once
@@ -12,11 +16,18 @@ namespace tallyrun::quorum {
 
 class Tally {
  public:
+  // Of a disk that is not current.
+  enum class Doubt {
+    kNone,
+    kLost,   // it is empty or old
+    kSpare,  // its member has several addresses, so it may not be the one that ran last
+  };
   struct Claim {
     Height height = 0;
     Epoch promised = 0;
     Mac hash = 0;
     bool is_intact = false;
+    Doubt doubt{};
   };
   enum class Verdict { kTooFew, kEveryVoter, kQuorum };
   using Covers = std::function<bool(Seat seat, const Claim& claim)>;
@@ -27,13 +38,15 @@ class Tally {
   // That voter has started again.
   void forget(Seat seat);
   // The node's own word needs no proof, but may change.
-  void set_own(Seat seat, bool is_intact);
+  void set_own(Seat seat, bool is_intact, Doubt doubt = {});
+  bool has_heard(Seat seat) const { return seat < voices_.size() && voices_[seat].is_heard; }
   Verdict judge(const JointConfiguration& configuration, const Covers& covers);
 
  private:
   struct Voice {
     std::optional<Claim> open;
     bool is_heard = false, is_intact = false;
+    Doubt doubt{};
   };
 
   Voice& at(Seat seat);

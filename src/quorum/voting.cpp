@@ -7,7 +7,7 @@ using Kind = Entry::Kind;
 
 // Of all streams together: ten seconds of sixty saturated members, in 600 kB.
 constexpr std::size_t kBlocksInMind = 8192;
-// In one examination. Each may draw two answers.
+// Unanswered at once. Each may draw two answers.
 constexpr std::size_t kQueriesMax = VoteWriter::kQueuedMax / 2;
 // A voter's start costs a visit to every stream.
 constexpr Duration kEpochSpanMin = 100ms;
@@ -40,6 +40,14 @@ void Voting::set_current(MemberId origin, bool is_current) {
   if (is_current) return vote(origin);
   writer_.retract(origin);
   if (own_seat()) at(origin).tracker.forget(*own_seat());
+}
+
+void Voting::set_removed(MemberId origin, bool is_removed) {
+  if (std::exchange(at(origin).is_removed, is_removed) != is_removed) vote(origin);
+}
+
+void Voting::set_frozen(MemberId origin, bool is_frozen) {
+  if (std::exchange(at(origin).is_frozen, is_frozen) != is_frozen) vote(origin);
 }
 
 void Voting::use_keys(const ledger::NetworkId& network, Verifier verifier,
@@ -97,6 +105,10 @@ void Voting::on_block(MemberId origin, const Link& link) {
     in_mind_.pop_front();
   }
   if (stream.chain.add(link)) in_mind_.push_back(origin);
+  if (stream.synced.epoch == 0 && link.epoch > 0 && stream.synced.tip.hash == link.tip.hash) {
+    stream.synced.epoch = link.epoch;
+    vote(origin);
+  }
   for (const auto& [seat, entry] : stream.tracker.take_kept(link.height())) check(seat, entry, link);
   advance(origin);
 }
@@ -117,9 +129,22 @@ void Voting::on_synced(MemberId origin, const ledger::Tip& tip) {
 void Voting::reset(MemberId origin, const Link& end) {
   Stream& stream = at(origin);
   synced_in_all_ -= stream.synced.height();
-  stream = {.tracker = Tracker{configuration_}, .chain = Chain{end}, .is_current = stream.is_current};
+  stream = {.tracker = Tracker{configuration_},
+            .chain = Chain{end},
+            .is_current = stream.is_current,
+            .is_removed = stream.is_removed,
+            .is_frozen = stream.is_frozen};
   writer_.retract(origin);
   ready_.committed.push_back(origin);
+}
+
+bool Voting::truncate(MemberId origin, const Link& end) {
+  if (end.height() < at(origin).tracker.committed()) return false;
+  const ledger::Tip committed = at(origin).committed, synced = at(origin).synced.tip;
+  reset(origin, end);
+  if (committed.height > 0) commit(origin, {committed});
+  on_synced(origin, synced.height < end.height() ? synced : end.tip);
+  return true;
 }
 
 // Whoever still lacks a vote for so old a block will ask.
@@ -135,10 +160,18 @@ void Voting::on_found(MemberId client, MemberId origin, const Link& link) {
   client == self_ ? on_block(origin, link) : answer(client, origin, link);
 }
 
+bool Voting::may_vote(MemberId origin) const {
+  const Stream& stream = at(origin);
+  const bool abstains =
+      stream.synced.height() == stream.recalled && stream.recalled > stream.tracker.committed();
+  return own_seat() && stream.is_current && !stream.is_frozen && !abstains &&
+         (stream.is_removed || stream.synced.epoch >= promises_.of(origin).epoch);
+}
+
 // Receivers tell an abridged height by their own ends, so it serves only while a stream grows slowly.
 void Voting::vote(MemberId origin) {
   Stream& stream = at(origin);
-  if (!own_seat() || !stream.is_current || stream.synced.height() <= stream.recalled) return;
+  if (!may_vote(origin) || stream.synced.height() <= stream.recalled) return;
   const Height growth =
       std::max(stream.synced.height() - stream.examined, stream.examined - stream.examined_before);
   writer_.vote(origin, stream.synced.tip, growth <= Entry::kHeightCycle / 2);
@@ -245,6 +278,7 @@ void Voting::advance(MemberId origin) {
   if (height == stream.committed.height) return;
   if (const Link* link = height == stream.synced.height() ? &stream.synced : stream.chain.find(height)) {
     stream.committed = link->tip;
+    if (std::exchange(stream.is_asked_about, false)) --queries_open_;
     ready_.committed.push_back(origin);
   }
 }
@@ -254,22 +288,35 @@ Voting::Ready Voting::poll(Duration patience, Instant now) {
     examine_at_ = kNever;
     examine();
   }
+  ask_about_overdue();
   if (awaits_commit_ && examine_at_ == kNever) examine_at_ = now + patience;
   return std::exchange(ready_, {});
 }
 
 void Voting::examine() {
   awaits_commit_ = false;
-  std::size_t asked = 0;
+  overdue_.clear();
+  queries_open_ = 0;
   for (std::size_t index = turn_, end = turn_ + streams_.size(); index < end; ++index) {
     const MemberId origin = member_at(index % streams_.size());
     Stream& stream = at(origin);
-    if (stream.committed.height < stream.examined && asked++ < kQueriesMax) {
-      ask(origin);
-      turn_ = index_of(origin) + 1;
-    }
+    if (stream.committed.height < stream.examined) overdue_.push_back(origin);
+    stream.is_asked_about = false;
     stream.examined_before = std::exchange(stream.examined, stream.synced.height());
     awaits_commit_ |= stream.committed.height < stream.examined;
+  }
+}
+
+// Each answer makes room for another query. So a node that has missed the votes on a thousand streams needs a
+// few round trips, while voters that are too busy to answer are asked no more until the next examination.
+void Voting::ask_about_overdue() {
+  for (; queries_open_ < kQueriesMax && !overdue_.empty(); overdue_.pop_front()) {
+    Stream& stream = at(overdue_.front());
+    if (stream.committed.height >= stream.examined_before) continue;
+    ask(overdue_.front());
+    stream.is_asked_about = true;
+    ++queries_open_;
+    turn_ = index_of(overdue_.front()) + 1;
   }
 }
 
@@ -300,8 +347,8 @@ void Voting::on_query(MemberId peer, const Entry& query) {
 void Voting::answer(MemberId peer, MemberId origin, const Link& link) {
   const Stream& stream = at(origin);
   const Kind kind = link.height() <= stream.committed.height ? Kind::kCommitted : Kind::kVote;
-  const bool may_vote = stream.is_current && link.epoch == stream.synced.epoch;
-  if (!own_seat() || (kind == Kind::kVote && !may_vote)) return;
+  const bool votes = may_vote(origin) && link.epoch == stream.synced.epoch;
+  if (!own_seat() || (kind == Kind::kVote && !votes)) return;
   tell(peer, {kind, false, origin, mac_of(key_for(peer), self_, epoch_, kind, link.tip.hash), link.height()});
 }
 

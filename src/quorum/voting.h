@@ -53,8 +53,12 @@ class Voting {
 
   // This node's own.
   void set_epoch(Epoch epoch);
-  // It votes only where it is current.
+  // It votes only where it is current, and for no epoch below the one that it has promised.
   void set_current(MemberId origin, bool is_current);
+  // That member will open no further epoch, so the promise to it holds its last blocks up no longer.
+  void set_removed(MemberId origin, bool is_removed);
+  // It casts no vote there meanwhile: see ledger/boundary.h.
+  void set_frozen(MemberId origin, bool is_frozen);
   // Drops the promises that these members' keys no longer stand for.
   void use_keys(const ledger::NetworkId& network, Verifier verifier, std::span<const MemberId> changed);
   // As in Promises. A voter's start cancels its earlier votes.
@@ -66,6 +70,10 @@ class Voting {
   bool knows_starts(MemberId voter, Epoch epoch, CrashVector::Serial last) const {
     return last == 0 || (peers_.at(index_of(voter)).epoch == epoch && crash_vector_.knows(voter, last));
   }
+  // Whether what it said then still counts.
+  bool stands(MemberId voter, Epoch epoch, CrashVector::Serial last) const {
+    return epoch >= promises_.of(voter).epoch && knows_starts(voter, epoch, last);
+  }
   // The peer is about to count an answer of this node's.
   void share_starts(MemberId peer);
 
@@ -74,10 +82,14 @@ class Voting {
   // It follows the stream's end, or lies before it.
   void on_block(MemberId origin, const Link& link);
   void on_synced(MemberId origin, const ledger::Tip& tip);
-  // The stream ends there, and all that was known of it is void: at a start, a jump or a cut.
+  // The stream ends there, and all that was known of it is void: at a start or a jump.
   void reset(MemberId origin, const Link& end);
+  // The blocks after that one are orphans. False, and nothing changes, if one of them is committed.
+  [[nodiscard]] bool truncate(MemberId origin, const Link& end);
   // It is synced and committed, by the node's own record.
   void commit(MemberId origin, const Link& link);
+  // The node has jumped to its tip on the governors' word, so it holds nothing that it could vote for.
+  void abstain(MemberId origin) { at(origin).recalled = at(origin).synced.height(); }
   void on_found(MemberId client, MemberId origin, const Link& link);
 
   // Talking.
@@ -110,8 +122,9 @@ class Voting {
     Chain chain;
     Link synced;
     ledger::Tip committed;
-    bool is_current = false;
-    Height recalled = 0;                       // committed before this run
+    bool is_current = false, is_removed = false, is_frozen = false;
+    bool is_asked_about = false;  // since the last examination, and its commit point has not moved
+    Height recalled = 0;          // needs no vote
     Height examined = 0, examined_before = 0;  // what was synced at the last two examinations
   };
   struct Peer {
@@ -126,6 +139,7 @@ class Voting {
   std::optional<Seat> own_seat() const { return peers_.at(index_of(self_)).seat; }
   const MacKey& key_for(MemberId peer);
 
+  bool may_vote(MemberId origin) const;
   void vote(MemberId origin);
   void vote_again();
   void on_promised(MemberId member);
@@ -137,6 +151,7 @@ class Voting {
   void advance(MemberId origin);
 
   void examine();
+  void ask_about_overdue();
   void ask(MemberId origin);
   void on_query(MemberId peer, const Entry& query);
   void answer(MemberId peer, MemberId origin, const Link& link);
@@ -156,6 +171,8 @@ class Voting {
   Ready ready_;
   bool awaits_commit_ = false;
   Instant examine_at_ = kNever;
+  std::deque<MemberId> overdue_;  // at the last examination, and not asked about yet
+  std::size_t queries_open_ = 0;
   std::size_t turn_ = 0;
 };
 

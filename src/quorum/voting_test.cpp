@@ -144,6 +144,30 @@ TEST_F(Voters, ANodeThatHasRestartedAsks) {
   EXPECT_EQ(committed()[4], 5);
 }
 
+TEST_F(Voters, ANodeThatMissedTheVotesOnAThousandStreamsAsksAsFastAsItIsAnswered) {
+  constexpr std::size_t kStreams = 1000;
+  for (std::size_t index = 0; index < nodes.size(); ++index) {
+    node(index).add_streams(kStreams);
+    for (std::size_t stream = 0; stream < kStreams; ++stream) {
+      node(index).set_current(member_at(stream), true);
+      node(index).on_block(member_at(stream), link(1));
+      node(index).on_synced(member_at(stream), link(1).tip);
+    }
+  }
+  std::size_t frames_of_queries = 0;
+  passes = [&](std::size_t from, std::size_t to) {
+    frames_of_queries += from == 4 && to == 0 ? 1 : 0;
+    return to != 4;
+  };
+  run(5 * kPatience);
+  EXPECT_LE(frames_of_queries, 4);
+
+  passes = [](auto...) { return true; };
+  run(2 * kPatience);
+  for (std::size_t stream = 0; stream < kStreams; ++stream)
+    ASSERT_EQ(node(4).committed(member_at(stream)).height, 1) << stream;
+}
+
 TEST_F(Voters, ANodeThatHearsTooFewVotersTakesAWeakQuorumsWordButNotOneVoters) {
   passes = [](std::size_t from, std::size_t to) { return to != 4 || from == 0; };
   store({0, 1, 2, 4}, 5);

@@ -131,6 +131,15 @@ void parse_from(Fields& fields, std::size_t site_count, Event& event) {
   }
 }
 
+void parse_failover(Fields& fields, const Scenario& scenario, Event& event) {
+  if (std::ranges::any_of(event.sites, std::bind_front(&Scenario::fails_over, &scenario)))
+    fields.complain("sites", "can fail over only once");
+  if (!fields.has("return_s")) return;
+  event.return_at = event.begin + seconds(fields.number("return_s", kTime));
+  if (event.return_at <= event.end || event.return_at > scenario.load_end())
+    fields.complain("return_s", "must be more than for_s, and within measure_s");
+}
+
 Event parse_event(Fields fields, const Scenario& scenario) {
   Event event{.action = parse_action(fields)};
   event.begin = scenario.warmup + seconds(fields.number("at_s", kTime));
@@ -138,6 +147,7 @@ Event parse_event(Fields fields, const Scenario& scenario) {
   event.end = std::min(scenario.load_end(), event.begin + seconds(fields.number("for_s", kTime, kTime.most)));
   event.sites = parse_sites(fields, "sites", scenario.sites.size());
   if (event.action == Action::kRollback) event.age = seconds(fields.number("age_s", kTime));
+  if (event.action == Action::kFailover) parse_failover(fields, scenario, event);
   if (event.action == Action::kSetLink) parse_set_link(fields, event);
   if (event.action == Action::kSetLoad) event.offered = Rate::megabytes(fields.number("offered_mb_s", kAny));
   if (event.action == Action::kCut) event.one_way = fields.flag("one_way");

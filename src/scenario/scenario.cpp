@@ -31,8 +31,9 @@ std::size_t scale(std::size_t bytes, double factor) {
 }  // namespace
 
 std::string_view name_of(Action action) {
-  constexpr std::string_view kNames[] = {"pause",    "kill",     "power_loss", "wipe",     "rollback",
-                                         "set_link", "set_load", "cut",        "set_path", "slow_disk"};
+  constexpr std::string_view kNames[] = {"pause",    "kill",     "power_loss", "wipe",
+                                         "rollback", "failover", "set_link",   "set_load",
+                                         "cut",      "set_path", "slow_disk"};
   return kNames[static_cast<std::size_t>(action)];
 }
 
@@ -113,6 +114,12 @@ std::vector<Duration> Scenario::turning_points() const {
   std::set<Duration> times;
   for (const Event& event : events) times.insert({event.begin, event.end});
   return {times.begin(), times.end()};
+}
+
+bool Scenario::fails_over(std::size_t site) const {
+  return std::ranges::any_of(events, [&](const Event& event) {
+    return event.action == Action::kFailover && contains(event.sites, site);
+  });
 }
 
 Scenario scale(Scenario scenario, double factor) {

@@ -25,6 +25,7 @@ struct Network {
   std::size_t coalesced_max = kCoalescedMax;  // datagrams that reach a node in one read
   std::vector<std::string> regions;
   std::vector<std::vector<Duration>> round_trips;  // by region
+  bool policed = false;  // the edges drop as if they had that buffer, but delay nothing; only simulated
 };
 
 struct SizeRange {
@@ -62,6 +63,7 @@ enum class Action {
   kPowerLoss,
   kWipe,
   kRollback,
+  kFailover,
   kSetLink,
   kSetLoad,
   kCut,
@@ -79,6 +81,7 @@ struct Event {
   std::vector<std::size_t> sites;
 
   Duration age{};                        // rollback
+  std::optional<Duration> return_at;     // failover: when the first node starts again
   std::optional<Rate> uplink, downlink;  // set_link
   Rate offered;                          // set_load
   std::vector<std::size_t> from;         // cut, set_path; filled in with all others if the file names none
@@ -96,7 +99,7 @@ struct Event {
   // It ends with a restart.
   bool kills() const {
     return action == Action::kKill || action == Action::kPowerLoss || action == Action::kWipe ||
-           action == Action::kRollback;
+           action == Action::kRollback || action == Action::kFailover;
   }
   bool active_at(Duration time) const { return begin <= time && time < end; }
 };
@@ -133,6 +136,7 @@ struct Scenario {
   Duration sync_delay_at(std::size_t site, Duration time) const;
   // When any event begins or ends, in order and without repeats.
   std::vector<Duration> turning_points() const;
+  bool fails_over(std::size_t site) const;
 };
 
 // Multiplies every rate and batch size, and leaves all times alone.

@@ -87,6 +87,13 @@ TEST(Parse, NamesTheLineAndKeyOfAMistake) {
   EXPECT_THAT(event_complaint("do = 'kill'\nsites = [0]\nage_s = 1"), HasSubstr("`age_s` is not a key here"));
 }
 
+TEST(Scenario, BringsAFirstNodeBackOnlyAfterItsFailover) {
+  const std::string failover = "do = 'failover'\nsites = [0]\nfor_s = 2\n";
+  EXPECT_EQ(with("[[events]]\nat_s = 5\n" + failover + "return_s = 3").events.at(0).return_at, 18s);
+  EXPECT_THAT(event_complaint(failover + "return_s = 1"), HasSubstr("must be more than for_s"));
+  EXPECT_THAT(event_complaint(failover + "[[events]]\nat_s = 9\n" + failover), HasSubstr("only once"));
+}
+
 TEST(Scenario, CountsOnlyRoundTripsBetweenItsSites) {
   EXPECT_EQ(with("").round_trip_min(), 20ms);
   EXPECT_EQ(with("").round_trip_max(), 90ms);

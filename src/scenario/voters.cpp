@@ -14,11 +14,14 @@ std::vector<std::size_t> voters_of(const Scenario& scenario) {
   std::vector<Rate> uplinks;
   std::ranges::transform(scenario.sites, std::back_inserter(uplinks), &Site::uplink);
   std::ranges::sort(uplinks, std::greater{});
-  std::erase_if(sites,
-                [&](std::size_t site) { return scenario.sites[site].uplink < uplinks[kVotersOfMany - 1]; });
-  std::vector<std::size_t> voters(kVotersOfMany);
-  for (std::size_t seat = 0; seat < voters.size(); ++seat)
-    voters[seat] = sites[seat * sites.size() / voters.size()];
+  const Rate least = uplinks[kVotersOfMany - 1];
+  std::vector<std::size_t> voters;
+  std::ranges::copy_if(sites, std::back_inserter(voters),
+                       [&](std::size_t site) { return scenario.sites[site].uplink > least; });
+  std::erase_if(sites, [&](std::size_t site) { return scenario.sites[site].uplink != least; });
+  const std::size_t seats = kVotersOfMany - voters.size();
+  for (std::size_t seat = 0; seat < seats; ++seat) voters.push_back(sites[seat * sites.size() / seats]);
+  std::ranges::sort(voters);
   return voters;
 }
 

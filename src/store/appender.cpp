@@ -9,8 +9,6 @@
 namespace tallyrun::store {
 namespace {
 
-// Bounds the entries in memory, about 2 MB, and the time that a restart spends on small records.
-constexpr std::size_t kSegmentRecordsMax = 32768;
 constexpr std::uint64_t kSegmentBytesMax = 1 << 30;
 constexpr std::uint64_t kPlenty = std::uint64_t{1} << 50;
 

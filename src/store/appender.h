@@ -11,6 +11,9 @@
 
 namespace tallyrun::store {
 
+// Bounds the entries in memory, about 2 MB, and the time that a restart spends on small records.
+inline constexpr std::size_t kSegmentRecordsMax = 32768;
+
 class Appender {
  public:
   // While one is held, nothing is appended.

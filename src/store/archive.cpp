@@ -57,6 +57,7 @@ struct Archive::Parts {
 
   Log origin;
   Log replicas;
+  Compactor compactor{replicas};
   Records origin_records;
   Records replica_records;
   Opening opening;
@@ -143,7 +144,8 @@ void Archive::untrim(MemberId origin, const ledger::Tip& tip) {
   parts_->log(origin).catalog.untrim(origin, tip);
 }
 
-absl::Status Archive::compact(std::size_t bytes) { return store::compact(parts_->replicas, bytes); }
+void Archive::set_pinned(std::set<MemberId> origins) { parts_->compactor.set_pinned(std::move(origins)); }
+absl::StatusOr<bool> Archive::compact(std::size_t bytes) { return parts_->compactor.compact(bytes); }
 
 void Archive::set_cache_bytes(std::size_t bytes) {
   for (Log* log : {&parts_->origin, &parts_->replicas}) log->cache.set_bytes_max(bytes / 2);

@@ -13,6 +13,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 
 #include "store/file_system.h"
 #include "store/migration.h"
@@ -85,9 +86,11 @@ class Archive {
   // Takes a trim back: the stream begins at that earlier tip again, and what it lacks from there on is
   // damage. The next sync makes it durable.
   void untrim(MemberId origin, const ledger::Tip& tip);
-  // If the replicas' disk is getting full, copies about this much out of a segment that is mostly trimmed.
-  // The sync after its last block has been copied gives it up.
-  absl::Status compact(std::size_t bytes);
+  // The streams that are kept past their retention, in place of those named before. Touches no disk.
+  void set_pinned(std::set<MemberId> origins);
+  // Copies about this much out of the replicas' segments that are mostly trimmed, and gives up those that it
+  // has emptied. Unless the disk is getting full, it copies only pinned streams. False if it found no work.
+  absl::StatusOr<bool> compact(std::size_t bytes);
   // To be called about once a second. The pace since the last call decides, until the next, how many files of
   // trimmed segments are kept for reuse, and whether blocks may be written past the page cache.
   void plan(Store store);

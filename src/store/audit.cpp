@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/try.h"
+#include "ledger/boundary.h"
 #include "ledger/validity.h"
 #include "store/blocks.h"
 #include "store/opener.h"
@@ -20,7 +21,7 @@ class StreamAuditor {
       : log_{log},
         origin_{origin},
         member_{roster.find_present_or_former(origin)},
-        roster_version_{roster.version},
+        roster_{roster},
         audit_{audit} {}
 
   absl::Status run() {
@@ -41,9 +42,9 @@ class StreamAuditor {
     }
     if (tip_ && tip_->hash != extent.end.hash) complain("it does not end as the manifest says");
     end_chain();
-    if (version_max_ > roster_version_) {
+    if (version_max_ > roster_.version) {
       complain(fmt::format("it names roster {}, so its producers cannot be checked with roster {}",
-                           version_max_, roster_version_));
+                           version_max_, roster_.version));
     }
     return absl::OkStatus();
   }
@@ -94,7 +95,7 @@ class StreamAuditor {
       complain(fmt::format("block {} goes back to roster {}", block.header.height, version));
     version_max_ = std::max(version_max_, version);
     for (std::size_t index = 0; index < block.batches.size(); ++index) {
-      if (member_ && version <= roster_version_) {
+      if (member_ && version <= roster_.version) {
         if (const ledger::BlockFlaw flaw = ledger::check_producer(block, index, *member_)) complain(*flaw);
       }
       const ledger::Number number = ledger::number_of(block.batches[index]);
@@ -107,7 +108,7 @@ class StreamAuditor {
   // The last signature of an unbroken chain vouches for all of it.
   void end_chain() {
     if (member_ && last_seal_ &&
-        !last_seal_->signed_by(audit_.owner.network, member_->keys_at(last_seal_->height))) {
+        !last_seal_->signed_by(audit_.owner.network, keys_at(roster_, origin_, last_seal_->height))) {
       complain(fmt::format("block {} is not signed by its origin", last_seal_->height));
     }
     last_seal_.reset();
@@ -117,7 +118,7 @@ class StreamAuditor {
   Log& log_;
   MemberId origin_;
   const ledger::Member* member_;
-  std::uint64_t roster_version_;
+  const ledger::Roster& roster_;
   Audit& audit_;
   std::optional<ledger::Tip> tip_;
   std::optional<ledger::Seal> last_seal_;

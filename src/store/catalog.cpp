@@ -155,11 +155,18 @@ Manifest Catalog::manifest() const {
   return make_manifest();
 }
 
+Manifest Catalog::make_amendment(const std::set<MemberId>& origins) const {
+  Manifest changes{.open_segment = active_ ? active_->number : next_segment_,
+                   .synced_bytes = active_ ? active_->size : 0};
+  changes.streams.reserve(origins.size());
+  for (const MemberId origin : origins) changes.streams.emplace_back(origin, streams_.at(origin).extent);
+  return changes;
+}
+
 Manifest Catalog::make_manifest() const {
-  Manifest manifest{.open_segment = active_ ? active_->number : next_segment_,
-                    .synced_bytes = active_ ? active_->size : 0,
-                    .cuts = cuts_,
-                    .untouched = absent_};
+  Manifest manifest = make_amendment({});
+  manifest.cuts = cuts_;
+  manifest.untouched = absent_;
   manifest.streams.reserve(streams_.size());
   for (const auto& [origin, stream] : streams_) manifest.streams.emplace_back(origin, stream.extent);
   for (const auto& [number, segment] : segments_) {
@@ -194,29 +201,11 @@ Catalog::Ranges Catalog::ranges_in(const std::set<std::uint64_t>& segments) cons
   for (const auto& [origin, stream] : streams_) {
     for (const Run& run : stream.runs()) {
       if (!run.segment || !segments.contains(run.segment->number)) continue;
-      ranges.push_back({origin, {std::max(run.begin.offset, stream.extent.begin.offset), run.end.offset}});
+      const Range range{std::max(run.begin.offset, stream.extent.begin.offset), run.end.offset};
+      if (!range.empty()) ranges.emplace_back(origin, range);
     }
   }
   return ranges;
-}
-
-std::optional<std::uint64_t> Catalog::sparsest_segment(std::uint64_t room_bytes,
-                                                       std::uint64_t active_bytes_min) const {
-  const std::lock_guard guard{mutex_};
-  const auto live_bytes = count_live_bytes();
-  std::optional<std::uint64_t> sparsest;
-  double share_least = 0.5;
-  for (const auto& [number, segment] : segments_) {
-    if (!live_bytes.contains(segment.get())) continue;
-    const std::uint64_t bytes = live_bytes.at(segment.get());
-    const double share = static_cast<double>(bytes) / static_cast<double>(segment->size);
-    if (share >= share_least || bytes > room_bytes ||
-        (segment.get() == active_ && segment->size < active_bytes_min))
-      continue;
-    sparsest = number;
-    share_least = share;
-  }
-  return sparsest;
 }
 
 void Catalog::load(const Manifest& manifest) {
@@ -288,12 +277,20 @@ void Catalog::begin_segment(std::shared_ptr<const SegmentFile> file) {
   segments_[next_segment_++] = segment;
   active_ = segment.get();
   ++usage_.segments;
-  names_changed_ = true;
+  names_changed_ = needs_survey_ = true;
 }
 
 void Catalog::end_segment() {
   const std::lock_guard guard{mutex_};
   active_ = nullptr;
+}
+
+Range Catalog::skip_numbers(std::uint64_t count) {
+  const std::lock_guard guard{mutex_};
+  TALLYRUN_CHECK(active_ == nullptr);
+  changed_ = true;
+  next_segment_ += count;
+  return {next_segment_ - count, next_segment_};
 }
 
 bool Catalog::end_segment_if_unused(std::uint64_t bytes_min) {
@@ -310,11 +307,13 @@ void Catalog::on_written(std::span<const Outgoing> blocks, std::uint64_t size) {
     StreamIndex& stream = streams_[outgoing.block->header.origin];
     stream.insert(outgoing.entry(), segments_[active_->number]);
     bytes_written_ += outgoing.block->bytes.size();
+    moved_.insert(outgoing.block->header.origin);
+    changed_ |= !outgoing.end;
     // The stream may have jumped past these blocks meanwhile.
     if (outgoing.end && outgoing.end->offset > stream.extent.end.offset) stream.extent.end = *outgoing.end;
   }
   usage_.used_bytes += size - std::exchange(active_->size, size);
-  active_->unsynced = changed_ = true;
+  active_->unsynced = true;
 }
 
 Table Catalog::table_of(const std::shared_ptr<Segment>& segment) const {
@@ -375,6 +374,7 @@ void Catalog::trim(MemberId origin, const ledger::Tip& tip) {
     needs_all_copies_ = true;
   }
   stream.drop_trimmed();
+  moved_.insert(origin);
   changed_ = true;
 }
 
@@ -382,7 +382,9 @@ void Catalog::untrim(MemberId origin, const ledger::Tip& tip) {
   const std::lock_guard guard{mutex_};
   StreamIndex& stream = streams_[origin];
   if (tip.offset >= stream.extent.begin.offset) return;
+  stream.extent.untrimmed = std::max(stream.extent.untrimmed, stream.extent.begin.offset);
   stream.extent.begin = tip;
+  moved_.insert(origin);
   changed_ = may_have_gaps_ = true;
 }
 
@@ -440,6 +442,7 @@ void Catalog::count_round() {
 
 Catalog::Retries Catalog::begin_round() {
   const std::lock_guard guard{mutex_};
+  needs_survey_ = true;
   Retries retries;
   for (const auto& [origin, stream] : streams_) {
     for (const Refusals::Refusal& it : stream.refusals.all()) retries.blocks.emplace_back(origin, it.range);
@@ -473,12 +476,28 @@ void Catalog::on_scanned(const std::shared_ptr<Segment>& segment, Range position
   segment->unread.remove(positions);
 }
 
-std::optional<Catalog::Commit> Catalog::prepare_commit() {
+std::optional<Catalog::Commit> Catalog::prepare_commit(std::size_t room_bytes) {
   const std::lock_guard guard{mutex_};
-  if (!std::exchange(changed_, false)) return std::nullopt;
+  if (!changed_ && moved_.empty()) return std::nullopt;
+  Commit commit{.names_changed = std::exchange(names_changed_, false)};
+  if (changed_ || needs_survey_ || !active_) {
+    survey_segments(commit);
+  } else if (std::exchange(active_->unsynced, false)) {
+    commit.unsynced.push_back(active_->file);
+  }
+  commit.needs_all_copies = std::exchange(needs_all_copies_, false);
+  const std::set<MemberId> moved = std::exchange(moved_, {});
+  commit.is_amendment = can_amend_ && !commit.needs_all_copies && 2 * moved.size() < streams_.size() &&
+                        (1 + moved.size()) * Manifest::kGrowthMax <= room_bytes;
+  commit.manifest = commit.is_amendment ? make_amendment(moved) : make_manifest();
+  return commit;
+}
+
+// Finds those that must be synced, and those that nothing needs.
+void Catalog::survey_segments(Commit& commit) {
+  changed_ = needs_survey_ = false;
   const bool damaged = !find_gaps().empty();
   if (!damaged) cuts_ = merged(cuts_, oldest_segment());
-  Commit commit{.names_changed = std::exchange(names_changed_, false), .manifest = make_manifest()};
   for (const auto& [number, segment] : segments_) {
     if (std::exchange(segment->unsynced, false)) commit.unsynced.push_back(segment->file);
     if (segment.get() == active_) continue;
@@ -495,8 +514,6 @@ std::optional<Catalog::Commit> Catalog::prepare_commit() {
     }
     segment->file.reset();
   }
-  commit.needs_all_copies = std::exchange(needs_all_copies_, false);
-  return commit;
 }
 
 void Catalog::on_commit_ended(const Commit& commit, bool succeeded) {
@@ -509,7 +526,8 @@ void Catalog::on_commit_ended(const Commit& commit, bool succeeded) {
   for (const auto& [number, size] : commit.unused_segments) segments_.erase(number);
   for (const std::uint64_t number : commit.orphans) segments_.erase(number);
   for (const std::uint64_t number : commit.untouched) segments_.erase(number);
-  names_changed_ = names_changed_ || !commit.untouched.empty() || !commit.orphans.empty();
+  can_amend_ = commit.untouched.empty() && commit.orphans.empty();
+  names_changed_ |= !can_amend_;
   if (commit.needs_all_copies) count_usage();
 }
 

@@ -38,7 +38,8 @@ class Catalog {
   struct Commit {
     std::vector<std::shared_ptr<const SegmentFile>> unsynced;
     bool names_changed = false;
-    Manifest manifest;  // without what only the Directory knows
+    Manifest manifest;          // without what only the Directory knows
+    bool is_amendment = false;  // it has only the open segment, and the streams that have moved
     bool needs_all_copies = false;
     std::vector<SizedSegment> unused_segments;
     // Unused too. No later manifest tells where they end, so they must be gone by then.
@@ -75,10 +76,10 @@ class Catalog {
   Offset first_intact(MemberId origin, Offset from) const;
   // What is not trimmed of the streams in these segments.
   Ranges ranges_in(const std::set<std::uint64_t>& segments) const;
-  // A segment that is at least half waste, and whose rest fits into `room_bytes`. The active one counts only
-  // from `active_bytes_min` on.
-  std::optional<std::uint64_t> sparsest_segment(std::uint64_t room_bytes,
-                                                std::uint64_t active_bytes_min) const;
+  // Those that are more than half waste, so that copying frees more than it writes, and whose other blocks
+  // may all move. The oldest come first. The active segment counts only from `active_bytes_min` on.
+  std::vector<Root> sparse_roots(absl::FunctionRef<bool(MemberId)> may_move,
+                                 std::uint64_t active_bytes_min) const;
 
   // Opening.
 
@@ -100,6 +101,8 @@ class Catalog {
   std::uint64_t next_segment() const;
   void begin_segment(std::shared_ptr<const SegmentFile> file);
   void end_segment();
+  // Between two segments: numbers that no active one will get.
+  Range skip_numbers(std::uint64_t count);
   // Ends the active segment if it has this size and all its blocks are trimmed.
   bool end_segment_if_unused(std::uint64_t bytes_min);
   // They were written to the active segment, which now has this size.
@@ -127,6 +130,8 @@ class Catalog {
 
   void trim(MemberId origin, const ledger::Tip& tip);
   void untrim(MemberId origin, const ledger::Tip& tip);
+  // A durable segment of copies, which take their blocks' places. False if a cut has come since `history`.
+  bool adopt(SizedSegment copies, const Table& table, std::uint64_t history);
   // Three outcomes of reading blocks of that run. Only damage takes them out of the index.
   // False if they have moved since, and what was read is no longer theirs.
   bool on_damage(const Lookup& lookup, const Place& begin, const Place& end);
@@ -141,14 +146,16 @@ class Catalog {
   Retries begin_round();
   // These positions of a suspect segment have been scanned again. What they have fills gaps.
   void on_scanned(const std::shared_ptr<Segment>& segment, Range positions, const Scan& scan);
-  // Nothing if nothing has changed.
-  std::optional<Commit> prepare_commit();
+  // Nothing if nothing has changed. `room_bytes`: for an amendment of the last commit's manifest.
+  std::optional<Commit> prepare_commit(std::size_t room_bytes = 0);
   void on_commit_ended(const Commit& commit, bool succeeded);
   std::uint64_t take_bytes_written();
 
  private:
   // These need the lock.
   Manifest make_manifest() const;
+  Manifest make_amendment(const std::set<MemberId>& origins) const;
+  void survey_segments(Commit& commit);
   // By Run::root.
   absl::flat_hash_map<const void*, std::uint64_t> count_live_bytes() const;
   void count_usage();
@@ -171,7 +178,11 @@ class Catalog {
   std::map<std::uint64_t, std::uint64_t> absent_;  // unfinished segments, and their sizes
   std::uint64_t history_ = 0;
   std::uint64_t bytes_written_ = 0;
-  bool changed_ = false;
+  // Since the last commit. One that follows mere appends visits only their streams and the active segment.
+  std::set<MemberId> moved_;
+  bool changed_ = false;       // in any other way
+  bool needs_survey_ = false;  // a reader may have let go of a segment
+  bool can_amend_ = false;
   bool names_changed_ = false;
   // The change must outlive the newest copy of the manifest, because the segments do not tell of it.
   bool needs_all_copies_ = false;

@@ -1,4 +1,4 @@
-// The part of the Catalog that the Indexer uses.
+// The part of the Catalog that the Indexer and the Compactor use.
 #include <algorithm>
 
 #include "absl/container/flat_hash_set.h"
@@ -35,6 +35,43 @@ std::vector<Catalog::Root> Catalog::roots() const {
     roots.push_back({index->last_segment, index, live_bytes[index.get()]});
   std::ranges::sort(roots, {}, &Root::last_segment);
   return roots;
+}
+
+std::vector<Catalog::Root> Catalog::sparse_roots(absl::FunctionRef<bool(MemberId)> may_move,
+                                                 std::uint64_t active_bytes_min) const {
+  const std::lock_guard guard{mutex_};
+  auto live_bytes = count_live_bytes();
+  for (const auto& [origin, stream] : streams_) {
+    if (may_move(origin)) continue;
+    for (const Run& run : stream.runs()) live_bytes.erase(run.root());
+  }
+  if (active_ && active_->size < active_bytes_min) live_bytes.erase(active_);
+  std::vector<Root> roots;
+  const auto add_if_sparse = [&](Root root, std::uint64_t size) {
+    if (root.live_bytes > 0 && 2 * root.live_bytes < size) roots.push_back(std::move(root));
+  };
+  for (const auto& [number, segment] : segments_)
+    add_if_sparse({number, nullptr, live_bytes[segment.get()]}, segment->size);
+  for (const auto& [number, index] : indexes_)
+    add_if_sparse({index->last_segment, index, live_bytes[index.get()]}, index->bytes_below);
+  std::ranges::sort(roots, {}, &Root::last_segment);
+  return roots;
+}
+
+bool Catalog::adopt(SizedSegment copies, const Table& table, std::uint64_t history) {
+  auto segment =
+      std::make_shared<Segment>(Segment{.number = copies.number, .size = copies.size, .has_table = true});
+  std::vector<std::pair<MemberId, Run>> runs = runs_of(table, segment, [](const Entry&) { return true; });
+  const std::lock_guard guard{mutex_};
+  if (history != history_) return false;
+  for (auto& [origin, run] : runs) {
+    streams_[origin].insert(std::move(run));
+    streams_[origin].drop_trimmed();  // or the trimmed head of the old run would hold its segment
+  }
+  segments_[copies.number] = std::move(segment);
+  count_usage();
+  changed_ = names_changed_ = true;
+  return true;
 }
 
 Excerpt Catalog::excerpt(std::span<const Root> roots) const {

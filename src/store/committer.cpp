@@ -59,7 +59,7 @@ Bytes Committer::encode(Manifest manifest) const {
 
 absl::Status Committer::commit() {
   TALLYRUN_TRY(directory_.latch.status());
-  const std::optional<Catalog::Commit> commit = catalog_.prepare_commit();
+  const std::optional<Catalog::Commit> commit = catalog_.prepare_commit(manifest_file_.room());
   if (!commit) return absl::OkStatus();
   const absl::Status status = directory_.latch.note(carry_out(*commit));
   catalog_.on_commit_ended(*commit, status.ok());
@@ -77,13 +77,27 @@ absl::Status Committer::commit_and_make_room() {
 absl::Status Committer::carry_out(const Catalog::Commit& commit) {
   for (const auto& segment : commit.unsynced) TALLYRUN_TRY(segment->file().sync());
   if (commit.names_changed) TALLYRUN_TRY(directory_.files.sync_directory(directory_.options.directory));
-  TALLYRUN_TRY(manifest_file_.write(encode(commit.manifest),
-                                    commit.needs_all_copies ? kManifestCopies : kManifestCopiesInEachSync));
+  TALLYRUN_TRY(write_manifest(commit));
   TALLYRUN_TRY(make_orphans(directory_.files, directory_.options.directory, commit.orphans, kAsideSuffix));
   for (const std::uint64_t number : commit.untouched)
     TALLYRUN_TRY(remove_if_there(directory_.files, directory_.path_of(number)));
   spares_.retire(commit.unused_segments);
   return absl::OkStatus();
+}
+
+// A large manifest gets room for amendments of half its size, so that writing it anew costs at most twice
+// what they do (journal/amending-the-manifest.md). A disk that is nearly full has better uses for that room.
+absl::Status Committer::write_manifest(const Catalog::Commit& commit) {
+  constexpr std::size_t kAmpleRoom = 64;  // in manifests
+  const unsigned copies = commit.needs_all_copies ? kManifestCopies : kManifestCopiesInEachSync;
+  if (commit.is_amendment) {
+    amend(encoded_, commit.manifest);
+    return manifest_file_.extend(encoded_, copies);
+  }
+  encoded_ = encode(commit.manifest);
+  if (encoded_.size() > kPageBytes && directory_.free_bytes() > kAmpleRoom * encoded_.size())
+    TALLYRUN_TRY(manifest_file_.reserve(encoded_.size() * 3 / 2));
+  return manifest_file_.write(encoded_, copies);
 }
 
 }  // namespace tallyrun::store

@@ -25,6 +25,7 @@ class Committer {
   absl::Status commit();
   absl::Status commit_and_make_room();
   absl::Status carry_out(const Catalog::Commit& commit);
+  absl::Status write_manifest(const Catalog::Commit& commit);
 
   Directory& directory_;
   Catalog& catalog_;
@@ -32,6 +33,7 @@ class Committer {
   Spares& spares_;
   std::mutex mutex_;  // taken before the appender's
   Mirror manifest_file_;
+  Bytes encoded_;  // the last commit's manifest, with its amendments
 };
 
 }  // namespace tallyrun::store

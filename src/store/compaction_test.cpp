@@ -64,5 +64,72 @@ TEST_F(Compaction, LosesNothingWhereverPowerFails) {
   EXPECT_LT(used(), used_before / 2);
 }
 
+// As a keeper during an absence: one small stream is kept, and a large one is trimmed after a while.
+class PinnedStream : public ArchiveFixture, public testing::WithParamInterface<std::size_t> {
+ protected:
+  void SetUp() override {
+    settings.roots_max = GetParam();
+    reopen();
+  }
+  void take_turn() {
+    constexpr std::size_t kRetained = 40;
+    ASSERT_OK(archive->append(peer.grow(1, 20'000)));
+    save(kept, 1);
+    archive->trim(kPeer, peer.tips[std::max(peer.blocks.size(), kRetained) - kRetained]);
+    archive->set_pinned({kept.origin});
+  }
+  // As the node's upkeep does.
+  void keep_up() {
+    archive->sync(Store::kReplicas).IgnoreError();
+    for (bool has_worked = true; has_worked;) {
+      has_worked = archive->compact(1000).value_or(false);
+      has_worked |= archive->tidy(Store::kReplicas).value_or(false);
+    }
+  }
+  void expect_little_waste() {
+    EXPECT_LT(disk.used_bytes(), (archive->extent(kPeer).bytes() + kept.bytes.size()) * 5 / 4);
+  }
+
+  TestStream kept{member_at(7)};
+};
+// With index files, and without.
+INSTANTIATE_TEST_SUITE_P(Roots, PinnedStream, testing::Values(8, 256));
+
+TEST_P(PinnedStream, HoldsNoOtherStreamsBytesAndIsCopiedOnce) {
+  std::map<std::string, std::uint64_t> sizes;  // of all segments that there ever were
+  for (int turn = 0; turn < 400; ++turn) {
+    take_turn();
+    keep_up();
+    for (const auto& [path, size] : segments("replicas")) sizes[path] = size;
+  }
+  expect_little_waste();
+  std::uint64_t written = 0;
+  for (const auto& [path, size] : sizes) written += size;
+  EXPECT_LT(written, peer.bytes.size() + 3 * kept.bytes.size());  // headers and tables take half of the third
+  lose_power();
+  expect_whole(kept);
+  expect_whole(peer);
+}
+
+TEST_P(PinnedStream, LosesNothingAndBringsNothingBackThroughCutsAndPowerLosses) {
+  for (int turn = 0; turn < 400; ++turn) {
+    take_turn();
+    if (turn % 97 == 96) {
+      kept.rewind(kept.blocks.size() - 50);
+      ASSERT_OK(archive->cut(kept.origin, kept.tips.back()));
+    }
+    if (turn % 7 == 0) disk.die_after(turn / 7);
+    keep_up();
+    if (turn % 7 != 0) continue;
+    archive.reset();
+    disk.lose_power();
+    reopen();
+    expect_whole(kept);
+  }
+  take_turn();
+  keep_up();
+  expect_little_waste();
+}
+
 }  // namespace
 }  // namespace tallyrun::store

@@ -1,63 +1,121 @@
 #include "store/compactor.h"
 
+#include "absl/cleanup/cleanup.h"
+#include "store/checksum.h"
+
 namespace tallyrun::store {
-namespace {
 
-// As if the blocks had been mended. The old segment stays until a sync has made the copies durable.
-absl::Status write_anew(Log& log, MemberId origin, Range range, std::uint64_t history,
-                        std::size_t& bytes_left) {
-  absl::Status written;
-  const auto copy = [&](const Entry& entry, const Record& record) {
-    absl::StatusOr<ledger::Block> parsed = ledger::parse_block(record.block);
-    written = parsed.status();
-    if (!parsed.ok()) return false;
-    ledger::HashedBlock block{*std::move(parsed)};
-    block.hash = record.hash;
-    written = log.appender.restore(entry.begin.offset, {&block, 1}, history);
-    bytes_left -= std::min<std::size_t>(bytes_left, entry.length);
-    return written.ok() && bytes_left > 0 && entry.end().offset < range.end;
+void Compactor::set_pinned(std::set<MemberId> origins) {
+  const std::lock_guard guard{pinned_mutex_};
+  pinned_ = std::move(origins);
+}
+
+// The new segment has a spare's name, which a start removes, until it is whole and durable. The old ones stay
+// until a sync has made its own name durable too.
+absl::StatusOr<bool> Compactor::compact(std::size_t bytes) {
+  const std::lock_guard compacting{mutex_};
+  const std::set<std::uint64_t> sources = choose_sources(bytes);
+  log_.indexer.set_compacting(!sources.empty());
+  if (sources.empty()) return false;
+  TALLYRUN_TRY(reserve_numbers_above(*sources.rbegin()));
+  TALLYRUN_TRY(log_.committer.sync());  // or a copy could outlive a block that a power loss takes back
+
+  FileSystem& files = log_.directory.files;
+  const std::uint64_t number = numbers_.begin++;
+  const std::string path = log_.directory.path_of(number), draft = path + std::string{Spares::kSuffix};
+  absl::StatusOr<std::unique_ptr<File>> file = files.open(draft, Access::kWrite);
+  TALLYRUN_TRY(file);
+  absl::Cleanup discard = [&] {
+    for (const std::string& name : {draft, path}) files.remove(name).IgnoreError();
   };
-  TALLYRUN_TRY(log.reader.walk(origin, &Place::offset, range.begin, BlockReader::Cache::kBypass, copy));
-  return written;
+  Table table;
+  const absl::StatusOr<std::uint64_t> size =
+      fill({*std::move(file), log_.directory.salt, number}, table, log_.catalog.ranges_in(sources), bytes);
+  TALLYRUN_TRY(size);
+  if (*size == 0) return false;
+  TALLYRUN_TRY(files.rename(draft, path));
+  if (!log_.catalog.adopt({number, *size}, table, history_)) return false;
+  std::move(discard).Cancel();
+  TALLYRUN_TRY(log_.committer.sync());
+  return true;
 }
 
-absl::Status seal_if_active(Log& log, std::uint64_t segment) {
-  const Appender::Pause pause = log.appender.pause();
-  TALLYRUN_TRY(log.directory.latch.status());
-  const std::shared_ptr<Segment> active = log.catalog.active();
-  return active && active->number == segment ? log.directory.latch.note(log.appender.seal_active())
-                                             : absl::OkStatus();
-}
+// While there is room, waiting is free until only pinned streams are left: most segments empty by themselves.
+// It takes only those that it has the room to empty. A copy that stops half way would free nothing.
+std::set<std::uint64_t> Compactor::choose_sources(std::size_t bytes) {
+  constexpr int kUnfoldingsMax = 8;  // a segment may lie below several levels of index files
+  const Usage usage = log_.usage();
+  const bool has_room = usage.room_bytes > usage.used_bytes / 8;
+  const std::set<MemberId> pinned = [this] {
+    const std::lock_guard guard{pinned_mutex_};
+    return pinned_;
+  }();
+  if (has_room && pinned.empty()) return {};
 
-// It may lie below several levels of index files.
-std::optional<std::uint64_t> find_sparsest(Log& log, std::uint64_t room_bytes) {
-  constexpr int kUnfoldingsMax = 8;
+  const auto may_move = [&](MemberId origin) { return !has_room || pinned.contains(origin); };
+  const std::uint64_t room_bytes = log_.appender.measure_room(usage.free_bytes).for_copies();
   for (int unfoldings = 0;; ++unfoldings) {
-    const auto sparsest = log.catalog.sparsest_segment(room_bytes, log.options().segment_bytes / 4);
-    if (sparsest || unfoldings == kUnfoldingsMax || !log.indexer.unfold_sparsest().value_or(false))
-      return sparsest;
+    std::set<std::uint64_t> sources;
+    std::shared_ptr<const IndexFile> index;
+    std::uint64_t live_bytes = 0;
+    for (const Catalog::Root& root : log_.catalog.sparse_roots(may_move, log_.options().segment_bytes / 4)) {
+      if (!index) index = root.index;
+      if (root.index || live_bytes + root.live_bytes > room_bytes) continue;
+      if ((live_bytes += root.live_bytes) > bytes && !sources.empty()) break;
+      sources.insert(root.last_segment);
+    }
+    if (!sources.empty() || unfoldings == kUnfoldingsMax) return sources;
+    if (index ? !log_.indexer.unfold(index).ok()
+              : has_room || !log_.indexer.unfold_sparsest().value_or(false))
+      return {};
   }
 }
 
-}  // namespace
-
-absl::Status compact(Log& log, std::size_t bytes) {
-  // While there is room, waiting is free: most segments soon empty by themselves.
-  const Usage usage = log.usage();
-  if (usage.room_bytes > usage.used_bytes / 8) return absl::OkStatus();
-
-  const std::uint64_t history = log.catalog.history();
-  // Only a segment that is at least half waste, so that copying always frees more than it writes. And only
-  // one that can be emptied: a copy that stops half way takes the last room, and frees nothing.
-  const std::uint64_t room_bytes = log.appender.measure_room(usage.free_bytes).for_copies();
-  const std::optional<std::uint64_t> sparsest = find_sparsest(log, room_bytes);
-  if (!sparsest) return absl::OkStatus();
-  const Catalog::Ranges needed = log.catalog.ranges_in({*sparsest});
-  TALLYRUN_TRY(seal_if_active(log, *sparsest));
-  for (const auto& [origin, range] : needed) {
-    if (bytes > 0) TALLYRUN_TRY(write_anew(log, origin, range, history, bytes));
-  }
+// Of two copies of a block, a start takes the one in the later segment. Reserving ends the active segment
+// early, but the numbers last until that one is compacted in its turn.
+absl::Status Compactor::reserve_numbers_above(std::uint64_t source) {
+  constexpr std::uint64_t kNumbers = 256;
+  if (!numbers_.empty() && numbers_.begin > source && history_ == log_.catalog.history())
+    return absl::OkStatus();
+  const Appender::Pause pause = log_.appender.pause();
+  TALLYRUN_TRY(log_.directory.latch.status());
+  TALLYRUN_TRY(log_.directory.latch.note(log_.appender.seal_active()));
+  numbers_ = log_.catalog.skip_numbers(kNumbers);
+  history_ = log_.catalog.history();
   return absl::OkStatus();
+}
+
+absl::StatusOr<std::uint64_t> Compactor::fill(const SegmentFile& file, Table& table,
+                                              const Catalog::Ranges& ranges, std::size_t bytes) {
+  const auto is_full = [&] { return table.position > bytes || table.entries.size() >= kSegmentRecordsMax; };
+  const auto copy = [&](const Entry& entry, const Record& record) -> absl::Status {
+    ledger::HashedBlock block;
+    block.bytes = record.block;
+    block.hash = record.hash;
+    Outgoing outgoing{&block, checksum(block.bytes.view()), entry.begin.offset};
+    const absl::StatusOr<std::uint64_t> end = file.write_records(table.position, {&outgoing, 1}, 0);
+    TALLYRUN_TRY(end);
+    table.entries.emplace_back(entry).position = static_cast<std::uint32_t>(outgoing.position);
+    table.position = *end;
+    return absl::OkStatus();
+  };
+  for (const auto& [origin, range] : ranges) {
+    if (is_full()) break;
+    absl::Status copied;
+    const auto visit = [&, end = range.end](const Entry& entry, const Record& record) {
+      copied = copy(entry, record);
+      return copied.ok() && !is_full() && entry.end().offset < end;
+    };
+    // What cannot be read stays where it is, and the catalog has been told.
+    log_.reader.walk(origin, &Place::offset, range.begin, BlockReader::Cache::kBypass, visit, range.size())
+        .IgnoreError();
+    TALLYRUN_TRY(copied);
+  }
+  if (table.entries.empty()) return 0;
+  absl::StatusOr<std::uint64_t> size = file.write_table(table);
+  TALLYRUN_TRY(size);
+  TALLYRUN_TRY(file.file().sync());
+  return size;
 }
 
 }  // namespace tallyrun::store

@@ -1,12 +1,35 @@
 // Streams share segments, and a segment goes only when all its blocks are trimmed. So one stream that is kept
-// for longer, or for ever because its origin has left, would keep the others' bytes on the disk too.
+// for longer would keep the others' bytes on the disk too. The compactor copies such blocks into segments
+// that have nothing else, so that each moves once. Appends do not wait for it. See journal/compaction.md.
 #pragma once
 
 #include "store/log.h"
 
 namespace tallyrun::store {
 
-// If the disk is getting full, writes about `bytes` of the sparsest segment's blocks anew.
-absl::Status compact(Log& log, std::size_t bytes);
+// Any thread may call. Both calls are Archive's.
+class Compactor {
+ public:
+  explicit Compactor(Log& log) : log_{log} {}
+
+  void set_pinned(std::set<MemberId> origins);
+  absl::StatusOr<bool> compact(std::size_t bytes);
+
+ private:
+  std::set<std::uint64_t> choose_sources(std::size_t bytes);
+  absl::Status reserve_numbers_above(std::uint64_t source);
+  // Returns the segment's size, which is 0 if no block could be read.
+  absl::StatusOr<std::uint64_t> fill(const SegmentFile& file, Table& table, const Catalog::Ranges& ranges,
+                                     std::size_t bytes);
+
+  Log& log_;
+  std::mutex pinned_mutex_;  // never held while the disk works
+  std::set<MemberId> pinned_;
+  std::mutex mutex_;  // taken before the indexer's
+  // For its segments. They lie below the active one's, so a start takes such a segment as durable in full.
+  // They lapse at a cut, which voids what has a lower number.
+  Range numbers_;
+  std::uint64_t history_ = 0;
+};
 
 }  // namespace tallyrun::store

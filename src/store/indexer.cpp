@@ -11,6 +11,8 @@ namespace {
 using Root = Catalog::Root;
 
 constexpr std::size_t kRunsPerRoot = 256;
+// During compaction. It may fall behind, or the disk may be too full both to compact and to fold again.
+constexpr double kLoadMax = 8;
 
 // So trimmed segments take at most this part of the disk. With less, the rest would be folded anew more
 // often.
@@ -62,7 +64,7 @@ absl::StatusOr<bool> Indexer::fold(Sync sync) {
   const std::lock_guard indexing{mutex_};
   if (const Catalog::Size size = catalog_.size(); load(size.segments + size.indexes) <= 1) return false;
   const std::vector<Root> roots = catalog_.roots();
-  if (load(roots.size()) <= 1) return false;
+  if (load(roots.size()) <= (is_compacting_ ? kLoadMax : 1)) return false;
   const Excerpt old =
       catalog_.excerpt(longest_row(roots, std::max<std::size_t>(directory_.options.roots_max / 2, 2)));
   if (old.segments.size() + old.indexes.size() < 2) return false;
@@ -86,8 +88,6 @@ absl::StatusOr<bool> Indexer::unfold_trimmed() {
 }
 
 absl::StatusOr<bool> Indexer::unfold_sparsest() {
-  // The disk may be too full both to compact and to fold again.
-  constexpr double kLoadMax = 8;
   if (catalog_.size().indexes == 0) return false;
   std::vector<Root> roots = catalog_.roots();
   if (load(roots.size()) > kLoadMax) return false;

@@ -3,6 +3,8 @@
 // and neither appends nor syncs wait for them. See journal/index-files.md.
 #pragma once
 
+#include <atomic>
+
 #include "store/catalog.h"
 
 namespace tallyrun::store {
@@ -17,6 +19,9 @@ class Indexer {
 
   // Only while opening.
   void number_from(std::uint64_t number) { next_number_ = number; }
+
+  // Folding would hide the segments that are next to be compacted, so meanwhile the catalog may be larger.
+  void set_compacting(bool is_compacting) { is_compacting_ = is_compacting; }
 
   // Each of these three makes one step at most, and says whether it did.
   // If the catalog is too large.
@@ -41,6 +46,7 @@ class Indexer {
   Catalog& catalog_;
   std::mutex mutex_;  // taken before the committer's
   std::uint64_t next_number_ = 1;
+  std::atomic<bool> is_compacting_ = false;
 };
 
 }  // namespace tallyrun::store

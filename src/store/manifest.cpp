@@ -1,9 +1,37 @@
-// manifest = network:16 member store salt:u32 open_segment synced_bytes
-//            count (origin begin:tip end:tip)* count (origin offset next_segment)* count (segment size)*
+// manifest = network:16 member store salt:u32 progress
+//            count (origin offset next_segment)* count (segment size)* progress*
+// progress = open_segment synced_bytes count (origin begin:tip end:tip)*
 // Fields without a size are varints.
 #include "store/manifest.h"
 
 namespace tallyrun::store {
+namespace {
+
+void read_progress(Reader& reader, Manifest& manifest, std::map<MemberId, Extent>& streams) {
+  manifest.open_segment = reader.varint();
+  manifest.synced_bytes = reader.varint();
+  for (std::uint64_t left = reader.varint(); left > 0 && reader.ok(); --left) {
+    const MemberId origin = member_at(reader.varint(UINT16_MAX));
+    const ledger::Tip begin = ledger::read_tip(reader);
+    const ledger::Tip end = ledger::read_tip(reader);
+    if (end.offset < begin.offset) reader.fail();
+    streams[origin] = {begin, end, end};
+  }
+}
+
+}  // namespace
+
+void amend(Bytes& encoded, const Manifest& changes) {
+  Writer writer{encoded};
+  writer.varint(changes.open_segment);
+  writer.varint(changes.synced_bytes);
+  writer.varint(changes.streams.size());
+  for (const auto& [origin, extent] : changes.streams) {
+    writer.varint(index_of(origin));
+    ledger::write_tip(writer, extent.begin);
+    ledger::write_tip(writer, extent.end);
+  }
+}
 
 Bytes encode(const Manifest& manifest) {
   Bytes bytes;
@@ -13,14 +41,7 @@ Bytes encode(const Manifest& manifest) {
   writer.varint(index_of(manifest.owner.member));
   writer.varint(static_cast<std::uint64_t>(manifest.store));
   writer.fixed(manifest.salt);
-  writer.varint(manifest.open_segment);
-  writer.varint(manifest.synced_bytes);
-  writer.varint(manifest.streams.size());
-  for (const auto& [origin, extent] : manifest.streams) {
-    writer.varint(index_of(origin));
-    ledger::write_tip(writer, extent.begin);
-    ledger::write_tip(writer, extent.end);
-  }
+  amend(bytes, manifest);
   writer.varint(manifest.cuts.size());
   for (const Cut& cut : manifest.cuts) {
     writer.varint(index_of(cut.origin));
@@ -40,26 +61,21 @@ absl::StatusOr<Manifest> parse_manifest(ByteView bytes) {
   Manifest manifest{
       .owner = {reader.array<sizeof(ledger::NetworkId)>(), member_at(reader.varint(UINT16_MAX))},
       .store = static_cast<Store>(reader.varint(1)),
-      .salt = reader.fixed<std::uint32_t>(),
-      .open_segment = reader.varint(),
-      .synced_bytes = reader.varint()};
-  for (std::uint64_t left = reader.varint(); left > 0 && reader.ok(); --left) {
-    const MemberId origin = member_at(reader.varint(UINT16_MAX));
-    const ledger::Tip begin = ledger::read_tip(reader);
-    const ledger::Tip end = ledger::read_tip(reader);
-    if (end.offset < begin.offset) reader.fail();
-    manifest.streams.emplace_back(origin, Extent{begin, end, end});
-  }
+      .salt = reader.fixed<std::uint32_t>()};
+  std::map<MemberId, Extent> streams;
+  read_progress(reader, manifest, streams);
   for (std::uint64_t left = reader.varint(); left > 0 && reader.ok(); --left) {
     manifest.cuts.push_back({member_at(reader.varint(UINT16_MAX)), reader.varint(), reader.varint()});
   }
-  if (reader.done()) return manifest;  // of disk format 3
-  for (std::uint64_t left = reader.varint(); left > 0 && reader.ok(); --left) {
+  const bool is_format3 = reader.done();
+  for (std::uint64_t left = is_format3 ? 0 : reader.varint(); left > 0 && reader.ok(); --left) {
     const std::uint64_t segment = reader.varint();
     if (manifest.untouched.lower_bound(segment) != manifest.untouched.end()) reader.fail();
     manifest.untouched[segment] = reader.varint();
   }
+  while (reader.ok() && !reader.done()) read_progress(reader, manifest, streams);
   if (!reader.done()) return absl::DataLossError("the manifest is malformed");
+  manifest.streams.assign(streams.begin(), streams.end());
   return manifest;
 }
 

@@ -37,7 +37,7 @@ struct Manifest {
   // Earlier segments are durable in full, and this one as far as `synced_bytes`.
   std::uint64_t open_segment = 0;
   std::uint64_t synced_bytes = 0;
-  std::vector<std::pair<MemberId, Extent>> streams;  // each durable to its end
+  std::vector<std::pair<MemberId, Extent>> streams;  // by origin, each durable to its end
   std::vector<Cut> cuts;
   // Unfinished segments that a start has left as they were, because they were absent or it could not read all
   // of them, and their sizes. What lies beyond was never acknowledged, and is void.
@@ -48,6 +48,8 @@ struct Manifest {
 };
 
 Bytes encode(const Manifest& manifest);
+// Appends to an encoded manifest the open segment of `changes`, and its streams. The other streams stay.
+void amend(Bytes& encoded, const Manifest& changes);
 absl::StatusOr<Manifest> parse_manifest(ByteView bytes);
 
 }  // namespace tallyrun::store

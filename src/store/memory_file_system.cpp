@@ -44,6 +44,7 @@ struct MemoryFileSystem::Disk {
   std::map<std::string, std::vector<NameChange>> unsynced;  // by directory
   std::set<const MemoryFile*> locked;
   std::uint64_t capacity = std::uint64_t{1} << 40;
+  std::uint64_t bytes_written = 0;
   bool syncs_fail = false;
   bool copies_on_write = false;
   bool writes_directly = false;
@@ -107,6 +108,7 @@ class MemoryFileSystem::OpenFile final : public File {
       if (room > 0) file_->write(position, part.first(std::min<std::uint64_t>(part.size(), room)));
       if (part.size() > room) return absl::ResourceExhaustedError("no space left for " + path_);
       position += part.size();
+      disk_->bytes_written += part.size();
     }
     check_alignment(position);
     return absl::OkStatus();
@@ -224,6 +226,11 @@ void MemoryFileSystem::lose_file(const std::string& path) {
 void MemoryFileSystem::set_capacity(std::uint64_t bytes) {
   const std::lock_guard guard{disk_->mutex};
   disk_->capacity = std::min(bytes, std::uint64_t{1} << 60);
+}
+
+std::uint64_t MemoryFileSystem::bytes_written() const {
+  const std::lock_guard guard{disk_->mutex};
+  return disk_->bytes_written;
 }
 
 std::uint64_t MemoryFileSystem::used_bytes() const {

@@ -14,6 +14,8 @@ class MemoryFileSystem final : public FileSystem {
 
   // Where a block then lies in its file depends on its address, so a run repeats only if those do.
   void allow_direct_writes();
+  // Ever, for tests that count costs.
+  std::uint64_t bytes_written() const;
 
   // Killing a process is just destroying its Archive, which writes nothing. For these, destroy it first.
 

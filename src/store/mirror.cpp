@@ -29,16 +29,14 @@ struct Copy {
   ByteView value;
 };
 
-Bytes encode(const Copy& copy) {
+Bytes encode_header(std::uint64_t generation, std::size_t value_bytes) {
   Bytes bytes;
-  bytes.reserve(kEnvelopeBytes + copy.value.size());
+  bytes.reserve(kEnvelopeBytes);
   Writer writer{bytes};
   writer.bytes(as_bytes(kMagic));
-  writer.fixed(copy.version);
-  writer.fixed(copy.generation);
-  writer.fixed(static_cast<std::uint32_t>(copy.value.size()));
-  writer.bytes(copy.value);
-  writer.fixed(checksum(bytes));
+  writer.fixed(kFormatVersion);
+  writer.fixed(generation);
+  writer.fixed(static_cast<std::uint32_t>(value_bytes));
   return bytes;
 }
 
@@ -141,6 +139,7 @@ absl::Status Mirror::prepare(std::size_t value_bytes) {
   if (!prepared_.empty() && file_bytes_for(value_bytes) <= reserved_bytes_) return absl::OkStatus();
   const std::size_t size = std::max(reserved_bytes_, file_bytes_for(value_bytes));
   TALLYRUN_CHECK(size <= kFileBytesMax);
+  open_.clear();
   std::vector<std::unique_ptr<File>> files;
   for (unsigned copy = 0; copy < copies_; ++copy) {
     absl::StatusOr<std::unique_ptr<File>> file = open(copy, size);
@@ -164,7 +163,10 @@ absl::StatusOr<std::unique_ptr<File>> Mirror::open(unsigned copy, std::size_t si
   const bool is_first = reserved_bytes_ == 0;
   const absl::Status kept = is_first || *found == 0 ? (*file)->keep_in_place() : absl::OkStatus();
   if (!absl::IsFailedPrecondition(kept)) TALLYRUN_TRY(kept);
-  if (*found < size) TALLYRUN_TRY((*file)->write(*found, Bytes(size - *found)));
+  if (*found < size) {
+    held_[copy] = 0;
+    TALLYRUN_TRY((*file)->write(*found, Bytes(size - *found)));
+  }
   // The last run may have died before it synced this copy, and the other is about to be overwritten.
   if (is_first) TALLYRUN_TRY((*file)->sync());
   if (!kept.ok() && to_replace_.insert(copy).second) return open(copy, size);
@@ -173,15 +175,41 @@ absl::StatusOr<std::unique_ptr<File>> Mirror::open(unsigned copy, std::size_t si
 
 absl::Status Mirror::write(ByteView value, unsigned copies) {
   TALLYRUN_TRY(prepare(value.size()));
-  const std::vector<std::unique_ptr<File>> files = std::exchange(prepared_, {});
-  const Bytes bytes = encode({kFormatVersion, ++generation_, value});
+  value_bytes_ = value_checksum_ = 0;
+  std::ranges::fill(held_, 0);
+  absl::Status written = extend(value, copies);
+  open_.clear();
+  return written;
+}
+
+absl::Status Mirror::extend(ByteView value, unsigned copies) {
+  TALLYRUN_CHECK(value.size() - value_bytes_ <= room());
+  if (open_.empty()) {
+    TALLYRUN_TRY(prepare(value.size()));
+    open_.swap(prepared_);
+  }
+  value_checksum_ = checksum(value.subspan(std::exchange(value_bytes_, value.size())), value_checksum_);
+  const Bytes header = encode_header(++generation_, value.size());
+  Bytes trailer;
+  Writer{trailer}.fixed(combine_checksums(checksum(header), value_checksum_, value.size()));
   for (; copies > 0; --copies, oldest_ = (oldest_ + 1) % copies_)
-    TALLYRUN_TRY(write_oldest(*files[oldest_], bytes));
+    TALLYRUN_TRY(write_oldest(header, value, trailer));
   return absl::OkStatus();
 }
 
-absl::Status Mirror::write_oldest(File& file, ByteView bytes) {
-  TALLYRUN_TRY(file.write(0, bytes));
+std::size_t Mirror::room() const {
+  return reserved_bytes_ - std::min(reserved_bytes_, kEnvelopeBytes + value_bytes_);
+}
+
+// The checksum covers the header, so a copy that gets only one of the two writes is torn like any other.
+absl::Status Mirror::write_oldest(ByteView header, ByteView value, ByteView trailer) {
+  File& file = *open_[oldest_];
+  if (const std::size_t held = std::exchange(held_[oldest_], value.size()); held < kPageBytes) {
+    TALLYRUN_TRY(file.write(0, std::array{header, value, trailer}));
+  } else {
+    TALLYRUN_TRY(file.write(header.size() + held, std::array{value.subspan(held), trailer}));
+    TALLYRUN_TRY(file.write(0, header));
+  }
   if (absl::Status synced = file.sync(); !synced.ok()) {
     // No later sync would write it, so the next run must not take it for a good copy.
     file.write(0, Bytes(kMagic.size())).IgnoreError();

@@ -14,7 +14,11 @@ inline constexpr std::uint32_t kFormatVersion = 6, kFormatVersionMin = 3;
 class Mirror {
  public:
   Mirror(FileSystem& files, std::string directory, std::string name, unsigned copies)
-      : files_{files}, directory_{std::move(directory)}, name_{std::move(name)}, copies_{copies} {}
+      : files_{files},
+        directory_{std::move(directory)},
+        name_{std::move(name)},
+        copies_{copies},
+        held_(copies) {}
 
   struct Found {
     Bytes value;                            // the newest
@@ -36,11 +40,16 @@ class Mirror {
   // Replaces the oldest copies. Should all of those be damaged later, the value before comes back.
   absl::Status write(ByteView value, unsigned copies);
   absl::Status write_all(ByteView value) { return write(value, copies_); }
+  // As write, for a value that begins with the last one, whose write succeeded. It writes only what each copy
+  // lacks, and leaves the files open.
+  absl::Status extend(ByteView value, unsigned copies);
+  // By how much the last value can be extended.
+  std::size_t room() const;
 
  private:
   std::string path(unsigned copy) const { return directory_ + '/' + name_ + '.' + std::to_string(copy); }
   absl::StatusOr<std::unique_ptr<File>> open(unsigned copy, std::size_t size);
-  absl::Status write_oldest(File& file, ByteView bytes);
+  absl::Status write_oldest(ByteView header, ByteView value, ByteView trailer);
   absl::Status sync_names();
 
   FileSystem& files_;
@@ -54,7 +63,11 @@ class Mirror {
   // was copied here may need room for every write.
   std::set<unsigned> to_replace_;
   bool names_changed_ = true;
-  std::vector<std::unique_ptr<File>> prepared_;  // by copy
+  std::size_t value_bytes_ = 0;  // of the last write
+  std::uint32_t value_checksum_ = 0;
+  // These by copy.
+  std::vector<std::size_t> held_;  // of the last value
+  std::vector<std::unique_ptr<File>> prepared_, open_;
 };
 
 }  // namespace tallyrun::store

@@ -165,7 +165,10 @@ class Trial {
   }
 
   void compact() {
-    disk_.set_capacity(disk_.used_bytes() + random_.below(3000));
+    const std::uint64_t room = random_.below(3000);
+    archive_->set_pinned({member_at(room % streams_.size())});
+    if (room % 2 == 0) archive_->compact(room).IgnoreError();
+    disk_.set_capacity(disk_.used_bytes() + room);
     archive_->compact(random_.below(3000)).IgnoreError();
     disk_.set_capacity(1 << 30);
   }

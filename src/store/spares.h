@@ -16,6 +16,8 @@ namespace tallyrun::store {
 // Any thread may call.
 class Spares {
  public:
+  static constexpr std::string_view kSuffix = ".spare";
+
   // `slice_bytes`: about how much is freed at once.
   Spares(FileSystem& files, std::string directory, std::uint64_t slice_bytes)
       : files_{files}, directory_{std::move(directory)}, slice_bytes_{slice_bytes} {}
@@ -32,8 +34,6 @@ class Spares {
   absl::Status take(std::uint64_t number);
 
  private:
-  static constexpr std::string_view kSuffix = ".spare";
-
   struct Step {
     std::vector<SizedSegment> to_keep;
     std::vector<std::string> to_remove;

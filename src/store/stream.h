@@ -17,9 +17,10 @@ struct Owner {
 
 // Damage does not change an extent: it is what the store has taken on, not what it can read just now.
 struct Extent {
-  ledger::Tip begin;    // all before is trimmed
-  ledger::Tip durable;  // all before survives a power loss
-  ledger::Tip end;      // where the next block goes
+  ledger::Tip begin;     // all before is trimmed
+  ledger::Tip durable;   // all before survives a power loss
+  ledger::Tip end;       // where the next block goes
+  Offset untrimmed = 0;  // since it was opened, the store has taken back trims up to here
 
   std::uint64_t bytes() const { return end.offset - begin.offset; }
 };

@@ -41,8 +41,6 @@ class Carrier {
   virtual void seek(MemberId origin, Offset offset, Instant now) = 0;
   // Stops gathering a stream until the next seek. What was accepted is still served.
   virtual void suspend(MemberId origin) = 0;
-  // As suspend, but keeps the candidates up to `end`, which may still be accepted.
-  virtual void suspend_after(MemberId origin, Offset end, Instant now) = 0;
   // The stream is verified and readable up to `end`. Until then its bytes count as memory here, so a
   // slow disk or CPU turns into a smaller downlink.
   virtual void accept(MemberId origin, Offset end, Instant now) = 0;

@@ -69,7 +69,7 @@ TEST_F(Access, WithoutTlsServesNoOtherUserOfTheMachine) {
     return shell(fmt::format("setpriv --reuid 65534 --regid 65534 --clear-groups /dev/fd/9 {} --node {} 9<{}",
                              arguments, member(0).config.api_listen, TALLYRUN_PROGRAM));
   };
-  for (const char* arguments : {"tail --count 1", "waive node0", "consumer remove ledger"}) {
+  for (const char* arguments : {"tail --count 1", "declare-current", "consumer remove ledger"}) {
     const Ran ran = as_nobody(arguments);
     EXPECT_NE(ran.exit_code, 0) << arguments;
     EXPECT_THAT(ran.output, testing::HasSubstr("add user 65534 to group")) << arguments;
@@ -151,7 +151,7 @@ TEST_F(Access, EachRoleOpensItsOwnCallsAndNoOthers) {
                                                    {"Cuts/ReadCut", "reader"},
                                                    {"Cuts/Prove", "reader"},
                                                    {"Delivery/RemoveConsumer", "operator"},
-                                                   {"Operation/WaiveMembers", "operator"},
+                                                   {"Operation/DeclareCurrent", "operator"},
                                                    {"Operation/ApplyRoster", "operator"},
                                                    {"Operation/GetRoster", "operator"},
                                                    {"Operation/GetCheckpoint", "operator"},

@@ -213,6 +213,7 @@ TEST_F(Client, CallsABatchInDoubtUnknownWhateverEndsIt) {
   must(sender->save("first"));
   const std::string name = must(client(0).describe()).producers(0).name();
   ASSERT_EQ(network_->edit_roster({"revoke-producer", "node0", name}).exit_code, 0);
+  network_->commit_roster();  // or the node may save the batch before the voters have agreed
   process(0).signal(SIGSTOP);
   ASSERT_EQ(::waitpid(process(0).id(), nullptr, WUNTRACED), process(0).id());
   std::promise<absl::Status> answer;

@@ -101,7 +101,8 @@ TEST_F(Command, TailReportsAStreamsFaultGoesOnWithTheOthersAndFails) {
   start_network(2);
   ASSERT_EQ(command(0, "submit one --wait all").exit_code, 0);
   ASSERT_EQ(command(1, "submit other --wait all").exit_code, 0);
-  ASSERT_EQ(client(1).commit("astray", {{{member(0).id, {.next = 2, .hash = {1}}}}}), absl::OkStatus());
+  // A false position after a recent batch would be refused here already.
+  ASSERT_EQ(client(1).commit("astray", {{{member(0).id, {.next = 1, .hash = {1}}}}}), absl::OkStatus());
   const Ran ran = command(1, "tail --json --count 1 --consumer astray");
   EXPECT_THAT(ran.output, HasSubstr(R"("fault":"other_history")"));
   EXPECT_THAT(ran.output, HasSubstr("FAULT in the stream of node0"));
@@ -137,7 +138,7 @@ TEST_F(Command, StatusNamesASilentMemberAndARefusal) {
   EXPECT_THAT(command(2, "status").output, HasSubstr("no node answers"));
 }
 
-TEST_F(Command, WaivingDoesNotLetAWipedNodeGoOnWithoutAnAbsentMember) {
+TEST_F(Command, NoDeclarationLetsAWipedNodeCountItselfAsCurrent) {
   start_network(3);
   ASSERT_EQ(command(0, "submit before --wait all").exit_code, 0);
   kill(0);
@@ -149,8 +150,9 @@ TEST_F(Command, WaivingDoesNotLetAWipedNodeGoOnWithoutAnAbsentMember) {
     const v1::NodeStatus status = client(0).status().value_or(v1::NodeStatus{});
     return status.waiting_for_size() == 1 && status.waiting_for(0) == index_of(member(2).id);
   }));
-  EXPECT_THAT(command(0, "waive nobody").output, HasSubstr("no member nobody"));
-  EXPECT_THAT(command(0, "waive node2").output, HasSubstr("nobody was waived"));
+  EXPECT_EQ(command(0, "declare-current").exit_code, 1);
+  EXPECT_TRUE(absl::IsFailedPrecondition(client(0).declare_current()));
+  EXPECT_NE(command(0, "submit meanwhile --timeout 2").exit_code, 0);
   start(2);
   EXPECT_THAT(command(0, "submit after").output, HasSubstr("saved as batch 2 "));
 }

@@ -45,12 +45,14 @@ TEST_F(Delivery, WithThreadsGivesALongHistoryOfLargeBatchesInOrderAndThenGoesOn)
   EXPECT_THAT(read_payloads(subscriber, 1), ElementsAre("later"));
 }
 
-TEST_F(Delivery, FromTheOldestBatchDoesNotWaitForAnAbsentMember) {
-  start_network(3, [](node::Config& config) { config.restart_needs_everyone = true; });
+TEST_F(Delivery, FromTheOldestBatchDoesNotWaitForAQuorum) {
+  start_network(4);
   save(1, {"b1"});
   ASSERT_THAT(read(0, {}, 1), ElementsAre("b1"));
+  ASSERT_THAT(read(1, {}, 1), ElementsAre("b1"));
   kill(2);
-  kill(0);
+  kill(3);
+  network_->stop(0, SIGTERM);
   start(0);
   ASSERT_TRUE(eventually([&] { return client(0).status().ok(); }));
   EXPECT_THAT(command(0, "tail --count 1").output, testing::HasSubstr("b1"));

@@ -127,7 +127,7 @@ TEST_F(Flood, OfCancelledCallsOfEveryKindTakesNoMemory) {
                                       "/tallyrun.v1.Delivery/Commit",
                                       "/tallyrun.v1.Delivery/ListConsumers",
                                       "/tallyrun.v1.Delivery/RemoveConsumer",
-                                      "/tallyrun.v1.Operation/WaiveMembers",
+                                      "/tallyrun.v1.Operation/DeclareCurrent",
                                       "/tallyrun.v1.Operation/ApplyRoster",
                                       "/tallyrun.v1.Operation/GetRoster",
                                       "/tallyrun.v1.Operation/GetCheckpoint",

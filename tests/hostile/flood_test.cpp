@@ -83,17 +83,12 @@ class HostileFlood : public testing::Test {
   void endure_any(const std::string& kind, const std::function<void(Arbitrary&)>& attack) {
     Arbitrary arbitrary;
     endure(kind, kManyFrames, [&] {
-      const auto& [stream_ends, note, request, question] = rogue->heard();
-      const std::uint64_t incarnation = note.claim ? note.claim->incarnation : 0;
-      arbitrary.true_figures = {incarnation, note.promised, note.roster_version};
-      std::ranges::copy(stream_ends, std::back_inserter(arbitrary.true_figures));
+      const Rogue::Heard& heard = rogue->heard();
+      arbitrary.true_figures = {heard.note.pulse.epoch, heard.note.pulse.counter, heard.note.echo.epoch,
+                                heard.note.roster_version};
+      std::ranges::copy(heard.stream_ends, std::back_inserter(arbitrary.true_figures));
       for (int count = 0; count < 100; ++count) attack(arbitrary);
     });
-  }
-
-  void sign(custody::Attestation& attestation) const {
-    const node::Identity& self = rogue->identity();
-    attestation.signature = self.keys.front().sign(attestation.digest(self.roster->network, self.self));
   }
 
   bool keeps_to_its_memory() { return peak_memory() < kMemoryBytes || !kJudgesMemory; }
@@ -149,7 +144,6 @@ TEST_F(HostileFlood, OfHeartbeatsAndNotes) {
       auto note = arbitrary.draw<custody::Note>();
       if (!restarts) heartbeat.run = 0;
       note.consumed = std::min(note.consumed, note.held.next);
-      if (note.attestation) sign(*note.attestation);
       rogue->send(heartbeat, note);
     });
   }
@@ -207,18 +201,20 @@ TEST_F(HostileFlood, OfStartsAndFalseAnswers) {
       [&] {
         quorum::Question question = rogue->heard().question;
         const std::vector<std::uint64_t> boasts(question.streams, UINT64_MAX - ++start.epoch);
-        quorum::Promise promise{{{.height = boasts.front()}}};
+        quorum::Promise promise{{boasts.front(), boasts.front()}};
         promise.signature = key.sign(promise.digest(id, question.prepare, question.configuration));
-        rogue->send(custody::Message{quorum::Answer{question.round,
-                                                    start.epoch,
-                                                    0,
-                                                    {UINT32_MAX, true},
-                                                    promise,
-                                                    {},
-                                                    boasts,
-                                                    std::vector(boasts.size(), quorum::Standing::kCurrent),
-                                                    std::vector<quorum::Mac>(boasts.size()),
-                                                    boasts}});
+        rogue->send(
+            custody::Message{quorum::Answer{question.round,
+                                            start.epoch,
+                                            0,
+                                            {UINT32_MAX, true},
+                                            promise,
+                                            ledger::Tip{.offset = boasts.front(), .height = boasts.front()},
+                                            {},
+                                            boasts,
+                                            std::vector(boasts.size(), quorum::Standing::kCurrent),
+                                            std::vector<quorum::Mac>(boasts.size()),
+                                            boasts}});
         start.signature = key.sign(start.digest(id));
         question.prepare = start;
         question.wants_promise = question.wants_hashes = true;
@@ -289,7 +285,7 @@ TEST_F(HostileFlood, OfSmallQuestionsAboutLargeBlocks) {
   });
 }
 
-TEST_F(HostileFlood, OfBlocksThatAreVoidedWhileTheyAreChecked) {
+TEST_F(HostileFlood, OfBlocksThatAreSupersededWhileTheyAreChecked) {
   const node::Identity& self = rogue->identity();
   const ledger::SigningKey key = ledger::read_key_file(network.member(index_of(kRogue)).producer_key).value();
   const ledger::Batch empty{.producer = self.roster->find(kRogue)->producers.front().id};
@@ -297,13 +293,14 @@ TEST_F(HostileFlood, OfBlocksThatAreVoidedWhileTheyAreChecked) {
   // Every signature is checked before it is seen to follow nothing.
   const ledger::HashedBlock block = seal_block({self.roster->network, kRogue, 1}, {.height = 1}, batches,
                                                self.keys.front(), {self.roster->version});
-  ledger::Incarnation incarnation = 0;
+  quorum::Prepare start{kRogue};
   endure("blocks", kBulk, [&] {
     rogue->send_bytes(Leg::kFanOut, kRogue, 0, block.bytes.view());
     rogue->flush();
     std::this_thread::sleep_for(10ms);  // for its check to begin
-    rogue->note.claim = custody::Claim{++incarnation};
-    sign(rogue->note.attestation.emplace(custody::Attestation{incarnation, 1}));
+    rogue->note.pulse = {++start.epoch, 1};
+    start.signature = self.keys.front().sign(start.digest(self.roster->network));
+    rogue->send(custody::Message{quorum::Prepares{{start}}});
     rogue->send({}, rogue->note);
     rogue->flush();
     std::this_thread::sleep_for(10ms);  // for its stream to begin again
@@ -322,6 +319,17 @@ TEST_F(HostileFlood, OfFragmentsOfARosterThatNeverEnds) {
     for (std::size_t from = 0; from + part.size() < kRosterBytes; from += part.size())
       rogue->send(custody::Fragment{{}, rogue->note.roster_version, kRosterBytes, from, part});
   });
+}
+
+TEST_F(HostileFlood, OfTheLargestParcelsOfFalseOrphans) {
+  Bytes parcel(16 << 20);
+  endure(
+      "orphans", kBulk,
+      [&] {
+        ++parcel.back();
+        rogue->hand_back(parcel);
+      },
+      [&] { return network.log(index_of(kVictim)).find("node3 has handed back") != std::string::npos; });
 }
 
 TEST_F(HostileFlood, FromAnOutsiderIsNeverHeard) {

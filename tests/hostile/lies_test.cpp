@@ -4,7 +4,9 @@
 
 #include <csignal>
 
+#include "base/struct_codec.h"
 #include "clients/cpp/producer.h"
+#include "ledger/validity.h"
 #include "quorum/configuration.h"
 #include "quorum/vote.h"
 #include "tests/hostile/rogue.h"
@@ -57,6 +59,42 @@ class HostileLies : public testing::Test {
     rogue->flush();
   }
 
+  ledger::SigningKey key_of(std::size_t member) const {
+    return node::load_identity(network.member(member).config).value().keys.front();
+  }
+
+  // With one batch that the origin's producer has truly signed.
+  ledger::HashedBlock first_block_of(std::size_t origin, const ledger::SigningKey& key,
+                                     ledger::Stamp stamp = {}) const {
+    const ledger::Roster& roster = *rogue->identity().roster;
+    const ledger::Batch batch{
+        roster.members[origin].producers.front().id, 1, {}, Slice::adopt(std::string{"paid"})};
+    const std::array batches{sign_batch(roster.network, member_at(origin), batch,
+                                        ledger::read_key_file(network.member(origin).producer_key).value())};
+    ledger::StreamState state{roster.version};
+    state.numbers.add(number_of(batch));
+    return seal_block({roster.network, member_at(origin), 1, stamp}, {}, batches, key, state.terms());
+  }
+
+  // That the rogue's second epoch begins its stream anew. All but the victim promise, with the keys of these.
+  quorum::EpochProof proof_by(const std::array<std::size_t, 3>& signers) const {
+    const ledger::Roster& roster = *rogue->identity().roster;
+    quorum::EpochProof proof{member_at(kRogue), 2, 0, rogue->heard().question.configuration};
+    proof.signature = key_of(kRogue).sign(proof.digest(roster.network));
+    for (const std::size_t signer : signers) {
+      quorum::Promise promise;
+      promise.signature = key_of(signer).sign(
+          promise.digest(roster.network, {proof.origin, proof.epoch}, proof.configuration));
+      proof.promises.emplace(member_at(proof.promises.size() + 1), promise);
+    }
+    return proof;
+  }
+  v1::MemberStatus rogues_stream() const { return network.api(kVictim).status().value().members(kRogue); }
+  void send(const ledger::HashedBlock& block) {
+    rogue->send_bytes(multicast::Leg::kFanOut, member_at(kRogue), 0, block.bytes.view());
+    rogue->flush();
+  }
+
   Network network{kRogue + 1};
   std::optional<Rogue> rogue;
 };
@@ -91,6 +129,45 @@ TEST_F(HostileLies, InReleasesEraseNothingThatAnotherMembersConsumerHolds) {
   EXPECT_EQ(stream().first_sequence(), 1);
   ASSERT_EQ(network.api(kBystander).remove_consumer("books"), absl::OkStatus());
   EXPECT_TRUE(eventually([&] { return stream().first_sequence() == 2; }));
+}
+
+TEST_F(HostileLies, InOrphansSaveOnlyWhatTheirOriginHasSignedAndThatOnce) {
+  const auto is_set_aside = [&](const ledger::HashedBlock& block) {
+    const ByteView parcel = block.bytes.view();
+    EXPECT_TRUE(eventually([&] {
+      return rogue->hand_back(parcel), rogue->heard().orphan_verdict.parcel == ledger::sha256(parcel);
+    }));
+    return rogue->heard().orphan_verdict.is_set_aside;
+  };
+  EXPECT_TRUE(is_set_aside(first_block_of(kVictim, key_of(kRogue))));
+  EXPECT_TRUE(is_set_aside(first_block_of(kBystander, key_of(kBystander))));
+  EXPECT_EQ(victims_stream().tip().next_sequence(), 1);
+
+  EXPECT_FALSE(is_set_aside(first_block_of(kVictim, key_of(kVictim))));
+  EXPECT_EQ(victims_stream().next_committed(), 2);
+  EXPECT_FALSE(
+      is_set_aside(first_block_of(kVictim, key_of(kVictim), ledger::Stamp{}.next(ledger::wall_time(1)))));
+  EXPECT_EQ(victims_stream().tip().next_sequence(), 2);
+}
+
+TEST_F(HostileLies, InAnEpochBlockMakeNobodyDropABlock) {
+  ASSERT_TRUE(eventually([&] { return rogue->flush(), rogue->heard().question.streams > 0; }));
+  network.stop(kSpare, SIGKILL);  // so that the block cannot commit
+  const ledger::HashedBlock block = first_block_of(kRogue, key_of(kRogue));
+  ASSERT_TRUE(eventually([&] { return send(block), rogue->heard().branch_query.has_value(); }));
+  network.stop(kBystander, SIGKILL);  // or it would supply the block again
+  const auto holds_it_after = [&](const quorum::EpochProof& proof) {
+    const ledger::Author author{rogue->identity().roster->network, proof.origin, proof.epoch};
+    send(seal_block(author, {}, {}, key_of(kRogue), ledger::StreamState{}.terms(), encode_struct(proof)));
+    rogue->send(custody::BranchReply{*rogue->heard().branch_query, UINT64_MAX, true, proof, 3});
+    rogue->flush();
+    return rogues_stream().tip().hash() == as_text(block.hash);
+  };
+  const quorum::EpochProof forged = proof_by({kBystander, kRogue, kRogue}),
+                           sound = proof_by({kBystander, kSpare, kRogue});
+  for (int lies = 0; lies < 200; ++lies) ASSERT_TRUE(holds_it_after(forged));
+  EXPECT_TRUE(eventually([&] { return !holds_it_after(sound) && rogue->heard().orphan_offer; }));
+  EXPECT_EQ(rogue->heard().orphan_offer, custody::OrphanOffer{ledger::sha256(block.bytes.view())});
 }
 
 }  // namespace

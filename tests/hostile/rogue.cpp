@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "net/probe.h"
+#include "streams/carrier.h"
 
 namespace tallyrun::tests {
 namespace {
@@ -63,6 +64,17 @@ void Rogue::send_bytes(multicast::Leg leg, MemberId origin, Offset offset, ByteV
     const ByteView part = bytes.subspan(at, std::min(kChunkBytes, bytes.size() - at));
     send(multicast::Chunk{leg, origin, offset + at, part, first_hops_++});
   }
+}
+
+void Rogue::hand_back(ByteView parcel) {
+  constexpr std::size_t kFragmentBytes = streams::kMessageBytesMax - 40;
+  send(custody::OrphanOffer{ledger::sha256(parcel)});
+  const auto request = std::exchange(heard_.fragment_request, std::nullopt);
+  for (std::size_t from = 0; request && from < parcel.size(); from += kFragmentBytes) {
+    const ByteView part = parcel.subspan(from, std::min(kFragmentBytes, parcel.size() - from));
+    send(custody::Fragment{request->subject, 1, parcel.size(), from, {part.begin(), part.end()}});
+  }
+  flush();
 }
 
 void Rogue::flush() {
@@ -132,6 +144,10 @@ void Rogue::on_message(const ControlMessage& message) {
     if (const auto* request = std::get_if<custody::FragmentRequest>(&parsed))
       heard_.fragment_request = *request;
     if (const auto* question = std::get_if<quorum::Question>(&parsed)) heard_.question = *question;
+    if (const auto* query = std::get_if<custody::BranchQuery>(&parsed); query != nullptr && query->epoch > 0)
+      heard_.branch_query = *query;
+    if (const auto* offer = std::get_if<custody::OrphanOffer>(&parsed)) heard_.orphan_offer = *offer;
+    if (const auto* verdict = std::get_if<custody::OrphanVerdict>(&parsed)) heard_.orphan_verdict = *verdict;
     return;
   }
   if (message.kind == ControlMessage::Kind::kVotes) return;

@@ -20,6 +20,9 @@ class Rogue {
     custody::Note note;
     std::optional<custody::FragmentRequest> fragment_request;
     quorum::Question question;
+    std::optional<custody::BranchQuery> branch_query;  // that wants a proof
+    std::optional<custody::OrphanOffer> orphan_offer;
+    custody::OrphanVerdict orphan_verdict;
   };
 
   Rogue(const Network& network, std::size_t self, std::size_t victim);
@@ -34,6 +37,8 @@ class Rogue {
   void send(const custody::Message& message);
   void send(multicast::Heartbeat heartbeat, const custody::Note& note);
   void send_bytes(multicast::Leg leg, MemberId origin, Offset offset, ByteView bytes);
+  // Offers the parcel, and answers the last request for it.
+  void hand_back(ByteView parcel);
   void flush();
 
   Bytes seal(ByteView plaintext);

@@ -103,6 +103,7 @@ class Auditing(unittest.TestCase):
             keys = self.roster.parent.glob("governors/*.key")
             run(PROGRAM, "roster", "sign", "--yes", "--key", *keys, cwd=self.roster.parent)
             run(PROGRAM, "roster", "apply", *at_first, cwd=self.roster.parent)
+            eventually(lambda: not tallyrun.Node(self.members[0].address).status().former_members[0].frozen)
         run(*self.archiver, "--once")
         self.assertEqual(self.replay(), "a\nb\n")
 

@@ -1,5 +1,6 @@
 """Committed reading, certificates and cuts on real nodes, through the Python client and the command."""
 
+import contextlib
 import hashlib
 import itertools
 import os
@@ -14,9 +15,9 @@ from tallyrun.v1.certificate_pb2 import Certificate
 
 
 def save(member, *payloads, level="committed"):
-    with Producer(member.node, member.key, patience=PATIENCE) as producer:
+    with contextlib.closing(Producer(member.node, member.key, patience=PATIENCE)) as producer:  # awaits no commit
         futures = [producer.submit(payload) for payload in payloads]
-    receipts = [future.result() for future in futures]
+        receipts = [future.result() for future in futures]
     member.node.wait_for(receipts, level)
     return receipts
 
@@ -74,7 +75,7 @@ class Committing(CutTest):
         members = start(lay_out(self, 5))
         origin, peer = members[:2]
         save(origin, b"first")
-        committed = self.subscriber(peer, mode="committed", consumer="ledger")
+        committed = self.subscriber(peer, consumer="ledger")
         self.assertEqual([batch.payload for batch in next(committed)], [b"first"])
         peer.node.commit("ledger", committed.cursor)
         for member in members[3:]:
@@ -90,8 +91,12 @@ class Committing(CutTest):
         with Node(origin.address, timeout=0.5) as hasty:
             self.assert_fails("deadline_exceeded", "", hasty.wait_for, receipt, "committed")
             self.assert_fails("deadline_exceeded", "", hasty.certify, receipt)
-        tail = [PROGRAM, "tail", "--config", peer.config, "--committed", "--consumer", "ledger", "--raw", "-n", 1]
+        tail = [PROGRAM, "tail", "--config", peer.config, "--consumer", "ledger", "--raw", "-n", 1]
         self.assertNotIn("second", run("timeout", 2, *tail, expect=124))
+        self.assertIn("second", run(PROGRAM, "tail", "--config", peer.config, "--tentative", "--raw", "-n", 2))
+        told = self.subscriber(peer, cursor=committed.cursor, on_wait=lambda why: "no quorum" in why and told.close())
+        self.assertEqual(list(told), [])
+        self.assertIn("takes 4 of the 5 voters", told.waiting)
 
         members[3].start()
         self.assertEqual([batch.payload for batch in next(committed)], [b"second"])

@@ -42,9 +42,10 @@ class WithANetwork(unittest.TestCase):
 
     def enact(self, *keys):
         self.command("roster", "sign", "--yes", "--key", *keys)
-        self.command("roster", "apply", "--offline")
+        self.command("roster", "apply", "--config", self.member.config)
 
     def install(self, governor, governors_half, producers_half):
+        start([self.member])
         self.command("roster", "set-governors", "--governor", f"only={governors_half}")
         self.enact(*(f"governors/{name}.key" for name in "abc"))
         self.command("roster", "add-producer", "node0", "new", "--key", producers_half)
@@ -62,6 +63,7 @@ class Pem(WithANetwork):
         self.install("governor", "governor.pub", "producer.pub")
         self.command("roster", "set", "node0", "--key", "member.pub")
         self.enact("node0/member.key", "governor")
+        self.member.stop()
         (self.folder / "member").replace(self.member.home / "member.key")
         start([self.member])
         self.command("submit", "--config", self.member.config, "--key", "producer", "one")
@@ -107,7 +109,6 @@ class Token(WithANetwork):
 
     def start_with_keys_on_the_token(self):
         self.install(self.uri("ada"), *(self.command("keygen", self.uri(name)) for name in ("ada", "ledger")))
-        start([self.member])
 
     def test_a_governor_signs_only_one_successor(self):
         self.start_with_keys_on_the_token()

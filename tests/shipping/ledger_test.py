@@ -135,8 +135,8 @@ class ExampleLedger(unittest.TestCase):
         reader.stop()
         shutil.rmtree(reader.home / "data")
         start([reader])
-        eventually(lambda: consumers_at(reader), "the stand-in")
-        run(PROGRAM, "consumer", "remove", "(lost)", "--config", reader.config)
+        eventually(lambda: consumers_at(reader), "the voters to name the ledger")
+        run(PROGRAM, "consumer", "remove", consumers_at(reader)[0].name, "--config", reader.config)
         producer.submit(b"alice 1/bob 2").result(PATIENCE)
         eventually(lambda: origin.node.status().members[0].first_sequence == 3, "trimming")
 
@@ -166,6 +166,7 @@ class ExampleLedger(unittest.TestCase):
         shutil.rmtree(reader.home / "data")
         start([reader])
         run(*pay_one)
+        eventually(lambda: reader.node.status().members[0].next_committed == 3, "its commit")
         origin.stop()
         eventually(lambda: not reader.node.status().ready, "the lease to end")
         ledger.start()

@@ -53,6 +53,14 @@ class Process:
             self._process = subprocess.Popen(self._command, stdout=log, stderr=log)
 
     @property
+    def program(self):
+        return self._command[0]
+
+    @program.setter
+    def program(self, path):
+        self._command = (path, *self._command[1:])
+
+    @property
     def id(self) -> int:
         return self._process.pid
 

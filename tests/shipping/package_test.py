@@ -88,7 +88,8 @@ class Packages(unittest.TestCase):
         scripts = (self.root / "var/lib/dpkg/info").glob("*tallyrun*inst")
         commands = re.sub(r"(?m)^#.*", "", "".join(script.read_text() for script in scripts))
         self.assertEqual(re.findall(r"\b(?:systemctl|service|deb-systemd-\w+|invoke-rc.d) .*", commands), ["systemctl daemon-reload"])
-        self.assertEqual([file for file in self.root.glob("**/systemd/**/*") if not file.is_dir()], [self.unit])
+        units = {self.unit, self.unit.with_name("tallyrun-port.service")}
+        self.assertEqual({file for file in self.root.glob("**/systemd/**/*") if not file.is_dir()}, units)
 
     def test_a_purge_keeps_keys_and_data(self):
         root = scratch(self)
@@ -100,9 +101,10 @@ class Packages(unittest.TestCase):
         self.assertEqual([file.exists() for file in (*precious, root / "usr/bin/tallyrun")], [True, True, False])
 
     def test_systemd_finds_the_unit_sound_and_hardened(self):
-        unit = scratch(self) / self.unit.name
-        unit.write_text(self.unit.read_text().replace("=/usr/bin/", f"={self.root}/usr/bin/"))
-        self.assertEqual(run("systemd-analyze", "verify", "--man=no", "--recursive-errors=no", unit), "")
+        for installed in self.unit.parent.iterdir():
+            unit = scratch(self) / installed.name
+            unit.write_text(installed.read_text().replace("=/usr/bin/", f"={self.root}/usr/bin/"))
+            self.assertEqual(run("systemd-analyze", "verify", "--man=no", "--recursive-errors=no", unit), "")
         # Of 100. What is left is mostly that a network service uses the network.
         run("systemd-analyze", "security", "--offline=yes", "--threshold=15", self.unit)
 
@@ -121,7 +123,11 @@ class Packages(unittest.TestCase):
         run(self.program, "roster", "add", "--amend", home / "entry.toml", cwd=peer.home.parent)
         governors = "governors/a.key", "governors/b.key"
         run(self.program, "roster", "sign", "--yes", "--key", *governors, cwd=peer.home.parent)
-        run(self.program, "roster", "apply", "--offline", cwd=peer.home.parent)
+        for founder in (spare, peer):
+            founder.start()
+        peer.wait_until_ready()
+        run(self.program, "roster", "apply", "--config", peer.config, cwd=peer.home.parent)
+        spare.stop()
         run(self.program, "member", "format", "--config", config, "--roster", peer.home.parent / "roster.toml")
 
         (command,) = self.unit_values("ExecStart")
@@ -132,7 +138,6 @@ class Packages(unittest.TestCase):
         tracer = "env", f"RUNTIME_DIRECTORY={runtime}", "strace", "--daemonize", "-f", "-qq", "-o", trace
         node = Process(self, trace.with_name("log"), *tracer, *command)
         node.start()
-        peer.start()
         run(self.program, "status", "--config", config, "--wait", PATIENCE)
         node.send(signal.SIGHUP)
         run(self.program, "submit", "--config", config, "--key", key, "--wait", "all", "installed")

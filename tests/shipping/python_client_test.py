@@ -221,7 +221,7 @@ class Saving(ClientTest):
         origin.node.wait_for([second, first], "all")
         lost = Receipt(origin=first.origin, incarnation=first.incarnation, sequence=2, digest=bytes(32))
         third = producer.submit(b"third").result(PATIENCE)
-        with self.assertRaisesRegex(Error, "not_found"):
+        with self.assertRaisesRegex(Error, "failed_precondition"):
             origin.node.wait_for([first, lost, second, third], "all")
 
     def test_a_kept_number_makes_a_repeat_by_another_process_harmless(self):

@@ -67,7 +67,7 @@ class Resubmit(unittest.TestCase):
         aside = (origin.home / "data/origin").rename(origin.home / "aside")
         start(members)
         with Producer(origin.node, origin.key) as producer:
-            producer.submit(b"too early").result()
+            producer.submit(b"too early", sequence=1).result()
         resubmit = [PROGRAM, "resubmit", aside, "--config", origin.config]
         self.assertIn("batch 1 is refused", run(*resubmit, expect=1))
 

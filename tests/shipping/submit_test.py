@@ -1,6 +1,7 @@
 """`tallyrun submit` saves what it is given, and says truly what became of it."""
 
 import fcntl
+import itertools
 import os
 import shutil
 import signal
@@ -146,7 +147,7 @@ class Outcome(SubmitTest):
         self.assertEqual(self.end(holder), 0)
         self.assertEqual(self.stream_of(member), ["first"])
 
-    def test_waiting_notices_batches_that_went_with_the_disk(self):
+    def test_batches_that_went_with_the_disk_are_sent_again(self):
         members = origin, peer = start(lay_out(self, 2))
         process = self.begin(self.command(origin, "--lines", "--wait", "all"))
         self.save(process, "first")
@@ -158,7 +159,8 @@ class Outcome(SubmitTest):
         start(members)
         self.save(process, "kept")
         self.save(process, "kept too")
-        self.assertEqual(self.end(process), UNKNOWN)
+        self.assertEqual(self.end(process), 0)
+        self.assertEqual(self.stream_of(origin), ["first", "lost", "kept", "kept too"])
 
     def test_waiting_outlasts_a_restart(self):
         origin, _, late = start(lay_out(self, 3))
@@ -227,20 +229,30 @@ class Outcome(SubmitTest):
 
 
 @unittest.skipUnless(os.geteuid() == 0, "needs a second user")
-class KnownIssueOfABorrowedPort(SubmitTest):
+class AHeldPort(SubmitTest):
     LISTEN = """import socket, sys
-server = socket.create_server(("127.0.0.1", int(sys.argv[1])))
-print("listening", flush=True)
-print(len(server.accept()[0].recv(1)))"""
+host, port = sys.argv[1], int(sys.argv[2])
+options = {"family": socket.AF_INET6, "dualstack_ipv6": True} if ":" in host else {}
+socket.create_server((host, port), reuse_port=sys.argv[3] == "shared", **options)"""
 
-    @unittest.expectedFailure
-    def test_a_client_tells_another_user_nothing(self):
+    def check_no_other_user_can_listen(self, port):
+        for host, how in itertools.product(["127.0.0.2", "0.0.0.0", "::", "::ffff:127.0.0.2"], ["shared", "alone"]):
+            said = run("/usr/bin/python3", "-Ic", self.LISTEN, host, port, how, user=65534, expect=1)
+            self.assertIn("Address already in use", said)
+
+    def test_is_only_for_the_node(self):
         (member,) = lay_out(self, 1)
+        # On 127.0.0.1, `init` has reserved the port with a lingering connection.
         port = member.address.rpartition(":")[2]
-        stranger = self.begin(["/usr/bin/python3", "-Ic", self.LISTEN, port], user=65534)
-        stranger.stdout.readline()
-        self.begin(self.command(member, "pay"))
-        self.assertEqual(stranger.stdout.readline(), "0\n")
+        member.config.write_text(member.config.read_text().replace(member.address, f"127.0.0.2:{port}"))
+        self.assertIn("Holding", self.begin([PROGRAM, "hold-port", "--config", member.config]).stdout.readline())
+        self.check_no_other_user_can_listen(port)
+        for ending in (signal.SIGKILL, signal.SIGTERM):
+            member.start()
+            run(PROGRAM, "status", "--config", member.config, "--wait", PATIENCE)
+            run(*self.command(member, "pay"))
+            member.stop(ending)
+            self.check_no_other_user_can_listen(port)
 
 
 if __name__ == "__main__":

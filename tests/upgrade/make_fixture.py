@@ -56,6 +56,12 @@ def retire_a_key(network: Network) -> None:
     govern(network, "retire-keys", "node1", "--config", "node0/node.toml")
 
 
+def revoke_producers(network: Network) -> None:
+    for node in ("node1", "node2"):
+        govern(network, "revoke-producer", node, "producer")
+    govern(network, "ratify", "node2", "producer", "--config", "node0/node.toml")
+
+
 def tear_tails(data: Path) -> None:
     """As a loss of power leaves them: after the last whole record comes the beginning of another."""
     for store in ("origin", "replicas"):
@@ -72,6 +78,7 @@ def main() -> None:
     parser.add_argument("program", type=Path, help="that release's tallyrun")
     parser.add_argument("fixture", type=Path, help="the .tar.gz to write")
     parser.add_argument("--retire-a-key", action="store_true")
+    parser.add_argument("--revoke-producers", action="store_true", help="and ratify one, as 0.1 could")
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as folder, Network(options.program.resolve(), Path(folder)) as network:
         home = network.folder
@@ -80,6 +87,8 @@ def main() -> None:
         (home / "expected.json").write_text(json.dumps(write_history(network), indent=1))
         if options.retire_a_key:
             retire_a_key(network)
+        if options.revoke_producers:
+            revoke_producers(network)
         network.stop("node2", number=signal.SIGKILL)
         network.stop(*network.nodes)
         tear_tails(home / "node2/data")

@@ -4,6 +4,7 @@ import itertools
 import json
 import os
 import random
+import shutil
 import signal
 import subprocess
 import tempfile
@@ -134,8 +135,36 @@ class Format5(OpensWhole, Unpacked):
     fixture = "a2d779ac"
 
 
+class Format5WithRevokedProducers(Unpacked):
+    fixture = "a2d779ac-revoked"
+
+    def test_the_voters_set_boundaries_and_a_wiped_member_gets_every_batch(self):
+        network, batches = self.network, self.expected["batches"]
+        network.start(*STAYERS)
+        for node in STAYERS:
+            self.assertEqual(in_order(network.ask(node, "tail", "--count", len(batches))), in_order(batches))
+        network.stop("node0")
+        shutil.rmtree(network.folder / "node0/data")
+        network.start("node0")
+        self.assertEqual(in_order(network.ask("node0", "tail", "--count", len(batches))), in_order(batches))
+        self.assertNotEqual(network.attempt("submit", "too late", "--config", "node2/node.toml").returncode, 0)
+
+
 class Format3(OpensWhole, Unpacked):
     fixture = "88358b7"
+
+
+class ADiskLostInTheUpgrade(Unpacked):
+    fixture = "a2d779ac"
+
+    def test_its_consumer_is_remembered_and_does_not_read_again(self):
+        shutil.rmtree(self.network.folder / "node0/data")
+        self.network.start(*STAYERS)
+        eventually(lambda: len(self.network.ask("node0", "consumer", "list")) == 1, "the lost consumer")
+        [name] = [consumer["name"] for consumer in self.expected["consumers"] if consumer["node"] == "node0"]
+        resumed = self.network.attempt("tail", "--consumer", name, "--count", 1, "--config", "node0/node.toml")
+        self.assertEqual(resumed.stdout, "")
+        self.assertIn(f"cannot tell how far '{name}' has read", resumed.stderr)
 
 
 class Format3WithARetiredKey(Unpacked):

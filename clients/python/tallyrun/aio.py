@@ -50,8 +50,7 @@ class RecordProducer:
     async def __aexit__(self, _kind: object, error: Optional[BaseException], _trace: object) -> None:
         try:
             if record_producer.is_success(error):
-                await self.flush()
-                self._producer.raise_unnoticed()
+                await _start(self._producer.close)
         finally:
             await _start(self._producer.abort)
 
@@ -65,6 +64,9 @@ class RecordProducer:
     async def flush(self) -> None:
         """Waits until every record sent so far is answered, one way or another."""
         await _start(self._producer.flush)
+
+    async def wait_for(self, level: str) -> None:
+        await _start(self._producer.wait_for, level)
 
 
 class Subscriber:

@@ -41,7 +41,7 @@ class StreamFault(CursorError):
     """The stream of `origin` has stopped or forked.
 
     `reason` is a StreamFault.Kind of delivery.proto: "trimmed", "other_history", "forked", "damaged", "invalid",
-    "incomplete", "stalled" or "disputed".
+    "incomplete" or "stalled".
     """
 
     def __init__(self, reason: str, message: str, origin: int):

@@ -77,6 +77,8 @@ class Node:
         else:
             raise ValueError("give tls_ca, tls_certificate and tls_key together")
         self.timeout = timeout
+        # Where this node's Producers have seen batches committed that had lost their place, by their first digests.
+        self.moved: dict[bytes, types_pb2.Receipt] = {}
         self.submission = SubmissionStub(self._channel)
         self.delivery = DeliveryStub(self._channel)
         self.cuts = CutsStub(self._channel)
@@ -92,18 +94,28 @@ class Node:
     def wait_for(self, receipts: Union[types_pb2.Receipt, Iterable[types_pb2.Receipt]], level: str):
         """Returns once these batches are "committed", or held by a "majority" or by "all". It outlasts a restart.
 
-        Give it every receipt that matters, not only the last: an earlier batch may have been lost with the node's
-        disk, which is the Error "not_found".
+        Give it every receipt that matters, not only the last: an earlier batch may have lost its place with the
+        node's disk, which is the Error "failed_precondition". Producer.wait_for and `follow` find its new one.
         """
         receipts = [receipts] if isinstance(receipts, types_pb2.Receipt) else receipts
+        receipts = [self.moved.get(each.digest, each) for each in receipts]
         # A receipt vouches for the earlier ones of its own incarnation.
         last = {(each.origin, each.incarnation): each for each in sorted(receipts, key=lambda each: each.sequence)}
         deadline = time.monotonic() + self.timeout
         for _, receipt in sorted(last.items()):
             self._await(submission_pb2.AwaitRequest(receipt=receipt, level=_LEVELS[level]), deadline)
 
+    def follow(self, receipt: types_pb2.Receipt, producer: int, sequence: int, level: str) -> types_pb2.Receipt:
+        """As wait_for, for the one batch of that number, wherever it is or comes to be. Returns its receipt there."""
+        request = submission_pb2.AwaitRequest(
+            receipt=receipt, level=_LEVELS[level], producer=producer, producer_sequence=sequence
+        )
+        response = self._await(request)
+        return response.moved if response.HasField("moved") else receipt
+
     def certify(self, receipt: types_pb2.Receipt) -> certificate_pb2.CertifiedReceipt:
         """Waits until the batch is committed, and returns the proof of that, for Roster.verify_receipt."""
+        receipt = self.moved.get(receipt.digest, receipt)
         request = submission_pb2.AwaitRequest(receipt=receipt, level=_LEVELS["committed"], certify=True)
         return self._await(request).certified
 

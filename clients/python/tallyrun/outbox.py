@@ -1,15 +1,16 @@
-"""What a producer has been given and not yet answered, and the rules for trying again. No I/O, and no locks."""
+"""What a producer has been given and not yet seen committed, and the rules for trying again. No I/O, and no locks."""
 
 import heapq
 from concurrent.futures import Future
 from dataclasses import dataclass, field
-from typing import Optional
+from typing import Any, Optional
 
 import grpc
 
 from .errors import AlreadySaved, Error, OutcomeUnknown, Refused
 from .signing import batch_digest
-from .v1.submission_pb2 import SubmitRequest
+from .uncommitted import Uncommitted
+from .v1.submission_pb2 import LEVEL_COMMITTED, AwaitRequest, SubmitRequest
 from .v1.types_pb2 import Batch
 
 _UNAVAILABLE = grpc.StatusCode.UNAVAILABLE.value[0]
@@ -22,7 +23,7 @@ _ENTRY_BYTES = 2048
 _REJECTIONS_MAX = 3
 
 
-@dataclass
+@dataclass(eq=False)
 class Entry:
     payload: bytes
     deadline: float
@@ -36,12 +37,22 @@ class Entry:
     in_doubt: bool = False
     # Calls in a row that were rejected while it was their oldest unanswered batch. After one it goes alone.
     rejections: int = 0
+    # The one that its future has, and the latest.
+    first_receipt: Any = None
+    receipt: Any = None
+    # The node could not say whether it is committed.
+    was_unconfirmed: bool = False
+    # It is committed, or was given up after its receipt.
+    is_over: bool = False
 
     def cost(self) -> int:
         return len(self.payload) + _ENTRY_BYTES
 
     def may_have_been_sent(self) -> bool:
         return self.pinned or self.in_doubt
+
+    def is_overdue(self, now: float) -> bool:
+        return not self.in_doubt and self.receipt is None and self.deadline < now
 
     def failure(self, reason: str, message: str) -> Error:
         # Under a kept number an earlier process may have sent it.
@@ -50,9 +61,9 @@ class Entry:
 
 
 class Outbox:
-    """Methods that settle batches return them, as pairs of an entry and its receipt or error."""
+    """Methods that answer batches, or give them up, return pairs of an entry and its first receipt or its error."""
 
-    def __init__(self, key, identity, producer: int):
+    def __init__(self, key, identity, producer: int, uncommitted_bytes: int = 256 << 20):
         self._key, self._identity, self._producer = key, identity, producer
         self._entries: dict[int, Entry] = {}
         self._unsent: list[int] = []  # a heap, so that repeats go before newer batches
@@ -60,7 +71,8 @@ class Outbox:
         self._sent_alone = 0
         # Saved with some payload, too long ago for the node to compare. Only the stream can tell with which.
         self.to_look_up: set[int] = set()
-        self.sequence_last = identity.producer_sequence_last
+        self._uncommitted, self._uncommitted_bytes = Uncommitted(), uncommitted_bytes
+        self.sequence_last = max(identity.producer_sequence_last, identity.producer_sequence_fresh - 1)
         self.resting_until = 0.0
 
     def add(self, entry: Entry, sequence: Optional[int] = None) -> Optional[Error]:
@@ -81,7 +93,7 @@ class Outbox:
         return None
 
     def next_request(self, now: float) -> Optional[SubmitRequest]:
-        if not self._unsent or now < self.resting_until or self._sent_alone in self._sent:
+        if not self._unsent or now < self.resting_until or self._sent_alone in self._sent or self.is_full():
             return None
         entry = self._entries[heapq.heappop(self._unsent)]
         self._sent.add(entry.sequence)
@@ -103,7 +115,40 @@ class Outbox:
             return [(entry, error)] if error else []
         if outcome.receipt.digest != entry.digest:
             return [(entry, OutcomeUnknown("internal", "the node's receipt is for another batch", entry.sequence))]
-        return [(entry, outcome.receipt)]
+        is_first, entry.receipt = entry.receipt is None, outcome.receipt
+        entry.first_receipt = entry.first_receipt or entry.receipt
+        self._uncommitted.add(entry)
+        return [(entry, entry.receipt)] if is_first else []
+
+    def is_full(self) -> bool:
+        return self._uncommitted.cost > self._uncommitted_bytes
+
+    def next_question(self) -> Optional[AwaitRequest]:
+        entry = self._uncommitted.to_ask_about()
+        return entry and AwaitRequest(
+            receipt=entry.receipt, level=LEVEL_COMMITTED, producer=self._producer, producer_sequence=entry.sequence
+        )
+
+    def on_committed(self, asked, receipt) -> list[Entry]:
+        """Returns the entries that are committed with it. One that has moved vouches only for itself."""
+        entries = self._uncommitted.take(asked, with_earlier=receipt == asked)
+        if receipt != asked:
+            for entry in entries:
+                entry.receipt = receipt
+        return entries
+
+    def on_unconfirmed(self, asked, reason: str, message: str) -> list:
+        failed = []
+        for entry in self._uncommitted.take(asked, with_earlier=False):
+            entry.in_doubt = True
+            if reason == "aborted":
+                failed.append((entry, self._on_number_lost(entry, "conflict", message)))
+            elif entry.was_unconfirmed:
+                failed.append((entry, entry.failure(reason, message)))
+            else:
+                entry.was_unconfirmed = True
+                self._send_again(entry)
+        return [(entry, error) for entry, error in failed if error]
 
     def on_looked_up(self, sequence: int, signature: Optional[bytes]) -> list:
         """With the signature of the batch that has this number in the stream, if that could be read."""
@@ -134,22 +179,34 @@ class Outbox:
         return [(entry, entry.failure("rejected", f"{message}: {details}"))]
 
     def on_broken(self):
+        """The node may come back with another disk."""
+        for entry in self._uncommitted.take_all():
+            self._send_again(entry)
         for sequence in self._sent:
             self._entries[sequence].in_doubt = True
             heapq.heappush(self._unsent, sequence)
         self._sent.clear()
 
     def give_up(self, reason: str, message: str, hopeless) -> list:
-        """Between calls, when nothing is sent."""
-        lost = [entry for entry in self._entries.values() if hopeless(entry)]
+        lost = [entry for entry in self._entries.values() if entry.sequence not in self._sent and hopeless(entry)]
         for entry in lost:
             del self._entries[entry.sequence]
         self.to_look_up &= self._entries.keys()
-        self._unsent = sorted(self._entries.keys() - self.to_look_up)
+        self._unsent = sorted(self._entries.keys() - self.to_look_up - self._sent)
         return [(entry, entry.failure(reason, message)) for entry in lost]
+
+    def _send_again(self, entry: Entry):
+        entry.in_doubt = True
+        if self._entries.setdefault(entry.sequence, entry) is entry:
+            heapq.heappush(self._unsent, entry.sequence)
+        else:
+            self._uncommitted.add(entry)  # the caller has submitted that number again, and Await follows it
 
     def _on_refusal(self, entry: Entry, refusal, now: float) -> Optional[Error]:
         reason = refusal.reason
+        if reason in ("already_saved", "too_old") and entry.receipt and entry.receipt.digest == entry.digest:
+            self._uncommitted.add(entry)  # the node has forgotten the receipt, but can look it up
+            return None
         if reason == "already_saved" and entry.may_have_been_sent():
             self._entries[entry.sequence] = entry
             self.to_look_up.add(entry.sequence)
@@ -162,7 +219,7 @@ class Outbox:
         passing = refusal.code in (_UNAVAILABLE, _RESOURCE_EXHAUSTED)
         if passing:
             self.resting_until = max(self.resting_until, retry_at)
-        if not passing or (retry_at > entry.deadline and not entry.in_doubt):
+        if not passing or entry.is_overdue(retry_at):
             return entry.failure(reason, refusal.message)
         self._entries[entry.sequence] = entry
         heapq.heappush(self._unsent, entry.sequence)

@@ -1,19 +1,23 @@
 import contextlib
+import logging
 import threading
 import time
 from concurrent.futures import Future
-from typing import Optional
+from typing import Any, Callable, Optional
 
 import grpc
 
 from .answers import Answer, Unnoticed
-from .errors import Error, Refused
-from .node import RECONNECT_SECONDS, Node
+from .commits import Commits
+from .errors import Error, Refused, reason_of
+from .node import PASSING, RECONNECT_SECONDS, Node
 from .outbox import Entry, Outbox
 from .search import Search
 from .v1.submission_pb2 import DescribeRequest
 
 _ACCIDENTS = {grpc.StatusCode.UNAVAILABLE, grpc.StatusCode.CANCELLED, grpc.StatusCode.DEADLINE_EXCEEDED}
+# Where commits take a millisecond, a call for each would double a producer's work.
+_BETWEEN_QUESTIONS_SECONDS = 0.02
 
 
 class Producer:
@@ -23,22 +27,37 @@ class Producer:
     One whose outcome is unknown is repeated for as long as it takes, unless a proxy keeps rejecting it.
     Only one Producer may use a key at a time.
 
+    It keeps each batch until it is committed, up to `uncommitted_bytes`, and sends it again if the node may have lost
+    it. If it is then committed elsewhere, `on_moved` is called with both receipts, on the producer's thread.
+
     Leaving a `with` block waits for all answers, and raises a Refused or OutcomeUnknown that nobody has looked at.
+    It also stays for the commits, within the node's timeout.
     """
 
-    def __init__(self, node: Node, key, *, patience: float = 30.0, window_bytes: int = 32 << 20):
+    def __init__(
+        self,
+        node: Node,
+        key,
+        *,
+        patience: float = 30.0,
+        window_bytes: int = 32 << 20,
+        uncommitted_bytes: int = 256 << 20,
+        on_moved: Optional[Callable[[Any, Any], None]] = None,
+    ):
         self._node, self._patience, self._window_bytes = node, patience, window_bytes
         producer, self._identity = _introduce(node, key)
-        self._outbox = Outbox(key, self._identity, producer)
+        self._outbox = Outbox(key, self._identity, producer, uncommitted_bytes)
         lock = threading.RLock()
         self._sendable, self._answered, self._searchable = (threading.Condition(lock) for _ in range(3))
         self._unanswered_bytes = 0
         self._unnoticed = Unnoticed()
-        self._call = None
+        self._commits = Commits(node.moved, on_moved)
+        self._call = self._question = None
         self._closed = False
         self._search = Search(node, self._identity.member, producer, patience)
         self._threads = [
-            threading.Thread(target=run, name="tallyrun-producer", daemon=True) for run in (self._run, self._look_up)
+            threading.Thread(target=run, name="tallyrun-producer", daemon=True)
+            for run in (self._run, self._look_up, self._watch_commits)
         ]
         for thread in self._threads:
             thread.start()
@@ -74,12 +93,39 @@ class Producer:
         with self._answered:
             return self._answered.wait_for(lambda: self._unanswered_bytes == 0, timeout)
 
+    def wait_for(self, level: str) -> None:
+        """Flushes, and waits within the node's timeout until each batch with a receipt is "committed", wherever.
+
+        With "majority" or "all", so many must hold them too. Refused or OutcomeUnknown means that some batch may have
+        lost its place, and could not be saved again.
+        """
+        self.flush()
+        with self._answered:
+            awaited = set(self._commits.awaited)
+            is_done = self._answered.wait_for(lambda: awaited.isdisjoint(self._commits.awaited), self._node.timeout)
+            receipts = list(self._commits.last.values())
+        if self._commits.failure:
+            raise self._commits.failure
+        if not is_done:
+            raise Error("deadline_exceeded", "some batches are saved, but not known to be committed")
+        if level != "committed":
+            self._node.wait_for(receipts, level)
+
+    def stay_for_commits(self) -> None:
+        """As wait_for("committed"), but if time runs out it only logs that: the batches are saved all the same."""
+        try:
+            self.wait_for("committed")
+        except Error as error:
+            if error is self._commits.failure:
+                raise
+            logging.getLogger("tallyrun").warning("%s", error)
+
     def close(self):
         """Stops at once. An unanswered batch is Refused if never sent and without a `sequence`, else OutcomeUnknown."""
         with self._answered:
             self._closed = True
-            if self._call:
-                self._call.cancel()
+            for call in filter(None, (self._call, self._question)):
+                call.cancel()
             self._answered.notify_all()
             self._searchable.notify_all()
         self._search.cancel()
@@ -92,7 +138,7 @@ class Producer:
     def __exit__(self, _kind, error, _trace):
         try:
             if error is None or (isinstance(error, SystemExit) and not error.code):
-                self.flush()
+                self.stay_for_commits()
                 self._unnoticed.raise_gravest()
         finally:
             self.close()
@@ -121,6 +167,43 @@ class Producer:
                 settled = [pair for each in numbers for pair in self._outbox.on_looked_up(each, signatures.get(each))]
                 self._sendable.notify_all()
             self._settle(settled)
+
+    def _watch_commits(self):
+        while True:
+            with self._answered:
+                request = self._answered.wait_for(lambda: self._closed or self._outbox.next_question())
+                if self._closed:
+                    return
+                ask_again_at = time.monotonic() + _BETWEEN_QUESTIONS_SECONDS
+                self._question = self._node.submission.Await.future(request, timeout=1)
+            try:
+                response = self._question.result()
+                self._on_committed(request.receipt, response.moved if response.HasField("moved") else request.receipt)
+            except grpc.FutureCancelledError:
+                return
+            except grpc.RpcError as failure:
+                self._on_unconfirmed(request.receipt, failure)
+            time.sleep(max(0.0, ask_again_at - time.monotonic()))
+
+    def _on_committed(self, asked, receipt):
+        with self._sendable:
+            entries = self._outbox.on_committed(asked, receipt)
+            self._sendable.notify_all()
+        self._commits.tell_of_moves(entries)
+        with self._answered:
+            self._commits.on_committed(entries)
+            self._answered.notify_all()
+
+    def _on_unconfirmed(self, asked, failure):
+        with self._sendable:
+            if reason_of(failure) not in PASSING:
+                settled = self._outbox.on_unconfirmed(asked, reason_of(failure), failure.details())
+            elif self._outbox.is_full():
+                settled = self._outbox.give_up("uncommitted", "too many batches wait for their commit", _is_overdue)
+            else:
+                return
+            self._sendable.notify_all()
+        self._settle(settled)
 
     def _await_node(self):
         """A call that fails at once leaves nobody to drive the reconnection, which then takes seconds."""
@@ -190,6 +273,8 @@ class Producer:
         self._settle(settled)
 
     def _settle(self, settled):
+        with self._answered:
+            settled = [(entry, result) for entry, result in settled if self._commits.is_first_answer(entry, result)]
         for entry, result in settled:
             if isinstance(result, Error):
                 entry.future.set_exception(result)
@@ -201,7 +286,7 @@ class Producer:
 
 
 def _is_overdue(entry: Entry) -> bool:
-    return not entry.in_doubt and entry.deadline < time.monotonic()
+    return entry.is_overdue(time.monotonic())
 
 
 def _introduce(node: Node, key):

@@ -7,7 +7,7 @@ import time
 from collections import deque
 from concurrent.futures import Future
 from dataclasses import dataclass, field
-from typing import Any, Optional
+from typing import Any, Callable, Optional
 
 from .envelope import BODY_BYTES_MAX, COMPRESSIONS, RECORD_BYTES_MAX, RECORD_HEADER_BYTES, RECORDS_MAX, pack_records
 from .errors import OutcomeUnknown, Refused
@@ -38,7 +38,7 @@ class RecordProducer:
     first record. Its records are saved together or not at all. A refused or resent batch may be overtaken.
 
     Leaving a `with` block waits for all answers, and raises a Refused or RecordsUnknown that nobody has looked at.
-    After any other end, that is logged.
+    After any other end, that is logged. It keeps each batch until it is committed, as a Producer does.
     """
 
     def __init__(
@@ -52,12 +52,13 @@ class RecordProducer:
         # zstd spends CPU in vain on encrypted or compact records. Turn it on for text: see journal/records.md.
         compression: str = "none",
         patience: float = 30.0,
+        on_moved: Optional[Callable[[Any, Any], None]] = None,
     ) -> None:
         if compression not in COMPRESSIONS:
             raise ValueError(f"compression is one of {COMPRESSIONS}")
         self._linger, self._batch_bytes, self._buffer_bytes = linger, min(batch_bytes, BODY_BYTES_MAX), buffer_bytes
         self._compression, self._patience = compression, patience
-        self._producer = Producer(node, key, patience=patience)
+        self._producer = Producer(node, key, patience=patience, on_moved=on_moved)
         self._lock = threading.RLock()
         self._due, self._progress = threading.Condition(self._lock), threading.Condition(self._lock)
         self._unsent: deque[_Batch] = deque()  # only the last takes more records
@@ -107,14 +108,20 @@ class RecordProducer:
             awaited = set(self._unanswered)
             return self._progress.wait_for(lambda: awaited.isdisjoint(self._unanswered), timeout)
 
+    def wait_for(self, level: str) -> None:
+        """Flushes, and then does as Producer.wait_for."""
+        self.flush()
+        self._producer.wait_for(level)
+
     def raise_unnoticed(self) -> None:
         """Raises the gravest Refused or RecordsUnknown that nobody has looked at, if there is one."""
         self._failures.raise_gravest()
 
     def close(self) -> None:
-        """Waits for all answers, and raises what has gone unnoticed."""
+        """Waits for all answers, stays for the commits, and raises what has gone unnoticed."""
         try:
             self.flush()
+            self._producer.stay_for_commits()
             self.raise_unnoticed()
         finally:
             self.abort()
@@ -140,7 +147,8 @@ class RecordProducer:
 
     def _close_at_exit(self) -> None:
         try:
-            self.flush(self._patience)
+            if self.flush(self._patience):
+                self._producer.stay_for_commits()
         finally:
             self.abort()
 

@@ -39,7 +39,7 @@ class Search:
     def _retained(self):
         status = self._node.status()
         own = next((each for each in [*status.members, *status.former_members] if each.id == self._origin), None)
-        request = SubscribeRequest(origins=[self._origin], start="START_OLDEST")
+        request = SubscribeRequest(origins=[self._origin], start="START_OLDEST", mode="MODE_TENTATIVE")
         with self._lock:
             if self._cancelled or not own or own.first_sequence >= own.next_sequence:
                 return

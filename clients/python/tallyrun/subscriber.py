@@ -52,8 +52,9 @@ class Subscriber:
     A stream begins at its position in `cursor`; else where `consumer` last committed; else at `start`, which is
     "beginning", "oldest" or "new". For a consumer, `start` counts only when it is created.
 
-    With the `mode` "committed" it gives only committed batches. With "tentative" it gives them sooner, and later a
-    list that may be empty, whenever `committed` has moved. The "default" is for now tentative, without that news.
+    It gives only committed batches. While they do not commit, `waiting` says why, and `on_wait` is called whenever
+    that changes. With the `mode` "tentative" it gives batches sooner, and later a list that may be empty, whenever
+    `committed` has moved. One that is taken back meanwhile shows as the fault "other_history".
 
     When one stream stops or forks, `on_fault` is called with a StreamFault, and the others go on. Without `on_fault`
     it is raised, so that it cannot go unnoticed. CursorError is raised when the subscription as a whole cannot go on.
@@ -71,11 +72,14 @@ class Subscriber:
         mode: str = "default",
         linger_ms: int = 0,
         on_fault: Optional[Callable[[StreamFault], None]] = None,
+        on_wait: Optional[Callable[[str], None]] = None,
     ):
         # After the last list that was handed out.
         self.cursor: Cursor = dict(cursor or {})
         # By origin, for a tentative reader: the batches before this sequence are committed.
         self.committed: dict[int, int] = {}
+        self.waiting = ""
+        self._on_wait = on_wait
         self._node = node
         self._request = SubscribeRequest(
             origins=origins,
@@ -157,7 +161,15 @@ class Subscriber:
                 self._reported.add((fault.origin, fault.reason))
                 self._on_fault(fault)
 
+    def _report_wait(self, response: delivery_pb2.SubscribeResponse) -> None:
+        # Each call begins without a wait.
+        if (response.HasField("waiting") or response.HasField("start")) and response.waiting.reason != self.waiting:
+            self.waiting = response.waiting.reason
+            if self._on_wait:
+                self._on_wait(self.waiting)
+
     def _advance(self, response) -> list[Batch]:
+        self._report_wait(response)
         self._report_faults(response)
         if response.HasField("start"):
             # From here on the cursor says it all: "new" must not be applied again after a break.

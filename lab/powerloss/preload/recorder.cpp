@@ -73,9 +73,16 @@ Recorder::Recorder(const char* journal, std::string_view folders, const char* sy
   }
 }
 
+// Only files with a keepsake, which is a second link unless they have been deleted. For the others on that
+// device, reading what is overwritten would only slow the disk.
 bool Recorder::follows(int descriptor) const {
   const Status status = status_of(descriptor);
-  return descriptor != journal_ && S_ISREG(status.st_mode) && std::ranges::count(devices_, status.st_dev) > 0;
+  const auto has_keepsake = [&](const std::string& folder) {
+    return status_of(fs::path{folder + kUndoSuffix} / std::to_string(status.st_ino)).has_value();
+  };
+  return descriptor != journal_ && S_ISREG(status.st_mode) &&
+         std::ranges::count(devices_, status.st_dev) > 0 &&
+         (status.st_nlink > 1 || std::ranges::any_of(folders_, has_keepsake));
 }
 
 ssize_t Recorder::open(Place place, int flags, Call call) {
@@ -127,7 +134,7 @@ ssize_t Recorder::sync(int descriptor, Call call) {
   const ssize_t result = call();
   if (result != 0) return result;
   std::this_thread::sleep_for(delay);
-  append(record);
+  if (std::ranges::count(devices_, status.st_dev) > 0) append(record);
   return result;
 }
 

@@ -23,6 +23,10 @@ bool can_bear(World& world, const std::set<MemberId>& liars, const std::set<Memb
     oldest = std::min(oldest, world.machine(member).roster()->version);
   return 3 * hostile < std::ssize(newest.members) - std::ssize(gone) &&
          std::ranges::all_of(world.registry.issued(), [&](const ledger::Roster* roster) {
+           // Until the voters have committed its successor, newcomers make up for no liar.
+           if (roster->version >= world.registry.enacted()->version &&
+               3 * count(roster->members, is_hostile) >= std::ssize(roster->members))
+             return false;
            return roster->version < oldest ||
                   std::cmp_less(count(roster->members, is_hostile), roster->weak_quorum());
          });

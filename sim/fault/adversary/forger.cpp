@@ -1,5 +1,6 @@
 #include "sim/fault/adversary/forger.h"
 
+#include "ledger/boundary.h"
 #include "ledger/governance.h"
 #include "ledger/roster_chain.h"
 #include "ledger/roster_codec.h"
@@ -243,10 +244,12 @@ void Forger::sign(ledger::Seal& seal) {
   seal.signature = key_of(seal.origin).sign(seal.digest(world_.registry.network()));
 }
 
-// A thief gets a retired key once every member knows that it is retired.
+// A thief gets a retired key once every member knows its boundary.
 const ledger::SigningKey* Forger::stolen_key_of(MemberId member) {
   const auto is_current = [&](MemberId other) {
-    return world_.machine(other).roster()->version == world_.registry.roster()->version;
+    const ledger::Roster& held = *world_.machine(other).roster();
+    return held.version == world_.registry.roster()->version &&
+           !ledger::Withdrawals::of(held, member).frozen_by;
   };
   return std::ranges::all_of(world_.members(), is_current) ? world_.registry.retired_key_of(member) : nullptr;
 }

@@ -2,7 +2,6 @@
 // and those of their producers, and honest members' retired keys.
 #pragma once
 
-#include "custody/talking/attestation.h"
 #include "ledger/floor.h"
 #include "ledger/roster.h"
 #include "sim/fault/adversary/mutator.h"

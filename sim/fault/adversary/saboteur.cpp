@@ -146,15 +146,7 @@ bool Saboteur::rewrite_contents(MemberId from, MemberId to, Contents& contents) 
   if (contents.note) announce_forgeries(from, to, *contents.note);
   if (contents.message && !rewrite_message(from, to, *contents.message)) return false;
   const double lying = zeal(from, Vice::kLies);
-  if (lying == 0) return true;
-  const std::optional<custody::Attestation> truth = contents.note ? contents.note->attestation : std::nullopt;
-  if (!liar_.falsify(contents, to, lying)) return false;
-  if (contents.note && contents.note->attestation && contents.note->attestation != truth &&
-      dice_.chance(0.8)) {
-    custody::Attestation& attestation = *contents.note->attestation;
-    attestation.signature = forger_.sign(from, attestation.digest(world_.registry.network(), from));
-  }
-  return true;
+  return lying == 0 || liar_.falsify(contents, to, lying);
 }
 
 // A forger keeps its engine from giving it away, and from serving the true documents.

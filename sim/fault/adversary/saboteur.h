@@ -84,6 +84,7 @@ class Saboteur {
   void show_retired_seal(MemberId from, MemberId to, custody::ChainReply& reply);
   void boast_of_keeping(MemberId from, MemberId to, custody::Keeping& keeping);
   void answer(MemberId from, MemberId to, const custody::Message& message);
+  void disown(MemberId from, MemberId to, const custody::BranchQuery& query);
   void serve_forgery(MemberId from, MemberId to, const custody::FragmentRequest& request);
   void tell(MemberId from, MemberId to, custody::Message message);
 
@@ -112,7 +113,6 @@ class Saboteur {
   std::map<MemberId, std::map<Vice, double>> vices_;  // with their zeal
   std::uint64_t spell_ = 0;                           // counts the reforms
 
-  std::map<MemberId, std::vector<custody::Attestation>> attestations_;  // that it has overheard, by signer
   std::vector<Datagram> recorded_;
   struct Replay {
     Moment at;

@@ -6,13 +6,11 @@ namespace tallyrun::sim::fault {
 using namespace multicast;
 
 void Saboteur::announce_forgeries(MemberId from, MemberId to, custody::Note& note) {
-  if (zeal(from, Vice::kNeverSettles) > 0 && !note.claim)
-    note.claim = {world_.oracle.record(from).incarnation, 0, true};
+  if (zeal(from, Vice::kNeverSettles) > 0) note.settled = false;
   if (tempted(from, Vice::kForgesRosters)) note.roster_version = world_.registry.roster()->version + 1;
-  if (note.answer && !attestations_[to].empty() && tempted(from, Vice::kDredgesUp)) {
-    note.kept = dice_.pick(attestations_[to]);
-    ++note.answer->end;
-    ++note.answer->landmark.height;
+  if (tempted(from, Vice::kDredgesUp)) {
+    ++note.held.next;
+    note.echo.counter += 10;
   }
   if (!tempted(from, Vice::kForgesFloors)) return;
   if (const auto& own = forger_.checkpoint(from, to)) note.floor = note.proposal = own->tip.height;
@@ -30,9 +28,7 @@ void Saboteur::show_evidence(MemberId from, MemberId to, custody::ChainReply& re
   const std::deque<Entry>& entries = world_.chronicle.stream(origin).entries;
   if (!entries.empty() && tempted(from, Vice::kDredgesUp)) {
     const Entry& entry = dice_.pick(entries);
-    Stream& stream = world_.chronicle.stream(origin);
     if (entry.synced_by.contains(from)) reply.instead = entry.block.seal();
-    stream.has_stray_seal |= origin == from && entry.synced_by.contains(from) && !stream.has(entry);
   }
   if (forger_.is_rewritten(origin) && tempted(from, Vice::kUsesRetiredKeys))
     show_retired_seal(from, to, reply);
@@ -54,7 +50,6 @@ void Saboteur::show_retired_seal(MemberId from, MemberId to, custody::ChainReply
 }
 
 void Saboteur::overhear(const Datagram& datagram) {
-  constexpr std::size_t kAttestationsMax = 32;
   if (!controls(datagram.to) || !world_.machine(datagram.to).is_awake()) return;
   liar_.remember(datagram.bytes);
   false_voter_.overhear(datagram);
@@ -64,10 +59,6 @@ void Saboteur::overhear(const Datagram& datagram) {
     if (!envelope || envelope->route != ControlMessage::Route::kDirect || controls(datagram.from)) continue;
     const Contents contents = contents_of(*envelope);
     if (contents.message) answer(datagram.to, datagram.from, *contents.message);
-    if (!contents.note || !contents.note->attestation) continue;
-    std::vector<custody::Attestation>& known = attestations_[datagram.from];
-    (known.size() < kAttestationsMax ? known.emplace_back() : dice_.pick(known)) =
-        *contents.note->attestation;
   }
 }
 
@@ -82,10 +73,30 @@ void Saboteur::boast_of_keeping(MemberId from, MemberId to, custody::Keeping& ke
   }
 }
 
+// It calls the block an orphan, with a proof that only the conspirators have signed.
+void Saboteur::disown(MemberId from, MemberId to, const custody::BranchQuery& query) {
+  const ledger::NetworkId network = world_.registry.network();
+  quorum::Handover handover;
+  handover.follow(*world_.registry.roster());
+  quorum::EpochProof proof{query.origin, query.epoch + 1, 0, handover.configuration().digest};
+  proof.signature = forger_.sign(controls(query.origin) ? query.origin : from, proof.digest(network));
+  for (const MemberId liar : members()) {
+    quorum::Promise& promise = proof.promises[liar] = {.settled = UINT32_MAX};
+    promise.signature =
+        forger_.sign(liar, promise.digest(network, {proof.origin, proof.epoch}, proof.configuration));
+  }
+  world_.trace.count("hostile: a false orphan");
+  tell(from, to,
+       custody::BranchReply{query, kOffsetMax, true, proof,
+                            static_cast<std::uint32_t>(proof.promises.size())});
+}
+
 // A forger of floors signs whatever it hears of, and keeps every signature.
 void Saboteur::answer(MemberId from, MemberId to, const custody::Message& message) {
   if (const auto* request = std::get_if<custody::FragmentRequest>(&message))
     serve_forgery(from, to, *request);
+  if (const auto* query = std::get_if<custody::BranchQuery>(&message); query && zeal(from, Vice::kLies) > 0)
+    disown(from, to, *query);
   if (zeal(from, Vice::kForgesFloors) == 0) return;
   if (const auto* keeping = std::get_if<custody::Keeping>(&message); keeping && keeping->proposal)
     forger_.collect(to, keeping->proposal->signature);

@@ -1,28 +1,10 @@
 #include "ledger/saved_numbers.h"
+#include "sim/fault/oracle/boundaries.h"
 #include "sim/fault/world.h"
 
 namespace tallyrun::sim::fault {
 
 using custody::Reason;
-
-namespace {
-
-// A node that has just left a void roster, which removed it, still refuses until its next poll.
-bool was_just_readmitted(const Record& own, MemberId member, Moment now) {
-  if (own.rosters.rbegin()->second->find(member) == nullptr) return true;  // it has not polled since
-  return own.rosters.size() >= 2 && own.rosters.rbegin()->first >= now - own.lease_max &&
-         std::next(own.rosters.rbegin())->second->find(member) == nullptr;
-}
-
-// A newcomer's producers here have ids that do not follow from their keys. A replaced roster may have given
-// such an id to another key, and only the node's log could tell.
-bool may_have_shared_ids(const Record& own, MemberId member, const ledger::Roster& roster) {
-  const std::vector<const ledger::Roster*> chain = roster.chain();
-  return own.harmed_at >= 0s && chain.front()->find(member) == nullptr &&
-         std::ranges::any_of(chain, [](const ledger::Roster* step) { return !step->replaces.empty(); });
-}
-
-}  // namespace
 
 void Oracle::on_receipt(MemberId origin, Submission& submission, const ledger::Receipt& receipt) {
   submission.may_be_saved = true;
@@ -56,9 +38,8 @@ void Oracle::on_refusal(MemberId origin, Submission& submission, Reason reason) 
       break;
     case absl::StatusCode::kOutOfRange:
       // Only the highest runs of a producer's numbers are remembered for ever.
-      true_answer = stream.block_of(ledger::Sequence{ledger::SavedNumbers::kRunsMax}) != nullptr ||
-                    (entry != nullptr &&
-                     may_have_shared_ids(record(origin), origin, *world_.machine(origin).engine().roster()));
+      true_answer = stream.block_of(ledger::Sequence{ledger::SavedNumbers::kRunsMax}) != nullptr;
+      true_answer |= stream.may_fork() && record(origin).was_ever_harmed();
       break;
     case absl::StatusCode::kAborted:
       true_answer =
@@ -66,16 +47,15 @@ void Oracle::on_refusal(MemberId origin, Submission& submission, Reason reason) 
       break;
     case absl::StatusCode::kInvalidArgument:
       true_answer = !saved && (entry || submission.has_rival);
+      if (entry != nullptr && reason == Reason::kConflict) world_.rescues.on_conflict(*entry);
       break;
     case absl::StatusCode::kPermissionDenied:
       true_answer = !submission.genuine ||
                     (batch.producer == Registry::kSecondProducer && world_.registry.revocation_of(origin));
       break;
     default:
-      true_answer =
-          stream.may_fork() || world_.machine(origin).engine().roster()->find(origin) == nullptr ||
-          (reason == Reason::kLeft && (record(origin).was_leaving ||
-                                       was_just_readmitted(record(origin), origin, world_.timeline.now())));
+      true_answer = stream.may_fork() || world_.machine(origin).engine().roster()->find(origin) == nullptr ||
+                    (reason == Reason::kLeft && record(origin).was_leaving);
   }
   // A liar's node may have fetched blocks that were forged in its name.
   true_answer |= record(origin).has_lied;
@@ -172,23 +152,10 @@ void Oracle::on_delivery(MemberId member, const ledger::Position& before, const 
                     "{} delivers a batch {} that {} never synced", member, run.first_sequence, origin)) {
     return;
   }
-  // A liar may claim a copy, a floor stands for one, and a node that is alone has nobody to give one to.
-  const auto has_copy = [&](const Machine& other) {
-    return other.id() != origin && has_held(other.id(), *entry);
-  };
-  trace.expect(member == origin ? std::ranges::any_of(world_.machines, has_copy) || entry->trimmed ||
-                                      entry->roster->members.size() == 1 ||
-                                      world_.machine(member).roster()->members.size() == 1
-                                : entry->synced_by.contains(member),
-               "only synced batches delivered", "{} delivers a batch {} that only {} has synced for certain",
-               member, run.first_sequence, origin);
-  const Stream& stream = world_.chronicle.stream(origin);
-  trace.expect(stream.has(*entry) || entry->may_be_held || record(member).has_lied ||
-                   trace.unjudged(!world_.registry.is_member(member), "the history of a removed member"),
-               "no sequence reused", "{} delivers a block {} that {} has replaced", member, entry->height(),
+  trace.expect(entry->synced_by.contains(member), "only synced batches delivered",
+               "{} delivers a batch {} that only {} has synced for certain", member, run.first_sequence,
                origin);
-  const std::optional<ledger::StreamEnd>& end =
-      world_.machine(member).engine().roster()->find_present_or_former(origin)->end;
+  const std::optional<ledger::StreamEnd> end = end_under(*world_.machine(member).engine().roster(), origin);
   trace.expect(!end || run.first_sequence + run.batches.size() <= end->tip.next_sequence,
                "a closed stream ends", "{} delivers block {} of {}", member, entry->height(), origin);
   trace.expect(run.first_sequence == before.next && !run.batches.empty(), "no gap and no duplicate",

@@ -1,4 +1,5 @@
 #include "multicast/wire/frames.h"
+#include "multicast/wire/parity.h"
 #include "sim/fault/frame_text.h"
 #include "sim/fault/oracle/progress.h"
 #include "sim/fault/world.h"
@@ -26,7 +27,6 @@ Entry* Oracle::on_write(MemberId member, ByteView bytes) {
   if (record(member).has_lied) return entry;
   if (record(entry->origin()).hostile) check_validity(member, *entry);
   check_revocation(member, *entry);
-  if (member != entry->origin()) check_history(member, *entry);
   return entry;
 }
 
@@ -65,10 +65,9 @@ Entry* Oracle::on_sealed(MemberId origin, ledger::Block block) {
                    header.first_sequence, header.next_sequence());
   const Machine& machine = world_.machine(origin);
   entry->sealed_at = world_.timeline.now();
-  record(origin).away_at.clear();
   entry->sealed_in_run = entry->written_in_run = machine.run();
   entry->roster = machine.roster();
-  if (!record(origin).hostile) check_uptake(*entry);
+  if (!record(origin).hostile && !header.opens_epoch) check_uptake(*entry);
   return entry;
 }
 
@@ -89,8 +88,10 @@ void Oracle::check_uptake(const Entry& entry) {
            world_.machine(member.id).started_at() > since ||
            (synced_at.contains(entry.origin()) && synced_at.at(entry.origin()) > since);
   };
-  const auto storing = std::ranges::count_if(entry.roster->members, stores);
-  world_.trace.expect(2 * storing > std::ssize(entry.roster->members), "receipts need a majority that stores",
+  const auto storing =
+      std::ranges::count_if(entry.roster->members, [&](const auto& it) { return it.voter && stores(it); });
+  world_.trace.expect(3 * storing >= 2 * std::ssize(entry.roster->voters()),
+                      "receipts need a quorum that stores",
                       "{} saves block {}, but only {} have block {} or have lately stored any",
                       entry.origin(), entry.height(), storing, old->height());
 }
@@ -122,36 +123,7 @@ void Oracle::adopt(Entry& entry) {
 // or the stream has forked and the other side is all that is left.
 void Oracle::adopt_settled_end(MemberId origin) {
   Entry* end = world_.chronicle.find_block(stream_in(world_.machine(origin).status().custody, origin).tip);
-  if (end != nullptr && (end->may_be_held || record(origin).rewound_at > end->sealed_at)) adopt(*end);
-}
-
-// The origin goes on without this block, and so without all that follow it.
-void Oracle::abandon(Entry& entry, const Entry& successor) {
-  const MemberId origin = entry.origin();
-  Trace& trace = world_.trace;
-  const std::span<Entry*> lost = std::span{world_.chronicle.stream(origin).chain}.subspan(entry.height() - 1);
-  trace.say(Detail::kFaults, "{} replaces its blocks {} to {}", origin, entry.height(),
-            lost.back()->height());
-
-  // A recovery may fetch the other side of a fork that is there already.
-  bool may_fork = record(origin).has_lied || successor.may_be_held;
-  if (!may_fork) {
-    const bool was_saved = std::ranges::any_of(lost, &Entry::acknowledged);
-    trace.expect(!was_saved || trace.limit(was_harmed(entry), "saved batches lost with a disk"),
-                 "no saved batch lost", "{} replaces block {}, although its disk has come to no harm", origin,
-                 entry.height());
-    std::vector<MemberId> holders = holders_of(entry);
-    std::erase(holders, origin);
-    may_fork = may_replace(entry, holders);
-    if (!holders.empty()) {
-      trace.expect(trace.limit(may_fork, "a held block replaced"), "no sequence reused",
-                   "{} replaces block {}, which {} holds", origin, entry.height(), holders.front());
-    }
-  }
-  for (Entry* block : lost) {
-    block->may_be_held |= may_fork;
-    block->may_be_shown |= may_fork;
-  }
+  if (end != nullptr) adopt(*end);
 }
 
 bool Oracle::was_harmed(const Entry& entry) {
@@ -183,27 +155,40 @@ void Oracle::on_sent(const Datagram& datagram) {
     if (!world_.trace.expect(frame.has_value(), "well-formed datagrams", "{} sends nonsense:{}",
                              datagram.from, frame ? "" : frames_as_text(datagram.bytes.view())))
       return;
-    if (const auto* envelope = std::get_if<multicast::ControlMessage>(&*frame)) overhear(datagram, *envelope);
+    const auto* envelope = std::get_if<multicast::ControlMessage>(&*frame);
+    if (envelope && envelope->kind == multicast::ControlMessage::Kind::kRepair &&
+        envelope->route != multicast::ControlMessage::Route::kFromForwarder)
+      on_sent({datagram.from, datagram.to, Slice::copy_of(envelope->body)});
     const auto* chunk = std::get_if<multicast::Chunk>(&*frame);
     if (!chunk || chunk->leg == multicast::Leg::kUnverifiedRepair) continue;
     const bool own = chunk->origin == datagram.from;
     if (!own && chunk->leg != multicast::Leg::kRepair) continue;
 
-    const Stream& stream = world_.chronicle.stream(chunk->origin);
-    world_.trace.expect(stream.had_synced(chunk->offset, chunk->bytes),
+    Stream& stream = world_.chronicle.stream(chunk->origin);
+    // A block can be worked out from its parity, so that is held to the same rules.
+    const bool is_parity = multicast::is_parity(chunk->offset) && !is_answer(chunk->leg);
+    const Entry* coded = is_parity ? stream.synced_with_parity(chunk->offset, chunk->bytes) : nullptr;
+    world_.trace.expect(coded != nullptr || stream.had_synced(chunk->offset, chunk->bytes),
                         own ? "nothing forwarded before its sync" : "nothing wrong served",
                         "{} vouches for bytes from {} that {} has not synced", datagram.from, chunk->offset,
                         chunk->origin);
     for (Entry* entry : stream.chain) {
-      if (!own || entry->range().within(chunk->range()).empty()) continue;
-      if (const Offset end = std::min(chunk->range().end, entry->tip.offset); end > entry->sent_until) {
-        entry->sent_until = end;
+      const Range sent = entry->range().within(chunk->range());
+      if (!own || (sent.empty() && entry != coded)) continue;
+      if (!sent.empty() && sent.end > entry->sent_until) {
+        entry->sent_until = sent.end;
         entry->sent_at = world_.timeline.now();
       }
       if (std::exchange(entry->forwarded, true)) continue;
       const bool clients_left = entry->sealed_in_run != world_.machine(datagram.from).run();
-      const bool answered = std::all_of(entry->submissions.begin(), entry->submissions.end(),
-                                        [](const Submission* submission) { return submission->receipt; });
+      const bool answered = std::ranges::all_of(entry->submissions, [&](const Submission* submission) {
+        // A block that was forged in a liar's name may come back to its node as an orphan, with no client.
+        const auto has_it_too = [&](const Entry& it) {
+          return &it != entry && std::ranges::count(it.submissions, submission) > 0;
+        };
+        return submission->receipt ||
+               (record(datagram.from).hostile && std::ranges::any_of(stream.entries, has_it_too));
+      });
       world_.trace.expect(answered || clients_left, "nothing forwarded before its receipt",
                           "{} forwards block {}", datagram.from, entry->height());
     }

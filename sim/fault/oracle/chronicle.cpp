@@ -1,5 +1,7 @@
 #include "sim/fault/oracle/chronicle.h"
 
+#include "multicast/wire/parity.h"
+
 namespace tallyrun::sim::fault {
 
 const Entry* Entry::ancestor(std::uint64_t wanted) const {
@@ -36,8 +38,8 @@ const Entry* Stream::block_of(const ledger::Receipt& receipt) const {
     return index < entry.block.batches.size() && entry.block.receipt(index) == receipt;
   };
   if (const Entry* entry = block_of(receipt.sequence); entry != nullptr && has_it(*entry)) return entry;
-  const auto found =
-      std::ranges::find_if(entries, [&](const Entry& it) { return it.may_be_held && has_it(it); });
+  const auto found = std::ranges::find_if(
+      entries, [&](const Entry& it) { return (it.may_be_held || has_lost_commit) && has_it(it); });
   return found == entries.end() ? nullptr : &*found;
 }
 
@@ -61,12 +63,25 @@ bool Stream::had_synced(Offset offset, ByteView bytes) const {
   });
 }
 
+Entry* Stream::synced_with_parity(Offset offset, ByteView bytes) {
+  const auto found = std::find_if(entries.rbegin(), entries.rend(), [&](Entry& entry) {
+    const Range room = multicast::parity_range(entry.range());
+    if (offset < room.begin || offset + bytes.size() > room.end || entry.synced_by.empty()) return false;
+    const std::size_t needed = offset + bytes.size() - room.begin;
+    if (entry.parity.size() < needed)
+      entry.parity =
+          multicast::encode_parity(entry.range().begin, entry.block.bytes.view(), needed, SIZE_MAX).second;
+    return as_text(entry.parity.view().subspan(offset - room.begin, bytes.size())) == as_text(bytes);
+  });
+  return found == entries.rend() ? nullptr : &*found;
+}
+
 bool Stream::has_branches() const {
   return std::any_of(entries.begin(), entries.end(), [&](const Entry& entry) { return !has(entry); });
 }
 
 bool Stream::may_fork() const {
-  return has_stray_seal ||
+  return has_stray_seal || has_lost_commit ||
          std::ranges::any_of(entries, [&](const Entry& entry) { return entry.may_be_shown && !has(entry); });
 }
 

@@ -46,10 +46,11 @@ struct Entry {
   bool is_decreed = false;                    // the governors have signed a floor after it
   bool is_signed = true;                      // a forged one need not be
 
-  // Off the chain, a block may show up only by a limit of the design, or because its origin is hostile.
-  bool may_be_shown = false;              // its seal, which proves a fork
-  bool may_be_held = false;               // by honest members, who must then report the fork
-  std::optional<Moment> brought_back_at;  // to a peer, when no member was sure to have it
+  Slice parity;  // as much of it as has been needed
+
+  // Of a hostile origin, off the chain.
+  bool may_be_shown = false;  // its seal, which proves a fork
+  bool may_be_held = false;   // by honest members, who must then report the fork
 
   MemberId origin() const { return block.header.origin; }
   std::uint64_t height() const { return block.header.height; }
@@ -65,8 +66,9 @@ bool is_astray(const ledger::Position& position, const Entry* end);
 // A stream is a tree of blocks. Other branches than its chain were lost with a disk, or are forks.
 struct Stream {
   std::deque<Entry> entries;
-  std::vector<Entry*> chain;    // up to the newest block that the origin has synced
-  bool has_stray_seal = false;  // which a hostile origin has signed without a block
+  std::vector<Entry*> chain;     // up to the newest block that the origin has synced
+  bool has_stray_seal = false;   // which a hostile origin has signed without a block
+  bool has_lost_commit = false;  // or an epoch, beyond the bound: members may halt it
 
   bool has(const Entry& entry) const {
     return entry.height() <= chain.size() && chain[entry.height() - 1] == &entry;
@@ -81,6 +83,8 @@ struct Stream {
   ledger::Sequence first_untrimmed(std::optional<MemberId> at = {}) const;
   // Whether blocks that the origin has synced, of any branch, have these bytes there.
   bool had_synced(Offset offset, ByteView bytes) const;
+  // The one of those whose parity has these bytes there; null if there is none.
+  Entry* synced_with_parity(Offset offset, ByteView bytes);
   bool has_branches() const;
   // Whether a member may rightly come upon two seals that contradict each other.
   bool may_fork() const;

@@ -63,20 +63,28 @@ bool CommitOracle::is_excused(const Entry& committed) {
                             "a stream was closed before a commit");
 }
 
+bool CommitOracle::may_be_committed(const Entry& entry) {
+  return has_quorum(entry, world_.registry.issued());
+}
+
+bool CommitOracle::on_abandoned(const Entry& entry) {
+  const Entry* highest = highest_[entry.origin()];
+  world_.trace.expect(highest == nullptr || !highest->descends_from(entry) || is_excused(entry),
+                      "nothing committed is lost", "{} goes on without its block {}", entry.origin(),
+                      entry.height());
+  return is_beyond_bound() && may_be_committed(entry);
+}
+
 // Once its voters decide alone, a quorum of them has had all that is committed, but for streams that have
 // forked or were erased.
 void CommitOracle::check_handover(MemberId member) {
   const std::shared_ptr<const ledger::Roster> roster = world_.machine(member).engine().roster();
   if (!handed_over_.insert(roster->version).second) return;
-  std::vector<const ledger::Roster*> overruled = world_.registry.issued();
-  std::erase_if(overruled, [&](const ledger::Roster* it) { return roster->descends_from(it->digest()); });
   for (const auto& [origin, entry] : highest_) {
     const Stream& stream = world_.chronicle.stream(origin);
     if (entry == nullptr || stream.may_fork() || roster->version != world_.registry.roster()->version)
       continue;
-    world_.trace.expect(has_quorum(*entry, {roster.get()}) || is_excused(*entry) ||
-                            world_.trace.limit(has_quorum(*entry, overruled), "a commit under a void roster"),
-                        "voters hand over",
+    world_.trace.expect(has_quorum(*entry, {roster.get()}) || is_excused(*entry), "voters hand over",
                         "{} goes by the voters of roster {} alone, of whom too few have had block {} of {}",
                         member, roster->version, entry->height(), origin);
   }
@@ -121,6 +129,7 @@ void CommitOracle::on_committed(MemberId member, const ledger::Digest& hash) {
   const Entry*& highest = highest_[entry->origin()];
   if (highest == nullptr || entry->descends_from(*highest))
     history_[entry->origin()][world_.timeline.now()] = highest = entry;
+  check_boundary(entry->origin());
   trace.expect(
       highest->descends_from(*entry) || trace.limit(is_beyond_bound(), "commits differ, beyond the bound"),
       "committed readers agree", "{} has committed a block {} of {} that is of another history", member,
@@ -170,7 +179,8 @@ void CommitOracle::on_signed(MemberId voter, MemberId origin, std::uint64_t heig
 
 // That takes every voter, or a quorum with enough in it that have forgotten nothing. Those that are current
 // stay so, and so do those that have kept their disks and their marks.
-bool CommitOracle::can_voters_catch_up(MemberId origin, const std::vector<custody::Status>& statuses) {
+bool CommitOracle::can_voters_catch_up(const ledger::Roster& newest, MemberId origin,
+                                       const std::vector<custody::Status>& statuses) {
   const std::vector<MemberId> running = world_.running();
   std::set<MemberId> answering, intact;
   for (std::size_t place = 0; place < running.size(); ++place) {
@@ -187,13 +197,19 @@ bool CommitOracle::can_voters_catch_up(MemberId origin, const std::vector<custod
       return std::ranges::count_if(voters, [&](MemberId voter) { return members.contains(voter); });
     };
     const auto present =
-        std::ranges::count_if(voters, [&](MemberId it) { return world_.registry.is_member(it); });
+        std::ranges::count_if(voters, [&](MemberId it) { return newest.find(it) != nullptr; });
     return among(answering) == present || (among(answering) >= quorum_of(*roster) &&
                                            among(intact) > std::ssize(voters) - quorum_of(*roster));
   };
   return std::ranges::any_of(statuses, &custody::Status::in_handover)
-             ? std::ranges::all_of(world_.registry.roster()->chain(), suffices)
-             : suffices(world_.registry.roster().get());
+             ? std::ranges::all_of(newest.chain(), suffices)
+             : suffices(&newest);
+}
+
+bool CommitOracle::has_working_quorum(MemberId origin) {
+  std::vector<custody::Status> statuses;
+  for (const MemberId member : world_.running()) statuses.push_back(world_.machine(member).status().custody);
+  return can_voters_catch_up(*world_.registry.enacted(), origin, statuses);
 }
 
 std::string CommitOracle::lack_of_commits() {
@@ -212,17 +228,25 @@ std::string CommitOracle::lack_of_commits() {
     const auto holds_it = [&](const custody::Status& status) {
       const custody::StreamStatus told = stream_in(status, origin->id);
       return told.tip == tip && !told.forked && told.damaged_bytes == 0 &&
-             told.next_offered == tip.next_sequence;
+             (told.frozen || told.next_offered == tip.next_sequence);
     };
     // Whether they ought to is the other oracle's business.
     if (!std::ranges::all_of(statuses, holds_it)) continue;
     const Entry *highest = highest_[origin->id], *end = world_.chronicle.find_block(tip);
     if (highest != nullptr && (end == nullptr || !end->descends_from(*highest))) {
-      if (world_.trace.limit(is_beyond_bound(), "a commit was lost, beyond the bound")) continue;
+      if (is_excused(*highest)) continue;
       return fmt::format("block {} of {} was committed, and is lost", highest->height(), origin->id);
     }
-    if (world_.trace.limit(!can_voters_catch_up(origin->id, statuses),
+    if (world_.trace.limit(!can_voters_catch_up(roster, origin->id, statuses),
                            "too few voters could show that they are current"))
+      continue;
+    if (std::ranges::any_of(statuses, [&](const auto& it) { return stream_in(it, origin->id).frozen; }))
+      return fmt::format("the stream of {} stays frozen", origin->id);
+    const Record& its = world_.oracle.record(origin->id);
+    const bool has_opened = its.served_in_run == world_.machine(origin->id).run() && !its.has_lied &&
+                            (its.key_retired_at < 0s || its.key_retired_at < its.served_at);
+    if (world_.trace.limit(world_.registry.is_member(origin->id) && !has_opened,
+                           "a tail waited for its origin to start"))
       continue;
     if (std::string lack = lack_in_stream(origin->id, held[origin->id] = tip); !lack.empty()) return lack;
   }

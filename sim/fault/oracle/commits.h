@@ -19,10 +19,19 @@ class CommitOracle {
   // It has told a reader of committed batches that those are not in its history.
   void on_other_history(MemberId member, MemberId origin);
   // It has halted the stream rather than give up a committed block.
+  void check_boundary(MemberId origin);
   void on_halt(MemberId member, MemberId origin);
   void on_certificate(MemberId member, const quorum::Certificate& certificate);
   // It has signed its block of that height for somebody.
   void on_signed(MemberId voter, MemberId origin, std::uint64_t height);
+
+  // Its origin has gone on without it. True if it may have been committed, which the bound must excuse.
+  bool on_abandoned(const Entry& entry);
+
+  bool may_be_committed(const Entry& entry);
+  bool is_beyond_bound();
+  // Whether enough honest voters run, and can become current on that stream, without an operator.
+  bool has_working_quorum(MemberId origin);
 
   // While a quorum of honest voters runs, each running member commits and certifies all that they all hold,
   // and that includes all that was ever committed. Says what is still lacking, or nothing.
@@ -31,10 +40,10 @@ class CommitOracle {
  private:
   bool has_quorum(const Entry& entry,
                   const std::vector<const ledger::Roster*>& rosters);  // under any of them
-  bool is_beyond_bound();
   bool is_excused(const Entry& committed);
   void check_handover(MemberId member);
-  bool can_voters_catch_up(MemberId origin, const std::vector<custody::Status>& statuses);
+  bool can_voters_catch_up(const ledger::Roster& newest, MemberId origin,
+                           const std::vector<custody::Status>& statuses);
   std::string lack_in_stream(MemberId origin, const ledger::Tip& held);
 
   World& world_;

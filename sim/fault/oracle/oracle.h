@@ -1,6 +1,5 @@
 // Checks safety at every write, sync, datagram, answer and delivery. It judges by the chronicle and by the
-// bytes on the disks, and shares no logic with the nodes. docs/simulator.md lists what it checks and what it
-// excuses.
+// bytes on the disks, and shares no logic with the nodes. sim/README.md says what it leaves unchecked.
 #pragma once
 
 #include "custody/interface/delivery.h"
@@ -32,15 +31,9 @@ class Oracle {
   const Entry* first_hole(MemberId origin);
   const Entry* first_hole(MemberId origin, const std::vector<MemberId>& among);
 
-  // forks.cpp: when an honest origin's stream may fork.
+  // orphans.cpp: what may be left behind, or forgotten.
 
-  // A backup has put the block among the member's replicas again.
-  void on_restored(MemberId member, Entry& entry);
-  void on_received(const Datagram& datagram);
-
-  // witnesses.cpp: what a member may forget without anybody noticing.
-
-  // The member took it on when it `began`, and a majority had synced it when it `ended`.
+  // The member took it on when it `began`, and had it confirmed when it `ended`.
   struct Deed {
     MemberId member;
     Moment began, ended;
@@ -51,7 +44,6 @@ class Oracle {
 
   // Whether living honest members keep different blocks of one height.
   bool do_honest_members_differ(MemberId origin);
-  bool may_stay_forked(MemberId origin);
   // The governors have signed a floor after this block.
   void on_decreed(Entry& last);
 
@@ -86,24 +78,11 @@ class Oracle {
   bool stands_on(MemberId member, const Entry& entry);
   bool still_counts(const Entry& floor, const std::vector<MemberId>& honest);
 
-  bool may_replace(const Entry& lost, const std::vector<MemberId>& holders);
-  bool may_have_false_voucher(MemberId member);
-  void check_history(MemberId member, Entry& entry);
-  bool have_all_forgotten(const Entry& entry);
-  bool passes_for_new(const Entry& entry);
-  bool is_void(const Entry& entry);
-  bool cannot_ask_origin(MemberId member, const Entry& entry);
-  bool passes_its_fence(MemberId member, const Entry& entry);
-  bool was_never_fenced(MemberId member, const Entry& entry);
-  void bring_back(Entry& entry);
-
-  void overhear(const Datagram& datagram, const multicast::ControlMessage& envelope);
-  bool lacks_witnesses(MemberId member);
-  std::uint64_t counter_of(const Deed& deed);
-  bool can_speak(MemberId witness, const Deed& deed);
+  bool may_be_orphan(const Entry& entry);
 
   void check_validity(MemberId member, const Entry& entry);
   void check_revocation(MemberId member, const Entry& entry);
+  bool has_saved_beyond_boundary(MemberId origin);
   void check_extent(MemberId member, const custody::StreamStatus& told);
   const Entry* check_floor(MemberId member, const custody::StreamStatus& told);
   void check_trim(MemberId trimmer, const Entry& entry);
@@ -114,7 +93,6 @@ class Oracle {
   void check_spared(MemberId member, const custody::StreamStatus& told, const Entry& floor);
   void note_erased(MemberId member, const custody::StreamStatus& told);
   void check_kept(MemberId member, const custody::StreamStatus& told, const Entry* end);
-  bool took_void_block_unbound(MemberId member, const Entry& entry);
   bool has_retracted(MemberId member, const Entry& entry);
   bool has_kept(MemberId member, const Entry& entry);
 
@@ -123,8 +101,7 @@ class Oracle {
   bool has_held(MemberId member, const Entry& entry);
   void check_survivors(const Entry& entry, MemberId leaver);
 
-  void on_settled(MemberId member, std::string_view text);
-  void end_waivers(Machine& machine, const multicast::Status& status);
+  void on_settled(MemberId member);
   void check_accusations(MemberId accuser, const multicast::MemberStatus& accused);
 
   World& world_;

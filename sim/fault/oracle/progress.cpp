@@ -1,5 +1,7 @@
 #include "sim/fault/oracle/progress.h"
 
+#include "sim/fault/oracle/boundaries.h"
+
 namespace tallyrun::sim::fault {
 namespace {
 
@@ -24,6 +26,16 @@ bool is_split(World& world, MemberId origin) {
   });
 }
 
+// Whether members hold different blocks of one height and one epoch.
+bool holds_proof_of_fork(World& world, MemberId origin) {
+  std::set<std::pair<ledger::Incarnation, std::uint64_t>> ranks;
+  return std::ranges::any_of(world.chronicle.stream(origin).entries, [&](const Entry& entry) {
+    const auto is_honest = [&](MemberId holder) { return !world.oracle.record(holder).has_lied; };
+    return std::ranges::any_of(world.oracle.holders_of(entry), is_honest) &&
+           !ranks.emplace(entry.block.header.incarnation, entry.height()).second;
+  });
+}
+
 std::string lack_of_alarm(World& world, const Statuses& statuses, MemberId origin) {
   for (const auto& [member, status] : statuses) {
     const bool loud = stream_in(status, origin).forked && world.oracle.record(member).has_complained &&
@@ -40,7 +52,7 @@ bool do_only_like_copies_go_on(World& world, const Statuses& statuses, MemberId 
   for (const auto& [member, status] : statuses) {
     const custody::StreamStatus told = stream_in(status, origin);
     const Entry* end = world.chronicle.find_block(told.tip);
-    if (told.forked || told.disputed || told.damaged_bytes > 0 || end == nullptr) continue;
+    if (told.forked || told.frozen || told.damaged_bytes > 0 || end == nullptr) continue;
     if (longest == nullptr || end->descends_from(*longest)) longest = end;
     if (!longest->descends_from(*end)) return false;
   }
@@ -80,28 +92,25 @@ std::string lack_of_saving(World& world, const custody::Status& status, MemberId
 
 // Beyond all blocks, if it is open.
 ledger::Tip closed_at(World& world, MemberId origin) {
-  const std::optional<ledger::StreamEnd>& end = world.registry.roster()->find_present_or_former(origin)->end;
+  const std::optional<ledger::StreamEnd> end = end_under(*world.registry.file(), origin);
   return end ? end->tip : ledger::Tip{UINT64_MAX, UINT64_MAX};
 }
 
 // Of the chain, unless the governors have closed the stream.
 const Entry* end_of(World& world, MemberId origin) {
-  const std::optional<ledger::StreamEnd>& end = world.registry.roster()->find_present_or_former(origin)->end;
+  const std::optional<ledger::StreamEnd> end = end_under(*world.registry.file(), origin);
   return end ? world.chronicle.find_block(end->tip) : world.chronicle.stream(origin).end();
 }
 
-// Within the retention a node erases nothing, nor until its start ends if it may have lost a consumer. Its
+// Within the retention a node erases nothing, nor until a quorum has told it of its consumers. Its
 // reader has had all that is left, and is told so.
 bool spares_closed_stream(World& world, const custody::Status& status, MemberId origin,
                           const Subscriber& reader) {
-  const std::optional<ledger::StreamEnd>& end = world.registry.roster()->find_present_or_former(origin)->end;
+  const std::optional<ledger::StreamEnd> end = end_under(*world.registry.file(), origin);
   if (!end || !end->trimmed) return false;
-  const bool has_stand_in = std::ranges::count(world.machine(reader.home()).engine().consumers(),
-                                               custody::kLostConsumers, &custody::Consumer::name) > 0;
   const custody::StreamStatus told = stream_in(status, origin);
   const ledger::Sequence next = reader.position(origin).next;
-  const bool may_lack_consumer = status.state == custody::State::kRecovering ||
-                                 (has_stand_in && status.state < custody::State::kRecovering);
+  const bool may_lack_consumer = !stream_in(status, reader.home()).current;
   return (may_lack_consumer || world.setup.retention > 1min) && !told.retained.empty() && told.incomplete &&
          next >= told.tip.next_sequence && next < end->tip.next_sequence;
 }
@@ -158,14 +167,11 @@ std::string lack_in_stream_of_liar(World& world, const Statuses& statuses, Membe
     height = std::max(height, stream_in(status, origin).tip.height);
   }
   height = std::min(height, closed_at(world, origin).height);
-  // A fence gives way once its origin is silent.
-  const bool speaks = world.registry.is_member(origin) && world.machine(origin).is_up();
   for (const auto& [member, status] : statuses) {
     const custody::StreamStatus told = stream_in(status, origin);
     if (told.tip.height >= height ||
-        world.trace.limit(
-            world.saboteur.controls(origin) || (told.fenced && speaks) || told.invalid || told.stalled,
-            "a liar held up its own stream") ||
+        world.trace.limit(world.saboteur.controls(origin) || told.invalid || told.stalled,
+                          "a liar held up its own stream") ||
         world.trace.unjudged(is_damaged || told.floor_unproven, "whether a liar's stream could still be had"))
       continue;
     return fmt::format("{} lacks blocks of the liar {} that others have, and does not say so", member,
@@ -177,7 +183,12 @@ std::string lack_in_stream_of_liar(World& world, const Statuses& statuses, Membe
 std::string lack_in_stream(World& world, Statuses statuses, MemberId origin) {
   const auto reports_fork = [&](const auto& told) { return stream_in(told.second, origin).forked; };
   if (world.oracle.record(origin).has_lied) return lack_in_stream_of_liar(world, statuses, origin);
-  if (world.oracle.may_stay_forked(origin) &&
+  const Stream& stream = world.chronicle.stream(origin);
+  if (world.trace.limit(
+          stream.has_lost_commit && (std::ranges::any_of(statuses, reports_fork) || is_split(world, origin)),
+          "a stream was halted or split, beyond the bound"))
+    return "";
+  if (stream.may_fork() &&
       (std::any_of(statuses.begin(), statuses.end(), reports_fork) || is_split(world, origin))) {
     const std::string lack = lack_of_alarm(world, statuses, origin);
     const auto has_complained = [&](const auto& told) {
@@ -186,10 +197,6 @@ std::string lack_in_stream(World& world, Statuses statuses, MemberId origin) {
     const bool is_unprovable = !lack.empty() && has_branch_under_retired_key(world, origin) &&
                                std::ranges::any_of(statuses, has_complained);
     return is_unprovable && do_only_like_copies_go_on(world, statuses, origin) ? "" : lack;
-  }
-  for (const auto& told : statuses) {
-    if (reports_fork(told) && world.chronicle.stream(origin).may_fork())
-      return fmt::format("{} halts {} on a block that is void", told.first, origin);
   }
   std::string lack = lack_in_whole_stream(world, statuses, origin);
   if (lack.empty()) return "";
@@ -200,7 +207,7 @@ std::string lack_in_stream(World& world, Statuses statuses, MemberId origin) {
     world.trace.limit(true, "a fork that only damage tells of");
     return lack_in_stream(world, statuses, origin);
   }
-  const Entry* hole = world.oracle.first_hole(origin, suppliers_of(world, origin));
+  const Entry* hole = world.oracle.first_hole(origin, world.running());
   if (!hole || !end_of(world, origin) || hole->height() > end_of(world, origin)->height()) return lack;
 
   // Those that report damage may be stuck, and an origin that cannot start keeps its stream from spreading.
@@ -209,7 +216,11 @@ std::string lack_in_stream(World& world, Statuses statuses, MemberId origin) {
   if (statuses.contains(origin)) {
     const custody::State state = statuses.at(origin).state;
     // A block that nobody remembers is simply replaced.
-    if (unhurt.size() == statuses.size() && !hole->trimmed) return lack;
+    const auto has_trimmed_it = [&](const auto& told) {
+      return stream_in(told.second, origin).first_sequence > hole->block.header.first_sequence;
+    };
+    if (unhurt.size() == statuses.size() && !hole->trimmed && std::ranges::none_of(statuses, has_trimmed_it))
+      return lack;
     if (state == custody::State::kRecovering || state == custody::State::kStarting) {
       unhurt.erase(origin);
       hole = first_not_held_by_all(world, unhurt, *hole);
@@ -238,18 +249,6 @@ std::string lack_among(World& world, const Statuses& statuses, std::optional<Mem
 
 }  // namespace
 
-std::vector<MemberId> suppliers_of(World& world, MemberId origin) {
-  std::vector<MemberId> suppliers = world.running();
-  Machine& machine = world.machine(origin);
-  if (!machine.is_up() || !world.registry.roster()->find_present_or_former(origin)->end) return suppliers;
-  for (const Entry* entry = end_of(world, origin); entry != nullptr && !entry->trimmed;
-       entry = entry->parent) {
-    if (!machine.holds(*entry)) return suppliers;
-  }
-  suppliers.push_back(origin);
-  return suppliers;
-}
-
 custody::StreamStatus stream_in(const custody::Status& status, MemberId origin) {
   const auto found =
       std::find_if(status.streams.begin(), status.streams.end(),
@@ -276,7 +275,9 @@ std::string lack_of_alarms(World& world) {
   for (const MemberId origin : world.saboteur.members()) {
     const auto reports_fork = [&](const auto& told) { return stream_in(told.second, origin).forked; };
     if (!world.oracle.record(origin).has_lied) continue;
-    if (std::ranges::none_of(statuses, reports_fork) && !world.oracle.do_honest_members_differ(origin))
+    if (std::ranges::none_of(statuses, reports_fork) &&
+        (!world.oracle.do_honest_members_differ(origin) ||
+         world.trace.limit(!holds_proof_of_fork(world, origin), "a liar split its own stream by epochs")))
       continue;
     const std::string lack = lack_of_alarm(world, statuses, origin);
     const bool is_unprovable = !lack.empty() && world.registry.retired_key_of(origin) != nullptr &&
@@ -296,7 +297,9 @@ std::string lack_of_trimming(World& world) {
           is_split(world, told.origin);
       if (has_forked || !world.registry.is_member(told.origin) || world.oracle.first_hole(told.origin))
         continue;
-      if (told.first_sequence < told.next_sequence)
+      if (told.first_sequence < told.next_sequence &&
+          !world.trace.limit(world.chronicle.stream(told.origin).has_lost_commit,
+                             "a stream was halted or split, beyond the bound"))
         return fmt::format("{} still keeps batches of {}", member, told.origin);
     }
   }

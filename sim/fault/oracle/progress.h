@@ -8,10 +8,6 @@ namespace tallyrun::sim::fault {
 // Empty if the member does not know of that origin.
 custody::StreamStatus stream_in(const custody::Status& status, MemberId origin);
 
-// The running members. An expelled one hands over what leads to the end that the governors have named, if it
-// has all of that.
-std::vector<MemberId> suppliers_of(World& world, MemberId origin);
-
 // Every running member serves, has answered its producers, and has delivered all that any of them holds.
 // A stream that has forked, or lost the last copy of a block, must be reported instead.
 // Nothing is asked of a liar's node, or of its stream.

@@ -27,10 +27,6 @@ struct Record {
 
   std::map<MemberId, Moment> synced_at;  // by origin: the last time that it synced a block
 
-  // By peer: from when it has said that it had synced each of this member's counters.
-  using Counters = std::map<Moment, std::uint64_t>;
-  std::map<MemberId, Counters> counters_synced;
-
   // Its place in the network.
   Moment joined_at = kNone;        // unless it is a founder
   Moment disturbed_until = kNone;  // down, paused or cut off from somebody
@@ -49,49 +45,21 @@ struct Record {
   Moment key_retired_at = kNone;
 
   // Its starts.
-  enum class Start { kNeedsMajority, kMayNeedAll, kNeedsAll };
-  Start next_start = Start::kMayNeedAll;  // by how its last run ended
-  bool has_spare_proof = false;  // a copy of its disk, or another machine, may once have passed for its last
-  bool is_stopping = false;      // in this run
-  bool was_booted = false;       // ever, so that its mark was lost
+  bool was_booted = false;  // ever, so that its mark was lost
   bool is_recovering = false;
-  bool has_lacked_witnesses = false;  // at a start, so that it could not tell whether its disk was old
-  Moment vouched_for_at = kNone;      // by its operator, whose waiver has let an old copy of its disk pass
-  Moment recovered_in = kNone;        // the beginning of the run in which it last ended a recovery
-  Moment settled_at = kNone;
-  ledger::Incarnation incarnation = 0;    // in which it last settled
-  std::set<MemberId> heard;               // by its own word, when it last settled
-  std::map<MemberId, Moment> unheard_at;  // the last time that it settled without each
-  // Living members that its operator has waived, and when.
-  std::map<MemberId, Moment> waivers;    // in this run, which is as long as they last
-  std::map<MemberId, Moment> waived_at;  // for a start that then settled
-  // Of those that were absent when they were waived: when each was last not heard, until the next save.
-  std::map<MemberId, Moment> away_at;
-  std::set<MemberId> back_in_time;
-  std::map<MemberId, Moment> counted_at;  // the last time that it settled on the answer of each
-
-  bool has_waived = false;  // anybody, in this run
-  // Its recoveries that have heard every member.
-  struct Cutoff {
-    ledger::Incarnation incarnation = 0;
-    std::uint64_t height = 0, roster_version = 0;
-    Moment began, at;
-
-    bool excludes(const Entry& entry) const {
-      return entry.block.header.incarnation < incarnation && entry.height() > height;
-    }
-  };
-  std::vector<Cutoff> cutoffs;
+  Moment vouched_for_at = kNone;  // by its operator, who has declared an old disk to be current
+  Moment recovered_in = kNone;    // the beginning of the run in which it last ended a recovery
+  Moment settled_at = kNone, served_at = kNone;
+  std::uint64_t served_in_run = 0;
 
   // Its status and its log.
   custody::State state{};
   Moment state_since = kNone;
   Duration lease_max = custody::Periods{}.lease();
-  bool has_complained = false;    // with a notice of severity error
-  std::set<MemberId> jumps_told;  // the streams in which it has logged a jump, until that is seen
-  std::set<MemberId>
-      halted_at_commits;  // the streams in which it keeps a void block, since that was committed
-  // It has said that it gives up these batches as void.
+  bool has_complained = false;           // with a notice of severity error
+  std::set<MemberId> jumps_told;         // the streams in which it has logged a jump, until that is seen
+  std::set<MemberId> halted_at_commits;  // the streams that have gone on without what it has committed
+  // It has said that it gives up these batches as orphans.
   struct Retraction {
     MemberId origin{};
     ledger::Sequence first = 0, last = 0;
@@ -108,20 +76,7 @@ struct Record {
   };
   std::map<MemberId, Extent> extents;  // by origin, since the disk that holds it last came to harm
 
-  void begin_run() {
-    is_recovering = is_stopping = has_waived = false;
-    waivers.clear();
-    away_at.clear();
-  }
-  void on_stop() {
-    is_stopping = has_spare_proof = true;
-    next_start = Start::kMayNeedAll;
-  }
-  void on_boot() {
-    was_booted = true;
-    if (next_start == Start::kNeedsMajority) next_start = Start::kNeedsAll;
-  }
-  Moment forgot_at() const { return lapses.empty() ? kNone : lapses.back().at; }
+  void begin_run() { is_recovering = false; }
   bool was_disturbed(Moment from, Moment until) const {
     return std::any_of(disturbances.begin(), disturbances.upper_bound(until),
                        [&](const auto& span) { return span.second >= from; });
@@ -133,7 +88,7 @@ struct Record {
     return now - length;
   }
   bool is_truthful() const { return !has_lied && !has_babbled && !has_borrowed_words; }
-  bool may_doubt_cursors() const { return harmed_at >= 0s || has_lacked_witnesses; }
+  bool may_doubt_cursors() const { return harmed_at >= 0s; }
   bool was_ever_harmed() const { return std::max(harmed_at, replicas_harmed_at) >= 0s; }
 };
 

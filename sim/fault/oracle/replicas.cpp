@@ -1,6 +1,7 @@
 // What an honest member may store, and what it may drop. The same rules hold for every branch of every
 // stream, so a hostile origin is no excuse.
 #include "ledger/keepers.h"
+#include "sim/fault/oracle/boundaries.h"
 #include "sim/fault/world.h"
 
 namespace tallyrun::sim::fault {
@@ -23,38 +24,6 @@ void Oracle::check_validity(MemberId member, const Entry& entry) {
                         member, entry.height(), entry.origin(),
                         is_signed ? "repeats a number" : "no producer signed");
   }
-}
-
-// A revocation binds a stream three leases after every honest member has had it.
-void Oracle::check_revocation(MemberId member, const Entry& entry) {
-  const std::optional<std::uint64_t> version = world_.registry.revocation_of(entry.origin());
-  if (!version ||
-      std::ranges::count(entry.block.batches, Registry::kSecondProducer, &ledger::Batch::producer) == 0)
-    return;
-  const auto knows_since = [&](MemberId other) {
-    const Record& past = record(other);
-    const auto since =
-        std::ranges::find_if(past.rosters, [&](const auto& it) { return it.second->version >= version; });
-    return since == past.rosters.end() ? std::nullopt : std::optional{since->first};
-  };
-  const auto has_long_known = [&](MemberId other) {
-    return knows_since(other) && *knows_since(other) + 3 * record(other).lease_max < entry.sealed_at;
-  };
-  const auto all_know = [&](MemberId other) {
-    return record(other).dead || record(other).has_lied || has_long_known(other);
-  };
-  // A liar, or a member that has lost its roster, may renew the lease of a node that lacks the revocation.
-  const auto bears_witness = [&](MemberId other) {
-    return !record(other).hostile && !record(other).has_lied && record(other).harmed_at < 0s &&
-           has_long_known(other);
-  };
-  const std::vector<MemberId> members = world_.members();
-  const bool binds = std::ranges::all_of(members, all_know) ||
-                     (world_.machine(member).roster()->version >= version &&
-                      2 * std::ranges::count_if(members, bears_witness) > std::ssize(members));
-  world_.trace.expect(!binds || !world_.registry.is_member(member), "a revocation binds",
-                      "{} stores block {} of {}, which a revoked producer signed", member, entry.height(),
-                      entry.origin());
 }
 
 // Whether it has synced another's block, on a disk that has come to no harm since.
@@ -92,7 +61,7 @@ void Oracle::check_extent(MemberId member, const custody::StreamStatus& told) {
         "no early trim", "{} begins the stream of {} at byte {}, where no block ends", member, told.origin,
         told.retained.begin);
     if (last != nullptr && !is_blind) check_left_to_keepers(member, *world_.chronicle.find_block(last->tip));
-    const auto& closed = world_.machine(member).engine().roster()->find_present_or_former(told.origin)->end;
+    const auto closed = end_under(*world_.machine(member).engine().roster(), told.origin);
     if (floor != nullptr && floor->is_decreed) check_spared(member, told, *floor);
     closed && closed->trimmed ? note_erased(member, told) : check_kept(member, told, end);
     // A jump to the floor takes it further, as a block does.
@@ -143,6 +112,13 @@ void Oracle::check_trim(MemberId trimmer, const Entry& entry) {
   // No voter can wait for a member of which it has not heard.
   std::vector<MemberId> audience = audience_of(entry);
   std::erase_if(audience, [&](MemberId member) { return !was_known_to_all(member, entry.sealed_at); });
+  const ledger::Roster& roster = *world_.machine(trimmer).roster();
+  const std::vector<MemberId> ranks = rank_keepers(roster, origin, roster.members.size());
+  const auto lies = [&](MemberId other) { return !record(other).is_truthful(); };
+  const bool has_only_liars_word = std::cmp_greater_equal(
+      std::count_if(ranks.begin(), std::ranges::find(ranks, trimmer), lies), roster.keepers);
+  if (trace.limit(has_only_liars_word, "every keeper lied"))
+    std::erase_if(audience, [&](MemberId it) { return it != trimmer; });
   for (const MemberId member : audience) {
     trace.expect(has_held(member, entry), "no early trim",
                  "{} trims block {} of {}, which {} has never synced", trimmer, entry.height(), origin,
@@ -229,16 +205,7 @@ void Oracle::note_erased(MemberId member, const custody::StreamStatus& told) {
   }
 }
 
-// The block is void, and the member took it only after that recovery, when it had lost or never given its
-// promise.
-bool Oracle::took_void_block_unbound(MemberId member, const Entry& entry) {
-  const Moment unbound_at = std::max(record(member).forgot_at(), record(member).joined_at);
-  return std::ranges::any_of(record(entry.origin()).cutoffs, [&](const Record::Cutoff& cutoff) {
-    return cutoff.excludes(entry) && cutoff.began < unbound_at && unbound_at < entry.stored_at.at(member);
-  });
-}
-
-// Since it last took the block, it has raised an alarm that names all its batches.
+// Since it last took the block, it has logged a line that names all its batches.
 bool Oracle::has_retracted(MemberId member, const Entry& entry) {
   return std::ranges::any_of(record(member).retractions, [&](const Record::Retraction& it) {
     return it.origin == entry.origin() && it.at >= entry.stored_at.at(member) &&
@@ -252,9 +219,14 @@ void Oracle::check_kept(MemberId member, const custody::StreamStatus& told, cons
   for (const Entry* entry = end; entry != nullptr; entry = entry->parent) history.insert(entry);
   for (Entry& entry : world_.chronicle.stream(told.origin).entries) {
     if (history.contains(&entry) || !has_kept(member, entry)) continue;
-    const bool is_void = has_retracted(member, entry) && took_void_block_unbound(member, entry);
+    const bool is_orphan =
+        (entry.block.batches.empty() || has_retracted(member, entry)) && may_be_orphan(entry);
     entry.stored_at.erase(member);
-    if (world_.trace.limit(is_void, "a member without its promise took a void block")) continue;
+    if (is_orphan) {
+      world_.trace.count("repair: an orphan dropped");
+      if (!record(member).extents[told.origin].is_damaged) world_.rescues.on_dropped(member, entry);
+      continue;
+    }
     // A power loss came before all that leads to it was synced, or before its mending was.
     const Record::Extent& before = record(member).extents[told.origin];
     if (entry.tip.offset > before.synced || (before.is_damaged && record(member).has_complained)) continue;

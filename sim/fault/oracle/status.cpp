@@ -15,6 +15,9 @@ void Oracle::on_roster(MemberId member, std::shared_ptr<const ledger::Roster> ro
   const Moment now = world_.timeline.now();
   auto& held = record(member).rosters;
   if (!held.empty() && held.rbegin()->second == roster) return;
+  world_.trace.expect(world_.registry.on_enacted(roster), "one chain of rosters",
+                      "{} follows a roster {} that has lost, or was never issued", member, roster->version);
+  for (const ledger::Member* origin : roster->everybody()) world_.commits.check_boundary(origin->id);
   held[now] = std::move(roster);
   for (const MemberId other : world_.members()) {
     const auto leaves_it_out = [&](const auto& entry) {
@@ -39,12 +42,12 @@ void Oracle::on_notice(MemberId member, const custody::Notice& notice) {
     if (text.starts_with(fmt::format("the batches of {} before", origin.id())) &&
         notice.topic == custody::kFork)
       world_.commits.on_halt(member, origin.id());
-    if (text.find(fmt::format(" of {} that a recovery of that member", origin.id())) == text.npos) continue;
+    if (!text.starts_with(fmt::format("the stream of {} has gone on without", origin.id()))) continue;
     record(member).retractions.push_back(
         {origin.id(), number_after("batches ", text), number_after(" to ", text), world_.timeline.now()});
   }
   record(member).is_recovering |= notice.text.starts_with("the disk is empty, old or damaged");
-  if (notice.topic == "start") on_settled(member, notice.text);
+  if (notice.topic == "start") on_settled(member);
   record(member).has_complained |= notice.severity == custody::Notice::Severity::kError;
 }
 
@@ -57,63 +60,11 @@ void Oracle::on_work(MemberId member, std::uint64_t bytes) {
   world_.trace.expect(bytes <= bytes_max, "bounded work", "{} allocates {} bytes in one step", member, bytes);
 }
 
-// The text names the incarnation. It ends with the names of those who did not answer,
-// or with the first few of them.
-void Oracle::on_settled(MemberId member, std::string_view text) {
+void Oracle::on_settled(MemberId member) {
   Record& own = record(member);
-  own.incarnation = number_after(" ", text);
   own.settled_at = world_.timeline.now();
-  for (const auto& [peer, at] : own.waivers) own.waived_at[peer] = at;
-  // A void roster that removes a member does what a waiver does.
-  for (const ledger::Member& former : world_.machine(member).roster()->former_members) {
-    if (!world_.registry.is_member(former.id)) continue;
-    own.waived_at[former.id] = own.settled_at;
-    own.back_in_time.erase(former.id);
-  }
   adopt_settled_end(member);
-  own.heard.clear();
-  for (const ledger::Member& peer : world_.machine(member).roster()->members) {
-    const bool named = text.ends_with(" " + peer.name) || text.find(" " + peer.name + ",") != text.npos;
-    if (named || text.ends_with(" more")) {
-      own.unheard_at[peer.id] = world_.timeline.now();
-    } else {
-      own.heard.insert(peer.id);
-      if (!own.waivers.contains(peer.id)) own.counted_at[peer.id] = world_.timeline.now();
-    }
-  }
-  // Those who were waived are not named. A node counts itself, also once it has been removed.
-  const ledger::Roster& roster = *world_.machine(member).roster();
-  const std::size_t members = roster.members.size() + (roster.find(member) ? 0 : 1);
-  own.heard.insert(member);
-  const bool needs_all = own.is_recovering || own.next_start == Record::Start::kNeedsAll ||
-                         world_.machine(member).settings().custody.restart_needs_everyone;
-  const bool has_heard_enough =
-      needs_all ? own.heard.size() == members : 2 * own.heard.size() > members || text.ends_with(" more");
-  world_.trace.expect(has_heard_enough, "a start hears enough", "{} says: {}", member, text);
-  // A start that goes on without somebody has proven that its disk is the last.
-  own.has_lacked_witnesses |=
-      own.key_retired_at >= 0s || (own.heard.size() == members && lacks_witnesses(member));
-  if (own.has_waived && !own.is_recovering && own.rewound_at > own.recovered_in)
-    own.vouched_for_at = own.settled_at;
-  own.next_start = Record::Start::kMayNeedAll;  // until it has stored this
-  if (own.is_recovering && !own.has_waived) {
-    const ledger::Tip end = stream_in(world_.machine(member).status().custody, member).tip;
-    own.cutoffs.push_back(
-        {own.incarnation, end.height, roster.version, world_.machine(member).started_at(), own.settled_at});
-  }
   if (std::exchange(own.is_recovering, false)) own.recovered_in = world_.machine(member).started_at();
-}
-
-// A waiver is no excuse if its member has been back for a second, with time to speak, before the next save.
-void Oracle::end_waivers(Machine& machine, const multicast::Status& status) {
-  Record& own = record(machine.id());
-  const Moment now = world_.timeline.now();
-  for (const multicast::MemberStatus& other : status.members) {
-    const auto away = own.away_at.find(other.id);
-    if (away == own.away_at.end()) continue;
-    if (!other.live || record(other.id).disturbed_until > away->second) away->second = now;
-    if (now - away->second > 1s) own.back_in_time.insert(other.id);
-  }
 }
 
 void Oracle::inspect(Machine& machine) {
@@ -125,10 +76,12 @@ void Oracle::inspect(Machine& machine) {
     trace.say(Detail::kFaults, "{} is {}: {}", member, name_of(status.custody.state), status.custody.detail);
     trace.count(fmt::format("state: {}", name_of(status.custody.state)));
   }
-  if (Record& own = record(member);
-      own.state == custody::State::kServing && !own.is_stopping && own.harmed_at < machine.started_at())
-    own.next_start = Record::Start::kNeedsMajority;
-  end_waivers(machine, status.multicast);
+  if (Record& own = record(member); own.state == custody::State::kServing) {
+    own.served_in_run = machine.run();
+    own.served_at = own.settled_at;
+  } else if (own.state <= custody::State::kRecovering) {
+    own.served_in_run = 0;
+  }
   if (status.custody.counters.jumps > 0) trace.count("repair: a jump to a checkpoint");
   if (status.custody.counters.blocks_mended > 0) trace.count("repair: a block mended");
   if (status.custody.counters.blocks_rejected > 0) trace.count("repair: a block rejected");
@@ -137,15 +90,14 @@ void Oracle::inspect(Machine& machine) {
   const custody::Periods periods{status.multicast.heartbeat_period, status.multicast.round_trip_max};
   record(member).lease_max = std::max(record(member).lease_max, periods.lease());
 
+  // One that garbles its own counter has that echoed.
   if (const Record& own = record(member);
-      status.custody.state == custody::State::kRecovering && !own.has_lied) {
-    // Evidence of what it lost may turn up late, from a member that was waived or had hidden it.
-    trace.expect(own.harmed_at > own.recovered_in ||
+      status.custody.state == custody::State::kRecovering && !own.hostile) {
+    // Evidence of what it lost may turn up late, from a member that was away or had hidden it.
+    trace.expect(own.harmed_at > own.recovered_in || has_saved_beyond_boundary(member) ||
                      trace.unjudged(own.harmed_at >= 0s, "a second recovery from one loss"),
                  "no doubt without evidence", "{} doubts a disk that has come to no harm", member);
   }
-  trace.expect(world_.registry.has_issued(*machine.roster()), "no forgery",
-               "{} holds a roster {} that was never issued", member, machine.roster()->version);
 
   const engine::Settings& settings = machine.settings();
   trace.expect(

@@ -5,6 +5,7 @@
 #include <sys/un.h>
 
 #include "absl/strings/strip.h"
+#include "api/serving/local_user.h"
 #include "base/try.h"
 #include "net/address.h"
 
@@ -45,7 +46,23 @@ void set_tcp_options(const Socket& socket, bool loopback) {
     setsockopt(socket.descriptor(), IPPROTO_TCP, TCP_CONGESTION, kUnpaced.data(), kUnpaced.size());
 }
 
-absl::StatusOr<std::vector<Socket>> listen_on_tcp(const std::string& address) {
+bool listen_on_tcp(const Socket& socket, const net::Endpoint& endpoint) {
+  const bool loopback = endpoint.address().is_loopback();
+  set_tcp_options(socket, loopback);
+  // It shares the port with its holder, but never with another node.
+  set(socket, SOL_SOCKET, SO_REUSEPORT,
+      loopback && nobody_listens_on(endpoint.data(), endpoint.size()) ? 1 : 0);
+  return begin_listening(socket, endpoint.data(), endpoint.size());
+}
+
+// The kernel lets only sockets of one user share a port in this way.
+bool hold_tcp(const Socket& socket, const net::Endpoint& endpoint) {
+  set(socket, SOL_SOCKET, SO_REUSEPORT, 1);
+  return bind(socket.descriptor(), endpoint.data(), endpoint.size()) == 0;
+}
+
+absl::StatusOr<std::vector<Socket>> take_tcp(const std::string& address,
+                                             bool (&take)(const Socket&, const net::Endpoint&)) {
   absl::StatusOr<std::vector<net::Endpoint>> endpoints = net::resolve(address);
   TALLYRUN_TRY(endpoints);
   for (net::Endpoint& endpoint : *endpoints) {
@@ -57,8 +74,7 @@ absl::StatusOr<std::vector<Socket>> listen_on_tcp(const std::string& address) {
   std::vector<Socket> sockets;
   for (const net::Endpoint& endpoint : *endpoints) {
     Socket socket = open_socket(endpoint.protocol().family());
-    set_tcp_options(socket, endpoint.address().is_loopback());
-    if (begin_listening(socket, endpoint.data(), endpoint.size())) {
+    if (take(socket, endpoint)) {
       sockets.push_back(std::move(socket));
     } else if (errno == EADDRINUSE || endpoints->size() == 1) {
       return failure();
@@ -98,9 +114,13 @@ std::string source_of(const net::Endpoint& peer) {
 
 absl::StatusOr<std::vector<Socket>> listen_on(const std::string& address) {
   absl::string_view path = address;
-  if (!absl::ConsumePrefix(&path, "unix:")) return listen_on_tcp(address);
+  if (!absl::ConsumePrefix(&path, "unix:")) return take_tcp(address, listen_on_tcp);
   absl::ConsumePrefix(&path, "//");
   return listen_on_path(std::string{path});
+}
+
+absl::StatusOr<std::vector<Socket>> hold_port(const std::string& address) {
+  return take_tcp(address, hold_tcp);
 }
 
 absl::StatusOr<Accepted> accept_from(const Socket& listener) {

@@ -7,6 +7,8 @@ namespace tallyrun::api {
 
 // "host:port" or "unix:PATH". A name may stand for several addresses.
 absl::StatusOr<std::vector<Socket>> listen_on(const std::string& address);
+// Takes a loopback "host:port" without listening. Callers are refused, and only this user can `listen_on` it.
+absl::StatusOr<std::vector<Socket>> hold_port(const std::string& address);
 
 struct Accepted {
   Socket socket;

@@ -45,8 +45,8 @@ void copy_end(const Address& address, __be32 (&host)[4], __be16& port) {
   }
 }
 
-// See sock_diag(7).
-absl::StatusOr<uid_t> owner_of_tcp_socket(const Address& from, const Address& to) {
+// See sock_diag(7). If there is no such connection, a listener on `from` answers for it. Sets `errno`.
+std::optional<inet_diag_msg> find_tcp_socket(const Address& from, const Address& to) {
   struct {
     nlmsghdr header;
     inet_diag_req_v2 socket;
@@ -68,13 +68,18 @@ absl::StatusOr<uid_t> owner_of_tcp_socket(const Address& from, const Address& to
   const Socket kernel{socket(AF_NETLINK, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, NETLINK_SOCK_DIAG)};
   if (kernel.descriptor() < 0 || send(kernel.descriptor(), &question, sizeof question, 0) < 0 ||
       recv(kernel.descriptor(), &answer, sizeof answer, 0) < 0)
-    return unknown_user(errno);
-  if (answer.header.nlmsg_type != SOCK_DIAG_BY_FAMILY) return unknown_user(-answer.failure.error);
-  // A socket that its process has closed has no inode, and is reported as root's. One that is gone is
-  // answered for by any listener on its port.
-  if (answer.socket.idiag_state != TCP_ESTABLISHED || answer.socket.idiag_inode == 0)
-    return unknown_user(ENOTCONN);
-  return answer.socket.idiag_uid;
+    return std::nullopt;
+  if (answer.header.nlmsg_type == SOCK_DIAG_BY_FAMILY) return answer.socket;
+  errno = -answer.failure.error;
+  return std::nullopt;
+}
+
+absl::StatusOr<uid_t> owner_of_tcp_socket(const Address& from, const Address& to) {
+  const std::optional<inet_diag_msg> found = find_tcp_socket(from, to);
+  if (!found) return unknown_user(errno);
+  // A socket that its process has closed has no inode, and is reported as root's.
+  if (found->idiag_state != TCP_ESTABLISHED || found->idiag_inode == 0) return unknown_user(ENOTCONN);
+  return found->idiag_uid;
 }
 
 bool is_in_group(uid_t user, gid_t group) {
@@ -102,6 +107,12 @@ absl::StatusOr<uid_t> peer_user_of(int descriptor) {
   socklen_t size = sizeof peer;
   if (getsockopt(descriptor, SOL_SOCKET, SO_PEERCRED, &peer, &size) != 0) return unknown_user(errno);
   return peer.uid;
+}
+
+bool nobody_listens_on(const sockaddr* address, socklen_t size) {
+  Address local{};
+  std::memcpy(&local, address, size);
+  return !find_tcp_socket(local, Address{}) && errno == ENOENT;
 }
 
 absl::Status check_user_or_group(uid_t user) {

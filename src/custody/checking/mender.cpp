@@ -11,6 +11,9 @@ constexpr std::size_t kRepairsMax = 8;
 // Mending goes backwards from the end. If nobody has that, all that was fetched before it is wasted.
 constexpr std::uint64_t kFirstStepBytes = 4 << 10;
 constexpr std::uint64_t kStepBytes = 1 << 20;
+// Each step takes a few round trips to find a holder. So steps grow further for as long as they are quick: a
+// slow one would keep its memory from the largest batches.
+constexpr std::uint64_t kQuickStepBytes = 16 << 20;
 
 }  // namespace
 
@@ -41,12 +44,14 @@ void Mender::tick(Instant now) {
   for (std::size_t seen = 0; seen < damage.size() && repairs_.size() < kRepairsMax; ++seen) {
     const auto& [origin, range] = damage[(first + seen) % damage.size()];
     if (repairs_.contains(origin)) continue;
-    outbox_.warn("damage", origin,
-                 fmt::format("fetching the {} bytes {} to {} of the stream of {} again",
-                             is_damaged(origin, range) ? "damaged" : "unreadable", range.begin, range.end,
-                             context_.name_of(origin)));
+    if (range.end > context_.archive.extent(origin).untrimmed) {
+      outbox_.warn("damage", origin,
+                   fmt::format("fetching the {} bytes {} to {} of the stream of {} again",
+                               is_damaged(origin, range) ? "damaged" : "unreadable", range.begin, range.end,
+                               context_.name_of(origin)));
+    }
     fetch(origin, repairs_[origin] = {.damage = range},
-          std::clamp(std::exchange(next_steps_[origin], 0), kFirstStepBytes, kStepBytes), now);
+          std::max(std::exchange(next_steps_[origin], 0), kFirstStepBytes), now);
   }
 }
 
@@ -109,6 +114,7 @@ void Mender::fetch(MemberId origin, Repair& repair, Range wanted, Instant now) {
   repair.wanted = wanted;
   repair.is_approaching = false;
   repair.bytes_fetched = 0;
+  repair.asked_at = now;
   repair.complain_at =
       now + context_.periods.lease() * static_cast<int>(1 + repair.wanted.size() / kStepBytes);
   context_.carrier.refetch(origin, repair.wanted, now);
@@ -134,7 +140,10 @@ void Mender::on_mended(MemberId origin, const absl::Status& status, Instant now)
   repair.writing = false;
   if (status.ok()) {
     ++outbox_.counters.blocks_mended;
-    next_steps_[origin] = 8 * repair.wanted.size();
+    const std::uint64_t bytes = repair.wanted.size();
+    const bool was_quick = now - repair.asked_at < 2 * context_.periods.exchange();
+    next_steps_[origin] =
+        std::clamp(was_quick ? 2 * bytes : bytes / 2, std::min(8 * bytes, kStepBytes), kQuickStepBytes);
     repairs_.erase(origin);
     feed_.set(origin, &Feed::Stream::unmended, false);
     tick(now);

@@ -25,7 +25,7 @@ class Mender {
     Range wanted;
     bool writing = false;
     bool is_approaching = false;  // `wanted` begins at a boundary
-    Instant complain_at;
+    Instant asked_at, complain_at;
     std::uint64_t bytes_fetched = 0;  // when it was last given more time
   };
 

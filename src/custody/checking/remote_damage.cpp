@@ -5,8 +5,7 @@ namespace tallyrun::custody {
 // And for no cause that is reported otherwise.
 bool RemoteDamage::stands_still(MemberId origin, Instant now) const {
   const Feed::Stream stream = feed_.stream(origin);
-  return !stream.end && !stream.forked && stream.disputes.empty() && !stream.refused &&
-         !replicator_.is_at_gate(origin) && !replicator_.is_underway(origin, now) &&
+  return !stream.end && !stream.forked && !stream.refused && !replicator_.is_underway(origin, now) &&
          floors_.height(origin) <= replicator_.taken(origin).height;
 }
 
@@ -26,7 +25,8 @@ void RemoteDamage::on_chain_reply(MemberId peer, const ChainReply& reply, Instan
   if (landmark != Landmark{gap.after.height + 1}) return;
   // For a damaged block, a peer shows the seal of its last, if that is intact.
   const bool is_shown = reply.instead && reply.instead->height <= landmark.height;
-  if (!holds_more || is_shown || std::max(reply.floor, reply.trimmed) >= landmark.height) {
+  if (!holds_more || reply.ends_below || is_shown ||
+      std::max(reply.floor, reply.trimmed) >= landmark.height) {
     gap.damaged_at.erase(peer);
     // To show it costs a read, and it may be long in coming.
     if (is_shown && gap.drawn == peer && gap.damaged_at.empty())

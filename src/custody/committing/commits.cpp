@@ -65,20 +65,63 @@ void Commits::on_growth(MemberId origin, const ledger::Tip& end) {
 }
 
 void Commits::on_synced(MemberId origin, const ledger::Tip& tip) {
-  if (knows(origin) && !is_halted(origin)) voting_.on_synced(origin, tip);
+  if (!knows(origin) || is_halted(origin)) return;
+  voting_.on_synced(origin, tip);
+  find_epoch(origin);
 }
 
-bool Commits::allows_cut(MemberId origin, const ledger::Tip& after, Instant now) {
-  if (after.height >= record_.of(origin).height) return true;
-  if (!halted_.insert(origin).second) return false;
+// Of the tip, after a start or a jump. Until then the node neither votes for it, nor does its promise count.
+void Commits::find_epoch(MemberId origin) {
+  const quorum::Link tip = voting_.synced(origin);
+  if (tip.epoch > 0 || tip.height() == 0) return;
+  const ledger::Checkpoint& base = floors_.known_base(origin);
+  const std::optional<ledger::Checkpoint> known =
+      base.tip == tip.tip ? base : states_.checkpoint_at(origin, tip.tip);
+  if (base.tip == tip.tip && floors_.is_ordered(origin) && context_.is_peer(origin) &&
+      context_.archive.extent(origin).bytes() == 0)
+    voting_.abstain(origin);
+  if (known) return voting_.on_block(origin, {tip.tip, known->seal.incarnation});
+  if (context_.archive.extent(origin).bytes() > 0) finder_.add({context_.self, origin, tip.height()});
+}
+
+bool Commits::truncate(MemberId origin, const quorum::Link& end, Instant now) {
+  const ledger::Sequence next = voting_.chain(origin).end().tip.next_sequence;
+  if (end.height() < record_.of(origin).height || !voting_.truncate(origin, end)) return false;
+  if (next > end.tip.next_sequence) {
+    outbox_.warn("orphans", origin,
+                 fmt::format("the stream of {} has gone on without the batches {} to {} that this node held. "
+                             "They were never committed",
+                             context_.name_of(origin), end.tip.next_sequence, next - 1));
+    feed_.take_back(origin, end.tip.next_sequence);
+  }
+  finder_.distrust_read();
+  std::erase_if(seals_[origin], [&](const SealedTip& it) { return it.tip.height > end.height(); });
+  truncated_.insert(origin);
+  replicator_.truncate(origin, end.tip, now);
+  return true;
+}
+
+void Commits::halt(MemberId origin, Instant now) {
+  if (!halted_.insert(origin).second) return;
   const std::string text = fmt::format(
-      "the batches of {} before {} were committed, but a recovery has gone on without those from {} on: its "
-      "stream is halted at this node, and members may have delivered different batches of it",
-      context_.name_of(origin), record_.of(origin).next_sequence, after.next_sequence);
+      "the batches of {} before {} were committed, but the stream has gone on without some of them: it is "
+      "halted at this node, and members may have delivered different batches of it",
+      context_.name_of(origin), record_.of(origin).next_sequence);
   outbox_.alarm(kFork, text);
   feed_.set(origin, &Feed::Stream::halted, text);
   replicator_.set_open(origin, false, now);
-  return false;
+}
+
+void Commits::halt(const Fork& fork, Instant now) {
+  const MemberId origin = fork.one.origin;
+  outbox_.alarm(
+      kFork,
+      fmt::format("{} has signed two histories, with block {} of epoch {} and block {} of epoch {}: its "
+                  "stream is halted, and members may have delivered different batches of it",
+                  context_.name_of(origin), fork.one.height, fork.one.incarnation, fork.other.height,
+                  fork.other.incarnation));
+  feed_.set(origin, &Feed::Stream::forked, true);
+  if (context_.roster->find_present_or_former(origin) != nullptr) replicator_.set_open(origin, false, now);
 }
 
 void Commits::on_votes(MemberId peer, ByteView text, Instant now) {
@@ -96,7 +139,11 @@ void Commits::poll(Instant now) {
   for (const MemberId origin : ready.committed) on_commit(origin);
   if (ready.has_news_for_all) context_.carrier.hurry_votes();
   for (const MemberId peer : ready.has_news_for) context_.carrier.hurry_votes(peer);
-  for (const quorum::Lookup& lookup : ready.lookups) finder_.add(lookup);
+  for (const quorum::Lookup& lookup : ready.lookups) {
+    const ledger::Tip* earlier =
+        lookup.client != context_.self ? milestones_.stand_in_for(lookup.origin, lookup.height) : nullptr;
+    earlier != nullptr ? voting_.on_found(lookup.client, lookup.origin, {*earlier}) : finder_.add(lookup);
+  }
   finder_.poll(now);
 }
 
@@ -105,11 +152,13 @@ void Commits::on_commit(MemberId origin) {
   const ledger::Tip& tip = points_[origin] = voting_.committed(origin);
   std::erase_if(seals_[origin], [&](const SealedTip& it) { return it.tip.height < tip.height; });
   record_.raise(origin, tip);
-  feed_.commit(origin, tip.next_sequence);
+  feed_.commit(origin, tip);
 }
 
 void Commits::tick(Instant now) {
   record_.tick(now);
+  milestones_.tick(now);
+  for (std::size_t index = 0; index < voting_.id_limit(); ++index) find_epoch(member_at(index));
   std::erase_if(unhashed_, [&](MemberId origin) {
     const ledger::Tip end = context_.archive.extent(origin).end;
     if (end.height == voting_.chain(origin).end().height()) on_growth(origin, end);
@@ -119,7 +168,9 @@ void Commits::tick(Instant now) {
 
 const ledger::Seal* Commits::seal_at(MemberId origin, const ledger::Tip& tip) const {
   const std::vector<SealedTip>& seals = seals_.of(origin);
-  return !seals.empty() && seals.front().tip.hash == tip.hash ? &seals.front().seal : nullptr;
+  const auto found =
+      std::ranges::find_if(seals, [&](const SealedTip& it) { return it.tip.hash == tip.hash; });
+  return found != seals.end() ? &found->seal : nullptr;
 }
 
 }  // namespace tallyrun::custody

@@ -1,25 +1,29 @@
-// The one owner of the streams' commit points. It tells quorum::Voting what the disks hold and what the peers
-// say, and carries out what that decides.
+// The one owner of each stream's tip, epoch and commit point. It tells quorum::Voting what the disks hold and
+// what the peers say, and carries out what that decides.
 //
-// If a recovery asks the node to give up a committed block, it halts that stream instead.
+// Nothing else truncates or halts a stream. It never gives up a committed block: it halts the stream instead.
 #pragma once
 
 #include "custody/committing/commit_record.h"
 #include "custody/committing/link_finder.h"
+#include "custody/committing/milestones.h"
 #include "custody/delivering/replicator.h"
 #include "custody/state/sealed_tip.h"
 #include "custody/talking/outbox.h"
+#include "custody/trimming/floors.h"
 
 namespace tallyrun::custody {
 
 class Commits {
  public:
-  Commits(const Context& context, Outbox& outbox, Feed& feed, Replicator& replicator,
-          LinkFinder::OnFound on_found)
+  Commits(const Context& context, Outbox& outbox, Feed& feed, const StreamStates& states,
+          Replicator& replicator, const Floors& floors, LinkFinder::OnFound on_found)
       : context_{context},
         outbox_{outbox},
         feed_{feed},
+        states_{states},
         replicator_{replicator},
+        floors_{floors},
         on_found_{std::move(on_found)} {}
 
   // At a start, it reads up to two blocks of each stream that may be uncommitted.
@@ -30,8 +34,12 @@ class Commits {
   // The end of a copy has moved, either way.
   void on_growth(MemberId origin, const ledger::Tip& end);
   void on_synced(MemberId origin, const ledger::Tip& tip);
-  // If that would give up a committed block, it halts the stream instead.
-  [[nodiscard]] bool allows_cut(MemberId origin, const ledger::Tip& after, Instant now);
+  // The blocks after `end` are orphans. False, and nothing changes, if one of them is committed.
+  bool truncate(MemberId origin, const quorum::Link& end, Instant now);
+  // Others have committed another block than this node has, at or below its commit point.
+  void halt(MemberId origin, Instant now);
+  // Its origin has signed two histories.
+  void halt(const Fork& fork, Instant now);
 
   void on_votes(MemberId peer, ByteView text, Instant now);
   bool write_votes(MemberId peer, std::size_t room, bool follows_heartbeat, Bytes& text);
@@ -48,7 +56,8 @@ class Commits {
   // It lies on the copy. After a start it may for a while be below the record.
   const ledger::Tip& point(MemberId origin) const { return points_.of(origin); }
   bool is_halted(MemberId origin) const { return halted_.contains(origin); }
-  // Of the block at the commit point, if it came in this run.
+  bool has_truncated(MemberId origin) const { return truncated_.contains(origin); }
+  // Of the block at the commit point or a later one, if it came lately.
   const ledger::Seal* seal_at(MemberId origin, const ledger::Tip& tip) const;
   void look_up(const quorum::Lookup& lookup) { finder_.add(lookup); }
   CommitRecord& record() { return record_; }
@@ -56,23 +65,27 @@ class Commits {
  private:
   bool knows(MemberId origin) const { return index_of(origin) < voting_.id_limit(); }
   void take_up(MemberId origin);
+  void find_epoch(MemberId origin);
   void on_commit(MemberId origin);
 
   const Context& context_;
   Outbox& outbox_;
   Feed& feed_;
+  const StreamStates& states_;
   Replicator& replicator_;
+  const Floors& floors_;
   const LinkFinder::OnFound on_found_;
   quorum::Configuration configuration_;
   quorum::Voting voting_{context_.self};
   CommitRecord record_{context_};
+  Milestones milestones_{context_, floors_, voting_};
   LinkFinder finder_{context_, [this](const quorum::Lookup& lookup, const quorum::Link& link) {
                        voting_.on_found(lookup.client, lookup.origin, link);
                        on_found_(lookup, link);
                      }};
   MemberMap<std::vector<SealedTip>> seals_;  // from the commit point on, so that a certificate reads no block
   MemberMap<ledger::Tip> points_;
-  std::set<MemberId> halted_;
+  std::set<MemberId> halted_, truncated_;
   std::set<MemberId> unhashed_;  // their last blocks were damaged at the start
 };
 

@@ -6,6 +6,16 @@ namespace {
 // The signatures of more take several milliseconds.
 constexpr std::uint64_t kBatchesUsualMax = 128;
 constexpr std::size_t kBytesPerBatch = sizeof(ledger::Batch) + sizeof(ledger::Digest);
+// Enough to fill the vector lanes, and little enough to stay in the cache from joining to checksumming.
+constexpr std::size_t kGroupBytesMax = 384 << 10;
+
+// None of a run that was voided.
+std::vector<Slice> blocks_of(const Checks::Run* run) {
+  std::vector<Slice> blocks;
+  if (run == nullptr) return blocks;
+  for (const streams::Extract& candidate : *run) blocks.push_back(candidate.bytes.slice());
+  return blocks;
+}
 
 // No more than they have room for.
 std::uint64_t batches_claimed(std::span<const Slice> candidates) {
@@ -50,29 +60,16 @@ Checks::Check Checks::take(MemberId origin) {
   return first;
 }
 
-void Checks::put_back(MemberId origin, Check check, std::size_t blocks_taken) {
-  std::vector<SignedBlock>& blocks = check.verified->blocks;
-  blocks.erase(blocks.begin(), blocks.begin() + static_cast<std::ptrdiff_t>(blocks_taken));
-  check.verified->sound -= blocks_taken;
-  check.candidates -= blocks_taken;
-  streams_[origin].checks.push_front(std::move(check));
-}
-
 void Checks::release(MemberId origin, std::size_t charge) {
   account(origin, -static_cast<std::ptrdiff_t>(charge));
   begin_checks(origin);
 }
 
 // A job gives back its own charge when it ends.
-std::size_t Checks::keep_first(MemberId origin, std::size_t bytes) {
-  std::list<Check>& checks = streams_[origin].checks;
-  std::size_t kept = 0;
-  for (const Check& check : checks) kept += check.bytes;
-  for (; kept > bytes; checks.pop_back()) {
-    kept -= checks.back().bytes;
-    if (checks.back().verified) account(origin, -static_cast<std::ptrdiff_t>(checks.back().charge));
+void Checks::clear(MemberId origin) {
+  for (const Check& check : std::exchange(streams_[origin].checks, {})) {
+    if (check.verified) account(origin, -static_cast<std::ptrdiff_t>(check.charge));
   }
-  return kept;
 }
 
 // Each stream has an equal share, and beyond that all draw on a pool. A run of any size goes when nothing
@@ -97,36 +94,76 @@ void Checks::begin_checks(MemberId origin) {
   }
 }
 
-// Only the worker may read a run, so it is the worker that finds one too long for its executor.
 void Checks::begin(MemberId origin, Check& check) {
   check.is_begun = true;
   check.roster = context_.roster;
   ++streams_[origin].jobs;
   account(origin, static_cast<std::ptrdiff_t>(check.charge));
+  const auto add_to = [&](Group& group) {
+    group.bytes += check.bytes;
+    group.entries.push_back({origin, check.id, check.charge, check.run});
+  };
+  const bool shares = check.executor == Executor::kCompute;
+  if (const std::shared_ptr<Group> latest = shares ? latest_.lock() : nullptr) {
+    const std::lock_guard lock{latest->mutex};
+    if (!latest->has_begun && latest->roster == check.roster && latest->bytes + check.bytes <= kGroupBytesMax)
+      return add_to(*latest);
+  }
+  const auto group = std::make_shared<Group>();
+  group->roster = check.roster;
+  add_to(*group);
+  if (shares) latest_ = group;
+  start(group, check.executor);
+}
+
+void Checks::start(const std::shared_ptr<Group>& group, Executor executor) {
   context_.run(
-      check.executor,
-      [roster = context_.roster, origin, executor = check.executor,
-       unless_voided = std::weak_ptr<const Run>{check.run}]() -> Outcome {
-        const std::shared_ptr<const Run> run = unless_voided.lock();
-        if (!run) return CheckedRun{};
-        std::vector<Slice> blocks;
-        for (const streams::Extract& candidate : *run) blocks.push_back(candidate.bytes.slice());
-        const std::uint64_t batches = executor == Executor::kBulk ? 0 : batches_claimed(blocks);
-        if (batches > kBatchesUsualMax) return Claimed{batches};
-        return check_run(*roster, origin, blocks);
-      },
-      [this, origin, id = check.id, charge = check.charge](Outcome outcome, Instant now) {
-        --streams_[origin].jobs;
-        account(origin, -static_cast<std::ptrdiff_t>(charge));
-        on_done(origin, id, std::move(outcome), now);
-        begin_checks(origin);
+      executor, [group, executor] { return group->check(executor); },
+      [this, group](std::vector<Outcome> outcomes, Instant now) {
+        for (std::size_t index = 0; const Group::Entry& entry : group->entries) {
+          --streams_[entry.origin].jobs;
+          account(entry.origin, -static_cast<std::ptrdiff_t>(entry.charge));
+          on_done(entry.origin, entry.id, std::move(outcomes[index++]), now);
+          begin_checks(entry.origin);
+        }
       });
+}
+
+// Only the worker may read a run, so it is the worker that finds one too long for its executor.
+std::vector<Checks::Outcome> Checks::Group::check(Executor executor) {
+  std::unique_lock lock{mutex};
+  has_begun = true;
+  lock.unlock();
+  std::vector<Outcome> outcomes(entries.size());
+  std::vector<UncheckedRun> runs(entries.size());
+  std::uint64_t batches_taken = 0;
+  for (std::size_t index = 0; index < entries.size(); ++index) {
+    std::vector<Slice> blocks = blocks_of(entries[index].unless_voided.lock().get());
+    const std::uint64_t batches = executor == Executor::kBulk ? 0 : batches_claimed(blocks);
+    if (batches > kBatchesUsualMax) {
+      outcomes[index] = Claimed{batches};
+    } else if (batches_taken >= kBatchesUsualMax) {
+      outcomes[index] = Postponed{};
+    } else {
+      batches_taken += batches;
+      runs[index] = {entries[index].origin, std::move(blocks)};
+    }
+  }
+  std::vector<CheckedRun> checked = check_runs(*roster, runs);
+  for (std::size_t index = 0; index < entries.size(); ++index) {
+    if (std::holds_alternative<CheckedRun>(outcomes[index])) outcomes[index] = std::move(checked[index]);
+  }
+  return outcomes;
 }
 
 void Checks::on_done(MemberId origin, std::uint64_t id, Outcome outcome, Instant now) {
   std::list<Check>& checks = streams_[origin].checks;
   const auto check = std::ranges::find(checks, id, &Check::id);
   if (check == checks.end()) return;
+  if (std::holds_alternative<Postponed>(outcome)) {
+    check->is_begun = false;
+    return;
+  }
   if (const auto* claimed = std::get_if<Claimed>(&outcome)) {
     check->is_begun = false;
     check->executor = Executor::kBulk;

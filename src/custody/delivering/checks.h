@@ -6,6 +6,7 @@
 #pragma once
 
 #include <list>
+#include <mutex>
 #include <variant>
 
 #include "base/member_map.h"
@@ -44,12 +45,8 @@ class Checks {
   const std::list<Check>& of(MemberId origin) const { return streams_.of(origin).checks; }
   // The first, which must be verified. Its charge stays until it is released.
   Check take(MemberId origin);
-  // Undoes that, for all but so many of its blocks.
-  void put_back(MemberId origin, Check check, std::size_t blocks_taken);
   void release(MemberId origin, std::size_t charge);
-  // Keeps the first ones, as far as they fit into `bytes`. Returns their size.
-  std::size_t keep_first(MemberId origin, std::size_t bytes);
-  void clear(MemberId origin) { keep_first(origin, 0); }
+  void clear(MemberId origin);
 
  private:
   struct Stream {
@@ -61,11 +58,33 @@ class Checks {
   struct Claimed {
     std::uint64_t batches = 0;
   };
-  using Outcome = std::variant<CheckedRun, Claimed>;
+  // Of a run whose job had enough to do without it.
+  struct Postponed {};
+  using Outcome = std::variant<CheckedRun, Claimed, Postponed>;
+
+  // One job, for runs of any origins. It grows until it begins.
+  struct Group {
+    struct Entry {
+      MemberId origin{};
+      std::uint64_t id = 0;
+      std::size_t charge = 0;
+      std::weak_ptr<const Run> unless_voided;
+    };
+
+    // On the executor. An outcome for each entry.
+    std::vector<Outcome> check(Executor executor);
+
+    std::mutex mutex;
+    bool has_begun = false;
+    std::shared_ptr<const ledger::Roster> roster;
+    std::size_t bytes = 0;
+    std::vector<Entry> entries;
+  };
 
   bool has_room(const Stream& stream, const Check& check) const;
   void begin_checks(MemberId origin);
   void begin(MemberId origin, Check& check);
+  void start(const std::shared_ptr<Group>& group, Executor executor);
   void on_done(MemberId origin, std::uint64_t id, Outcome outcome, Instant now);
   void account(MemberId origin, std::ptrdiff_t bytes);
 
@@ -74,6 +93,7 @@ class Checks {
   MemberMap<Stream> streams_;
   std::size_t charged_ = 0;
   std::uint64_t last_id_ = 0;
+  std::weak_ptr<Group> latest_;  // of Executor::kCompute
 };
 
 }  // namespace tallyrun::custody

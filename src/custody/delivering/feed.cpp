@@ -21,6 +21,10 @@ bool is_at(ledger::Position position, ledger::Position end) {
 
 }  // namespace
 
+ledger::Sequence Feed::Stream::offered() const {
+  return std::min({next, end ? end->next : next, std::max(withheld_from.value_or(next), committed)});
+}
+
 const Feed::Stream::Stop* Feed::Stream::stop() const {
   if (refused) return &*refused;
   if (short_of_end) return &*short_of_end;
@@ -32,7 +36,8 @@ const Feed::Stream::Stop* Feed::Stream::stop() const {
 // Others may have read what is committed, so an end before that is no end to these readers.
 Feed::Stream Feed::Stream::as_committed() const {
   Stream seen = *this;
-  seen.next = std::min(next, committed);
+  seen.next =
+      std::min(next, std::max(committed, ledger::kFirstSequence));  // zero is a stream that is unknown
   if (end && end->next < committed) {
     seen.halted = fmt::format(
         "the roster ends this stream before batch {}, but it is committed up to batch {}; the governors "
@@ -60,7 +65,11 @@ class Feed::Subscriber final : public Subscription {
       unended_.insert(origin);
       enqueue(origin);
     }
-    for (const auto& [origin, stream] : feed_.streams_) enqueue(origin);
+    for (const auto& [origin, stream] : feed_.streams_) {
+      enqueue(origin);
+      if (is_committed_ && flags_[origin].queued && stream.offered() > ledger::kFirstSequence)
+        backlog_[origin] = stream.offered();
+    }
     feed_.subscribers_.push_back(this);
     if (is_in(Audience::kCommitted)) ++feed_.readers_of_commits_;
   }
@@ -72,15 +81,17 @@ class Feed::Subscriber final : public Subscription {
   }
 
   absl::StatusOr<Reading> read(std::size_t bytes) override {
-    Reading reading;
+    Reading reading{.waiting = take_waiting()};
     for (std::size_t total = 0; failure_.ok() && (total == 0 || total < bytes);) {
       const std::optional<std::pair<MemberId, Stream>> changed = dequeue(/*or_sleep=*/reading.empty());
       if (!changed) break;
+      shorten_backlog(changed->first, changed->second);
       if (stopped_.contains(changed->first)) continue;
       total += read_stream(changed->first, changed->second, bytes - std::min(bytes, total), reading);
       if (hears_of_commits_) tell_commit(changed->first, changed->second, reading);
       if (std::exchange(has_put_off_, false)) break;
     }
+    reading.awaits_backlog = !backlog_.empty();
     if (!reading.empty()) return reading;
     TALLYRUN_TRY(failure_);
     if (!follows_all_ && unended_.empty()) return first_fault_.ok() ? last_end_ : first_fault_;
@@ -101,7 +112,7 @@ class Feed::Subscriber final : public Subscription {
 
   // Needs the feed's lock.
   void wake_if_changed() {
-    if (!changed_.empty() && std::exchange(asleep_, false)) wake_();
+    if ((!changed_.empty() || has_waiting_changed()) && std::exchange(asleep_, false)) wake_();
   }
 
  private:
@@ -109,6 +120,15 @@ class Feed::Subscriber final : public Subscription {
     bool named = false;
     bool queued = false;
   };
+
+  // Needs the feed's lock.
+  bool has_waiting_changed() const { return is_in(Audience::kCommitted) && waiting_ != feed_.waiting_; }
+
+  std::optional<std::string> take_waiting() {
+    const std::lock_guard lock{feed_.mutex_};
+    if (!has_waiting_changed()) return std::nullopt;
+    return waiting_ = feed_.waiting_;
+  }
 
   std::optional<std::pair<MemberId, Stream>> dequeue(bool or_sleep) {
     const std::lock_guard lock{feed_.mutex_};
@@ -121,6 +141,13 @@ class Feed::Subscriber final : public Subscription {
     return std::pair{origin, is_committed_ ? stream.as_committed() : stream};
   }
 
+  void shorten_backlog(MemberId origin, const Stream& stream) {
+    const auto found = backlog_.find(origin);
+    if (found != backlog_.end() &&
+        (stream.forked || stream.halted || stream.committed >= std::min(found->second, stream.offered())))
+      backlog_.erase(found);
+  }
+
   StreamReader& reader_of(MemberId origin) {
     if (start_ == Start::kBeginning) return readers_.try_emplace(origin, origin, ledger::Position{});
     return readers_.try_emplace(origin, origin);
@@ -128,14 +155,15 @@ class Feed::Subscriber final : public Subscription {
 
   std::size_t read_stream(MemberId origin, const Stream& stream, std::size_t bytes, Reading& reading) {
     StreamReader& reader = reader_of(origin);
-    if (std::exchange(take_backs_[origin], stream.take_backs) != stream.take_backs &&
-        reader.has_passed(stream.taken_back_from)) {
+    const bool was_cut = std::exchange(take_backs_[origin], stream.take_backs) != stream.take_backs;
+    if (was_cut && reader.has_passed(stream.taken_back_from)) {
       const std::string text =
           fmt::format("the batches of member {} from {} on, which were read here, are void", index_of(origin),
                       stream.taken_back_from);
       on_error(origin, stream, absl::FailedPreconditionError(text), reading);
       return 0;
     }
+    if (was_cut) reader.check_again();
     if (!follows_all_) unended_.insert(origin);
     // Whoever has read a closed stream to the roster's end has nothing to fear from another history, whatever
     // is left of the node's copy.
@@ -145,11 +173,6 @@ class Feed::Subscriber final : public Subscription {
       return stream.halted.value_or(fmt::format("member {} has signed two histories", index_of(origin)));
     };
     if (forked) report({origin, Kind::kForked, fork_text()}, reading);
-    if (stream.disputes.empty()) {
-      reported_.erase({origin, Kind::kDisputed});
-    } else if (!stream.forked && !stream.halted) {
-      report({origin, Kind::kDisputed, stream.disputes.begin()->second}, reading);
-    }
 
     const absl::StatusOr<std::size_t> bytes_read =
         is_through ? 0 : reader.read(feed_.archive_, stream.offered(), bytes, reading.runs);
@@ -254,14 +277,16 @@ class Feed::Subscriber final : public Subscription {
   MemberMap<std::uint64_t> take_backs_;  // that it has seen
   MemberMap<ledger::Sequence> commits_;  // that it was told of
   std::set<std::pair<MemberId, Kind>> reported_;
-  std::set<MemberId> stopped_;  // by a fault that lasts
-  std::set<MemberId> unended_;  // of those that were asked for by name
+  std::map<MemberId, ledger::Sequence> backlog_;  // what the node had at first, until that has committed
+  std::set<MemberId> stopped_;                    // by a fault that lasts
+  std::set<MemberId> unended_;                    // of those that were asked for by name
   absl::Status first_fault_, last_end_;
   absl::Status failure_;
   bool has_put_off_ = false;
   // Under the feed's lock.
   MemberMap<Flags> flags_;
   std::deque<MemberId> changed_;
+  std::string waiting_;  // as it was told
   bool asleep_ = false;
 };
 
@@ -270,8 +295,20 @@ std::unique_ptr<Subscription> Feed::subscribe(Interest interest, std::function<v
 }
 
 absl::StatusOr<Run> Feed::fetch(MemberId origin, ledger::Sequence sequence) {
-  const std::string batch = fmt::format("batch {} of member {}", sequence, index_of(origin));
+  return fetch_from(stream(origin), origin, sequence);
+}
+
+absl::StatusOr<Run> Feed::fetch_committed(MemberId origin, ledger::Sequence sequence) {
+  return fetch_from(stream(origin).as_committed(), origin, sequence);
+}
+
+bool Feed::awaits_commit(MemberId origin, ledger::Sequence sequence) const {
   const Stream known = stream(origin);
+  return std::max(known.committed, ledger::kFirstSequence) <= sequence && sequence < known.offered();
+}
+
+absl::StatusOr<Run> Feed::fetch_from(const Stream& known, MemberId origin, ledger::Sequence sequence) {
+  const std::string batch = fmt::format("batch {} of member {}", sequence, index_of(origin));
   if (sequence < ledger::kFirstSequence || sequence >= known.offered()) {
     if (known.end && sequence >= known.end->next) {
       return trusts_ends_ ? absl::NotFoundError(batch + " lies past the end of its stream")
@@ -296,10 +333,14 @@ absl::StatusOr<ledger::Position> Feed::position_before(MemberId origin, ledger::
   absl::StatusOr<ledger::Position> position = custody::position_before(archive_, origin, next);
   if (!absl::IsDataLoss(position.status()) || archive_.store_of(origin) != store::Store::kOrigin)
     return position;
-  // A block names the one before it. That has the batch, since this node writes no block without any.
+  // A block names the one before it. That has the batch, unless it is an epoch block.
   const auto after = archive_.read_batches(origin, next, 1);
   if (!after.ok() || after->empty() || after->front().header.first_sequence != next) return position;
-  return ledger::Position{next, after->front().header.previous};
+  ledger::BlockHeader header = after->front().header;
+  for (auto before = archive_.read_block(origin, header.height - 1); before.ok() && before->batches.empty();
+       before = archive_.read_block(origin, header.height - 1))
+    header = before->header;
+  return ledger::Position{next, header.previous};
 }
 
 absl::StatusOr<std::optional<ledger::Position>> Feed::seek(MemberId origin, ledger::WallTime time) {
@@ -307,8 +348,9 @@ absl::StatusOr<std::optional<ledger::Position>> Feed::seek(MemberId origin, ledg
 }
 
 absl::StatusOr<Blocks> Feed::fetch_blocks(MemberId origin, Offset offset, Start start, std::size_t bytes) {
-  return custody::fetch_blocks(archive_, origin, stream(origin).as_committed().offered(), offset, start,
-                               bytes);
+  const Stream known = stream(origin).as_committed();
+  return custody::fetch_blocks(archive_, origin, known.offered(),
+                               known.end ? UINT64_MAX : known.committed_height, offset, start, bytes);
 }
 
 void Feed::offer(MemberId origin, ledger::Sequence next) {
@@ -319,9 +361,12 @@ void Feed::offer(MemberId origin, ledger::Sequence next) {
   tell_subscribers(origin, std::min(before, next) < stream.committed ? Audience::kAll : Audience::kTentative);
 }
 
-void Feed::commit(MemberId origin, ledger::Sequence next) {
+void Feed::commit(MemberId origin, const ledger::Tip& tip) {
   const std::lock_guard lock{mutex_};
-  if (std::exchange(streams_[origin].committed, next) != next) tell_subscribers(origin, Audience::kCommitted);
+  const ledger::Sequence next = tip.next_sequence;
+  streams_[origin].committed_height = tip.height;
+  if (std::exchange(streams_[origin].committed, next) != next)
+    tell_subscribers(origin, streams_[origin].withheld_from ? Audience::kAll : Audience::kCommitted);
 }
 
 void Feed::take_back(MemberId origin, ledger::Sequence from) {
@@ -333,22 +378,15 @@ void Feed::take_back(MemberId origin, ledger::Sequence from) {
   tell_subscribers(origin);
 }
 
-bool Feed::set_dispute(MemberId origin, Ground ground, std::optional<std::string> text) {
-  const std::lock_guard lock{mutex_};
-  const bool is_news = streams_.of(origin).disputes.contains(ground) != text.has_value();
-  if (text) {
-    streams_[origin].disputes[ground] = *std::move(text);
-  } else if (is_news) {
-    streams_[origin].disputes.erase(ground);
-  }
-  if (is_news) tell_subscribers(origin);
-  return is_news;
-}
-
 // An origin that has lost its disk may go on with less than it once announced.
 void Feed::on_announced(MemberId origin, ledger::Sequence next) {
   const std::lock_guard lock{mutex_};
   streams_[origin].announced = std::min(streams_[origin].announced.value_or(next), next);
+}
+
+void Feed::set_waiting(std::string reason) {
+  const std::lock_guard lock{mutex_};
+  waiting_ = std::move(reason);
 }
 
 void Feed::trust_ends() {

@@ -14,9 +14,6 @@ namespace tallyrun::custody {
 // Tells subscribers how far each stream may be read. They do the reading themselves, from the archive.
 class Feed final : public Delivery {
  public:
-  // On which a copy is disputed. Each has one writer.
-  enum class Ground { kRetiredKey, kBuriedBlock, kUnprovenEnd, kLoneHolder };
-
   struct Stream {
     // Readers are told once they have come so far.
     struct Stop {
@@ -27,8 +24,9 @@ class Feed final : public Delivery {
       bool operator==(const Stop&) const = default;
     };
 
-    ledger::Sequence next = 0;       // the batches before it may be read
-    ledger::Sequence committed = 0;  // the batches before it are, whether or not they may be read
+    ledger::Sequence next = 0;           // the batches before it may be read
+    ledger::Sequence committed = 0;      // the batches before it are, whether or not they may be read
+    std::uint64_t committed_height = 0;  // which also tells of blocks without batches
     // After a start, a node may lack batches that it once delivered, and cannot tell from its disk. Once it
     // is current it has those that were committed. Of any others, only the origin's word can tell it.
     bool is_current = false;
@@ -37,18 +35,19 @@ class Feed final : public Delivery {
     std::uint64_t take_backs = 0;
     ledger::Sequence taken_back_from = 0;
     bool forked = false;
-    std::optional<std::string> halted;       // why going on would give up committed batches
-    bool unmended = false;                   // the last attempt to mend damage has failed
-    std::optional<Stop> refused;             // the next block has come, and is not taken
-    std::optional<Stop> short_of_end;        // or of a floor
-    std::map<Ground, std::string> disputes;  // why other members may have read something else
-    std::optional<ledger::Position> end;     // by the roster
-    std::optional<Stop> damaged_elsewhere;   // at a block that this node has never had
+    std::optional<std::string> halted;  // why going on would give up committed batches
+    bool unmended = false;              // the last attempt to mend damage has failed
+    std::optional<Stop> refused;        // the next block has come, and is not valid
+    std::optional<Stop> short_of_end;   // or of a floor
+    std::optional<ledger::Position> end;
+    std::optional<Stop> damaged_elsewhere;  // at a block that this node has never had
+    // The batches from there on may be a thief's, so not even tentative readers get them uncommitted.
+    std::optional<ledger::Sequence> withheld_from;
 
-    ledger::Sequence offered() const { return end ? std::min(next, end->next) : next; }
+    ledger::Sequence offered() const;
     // The one that readers are told of, or null.
     const Stop* stop() const;
-    bool is_invalid() const { return refused && refused->kind == StreamFault::Kind::kInvalid; }
+    bool is_invalid() const { return refused.has_value(); }
     // As it is to those who read only what is committed.
     Stream as_committed() const;
     bool is_behind() const { return !announced || std::max(next, ledger::kFirstSequence) < *announced; }
@@ -59,12 +58,14 @@ class Feed final : public Delivery {
   std::unique_ptr<Subscription> subscribe(Interest interest, std::function<void()> wake) override;
   absl::StatusOr<Run> fetch(MemberId origin, ledger::Sequence sequence) override;
   absl::StatusOr<ledger::Position> position_before(MemberId origin, ledger::Sequence next) override;
+  bool awaits_commit(MemberId origin, ledger::Sequence sequence) const override;
+  absl::StatusOr<Run> fetch_committed(MemberId origin, ledger::Sequence sequence) override;
   absl::StatusOr<std::optional<ledger::Position>> seek(MemberId origin, ledger::WallTime time) override;
   absl::StatusOr<Blocks> fetch_blocks(MemberId origin, Offset offset, Start start,
                                       std::size_t bytes) override;
 
   void offer(MemberId origin, ledger::Sequence next);
-  void commit(MemberId origin, ledger::Sequence next);
+  void commit(MemberId origin, const ledger::Tip& tip);
   // The batches from there on are void. Whoever has read one is told.
   void take_back(MemberId origin, ledger::Sequence from);
   // The origin, which is in service, says that it has saved the batches before `next`.
@@ -76,8 +77,8 @@ class Feed final : public Delivery {
     streams_[origin].*field = std::move(value);
     tell_subscribers(origin);
   }
-  // True if that is news.
-  bool set_dispute(MemberId origin, Ground ground, std::optional<std::string> text);
+  // Why batches do not commit. Empty if they do.
+  void set_waiting(std::string reason);
   void set_recovered(bool recovered) { recovered_ = recovered; }
   // Until then nobody is told that a stream has ended: the node may have lost a roster that moves the end.
   void trust_ends();
@@ -92,6 +93,7 @@ class Feed final : public Delivery {
   class Subscriber;
   enum class Audience { kAll, kTentative, kCommitted };
 
+  absl::StatusOr<Run> fetch_from(const Stream& known, MemberId origin, ledger::Sequence sequence);
   void retry_later(MemberId origin);
   void tell_subscribers(MemberId origin, Audience audience = Audience::kAll);  // needs the lock
 
@@ -102,6 +104,7 @@ class Feed final : public Delivery {
   MemberMap<Stream> streams_;
   std::vector<Subscriber*> subscribers_;
   std::set<MemberId> to_retry_;
+  std::string waiting_;
 };
 
 }  // namespace tallyrun::custody

@@ -26,7 +26,7 @@ absl::StatusOr<std::optional<ledger::Position>> seek(store::Archive& archive, Me
 }
 
 absl::StatusOr<Blocks> fetch_blocks(store::Archive& archive, MemberId origin, ledger::Sequence until,
-                                    Offset offset, Start start, std::size_t bytes) {
+                                    std::uint64_t height_max, Offset offset, Start start, std::size_t bytes) {
   const store::Extent held = archive.extent(origin);
   if (start == Start::kOldest) offset = std::max(offset, held.begin.offset);
   if (offset < held.begin.offset) {
@@ -44,7 +44,7 @@ absl::StatusOr<Blocks> fetch_blocks(store::Archive& archive, MemberId origin, le
   TALLYRUN_TRY(stored);
   Blocks fetched{*begin};
   for (const store::StoredBlock& block : *stored) {
-    if (block.header.next_sequence() > until) break;
+    if (block.header.next_sequence() > until || block.header.height > height_max) break;
     fetched.blocks.push_back(block.bytes);
   }
   return fetched;

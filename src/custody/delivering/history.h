@@ -9,6 +9,6 @@ namespace tallyrun::custody {
 absl::StatusOr<std::optional<ledger::Position>> seek(store::Archive& archive, MemberId origin,
                                                      ledger::Sequence until, ledger::WallTime time);
 absl::StatusOr<Blocks> fetch_blocks(store::Archive& archive, MemberId origin, ledger::Sequence until,
-                                    Offset offset, Start start, std::size_t bytes);
+                                    std::uint64_t height_max, Offset offset, Start start, std::size_t bytes);
 
 }  // namespace tallyrun::custody

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "ledger/boundary.h"
+
 namespace tallyrun::custody {
 namespace {
 
@@ -29,7 +31,7 @@ absl::Status Inventory::check(const quorum::Certificate& certificate) const {
   if (absl::IsFailedPrecondition(verdict)) return absl::UnavailableError(verdict.message());
   if (verdict.ok() || !was_valid(certificate)) return verdict;
   for (const auto& [origin, sealed] : certificate.streams) {
-    if (committed_.of(origin) >= sealed.tip.next_sequence) continue;
+    if (committed_.of(origin).height >= sealed.tip.height) continue;
     return absl::UnavailableError(fmt::format(
         "the certificate rests on a retired key, and this node does not know the tip of {} to be committed",
         roster_->name_of(origin)));
@@ -49,8 +51,7 @@ absl::StatusOr<bool> Inventory::holds(MemberId origin, const ledger::Tip& tip) c
     return fmt::format("the certified tip of {}, after batch {}, {}", roster_->name_of(origin),
                        tip.next_sequence - 1, what);
   };
-  const ledger::Member* const member = roster_->find_present_or_former(origin);
-  if (member && member->end && member->end->tip.height < tip.height)
+  if (const auto end = ledger::Withdrawals::of(*roster_, origin).end; end && end->tip.height < tip.height)
     return absl::FailedPreconditionError(text("lies beyond the end that the governors gave its stream"));
   const store::Extent extent = archive_.extent(origin);
   if (extent.durable.height < tip.height) return false;
@@ -58,6 +59,8 @@ absl::StatusOr<bool> Inventory::holds(MemberId origin, const ledger::Tip& tip) c
   if (absl::IsOutOfRange(held.status())) return absl::OutOfRangeError(text("is trimmed"));
   if (!absl::IsNotFound(held.status())) TALLYRUN_TRY(held);
   if (held.ok() && *held == tip) return true;
+  if (committed_.of(origin).height < tip.height)
+    return false;  // what it has instead are orphans, and will go
   return absl::FailedPreconditionError(text("is of another history than this node has"));
 }
 

@@ -19,9 +19,9 @@ class Inventory {
   // Making a proof hashes the stream from the batch to the tip, and keeps about 100 bytes of each batch.
   static constexpr std::size_t kProofSpanBytesMax = 256 << 20, kProofBytesMax = 16 << 20;
 
-  // `committed`: the node's own commit points, as the first batch after each.
+  // `committed`: the node's own commit points.
   Inventory(store::Archive& archive, std::shared_ptr<const ledger::Roster> roster,
-            MemberMap<ledger::Sequence> committed)
+            MemberMap<ledger::Tip> committed)
       : archive_{archive}, roster_{std::move(roster)}, committed_{std::move(committed)} {}
 
   // Retiring a key must not strand the ledgers that have agreed on a cut with its signature. So such a
@@ -45,7 +45,7 @@ class Inventory {
 
   store::Archive& archive_;
   std::shared_ptr<const ledger::Roster> roster_;
-  MemberMap<ledger::Sequence> committed_;
+  MemberMap<ledger::Tip> committed_;
 };
 
 }  // namespace tallyrun::custody

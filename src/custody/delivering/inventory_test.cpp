@@ -67,9 +67,9 @@ class Cuts : public store::ArchiveFixture {
   }
 
   Inventory inventory(bool knows_commits = false) {
-    MemberMap<ledger::Sequence> committed;
+    MemberMap<ledger::Tip> committed;
     for (const TestStream& it : streams)
-      committed[it.origin] = knows_commits ? it.tips.back().next_sequence : 1;
+      committed[it.origin] = knows_commits ? it.tips.back() : ledger::Tip{};
     return {*archive, std::make_shared<const ledger::Roster>(roster), std::move(committed)};
   }
 
@@ -167,7 +167,9 @@ TEST_F(Cuts, OfAnotherHistoryAreRefused) {
   for (const std::size_t batches : {1, 2}) {
     streams[1].rewind(0);
     streams[1].grow(batches, 10);
-    EXPECT_EQ(inventory().missing(cut().tips()).status().code(), Code::kFailedPrecondition);
+    EXPECT_THAT(inventory().missing(cut().tips()).value(), ElementsAre(member_at(1)));
+    EXPECT_EQ(inventory(/*knows_commits=*/true).missing(cut().tips()).status().code(),
+              Code::kFailedPrecondition);
     EXPECT_EQ(read({kNetwork, cut().tips()}).status().code(), Code::kFailedPrecondition);
   }
   EXPECT_EQ(read({kNetwork, cut().tips(), read_here}).status().code(), Code::kFailedPrecondition);

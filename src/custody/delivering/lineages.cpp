@@ -8,8 +8,6 @@ namespace {
 constexpr std::uint64_t kStepBytes = 1 << 20;
 // Each try has another supplier. After so many, the node's copy may be of another history.
 constexpr int kFailuresMax = 8;
-// Where many trace at one holder, a step takes longer than a lease. So much of it is a sign of progress.
-constexpr std::uint64_t kProgressBytesMin = 16 << 10;
 
 // The block that ends `bytes`, if it is the one before `tip`. Its beginning is where a length and a header
 // fit. A payload or a liar can imitate those, so only a few places are worth hashing.
@@ -53,12 +51,6 @@ const ledger::Digest* Lineages::ancestor(const ledger::Tip& named, std::uint64_t
   return found == lineage->second.ancestors.end() ? nullptr : &found->second.hash;
 }
 
-Lineages::Ancestors Lineages::ancestors(const ledger::Tip& named) const {
-  Ancestors known = lineages_.contains(named.hash) ? lineages_.at(named.hash).ancestors : Ancestors{};
-  known.emplace(named.height, named);
-  return known;
-}
-
 Lineages::Lineage& Lineages::lineage_of(MemberId origin, const ledger::Tip& named) {
   return lineages_.try_emplace(named.hash, Lineage{origin, {{named.height, named}}}).first->second;
 }
@@ -66,11 +58,6 @@ Lineages::Lineage& Lineages::lineage_of(MemberId origin, const ledger::Tip& name
 bool Lineages::is_ancestor(const ledger::Tip& named, const ledger::Tip& tip) const {
   const ledger::Digest* hash = ancestor(named, tip.height);
   return hash != nullptr && *hash == tip.hash;
-}
-
-void Lineages::mark(MemberId origin, const ledger::Tip& named, std::span<const ledger::Tip> chain) {
-  if (std::ranges::any_of(chain, [&](const ledger::Tip& tip) { return is_ancestor(named, tip); }))
-    lineage_of(origin, named).ancestors.emplace(chain.front().height, chain.front());
 }
 
 bool Lineages::learn(MemberId origin, const ledger::Tip& named, std::span<const ledger::Tip> chain) {
@@ -96,8 +83,6 @@ void Lineages::fetch(MemberId origin, Trace& trace, std::uint64_t bytes, Instant
   const Offset end = trace.reached.offset;
   bytes = std::min({bytes, end - trace.from.offset, std::uint64_t{context_.settings.block_bytes_max()}});
   trace.wanted = {end - bytes, end};
-  trace.got_on_at = now;
-  trace.bytes_then = 0;
   context_.carrier.refetch(origin, trace.wanted, now);
 }
 
@@ -120,10 +105,8 @@ void Lineages::on_step(MemberId origin, std::span<const ledger::Tip> tips, Insta
   // Either the supplier lied, or the block is longer than what was asked for.
   if (tips.empty()) {
     if (++trace.failures < kFailuresMax) return fetch(origin, trace, 2 * trace.wanted.size(), now);
-    lineage_of(origin, trace.named).has_failed = true;
     return void(traces_.erase(origin));
   }
-  lineage_of(origin, trace.named).has_failed = false;
   trace.failures = 0;
   trace.reached = tips.back();
   const bool has_arrived = !trace.reached.may_follow(trace.from);
@@ -138,24 +121,8 @@ void Lineages::on_step(MemberId origin, std::span<const ledger::Tip> tips, Insta
   on_progress_(origin, now);
 }
 
-// Bytes prove nothing until their step is whole, so a liar's count only until the trace has failed.
-bool Lineages::has_got_on(MemberId origin, Instant since) const {
-  const auto trace = traces_.find(origin);
-  if (trace == traces_.end() || trace->second.got_on_at <= since) return false;
-  const auto lineage = lineages_.find(trace->second.named.hash);
-  return lineage != lineages_.end() && !lineage->second.has_failed;
-}
-
-void Lineages::tick(Instant now) {
-  for (auto& [origin, trace] : traces_) {
-    const std::uint64_t bytes = context_.carrier.bytes_refetched(origin, trace.wanted);
-    if (bytes < trace.bytes_then + kProgressBytesMin) continue;
-    trace.got_on_at = now;
-    trace.bytes_then = bytes;
-  }
-  const auto height_held = [&](MemberId origin) {
-    return doubted_above_.of(origin).value_or(context_.archive.extent(origin).end.height);
-  };
+void Lineages::tick() {
+  const auto height_held = [&](MemberId origin) { return context_.archive.extent(origin).end.height; };
   for (auto& [hash, lineage] : lineages_) {
     lineage.ancestors.erase(lineage.ancestors.begin(),
                             lineage.ancestors.upper_bound(height_held(lineage.origin)));

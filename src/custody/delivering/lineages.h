@@ -1,4 +1,4 @@
-// Finds out which blocks lead to one that the governors have named by its hash.
+// Finds out which blocks lead to one that a boundary names by its hash.
 //
 // A stream is taken forwards, but a hash proves backwards. Often the blocks that wait to be taken reach as
 // far as the named one. If they do not, the stream is traced: read backwards from the named block to the
@@ -8,7 +8,6 @@
 
 #include <map>
 
-#include "base/member_map.h"
 #include "custody/state/context.h"
 
 namespace tallyrun::custody {
@@ -23,35 +22,24 @@ class Lineages {
 
   // The hash of the block of that height which leads to `named`, or is it. Null if that is not known yet.
   const ledger::Digest* ancestor(const ledger::Tip& named, std::uint64_t height) const;
-  // All that are known, with `named` itself.
-  Ancestors ancestors(const ledger::Tip& named) const;
   // Takes the tips after the blocks of an unbroken chain. True if more of them are now known to be ancestors.
   bool learn(MemberId origin, const ledger::Tip& named, std::span<const ledger::Tip> chain);
-  // Likewise, but it keeps only the first, as a mark.
-  void mark(MemberId origin, const ledger::Tip& named, std::span<const ledger::Tip> chain);
   // From the nearest known ancestor back to there, unless a trace of that stream is under way.
   void trace(MemberId origin, const ledger::Tip& from, const ledger::Tip& named, Instant now);
   void on_refetched(const streams::Extract& extract);
-  // Whether a trace of that stream has begun, or got further, since then.
-  bool has_got_on(MemberId origin, Instant since) const;
-  // The node's copy may not lead to a named block, above that height. Nothing if it is not in doubt.
-  void doubt(MemberId origin, std::optional<std::uint64_t> height) { doubted_above_[origin] = height; }
-  // Forgets what the node's copies have passed, unless that is in doubt.
-  void tick(Instant now);
+  // Forgets what the node's copies have passed.
+  void tick();
 
  private:
   struct Lineage {
     MemberId origin{};
     Ancestors ancestors;
-    bool has_failed = false;  // a trace was given up, and no step has been proven since
   };
   struct Trace {
     ledger::Tip named, from, reached;
     Range wanted;      // which ends where it has `reached`
     int failures = 0;  // in a row
     bool is_checking = false;
-    Instant got_on_at;
-    std::uint64_t bytes_then = 0;  // of what is wanted
   };
 
   bool is_ancestor(const ledger::Tip& named, const ledger::Tip& tip) const;
@@ -63,7 +51,6 @@ class Lineages {
   const OnProgress on_progress_;
   std::map<ledger::Digest, Lineage> lineages_;  // by the hash of the named block
   std::map<MemberId, Trace> traces_;
-  MemberMap<std::optional<std::uint64_t>> doubted_above_;
 };
 
 }  // namespace tallyrun::custody

@@ -9,11 +9,8 @@ constexpr std::size_t kGroupBytes = 60 << 20;
 }  // namespace
 
 void ReplicaWriter::append(std::vector<store::ChecksummedBlock> blocks, OnWritten on_written) {
-  const ledger::BlockHeader& last = blocks.back().header;
-  const bool is_reserved = vouching_.reservation(last.origin, last.height) != 0;
   const auto add_to = [&](Group& group) {
     for (const store::ChecksummedBlock& block : blocks) group.bytes += block.bytes.size();
-    group.needs_reservations |= is_reserved;
     group.appends.push_back(std::move(blocks));
     group.on_written.push_back(std::move(on_written));
   };
@@ -47,8 +44,7 @@ std::vector<absl::Status> ReplicaWriter::write(Group& group) const {
   group.has_begun = true;
   lock.unlock();
   const std::vector<std::vector<store::ChecksummedBlock>> appends = std::move(group.appends);
-  const absl::Status reserved = group.needs_reservations ? vouching_.store() : absl::OkStatus();
-  return reserved.ok() ? context_.archive.append_replicas(appends) : std::vector(appends.size(), reserved);
+  return context_.archive.append_replicas(appends);
 }
 
 }  // namespace tallyrun::custody

@@ -2,7 +2,7 @@
 
 #include <mutex>
 
-#include "custody/delivering/vouching.h"
+#include "custody/state/context.h"
 
 namespace tallyrun::custody {
 
@@ -12,7 +12,7 @@ class ReplicaWriter {
  public:
   using OnWritten = absl::AnyInvocable<void(const absl::Status& outcome, Instant now)>;
 
-  ReplicaWriter(const Context& context, Vouching& vouching) : context_{context}, vouching_{vouching} {}
+  explicit ReplicaWriter(const Context& context) : context_{context} {}
 
   // Blocks of one origin. Appends end in the order in which they were given.
   void append(std::vector<store::ChecksummedBlock> blocks, OnWritten on_written);
@@ -24,7 +24,6 @@ class ReplicaWriter {
     bool has_begun = false;
     std::shared_ptr<const ledger::Roster> roster;
     std::size_t bytes = 0;
-    bool needs_reservations = false;
     std::vector<std::vector<store::ChecksummedBlock>> appends;
     std::vector<OnWritten> on_written;
   };
@@ -35,7 +34,6 @@ class ReplicaWriter {
   std::vector<absl::Status> write(Group& group) const;
 
   const Context& context_;
-  Vouching& vouching_;
   std::weak_ptr<Group> latest_;
 };
 

@@ -5,56 +5,39 @@
 #include "ledger/keepers.h"
 
 namespace tallyrun::custody {
-namespace {
 
-// All may be fetching from the only holder, and a trace comes last there. Or it lies, and supplies nothing.
-constexpr int kLeasesForABusyHolder = 10;
-
-}  // namespace
-
-void Revocations::follow_roster() {
-  binds_from_.try_emplace(context_.roster->version, vouching_.grace_ends_at());
+// To which the block must be shown to lead.
+const ledger::Boundary* Revocations::boundary_for(const SignedBlock& block) const {
+  const bool is_built_on = built_on_.of(block.header.origin).contains({block.header.height, block.hash});
+  return context_.withdrawals.of(block.header.origin)
+      .boundary_for(block, is_built_on ? std::nullopt : block.retired_key);
 }
 
-bool Revocations::leads_to(const ledger::Tip& named, const SignedBlock& block) const {
-  const ledger::Digest* hash = lineages_.ancestor(named, block.header.height);
-  return hash != nullptr && *hash == block.hash;
+Revocations::Verdict Revocations::judge(const SignedBlock& block) const {
+  const MemberId origin = block.header.origin;
+  const ledger::Withdrawals& withdrawn = context_.withdrawals.of(origin);
+  // Governors used to name a key's last block. That holds until the voters have set a boundary.
+  if (block.retired_key && !withdrawn.keys.contains(*block.retired_key) &&
+      std::ranges::count(keys_at(*context_.roster, origin, block.header.height), *block.retired_key) == 0)
+    return Verdict::kBeyond;
+  const ledger::Boundary* boundary = withdrawn.boundary_for(block, block.retired_key);
+  if (boundary == nullptr) return Verdict::kPasses;
+  if (!boundary->admits(block.header)) return Verdict::kBeyond;
+  boundary = boundary_for(block);
+  const auto inquiry = inquiries_.find(origin);
+  if (boundary == nullptr ||
+      (inquiry != inquiries_.end() && inquiry->second.proven.contains({block.header.height, block.hash})))
+    return Verdict::kPasses;
+  const ledger::Digest* hash = lineages_.ancestor(boundary->tip, block.header.height);
+  if (hash == nullptr) return Verdict::kUnproven;
+  return *hash == block.hash ? Verdict::kPasses : Verdict::kForged;
 }
 
-bool Revocations::hangs_on_retired_key(const SignedBlock& block) const {
-  return block.retirement && !leads_to(*block.retirement, block) &&
-         !built_on_.of(block.header.origin).contains({block.header.height, block.hash});
-}
-
-std::optional<Revocations::Bar> Revocations::bars(const SignedBlock& block, Instant now) const {
-  const auto appeal = appeals_.find(block.header.origin);
-  if (appeal != appeals_.end() && appeal->second.cleared.contains({block.header.height, block.hash}))
-    return std::nullopt;
-  if (hangs_on_retired_key(block)) return Bar{.named = *block.retirement};
-  const ledger::Member& origin = *context_.roster->find_present_or_former(block.header.origin);
-  for (const ledger::Batch& batch : block.batches) {
-    const ledger::Producer* producer = origin.find(batch.producer);
-    if (producer == nullptr || !producer->revoked_in || leads_to(producer->ratified, block)) continue;
-    const auto binding = binds_from_.lower_bound(*producer->revoked_in);
-    if (binding == binds_from_.end() || now < binding->second) continue;
-    const ledger::Tip held = once_held(block.header.origin);
-    if (leads_to(held, block)) break;
-    const bool may_have_held = block.header.height <= held.height;
-    return Bar{producer,
-               may_have_held && block.header.height > producer->ratified.height ? held : producer->ratified};
-  }
-  return std::nullopt;
-}
-
-bool Revocations::is_forged(const SignedBlock& block) const {
-  return hangs_on_retired_key(block) && lineages_.ancestor(*block.retirement, block.header.height) != nullptr;
-}
-
-void Revocations::study(const ledger::Tip& taken, Chain chain, Instant now) {
+void Revocations::study(const ledger::Tip& taken, Chain chain) {
   if (chain.empty()) return;
   const MemberId origin = chain.front()->header.origin;
   built_on_[origin].clear();
-  const auto is_signed = [](const SignedBlock* block) { return !block->retirement; };
+  const auto is_signed = [](const SignedBlock* block) { return !block->retired_key; };
   for (auto block = std::find_if(chain.rbegin(), chain.rend(), is_signed); block != chain.rend(); ++block)
     built_on_[origin].insert({(*block)->header.height, (*block)->hash});
 
@@ -62,60 +45,38 @@ void Revocations::study(const ledger::Tip& taken, Chain chain, Instant now) {
   for (const SignedBlock* block : chain) tips.push_back(block->tip_after(tips.empty() ? taken : tips.back()));
   std::set<ledger::Digest> tried;
   for (const SignedBlock* block : chain) {
-    for (auto bar = bars(*block, now); bar && tried.insert(bar->named.hash).second; bar = bars(*block, now)) {
-      if (lineages_.learn(origin, bar->named, tips))
-        appeals_[origin] = {.cleared = std::move(appeals_[origin].cleared)};
-    }
+    const ledger::Boundary* boundary = boundary_for(*block);
+    if (boundary != nullptr && tried.insert(boundary->tip.hash).second &&
+        lineages_.learn(origin, boundary->tip, tips))
+      inquiries_[origin] = {.proven = std::move(inquiries_[origin].proven)};
   }
 }
 
-bool Revocations::appeal(const ledger::Tip& taken, Chain chain, Instant now) {
+bool Revocations::inquire(const ledger::Tip& taken, Chain chain, Instant now) {
   const MemberId origin = chain.front()->header.origin;
-  Appeal& appeal = appeals_[origin];
-  appeal.chain.clear();
-  appeal.origin_vouches = true;
-  std::optional<Bar> first;
-  for (const SignedBlock* block : chain) {
-    const std::optional<Bar> bar = bars(*block, now);
-    if (!first) first = bar;
-    if (first) appeal.chain.push_back({block->header.height, block->hash});
-    appeal.origin_vouches &= !bar || bar->producer != nullptr;
-  }
-  if (std::exchange(appeal.is_lost, false)) {
-    lineages_.trace(origin, taken, first.value().named, now);
+  Inquiry& inquiry = inquiries_[origin];
+  const auto first =
+      std::ranges::find_if(chain, [&](const SignedBlock* it) { return judge(*it) == Verdict::kUnproven; });
+  inquiry.chain.clear();
+  for (const SignedBlock* block : Chain{first, chain.end()})
+    inquiry.chain.push_back({block->header.height, block->hash});
+  if (std::exchange(inquiry.has_failed, false)) {
+    lineages_.trace(origin, taken, boundary_for(**first)->tip, now);
     return false;
   }
-  if (appeal.ends_at != kNever) return true;
-  appeal.ends_at = now + context_.periods.exchange();
-  ask(origin, appeal);
-  ask_who_holds(origin, first.value().named, appeal);
+  if (inquiry.ends_at != kNever) return true;
+  inquiry.ends_at = now + context_.periods.exchange();
+  ask(origin, inquiry);
   return true;
-}
-
-void Revocations::ask_who_holds(MemberId origin, const ledger::Tip& named, Appeal& appeal) {
-  if (std::exchange(appeal.named, Landmark::at(named)) != Landmark::at(named)) appeal.is_named_held = false;
-  if (appeal.is_named_held || named.height <= appeal.chain.front().height) return;
-  for (const MemberId peer : context_.peers) {
-    if (peer == origin || context_.roster->find(peer)->voter)
-      outbox_.send(peer, ChainQuery{origin, appeal.named});
-  }
-}
-
-void Revocations::on_traced(MemberId origin, Instant now) {
-  appeals_[origin].first_lost_at.reset();
-  on_verdict_(origin, now);
 }
 
 // The last blocks may be a thief's, and a voter may have trimmed the first. So it asks about the last block,
 // then about the one halfway to it, and so on down to the first, and round again.
-void Revocations::ask(MemberId origin, Appeal& appeal) {
-  const std::size_t size = appeal.chain.size();
-  const Landmark& block = appeal.chain[(size >> (appeal.questions++ % std::bit_width(size))) - 1];
-  for (const MemberId voter : context_.roster->voters()) {
-    if (voter != context_.self && !(voter == origin && appeal.origin_vouches))
-      outbox_.send(voter, ChainQuery{origin, block});
-  }
-  for (const MemberId keeper : appeal.trimmed.empty() ? std::vector<MemberId>{} : keepers_of(origin)) {
+void Revocations::ask(MemberId origin, Inquiry& inquiry) {
+  const std::size_t size = inquiry.chain.size();
+  const Landmark& block = inquiry.chain[(size >> (inquiry.questions++ % std::bit_width(size))) - 1];
+  for (const MemberId voter : context_.other_voters) outbox_.send(voter, ChainQuery{origin, block});
+  for (const MemberId keeper : inquiry.trimmed.empty() ? std::vector<MemberId>{} : keepers_of(origin)) {
     if (!context_.is_voter(keeper)) outbox_.send(keeper, ChainQuery{origin, block});
   }
 }
@@ -131,93 +92,46 @@ std::vector<MemberId> Revocations::keepers_of(MemberId origin) const {
 void Revocations::on_chain_reply(MemberId peer, const ChainReply& reply, Instant now) {
   const MemberId origin = reply.query.origin;
   const Landmark& block = reply.query.landmark;
-  const auto found = appeals_.find(origin);
-  if (found != appeals_.end() && reply.trimmed > block.height) found->second.trimmed[peer] = reply.trimmed;
-  if (found == appeals_.end() || !reply.agrees) return;
-  found->second.is_named_held |= block == found->second.named;
-  if (reply.reservation != 0 && vouching_.is_outdated(origin, reply.reservation)) return;
-  Appeal& appeal = found->second;
-  const auto is_appealed = [&](const Landmark& it) { return std::ranges::binary_search(appeal.chain, it); };
-  if (!is_appealed(block)) return;
-  Landmark& held = appeal.held[peer];
-  if (held < block || !is_appealed(held)) held = block;
-  const auto holds = [&](MemberId voter) {
-    return (voter == origin && appeal.origin_vouches) ||
-           (appeal.held[voter] >= block && is_appealed(appeal.held[voter]));
-  };
+  const auto found = inquiries_.find(origin);
+  if (found == inquiries_.end()) return;
+  Inquiry& inquiry = found->second;
+  if (reply.trimmed > block.height) inquiry.trimmed[peer] = reply.trimmed;
+  const auto is_asked = [&](const Landmark& it) { return std::ranges::binary_search(inquiry.chain, it); };
+  if (!reply.agrees || !is_asked(block)) return;
+  Landmark& held = inquiry.held[peer];
+  if (held < block || !is_asked(held)) held = block;
+  const auto holds = [&](MemberId it) { return inquiry.held[it] >= block && is_asked(inquiry.held[it]); };
   // A voter that has trimmed that height has taken some block there. Most keepers must say which.
   const bool is_kept =
-      !appeal.trimmed.empty() &&
+      !inquiry.trimmed.empty() &&
       std::cmp_greater(2 * std::ranges::count_if(keepers_of(origin), holds), context_.roster->keepers);
-  const auto vouches = [&](MemberId voter) {
-    return holds(voter) || (is_kept && appeal.trimmed[voter] > block.height);
+  const auto has_taken = [&](MemberId voter) {
+    return holds(voter) || (is_kept && inquiry.trimmed[voter] > block.height);
   };
   // Between two members, the other's word is all that there is.
-  const std::size_t possible =
-      context_.peers.size() + (appeal.origin_vouches && context_.roster->find(origin) ? 1 : 0);
-  if (std::cmp_less(std::ranges::count_if(context_.roster->voters(), vouches),
-                    std::min(context_.roster->weak_quorum(), possible)))
+  if (std::cmp_less(std::ranges::count_if(context_.other_voters, has_taken),
+                    std::min(context_.roster->weak_quorum(), context_.other_voters.size())))
     return;
-  std::set<Landmark> cleared{appeal.chain.begin(), std::ranges::upper_bound(appeal.chain, block)};
-  cleared.insert(appeal.cleared.lower_bound({context_.archive.extent(origin).end.height + 1}),
-                 appeal.cleared.end());
-  appeal = {.cleared = std::move(cleared)};
+  std::set<Landmark> proven{inquiry.chain.begin(), std::ranges::upper_bound(inquiry.chain, block)};
+  proven.insert(inquiry.proven.lower_bound({context_.archive.extent(origin).end.height + 1}),
+                inquiry.proven.end());
+  inquiry = {.proven = std::move(proven)};
   on_verdict_(origin, now);
-}
-
-ledger::Tip Revocations::once_held(MemberId origin) const {
-  const auto found = memory_.latest().find(origin);
-  return found == memory_.latest().end() ? ledger::Tip{} : found->second;
-}
-
-// On the other disk, and only what it would vouch for.
-void Revocations::remember_what_is_held() {
-  const auto is_revoked = [](const ledger::Producer& it) { return it.revoked_in.has_value(); };
-  for (const MemberId origin : context_.origins) {
-    if (std::ranges::none_of(context_.roster->find_present_or_former(origin)->producers, is_revoked))
-      continue;
-    const ledger::Tip held = context_.archive.extent(origin).durable;
-    if (held.height > once_held(origin).height && vouching_.reservation(origin, held.height) == 0)
-      memory_.change(kNever)[origin] = held;
-  }
 }
 
 // It asks at each tick: the first replies come amid the very blocks that were fetched, and may find the link
 // full.
 void Revocations::tick(Instant now) {
-  remember_what_is_held();
-  for (auto& [origin, appeal] : appeals_) {
-    if (appeal.ends_at == kNever) continue;
-    if (now < appeal.ends_at) {
-      ask(origin, appeal);
+  for (auto& [origin, inquiry] : inquiries_) {
+    if (inquiry.ends_at == kNever) continue;
+    if (now < inquiry.ends_at) {
+      ask(origin, inquiry);
       continue;
     }
-    appeal.ends_at = kNever;
-    appeal.is_lost = true;
-    appeal.first_lost_at = appeal.first_lost_at.value_or(now);
+    inquiry.ends_at = kNever;
+    inquiry.has_failed = true;
     on_verdict_(origin, now);
   }
-}
-
-ledger::BlockFlaw Revocations::objection(const SignedBlock& block, Instant now) const {
-  const auto appeal = appeals_.find(block.header.origin);
-  if (appeal == appeals_.end() || now - appeal->second.first_lost_at.value_or(now) < context_.periods.lease())
-    return std::nullopt;
-  const Duration patience =
-      context_.periods.lease() * (appeal->second.is_named_held ? kLeasesForABusyHolder : 1);
-  if (lineages_.has_got_on(block.header.origin, now - patience)) return std::nullopt;
-  const std::string name = context_.name_of(block.header.origin);
-  if (const ledger::Producer* producer = bars(block, now).value().producer) {
-    return fmt::format(
-        "block {0} has a batch of the revoked producer '{1}', and too few members had it in time; if it is "
-        "genuine, the governors can let it pass with `tallyrun roster ratify {2} {1}`, at a node that has it",
-        block.header.height, producer->name, name);
-  }
-  return fmt::format(
-      "block {} is signed by a retired key, too few members have it, and it is not known to lead to the "
-      "block at which that key was retired; if it is genuine, the governors can let it pass with `tallyrun "
-      "roster retire-keys {}`, at a node that has it",
-      block.header.height, name);
 }
 
 }  // namespace tallyrun::custody

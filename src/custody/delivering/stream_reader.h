@@ -22,6 +22,8 @@ class StreamReader {
   // Adds runs of batches before `until`, and returns their bytes. DATA_LOSS: try again after a mending.
   absl::StatusOr<std::size_t> read(store::Archive& archive, ledger::Sequence until, std::size_t bytes,
                                    std::vector<Run>& runs);
+  // The copy has been cut, perhaps more than once, so its position may no longer lie on it.
+  void check_again() { checked_ = false; }
   ledger::Position position() const { return position_; }
   // It was given no position, and has read nothing.
   bool is_floating() const { return floating_; }

@@ -1,5 +1,7 @@
 #include "custody/delivering/stream_states.h"
 
+#include <fmt/format.h>
+
 #include "custody/delivering/guess.h"
 #include "custody/delivering/walk.h"
 #include "custody/keeping/records.h"
@@ -49,6 +51,8 @@ bool StreamStates::prepare(MemberId origin, const ledger::Tip& end) {
 ledger::BlockFlaw StreamStates::advance(const ledger::HashedBlock& block, const ledger::Tip& tip) {
   Stream& stream = streams_.at(block.header.origin);
   ledger::BlockFlaw flaw = stream.state.value().advance(block);
+  if (block.header.incarnation < stream.seal.incarnation)
+    flaw = fmt::format("block {} goes back to an earlier epoch", block.header.height);
   stream.end = tip;
   stream.seal = block.seal();
   if (flaw) stream.end.reset(), stream.state.reset();

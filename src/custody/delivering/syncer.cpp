@@ -20,9 +20,11 @@ void Syncer::on_growth(MemberId origin) {
 }
 
 void Syncer::poll(Instant now) {
-  if (now < next_deadline()) return;
+  // That saves waking this thread and another in between. What is offered still goes by the store's word.
+  const bool follows_append = !syncing_ && now >= due_at_ && context_.workers.would_sync_follow_append();
+  if (now < next_deadline() && !follows_append) return;
   syncing_ = true;
-  const Duration pause = context_.periods.between_replica_syncs(context_.roster->members.size());
+  const Duration pause = context_.periods.between_replica_syncs();
   due_at_ = now + pause;
   due_at_if_ample_ = now + pause / kTimesSooner;
   context_.carrier.on_sync_begun(now);

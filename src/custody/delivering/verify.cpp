@@ -1,73 +1,74 @@
 #include "custody/delivering/verify.h"
 
+#include <numeric>
+
+#include "ledger/leaves.h"
+
 namespace tallyrun::custody {
 namespace {
 
 bool find_signer(SignedBlock& block, const ledger::Member& origin) {
   if (block.signed_by(origin.keys)) return true;
-  for (const auto& [key, last] : origin.retired_keys) {
-    if (block.header.height > last.height || !block.signed_by({&key, 1})) continue;
-    block.retirement = last;
+  for (const ledger::RetiredKey& retired : origin.retired_keys) {
+    if (!block.signed_by({&retired.key, 1})) continue;
+    block.retired_key = retired.key;
     return true;
   }
   return false;
 }
 
-// Their signatures are not checked yet.
-std::vector<SignedBlock> chain_in(const ledger::NetworkId& network, MemberId origin,
-                                  std::span<const Slice> candidates) {
-  std::vector<SignedBlock> blocks;
-  for (const Slice& candidate : candidates) {
-    absl::StatusOr<ledger::Block> block = ledger::parse_block(candidate);
-    if (!block.ok() || block->header.origin != origin) break;
-    if (!blocks.empty() && !block->header.follows(blocks.back().tip_after({}))) break;
-    blocks.push_back({ledger::hash_block(network, *std::move(block))});
+// The longest beginning of each run that is a chain. Their signatures are not checked yet.
+std::vector<CheckedRun> chains_in(const ledger::NetworkId& network, std::span<const UncheckedRun> runs) {
+  std::vector<ledger::Block> parsed;
+  std::vector<std::size_t> ends;
+  parsed.reserve(runs.size());
+  ends.reserve(runs.size());
+  for (const auto& [origin, candidates] : runs) {
+    for (const Slice& candidate : candidates) {
+      absl::StatusOr<ledger::Block> block = ledger::parse_block(candidate);
+      if (!block.ok() || block->header.origin != origin) break;
+      parsed.push_back(*std::move(block));
+    }
+    ends.push_back(parsed.size());
   }
-  return blocks;
+  std::vector<ledger::HashedBlock> hashed = ledger::hash_blocks(network, std::move(parsed));
+  std::vector<CheckedRun> chains(runs.size());
+  for (std::size_t run = 0, next = 0; run < runs.size(); next = ends[run++]) {
+    std::vector<SignedBlock>& chain = chains[run].blocks;
+    while (next < ends[run] && (chain.empty() || hashed[next].header.follows(chain.back().tip_after({}))))
+      chain.push_back({std::move(hashed[next++])});
+  }
+  return chains;
+}
+
+std::size_t signatures_in(const CheckedRun& run) {
+  std::size_t count = run.blocks.size();
+  for (const SignedBlock& block : run.blocks) count += block.batches.size();
+  return count;
 }
 
 // Each block's signature and then those of its batches, under the keys that nearly always make them.
-std::vector<ed25519::Claim> claims_of(std::span<const SignedBlock> blocks, const ledger::Member& origin) {
-  std::size_t count = blocks.size();
-  for (const SignedBlock& block : blocks) count += block.batches.size();
+std::vector<ed25519::Claim> claims_of(std::span<const CheckedRun> runs, const ledger::Roster& roster) {
   std::vector<ed25519::Claim> claims;
-  claims.reserve(count);
-  const ledger::PublicKey key = origin.keys.empty() ? ledger::PublicKey{} : origin.keys.front();
-  for (const SignedBlock& block : blocks) {
-    claims.push_back({key, block.seal().digest(block.network), block.signature});
-    for (std::size_t index = 0; index < block.batches.size(); ++index)
-      claims.push_back(ledger::producer_claim(block, index, origin));
+  claims.reserve(std::transform_reduce(runs.begin(), runs.end(), std::size_t{}, std::plus{}, signatures_in));
+  for (const CheckedRun& run : runs) {
+    for (const SignedBlock& block : run.blocks) {
+      const ledger::Member& origin = *roster.find_present_or_former(block.header.origin);
+      const ledger::PublicKey key = origin.keys.empty() ? ledger::PublicKey{} : origin.keys.front();
+      claims.push_back({key, block.seal().digest(block.network), block.signature});
+      for (std::size_t index = 0; index < block.batches.size(); ++index)
+        claims.push_back(ledger::producer_claim(block, index, origin));
+    }
   }
   return claims;
 }
 
-}  // namespace
-
-// Each begins with its length.
-std::vector<Slice> whole_blocks_in(const Slice& bytes) {
-  std::vector<Slice> blocks;
-  for (std::size_t at = 0;;) {
-    const std::size_t length = Reader{bytes.view().subspan(at)}.fixed<std::uint32_t>();
-    if (length < sizeof(ledger::Signature) || length > bytes.size() - at) return blocks;
-    blocks.push_back(bytes.part(at, length));
-    at += length;
-  }
-}
-
-std::vector<SignedBlock> verify_run(const ledger::NetworkId& network, const ledger::Member& origin,
-                                    std::span<const Slice> candidates) {
-  std::vector<SignedBlock> blocks = chain_in(network, origin.id, candidates);
-  const auto is_signed = [&](SignedBlock& block) { return find_signer(block, origin); };
-  blocks.erase(std::ranges::find_if_not(blocks, is_signed), blocks.end());
-  return blocks;
-}
-
-CheckedRun check_run(const ledger::Roster& roster, MemberId origin, std::span<const Slice> candidates) {
-  const ledger::Member& member = *roster.find_present_or_former(origin);
-  CheckedRun run{chain_in(roster.network, origin, candidates)};
-  ed25519::Verifier verifier{claims_of(run.blocks, member)};
-  std::size_t signed_blocks = 0, claim = 0;
+// `claim`: the run's first.
+void check_signatures(CheckedRun& run, const ledger::Roster& roster, ed25519::Verifier& verifier,
+                      std::size_t claim) {
+  std::size_t signed_blocks = 0;
   for (SignedBlock& block : run.blocks) {
+    const ledger::Member& member = *roster.find_present_or_former(block.header.origin);
     if (!verifier.is_valid(claim++) && !find_signer(block, member)) break;
     if (run.sound == signed_blocks++ && block.header.terms.roster_version <= roster.version) {
       for (std::size_t index = 0; index < block.batches.size() && !run.flaw; ++index) {
@@ -78,7 +79,21 @@ CheckedRun check_run(const ledger::Roster& roster, MemberId origin, std::span<co
     claim += block.batches.size();
   }
   run.blocks.erase(run.blocks.begin() + static_cast<std::ptrdiff_t>(signed_blocks), run.blocks.end());
-  return run;
+}
+
+}  // namespace
+
+CheckedRun check_run(const ledger::Roster& roster, MemberId origin, std::span<const Slice> candidates) {
+  const UncheckedRun run{origin, {candidates.begin(), candidates.end()}};
+  return std::move(check_runs(roster, {&run, 1}).front());
+}
+
+std::vector<CheckedRun> check_runs(const ledger::Roster& roster, std::span<const UncheckedRun> runs) {
+  std::vector<CheckedRun> chains = chains_in(roster.network, runs);
+  ed25519::Verifier verifier{claims_of(chains, roster)};
+  for (std::size_t claim = 0; CheckedRun & chain : chains)
+    check_signatures(chain, roster, verifier, std::exchange(claim, claim + signatures_in(chain)));
+  return chains;
 }
 
 }  // namespace tallyrun::custody

@@ -6,20 +6,13 @@
 namespace tallyrun::custody {
 
 struct SignedBlock : store::ChecksummedBlock {
-  // Where the key that signed it was retired, if it was. The signature then proves nothing by itself.
-  std::optional<ledger::Tip> retirement;
+  // If one has signed it. The signature then proves nothing by itself.
+  std::optional<ledger::PublicKey> retired_key;
 };
 
-// Cuts bytes that begin with a block into candidates.
-std::vector<Slice> whole_blocks_in(const Slice& bytes);
-
-// The longest beginning of `candidates` that is a chain of blocks, each signed by `origin`: whatever a ledger
-// reads, its node can prove against the origin. Whether the first follows what the node holds is left to the
-// caller.
-std::vector<SignedBlock> verify_run(const ledger::NetworkId& network, const ledger::Member& origin,
-                                    std::span<const Slice> candidates);
-
-// Blocks that their origin has signed. It is all that can be found out without the stream's state.
+// The longest beginning of some candidates that is a chain of blocks, each signed by its origin: whatever a
+// ledger reads, its node can prove against the origin. It is all that can be found out without the stream's
+// state.
 struct CheckedRun {
   std::vector<SignedBlock> blocks;
   // So many of them, from the first, have their producers' signatures.
@@ -28,5 +21,12 @@ struct CheckedRun {
   ledger::BlockFlaw flaw;
 };
 CheckedRun check_run(const ledger::Roster& roster, MemberId origin, std::span<const Slice> candidates);
+
+struct UncheckedRun {
+  MemberId origin{};
+  std::vector<Slice> candidates;
+};
+// The same verdicts as check_run gives each. Short runs share the vector lanes that hash and check them.
+std::vector<CheckedRun> check_runs(const ledger::Roster& roster, std::span<const UncheckedRun> runs);
 
 }  // namespace tallyrun::custody

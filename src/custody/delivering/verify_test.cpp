@@ -7,7 +7,8 @@ namespace {
 
 std::size_t count_verified(const std::vector<Slice>& run, MemberId origin = store::kPeer) {
   const ledger::PublicKey key = store::key_of(store::kPeer).public_key();
-  return verify_run(store::kNetwork, {.id = origin, .keys = {key}}, run).size();
+  const ledger::Roster roster{.network = store::kNetwork, .members = {{.id = origin, .keys = {key}}}};
+  return check_run(roster, origin, run).blocks.size();
 }
 
 TEST(VerifyRun, StopsBeforeTheBlockInWhichAnyByteWasChanged) {
@@ -45,6 +46,37 @@ TEST(VerifyRun, StopsAtTheFirstBlockThatItsOriginHasNotSigned) {
   }
   for (std::size_t forged = 0; forged < 33; ++forged)
     EXPECT_EQ(count_verified(chain([&](std::size_t index) { return index != forged; })), forged);
+}
+
+TEST(CheckRuns, GivesEachRunItsOwnVerdictWhateverIsWrongWithAnother) {
+  ledger::Roster roster{.network = store::kNetwork, .version = 1};
+  std::vector<UncheckedRun> runs;
+  // More signatures than are checked at once.
+  for (MemberId origin{}; runs.size() < 9; origin = member_at(runs.size())) {
+    const ledger::PublicKey key = store::key_of(origin).public_key();
+    roster.members.push_back({.id = origin, .keys = {key}, .producers = {{.key = key}}});
+    store::TestStream stream{origin};
+    runs.push_back({origin, {stream.grow(3, 5000).bytes, stream.grow(4, 10).bytes}});
+  }
+  for (std::size_t victim = 0; victim < runs.size(); ++victim) {
+    const Slice second = runs[victim].candidates.back();
+    for (std::size_t position = victim; position < second.size(); position += 37) {
+      Bytes bytes{second.view().begin(), second.view().end()};
+      bytes[position] ^= 1;
+      std::vector<UncheckedRun> altered = runs;
+      altered[victim].candidates.back() = Slice::adopt(bytes);
+      for (std::size_t index = 0; const CheckedRun& run : check_runs(roster, altered)) {
+        ASSERT_EQ(run.blocks.size(), index++ == victim ? 1 : 2) << "byte " << position;
+        ASSERT_EQ(run.sound, run.blocks.size());
+      }
+    }
+    ledger::Roster strict = roster;
+    strict.members[victim].producers.front().key = ledger::SigningKey{ledger::Seed{99}}.public_key();
+    for (std::size_t index = 0; const CheckedRun& run : check_runs(strict, runs)) {
+      ASSERT_EQ(run.flaw.has_value(), index == victim);
+      ASSERT_EQ(run.sound, index++ == victim ? 0 : 2);
+    }
+  }
 }
 
 }  // namespace

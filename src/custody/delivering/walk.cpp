@@ -16,12 +16,19 @@ absl::StatusOr<ledger::Checkpoint> walk(store::Archive& archive, const ledger::N
   TALLYRUN_TRY(blocks);
   if (blocks->empty()) return absl::UnavailableError("the next block is not stored yet");
 
+  // No checkpoint for a floor stands after an epoch block.
+  const auto is_needed = [&](const store::StoredBlock& empty) {
+    const auto next = std::find_if(&empty, blocks->data() + blocks->size(),
+                                   [](const auto& it) { return !it.batches.empty(); });
+    return empty.header.first_sequence < goal.next_sequence &&
+           (next == blocks->data() + blocks->size() || next->header.next_sequence() <= goal.next_sequence);
+  };
   const store::StoredBlock* last = nullptr;
   for (const store::StoredBlock& block : *blocks) {
     const ledger::BlockHeader& header = block.header;
     if (!header.follows(tip)) return astray;
     if (block.range().end > goal.offset || header.next_sequence() > goal.next_sequence ||
-        header.height > goal.height)
+        header.height > goal.height || (block.batches.empty() && !is_needed(block)))
       break;
     if (state->advance(block)) return astray;
     tip = {block.range().end, header.height, header.next_sequence(), block.hash,
@@ -31,6 +38,20 @@ absl::StatusOr<ledger::Checkpoint> walk(store::Archive& archive, const ledger::N
   if (last == nullptr) return from;
   return ledger::Checkpoint{from.origin, tip, state->numbers.encode(),
                             ledger::hash_block(network, *last).seal()};
+}
+
+absl::StatusOr<ledger::Checkpoint> before_epoch_blocks(store::Archive& archive,
+                                                       const ledger::NetworkId& network,
+                                                       ledger::Checkpoint checkpoint) {
+  if (checkpoint.tip.mark == ledger::mark_of(checkpoint.tip.hash)) return checkpoint;
+  auto blocks = archive.read_batches(checkpoint.origin, checkpoint.tip.next_sequence - 1, 1);
+  if (!blocks.ok() || blocks->empty())
+    return absl::UnavailableError("the last batch of that stream cannot be read here; ask another member");
+  store::StoredBlock& last = blocks->front();
+  checkpoint.tip = {last.range().end, last.header.height, last.header.next_sequence(), last.hash,
+                    ledger::mark_of(last.hash)};
+  checkpoint.seal = ledger::hash_block(network, std::move(last)).seal();
+  return checkpoint;
 }
 
 void walk_to(const Context& context, MemberId origin, ledger::Checkpoint from, Goal goal,

@@ -21,6 +21,11 @@ struct Goal {
 // NOT_FOUND if the stored stream does not go on from there; otherwise it fails as reading does.
 absl::StatusOr<ledger::Checkpoint> walk(store::Archive& archive, const ledger::NetworkId& network,
                                         const ledger::Checkpoint& from, Goal goal);
+// The same checkpoint at the last block that has batches, where alone a floor may stand.
+absl::StatusOr<ledger::Checkpoint> before_epoch_blocks(store::Archive& archive,
+                                                       const ledger::NetworkId& network,
+                                                       ledger::Checkpoint checkpoint);
+
 // All steps, each as a job.
 void walk_to(const Context& context, MemberId origin, ledger::Checkpoint from, Goal goal,
              std::function<void(absl::StatusOr<ledger::Checkpoint>, Instant)> on_arrived);

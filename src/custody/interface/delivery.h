@@ -31,15 +31,19 @@ struct Reading {
   std::vector<StreamFault> faults;
   // Of the batches that the reader has, those before this one are committed. Only where that is news.
   std::map<MemberId, ledger::Sequence> commits;
+  // Why batches do not commit, if that is news. Empty once they do again.
+  std::optional<std::string> waiting;
+  // Batches that the node had before the subscription have yet to commit. To read them may take the disk.
+  bool awaits_backlog = false;
 
-  bool empty() const { return runs.empty() && faults.empty() && commits.empty(); }
+  bool empty() const { return runs.empty() && faults.empty() && commits.empty() && !waiting; }
 };
 
 // Where a stream that the cursor does not name begins.
 enum class Start { kBeginning, kOldest };
 
-// Which streams a named consumer keeps from being trimmed: all, or those that its cursor names. One whose
-// scope was lost with a disk holds all, until it subscribes or has named every stream again.
+// Which streams a named consumer keeps from being trimmed: all, or those that its cursor names. Only
+// release 0.1 wrote the third, which holds all too.
 enum class Scope { kAllStreams, kNamedStreams, kForgotten };
 
 // Whether a commit may move a consumer back. One that was held up in a broken connection must not.
@@ -89,7 +93,12 @@ class Delivery {
   // next block can stand in for a damaged one.
   virtual absl::StatusOr<ledger::Position> position_before(MemberId origin, ledger::Sequence next) = 0;
 
-  // These two see only committed blocks.
+  // The node has that batch, and does not give it out as committed yet.
+  virtual bool awaits_commit(MemberId origin, ledger::Sequence sequence) const = 0;
+
+  // These three see only committed blocks.
+  // As `fetch`. Also UNAVAILABLE while the batch awaits its commit.
+  virtual absl::StatusOr<Run> fetch_committed(MemberId origin, ledger::Sequence sequence) = 0;
   // After all that precede the first block of that time or later. Nothing if the node retains none of those.
   virtual absl::StatusOr<std::optional<ledger::Position>> seek(MemberId origin, ledger::WallTime time) = 0;
   // From `offset` until they pass `bytes`. If that is trimmed: OUT_OF_RANGE, unless `start` is kOldest.

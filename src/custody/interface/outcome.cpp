@@ -21,16 +21,19 @@ Meaning meaning_of(Reason reason) {
     case Reason::kDiskSlow:
       return {kResourceExhausted, "disk_slow", "the origin log's disk takes too long to sync"};
     case Reason::kNoMajority:
-      return {kResourceExhausted, "no_majority", "the node is out of touch with a majority of the members"};
+      return {kResourceExhausted, "no_majority", "the node is out of touch with a quorum of the voters"};
     case Reason::kNotReplicated:
       return {kResourceExhausted, "not_replicated",
-              "a majority of the members stores no more of this node's stream"};
+              "a quorum of the voters stores no more of this node's stream"};
     case Reason::kRecovering:
       return {kUnavailable, "recovering", "the node has not recovered its stream yet; send the batch again"};
     case Reason::kDiskFailed:
       return {kUnavailable, "disk_failed", "the origin log's disk has failed; the node needs a restart"};
     case Reason::kStopping:
       return {kUnavailable, "stopping", "the node is stopping; send the batch again"};
+    case Reason::kStandby:
+      return {kUnavailable, "standby",
+              "another node of this member is in service; send the batch to that one"};
     case Reason::kUnchecked:
       return {kUnavailable, "unchecked", "the batch may be saved already; send it again"};
     case Reason::kAlreadySaved:

@@ -5,7 +5,7 @@
 #include <variant>
 
 #include "absl/functional/any_invocable.h"
-#include "absl/status/status.h"
+#include "absl/status/statusor.h"
 #include "base/time.h"
 #include "ledger/batch.h"
 
@@ -23,7 +23,8 @@ enum class Reason {
   kRecovering,
   kDiskFailed,
   kStopping,
-  kUnchecked,  // its number is taken, and there is no room to compare the content now
+  kStandby,
+  kUnchecked,  // its number is taken, and the node cannot say yet by which batch for good
   // ALREADY_EXISTS: a batch of this number is saved, too long ago for its receipt to be remembered.
   kAlreadySaved,
   // OUT_OF_RANGE: the number is too old to tell whether it was saved. This attempt saved nothing.
@@ -68,6 +69,7 @@ using Outcome = std::variant<Saved, Refusal>;
 // call the engine.
 using OnOutcome = absl::AnyInvocable<void(Outcome)>;
 using OnDone = absl::AnyInvocable<void(absl::Status)>;
+using OnReceipt = absl::AnyInvocable<void(absl::StatusOr<ledger::Receipt>)>;
 
 // How far a saved batch has spread.
 enum class Level {

@@ -14,14 +14,8 @@ struct Settings {
   std::size_t payload_bytes_max = 16 << 20;
   // A start reads at least this much of the log, if it is retained, to answer retries with their receipts.
   std::uint64_t replay_bytes = 256 << 20;
-  // Of other members' recoveries. That is all that sixty can have; among a thousand each takes 66 kB.
-  std::size_t certificate_bytes = 2 << 20;
-  // Every start waits for every member, also after a clean stop or a mere crash. It then relies on no
-  // voucher, so an old disk cannot pass because the vouchers were rewound too, or lie. That gain is reasoned,
-  // not measured. It is off because one absent member then keeps a restarted node from saving. Turn it on
-  // where several members may be restored from snapshots together, or where a wait is better than that risk.
-  // See journal/short-rewinds.md and journal/bug-l1-old-disk.md.
-  bool restart_needs_everyone = false;
+  // Of each origin's orphans, on the disk: the uncommitted second of a stream of 2 Gbit/s.
+  std::uint64_t orphan_bytes = 256 << 20;
   // Only for the times that blocks carry. Without a clock, they have none.
   std::function<std::chrono::system_clock::time_point()> wall_clock = [] {
     return std::chrono::system_clock::time_point{};

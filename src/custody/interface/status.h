@@ -10,12 +10,12 @@
 namespace tallyrun::custody {
 
 enum class State {
-  kStarting,    // asking its peers whether its disk is current
-  kRecovering,  // its disk is empty, old or damaged: hearing every member, and fetching its own stream
+  kStarting,    // opening a new epoch
+  kRecovering,  // its disk is empty, old or damaged: fetching its own stream
   kServing,
-  kNoMajority,     // out of touch with a majority: delivers, but does not save
-  kNotReplicated,  // a majority is in touch, but stores no more of its stream
-  kNetworkBusy,    // a majority is fetching its stream, but has stored none of it for a lease
+  kNoMajority,     // out of touch with a quorum: delivers, but does not save
+  kNotReplicated,  // a quorum is in touch, but stores no more of its stream
+  kNetworkBusy,    // a quorum is fetching its stream, but has stored none of it for a lease
   kDiskSlow,       // its own syncs take so long that it cannot keep its lease
   kDiskFull,
   kDiskFailed,  // until a restart
@@ -23,7 +23,10 @@ enum class State {
   kLeaving,     // by the roster: it saves no more, and hands over what it has saved
   kRemoved,     // from the roster
   kStopping,
+  kStandby,   // its peers hear another node of its member: it takes over once that is silent
+  kReplaced,  // such a node has taken over from this one, which stays down until a restart
 };
+inline bool stands_by(State state) { return state == State::kStandby || state == State::kReplaced; }
 std::string_view name_of(State state);
 
 struct Sequences {
@@ -46,14 +49,12 @@ struct StreamStatus {
   bool current = false;         // it has caught up with the voters since its start
   bool may_jump = false;        // to a floor that the node has had no time to fetch since its start
   bool floor_unproven = false;  // a member has shown a higher floor, which too few voters have signed
-  bool fenced = false;          // its origin has restarted, and not yet said where it goes on
   bool forked = false;
-  bool disputed = false;            // members may have read different batches, though no fork is proven
+  bool frozen = false;              // until the voters have set a boundary
   bool handed_over = false;         // its origin is leaving, and this is all of it
   bool invalid = false;             // its next block breaks the rules
   bool incomplete = false;          // it goes further, and nobody supplies that
   bool stalled = false;             // its readers are told that it stands still, for no proven cause
-  bool reserved = false;            // it took the end without knowing whether it had missed a revocation
   std::vector<MemberId> pinned_by;  // the first few
   std::uint64_t damaged_bytes = 0;  // being fetched again
   bool not_storing = false;  // this member lacks some of the stream of this node, and has ceased to store it
@@ -69,16 +70,13 @@ struct Consumer {
   bool only_these_streams = false;
 };
 
-// Stands in for the named consumers that were lost with a disk. It holds back all trimming until they
-// have been created again or, if nobody can tell their names, until it is removed.
-inline constexpr std::string_view kLostConsumers = "(lost)";
-
 // Running totals.
 struct Counters {
   std::uint64_t batches_saved = 0, bytes_saved = 0, blocks_saved = 0, retries_answered = 0;
   std::uint64_t batches_received = 0, bytes_received = 0, blocks_rejected = 0, blocks_fenced = 0;
   std::uint64_t blocks_mended = 0, checkpoints_signed = 0, jumps = 0, malformed_messages = 0;
-  std::array<std::uint64_t, kReasonCount> refusals{};  // by Reason
+  std::uint64_t orphans_saved = 0, orphans_set_aside = 0;  // batches of this node's own stream
+  std::array<std::uint64_t, kReasonCount> refusals{};      // by Reason
 };
 
 struct Status {
@@ -109,6 +107,7 @@ inline constexpr std::string_view kRosterChanged = "roster_changed";
 // Of those that report a fork, by a signature of its origin. The log keeps every one too, so none may be
 // repeated at a peer's will.
 inline constexpr std::string_view kFork = "fork";
+inline constexpr std::string_view kOrphans = "orphans";
 
 // A line for the log.
 struct Notice {

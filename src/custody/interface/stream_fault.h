@@ -18,8 +18,6 @@ struct StreamFault {
     kInvalid,  // the origin has signed a block that breaks the rules, so the node takes nothing from there on
     kIncomplete,  // the stream is known to go further, and nobody has supplied the next block
     kStalled,  // it stands still, and the node cannot tell whether the next block is genuine, or can be had
-    // This stops nothing.
-    kDisputed,  // members may have read different batches, though no fork is proven
   };
 
   MemberId origin{};

@@ -33,6 +33,8 @@ class Workers {
   virtual void run(Executor executor, Job job) = 0;
   // From any thread. Never runs the completion inside this call.
   virtual void post(Completion completion) = 0;
+  // Whether a job of kReplicaSync, given now, would run straight after one of kReplicas. It is only a hint.
+  virtual bool would_sync_follow_append() const { return false; }
 };
 
 }  // namespace tallyrun::custody

@@ -4,9 +4,20 @@ namespace tallyrun::custody {
 
 using store::Store;
 
-// In each round.
-constexpr std::size_t kCompactBytes = 16 << 20;
-constexpr int kRestsPerStep = 7;
+namespace {
+
+// One step. Returns how many times as long the disk should rest after it, or nothing if it found no work.
+// Compaction must keep pace with the kept streams, so it may take half of the time.
+std::optional<int> tidy(store::Archive& archive, Store store) {
+  constexpr std::size_t kCompactBytes = 16 << 20;
+  constexpr int kRestsAfterCopying = 1, kRestsAfterFreeing = 7;
+  const bool has_copied = store == Store::kReplicas && archive.compact(kCompactBytes).value_or(false);
+  const bool has_freed = archive.tidy(store).value_or(false);
+  if (!has_copied && !has_freed) return std::nullopt;
+  return has_copied ? kRestsAfterCopying : kRestsAfterFreeing;
+}
+
+}  // namespace
 
 Duration Disks::period_of(const Gauge& gauge) const {
   return (gauge.is_at_rest ? 2 : 1) * context_.periods.background();
@@ -36,10 +47,8 @@ void Disks::make_round(Store store, Instant now) {
       [&archive = context_.archive, store, scrub_bytes] {
         archive.sync(store).IgnoreError();  // a failure shows in the gauge
         archive.plan(store);
-        const bool is_untidy = archive.tidy(store).value_or(false);
+        const bool is_untidy = tidy(archive, store).has_value();
         archive.scrub(store, scrub_bytes);
-        if (store == Store::kReplicas)
-          archive.compact(kCompactBytes).IgnoreError();  // the next round tries again
         return std::pair{archive.usage(store), is_untidy};
       },
       [this, store, span](const std::pair<store::Usage, bool>& outcome, Instant then) {
@@ -56,13 +65,14 @@ void Disks::make_round(Store store, Instant now) {
 void Disks::go_on_tidying(Store store, Instant now) {
   gauge_of(store).tidy_at = kNever;
   context_.run(
-      upkeep_of(store), [&archive = context_.archive, store] { return archive.tidy(store).value_or(false); },
-      [this, store, now](bool is_untidy, Instant then) {
+      upkeep_of(store), [&archive = context_.archive, store] { return tidy(archive, store); },
+      [this, store, now](std::optional<int> rests, Instant then) {
         Gauge& gauge = gauge_of(store);
-        gauge.tidying = is_untidy;
+        gauge.tidying = rests.has_value();
+        if (!rests) return;
         const bool has_room = gauge.usage.room_bytes > gauge.usage.used_bytes / 8;
-        const Duration rest = std::min(kRestsPerStep * (then - now), context_.periods.background());
-        if (is_untidy) gauge.tidy_at = has_room ? then + rest : then;
+        const Duration rest = std::min(*rests * (then - now), context_.periods.background());
+        gauge.tidy_at = has_room ? then + rest : then;
       });
 }
 

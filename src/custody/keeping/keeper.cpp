@@ -3,9 +3,10 @@
 namespace tallyrun::custody {
 namespace {
 
-// On a disk that has filled up, the record must still take what another member's recovery adds to it.
+// On a disk that has filled up, the record must still take what another member's recovery adds to it, or a
+// vote on a roster.
 std::size_t room_for(std::size_t record_bytes) {
-  constexpr std::size_t kStep = 2048;
+  constexpr std::size_t kStep = 8192;
   return (record_bytes / kStep + 2) * kStep;
 }
 
@@ -22,11 +23,7 @@ Keeper::Keeper(const Context& context, Outbox& outbox, std::function<void()> on_
 absl::Status Keeper::format(store::Archive& archive) {
   if (!archive.opening().origin.empty)
     return absl::FailedPreconditionError("the directory has been used before");
-  return archive.put(kRecord, encode_record(Memory{.continuity = {.has_stopped = true, .stopped = true}}));
-}
-
-void Keeper::hurry(Instant now) {
-  if (due_ != kNever) due_ = std::min(due_, now);
+  return archive.put(kRecord, encode_record(Memory{}));
 }
 
 Duration Keeper::write_time(Instant now) const {
@@ -41,6 +38,7 @@ void Keeper::poll(Instant now) {
   due_ = kNever;
   not_before_ = now + context_.periods.hurried();
   latest_.log_end = context_.archive.extent(context_.self).durable.offset;
+  ++latest_.writes;
   const auto memory = std::make_shared<Memory>(latest_);
   context_.run(
       Executor::kSync,

@@ -20,10 +20,10 @@ class Keeper {
   const Memory& latest() const { return latest_; }
   const Memory& stored() const { return stored_; }
   bool has_forked(MemberId origin) const { return latest_.forks.contains(origin); }
-  // Brings forward the write of what has changed, if anything has.
-  void hurry(Instant now);
+  // Has all written that has changed.
+  void flush(Instant now) { due_ = std::min(due_, now); }
 
-  bool is_writing() const { return writing_since_.has_value(); }
+  bool is_idle() const { return !writing_since_ && due_ == kNever; }
   bool is_failing() const { return failing_; }
   // How long the last write took or, if that is longer, the one under way has taken.
   Duration write_time(Instant now) const;

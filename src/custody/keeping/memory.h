@@ -5,49 +5,28 @@
 #include <set>
 
 #include "custody/interface/delivery.h"
-#include "custody/talking/attestation.h"
-#include "custody/talking/cutoff.h"
 #include "custody/talking/fork.h"
+#include "custody/talking/note.h"
 #include "ledger/checkpoint.h"
 #include "ledger/cursor.h"
+#include "quorum/attestation.h"
+#include "quorum/ballot_state.h"
 #include "quorum/hard_state.h"
 
 namespace tallyrun::custody {
 
 // Where this node stands in its own life.
 struct OwnMemory {
-  ledger::Incarnation incarnation = 0;
+  ledger::Incarnation epoch = 0;  // the last in which it has settled
   std::uint64_t counter = 0;
   bool recovering = false;  // so that a crash does not pass an old disk off as a current one
 
   bool operator==(const OwnMemory&) const = default;
 };
 
-// How the node's last run ended.
-struct ContinuityMemory {
-  ledger::Incarnation run = 0;  // the last that has settled
-  bool has_stopped = false;     // cleanly, since that run: so a copy of the disk may have had that proof too
-  bool stopped = false;         // the last process has written all that it ever will
-  // Of the starts since that run: the latest, and the last that a peer has vouched for.
-  std::vector<ledger::Incarnation> attempts;
-  ledger::Incarnation vouched_for = 0;
-  ledger::Sequence shared = 0;  // a peer had synced the log up to here, so it was offered
-
-  bool operator==(const ContinuityMemory&) const = default;
-};
-
 struct PeerMemory {
-  // The fence: of the peer's incarnations before `promised`, blocks are taken only as far as `limit`.
-  ledger::Incarnation promised = 0;
-  Offset limit = 0;
-  bool settled = false;  // the limit is final, and nothing past it was taken
-  bool intact =
-      false;  // unless this disk was lost or rewound, and the peer has not been seen in service since
-  bool vouches = false;  // before `promised`, it had promised only what that start's claim names
-  // The peer's latest word in service, and that of a start which has not got so far.
-  std::optional<Attestation> served, claimed;
+  std::optional<quorum::Inherited> inherited;
 
-  const std::optional<Attestation>& proof_of_promise() const { return claimed ? claimed : served; }
   bool operator==(const PeerMemory&) const = default;
 };
 
@@ -62,7 +41,7 @@ struct NamedCursor {
 
 struct ConsumerMemory {
   std::map<std::string, NamedCursor> named;
-  std::set<ConsumerTag> lost;  // with a disk, and not back yet
+  std::set<std::uint32_t> lost;  // hashes of names, from release 0.1; a start moves them to `named`
 
   bool operator==(const ConsumerMemory&) const = default;
 };
@@ -118,28 +97,20 @@ struct Memory {
   static constexpr std::string_view kName = "custody";
 
   OwnMemory own;                                 // Startup
-  ContinuityMemory continuity;                   // Continuity
-  std::vector<PeerMemory> peers;                 // Fences; by member
+  std::vector<PeerMemory> peers;                 // the migration from release 0.1
   ConsumerMemory consumers;                      // Consumers
   ReleaseMemory releases;                        // Releases
   std::map<MemberId, Fork> forks;                // ForkDetector
-  std::map<MemberId, Cutoffs> cutoffs;           // CutoffBook
   AgeMemory ages;                                // Ages
   WaypointMemory waypoints;                      // Checkpointer
   std::map<MemberId, ledger::Seal> left_behind;  // Trimmer: the last block that it held before a jump
-  std::map<MemberId, ledger::Tip> once_held;     // Revocations: of streams that have a revoked producer
   Offset log_end = 0;                            // Keeper: a log that ends before this has lost its tail
   VotingMemory voting;                           // Standings
+  std::map<MemberId, quorum::Attestation> attestations;  // Attestations
+  std::map<MemberId, Pulse> echoes;                      // Notes
+  std::uint64_t writes = 0;                              // Keeper: of this record
+  quorum::BallotState ballot;                            // Succession
 
-  const PeerMemory& peer(MemberId member) const {
-    static const PeerMemory kUnknown;
-    return index_of(member) < peers.size() ? peers[index_of(member)] : kUnknown;
-  }
-  const Cutoffs& cutoffs_of(MemberId origin) const {
-    static const Cutoffs kNone;
-    const auto found = cutoffs.find(origin);
-    return found != cutoffs.end() ? found->second : kNone;
-  }
   bool operator==(const Memory&) const = default;
 };
 

@@ -9,7 +9,6 @@ namespace {
 // The rosters are checked where they are read, and a record of a later release is left alone.
 bool parses(std::string_view name, ByteView value) {
   if (value.empty()) return name != Memory::kName;
-  if (name.starts_with("certificates-")) return parse_struct<std::vector<Certificate>>(value).has_value();
   const auto passes = [&]<typename Record>(const Record&) {
     return name != Record::kName || parse_record<Record>(value).has_value();
   };

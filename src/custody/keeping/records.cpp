@@ -9,13 +9,13 @@ namespace tallyrun::custody {
 
 // Only their types are used.
 schema::Memory schema_of(const Memory&);
-schema::AttemptsRecord schema_of(const AttemptsRecord&);
 schema::FloorsRecord schema_of(const FloorsRecord&);
 schema::GivenUpRecord schema_of(const GivenUpRecord&);
 schema::ProducersRecord schema_of(const ProducersRecord&);
-schema::ReservationsRecord schema_of(const ReservationsRecord&);
 schema::StatesRecord schema_of(const StatesRecord&);
 schema::CommitsRecord schema_of(const CommitsRecord&);
+schema::LeapRecord schema_of(const LeapRecord&);
+schema::MilestonesRecord schema_of(const MilestonesRecord&);
 
 template <typename Record>
 using SchemaOf = decltype(schema_of(std::declval<Record>()));
@@ -33,19 +33,19 @@ std::optional<Record> parse_record(ByteView bytes) {
 
 template Bytes encode_record(const Memory&);
 template std::optional<Memory> parse_record(ByteView);
-template Bytes encode_record(const AttemptsRecord&);
-template std::optional<AttemptsRecord> parse_record(ByteView);
 template Bytes encode_record(const FloorsRecord&);
 template std::optional<FloorsRecord> parse_record(ByteView);
 template Bytes encode_record(const GivenUpRecord&);
 template std::optional<GivenUpRecord> parse_record(ByteView);
 template Bytes encode_record(const ProducersRecord&);
 template std::optional<ProducersRecord> parse_record(ByteView);
-template Bytes encode_record(const ReservationsRecord&);
-template std::optional<ReservationsRecord> parse_record(ByteView);
 template Bytes encode_record(const StatesRecord&);
 template std::optional<StatesRecord> parse_record(ByteView);
 template Bytes encode_record(const CommitsRecord&);
 template std::optional<CommitsRecord> parse_record(ByteView);
+template Bytes encode_record(const LeapRecord&);
+template std::optional<LeapRecord> parse_record(ByteView);
+template Bytes encode_record(const MilestonesRecord&);
+template std::optional<MilestonesRecord> parse_record(ByteView);
 
 }  // namespace tallyrun::custody

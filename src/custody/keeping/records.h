@@ -6,14 +6,6 @@
 
 namespace tallyrun::custody {
 
-// The starts since that run for which the Memory has no room.
-struct AttemptsRecord {
-  static constexpr std::string_view kName = "attempts";
-
-  ledger::Incarnation run = 0;
-  std::vector<ledger::Incarnation> attempts;
-};
-
 struct FloorsRecord {
   static constexpr std::string_view kName = "floors";
   static constexpr std::size_t kBytesPerSignature = 8 + sizeof(ledger::Signature);
@@ -37,18 +29,6 @@ struct ProducersRecord {
   bool was_spoiled = false;                                     // ever
 };
 
-// Blocks of a stream that were taken while that roster may not have been the latest.
-struct Reservation {
-  std::uint64_t roster_version = 0;
-  std::uint64_t first = 0, last = 0;  // their heights; in the record, a `last` of zero is the stream's end
-};
-
-struct ReservationsRecord {
-  static constexpr std::string_view kName = "reservations";
-
-  std::map<MemberId, Reservation> reservations;  // by origin
-};
-
 struct StatesRecord {
   static constexpr std::string_view kName = "states";
 
@@ -61,8 +41,23 @@ struct CommitsRecord {
   std::map<MemberId, ledger::Tip> points;  // by origin
 };
 
-using TaggedRecords = std::tuple<Memory, AttemptsRecord, CommitsRecord, FloorsRecord, GivenUpRecord,
-                                 ProducersRecord, ReservationsRecord, StatesRecord>;
+struct MilestonesRecord {
+  static constexpr std::string_view kName = "milestones";
+
+  std::map<MemberId, std::vector<ledger::Tip>> streams;  // each by rising height
+};
+
+// Where the producers' fresh numbers begin: so far above their highest at the last start on a doubtful disk.
+struct LeapRecord {
+  static constexpr std::string_view kName = "leap";
+
+  ledger::Incarnation epoch = 0;  // the last that has opened on this disk
+  std::uint64_t leap = 0;
+  std::map<ledger::ProducerId, std::uint64_t> from;
+};
+
+using TaggedRecords = std::tuple<Memory, CommitsRecord, FloorsRecord, GivenUpRecord, ProducersRecord,
+                                 StatesRecord, LeapRecord, MilestonesRecord>;
 
 // For each of those. An empty record counts as none.
 template <typename Record>

@@ -5,6 +5,7 @@
 
 #include <fstream>
 
+#include "base/struct_codec.h"
 #include "custody/keeping/migration.h"
 #include "custody/keeping/untagged.h"
 #include "store/mirror.h"
@@ -21,37 +22,26 @@ const ledger::Seal kSeal{.origin = kOrigin,
                          .signature = {4},
                          .terms = {.roster_version = 5, .numbers = {6}}};
 const ledger::Checkpoint kCheckpoint{.origin = kOrigin, .tip = kTip, .producers = {15}, .seal = kSeal};
-const Attestation kAttestation{
-    .incarnation = 1, .counter = 2, .consumers = {3}, .roster_version = 5, .signature = {4}};
 
-// With all that format 5 had.
+// With all that is left of format 5.
 Memory old_memory() {
-  const Cutoff cutoff{.incarnation = 3, .height = 4, .roster_version = 5, .signature = {6}};
-  Memory memory{.own = {.incarnation = 1, .counter = 2, .recovering = true}, .log_end = 3};
-  memory.continuity = {.run = 1, .has_stopped = true, .attempts = {2, 3}, .vouched_for = 2, .shared = 4};
-  memory.peers = {{.promised = 4, .limit = 5, .settled = true, .served = kAttestation},
-                  {.intact = true, .claimed = kAttestation},
-                  {},
-                  {.vouches = true}};
+  Memory memory{.own = {.epoch = 1, .counter = 2, .recovering = true}, .log_end = 3};
+  memory.peers = {{.inherited = quorum::Inherited{.epoch = 1, .counter = 2, .tags = {3}}}, {}, {}, {}};
   memory.consumers.named["ledger"] = {
       .cursor = {{{kOrigin, {8, {9}}}}}, .scope = Scope::kNamedStreams, .in_doubt = {kOrigin}};
   memory.consumers.lost = {10};
   memory.releases = {.own = {{kOrigin, 20}}};
   memory.forks[kOrigin].one = kSeal;
-  memory.cutoffs[kOrigin] = {.withdrawal = {1, {2}}, .is_final = {{cutoff, true}}};
   memory.ages = {.uptime = 11h, .recovered_at = 1h, .snapshots = {{17s, {18, 19}}}};
   memory.waypoints.to_propose = {kCheckpoint};
   memory.left_behind[kOrigin] = kSeal;
-  memory.once_held[kOrigin] = kTip;
   return memory;
 }
 
-const AttemptsRecord kAttempts{.run = 7, .attempts = {8, 9}};
 const FloorsRecord kFloors{{{kOrigin, {kCheckpoint, {{kOrigin, {1}}}}}}};
 const GivenUpRecord kGivenUp{.floor = kTip, .gap_for_majority = 1, .gap_for_all = 2};
 const ProducersRecord kProducers{.keys = {{ledger::ProducerId{7}, {ledger::Digest{1}, ledger::Digest{2}}}},
                                  .was_spoiled = true};
-const ReservationsRecord kReservations{{{kOrigin, {.roster_version = 1, .first = 2, .last = 3}}}};
 const StatesRecord kStates{{kCheckpoint, {}}};
 
 // Those values, as release 0.1.0 encoded them.
@@ -66,7 +56,7 @@ Bytes in_format5(std::string_view wanted) {
 
 void for_each_record(const auto& visit) {
   std::apply([&](const auto&... records) { (visit(records), ...); },
-             std::tuple{old_memory(), kAttempts, kFloors, kGivenUp, kProducers, kReservations, kStates});
+             std::tuple{old_memory(), kFloors, kGivenUp, kProducers, kStates});
 }
 
 template <typename Record>

@@ -122,10 +122,6 @@ struct Memory {
   std::map<Id, Tip> once_held;
   Number log_end;
 };
-struct Attempts {
-  Number run;
-  std::vector<Number> attempts;
-};
 struct Floor {
   Checkpoint checkpoint;
   std::map<Id, Signature> signatures;
@@ -137,9 +133,6 @@ struct GivenUp {
 struct Producers {
   std::map<Id, std::vector<Hash>> keys;
   bool was_spoiled;
-};
-struct Reservation {
-  Number roster_version, first, last;
 };
 
 // Where format 3 differs.
@@ -178,11 +171,6 @@ struct Memory {
 
 }  // namespace format3
 
-std::optional<Attestation> to_format5(const std::optional<format3::Attestation>& old) {
-  if (!old) return std::nullopt;
-  return Attestation{old->incarnation, old->counter, old->consumers, 0, old->signature};
-}
-
 // A position had only a part of its block's hash, so it goes unchecked until the consumer's next commit.
 NamedCursor to_format5(const format3::NamedCursor& old, const std::vector<Id>& origins) {
   constexpr Id kAllStreams = 0;
@@ -196,7 +184,6 @@ NamedCursor to_format5(const format3::NamedCursor& old, const std::vector<Id>& o
   return consumer;
 }
 
-// It does not say how the last run ended, so the first start hears every member.
 Memory to_format5(const format3::Memory& old) {
   std::size_t members = old.peers.size();
   for (const Snapshot& snapshot : old.snapshots) members = std::max(members, snapshot.heights.size());
@@ -210,9 +197,10 @@ Memory to_format5(const format3::Memory& old) {
                 .left_behind = old.left_behind,
                 .log_end = old.log_end};
   memory.releases.inherited.emplace();
-  for (const format3::Peer& peer : old.peers)
-    memory.peers.push_back({peer.promised, peer.limit, peer.settled, peer.intact, false,
-                            to_format5(peer.served), to_format5(peer.claimed)});
+  for (const format3::Peer& peer : old.peers) {
+    std::optional<Attestation>& served = memory.peers.emplace_back().served;
+    if (peer.served) served = {peer.served->incarnation, peer.served->counter, peer.served->consumers};
+  }
   for (const auto& [name, consumer] : old.consumers)
     memory.consumers.named[name] = to_format5(consumer, origins);
   return memory;
@@ -229,18 +217,6 @@ std::optional<Bytes> add_tags(ByteView value) {
   return record ? std::optional{schema::encode<Schema, by_tag>(*record)} : std::nullopt;
 }
 
-// This list had no count.
-std::optional<Bytes> migrate_reservations(ByteView value) {
-  std::map<Id, Reservation> reservations;
-  Reader reader{value};
-  while (reader.left() > 0) {
-    Reservation& reservation = reservations[read_struct<Id>(reader)];
-    reservation = read_struct<Reservation>(reader);
-  }
-  if (!reader.ok()) return std::nullopt;
-  return schema::encode<schema::ReservationsRecord, by_tag>(reservations);
-}
-
 }  // namespace
 
 std::optional<Bytes> migrate(std::string_view name, std::uint32_t format, ByteView value) {
@@ -251,11 +227,9 @@ std::optional<Bytes> migrate(std::string_view name, std::uint32_t format, ByteVi
     return old ? std::optional{schema::encode<schema::Memory, by_tag>(to_format5(*old))} : std::nullopt;
   }
   if (name == "custody") return add_tags<Memory, schema::Memory>(value);
-  if (name == "attempts") return add_tags<Attempts, schema::AttemptsRecord>(value);
   if (name == "floors") return add_tags<std::map<Id, Floor>, schema::FloorsRecord>(value);
   if (name == "given-up") return add_tags<GivenUp, schema::GivenUpRecord>(value);
   if (name == "producers") return add_tags<Producers, schema::ProducersRecord>(value);
-  if (name == "reservations") return migrate_reservations(value);
   if (name == "states") return add_tags<std::vector<Checkpoint>, schema::StatesRecord>(value);
   return Bytes(value.begin(), value.end());
 }

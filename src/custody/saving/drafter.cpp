@@ -29,7 +29,8 @@ void Drafter::poll(Instant now) {
 }
 
 Instant Drafter::next_deadline() const {
-  return room_.empty() ? kNever : std::min(draft_at_, room_.first_deadline().first + 1ns);
+  return std::min(triage_.next_deadline(),
+                  room_.empty() ? kNever : std::min(draft_at_, room_.first_deadline().first + 1ns));
 }
 
 // Keeps the next two blocks checked. Under overload the head of the queue is always about to expire, so

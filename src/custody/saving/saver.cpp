@@ -18,14 +18,15 @@ ledger::Stamp stamp_before(const ledger::Tip& tip, store::Archive& archive, Memb
 
 }  // namespace
 
-void Saver::begin(ledger::Incarnation incarnation, const ledger::Tip& tip, const ledger::Seal& seal) {
+void Saver::begin(ledger::Incarnation incarnation, const SealedTip& end, const SealedTip& last_with_batches) {
   TALLYRUN_CHECK(idle());
   incarnation_ = incarnation;
-  saved_ = tip;
-  seal_ = seal;
+  saved_ = end.tip;
+  seal_ = end.seal;
+  last_with_batches_ = last_with_batches;
   stamp_.reset();
-  ends_ = {ledger::Reach::at(tip)};
-  published_ = tip.next_sequence;
+  ends_ = {ledger::Reach::at(saved_)};
+  published_ = saved_.next_sequence;
   forget_drafts();
 }
 
@@ -53,6 +54,11 @@ std::size_t Saver::close_block() {
   next_commit_.bytes += bytes;
   backlog_bytes_ += bytes;
   return bytes;
+}
+
+void Saver::open_epoch(Bytes proof) {
+  backlog_bytes_ = next_commit_.bytes = kBlockOverheadUsual + proof.size();
+  next_commit_.drafts.push_back({{}, drafted_.terms(), std::move(proof)});
 }
 
 Submission* Saver::find_saving(ledger::Number number) {
@@ -96,8 +102,8 @@ void Saver::write() {
        commit = std::move(commit)]() mutable {
         author.stamp = (stamp ? *stamp : stamp_before(tip, archive, author.origin)).next(time);
         Written written{.bytes = commit.bytes};
-        for (const auto& [batches, terms] : commit.drafts) {
-          tip = written.blocks.emplace_back(ledger::seal_block(author, tip, batches, key, terms))
+        for (const auto& [batches, terms, proof] : commit.drafts) {
+          tip = written.blocks.emplace_back(ledger::seal_block(author, tip, batches, key, terms, proof))
                     .tip_after(tip);
         }
         written.appended = archive.append(written.blocks);
@@ -144,9 +150,11 @@ void Saver::acknowledge(const std::vector<ledger::HashedBlock>& blocks, std::siz
     saved_ = block.tip_after(saved_);
     seal_ = block.seal();
     stamp_ = block.header.stamp;
+    commit.blocks.push_back(block.bytes);
+    if (block.batches.empty()) continue;
+    last_with_batches_ = {saved_, seal_};
     ends_.push_back(ledger::Reach::at(saved_));
     if (ends_.size() > kEndsMax) ends_.pop_front();
-    commit.blocks.push_back(block.bytes);
     outbox_.counters.blocks_saved += 1;
     outbox_.counters.batches_saved += block.batches.size();
     outbox_.counters.bytes_saved += block.bytes.size();

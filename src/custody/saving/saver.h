@@ -20,8 +20,10 @@ class Saver {
   Saver(const Context& context, Outbox& outbox, RetryState& retries, OnStored on_saved)
       : context_{context}, outbox_{outbox}, retries_{retries}, on_saved_{std::move(on_saved)} {}
 
-  // The log ends at `tip` with the block of `seal`, and the retry state has caught up with it.
-  void begin(ledger::Incarnation incarnation, const ledger::Tip& tip, const ledger::Seal& seal);
+  // The log ends there, and the retry state has caught up with it.
+  void begin(ledger::Incarnation incarnation, const SealedTip& end, const SealedTip& last_with_batches);
+  // Writes the epoch block. If the disk is full, the call must be repeated.
+  void open_epoch(Bytes proof);
   // Whether the other members would take a batch of this number next.
   bool is_free(ledger::Number number) const {
     return drafted_.numbers.find(number) == ledger::Known::kNeverSaved;
@@ -44,9 +46,9 @@ class Saver {
   ledger::Incarnation incarnation() const { return incarnation_; }
   // Of the block that ends before this sequence, if that is one of the latest.
   std::optional<ledger::Mark> mark_before(ledger::Sequence next) const;
-  // Of all that is saved.
+  // Of all batches that are saved. None stands after an epoch block, since no cursor names that.
   ledger::Checkpoint checkpoint() const {
-    return {context_.self, saved_, retries_.numbers().encode(), seal_};
+    return {context_.self, last_with_batches_.tip, retries_.numbers().encode(), last_with_batches_.seal};
   }
   const ledger::Seal& seal() const { return seal_; }
   ledger::Sequence published() const { return published_; }
@@ -63,6 +65,7 @@ class Saver {
   struct Draft {
     std::vector<ledger::HashedBatch> batches;
     ledger::Terms terms;
+    Bytes epoch_proof;
   };
   struct Commit {
     std::vector<Draft> drafts;
@@ -95,6 +98,7 @@ class Saver {
   ledger::Incarnation incarnation_ = 0;
   ledger::Tip saved_;
   ledger::Seal seal_;
+  SealedTip last_with_batches_;
   std::optional<ledger::Stamp> stamp_;  // of the last block, once this run has saved one
   std::deque<ledger::Reach> ends_;      // of the latest blocks
   ledger::StreamState drafted_;         // after all that was added

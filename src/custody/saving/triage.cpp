@@ -8,6 +8,16 @@ bool is_lasting(std::optional<Reason> reason) {
          reason != Reason::kNotReplicated && reason != Reason::kDiskSlow && reason != Reason::kNetworkBusy;
 }
 
+// In earlier releases, a rival or void roster could give an id to another key. It had no cause to take one
+// that follows from a key, and could take none of the first roster.
+bool may_share_id(const ledger::Producer& producer, const Context& context) {
+  const std::vector<const ledger::Roster*> chain = context.roster->chain();
+  const ledger::Member* const founder = chain.front()->find(context.self);
+  return !producer.rival_keys.empty() ||
+         (std::ranges::any_of(chain, [](const ledger::Roster* step) { return !step->replaces.empty(); }) &&
+          producer.id != ledger::producer_id_of(producer.key) && !(founder && founder->find(producer.id)));
+}
+
 }  // namespace
 
 Digests check_signatures(const ledger::Roster& roster, MemberId origin,
@@ -86,14 +96,17 @@ bool Triage::has_room_for(const Submission& submission) const {
          room_.memory_bytes() + retry_bytes_ + submission.memory_bytes() <= context_.settings.waiting_bytes();
 }
 
+// A quarter of the queue's memory comes on top for them, however full it is.
+bool Triage::has_room_for_retry() const {
+  const std::size_t budget = context_.settings.waiting_bytes();
+  return retry_bytes_ <= budget / 4 + budget - std::min(budget, room_.memory_bytes());
+}
+
 // Retries wait for no admission: they take nothing from the network.
 void Triage::check_retry(Submission submission) {
   if (is_left_behind(submission.number())) return answer_retry(std::move(submission));
   const std::size_t bytes = submission.memory_bytes();
-  // A quarter of the queue's memory comes on top for them, however full it is.
-  const std::size_t budget = context_.settings.waiting_bytes();
-  if (retry_bytes_ > budget / 4 + budget - std::min(budget, room_.memory_bytes()))
-    return refuse(std::move(submission), Reason::kUnchecked);
+  if (!has_room_for_retry()) return refuse(std::move(submission), Reason::kUnchecked);
   retry_bytes_ += bytes;
   auto check = [roster = context_.roster, self = context_.self, batch = submission.batch] {
     return check_signatures(*roster, self, {&batch, 1}).front();
@@ -127,18 +140,49 @@ void Triage::answer_retry(Submission submission) {
   if (receipt == nullptr && known == ledger::Known::kSaved) {
     // Of producers that have shared an id, nobody can tell which has used the number.
     const ledger::Producer* producer = producer_of(submission.batch);
-    const bool is_its_own = producer == nullptr || !shared_ids_.may_be_shared(*producer);
+    const bool is_its_own = producer == nullptr || !may_share_id(*producer, context_);
     return refuse(std::move(submission), is_its_own ? Reason::kAlreadySaved : Reason::kTooOld);
   }
   // What this side of a fork has not saved, the other may have.
   if (door_.forked) return refuse(std::move(submission), door_.closed.value_or(Reason::kHalted));
   if (door_.may_be_old) return refuse(std::move(submission), Reason::kRecovering);
-  if (receipt != nullptr) return refuse(std::move(submission), Reason::kConflict);
+  if (receipt != nullptr)
+    return refuse_for_good(std::move(submission), Reason::kConflict, receipt->sequence + 1);
   // Overtaken only by what is saved, for a write may yet fail.
   if (known == ledger::Known::kNeverSaved && !saver_.is_saving(number) &&
       retries_.numbers().find(number) == ledger::Known::kForgotten)
-    return refuse(std::move(submission), Reason::kOvertaken);
+    return refuse_for_good(std::move(submission), Reason::kOvertaken, saved());
   refuse(std::move(submission), known == ledger::Known::kForgotten ? Reason::kTooOld : Reason::kUnchecked);
+}
+
+// The batch may be an orphan somewhere. If what excludes it were lost with the disk, it would come back, and
+// its payload would be read twice.
+void Triage::refuse_for_good(Submission submission, Reason reason, ledger::Sequence rests_on) {
+  const bool may_be_orphan = saver_.incarnation() > 1;
+  if (rests_on <= committed_ || !may_be_orphan) return refuse(std::move(submission), reason);
+  if (!has_room_for_retry()) return refuse(std::move(submission), Reason::kUnchecked);
+  submission.batch.payload = {};
+  retry_bytes_ += submission.memory_bytes();
+  verdicts_expire_at_ = std::min(verdicts_expire_at_, submission.deadline);
+  verdicts_.push_back({std::move(submission), reason, rests_on});
+}
+
+void Triage::poll(Instant now) {
+  if (verdicts_.empty() ||
+      (door_.recovered && verdicts_.front().rests_on > committed_ && now < verdicts_expire_at_))
+    return;
+  verdicts_expire_at_ = kNever;
+  for (Verdict& verdict : std::exchange(verdicts_, {})) {
+    const bool holds = door_.recovered && verdict.rests_on <= committed_;
+    if (holds || !door_.recovered || verdict.submission.deadline <= now) {
+      retry_bytes_ -= verdict.submission.memory_bytes();
+      refuse(std::move(verdict.submission), holds ? verdict.reason : Reason::kUnchecked);
+    } else {
+      // Each sweep visits them all, so deadlines are kept only roughly.
+      verdicts_expire_at_ = std::min(verdicts_expire_at_, std::max(verdict.submission.deadline, now + 10ms));
+      verdicts_.push_back(std::move(verdict));
+    }
+  }
 }
 
 // For want of room or of safety, which says nothing against the batch: it may even be saved already.

@@ -1,7 +1,6 @@
 #pragma once
 
 #include "custody/saving/saver.h"
-#include "custody/saving/shared_ids.h"
 #include "custody/saving/waiting_room.h"
 
 namespace tallyrun::custody {
@@ -26,20 +25,21 @@ class Triage {
     bool may_be_old = false;
   };
 
-  Triage(const Context& context, Outbox& outbox, Random& random, const RetryState& retries,
-         const SharedIds& shared_ids, Saver& saver)
-      : context_{context},
-        outbox_{outbox},
-        random_{random},
-        retries_{retries},
-        shared_ids_{shared_ids},
-        saver_{saver} {}
+  Triage(const Context& context, Outbox& outbox, Random& random, const RetryState& retries, Saver& saver)
+      : context_{context}, outbox_{outbox}, random_{random}, retries_{retries}, saver_{saver} {}
 
   // Before submit, and before the Drafter is polled.
   void set_door(Door door);
   void submit(Submission submission, Instant now);
+  // The batches before `next` are.
+  void on_committed(ledger::Sequence next) { committed_ = next; }
+  void poll(Instant now);
+  Instant next_deadline() const { return verdicts_expire_at_; }
 
   const Door& door() const { return door_; }
+  // The first sequence that is not.
+  ledger::Sequence saved() const { return saver_.saved().next_sequence; }
+  ledger::Sequence committed() const { return committed_; }
   const WaitingRoom& room() const { return room_; }
   std::optional<Reason> last_refusal() const { return last_refusal_; }
 
@@ -55,20 +55,31 @@ class Triage {
   void refuse(Submission submission, Reason reason);
 
  private:
+  // A refusal after which the client signs the payload again, under a new number.
+  struct Verdict {
+    Submission submission;
+    Reason reason{};
+    ledger::Sequence rests_on = 0;
+  };
+
   void sort(Submission submission);
+  void refuse_for_good(Submission submission, Reason reason, ledger::Sequence rests_on);
   const ledger::Producer* producer_of(const ledger::Batch& batch) const;
   bool has_room_for(const Submission& submission) const;
+  bool has_room_for_retry() const;
   void check_retry(Submission submission);
 
   const Context& context_;
   Outbox& outbox_;
   Random& random_;
   const RetryState& retries_;
-  const SharedIds& shared_ids_;
   Saver& saver_;
   Door door_;
   WaitingRoom room_;
-  std::size_t retry_bytes_ = 0;  // of retries that are being checked
+  ledger::Sequence committed_ = 0;
+  std::deque<Verdict> verdicts_;  // which wait for a commit
+  Instant verdicts_expire_at_ = kNever;
+  std::size_t retry_bytes_ = 0;  // of those, and of retries that are being checked
   Rate rate_;                    // at which the room empties, for the hints of refusals
   std::optional<Reason> last_refusal_;
 };

@@ -11,23 +11,23 @@ void Lease::on_raised(std::uint64_t counter, Instant now) {
   if (rises_.size() > kRisesMax) rises_.pop_front();
 }
 
-void Lease::on_synced(MemberId peer, std::uint64_t counter) {
+void Lease::on_echo(MemberId voter, std::uint64_t counter) {
   if (rises_.empty() || counter > rises_.back().counter) return;
-  std::uint64_t& synced = synced_[peer];
-  for (auto rise = rises_.rbegin(); rise != rises_.rend() && rise->counter > synced; ++rise) {
-    if (rise->counter <= counter) ++rise->peers;
+  std::uint64_t& echoed = echoed_[voter];
+  for (auto rise = rises_.rbegin(); rise != rises_.rend() && rise->counter > echoed; ++rise) {
+    if (rise->counter <= counter) ++rise->voters;
   }
-  synced = std::max(synced, counter);
+  echoed = std::max(echoed, counter);
 }
 
-void Lease::forget(MemberId peer) {
-  const std::uint64_t synced = std::exchange(synced_[peer], 0);
-  for (Rise& rise : rises_) rise.peers -= rise.counter <= synced ? 1 : 0;
+void Lease::forget(MemberId member) {
+  const std::uint64_t echoed = std::exchange(echoed_[member], 0);
+  for (Rise& rise : rises_) rise.voters -= rise.counter <= echoed ? 1 : 0;
 }
 
-Lease::Rise Lease::renewal(std::size_t peers) const {
+Lease::Rise Lease::renewal(std::size_t voters) const {
   const auto rise =
-      std::find_if(rises_.rbegin(), rises_.rend(), [&](const Rise& it) { return it.peers >= peers; });
+      std::find_if(rises_.rbegin(), rises_.rend(), [&](const Rise& it) { return it.voters >= voters; });
   return rise == rises_.rend() ? Rise{} : *rise;
 }
 

@@ -1,5 +1,7 @@
 #include "custody/starting/replay.h"
 
+#include "custody/committing/link_finder.h"
+
 namespace tallyrun::custody {
 
 bool Replay::advance(const ledger::Checkpoint& checkpoint, Offset end, Instant now) {
@@ -10,6 +12,7 @@ bool Replay::advance(const ledger::Checkpoint& checkpoint, Offset end, Instant n
     retries_ = RetryState{context_.settings.retry_bytes() / RetryState::kBytesPerReceipt, *std::move(before)};
     reached_ = checkpoint.tip.offset;
     seal_ = checkpoint.seal;
+    last_with_batches_ = {checkpoint.tip, checkpoint.seal};
   }
   if (*reached_ >= end) return *reached_ == end;
 
@@ -29,6 +32,7 @@ bool Replay::advance(const ledger::Checkpoint& checkpoint, Offset end, Instant n
         for (const RetryState::Entry& entry : stretch.entries) retries_.add(entry);
         reached_ = stretch.end;
         seal_ = stretch.seal;
+        last_with_batches_ = stretch.last_with_batches.value_or(last_with_batches_);
       });
   return false;
 }
@@ -39,8 +43,10 @@ Replay::Stretch Replay::read(const Context& context, Offset from, std::size_t by
   if (!blocks.ok()) return stretch;
   for (store::StoredBlock& block : *blocks) {
     stretch.end = block.range().end;
+    const ledger::Tip tip = tip_after(block);
     const ledger::HashedBlock hashed = ledger::hash_block(context.network, std::move(block));
     stretch.seal = hashed.seal();
+    if (!hashed.batches.empty()) stretch.last_with_batches = {tip, stretch.seal};
     const auto entries = RetryState::entries_of(hashed);
     stretch.entries.insert(stretch.entries.end(), entries.begin(), entries.end());
   }

@@ -2,6 +2,7 @@
 
 #include "custody/saving/retry_state.h"
 #include "custody/state/context.h"
+#include "custody/state/sealed_tip.h"
 #include "ledger/checkpoint.h"
 
 namespace tallyrun::custody {
@@ -19,12 +20,14 @@ class Replay {
   void forget() { reached_.reset(); }
   // Of the last block before the point that it has reached.
   const ledger::Seal& seal() const { return seal_; }
+  const SealedTip& last_with_batches() const { return last_with_batches_; }
 
  private:
   struct Stretch {
     Offset end = 0;
     std::vector<RetryState::Entry> entries;
     ledger::Seal seal;
+    std::optional<SealedTip> last_with_batches;
   };
   static Stretch read(const Context& context, Offset from, std::size_t bytes);
 
@@ -32,6 +35,7 @@ class Replay {
   RetryState& retries_;
   std::optional<Offset> reached_;
   ledger::Seal seal_;
+  SealedTip last_with_batches_;
   bool reading_ = false;
   Instant retry_at_ = kLongAgo;
 };

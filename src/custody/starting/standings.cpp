@@ -1,5 +1,7 @@
 #include "custody/starting/standings.h"
 
+#include "base/struct_codec.h"
+
 namespace tallyrun::custody {
 
 using quorum::Standing;
@@ -19,11 +21,11 @@ Standing lowest_unstored(const quorum::HardState& latest, const quorum::HardStat
 }  // namespace
 
 Standings::Standings(const Context& context, Outbox& outbox, Random& random, Kept<&Memory::voting> memory,
-                     Continuity& continuity, Commits& commits, Feed& feed)
+                     const Slate& slate, Commits& commits, Feed& feed)
     : context_{context},
       outbox_{outbox},
       memory_{memory},
-      continuity_{continuity},
+      slate_{slate},
       commits_{commits},
       feed_{feed},
       catch_up_{context.self, commits.voting(), random, host()} {}
@@ -57,46 +59,59 @@ void Standings::follow_roster() { catch_up_.follow(*context_.roster); }
 
 // The replicas may have gone back by themselves, so they must hold what the mark says, or else the memory.
 void Standings::begin(Instant now) {
-  const VotingMemory& disk = memory_.stored();
-  const std::optional<Continuity::Votes>& marked = continuity_.votes_found();
-  was_recovering_ = memory_.keeper().latest().own.recovering;
+  const Memory& disk = memory_.keeper().latest();
+  const quorum::HardState& state = disk.voting.state;
+  std::optional<Mark> mark = parse_struct<Mark>(slate_.found);
+  is_behind_mark_ =
+      mark &&
+      (state.own.epoch < mark->epoch ||
+       (state.own.epoch <= mark->next_epoch &&
+        (disk.writes < mark->writes || context_.archive.extent(context_.self).end.offset < mark->log_end)));
+  if (mark && state.own.epoch != mark->epoch && state.own.epoch != mark->next_epoch) mark.reset();
+  was_recovering_ = disk.own.recovering || is_behind_mark_;
   has_gone_back_ =
-      was_recovering_ || commits_.voting().synced_in_all() < (marked ? marked->synced : disk.synced);
-  has_gone_back_ |= marked && disk.state.version < marked->version;
-  const Standing proven = marked ? std::min(marked->most, Standing::kIntact) : Standing::kUnproven;
-  catch_up_.start(disk.state, has_gone_back_ ? Standing::kBehind : proven);
+      was_recovering_ || commits_.voting().synced_in_all() < (mark ? mark->synced : disk.voting.synced);
+  const Standing proven = mark ? std::min(mark->most, Standing::kIntact) : Standing::kUnproven;
+  catch_up_.start(state, has_gone_back_ ? Standing::kBehind : proven, disk.own.epoch);
   tick(now);
   store(now);
 }
 
-void Standings::on_disk_judged(bool is_last, Instant now) {
-  catch_up_.on_disk_judged(is_last);
-  store(now);
-}
-
-absl::Status Standings::declare_intact() {
+absl::Status Standings::declare_current() {
+  if (std::ranges::min(catch_up_.hard_state().standings) >= Standing::kIntact)
+    return absl::FailedPreconditionError("the node counts as current already");
   if (has_gone_back_) {
     return absl::FailedPreconditionError(
-        "nothing was waived: this disk was empty or old, so the node may lack batches that ledgers have "
-        "read. "
+        "this disk was empty or old, so the node may lack batches that ledgers have read. "
         "Wait for the voters, or have the governors remove those that are gone for good");
   }
   catch_up_.declare_intact();
   return absl::OkStatus();
 }
 
+bool Standings::may_lag(MemberId origin) const {
+  return has_gone_back_ && commits_.point(origin).height < caught_up_at_.of(origin).value_or(UINT64_MAX);
+}
+
 void Standings::poll(Instant now) {
   const bool is_recovering = memory_.keeper().latest().own.recovering;
-  if (!std::exchange(was_recovering_, is_recovering) && is_recovering) catch_up_.start_over();
+  if (!std::exchange(was_recovering_, is_recovering) && is_recovering) catch_up_.distrust_disk();
   has_gone_back_ |= is_recovering;
   catch_up_.on_stored(memory_.stored().state.version);
   quorum::CatchUp::Ready ready = catch_up_.poll(now);
   acceptor_.poll(ready);
-  for (const quorum::Letter& letter : ready.letters)
+  for (quorum::Letter& letter : ready.letters) {
+    if (auto* answer = std::get_if<quorum::Answer>(&letter.message))
+      answer->ballot = memory_.keeper().latest().ballot.progress();
     std::visit([&](const auto& message) { outbox_.send(letter.to, message); }, letter.message);
+  }
   for (const quorum::Lookup& lookup : ready.lookups) commits_.look_up(lookup);
-  for (const MemberId origin : ready.changed)
-    feed_.set(origin, &Feed::Stream::is_current, catch_up_.standing(origin) == Standing::kCurrent);
+  for (const MemberId origin : ready.changed) {
+    const bool is_current = catch_up_.standing(origin) == Standing::kCurrent;
+    feed_.set(origin, &Feed::Stream::is_current, is_current);
+    caught_up_at_[origin] =
+        is_current ? std::optional{commits_.voting().synced(origin).height()} : std::nullopt;
+  }
   store(now);
   tell_of_handover();
 }
@@ -108,7 +123,13 @@ void Standings::store(Instant now) {
       memory_.change(std::max(std::exchange(hurried_, needed), stored) < needed ? now : kNever);
   if (memory.state.version != catch_up_.version()) memory.state = catch_up_.hard_state();
   memory.synced = commits_.voting().synced_in_all();
-  continuity_.on_votes({stored, memory.synced, lowest_unstored(memory.state, memory_.stored().state)});
+  const Mark mark{memory_.stored().state.own.epoch,
+                  memory.state.own.epoch,
+                  memory_.keeper().stored().writes,
+                  context_.archive.extent(context_.self).durable.offset,
+                  memory.synced,
+                  lowest_unstored(memory.state, memory_.stored().state)};
+  if (std::exchange(mark_, mark) != mark) slate_.write(encode_struct(mark));
 }
 
 void Standings::tick(Instant now) {

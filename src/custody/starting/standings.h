@@ -3,7 +3,8 @@
 #pragma once
 
 #include "custody/committing/commits.h"
-#include "custody/starting/continuity.h"
+#include "custody/interface/slate.h"
+#include "custody/keeping/keeper.h"
 #include "quorum/acceptor.h"
 
 namespace tallyrun::custody {
@@ -11,25 +12,50 @@ namespace tallyrun::custody {
 class Standings {
  public:
   Standings(const Context& context, Outbox& outbox, Random& random, Kept<&Memory::voting> memory,
-            Continuity& continuity, Commits& commits, Feed& feed);
+            const Slate& slate, Commits& commits, Feed& feed);
 
   // After the commits have.
   void follow_roster();
   void begin(Instant now);
-  void on_disk_judged(bool is_last, Instant now);
   // The operator's word that the disk has not gone back. Refused where the node knows better.
-  absl::Status declare_intact();
+  absl::Status declare_current();
+  // One of the stores held less at this start than it had synced before.
+  bool has_gone_back() const { return has_gone_back_; }
+  // It has gone back, and has not yet seen committed all that it fetched to catch up on that stream.
+  bool may_lag(MemberId origin) const;
+  // By the mark, the formatting or the operator, it has not gone back.
+  bool was_proven() const { return catch_up_.trusts_disk(); }
+  // The mark or a voter has shown that the origin log's disk has.
+  bool is_disk_old() const { return is_behind_mark_ || catch_up_.has_forgotten_start(); }
+
+  // Until its end is stored, a restart would need the old voters again.
+  bool is_handing_over() const {
+    const quorum::Handover& handover = catch_up_.handover();
+    return handover.is_underway() ||
+           (handover.settled() > 0 && memory_.stored().state.settled != handover.settled_digest());
+  }
 
   quorum::CatchUp& catch_up() { return catch_up_; }
   const quorum::CatchUp& catch_up() const { return catch_up_; }
   quorum::Acceptor& acceptor() { return acceptor_; }
 
-  // Before the mark is updated.
+  // Before anything leaves the node that depends on what its disks have synced.
   void poll(Instant now);
   void tick(Instant now);
   Instant next_deadline() const { return catch_up_.next_deadline(); }
 
  private:
+  // The least that the disks hold. It is kept on the slate, which no backup has and no boot.
+  struct Mark {
+    quorum::Epoch epoch = 0, next_epoch = 0;  // either
+    std::uint64_t writes = 0;                 // of the Memory
+    Offset log_end = 0;
+    quorum::Height synced = 0;  // of all streams together
+    quorum::Standing most{};    // no stream stands higher, whatever the disk says
+
+    bool operator==(const Mark&) const = default;
+  };
+
   quorum::CatchUp::Host host() const;
   void store(Instant now);
   void tell_of_handover();
@@ -37,13 +63,15 @@ class Standings {
   const Context& context_;
   Outbox& outbox_;
   Kept<&Memory::voting> memory_;
-  Continuity& continuity_;
+  const Slate& slate_;
   Commits& commits_;
   Feed& feed_;
   quorum::CatchUp catch_up_;
   quorum::Acceptor acceptor_{context_.self, context_.network, commits_.voting(), catch_up_};
+  MemberMap<std::optional<quorum::Height>> caught_up_at_;  // while it is current
+  std::optional<Mark> mark_;                               // as written
   std::uint64_t hurried_ = 0;  // the last version of the hard state that anybody has waited for
-  bool was_recovering_ = false, has_gone_back_ = false, was_handing_over_ = false;
+  bool was_recovering_ = false, is_behind_mark_ = false, has_gone_back_ = false, was_handing_over_ = false;
 };
 
 }  // namespace tallyrun::custody

@@ -1,307 +1,158 @@
 #include "custody/starting/startup.h"
 
+#include <fmt/format.h>
+
+#include "base/struct_codec.h"
 #include "custody/talking/compare.h"
 
 namespace tallyrun::custody {
 namespace {
 
-// An incarnation is a count of starts, above random bits that tell apart two starts from copies of one disk.
-constexpr int kRandomBits = 24;
-// A member that was not heard may be the only one to know of earlier starts, and of higher counters. So a
-// recovery leaps over this many of both. Its first block then proves a fork at once, whatever the heights.
-constexpr std::uint64_t kLeap = 1 << 16;
+// For members outside the quorum. What only they hold keeps its place if it comes in time, and is otherwise
+// saved again.
+constexpr Duration kTailPatience = 1s;
 
 }  // namespace
 
 void Startup::begin(Instant now) {
-  phase_ = Phase::kSurveying;
-  began_at_ = survey_at_ = inquire_at_ = now;
+  look_at_ = now;
   if (recovering())
-    outbox_.warn("recovery",
-                 "the disk is empty, old or damaged: every member must answer before this node saves");
-  bid_above(evidence_.incarnation(), now);
-}
-
-void Startup::bid_above(ledger::Incarnation known, Instant now) {
-  const std::uint64_t starts = (std::max(known, incarnation()) >> kRandomBits) + (recovering() ? kLeap : 1);
-  run_ = continuity_.run();
-  continuity_.on_superseded(incarnation());
-  attempts_ = continuity_.attempts();
-  memory_.change(now).incarnation = starts << kRandomBits | random_.below(1 << kRandomBits);
-  bids_.insert(incarnation());
-  survey_.forget();
-  held_ = 0;
-  adopted_ = 0;
-  spreading_until_.reset();
-}
-
-std::optional<Claim> Startup::claim() const {
-  if (memory_.stored().incarnation != incarnation()) return std::nullopt;
-  return Claim{incarnation(), adopted_, settled(), run_, attempts_};
-}
-
-// Once it has saved, the stream has gone on, and what contradicts that is a fork.
-bool Startup::may_doubt() const {
-  return phase_ == Phase::kSurveying || (saver_.idle() && end().offset == adopted_);
-}
-
-bool Startup::listens_to(MemberId peer) const {
-  return !overruled_.contains(peer) && (phase_ == Phase::kSurveying || !late_witnesses_.contains(peer)) &&
-         may_doubt();
-}
-
-void Startup::on_note(MemberId peer, const Note& note, Instant now) {
-  Presence& presence = presences_[peer];
-  if (std::exchange(presence.heard_at, now) < now - context_.periods.exchange()) presence.since = now;
-  if (!overruled_.contains(peer) && presence.waivers == 1) end_waiver(peer, note, now);
-  if (note.kept && is_reverted(*note.kept)) {
-    replay_.forget();
-    std::ignore = evidence_.add(*note.kept, /*recovering=*/true);
-    return on_evidence(peer, now);
-  }
-  if (!listens_to(peer)) return;
-  const bool shows_past = note.kept && !is_of_this_process(*note.kept);
-  if (shows_past && evidence_.add(*note.kept, recovering())) on_evidence(peer, now);
-  if (phase_ != Phase::kSurveying) return;
-  if (note.promised != incarnation() || !note.answer) return;
-  if (awaits(peer)) survey_at_ = std::min(survey_at_, now + context_.periods.round_trip / 4);
-  is_remembered_ |= note.answer->intact;
-  // News that it could not believe, as under a retired key, may still be true. That peer is no witness.
-  Answer answer = *note.answer;
-  answer.intact &= !shows_past || !evidence_.is_news(*note.kept, recovering());
-  // Nor is one that has known a later run, though this disk's counter is the higher.
-  answer.intact &= !shows_past || note.kept->incarnation <= continuity_.run();
-  survey_.add(peer, answer, note, now);
-  if (!recovering() && survey_.has_forgotten(peer) && !check_waiver({}).ok()) {
-    outbox_.warn("recovery",
-                 fmt::format("the waivers have ended, since {} has lost its disk", context_.name_of(peer)));
-    end_waivers();
-  }
-  if (answer.vouches) continuity_.on_vouched_for(incarnation(), now);
-}
-
-// A start that begins again is handed back what it has attested a moment ago, which says nothing of its disk.
-bool Startup::is_of_this_process(const Attestation& kept) const {
-  return kept.incarnation == incarnation() ||
-         (bids_.contains(kept.incarnation) && kept.counter <= memory_.latest().counter);
-}
-
-// A machine that is put back with its memory goes on in a run that has gone further, or has ended. Its
-// counter would catch up in time, and its peers renew its lease.
-bool Startup::is_reverted(const Attestation& kept) const {
-  const bool is_later = kept.incarnation == incarnation()
-                            ? kept.counter > memory_.latest().counter
-                            : kept.incarnation > incarnation() && kept.counter >= first_counter_;
-  return settled() && !stopped_ && saver_.idle() && is_later &&
-         kept.is_signed_by(context_.self, *context_.roster);
-}
-
-// Its first note tells how much it holds. The proof of that takes a round trip, in which a batch could be
-// saved.
-void Startup::end_waiver(MemberId peer, const Note& note, Instant now) {
-  if (!survey_.unwaive(peer) || phase_ == Phase::kSurveying || !may_doubt()) return;
-  if (note.held.next <= end().next_sequence && note.floor_held <= end().height) return;
-  outbox_.warn("recovery",
-               context_.name_of(peer) + " was waived, but is back with more of this node's stream");
-  continuity_.distrust();
-  begin(now);
-}
-
-void Startup::on_seal(MemberId peer, const ledger::Seal& shown, Instant now) {
-  if (!listens_to(peer)) return;
-  if (evidence_.add(shown)) on_evidence(peer, now);
-}
-
-std::optional<Fork> Startup::fork_shown_by(const ledger::Seal& shown) const {
-  const bool was_given_up = shown.height > end().height && shown.incarnation != incarnation();
-  if (!settled() || !saver_.has_saved() || !was_given_up || !evidence_.is_own(shown)) return std::nullopt;
-  return Fork{saver_.seal(), shown};
-}
-
-void Startup::on_evidence(MemberId peer, Instant now) {
-  if (phase_ != Phase::kSurveying) late_witnesses_.insert(peer);
-  if (!overruled_.contains(peer)) survey_.unwaive(peer);
-  doubt(context_.name_of(peer) + " knows more of this node than its disk does", now);
-  if ((incarnation() >> kRandomBits) < (evidence_.incarnation() >> kRandomBits) + kLeap / 2)
-    bid_above(evidence_.incarnation(), now);
+    outbox_.warn("recovery", "the disk is empty, old or damaged: fetching this node's own stream");
 }
 
 void Startup::doubt(std::string_view why, Instant now) {
+  is_only_cut_ = false;
   if (std::exchange(memory_.change(now).recovering, true)) return;
   outbox_.warn("recovery", std::string{why});
-  fences_.distrust(now);
-  end_waivers();
-  begin(now);
-}
-
-void Startup::end_waivers() {
-  survey_.end_waivers();
-  overruled_.clear();
-}
-
-// An old copy of the disk may end in blocks that were never forwarded, and that a later start did without.
-bool Startup::yields(const Fork& fork, Instant now) {
-  if (fork.other.incarnation <= fork.one.incarnation) return false;
-  // A block under a retired key comes here only on the word of enough members.
-  const bool is_retired = !fork.other.signed_by(context_.network, context_.roster->keys_of(context_.self));
-  if (may_doubt() && (evidence_.add(fork.other) || is_retired))
-    doubt("a later start has gone on without this disk's last blocks", now);
-  // The log of a stream that has forked is evidence, and may be the only copy of its history.
-  if (phase_ != Phase::kSurveying || !recovering() || memory_.keeper().has_forked(context_.self))
-    return false;
-  if (!replicator_.idle(context_.self) || !memory_.stored().recovering) return true;
-  // It yields only once, but other comparisons with the same blocks may have been under way.
-  if (yielded_) return yielded_ == fork.one.incarnation;
-  yielded_ = fork.one.incarnation;
-  replicator_.set_log_aside(floors_.stored(context_.self).checkpoint.tip, now);
   replay_.forget();
-  survey_.forget();
-  adopted_ = 0;
+  if (!is_settled_) return;
+  standings_.catch_up().outbid(epoch_);
+  unsettle(now);
+}
+
+void Startup::unsettle(Instant now) {
+  if (std::exchange(is_settled_, false)) replay_.forget();
+  in_touch_since_ = current_since_ = kNever;
+  look_at_ = now;
+}
+
+bool Startup::yields(bool is_disk_old, Instant now) {
+  if (!recovering()) {
+    doubt("the stream goes on without this disk's last blocks", now);
+    is_only_cut_ = !is_disk_old;
+  }
+  replay_.forget();
+  confirmed_floor_.reset();
+  return memory_.stored().recovering && saver_.idle();
+}
+
+absl::Status Startup::declare_current() {
+  if (!has_no_past() || standings_.catch_up().standing(context_.self) != quorum::Standing::kCurrent)
+    return standings_.declare_current();
+  begins_anew_ = true;
+  return absl::OkStatus();
+}
+
+bool Startup::rest() {
+  if (!saver_.idle() || !replay_.has_reached(end().offset)) return false;
+  saver_.begin(std::max(epoch_, replay_.seal().incarnation), {end(), replay_.seal()},
+               replay_.last_with_batches());
   return true;
 }
 
-absl::Status Startup::check_waiver(const std::vector<MemberId>& members) const {
-  std::vector<MemberId> unheard = context_.peers;
-  std::erase_if(unheard, [&](MemberId peer) {
-    return !survey_.waived().contains(peer) && std::ranges::count(members, peer) == 0;
-  });
-  // A stream that has forked saves no more.
-  if (unheard.empty() || memory_.keeper().has_forked(context_.self)) return absl::OkStatus();
-  const std::size_t forgetful =
-      std::ranges::count_if(context_.peers, std::bind_front(&Survey::has_forgotten, &survey_));
-  if (!recovering() && unheard.size() + forgetful < context_.majority_peers()) return absl::OkStatus();
-  return absl::FailedPreconditionError(fmt::format(
-      "nobody was waived: {}, so going on could replace batches that ledgers have read. Wait for "
-      "{}, or have the "
-      "governors remove a member that is gone for good, which gives up what only it holds",
-      recovering() ? "this disk is empty or old"
-                   : "this node, the waived and any that have lost their disks would be a majority",
-      context_.names_of(unheard)));
-}
-
-void Startup::waive(MemberId peer, Instant now) {
-  Presence& presence = presences_[peer];
-  presence.was_asked_about = true;
-  presence.waivers += survey_.waive(peer) ? 1 : 0;
-  const bool is_present = peer != context_.self && context_.carrier.is_live(peer, now);
-  if (is_present || presence.waivers > 2) overruled_.insert(peer);
-  survey_at_ = now;
-}
-
-bool Startup::objects_to_waiver(MemberId peer, Instant now) {
-  if (peer == context_.self || !context_.carrier.is_live(peer, now)) return false;
-  Presence& presence = presences_[peer];
-  const bool is_steady = presence.since < now - context_.periods.lease() &&
-                         presence.heard_at >= now - context_.periods.exchange();
-  return !is_steady && !std::exchange(presence.was_asked_about, true);
-}
-
-void Startup::stop(Instant now) {
-  stopped_ = true;
-  if (phase_ != Phase::kSurveying) raise_counter(now);
-  continuity_.on_stop(now);
-}
-
 void Startup::poll(Instant now) {
+  if (std::exchange(epoch_, standings_.catch_up().epoch()) != standings_.catch_up().epoch()) unsettle(now);
+  look_for_doubt(now);
+  if (now >= next_deadline()) {
+    look_at_ = now + context_.periods.hurried();
+    if (saver_.idle()) catch_up(now);
+  }
+  // A full disk may refuse it, until the node has trimmed.
+  if (is_settled_ && !is_stopped_ && saver_.saved().height < opens_at_ && saver_.idle() && !saver_.failed() &&
+      !saver_.disk_full(now))
+    saver_.open_epoch(proof_);
+}
+
+// Only what the node has signed itself counts, so no member can make it doubt a disk that is current.
+void Startup::look_for_doubt(Instant now) {
+  if (standings_.is_disk_old() && !std::exchange(was_disk_old_, true))
+    doubt("this node has run further than its disk knows", now);
+  if (std::exchange(grew_at_, replicator_.grew_at(context_.self)) != replicator_.grew_at(context_.self))
+    doubt("a member holds more of this node's stream than its disk does", now);
   // After a fork it may be the other history's, which says nothing about this disk.
   const std::uint64_t floor_height = memory_.keeper().has_forked(context_.self) ? 0 : floor().tip.height;
-  if (std::exchange(floor_seen_, floor_height) != floor_height && floor_height > end().height && may_doubt())
+  if (std::exchange(floor_seen_, floor_height) != floor_height && floor_height > end().height)
     doubt("the floor of this node's stream lies beyond its log", now);
-  if (phase_ == Phase::kStoring && memory_.stored().counter == memory_.latest().counter)
-    phase_ = Phase::kSettled;
-  if (now < next_deadline()) return;
-  survey_at_ = now + context_.periods.hurried();
-  survey(now);
 }
 
-void Startup::survey(Instant now) {
-  const Survey::Tally tally = survey_.tally(now);
-  if (memory_.stored().recovering) fetch_own_stream(std::max(tally.end_named, floor().tip.offset), now);
-  const bool may_settle = survey_.is_enough(tally, needs_everybody(tally), now) && !has_no_past() &&
-                          has_roster_spread(tally, now) && claim();
-  // While it waits, its stream need not wait too: what one member holds, all may take.
-  const bool overdue = now - began_at_ > context_.periods.lease();
-  held_ = overdue && !recovering() ? std::max(tally.held, continuity_.shared()) : 0;
-  // No start of a crash loop may last that long, and each renews the peers' fences.
-  const bool is_repeated = follows_failed_start_ && now - began_at_ > context_.periods.exchange();
-  if (overdue || is_repeated) adopted_ = std::max(adopted_, held_by_peers(tally));
-  vouched_ = recovering() && !may_settle ? tally.end_counted : adopted_;
+void Startup::catch_up(Instant now) {
+  if (in_touch_since_ == kNever && count_heard(context_.other_voters) >= context_.quorum_peers)
+    in_touch_since_ = now;
+  const bool is_halted = memory_.keeper().has_forked(context_.self) || commits_.is_halted(context_.self);
+  if (!is_halted && does_anybody_hold_more()) replicator_.set_open(context_.self, true, now);
   if (!replicator_.idle(context_.self)) return;
-  inquire(tally, now);
-  confirm(tally);
   if (!stands_on_floor()) {
     // After a fork it may never, and a log that is whole can answer retries without one.
-    if (memory_.keeper().has_forked(context_.self) &&
-        context_.archive.extent(context_.self).begin.offset == 0)
+    if (is_halted && context_.archive.extent(context_.self).begin.offset == 0)
       std::ignore = replay_.advance({}, end().offset, now);
     return;
   }
-  // An absent member or damage may hold the start up for ever, and the log must not depend on this disk
-  // alone. Half of the peers would know of a run that has gone on without its last blocks.
-  const bool is_vouched_for =
-      !recovering() && tally.ahead.empty() &&
-      (tally.silent.empty() || (!tally.vouchers.empty() && 2 * tally.intact >= context_.peers.size()));
-  if (overdue && (may_settle || is_vouched_for)) adopted_ = std::max(adopted_, end().offset);
-
-  if (!replay_.advance(replay_from(), end().offset, now)) return;
-  // Peers may hold blocks of a higher one, or have promised it.
-  const ledger::Incarnation known = std::max(seal().incarnation, evidence_.incarnation());
-  if (known >= incarnation()) return bid_above(known, now);
-  // Peers may have taken, since they answered, what it has adopted on the word of a holder that is gone.
-  if (may_settle && adopted_ > end().offset) {
-    was_misled_ = true;
-    return bid_above(incarnation(), now);
-  }
-  if (!may_settle) return;
-  if (const ledger::Incarnation last = cutoffs_.of(context_.self).last_incarnation(); last > incarnation())
-    return bid_above(last, now);
-  if (canvass_.has_proposed_other(incarnation(), end().height)) return bid_above(incarnation(), now);
-  if (!needs_cutoff() || canvass_.advance(incarnation(), end().height, now)) settle(tally, now);
+  if (!replay_.advance(replay_from(), end().offset, now) || is_halted) return;
+  const quorum::Rank last{replay_.seal().incarnation, end().height};
+  standings_.catch_up().outbid(last.epoch);
+  if (standings_.catch_up().standing(context_.self) != quorum::Standing::kCurrent || awaits_tails(now) ||
+      has_no_past())
+    return;
+  if (const std::optional<quorum::EpochProof> proof = standings_.catch_up().prove_epoch(last))
+    settle(*proof, now);
 }
 
-// A member that was waived may hold what the recovery goes on without, so that cannot be void.
-bool Startup::needs_cutoff() const {
-  return recovering() && !survey_.has_waivers() && !context_.peers.empty();
+bool Startup::does_anybody_hold_more() const {
+  const ledger::Tip own = end();
+  return std::max(standings_.catch_up().end_named(), floor().tip.offset) > own.offset ||
+         std::ranges::any_of(context_.peers,
+                             [&](MemberId peer) { return notes_.of(peer).held.next > own.next_sequence; });
 }
 
-bool Startup::needs_everybody(const Survey::Tally& tally) const {
-  return recovering() || context_.settings.restart_needs_everyone || !continuity_.is_last(tally.vouchers);
+std::size_t Startup::count_heard(std::span<const MemberId> peers) const {
+  return static_cast<std::size_t>(
+      std::ranges::count_if(peers, [&](MemberId peer) { return notes_.of(peer).held.next > 0; }));
 }
 
-bool Startup::has_heard_everybody(Instant now) const {
-  const Survey::Tally tally = survey_.tally(now);
-  return tally.silent.empty() && tally.with_newer_roster.empty();
+// A liar can keep a block underway, so that counts for a lease. The silent have had their second while the
+// node caught up.
+bool Startup::awaits_tails(Instant now) {
+  current_since_ = std::min(current_since_, now);
+  const Duration waited = now - std::max(current_since_, grew_at_);
+  if (does_anybody_hold_more())
+    return waited < (replicator_.is_underway(context_.self, now) || !replicator_.can_judge(context_.self)
+                         ? context_.periods.lease()
+                         : kTailPatience);
+  return !standings_.was_proven() && now - std::min(in_touch_since_, current_since_) < kTailPatience &&
+         count_heard(context_.peers) < context_.peers.size();
 }
 
 // Nobody remembers this node, and nobody would if it had a past. Its roster may even be too old to name those
 // who do.
 bool Startup::has_no_past() const {
-  return recovering() && evidence_.counter() == 0 && end().height == 0 && !is_remembered_ &&
-         !survey_.has_waivers();
-}
-
-// An answer that ends in damage cannot be compared with the log, and counts as far as the damage goes. A bare
-// word that proves empty costs a new claim, so it is taken only until that has happened once.
-Offset Startup::held_by_peers(const Survey::Tally& tally) const {
-  Offset held = std::min(tally.end_counted, end().offset);
-  if (was_misled_) return held;
-  if (recovering()) return tally.end_named;
-  for (const auto& [origin, range] : context_.archive.damage()) {
-    if (origin == context_.self && range.begin < tally.end_named)
-      held = std::max(held, std::min(range.end, tally.end_named));
-  }
-  return held;
-}
-
-// Of any incarnation, but no further than a peer has answered for.
-void Startup::fetch_own_stream(Offset until, Instant now) {
-  replicator_.set_gate(context_.self, {UINT64_MAX, until}, now);
-  replicator_.set_open(context_.self, end().offset < until, now);
+  return recovering() && memory_.latest().epoch == 0 && end().height == 0 && !begins_anew_ &&
+         !standings_.catch_up().has_forgotten_start() &&
+         std::ranges::none_of(context_.peers, [&](MemberId peer) { return notes_.of(peer).is_witness; });
 }
 
 // Its floor must be stored, and lie on its log.
-bool Startup::stands_on_floor() const {
+bool Startup::stands_on_floor() {
   const ledger::Tip& tip = floor().tip;
+  if (confirmed_floor_ != Landmark::at(tip) && !std::exchange(is_confirming_, true)) {
+    context_.run(
+        Executor::kOriginLog,
+        [&context = context_, tip] { return compare(context.archive, context.self, Landmark::at(tip)); },
+        [this, tip](Comparison comparison, Instant) {
+          is_confirming_ = false;
+          if (comparison == Comparison::kAgrees) confirmed_floor_ = Landmark::at(tip);
+          if (comparison == Comparison::kDiffers) fork_detector_.on_stray_floor(floor());
+        });
+  }
   return floors_.stored(context_.self).checkpoint.tip == tip && confirmed_floor_ == Landmark::at(tip) &&
          tip.height >= context_.archive.extent(context_.self).begin.height;
 }
@@ -312,108 +163,21 @@ const ledger::Checkpoint& Startup::replay_from() const {
   return !recovering() && waypoint.tip.offset > floor().tip.offset ? waypoint : floor();
 }
 
-// A peer that is ahead is asked for a seal, which proves that the disk is old or that the histories differ.
-void Startup::inquire(const Survey::Tally& tally, Instant now) {
-  constexpr double kInquiriesMax = 8;
-  if (tally.ahead.empty() || now < inquire_at_) return;
-  inquire_at_ = now + context_.periods.heartbeat;
-  for (const auto& [peer, landmark] : tally.ahead) {
-    if (!random_.chance(kInquiriesMax / static_cast<double>(tally.ahead.size()))) continue;
-    const std::uint64_t height = std::min(landmark.height, end().height + (recovering() ? 0 : 1));
-    fork_detector_.inquire(context_.self, peer, height);
-    if (recovering()) cutoffs_.exchange(context_.self, peer);  // what it names may be void
-    // Damage may have left no seal there to compare, so also where the replay has got to.
-    if (seal().height < std::min(height, end().height))
-      fork_detector_.inquire(context_.self, peer, seal().height);
-  }
-}
-
-// Checks which of the peers' ends lie on this node's log, and that the floor does.
-void Startup::confirm(const Survey::Tally& tally) {
-  const Landmark at_floor = Landmark::at(floor().tip);
-  if (confirming_ || (tally.ahead.empty() && confirmed_floor_ == at_floor)) return;
-
-  std::map<Landmark, Finding> findings{{at_floor, {}}};
-  for (const auto& [peer, landmark] : tally.ahead) findings[landmark];
-  confirming_ = true;
-  context_.run(
-      Executor::kOriginLog,
-      [&context = context_, findings = std::move(findings)]() mutable {
-        for (auto& [landmark, finding] : findings) finding = locate(context.archive, context.self, landmark);
-        return std::move(findings);
-      },
-      [this, at_floor, yielded = yielded_](const std::map<Landmark, Finding>& found, Instant) {
-        confirming_ = false;
-        if (yielded != yielded_) return;
-        for (const auto& [landmark, finding] : found) {
-          if (finding.comparison == Comparison::kAgrees || finding.comparison == Comparison::kTrimmed)
-            survey_.confirm(landmark, finding.end);
-        }
-        if (found.at(at_floor).comparison == Comparison::kAgrees) confirmed_floor_ = at_floor;
-        if (found.at(at_floor).comparison == Comparison::kDiffers) fork_detector_.on_stray_floor(floor());
-      });
-}
-
-// A recovery goes on without what only a removed member holds, and a peer that still listens to that member
-// would find a fork. It is given time to ask for the roster twice.
-bool Startup::has_roster_spread(const Survey::Tally& tally, Instant now) {
-  if (!recovering() || tally.with_older_roster.empty()) {
-    spreading_until_.reset();
-    return true;
-  }
-  spreading_until_ = spreading_until_.value_or(now + 2 * context_.periods.lease());
-  return now >= *spreading_until_;
-}
-
-void Startup::settle(const Survey::Tally& tally, Instant now) {
+void Startup::settle(const quorum::EpochProof& proof, Instant now) {
   replicator_.set_open(context_.self, false, now);
+  standings_.catch_up().on_epoch_opened();
+  saver_.begin(epoch_, {end(), replay_.seal()}, replay_.last_with_batches());
+  opens_at_ = epoch_ == quorum::kFirstEpoch ? 0 : end().height + 1;
+  proof_ = encode_struct(proof);
+  is_settled_ = true;
   OwnMemory& memory = memory_.change(now);
-  memory.counter = std::max(memory.counter, evidence_.counter()) + (memory.recovering ? kLeap : 1);
-  if (std::exchange(memory.recovering, false)) {
-    on_settling_(Verdict::kOld, now);
-    evidence_.on_recovered(memory);
-  } else if (survey_.has_waivers()) {
-    on_settling_(Verdict::kWaived, now);
-  } else {
-    on_settling_(continuity_.is_last(tally.vouchers) ? Verdict::kLast : Verdict::kUnproven, now);
-  }
-  first_counter_ = memory.counter;
-  continuity_.on_settled(incarnation(), now);
-  adopted_ = end().offset;
-  phase_ = Phase::kStoring;
-  const std::vector<MemberId> missing = tally.missing();
-  outbox_.inform(
-      "start", fmt::format("incarnation {} goes on from sequence {}{}{}", incarnation(), end().next_sequence,
-                           missing.empty() ? "" : ", without an answer from ", context_.names_of(missing)));
-}
-
-std::string_view Startup::advice_on_waivers(const std::vector<MemberId>& silent) const {
-  if (!check_waiver(silent).ok())
-    return "; the governors may remove members that are gone for good, which gives up what only they hold";
-  if (recovering()) return "; an operator may waive members that are gone for good";
-  if (continuity_.run() == 0)
-    return "; it is safe to waive them if this member has never saved a batch, on this disk or on another";
-  return continuity_.has_ended_here()
-             ? "; it is safe to waive them if this node last ran on this very disk, and it is not a restored "
-               "copy"
-             : "; after a loss of power, or on a restored copy, any member may hold what the disk lacks. It "
-               "is safe "
-               "to waive them if this node last ran on this very disk, and it is not a restored copy";
+  memory.epoch = epoch_;
+  const Disk recovered = is_only_cut_ ? Disk::kCutAtBoundary : Disk::kOld;
+  on_settled_(std::exchange(memory.recovering, false) ? recovered : Disk::kKept, now);
+  outbox_.inform("start", fmt::format("epoch {} goes on from sequence {}", epoch_, end().next_sequence));
 }
 
 Hindrance Startup::hindrance(Instant now) const {
-  const Survey::Tally tally = survey_.tally(now);
-  const auto blame = [&](std::string_view what, const std::vector<MemberId>& members,
-                         std::string_view advice = "") {
-    return Hindrance{fmt::format("{} {}{}", what, context_.names_of(members), advice), members};
-  };
-  const bool awaits_missing = survey_.awaits_missing(now);
-  if (awaits_missing && !tally.silent.empty())
-    return blame("waiting for an answer from", tally.silent, advice_on_waivers(tally.silent));
-  if (awaits_missing && !tally.with_newer_roster.empty())
-    return blame("fetching a newer roster from", tally.with_newer_roster);
-  if (now < spreading_until_.value_or(now))
-    return blame("waiting for its roster to reach", tally.with_older_roster);
   if (std::ranges::count(context_.archive.damage(), context_.self, &store::Damage::origin) > 0) {
     return {
         "fetching damaged parts of its log; if no member has them, move the origin log aside, restart, and "
@@ -430,19 +194,39 @@ Hindrance Startup::hindrance(Instant now) const {
   }
   if (replicator_.cannot_store(context_.self))
     return {"the origin log's disk takes no more; if it is full, move any *.lost-* files to another disk"};
-  if (awaits_missing && !tally.ahead.empty()) return blame("fetching its own stream from", tally.missing());
+  const quorum::CatchUp& catch_up = standings_.catch_up();
+  if (catch_up.standing(context_.self) != quorum::Standing::kCurrent) {
+    const std::vector<MemberId> unheard = catch_up.unheard();
+    std::vector<MemberId> silent;
+    std::ranges::set_intersection(unheard, catch_up.silent_voters(now), std::back_inserter(silent));
+    if (unheard.empty() && !catch_up.may_speak()) return {"storing its start"};
+    if (unheard.empty()) {
+      return {
+          "every voter has answered, but too few can vouch for their disks; those that have only rebooted "
+          "need `tallyrun declare-current`"};
+    }
+    if (silent.empty()) return {"fetching its own stream from " + context_.names_of(unheard), unheard};
+    const std::string_view advice =
+        catch_up.standing(context_.self) == quorum::Standing::kUnproven
+            ? "; if this node last ran on this very disk, and it is not a restored copy, `tallyrun "
+              "declare-current` lets it count itself"
+            : "; the governors may remove members that are gone for good, which gives up what only they hold";
+    return {fmt::format("too few voters count yet: waiting for an answer from {}{}",
+                        context_.names_of(silent), advice),
+            silent};
+  }
   if (has_no_past()) {
+    return {fmt::format(
+        "its disk is empty, and no member of roster {} can say whether it has saved before. If the roster "
+        "has "
+        "changed since, give the node the newest. If it has never saved, or all is lost, `tallyrun "
+        "declare-current` begins its stream at sequence 1",
+        context_.roster->version)};
+  }
+  if (replay_.has_reached(end().offset) && !catch_up.prove_epoch({replay_.seal().incarnation, end().height}))
     return {
-        fmt::format("its disk is empty, and no member of roster {} can say whether it has saved before. If "
-                    "the roster has changed "
-                    "since, give the node the newest. If it has never saved, or all is lost, `tallyrun waive "
-                    "{}` begins its stream at sequence 1",
-                    context_.roster->version, context_.name_of(context_.self))};
-  }
-  if (const std::vector<MemberId> missing = canvass_.missing(incarnation()); !missing.empty()) {
-    return blame("waiting for a countersignature from", missing,
-                 "; the governors may remove a member that withholds it");
-  }
+        "waiting for a quorum's promises; if this lasts, see the voters' status for a handover that does not "
+        "end"};
   return {"reading its log"};
 }
 

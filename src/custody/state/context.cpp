@@ -9,16 +9,23 @@ void Context::use(std::shared_ptr<const ledger::Roster> next) {
   for (const ledger::Member& member : roster->members) {
     if (member.id != self) peers.push_back(member.id);
   }
+  other_voters = roster->voters();
+  quorum_peers = roster->commit_quorum() - std::erase(other_voters, self);
   origins = stayers = peers;
   std::erase_if(stayers, std::bind_front(&Context::is_leaving, this));
   for (const ledger::Member& member : roster->former_members) {
     if (member.id != self) origins.push_back(member.id);
   }
+  withdrawals = {};
+  for (const ledger::Member* member : roster->everybody()) {
+    if (auto withdrawn = ledger::Withdrawals::of(*roster, member->id); withdrawn != ledger::Withdrawals{})
+      withdrawals[member->id] = std::move(withdrawn);
+  }
 }
 
 const ledger::StreamEnd* Context::end_of(MemberId origin) const {
-  const ledger::Member* member = roster->find_present_or_former(origin);
-  return member != nullptr && member->end ? &*member->end : nullptr;
+  const std::optional<ledger::StreamEnd>& end = withdrawals.of(origin).end;
+  return end ? &*end : nullptr;
 }
 
 std::size_t Context::majority_stayers() const {
@@ -32,16 +39,10 @@ Bytes Context::recall(std::string_view record, store::Store store) const {
   return found.value_or(Bytes{});
 }
 
-bool Context::was_a_roster_set_aside() const {
-  return std::ranges::any_of(roster->chain(), &ledger::Roster::skips_versions);
-}
-
 bool Context::is_leaving(MemberId member) const {
   const ledger::Member* entry = roster->find(member);
   return entry != nullptr && entry->leaving;
 }
-
-bool Context::is_founder() const { return roster->chain().front()->find(self) != nullptr; }
 
 std::vector<MemberId> Context::elders() const {
   const ledger::Roster* before = roster.get();

@@ -3,12 +3,13 @@
 
 #include <fmt/format.h>
 
+#include "base/member_map.h"
 #include "base/random.h"
 #include "custody/interface/settings.h"
 #include "custody/interface/status.h"
 #include "custody/interface/workers.h"
 #include "custody/state/periods.h"
-#include "ledger/roster.h"
+#include "ledger/boundary.h"
 #include "store/archive.h"
 #include "streams/carrier.h"
 
@@ -27,12 +28,15 @@ struct Context {
   std::vector<MemberId> peers;    // the roster's members, but for this one
   std::vector<MemberId> stayers;  // the peers that are not leaving
   std::vector<MemberId> origins;  // whose streams it keeps copies of: the peers, and former members
-  std::size_t id_limit = 0;       // members' ids are below this, so it is the size of a table by member
+  std::vector<MemberId> other_voters;
+  std::size_t quorum_peers = 0;  // so many of those make a quorum, with this node if it votes
+  std::size_t id_limit = 0;      // members' ids are below this, so it is the size of a table by member
+  MemberMap<ledger::Withdrawals> withdrawals;
   Periods periods;
 
   void use(std::shared_ptr<const ledger::Roster> next);
   bool is_peer(MemberId member) const { return member != self && roster->find(member) != nullptr; }
-  // Null unless the governors have closed that stream.
+  // Null unless that stream is closed.
   const ledger::StreamEnd* end_of(MemberId origin) const;
   // Where it ends then, and otherwise Tip{}.
   ledger::Tip last_tip_of(MemberId origin) const {
@@ -45,10 +49,7 @@ struct Context {
   // For a start: a record that the node can do without. One that is spoiled is made blank, or the store would
   // count as damaged until its next write, which may never come.
   Bytes recall(std::string_view record, store::Store store) const;
-  // Replaced or overruled, ever.
-  bool was_a_roster_set_aside() const;
   bool is_leaving(MemberId member) const;
-  bool is_founder() const;
   // The other founders or, of a member that joined later, those who were there before it. Some may have left.
   std::vector<MemberId> elders() const;
   bool is_voter(MemberId member) const;

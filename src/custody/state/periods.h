@@ -22,12 +22,8 @@ struct Periods {
   Duration background() const { return std::max<Duration>(1s, 2 * heartbeat); }
   // Between writes of the memory, and between notes, that somebody waits for: 31 ms.
   Duration hurried() const { return heartbeat / 8; }
-  // Every delivery waits for one, and may take two round trips in all: 9 ms. Each writes the end of every
-  // stream anew, so among many members they are rarer: a fifth of a round trip apart among a thousand.
-  Duration between_replica_syncs(std::size_t members) const {
-    constexpr int kFewMembers = 160;
-    return round_trip / 32 * std::max(kFewMembers, static_cast<int>(members)) / kFewMembers;
-  }
+  // Every delivery waits for one, and may take two round trips in all: 9 ms.
+  Duration between_replica_syncs() const { return round_trip / 32; }
   // Between rounds of signatures for clients: 75 ms, or 8 ms if the voters are idle or clients pile up.
   Duration between_certificates(bool is_urgent) const {
     return std::max(heartbeat / 32, is_urgent ? 0s : round_trip / 4);

@@ -15,6 +15,16 @@ bool is_checkpoint(Subject subject) {
   return subject.kind == Subject::Kind::kFloor || subject.kind == Subject::Kind::kProposal;
 }
 
+// It may be larger than the common room.
+bool has_own_room(Subject subject) {
+  return is_checkpoint(subject) || subject.kind == Subject::Kind::kOrphans;
+}
+
+// Orphans come in megabytes, and to one member only.
+std::size_t window_of(Subject subject) {
+  return subject.kind == Subject::Kind::kOrphans ? 8 * kWindowBytes : kWindowBytes;
+}
+
 }  // namespace
 
 bool Downloads::fetch(Subject subject, MemberId holder, std::size_t size_max, Instant now,
@@ -40,7 +50,7 @@ void Downloads::begin(Source source, Transfer fresh, Instant now) {
 }
 
 void Downloads::ask(Source source, Transfer& transfer, Instant now) {
-  transfer.asked_until = transfer.received + kWindowBytes;
+  transfer.asked_until = transfer.received + window_of(source.first);
   transfer.asked_at = now;
   outbox_.send(source.second, FragmentRequest{source.first, transfer.received, transfer.since});
 }
@@ -77,12 +87,12 @@ bool Downloads::may_spare(Subject subject, Instant now) {
 // Many copies of a large floor would push each other out before any is whole. So where they may not all fit,
 // one that was drawn is enough for as long as it gets on.
 bool Downloads::would_crowd_out(Subject subject, std::size_t size_max, Instant now) const {
-  if (!is_checkpoint(subject)) return false;
+  if (!has_own_room(subject)) return false;
   std::size_t further_copies_bytes = size_max;
   bool gets_on = false;
   std::optional<Subject> last;
   for (const auto& [source, transfer] : transfers_) {
-    if (std::exchange(last, source.first) == source.first && is_checkpoint(source.first))
+    if (std::exchange(last, source.first) == source.first && has_own_room(source.first))
       further_copies_bytes += transfer.size_max;
     gets_on |= source.first == subject && transfer.is_drawn &&
                now < transfer.window_filled_at + context_.periods.exchange();
@@ -94,8 +104,8 @@ void Downloads::serve(MemberId peer, const FragmentRequest& request, std::uint64
                       ByteView document) {
   std::size_t& served = served_bytes_[peer];
   if (served > kServedBytesMax) return;
-  for (std::size_t from = request.from; from < document.size() && from < request.from + kWindowBytes;
-       from += kFragmentBytes) {
+  for (std::size_t from = request.from;
+       from < document.size() && from < request.from + window_of(request.subject); from += kFragmentBytes) {
     const ByteView part = document.subspan(from, std::min(kFragmentBytes, document.size() - from));
     served += part.size();
     outbox_.send(peer, Fragment{request.subject, version, document.size(), from, {part.begin(), part.end()}});
@@ -136,9 +146,8 @@ std::optional<Bytes> Downloads::on_fragment(MemberId peer, const Fragment& fragm
 
 void Downloads::on_skimmed(Source source, const Transfer& skimmed, Instant now) {
   const MemberId origin = source.first.origin;
-  const ledger::Member* member = context_.roster->find_present_or_former(origin);
   const std::optional<ledger::Seal>& seal = skimmed.skimmer->seal();
-  if (member == nullptr || !seal || !seal->signed_by(context_.network, member->keys_at(seal->height))) {
+  if (!seal || !seal->signed_by(context_.network, keys_at(*context_.roster, origin, seal->height))) {
     ++outbox_.counters.malformed_messages;
     return;
   }
@@ -162,13 +171,13 @@ std::size_t Downloads::room_for(Subject subject, const Transfer& transfer) const
   return std::min(transfer.size_max, on_trust + signed_bytes_.of(subject.origin) * 5 / 4);
 }
 
-// There is room for one floor and one proposal of each stream besides.
+// There is room for one floor and one proposal of each stream besides, and for one parcel of orphans.
 std::size_t Downloads::held_bytes_max() const {
   std::size_t bytes = kHeldBytesMax;
   std::optional<Subject> last;
   for (const auto& [source, transfer] : transfers_) {
     const Subject subject = source.first;
-    if (std::exchange(last, subject) != subject && is_checkpoint(subject))
+    if (std::exchange(last, subject) != subject && has_own_room(subject))
       bytes += room_for(subject, transfer);
   }
   return bytes;
@@ -183,7 +192,7 @@ void Downloads::keep_to_memory() {
   for (const auto& [source, transfer] : transfers_) {
     const auto& [subject, holder] = source;
     (transfer.is_spared ? total : held[holder]) += transfer.bytes.size();
-    if (is_checkpoint(subject))
+    if (has_own_room(subject))
       checkpoint_max[holder] = std::max(checkpoint_max[holder], room_for(subject, transfer));
   }
   for (auto& [holder, bytes] : held) {

@@ -5,10 +5,10 @@
 #include <map>
 #include <variant>
 
-#include "custody/talking/cutoff.h"
 #include "custody/talking/fork.h"
 #include "custody/talking/note.h"
-#include "quorum/answer.h"
+#include "quorum/attestation.h"
+#include "quorum/epoch_proof.h"
 #include "quorum/signing.h"
 
 namespace tallyrun::custody {
@@ -26,18 +26,17 @@ struct ChainReply {
   bool agrees = false;
   std::optional<ledger::Seal> instead;  // its block there if that is another or, if trimmed, its floor's
   Offset synced = 0;
-  std::uint64_t floor = 0;  // its height
-  ledger::Incarnation promised = 0;
-  std::uint64_t trimmed = 0;  // the height up to which it has
-  // The roster under which it took that block, unless that was surely the latest.
-  std::uint64_t reservation = 0;
+  std::uint64_t floor = 0;     // its height
+  std::uint64_t trimmed = 0;   // the height up to which it has
+  bool has_truncated = false;  // so what it has passed on may have been orphans
+  bool ends_below = false;     // the landmark; on another branch, it may still have more bytes
 
   bool operator==(const ChainReply&) const = default;
 };
 
 // Names a document that may be too large for one message.
 struct Subject {
-  enum class Kind { kRoster, kFloor, kProposal, kCertificates };
+  enum class Kind { kRoster, kFloor, kProposal, kOrphans, kMotion };
   Kind kind = Kind::kRoster;
   MemberId origin{};  // of the stream
 
@@ -95,6 +94,7 @@ struct Keeping {
   ledger::Incarnation incarnation = 0;  // the sender's
   std::map<MemberId, Word> words;       // by origin
   std::optional<Signed> proposal;       // the asker's
+  ledger::Mark roster = 0;              // of the digest of the one that the sender follows
 
   bool operator==(const Keeping&) const = default;
 };
@@ -103,22 +103,34 @@ struct Keeping {
 struct RosterDigest {
   std::uint64_t version = 0;
   ledger::Digest digest{};
+  std::uint64_t decisions = 0;
+  bool is_proven = false;
+  std::optional<ledger::Signature> confirmation;  // a voter's, until it is
 
   bool operator==(const RosterDigest&) const = default;
 };
 
-// To an origin: "Where on your chain do the blocks of this incarnation of yours end?"
-struct IncarnationQuery {
-  ledger::Incarnation incarnation = 0;
+// "This block does not commit. Has its stream gone on without it?"
+struct BranchQuery {
+  MemberId origin{};
+  Landmark landmark;
+  quorum::Epoch epoch = 0;  // of that block; zero if no proof is wanted
 
-  bool operator==(const IncarnationQuery&) const = default;
+  bool operator==(const BranchQuery&) const = default;
 };
 
-struct IncarnationEnd {
-  ledger::Incarnation incarnation = 0;
-  Offset end = 0;
+// A long proof takes several, each with some of its promises.
+struct BranchReply {
+  static constexpr std::size_t kPromisesMax = 7;
 
-  bool operator==(const IncarnationEnd&) const = default;
+  BranchQuery query;
+  Offset committed = 0;
+  bool is_refuted = false;  // another block is committed in its place
+  std::optional<quorum::EpochProof> proof;
+  std::uint32_t promises = 0;           // in the whole proof
+  std::optional<ledger::Seal> instead;  // if there is no proof; it may show a fork
+
+  bool operator==(const BranchReply&) const = default;
 };
 
 // From a member that is leaving: "How much have you synced of these streams?"
@@ -138,38 +150,19 @@ struct Holdings {
   bool operator==(const Holdings&) const = default;
 };
 
-// To a removed member: "Send me your blocks, from the one that holds byte `begin`, up to `end`."
-struct TailQuery {
-  Offset begin = 0, end = 0;
-  std::uint64_t received = 0;  // so many bytes of them need not be sent again
+// To an origin: "I hold these blocks of yours, which you have gone on without."
+struct OrphanOffer {
+  ledger::Digest parcel{};
 
-  bool operator==(const TailQuery&) const = default;
+  bool operator==(const OrphanOffer&) const = default;
 };
 
-struct TailPart {
-  static constexpr std::size_t kBytesMax = 960;
+// "Each of their batches is committed" or else "will not be saved again".
+struct OrphanVerdict {
+  ledger::Digest parcel{};
+  bool is_set_aside = false;
 
-  TailQuery place;  // with the beginning of the first block, and the bytes that come before these
-  Bytes bytes;
-
-  bool operator==(const TailPart&) const = default;
-};
-
-// "This is what I know of that origin's cutoffs."
-struct CutoffNews {
-  MemberId origin{};
-  Cutoffs cutoffs;
-  bool wants_reply = false;
-  ledger::Incarnation proposed = 0;  // from the origin: whose cutoff it wants countersigned
-
-  bool operator==(const CutoffNews&) const = default;
-};
-
-// From a member to an origin that recovers.
-struct Countersignature {
-  ledger::Signature signature{};
-
-  bool operator==(const Countersignature&) const = default;
+  bool operator==(const OrphanVerdict&) const = default;
 };
 
 using quorum::SignatureReply;
@@ -177,9 +170,10 @@ using quorum::SignatureRequest;
 
 using Message =
     std::variant<ChainQuery, ChainReply, Fork, FragmentRequest, Fragment, KeepingQuery, Keeping, RosterDigest,
-                 IncarnationQuery, IncarnationEnd, HoldingsQuery, Holdings, TailQuery, TailPart, CutoffNews,
-                 Countersignature, SignatureRequest, SignatureReply, quorum::Question, quorum::Answer,
-                 quorum::PreparesQuery, quorum::Prepares>;
+                 BranchQuery, BranchReply, HoldingsQuery, Holdings, OrphanOffer, OrphanVerdict,
+                 SignatureRequest, SignatureReply, quorum::Question, quorum::Answer, quorum::PreparesQuery,
+                 quorum::Prepares, quorum::Attest, quorum::Attested, quorum::AttestationQuery,
+                 quorum::AttestationReply, quorum::BallotWord>;
 
 Bytes encode(const Message& message);
 // UNIMPLEMENTED for a kind that only a later release knows, which is no fault of the sender.

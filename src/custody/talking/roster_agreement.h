@@ -23,18 +23,29 @@ class RosterAgreement {
     for (const MemberId peer : context_.peers) times.push_back(agreed_at_.try_emplace(peer, kLongAgo));
     if (!is_current(now)) current_since_ = now;
     majority_at_ = quorum::reached_by(context_.majority_peers() + 1, times);
-    everybody_at_ = std::ranges::min(times);
+    everybody_at_ = are_the_rest_down(now) ? now : std::ranges::min(times);
   }
 
   bool is_current(Instant now) const { return now - majority_at_ < context_.periods.lease(); }
-  // Stolen keys and this node may be a majority of an old roster. So unless all agree, those who have a newer
-  // one get the time to hand it over, even past a liar that offers its own.
+  // Stolen keys and this node may be a majority of an old roster. So unless all who are up agree, those who
+  // have a newer one get the time to hand it over, even past a liar that offers its own.
   bool is_beyond_doubt(Instant now) const {
     const Duration lease = context_.periods.lease();
     return now - everybody_at_ < lease || (is_current(now) && now - current_since_ >= 2 * lease);
   }
 
  private:
+  // Somebody always is. Those who agree must be a quorum, which could commit anything at this node anyway,
+  // and the others must have had the time to be heard.
+  bool are_the_rest_down(Instant now) const {
+    const auto agrees = [&](MemberId peer) { return now - agreed_at_.at(peer) < context_.periods.lease(); };
+    const auto objects = [&](MemberId peer) { return !agrees(peer) && context_.carrier.is_live(peer, now); };
+    return is_current(now) && now - current_since_ >= context_.periods.exchange() &&
+           std::cmp_greater_equal(std::ranges::count_if(context_.other_voters, agrees),
+                                  context_.quorum_peers) &&
+           std::ranges::none_of(context_.peers, objects);
+  }
+
   const Context& context_;
   MemberMap<Instant> agreed_at_;
   Instant majority_at_ = kLongAgo, everybody_at_ = kLongAgo, current_since_ = kLongAgo;

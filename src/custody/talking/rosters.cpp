@@ -9,10 +9,15 @@
 namespace tallyrun::custody {
 namespace {
 
+using ledger::Phase;
+using ledger::Source;
 using ledger::Standing;
 
-constexpr std::size_t kFetchBytesMax = 4 << 20;
 constexpr std::array kStores{store::Store::kOrigin, store::Store::kReplicas};
+// On a disk that has filled up, the record must still take the rosters that make room.
+constexpr std::size_t kSpareBytes = 16 << 10;
+// For an operator's answer, while a quorum is in touch.
+constexpr Duration kPatience = 2min;
 
 std::vector<Bytes> records_in(const store::Archive& archive) {
   std::vector<Bytes> records;
@@ -26,22 +31,14 @@ Rosters::Shared newest_stored(const Rosters::Shared& configured, std::span<const
   Rosters::Shared newest;
   for (const Bytes& record : records) {
     const absl::StatusOr<Rosters::Shared> stored = ledger::parse_roster(record, newest ? newest : configured);
-    if (!stored.ok()) continue;
-    if (!newest || ledger::standing_of(**stored, *newest) == Standing::kNewer) newest = *stored;
+    if (stored.ok() && (!newest || position_of(**stored) >= position_of(*newest))) newest = *stored;
   }
   return newest;
 }
 
-// The file may lack signatures that were added later.
-Rosters::Shared with_stored_signatures(const Rosters::Shared& configured, std::span<const Bytes> records) {
-  if (!configured->parent.roster) return configured;
-  const auto merged = std::make_shared<ledger::Roster>(*configured);
-  for (const Bytes& record : records) {
-    const absl::StatusOr<Rosters::Shared> stored = ledger::parse_roster(record, configured->parent.roster);
-    if (stored.ok() && (*stored)->digest() == configured->digest())
-      merged->signatures.insert((*stored)->signatures.begin(), (*stored)->signatures.end());
-  }
-  return merged->signatures == configured->signatures ? configured : merged;
+// It leaves the decisions out, since the nodes that install a last resort may know different ones.
+ledger::Digest confirmation_of(const ledger::NetworkId& network, const ledger::Digest& roster) {
+  return statement({network, roster}, Phase::kConfirm, 0, roster);
 }
 
 }  // namespace
@@ -55,141 +52,204 @@ absl::Status Rosters::check_format(const store::Archive& archive) {
 }
 
 Rosters::Shared Rosters::in_force(const Shared& configured, std::span<const Bytes> records) {
-  const Shared stored = newest_stored(configured, records);
-  if (stored == configured) return with_stored_signatures(configured, records);
-  return !stored || ledger::standing_of(*configured, *stored) == Standing::kNewer ? configured : stored;
+  const Shared enacted = enacted_part(configured, Source::kOperator);
+  if (const Shared stored = newest_stored(configured, records)) return join(stored, enacted).value_or(stored);
+  return configured->predates_votes ? configured : enacted;
 }
 
 Rosters::Shared Rosters::in_force(const Shared& configured, const store::Archive& archive) {
   return in_force(configured, records_in(archive));
 }
 
-void Rosters::begin(const Shared& configured) {
+void Rosters::begin(const Shared& configured, Instant now) {
   const std::vector<Bytes> records = records_in(context_.archive);
-  if (const Shared stored = newest_stored(configured, records)) log_changes(*stored);
-  if (ledger::standing_of(*configured, *context_.roster) == Standing::kConflict)
-    report_conflict(configured).IgnoreError();
+  if (const Shared stored = newest_stored(configured, records)) log_changes(stored->version);
   encode_chain();
   for (std::size_t i = 0; i < kStores.size(); ++i) {
     if (records[i] != chain_) unstored_.insert(kStores[i]);
-    if (records[i] == chain_) last_writes_[kStores[i]] = absl::OkStatus();
+    if (records[i] == chain_) stored_position_ = position_;
   }
   store_chain();
+  if (configured == context_.roster) return;
+  if (const absl::Status status = adopt(configured, Source::kOperator, now); absl::IsAborted(status))
+    outbox_.warn("roster", "in the roster file: " + std::string{status.message()});
 }
 
-absl::Status Rosters::adopt(Shared roster, Instant now) {
-  const Shared before = context_.roster;
-  if (roster->digest() == digest_) return add_signatures(roster->signatures, now);
-  TALLYRUN_TRY(ledger::check_chain(*roster, *before));
-  switch (ledger::standing_of(*roster, *before)) {
-    case Standing::kForeign:
-      return absl::InvalidArgumentError("the roster does not descend from this network's first");
-    case Standing::kKnown:
-      return absl::FailedPreconditionError(
-          fmt::format("roster {} is outdated; version {} is in force", roster->version, before->version));
-    case Standing::kConflict:
-      return report_conflict(std::move(roster));
-    case Standing::kNewer:
-      break;
+absl::Status Rosters::adopt(const Shared& roster, Source source, Instant now) {
+  TALLYRUN_TRY(ledger::check_chain(*roster, *context_.roster));
+  if (standing_of(*roster, *context_.roster) == Standing::kForeign)
+    return absl::InvalidArgumentError("the roster does not descend from this network's first");
+  const absl::StatusOr<Shared> joined = join(context_.roster, enacted_part(roster, source));
+  if (joined.ok() && *joined != context_.roster) put_in_force(*joined, now);
+  if (!joined.ok()) report_conflict(enacted_part(roster, Source::kPeer));
+  TALLYRUN_TRY(check_has_not_lost(*roster));
+  if (roster->version < position_.version) {
+    return absl::FailedPreconditionError(
+        fmt::format("roster {} is outdated; version {} is in force", roster->version, position_.version));
   }
-  put_in_force(std::move(roster), now);
+  if (roster->version > position_.version && (source == Source::kOperator || proposal() == nullptr)) {
+    proposed_ = roster;
+    outbox_.inform("roster", fmt::format("roster {} is put to the voters", roster->version));
+  }
   return absl::OkStatus();
+}
+
+absl::Status Rosters::check_has_not_lost(const ledger::Roster& roster) const {
+  if (standing_of(roster, *context_.roster) != Standing::kConflict) return absl::OkStatus();
+  const std::uint64_t shared = common_ancestor(roster, *context_.roster)->version;
+  const std::vector<const ledger::Roster*> chain = context_.roster->chain();
+  const ledger::Roster& winner = **std::ranges::upper_bound(chain, shared, {}, &ledger::Roster::version);
+  const bool is_withdrawn = winner.replaces.contains(roster.digest());
+  return absl::Status(
+      is_withdrawn ? absl::StatusCode::kFailedPrecondition : absl::StatusCode::kAborted,
+      fmt::format("roster {} ({:.16}) can never take effect here, since another has followed version {}: {}. "
+                  "Fetch the "
+                  "roster, and propose the change anew",
+                  roster.version, ledger::to_hex(roster.digest()), shared, describe_step(winner)));
+}
+
+void Rosters::report_conflict(const Shared& other) {
+  if (standing_of(*other, *context_.roster) != Standing::kConflict ||
+      (conflict_ && conflict_->version >= other->version))
+    return;
+  conflict_ = other;
+  outbox_.alarm(
+      "roster_conflict",
+      fmt::format("the network has split after version {}: this node follows version {} ({:.16}), and "
+                  "others follow version {} ({:.16}); the governors must give up one side",
+                  common_ancestor(*other, *context_.roster)->version, position_.version,
+                  ledger::to_hex(digest_), other->version, ledger::to_hex(other->digest())));
+}
+
+const ledger::Roster* Rosters::proposal() const {
+  const ledger::Roster* step = proposed_.get();
+  while (step != nullptr && step->parent.digest != digest_) step = step->parent.roster.get();
+  return step;
 }
 
 void Rosters::put_in_force(Shared roster, Instant now) {
-  const Shared before = context_.roster;
+  const std::uint64_t before = position_.version;
   on_change_(std::move(roster), now);
-  log_changes(*before);
-  if (rival_ && ledger::standing_of(*rival_, *context_.roster) == Standing::kKnown) {
-    rival_ = nullptr;
-    outbox_.inform("roster", "the conflict is resolved");
-  }
+  log_changes(before);
   holders_.clear();
   encode_chain();
+  if (proposal() == nullptr) proposed_ = nullptr;
   unstored_ = {kStores.begin(), kStores.end()};
   store_chain();
-}
-
-// The roster may have come without some that another member needs in order to leave a void one.
-absl::Status Rosters::add_signatures(const ledger::Signatures& signatures, Instant now) {
-  const auto is_known = [&](const auto& entry) { return context_.roster->is_signed_by(entry.first); };
-  if (std::ranges::all_of(signatures, is_known)) return absl::OkStatus();
-  const auto merged = std::make_shared<ledger::Roster>(*context_.roster);
-  merged->signatures.insert(signatures.begin(), signatures.end());
-  TALLYRUN_TRY(ledger::check_step(*merged));
-  put_in_force(merged, now);
-  return absl::OkStatus();
+  if (!context_.is_voter(context_.self)) return;
+  for (const MemberId peer : context_.peers) tell(peer, now);
 }
 
 // Step by step, so that a change that the next version took back is on record too.
-void Rosters::log_changes(const ledger::Roster& before) {
-  const ledger::Roster* const shared = ledger::common_ancestor(before, *context_.roster);
-  if (shared->version != before.version) {
-    outbox_.warn(kRosterChanged,
-                 fmt::format("the rosters after {} that this node followed are overruled", shared->version));
-  }
+void Rosters::log_changes(std::uint64_t since) {
   for (const ledger::Roster* step : context_.roster->chain()) {
-    if (step->version > shared->version) outbox_.warn(kRosterChanged, ledger::describe_step(*step));
+    if (step->version > since) outbox_.warn(kRosterChanged, ledger::describe_step(*step));
   }
 }
 
-absl::Status Rosters::report_conflict(Shared rival) {
-  const std::string text = fmt::format(
-      "two validly signed rosters part ways after version {}: this node keeps version {} ({:.16}), and the "
-      "other is version {} ({:.16}); the governors must settle it with `tallyrun roster overrule`",
-      ledger::common_ancestor(*rival, *context_.roster)->version, context_.roster->version,
-      ledger::to_hex(context_.roster->digest()), rival->version, ledger::to_hex(rival->digest()));
-  if (!rival_ || rival->version > rival_->version) {
-    rival_ = std::move(rival);
-    outbox_.alarm("roster_conflict", text);
-  }
-  return absl::AbortedError(text);
+void Rosters::apply(Shared roster, OnDone on_done, Instant now) {
+  if (const absl::Status status = adopt(roster, Source::kOperator, now); !status.ok()) return on_done(status);
+  applicants_.push_back({std::move(roster), std::move(on_done), now});
+  answer_applicants(now);
 }
 
-void Rosters::on_heard_of(std::uint64_t version, MemberId holder, Instant now) {
-  if (version > context_.roster->version) fetch(holder, now);
+std::optional<absl::Status> Rosters::verdict_for(const Applicant& applicant, Instant now) const {
+  const std::uint64_t version = applicant.roster->version;
+  if (absl::Status status = check_has_not_lost(*applicant.roster); !status.ok()) return status;
+  if (version <= stored_position_.version) return absl::OkStatus();
+  if (version <= position_.version) {
+    if (failed_writes_.size() < kStores.size()) return std::nullopt;
+    return absl::UnavailableError(
+        fmt::format("roster {} is in force and is passed on, but this node cannot store it ({}); apply it at "
+                    "another node too",
+                    version, std::string{failed_writes_.begin()->second.message()}));
+  }
+  std::vector<MemberId> silent = context_.other_voters;
+  const bool hears_quorum = std::erase_if(silent, [&](MemberId it) {
+                              return context_.carrier.is_live(it, now);
+                            }) >= context_.quorum_peers;
+  if (now - applicant.since < (hears_quorum ? kPatience : context_.periods.lease())) return std::nullopt;
+  return absl::UnavailableError(
+      fmt::format("the voters have not committed roster {} yet, and still may: that takes {} who have caught "
+                  "up{}. Apply it "
+                  "again to see. If too many are gone for good, see `tallyrun roster last-resort`",
+                  version, context_.roster->commit_quorum(),
+                  silent.empty() ? "" : ", and this node does not hear " + context_.names_of(silent)));
+}
+
+void Rosters::answer_applicants(Instant now) {
+  for (Applicant& applicant : std::exchange(applicants_, {})) {
+    const std::optional<absl::Status> verdict = verdict_for(applicant, now);
+    verdict ? applicant.on_done(*verdict) : applicants_.push_back(std::move(applicant));
+  }
+}
+
+RosterDigest Rosters::word() const {
+  const auto own = confirmations_.find(context_.self);
+  return {position_.version, digest_, position_.decisions, is_proven(),
+          own != confirmations_.end() ? std::optional{own->second} : std::nullopt};
+}
+
+void Rosters::tell(MemberId member, Instant now) {
+  if (now - holders_[member].told_at < context_.periods.heartbeat) return;
+  holders_[member].told_at = now;
+  outbox_.send(member, word());
+}
+
+void Rosters::on_heard_of(const ledger::LogPosition& position, MemberId holder, Instant now) {
+  if (position > position_) fetch(holder, now);
 }
 
 void Rosters::on_digest(MemberId holder, const RosterDigest& held, Instant now) {
-  if (held.version > context_.roster->version) return fetch(holder, now);
-  if (held.digest == digest_) return;
+  if (ledger::LogPosition{held.version, held.decisions} > position_) return fetch(holder, now);
+  if (held.digest == digest_) {
+    if (held.is_proven != is_proven()) return held.is_proven ? fetch(holder, now) : tell(holder, now);
+    if (held.confirmation && !is_proven()) on_confirmation(holder, *held.confirmation, now);
+    return;
+  }
   // One that takes this node for removed reads none of its notes.
-  if (held.version < context_.roster->version && !context_.carrier.is_live(holder, now))
-    outbox_.send(holder, RosterDigest{context_.roster->version, digest_});
+  if (held.version < position_.version && !context_.carrier.is_live(holder, now)) tell(holder, now);
   if (context_.roster->descends_from(held.digest)) return;
-  if (rival_ && (rival_->descends_from(held.digest) || rival_->digest() == held.digest)) return;
+  if (conflict_ && (conflict_->descends_from(held.digest) || conflict_->digest() == held.digest)) return;
   holders_[holder].diverges = true;
   fetch(holder, now);
 }
 
-void Rosters::on_former_member_heard(MemberId former, Instant now) {
-  Instant& told_at = former_told_at_.try_emplace(former, kLongAgo).first->second;
-  if (now - told_at < context_.periods.heartbeat) return;
-  told_at = now;
-  outbox_.send(former, RosterDigest{context_.roster->version, digest_});
+void Rosters::on_confirmation(MemberId voter, const ledger::Signature& signature, Instant now) {
+  if (!context_.is_voter(voter) || confirmations_.contains(voter) ||
+      !ledger::verify(context_.roster->keys_of(voter), confirmation_of(context_.network, digest_), signature))
+    return;
+  confirmations_[voter] = signature;
+  if (confirmations_.size() < endorsers_needed(*context_.roster, Phase::kConfirm)) return;
+  const auto proven = std::make_shared<ledger::Roster>(*context_.roster);
+  proven->commit = {.phase = Phase::kConfirm, .signatures = confirmations_};
+  put_in_force(proven, now);
 }
 
 void Rosters::fetch(MemberId holder, Instant now) {
-  auto& [asked_at, diverges] = holders_[holder];
-  if (now - asked_at <= context_.periods.lease()) return;
-  if (downloads_.fetch({Subject::Kind::kRoster}, holder, kFetchBytesMax, now,
-                       diverges ? 0 : context_.roster->version))
-    asked_at = now;
+  Holder& known = holders_[holder];
+  if (now - known.asked_at > context_.periods.lease() &&
+      downloads_.fetch({Subject::Kind::kRoster}, holder, kBytesMax, now,
+                       known.diverges ? 0 : position_.version))
+    known.asked_at = now;
 }
 
 void Rosters::on_fragment_request(MemberId peer, const FragmentRequest& request) {
-  const auto first = step_offsets_.upper_bound(request.since);
-  if (first == step_offsets_.end()) return;
-  downloads_.serve(peer, request, context_.roster->version, ByteView{chain_}.subspan(first->second));
+  const auto known = vote_offsets_.find(request.since);
+  downloads_.serve(peer, request, chain_.size(),
+                   ByteView{chain_}.subspan(known != vote_offsets_.end() ? known->second : 0));
 }
 
 void Rosters::on_fetched(MemberId holder, ByteView document, Instant now) {
-  const absl::StatusOr<Shared> roster = ledger::parse_offered_roster(document, context_.roster);
+  const Shared before = context_.roster;
+  const absl::StatusOr<Shared> roster = ledger::parse_offered_roster(document, before);
   if (absl::IsNotFound(roster.status()) && !holders_[holder].diverges) {
     holders_[holder] = {.diverges = true};
     return fetch(holder, now);
   }
-  const absl::Status status = roster.ok() ? adopt(*roster, now) : roster.status();
+  const absl::Status status = roster.ok() ? adopt(*roster, Source::kPeer, now) : roster.status();
+  // A last resort may have passed over a decision, and that would lie before these versions.
+  if (context_.roster == before && holders_[holder].asked_at != kLongAgo) holders_[holder].diverges = true;
   if (absl::IsUnimplemented(status))
     return outbox_.alarm("upgrade_needed", "this node cannot follow the governors' next roster: " +
                                                std::string{status.message()});
@@ -199,41 +259,45 @@ void Rosters::on_fetched(MemberId holder, ByteView document, Instant now) {
                fmt::format("{} sent a bad roster: {}", context_.name_of(holder), status.ToString()));
 }
 
-// A note has room only for the version. The digest goes to one peer at a time; but in a conflict to all, for
-// this node may be the only one on its side.
+// A note has room only for the version. The rest goes to one peer at a time, unless all need it.
 void Rosters::tick(Instant now) {
   store_chain();
+  answer_applicants(now);
   call_the_expelled(now);
   if (now < tell_at_) return;
-  tell_at_ = now + (rival_ ? context_.periods.lease() : context_.periods.background());
+  tell_at_ = now + (conflict_ ? context_.periods.lease() : context_.periods.background());
+  if (const ledger::SigningKey* key = context_.signing_key(); key != nullptr && !is_proven())
+    on_confirmation(context_.self, key->sign(confirmation_of(context_.network, digest_)), now);
   const std::optional<MemberId> drawn = context_.random_live_peer(random_, now);
   for (const MemberId peer : context_.peers) {
-    if (rival_ || peer == drawn) outbox_.send(peer, RosterDigest{context_.roster->version, digest_});
+    if (conflict_ || peer == drawn || (word().confirmation && context_.is_voter(peer)))
+      outbox_.send(peer, word());
   }
 }
 
-// One of them may follow a rival that has removed this node. Then neither would write to the other.
+// Those that a last resort has removed may have removed this node too. Then neither would write to the other.
 // Once its stream is trimmed it is an outsider, with which no keys are exchanged. A newcomer at its address
 // would take each call for a refusal of its own key.
 void Rosters::call_the_expelled(Instant now) {
   if (now < call_at_ || context_.roster->find(context_.self) == nullptr) return;
   call_at_ = now + context_.periods.lease();
+  if (std::ranges::none_of(context_.roster->chain(), &ledger::Roster::is_last_resort)) return;
   for (const ledger::Member& former : context_.roster->former_members) {
     const bool has_made_way =
         std::ranges::count(context_.roster->members, former.address, &ledger::Member::address) > 0;
-    if (!former.end || (!former.end->trimmed && !has_made_way))
-      outbox_.send(former.id, RosterDigest{context_.roster->version, digest_});
+    if (!former.end || (!former.end->trimmed && !has_made_way)) tell(former.id, now);
   }
 }
 
 void Rosters::encode_chain() {
+  position_ = position_of(*context_.roster);
   digest_ = context_.roster->digest();
+  confirmations_.clear();
   chain_.clear();
-  step_offsets_.clear();
-  last_writes_.clear();
+  failed_writes_.clear();
   for (const ledger::Roster* step : context_.roster->chain()) {
-    step_offsets_[step->version] = chain_.size();
     Writer{chain_}.bytes(ledger::encode_step(*step));
+    vote_offsets_[step->version] = chain_.size() - ledger::encode_votes(*step).size();
   }
 }
 
@@ -243,29 +307,18 @@ void Rosters::store_chain() {
   for (const store::Store store : std::exchange(unstored_, {})) {
     context_.run(
         store == store::Store::kOrigin ? Executor::kOriginLog : Executor::kReplicas,
-        [&archive = context_.archive, chain = chain_, store] { return archive.put(kRecord, chain, store); },
-        [this, store, digest = digest_](const absl::Status& status, Instant) {
+        [&archive = context_.archive, chain = chain_, store] {
+          const absl::Status status = archive.put(kRecord, chain, store);
+          if (status.ok() && store == store::Store::kOrigin)
+            archive.reserve(kRecord, chain.size() + kSpareBytes, store).IgnoreError();
+          return status;
+        },
+        [this, store, position = position_](const absl::Status& status, Instant now) {
           if (absl::IsResourceExhausted(status)) unstored_.insert(store);
-          if (digest == digest_) last_writes_[store] = status;
-          answer_the_waiting();
+          if (status.ok()) stored_position_ = std::max(stored_position_, position);
+          if (!status.ok() && position == position_) failed_writes_[store] = status;
+          answer_applicants(now);
         });
-  }
-}
-
-void Rosters::await_storing(OnDone on_done) {
-  awaiting_.push_back(std::move(on_done));
-  answer_the_waiting();
-}
-
-void Rosters::answer_the_waiting() {
-  const bool is_stored = std::ranges::any_of(last_writes_, [](const auto& it) { return it.second.ok(); });
-  if (!is_stored && last_writes_.size() < kStores.size()) return;
-  for (OnDone& on_done : std::exchange(awaiting_, {})) {
-    on_done(is_stored ? absl::OkStatus()
-                      : absl::UnavailableError(fmt::format(
-                            "roster {} is in force and is passed on, but this node cannot store it ({}); "
-                            "apply it at another node too",
-                            context_.roster->version, std::string{last_writes_.begin()->second.message()})));
   }
 }
 

@@ -1,14 +1,15 @@
+// Keeps the roster log: takes the entries that prove themselves, stores them and hands them on. A roster that
+// the governors have signed and the voters have not committed is only a proposal.
 #pragma once
 
 #include <set>
 
 #include "custody/interface/outcome.h"
 #include "custody/talking/downloads.h"
+#include "ledger/roster_log.h"
 
 namespace tallyrun::custody {
 
-// Keeps the chain of rosters: fetches newer versions, checks every step, stores them and hands them on.
-// It also notices a chain that contradicts this one.
 class Rosters {
  public:
   using Shared = std::shared_ptr<const ledger::Roster>;
@@ -17,11 +18,13 @@ class Rosters {
 
   // The record that holds the chain, in both stores.
   static constexpr std::string_view kRecord = "roster";
+  // Of what it fetches.
+  static constexpr std::size_t kBytesMax = 4 << 20;
 
   // A stored chain of another format would be passed over, and then overwritten.
   static absl::Status check_format(const store::Archive& archive);
   // The roster that a node with this file and these stored records follows. The file says which network it
-  // is; after that, a stored chain gives way only to one that continues or overrules it.
+  // is, and may add what it proves.
   static Shared in_force(const Shared& configured, std::span<const Bytes> records);
   static Shared in_force(const Shared& configured, const store::Archive& archive);
 
@@ -32,23 +35,27 @@ class Rosters {
         downloads_{downloads},
         on_change_{std::move(on_change)} {}
 
-  // At the start: logs what the file changes, or that it conflicts with the stored chain.
-  void begin(const Shared& configured);
-  // Offering the present roster again is no error. FAILED_PRECONDITION: it is outdated. ABORTED: a conflict.
-  absl::Status adopt(Shared roster, Instant now);
-  // Until either store has the roster in force. UNAVAILABLE: neither takes it.
-  void await_storing(OnDone on_done);
-  // A validly signed roster that contradicts the one in force, until one of them is overruled. Else null.
-  const Shared& rival() const { return rival_; }
-  // The highest that it has seen, on either side of a conflict.
-  std::uint64_t version_seen() const {
-    return std::max(context_.roster->version, rival_ ? rival_->version : 0);
-  }
+  // At the start: logs what the file has changed, and proposes the rest of it.
+  void begin(const Shared& configured, Instant now);
+  // Puts in force what that chain proves, and proposes the rest. Offering the present roster again is no
+  // error. FAILED_PRECONDITION: it is outdated. ABORTED: another has taken its place.
+  absl::Status adopt(const Shared& roster, ledger::Source source, Instant now);
+  // The same for an operator, who waits until it is in force and either store has it. UNAVAILABLE: not yet.
+  void apply(Shared roster, OnDone on_done, Instant now);
+  // It continues the one in force.
+  void put_in_force(Shared roster, Instant now);
 
-  void on_heard_of(std::uint64_t version, MemberId holder, Instant now);
+  const ledger::LogPosition& position() const { return position_; }
+  const ledger::LogPosition& stored_position() const { return stored_position_; }
+  // The successor that this node has been given. Null if there is none.
+  const ledger::Roster* proposal() const;
+  // Some node follows a roster that contradicts this one's. That takes a last resort, or too many liars.
+  bool has_conflict() const { return conflict_ != nullptr; }
+
+  void on_heard_of(const ledger::LogPosition& position, MemberId holder, Instant now);
   void on_digest(MemberId holder, const RosterDigest& held, Instant now);
-  // It gets no more notes, so it would not hear of the roster that removes it, or closes its stream.
-  void on_former_member_heard(MemberId former, Instant now);
+  // For one that may not hear of the last entry otherwise, such as a former member.
+  void tell(MemberId member, Instant now);
   void on_fragment_request(MemberId peer, const FragmentRequest& request);
   void on_fetched(MemberId holder, ByteView document, Instant now);
   void tick(Instant now);
@@ -58,35 +65,46 @@ class Rosters {
     // So that a member who boasts of a roster that it lacks does not keep a real one out.
     Instant asked_at = kLongAgo;
     bool diverges = false;  // its chain is not a continuation of ours, so all of it is needed
+    Instant told_at = kLongAgo;
+  };
+  struct Applicant {
+    Shared roster;
+    OnDone on_done;
+    Instant since;
   };
 
+  bool is_proven() const { return context_.roster->commit || !context_.roster->parent.roster; }
+  RosterDigest word() const;
   void fetch(MemberId holder, Instant now);
-  void put_in_force(Shared roster, Instant now);
-  absl::Status add_signatures(const ledger::Signatures& signatures, Instant now);
-  void log_changes(const ledger::Roster& before);
-  absl::Status report_conflict(Shared rival);
+  void log_changes(std::uint64_t since);
+  absl::Status check_has_not_lost(const ledger::Roster& roster) const;
+  void report_conflict(const Shared& other);
+  void on_confirmation(MemberId voter, const ledger::Signature& signature, Instant now);
   void call_the_expelled(Instant now);
   void encode_chain();
   void store_chain();
-  void answer_the_waiting();
+  std::optional<absl::Status> verdict_for(const Applicant& applicant, Instant now) const;
+  void answer_applicants(Instant now);
 
   const Context& context_;
   Outbox& outbox_;
   Random& random_;
   Downloads& downloads_;
   OnChange on_change_;
-  Shared rival_;
+  Shared proposed_, conflict_;
   std::map<MemberId, Holder> holders_;
-  std::map<MemberId, Instant> former_told_at_;
   Instant tell_at_ = kLongAgo, call_at_ = kLongAgo;
-  std::vector<OnDone> awaiting_;
+  std::vector<Applicant> applicants_;
+  ledger::LogPosition stored_position_;
 
   // Of the roster in force.
+  ledger::LogPosition position_;
   ledger::Digest digest_{};
+  std::map<MemberId, ledger::Signature> confirmations_;
   Bytes chain_;
-  std::map<std::uint64_t, std::size_t> step_offsets_;  // by version
+  std::map<std::uint64_t, std::size_t> vote_offsets_;  // by version: where its step ends, and its votes begin
   std::set<store::Store> unstored_;
-  std::map<store::Store, absl::Status> last_writes_;
+  std::map<store::Store, absl::Status> failed_writes_;
 };
 
 }  // namespace tallyrun::custody

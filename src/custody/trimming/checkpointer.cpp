@@ -50,7 +50,7 @@ void Checkpointer::add_waypoint(std::vector<ledger::Checkpoint>& waypoints, Inst
   constexpr std::size_t kWaypointsMax = 32;
   const ledger::Tip& last =
       (waypoints.empty() ? floors_.known(context_.self).checkpoint : waypoints.back()).tip;
-  if (saver_.saved().height <= last.height) return;
+  if (saver_.saved().next_sequence <= last.next_sequence) return;
   const Duration period = context_.periods.checkpoint(
       context_.roster->retention, context_.roster->members.size(), saver_.saved().offset - last.offset);
   // Every member fetches each floor, so origins that began together should not propose together.
@@ -133,7 +133,10 @@ void Checkpointer::propose_by_walk(ledger::Sequence goal, Instant now) {
           [this, goal, recoveries = recoveries_](absl::StatusOr<ledger::Checkpoint> reached, Instant at) {
             const bool counts = reached.ok() && recoveries == recoveries_;
             walk_at_ = counts ? at : at + patience();
-            walked_to_ = counts && reached->tip.height <= floors_.height(context_.self) ? goal : 0;
+            walked_to_ = counts && (reached->tip.height <= floors_.height(context_.self) ||
+                                    !reached->is_sound(context_.network))
+                             ? goal
+                             : 0;
             if (counts && walked_to_ == 0) propose(*std::move(reached), at);
           });
 }

@@ -8,41 +8,46 @@ namespace {
 constexpr std::size_t kNameBytesMax = 64;
 constexpr std::size_t kCallsWaitingMax = 4096;
 
-ConsumerTag tag_of(std::string_view name) {
-  constexpr int kBitsDropped = 32 - 28;
+using quorum::alias_of;
+using quorum::kUnknownConsumers;
+
+std::string alias_of(const std::string& name) {
+  if (name.starts_with('~')) return name;
   const ledger::Digest hash = ledger::sha256(as_bytes(name));
-  return std::max(Reader{hash}.fixed<ConsumerTag>() >> kBitsDropped, kAnyConsumer + 1);
+  return alias_of(std::max(Reader{hash}.fixed<std::uint32_t>() >> 4, 1U));
+}
+
+// Gives up the longest names first, and then lists of streams: after a loss such a consumer holds all.
+void shorten(std::vector<quorum::AttestedConsumer>& consumers) {
+  using Attested = quorum::AttestedConsumer;
+  while (bytes_of(consumers) > quorum::Attestation::kConsumerBytesMax) {
+    std::string& name =
+        std::ranges::max_element(consumers, {}, [](const Attested& it) { return it.name.size(); })->name;
+    auto& streams = std::ranges::max_element(consumers, {}, [](const Attested& it) {
+                      return it.streams.size();
+                    })->streams;
+    if (std::string alias = alias_of(name); alias.size() < name.size()) {
+      name = std::move(alias);
+    } else if (!streams.empty()) {
+      streams.clear();
+    } else {
+      consumers = {
+          {std::string{kUnknownConsumers}}};  // an old disk has brought back dozens that were removed
+    }
+  }
 }
 
 bool is_in_scope(const NamedCursor& consumer, MemberId origin) {
   return consumer.scope != Scope::kNamedStreams || consumer.cursor.positions.contains(origin);
 }
 
-// A consumer of some streams may have had more of them than it has shown since, or all. The stand-in holds
-// those, and the streams of newcomers.
-bool may_have_had_more(const NamedCursor& consumer) {
-  return !std::ranges::all_of(consumer.in_doubt, std::bind_front(is_in_scope, std::cref(consumer)));
-}
-
-bool needs_stand_in(const ConsumerMemory& memory) {
-  return !memory.lost.empty() ||
-         std::ranges::any_of(memory.named, [](const auto& entry) { return may_have_had_more(entry.second); });
-}
-
 std::optional<ledger::Sequence> hold_of(const NamedCursor& consumer, MemberId origin) {
   if (consumer.in_doubt.contains(origin)) return ledger::kFirstSequence;
-  if (!is_in_scope(consumer, origin) && !may_have_had_more(consumer)) return std::nullopt;
+  if (!is_in_scope(consumer, origin)) return std::nullopt;
   return consumer.cursor.of(origin).next;
 }
 
-void dismiss_stand_in(ConsumerMemory& memory) {
-  memory.lost.clear();
-  for (auto& entry : memory.named)
-    std::erase_if(entry.second.in_doubt, [&](MemberId origin) { return !is_in_scope(entry.second, origin); });
-}
-
 ledger::Sequence passed_in(const ConsumerMemory& memory, MemberId origin) {
-  if (!memory.lost.empty()) return 0;
   ledger::Sequence passed = UINT64_MAX;
   for (const auto& [name, consumer] : memory.named)
     passed = std::min(passed, hold_of(consumer, origin).value_or(passed));
@@ -55,10 +60,26 @@ absl::Status not_found(const std::string& name) {
 
 }  // namespace
 
-bool Consumers::is_lost(const std::string& name) const {
-  const ConsumerMemory& memory = memory_.latest();
-  return !memory.named.contains(name) &&
-         (memory.lost.contains(tag_of(name)) || memory.lost.contains(kAnyConsumer));
+Consumers::Consumers(const Context& context, Outbox& outbox, Kept<&Memory::consumers> memory,
+                     const Feed& feed, const Releases& releases, ChainOf chain_of)
+    : context_{context},
+      outbox_{outbox},
+      memory_{memory},
+      feed_{feed},
+      releases_{releases},
+      chain_of_{std::move(chain_of)} {
+  for (const std::uint32_t tag : std::exchange(memory_.change(kNever).lost, {}))
+    memory_.change(kLongAgo).named[alias_of(tag)].in_doubt = all_streams();
+}
+
+std::string Consumers::key_of(const std::string& name) const {
+  const auto& named = memory_.latest().named;
+  return !named.contains(name) && named.contains(alias_of(name)) ? alias_of(name) : name;
+}
+
+bool Consumers::may_be_forgotten(const std::string& name) const {
+  const auto& named = memory_.latest().named;
+  return !named.contains(key_of(name)) && named.contains(std::string{kUnknownConsumers});
 }
 
 std::set<MemberId> Consumers::all_streams() const {
@@ -68,19 +89,18 @@ std::set<MemberId> Consumers::all_streams() const {
 }
 
 absl::Status Consumers::check(const std::string& name, const ledger::Cursor& cursor) const {
-  if (name.empty() || name.size() > kNameBytesMax || name == kLostConsumers) {
+  if (name.empty() || name.size() > kNameBytesMax || name == kUnknownConsumers) {
     return absl::InvalidArgumentError(fmt::format("a consumer's name has 1 to {} characters", kNameBytesMax));
   }
   if (!cursor.positions.empty() && index_of(cursor.positions.rbegin()->first) >= context_.id_limit) {
-    // Until a majority has heard its start, a node may have lost a newer roster with its disk.
-    return {confirmed_ == 0 ? absl::StatusCode::kUnavailable : absl::StatusCode::kInvalidArgument,
+    // Until it has started, a node may have lost a newer roster with its disk.
+    return {!has_started_ ? absl::StatusCode::kUnavailable : absl::StatusCode::kInvalidArgument,
             "the cursor names a member that is not in the roster"};
   }
-  const ConsumerMemory& memory = memory_.latest();
-  const std::size_t count = memory.named.size() + memory.lost.size() - memory.lost.count(kAnyConsumer);
-  if (count >= kConsumersMax && !memory.named.contains(name) && !memory.lost.contains(tag_of(name))) {
+  if (const auto& named = memory_.latest().named;
+      named.size() >= kCountMax && !named.contains(key_of(name))) {
     return absl::ResourceExhaustedError(
-        fmt::format("a node keeps at most {} consumers; an operator can remove one", kConsumersMax));
+        fmt::format("a node keeps at most {} consumers; an operator can remove one", kCountMax));
   }
   return absl::OkStatus();
 }
@@ -107,19 +127,28 @@ absl::Status Consumers::check_hold(const std::string& name, const ledger::Cursor
   return absl::OkStatus();
 }
 
-// All batches before this one are known to be saved. A copy may never reach a floor, or a closed stream's
-// end.
-ledger::Sequence Consumers::known_end(MemberId origin) const {
+// All batches before this one will stand. A copy may never reach a floor, or a closed stream's end.
+ledger::Sequence Consumers::commit_point(MemberId origin) const {
   const ledger::StreamEnd* closed = context_.end_of(origin);
-  return std::max({context_.archive.extent(origin).end.next_sequence, releases_.floor_at(origin),
+  return std::max({feed_.stream(origin).committed, context_.archive.extent(origin).begin.next_sequence,
+                   releases_.floor_at(origin),
                    closed != nullptr ? closed->tip.next_sequence : ledger::kFirstSequence});
 }
 
-absl::Status Consumers::check_move(const NamedCursor& consumer, MemberId origin, ledger::Sequence next,
-                                   Rewind rewind) const {
+bool Consumers::awaits_votes(const ledger::Cursor& cursor) const {
+  return std::ranges::any_of(cursor.positions, [this](const auto& entry) {
+    const auto& [origin, position] = entry;
+    return commit_point(origin) < position.next &&
+           position.next <= context_.archive.extent(origin).end.next_sequence;
+  });
+}
+
+absl::Status Consumers::check_move(const NamedCursor& consumer, MemberId origin,
+                                   const ledger::Position& position, Rewind rewind) const {
+  const ledger::Sequence next = position.next;
   const ledger::Sequence stands_at =
       consumer.in_doubt.contains(origin) ? ledger::kFirstSequence : consumer.cursor.of(origin).next;
-  const ledger::Sequence end = known_end(origin);
+  const ledger::Sequence end = commit_point(origin);
   const auto refuse = [&](absl::StatusCode code, const std::string& why) {
     return absl::Status{code, fmt::format("position {} in the stream of {} is not stored: {}", next,
                                           context_.name_of(origin), why)};
@@ -128,42 +157,47 @@ absl::Status Consumers::check_move(const NamedCursor& consumer, MemberId origin,
     return refuse(absl::StatusCode::kFailedPrecondition,
                   fmt::format("the consumer is at {} already; to go back, commit with `rewind`", stands_at));
   }
+  if (next > ledger::kFirstSequence && next <= feed_.stream(origin).committed) {
+    const quorum::Link* block = chain_of_(origin).find_batch(next - 1);
+    if (block != nullptr && !position.may_be_after(block->tip.hash))
+      return refuse(absl::StatusCode::kFailedPrecondition, "it comes from another history");
+  }
   if (next <= std::max(stands_at, end)) return absl::OkStatus();
-  if (origin == context_.self && confirmed_ != 0)
-    return refuse(absl::StatusCode::kFailedPrecondition, fmt::format("batch {} has not been saved", end));
-  return refuse(absl::StatusCode::kUnavailable, fmt::format("this node does not have batch {} yet", end));
+  const ledger::Sequence held = std::max(end, context_.archive.extent(origin).end.next_sequence);
+  if (next <= held)
+    return refuse(absl::StatusCode::kUnavailable, fmt::format("batch {} is not committed yet", end));
+  if (origin == context_.self && has_started_)
+    return refuse(absl::StatusCode::kFailedPrecondition, fmt::format("batch {} has not been saved", held));
+  return refuse(absl::StatusCode::kUnavailable, fmt::format("this node does not have batch {} yet", held));
 }
 
 NamedCursor& Consumers::find_or_create(const std::string& name, Scope scope, Instant now) {
-  const bool is_new = !memory_.latest().named.contains(name), was_lost = is_lost(name);
+  const std::string key = key_of(name);
+  const bool is_new = !memory_.latest().named.contains(key), is_doubted = may_be_forgotten(name);
   hurry_ |= is_new;
-  ConsumerMemory& memory = memory_.change(is_new ? now : now + context_.periods.background());
-  NamedCursor& consumer = memory.named.try_emplace(name, NamedCursor{.scope = scope}).first->second;
-  if (was_lost) {
-    consumer.in_doubt = all_streams();
-    memory.lost.erase(tag_of(name));
-    if (scope == Scope::kAllStreams) consumer.scope = Scope::kForgotten;  // a commit says nothing of it
-  }
-  Recent& recent = recent_.try_emplace(name, Recent{.is_new = is_new && !was_lost}).first->second;
-  recent.counter = next_counter();
+  auto& named = memory_.change(is_new ? now : now + context_.periods.background()).named;
+  if (key != name) named[name] = std::move(named.extract(key).mapped());
+  NamedCursor& consumer = named.try_emplace(name, NamedCursor{.scope = scope}).first->second;
+  if (is_doubted) consumer.in_doubt = all_streams();
+  Recent& recent = recent_.try_emplace(name, Recent{.is_new = is_new}).first->second;
+  recent.last_change = ++last_change_;
   return consumer;
 }
 
 // A stream that has stopped at this node must not keep the consumer from releasing the others.
 absl::Status Consumers::move(const std::string& name, NamedCursor& consumer, const ledger::Cursor& cursor,
                              Rewind rewind) {
-  const bool may_have_had_all = consumer.scope == Scope::kForgotten || may_have_had_more(consumer);
   absl::Status objection;
   for (const auto& [origin, position] : cursor.positions) {
     ledger::Position& kept = consumer.cursor.positions[origin];  // so it holds that stream in any case
-    const absl::Status verdict = check_move(consumer, origin, position.next, rewind);
+    const absl::Status verdict = check_move(consumer, origin, position, rewind);
     objection.Update(verdict);
+    recent_.at(name).named.positions[origin] = position;
     if (!verdict.ok()) continue;
     kept = position;
     consumer.in_doubt.erase(origin);
     recent_.at(name).committed.insert(origin);
   }
-  if (may_have_had_all && consumer.in_doubt.empty()) consumer.scope = Scope::kAllStreams;
   return objection;
 }
 
@@ -187,15 +221,18 @@ void Consumers::commit(const std::string& name, const ledger::Cursor& cursor, Sc
   if (const absl::Status status = check(name, cursor); !status.ok()) return on_done(status);
   const absl::Status objection = move(name, find_or_create(name, scope, now), cursor, rewind);
   auto on_confirmed = [=, this, on_done = std::move(on_done)](absl::Status status) mutable {
-    // Usually the batches that were missing have come meanwhile.
-    const auto is_reached = [this](const auto& entry) { return entry.second.next <= known_end(entry.first); };
+    // Usually the batches that were missing have committed meanwhile.
+    const auto is_reached = [this](const auto& entry) {
+      return entry.second.next <= commit_point(entry.first);
+    };
     if (status.ok() && absl::IsUnavailable(objection) && recent_.contains(name) &&
         std::ranges::all_of(cursor.positions, is_reached))
       return commit(name, cursor, scope, rewind, std::move(on_done), now);
     status.Update(objection);
     on_done(status.ok() ? check_hold(name, cursor) : status);
   };
-  await(next_counter(), /*holds=*/true, std::move(on_confirmed), now);
+  await(last_change_, /*holds=*/true, std::move(on_confirmed), now,
+        absl::IsUnavailable(objection) ? cursor : ledger::Cursor{});
 }
 
 absl::Status Consumers::act_as(const Caller& caller, const std::string& name,
@@ -206,21 +243,23 @@ absl::Status Consumers::act_as(const Caller& caller, const std::string& name,
     return absl::PermissionDeniedError(fmt::format(R"(the consumer '{}' belongs to "{}")", name, owner));
   // An operator who puts a lost consumer back must not lock its ledger out.
   const bool takes_it = owner.empty() && !caller.name.empty() &&
-                        (!caller.is_operator || !(named.contains(name) || is_lost(name)));
+                        (!caller.is_operator || !(named.contains(key_of(name)) || may_be_forgotten(name)));
   act();
   if (takes_it && named.contains(name)) memory_.change(now).named.at(name).owner = caller.name;
   return absl::OkStatus();
 }
 
 void Consumers::remove(const std::string& name, OnDone on_done, Instant now) {
-  const ConsumerMemory& memory = memory_.latest();
-  if (name == kLostConsumers && needs_stand_in(memory)) {
-    dismiss_stand_in(memory_.change(now));
-  } else if (memory.named.contains(name)) {
-    memory_.change(now).named.erase(name);
-    recent_.erase(name);
-  } else if (memory.lost.contains(tag_of(name))) {
-    memory_.change(now).lost.erase(tag_of(name));
+  if (!are_known_) {
+    auto again = [=, this, on_done = std::move(on_done)](const absl::Status& status) mutable {
+      status.ok() ? remove(name, std::move(on_done), now) : on_done(status);
+    };
+    hurry_ = true;
+    return await(last_change_, /*holds=*/false, std::move(again), now);
+  }
+  if (const std::string key = key_of(name); memory_.latest().named.contains(key)) {
+    memory_.change(now).named.erase(key);
+    recent_.erase(key);
   } else if (last_removal_ <= confirmed_) {
     return on_done(not_found(name));
   } else {
@@ -231,15 +270,22 @@ void Consumers::remove(const std::string& name, OnDone on_done, Instant now) {
     return await(last_removal_, /*holds=*/false, std::move(on_confirmed), now);
   }
   hurry_ = true;
-  last_removal_ = next_counter();
+  last_removal_ = ++last_change_;
   await(last_removal_, /*holds=*/false, std::move(on_done), now);
 }
 
 void Consumers::resume(const std::string& name, const Interest& interest, OnResumed on_resumed, Instant now) {
-  const bool was_lost = is_lost(name);
-  if (!was_lost && !memory_.latest().named.contains(name)) return on_resumed(not_found(name));
-  const NamedCursor kept =
-      was_lost ? NamedCursor{.in_doubt = all_streams()} : memory_.latest().named.at(name);
+  if (!are_known_) {
+    auto again = [=, this](const absl::Status& status) {
+      status.ok() ? resume(name, interest, on_resumed, now) : on_resumed(status);
+    };
+    hurry_ = true;
+    return await(last_change_, /*holds=*/false, std::move(again), now);
+  }
+  const auto found =
+      memory_.latest().named.find(may_be_forgotten(name) ? std::string{kUnknownConsumers} : key_of(name));
+  if (found == memory_.latest().named.end()) return on_resumed(not_found(name));
+  const NamedCursor& kept = found->second;
 
   ledger::Cursor cursor = interest.cursor, restored;
   std::vector<MemberId> unknown;
@@ -252,102 +298,132 @@ void Consumers::resume(const std::string& name, const Interest& interest, OnResu
   }
   if (!unknown.empty()) {
     return on_resumed(absl::FailedPreconditionError(
-        fmt::format("this node's disk was lost or rewound, or may have been, so it cannot tell how far '{}' "
+        fmt::format("this node's disk was lost or rewound, so it cannot tell how far '{}' "
                     "has read the streams of {}; "
                     "commit or bring a position for each, or have an operator remove '{}'",
-                    name, context_.names_of(unknown),
-                    was_lost && !memory_.latest().lost.contains(tag_of(name)) ? kLostConsumers : name)));
+                    name, context_.names_of(unknown), found->first)));
   }
   if (!restored.positions.empty()) {
     const absl::Status status = enrol(name, restored, interest.scope(), now);
     if (!status.ok()) return on_resumed(status);
   }
 
-  if (memory_.latest().named.at(name).scope == Scope::kForgotten)
-    memory_.change(now).named.at(name).scope = interest.scope();
-
   // What is not confirmed yet, a crash could take back.
-  const std::uint64_t counter = recent_.contains(name) ? recent_.at(name).counter : 1;
-  if (counter <= confirmed_) return on_resumed(std::move(cursor));
+  const Serial serial = recent_.contains(name) ? recent_.at(name).last_change : 1;
+  if (serial <= confirmed_) return on_resumed(std::move(cursor));
   hurry_ = true;
-  auto on_confirmed = [cursor, on_resumed = std::move(on_resumed)](const absl::Status& status) {
-    status.ok() ? on_resumed(cursor) : on_resumed(status);
+  auto on_confirmed = [=, this, loss = last_loss_](const absl::Status& status) {
+    if (!status.ok()) return on_resumed(status);
+    loss == last_loss_ ? on_resumed(cursor)
+                       : on_resumed(absl::UnavailableError("the node's disk has turned out old"));
   };
-  await(counter, /*holds=*/false, std::move(on_confirmed), now);
+  await(serial, /*holds=*/false, std::move(on_confirmed), now);
 }
 
-void Consumers::await(std::uint64_t counter, bool holds, OnDone on_done, Instant now) {
+void Consumers::await(Serial serial, bool holds, OnDone on_done, Instant now, ledger::Cursor refused) {
   if (unconfirmed_.size() >= kCallsWaitingMax) return on_done(absl::UnavailableError("too many calls wait"));
-  unconfirmed_.push_back({counter, holds, now + context_.periods.lease(), std::move(on_done)});
+  unconfirmed_.push_back(
+      {serial, holds, now + context_.periods.lease(), std::move(on_done), std::move(refused)});
 }
 
-void Consumers::confirm(std::uint64_t counter, Instant now) {
-  confirmed_ = counter;
+void Consumers::poll(bool has_started, Instant now) {
+  has_started_ = has_started;
   for (; !unconfirmed_.empty(); unconfirmed_.pop_front()) {
     Change& change = unconfirmed_.front();
-    const bool waits = change.counter > counter || (change.holds && !releases_.can_hold());
+    const bool waits =
+        change.serial > confirmed_ || (change.holds && !releases_.can_hold()) || awaits_votes(change.refused);
     if (waits && now < change.deadline) return;
     change.on_done(
-        change.counter <= counter
+        change.serial <= confirmed_
             ? absl::OkStatus()
-            : absl::UnavailableError("the change has not reached this node's disk and a majority yet"));
+            : absl::UnavailableError(
+                  "this node's disk and a quorum of the voters have not confirmed its consumers yet"));
   }
 }
 
 std::vector<Consumer> Consumers::list() const {
   std::vector<Consumer> consumers;
-  if (needs_stand_in(memory_.stored())) consumers.push_back({std::string{kLostConsumers}, {}, true});
-  for (const auto& [name, consumer] : memory_.stored().named) {
-    const bool rewound =
-        std::ranges::any_of(consumer.in_doubt, std::bind_front(is_in_scope, std::cref(consumer)));
-    consumers.push_back({name, consumer.cursor, rewound, consumer.scope == Scope::kNamedStreams});
-  }
+  for (const auto& [name, consumer] : memory_.stored().named)
+    consumers.push_back(
+        {name, consumer.cursor, !consumer.in_doubt.empty(), consumer.scope == Scope::kNamedStreams});
   return consumers;
 }
 
-void Consumers::on_start_repeated() {
+// If the node has to start again, even what it has done in this run may be out of date.
+void Consumers::set_known(bool are_known, bool is_disk_intact) {
+  is_disk_intact_ = is_disk_intact;
+  if (!std::exchange(are_known_, are_known) || are_known) return;
   recent_.clear();
-  last_removal_ = 0;
-  is_recollected_ = false;
+  confirmed_ = last_removal_ = 0;
   for (Change& change : std::exchange(unconfirmed_, {}))
     change.on_done(absl::UnavailableError("the node no longer knows whether its disk is current"));
 }
 
-void Consumers::on_recovered(const std::set<ConsumerTag>& remembered, Instant now) {
-  ConsumerMemory& memory = memory_.change(now);
-  const bool is_whole = !remembered.contains(kAnyConsumer);
-  memory.lost = remembered;
-  for (auto& [name, consumer] : memory.named) {
-    memory.lost.erase(tag_of(name));
-    const Recent& recent = recent_[name];
-    if (recent.is_new && is_whole && !remembered.contains(tag_of(name))) continue;
-    consumer.in_doubt = all_streams();
-    for (const MemberId origin : recent.committed) consumer.in_doubt.erase(origin);
-    // It names every stream, so no stand-in would hold those of newcomers.
-    if (consumer.scope == Scope::kNamedStreams && !may_have_had_more(consumer))
-      consumer.scope = Scope::kAllStreams;
+void Consumers::on_gone_back(const std::vector<quorum::AttestedConsumer>& attested, Instant now) {
+  auto& named = memory_.change(now).named;
+  last_loss_ = ++last_change_;
+  hurry_ = true;
+  for (const quorum::AttestedConsumer& lost : attested) {
+    const auto same =
+        std::ranges::find(named, alias_of(lost.name), [](const auto& it) { return alias_of(it.first); });
+    const std::string name = same != named.end() ? same->first : lost.name;
+    // A client that came before the node knew better has not created it.
+    const bool was_absent =
+        same == named.end() || (recent_.contains(name) && std::exchange(recent_.at(name).is_new, false));
+    NamedCursor& consumer = named[name];
+    if (was_absent || lost.streams.empty())
+      consumer.scope = lost.streams.empty() ? Scope::kAllStreams : Scope::kNamedStreams;
+    for (const MemberId origin : lost.streams) consumer.cursor.positions.try_emplace(origin);
   }
-  if (memory.lost.empty()) return;
-  outbox_.warn(
-      "consumers",
-      is_whole ? fmt::format("{} named consumers were lost with the disk; no member trims until they are "
-                             "back, or the consumer '{}' is removed",
-                             memory.lost.size(), kLostConsumers)
-               : fmt::format(
-                     "too few members can say whether this disk lacks named consumers or their commits; no "
-                     "member trims, and no unknown name resumes, until the consumer '{}' is removed",
-                     kLostConsumers));
+  std::vector<std::string_view> doubted;
+  for (auto& [name, consumer] : named) {
+    const Recent recent = recent_.contains(name) ? recent_.at(name) : Recent{};
+    for (const MemberId origin : all_streams()) {
+      if (!recent.is_new && is_in_scope(consumer, origin) && !recent.committed.contains(origin))
+        consumer.in_doubt.insert(origin);
+    }
+    if (!consumer.in_doubt.empty()) doubted.push_back(name);
+  }
+  if (doubted.empty()) return;
+  outbox_.warn("consumers", fmt::format("this disk lacks the last positions of the consumers {}; their "
+                                        "streams are kept until each has committed again, or is removed",
+                                        fmt::join(doubted, ", ")));
 }
 
-std::vector<ConsumerTag> Consumers::tags() const {
-  std::vector<ConsumerTag> tags{memory_.stored().lost.begin(), memory_.stored().lost.end()};
-  for (const auto& [name, consumer] : memory_.stored().named) tags.push_back(tag_of(name));
-  // An old disk may have brought back some that were removed.
-  return tags.size() <= kConsumersMax ? tags : std::vector{kAnyConsumer};
+std::vector<quorum::AttestedConsumer> Consumers::to_attest() const {
+  std::vector<quorum::AttestedConsumer> consumers;
+  for (const auto& [name, consumer] : memory_.latest().named) {
+    consumers.push_back({name});
+    if (consumer.scope != Scope::kNamedStreams) continue;
+    for (const auto& [origin, position] : consumer.cursor.positions)
+      consumers.back().streams.push_back(origin);
+  }
+  shorten(consumers);
+  return consumers;
+}
+
+ledger::Mark Consumers::mark() const {
+  ledger::Hasher hasher;
+  for (const auto& [name, consumer] : memory_.latest().named)
+    hasher.bytes(as_bytes(name)).bytes(encode(consumer.cursor));
+  return ledger::mark_of(hasher.finish());
+}
+
+bool Consumers::are_beyond(MemberId origin, ledger::Sequence next) const {
+  const auto is_beyond = [&](const auto& entry) {
+    const auto& [name, consumer] = entry;
+    return hold_of(consumer, origin).value_or(next) >= next ||
+           (consumer.in_doubt.contains(origin) && recent_.contains(name) &&
+            recent_.at(name).named.of(origin).next >= next);
+  };
+  return passed(origin) > 0 && std::ranges::all_of(memory_.stored().named, is_beyond) &&
+         std::ranges::all_of(memory_.latest().named, is_beyond);
 }
 
 ledger::Sequence Consumers::passed(MemberId origin) const {
-  return std::min(passed_in(memory_.stored(), origin), passed_in(memory_.latest(), origin));
+  return are_known_ || is_disk_intact_
+             ? std::min(passed_in(memory_.stored(), origin), passed_in(memory_.latest(), origin))
+             : 0;
 }
 
 }  // namespace tallyrun::custody

@@ -32,9 +32,7 @@ void FloorFetcher::check(MemberId holder, ledger::Floor floor) {
       [roster = context_.roster, floor = std::move(floor)]() mutable -> std::optional<ledger::Floor> {
         // So that not even a weak quorum can invent a block.
         const ledger::Seal& seal = floor.checkpoint.seal;
-        if (!seal.signed_by(roster->network,
-                            roster->find_present_or_former(seal.origin)->keys_at(seal.height)))
-          return std::nullopt;
+        if (!seal.signed_by(roster->network, keys_at(*roster, seal.origin, seal.height))) return std::nullopt;
         floor.drop_invalid(*roster);
         return std::move(floor);
       },

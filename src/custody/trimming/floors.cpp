@@ -127,7 +127,7 @@ void Floors::follow_roster() {
   take_orders();
 }
 
-// A roster that overrules may drop that order. No stream can go on from its floor, which has no state.
+// A later roster may drop that order. No stream can go on from its floor, which has no state.
 bool Floors::is_to_be_erased(MemberId origin) const {
   const ledger::StreamEnd* end = context_.end_of(origin);
   return origin != context_.self && end != nullptr && end->trimmed;

@@ -12,8 +12,7 @@ namespace tallyrun::custody {
 // stored before anything is trimmed, since it may be the last copy. It is handed to whoever asks, so that a
 // stream outlives its origin and an origin outlives its disk.
 //
-// The governors' floors are kept only in the roster, and nobody countersigns them. So they go with a roster
-// that turns out void, and the voters' floor below counts again.
+// The governors' floors are kept only in the roster, and nobody countersigns them.
 //
 // A node that leaves blocks to the keepers stores a checkpoint above the floor too: the base of its copy.
 // Nobody has signed that, and it is handed to nobody.

@@ -15,6 +15,7 @@ constexpr int kAskingsMax = 4;
 
 void Keepers::follow_roster() {
   const ledger::Roster& roster = *context_.roster;
+  roster_ = ledger::mark_of(roster.digest());
   for (const ledger::Member* origin : roster.everybody())
     rankings_[origin->id] = ledger::rank_keepers(roster, origin->id, kRanksEach * roster.keepers);
   for (auto& [id, peer] : peers_) peer.streams.clear();
@@ -25,9 +26,7 @@ void Keepers::follow_roster() {
 // After a start, it may have forgotten what it has released, and lost what it has kept.
 void Keepers::on_note(MemberId peer, const Note& note) {
   Peer& known = peers_[peer];
-  known.roster_version = note.roster_version;
-  if (note.claim && std::exchange(known.incarnation, note.claim->incarnation) != note.claim->incarnation)
-    known.streams.clear();
+  if (std::exchange(known.incarnation, note.pulse.epoch) != note.pulse.epoch) known.streams.clear();
 }
 
 void Keepers::on_keeping(MemberId peer, const Keeping& keeping) {
@@ -37,8 +36,8 @@ void Keepers::on_keeping(MemberId peer, const Keeping& keeping) {
     const auto asked = known.streams.find(origin);
     if (asked == known.streams.end()) continue;
     asked->second.word = word;
-    // By an older ranking, it may yet leave its copy to this node.
-    if (known.roster_version < context_.roster->version) asked->second.word.kept_from = UINT64_MAX;
+    // By any other ranking, it may leave its copy to this node, or have done so since it answered.
+    if (keeping.roster != roster_) asked->second.word.kept_from = UINT64_MAX;
   }
 }
 
@@ -56,7 +55,7 @@ void Keepers::tick(Instant now) {
   for (const MemberId id : ids) {
     Peer& peer = peers_[id];
     peer.is_live = context_.carrier.is_live(id, now);
-    if (!peer.is_live) peer = {peer.incarnation, peer.roster_version};
+    if (!peer.is_live) peer = {peer.incarnation};
   }
   away_ = awaited_;
   std::erase_if(away_, [&](MemberId id) { return peers_.at(id).is_live; });

@@ -20,6 +20,8 @@ class Keepers {
   Keepers(const Context& context, Outbox& outbox) : context_{context}, outbox_{outbox} {}
 
   void follow_roster();
+  // Names the ranking. A copy counts only if its holder has answered under the same.
+  ledger::Mark roster() const { return roster_; }
   void on_note(MemberId peer, const Note& note);
   void on_keeping(MemberId peer, const Keeping& keeping);
   // It has a higher floor now, so only the words of the first ranks are still worth their memory.
@@ -65,7 +67,6 @@ class Keepers {
   };
   struct Peer {
     ledger::Incarnation incarnation = 0;  // the last that it has claimed
-    std::uint64_t roster_version = 0;
     bool is_live = false;
     std::map<MemberId, Heard> streams;
     std::set<MemberId> questions;
@@ -81,6 +82,7 @@ class Keepers {
 
   const Context& context_;
   Outbox& outbox_;
+  ledger::Mark roster_ = 0;
   MemberMap<std::vector<MemberId>> rankings_;  // by origin: the keepers, and those who may stand in for them
   std::vector<MemberId> awaited_, away_;
   MemberMap<Peer> peers_;

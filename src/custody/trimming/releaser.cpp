@@ -7,10 +7,9 @@ Duration Releaser::Lag::update(std::uint64_t reached, std::uint64_t wanted, Inst
   return now - since;
 }
 
-// During a start, the same height may be of another history.
+// A start names none, since the same height may then be of another history.
 void Releaser::on_note(MemberId origin, const Note& note, Instant now) {
-  floors_named_[origin] = note.floor;
-  const std::uint64_t height = note.claim ? 0 : note.proposal;
+  const std::uint64_t height = note.proposal;
   std::optional<Proposal>& held = streams_[origin].proposal;
   if (held && held->checkpoint.tip.height == height) return;
   if (height == 0) return held.reset();
@@ -33,7 +32,7 @@ void Releaser::set_proposal(MemberId origin, const ledger::Checkpoint* checkpoin
 Keeping Releaser::answer(MemberId peer, const KeepingQuery& query, ledger::Incarnation incarnation,
                          bool in_service) {
   const std::vector<store::Damage> damage = context_.archive.proven_damage();
-  Keeping keeping{incarnation};
+  Keeping keeping{.incarnation = incarnation, .roster = keepers_.roster()};
   for (const MemberId origin : query.origins) {
     const bool is_sound = std::ranges::count(damage, origin, &store::Damage::origin) == 0;
     const ledger::Sequence released = in_service ? releases_.released(origin) : 0;
@@ -61,21 +60,6 @@ std::optional<Keeping::Signed> Releaser::sign_proposal(MemberId origin) {
   return {{proposal->checkpoint.tip.mark, proposal->signature->second}};
 }
 
-// At the floor of a rival roster, or of a void one. What was taken back is mended from its end.
-bool Releaser::has_skipped_alone(MemberId origin) const {
-  if (context_.is_peer(origin) && floors_.is_ordered(origin) &&
-      floors_named_.of(origin) < floors_.height(origin))
-    return true;
-  const std::uint64_t base = floors_.base(origin).tip.height;
-  const ledger::Tip begin = context_.archive.extent(origin).begin;
-  const auto is_at_begin = [&](const store::Damage& it) {
-    return it.origin == origin && it.range.begin == begin.offset;
-  };
-  return begin.height >= base &&
-         (begin.height > base || std::ranges::any_of(context_.archive.proven_damage(), is_at_begin)) &&
-         context_.was_a_roster_set_aside();
-}
-
 ledger::Sequence Releaser::committed(MemberId origin) const {
   return std::clamp(sources_.feed.stream(origin).committed, ledger::kFirstSequence,
                     context_.archive.extent(origin).durable.next_sequence);
@@ -98,7 +82,7 @@ ledger::Sequence Releaser::releasable(MemberId origin) const {
   const std::optional<Proposal>& proposal = streams_.of(origin).proposal;
   const bool may_differ = proposal && proposal->place != Place::kOnChain &&
                           proposal->checkpoint.tip.height <= context_.archive.extent(origin).end.height;
-  if (may_differ || sources_.keeper.has_forked(origin) || has_skipped_alone(origin)) return 0;
+  if (may_differ || sources_.keeper.has_forked(origin)) return 0;
   return std::min(context_.archive.extent(origin).durable.next_sequence, sources_.consumers.passed(origin));
 }
 
@@ -137,7 +121,12 @@ void Releaser::tick(Instant now) {
       std::ranges::any_of(context_.origins, std::bind_front(&Replicator::cannot_store, &sources_.replicator));
   pinned_by_.clear();
   has_handed_over_ = context_.is_leaving(context_.self);
-  for (const ledger::Member* member : context_.roster->everybody()) advance(member->id, now);
+  std::set<MemberId> pinned;
+  for (const ledger::Member* member : context_.roster->everybody()) {
+    advance(member->id, now);
+    if (is_overdue(member->id, &Stream::backlog, UINT64_MAX, now)) pinned.insert(member->id);
+  }
+  context_.archive.set_pinned(std::move(pinned));
   for (const ledger::Member& member : context_.roster->members) {
     if (!member.suspended) find_who_pins(member.id, now);
   }
@@ -207,14 +196,20 @@ void Releaser::take_back_if_appointed(MemberId origin, Instant now) {
   context_.archive.untrim(origin, floor);
 }
 
+// For longer than a checkpoint takes to become a floor, it has kept a block up to `height` past its
+// retention.
+bool Releaser::is_overdue(MemberId origin, Lag Stream::*lag, std::uint64_t height, Instant now) {
+  const Periods& periods = context_.periods;
+  const std::uint64_t base = floors_.base(origin).tip.height;
+  const std::uint64_t due = std::min(height, sources_.ages.height_past_retention(origin));
+  return (streams_.at(origin).*lag).update(base, due, now) >=
+         periods.checkpoint(context_.roster->retention, context_.roster->members.size()) + periods.lease();
+}
+
 // Where it has to keep, the others that have not released; or else this node itself; or else the origin,
 // which has proposed nothing that will do.
 void Releaser::find_who_pins(MemberId origin, Instant now) {
-  const Periods& periods = context_.periods;
-  const std::uint64_t base = floors_.base(origin).tip.height;
-  const std::uint64_t due = std::min(base + 1, sources_.ages.height_past_retention(origin));
-  if (streams_.at(origin).retention.update(base, due, now) <
-          periods.checkpoint(context_.roster->retention, context_.roster->members.size()) + periods.lease() ||
+  if (!is_overdue(origin, &Stream::retention, floors_.base(origin).tip.height + 1, now) ||
       sources_.keeper.has_forked(origin))
     return;
   std::vector<MemberId> members;

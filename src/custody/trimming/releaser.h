@@ -74,10 +74,9 @@ class Releaser {
   struct Stream {
     std::optional<Proposal> proposal;
     bool is_reading = false;  // one job at a time, however fast the origin changes its proposal
-    Lag floor, base, retention, appointment;
+    Lag floor, base, retention, backlog, appointment;
   };
 
-  bool has_skipped_alone(MemberId origin) const;
   ledger::Sequence committed(MemberId origin) const;
   ledger::Sequence kept_from(MemberId origin) const;
   ledger::Sequence wanted(MemberId origin) const;
@@ -87,6 +86,7 @@ class Releaser {
   void advance(MemberId origin, Instant now);
   void leave_to_keepers(MemberId origin, ledger::Sequence released, Instant now);
   void take_back_if_appointed(MemberId origin, Instant now);
+  bool is_overdue(MemberId origin, Lag Stream::*lag, std::uint64_t height, Instant now);
   void find_who_pins(MemberId origin, Instant now);
 
   const Context& context_;
@@ -98,7 +98,6 @@ class Releaser {
   Floors& floors_;
   const OnMismatch on_mismatch_;
   MemberMap<Stream> streams_;
-  MemberMap<std::uint64_t> floors_named_;  // the height of each origin's own
   std::map<MemberId, std::vector<MemberId>> pinned_by_;
   bool is_full_ = false, has_handed_over_ = false;
 };

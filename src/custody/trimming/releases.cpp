@@ -49,17 +49,17 @@ bool Releases::is_suspended_in(const ledger::Roster& roster) const {
   return self != nullptr && self->suspended;
 }
 
-// It may have missed a whole suspension. And a roster that was set aside may have suspended or removed it.
+// It may have missed a whole suspension.
 void Releases::follow_roster(Instant now) {
   const std::uint64_t seen = std::exchange(memory_.change(kNever).roster_version, context_.roster->version);
   for (const ledger::Roster* step : context_.roster->chain()) {
-    if (step->version > seen && (is_suspended_in(*step) || step->skips_versions())) doubt_all(now);
+    if (step->version > seen && is_suspended_in(*step)) doubt_all(now);
   }
 }
 
 void Releases::on_note(MemberId origin, const Note& note) {
-  if (is_in_doubt(origin) && (!note.claim || note.claim->settled) &&
-      note.roster_version == context_.roster->version && !is_suspended_in(*context_.roster))
+  if (is_in_doubt(origin) && note.settled && note.roster_version == context_.roster->version &&
+      !is_suspended_in(*context_.roster))
     named_.try_emplace(origin, note.floor);
 }
 

@@ -9,10 +9,18 @@ constexpr std::size_t kWaitersMax = 16384;
 
 absl::Status given_up() { return absl::CancelledError("the caller waits no more"); }
 
-// A sequence alone will not do: a batch that was lost with a disk has left its sequence to another.
+// Only a later epoch can have taken the place of a true receipt.
+absl::Status explain_absence(const ledger::Receipt& given, ledger::Incarnation epoch_there) {
+  if (given.incarnation == 0 || given.incarnation >= epoch_there)
+    return absl::NotFoundError("this node has saved no such batch");
+  return absl::FailedPreconditionError(
+      "the batch has lost that place with a disk, and may have or get another; send it again unchanged, or "
+      "await it "
+      "by its number");
+}
+
 absl::Status match(const ledger::Receipt& given, const ledger::Receipt& saved) {
-  return given == saved ? absl::OkStatus()
-                        : absl::NotFoundError("another batch is saved under this sequence");
+  return given == saved ? absl::OkStatus() : explain_absence(given, saved.incarnation);
 }
 
 absl::Status match_in_log(const Context& context, const ledger::Receipt& receipt) {
@@ -40,14 +48,8 @@ void Spread::follow_roster() {
   const bool is_confirmed = saver_.incarnation() != 0 && !floors_.is_ordered(context_.self);
   const ledger::Sequence confirmed =
       is_confirmed ? floors_.known(context_.self).checkpoint.tip.next_sequence : 0;
-  const ledger::Sequence given_up_before = given_up_.until();
   given_up_.follow_roster({std::max(confirmed, held_by_majority()), std::max(confirmed, held_by_all())});
-  if (given_up_.until() < given_up_before) {
-    floor_lowered_in_ = context_.roster->version;
-    for (auto& [id, peer] : peers_) peer.may_have_skipped = true;
-  }
   uptake_.follow_roster();
-  examined_.reset();
   changed_ = true;
 }
 
@@ -82,14 +84,12 @@ void Spread::credit(MemberId peer, const Note& note, bool is_on_log, Instant now
     known.progress = {};
     return;
   }
-  // A rival roster has floors of its own, and so has one that turns out void.
-  const bool may_have_skipped =
-      note.floor_held > floors_.height(context_.self) || note.roster_version < floor_lowered_in_;
+  // The peer may have a roster with a floor before this node does.
+  const bool may_have_skipped = note.floor_held > floors_.height(context_.self);
   changed_ |= note.held.next > known.progress.held || known.may_have_skipped;
   known.may_have_skipped = may_have_skipped;
   known.progress = {note.consumed, note.held.next};
   known.on_log = note.held;
-  if (!may_have_skipped) held_by_any_ = std::max(held_by_any_, note.held.next);
 }
 
 Uptake::Word Spread::judge(const Peer& known, const Note& note, bool is_on_log) {
@@ -99,27 +99,16 @@ Uptake::Word Spread::judge(const Peer& known, const Note& note, bool is_on_log) 
   if (note.held.next >= saved && (is_on_log || !saver_.has_saved())) return kLacksNothing;
   // Nothing is retained that it could lack.
   if (context_.archive.extent(context_.self).begin.next_sequence >= saved) return kLacksNothing;
-  if (is_on_log && needs_next_block()) return kLacksNothing;
   if (is_on_log && known.on_log && note.held.next > known.on_log->next) return kHasStoredMore;
   const bool has_all_published = note.held.next >= saver_.published();
   return is_on_log && (note.underway || has_all_published) ? kUnderway : kStalled;
 }
 
-// The block at which a key was retired may be lost. Peers then take the earlier ones under that key only once
-// one under a present key is built on them.
-bool Spread::needs_next_block() {
-  const ledger::Tip& end = saver_.saved();
-  const auto is_stranded_by = [&](const ledger::RetiredKey& it) {
-    return end.height <= it.last.height && end != it.last &&
-           saver_.seal().signed_by(context_.network, {&it.key, 1});
-  };
-  if (context_.signing_key() == nullptr) return false;
-  if (std::exchange(examined_, end) != end)
-    is_stranded_ = std::ranges::any_of(context_.roster->find(context_.self)->retired_keys, is_stranded_by);
-  return is_stranded_;
-}
-
 void Spread::await(const ledger::Receipt& receipt, Level level, Waiter waiter, Instant now) {
+  if (receipt.origin != context_.self || receipt.sequence < ledger::kFirstSequence)
+    return waiter.on_done(explain_absence(receipt, 0));
+  if (receipt.sequence >= saver_.saved().next_sequence)
+    return waiter.on_done(explain_absence(receipt, saver_.incarnation()));
   if (for_majority_.calls.size() + for_all_.calls.size() + for_commit_.calls.size() + lookups_ >=
       kWaitersMax) {
     return waiter.on_done(absl::ResourceExhaustedError("too many calls are waiting"));
@@ -142,6 +131,13 @@ void Spread::await(const ledger::Receipt& receipt, Level level, Waiter waiter, I
   if (const ledger::Receipt* saved = retries_.receipt_at(receipt.sequence))
     return on_match(match(receipt, *saved), now);
   context_.run(Executor::kOriginReads, read_log, std::move(on_match));
+}
+
+void Spread::dismiss() {
+  for (Queue* queue : {&for_majority_, &for_all_, &for_commit_}) {
+    for (auto& [sequence, call] : std::exchange(queue->calls, {}))
+      call.waiter.on_done(absl::UnavailableError("the node is starting again"));
+  }
 }
 
 void Spread::poll(Instant now) {

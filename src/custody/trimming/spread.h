@@ -36,14 +36,13 @@ class Spread {
   void on_note(MemberId peer, const Note& note, bool settled, Instant now);
   // The batches before `next` are.
   void on_committed(ledger::Sequence next) { committed_ = next; }
-  // For a batch that the log has reached.
   void await(const ledger::Receipt& receipt, Level level, Waiter waiter, Instant now);
+  // The node begins another start, in which those batches may lose their places.
+  void dismiss();
   void poll(Instant now);
   Instant next_deadline() const { return expiry_; }
 
   Progress of(MemberId peer) const { return peers_.of(peer).progress; }
-  // The first sequence that no other member has synced.
-  ledger::Sequence held_by_any() const { return context_.peers.empty() ? UINT64_MAX : held_by_any_; }
   const Uptake& uptake() const { return uptake_; }
   bool is_commit_awaited() const { return !for_commit_.calls.empty(); }
   bool is_awaited() const { return !for_majority_.calls.empty() || !for_all_.calls.empty(); }
@@ -68,7 +67,6 @@ class Spread {
   void look_up(MemberId peer, const Note& note);
   void credit(MemberId peer, const Note& note, bool is_on_log, Instant now);
   Uptake::Word judge(const Peer& known, const Note& note, bool is_on_log);
-  bool needs_next_block();
   ledger::Sequence held_by(std::size_t count, std::span<const MemberId> among) const;
   ledger::Sequence held_by_majority() const;
   ledger::Sequence held_by_all() const;
@@ -83,10 +81,7 @@ class Spread {
   MemberMap<Peer> peers_;
   Uptake uptake_{context_};
   GivenUp given_up_{context_};
-  ledger::Sequence held_by_any_ = 0, committed_ = 0;
-  std::uint64_t floor_lowered_in_ = 0;   // a roster's version
-  std::optional<ledger::Tip> examined_;  // the end of the log, when `is_stranded_` was found
-  bool is_stranded_ = false;
+  ledger::Sequence committed_ = 0;
   Queue for_majority_{Level::kHeldByMajority}, for_all_{Level::kDeliveredToAll},
       for_commit_{Level::kCommitted};
   std::size_t lookups_ = 0;

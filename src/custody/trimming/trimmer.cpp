@@ -41,7 +41,6 @@ void Trimmer::tick(Instant now) {
     const MemberId origin = member->id;
     const ledger::Checkpoint& floor = floors_.base(origin);
     const store::Extent extent = context_.archive.extent(origin);
-    if (extent.begin.height > floor.tip.height) take_back(origin, floor.tip, now);
     const bool is_kept = memory_.keeper().has_forked(origin) && !is_closed_at(floor);
     const bool is_empty = extent.begin == extent.end;
     // Peers keep what lies below the governors' floor, so a node that holds nothing must first ask them.
@@ -71,21 +70,17 @@ void Trimmer::tick(Instant now) {
   }
 }
 
-// The store does not tell what was taken back from other damage.
-bool Trimmer::is_taking_back(MemberId origin) const {
-  const bool lacks_some = context_.archive.extent(origin).begin.height > floors_.base(origin).tip.height ||
-                          std::ranges::count(damage_, origin, &store::Damage::origin) > 0;
-  return lacks_some && context_.was_a_roster_set_aside();
-}
-
 // By the governors' order to trim a removed member's stream.
 bool Trimmer::is_closed_at(const ledger::Checkpoint& floor) const {
   const ledger::StreamEnd* end = context_.end_of(floor.origin);
   return end != nullptr && end->trimmed && end->tip == floor.tip;
 }
 
+// One that has lost its position cannot commit another beyond the copy's end, until the node has jumped.
 bool Trimmer::have_consumers_passed(MemberId origin, ledger::Sequence next) const {
-  return consumers_.are_known() && consumers_.passed(origin) >= next;
+  const bool must_jump =
+      floors_.is_ordered(origin) && floors_.height(origin) > context_.archive.extent(origin).end.height;
+  return consumers_.passed(origin) >= next || (must_jump && consumers_.are_beyond(origin, next));
 }
 
 bool Trimmer::may_erase(MemberId origin, const ledger::Tip& last) const {
@@ -114,7 +109,11 @@ bool Trimmer::is_voted(MemberId origin) const { return !floors_.stored(origin).s
 bool Trimmer::may_leave_copy(MemberId origin) const {
   const auto has_read_its_copy = [&] {
     const store::Extent extent = context_.archive.extent(origin);
-    return extent.begin == extent.end || have_consumers_passed(origin, extent.end.next_sequence);
+    // The voters have trimmed the rest, so it may never commit here.
+    const ledger::Sequence readable =
+        std::max(commit_point_(origin).next_sequence, extent.begin.next_sequence);
+    return extent.begin == extent.end ||
+           consumers_.are_beyond(origin, std::min(readable, extent.end.next_sequence));
   };
   return origin == context_.self || (is_voted(origin) && (has_read_its_copy() || !was_ever_suspended()));
 }
@@ -148,7 +147,7 @@ void Trimmer::forget_gap(MemberId origin) {
   if (stalls_.forget(origin)) tell_readers(origin, std::nullopt);
 }
 
-// Of a closed stream, the retrieval tells them.
+// Of a closed stream, Shortfalls tells them.
 void Trimmer::tell_readers(MemberId origin, std::optional<std::string> text) {
   if (context_.end_of(origin) != nullptr) return;
   std::optional<Feed::Stream::Stop> stop;
@@ -189,7 +188,7 @@ void Trimmer::give_up_first_hole(const ledger::Checkpoint& floor) {
       });
 }
 
-// The job only looks. While it waits for the disk, a consumer may come, or the floor may go with its roster.
+// The job only looks. While it waits for the disk, a consumer may come, or the base may be dropped.
 void Trimmer::trim(const ledger::Checkpoint& floor, Offset until, const ledger::Tip& intact) {
   ++jobs_;
   context_.run(
@@ -207,20 +206,6 @@ void Trimmer::trim(const ledger::Checkpoint& floor, Offset until, const ledger::
       });
 }
 
-// A replica of which nothing is left begins again. Otherwise what is missing counts as damage, to be mended.
-void Trimmer::take_back(MemberId origin, const ledger::Tip& floor, Instant now) {
-  // If no roster was ever set aside, it is the record of the floors that is lost, and peers will supply that.
-  if (!context_.was_a_roster_set_aside() || !replicator_.idle(origin)) return;
-  const store::Extent extent = context_.archive.extent(origin);
-  outbox_.warn("floor",
-               fmt::format("the stream of {} was trimmed before batch {}, which the roster in force does not "
-                           "order; fetching it again from batch {}",
-                           context_.name_of(origin), extent.begin.next_sequence, floor.next_sequence));
-  if (extent.begin == extent.end && origin != context_.self) return replicator_.jump(origin, floor, now);
-  context_.archive.untrim(origin, floor);
-  damage_ = context_.archive.proven_damage();
-}
-
 void Trimmer::jump(const ledger::Checkpoint& floor, const ledger::Tip& intact) {
   ++jobs_;
   context_.run(
@@ -235,7 +220,8 @@ void Trimmer::go_on_from(const ledger::Checkpoint& floor, const ledger::Tip& int
                          const absl::StatusOr<ledger::Seal>& last, Instant now) {
   --jobs_;
   if (absl::IsUnavailable(last.status())) return;
-  if (last.ok() && Fork{*last, floor.seal}.is_proven(*context_.roster)) return on_mismatch_(floor);
+  if (last.ok() && floor.seal.height > 0 && Fork{*last, floor.seal}.is_contradiction())
+    return on_mismatch_(floor);
   const MemberId origin = floor.origin;
   const ledger::Tip end = context_.archive.extent(origin).end;
   if (!floor.tip.may_follow(end) || !replicator_.idle(origin)) return;
@@ -258,6 +244,10 @@ void Trimmer::go_on_from(const ledger::Checkpoint& floor, const ledger::Tip& int
                           replicator_.grew_to(origin) != end.offset;
   if (is_old_log && !(is_voted(origin) && last.ok() && last->incarnation == floor.seal.incarnation))
     return replicator_.set_log_aside(floor.tip, now);
+  // A suspended member has missed the epoch block that would have told it of its orphans.
+  if (origin != context_.self && was_ever_suspended() && last.ok() &&
+      last->incarnation < floor.seal.incarnation)
+    return replicator_.jump_from(origin, commit_point_(origin).height, floor.tip, now);
   replicator_.jump(origin, floor.tip, now);
 }
 

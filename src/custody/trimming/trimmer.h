@@ -17,15 +17,15 @@ namespace tallyrun::custody {
 //   - It jumps at once to the voters' floor if it holds no block of the stream, is new or has recovered: that
 //     was made without it, or on its word before it lost its disk. Nor does it begin to fetch a closed stream
 //     that is to be erased, unless a consumer needs it.
-//   - It takes back what it has trimmed or skipped by the order of a roster that no longer counts.
 class Trimmer {
  public:
+  using CommitPoint = std::function<ledger::Tip(MemberId origin)>;
   // The floor does not lie on this node's chain.
   using OnMismatch = std::function<void(const ledger::Checkpoint& floor)>;
 
   Trimmer(const Context& context, Outbox& outbox, Kept<&Memory::left_behind> memory,
           const Consumers& consumers, const Ages& ages, const Floors& floors, Replicator& replicator,
-          Feed& feed, OnMismatch on_mismatch)
+          Feed& feed, CommitPoint commit_point, OnMismatch on_mismatch)
       : context_{context},
         outbox_{outbox},
         memory_{memory},
@@ -34,12 +34,11 @@ class Trimmer {
         floors_{floors},
         replicator_{replicator},
         feed_{feed},
+        commit_point_{std::move(commit_point)},
         on_mismatch_{std::move(on_mismatch)} {}
 
   void tick(Instant now);
   void on_growth(MemberId origin);
-  // The copy may lack blocks above its floor that this node has never held.
-  bool is_taking_back(MemberId origin) const;
 
  private:
   bool is_closed_at(const ledger::Checkpoint& floor) const;
@@ -60,7 +59,6 @@ class Trimmer {
   void jump(const ledger::Checkpoint& floor, const ledger::Tip& intact);
   void go_on_from(const ledger::Checkpoint& floor, const ledger::Tip& intact,
                   const absl::StatusOr<ledger::Seal>& last, Instant now);
-  void take_back(MemberId origin, const ledger::Tip& floor, Instant now);
 
   const Context& context_;
   Outbox& outbox_;
@@ -70,6 +68,7 @@ class Trimmer {
   const Floors& floors_;
   Replicator& replicator_;
   Feed& feed_;
+  const CommitPoint commit_point_;
   const OnMismatch on_mismatch_;
   std::vector<store::Damage> damage_ = context_.archive.proven_damage();  // as of the last tick
 

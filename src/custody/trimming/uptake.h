@@ -7,7 +7,7 @@
 namespace tallyrun::custody {
 
 // Whether the peers still store this node's stream. One does if it lacks nothing, or syncs more of it; how
-// far behind it is does not matter. A receipt is of little worth while a majority does not.
+// far behind it is does not matter. A receipt is of little worth while a quorum of the voters does not.
 //
 // A block that is underway is stored nowhere yet, and may never be. So it earns no receipts, but only tells a
 // busy network from peers that are at fault.
@@ -33,16 +33,12 @@ class Uptake {
     known.stalled_since = kNever;
     // After a silence, what it has stored since its last word may be as old as that.
     if (stores) known.stored_at = word == Word::kHasStoredMore ? std::min(was_due_at, now) : now;
-    const Instant counted_at = stores ? majority_stored_at_ : majority_got_on_at_;
+    const Instant counted_at = stores ? quorum_stored_at_ : quorum_got_on_at_;
     if (counted_at < now - context_.periods.background() - lull) count();
   }
 
-  bool majority_stores(Instant now) const {
-    return majority_stored_at_ >= now - context_.periods.own_lease();
-  }
-  bool majority_gets_on(Instant now) const {
-    return majority_got_on_at_ >= now - context_.periods.own_lease();
-  }
+  bool quorum_stores(Instant now) const { return quorum_stored_at_ >= now - context_.periods.own_lease(); }
+  bool quorum_gets_on(Instant now) const { return quorum_got_on_at_ >= now - context_.periods.own_lease(); }
   // By its own notes, and for long enough to tell the operator.
   bool has_stalled(MemberId peer, Instant now) const {
     return peers_.of(peer).stalled_since < now - context_.periods.own_lease() / 2;
@@ -61,19 +57,19 @@ class Uptake {
     Instant stalled_since = kNever, underway_since = kNever;
   };
 
-  Instant of_majority(Instant Peer::*time) const {
+  Instant of_quorum(Instant Peer::*time) const {
     std::vector<Instant> times{kNever};
-    for (const MemberId peer : context_.peers) times.push_back(peers_.of(peer).*time);
-    return quorum::reached_by(context_.majority_peers() + 1, std::move(times));
+    for (const MemberId peer : context_.other_voters) times.push_back(peers_.of(peer).*time);
+    return quorum::reached_by(context_.quorum_peers + 1, std::move(times));
   }
   void count() {
-    majority_stored_at_ = of_majority(&Peer::stored_at);
-    majority_got_on_at_ = of_majority(&Peer::got_on_at);
+    quorum_stored_at_ = of_quorum(&Peer::stored_at);
+    quorum_got_on_at_ = of_quorum(&Peer::got_on_at);
   }
 
   const Context& context_;
   MemberMap<Peer> peers_;
-  Instant majority_stored_at_ = kLongAgo, majority_got_on_at_ = kLongAgo;
+  Instant quorum_stored_at_ = kLongAgo, quorum_got_on_at_ = kLongAgo;
 };
 
 }  // namespace tallyrun::custody

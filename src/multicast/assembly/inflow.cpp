@@ -142,16 +142,6 @@ void Inflow::forget_pieces(Instant now) {
   progressed_ = now;
 }
 
-void Inflow::forget_from(Offset offset) {
-  for (; !candidates_.empty() && candidates_.back().offset >= offset; candidates_.pop_back()) {
-    memory_ -= candidates_.back().bytes.size() + candidates_.back().overhead();
-    cut_ = candidates_.back().offset;
-  }
-  drop_pieces_from(cut_);
-  head_bytes_.reset();
-  head_is_false_ = false;
-}
-
 void Inflow::doubt_length(Instant now) {
   const Range length{cut_, cut_ + kLengthBytes};
   for (const auto& [offset, held] : pieces_) {
@@ -223,7 +213,7 @@ void Inflow::cut(std::size_t size, std::size_t lazy_bytes_max, std::vector<Extra
   if (size < kLazyBytesMin || size > lazy_bytes_max) {
     candidate.bytes = joined(parts, size);
   } else {
-    candidate.bytes = {size, [parts = std::move(parts)](std::uint8_t* to) { join(parts, to); }};
+    candidate.bytes = {size, [parts = std::move(parts)](std::uint8_t* to, const auto&) { join(parts, to); }};
   }
   memory_ += candidate.overhead();
   candidates.push_back(candidate);

@@ -63,9 +63,6 @@ class Inflow {
   // Takes the length of the block in progress for false, and gathers that block anew.
   void doubt_length(Instant now);
 
-  // Forgets all pieces, and the candidates that begin at or after `offset`.
-  void forget_from(Offset offset);
-
   // Drops pieces that begin at or after `kept_end`, the farthest first, until `bytes` of memory are free.
   // They will be fetched again.
   void shed(std::size_t bytes, Offset kept_end, Instant now);

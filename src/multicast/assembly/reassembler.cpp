@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "multicast/wire/fields.h"
+#include "multicast/wire/parity.h"
 
 namespace tallyrun::multicast {
 namespace {
@@ -100,7 +101,8 @@ void Reassembler::on_chunk(MemberId from, const ChunkRun& chunk, Instant now) {
   change(chunk.origin, now,
          [&](Inflow& inflow) { taken = inflow.add(chunk, from, room, now + patience_, now); });
   outbox_.counters.bytes_dropped_for_memory += taken.bytes_without_room;
-  outbox_.counters.duplicate_bytes += chunk.bytes.size() - taken.bytes - taken.bytes_without_room;
+  if (from != context_.self())
+    outbox_.counters.duplicate_bytes += chunk.bytes.size() - taken.bytes - taken.bytes_without_room;
   if (taken.bytes > 0)
     stream.suppliers.on_useful(from, is_answer(chunk.leg), stream.inflow.gaps().first_missing(), now);
   if (taken.unasked) conduct_.of(from).on_bad_repair();
@@ -190,6 +192,7 @@ void Reassembler::on_sent(const Sent& sent, Instant now) {
 }
 
 void Reassembler::on_lost(MemberId origin, Range range, Instant now) {
+  if (is_parity(range.end)) return;
   if (!is_gathered(origin) || range.end <= stream(origin).inflow.gaps().first_missing()) return;
   const Instant due = now + context_.timing.reordering();
   change(origin, now, [&](Inflow& inflow) { inflow.extend(range.end, now + patience_, now); });
@@ -261,13 +264,6 @@ void Reassembler::seek(MemberId origin, Offset offset, bool gathering, Instant n
                 [&](const Extract& candidate) { return candidate.origin == origin; });
 }
 
-void Reassembler::suspend_after(MemberId origin, Offset end, Instant now) {
-  at(origin).gathering = false;
-  change(origin, now, [&](Inflow& inflow) { inflow.forget_from(end); });
-  std::erase_if(outbox_.actions.candidates,
-                [&](const Extract& candidate) { return candidate.origin == origin; });
-}
-
 Inflow::Verdict Reassembler::accept(MemberId origin, Offset end, Instant now) {
   Inflow::Verdict verdict;
   bool known = true;
@@ -289,7 +285,8 @@ Inflow::Verdict Reassembler::accept(MemberId origin, Offset end, Instant now) {
 void Reassembler::blame(MemberId origin, const Source& source, Instant now) {
   Misconduct& misconduct = conduct_.of(source.from);
   const bool is_assured = source.assurance != Assurance::kNone;
-  is_assured ? misconduct.on_false_chunk(now) : misconduct.on_bad_repair();
+  if (source.from != context_.self())
+    is_assured ? misconduct.on_false_chunk(now) : misconduct.on_bad_repair();
   at(origin).suppliers.on_false_bytes(source.from, is_assured, now);
   if (source.assurance == Assurance::kVerified) {
     const Accusation fresh{{origin, source.from, source.range.begin, now + context_.timing.settling()},

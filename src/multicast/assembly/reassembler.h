@@ -40,7 +40,6 @@ class Reassembler {
   void on_claim(MemberId from, MemberId origin, Offset end, Instant now);
 
   void seek(MemberId origin, Offset offset, bool gathering, Instant now);
-  void suspend_after(MemberId origin, Offset end, Instant now);
   Inflow::Verdict accept(MemberId origin, Offset end, Instant now);
   void reject(MemberId origin, Instant now);
   void forget_hopeless(Instant now);

@@ -55,10 +55,8 @@ class Suppliers {
   std::optional<MemberId> claimant() const { return claimant_; }
   // Who last answered with bytes that were missing.
   std::optional<MemberId> latest() const { return latest_; }
-  // If a holder has lacked a large range since then, few may have the stream. This is who last had some.
-  std::optional<MemberId> scarce_source(Instant since) const {
-    return lacked_at_ > since ? latest_ : std::nullopt;
-  }
+  // If a holder has lacked a large range since then, few may have the stream.
+  bool is_scarce(Instant since) const { return lacked_at_ > since; }
   SoleSupplier& sole() { return sole_; }
   // An origin can hand false bytes to an honest relay, so these hold for its own stream only.
   bool has_altered(MemberId member, Instant now) const { return altered_.contains(member, now); }

@@ -61,7 +61,8 @@ struct PeerMessage {
 struct Pace {
   Instant turn_until = kLongAgo;    // whatever the deadline
   Instant gather_until = kLongAgo;  // for datagrams alone
-  Duration store_interval{};        // blocks may be kept this long, to be stored and delivered together
+  Duration store_interval{};        // blocks gather this long, to be checked, stored and delivered together
+  Duration spare_time{};            // for which the polling thread may check them itself
   double dial_share = 1;            // of as many key exchanges at once as a punctual host makes
 };
 

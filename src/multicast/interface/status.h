@@ -45,6 +45,7 @@ struct Counters {
   std::uint64_t bytes_received = 0, chunk_bytes_received = 0, duplicate_bytes = 0, datagrams_lost = 0;
   std::uint64_t repair_requests = 0, rerouted_bytes = 0, stalled_relays = 0;
   std::uint64_t bytes_dropped_for_memory = 0, stale_relay_bytes = 0;
+  Duration uplink_time_lost{};  // with data waiting, to turns that came too late to be made up for
 
   std::uint64_t bytes_sent() const {
     return control_bytes_sent + first_hop_bytes_sent + fan_out_bytes_sent + repair_bytes_sent;

@@ -33,6 +33,11 @@ std::size_t HubElection::fewest() const {
   return std::max<std::size_t>(2, context_.settings.all_hubs_up_to / kMembersPerHub);
 }
 
+// The time to send one datagram to everybody.
+Duration HubElection::step_at(Rate uplink) const {
+  return uplink.time_for(static_cast<double>(context_.group.members.size() * context_.datagram_bytes));
+}
+
 // Each member keeps its ticket for life, so a change of roster seldom changes the draw. Were a third of the
 // members in league, they would hold all twelve places in one network of half a million.
 bool HubElection::is_drawn() const {
@@ -64,9 +69,7 @@ bool HubElection::is_elected(Rate load, bool may_meet, Instant now) {
     probation_ends_ = now + context_.timing.liveness() + random_.up_to(2 * context_.timing.liveness());
   }
 
-  const auto fan_out_bytes = static_cast<double>(context_.group.members.size() * context_.datagram_bytes);
-  const Duration wait =
-      std::clamp(kFanOutsToWait * context_.report.uplink.time_for(fan_out_bytes), kWaitMin, kWaitMax);
+  const Duration wait = std::clamp(kFanOutsToWait * step_at(context_.report.uplink), kWaitMin, kWaitMax);
   const Duration drawn = wait / kWaitDivisorMin + random_.up_to(wait);
   turn_ = hub_ ? now : now + std::max(drawn, context_.timing.most_heard());
   return hub_;
@@ -92,6 +95,20 @@ HubElection::Census HubElection::take_census(Instant now) const {
   return census;
 }
 
+bool HubElection::has_larger_hubs_to_spare(const Census& census) const {
+  return census.larger_hubs >= 2 * fewest() && census.of_larger_hubs > enough() * 2;
+}
+
+// It takes so long to fan out one datagram that Routes would pass it over, even with the larger hubs' queues
+// at their target. So it cannot relieve them, however busy they are.
+bool HubElection::is_outclassed(const Census& census) const {
+  constexpr int kStepsThroughBusyHub = 4;
+  if (!has_larger_hubs_to_spare(census)) return false;
+  const Rate larger = census.of_larger_hubs / static_cast<double>(census.larger_hubs);
+  return step_at(context_.report.uplink) >
+         kStepsThroughBusyHub * step_at(larger) + context_.timing.queue_spread();
+}
+
 bool HubElection::is_needed(const Census& census, Rate load, bool may_meet, Instant now) const {
   // Without neighbours, the hubs that we hear of do not hear us, and are no help.
   if (census.hubs < fewest() || context_.neighbours.empty()) return true;
@@ -99,7 +116,7 @@ bool HubElection::is_needed(const Census& census, Rate load, bool may_meet, Inst
   // they carry every heartbeat, they may still store nothing that we could fetch.
   const bool misses_some = census.live < static_cast<double>(context_.group.members.size());
   if ((misses_some || may_meet) && now >= probation_ends_ && census.hubs_reached < fewest()) return true;
-  if (!may_meet) return false;
+  if (!may_meet || is_outclassed(census)) return false;
   const Rate own = context_.report.uplink;
   const bool hubs_are_busy = load * census.live > census.of_hubs * kBusy;
   // A new hub exchanges keys with everybody. While the others manage, a node that has just started waits with
@@ -112,8 +129,8 @@ bool HubElection::is_needed(const Census& census, Rate load, bool may_meet, Inst
 // A hub steps down only by a wide margin, and counts only larger hubs. Equals would each rely on the others,
 // and all step down together.
 bool HubElection::is_surplus(const Census& census, Rate load) const {
-  return census.larger_hubs >= 2 * fewest() && census.of_larger_hubs > enough() * 2 &&
-         load * census.live < census.of_larger_hubs * (kBusy / 2);
+  return is_outclassed(census) ||
+         (has_larger_hubs_to_spare(census) && load * census.live < census.of_larger_hubs * (kBusy / 2));
 }
 
 }  // namespace tallyrun::multicast

@@ -42,8 +42,11 @@ class HubElection {
   bool is_elected(Rate load, bool may_meet, Instant now);
   Rate enough() const;
   std::size_t fewest() const;
+  Duration step_at(Rate uplink) const;
   bool is_drawn() const;
   Census take_census(Instant now) const;
+  bool has_larger_hubs_to_spare(const Census& census) const;
+  bool is_outclassed(const Census& census) const;
   bool is_needed(const Census& census, Rate load, bool may_meet, Instant now) const;
   bool is_surplus(const Census& census, Rate load) const;
 

@@ -9,7 +9,8 @@ constexpr Rate kUplink = Rate::megabits(100);
 
 // When Ann elects herself, if within five minutes, among 200 of whom `hubs` are hubs already. She hears
 // everybody, and has a path to `reached` of the hubs.
-std::optional<Duration> becomes_hub(std::size_t hubs, Rate own_uplink, Rate load, std::size_t reached = 6) {
+std::optional<Duration> becomes_hub(std::size_t hubs, Rate own_uplink, Rate load, std::size_t reached = 6,
+                                    Rate uplink_of_the_rest = kUplink) {
   TestContext context{200, kAnn};
   context.timing.heartbeat = 5s;
   context.report.uplink = own_uplink;
@@ -20,7 +21,7 @@ std::optional<Duration> becomes_hub(std::size_t hubs, Rate own_uplink, Rate load
       Peer& peer = context.peers[index];
       if (index <= std::min(hubs, reached)) context.meet(peer.id, now);
       peer.reported = now;
-      peer.report.uplink = kUplink;
+      peer.report.uplink = index <= hubs ? kUplink : uplink_of_the_rest;
       peer.hears_us = true;
       if (index <= hubs) peer.report.terms.emplace();
     }
@@ -99,6 +100,13 @@ TEST(Hubs, StepDownOnlyForLargerOnesThatHaveRoom) {
   EXPECT_FALSE(stays_hub(kUplink / 10, Rate{}));
   EXPECT_TRUE(stays_hub(kUplink / 10, kUplink / 2));
   EXPECT_TRUE(stays_hub(kUplink, Rate{}));
+}
+
+// At a fiftieth, one datagram for everybody takes her over a second.
+TEST(Hubs, NeverIncludeOneThatNoOriginWouldChooseHoweverFullTheOthersAre) {
+  EXPECT_TRUE(becomes_hub(20, kUplink / 20, kUplink, 6, kUplink / 20));
+  EXPECT_FALSE(becomes_hub(20, kUplink / 50, kUplink, 6, kUplink / 50));
+  EXPECT_FALSE(stays_hub(kUplink / 50, kUplink));
 }
 
 TEST(Hubs, ComeFromTheLargeUplinksFirst) {

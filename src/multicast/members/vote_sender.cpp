@@ -18,10 +18,7 @@ constexpr int kUnawaitedPerHeartbeat = 4;
 
 }  // namespace
 
-void VoteSender::on_group() {
-  addressees_.resize(context_.peers.size());
-  voters_ = std::ranges::count(context_.group.members, true, &Group::Member::votes);
-}
+void VoteSender::on_group() { addressees_.resize(context_.peers.size()); }
 
 void VoteSender::hurry_all() {
   ++news_;
@@ -49,6 +46,22 @@ Bytes VoteSender::write(MemberId to, std::size_t room) {
   return text;
 }
 
+// The slowest commits wait for far voters, so a near one has time to fill its frames. It takes the time that
+// its votes save on the way. But not where datagrams get lost, since any commit may then be among the
+// slowest.
+double VoteSender::leisure_with(const Peer& peer) const {
+  constexpr double kOfFarthest = 0.8, kMost = 3;
+  const std::vector<MemberId>& neighbours = context_.neighbours;
+  if (neighbours.empty() || peer.report.sees_loss) return 1;
+  const Duration far = context_.peer(neighbours[neighbours.size() * 9 / 10]).path.round_trip();
+  const Duration saved = std::max<Duration>(far - peer.path.round_trip(), 0s) / 2;
+  return std::min(kOfFarthest + ratio(saved, usual_interval(peer)), kMost);
+}
+
+Duration VoteSender::usual_interval(const Peer& peer) const {
+  return context_.timing.vote_interval(is_small(context_) || peer.report.is_hub());
+}
+
 // Among few members it is shorter, as far as that costs the links next to nothing.
 Duration VoteSender::interval_after(const Peer& peer, std::size_t bytes) const {
   const auto time_on = [&](Rate link, std::size_t copies) {
@@ -56,10 +69,16 @@ Duration VoteSender::interval_after(const Peer& peer, std::size_t bytes) const {
   };
   const Timing& timing = context_.timing;
   const std::size_t members = context_.group.members.size();
-  const Duration up = time_on(context_.report.uplink, members), down = time_on(peer.report.downlink, voters_);
-  const Duration longest = timing.vote_interval(is_small(context_) || peer.report.is_hub());
+  // Queries go only to the voters.
+  const bool is_query = peer.votes && !context_.peer(context_.self()).votes;
+  const std::size_t addressees = is_query ? context_.voters : members;
+  const Duration up = time_on(context_.report.uplink, addressees),
+                 down = time_on(peer.report.downlink, context_.voters);
+  const double leisure = leisure_with(peer);
+  const Duration longest = scaled(usual_interval(peer), leisure);
   const Duration cheap =
-      std::max(timing.vote_spacing() * static_cast<int>(members), kTriflingPart * std::max(up, down));
+      std::max(scaled(timing.vote_spacing(), static_cast<double>(members) * std::max(leisure, 1.0)),
+               kTriflingPart * std::max(up, down));
   // One false word about its downlink must not silence us for long.
   return std::max(
       {std::min(cheap, longest), kLargestPart * up, std::min(kLargestPart * down, timing.heartbeat)});
@@ -70,7 +89,7 @@ void VoteSender::on_sent(MemberId to, std::size_t bytes, Instant now) {
   const Peer& peer = context_.peer(to);
   const Duration interval = interval_after(peer, bytes + context_.settings.datagram_overhead);
   const bool is_awaited = is_small(context_) || peer.report.awaits_votes;
-  addressee.rides_from = now + interval / 2;
+  addressee.rides_from = now + interval - std::min(interval, usual_interval(peer)) / 2;
   addressee.due =
       now + std::max(interval, is_awaited ? 0s : context_.timing.heartbeat / kUnawaitedPerHeartbeat);
 }

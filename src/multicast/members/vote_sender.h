@@ -38,6 +38,9 @@ class VoteSender {
   }
   std::size_t text_bytes_max() const;
   Bytes write(MemberId to, std::size_t room);
+  Duration usual_interval(const Peer& peer) const;
+  // How many times longer than that it may be.
+  double leisure_with(const Peer& peer) const;
   Duration interval_after(const Peer& peer, std::size_t bytes) const;
   void on_sent(MemberId to, std::size_t bytes, Instant now);
 
@@ -45,7 +48,6 @@ class VoteSender {
   ControlRouter& router_;
   VoteWriter write_ = [](const VoteOccasion&, Bytes&) { return true; };
   std::vector<Addressee> addressees_;
-  std::size_t voters_ = 0;
   std::uint64_t news_ = 0;  // counts the calls of hurry_all
   std::size_t turn_ = 0;
   Instant due_ = kNever, next_step_ = kLongAgo;

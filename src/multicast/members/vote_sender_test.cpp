@@ -64,6 +64,23 @@ TEST_F(VoteSending, TheFirstGoAtOnceAndLaterOnesTogetherWithinTheInterval) {
   EXPECT_EQ(sender.next_deadline(), kNever);
 }
 
+TEST_F(VoteSending, ANearPeersWaitAsLongAsTheySaveOnTheWayUnlessItSeesLoss) {
+  context.meet(kCarol, kStart, 220ms);
+  const auto wait_from = [&](Instant now) {
+    vote(1);
+    EXPECT_EQ(poll(now), 1);
+    vote(1);
+    Duration waited = 0s;
+    while (poll(now + waited) == 0 && waited < 1s) waited += 1ms;
+    return waited;
+  };
+  const Duration usual = wait_from(kStart);
+  EXPECT_GT(usual, 100ms);
+  EXPECT_LE(usual + 20ms / 2, 50ms + 220ms / 2);
+  context.peer(kBob).report.sees_loss = true;
+  EXPECT_LE(wait_from(kStart + 400ms), 50ms);
+}
+
 TEST_F(VoteSending, TheyRideInADatagramThatHasRoom) {
   vote(1);
   ASSERT_EQ(poll(kStart), 1);
@@ -107,6 +124,20 @@ TEST_F(VoteSending, TheyTakeOnlyAPartOfANarrowUplink) {
   }
   EXPECT_GT(sent, 0);
   EXPECT_LT(sent, 2 * context.datagram_bytes);
+}
+
+TEST_F(VoteSending, AMemberThatDoesNotVoteSharesThatPartAmongTheVotersAlone) {
+  Group group = group_of(60, kAnn);
+  for (Group::Member& member : group.members) member.votes = member.id == kBob;
+  context.set_group(group);
+  context.report.uplink = Rate::megabits(1);
+  std::size_t sent = 0;
+  for (Instant now = kStart; now < kStart + 1s; now += 1ms) {
+    vote(100);
+    sent += poll(now);
+  }
+  EXPECT_GT(sent, 4 * context.datagram_bytes);
+  EXPECT_LT(sent, context.report.uplink.bytes_in(1s) / 8);
 }
 
 }  // namespace

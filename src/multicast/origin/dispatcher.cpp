@@ -1,10 +1,14 @@
 #include "multicast/origin/dispatcher.h"
 
+#include "multicast/wire/parity.h"
+
 namespace tallyrun::multicast {
 namespace {
 
-// A first hop's header is longer than a fan-out's by its sequence number.
+// A first hop's header is longer than a fan-out's by its sequence number and its age.
 constexpr double kSequenceBytes = 8;
+// And one of parity by its far offset.
+constexpr std::size_t kParityOffsetBytes = 2;
 constexpr int kRelaysTriedMax = 4;  // then the origin sends the chunk to everyone itself
 // A little faster than we admit, so that what waits here drains. More so where no burst is allowed.
 constexpr double kPaceWithBursts = 1.1, kPaceWithoutBursts = 1.6;
@@ -20,6 +24,7 @@ constexpr SequenceNumber kFirstSequenceNumbers = SequenceNumber{1} << 34;
 
 void Dispatcher::on_plan(Instant now) {
   if (const Range withheld = audit_.poll(now); !withheld.empty()) withheld_ = withheld;
+  redundancy_.on_plan(now);
   update_routes(now);
 }
 
@@ -48,8 +53,8 @@ Rate Dispatcher::pace() const {
                   for_sharers(kDownlinkDivisor));
 }
 
-std::size_t Dispatcher::train_bytes(MemberId relay) const {
-  const std::size_t size = context_.datagram_bytes_to(relay);
+std::size_t Dispatcher::train_bytes(MemberId relay, Offset offset) const {
+  const std::size_t size = context_.datagram_bytes_to(relay) - (is_parity(offset) ? kParityOffsetBytes : 0);
   return Context::datagrams_for(routes_.train_bytes(relay), size) *
          (size - static_cast<std::size_t>(Context::kChunkHeaderBytes + kSequenceBytes));
 }
@@ -64,13 +69,18 @@ double Dispatcher::burst_allowed() const {
   return std::max(rate_.bytes_in(timing.stream_burst()), soaked_up);
 }
 
-void Dispatcher::publish(Offset offset, Slice block) {
+void Dispatcher::publish(Offset offset, Slice block, Instant now) {
   if (!dispatched_end_) dispatched_end_ = offset;
   const auto size = static_cast<double>(block.size());
   double& usual = block_bytes_usual_;
   usual += (size - usual) * std::min(kStepOfUsualMax, kStepOfUsual * size / std::max(usual, 1.0));
   bytes_fresh_ += block.size();
-  fresh_.push_back({offset, std::move(block)});
+  fresh_.push_back({offset, std::move(block), 0, now});
+  // The plan is a second behind a surge, and the queues are not.
+  if (!routes_.has_room()) return;
+  Piece parity = redundancy_.parity_of(fresh_.back(), now);
+  bytes_fresh_ += parity.bytes.size();
+  if (!parity.bytes.empty()) fresh_.push_back(std::move(parity));
 }
 
 void Dispatcher::send_again(Piece piece) {
@@ -95,12 +105,6 @@ void Dispatcher::poll(Instant now) {
   bool routes_stale = now - routes_.updated() > context_.timing.receipt_interval() / 2;
   for (auto& [id, window] : windows_) {
     const Peer& relay = context_.peer(id);
-    if (relays_.has_room && now >= window.hedge_due(relay, context_.timing)) {
-      const double copies = std::ceil(static_cast<double>(window.bytes_open()) / context_.datagram_payload());
-      outbox_.retries.spend(copies * static_cast<double>(plan_.copies), now) ? window.hedge(returned_, now)
-                                                                             : window.forgo_hedge();
-      routes_stale = true;
-    }
     if (now < window.check_due(relay, context_.timing)) continue;
     if (window.check(relay, context_.timing, returned_, now)) ++outbox_.counters.stalled_relays;
     // An echo clears the suspicion only if its probe is the younger of the two.
@@ -119,10 +123,8 @@ Instant Dispatcher::next_deadline() const {
   Instant due = bytes_waiting() == 0 && !own_relay_.has_train()
                     ? kNever
                     : routes_.updated() + context_.timing.receipt_interval();
-  for (const auto& [id, window] : windows_) {
+  for (const auto& [id, window] : windows_)
     due = std::min(due, window.check_due(context_.peer(id), context_.timing));
-    if (relays_.has_room) due = std::min(due, window.hedge_due(context_.peer(id), context_.timing));
-  }
   return due;
 }
 
@@ -133,7 +135,7 @@ Instant Dispatcher::train_due() const {
 }
 
 Range Dispatcher::next_block() const {
-  if (fresh_.empty()) return {};
+  if (fresh_.empty() || is_parity(fresh_.front().offset)) return {};
   return {fresh_.front().offset, fresh_.front().offset + fresh_.front().bytes.size()};
 }
 
@@ -142,11 +144,14 @@ Piece Dispatcher::take(std::size_t bytes_max) {
   Piece& head = source.front();
   // What has been cut to fit a datagram before is not cut again.
   if (&source == &returned_) bytes_max = std::max(bytes_max, context_.datagram_bytes);
-  Piece piece{head.offset, head.bytes.part(0, std::min(bytes_max, head.bytes.size())), head.relays_tried};
-  head = {head.offset + piece.bytes.size(), head.bytes.after(piece.bytes.size()), head.relays_tried};
+  Piece piece{head.offset, head.bytes.part(0, std::min(bytes_max, head.bytes.size())), head.relays_tried,
+              head.saved};
+  head = {head.offset + piece.bytes.size(), head.bytes.after(piece.bytes.size()), head.relays_tried,
+          head.saved};
   if (&source == &fresh_) {
     bytes_fresh_ -= piece.bytes.size();
-    if (head.bytes.empty() && dispatched_end_) dispatched_end_ = std::max(*dispatched_end_, head.offset);
+    if (head.bytes.empty() && dispatched_end_ && !is_parity(head.offset))
+      dispatched_end_ = std::max(*dispatched_end_, head.offset);
   } else if (&source == &again_) {
     bytes_again_ -= piece.bytes.size();
   } else {
@@ -156,18 +161,54 @@ Piece Dispatcher::take(std::size_t bytes_max) {
   return piece;
 }
 
+// As much of the foremost block as will soon have left is shared out at once, so that the chunks with the
+// longest way can go first. Its parity keeps away from the relay that had most of it.
+void Dispatcher::book() {
+  const Timing& timing = context_.timing;
+  const double soon = std::min(burst_bytes_ + pacer_.rate().bytes_in(timing.stream_burst()),
+                               context_.report.uplink.bytes_in(timing.one_way()));
+  const Piece& block = fresh_.front();
+  const std::optional<MemberId> avoided =
+      is_parity(block.offset) ? std::optional{first_choice_} : std::nullopt;
+  if (!avoided) first_choice_ = routes_.quickest();
+  for (std::size_t bytes = 0; bytes < block.bytes.size() && static_cast<double>(bytes) <= soon;) {
+    const MemberId relay = routes_.quickest(avoided);
+    booked_.push_back({relay, std::min(train_bytes(relay, block.offset), block.bytes.size() - bytes)});
+    bytes += booked_.back().bytes;
+    routes_.charge(relay, static_cast<double>(booked_.back().bytes));
+  }
+  std::ranges::stable_sort(booked_, {}, [&](const Booking& it) { return routes_.way_through(it.relay); });
+}
+
+std::pair<MemberId, Piece> Dispatcher::assign() {
+  if (returned_.empty() && !has_bytes_to_send_again()) {
+    while (!booked_.empty() && !routes_.is_usable(booked_.back().relay)) booked_.pop_back();
+    if (booked_.empty()) book();
+    const auto [relay, bytes] = booked_.back();
+    booked_.pop_back();
+    return {relay, take(bytes)};
+  }
+  // Returned chunks go first, so one that every relay keeps handing back would hold up the whole stream.
+  const bool is_shunned = !returned_.empty() && returned_.front().relays_tried >= kRelaysTriedMax;
+  const MemberId relay = is_shunned ? context_.self() : routes_.quickest();
+  Piece piece = take(train_bytes(relay));
+  routes_.charge(relay, static_cast<double>(piece.bytes.size()));
+  return {relay, std::move(piece)};
+}
+
 std::optional<Train> Dispatcher::next_train(Instant now) {
   while (now >= train_due()) {
-    // Returned chunks go first, so one that every relay keeps handing back would hold up the whole stream.
-    const bool is_shunned = !returned_.empty() && returned_.front().relays_tried >= kRelaysTriedMax;
-    const MemberId relay = is_shunned ? context_.self() : routes_.quickest();
-    Piece piece = take(train_bytes(relay));
-    const auto size = static_cast<double>(piece.bytes.size());
-    routes_.charge(relay, size);
-    pacer_.charge(size, now);
-    audit_.on_assigned(relay, {piece.offset, piece.offset + piece.bytes.size()}, now);
+    if (!returned_.empty() && is_parity(returned_.front().offset)) {
+      returned_.pop_front();  // it would come too late
+      continue;
+    }
+    auto [relay, piece] = assign();
+    pacer_.charge(static_cast<double>(piece.bytes.size()), now);
+    if (!is_parity(piece.offset))
+      audit_.on_assigned(relay, {piece.offset, piece.offset + piece.bytes.size()}, now);
     if (relay != context_.self()) return first_hop(relay, std::move(piece), now);
-    own_relay_.add_own(piece.offset, std::move(piece.bytes), now, /*late=*/piece.relays_tried > 0);
+    own_relay_.add_own(piece.offset, std::move(piece.bytes), now, /*late=*/piece.relays_tried > 0,
+                       piece.age(now));
   }
   return std::nullopt;
 }
@@ -175,13 +216,18 @@ std::optional<Train> Dispatcher::next_train(Instant now) {
 Train Dispatcher::first_hop(MemberId relay, Piece piece, Instant now) {
   auto found = windows_.find(relay);
   if (found == windows_.end())
-    found = windows_.emplace(relay, SendWindow{random_.below(kFirstSequenceNumbers)}).first;
+    found = windows_
+                .emplace(relay, SendWindow{random_.below(kFirstSequenceNumbers) / kFirstSequenceStep *
+                                           kFirstSequenceStep})
+                .first;
   SendWindow& window = found->second;
   is_awaiting_ = true;
   TrainBuilder train{context_.datagram_bytes_to(relay)};
+  const Duration age = piece.age(now);
   while (!piece.bytes.empty()) {
     const ChunkRun added = train.add_some(
-        {Leg::kFirstHop, context_.self(), piece.offset, piece.bytes, window.next_sequence()}, SIZE_MAX);
+        {Leg::kFirstHop, context_.self(), piece.offset, piece.bytes, window.next_sequence(), 0, age},
+        SIZE_MAX);
     for (std::size_t at = 0; at < added.bytes.size(); at += added.chunk_bytes)
       window.on_handed({piece.offset + at, piece.bytes.part(at, added.chunk_bytes), piece.relays_tried + 1},
                        now);

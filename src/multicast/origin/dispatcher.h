@@ -2,6 +2,7 @@
 // peer soonest.
 #pragma once
 
+#include "multicast/origin/redundancy.h"
 #include "multicast/origin/relay_audit.h"
 #include "multicast/origin/routes.h"
 #include "multicast/wire/pacer.h"
@@ -14,7 +15,6 @@ class Dispatcher {
              Outbox& outbox, Conduct& conduct, Random& random)
       : context_{context},
         plan_{plan},
-        relays_{relays},
         own_relay_{own_relay},
         outbox_{outbox},
         random_{random},
@@ -24,7 +24,7 @@ class Dispatcher {
   void on_plan(Instant now);
   // Of a relay that has been shunned since the last call.
   Range take_withheld() { return std::exchange(withheld_, {}); }
-  void publish(Offset offset, Slice block);
+  void publish(Offset offset, Slice block, Instant now);
   // Bytes below dispatched_end. They are paced like fresh ones, and go before them.
   void send_again(Piece piece);
   // What our own relay has given back.
@@ -54,6 +54,11 @@ class Dispatcher {
   std::optional<Offset> dispatched_end() const { return dispatched_end_; }
 
  private:
+  struct Booking {
+    MemberId relay{};
+    std::size_t bytes = 0;
+  };
+
   // Most members of a large network are idle most of the time, and then their polls visit no relay.
   bool is_idle() const {
     return !is_awaiting_ && bytes_waiting() == 0 && returned_.empty() && !own_relay_.has_train();
@@ -62,21 +67,25 @@ class Dispatcher {
   void update_routes(Instant now);
   double burst_allowed() const;
   Rate pace() const;
-  std::size_t train_bytes(MemberId relay) const;
+  std::size_t train_bytes(MemberId relay, Offset offset = 0) const;
   Piece take(std::size_t bytes_max);
+  void book();
+  std::pair<MemberId, Piece> assign();
   Train first_hop(MemberId relay, Piece piece, Instant now);
 
   const Context& context_;
   const Plan& plan_;
-  const RelayPlan& relays_;
   Relay& own_relay_;
   Outbox& outbox_;
   Random& random_;
   Routes routes_;
   Range withheld_;
   RelayAudit audit_;
+  Redundancy redundancy_{context_, plan_, outbox_.retries};
 
-  std::deque<Piece> fresh_, again_;
+  std::deque<Piece> fresh_, again_;  // a fresh block may be followed by its parity
+  std::vector<Booking> booked_;      // of the foremost fresh piece; the last goes first
+  MemberId first_choice_{};          // of the last block
   std::size_t bytes_fresh_ = 0, bytes_again_ = 0;
   SendWindow::Returned returned_;
   std::optional<Offset> dispatched_end_;

@@ -32,7 +32,7 @@ class OneRelay : public testing::Test {
 
 // Returned pieces go first, so one that went round for ever would hold up the whole stream.
 TEST_F(OneRelay, APieceThatKeepsComingBackIsSentByItsOriginInTheEnd) {
-  dispatcher.publish(0, Slice::adopt(block_of(100)));
+  dispatcher.publish(0, Slice::adopt(block_of(100)), kStart);
   int tries = 0;
   for (std::optional<Train> train; tries < 100 && (train = dispatcher.next_train(kStart)); ++tries) {
     hand_back(*train);
@@ -41,6 +41,25 @@ TEST_F(OneRelay, APieceThatKeepsComingBackIsSentByItsOriginInTheEnd) {
   EXPECT_LT(tries, 10);
   EXPECT_TRUE(own_relay.has_train());
   EXPECT_EQ(dispatcher.memory(), 0U);
+}
+
+TEST_F(OneRelay, AFirstHopTellsHowLongAgoItsBlockWasSaved) {
+  dispatcher.publish(0, Slice::adopt(block_of(100)), kStart);
+  const Train train = dispatcher.next_train(kStart + 40ms).value();
+  EXPECT_EQ(frames_in<Chunk>(train).at(0).age, 40ms);
+}
+
+TEST_F(OneRelay, IsJoinedByAFartherOneWhosePartOfABlockLeavesFirst) {
+  context.meet(kCarol, kStart, 60ms);
+  for (const MemberId relay : {kBob, kCarol})
+    context.peer(relay).report.terms = RelayTerms{Rate::megabytes(1)};
+  dispatcher.on_plan(kStart);
+  dispatcher.publish(0, Slice::adopt(block_of(50'000)), kStart);
+  std::vector<MemberId> order;
+  while (const std::optional<Train> train = dispatcher.next_train(kStart)) {
+    if (order.empty() || order.back() != train->to) order.push_back(train->to);
+  }
+  EXPECT_EQ(order, (std::vector{kCarol, kBob}));
 }
 
 }  // namespace

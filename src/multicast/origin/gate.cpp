@@ -7,10 +7,11 @@ constexpr double kBlockBytesLeast = 512;  // below it, the header would be a fif
 // Blocks of these sizes spend 2% and under 1% on their header and signature.
 constexpr double kBlockBytesFair = 6000;
 constexpr double kBlockBytesThrifty = 16'000;
+// Every member also gets five bytes from each voter. So many more keep that within the 2%.
+constexpr double kBlockBytesPerVoter = 250;
 constexpr double kBlockBytesAmple = 1'000'000;  // larger ones save nothing more
 constexpr double kBlockMaxDivisor = 4;          // the last batch of a block may overshoot the size
 constexpr Duration kBacklogClearing = 2s;       // the usual deadline of a submission
-constexpr double kBlocksOfCredit = 2;
 // What headers and headroom leave of a link.
 constexpr double kSqueezed = 0.93;
 
@@ -34,15 +35,19 @@ void Gate::on_admitted(std::size_t bytes, std::size_t batches, Instant now) {
   batch_pacer_.charge(static_cast<double>(batches + 1), now);  // the block has a signature too
   pacer_.charge(static_cast<double>(bytes), now);
   waiting_bytes_ -= std::min(waiting_bytes_, bytes);
+  if (waiting_bytes_ == 0) pacer_.set_rate(pacer_.rate(), context_.timing.admission_credit(), now);
 }
 
 double Gate::block_bytes_for(Rate rate) const {
   const Timing& timing = context_.timing;
-  const bool downlink_limits = plan_.limit == Limit::kDownlink;
+  const auto voters = static_cast<double>(context_.voters);
+  // On links so narrow that one block is much work for all relays together, it would fill their queues.
+  const double fair = std::min({kBlockBytesFair + kBlockBytesPerVoter * voters, kBlockBytesThrifty,
+                                plan_.output_each.bytes_in(timing.turn_usual())});
   const auto up_to = [&](double bytes, Duration span) { return std::min(bytes, rate.bytes_in(span)); };
-  const double wanted = std::max({rate.bytes_in(timing.block_span()),
-                                  up_to(kBlockBytesThrifty, timing.thrifty_block_span(downlink_limits)),
-                                  downlink_limits ? up_to(kBlockBytesFair, timing.block_span_max()) : 0});
+  const double wanted =
+      std::max({rate.bytes_in(timing.block_span()), up_to(kBlockBytesThrifty, timing.thrifty_block_span()),
+                plan_.contended ? up_to(fair, timing.block_span_max()) : 0});
   const double most =
       std::min(kBlockBytesAmple, static_cast<double>(context_.settings.block_bytes_max) / kBlockMaxDivisor);
   return std::max(std::min(wanted, most), kBlockBytesLeast);
@@ -59,20 +64,14 @@ Rate Gate::batches_allowed() const {
          (plan_.allowance / capacity);
 }
 
-// Batches come in clumps. While the network has room, a slow stream's next block need not wait for its turn.
-Duration Gate::credit_at(Rate rate) const {
-  const Timing& timing = context_.timing;
-  if (plan_.contended) return timing.admission_credit();
-  return std::clamp(rate.time_for(kBlocksOfCredit * dispatcher_.block_bytes_usual()),
-                    timing.admission_credit(), timing.round_trip_max);
-}
-
 Admission Gate::admission(std::size_t waiting_bytes, Instant now) {
   const Timing& timing = context_.timing;
   const Rate rate = dispatcher_.rate();
   waiting_bytes_ = waiting_bytes;
   asked_ = now;
-  pacer_.set_rate(rate, credit_at(rate), now);
+  // The time for which a block is put off is made up for, so that the rate stays the same.
+  const Duration hold = dispatcher_.routes().hold();
+  pacer_.set_rate(rate, timing.admission_credit() + (waiting_bytes > 0 ? hold : 0s), now);
   batch_pacer_.set_rate(batches_allowed(), timing.admission_credit(), now);
 
   const double block_bytes = block_bytes_for(rate);
@@ -80,11 +79,12 @@ Admission Gate::admission(std::size_t waiting_bytes, Instant now) {
                              block_bytes + rate.bytes_in(timing.dispatch_backlog()) ||
                          dispatcher_.memory() > context_.memory_for_sending();
   if (!plan_.contended) first_turn_ = kLongAgo;
-  return {
-      .opens_at = backed_up ? kNever : std::max({pacer_.clear_at(), batch_pacer_.clear_at(), first_turn_}),
-      .block_bytes = static_cast<std::size_t>(block_bytes),
-      .linger = plan_.contended ? timing.linger() : 0s,
-      .rate = std::min(rate, plan_.allowance)};
+  return {.opens_at = backed_up ? kNever
+                                : std::max({pacer_.clear_at(-rate.bytes_in(hold)), batch_pacer_.clear_at(),
+                                            first_turn_}),
+          .block_bytes = static_cast<std::size_t>(block_bytes),
+          .linger = plan_.contended ? timing.linger() : 0s,
+          .rate = std::min(rate, plan_.allowance)};
 }
 
 Rate Gate::demand(Instant now) const {

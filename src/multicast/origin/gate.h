@@ -21,7 +21,6 @@ class Gate {
 
  private:
   double block_bytes_for(Rate rate) const;
-  Duration credit_at(Rate rate) const;
   Rate batches_allowed() const;
   void draw_first_turn(std::size_t bytes, Instant now);
 

@@ -55,19 +55,6 @@ TEST_F(Admitting, GivesTinyBatchesOnlyTheStreamsShareOfTheSignatureChecks) {
   EXPECT_NEAR(admitted_in(10s), 0.6, 0.01);
 }
 
-TEST_F(Admitting, LetsAQuietStreamsSecondBlockFollowAtOnceWhileTheNetworkHasRoom) {
-  const std::size_t block = 100'000;
-  for (Offset offset = 0; offset < 30 * block; offset += block)
-    dispatcher.publish(offset, Slice::adopt(Bytes(block)));
-  while (dispatcher.bytes_waiting() > 0) dispatcher.next_train(now += 1ms);
-  for (const bool contended : {false, true}) {
-    plan.contended = contended;
-    gate.admission(0, now);
-    gate.on_admitted(block, 1, now += 1min);
-    EXPECT_EQ(gate.admission(0, now).opens_at > now, contended);
-  }
-}
-
 TEST_F(Admitting, HoldsManyQuietStreamsToTheirRatesOnlyInAFullNetwork) {
   allow(Rate{100});
   for (const bool contended : {false, true}) {
@@ -89,7 +76,7 @@ TEST_F(Admitting, AnIdleMinuteEarnsOnlyAShortBurst) {
 }
 
 TEST_F(Admitting, StopsWhileSavedBlocksWaitToBeSent) {
-  dispatcher.publish(0, Slice::adopt(block_of(50'000)));
+  dispatcher.publish(0, Slice::adopt(block_of(50'000)), now);
   EXPECT_EQ(gate.admission(0, now).opens_at, kNever);
   ASSERT_FALSE(dispatcher.next_train(now)) << "without other relays, all goes to her own";
   EXPECT_LE(gate.admission(0, now).opens_at, now);
@@ -103,7 +90,10 @@ TEST_F(Admitting, ABlockHoldsAMomentOfTheStreamAndALongerOneOfASlowStream) {
   EXPECT_NEAR(ratio(block_span(kRate), context.timing.block_span()), 1, 0.01);
   const Duration of_slow_stream = block_span(kRate / 20);
   EXPECT_GT(of_slow_stream, block_span(kRate));
-  plan.limit = Limit::kDownlink;
+  plan.contended = true;
+  plan.output_each = kRate / 10;
+  EXPECT_EQ(block_span(kRate / 20), of_slow_stream);
+  plan.output_each = kRate * 10;
   EXPECT_GT(block_span(kRate / 20), of_slow_stream);
   EXPECT_LE(block_span(kRate / 20), context.timing.block_span_max());
 }

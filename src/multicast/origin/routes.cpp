@@ -6,14 +6,22 @@ namespace tallyrun::multicast {
 namespace {
 
 // A relay's usual queue counts this many times on top of its present one. So a small difference that lasts
-// is worth a long detour, and fills a remote relay, while one that passes is not.
-constexpr int kUsualQueueWeight = 3;
+// is worth a long detour, and fills a remote relay, while one that passes is not. With less, a continent that
+// has more uplinks than traffic stays partly idle (journal/time-to-commit.md).
+constexpr int kUsualQueueWeight = 6;
+// A block waits for the worst of its relays, so what we have queued at one ourselves counts this many times
+// more in a full network. In an idle one the queues hold no surprises, and a block had better stay near.
+constexpr double kOwnQueueWeight = 6, kOwnQueueWeightMin = 2;
 // A detour counts this many times on top, so that the origins that make way are those with time to spare.
 constexpr int kDetourWeight = 2;
+// If all origins put their blocks off by a millisecond, the queues are that much shorter. So this gain moves
+// over half of a swell from the queues to the gates. On news that is a round trip old it is a half, or it
+// would ring.
+constexpr double kHoldGainMax = 1.25;
 // Even in an idle network, others may be about to use this part of a relay.
 constexpr double kLoadMin = 0.1;
-// The queues' target grows by this many times the fan-out of one datagram at the mean relay, and of one block
-// by all. Queues that move in such steps would otherwise often run dry.
+// The queues' target grows by this many times the fan-out of one datagram at the mean relay.
+// Queues that move in such steps would otherwise often run dry.
 constexpr double kStepsInTarget = 2;
 // However long the queues, e^-6 of the rate is left, so that the stream keeps moving.
 constexpr double kCorrectionMax = 6;
@@ -34,7 +42,8 @@ void Routes::update(const SendWindows& windows, double block_bytes_usual, Instan
   find_usable(windows, now);
   forget(passed);
   for (const MemberId relay : usable_) give_credit(route_to(relay), block_bytes, passed, now);
-  set_rate(windows, block_bytes, now);
+  set_hold();
+  set_rate(windows, now);
 }
 
 // A relay has no send window until it is first used.
@@ -122,6 +131,8 @@ void Routes::give_credit(Route& route, double block_bytes, Duration passed, Inst
 
   const Rate ours = route.used + Rate::of(block_bytes, route.blind) * (route.capacity / capacity_);
   const double load = std::max(route.state.load, std::clamp(plan_.total / capacity_, kLoadMin, 1.0));
+  route.own_weight =
+      std::max(kOwnQueueWeightMin, kOwnQueueWeight * std::pow(std::min(plan_.total / capacity_, 1.0), 2));
   route.credit = std::min(route.capacity, ours / load);
   // One train fills half of the relay's round. On a small uplink of ours it is shorter, or our probes would
   // take it for a standing queue.
@@ -135,24 +146,33 @@ void Routes::give_credit(Route& route, double block_bytes, Duration passed, Inst
   predict(route);
 }
 
-// What we have sent beyond the usual has lengthened the queue as if every other client had done the same. It
-// counts twice, since origins that made up a whole difference on old news would fill and empty a relay by
-// turns. A credit of less than one train is a chance to send one, so the train counts from a random phase.
+// What we have sent beyond the usual has lengthened the queue as if every other client had done the same. A
+// credit of less than one train is a chance to send one, so the train counts from a random phase.
 void Routes::predict(Route& route) {
   const double rounding = route.phase * route.train_bytes * (1 - route.credit / route.capacity);
   const double excess = route.bytes_unseen - route.used.bytes_in(route.blind) + rounding;
   const double ours = route.bytes_queued / route.capacity.bytes_per_second;
-  const double queue =
-      std::max(to_seconds(route.state.queue) + 2 * excess / route.credit.bytes_per_second, ours);
-  // A block waits for the worst of its relays, so what we have queued there ourselves counts twice more.
+  const double queue = std::max(to_seconds(route.state.queue) + excess / route.credit.bytes_per_second, ours);
   route.arrival = to_seconds(route.way + route.penalty + kDetourWeight * route.detour +
                              kUsualQueueWeight * route.queue_usual) +
-                  queue + 2 * ours;
+                  queue + route.own_weight * ours;
+}
+
+void Routes::set_hold() {
+  const Duration one_way = context_.timing.one_way();
+  Rate credit;
+  for (const MemberId relay : usable_) credit += route_to(relay).credit;
+  hold_ = {};
+  for (const MemberId relay : usable_) {
+    const Route& route = route_to(relay);
+    const double gain = std::min(kHoldGainMax, ratio(one_way, route.blind));
+    hold_ += scaled(std::min(route.state.queue, 2 * one_way), gain * (route.credit / credit));
+  }
 }
 
 // The factor is exp(-excess queue / response). As an exponent, the loop's gain does not depend on how wrong
 // the plan is. The plan is usually right, so the response is gentle at first.
-void Routes::set_rate(const SendWindows& windows, double block_bytes, Instant now) {
+void Routes::set_rate(const SendWindows& windows, Instant now) {
   const Timing& timing = context_.timing;
   const Duration believed = soonest() + timing.one_way();
   Duration queue{};
@@ -161,10 +181,11 @@ void Routes::set_rate(const SendWindows& windows, double block_bytes, Instant no
     queue += scaled(std::min(route.state.queue, believed), route.capacity / capacity_);
   }
   const Duration steps =
-      capacity_.time_for(context_.datagram_payload() * static_cast<double>(usable_.size()) + block_bytes);
+      capacity_.time_for(context_.datagram_payload() * static_cast<double>(usable_.size()));
   const Duration target =
       timing.relay_queue_least() + std::min(scaled(steps, kStepsInTarget), timing.round_trip_max);
   queue_common_ = std::max(queue, target);
+  has_room_ = queue < target / 2;
 
   Rate confirmed;
   for (const auto& [relay, window] : windows) confirmed += window.confirmed(now);
@@ -180,8 +201,9 @@ void Routes::set_rate(const SendWindows& windows, double block_bytes, Instant no
   rate_ = std::min({plan_.allowance, starting, capacity_}) * std::exp(-std::min(exponent, kCorrectionMax));
 }
 
-MemberId Routes::quickest() const {
-  return std::ranges::min(usable_, {}, [&](MemberId relay) { return route_to(relay).arrival; });
+MemberId Routes::quickest(std::optional<MemberId> avoided) const {
+  return std::ranges::min(
+      usable_, {}, [&](MemberId relay) { return relay == avoided ? HUGE_VAL : route_to(relay).arrival; });
 }
 
 void Routes::charge(MemberId relay, double bytes) {

@@ -6,6 +6,7 @@
 // Together they then fill a short queue once, and not once each.
 //
 // The mean of all queues scales the fair rate. It is the same for every origin, so they stay fair.
+// The near queues only put a block off, which changes nobody's rate.
 #pragma once
 
 #include "multicast/origin/send_window.h"
@@ -31,9 +32,15 @@ class Routes {
   Rate capacity() const { return capacity_; }
   // Their mean queue, or its target if that is longer.
   Duration queue_common() const { return queue_common_; }
+  // That mean is far below its target.
+  bool has_room() const { return has_room_; }
+  // For how long a block that is due should wait unsaved, since it would only wait in the relays' queues.
+  Duration hold() const { return hold_; }
 
-  // It may be this node.
-  MemberId quickest() const;
+  // It may be this node, and is `avoided` only if there is no other.
+  MemberId quickest(std::optional<MemberId> avoided = {}) const;
+  bool is_usable(MemberId relay) const { return std::ranges::find(usable_, relay) != usable_.end(); }
+  Duration way_through(MemberId relay) const { return route_to(relay).way; }
   // One first hop to that relay should hold about so many.
   double train_bytes(MemberId relay) const { return route_to(relay).train_bytes; }
   void charge(MemberId relay, double bytes);
@@ -56,6 +63,7 @@ class Routes {
 
     Duration queue_usual{};
     Rate credit;
+    double own_weight = 0;  // of what we have queued there
     double train_bytes = 0;
     double phase = 0;  // see predict
     Instant phase_drawn = kLongAgo;
@@ -71,7 +79,8 @@ class Routes {
   void forget(Duration passed);
   void give_credit(Route& route, double block_bytes, Duration passed, Instant now);
   static void predict(Route& route);
-  void set_rate(const SendWindows& windows, double block_bytes, Instant now);
+  void set_hold();
+  void set_rate(const SendWindows& windows, Instant now);
 
   const Context& context_;
   const Plan& plan_;
@@ -81,7 +90,8 @@ class Routes {
   std::vector<Route> routes_;  // indexed by member
   std::vector<MemberId> usable_;
   Rate rate_, capacity_;
-  Duration queue_common_{};
+  Duration queue_common_{}, hold_{};
+  bool has_room_ = false;
   double bytes_lately_ = 0;
   Instant updated_ = kLongAgo;
 };

@@ -90,6 +90,18 @@ TEST_F(TwoRelays, OneThatOffersNothingOrIsShunnedIsNotUsed) {
   EXPECT_EQ(routes.quickest(), kAnn);
 }
 
+TEST_F(TwoRelays, LongerQueuesPutABlockOffForLongerButNoLiarsDoesForLong) {
+  set_queues(0s);
+  admitted();
+  EXPECT_EQ(routes.hold(), 0s);
+  set_queues(100ms);
+  admitted();
+  EXPECT_GT(routes.hold(), 100ms);
+  set_queues(1min);
+  admitted();
+  EXPECT_LT(routes.hold(), 2 * context.timing.round_trip_max);
+}
+
 TEST_F(TwoRelays, APenaltyRepelsLikeAQueue) {
   bob.relay_penalty = 550ms;
   EXPECT_EQ(send_block(100'000), 0);

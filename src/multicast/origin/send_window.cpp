@@ -27,8 +27,7 @@ void SendWindow::close(Range sequences, Returned* returned, int settled_max) {
     if (handed.piece.bytes.empty() && --settled_max < 0) break;
     Piece piece = std::exchange(handed.piece, {});
     bytes_open_ -= piece.bytes.size();
-    if (handed.copied) bytes_copied_ -= piece.bytes.size();
-    if (returned != nullptr && !handed.copied && !piece.bytes.empty()) returned->push_back(std::move(piece));
+    if (returned != nullptr && !piece.bytes.empty()) returned->push_back(std::move(piece));
   }
   while (!open_.empty() && open_.front().piece.bytes.empty()) open_.pop_front();
 }
@@ -67,7 +66,7 @@ std::size_t SendWindow::keep_done(SequenceNumber end, Instant now) {
   const std::size_t before = bytes_done_;
   for (SequenceNumber sequence = first_open(); sequence < std::min(end, next_); ++sequence) {
     const Handed& handed = open_[sequence - first_open()];
-    if (handed.copied || handed.piece.bytes.empty()) continue;
+    if (handed.piece.bytes.empty()) continue;
     bytes_done_ += handed.piece.bytes.size();
     done_.push_back({sequence, handed.piece, now});
   }
@@ -108,26 +107,6 @@ Instant SendWindow::check_due(const Peer& relay, const Timing& timing) const {
   if (open_.empty()) return kNever;
   return std::min(
       {unseen_due(relay, timing), silence_due(relay, timing), open_.front().at + timing.relay_deadline()});
-}
-
-// This counts from the bare round trip, and not from the answer time, which stays long after any hiccup.
-Instant SendWindow::hedge_due(const Peer& relay, const Timing& timing) const {
-  if (open_.empty() || hedged_end_ == next_) return kNever;
-  return std::max(relay.heard, open_.front().at + relay.path.round_trip()) + timing.hedge() +
-         timing.grace(relay.report.lateness);
-}
-
-void SendWindow::hedge(Returned& copies, Instant now) {
-  for (SequenceNumber sequence = std::max(hedged_end_, first_open()); sequence < next_; ++sequence) {
-    Handed& handed = open_[sequence - first_open()];
-    // Copies of copies would multiply where every relay is late.
-    handed.copied = !handed.piece.bytes.empty() && handed.piece.relays_tried == 1;
-    if (!handed.copied) continue;
-    copies.push_back(handed.piece);
-    bytes_copied_ += handed.piece.bytes.size();
-  }
-  hedged_end_ = next_;
-  suspected_ = now;
 }
 
 bool SendWindow::check(const Peer& relay, const Timing& timing, Returned& returned, Instant now) {

@@ -12,6 +12,9 @@ struct Piece {
   Offset offset = 0;
   Slice bytes;
   int relays_tried = 0;
+  Instant saved = kNever;  // of its block, until it has left
+
+  Duration age(Instant now) const { return now - std::min(now, saved); }
 };
 
 class SendWindow {
@@ -28,18 +31,12 @@ class SendWindow {
   bool check(const Peer& relay, const Timing& timing, Returned& returned, Instant now);
   Instant check_due(const Peer& relay, const Timing& timing) const;
 
-  // Copies what the relay holds as soon as one receipt is late, long before it counts as stalled.
-  void hedge(Returned& copies, Instant now);
-  void forgo_hedge() { hedged_end_ = next_; }
-  Instant hedge_due(const Peer& relay, const Timing& timing) const;
-
   // From a missed receipt until the relay shows that it hears us again.
   bool suspected(const Peer& relay) const { return suspected_ > std::max(answered_, relay.path.confirmed()); }
   // How fast the relay has sent our chunks on, over about the time that it takes to answer.
   Rate confirmed(Instant now) const;
   std::size_t bytes_open() const { return bytes_open_; }
-  // A copy shares its bytes with the original, and is counted where it is.
-  std::size_t memory() const { return bytes_open_ - bytes_copied_ + bytes_done_; }
+  std::size_t memory() const { return bytes_open_ + bytes_done_; }
 
   // What is done is kept for a moment: the relay may yet learn that its uplink dropped it.
   void forget_done(Instant before);
@@ -48,7 +45,6 @@ class SendWindow {
   struct Handed {
     Piece piece;  // empty once it is done or returned
     Instant at;
-    bool copied = false;  // its copy is another window's concern, so it is never returned
   };
   struct Done {
     SequenceNumber sequence = 0;
@@ -66,9 +62,8 @@ class SendWindow {
 
   SequenceNumber next_;
   SequenceNumber seen_end_;
-  SequenceNumber hedged_end_ = 0;
   std::deque<Handed> open_;
-  std::size_t bytes_open_ = 0, bytes_copied_ = 0;
+  std::size_t bytes_open_ = 0;
   std::deque<Done> done_;
   std::size_t bytes_done_ = 0;
   // The longest recent wait for a receipt, queues included, and the chunk that is being timed for it.

@@ -82,6 +82,22 @@ TEST_F(Receipts, ReturnALostChunkOnceEvenIfTheFirstWordOfItIsLost) {
   EXPECT_EQ(client.receipt_due(), kNever);
 }
 
+TEST_F(Receipts, ReturnALostChunkEvenIfItWasTheFirstAndARunOfReceiptsIsLostToo) {
+  take({1, 2, 3});
+  finish({1, 2, 3});
+  for (int lost = 0; lost < 8; ++lost) client.receipt(timing, now += timing.receipt_interval());
+  report_after(timing.receipt_interval());
+  EXPECT_EQ(offsets_returned(), std::vector<Offset>{0});
+}
+
+TEST_F(Receipts, OfARelayThatSaysItIsLateGetMoreTimeButNotAnyAmount) {
+  const Instant due = window.check_due(relay, timing);
+  relay.report.lateness = 50ms;
+  EXPECT_GT(window.check_due(relay, timing), due + 50ms);
+  relay.report.lateness = 60s;
+  EXPECT_LT(window.check_due(relay, timing), due + 2s);
+}
+
 TEST_F(Receipts, DoNotReturnAChunkThatWasOnlyOvertaken) {
   take({0, 2, 3});
   finish({0, 2, 3});

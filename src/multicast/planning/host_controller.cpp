@@ -7,6 +7,12 @@ namespace {
 
 constexpr double kStretchMax = 4;  // then a round is as long as the relay's queue
 
+// Few members make few blocks, and waiting would seldom bring another.
+Duration gathering_worthwhile(std::size_t members) {
+  constexpr int kFewMembers = 16;
+  return 500us * std::max(static_cast<int>(members) - kFewMembers, 0);
+}
+
 }  // namespace
 
 void HostController::on_datagram(Instant arrived, Instant now) {
@@ -18,7 +24,7 @@ void HostController::on_datagram(Instant arrived, Instant now) {
 void HostController::on_stored(std::size_t bytes, Duration waited, Instant now) {
   stored_bytes_ += bytes;
   syncs_.on_stored(bytes);
-  lateness_.on_stored(waited - pace_.store_interval - Timing::storing_usual(), now);
+  lateness_.on_stored(waited - std::max(pace_.store_interval, leeway_.gather) - Timing::storing_usual(), now);
 }
 
 bool HostController::poll(bool shallow, Instant now) {
@@ -41,7 +47,8 @@ double HostController::stretch_for(Duration lateness, double most) {
 }
 
 Leeway HostController::leeway_for(bool shallow) const {
-  constexpr double kTurnStretchMax = 4, kGatherStretchMax = 2;
+  constexpr double kTurnStretchMax = 4, kGatherStretchAtHub = 2, kPunctualDivisor = 3;
+  constexpr int kGatherStretchElsewhere = 4;
   constexpr double kMembersPerStretch = 15;    // among few members, a long round is a few long bursts
   constexpr double kTurnBytesMax = 256 << 10;  // so that a turn's datagrams fit the socket and the cache
   // The trickle of a large network grows with its members. Others wait for a hub, but the rest are last
@@ -58,12 +65,20 @@ Leeway HostController::leeway_for(bool shallow) const {
   const Duration turn = std::max(Timing::kTurnMin, std::min({wanted, filled, ahead}));
   const Duration trickle = std::min(scaled(own.is_hub() ? kGatherEachAtHub : kGatherEachElsewhere, members),
                                     timing.gather_max(own.is_hub()));
-  const Duration gather = scaled(trickle, stretch_for(worst, kGatherStretchMax));
+  // Hubs starve first, and the others add little to a delay that the hubs cause anyway. So they make room.
+  // While nobody is late, the delay counts for more than the wake-ups.
+  const Duration late = std::max(worst, timing.lateness_of_hubs);
+  const Duration least = std::min(
+      trickle, scaled(timing.gather_max(false), stretch_for(late, kPunctualDivisor) / kPunctualDivisor));
+  const Duration gather = own.is_hub() ? scaled(trickle, stretch_for(worst, kGatherStretchAtHub))
+                                       : std::clamp(2 * late, least, kGatherStretchElsewhere * trickle);
   return {
       .lateness = worst,
       .turn = turn,
       .gather = std::max(turn, std::min(gather, filled)),
-      .uplink_slack = std::max<Duration>(std::min(ahead - turn, worst / 2), 0s),
+      // Slack can fill the link's buffer twice, as a standing queue and as a burst. So the short turns of a
+      // fast link earn no more of it.
+      .uplink_slack = std::max<Duration>(std::min(ahead - (shallow ? turn : wanted), worst / 2), 0s),
       .stretch = stretch_for(timing.lateness_of_hubs, std::min(members / kMembersPerStretch, kStretchMax))};
 }
 
@@ -79,10 +94,14 @@ void HostController::end_turn(bool has_sent, Instant now) {
   pace_.turn_until = now + leeway_.turn;
   if (now >= pace_.gather_until) pace_.gather_until = now + leeway_.gather;
   const Duration filled = context_.report.downlink_used.time_for(kStoreBytes);
-  pace_.store_interval = std::max(std::min(kTurnsPerStore * leeway_.turn, filled), leeway_.gather);
+  const Duration few_turns = kTurnsPerStore * leeway_.turn;
+  pace_.spare_time = std::max(std::min(few_turns, filled), leeway_.gather);
+  // Where datagrams get lost, their repair needs all the time that the promise can spare.
+  const Duration affordable = context_.report.sees_loss ? few_turns : context_.timing.trips(1, 14);
+  pace_.store_interval = std::min({gathering_worthwhile(context_.group.members.size()), affordable, filled});
 }
 
-void HostController::judge(std::uint64_t received_bytes, Instant now) {
+void HostController::judge(std::uint64_t received_bytes, std::uint64_t sent_bytes, Instant now) {
   const Timing& timing = context_.timing;
   const Duration span = now - judged_at_;
   if (span < timing.heartbeat / 2) return;
@@ -96,10 +115,15 @@ void HostController::judge(std::uint64_t received_bytes, Instant now) {
   constexpr double kOutputMin = 0.15, kIntakeMin = 0.001;  // of the links
   constexpr double kAboveUse = 1.1;                        // the use of one heartbeat is too noisy to go by
   // Sending less is worth its price only once saving work has failed, or where this host alone is late.
-  // Among few members rounds do not grow, but the threshold falls all the same, or delay would pay.
-  const Duration tolerated =
-      scaled(Timing::lateness_tolerated(), 1 / stretch_for(timing.lateness_of_hubs, kStretchMax));
-  output_.follow({span, standing, own.uplink_used, std::min(output_.rate(), own.uplink_used * kAboveUse)},
+  // Among few members rounds do not grow, but the threshold falls a little all the same, or delay would pay.
+  constexpr double kStrictnessAmongFew = 1.5;
+  const double strictness =
+      std::max(leeway_.stretch, stretch_for(timing.lateness_of_hubs, kStrictnessAmongFew));
+  const Duration tolerated = scaled(Timing::lateness_tolerated(), 1 / strictness);
+  // The reported use is an average, which lies far below the truth just after the load or the limit has
+  // risen.
+  const Rate sent = std::max(rate(sent_bytes - std::exchange(sent_bytes_, sent_bytes)), own.uplink_used);
+  output_.follow({span, standing, sent, std::min(output_.rate(), sent * kAboveUse)},
                  {tolerated, timing.news_delay(), own.uplink * kOutputMin, own.uplink});
   // Taking in less shortens only a queue of what we took in, and nobody can make up for it. So a wait
   // for a core counts only when most hubs of a large network are late, and there is no more work to save.

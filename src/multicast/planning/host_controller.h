@@ -34,8 +34,8 @@ class HostController {
   bool poll(bool shallow, Instant now);
   void end_turn(bool has_sent, Instant now);
 
-  // Once a heartbeat, which is about how long the others take to follow. The count is a running total.
-  void judge(std::uint64_t received_bytes, Instant now);
+  // Once a heartbeat, which is about how long the others take to follow. The counts are running totals.
+  void judge(std::uint64_t received_bytes, std::uint64_t sent_bytes, Instant now);
 
   const Leeway& leeway() const { return leeway_; }
   const Pace& pace() const { return pace_; }
@@ -58,7 +58,7 @@ class HostController {
 
   Rate retry_rate_ = kUnlimited;
   HostLimit output_, intake_, disk_intake_;
-  std::uint64_t received_bytes_ = 0, stored_bytes_ = 0;
+  std::uint64_t received_bytes_ = 0, sent_bytes_ = 0, stored_bytes_ = 0;
   Instant judged_at_ = kLongAgo;
 };
 

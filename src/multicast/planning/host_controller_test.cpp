@@ -26,14 +26,15 @@ class AHost : public testing::Test {
       host.end_turn(/*has_sent=*/false, now);
       if (now < heartbeat_due) continue;
       heartbeat_due = now + context.timing.heartbeat;
-      host.judge(received, now);
+      host.judge(received, sent, now);
       output_least = std::min(output_least, host.output());
       intake_least = std::min(intake_least, host.intake());
     }
   }
   void carry(Duration span) {
     Report& own = context.report;
-    own.uplink_used = std::min(load, host.output());
+    own.uplink_used = std::min({load, host.output(), use_reported_max});
+    sent += static_cast<std::uint64_t>(std::min(load, host.output()).bytes_in(span));
     own.downlink_used = std::min(load, host.intake());
     received += static_cast<std::uint64_t>(own.downlink_used.bytes_in(span));
     unstored += own.downlink_used.bytes_in(span);
@@ -44,11 +45,11 @@ class AHost : public testing::Test {
   TestContext context{60, kAnn};
   const Timing& timing = context.timing;
   HostController host{context};
-  Rate load = kLink / 2, disk = kUnlimited;
+  Rate load = kLink / 2, disk = kUnlimited, use_reported_max = kUnlimited;
   Rate output_least = kUnlimited, intake_least = kUnlimited;
   bool shallow = false, is_alone_late = false;
   Instant now = kStart, heartbeat_due = kStart;
-  std::uint64_t received = 0;
+  std::uint64_t received = 0, sent = 0;
   double unstored = 0;
 };
 
@@ -57,9 +58,20 @@ TEST_F(AHost, ThatIsPunctualIsLeftAloneHoweverLongItChoosesToGather) {
   context.report.terms.reset();
   load = Rate::megabits(1);
   run(10s, 1ms);
-  EXPECT_EQ(host.leeway().gather, timing.gather_max(false));
+  EXPECT_EQ(host.leeway().gather, timing.gather_max(false) / 3);
   EXPECT_EQ(host.leeway().stretch, 1);
   EXPECT_EQ(std::min({host.output(), host.intake(), host.retry_rate()}), kUnlimited);
+}
+
+TEST_F(AHost, ThatIsNoHubGathersLongerOnlyWhenFarMoreTimeIsLostAnyway) {
+  context.set_group(group_of(1000, kAnn));
+  context.report.terms.reset();
+  load = Rate::megabits(1);
+  run(10s, timing.lateness_tolerated());
+  EXPECT_EQ(host.leeway().gather, timing.gather_max(false));
+  context.timing.lateness_of_hubs = 1s;
+  host.poll(shallow, now + 100ms);
+  EXPECT_EQ(host.leeway().gather, timing.round_trip_max);
 }
 
 TEST_F(AHost, ThatWasPausedOnceDoesNotCountAsLate) {
@@ -82,6 +94,14 @@ TEST_F(AHost, ThatIsLateSavesWorkAndRelaysLessBeforeItSlowsTheOrigins) {
   EXPECT_LT(intake_least, load / 2);
 }
 
+TEST_F(AHost, ThatIsBrieflyLateAsItsLoadBeginsSendsOnlyALittleLess) {
+  context.set_group(group_of(12, kAnn));
+  use_reported_max = load / 4;  // the average has only begun to rise
+  run(1s, timing.lateness_tolerated() * 3 / 2);
+  EXPECT_LT(output_least, kUnlimited);
+  EXPECT_GT(output_least, load * 0.8);
+}
+
 // A few busy programs beside it would make it as late whatever it sent.
 TEST_F(AHost, ThatAloneIsALittleLateGivesNothingAway) {
   is_alone_late = true;
@@ -95,6 +115,16 @@ TEST_F(AHost, AmongFewThatAreAllALittleLateSendsLessButTakesInAll) {
   run(10s, timing.lateness_tolerated() * 3 / 4);
   EXPECT_LT(output_least, kUnlimited);
   EXPECT_EQ(intake_least, kUnlimited);
+}
+
+// That is the longest wait of thousands, on a machine with a quarter of its cores idle.
+TEST_F(AHost, AmongFewThatAreAllAsLateAsUsualGivesNothingAway) {
+  context.set_group(group_of(12, kAnn));
+  run(1s, timing.lateness_tolerated());
+  run(2s, 0s);
+  output_least = kUnlimited;
+  run(2s, timing.lateness_usual());
+  EXPECT_EQ(output_least, kUnlimited);
 }
 
 TEST_F(AHost, ThatTakesTurnAfterTurnIsLateByTheAgeOfItsBacklog) {
@@ -221,6 +251,14 @@ TEST_F(AHost, OnAFastLinkKeepsItsTurnsShortHoweverLateItIs) {
   context.report.uplink = context.report.downlink = load;
   run(1s, 50ms);
   EXPECT_EQ(host.leeway().turn, Timing::kTurnMin);
+}
+
+TEST_F(AHost, OnAFastLinkSendsNoFurtherAheadThanOnASlowOne) {
+  run(2s, 50ms);
+  const Duration on_slow_link = host.leeway().uplink_slack;
+  context.report.uplink = context.report.downlink = load = Rate::megabits(10'000);
+  run(1s, 50ms);
+  EXPECT_EQ(host.leeway().uplink_slack, on_slow_link);
 }
 
 TEST_F(AHost, AmongFewMembersKeepsItsRoundsShort) {

@@ -10,9 +10,11 @@ constexpr double kTrafficPerProbe = 150;  // so probes cost under a hundredth of
 constexpr double kUplinkUseToClimb = 0.8, kDownlinkUseToClimb = 0.65;
 // An unknown uplink is tried gently, since too high a report fills its relay's queue. A downlink must stay
 // ahead of the uplinks' growth, although its reports take much longer to act.
-constexpr double kUplinkStartupGain = 1.6, kDownlinkStartupGain = 3;
+constexpr double kUplinkStartupGain = 2, kDownlinkStartupGain = 3;
 // Paths jitter independently, so jitter pulls the probes of one round apart. It is about the same both ways.
 constexpr int kJitterPerSpread = 6;
+// A few relays may get nearly all that we send, but a full downlink drops something of most senders.
+constexpr std::size_t kUplinkPathsToConvince = 2, kDownlinkPathsToConvince = 32;
 constexpr double kCautiousPart = 0.65;   // of the first, rough reading of an uplink that has collapsed
 constexpr double kOutputDivisorMax = 4;  // control and repairs never take all of the uplink out of the plan
 // From this loss on, relays announce what they have sent, so that receivers ask at once for what they lack.
@@ -27,7 +29,10 @@ Links::Links(const Context& context, Outbox& outbox, Conduct& conduct, Instant n
       conduct_{conduct},
       uplink_{context.settings.uplink_hint},
       downlink_{context.settings.downlink_hint},
-      probe_due_{now} {}
+      probe_due_{now} {
+  // All that arrives has left an uplink, and those begin with the same guess.
+  downlink_.suppose(downlink_.rate() * kDownlinkStartupGain);
+}
 
 // We pace the uplink ourselves, and our probe peers soon tell the effect.
 measure::Capacity::Tuning Links::uplink_tuning() const {
@@ -38,7 +43,20 @@ measure::Capacity::Tuning Links::uplink_tuning() const {
           .bytes_include_lost = true,
           .may_be_shallow = figures_.sees_loss,
           .jitter_max =
-              probe_peers_.chosen().size() > 1 ? kJitterPerSpread * uplink_gauge_.spread() : Duration::max()};
+              probe_peers_.chosen().size() > 1 ? kJitterPerSpread * uplink_gauge_.spread() : Duration::max(),
+          .paths_to_convince = std::min(context_.neighbours.size(), kUplinkPathsToConvince),
+          .pace_kept = pace_kept()};
+}
+
+// The pacer makes up for only a part of a late turn. While chunks wait, what it leaves unused is no idleness.
+// Long waits may be rare, so the time that it has really lost bounds that.
+double Links::pace_kept() const {
+  constexpr double kLeast = 0.3;
+  constexpr double kUnusedPerLost = 2;  // the pacer cannot count what waited in the socket
+  const std::optional<RelayTerms>& terms = context_.report.terms;
+  if (!terms || terms->queue == 0s) return 1;
+  return std::max({kLeast, 1 - kUnusedPerLost * part_of_time_lost_,
+                   1 / (1 + ratio(context_.timing.host.lateness, Timing::lateness_tolerated()))});
 }
 
 // The downlink is steered only loosely: our report has to reach the origins, and their new rates us.
@@ -54,7 +72,8 @@ measure::Capacity::Tuning Links::downlink_tuning() const {
           .startup_gain = kDownlinkStartupGain,
           .bytes_include_lost = false,
           .jitter_max = uplink_.jitter() * 3 / 2,
-          .queue_elsewhere = context_.timing.senders_queue()};
+          .queue_elsewhere = context_.timing.senders_queue(),
+          .paths_to_convince = std::min(context_.neighbours.size() / 2 + 1, kDownlinkPathsToConvince)};
 }
 
 void Links::on_datagrams(Measured& peer, const Arrivals& arrivals) {
@@ -92,6 +111,7 @@ Rate Links::uplink_recalled(const Peer& peer, Instant now) const {
 
 void Links::on_probe(Measured& sender, MemberId from, const Probe& probe, Instant arrived, Instant now) {
   const Timing& timing = context_.timing;
+  const Instant echoed_until = sender.path.confirmed();
   const measure::Path::News news = sender.path.on_probe(probe, arrived);
   if (probe.wants_echo && conduct_.allows_control(from, kProbePacketBytes, now))
     outbox_.send(from, sender.path.probe(false, now));
@@ -105,9 +125,30 @@ void Links::on_probe(Measured& sender, MemberId from, const Probe& probe, Instan
   if (!news.outbound) return;
   const measure::EchoedProbe& result = *news.outbound;
   uplink_gauge_.on_result(from, result);
+  count_uplink_losses(from, result, echoed_until);
   const bool edges_fine =
       now - uplink_.congested_at() > timing.round_trip_max && !context_.peer(from).report.downlink_congested;
   sender.core.on_result(result, edges_fine, loss_ambient_, timing.path_queue_tolerated() + uplink_.jitter());
+}
+
+// Every heartbeat's echo tells what a path has lost `since` the last. What left before we yielded is no news,
+// and a long silence was a cut.
+void Links::count_uplink_losses(MemberId to, const measure::EchoedProbe& result, Instant since) {
+  if (result.sent - since > context_.timing.liveness()) return;
+  lossy_receivers_.on_datagram(to, result.lost, result.received);
+  if (since < uplink_.overflowed_at()) return;
+  // Those that stand out still count for something: a few relays may get nearly all that we send.
+  const double credible = lossy_receivers_.contains(to) ? lossy_receivers_.loss_usual_max() : 1;
+  const double sent = result.received + result.lost, lost = std::min(result.lost, sent * credible);
+  uplink_losses_.add(to, sent - lost, lost);
+}
+
+// A buffer that overflows only behind a longer queue than we would ever send ahead is not shallow.
+void Links::judge_buffer(const measure::LinkSample& sample, Instant now) {
+  if (sample.queue > context_.timing.sending_ahead_max(/*shallow=*/false) +
+                         context_.timing.link_queue_tolerated() + uplink_.jitter())
+    uplink_deep_at_ = now;
+  if (sample.datagrams_lost > 0 && now - uplink_deep_at_ > context_.timing.aftermath()) uplink_lost_at_ = now;
 }
 
 void Links::on_woken(Instant now) { blind_until_ = now + context_.timing.aftermath(); }
@@ -115,7 +156,8 @@ void Links::on_woken(Instant now) { blind_until_ = now + context_.timing.afterma
 void Links::poll(Instant now) {
   uplink_gauge_.give_up_on_dropped(probe_peer_round_trip_ + context_.timing.reordering(), now);
   while (auto sample = uplink_gauge_.poll(probe_peer_round_trip_ + context_.timing.probe_timeout(), now)) {
-    if (sample->datagrams_lost > 0) uplink_lost_at_ = now;
+    sample->all_paths = std::exchange(uplink_losses_, {});
+    judge_buffer(*sample, now);
     // We send this far ahead on purpose, so that much of a queue says nothing of the link.
     sample->queue -= std::min(sample->queue, context_.timing.host.uplink_slack);
     if (sample->queue <= context_.timing.link_queue_tolerated() + uplink_.jitter())
@@ -170,6 +212,8 @@ void Links::meter_traffic(Instant now) {
   overhead_received_.add_since_last(
       since(&Counters::bytes_received) * context_.efficiency() - since(&Counters::chunk_bytes_received), now);
   overhead_in_ = overhead_received_.rate(now);
+  time_lost_.add_since_last(to_seconds(counters.uplink_time_lost - counted_.uplink_time_lost), now);
+  part_of_time_lost_ = time_lost_.rate(now) / Rate{1};
   counted_ = counters;
 }
 
@@ -187,6 +231,7 @@ void Links::take_figures(Instant now) {
   meter_traffic(now);
   meter_loss(now);
   lossy_senders_.judge(context_.group.hostile_max());
+  lossy_receivers_.judge(context_.group.hostile_max());
   probe_peers_.choose(uplink_, now);
 
   const Rate uplink = uplink_.steady();

@@ -50,7 +50,8 @@ class Links {
   // Stream bytes that the downlink can carry.
   Rate intake() const;
   Duration downlink_queue() const { return downlink_queue_; }
-  // The uplink has lost datagrams. So long a memory tries a shallow buffer too seldom to show in the p99.
+  // The uplink has lost datagrams without a long queue. So long a memory tries a shallow buffer too seldom to
+  // show in the p99.
   bool may_be_shallow(Instant now) const { return now - uplink_lost_at_ < 2min; }
   // By how much a datagram may be overtaken; zero while the paths keep them in order.
   Duration overtaking(Instant now) const;
@@ -61,6 +62,9 @@ class Links {
  private:
   measure::Capacity::Tuning uplink_tuning() const;
   measure::Capacity::Tuning downlink_tuning() const;
+  double pace_kept() const;
+  void count_uplink_losses(MemberId to, const measure::EchoedProbe& result, Instant since);
+  void judge_buffer(const measure::LinkSample& sample, Instant now);
   void meter_traffic(Instant now);
   void meter_loss(Instant now);
   void send_probes(Instant now);
@@ -71,13 +75,14 @@ class Links {
   measure::Capacity uplink_, downlink_;
   measure::UplinkGauge uplink_gauge_;
   measure::DownlinkGauge downlink_gauge_;
-  measure::LossySenders lossy_senders_;
+  measure::LossySenders lossy_senders_, lossy_receivers_;
+  measure::Losses uplink_losses_;  // since the last sample
   ProbePeers probe_peers_{context_};
   Instant probe_due_;
   bool has_learned_ = false;
   Duration probe_interval_{};
   Duration probe_peer_round_trip_{};
-  Instant uplink_clear_until_ = kLongAgo, uplink_lost_at_ = kLongAgo;
+  Instant uplink_clear_until_ = kLongAgo, uplink_lost_at_ = kLongAgo, uplink_deep_at_ = kLongAgo;
   Instant blind_until_ = kLongAgo;
 
   LinkReport figures_;
@@ -86,6 +91,8 @@ class Links {
   // The rarer an event, the longer it is averaged. What repairs take of the uplink must show soon.
   measure::Meter sent_{1s}, received_{1s}, reserved_{500ms}, datagrams_{5s}, lost_{5s}, overtaken_{5s};
   measure::Meter overhead_received_{2s};
+  measure::Meter time_lost_{1s};  // by the pacer, in seconds
+  double part_of_time_lost_ = 0;
   Rate overhead_in_;  // control, and the headers of datagrams that are not full
   std::uint64_t datagrams_received_ = 0, datagrams_overtaken_ = 0;
   std::int64_t datagrams_lost_ = 0;

@@ -9,8 +9,7 @@ namespace {
 constexpr double kUplinkFull = 0.97;
 constexpr double kDownlinkTight = 0.9;
 
-constexpr double kSurge = 1.25;  // how far random arrivals take a stream above its mean for a second or so
-constexpr double kAll = 0.99;    // allows for the rounding of rates in reports
+constexpr double kAll = 0.99;  // allows for the rounding of rates in reports
 // An isolated origin uses one part in this many of its uplink, for all the copies that it may have to send
 // itself.
 constexpr std::size_t kIsolatedDivisor = 4;
@@ -184,17 +183,15 @@ void Planner::hold_back_if_isolated(Instant now) {
   plan_.allowance = std::min(plan_.allowance, plan_.ceiling);
 }
 
-// Each byte of our own stream takes one copy of our uplink, whoever makes the other copies. First hops go
-// before the relay's work, so a stream that may surge needs room for that, or it would starve the relay.
+// Each byte of our own stream takes one copy of our uplink, whoever makes the other copies.
 // If no neighbour offers to relay, there are no first hops, and our own relay must carry the stream.
 Rate Planner::relay_capacity() const {
   const Rate output = context_.report.output;
   const auto copies = static_cast<double>(plan_.copies);
   const bool relays = context_.settings.relaying && plan_.copies > 1;
-  const Rate own = std::clamp(plan_.allowance, plan_.rate, plan_.rate * kSurge);
   const bool is_helped = std::ranges::any_of(
       context_.neighbours, [&](MemberId id) { return context_.peer(id).report.offers_to_relay(); });
-  const Rate beside_first_hops = relays ? (output - own) / (copies - 1) : Rate{};
+  const Rate beside_first_hops = relays ? (output - plan_.rate) / (copies - 1) : Rate{};
   return std::max({beside_first_hops, relays && is_helped ? Rate{} : output / copies, kTrickle});
 }
 

@@ -52,11 +52,11 @@ TEST_F(Planning, SharesTheUplinksEquallyWhenAllWantMore) {
   EXPECT_TRUE(plan().contended);
 }
 
-TEST_F(Planning, OffersNoRelayingWithTheUplinkThatASurgeOfItsOwnStreamWouldTake) {
+TEST_F(Planning, OffersNoRelayingWithTheUplinkThatItsOwnStreamTakes) {
   for (const MemberId peer : {kBob, kCarol, kDave}) report_of(peer).demand = {};
   report_of(kAnn).demand = Rate::megabytes(4);
-  EXPECT_NEAR(megabytes(plan().relay_capacity), (12 - 4 * 1.25) / 2, 0.01);
-  report_of(kAnn).demand = Rate::megabytes(10);
+  EXPECT_NEAR(megabytes(plan().relay_capacity), (12 - 4) / 2.0, 0.01);
+  report_of(kAnn).demand = Rate::megabytes(12);
   EXPECT_NEAR(megabytes(plan().relay_capacity), 0, 0.01);
 }
 

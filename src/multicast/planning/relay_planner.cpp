@@ -1,20 +1,10 @@
 #include "multicast/planning/relay_planner.h"
 
 namespace tallyrun::multicast {
-namespace {
-
-constexpr double kStepOfTotal = 0.2;  // how far each heartbeat moves the usual figure
-// Below these loads, second copies cannot fill the uplinks or the narrowest downlink.
-constexpr double kUplinksWithRoom = 0.9, kDownlinkWithRoom = 0.8;
-
-}  // namespace
 
 void RelayPlanner::solve(bool retiring, Instant now) {
   recent_rates_ = {rates_.rate, recent_rates_[0], recent_rates_[1]};
   plan_.rate_announced = std::ranges::min(recent_rates_);
-  usual_total_ += (rates_.total - usual_total_) * kStepOfTotal;
-  plan_.has_room =
-      usual_total_ < std::min(rates_.output_each * kUplinksWithRoom, rates_.intake_least * kDownlinkWithRoom);
 
   const auto members = static_cast<double>(context_.group.members.size());
   const bool may_meet = plan_.is_hub || retries_.affords(members * RetryBudget::kHandshake, now);

@@ -10,8 +10,7 @@ namespace tallyrun::multicast {
 struct RelayPlan {
   Rate offered;                                            // by a hub: its relay's capacity, or nothing
   bool is_hub = false, meeting = false, stranded = false;  // see Report
-  Rate rate_announced;    // as much of our rate as the other origins have had time to plan with
-  bool has_room = false;  // for second copies, with slack left on every link
+  Rate rate_announced;  // as much of our rate as the other origins have had time to plan with
 };
 
 class RelayPlanner {
@@ -31,7 +30,6 @@ class RelayPlanner {
   HubElection election_;
   RelayPlan plan_;
   std::array<Rate, 3> recent_rates_{};  // of as many heartbeats as the others take to slow down for it
-  Rate usual_total_;                    // without the noise of arrivals
 };
 
 }  // namespace tallyrun::multicast

@@ -21,7 +21,7 @@ class AHostBehindAPageCache : public testing::TestWithParam<double> {
       if (now < heartbeat_due) continue;
       heartbeat_due = now + context.timing.heartbeat;
       heard = host.intake();
-      host.judge(received, now);
+      host.judge(received, /*sent_bytes=*/0, now);
       intake_least = std::min(intake_least, host.intake());
     }
     carried = Rate::of(static_cast<double>(received - received_before), span);

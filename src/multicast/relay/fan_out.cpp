@@ -13,6 +13,7 @@ void FanOut::choose_receivers(bool meets_everyone, bool losing, Instant now) {
   std::size_t seeing_loss = 0, flooded = 0;
   const auto add = [&](const Peer& peer) {
     if (!context_.is_live(peer, now) || peer.report.muted) return;
+    if (peer.is_served_first != (audience_ == Audience::kServedFirst)) return;
     receivers_.push_back(peer.id);
     seeing_loss += peer.report.sees_loss ? 1 : 0;
     flooded += peer.report.flooded ? 1 : 0;
@@ -83,10 +84,12 @@ std::vector<QueuedChunk> FanOut::abandon_round() {
 }
 
 std::vector<QueuedChunk> FanOut::end_round(Instant now) {
+  const bool news_is_slow = context_.timing.have_interval(/*sees_loss=*/false) > context_.timing.trips(2);
   for (const QueuedChunk& entry : round_.chunks) {
-    if (announcing_) announce({entry.origin, {entry.offset, entry.offset + entry.bytes.size()}});
+    if (announcing_ || news_is_slow)
+      announce({entry.origin, {entry.offset, entry.offset + entry.bytes.size()}});
   }
-  if (!to_announce_.empty()) announcement_due_ = now + 2 * context_.timing.fan_out_round();
+  if (announcing_ && !to_announce_.empty()) announcement_due_ = now + 2 * context_.timing.fan_out_round();
   return std::exchange(round_.chunks, {});
 }
 

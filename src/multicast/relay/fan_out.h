@@ -3,7 +3,8 @@
 // narrowest path. The round is packed once more for each larger size that saves a datagram.
 //
 // Where datagrams get lost, a round also announces what the last one sent. A receiver then knows at once that
-// a gap is a loss, and not a chunk on a slower way.
+// a gap is a loss, and not a chunk on a slower way. In a very large network every round does so, since the
+// news of a loss takes seconds there.
 #pragma once
 
 #include "base/random.h"
@@ -15,11 +16,15 @@ namespace tallyrun::multicast {
 
 class FanOut {
  public:
-  FanOut(const Context& context, Random& random) : context_{context}, random_{random} {}
+  enum class Audience { kServedFirst, kTheRest };
+
+  FanOut(const Context& context, Random& random, Audience audience)
+      : context_{context}, random_{random}, audience_{audience} {}
 
   // Unless `meets_everyone`, it keeps to the neighbours, and the others fetch from them: a key exchange with
   // each would cost far more. `losing`: our own uplink has lately dropped datagrams.
   void choose_receivers(bool meets_everyone, bool losing, Instant now);
+  bool has_receivers() const { return !receivers_.empty(); }
 
   // Takes about `bytes` from the queue.
   void begin_round(RelayQueue& queue, double bytes, RelayState state);
@@ -58,6 +63,7 @@ class FanOut {
 
   const Context& context_;
   Random& random_;
+  const Audience audience_;
   std::vector<MemberId> receivers_;
   bool announcing_ = false, sparing_flooded_ = false;
   Round round_;

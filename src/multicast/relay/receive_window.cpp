@@ -7,6 +7,9 @@ namespace {
 constexpr SequenceNumber kJumpOfNewRun = 1 << 20;
 // Any receipt may be lost, so all news is told twice.
 constexpr int kMentions = 2;
+// Losses come in runs, and the first receipt after one would pass a missing chunk off as done. So that is in
+// this many, if they go anyway.
+constexpr int kMentionsMax = 12;
 // Beyond this, the receivers' repair takes over.
 constexpr std::size_t kMissingMax = 24;
 
@@ -14,7 +17,7 @@ constexpr std::size_t kMissingMax = 24;
 
 void ReceiveWindow::see(SequenceNumber sequence, Instant now) {
   if (std::max(sequence, seen_end_) - std::min(sequence, seen_end_) > kJumpOfNewRun) {
-    seen_end_ = done_end_ = sequence;
+    seen_end_ = done_end_ = sequence - sequence % kFirstSequenceStep;
     missing_.clear();
   }
   if (sequence > seen_end_) miss({seen_end_, sequence}, now);
@@ -27,7 +30,8 @@ void ReceiveWindow::miss(Range sequences, Instant since) {
   if (!missing_.empty() && missing_.back().sequences.end == sequences.begin &&
       missing_.back().mentions == 0) {
     missing_.back().sequences.end = sequences.end;
-  } else if (missing_.size() < kMissingMax) {
+  } else if (missing_.size() < kMissingMax || missing_.front().mentions >= kMentions) {
+    if (missing_.size() == kMissingMax) missing_.erase(missing_.begin());
     missing_.push_back({sequences, since});
   }
 }
@@ -78,13 +82,15 @@ RelayReceipt ReceiveWindow::receipt(const Timing& timing, Instant now) {
   for (Missing& missing : missing_) {
     if (now - missing.since < timing.reordering()) {
       receipt.done_end = std::min(receipt.done_end, missing.sequences.begin);
+      receipt.seen_end = std::min(receipt.seen_end, missing.sequences.begin);
     } else {
       receipt.missing.push_back(missing.sequences);
       ++missing.mentions;
     }
   }
-  std::erase_if(missing_, [](const Missing& missing) { return missing.mentions >= kMentions; });
-  receipts_owed_ = std::max(receipts_owed_ - 1, missing_.empty() ? 0 : 1);
+  std::erase_if(missing_, [](const Missing& missing) { return missing.mentions >= kMentionsMax; });
+  receipts_owed_ =
+      std::max(receipts_owed_ - 1, !missing_.empty() && missing_.back().mentions < kMentions ? 1 : 0);
   receipt_due_ = now + timing.receipt_interval();
   return receipt;
 }

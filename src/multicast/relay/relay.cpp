@@ -13,7 +13,9 @@ void Relay::on_plan(Rate capacity, bool meets_everyone, bool for_others, Instant
   capacity_ = capacity;
   taken_.set_memory(context_.timing.relay_load_memory(step()), now);
   for_others_ = for_others;
-  fan_out_.choose_receivers(meets_everyone, now - collapsed_ < context_.timing.collapse_losses(), now);
+  const bool losing = now - collapsed_ < context_.timing.collapse_losses();
+  fan_out_.choose_receivers(meets_everyone, losing, now);
+  express_.choose_receivers(meets_everyone, losing, now);
   forget_gone(now - context_.timing.round_trip_max);
 }
 
@@ -75,26 +77,29 @@ void Relay::on_first_hop(const ChunkRun& chunk, Instant arrived, Instant now, bo
     (full ? outbox_.counters.bytes_dropped_for_memory : outbox_.counters.stale_relay_bytes) += bytes.size();
   } else {
     for_each_in(chunk.sequences(), [&](SequenceNumber sequence) { client.on_taken(sequence, now); });
-    enqueue({chunk.origin, chunk.offset, bytes, now, chunk.sequences(),
+    enqueue({chunk.origin, chunk.offset, bytes, now - chunk.age, chunk.sequences(),
              late && !policer_.is_policed(chunk.origin, now)},
             now);
   }
   receipts_due_ = std::min(receipts_due_, client.receipt_due());
 }
 
-void Relay::add_own(Offset offset, Slice bytes, Instant now, bool late) {
-  enqueue({context_.self(), offset, std::move(bytes), now, {}, late}, now);
+void Relay::add_own(Offset offset, Slice bytes, Instant now, bool late, Duration age) {
+  enqueue({context_.self(), offset, std::move(bytes), now - age, {}, late}, now);
 }
 
-// The chunk that left its origin first goes first, so one from afar makes up here for its longer way. A late
-// one has a head start, and no more, so that a stream of late chunks cannot starve the rest.
+// The chunk that was saved first goes first, so one from afar or from a slow uplink makes up for that here. A
+// late one has a head start. That is bounded, as is the age that one may claim, so that none can starve the
+// rest.
 void Relay::enqueue(Entry entry, Instant now) {
   queued_bytes_ += entry.bytes.size();
   taken_.add(static_cast<double>(entry.bytes.size()), now);
   policer_.on_queued(entry.origin, entry.bytes.size(), now);
+  entry.at = std::max(entry.at, now - context_.timing.head_start());
   if (entry.origin != context_.self())
     entry.at -= std::min(context_.peer(entry.origin).path.round_trip() / 2, context_.timing.one_way());
   if (entry.late) entry.at -= context_.timing.head_start();
+  express_.add(entry);
   queue_.add(std::move(entry));
 }
 
@@ -123,6 +128,9 @@ void Relay::end_round(Instant now) {
 }
 
 std::optional<Train> Relay::next_train(Instant now) {
+  while (express_.has_train()) {
+    if (Train train = express_.next_train(capacity_, state(now), now); !train.datagrams.empty()) return train;
+  }
   while (has_train()) {
     if (!fan_out_.is_in_round()) {
       begin_round(now);
@@ -141,6 +149,7 @@ std::optional<Train> Relay::next_train(Instant now) {
 }
 
 void Relay::poll(Instant now) {
+  if (now >= express_.announcement_due()) express_.announce(state(now), now);
   if (now >= fan_out_.announcement_due() && !has_train()) {
     const auto receivers = static_cast<double>(context_.neighbours.size());
     outbox_.retries.spend(receivers, now) ? begin_round(now) : fan_out_.put_off_announcement();
@@ -162,7 +171,8 @@ void Relay::poll(Instant now) {
 }
 
 Instant Relay::next_deadline() const {
-  return std::min(receipts_due_, has_train() ? kNever : fan_out_.announcement_due());
+  return std::min(
+      {receipts_due_, express_.announcement_due(), has_train() ? kNever : fan_out_.announcement_due()});
 }
 
 void Relay::on_woken(Instant now) {

@@ -5,7 +5,7 @@
 
 #include <deque>
 
-#include "multicast/relay/fan_out.h"
+#include "multicast/relay/express_lane.h"
 #include "multicast/relay/policer.h"
 #include "multicast/relay/receive_window.h"
 #include "multicast/state/outbox.h"
@@ -16,7 +16,10 @@ namespace tallyrun::multicast {
 class Relay {
  public:
   Relay(const Context& context, Outbox& outbox, Random& random)
-      : context_{context}, outbox_{outbox}, fan_out_{context, random} {}
+      : context_{context},
+        outbox_{outbox},
+        fan_out_{context, random, FanOut::Audience::kTheRest},
+        express_{context, random} {}
 
   // `capacity`: stream bytes a second that it can rebroadcast. `meets_everyone`: see FanOut.
   void on_plan(Rate capacity, bool meets_everyone, bool for_others, Instant now);
@@ -26,7 +29,7 @@ class Relay {
   void on_first_hops(const ChunkRun& run, Instant arrived, Instant now, bool late = false);
   // Takes or refuses them together, as one chunk.
   void on_first_hop(const ChunkRun& chunk, Instant arrived, Instant now, bool late = false);
-  void add_own(Offset offset, Slice bytes, Instant now, bool late = false);
+  void add_own(Offset offset, Slice bytes, Instant now, bool late = false, Duration age = {});
 
   // After a stall of this process. The origins have sent their chunks another way, so ours are dropped.
   void on_woken(Instant now);
@@ -37,7 +40,7 @@ class Relay {
   // For a moment after a collapse, origins should count it as slower by this much, and look elsewhere.
   Duration penalty(Instant now) const;
 
-  bool has_train() const { return !queue_.empty() || fan_out_.is_in_round(); }
+  bool has_train() const { return express_.has_train() || !queue_.empty() || fan_out_.is_in_round(); }
   bool is_in_round() const { return fan_out_.is_in_round(); }
   std::optional<Train> next_train(Instant now);
   void poll(Instant now);
@@ -48,7 +51,7 @@ class Relay {
   std::vector<Offset> first_unsent() const;
   const Policer& policer() const { return policer_; }
   std::size_t memory() const {
-    return queued_bytes_ + gone_bytes_ + queue_.size() * (kEntryBytes + kNodeBytes) +
+    return queued_bytes_ + gone_bytes_ + (queue_.size() + express_.size()) * (kEntryBytes + kNodeBytes) +
            gone_.size() * kEntryBytes;
   }
 
@@ -77,6 +80,7 @@ class Relay {
   const Context& context_;
   Outbox& outbox_;
   FanOut fan_out_;
+  ExpressLane express_;
   Rate capacity_ = kUnlimited;
   bool for_others_ = false;
 

@@ -108,6 +108,25 @@ TEST(Relay, SendsFirstWhatLeftItsOriginFirst) {
   EXPECT_EQ(origins, (std::vector{kBob, kCarol, kBob}));
 }
 
+TEST(Relay, LetsAnOldBlockOvertakeButNoClaimedAgeStarvesTheOthers) {
+  TestContext context{4, kAnn};
+  for (const MemberId peer : {kBob, kCarol, kDave}) context.meet(peer, kStart);
+  Relay relay{context, context.outbox, context.random};
+  relay.on_plan(TestNode::kLink, false, /*for_others=*/true, kStart);
+  const Bytes bytes(100);
+  const Instant later = kStart + 300ms;
+  relay.on_first_hop({Leg::kFirstHop, kBob, 0, bytes, 0}, kStart, kStart);
+  relay.on_first_hop({Leg::kFirstHop, kBob, 100, bytes, 1}, later, later);
+  relay.on_first_hop(Chunk{Leg::kFirstHop, kCarol, 0, bytes, 0, /*age=*/500ms}, later, later);
+
+  std::vector<MemberId> origins;
+  while (const std::optional<Train> train = relay.next_train(later)) {
+    if (train->to != kDave) continue;
+    for (const Chunk& chunk : frames_in<Chunk>(*train)) origins.push_back(chunk.origin);
+  }
+  EXPECT_EQ(origins, (std::vector{kBob, kCarol, kBob}));
+}
+
 TEST(Relay, KeepsToItsNeighboursUnlessItMeetsEveryone) {
   EXPECT_EQ(receivers(true), (std::vector{member_at(2), kBob}));
   EXPECT_EQ(receivers(false), std::vector{kBob});

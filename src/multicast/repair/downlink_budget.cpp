@@ -39,11 +39,11 @@ void DownlinkBudget::judge_backlog(const Backlog& backlog, Rate intake, const Ti
 }
 
 // A node that must fetch everything gets no more than it can ask for and its holders can spare, whatever its
-// link. If its backlog does not shrink, the origins must slow down to below what it has really been
+// link. If its backlog hardly shrinks, the origins must slow down to below what it has really been
 // receiving.
 void DownlinkBudget::judge_holders(Rate intake, bool was_behind, const Timing& timing, Instant now) {
   constexpr double kGrowthPerSecond = 0.2;  // once it has caught up
-  constexpr double kGainMin = 0.1;          // of what it receives
+  constexpr double kGainMin = 0.3;          // of what it receives; less takes over twice its absence
   constexpr double kSupplyMin = 0.01;       // of the intake
   const double growth = 1 + kGrowthPerSecond * to_seconds(std::min<Duration>(now - judged_at_, 1s));
   if (!behind_) supply_limit_ = supply_limit_ < intake ? supply_limit_ * growth : kUnlimited;
@@ -65,7 +65,6 @@ void DownlinkBudget::judge_holders(Rate intake, bool was_behind, const Timing& t
 }
 
 Rate DownlinkBudget::live_beside_backlog(Rate intake, Rate asking, const Timing& timing) const {
-  if (muted_) return std::min(supply_limit_, intake * kLiveCatchingUp);
   // Even a small hole holds up all that follows it, so it must be filled while the room lasts. The origins
   // take a while to slow down, and use some of the room meanwhile.
   const auto missing = static_cast<double>(backlog_.bytes);
@@ -111,7 +110,9 @@ const DownlinkBudget::Decision& DownlinkBudget::decide(const Inputs& inputs, con
   const Duration age = now - inputs.collapsed,
                  felt_age = age - timing.one_way();  // once the others have heard
   const bool clearing = age < timing.clearing(behind_);
-  const Rate beside_backlog = live_beside_backlog(intake, inputs.asking, timing);
+  // A muted node relieves its host by asking for less. If that lasts, the supply limit shows it.
+  const Rate beside_backlog = muted_ ? std::min(supply_limit_, inputs.link * kLiveCatchingUp)
+                                     : live_beside_backlog(intake, inputs.asking, timing);
   const Rate wanted = clearing ? std::min(beside_backlog, intake * kLiveMin) : beside_backlog;
   // Repairs give way before we report less than the floor.
   const Rate live = std::max(wanted, std::min({inputs.floor * kFloorMargin, intake, wanted / kLiveMin}));

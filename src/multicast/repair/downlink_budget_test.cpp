@@ -51,6 +51,17 @@ TEST_F(Budget, SlowsTheOriginsForASmallHoleOnlyWhereMemoryIsShort) {
   EXPECT_EQ(alarms, 1);
 }
 
+TEST_F(Budget, SlowsItsRequestsAndNotTheOriginsIfItIsMutedAndItsHostStumbles) {
+  backlog.bytes = bytes_in(60s);
+  backlog.outgrows_memory = true;
+  const auto before = pass(100ms);
+  ASSERT_TRUE(before.muted);
+  inputs.host = kLink / 4;
+  const auto after = pass(1s);
+  EXPECT_EQ(after.live, before.live);
+  EXPECT_EQ(after.repairs, inputs.host);
+}
+
 TEST_F(Budget, InvitesNoStreamsIntoWhatItIsStillAskingFor) {
   inputs.asking = kLink / 2;
   EXPECT_EQ(pass(10ms).live, kLink / 2);

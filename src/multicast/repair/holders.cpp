@@ -11,6 +11,7 @@ Turn turn_of(int attempts) { return kTurns[static_cast<std::size_t>(attempts) % 
 // Chance has a part in each choice, or a member that lies or is always busy could be asked for ever.
 constexpr double kOriginAsSole = 0.6, kScarceSourceFirst = 0.85, kBusyExcused = 0.75, kKeeperFirst = 0.6;
 constexpr int kDrawsForTrusted = 4;
+constexpr std::size_t kKeepersAtOnce = 3;  // every stream has so many besides its origin
 constexpr int kExcusesMax =
     16;  // for one gap. An honest holder that is busy so often is no better than a liar
 constexpr double kUseWithRoom = 0.7;  // of our downlink
@@ -59,7 +60,7 @@ std::optional<MemberId> Holders::sole_supplier(const Need& need, Instant now) {
   SoleSupplier& sole = need.suppliers->sole();
   if (const std::optional<MemberId> present = if_askable(sole.member(timing, now), need, now)) return present;
   sole.end_turn(timing, now);
-  std::optional<MemberId> next = surest(need, now);
+  std::optional<MemberId> next = surest(need, {}, now);
   if (!next || !random_.chance(kOriginAsSole)) next = anyone();
   const auto is_unfit = [&](MemberId it) {
     return is_distrusted(it, need, now) || sole.is_resting(it, timing, now);
@@ -70,14 +71,21 @@ std::optional<MemberId> Holders::sole_supplier(const Need& need, Instant now) {
 }
 
 // Not where our own downlink may be dropping them, and second copies would make that worse.
-std::optional<MemberId> Holders::second_to(MemberId first, const Need& need, Instant now) const {
+std::optional<MemberId> Holders::second_to(MemberId first, const Need& need, const Gap& gap,
+                                           Instant now) const {
   const Report& own = context_.report;
   const bool has_room = own.downlink_used <= own.downlink * kUseWithRoom;
   if (need.verified_only || !own.sees_loss || !has_room || context_.neighbours.empty()) return std::nullopt;
-  if (context_.peer(context_.neighbours.front()).path.round_trip() <= context_.timing.remote())
-    return std::nullopt;
+  const auto is_within = [&](MemberId member, Duration round_trip) {
+    return context_.peer(member).path.round_trip() <= round_trip;
+  };
+  const bool can_ask_again = gap.attempts == 0 && is_within(need.origin, context_.timing.one_way()) &&
+                             is_within(context_.neighbours.front(), context_.timing.remote());
+  if (can_ask_again) return std::nullopt;
   const std::optional<MemberId> second = nearest(need, {.asked = first}, now);
-  return second == first ? std::nullopt : second;
+  const Duration second_try =
+      2 * context_.peer(first).path.round_trip() + context_.timing.answer_slack(/*is_small=*/true);
+  return second != first && is_within(*second, second_try) ? second : std::nullopt;
 }
 
 // A busy neighbour's turn is repeated, but not for ever. The attempts include the one that was refused.
@@ -109,30 +117,58 @@ std::optional<MemberId> Holders::if_askable(std::optional<MemberId> member, cons
   return is_last_hope && context_.is_live(context_.peer(*member), now) ? member : if_direct(member, now);
 }
 
-std::optional<MemberId> Holders::surest(const Need& need, Instant now) const {
-  return if_askable(need.origin, need, now) ? need.origin : if_direct(need.suppliers->claimant(), now);
+std::optional<MemberId> Holders::surest(const Need& need, const Gap& gap, Instant now) {
+  if (if_askable(need.origin, need, now)) return need.origin;
+  const std::optional<MemberId> keeper = quickest_keeper(need, gap, now);
+  return keeper ? keeper : if_direct(need.suppliers->claimant(), now);
 }
 
 std::optional<MemberId> Holders::propose(const Need& need, const Gap& gap, Instant now) {
-  const Instant lately = now - context_.timing.liveness();
   if (if_direct(gap.holder, now) && backlog(*gap.holder, now) < context_.timing.round_trip_max)
     return gap.holder;
   // Asking the neighbours first for every part of a stream that few have would get hardly any.
-  const std::optional<MemberId> source = if_askable(need.suppliers->scarce_source(lately), need, now);
+  const bool is_scarce = need.suppliers->is_scarce(now - context_.timing.liveness());
+  if (is_scarce && !gap.asked && (context_.report.catching_up || !if_askable(need.origin, need, now))) {
+    const std::optional<MemberId> keeper = quickest_keeper(need, gap, now);
+    if (keeper && random_.chance(kScarceSourceFirst)) return keeper;
+  }
+  const auto source = is_scarce ? if_askable(need.suppliers->latest(), need, now) : std::nullopt;
   if (source && source != gap.asked &&
       (gap.attempts == 1 || (gap.attempts == 0 && random_.chance(kScarceSourceFirst))))
     return source;
   const Turn turn = turn_of(gap.attempts);
+  // A smaller backlog is still in the holders' page caches, and comes sooner from all of them at once.
+  constexpr Offset kBacklogOnDiskBytes = 128 << 20;
+  if (gap.attempts == 0 && gap.range.size() > kBacklogOnDiskBytes) return for_backlog(need, gap, now);
   if (turn == Turn::kNearest) return nearest(need, gap, now);
   // Nearly all claim to have more of a stream, also those who have trimmed the part that is wanted.
   const bool may_be_trimmed = turn == Turn::kClaimant && std::cmp_greater(gap.attempts, kTurns.size());
   if (const auto keeper =
           may_be_trimmed && random_.chance(kKeeperFirst) ? any_keeper(need, now) : std::nullopt)
     return keeper;
-  const std::optional<MemberId> named = turn == Turn::kOrigin     ? surest(need, now)
+  const std::optional<MemberId> named = turn == Turn::kOrigin     ? surest(need, gap, now)
                                         : turn == Turn::kClaimant ? if_direct(need.suppliers->claimant(), now)
                                                                   : std::nullopt;
   return named ? named : anyone();
+}
+
+// A holder reads a whole block from its disk for any part of it. So neighbouring requests go to the same one,
+// until another would answer clearly sooner (journal/reading-old-blocks.md).
+std::optional<MemberId> Holders::for_backlog(const Need& need, const Gap& gap, Instant now) {
+  const std::optional<MemberId> best = nearest(need, gap, now);
+  std::optional<MemberId>& last = backlog_holders_[need.origin];
+  if (!best || !if_direct(last, now) ||
+      answer_time(*last, need, gap, now) >
+          answer_time(*best, need, gap, now) + 2 * context_.timing.answer_burst())
+    last = best;
+  return last;
+}
+
+Duration Holders::answer_time(MemberId holder, const Need& need, const Gap& gap, Instant now) const {
+  const Peer& peer = context_.peer(holder);
+  const bool doubtful = (peer.report.catching_up && holder != need.origin) ||
+                        is_distrusted(holder, need, now) || peer.core.congested() || holder == gap.asked;
+  return peer.path.round_trip() + backlog(holder, now) + (doubtful ? context_.timing.doubt_penalty() : 0s);
 }
 
 std::optional<MemberId> Holders::nearest(const Need& need, const Gap& gap, Instant now) const {
@@ -141,15 +177,59 @@ std::optional<MemberId> Holders::nearest(const Need& need, const Gap& gap, Insta
   for (const MemberId id : context_.neighbours) {
     const Peer& peer = context_.peer(id);
     if (peer.path.round_trip() >= soonest) break;
-    const bool doubtful = (peer.report.catching_up && id != need.origin) || is_distrusted(id, need, now) ||
-                          peer.core.congested() || id == gap.asked;
-    const Duration answer =
-        peer.path.round_trip() + backlog(id, now) + (doubtful ? context_.timing.doubt_penalty() : 0s);
+    const Duration answer = answer_time(id, need, gap, now);
     if (answer >= soonest) continue;
     soonest = answer;
     best = id;
   }
   return best;
+}
+
+std::vector<Holders::Keeper>& Holders::keepers_of(MemberId origin) {
+  std::vector<Keeper>& keepers = keepers_[origin];
+  if (!keepers.empty()) return keepers;
+  for (const MemberId id : context_.group.keepers(origin)) {
+    if (id != origin) keepers.push_back({id});
+  }
+  return keepers;
+}
+
+// While a member is away, only they have a stream's old blocks. The lower ranks have those only if they stand
+// in, and come last. The origin joins in once another has shown that the bytes are old: it could not supply
+// everybody with new ones.
+std::optional<MemberId> Holders::quickest_keeper(const Need& need, const Gap& gap, Instant now) {
+  std::vector<MemberId> fit;
+  for (const auto& [id, lacked_at, supplied_at] : keepers_of(need.origin)) {
+    if (fit.size() < kKeepersAtOnce && now - lacked_at > context_.timing.settling() &&
+        if_askable(id, need, now))
+      fit.push_back(id);
+  }
+  if (fit.empty()) return std::nullopt;
+  if (does_a_keeper_supply(need.origin, now) && if_direct(need.origin, now)) fit.push_back(need.origin);
+  return std::ranges::min(fit, {}, [&](MemberId id) { return answer_time(id, need, gap, now); });
+}
+
+// Null also if no keeper of that stream was ever needed.
+Holders::Keeper* Holders::find_keeper(MemberId origin, MemberId member) {
+  const auto keepers = keepers_.find(origin);
+  if (keepers == keepers_.end()) return nullptr;
+  const auto keeper = std::ranges::find(keepers->second, member, &Keeper::id);
+  return keeper != keepers->second.end() ? &*keeper : nullptr;
+}
+
+// A forwarder carries too little for more requests to help.
+void Holders::on_supplied(MemberId holder, MemberId origin, Instant now) {
+  if (Keeper* keeper = find_keeper(origin, holder); keeper && if_direct(holder, now))
+    keeper->supplied_at = now;
+}
+
+void Holders::on_lack(MemberId holder, MemberId origin, Instant now) {
+  if (Keeper* keeper = find_keeper(origin, holder)) *keeper = {.id = holder, .lacked_at = now};
+}
+
+bool Holders::does_a_keeper_supply(MemberId origin, Instant now) const {
+  const auto supplies = [&](const Keeper& it) { return now - it.supplied_at < context_.timing.liveness(); };
+  return keepers_.contains(origin) && std::ranges::any_of(keepers_.at(origin), supplies);
 }
 
 std::optional<MemberId> Holders::any_keeper(const Need& need, Instant now) {

@@ -5,16 +5,18 @@
 namespace tallyrun::multicast {
 namespace {
 
-std::optional<MemberId> second_to_bob(Duration round_trip, bool sees_loss, double downlink_use) {
-  TestContext context{3, kAnn};
+std::optional<MemberId> second_to_bob(Duration round_trip, bool sees_loss, double downlink_use,
+                                      Duration to_origin = 30ms, int attempts = 0) {
+  TestContext context{4, kAnn};
   context.meet(kBob, kStart, round_trip);
   context.meet(kCarol, kStart, round_trip + 5ms);
+  context.meet(kDave, kStart, std::max(to_origin, round_trip + 10ms));
   context.report = {
       .downlink = TestNode::kLink, .downlink_used = TestNode::kLink * downlink_use, .sees_loss = sees_loss};
   Holders holders{context, context.random};
   holders.on_group();
   Suppliers suppliers;
-  return holders.second_to(kBob, {kDave, &suppliers}, kStart);
+  return holders.second_to(kBob, {kDave, &suppliers}, {.attempts = attempts}, kStart);
 }
 
 TEST(Holders, ARemoteMemberAsksTwoAtOnceWhileDatagramsAreLostAndItHasRoom) {
@@ -22,6 +24,54 @@ TEST(Holders, ARemoteMemberAsksTwoAtOnceWhileDatagramsAreLostAndItHasRoom) {
   EXPECT_FALSE(second_to_bob(20ms, true, 0.3));
   EXPECT_FALSE(second_to_bob(200ms, false, 0.3));
   EXPECT_FALSE(second_to_bob(200ms, true, 0.9));
+}
+
+TEST(Holders, AnyMemberAsksTwoForBytesFromAfarOrThatItHasAskedForBefore) {
+  EXPECT_EQ(second_to_bob(20ms, true, 0.3, /*to_origin=*/200ms), kCarol);
+  EXPECT_EQ(second_to_bob(20ms, true, 0.3, /*to_origin=*/30ms, /*attempts=*/1), kCarol);
+  EXPECT_FALSE(second_to_bob(20ms, false, 0.3, /*to_origin=*/200ms, /*attempts=*/1));
+  EXPECT_FALSE(second_to_bob(20ms, true, 0.9, /*to_origin=*/200ms, /*attempts=*/1));
+}
+
+TEST(Holders, ShareABacklogInLongStretches) {
+  TestContext context{3, kAnn};
+  for (const MemberId holder : {kBob, kCarol}) context.meet(holder, kStart);
+  Holders holders{context, context.random};
+  holders.on_group();
+  Suppliers suppliers;
+  std::vector<MemberId> asked;
+  while (asked.size() < 100) {
+    asked.push_back(holders.choose({kDave, &suppliers}, {.range = {0, 1 << 30}}, kStart).value());
+    holders.burden(asked.back(), context.timing.answer_burst() / 5, kStart);
+  }
+  EXPECT_NEAR(std::ranges::count(asked, kBob), 50, 10);
+  EXPECT_LT(std::unique(asked.begin(), asked.end()) - asked.begin(), 10);
+}
+
+TEST(Holders, OfATrimmedBacklogAreItsKeepersAndThenItsOriginToo) {
+  TestContext context{4, kAnn};
+  context.meet(kBob, kStart);
+  context.meet(kDave, kStart, 100ms);
+  context.meet(kCarol, kStart, 200ms);
+  context.group.keepers = [](MemberId origin) { return std::vector{origin, kCarol}; };
+  Holders holders{context, context.random};
+  holders.on_group();
+  Suppliers suppliers;
+  suppliers.on_lack(kBob, /*is_first=*/true, /*is_large=*/true, kStart);
+  const auto percent_asked_of = [&](MemberId holder) {
+    int count = 0;
+    for (int request = 0; request < 100; ++request)
+      count += holders.choose({kDave, &suppliers}, {.range = {0, 1 << 20}}, kStart) == holder ? 1 : 0;
+    return count;
+  };
+
+  EXPECT_EQ(percent_asked_of(kCarol), 0) << "a member that is not behind lacks only new bytes";
+  context.report.catching_up = true;
+  EXPECT_GT(percent_asked_of(kCarol), 70);
+  holders.on_supplied(kCarol, kDave, kStart);
+  EXPECT_GT(percent_asked_of(kDave), 70);
+  holders.on_lack(kCarol, kDave, kStart);
+  EXPECT_EQ(percent_asked_of(kBob), 100);
 }
 
 TEST(Holders, IncludeAnOriginThatIsNoNeighbourOnceTheNeighboursKeepSupplyingFalseBlocks) {

@@ -20,7 +20,9 @@ void LazyPush::on_plan(Instant now) {
         followed_.size() < kNear ||
         peer.path.round_trip() >
             kFarther * context_.peer(followed_.front()).path.round_trip() + context_.timing.equally_near();
-    if (is_placed && keeps_up(peer.report) && !peer.core.congested()) followed_.push_back(id);
+    // What it has may still be waiting in a relay's queue.
+    const bool is_ahead = peer.is_served_first && !context_.peer(context_.self()).is_served_first;
+    if (is_placed && !is_ahead && keeps_up(peer.report) && !peer.core.congested()) followed_.push_back(id);
   }
   followers_.clear();
   follower_sees_loss_ = false;

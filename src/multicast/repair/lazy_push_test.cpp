@@ -30,6 +30,17 @@ TEST(LazyPush, FollowsTheTwoNearestThatKeepUpAndOneFartherAway) {
     EXPECT_EQ(ann.push.follows(member_at(i)), i == 1 || i == 3 || i == 5) << i;
 }
 
+TEST(LazyPush, FollowsOneThatRelaysServeFirstOnlyIfItIsServedSoItself) {
+  Follower ann;
+  ann.context.meet(kBob, kStart);
+  ann.context.peer(kBob).is_served_first = true;
+  for (const bool is_served_first : {false, true}) {
+    ann.context.peer(kAnn).is_served_first = is_served_first;
+    ann.push.on_plan(kStart);
+    EXPECT_EQ(ann.push.follows(kBob), is_served_first);
+  }
+}
+
 TEST(LazyPush, TellsOnlyFollowersAndOnlyOfWhatIsNew) {
   TestNode ann{4};
   ann.followers = {kCarol};

@@ -52,6 +52,7 @@ void Requester::on_answer(MemberId from, const ChunkRun& chunk, Instant now) {
       now - gap->asked_at < holder.path.round_trip())
     return;
   holders_.on_answer(from, gap->asked_at);
+  holders_.on_supplied(from, chunk.origin, now);
   budget_.settle(-kAnswerGain, now);
   if (waits_for_credit_) due_ = std::min(due_, credit_due());
   if (now - holder.missed < context_.timing.round_trip_max)
@@ -82,6 +83,7 @@ void Requester::on_lack(MemberId from, const Lack& lack, Instant now) {
     job.refusals += bytes > before && !lack.busy ? 1 : 0;
   }
   if (bytes == 0) return;
+  if (!lack.busy) holders_.on_lack(from, lack.origin, now);
   if (bytes >= context_.datagram_payload()) pacer_.charge(-bytes, now);
   asked_.add(-bytes, now);
   // We had counted on it being busy with these bytes.
@@ -187,7 +189,8 @@ bool Requester::survey(Want& want, std::size_t visits_max, Instant now) {
     } else {
       ask(want, gap, now);
     }
-    if (gap.attempts >= kAttemptsInVain && !want.in_vain) {
+    if (gap.attempts >= kAttemptsInVain && !want.in_vain &&
+        !holders_.does_a_keeper_supply(want.need.origin, now)) {
       want.in_vain = true;
       want.room_end = std::min(want.room_end, gap.range.end + kDatagramsBeyondVain * context_.datagram_bytes);
     }
@@ -233,7 +236,7 @@ bool Requester::ask(const Want& want, Gap gap, Instant now) {
   // A second copy would cost a late host more than the answer earns. One that is muted receives only what it
   // asks for, so its budget would never grow again.
   const std::optional<MemberId> second =
-      is_small(gap) && affordable_ == kUnlimited ? holders_.second_to(*holder, need, now) : std::nullopt;
+      is_small(gap) && affordable_ == kUnlimited ? holders_.second_to(*holder, need, gap, now) : std::nullopt;
   if (second) outbox_.send(*second, pay_for_request(*second, need, range, now));
 
   const Instant due = now + patience_with(*holder, gap, now) +

@@ -83,7 +83,7 @@ class Requester {
   Refetcher& refetcher_;
   Holders holders_;
   Pacer pacer_;
-  // Not the one that hedges and announcements draw on, or they would spend what the answers have earned.
+  // Not the one that parity and announcements draw on, or they would spend what the answers have earned.
   RetryBudget budget_;
   Rate affordable_ = kUnlimited;
   Duration scan_spacing_{};

@@ -14,6 +14,7 @@ struct Context {
 
   Settings settings;  // only its memory ever changes
   Group group;
+  std::size_t voters = 0;
   Timing timing;
   // This node's own report, as of the last plan.
   Report report;
@@ -33,6 +34,7 @@ struct Context {
 
   void set_group(Group next) {
     group = std::move(next);
+    voters = std::ranges::count(group.members, true, &Group::Member::votes);
     for (Peer& known : peers) known.in_group = false;
     const auto entry = [&](MemberId member) -> Peer& {
       while (peers.size() <= index_of(member)) peers.push_back({{}, {}, {}, member_at(peers.size())});
@@ -40,10 +42,14 @@ struct Context {
     };
     entry(self());
     for (const MemberId member : group.former) entry(member);
+    // If many went first, they would only queue behind each other.
+    const bool few_vote =
+        4 * std::ranges::count(group.members, true, &Group::Member::votes) <= std::ssize(group.members);
     for (const Group::Member& member : group.members) {
       entry(member.id).in_group = true;
       entry(member.id).weight = member.weight;
       entry(member.id).votes = member.votes;
+      entry(member.id).is_served_first = member.votes && few_vote;
     }
   }
 

@@ -75,6 +75,7 @@ struct Peer : Reported, Measured, Sizes {
   bool in_group = false;
   double weight = 1;
   bool votes = false;
+  bool is_served_first = false;  // by every relay, ahead of its queue, since it is one of a few voters
   // Written through Conduct.
   Misconduct misconduct;
 };

@@ -1,4 +1,4 @@
-// What a node may spend on work that is not strictly needed, or not yet: requests, hedges, announcements,
+// What a node may spend on work that is not strictly needed, or not yet: requests, parity, announcements,
 // early heartbeats and plans, and meeting members that it could do without. Lateness provokes all of those,
 // and they all make a host later. So a late host has a budget for them, which shrinks as it gets later.
 // Requests have one to themselves, since they alone cannot be done without.

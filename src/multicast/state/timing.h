@@ -64,10 +64,10 @@ struct Timing {
   Duration gather_max(bool is_hub) const { return trips(1, is_hub ? 30 : 4); }  // only a hub is waited for
 
   // Admission. A block is as late as its last byte, so it holds only a moment of the stream. A slow stream's
-  // blocks span more, to save on headers, and more again where a downlink is the limit and relays have room.
+  // blocks span more, to save on headers and votes, and more again in a full network.
   Duration block_span() const { return scaled(trips(1, 12), host.stretch * std::sqrt(host.stretch)); }
-  Duration thrifty_block_span(bool downlink_limits) const { return trips(1, downlink_limits ? 4 : 6); }
-  Duration block_span_max() const { return trips(1, 2); }
+  Duration thrifty_block_span() const { return trips(1, 6); }
+  Duration block_span_max() const { return trips(1); }
   Duration linger() const { return trips(1, 5); }  // of a batch, waiting for others to share a block
   Duration admission_credit() const { return trips(1, 6); }   // the unused time that may be made up for
   Duration dispatch_backlog() const { return trips(1, 30); }  // beyond one block; more closes the gate
@@ -84,9 +84,7 @@ struct Timing {
   Duration relay_load_memory(Duration step = {}) const { return std::max(trips(6), 16 * step); }
   Duration relay_queue_memory(Duration step) const { return trips(16) + 60 * step; }
 
-  // An origin's patience with a relay. A second copy is sent after `hedge`, which is never less than a time
-  // slice, and the relay counts as stalled after three lost receipts. Both are beyond the round trip to it.
-  Duration hedge() const { return receipt_interval() + std::max<Duration>(receipt_interval() / 2, 10ms); }
+  // An origin's patience with a relay, beyond the round trip to it: three lost receipts.
   Duration stall() const { return 3 * receipt_interval() + 20ms; }
   // On top, for a host that is late by this much. Sending again to a busy host would make it busier.
   // Its report may be seconds old, so it counts as no more punctual than most hubs; and the more members a

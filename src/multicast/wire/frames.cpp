@@ -23,7 +23,8 @@ enum Type : std::uint8_t {
 // The types of later releases. Each is followed by its length, so that this one can skip it.
 constexpr std::uint8_t kLaterTypeMin = 32, kLaterTypeMax = 127;
 
-constexpr std::size_t kChunkHeaderBytesMax = 1 + 3 * varint_size(UINT64_MAX) + 2;
+constexpr std::size_t kChunkHeaderBytesMax = 1 + 3 * varint_size(UINT64_MAX) + 3;
+constexpr Duration kAgeUnit = 2ms;
 // A RelayState has one byte for the root of its queue in these units, and one for its load in percent.
 constexpr Duration kQueueUnit = 250us;
 constexpr double kPercent = 100;
@@ -119,8 +120,9 @@ std::size_t read_count(Reader& in) { return in.varint(std::min<std::uint64_t>(kL
 Chunk read_chunk(Reader& in, Leg leg) {
   // A receipt must be able to name the number after it.
   const SequenceNumber sequence = leg == Leg::kFirstHop ? in.varint(kOffsetMax - 1) : 0;
-  const Chunk chunk{leg, read_member(in), in.varint(kOffsetMax), in.bytes(in.fixed<std::uint16_t>()),
-                    sequence};
+  const Duration age = leg == Leg::kFirstHop ? in.fixed<std::uint8_t>() * kAgeUnit : 0s;
+  const Chunk chunk{
+      leg, read_member(in), in.varint(kOffsetMax), in.bytes(in.fixed<std::uint16_t>()), sequence, age};
   // A relay that cut such a chunk in two would itself send an offset that is too large.
   if (chunk.range().end > kOffsetMax) in.fail();
   return chunk;
@@ -224,13 +226,16 @@ bool begins_with_data(ByteView datagram) {
 }
 
 std::size_t chunk_header_size(const Chunk& chunk) {
-  return 1 + (chunk.leg == Leg::kFirstHop ? varint_size(chunk.sequence) : 0) +
+  return 1 + (chunk.leg == Leg::kFirstHop ? varint_size(chunk.sequence) + 1 : 0) +
          varint_size(index_of(chunk.origin)) + varint_size(chunk.offset) + 2;
 }
 
 std::uint8_t* write_chunk_header(const Chunk& chunk, std::uint8_t* to) {
   *to++ = static_cast<std::uint8_t>(chunk.leg);
-  if (chunk.leg == Leg::kFirstHop) to = write_varint(chunk.sequence, to);
+  if (chunk.leg == Leg::kFirstHop) {
+    to = write_varint(chunk.sequence, to);
+    *to++ = static_cast<std::uint8_t>(std::min<Duration::rep>(chunk.age / kAgeUnit, UINT8_MAX));
+  }
   to = write_varint(chunk.offset, write_varint(index_of(chunk.origin), to));
   const auto length = static_cast<std::uint16_t>(chunk.bytes.size());
   std::memcpy(to, &length, sizeof length);

@@ -12,6 +12,8 @@ namespace tallyrun::multicast {
 
 // Numbers the chunks that one origin hands to one relay.
 using SequenceNumber = std::uint64_t;
+// The first is a random multiple of this, so a relay knows which it has missed even if they were the first.
+inline constexpr SequenceNumber kFirstSequenceStep = 64;
 
 enum class Leg : std::uint8_t {
   kFanOut = 1,            // from a relay, or the origin itself, to a reassembler
@@ -27,7 +29,9 @@ struct Chunk {
   MemberId origin{};
   Offset offset = 0;
   ByteView bytes;
-  SequenceNumber sequence = 0;  // first hops only
+  // First hops only.
+  SequenceNumber sequence = 0;
+  Duration age{};  // of its block, when it left the origin
 
   Range range() const { return {offset, offset + bytes.size()}; }
 };

@@ -39,7 +39,8 @@ bool Splicer::add(const Frame& frame) {
   if (chunk == nullptr || chunk->bytes.empty()) return std::holds_alternative<Padding>(frame);
   if (!continues_run(*chunk)) {
     end_run();
-    run_ = {chunk->leg, chunk->origin, chunk->offset, Slice{}, chunk->sequence, chunk->bytes.size()};
+    run_ = {chunk->leg,      chunk->origin,       chunk->offset, Slice{},
+            chunk->sequence, chunk->bytes.size(), chunk->age};
   }
   ++run_chunks_;
   run_bytes_ += chunk->bytes.size();

@@ -63,7 +63,8 @@ ChunkRun TrainBuilder::add_some(const ChunkRun& run, std::size_t datagrams_max) 
   const std::size_t header_bytes = chunk_header_size(run.whole()),
                     chunk_bytes = datagram_bytes_ - header_bytes;
   const auto first = [&](std::size_t count, std::size_t each) {
-    return ChunkRun{run.leg, run.origin, run.offset, run.bytes.part(0, count * each), run.sequence, each};
+    return ChunkRun{run.leg,      run.origin, run.offset, run.bytes.part(0, count * each),
+                    run.sequence, each,       run.age};
   };
   const std::size_t count =
       std::min(run.bytes.size() / chunk_bytes, datagrams_max - std::min(datagrams_max, datagrams_full()));
@@ -96,8 +97,8 @@ LazyBytes TrainBuilder::finish() {
   return {size, std::bind_front(&TrainBuilder::write, std::move(whole))};
 }
 
-void TrainBuilder::write(std::uint8_t* to) const {
-  start_.write_to(to);
+void TrainBuilder::write(std::uint8_t* to, const LazyBytes::OnProgress& on_progress) const {
+  start_.write_to(to, on_progress);
   to += start_.size();
   const auto append = [&](ByteView bytes) { to = std::copy(bytes.begin(), bytes.end(), to); };
   std::size_t done = 0;
@@ -105,10 +106,11 @@ void TrainBuilder::write(std::uint8_t* to) const {
     append(ByteView{bytes_}.subspan(done, at - done));
     done = at;
     for (std::size_t index = 0, count = chunks.count(); index < count; ++index) {
-      if (index + 2 < count) prefetch(chunks.chunk(index + 2).bytes);
       const Chunk chunk = chunks.chunk(index);
       to = write_chunk_header(chunk, to);
       append(chunk.bytes);
+      if (index + 2 < count) prefetch(chunks.chunk(index + 2).bytes);
+      on_progress(to);
     }
   }
   append(ByteView{bytes_}.subspan(done));

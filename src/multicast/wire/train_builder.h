@@ -44,7 +44,7 @@ class TrainBuilder {
   std::size_t room() const { return datagram_bytes_ - size() % datagram_bytes_; }
   void pad() { bytes_.resize(bytes_.size() + room()); }
   bool continues(const Chunk& chunk) const;
-  void write(std::uint8_t* to) const;
+  void write(std::uint8_t* to, const LazyBytes::OnProgress& on_progress) const;
 
   std::size_t datagram_bytes_;
   LazyBytes start_;

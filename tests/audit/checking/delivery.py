@@ -71,6 +71,20 @@ def is_behind_a_floor(record, commit):
     )
 
 
+def is_behind_a_restored_cursor(record, commit):
+    """While it was under way, a subscription gave the lost consumer the very position that the error names."""
+    member, reader = commit["member"], commit["reader"]
+    confirmed = (c for c in record.ok("commit", member) if c["reader"] == reader and c["ended"] < commit["began"])
+    since = max((c["began"] for c in confirmed), default=0)
+    return record.faults(LOSES_OWN_STREAM, member, since, commit["ended"]) and any(
+        f"member{origin} is not stored: the consumer is at {position} " in commit["message"]
+        for call in record.all("subscribe", member)
+        if call["consumer"] == reader and commit["began"] < call["began"] < commit["ended"]
+        for origin, position in call["cursor"].items()
+        if position > commit["cursor"].get(origin, position)
+    )
+
+
 def is_being_mended(record, fault):
     """From some seconds after its node's disk was damaged, until every ledger has read on."""
     time, skew_s = fault["ended"], record.skew_s
@@ -96,14 +110,14 @@ def errors_are_true(record, expect):
             expect(code in BREAKS or (code == "OUT_OF_RANGE" and unprotected), "no cause", call)
     for fault in record.all("stream_fault"):
         unprotected = fault["reader"] in ("browser", "sweeper", "historian")
-        late = fault["kind"] == "KIND_STALLED" and record.awaited_ratifying(fault)
         damaged = fault["kind"] == "KIND_DAMAGED" and is_being_mended(record, fault)
-        expect(late or damaged or (fault["kind"] == "KIND_TRIMMED" and unprotected), "no cause", fault)
+        expect(damaged or (fault["kind"] == "KIND_TRIMMED" and unprotected), "no cause", fault)
     for call in record.all("fetch"):
         expect(call["code"] in BREAKS | {"NOT_FOUND", "OUT_OF_RANGE"}, "no cause", call)
     for call in record.all("commit"):
         too_late = call["code"] == "OUT_OF_RANGE" and is_behind_a_floor(record, call)
-        expect(call["code"] in BREAKS or too_late, "no cause", call)
+        overtaken = call["code"] == "FAILED_PRECONDITION" and is_behind_a_restored_cursor(record, call)
+        expect(call["code"] in BREAKS or too_late or overtaken, "no cause", call)
 
 
 @promise(16, "A named consumer resumes where it committed, or is told that its cursor is lost")
@@ -125,7 +139,7 @@ def commits_are_kept(record, expect):
 
 def trims(record):
     """Each sign that a batch is no longer retained."""
-    for status in record.ok("status"):
+    for status in sorted(record.ok("status"), key=lambda status: status["ended"]):
         for origin, first in status["first"].items():
             if first > 1:
                 yield status, origin, first - 1
@@ -136,10 +150,9 @@ def trims(record):
 
 def is_left_to_keepers(trimmers, event, origin, sequence):
     """Adds a member that has trimmed a batch which is still wanted. The origin and three others must not."""
-    trimmers[origin, sequence].add(event["member"])
-    return event["member"] != origin and (
-        "first" not in event or len(trimmers[origin, sequence]) <= len(event["first"]) - KEEPERS
-    )
+    trimmers[origin][event["member"]] = sequence
+    count = sum(last >= sequence for last in trimmers[origin].values())
+    return event["member"] != origin and ("first" not in event or count <= len(event["first"]) - KEEPERS)
 
 
 @promise(17, "Nothing is trimmed within its retention, nor at a consumer's node or the keepers before it has passed")
@@ -151,7 +164,7 @@ def nothing_is_trimmed_early(record, expect):
         origin: [Highest((c["began"], c["cursor"].get(origin, 1)) for c in own) for own in commits.values()]
         for origin in record.origins
     }
-    trimmers = collections.defaultdict(set)
+    trimmers = collections.defaultdict(dict)
     for event, origin, sequence in trims(record):
         time = event["ended"] + record.skew_s
         old = time - record.sent_at(origin, sequence) >= record.retention_s

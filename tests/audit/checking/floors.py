@@ -29,19 +29,19 @@ def who_pins_is_named(record, expect):
 
 
 def released_at(record, hold, origin):
-    """When its consumer next committed that stream, or an operator removed it or its stand-in."""
+    """When its consumer next committed that stream, or an operator removed it."""
     commits = (c for c in record.all("hold", hold["member"]) if c["consumer"] == hold["consumer"] and origin in c["cursor"])
-    removals = (r for r in record.all("abandon", hold["member"]) if r["consumer"] in (hold["consumer"], "(lost)"))
+    removals = (r for r in record.all("abandon", hold["member"]) if r["consumer"] == hold["consumer"])
     return min((event["began"] for event in (*commits, *removals) if event["began"] > hold["ended"]), default=math.inf)
 
 
 @promise(59, "A consumer's hold outlasts its node's disk, and no other name releases it")
 def holds_last(record, expect):
     for listing in record.all("consumers"):
-        expect(("(lost)" in listing["names"]) == listing["one_is_lost"], "not so with the stand-in", listing)
+        expect(("dormant" in listing["names"]) == listing["one_is_lost"], "not so with the lost consumer", listing)
     for hold in record.ok("hold"):
         until = {origin: released_at(record, hold, origin) - record.skew_s for origin in hold["cursor"]}
-        trimmers = collections.defaultdict(set)
+        trimmers = collections.defaultdict(dict)
         for event, origin, sequence in trims(record):
             if origin in until and hold["ended"] < event["ended"] < until[origin]:
                 kept = sequence < hold["cursor"][origin] or (

@@ -1,18 +1,17 @@
 """Rosters that must not come into force, revocations, and conflicts."""
 
-import math
-
 from .promise import promise
 from .record import Highest, name_of
-from .reports import expect_signals
 
 CODE_OF = {None: "OK", "outdated": "FAILED_PRECONDITION", "void": "FAILED_PRECONDITION", "rival": "ABORTED"}
+UNDECIDED = {"UNAVAILABLE", "DEADLINE_EXCEEDED"}
 
 
 @promise(43, "A roster without the signatures that its change needs is refused")
 def forged_rosters_are_refused(record, expect):
     for offer in record.all("offer"):
-        expect(offer["code"] == CODE_OF.get(offer["flaw"], "INVALID_ARGUMENT"), "not its answer", offer)
+        codes = UNDECIDED if offer["flaw"] == "cut off" else {CODE_OF.get(offer["flaw"], "INVALID_ARGUMENT")}
+        expect(offer["code"] in codes, "not its answer", offer)
     ordered = Highest((roster["began"] - record.skew_s, roster["version"]) for roster in record.all("roster"))
     for status in record.ok("status"):
         expect(status["roster"] <= max(1, ordered.by(status["ended"])), "the governors made no such roster", status)
@@ -31,13 +30,10 @@ def revocations_last(record, expect):
                 expect(not saved, "its producer was revoked", attempt)
 
 
-@promise(50, "A conflict of rosters shows at every node until the governors settle it, and never without one")
-def conflicts_are_loud(record, expect):
-    expect_signals(record, expect, "conflict")
-    began = min((conflict["began"] for conflict in record.all("conflict")), default=math.inf) - record.skew_s
-    settled = min((roster["version"] for roster in record.all("roster") if roster["change"] == "overrule"), default=math.inf)
+@promise(50, "Two rival rosters never both take effect")
+def rivals_never_conflict(record, expect):
     for status in record.ok("status"):
-        expect(not status["conflict"] or (began <= status["ended"] and status["roster"] < settled), "there is none", status)
+        expect(not status["conflict"], "two are in force", status)
 
 
 @promise(60, "What a producer signed before its revocation reaches everyone, also wiped nodes")
@@ -56,9 +52,12 @@ def has_late_receipt(events, demand):
     return any(attempt.get("new") and name_of(attempt["batch"])[0] == demand["producer"] for attempt in fresh)
 
 
-@promise(61, "A revoked producer's late batches go on once the governors have done what the log says")
-def late_batches_can_be_ratified(record, expect):
+@promise(61, "A revoked producer's late batches are set aside, and the stream goes on with all others")
+def late_batches_hold_up_nothing(record, expect):
     for late in record.all("late_batches"):
-        expect(late["went_on"], "the stream is still stopped", late)
-        told = any((f["origin"], f["kind"]) == (late["origin"], "KIND_STALLED") for f in record.all("stream_fault"))
-        expect(told or not late["ratified"], "no reader was told that it had stopped", late)
+        expect(late["set_aside"], "its origin has not set them aside", late)
+        for attempt in record.ok("submit", late["origin"]):
+            if attempt.get("new") and late["began"] + record.skew_s < attempt["began"] < late["ended"]:
+                name = name_of(attempt["batch"])
+                is_delivered = (late["origin"], name) in record.sequence_of
+                expect(is_delivered != (name[0] == late["producer"]), f"delivered: {is_delivered}", attempt)

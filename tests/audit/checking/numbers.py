@@ -5,7 +5,7 @@ import collections
 
 from .promise import promise
 from .record import Highest, name_of
-from .saving import may_have_gone_with_a_disk
+from .saving import is_beyond_a_boundary, may_have_gone_with_a_disk
 
 GAPS_KEPT = 256
 
@@ -43,6 +43,13 @@ def late_numbers_are_judged_exactly(record, expect):
                 expect(number > own.start_of(GAPS_KEPT + 1), "saved below the highest runs", (origin, sequence, place))
             own.add(number)
             floors[origin, producer].append((record.first_sent(origin, place.batch), own.start_of(GAPS_KEPT + 1)))
+        # Until it heard of the revocation, the origin also counted the batches that it then set aside.
+        for attempt in sorted(record.ok("submit", origin), key=lambda it: it["receipt"][2]):
+            producer, number = name = name_of(attempt["batch"])
+            if (origin, name) not in record.sequence_of and is_beyond_a_boundary(record, attempt):
+                runs[producer].add(number)
+                floor = runs[producer].start_of(GAPS_KEPT + 1)
+                floors[origin, producer].append((record.first_sent(origin, attempt["batch"]), floor))
     floors = collections.defaultdict(lambda: Highest([]), {key: Highest(pairs) for key, pairs in floors.items()})
     for attempt in record.all("submit"):
         if attempt.get("reason") == "overtaken":

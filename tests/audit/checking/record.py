@@ -14,8 +14,7 @@ ABSENT = DOWN | {"pause", "isolate"}
 LOSES_OWN_STREAM = {"wipe", "rewind"}
 LOSES_DATA = LOSES_OWN_STREAM | {"wipe_replicas", "damage", "rot"}
 REMOVES = {"remove", "release"}
-CLOSES = {"close", "release"}
-SIGHTING_S = 1  # Status is asked for more often than this.
+CLOSES = {"close", "release", "remove"}
 
 
 def name_of(batch):
@@ -25,6 +24,10 @@ def name_of(batch):
 
 def digest_of(batch):
     return batch.split(":")[2]
+
+
+def quorum_of(count):
+    return count - count // 3
 
 
 class Events:
@@ -99,24 +102,6 @@ class Events:
         """The earliest that a node can have had a roster with one of these changes."""
         times = (r["began"] for r in self.all("roster") if r["change"] in changes and r["origin"] == origin)
         return min(times, default=math.inf) - self.skew_s
-
-    def awaited_ratifying(self, event):
-        """Whether a revoked producer's late batches may have held up the stream that a reader was told of then."""
-        origin, since = event["origin"], event.get("began", event["ended"])
-        for late in self.all("late_batches"):
-            if late["origin"] == origin and late["ratified"] and late["began"] - self.skew_s <= event["ended"]:
-                is_slow = event.get("reader") == "browser"
-                went_on = math.inf if is_slow else self.ratified_at(event["member"], origin) + SIGHTING_S
-                if since <= min(went_on, late["ended"] + self.skew_s):
-                    return True
-        return False
-
-    def ratified_at(self, member, origin):
-        """When its status first showed more of that stream than it had when the governors gave their word."""
-        ordered = self.ordered_at({"ratify"}, origin)
-        ends = [(status["ended"], status["next"].get(origin, 0)) for status in self.ok("status", member)]
-        held = next((end for time, end in reversed(ends) if time < ordered), math.inf)
-        return next((time for time, end in ends if time >= ordered and end > held), math.inf)
 
     def surely_during(self, fault, began, ended):
         return fault["applied"] + self.skew_s < began and ended < fault["lifted"] - self.skew_s

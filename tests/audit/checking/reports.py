@@ -45,8 +45,6 @@ def faults_come_in_band(record, expect):
         expect(was_told_in_band(record, demand), "not at every member", demand)
     for call in record.all("bad_position"):
         kinds, faults = {KIND_OF[call["flaw"]], "KIND_TRIMMED"}, list(call["faults"])
-        if "KIND_STALLED" in faults and record.awaited_ratifying(call):
-            faults.remove("KIND_STALLED")
         expect(call["code"] in BREAKS, "it ended the call", call)
         expect(len(faults) <= 1 and kinds.issuperset(faults), "not its fault", call)
         expect(call["served"] in ([], [1] * (call["flaw"] == "oldest")), "it was served from elsewhere", call)
@@ -85,15 +83,15 @@ def expect_waits(record, expect, *causes):
             expect(not (attempt.get("new") and attempt["code"] == "OK"), "a member was away", (wait, attempt))
 
 
-@promise(62, "After a power loss a node saves nothing until all have answered, and names them")
+@promise(62, "After a boot a node saves nothing until a quorum has answered, enough of them current, and names the absent")
 def an_unclean_start_waits(record, expect):
     expect_signals(record, expect, "is awaited")
     expect_waits(record, expect, "power_loss", "reboot")
 
 
-@promise(39, "A waiver lasts for one run, and `restart_needs_everyone` makes every start wait for all")
-def other_starts_wait_too(record, expect):
-    expect_waits(record, expect, "old_waiver", "configuration")
+@promise(39, "An operator's declaration lasts until the next boot")
+def declarations_lapse(record, expect):
+    expect_waits(record, expect, "old_declaration")
 
 
 @promise(48, "A slow disk is called a slow disk")

@@ -4,7 +4,7 @@ import collections
 import math
 
 from .promise import promise
-from .record import LOSES_OWN_STREAM, Highest, digest_of, name_of
+from .record import DOWN, LOSES_OWN_STREAM, Highest, digest_of, name_of, quorum_of
 
 LEASE_MAX_S = 15  # The documents say "about 6 s".
 REASONS = {
@@ -38,12 +38,37 @@ def is_beyond_the_end(record, attempt):
     return record.ordered_at({"remove"}, origin) < math.inf and attempt["receipt"][2] > record.end_of(origin)
 
 
+def is_beyond_a_boundary(record, attempt):
+    """Its origin was cut off while a producer was revoked. Promise 61 says what becomes of such batches."""
+    cuts = record.faults({"isolate"}, attempt["member"], attempt["began"], attempt["ended"] + 1)
+    lates = [late for late in record.all("late_batches") if late["origin"] == attempt["member"]]
+    return any(cut["began"] <= late["began"] <= cut["ended"] for cut in cuts for late in lates)
+
+
+def was_saved_late(record, answer):
+    """That number had a receipt beyond a boundary, of which its origin had not yet learned."""
+    origin, name = answer["member"], (answer["producer"], answer["last"])
+    if not any(late["origin"] == origin and answer["began"] < late["ended"] for late in record.all("late_batches")):
+        return False
+    saved = (attempt for attempt in record.ok("submit", origin) if name_of(attempt["batch"]) == name)
+    return any(is_beyond_a_boundary(record, attempt) for attempt in saved)
+
+
 def may_be_revoked(record, attempt):
     return any(
         (roster["origin"], roster["producer"]) == (attempt["member"], name_of(attempt["batch"])[0])
         for roster in record.all("roster")
         if roster["change"] == "revoke" and roster["began"] - record.skew_s <= attempt["ended"]
     )
+
+
+def without_a_quorum(record, fault):
+    """The members that this fault leaves so, unless there are guests to make one up."""
+    quorum, touched = quorum_of(len(record.members)), set(fault["members"])
+    rest = set(record.members) - touched
+    cut_off = touched if fault["kind"] == "isolate" and len(touched) < quorum else set()
+    has_guests = any(r["change"] == "add" and r["began"] < fault["ended"] for r in record.all("roster"))
+    return cut_off | (rest if fault["kind"] in DOWN | {"isolate"} and len(rest) < quorum and not has_guests else set())
 
 
 @promise(1, "A receipt is true")
@@ -58,7 +83,8 @@ def receipts_are_true(record, expect):
         fits = (origin, digest) == (attempt["member"], digest_of(attempt["batch"]))
         in_the_tail = sequence > last_of_incarnation.get((origin, incarnation), 0)
         lasted = record.lasted(attempt["receipt"])
-        true = lasted or (in_the_tail and may_have_gone_with_a_disk(record, attempt)) or is_beyond_the_end(record, attempt)
+        may_move = not lasted and (may_have_gone_with_a_disk(record, attempt) or is_beyond_a_boundary(record, attempt))
+        true = lasted or (in_the_tail and may_move) or is_beyond_the_end(record, attempt)
         expect(fits and true, "the stream does not have this batch there", attempt)
 
 
@@ -76,8 +102,8 @@ def refusals_are_true(record, expect):
         sequence = record.sequence_of.get((origin, name_of(batch)))
         is_saved = sequence and record.history[origin][sequence].batch == batch
         if reason in ("already_saved", "conflict"):
-            taken = sequence and not (reason == "conflict" and is_saved)
-            expect(taken or may_have_gone_with_a_disk(record, attempt), "not so", attempt)
+            expect(not (reason == "conflict" and is_saved), "told to sign it again, yet saved", attempt)
+            expect(sequence or may_have_gone_with_a_disk(record, attempt), "not so", attempt)
         elif reason == "too_old":
             expect(not attempt.get("gapless"), "too old, though it left no gaps", attempt)
         elif reason == "overtaken":
@@ -110,12 +136,10 @@ def nothing_is_dropped_silently(record, expect):
         expect(False, "an outcome without a request", stray)
 
 
-@promise(6, "Without a majority, a node stops saving after a lease")
+@promise(6, "Without a quorum, a node stops saving after a lease")
 def a_minority_does_not_save(record, expect):
     for fault in record.all("fault"):
-        if fault["kind"] != "isolate" or 2 * len(fault["members"]) > len(record.members):
-            continue
-        for member in fault["members"]:
+        for member in without_a_quorum(record, fault):
             for attempt in record.all("submit", member):
                 late = record.surely_during(fault, attempt["began"] - LEASE_MAX_S, attempt["ended"])
                 if late and attempt.get("new"):
@@ -136,4 +160,5 @@ def describe_is_current(record, expect):
             least = highest[producer].by(known + 1) if producer in highest else 0
             real = not last or (origin, (producer, last)) in record.sequence_of
             expect(last >= least, f"{least} was saved by then", answer)
-            expect(real or may_have_gone_with_a_disk(record, answer), "never saved", answer)
+            was_real = real or may_have_gone_with_a_disk(record, answer) or was_saved_late(record, answer)
+            expect(was_real, "never saved", answer)

@@ -4,15 +4,14 @@ import collections
 import math
 
 from .promise import promise
-from .record import LOSES_OWN_STREAM, digest_of
+from .record import digest_of
 from .spreading import first_new_sequence
 
 
-def had_trouble(record, run, saved):
-    """Another client with the same key, or a lost disk. That comes only once its first batch has spread."""
+def has_a_rival(record, run):
+    """Another client with the same key."""
     others = (other for other in record.all("payments", run["member"]) if other is not run)
-    has_rival = any(other["began"] < run["ended"] and run["began"] < other["ended"] for other in others)
-    return has_rival or (record.faults(LOSES_OWN_STREAM, run["member"], run["began"], run["ended"]) and saved[run["texts"][0]])
+    return any(other["began"] < run["ended"] and run["began"] < other["ended"] for other in others)
 
 
 @promise(65, "A shipped client saves what it was given, and its success is true")
@@ -24,7 +23,7 @@ def shipped_clients_are_true(record, expect):
         given = collections.Counter(text for run in runs for text in run["texts"])
         confirmed = collections.Counter(text for run in runs if run["code"] == 0 for text in run["texts"])
         for run in runs:
-            expect(run["code"] == 0 or (run["said"] and had_trouble(record, run, saved)), "it failed without a cause or a word", run)
+            expect(run["code"] == 0 or (run["said"] and has_a_rival(record, run)), "it failed without a cause or a word", run)
             for text in run["texts"]:
                 expect(confirmed[text] <= saved[text] <= given[text], f"{text} is saved {saved[text]} times", run)
 

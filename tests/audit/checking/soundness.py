@@ -1,7 +1,7 @@
 """Recovery, bad input, and the processes themselves."""
 
 from .promise import promise
-from .record import ABSENT, LOSES_OWN_STREAM
+from .record import ABSENT, LOSES_OWN_STREAM, quorum_of
 from .saving import is_refusal
 
 PEAK_MB_MAX = 256
@@ -15,24 +15,25 @@ REQUEST_BYTES_MAX = {  # And the codes of a request that is all padding, within 
 CALLS_OF = {
     "submitter": {"GetStatus", "Describe", "Submit", "SubmitStream", "Await"},
     "reader": {"GetStatus", "Subscribe", "Fetch", "Commit", "ListConsumers"},
-    "operator": {"GetStatus", "WaiveMembers", "ApplyRoster", "GetRoster", "GetCheckpoint", "GetPosition",
+    "operator": {"GetStatus", "DeclareCurrent", "ApplyRoster", "GetRoster", "GetCheckpoint", "GetPosition",
                  "CompareCopies", "ListConsumers", "RemoveConsumer"},
     "nobody": {"GetStatus"},
 }
 
 
-def recoveries_with_an_absentee(record):
+def recoveries_without_a_quorum(record):
     """A member that came back without its disk, the fault that kept others away, and those."""
     for loss in record.all("fault"):
         for fault in record.all("fault") if loss["kind"] in LOSES_OWN_STREAM else ():
-            if fault["kind"] in ABSENT and record.surely_during(fault, loss["lifted"], loss["ended"]):
+            too_few = len(set(record.members) - set(fault["members"])) < quorum_of(len(record.members))
+            if fault["kind"] in ABSENT and too_few and record.surely_during(fault, loss["lifted"], loss["ended"]):
                 for member in set(loss["members"]) - set(fault["members"]):
                     yield member, loss["ended"] + record.skew_s, fault
 
 
-@promise(18, "On an empty or old disk a node saves nothing until all have answered, and names them")
-def recovery_waits_for_everyone(record, expect):
-    for member, restarted, fault in recoveries_with_an_absentee(record):
+@promise(18, "On an empty or old disk a node saves nothing until a quorum has answered, and names the absent")
+def recovery_waits_for_a_quorum(record, expect):
+    for member, restarted, fault in recoveries_without_a_quorum(record):
 
         def meanwhile(events):
             return [
@@ -44,8 +45,7 @@ def recovery_waits_for_everyone(record, expect):
         for attempt in meanwhile(record.all("submit", member)):
             expect(attempt["code"] != "OK", f"{fault['members']} was away", attempt)
         for status in meanwhile(record.ok("status", member)):
-            waived = {w["absent"] for w in record.all("waive", member) if restarted < w["began"] < status["ended"]}
-            named = set(fault["members"]) - waived <= set(status["waiting_for"])
+            named = set(fault["members"]) <= set(status["waiting_for"])
             expect(named or status["state"] == "starting", f"{fault['members']} was away", status)
 
 

@@ -34,7 +34,8 @@ def a_majority_is_a_majority(record, expect):
         lasted = record.lasted(wait["receipt"])
         if "the governors' floor" in wait.get("message", ""):
             expect(follows_a_floor(record, wait), "the governors have signed no floor", wait)
-        if wait["code"] == "NOT_FOUND":
+        expect(wait["code"] != "NOT_FOUND", "a receipt was denied", wait)
+        if wait["code"] == "FAILED_PRECONDITION":
             expect(not lasted, "a saved batch was denied", wait)
         elif is_confirmed(wait):
             expect(lasted, "confirmed, and then lost", wait)
@@ -107,7 +108,7 @@ def progress(events, demand):
             yield False, min(ends) == max(ends), f"of {origin}, ledgers have {ends}"
 
 
-@promise(10, "Members that can reach a majority, even through another, go on")
+@promise(10, "Members that can reach a quorum, even through another, go on")
 def the_present_go_on(record, expect):
     for demand in record.all("demand"):
         for present, holds, figures in progress(record, demand):

@@ -1,11 +1,11 @@
-"""That a node saves while a majority stores its stream, and only then."""
+"""That a node saves while a quorum stores its stream, and only then."""
 
 import bisect
 import itertools
 import math
 
 from .promise import promise
-from .record import REMOVES, Highest
+from .record import REMOVES, Highest, quorum_of
 from .saving import LEASE_MAX_S
 
 LEASE_S = 8  # The documents say "about 6 s".
@@ -28,7 +28,7 @@ def stood_still(record, member, origin):
     return says
 
 
-@promise(63, "A node stops saving within a lease of a majority ceasing to store its stream")
+@promise(63, "A node stops saving within a lease of a quorum ceasing to store its stream")
 def full_disks_refuse(record, expect):
     for fault in record.all("fault"):
         for origin in set(record.members) - set(fault["members"]) if fault["kind"] == "full" else ():
@@ -36,8 +36,8 @@ def full_disks_refuse(record, expect):
             for attempt in record.all("submit", origin):
                 began = attempt["began"]
                 if attempt.get("new") and record.surely_during(fault, began - LEASE_MAX_S, attempt["ended"]):
-                    if 2 * sum(stands(attempt) for stands in stand_still) >= len(record.members):
-                        expect(attempt["code"] != "OK", "saved where no majority can follow", attempt)
+                    if sum(stands(attempt) for stands in stand_still) > len(record.members) - quorum_of(len(record.members)):
+                        expect(attempt["code"] != "OK", "saved where no quorum can follow", attempt)
 
 
 def kept_up(record, member, origin):
@@ -64,7 +64,7 @@ def size_at_most(record, since, until):
     return len(record.members) + added - removed
 
 
-@promise(69, "`not_replicated` is never said while a majority gets on with the stream")
+@promise(69, "`not_replicated` is never said while a quorum gets on with the stream")
 def not_replicated_is_true(record, expect):
     for origin in record.members:
         calls = record.all("submit", origin) + record.ok("status", origin)
@@ -73,4 +73,4 @@ def not_replicated_is_true(record, expect):
         for claim in claims:
             span = claim["began"] - LEASE_S - record.skew_s, claim["ended"] + record.skew_s
             storing = [member for member, says in keeps_up.items() if says(*span)]
-            expect(origin not in storing or 2 * len(storing) <= size_at_most(record, *span), f"{storing} got on", claim)
+            expect(origin not in storing or len(storing) < quorum_of(size_at_most(record, *span)), f"{storing} got on", claim)

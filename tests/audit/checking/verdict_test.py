@@ -47,6 +47,10 @@ def fault(kind, member, began, ended, **fields):
     return {"event": "fault", "kind": kind, "members": [member], **times, **fields}
 
 
+def without_two(kind, began, ended):
+    return {**fault(kind, 1, began, ended), "members": [1, 2]}
+
+
 def demand(began, ended, present):
     return {"event": "demand", "began": began, "ended": ended, "present": present}
 
@@ -162,6 +166,13 @@ GUEST = (
 )
 CLOSED = (*GUEST, roster("close", 55))
 LOST = saved(40, 0, 4)
+RESTORED = {**broken_off("named", "DEADLINE_EXCEEDED", "named"), "cursor": {0: 4}}
+BACKWARDS = {
+    **commit(49, 3), "ended": 51, "code": "FAILED_PRECONDITION",
+    "message": "position 3 in the stream of member0 is not stored: the consumer is at 4 already",
+}
+ORPHANED = LOST, fault("wipe", 0, 42, 43)
+TAIL = {**demand(41, 60, []), "event": "tail", "origin": 0, "next_held": 5, "done": True, "alarmed": False, "too_late": False}
 BEYOND = (
     *(*CLOSED, saved(51, 3, 3), saved(52, 3, 4)),
     *(event("former", 62, 0, ends=[[3, 3]]), {**departure(None), "event": "told"}),
@@ -171,8 +182,8 @@ FORKED = (
     *(run(45, 0, 3, 1, [batch(3, 1), batch(3, 2)]), run(45, 1, 3, 1, [batch(3, 1)])),
     run(47, 1, 3, 2, [batch(3, 3)], incarnation=2),
 )
-LATE = {**demand(60, 70, []), "event": "late_batches", "origin": 0, "went_on": True, "ratified": 9}
-RATIFIED = LATE, status(60, 1, next={0: 3}), roster("ratify", 61, origin=0), status(63, 1, next={0: 4})
+LATE = {**demand(60, 70, []), "event": "late_batches", "origin": 0, "producer": 1, "set_aside": True}
+SAVED_LATE = {**LATE, "producer": 0}, fault("isolate", 0, 59, 68), saved(61, 0, 9, new=True)
 HELD = event("hold", 26, 1, consumer="dormant", cursor={0: 2})
 TRIMMING = {**demand(30, 70, [0]), "event": "trimming"}, status(31, 0, next=dict.fromkeys(MEMBERS, 3))
 REVOKED = roster("revoke", 35, origin=0, producer=0)
@@ -233,6 +244,8 @@ PLANTED = {
     "it is too late before the floor is signed": (15, FLOOR, too_late(35, 2)),
     "it is too late at the floor": (15, FLOOR, too_late(50, 3)),
     "it is too late for another stream": (15, FLOOR, too_late(50, 2, origin=1)),
+    "a commit is said to go back, and does not": (15, fault("wipe", 0, 41, 42), BACKWARDS),
+    "reading moves a consumer that was not lost": (15, RESTORED, BACKWARDS),
     "a sound copy is called damaged": (15, damaged(50)),
     "another node's damage is reported": (15, *DAMAGE, {**damaged(50), "member": 2}),
     "damage is reported at once": (15, *DAMAGE, damaged(42)),
@@ -243,11 +256,12 @@ PLANTED = {
     "trimmed unread": (17, status(80, 1, first={0: 4})),
     "its origin leaves it to others": (17, status(80, 1, first={**dict.fromkeys(range(5), 1), 1: 4})),
     "too few keep it": (17, *(status(80, member, first={**dict.fromkeys(range(5), 1), 0: 4}) for member in (1, 2))),
-    "recovery does not wait": (18, fault("pause", 1, 24, 35), fault("wipe", 0, 25, 26)),
-    "it does not say for whom": (
-        *(18, fault("pause", 1, 44, 55), fault("wipe", 0, 45, 46)),
-        status(50, 0, state="recovering", waiting_for=[2]),
+    "too few keep it, and one has trimmed further": (
+        *(17, saved(40, 0, 4), *(run(41, member, 0, 4, [batch(0, 4)]) for member in MEMBERS)),
+        *(status(79 + member, member, first={**dict.fromkeys(range(5), 1), 0: 6 - member}) for member in (1, 2)),
     ),
+    "recovery does not wait": (18, without_two("pause", 24, 35), fault("wipe", 0, 25, 26)),
+    "it does not say for whom": (18, without_two("pause", 44, 55), fault("wipe", 0, 45, 46), status(50, 0, state="recovering")),
     "damage stays": (19, event("verify", 99, 0, code=1)),
     "a forgery is taken": (20, saved(40, 0, 4, flaw="bad_signature")),
     "a foreign cursor is served": (20, event("foreign_cursor", 50, 0, runs=1)),
@@ -257,10 +271,21 @@ PLANTED = {
         *(21, fault("unreadable", 0, 45, 55)),
         event("exit", 50, 0, began=1, code=1, clean=False, peak_mb=0),
     ),
-    "a waiver of one hides another": (
-        *(18, fault("pause", 1, 44, 55), fault("wipe", 0, 45, 46), event("waive", 48, 0, absent=2)),
-        status(50, 0, state="recovering"),
+    "it names only one of them": (
+        *(18, without_two("pause", 44, 55), fault("wipe", 0, 45, 46)),
+        status(50, 0, state="recovering", waiting_for=[2]),
     ),
+    "a held batch is not read": (73, *ORPHANED, TAIL),
+    "it is set aside for no cause": (73, *ORPHANED, {**TAIL, "alarmed": True}),
+    "it is set aside in silence": (73, *ORPHANED, {**TAIL, "too_late": True}),
+    "a holder keeps its orphans for ever": (73, {**TAIL, "done": False}),
+    "a receipt that has lost its place is denied": (8, *ORPHANED, wait(50, 4, code="NOT_FOUND")),
+    "one that has not is said to have": (8, wait(32, 3, code="FAILED_PRECONDITION")),
+    "a batch is followed to another": (74, event("follow", 50, 0, receipt=receipt(0, 4), found=receipt(0, 3))),
+    "a followed batch is called lost": (74, event("follow", 50, 0, receipt=receipt(0, 4), code="NOT_FOUND")),
+    "one that is read must be signed again": (74, event("follow", 50, 0, receipt=receipt(0, 3), code="ABORTED")),
+    "read without a quorum": (75, without_two("kill", 29, 33)),
+    "saved long after the quorum is gone": (6, without_two("kill", 14, 35)),
     "memory grows": (21, event("exit", 50, 0, clean=True, peak_mb=257)),
     "a fork is not in the status": (24, *FORKED, signal("3 is forked"), status(65, 0)),
     "a ledger is not told of it": (24, *FORKED, {**departure(None), "event": "fork", "evidence": "blocks"}),
@@ -268,14 +293,14 @@ PLANTED = {
     "a ledger crosses over": (24, *FORKED, run(48, 0, 3, 3, [batch(3, 4)], incarnation=2)),
     "another stream forks with it": (2, *FORKED, status(65, 0, forked=[1, 3])),
     "a roster does not spread": (27, {**roster("key", 50), "present": [1]}, status(50.5, 1, roster=8)),
-    "a reader waives": (31, event("role", 50, 0, role="reader", method="WaiveMembers", code="INVALID_ARGUMENT")),
+    "a reader declares a disk current": (31, event("role", 50, 0, role="reader", method="DeclareCurrent", code="INVALID_ARGUMENT")),
     "a reader may not read": (31, event("role", 50, 0, role="reader", method="Fetch", code="PERMISSION_DENIED")),
     "a former stream does not come": (32, *GUEST, departure("open"), recall(65)),
     "it comes in part": (32, *GUEST, departure("open"), recall(65, lowest=1, highest=1)),
     "it was there only before": (32, *GUEST, departure("open"), recall(55, lowest=1, highest=2)),
     "a ledger lacks its end": (32, *GUEST, run(46, 0, 3, 3, [batch(3, 3)])),
     "its end is not told": (33, *CLOSED, departure("closed"), recall(65, lowest=1, highest=2)),
-    "it ends unclosed": (33, *GUEST, recall(65, "NOT_FOUND", lowest=1, highest=2)),
+    "it ends before its removal": (33, *GUEST, recall(45, "NOT_FOUND", lowest=1, highest=2)),
     "it ends too soon": (33, *CLOSED, recall(65, "NOT_FOUND", lowest=1, highest=1)),
     "status has another end": (33, *CLOSED, event("former", 65, 0, ends=[[3, 2]])),
     "it is trimmed unasked": (34, *CLOSED, recall(65, lowest=2, highest=2)),
@@ -317,12 +342,8 @@ PLANTED = {
     "the others are blamed": (48, fault("slow", 0, 45, 55), refused(50, batch(0, 4), reason="no_majority")),
     "a revoked producer saves": (49, REVOKED, LOST),
     "a governor signs twice": (49, event("second_signature", 50, 0, signed=True)),
-    "a conflict is silent": (50, signal("conflict"), status(65, 0)),
-    "a conflict is invented": (50, status(65, 0, conflict=True)),
-    "it outlasts its settling": (
-        *(50, event("conflict", 40, 0), roster("overrule", 50)),
-        status(65, 0, roster=9, conflict=True),
-    ),
+    "two rosters are in force": (50, status(65, 0, conflict=True)),
+    "a node that is cut off takes a roster": (43, event("offer", 50, 0, flaw="cut off", code="OK")),
     "a void proposal is a rival": (43, event("offer", 50, 0, flaw="void", code="ABORTED")),
     "one stream is not trimmed": (57, *TRIMMING, status(65, 0, first={0: 3, 1: 3, 2: 2})),
     "nobody pins": (58, signal("1 alone pins"), status(65, 0)),
@@ -332,17 +353,17 @@ PLANTED = {
         *(59, HELD, event("hold", 40, 1, consumer="usurper", cursor={0: 9})),
         status(65, 0, first={0: 3}),
     ),
-    "there is no stand-in": (59, event("consumers", 50, 1, names=["ledger"], one_is_lost=True)),
+    "a lost consumer is not listed": (59, event("consumers", 50, 1, names=["ledger"], one_is_lost=True)),
     "a revoked batch is not read again": (60, event("reread", 50, 1, origin=0, producer=0)),
-    "ratifying does not help": (61, {**LATE, "went_on": False}, stalled(65)),
-    "the stop is silent": (61, LATE),
+    "a late number is invented": (7, *SAVED_LATE, event("describe", 62, 0, producer=0, last=10)),
+    "a late number stays": (7, *SAVED_LATE, event("describe", 75, 0, producer=0, last=9)),
+    "another producer's late batch is lost": (61, LATE, *SAVED_LATE[1:]),
+    "late batches vanish silently": (61, {**LATE, "set_aside": False}),
     "a late block is called invalid": (15, LATE, {**stalled(65), "kind": "KIND_INVALID"}),
     "a stream is stalled for no cause": (15, stalled(65)),
-    "it is stalled after the ratifying": (15, LATE, stalled(75)),
-    "it is stalled where it has gone on": (15, *RATIFIED, stalled(66)),
-    "a position is stalled there": (41, *RATIFIED, {**bad_position(origin=0, faults=["KIND_STALLED"]), "member": 1}),
+    "a late block stalls its stream": (15, LATE, stalled(65)),
+    "a position is stalled there": (41, LATE, bad_position(origin=0, faults=["KIND_STALLED"])),
     "an operator is refused for ever": (27, {"event": "order", "ended": 50, "done": False}),
-    "another stream is stalled meanwhile": (15, LATE, stalled(65, origin=2)),
     "a partial commit hides a loss": (
         *(16, event("hold", 26, 1, consumer="thrifty", cursor={0: 3, 1: 3})),
         *(event("hold", 40, 1, consumer="thrifty", cursor={0: 4}), event("resume", 41, 1, consumer="thrifty", start={0: 4, 1: 1})),
@@ -356,8 +377,7 @@ PLANTED = {
     "it saves, and much later somebody is seen to store": (63, *storing_again((33, 2))),
     "it does not say whom it awaits": (62, signal("1 is awaited"), status(65, 0, state="starting")),
     "it does not wait after a power loss": (62, start_that_waits("power_loss")),
-    "a waiver outlasts its run": (39, start_that_waits("old_waiver")),
-    "it does not wait though it is told to": (39, start_that_waits("configuration")),
+    "a declaration outlasts its boot": (39, start_that_waits("old_declaration")),
     "a waiting node delivers nothing": (10, saved(40, 0, 4, new=True), run(41, 0, 0, 4, [batch(0, 4)]), {**demand(35, 45, [0]), "waiting": [1]}),
     "a flood ends the API": (64, event("new_client", 50, 0, served=False)),
     "a payment is said to be held": (65, event("payments", 50, 0, texts=["digest04"], code=0)),
@@ -402,6 +422,13 @@ class VerdictTest(unittest.TestCase):
     def test_an_unforwarded_tail_may_go_with_its_disk(self):
         self.assertEqual(broken(LOST, fault("wipe", 0, 41, 42)), set())
 
+    def test_an_orphan_may_come_back_or_be_too_late(self):
+        self.assertNotIn(73, broken(*ORPHANED, TAIL, run(50, 0, 0, 4, [batch(0, 4)], incarnation=2)))
+        self.assertEqual(broken(*ORPHANED, {**TAIL, "too_late": True, "alarmed": True}), set())
+
+    def test_a_restored_cursor_may_overtake_a_commit(self):
+        self.assertNotIn(15, broken(fault("wipe", 0, 41, 42), RESTORED, BACKWARDS))
+
     def test_a_closed_stream_may_end(self):
         self.assertEqual(broken(*CLOSED, departure("closed"), recall(65, "NOT_FOUND", lowest=1, highest=2)), set())
 
@@ -420,12 +447,8 @@ class VerdictTest(unittest.TestCase):
     def test_a_new_node_must_wait_for_its_own_retention(self):
         self.assertEqual(broken(fault("kill", 1, 12, 24), status(27, 1, first={0: 2})), {40})
 
-    def test_a_stream_may_stop_until_it_is_ratified(self):
-        self.assertEqual(broken(LATE, stalled(65), bad_position(origin=0, faults=["KIND_STALLED"])), set())
-        self.assertNotIn(15, broken(*RATIFIED, stalled(62)))
-
-    def test_trimming_may_go_on_once_a_stand_in_is_removed(self):
-        removed, trimmed = event("abandon", 40, 1, consumer="(lost)"), status(65, 0, first=dict.fromkeys(MEMBERS, 3))
+    def test_trimming_may_go_on_once_its_consumer_is_removed(self):
+        removed, trimmed = event("abandon", 40, 1, consumer=HELD["consumer"]), status(65, 0, first=dict.fromkeys(MEMBERS, 3))
         self.assertEqual(broken(HELD, removed, *TRIMMING, trimmed), set())
 
     def test_a_stream_that_grows_need_not_be_level(self):
@@ -440,6 +463,9 @@ class VerdictTest(unittest.TestCase):
 
     def test_damage_may_be_reported_while_it_is_mended(self):
         self.assertNotIn(15, broken(*DAMAGE, damaged(50)))
+
+    def test_a_late_number_may_be_given_until_the_boundary_is_known(self):
+        self.assertNotIn(7, broken(*SAVED_LATE, event("describe", 62, 0, producer=0, last=9)))
 
     def test_rates_may_be_in_proportion(self):
         self.assertNotIn(68, broken(*shares(heavy=3000, light=1100, capped=100)))

@@ -150,7 +150,7 @@ def offer_forged_rosters(stage):
 
 
 def undo_a_revocation(stage):
-    """Two governors also sign a stale copy, for a member that is cut off. That side even wins the conflict."""
+    """Two governors also sign a stale copy, for a member that is cut off. It is in force nowhere, and every node says that it has lost."""
     forger, (victim, loner) = stage.operator.forger(), stage.pick(2)
     with stage.isolated(loner):
         stage.operator.revoke(victim, "skipping", loner)
@@ -158,17 +158,13 @@ def undo_a_revocation(stage):
         forger.propose(("set", f"member{victim}", "--weight", "2"))
         forger.ask_honest_governors()
         forger.sign(*GOVERNORS[:2])
-        stage.note("conflict", began=time.time())
-        forger.offer(loner)
-    stage.expect_signal("conflict", stage.members)
-    forger.offer(victim, "rival")
+        forger.offer(loner, "cut off")
+    stage.operator.spread("reunion", None)
     with stage.without_power(victim):
         pass
     stage.expect_progress()
-    stage.expect_signal("conflict", stage.members)
-    forger.overrule(loner)
-    stage.operator.spread("overrule", None)
-    stage.expect_signal("conflict", stage.members, shown=False)
+    for member in stage.members:
+        forger.offer(member, "rival")
 
 
 def complete_a_replaced_proposal(stage):
@@ -196,33 +192,8 @@ def expect_a_fork(stage, guest, evidence):
     stage.expect_signal(f"{guest} is forked", stage.members)
 
 
-def fork_behind_a_waiver(stage):
-    """Oversteps a documented limit on purpose: an operator vouches for a guest's fresh snapshot."""
-    guest, (holder, other) = stage.operator.admit(), stage.pick(2)
-    host, holding, others_copy = stage.operator.guests[guest], stage.hosts[holder], stage.hosts[other]
-    stage.note("doomed", origin=guest)
-    stage.wait_until(lambda: others_copy.next_sequence(guest) > 1)
-    stage.expect_progress()
-    with stage.cut("cut", [guest, holder], lambda: stage.wires.separate([guest, holder], stage.others(holder))):
-        copied_at = time.time()
-        host.copy_disk()
-        stage.linger(3, 4)
-        end = others_copy.next_sequence(guest)
-        has_a_tail = holding.next_sequence(guest) > end
-        with stage.paused(holder):
-            with stage.fault("rewind", [guest], host.stop, host.start, copied_at=copied_at):
-                host.rewind()
-                stage.wires.heal()
-            stage.note("forking", origin=guest)
-            stage.wait_until(lambda: host.ask("waive", f"member{holder}") and others_copy.next_sequence(guest) > end)
-    if has_a_tail:
-        expect_a_fork(stage, guest, "blocks")
-    stage.operator.destroy(guest)
-    stage.operator.remove(guest)
-
-
 ALL = (
     *(retire_a_key, guests_come_and_go, leave_under_load, expel_under_load),
-    *(lengthen_the_retention, offer_forged_rosters, undo_a_revocation, fork_behind_a_waiver),
+    *(lengthen_the_retention, offer_forged_rosters, undo_a_revocation),
     *(complete_a_replaced_proposal, rotate_a_key_while_down),
 )

@@ -1,5 +1,6 @@
 """Stories of failure. Each keeps within the limits that docs/guarantees.md states, and ends healed."""
 
+import contextlib
 import signal
 import time
 
@@ -9,13 +10,22 @@ LONGER_THAN_A_LEASE_S = 10
 
 
 def kill_a_minority(stage):
-    absent = stage.pick((len(stage.members) - 1) // 2)
+    """Ledgers must go on as soon as a quorum is back."""
+    killed = stage.pick((len(stage.members) - 1) // 2)
+    absent, returning = killed[:len(stage.members) // 3], killed[len(stage.members) // 3:]
     with stage.down("kill", *absent):
-        stage.linger(1, 5)
-        with stage.down("kill", stage.random.choice(stage.others(*absent))):
-            stage.linger(0, 1)
+        with stage.down("kill", *returning) if returning else contextlib.nullcontext():
+            stage.linger(1, 5)
+            with stage.down("kill", stage.random.choice(stage.others(*killed))):
+                stage.linger(0, 1)
         stage.expect_progress(*absent)
         stage.expect("in_band", present=stage.others(*absent))
+
+
+def lose_the_quorum(stage):
+    """The rest save for a lease, and nobody may read that until the dead are back."""
+    with stage.down("kill", *stage.pick(stage.spare() + 1)):
+        stage.linger(17, 20)
 
 
 def restart_gently(stage):
@@ -118,28 +128,9 @@ def wipe_what_nobody_has(stage):
             stage.hosts[member].wipe()
 
 
-def wipe_while_a_holder_is_away(stage):
-    """The one member that has the end of the stream is paused, for longer than the retention."""
-    member, holder = stage.pick(2)
-    with stage.cut("cut", [member], lambda: stage.wires.cut([member], stage.others(member, holder))):
-        stage.linger(0.3, 1)
-        with stage.paused(holder):
-            with stage.down("wipe", member):
-                stage.hosts[member].wipe()
-                stage.wires.heal()
-            stage.linger(16, 20)
-
-
 def disks_to_spare(stage):
-    """So many may be lost at once, and every majority still has more members who remember their consumers than may lie."""
+    """So many may be lost at once, and every majority still has more members with their disks than may lie."""
     return len(stage.members) // 2 - (len(stage.members) - 1) // 3
-
-
-def remove_stand_ins(stage, lost):
-    """With more, each of those nodes must hold back trimming until its operator has looked."""
-    for member in lost if len(lost) > max(1, disks_to_spare(stage)) else ():
-        stage.operator.list_consumers(member, one_is_lost=True)
-        stage.operator.abandon(member, "(lost)")
 
 
 def wipe_both(stage, first, second):
@@ -150,7 +141,6 @@ def wipe_both(stage, first, second):
             stage.hosts[first].wipe()
             stage.hosts[second].wipe()
     stage.expect_progress()
-    remove_stand_ins(stage, (first, second))
 
 
 def wipe_two(stage):
@@ -173,10 +163,10 @@ def rewind_while_another_is_away(stage):
     member = next(iter(stage.copied_at), None)
     if member is None:
         return rewind(stage)
-    with stage.down("kill", stage.random.choice(stage.others(member))):
+    with stage.down("kill", absent := stage.random.choice(stage.others(member))):
         stage.linger(2, 4)
         rewind(stage)
-        stage.linger(3, 6)
+        stage.expect_progress(absent)
 
 
 def rot_while_running(stage):
@@ -291,9 +281,9 @@ def fall_below_the_floor(stage):
 
 SHORT = (lose_power_everywhere, leave_one_link, kill_a_minority, wipe_what_nobody_has)
 LONG = SHORT + (
-    *(restart_gently, lose_power_often, pause, storm),
+    *(lose_the_quorum, restart_gently, lose_power_often, pause, storm),
     *(isolate, split_in_half, cut_one_way, lose_packets, kill_an_origin_that_few_hear),
-    *(wipe, wipe_replicas, wipe_while_a_holder_is_away, wipe_two),
+    *(wipe, wipe_replicas, wipe_two),
     *(rewind, rewind_while_another_is_away),
     *(rot_while_running, damage_both_stores, damage_both_stores, fill_a_disk),
 )

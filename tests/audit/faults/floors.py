@@ -6,7 +6,7 @@ import time
 from founding import GOVERNORS, RETENTION_S
 
 from .changes import expect_a_fork, expect_stream, wipe
-from .episodes import disks_to_spare, is_held_by_all, remove_stand_ins, wipe_both
+from .episodes import disks_to_spare, is_held_by_all, wipe_both
 
 THREE_LEASES_S = 22
 
@@ -24,7 +24,6 @@ def wipe_at_once(stage, lost):
             for member in lost:
                 stage.hosts[member].wipe()
     stage.expect_progress()
-    remove_stand_ins(stage, lost)
     return True
 
 
@@ -79,11 +78,9 @@ def lose_a_consumer(stage):
     operator.hold(member, "usurper")  # The node has caught up by now, so this lies well beyond the lost hold.
     stage.linger(RETENTION_S + 5, RETENTION_S + 8)
     operator.list_consumers(member, one_is_lost=True)
-    if stage.random.random() < 0.5:
-        operator.abandon(member, "(lost)")
-    else:
+    if stage.random.random() >= 0.5:
         operator.hold(member, "dormant")
-        operator.abandon(member, "dormant")
+    operator.abandon(member, "dormant")
     operator.abandon(member, "usurper")
     expect_trimming(stage)
     operator.list_consumers(member, one_is_lost=False)
@@ -151,38 +148,29 @@ def wipe_after_a_revocation(stage):
     operator.abandon(keeper, "keeper")
 
 
-def ratify_late_batches(stage):
-    """The origin has saved for a lease when it was cut off, and returns long after the revocation. One roster must do."""
+def set_late_batches_aside(stage):
+    """The origin has saved for a lease when it was cut off, and returns long after the revocation."""
     operator, origin = stage.operator, stage.operator.pick_unrevoked()
-    host, others = stage.hosts[origin], [stage.hosts[member] for member in stage.others(origin)]
+    host = stage.hosts[origin]
     for attempts_left in reversed(range(8)):  # That producer may happen to save nothing in the lease.
         with stage.isolated(origin):
             late = {"began": time.time(), "origin": origin, "producer": operator.id_of(origin, "skipping")}
             stage.expect_signal("no_majority", [origin])
-            if stage.shows("late_receipt", late) or not attempts_left:
-                end = host.next_sequence(origin)
+            is_late = stage.shows("late_receipt", late)
+            if is_late or not attempts_left:
                 operator.revoke(origin, "skipping", origin)
                 stage.linger(THREE_LEASES_S, THREE_LEASES_S + 3)
-                healed, ratified = time.time(), 0
                 break
         stage.expect_progress()
         stage.linger(1, 3)
-
-    def ratify_as_the_logs_say():
-        nonlocal ratified
-        if not ratified and any(f"roster ratify member{origin} skipping" in other.log() for other in others):
-            ratified = host.height(origin)
-            operator.ratify(origin, "skipping", ratified)
-        return all(other.next_sequence(origin) >= end for other in others)
-
-    went_on = stage.wait_until(ratify_as_the_logs_say)
-    stage.note("late_batches", origin=origin, began=healed, went_on=went_on, ratified=ratified)
+    if is_late:
+        stage.note("late_batches", **late, set_aside=stage.wait_until(lambda: "are set aside" in host.log()))
     stage.expect_progress()
     wipe(stage, stage.random.choice(stage.others(origin)))
 
 
 ALL = (
     *(pin_by_absence, lose_a_consumer, join_and_go_after_trimming, wipe_all_that_can_be_spared, wipe_all_but_one),
-    *(sign_a_floor, wipe_after_a_revocation, ratify_late_batches),
+    *(sign_a_floor, wipe_after_a_revocation, set_late_batches_aside),
 )
 LAST = (sign_a_floor_of_a_lost_history,)

@@ -44,12 +44,3 @@ class Forger:
             command = self._program, "roster", "sign", "--yes", "--key", self._network / f"{name}.key"
             code = subprocess.run(command, cwd=self._desk, capture_output=True).returncode
             self._stage.note("second_signature", governor=name, signed=code == 0)
-
-    def overrule(self, member):
-        """Makes that member's side of a conflict win, by the documented steps."""
-        self.proposal.unlink()
-        self._stage.hosts[member].ask("roster", "fetch", "--roster", self.roster, "--proposal", self.proposal)
-        self.run("roster", "overrule", "rival.toml")
-        self.run("roster", "sign", "--yes", "--key", *(self._network / f"{name}.key" for name in GOVERNORS))
-        self.run("roster", "apply", "--offline")
-        shutil.copy(self.roster, self._network / "roster.toml")

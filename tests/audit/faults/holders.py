@@ -1,10 +1,14 @@
 """Stories in which only some members, the holders, have the end of a stream when its origin's disk goes."""
 
+import contextlib
 import signal
 import time
 
-from .episodes import LONGER_THAN_A_LEASE_S, remove_stand_ins
+from founding import RETENTION_S
+
+from .episodes import LONGER_THAN_A_LEASE_S
 from .floors import expect_trimming
+from .stage import PATIENCE_S
 
 ATTEMPTS = 5  # On a starved machine, an origin that is cut off may save nothing before its lease ends.
 
@@ -26,15 +30,37 @@ def apart(stage, *members):
     return stage.cut("cut", stage.members, lambda: stage.wires.separate(members, stage.others(*members)))
 
 
+@contextlib.contextmanager
+def long_retention(stage):
+    """So that no orphan is too old."""
+    stage.operator.set_retention(5 * PATIENCE_S)
+    yield
+    stage.operator.set_retention(RETENTION_S)
+
+
+@contextlib.contextmanager
+def handing_back(stage, origin, holders, too_late=False):
+    """Whatever happens to the origin meanwhile, what the holders have now must be read in the end."""
+    held, began = max(stage.hosts[holder].next_sequence(origin) for holder in holders), time.time()
+    alarms = stage.hosts[origin].log().count("are set aside")
+    yield
+    stage.expect_progress()
+    done = stage.wait_until(lambda: not any(stage.hosts[holder].keeps_orphans() for holder in holders))
+    alarmed = stage.hosts[origin].log().count("are set aside") > alarms
+    stage.note("tail", origin=origin, next_held=held, began=began, done=done, alarmed=alarmed, too_late=too_late)
+
+
 def rewind_behind_the_holders(stage, origin, holders, copied_at):
-    """All who answer know nothing newer than the copy. The origin must wait, and say for whom."""
-    with stage.down("kill", *holders):
+    """All who answer know nothing newer than the copy. With a quorum the origin goes on, and otherwise it waits."""
+    with handing_back(stage, origin, holders), stage.down("kill", *holders):
         with stage.down("rewind", origin, copied_at=copied_at):
             stage.hosts[origin].rewind()
             if stage.random.random() < 0.5:
                 stage.hosts[origin].reboot()
             stage.wires.heal()
         stage.linger(LONGER_THAN_A_LEASE_S, 12)
+        if len(holders) <= stage.spare():
+            stage.expect_progress(*holders)
 
 
 def rewind_soon(stage, origin, holders):
@@ -48,14 +74,16 @@ def rewind_soon(stage, origin, holders):
 
 
 def rewind_to_a_fresh_snapshot(stage):
-    """The copy is seconds old, and a majority is in reach."""
-    rewind_soon(stage, *pick_holders(stage, (len(stage.members) - 1) // 2))
+    """The copy is seconds old, and a quorum is in reach; then one member less."""
+    with long_retention(stage):
+        for count in (stage.spare(), stage.spare() + 1):
+            rewind_soon(stage, *pick_holders(stage, count))
 
 
 def rewind_to_a_backup(stage):
     """The copy is from a clean stop, and only half of the members have heard of the run after it."""
     origin, holders = pick_holders(stage, len(stage.members) // 2)
-    with apart(stage, origin, *holders):
+    with long_retention(stage), apart(stage, origin, *holders):
         with stage.down("stop", origin, how=signal.SIGTERM):
             copied_at = time.time()
             stage.hosts[origin].copy_disk()
@@ -63,28 +91,33 @@ def rewind_to_a_backup(stage):
         rewind_behind_the_holders(stage, origin, holders, copied_at)
 
 
-def waive_in_vain(stage, origin, holder):
-    """The wiped origin must refuse the waiver, and save nothing until the holder is back."""
-    host = stage.hosts[origin]
-    with stage.paused(holder):
-        with stage.down("wipe", origin):
-            host.wipe()
-            stage.wires.heal()
-        stage.wait_until(lambda: host.status().get("waiting_for") == [holder])
-        host.ask("waive", f"member{holder}")
-        stage.linger(LONGER_THAN_A_LEASE_S, 12)
-
-
-def waive_a_holder_that_returns(stage):
+def wipe_behind(stage, wipes, too_late):
+    """The one holder is paused, and the origin goes on without it."""
     origin, (holder,) = pick_holders(stage, 1)
     for _ in range(ATTEMPTS):
         with apart(stage, origin, holder):
-            if has_tail := gets_a_tail(stage, origin, [holder]):
-                waive_in_vain(stage, origin, holder)
+            if gets_a_tail(stage, origin, [holder]):
+                with handing_back(stage, origin, [holder], too_late), stage.paused(holder):
+                    for _ in range(wipes):
+                        with stage.down("wipe", origin):
+                            stage.hosts[origin].wipe()
+                            stage.wires.heal()
+                        stage.expect_progress(holder)
+                    if too_late:
+                        stage.linger(RETENTION_S + 1, RETENTION_S + 5)
+                return
         stage.expect_progress()
-        if has_tail:
-            remove_stand_ins(stage, [origin])
-            return expect_trimming(stage)
+
+
+def wipe_behind_a_holder(stage):
+    with long_retention(stage):
+        wipe_behind(stage, wipes=2, too_late=False)
+    expect_trimming(stage)
+
+
+def wipe_behind_a_holder_that_is_late(stage):
+    wipe_behind(stage, wipes=1, too_late=True)
+    expect_trimming(stage)
 
 
 def lose_what_was_read(stage):
@@ -106,13 +139,13 @@ def lose_a_disk_during_a_removal(stage):
     stage.operator.propose_release(guest)
     with stage.isolated(origin, *holders, guest):
         stage.linger(LONGER_THAN_A_LEASE_S, 12)
-        stage.operator.apply("release", guest, *stage.others(origin, *holders))
         with stage.down("wipe", origin):
             stage.hosts[origin].wipe()
+    stage.operator.apply("release", guest)
     stage.operator.destroy(guest, "kill")
 
 
 ALL = (
-    *(rewind_to_a_fresh_snapshot, rewind_to_a_backup, waive_a_holder_that_returns),
+    *(rewind_to_a_fresh_snapshot, rewind_to_a_backup, wipe_behind_a_holder, wipe_behind_a_holder_that_is_late),
     *(lose_what_was_read, lose_a_disk_during_a_removal),
 )

@@ -123,6 +123,9 @@ class Host:
     def log(self):
         return (self.home / "node.log").read_text()
 
+    def keeps_orphans(self):
+        return any(self.data.glob("*/orphans/*.blocks"))
+
     def status(self):
         return json.loads(self.ask("status", "--json").stdout or "{}")
 

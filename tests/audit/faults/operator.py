@@ -91,9 +91,8 @@ class Operator:
         self.propose_release(guest)
         self.apply("release", guest)
 
-    def waive(self, member, absent):
-        self._stage.note("waive", member=member, absent=absent, began=time.time())
-        self._insist(self._stage.hosts[member], f"member{absent}", command="waive")
+    def declare_current(self, member):
+        self._insist(self._stage.hosts[member], command="declare-current")
 
     def set_retention(self, seconds):
         self._run("roster", "set-retention", f"{seconds} s")
@@ -112,10 +111,6 @@ class Operator:
 
     def pick_unrevoked(self):
         return self._stage.random.choice(self._stage.others(*self._revoked))
-
-    def ratify(self, member, producer, height):
-        self._insist(self._stage.hosts[member], "ratify", f"member{member}", producer)
-        self.apply("ratify", member, height=height)
 
     def reread(self, member, origin):
         """The stream has a revoked producer."""

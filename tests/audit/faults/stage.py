@@ -18,6 +18,10 @@ class Stage:
     def pick(self, count):
         return self.random.sample(self.members, count)
 
+    def spare(self):
+        """So many may be away, and the rest are still a quorum: two thirds."""
+        return len(self.members) // 3
+
     def others(self, *members):
         return [member for member in self.members if member not in members]
 

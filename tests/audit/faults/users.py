@@ -40,7 +40,7 @@ def flood_with_connections(stage):
 
 
 def pay_across_a_wipe(stage, client):
-    """One of its batches gets a receipt while the node is cut off, and goes with the disk."""
+    """One of its batches gets a receipt while the node is cut off, and goes with the disk. The client must send it again."""
     host = stage.hosts[client.member]
     with client.paying() as pay:
         pay()

@@ -78,12 +78,13 @@ def dial(host, network, secret, key_number):
     """The key exchange of docs/wire-format.md. Gives the two keys of the session, if there is one."""
     version = re.search(r"tallyrun/\d+", WIRE_FORMAT.read_text())[0]
     name = hashlib.sha256(b"tallyrun server name" + network).hexdigest()[:32]
+    greeting = struct.pack("<BQH31x", key_number, 1, PEER_PORT)  # Of a node that is starting, on host 1.
     with tempfile.TemporaryDirectory() as folder:
         pathlib.Path(folder, "key").write_bytes(ED25519_PRIVATE_KEY + secret)
         subprocess.run("openssl req -x509 -key key -keyform DER -subj /CN=x -out crt".split(), cwd=folder, check=True)
         command = f"""timeout 60 openssl s_client -connect {host}:{PEER_PORT} -servername {name} -alpn {version} -ign_eof
                       -cert crt -key key -keyform DER -keymatexport EXPORTER-tallyrun-datagram-keys -keymatexportlen 42"""
-        said = subprocess.run(command.split(), cwd=folder, input=bytes([key_number]), capture_output=True).stdout
+        said = subprocess.run(command.split(), cwd=folder, input=greeting, capture_output=True).stdout
     if bytes([key_number]) not in said:
         return []
     material = bytes.fromhex(re.search(rb"Keying material: (\w+)", said)[1].decode())

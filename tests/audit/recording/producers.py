@@ -20,6 +20,7 @@ LEVELS = {
 Mood = collections.namedtuple("Mood", "weight batches_a_second bytes_max")
 MOODS = (Mood(4, 4, 100), Mood(4, 25, 8_000), Mood(2, 150, 600), Mood(1, 80, 200_000))
 OPEN_BATCHES_MAX = 300
+FOLLOWING_S = 30
 GAPS_BACK = 246, 266  # A node remembers 256 runs.
 
 
@@ -29,6 +30,19 @@ async def wait_for(node, receipt, level):
         await node.submission.Await(request, timeout=CALL_TIMEOUT_S)
     # That is final: a governors' floor may have given up earlier batches of its incarnation.
     return "SPREAD" if call.get("message", "").startswith("the batch has spread") else call["code"]
+
+
+async def follow(node, receipt, batch):
+    number = {"producer": batch.producer, "producer_sequence": batch.producer_sequence}
+    request = submission_pb2.AwaitRequest(receipt=receipt, level=submission_pb2.LEVEL_COMMITTED, **number)
+    until = time.monotonic() + FOLLOWING_S
+    while not node.closing.is_set():
+        with node.call("follow", receipt=describe(receipt)) as call:
+            response = await node.submission.Await(request, timeout=CALL_TIMEOUT_S)
+            call["found"] = describe(response.moved if response.HasField("moved") else receipt)
+        if call["code"] not in ("UNAVAILABLE", "DEADLINE_EXCEEDED") or time.monotonic() > until:
+            return
+        await asyncio.sleep(1)
 
 
 class Hasty:
@@ -63,6 +77,8 @@ class Hasty:
         receipt = await self._submitter.insist(batch, self._gives_up, wait_ms, new=True)
         if receipt and random.random() < 0.05:
             await wait_for(self._node, receipt, random.choice(list(LEVELS)))
+        if receipt and batch.producer_sequence % 32 == 0:
+            await follow(self._node, receipt, batch)
         if receipt and random.random() < 0.03:
             await self._submitter.insist(batch, self._gives_up)
 
@@ -99,9 +115,9 @@ class Careful:
 
     async def _secure(self, batch, level, wait_ms=0):
         while receipt := await self._submitter.insist(batch, wait_ms=wait_ms, gapless=True):
-            while (code := await wait_for(self._node, receipt, level)) not in ("OK", "SPREAD", "NOT_FOUND"):
+            while (code := await wait_for(self._node, receipt, level)) not in ("OK", "SPREAD", "FAILED_PRECONDITION"):
                 await asyncio.sleep(0.2)
-            if code != "NOT_FOUND":
+            if code != "FAILED_PRECONDITION":
                 return
             await asyncio.sleep(0.2)
 

@@ -19,7 +19,7 @@ REQUESTS = {
     "Delivery/ListConsumers": delivery_pb2.ListConsumersRequest(),
     "Delivery/RemoveConsumer": delivery_pb2.RemoveConsumerRequest(consumer="nobody"),
     "Monitoring/GetStatus": monitoring_pb2.GetStatusRequest(),
-    "Operation/WaiveMembers": operation_pb2.WaiveMembersRequest(members=[NO_MEMBER]),
+    "Operation/DeclareCurrent": types_pb2.Batch(payload=bytes(5 << 10)),  # Too large, since a true one would count.
     "Operation/ApplyRoster": operation_pb2.ApplyRosterRequest(roster_toml="no roster"),
     "Operation/GetRoster": operation_pb2.GetRosterRequest(),
     "Operation/GetCheckpoint": operation_pb2.GetCheckpointRequest(),

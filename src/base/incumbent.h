@@ -1,0 +1,59 @@
+// A member may have a node on each of two hosts, of which one stands by. A peer talks with only one of them,
+// the incumbent, and turns the other away until that one has been silent for a lease.
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <optional>
+#include <string>
+
+#include "base/time.h"
+
+namespace tallyrun {
+
+// No two nodes that run at the same time have the same. A node that is merely restarted keeps its own.
+enum class HostId : std::uint64_t {};
+
+// What a node says of itself in a key exchange.
+enum class Posture : std::uint8_t {
+  kStarting,
+  kStandingBy,  // it takes no keys, and only asks whether it would get them
+  kIntact,      // its disk has not gone back, so others can catch up from it
+};
+
+// A peer's answer to a node that has dialled it.
+struct Verdict {
+  std::optional<std::string>
+      rival;          // where it hears another node of that member; nothing if this one is welcome
+  Posture posture{};  // the peer's own
+};
+
+class Incumbent {
+ public:
+  std::optional<HostId> host() const { return host_; }
+  // How much longer the incumbent must be silent. Zero if that host is welcome.
+  Duration wait_for(HostId host, Duration lease, Instant now) const {
+    return host == host_ || is_deposed_ || heard_at_ + lease <= now ? Duration{} : heard_at_ + lease - now;
+  }
+
+  // True if it was another, or none. A host holds the place only by being heard.
+  bool appoint(HostId host) {
+    is_deposed_ = false;
+    if (host == host_) return false;
+    host_ = host;
+    heard_at_ = kLongAgo;
+    return true;
+  }
+  void on_heard(HostId host, Instant now) {
+    if (host == host_) heard_at_ = std::max(heard_at_, now);
+  }
+  // Its key is no longer the member's, so it may be a thief.
+  void depose() { is_deposed_ = true; }
+
+ private:
+  std::optional<HostId> host_;
+  Instant heard_at_ = kLongAgo;
+  bool is_deposed_ = false;
+};
+
+}  // namespace tallyrun

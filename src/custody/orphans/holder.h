@@ -1,0 +1,49 @@
+// A holder's part in bringing orphans back. It offers each origin its oldest parcel, and erases that only
+// when the origin says that all its batches are committed. An origin can drop its own batches anyway, so its
+// word will do.
+#pragma once
+
+#include "custody/orphans/rescuer.h"
+
+namespace tallyrun::custody {
+
+class OrphanHolder {
+ public:
+  // The node's own orphans go straight to its rescuer.
+  OrphanHolder(const Context& context, Outbox& outbox, Downloads& downloads, OrphanFiles& files,
+               Rescuer& rescuer)
+      : context_{context}, outbox_{outbox}, downloads_{downloads}, files_{files}, rescuer_{rescuer} {}
+
+  void on_request(MemberId origin, const FragmentRequest& request);
+  void on_verdict(MemberId origin, const OrphanVerdict& verdict);
+  void tick(Instant now);
+
+  // How many files wait for their origins.
+  std::size_t parcels() const;
+
+ private:
+  using File = OrphanFiles::File;
+  struct Queue {
+    std::deque<File> files;
+    // Of the first file. The bytes stay in memory for a lease.
+    std::optional<ledger::Digest> digest;
+    Slice bytes;
+    bool is_busy = false;
+    Instant offer_at = kLongAgo, read_at = kLongAgo;
+  };
+
+  void list(store::Store store);
+  void offer(MemberId origin, Queue& queue, Instant now);
+  void read(MemberId origin, Queue& queue, std::optional<FragmentRequest> request);
+  void retire(MemberId origin, Queue& queue, std::optional<std::string_view> why_set_aside);
+
+  const Context& context_;
+  Outbox& outbox_;
+  Downloads& downloads_;
+  OrphanFiles& files_;
+  Rescuer& rescuer_;
+  std::map<MemberId, Queue> queues_;
+  std::set<store::Store> unlisted_;
+};
+
+}  // namespace tallyrun::custody

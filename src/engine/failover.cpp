@@ -1,0 +1,107 @@
+#include "engine/failover.h"
+
+namespace tallyrun::engine {
+
+using custody::State;
+using quorum::Standing;
+
+void Failover::on_verdict(MemberId peer, const Verdict& verdict, Instant now) {
+  verdicts_.on_verdict(peer, verdict, now);
+  if (verdict.rival || state_) count_at_ = now;
+}
+
+void Failover::poll(bool was_leased, Instant now) {
+  has_served_ |= was_leased;
+  if (now < count_at_ || state_ == State::kReplaced) return;
+  if (!std::exchange(has_begun_, true)) may_be_spare_ = begins_as_spare();
+  // A node that is turned away asks again within a lease.
+  const custody::Verdicts::Tally tally =
+      verdicts_.count(context_.other_voters, now - 2 * context_.periods.lease());
+  // That is more than may lie. The other node votes in this member's name, and this disk has none of those
+  // votes.
+  const bool is_certain = 2 * tally.refusing > context_.other_voters.size();
+  if (is_certain) parts_.standings.catch_up().fall_behind();
+  may_be_spare_ = (may_be_spare_ || is_certain) && standing() < Standing::kIntact;
+  const bool must_wait = (tally.refusing > 0 && tally.refusing >= tally.welcoming) ||
+                         (may_be_spare_ && tally.intact < intact_needed());
+  may_be_spare_ &= must_wait;
+  count_at_ = must_wait || tally.refusing > 0 ? now + context_.periods.heartbeat : kNever;
+  if (!must_wait) return enter(std::nullopt, {});
+  enter(is_certain && has_served_ ? State::kReplaced : State::kStandby, tally.rival);
+}
+
+void Failover::on_out_of_touch(Instant now) {
+  if (now < recheck_at_ || !has_other_address()) return;
+  recheck_at_ = now + context_.periods.own_lease();
+  parts_.standings.catch_up().recheck();
+}
+
+void Failover::enter(std::optional<State> state, std::string rival) {
+  const bool is_news = state != state_ || (rival_.empty() && !rival.empty());
+  state_ = state;
+  rival_ = std::move(rival);
+  if (!is_news) return;
+  if (state == State::kReplaced) return parts_.outbox.alarm("replaced", explain());
+  if (has_rival()) return parts_.outbox.warn("standby", explain());
+  if (state) return parts_.outbox.inform("spare", explain());
+  parts_.outbox.inform("failover", "the voters hear no other node of this member, so this one goes on");
+}
+
+Posture Failover::posture() const {
+  if (state_) return Posture::kStandingBy;
+  return standing() >= Standing::kIntact ? Posture::kIntact : Posture::kStarting;
+}
+
+bool Failover::has_other_address() const {
+  const ledger::Member* self = context_.roster->find(context_.self);
+  return self != nullptr && !self->other_addresses.empty();
+}
+
+// A reboot looks like a copy. While fewer than a quorum can be copies, a mass reboot needs no operator.
+bool Failover::begins_as_spare() const {
+  if (!has_other_address() || parts_.standings.catch_up().epoch() == quorum::kFirstEpoch) return false;
+  const auto has_several = [&](MemberId voter) {
+    return !context_.roster->find(voter)->other_addresses.empty();
+  };
+  return standing() == Standing::kBehind ||
+         std::cmp_greater_equal(std::ranges::count_if(context_.other_voters, has_several),
+                                context_.quorum_peers);
+}
+
+// So many that every quorum has one of them.
+std::size_t Failover::intact_needed() const {
+  const std::size_t others = context_.other_voters.size();
+  return std::min(others, others + 1 - context_.quorum_peers);
+}
+
+std::string Failover::explain() const {
+  if (rival_.empty()) {
+    return fmt::format(
+        "this member may have a newer disk at another address, so the node waits until {} voters can vouch "
+        "for theirs; start the node that ran last, and if it has rebooted, run `tallyrun declare-current` "
+        "there",
+        intact_needed());
+  }
+  std::string text =
+      state_ == State::kReplaced
+          ? fmt::format(
+                "another node of this member has taken over, at {}; this one stays down until it is "
+                "restarted",
+                rival_)
+          : fmt::format(
+                "the voters hear another node of this member, at {}; this one takes over once that has been "
+                "silent for a lease",
+                rival_);
+  const store::Extent log = parts_.archive->extent(context_.self);
+  const ledger::Sequence first =
+      std::max(parts_.commits.point(context_.self).next_sequence, log.begin.next_sequence);
+  if (first < log.durable.next_sequence) {
+    text += fmt::format(
+        ". It has not seen its batches {} to {} committed: unless their clients have sent them again, "
+        "give its origin log to `tallyrun resubmit` at the other node",
+        first, log.durable.next_sequence - 1);
+  }
+  return text;
+}
+
+}  // namespace tallyrun::engine

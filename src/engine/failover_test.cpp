@@ -1,0 +1,390 @@
+// m0 has two nodes. The test stands in for the transport, which lets each peer talk with one of them.
+#include <gmock/gmock.h>
+
+#include "base/incumbent.h"
+#include "engine/test_network.h"
+
+namespace tallyrun::engine {
+namespace {
+
+using custody::Reason;
+using custody::State;
+using testing::HasSubstr;
+
+class SecondNode : public testing::Test {
+ protected:
+  static constexpr std::size_t kFirst = 0, kSecond = 4;
+
+  void SetUp() override {
+    network.settings.custody.wall_clock = [this] {
+      return std::chrono::system_clock::time_point{network.now.time_since_epoch()};
+    };
+    network.passes = std::bind_front(&SecondNode::carry, this);
+    ledger::Roster roster = *network.roster;
+    for (ledger::Member& member : std::span{roster.members}.first(with_two_sites))
+      member.other_addresses = {member.name + ".second:7400"};
+    roster.feature_level = ledger::kFeatureLevel;
+    network.found(roster);
+    network.start_all();
+    network.add_node();
+    network.wipe(kSecond);
+    save(kFirst, "one");
+    ASSERT_TRUE(all_read({"one"}));
+  }
+
+  void start_second() {
+    TestNetwork::Node& node = network.node(kSecond);
+    network.settings.multicast.self = member_at(0);
+    const custody::Slate slate{node.slate, [&node](ByteView it) { node.slate.assign(it.begin(), it.end()); }};
+    node.engine = Engine::open(network.settings,
+                               {node.disk, node, {test_key(0)}, network.roster, ++seed, slate}, network.now)
+                      .value();
+  }
+  void fail_over() {
+    start_second();
+    ASSERT_TRUE(network.run_until_serving(kSecond));
+  }
+  void save(std::size_t node, std::string payload) {
+    EXPECT_EQ(network.refusal(node, network.batch(0, ++number, std::move(payload))), std::nullopt);
+  }
+  [[nodiscard]] bool all_read(const Payloads& payloads) {
+    return network.run_until_committed({1, 2, 3}, 0, payloads);
+  }
+  [[nodiscard]] bool becomes(std::size_t node, State state) {
+    return network.run_until([&] { return network.state(node) == state; });
+  }
+  // For several leases, and in one epoch.
+  [[nodiscard]] bool keeps_serving(std::size_t node) {
+    const ledger::Incarnation epoch = network.status(node).incarnation;
+    const Instant end = network.now + 20s;
+    while (network.now < end && network.state(node) == State::kServing) network.run(2ms);
+    return network.now >= end && network.status(node).incarnation == epoch;
+  }
+  void cut_off(std::size_t node) { cuts = {{node, 1}, {node, 2}, {node, 3}}; }
+
+  bool carry(std::size_t from, std::size_t to, ByteView datagram) {
+    if (from != kFirst && from != kSecond && to != kFirst) return true;
+    const std::size_t peer = to == kFirst ? from : to;
+    Incumbent& incumbent = incumbents[peer];
+    const std::size_t node =
+        to == kFirst ? static_cast<std::size_t>(incumbent.host().value_or(HostId{})) : from;
+    if (cuts.contains({node, peer}) || !network.node(node).engine || !network.node(peer).engine) return false;
+    if (to == kFirst) {
+      if (!stands_by(network.state(node)))
+        network[node].on_datagram({member_at(peer), datagram, network.now}, network.now);
+      return false;
+    }
+    const bool must_wait = incumbent.wait_for(HostId{node}, network[peer].lease(), network.now) > 0s;
+    const std::string rival = node == kFirst ? "second:7400" : "first:7400";
+    network[node].on_verdict(member_at(peer),
+                             {must_wait ? std::optional{rival} : std::nullopt, network[peer].posture()},
+                             network.now);
+    if (must_wait || stands_by(network.state(node))) return false;
+    incumbent.appoint(HostId{node});
+    incumbent.on_heard(HostId{node}, network.now);
+    network[peer].on_datagram({member_at(0), datagram, network.now}, network.now);
+    return false;
+  }
+
+  TestNetwork network{4};
+  std::size_t with_two_sites = 4;
+  std::map<std::size_t, Incumbent> incumbents;
+  std::set<std::pair<std::size_t, std::size_t>> cuts;  // between a node of m0 and a peer
+  std::uint64_t number = 0, seed = 1000;
+};
+
+TEST_F(SecondNode, TakesOverOnAnEmptyDiskOnceTheFirstHasBeenSilentForALease) {
+  network.kill(kFirst);
+  const Instant vacant_at = network.now + network[1].lease() - 500ms;
+  fail_over();
+  EXPECT_GT(network.now, vacant_at);
+  EXPECT_LT(network.now, vacant_at + 4s);
+  save(kSecond, "two");
+  EXPECT_TRUE(all_read({"one", "two"}));
+}
+
+TEST_F(SecondNode, OnACopiedDiskDisturbsNoLiveFirstAndSaysWhyItWaits) {
+  network.rewind(kSecond, *network.node(kFirst).disk.snapshot());
+  start_second();
+  EXPECT_TRUE(keeps_serving(kFirst));
+  EXPECT_EQ(network.state(kSecond), State::kStandby);
+  EXPECT_THAT(network.status(kSecond).detail, HasSubstr("another node of this member, at first:7400"));
+  EXPECT_EQ(network.refusal(kSecond, network.batch(0, 2, "two")), Reason::kStandby);
+  EXPECT_TRUE(absl::IsFailedPrecondition(network[kSecond].declare_current(network.now)));
+
+  save(kFirst, "two");
+  ASSERT_TRUE(all_read({"one", "two"}));
+  network.kill(kFirst);
+  ASSERT_TRUE(network.run_until_serving(kSecond));
+  save(kSecond, "three");
+  EXPECT_TRUE(all_read({"one", "two", "three"}));
+}
+
+TEST_F(SecondNode, NeverSavesWhileTheFirstStillDoes) {
+  start_second();
+  ASSERT_TRUE(becomes(kSecond, State::kStandby));
+  cut_off(kFirst);
+  ASSERT_TRUE(network.run_until([&] { return network.state(kSecond) != State::kStandby; }));
+  EXPECT_EQ(network.state(kFirst), State::kNoMajority);
+}
+
+TEST_F(SecondNode, LeavesAFirstThatWasCutOffDownUntilThatIsRestarted) {
+  cut_off(kFirst);
+  fail_over();
+  cuts.clear();
+  EXPECT_TRUE(keeps_serving(kSecond));
+  EXPECT_EQ(network.state(kFirst), State::kReplaced);
+  EXPECT_THAT(network.node(kFirst).log, HasSubstr("has taken over, at second:7400"));
+
+  network.kill(kSecond);
+  network.run(30s);
+  EXPECT_EQ(network.state(kFirst), State::kReplaced);
+  network.stop(kFirst);
+  network.start(kFirst);
+  ASSERT_TRUE(network.run_until_serving(kFirst));
+  save(kFirst, "two");
+  EXPECT_TRUE(all_read({"one", "two"}));
+}
+
+TEST_F(SecondNode, IsNotDisturbedHoweverOftenTheFirstStarts) {
+  network.kill(kFirst);
+  fail_over();
+  for (const bool reboots : {false, false, true}) {
+    reboots ? network.lose_power(kFirst) : network.kill(kFirst);
+    network.start(kFirst);
+    EXPECT_TRUE(keeps_serving(kSecond));
+    EXPECT_EQ(network.state(kFirst), State::kStandby);
+  }
+}
+
+TEST_F(SecondNode, LeavesTheFirstToNameWhatOnlyItHoldsAndToSaveThatAfterFailingBack) {
+  cut_off(kFirst);
+  save(kFirst, "stranded");
+  fail_over();
+  save(kSecond, "two");
+  cuts.clear();
+  ASSERT_TRUE(becomes(kFirst, State::kReplaced));
+  EXPECT_THAT(network.status(kFirst).detail, HasSubstr("not seen its batches 2 to 2 committed"));
+
+  network.stop(kSecond);
+  network.stop(kFirst);
+  network.start(kFirst);
+  EXPECT_TRUE(all_read({"one", "two", "stranded"}));
+}
+
+TEST_F(SecondNode, KnowsTheConsumersOfTheFirst) {
+  ASSERT_EQ(network.commit(kFirst, "books", {{{member_at(0), {2}}}}), absl::OkStatus());
+  network.kill(kFirst);
+  fail_over();
+  EXPECT_TRUE(absl::IsFailedPrecondition(network.resume(kSecond, "books").status()));
+  ASSERT_EQ(network[kSecond].consumers().size(), 1U);
+  EXPECT_TRUE(network[kSecond].consumers().front().rewound);
+}
+
+// Neither has a quorum, and neither is turned away by most voters.
+TEST_F(SecondNode, AndTheFirstDoNotShareThePeersBetweenThemForGood) {
+  network.kill(3);
+  cuts = {{kFirst, 2}, {kSecond, 1}};
+  start_second();
+  network.run(30s);
+  cuts.clear();
+  EXPECT_TRUE(network.run_until(
+      [&] { return network.state(kFirst) == State::kServing || network.state(kSecond) == State::kServing; }));
+}
+
+// m1's batch is committed by m1, m2 and the second node. Then m2 loses it, and m1 is away. The first has
+// started so often that no epoch of its own stands in its way.
+TEST_F(SecondNode, CostsTheFirstItsMarkSoThatThisDeniesNoBatchWhichTheSecondVotedFor) {
+  network.kill(kFirst);
+  fail_over();
+  for (int start = 0; start < 4; ++start) {
+    network.start(kFirst);
+    network.run(1s);
+    network.kill(kFirst);
+  }
+  network.kill(3);
+  network.save(1, 1, "paid");
+  ASSERT_TRUE(network.run_until_committed({1}, 1, {"paid"}));
+  network.kill(1);
+  network.kill(kSecond);
+  network.wipe(2);
+  network.run(1s);
+  for (const std::size_t node : {0, 2, 3}) network.start(node);
+  EXPECT_FALSE(network.run_until([&] { return network.status(kFirst).streams.at(1).current; }));
+}
+
+class OnlySecondNode : public SecondNode {
+ protected:
+  OnlySecondNode() { with_two_sites = 1; }
+};
+
+// The same, but no voter has ever turned the first away, so it still has its mark.
+TEST_F(OnlySecondNode, MayHaveVotedUnknownToTheFirstWhoseMarkThereforeMakesUpForNoLostDisk) {
+  network.stop(kFirst);
+  network.kill(3);
+  fail_over();
+  save(kSecond, "two");
+  ASSERT_TRUE(network.run_until_committed({1}, 0, {"one", "two"}));
+  network.stop(kSecond);
+  network.kill(1);
+  network.wipe(2);
+  incumbents.clear();
+  for (const std::size_t node : {0, 2, 3}) network.start(node);
+  EXPECT_FALSE(network.run_until_serving(kFirst));
+
+  network.start(1);
+  ASSERT_TRUE(network.run_until_serving(kFirst));
+  save(kFirst, "three");
+  EXPECT_TRUE(all_read({"one", "two", "three"}));
+}
+
+TEST_F(OnlySecondNode, MayHaveVotedWhileTheFirstWasCutOffSoThatIsCurrentNoMore) {
+  cut_off(kFirst);
+  network.kill(3);
+  fail_over();
+  save(kSecond, "two");
+  ASSERT_TRUE(network.run_until_committed({1}, 0, {"one", "two"}));
+  network.kill(kSecond);
+  network.kill(1);
+  network.wipe(2);
+  incumbents.clear();
+  cuts.clear();
+  for (const std::size_t node : {2, 3}) network.start(node);
+  EXPECT_FALSE(network.run_until([&] { return network.status(3).streams.at(0).current; }));
+}
+
+// Beyond the cut, a second node of m1 would likewise make a quorum with the first and m3.
+TEST_F(SecondNode, MakesNoQuorumOfOneHalfOfANetworkIfTheOtherCouldDoTheSame) {
+  start_second();
+  ASSERT_TRUE(becomes(kSecond, State::kStandby));
+  cut_off(kFirst);
+  network.kill(3);
+  EXPECT_FALSE(network.run_until_serving(kSecond));
+  network.start(3);
+  EXPECT_TRUE(network.run_until_serving(kSecond));
+}
+
+TEST_F(SecondNode, NeedsNoOperatorAfterAnOutageInWhichNoDiskWasLost) {
+  network.kill(3);
+  network.isolate({1});
+  network.run(20s);
+  network.heal();
+  ASSERT_TRUE(network.run_until_serving(kFirst));
+  save(kFirst, "two");
+  EXPECT_TRUE(network.run_until_committed({1, 2}, 0, {"one", "two"}));
+}
+
+TEST_F(SecondNode, MakesNoQuorumThatHasOnlyRestartedWaitForAnAbsentVoter) {
+  for (const std::size_t node : {0, 1, 2, 3}) network.kill(node);
+  for (const std::size_t node : {0, 1, 2}) network.start(node);
+  EXPECT_TRUE(network.run_until_serving(kFirst));
+}
+
+TEST_F(SecondNode, LeavesTheFirstItsPlaceThroughAnOutageOfMostVoters) {
+  network.rewind(kSecond, *network.node(kFirst).disk.snapshot());
+  start_second();
+  network.run(2s);
+  for (const std::size_t node : {0, 1, 2}) network.kill(node);
+  network.run(30s);
+  EXPECT_EQ(network.state(kSecond), State::kStandby);
+  network.lose_power(kSecond);
+  start_second();
+  network.run(5s);
+  EXPECT_THAT(network.status(kSecond).detail, HasSubstr("until 2 voters"));
+
+  for (const std::size_t node : {0, 1, 2}) network.start(node);
+  cut_off(kSecond);
+  ASSERT_TRUE(network.run_until_serving(kFirst));
+  EXPECT_THAT(network.node(kFirst).log, testing::Not(HasSubstr("another node")));
+}
+
+// As if three second nodes had all been welcomed just before the network was cut.
+TEST_F(SecondNode, OfEachOfAQuorumCannotReplaceWhatTheFirstsHaveCommitted) {
+  network.passes = [](auto...) { return true; };
+  network.isolate({3});
+  save(kFirst, "two");
+  ASSERT_TRUE(network.run_until_committed({1}, 0, {"one", "two"}));
+  for (const std::size_t node : {0, 1, 2}) network.wipe(node);
+  network.run(1s);
+  network.heal();
+  for (const std::size_t node : {0, 1, 2}) {
+    network.start(node);
+    for (const std::size_t peer : {0, 1, 2, 3})
+      network[node].on_verdict(member_at(peer), {.posture = Posture::kIntact}, network.now);
+  }
+  network.run(30s);
+  EXPECT_EQ(network.state(kFirst), State::kRecovering);
+  EXPECT_THAT(network.status(kFirst).detail, HasSubstr("too few can vouch for their disks"));
+}
+
+TEST_F(SecondNode, OnACopyLooksLikeARebootSoAQuorumOfThoseWaitsForItsOperators) {
+  network.passes = [&](std::size_t from, std::size_t to, ByteView) {
+    network[from].on_verdict(member_at(to), {.posture = network[to].posture()}, network.now);
+    return !stands_by(network.state(from)) && !stands_by(network.state(to));
+  };
+  for (const std::size_t node : {0, 1, 2}) {
+    network.lose_power(node);
+    network.start(node);
+  }
+  network.run(20s);
+  EXPECT_EQ(network.state(kFirst), State::kStandby);
+  EXPECT_THAT(network.status(kFirst).detail, HasSubstr("declare-current"));
+  ASSERT_EQ(network[1].declare_current(network.now), absl::OkStatus());
+  EXPECT_FALSE(network.run_until_serving(kFirst)) << "so does one half of a network with copies of the other";
+  ASSERT_EQ(network[2].declare_current(network.now), absl::OkStatus());
+  EXPECT_TRUE(network.run_until_serving(kFirst));
+}
+
+TEST(OneMemberWithTwoAddresses, CostsAMassRebootNoOperator) {
+  TestNetwork network{4};
+  ledger::Roster roster = *network.roster;
+  roster.members[0].other_addresses = {"second:7400"};
+  network.found(roster);
+  network.start_all();
+  network.run(3s);
+  for (const std::size_t node : {0, 1, 2, 3}) network.lose_power(node);
+  network.start_all();
+  EXPECT_EQ(network.refusal(0, network.batch(0, 1, "one")), std::nullopt);
+}
+
+TEST_F(SecondNode, MayHaveMovedAConsumerOnSoTheFirstNamesNoPositionWithoutALease) {
+  const ledger::Cursor cursor{{{member_at(0), {2}}}};
+  ASSERT_EQ(network.commit(kFirst, "books", cursor), absl::OkStatus());
+  cut_off(kFirst);
+  fail_over();
+  EXPECT_TRUE(absl::IsUnavailable(network.resume(kFirst, "books").status()));
+  EXPECT_TRUE(network.resume(kFirst, "books", {{member_at(0)}, cursor}).ok());
+}
+
+TEST_F(SecondNode, MayHaveSavedMoreSoTheFirstDeniesNoReceiptWithoutALease) {
+  cut_off(kFirst);
+  fail_over();
+  std::optional<ledger::Receipt> receipt;
+  network[kSecond].submit(
+      network.batch(0, 2, "two"), kNever,
+      [&](const custody::Outcome& it) { receipt = std::get<custody::Saved>(it).receipt; }, network.now);
+  ASSERT_TRUE(all_read({"one", "two"}));
+
+  absl::Status answer;
+  network[kFirst].await(
+      receipt.value(), custody::Level::kCommitted, kNever, [&](const absl::Status& it) { answer = it; },
+      network.now);
+  network.run(1s);
+  EXPECT_TRUE(absl::IsUnavailable(answer)) << answer;
+}
+
+TEST_F(SecondNode, ThatOneLiarHasMadeUpStopsNeitherSavingNorAStart) {
+  network.passes = [&](std::size_t from, std::size_t to, ByteView datagram) {
+    if (from != kFirst || to != 1) return carry(from, to, datagram);
+    network[kFirst].on_verdict(member_at(1), {"nowhere:1"}, network.now);
+    return false;
+  };
+  EXPECT_TRUE(keeps_serving(kFirst));
+  network.kill(kFirst);
+  network.start(kFirst);
+  network[kFirst].on_verdict(member_at(1), {"nowhere:1"}, network.now);
+  EXPECT_TRUE(network.run_until_serving(kFirst));
+}
+
+}  // namespace
+}  // namespace tallyrun::engine

@@ -1,0 +1,39 @@
+#include "quorum/attestation.h"
+
+#include "base/struct_codec.h"
+
+namespace tallyrun::quorum {
+
+std::size_t bytes_of(const AttestedConsumer& consumer) {
+  constexpr std::size_t kFramingBytes = 4;
+  std::size_t bytes = kFramingBytes + consumer.name.size() + (consumer.streams.empty() ? 0 : kFramingBytes);
+  for (const MemberId origin : consumer.streams) bytes += varint_size(index_of(origin));
+  return bytes + 2 * (varint_size(consumer.name.size()) - 1);
+}
+
+std::size_t bytes_of(const std::vector<AttestedConsumer>& consumers) {
+  std::size_t bytes = 0;
+  for (const AttestedConsumer& consumer : consumers) bytes += bytes_of(consumer);
+  return bytes;
+}
+
+ledger::Digest Attestation::digest(const ledger::NetworkId& network) const {
+  return ledger::Hasher{"tallyrun attestation v2", network}
+      .fixed(static_cast<std::uint32_t>(member))
+      .fixed(version.keys_retired)
+      .fixed(version.epoch)
+      .fixed(version.counter)
+      .bytes(encode_struct(consumers))
+      .finish();
+}
+
+bool Attestation::is_valid(const ledger::Roster& roster) const {
+  const ledger::Member* signer = roster.find_present_or_former(member);
+  if (signer == nullptr || version.keys_retired > signer->retired_keys.size()) return false;
+  std::vector<ledger::PublicKey> keys = signer->keys;
+  for (const ledger::RetiredKey& retired : std::span{signer->retired_keys}.subspan(version.keys_retired))
+    keys.push_back(retired.key);
+  return bytes_of(consumers) <= kConsumerBytesMax && ledger::verify(keys, digest(roster.network), signature);
+}
+
+}  // namespace tallyrun::quorum
