@@ -41,6 +41,10 @@ before any code. To begin, read the first three.
 | [Queues in place of prices, shares and grants](queues-as-prices.md) | How are two hundred uplinks filled? |
 | [A lost region, and the last tenth of load](a-lost-region.md) | Why did the survivors halve, and where do batches wait near saturation? |
 | [Rare heartbeats, and what a thousand members still cost](rare-heartbeats.md) | Must every member talk to every other? |
+| [Remembering a link's limit](remembering-a-limit.md) | How is a policer found, and why do random networks miss the promise? |
+| [Parity across a block's relays](parity.md) | Does it beat hedges and second requests on a lossy network? |
+| [Long blocks, and the last tenth of load](long-blocks.md) | Which chunk does a relay send first? |
+| [The time to a commit](time-to-commit.md) | Where does a committed reader's time go, on networks that nobody tuned for? |
 
 ## Keeping batches
 
@@ -71,6 +75,19 @@ before any code. To begin, read the first three.
 | [Releases and keepers](keepers.md) | Who holds what an absent member lacks? |
 | [Voters that catch up, and handovers](voters-that-catch-up.md) | When may a node that has started vote again? |
 | [Times in blocks, and archives](archives.md) | What can an auditor check without a node? |
+| [One kind of start](one-kind-of-start.md) | What replaces fences, void blocks and waivers? |
+| [Breaking epochs](breaking-epochs.md) | What did real processes show of starts by quorum? |
+| [Orphans](orphans.md) | Who saves again what a start has left behind? |
+| [Committed reading by default](committed-reading.md) | How does a reader learn why it waits? |
+| [A quorum remembers the consumers](consumers-by-quorum.md) | What replaces witnesses and `(lost)`? |
+| [A sync that costs what has changed](amending-the-manifest.md) | How can a manifest be amended, and a torn copy still be recognised? |
+| [Freeing the segments that a kept stream shares](compaction.md) | Segments of their own, or compaction? |
+| [Revocation by position, modelled before it is built](modelling-freezes.md) | Which readings of a freeze break agreement? |
+| [Revocation by position](revocation-by-position.md) | What replaces vouching, ratifying and disputes? |
+| [Rosters that the voters commit](committed-rosters.md) | What keeps two rival rosters from both taking effect? |
+| [Failover to a second node](failover.md) | Who chooses between two nodes of one member? |
+| [Breaking failover, committed rosters and freezes](breaking-failover-and-freezes.md) | How did second sites lose committed batches? |
+| [Why a wiped node took a minute to start](slow-starts.md) | What does a start wait for? |
 
 ## The process
 
@@ -99,6 +116,10 @@ before any code. To begin, read the first three.
 | [A node's surroundings](a-nodes-surroundings.md) | What do a blocked log, a proxy or a container do to a node? |
 | [Founding with TLS, and keys on tokens](keys-and-founding.md) | How do members get their keys and certificates? |
 | [The tarball](the-tarball.md) | How does the program run in an empty root? |
+| [What a node costs at small rates](small-rates.md) | Where does the CPU of sixty and a thousand members go? |
+| [Fewer threads, and a cheaper byte](threads-follow-the-load.md) | Why did hosts throttle themselves at the true rates? |
+| [Real rates on an older processor](the-cut-at-the-opening.md) | What held the fastest member back, and what does a byte cost? |
+| [Testing an upgrade to a release that does not exist](rolling-upgrades.md) | How do two builds come to differ on the wire? |
 
 ## Bugs
 
@@ -118,7 +139,7 @@ An L lost data or gave a wrong answer, an S was a crash or a security hole, and 
 | [L8](bug-l8-other-content.md) | `submit` saved other content than it was given. |
 | [L9](bug-l9-false-outcomes.md) | The command and the libraries reported outcomes that were false. |
 | [L10](bug-l10-partial-commit.md) | After a lost disk, a commit of one stream hid the loss of the others. |
-| [L11](bug-l11-forgotten-consumers.md) | A wiped node forgot its consumers in silence. Two cases of a needless `(lost)` are open. |
+| [L11](bug-l11-forgotten-consumers.md) | A wiped node forgot its consumers in silence. |
 | [L12](bug-l12-consumer-skips.md) | A consumer skipped, repeated, or was trimmed past. |
 | [L13](bug-l13-no-tip.md) | `roster close --amend` and `retire-keys --amend` used block 0. |
 | [L14](bug-l14-no-past.md) | Members that had all lost their disks began again at sequence 1, unasked. |
@@ -247,6 +268,11 @@ An L lost data or gave a wrong answer, an S was a crash or a security hole, and 
 | [A quicker check](a-quicker-check.md) | Why did CI take 28 minutes? |
 | [Trying to break keepers, voters, direct writes and the archive](breaking-keepers-and-voters.md) | What did a second reader break in them? |
 | [Late hosts in the lab](late-hosts-in-the-lab.md) | Why did the tail of `true-rates` grow, and how does this build compare with the first release? |
+| [Two hundred and a thousand members on separate machines](separate-machines.md) | What do real nodes show once they have cores to spare? |
+| [Earlier builds on separate machines](earlier-hosts.md) | What was measured there before votes? |
+| [The final figures, beside the first release](final-figures.md) | What did quorums cost, and what did the work on the data path gain? |
+| [Tests that failed now and then](unsteady-tests.md) | Which measured the machine, and which raced with a vote? |
+| [A first walk through the manual](a-first-walk.md) | What did a newcomer find missing? |
 | [The benchmarks of earlier builds](earlier-benchmarks.md) | What was measured before votes? |
 
 [trade-off-runs.csv](trade-off-runs.csv) has the simulated runs behind the choices of relays, repair and stalls, and

@@ -28,12 +28,12 @@ What only silent members hold is still left out, with a warning. `--trim` would 
 
 **Found by** a tester of the fix, on real processes.
 
-- **`close --trim` moved an end on and erased the new batches in one step**, before any other member could take them. It now refuses, also with `--shorten` unless the stream is trimmed already. Test: `Erasure.IsNotOrdered…`.
-- **`overrule` put one side's order to trim on the other's later end**, which erased a batch that neither had meant. It now carries no such order. Test: `Erasure.IsNeverCarriedOver`.
-- **A dropped order still counted as a floor**, and no stream can go on from that: a node that began anew never got the batches beyond it. It now counts only while the roster in force has one. Test: `DroppedTrim.…`.
+- **`close --trim` moved an end on and erased the new batches in one step**, before any other member could take them. It now refuses, also with `--shorten` unless the stream is trimmed already. Test: *Erasure.IsNotOrdered…*.
+- **`overrule` put one side's order to trim on the other's later end**, which erased a batch that neither had meant. It now carries no such order. Test: *Erasure.IsNeverCarriedOver*.
+- **A dropped order still counted as a floor**, and no stream can go on from that: a node that began anew never got the batches beyond it. It now counts only while the roster in force has one. Test: *DroppedTrim.…*.
 - **A shorter history passed for a copy that lags**, so `close` hid batches that a majority held. Such a member is now asked about the block at which its copy should end. Test: `Census.TellsAShorterHistory…`.
-- **A repeated `retire-keys` asked nobody**, named a block of a dead history, and so halted a healthy member. Now it asks, and so does `ratify`. Test: `Naming.MovesNoRetirementOn…`.
-- **No command heeded what the node itself knew**: a fork, a dispute, damage, or a rival roster. All go through one check now. Test: `Naming.TakesNoBlockBesideAConflict…`.
+- **A repeated `retire-keys` asked nobody**, named a block of a dead history, and so halted a healthy member. Now it asks, and so does `ratify`. Test: *Naming.MovesNoRetirementOn…*.
+- **No command heeded what the node itself knew**: a fork, a dispute, damage, or a rival roster. All go through one check now. Test: *Naming.TakesNoBlockBesideAConflict…*.
 
 **Cost.** More cases take `--shorten`, or a second roster. After `overrule`, nodes may fetch a stream again that is then trimmed once more.
 A stream that is closed at a damaged copy all the same, or whose only copy is damaged later, can still stop untold at a node most of whose peers have that copy.
@@ -43,9 +43,9 @@ That node cannot tell this from a starved path, on which it must not advise givi
 
 **Found by** a tester of that fix, on real processes.
 
-- **A node that heard nobody could still name a dead history**, with `retire-keys` or `ratify`, and so halt a healthy member. Without a majority both now take `--shorten`. Test: `Naming.RatifiesNothingUnasked…`.
+- **A node that heard nobody could still name a dead history**, with `retire-keys` or `ratify`, and so halt a healthy member. Without a majority both now take `--shorten`. Test: *Naming.RatifiesNothingUnasked…*.
 - **One damaged byte at an expelled member's own node kept its last batches from everybody.** Nobody mends it there, `close` refused the copy, and that node refused `--shorten`.
-  It now takes the flag, and still moves no end back. Test: `DamagedOwnCopy.MovesAnEndOnIf…`.
+  It now takes the flag, and still moves no end back. Test: *DamagedOwnCopy.MovesAnEndOnIf…*.
 
 **Cost.** More cases take `--shorten`.
 
@@ -56,4 +56,6 @@ If the damage was in the very block at which the stream was closed, that node co
 **Fix.** The next block names that one by its hash, so `GetPosition` answers from there. It does so only in the node's own stream: another origin might have put a block without batches in between.
 Nothing is written. If the next block is damaged too, the end still stays, and rightly, since no member could get past that block.
 
-**Tests.** `DamagedOwnCopy.MovesAnEndOnFrom…` on real nodes, and `ClosedAhead.TheExpelledMemberShows…`. **Cost.** None.
+**Tests.** *DamagedOwnCopy.MovesAnEndOnFrom…* on real nodes, and *ClosedAhead.TheExpelledMemberShows…*. **Cost.** None.
+
+Rival and void rosters have since [gone](committed-rosters.md), and with them their tests, which are in italics here. `Succession.…` and `Loser.…` take their place.

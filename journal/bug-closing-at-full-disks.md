@@ -19,4 +19,4 @@ by which the governors give up whatever lies beyond.
 **Found by** a second reader of the fix.
 
 `roster retire-keys` still believed such a node, and retired the key before batches that a majority held. Their readers got `DISPUTED`, and a member that lacked them `INVALID`.
-It now needs `--shorten` there too. Test: `Retirement.IsNotNamedByANodeThatCannotStoreTheStream…`.
+It now needs `--shorten` there too. Test: *Retirement.IsNotNamedByANodeThatCannotStoreTheStream…*.

@@ -25,7 +25,9 @@ The fault simulator found a fifth: a waived liar made a start begin again, which
 Where either has lost its disk, a member that is behind itself now does not count while the stream arrives: `Obstruction.IsNotSuspectedBy…`. A `ChainReply` has two more flags for that.
 So if, after lost disks, too few have caught up, a hostile origin can keep the others unready for as long as it sends blocks. It [looks just like an honest one](bug-healthy-too-soon.md#what-cannot-be-mended) on a slow link, so the operator must waive it.
 
-**Tests.** `Obstruction.…` and `ReplacedBlock.IsNotServedByItsOriginOnALiarsWord`.
+**Tests.** `Obstruction.…` and ~~ReplacedBlock.IsNotServedByItsOriginOnALiarsWord~~.
 
 **Cost.** A holder that has been waived twice in one start, and comes back, no longer stops the origin with its first note, but with its seal, a round trip later. A batch that is saved in between forks the stream.
 A node could be ready while it lacked batches that only a minority held, [until it asked them all](bug-healthy-too-soon.md#what-only-a-minority-holds).
+
+The tests that are struck out were replaced or removed with [one kind of start](one-kind-of-start.md).

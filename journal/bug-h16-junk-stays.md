@@ -26,7 +26,7 @@ invalid everywhere, and the stream stopped for good.
 `roster overrule` does that. A node no longer follows a roster that drops a producer of its own: the conflict stays, and stays loud. A void roster is left all the same,
 and `roster overrule` then keeps its producer for that one version. A retry whose receipt is forgotten gets `OUT_OF_RANGE`, since the number may be the other key's.
 
-**Tests.** `RivalRosters.ThatGiveOneIdToTwoProducersLoseNoBatch`, and the `Overruling` tests.
+**Tests.** *RivalRosters.ThatGiveOneIdToTwoProducersLoseNoBatch*, and the `Overruling` tests.
 
 **Cost.** Both producers must be added anew. Their batches that come late need ratifying, like any revoked producer's. The roster has a new optional field; one without it is encoded as before.
 
@@ -42,7 +42,7 @@ those batches could verify them. If the loser was void, the others delivered the
 **Fix.** A node leaves its roster only for one that lists every key of it; and a void one, only for one that lists its newcomers' keys. `roster overrule` carries them over, with their producers.
 A void newcomer's key is carried as retired before the first block, so it gains nothing until the governors name its blocks. So is the key of a newcomer who has another id in the winner.
 
-**Tests.** `Overruling.KeepsValidWhatEitherOfTwoNewcomersWithOneIdHasSigned`, `Overruling.IsNotFollowedFromARosterWhoseKeyItDrops`, `Overruling.SettlesTwoNewcomers…`.
+**Tests.** *Overruling.KeepsValidWhatEitherOfTwoNewcomersWithOneIdHasSigned*, *Overruling.IsNotFollowedFromARosterWhoseKeyItDrops*, *Overruling.SettlesTwoNewcomers…*.
 
 **Cost.** The conflict lasts until `roster overrule`, also if the void roster was replaced by name. A retired key may be listed under two ids, though nobody can be given it anew.
 
@@ -55,7 +55,7 @@ And a roster that added a newcomer could not overrule one that gave it a further
 
 **Fix.** `overrule` keeps the later of two ends or retirements, unless the loser has only inherited it. The further id is removed, with the newcomer's key as retired, and in its place one that nobody has.
 
-**Tests.** `Overruling.KeepsTheLaterOfTwoNamedBlocks…`, `Overruling.SettlesANewcomerThatTheLoserGaveAFurtherId`.
+**Tests.** *Overruling.KeepsTheLaterOfTwoNamedBlocks…*, *Overruling.SettlesANewcomerThatTheLoserGaveAFurtherId*.
 
 **Cost.** To keep the earlier end, the governors must close the stream again, with `--shorten`.
 
@@ -67,12 +67,12 @@ And a roster that added a newcomer could not overrule one that gave it a further
 
 **Fix.** The removal is carried over, but not the end, and `overrule` lists that among what it drops.
 
-**Test.** `Overruling.DoesNotEndAStreamThatMayHaveGoneOn…`.
+**Test.** *Overruling.DoesNotEndAStreamThatMayHaveGoneOn…*.
 
 **Cost.** The governors must close that stream anew.
 
 The same happened the other way round, with an end that only the winner had, and if both sides had removed the member but only one had closed its stream. A reader of the fix found that, and real processes showed the first.
-Now an end that one side lacks stays only if the member was removed before they parted. The test is `Overruling.DoesNotKeepAnEnd…`.
+Now an end that one side lacks stays only if the member was removed before they parted. The test is *Overruling.DoesNotKeepAnEnd…*.
 
 ## One id, two names
 
@@ -84,7 +84,7 @@ Now an end that one side lacks stays only if the member was removed before they 
 
 **Fix.** The roster that overrules names the id `north-or-south`. A node accepts that only of such a roster, for an id that it removes and gives a further key, and only with the old name in front.
 
-**Tests.** `TwoNewcomers.…`.
+**Tests.** *TwoNewcomers.…*.
 
 **Cost.** It narrows P39. The encoding is the same, but an older node refuses that roster, and logs `"north" must keep its name`. So upgrade every node before such a conflict is overruled.
 
@@ -98,7 +98,7 @@ Now an end that one side lacks stays only if the member was removed before they 
 
 **Fix.** `overrule` removes such an id under both names, as it does for any rival. Nodes that have the replacement still ignore the void roster, so that takes the recovery quorum, and is needed only if a node has followed it.
 
-**Test.** `TwoNewcomers.LeaveItWithBothNamesAlsoIfOneIsAVoidRosters`.
+**Test.** *TwoNewcomers.LeaveItWithBothNamesAlsoIfOneIsAVoidRosters*.
 
 **Cost.** North must join anew, also if south has saved nothing.
 
@@ -112,7 +112,7 @@ Now an end that one side lacks stays only if the member was removed before they 
 
 **Fix.** For a member that is in force, the id follows from the key's hash. Two keys share one about once in two million times.
 
-**Tests.** `TwoProducers.…`.
+**Tests.** *TwoProducers.…*.
 
 **Cost.** Such a producer's batches take two bytes more.
 
@@ -127,10 +127,12 @@ Now an end that one side lacks stays only if the member was removed before they 
 **Fix.** The node notes every key that it has known under an id of its own, in the new record `producers`. Where there are two, it says that it cannot tell. A lost or old disk forgets that record.
 So a node that has ever recovered says the same of every added producer whose id does not follow from its key, if any proposal was ever replaced.
 
-**Tests.** `TwoProducersWithOneId.…`.
+**Tests.** *TwoProducersWithOneId.…*.
 
 **Cost.** After a lost disk, such a producer's old retries get `OUT_OF_RANGE` also where no id was shared. Those that still have their receipt get that. `Describe` still gives the highest number used under the id, from which the producer must go on.
 
 ## What is left
 
 Two producers could still have one id: by hand, or as newcomers'. [That has its own entry](bug-saved-of-another-batch.md).
+
+Rival and void rosters have since [gone](committed-rosters.md), and with them their tests, which are in italics here. `Succession.…` and `Loser.…` take their place.

@@ -20,6 +20,8 @@ verified under a roster that has since changed, and one that the disk refuses: n
 the round ended at its first read, and counted as having gone round. Everybody then fetched the block from the origin alone, behind the live streams. A round that cannot be read now does not count either.
 Five runs of five [then passed](promise-checks.md#the-seeds-of-issue-31). The test is `Respreading.EndsOnAFailedReadAndThenGoesRoundOnce`.
 
-**Tests.** `AHugeBatch.IsNotGatheredAgainForTheAnswerToOneQuestion`, `HeldBlock.…` and `Respreading.BeginsAgainIfTheStreamWasSoughtMeanwhile`.
+**Tests.** `AHugeBatch.IsNotGatheredAgainForTheAnswerToOneQuestion`, ~~HeldBlock.…~~ and `Respreading.BeginsAgainIfTheStreamWasSoughtMeanwhile`.
 
 **Cost.** No format changes. While a block is held, the other streams have that much less memory. `blocks_fenced` no longer counts blocks that only wait.
+
+The tests that are struck out were replaced or removed with [one kind of start](one-kind-of-start.md).

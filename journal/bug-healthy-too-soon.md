@@ -51,7 +51,7 @@ Now one clock, `src/engine/vigil.h`, measures all that waiting. It stands still 
 to write, sync or judge it. And a holder that falls silent gets its two leases, where it had one. The tests are `Readiness.DoesNotComeWith…`, `Readiness.WaitsTwoLeasesForTheOnlyHolder` and `ReadinessOnAStalledDisk.…`.
 
 The same tester kept a stream fenced off with starts of 0.4 s, too short to adopt anything. A peer whose fence holds a block back now lets such a start go unheard for two exchanges, which is as safe as losing its notes.
-The fence then gives way as for a dead origin: `BesideAFailedStart.NorDoesOne…`.
+The fence then gives way as for a dead origin: ~~BesideAFailedStart.NorDoesOne…~~.
 
 **Cost.** A node that cannot write or read back a stream of which others hold more stays unready. A start that follows a failed one may get such a peer's answer two exchanges later.
 
@@ -59,7 +59,7 @@ A second reader found that this kept nodes unready for good, on real processes. 
 It does so only while its origin or a holder is heard: `Readiness.WaitsForAQuorumIfTheOnlyHolderDies…`.
 
 A tester of the promises found a node unready for good beside a halted origin that had saved more. A forked stream takes no block, which looked like a wait for the node's own disk, so the roll call that would have given it up never began.
-It now begins at once: `AMemberWithTheShorterSideOfAFork.GetsReady`.
+It now begins at once: ~~AMemberWithTheShorterSideOfAFork.GetsReady~~.
 The cost, by the code: that roll call closes for good, so if the halt is lifted later, the node stays healthy while it catches up on that stream.
 
 ## A roll call during the start
@@ -76,7 +76,7 @@ the node was healthy at once, with none of 101 batches. Now no roll is called fo
 
 If the operator waives the dead voter, the start settles while the stream still stands at that block. The roll call then takes the standstill for the stream's end, as before, and closes for good.
 The node was healthy with none of 101 batches, and stayed so while it caught up after the voter's return. That breaks P56 and P5b. No fix was tried.
-The test is `AWipedNode.IsNotReadyWithoutThatStreamOnceTheDeadVoterIsWaived`.
+The test is ~~AWipedNode.IsNotReadyWithoutThatStreamOnceTheDeadVoterIsWaived~~.
 
 ## What cannot be mended
 
@@ -91,3 +91,5 @@ A proof that the blocks exist would not help, since a hostile origin can sign on
 Either way the node never says that such a batch is missing.
 An origin that keeps saving and never says how much it has saved holds a node up in the same way, though that node has all of its batches, and takes the same waiver: `KnownIssueOfAReticentOrigin`.
 The two runs above do not show that this one cannot be mended. It came with [the search for damage elsewhere](bug-damaged-elsewhere.md), for which a stream that has just grown keeps the roll call open.
+
+The tests that are struck out were replaced or removed with [one kind of start](one-kind-of-start.md).

@@ -13,6 +13,6 @@ All six did so at the only holder, on 40 Mbit/s, and gathered in vain meanwhile.
 
 We also tried not to gather while a trace runs. The stream was no faster for it, so that was left out.
 
-**Tests.** `RatifiedBatches.AreNotCalledInvalidWhileTheirOnlyHolderIsBusy`, `Revocation.IsReportedAfterAllIfTheRatifiedBlockIsClaimedButNotSupplied`.
+**Tests.** *RatifiedBatches.AreNotCalledInvalidWhileTheirOnlyHolderIsBusy*, *Revocation.IsReportedAfterAllIfTheRatifiedBlockIsClaimedButNotSupplied*.
 
 **Cost.** If nobody supplies a named block, a liar can put the report off: by ten leases with a word, and by that much again for every 16 KiB of eight false steps. The block is not taken meanwhile.

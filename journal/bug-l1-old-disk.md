@@ -7,7 +7,7 @@ At any size a fresh snapshot did it, while the holder of the tail was away. Newc
 
 **Cause.** A start went on when a majority showed nothing newer. [That cannot be safe](short-rewinds.md): a copy looks like the disk after a crash.
 
-**The fix.** A start hears every member, unless it [proves that its disk is the last](../docs/custody.md#is-this-disk-the-last): by a clean stop, or by a mark
+**The fix.** A start hears every member, unless it [proves that its disk is the last](../docs/custody.md#the-mark): by a clean stop, or by a mark
 that dies with the boot, and in either case by peers who vouch that they know of no later run. `src/custody/starting/continuity.h` has the rule, and `model/old_disk.pml` checks it. Four things came out of the design.
 
 - *A start that dies before it settles must not use up its vouchers,* or a crash loop ends in a wait for everyone. So a peer vouches through a chain of such starts, and the mark
@@ -30,7 +30,7 @@ used to get a new lease too, once its counter had caught up. Now a peer hands ba
   (`OldCopy.OfAStoppedNodeIsGivenAway…`). After a boot it did not.
 - *So the witnesses had to go.* A clean stop used to name its live peers, and over half of those had to vouch. But a later run needs only half of all peers for its lease, and can waive the rest.
   Now over half of *all* peers must vouch, or half and the mark, and one of those knows every run that has saved (`OldCopy.…ThoughAWaivedMemberVouchesForIt`). Nothing is named or stored any more.
-  A start that waits likewise spreads its log only once half of its peers know of no later run, and not on one word (`OldCopyOfALostBlock.…`).
+  A start that waits likewise spreads its log only once half of its peers know of no later run, and not on one word (~~OldCopyOfALostBlock.…~~).
 
 **One unheard start broke the chain.** Found by a tester of the core. A claim named only the start before it. So if a start was heard, and the next died unheard, no peer vouched for the third,
 and beside a dead member the node saved nothing more. A claim now names the last five starts since the run, and the last that a peer vouched for, which the disk learns 31 ms after the answer.
@@ -72,3 +72,5 @@ running and stopped nodes, and no longer excuses a rewind that no witness could 
 
 A restart in a network of odd size no longer waits a lease for the absent half. Each sync of the origin log costs a write of about a hundred bytes to memory. A claim has up to seven more numbers, an answer one more
 byte, and the `custody` record one more section.
+
+The tests that are struck out were replaced or removed with [one kind of start](one-kind-of-start.md).

@@ -1,5 +1,7 @@
 # L11: a wiped node forgot its consumers in silence
 
+`(lost)` and the witnesses have since given way to [attestations that a quorum stores](consumers-by-quorum.md), which closes the open cases below.
+
 **Found by** the outside review of 88358b7.
 
 **How it showed.** A machine was stolen, and its key retired. Its replacement knew no consumers, so a ledger that resumed by name was new, and

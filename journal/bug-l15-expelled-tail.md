@@ -17,7 +17,7 @@ Bytes that are arriving put that off, for twenty leases and one more for every 6
 Letting the member back into the multicast was not built: it would have had to be kept out of every part but repair. Nor was a forward trace, as for retired keys: a liar
 can lead that astray until its very last block.
 
-**Tests.** `Removal.AStreamThatIsClosedAtItsExpelledOriginReachesThatEnd`, the `ClosedAhead` stories, and `ExpelledMember` on real nodes.
+**Tests.** *Removal.AStreamThatIsClosedAtItsExpelledOriginReachesThatEnd*, the `ClosedAhead` stories, and `ExpelledMember` on real nodes.
 
 **Cost.** Two new messages, a new kind of fault and a field of the status. All but the first megabyte travels twice, 30 kB in a round trip, within the tenth of the
 expelled member's uplink that messages may use. A node holds two stretches at a time, each of a megabyte and a block.
@@ -38,4 +38,4 @@ expelled member's uplink that messages may use. A node holds two stretches at a 
 - **An old disk could still move the end to another history,** if it ended in longer blocks that were lost and replaced since. Every reader of what was delivered then got `OTHER_HISTORY`.
   The command now asks whether that copy leads through the end that is named, and so does `retire-keys` at a node that is not ready. For that it needs the operator's role. Test: `ExpelledMemberOnAnOldDisk`.
 - **A tail beyond its key's retirement was called missing,** and the log advised only to give it up. It now says that what came does not verify, and names `retire-keys`.
-  Test: `ClosedAheadOfManyStretches.IsNotJustGivenUp…`.
+  Test: *ClosedAheadOfManyStretches.IsNotJustGivenUp…*.

@@ -22,6 +22,8 @@ A call that has already ended with `NOT_FOUND` stays ended, and no fix exists. T
 the governors have signed a replacement, which has not reached the node; in the other they never do. The node sees the same in both, and in the second P43 and P22 demand that
 the call ends. The client's cursor is good for a new call.
 
-**Tests.** The `VoidRemoval`, `VoidTrim` and `VoidFloor` stories, and `VoidRemovalBesideAHostileFormerMember.IsUndoneByAReplacementThatTheRemovedMemberIsGiven`.
+**Tests.** The `VoidRemoval`, `VoidTrim` and `VoidFloor` stories, and *VoidRemovalBesideAHostileFormerMember.IsUndoneByAReplacementThatTheRemovedMemberIsGiven*.
 
 **Cost.** A former member can make a node fetch and check one chain of rosters in a lease. No format has changed.
+
+Rival and void rosters have since [gone](committed-rosters.md), and with them their tests, which are in italics here. `Succession.…` and `Loser.…` take their place.

@@ -14,7 +14,7 @@ Two simpler rules fail. *The peer says when its disk is full* misses a disk that
 whenever one block takes a lease to arrive.
 
 **A deadlock that the fix brought.** If the block at which a key was retired is lost, peers take the earlier ones only once a block under the present key is built on them,
-and the origin refused to save that block. While its log ends in such a block, its peers count as storing: `Receipts.DoNotWaitForPeersThatWaitForTheNextBlock`.
+and the origin refused to save that block. While its log ends in such a block, its peers count as storing: ~~Receipts.DoNotWaitForPeersThatWaitForTheNextBlock~~.
 
 **A false refusal that the fix showed.** On overloaded links that drop without queueing, origins were `not_replicated` for tens of seconds. A receiver forgot a block whose first gap had
 stood for four seconds, although the rest kept coming, and so streams did stand still. It now forgets nothing that a live origin says it has sent, and any new byte of the block is
@@ -50,3 +50,5 @@ replica disks at once, and has the rule "receipts need a majority that stores".
 
 **Cost.** A stream that has stopped at a majority, for any cause, now stops saving too; so does one whose peers' syncs each take over a lease. A note has one more flag, which
 costs a byte while it is set. The API has a new state and reason, `not_replicated`, and the field `not_storing`.
+
+The tests that are struck out were replaced or removed with [one kind of start](one-kind-of-start.md).

@@ -21,6 +21,8 @@ the node used sequence 1 a second time all the same. Some such forks were then k
 - Found afterwards: a waiver that arrived a moment after the holder's return was taken for one of a liar, which is final. The node now refuses the first waiver of a member that
   it has not heard steadily for a lease, and says why.
 
-**Tests.** `ReturningHolder.…`, `ReturningFarHolder.…` and `LateHolder.…` in `src/engine/waiver_test.cpp`.
+**Tests.** ~~ReturningHolder.…~~, ~~ReturningFarHolder.…~~ and ~~LateHolder.…~~ in `src/engine/waiver_test.cpp`.
 
 **Cost.** A waived member that comes back naming batches which it cannot supply must be waived once more, which is then final. One that has just come back takes two commands. No format changed.
+
+The tests that are struck out were replaced or removed with [one kind of start](one-kind-of-start.md).

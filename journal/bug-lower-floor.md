@@ -19,11 +19,11 @@
 A member had skipped a batch at the floor of a rival roster, or of a void one. It named the end of its copy as usual, and Await said that all had the batch (P8, P30). For a majority, one disk could so pass for two.
 
 Its note already named that floor. The origin now counts no member that names a higher one than it knows, and a member that takes a floor back says so in the same field until its copy is whole.
-An origin whose own floor was void counts only members that have the roster which says so. The tests are `ForeignFloor.…`.
+An origin whose own floor was void counts only members that have the roster which says so. The tests are *ForeignFloor.…*.
 
 **Cost.** Await does without such a member, also for later batches, since it answers for all earlier ones. Once any roster has been replaced or overruled, it does so while that member's copy has any damage. Saving goes on.
 
-`roster overrule` also dropped the loser's floor if the winner had any, however old. The losers then tried to fetch what may be gone. It now keeps the highest: `Overruling.KeepsTheHighestFloorOfEitherSide`.
+`roster overrule` also dropped the loser's floor if the winner had any, however old. The losers then tried to fetch what may be gone. It now keeps the highest: *Overruling.KeepsTheHighestFloorOfEitherSide*.
 That one could lie beyond the end of the stream, where no node goes by it, and so hide a lower one that counts. Such a floor is now listed as dropped: `…WithinTheEnd`.
 
 ## A later receipt
@@ -57,7 +57,9 @@ The refusal says that the batch itself has spread. The audit's client asked agai
 - A jump only moved the beginning of the copy. When a void floor was taken back, a restart found the blocks from before the jump again, even those of another history, and readers got both histories as one stream (P2).
   A jump now records a cut.
 
-The tests are `ForeignFloor.…OnOneDisk`, `ForeignFloor.…AfterARetention` and `AVoidFloor.BringsBackNoBlockOfAnotherHistory`.
+The tests are `ForeignFloor.…OnOneDisk`, `ForeignFloor.…AfterARetention` and *AVoidFloor.BringsBackNoBlockOfAnotherHistory*.
 
 **Cost.** A stream is not trimmed while a member is in that state; if nobody has the gap, that takes `roster floor`. Once any roster has been set aside, the same holds while the first block of a copy is damaged.
 A jump over a copy that had blocks writes the manifest once more, and ends a segment.
+
+Rival and void rosters have since [gone](committed-rosters.md), and with them their tests, which are in italics here. `Succession.…` and `Loser.…` take their place.

@@ -9,6 +9,6 @@ A repeated `retire-keys` did the same.
 
 **Fix.** Both refuse a copy that is shorter than the named block, unless they are given `--shorten`.
 
-**Test.** `NamedBlock.IsMovedBackToANodesShorterCopyOnlyIfTheGovernorsInsist`, on real nodes.
+**Test.** *NamedBlock.IsMovedBackToANodesShorterCopyOnlyIfTheGovernorsInsist*, on real nodes.
 
 **Cost.** If the named block is lost, the operator needs that flag.

@@ -39,7 +39,7 @@ The blocks before that one then read right again. The node delivered the beginni
 
 | what happened | cause | fix | test |
 | --- | --- | --- | --- |
-| A node delivered the beginning of one history and the end of another, and nobody reported the fork (P36). | It had jumped from its copy to a floor on the other history, which only a void roster had set. A jump was a mere trim. That was taken back, and the next start found the old blocks. | A jump of a replica that has held anything [is a cut](bug-lower-floor.md). | `MixedHistory.…` |
+| A node delivered the beginning of one history and the end of another, and nobody reported the fork (P36). | It had jumped from its copy to a floor on the other history, which only a void roster had set. A jump was a mere trim. That was taken back, and the next start found the old blocks. | A jump of a replica that has held anything [is a cut](bug-lower-floor.md). | *MixedHistory.…* |
 | A store served a block that had never been synced, in place of the one that was saved there (P25). | Its segment was away at a start, so nothing cut its tail off. It came back, and the saved block was damaged. | The manifest lists an unfinished segment that is absent, with its synced size, as it does one that cannot be read. | `AwayWithAnUnsyncedBlock.…` |
 
 Checking the hashes at each seam would not have been enough: a block that lies before a gap has no seam to check.
@@ -49,3 +49,5 @@ A segment is not listed if two copies of the manifest were spoiled at that start
 
 **Found by** a second reader of the fix: so nearly every start lengthened the manifest, and on a full disk one of them could fail to open the store (P19). Such a start now forgets the oldest segments that were never begun,
 until the manifest fits, if need be also the one that it would have added. **Test.** `Archives.OpenAgainAndAgain…`.
+
+Rival and void rosters have since [gone](committed-rosters.md), and with them their tests, which are in italics here. `Succession.…` and `Loser.…` take their place.

@@ -31,4 +31,4 @@ A member that is new, or has lost both stores, has only the origin's word. A thi
 A node that waits in a start has no lease, so it takes every block with a reservation. If a revocation comes before its first lease, it never vouches for those blocks. Among three members, the third then gets `INVALID` until the governors ratify.
 
 Nothing that custody hears during a start proves when it was said. So the node sees the same if it was paused, and took a thief's block long after the revocation, and its word must not count.
-A new question to the peers, which their answers echo, would prove it, except for a revocation within one round trip. That changes the protocol, and we have not built it. The test is `KnownIssueOfAHolderWithoutALease.…`.
+A new question to the peers, which their answers echo, would prove it, except for a revocation within one round trip. That changes the protocol, and we have not built it. The test is *KnownIssueOfAHolderWithoutALease.…*.

@@ -40,7 +40,7 @@ raise that fault only at a node whose copy nothing stands behind, and it passes 
 
 ## The tests
 
-The `Retirement` stories, `Revocation.IsLiftedOnlyForTheBlocksThatTheGovernorsHaveSeen` and `Revocation.IsLiftedForMoreBlocksThanCanWaitInMemory`.
+The `Retirement` stories, *Revocation.IsLiftedOnlyForTheBlocksThatTheGovernorsHaveSeen* and *Revocation.IsLiftedForMoreBlocksThanCanWaitInMemory*.
 
 ## The cost
 
@@ -56,18 +56,18 @@ The `Retirement` stories, `Revocation.IsLiftedOnlyForTheBlocksThatTheGovernorsHa
 **Found by** a second reader of the fix.
 
 - **A thief could have a copy called `DISPUTED` that merely lagged** behind the named block. A node in doubt now asks the voters. If so many have its last block and more that a weak quorum
-  of them is honest, the copy will grow, and its readers are not told. That costs a question to each voter. Test: `Retirement.GivesAThiefNoWayToDisputeACopyThatMerelyLags`.
+  of them is honest, the copy will grow, and its readers are not told. That costs a question to each voter. Test: *Retirement.GivesAThiefNoWayToDisputeACopyThatMerelyLags*.
 - **A node's own block beyond a retirement was found only when a peer happened to ask for it,** and was forgotten in a restart. A node now looks at each start and each new roster, with one read
-  for each retired key. Test: `Retirement.TellsTheReadersOfABlockBeyondItThoughNoPeerAsks…`.
+  for each retired key. Test: *Retirement.TellsTheReadersOfABlockBeyondItThoughNoPeerAsks…*.
 - **A retirement that came too early lost a saved batch, among honest members.** An origin saved it under its old key and went down, and the key was retired at another node. Nobody took the block,
   so the origin stopped saving; and `roster retire-keys`, which the log advised, refused its node for not being ready. To move a retirement on, any node that has more will now do.
-  Test: `Retirement.IsMovedOnAtANodeThatIsNotReadyButHasMore`, on real nodes.
+  Test: *Retirement.IsMovedOnAtANodeThatIsNotReadyButHasMore*, on real nodes.
 - **The other members' readers were not told** of that stop, nor of one at a block whose key only a void roster had listed. Such a block looks like a relay's garbage. After a lease `dead_ends` asks the origin for its
   seal, and if no key stands for that, readers get `INVALID` and the log names the remedy. That costs a question in a lease for each stream that is stuck. Test: `Retirement.ThatComesTooEarly…`.
 - **They still were not told if the origin was gone** or on an empty disk, as after a lost key; a tester of the operator's tools found that. If the origin leaves the question unanswered for a lease, a block
-  under a retired key now counts that a weak quorum shows. So it does at an origin on an empty disk, which went on recovering without a word; a tester of the fix found that. Tests: `EarlyRetirement.…`.
+  under a retired key now counts that a weak quorum shows. So it does at an origin on an empty disk, which went on recovering without a word; a tester of the fix found that. Tests: *EarlyRetirement.…*.
 - **Only the latest retirement could be moved.** If a member whose key was retired too early rotated again, `retire-keys` changed nothing, and its saved batch reached nobody. Proposed again, it now moves them all.
-  Test: `RetiringKeys.AgainMovesThemAll…`.
+  Test: *RetiringKeys.AgainMovesThemAll…*.
 
 ## A lone holder
 
@@ -79,6 +79,6 @@ At first one peer's block was enough. So a member that had stolen the retired ke
 No rule can tell the two apart, so the readers are now told what is true of both: the stream is `DISPUTED`, which stops nothing. That takes a member that shows the next block, an origin that leaves the question unanswered,
 a lease in which no weak quorum joins that member, and a copy that ends just where the key was retired. It passes when the origin answers, the stream grows or is closed, or that member is removed.
 
-**Tests.** `EarlyRetirement.OnOneMembersWordIsToldButStopsNothing`, `StolenKey.…`.
+**Tests.** *EarlyRetirement.OnOneMembersWordIsToldButStopsNothing*, *StolenKey.…*.
 
 **Cost.** A thief of a retired key can raise that fault, which names it, while the origin is away and has saved nothing since the retirement. The shipped subscribers fail at it, unless they are given `on_fault`.

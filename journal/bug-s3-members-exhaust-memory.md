@@ -49,7 +49,7 @@ batches, which is more than fit into the megabyte at which an honest origin clos
 
 **The tests.** `GreedyMember.…`, `GreedyHolder.…`, `Answers.…`, `Archives.HandOutBytesThatDoNotKeepTheirBlockAlive`,
 `HostilePeer.CannotHandOverAMessageThatNoHonestOneCouldSend`, `SmallReassembler.CountsTheListOfABlocksSendersAsMemory` and
-`ANote.MayNameNoMoreConsumersThanANodeCanHave`.
+~~ANote.MayNameNoMoreConsumersThanANodeCanHave~~.
 
 **On real nodes.** `tests/hostile` takes a member's place, with a true session, and sends to a node as fast as that reads. It draws every kind of frame, message,
 heartbeat and note from its declaration, so that a new kind is sent too, and adds the floods above, false bytes where honest streams go on, and an outsider's garbage, altered datagrams and replays. The node
@@ -58,3 +58,5 @@ has the least memory limit, and its peak resident size must stay under 96 MB. Th
 
 **The cost.** A repair's bytes are copied once more. A member that catches up has eight reads under way at a holder, and no longer any number.
 No format changes, but a control message of over 1,200 bytes, which no node ever sent, is now malformed.
+
+The tests that are struck out were replaced or removed with [one kind of start](one-kind-of-start.md).

@@ -25,7 +25,7 @@ and all took the thief's payment. It is now a record of the replicas' store, wri
 
 ## The tests
 
-Two `Revocation.BindsThoughACutOffVoter…` stories, `Revocation.BindsAtANodeThatWasPausedMeanwhile` and `CutOffVoter.DoesNotVouchForWhatItTookMeanwhile`. The fault simulator now demands that a revocation binds
+Two `Revocation.BindsThoughACutOffVoter…` stories, `Revocation.BindsAtANodeThatWasPausedMeanwhile` and *CutOffVoter.DoesNotVouchForWhatItTookMeanwhile*. The fault simulator now demands that a revocation binds
 once a majority has had it for three leases, and no longer only once all have.
 
 ## The cost
@@ -39,4 +39,4 @@ once a majority has had it for three leases, and no longer only once all have.
 **Found by** a reviewer of the fixes of S1 to S11.
 
 With one voter paused, three ledgers still read a payment that a thief had signed 40 s after the revocation. The voter filled in its reservation when a question came, and looked for the block afterwards, on another thread.
-A block that it took in between was reported as held, without one. The reservation is now filled in last: `Revocation.BindsThoughACutOffVoterTakesABlockBetween…`. That costs nothing.
+A block that it took in between was reported as held, without one. The reservation is now filled in last: *Revocation.BindsThoughACutOffVoterTakesABlockBetween…*. That costs nothing.

@@ -16,7 +16,7 @@ They need a majority, which has whatever was confirmed as held by one, and they 
 
 ## The test
 
-`RosterChange.AStolenKeyIsRetiredAndItsStreamClosedWhileAMemberIsSilent`.
+*RosterChange.AStolenKeyIsRetiredAndItsStreamClosedWhileAMemberIsSilent*.
 
 ## The cost
 

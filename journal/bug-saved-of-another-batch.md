@@ -11,10 +11,12 @@ Founders keep their short ids. The first roster has no rival, and a derived id t
 
 We did not make the answer exact for ids that older rosters have shared already. That would take checkpoints by key, and "unknown" is true.
 
-**Tests.** `NewProducer.…` and `VoidProducer.DoesNotLeaveItsNumbers…`, which both failed before, and `RivalProducers.…`.
+**Tests.** `NewProducer.…` and *VoidProducer.DoesNotLeaveItsNumbers…*, which both failed before, and `RivalProducers.…`.
 
 ## A number that is used again after a lost disk
 
 A review suspected a second way: a batch is lost with its disk, its producer uses the number again, and a late retry of the lost batch gets `ALREADY_EXISTS`. The node does answer so, but that code speaks of the number.
 No shipped client takes it for a receipt. The C++ producer and `tallyrun submit` report an unknown outcome, which `Client.TakesAnotherNumberAlso…` now checks. The Python producer and `resubmit` compare the batch in the stream.
 Only the refusal's text misled, by speaking of "its receipt". It now says that the node cannot tell which batch has the number.
+
+Rival and void rosters have since [gone](committed-rosters.md), and with them their tests, which are in italics here. `Succession.…` and `Loser.…` take their place.

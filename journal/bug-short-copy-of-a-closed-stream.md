@@ -26,7 +26,7 @@ If one stretch of damage there reaches across that end, it is not mended, althou
 
 **Two fixes were undone**, since this bug costs only time. Cutting the copy [erased intact blocks](bug-passing-damage.md). Mending backwards from the roster's hash [joined two histories](bug-passing-damage.md#two-histories).
 
-Moving that node's replicas aside ends the wait. The tests are `KnownIssueOfADeparture.…` and `KnownIssueOfAnExpelledMember.…`.
+Moving that node's replicas aside ends the wait. The tests are `KnownIssueOfADeparture.…` and *KnownIssueOfAnExpelledMember.…*.
 
 The fault simulator does not excuse it. `KnownIssueOfDamageAcrossAnEnd.…` tells the story with faults that seeds draw, and the oracle finds a lack of progress. So a new seed can fail by it, as 29516310 once did.
 

@@ -9,14 +9,14 @@
 
 **Fix.** Once a lease, a member tells each former member whose stream is not closed which roster it has. No removal is ever undone, so `overrule` needs a newcomer here, and now says so.
 
-**Tests.** `RivalsThatRemoveEachOther.…`, `Overruling.NeedsANewcomerIfTheRivalsHaveRemovedAllMembers`.
+**Tests.** *RivalsThatRemoveEachOther.…*, *Overruling.NeedsANewcomerIfTheRivalsHaveRemovedAllMembers*.
 
 **Cost.** An expelled member that is dead is dialled, and logged as `dial_failed`, until its stream is closed.
 
 ## Both had closed those streams
 
 The sides then stayed silent again. Now a former member is told until its stream is trimmed, which is as long as keys are exchanged with it. Once the stream is closed, dials that fail are neither logged nor counted.
-The cost is one dial a lease, from each member to each such former one. The test is `RivalsThatRemoveEachOther.AreReportedOnceBothHaveClosedThoseStreams`.
+The cost is one dial a lease, from each member to each such former one. The test is *RivalsThatRemoveEachOther.AreReportedOnceBothHaveClosedThoseStreams*.
 
 A tester of the fix let an expelled member come back as a newcomer, at its old address. That node was called in the former one's name, and warned every five seconds that a peer's roster lacked its key.
 So those calls end once the stream is closed and a present member has the address. The test is `FormerMember.IsCalledNoMore…`.
@@ -40,3 +40,5 @@ The tests are `HalfANetwork.…`, `Newcomers.…` and `Proposals.RemoveOnlyOneMe
 ## What is left
 
 A minority that is really alone must be able to go on, so a roster can still be installed by hand. Governors who sign two successors of one roster, and install one by hand on a side that is merely cut off, can still get two silent networks.
+
+Rival and void rosters have since [gone](committed-rosters.md), and with them their tests, which are in italics here. `Succession.…` and `Loser.…` take their place.

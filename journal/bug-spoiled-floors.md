@@ -26,7 +26,7 @@ The record `given-up` stayed spoiled too, and for good, since only a new floor w
 With `reservations` spoiled, a voter that had been cut off vouched for a thief's payment after a revocation, and all took it. With `producers` spoiled, a producer was told that a number was saved which only a void roster's had used.
 Both records only ever take something back, so a blank one claims too much. A start now reserves every block that it holds, as if taken under the first roster, and notes that it has forgotten keys, as after a lost disk.
 
-**Tests.** `Revocation.BindsThoughACutOffVotersRecord…`, `TwoProducersWithOneId.AreToldApartThough…`; for the blank ones, `LongCrashLoop.WhoseRecordIsSpoiled…` and `ASpoiledRecord.…`.
+**Tests.** *Revocation.BindsThoughACutOffVotersRecord…*, *TwoProducersWithOneId.AreToldApartThough…*; for the blank ones, ~~LongCrashLoop.WhoseRecordIsSpoiled…~~ and `ASpoiledRecord.…`.
 
 **Cost.** Such a voter does not count for a stream that has ever had a revocation or a retirement, until what it then held is trimmed.
 
@@ -37,8 +37,12 @@ Both records only ever take something back, so a blank one claims too much. A st
 A record with its first copy spoiled and its second missing passed for one that was never written. But the first write makes both files before it fills either, so that is now a loss.
 And with both files of `reservations` gone, the voter vouched for the theft again. A node now notes in its origin log that it has written that record, and takes its absence for a loss.
 
-**Tests.** `Damaged.ARecordWithOneCopySpoiledAndTheOtherGone…`, `Revocation.BindsThoughACutOffVotersRecordOfThatIsGone`.
+**Tests.** `Damaged.ARecordWithOneCopySpoiledAndTheOtherGone…`, *Revocation.BindsThoughACutOffVotersRecordOfThatIsGone*.
 
 **Cost.** One more optional record, `has-reserved`, written once. Replicas that are restored from before their first reservation now pay the cost above.
 
 No start can miss a record of which no file is left on either disk. That goes for `reservations` together with its trace, and for `producers`.
+
+The tests that are struck out were replaced or removed with [one kind of start](one-kind-of-start.md).
+
+Rival and void rosters have since [gone](committed-rosters.md), and with them their tests, which are in italics here. `Succession.…` and `Loser.…` take their place.

@@ -72,7 +72,7 @@ Eight simulated members, two of which flood, are allowed rates of 3 to 1 at ever
 
 The audit's record has no figures of lateness, so that this was its cause is an inference. No fix was tried.
 
-**Test.** `KnownIssue.HostsThatWaitForACoreDoNotShareByWeight`, which is expected to fail.
+**Test.** `HostsThatWaitForACore.ShareByWeight`. It failed until [the link estimate allowed for a late host](remembering-a-limit.md).
 
 ## A single peer on a busy host
 

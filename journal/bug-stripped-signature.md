@@ -12,6 +12,8 @@ Once a later roster is in force, apply the file at the node that is in conflict.
 
 A restart at first lost them again, if the node's roster file was the stripped copy; a second reader of the fix showed that in a test. A start now adds the stored signatures to the file's.
 
-**Tests.** `StrippedReplacement.…`.
+**Tests.** *StrippedReplacement.…*.
 
 **Cost.** None. No format changed.
+
+Rival and void rosters have since [gone](committed-rosters.md), and with them their tests, which are in italics here. `Succession.…` and `Loser.…` take their place.

@@ -9,6 +9,6 @@ of a kilobyte. In a profile of both commits at half the load, the nodes took 18.
 
 **Fix.** Above 160 members, the pause between two syncs grows with the manifest. A node so writes no more of it in a second among a thousand than among two hundred.
 
-**Tests.** `ReplicaSyncs.…`, and `thousand` itself: see [what the fixes cost](what-the-fixes-cost.md).
+**Tests.** A bound on the syncs' rate, which went [once they had become small](small-rates.md), and `thousand` itself: see [what the fixes cost](what-the-fixes-cost.md).
 
 **Cost.** Among a thousand, a delivery waits for up to a fifth of the longest round trip, and not a 32nd. Nothing changes up to 160 members.

@@ -8,6 +8,8 @@
 
 **Fix.** The roster that overrules is the one that revokes it.
 
-**Test.** `VoidProducer.HasItsSavedBatchDeliveredOnceItsRosterIsOverruled`.
+**Test.** *VoidProducer.HasItsSavedBatchDeliveredOnceItsRosterIsOverruled*.
 
 **Cost.** A thief of both that producer's key and its node's has those three leases too, as after any revocation. A member that is cut off for longer still needs `ratify` (But 10).
+
+Rival and void rosters have since [gone](committed-rosters.md), and with them their tests, which are in italics here. `Succession.…` and `Loser.…` take their place.

@@ -19,7 +19,7 @@ A node whose stream has forked may still waive, since it saves no more, and so m
 | Refuse only in a recovery, and only where the waived could be a majority | Our first plan. The only holder's ledger has still read what is replaced. And a restored backup need not know that it is old. |
 | Refuse every waiver | With somebody always down, no node would save again after a loss of power. |
 
-**Tests.** `Waiver.…`, `WaiverOnAnOldDisk.…` and `Command.WaivingDoesNotLet…`. Many tests and the fault simulator made their forks with a waiver. They now call `Engine::force_waiver`, which no API offers.
+**Tests.** ~~Waiver.…~~, ~~WaiverOnAnOldDisk.…~~ and ~~Command.WaivingDoesNotLet…~~. Many tests and the fault simulator made their forks with a waiver. They now call `Engine::force_waiver`, which no API offers.
 Where a node refuses, the simulator's operator has dead and lying members removed.
 
 ## What is left
@@ -28,3 +28,5 @@ A node that has lost its disk saves nothing while any member is away, until the 
 
 An operator can still waive on a restored snapshot, against what status says. If that is from the last lease of its run, nobody who answers need know better, and what only the waived members hold is replaced.
 No such batch was ever confirmed as held by a majority, and the fork is reported. To close this, ledgers must read only what a quorum holds.
+
+The tests that are struck out were replaced or removed with [one kind of start](one-kind-of-start.md).

@@ -9,7 +9,7 @@ and kept every member from trimming. And at a node that waited for an absent mem
 
 **Fix.** A stream is placed once it has grown since the start, or the node has caught up with it, or has had time to fetch its floor. Only a recovery delays all streams, and `tail` says so.
 
-**Tests.** `test_the_oldest_batch_of_a_wiped_node_lies_at_the_floor` and `Delivery.FromTheOldestBatchDoesNotWaitForAnAbsentMember`.
+**Tests.** `test_the_oldest_batch_of_a_wiped_node_lies_at_the_floor` and ~~Delivery.FromTheOldestBatchDoesNotWaitForAnAbsentMember~~.
 
 **Cost.** Such a subscription waits for a lease after a start beside a dead member, and for three at most once the node hears a majority.
 
@@ -32,3 +32,5 @@ A node that takes longer than those leases to get a floor places its readers too
 For a lease after a start beside a dead member the call got `UNAVAILABLE`, and a client without our libraries gave up. Now the call waits. `new` is fixed when the call comes, and rises only to a floor,
 so the wait for one stream loses nothing of another. A recovery may last for ever, and still answers `UNAVAILABLE` with its reason.
 The tests are `Delivery.FromNewBatchesWaits…` and `Opening.…`.
+
+The tests that are struck out were replaced or removed with [one kind of start](one-kind-of-start.md).

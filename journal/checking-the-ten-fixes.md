@@ -59,6 +59,8 @@ Each reversed expectation follows a change that users were meant to see, and the
 - The simulator's operator forces the waiver of a damaged tail's holder. No real operator can, so the simulator does not see the third finding above. The tests of obstruction and liars end by that forced waiver too.
 - The simulator excuses `INCOMPLETE` whenever a floor lies beyond the copy, even if a peer could supply the gap.
 - The audit's `waive_in_vain` does not look at the answer to its waiver. It would notice only the fork that follows.
-- `Overruling.KeepsValidWhatEitherOfTwoNewcomersWithOneIdHasSigned` no longer has two keys under one producer's id, which rosters of a2d779ac can.
+- *Overruling.KeepsValidWhatEitherOfTwoNewcomersWithOneIdHasSigned* no longer has two keys under one producer's id, which rosters of a2d779ac can.
 
 Two more were looser, and are restored: the checks that a stream is not `stalled` exclude `invalid` again, and the test of silent rivals is back.
+
+Rival and void rosters have since [gone](committed-rosters.md), and with them their tests, which are in italics here. `Succession.…` and `Loser.…` take their place.

@@ -63,4 +63,4 @@ run. Doing the same for every member that is catching up gave 26 to 33 s, but mo
 
 Lines. A named number with its reason, a class with its own header, and a comment that an outsider can read are all longer than what they replaced.
 The three folders went from 8,291 lines to about 9,400. About 550 of the new lines are the
-[limits on slow and greedy members](../docs/guarantees.md#slow-and-greedy-members), which came at the same time.
+[limits on slow and greedy members](../docs/limits.md#slow-and-greedy-members), which came at the same time.

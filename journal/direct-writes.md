@@ -47,7 +47,7 @@ There only the CPU is a clear gain: 0.12 core-seconds a GB against 0.5, and twic
 The node's own saves paused as long, so the whole disk stood still. We suspect [the freeing of trimmed files](reading-old-blocks.md), which was not yet paced. That run was not repeated.
 
 **The page cache is still wanted twice.** A subscriber that is behind could not catch up from a disk that is busy with writing. So the block cache notes what leaves it unread, or is wanted just after, and the store then writes as before.
-And a disk that others keep busy makes direct writes late, for which the node slows the origins: [that cost refusals](reading-old-blocks.md#four-real-nodes). So below 768 MiB/s, a write of over 25 ms of the streams ends direct writes for eight seconds. That rule is not timed yet.
+And a disk that others keep busy makes direct writes late, for which the node slows the origins: [that cost refusals](reading-old-blocks.md#four-real-nodes). So below 768 MiB/s, a write of over 25 ms of the streams ends direct writes for eight seconds. That rule alone [did not end the refusals](reading-old-blocks.md#who-reads-and-who-slows-the-origins).
 
 ## Serving
 
@@ -72,4 +72,4 @@ Those also had the next change. A subscriber that is behind gets up to eight res
 - **One subscription ends at about 2.5 GB/s.** With all 32 cores in use its thread took 0.36 to 0.40 core-seconds a GB: 92% in the kernel, 31% for the copy, 9% for clearing pages.
   So at 2,500 MB/s a subscriber that has once fallen behind stays there: two runs read 2,090 and 2,253. A ledger that fast should divide the origins between two subscriptions; the lab cannot yet.
 - Replicas in memory have no `O_DIRECT`. While such a store grows, its writer is full at about 2.2 GB/s, and half of that is the kernel clearing pages.
-- Five minutes of `member-on-disk` were not run.
+- Five minutes of `member-on-disk` have no figure. In the only run, a fault of the lab's stand-ins left the subscriber with nothing to read, and after about 290 s the lab found the machine out of memory. We do not know which process had taken it.

@@ -1,7 +1,60 @@
 # The benchmarks of earlier builds
 
-These were the published figures before votes and before relays were chosen by their queues. [The benchmarks](../docs/benchmarks.md) have the present ones.
+These figures were once the published ones, and the newest come first. [The benchmarks](../docs/benchmarks.md) have the present ones.
 The sections from [`6b1bea9`](#at-6b1bea9) on are also from before every node checked every producer's signature.
+
+## The first builds with votes
+
+Shortened runs on fresh machines, with no violation. `true-rates` is [a trial build](threads-follow-the-load.md) near `cc13e7ef`, `region-lost` is `47646096` with tentative readers, and [the others](small-rates.md) are `49333027`.
+
+| scenario | W, M | target | measured | |
+| --- | --- | --- | --- | --- |
+| `five-continents` | 6, 6 | the promise, aiming for 0.93 | 0.923 · 0.920 · 0.921; 0.899 · 0.900 · 0.895; 520 · 523 · 527 ms | met; **the aim is missed** |
+| its core-seconds a GB | | half of the first release's 19.7 · 18.7 · 19.7 | 21.8 · 20.3 · 19.2 | **missed** |
+| the same with `--scale 5` | 6, 6 | the promise | 0.585; 0.562; 744 ms | **missed** |
+| `small-payments` | 5, 4 | none refused; 600 ms; half of the first release's 80 core-seconds a GB | 0; 349 · 307 · 306 ms; 71 · 67 · 64 | **the CPU is missed** |
+| `thousand` | 62, 12 | none refused; 600 ms | 0; 2,520 ms | **missed** |
+| the same, with 14 cores for the nodes | 50, 30 | 5 s; `wire_expansion` under 2 | 21 s; 1.45 | **the p99 is missed** |
+| `true-rates` | 6, 8 | 0.93; 0.90; 600 ms | 0.88; 0.84; 529 ms | **the shares are missed** |
+| `ordinary-day`, at `e142fabc` | 15, 80 | bystanders: 0.95 and 600 ms; saving again in 5 s | 0.996 and 420 ms; 2.3 s | met, but [one seed of three had not drained in 80 s](slow-starts.md) |
+| `region-lost` | 8, 54 | bystanders: 0.85 and 600 ms; caught up in 25 s | 0.962 and 528 ms; 22.3 s | met |
+
+Other runs of these fell in a spell when the host withheld 8 to 11 cores, and **all of those missed**. `five-continents` then carried 0.47 and 0.75, where the first release carried 0.89 and 0.90.
+[The journal](late-hosts-in-the-lab.md) has every run.
+
+### From slightly earlier builds
+
+All have votes, but most score tentative readers, and are from before relays were chosen by their queues. They are shortened, and from fresh machines unless the row says otherwise. Each link has the commit, the command and every run.
+
+| case | target | measured | |
+| --- | --- | --- | --- |
+| [`five-continents --certificates`](carrying-votes.md#in-the-lab), development | the promise; certificates in 900 ms | 0.918; 0.906; 449 ms; 610 ms | met |
+| [`long-absence`](compaction.md) | the disks grow by 3,000 MB at most | 3,863 MB, in one run | **missed** |
+| [`full-rate`](bytes-off-the-engine.md#the-figures) | share 0.90; p99 < 600 ms | 0.45 to 0.50; 3,278 to 4,454 ms | **missed**; the lab was not valid |
+| [`member`](bytes-off-the-engine.md#the-figures) | 690 MB/s in; 10 Gbit/s out; adds 10 ms at p99; 1.9 cores | 691; 9.98; 12 to 13 ms; 3.1 cores | **the delay and the cores are missed** |
+| with `--coalesced 1` | 1,250 MB/s in; 10 Gbit/s out | 1,224 to 1,245; 9.9; 17 to 24 ms, on 5.5 to 5.8 cores | within about 2% |
+| at its peak | 2,500 MB/s in; 20 Gbit/s out; 25 ms; 7 cores | 1,135 to 1,459 read; 19.9; 4.7 to 6.4 s; 10.3 to 11.1 cores | **missed**: the one subscription falls behind |
+| [`member-on-disk --in 1400`](direct-writes.md) | all of it; no pause over 100 ms | 1,406 · 1,156 · 1,123 MB/s; 147 · 591 · 356 ms | **missed** |
+| [catching up on 1.7 GB, on a shared disk](reading-old-blocks.md#who-reads-and-who-slows-the-origins) | 80% of the spare link; the others keep 0.95 | 40%; 0.997, in one run. On 10 GB and a starved host, 0.20 | **missed** |
+| [batches of 512 bytes, received](eight-at-a-time.md#every-run) | 500,000 a second on 6 cores | development: 503,000 on 4.5; fresh: 452,000 to 494,000 on 9.7 | met only with IFMA |
+| saved by one origin | 200,000 a second | development: 195,000; fresh: 91,000 | **missed** |
+| under four times the load | 90% of that | development: 196,000; fresh: 46,000 to 108,000 | met only with IFMA; the lab was not valid |
+
+### Simulated
+
+[The simulator](../sim/README.md#the-flow-simulator) has no CPU limit. These are seed 1. Rows marked *committed* are [for default readers](time-to-commit.md#the-result). The others are for tentative readers, of [an earlier build](queues-as-prices.md#the-result).
+
+| scenario | target | simulated | |
+| --- | --- | --- | --- |
+| `two-hundred-full` | 0.85; 0.75; 750 ms | 0.904; 0.757; 660 ms | met |
+| `big-batches` | the promise | committed: 0.915; 0.905; 646 ms | **missed** |
+| `bad-evening` | 550 ms; worst window 750 | committed: 395 ms; 738 | met |
+| `policers` | 0.87; 650 ms | committed: 0.889; 674 ms | **missed** |
+| `random --wide --scale 4`, up to 95 members | nine in ten keep the promise | committed: 22 of 33 | **missed** |
+| `narrow-downlink` | the promise | 0.910; 0.899; 259 ms | met |
+| `eight` | the promise | 0.929; 0.912; 386 ms | met |
+| `stalled-relay` | bystanders' p99 < 600 ms | 322 ms | met |
+| [`five-continents --load 0.144`](a-lost-region.md#the-last-tenth-of-load), 90% of the optimum | tentative p99 ≤ 330 ms | 409 ms; committed, 560 | **missed** |
 
 ## Before votes
 
@@ -157,7 +210,7 @@ The host withheld 263 core-seconds from the third round of `65e1863`, against 11
 
 - **Direct sending carries nearly as much in all**, because here nearly every origin offers enough to fill its own uplink. Relaying buys fairness
   and a shorter tail. Direct origins are admitted at 0.94 of what their true uplinks allow; no other rate was tried.
-- **NATS** ran with `--patience 8 --drain 15`, [set up as we knew best](../docs/lab-nats.md). Its violations are of `seen_before_receipt`, which it does not promise.
+- **NATS** ran with `--patience 8 --drain 15`, [set up as we knew best](../lab/README.md#nats-as-a-peer). Its violations are of `seen_before_receipt`, which it does not promise.
 
 ## Where the rest of the optimum goes
 
@@ -204,12 +257,12 @@ A factor of 0.016 offers 10% of it, and 0.144 offers 90%. The plot's last point,
 
 **Simulated**, at real rates: `tallyrun-sim scenario scenarios/five-continents.toml --scale 50`, with the file shortened to 9 s
 of warm-up and 4 s scored, once. It carried 661 of 691 MB/s, or 0.957, with the worst origin at 0.911 and a p99 of 354 ms.
-Headers allow 0.958, and so short a period may flatter. [The simulator](../docs/flow-simulator.md) has no CPU limit.
+Headers allow 0.958, and so short a period may flatter. [The simulator](../sim/README.md#the-flow-simulator) has no CPU limit.
 
 ## One node at full rate
 
 `full-rate`, full length, both stores **memory-backed**. **Missed:** the targets are a share of 0.90 and a p99 under 600 ms. Cores (8) and memory (4,096 MB) are
-within theirs; the aim of four cores is missed. For this scenario the lab [gives its own threads and the nodes separate cores, and warms the stores' memory](../docs/lab.md#a-run).
+within theirs; the aim of four cores is missed. For this scenario the lab [gives its own threads and the nodes separate cores, and warms the stores' memory](../lab/README.md#the-machine).
 On the quiet machine, in turn, each commit with its own lab:
 
 | commit | seed | goodput, MB/s | share | p99, ms | cores | largest node, MB | violations | `lab_valid` |

@@ -38,4 +38,4 @@ The same commit sized the threads by the traffic and not only by the cores, whic
 The lab also did not work without root at first, although it entered a user namespace correctly: the ioctl that sets a
 device's queue length wants the machine's root. Netlink sets it with the namespace's own (7bd63f2).
 
-[The lab's network](../docs/lab-network.md) has the calibration's figures.
+[The lab's network](../lab/README.md#calibration) has the calibration's figures.

@@ -83,10 +83,10 @@ Between one in 170 and one in 2,000 of those seeds failed.
 | A checkpoint was lost with a full disk. | The node trimmed although it could not store it. | It does not, and sets room aside beforehand. | `FullDisk.…` |
 | Damage was never mended on a slow path. | Each attempt was given a lease, and only whole blocks are kept. | An attempt goes on while bytes come. | `Recovery.ABlockThatTakesLong…` |
 | With little memory, two streams stood for good. | Each had been favoured in turn, and left most of a block behind. | The favoured stream evicts the other. | `SmallReassembler.…` |
-| The multicast seemed to pass its memory limit. | A hedged chunk was counted twice. | Once. | `ThreeChunksHanded.BytesThatWereCopied…` |
+| The multicast seemed to pass its memory limit. | A hedged chunk was counted twice. | Once. | removed with hedging, which [parity](parity.md) replaced |
 | One member never asked for a gap again. | A stamp from before a reboot made a round trip of half an hour, and the request waited that long. | The wait is bounded. | `Requester.SoonAsksAgain…` |
-| The tail of a rewound origin that then died stayed with its one holder. | A settled fence never gave way. | It does after a lease of silence, and the origin is answered anew if it returns. | `ShortRewind.LosesNothingIf…` |
-| A named consumer was forgotten without a word. | A late note set the count of consumers back. | A note with an older counter does not. | `Liar.DoesNotMakeItsConsumers…` |
+| The tail of a rewound origin that then died stayed with its one holder. | A settled fence never gave way. | It does after a lease of silence, and the origin is answered anew if it returns. | ~~ShortRewind.LosesNothingIf…~~ |
+| A named consumer was forgotten without a word. | A late note set the count of consumers back. | A note with an older counter does not. | ~~Liar.DoesNotMakeItsConsumers…~~ |
 
 Six failures were the simulator's own, and it now expects what [the guarantees](../docs/guarantees.md) say.
 
@@ -150,8 +150,8 @@ was first applied to that commit alone, where the seed's run stays the same up t
 | seed | what went wrong | fix | test |
 | --- | --- | --- | --- |
 | 44038 | Garbage gave a member a false serial and then a false run. Its heartbeats came only through forwarders, and were rejected on the first. It was told to skip past the second, and so stayed unheard for good. | It is told the serial of the run that was rejected. Serials wrap around, so that none is too high to pass (eba529a). | `HeartbeatsOfBob.TellHimWhatToSkip…` |
-| 7004553 | A waived holder kept a damaged end with more blocks than the origin had since written. No seal stood at its height, so it was never given up, and the origin's next start waited for it. | It is given up when the origin has settled without it and does not hold it (b692000). | `WaivedRuin.IsGivenUp…` |
-| 544162 | A waived holder's last block proved a fork, but it was only ever asked about a damaged one. The origin's next start then needed every member. | It answers with its last seal (b692000). | `WaivedRuin.ProvesTheFork…` |
+| 7004553 | A waived holder kept a damaged end with more blocks than the origin had since written. No seal stood at its height, so it was never given up, and the origin's next start waited for it. | It is given up when the origin has settled without it and does not hold it (b692000). | ~~WaivedRuin.IsGivenUp…~~ |
+| 544162 | A waived holder's last block proved a fork, but it was only ever asked about a damaged one. The origin's next start then needed every member. | It answers with its last seal (b692000). | ~~WaivedRuin.ProvesTheFork…~~ |
 | 628081 | One garbled claim fenced a stream off at one member until its origin's next start. | A member that is stuck asks for the claim again (40e1a18). | `FalseClaim.…` |
 
 The first fix for 628081 marked the fence as unsettled. An old test caught that: an unsettled fence gives way to a removed member's blocks once the origin is silent.
@@ -305,7 +305,7 @@ The generator has changed since, so these numbers replay nowhere. `make planted-
 | An honest relay is charged | Chunks are not signed, so a relay cannot check them. The charge must be true of its bytes. |
 
 A second reader found three excuses wider than before, and nine wider than their argument. The three were narrowed. Of the nine, some were narrowed and the others are now
-[counted or listed](../docs/simulator.md#where-it-checks-less-than-is-promised).
+[counted or listed](../sim/README.md#where-it-checks-less-than-is-promised).
 
 ### What it found in the new rules
 
@@ -529,3 +529,5 @@ Each was traced. The seeds in italics are of separate runs with `--profile disas
 Among three voters one must be believed about damage, or nobody might ever be told of it, and the guarantees assume that under a third are hostile. The adversary keeps to that only in the newest roster.
 The oracle goes by the node's own, but asks that the block exists, which in two seeds it did not. In 33092687 the error reached a reader 20 ms after the newer roster had come.
 We neither held the adversary back nor excused more, so a new seed can fail in this way.
+
+The tests that are struck out were replaced or removed with [one kind of start](one-kind-of-start.md).

@@ -75,7 +75,7 @@ any newer roster. (It also served for stuck proposals, [which was a mistake](wit
   leaves its branch only for signatures of that branch's own governors (`RosterConflict.CannotBeWonByFormerGovernors`).
 - A block names the roster version under which its producers are judged, and during a conflict that number has two meanings. Were the winner's
   past simply imposed, blocks that the other side had saved would turn invalid. So an overruling roster may widen the past to what either side allowed.
-  What either side revoked stays revoked from then on. `Overruling.…` tries every pair of nine changes.
+  What either side revoked stays revoked from then on. *Overruling.…* tries every pair of nine changes.
 
 One case has no good answer: both sides give the same id to different newcomers, or to different producers. The id then names two things, and the loser's is given up.
 
@@ -83,3 +83,16 @@ One case has no good answer: both sides give the same id to different newcomers,
 
 `member.next_key` was a setting that had to be added, announced by a signal, and taken out again. The guide forgot the last step, and the node then did not
 start. The next key is now a file beside the present one, which the node reads when a roster names it. Finishing is one rename, so nothing can be left behind.
+
+## What an overruling roster keeps
+
+Later bugs added these rules. Each keeps something that one side had saved or forbidden.
+
+- A losing node follows only if its removals, revocations, keys and producers are kept. If its roster was replaced by name, only its newcomers' ids and keys must be.
+- Of two ends, floors or retirements, the later one is kept. An end that only one side named is dropped, unless the member was removed before the sides parted, since it may have saved more on the other side.
+- The loser's order to trim is dropped. The winner's is kept only with the winner's end. Nodes fetch again what they had erased.
+- An id that the sides gave to different newcomers is removed, and named for both, as `north-or-south`. If one of them is a void roster's, its key is listed as retired, and its batches are `DISPUTED` until `retire-keys` names them.
+- An id that the loser gave to a member who has another is removed.
+- An id that the sides gave to different producers is revoked, as is a producer that a void roster added. Their member must sign too. If it gets that roster only late, its batches need `ratify`.
+
+Rival and void rosters have since [gone](committed-rosters.md), and with them their tests, which are in italics here. `Succession.…` and `Loser.…` take their place.

@@ -37,4 +37,6 @@ Now the door follows the state, which is `network_busy` then.
 At first one member's damaged tail counted too. Then a dead origin and one lost segment kept every node that started `stalled`, for a batch that nobody could supply. Damage now takes two witnesses.
 We also expected an origin that never says how much it has saved to stop mattering. It does not answer the roll call either, so it still takes a waiver.
 
-**Tests.** `Readiness.…`, `Obstruction.…`, `DamageAtAFew.…`, `AWipedNode.…`, `LostBlock.LeavesAMemberUnreadyAfterItsHaltUntilItHasCaughtUp`, `AnOrigin.…`.
+**Tests.** `Readiness.…`, `Obstruction.…`, `DamageAtAFew.…`, `AWipedNode.…`, ~~LostBlock.LeavesAMemberUnreadyAfterItsHaltUntilItHasCaughtUp~~, `AnOrigin.…`.
+
+The tests that are struck out were replaced or removed with [one kind of start](one-kind-of-start.md).

@@ -47,6 +47,7 @@ Only the dead member's client was refused, and there was no violation. But the d
 
 The cause was read from the code, and not confirmed by a run. All replicas share their segments, so one kept stream pins every file. The compactor waits until the disk is nearly full, and then copies 16 MB in a round.
 Either it must also run, and keep pace, while a node has left blocks to the keepers, or the streams that a node keeps need segments of their own. The second copies nothing, except at a stand-in.
+[We chose the first](compaction.md).
 
 ## Wrong guesses
 
@@ -61,6 +62,8 @@ Either it must also run, and keep pace, while a node has left blocks to the keep
 - **"A stand-in that has trimmed can count for a keeper that is away."** It trimmed only because four above it had those blocks, we argued. But a suspended member relies on any four, and the absent keeper need not be one.
   Once it is reinstated, the fourth of them relies on it in turn. One simulated seed in 2,000 went down to three copies just after a reinstatement. That rule is gone. Reading for the cause showed three more ways to such a circle, closed without a test:
   a base that was not yet stored, a walk that ended under a later roster, and a word from a node with an older one.
+- **"A peer's last note says under which roster it has answered."** An answer can be overtaken by a note, and a rival roster has the same version. Either way the fourth and fifth rank counted on each other, and the copies went from four to three.
+  `KeepersAnswer.…` showed both. Now an answer names its roster's digest, and a copy counts only under the same. A version would have mended the first case alone.
 - **"Whoever lacks blocks can reach a keeper."** Repairs took only direct paths, and the members between had trimmed. Under lasting cuts, between one seed in 300 and one in 2,000 stalled. Those members could keep what a live peer lacks,
   but that does nothing for one that returns behind a cut, and a slow one would fill every disk. So after 24 attempts a request goes through a forwarder, as a control message.
 - **"That `too_old` comes from skipping a signature."** It was [the stated answer](bug-h16-junk-stays.md#a-void-producers-numbers) of a wiped newcomer after a replaced roster. The oracle had never been told of it.
@@ -68,12 +71,10 @@ Either it must also run, and keep pace, while a node has left blocks to the keep
 
 ## What is left
 
-- The files do not shrink, as above.
 - Old batches cross at most one forwarder, four chunks to a request, and within a fortieth of the narrowest neighbour's uplink or one request a heartbeat. That rate was not measured.
-- A word names no roster, so it is judged by its sender's last note. A word that a note overtakes, or one under a rival roster of the same version, may still let two nodes count on each other.
 - A member that catches up while a keeper is away finds only three whole copies. It keeps that stream as the fourth, so it needs the room.
 - `custody/trimming` did not shrink. The all-to-all voting, the elders' word and the inheriting of releases went, but keeping, bases and the rules for taking a floor are larger.
-- A successor fetches through the mender: backwards, a megabyte in each round trip, and shown as damage. A stand-in for a dead keeper fetches nothing older than its turn.
+- A successor fetches through the mender: backwards, one step at a time. Steps now grow from 1 to 16 MiB while they are quick, so 20 MB take eight. Status counts what it lacks as damaged, and after a restart so does the log. A stand-in for a dead keeper fetches nothing older than its turn.
 - A member that is further behind than the retention learns of commits only when it reaches blocks that the voters still know. The origin's certified checkpoints could tell it sooner.
 - Above 96 members, a node that is no hub turns to a keeper that is no hub only after fifty attempts.
 - *Short copy* and *short majority* need a copy with two stretches, and *a diskful at a time* needs [an erasure within the retention](bug-h9-full-disks.md#what-is-left). They stay.

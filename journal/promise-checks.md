@@ -1,6 +1,6 @@
 # Checking the promises
 
-Every run against [the frozen list](../docs/promises.md), the bad ones too. No seed was played twice.
+Every run against [the frozen list](../tests/audit/frozen-promises.md), the bad ones too. No seed was played twice.
 
 Two checkers run the shipped program, one process for each member, and judge what its clients saw. One is [the audit](../tests/audit), whose promises have numbers of their own.
 The other, *the second checker*, was written with the list and is kept outside the project. It plays 26 episodes, and counts a break that a "But" admits as a break.
@@ -784,3 +784,213 @@ Still to be played on real nodes under load: a suspension, archives that are kil
 Nobody else has read the second checker's changes yet.
 
 Afterwards one of the authors ran four short audits on a1d72b3c, with seeds 53101 to 53104, on a loaded machine. Between them they kept 28 of the audit's promises and broke none. The others were not tried.
+
+## After committed reading, epochs and orphans
+
+Checked by someone who wrote none of it, on 32 cores that others kept at a load of mostly 100 to 250. So no figure here is a benchmark.
+No committed batch was lost, none was read twice, no two ledgers differed, and nothing forked.
+
+### The eight guarantees
+
+| [guarantee](../docs/guarantees.md) | judged by | outcome |
+| --- | --- | --- |
+| 1. All ledgers read the same | Q1 to Q3, Q5, P2, P24 | kept, but for a false "not found" |
+| 2. Nothing is forged or repeated | P13, P16, P26 | kept |
+| 3. A commit can be proven | Q6, Q7 | kept, but for a false "another history" |
+| 4. A saved batch outlives its origin's disk if any copy does | O1, O2, the audit's 65 and 73 | kept, or set aside for a stated cause |
+| 5. Overload and full disks refuse, and lose nothing | P3, P10 to P12, P19 | kept, but for a false refusal |
+| 6. No single member is needed | P5b, P18, P33, Q4 | kept |
+| 7. Nothing is skipped in silence | P21 to P23, P28, P31, P32 | kept |
+| 8. Outsiders and governors | the audit | kept |
+
+| fault | found by | now |
+| --- | --- | --- |
+| A wiped node said `NOT_FOUND` of batches that it had delivered (P24) | the audit, 54002; its authors had found it too | mended in a922423e |
+| At a member that returned with orphans, `ReadCut` called a true cut another history (Q7) | 54006, 54010 | mended in 3c25eb66 |
+| Its peers showed that honest member as suspect (P55) | 54006 | mended in 2ef92f95 |
+| A halted origin without its log refused a batch that all had read (P10) | reading a changed test | mended in 2ef92f95 |
+| "Last second" passed for mended, since its test had come to read tentatively. It now takes only a crash | reading a changed test | open, with its test and row again |
+
+### The second checker's port
+
+Progress is now demanded of a quorum, and also beside the absent member for whom a start used to wait. One voter short, a wiped node must not save.
+It no longer excuses a fork by a rewind, a cursor that "may have been" rewound, or a ledger's batch that is gone. It has six new episodes, a tentative ledger, and four new promises.
+All 52 planted violations were found.
+
+| | promise |
+| --- | --- |
+| O1 | What a member has synced, if it keeps its disk, is read or set aside for a cause. |
+| O2 | `Await` with a number follows its batch, and never calls it lost. |
+| O3 | A fresh number lies above every number that had a receipt. |
+| O4 | A tentative ledger that obeys its errors keeps no orphan. |
+
+**A wrong guess.** The first three runs seemed to lose commits. A cut's tip may be an epoch block, and the judge had taken its epoch for that of the batch before it.
+
+| commit | seeds | what was played | outcome, beyond But 1 |
+| --- | --- | --- | --- |
+| a draft of 01952b32 | 54006, 54007, 54009 | 12 episodes | **Q7 and P55** |
+| 01952b32 | 54010, 54011 | half of all episodes, and six of rival epochs; short of CPU | **Q7** |
+| 8cf33e30 | 54006 again, 54020, 54021 | nine episodes, and half of all; 54020 among four | kept |
+| eab42339 | 54023, 54024 | 13 episodes, with late datagrams and a mass reboot | kept. One repeat was refused as busy, and its orphan came back |
+| eab42339 | 54034 | 100 MB of orphans in 2,362 batches, with both ends killed meanwhile | all were read once, after 177 s |
+| the draft | 54002 to 54005 | the audit, parts 1 to 4 of 16 | **46**, in 54002 |
+| 01952b32 | 54002 again, 54012, 54013 | parts 1, 5 and 6 | kept |
+| 8cf33e30 | 54013 to 54015, 54022 | parts 6 to 8, and four episodes of starts | kept |
+| eab42339 | 54025 to 54033 | parts 9 to 16; two episodes starved on purpose | **15**, in 54032 |
+
+The audit delivered a million batches, and tried all its 59 promises. The break of 15 was a true answer that the manual had left out: a subscription restored a lost consumer's
+position while an older commit was under way, which was then refused for going back. The check now allows just that.
+
+Of 41 reproductions of answers, custody, stores and clients, 34 showed nothing at the draft, and H9 on btrfs showed. Six need a waiver, a bare majority, or health in "dead and damaged".
+Adapted, they showed nothing at 01952b32, but that of the refused batch no longer reaches a fork.
+
+### Half an hour of heavy use
+
+At the draft, with seed 54001, as at 09884fd8 above. It was pinned to eight cores, which others used too.
+
+| | |
+| --- | --- |
+| time, and turns | 1,800 s, twelve |
+| saved, and replayed | 178 GB in 1,695,595 batches, and 167 GB |
+| lost, repeated, altered or out of order | none. It drained in 0.2 s, and all disks passed `verify` |
+| mean rate | **99 MB/s, so the aim of over 100 was missed**. The two turns at a load under 100 saved 127 and 128 of the 130 offered; the worst saved 60, at a load of 250 |
+| catching up | 38 to 102 s |
+| peaks | 14.7 GB on the real disk; 1,224 MB of memory |
+
+### The second reading
+
+The changes to the tests of the engine, the API, the audit, the hostile member and the simulators' oracles were read, and also 141f985d, a1d72b3c and 043d65a8, which are sound.
+Most ask as much as before, or follow a promise that is changed in the frozen list. Of the four deleted files of the engine, only the tests' names were compared with their successors'.
+
+Four tests ask again what they had lost: `AllPeersDown`, `AwaitingAll`, `RestoredHolder` and `OldLog`. The audit now counts every member that has trimmed a wanted batch. These remain weaker than they could be.
+
+- Most tests of the engine read tentatively, so they no longer see what a default reader sees.
+- By their names, no tests now damage a sound block beneath an orphan, as `UnreadUnderAVoidBlock` did. The audit plays no fork by two blocks; only the manual's drill does.
+- The fault simulator gained six excuses after the switch. Two hide real costs: a hostile origin that splits its stream by epochs raises no alarm, and a first start that is cut short may need an operator.
+- Its oracle accepts any cause for setting an orphan aside once that stream has 256 batches.
+- Three tests of consumers have four members in place of three. Among three, those faults can now lose a consumer in silence (But 14).
+
+### After the last fixes, with parity
+
+These runs were short, at a load of about 60 to 135. Heavy use was not repeated.
+
+| commit | seeds | what was played | outcome, beyond But 1 |
+| --- | --- | --- | --- |
+| 9731afa7 | 54041 | the second checker: eight episodes | **P4**. One repeat was refused as busy, and its orphan came back |
+| 9731afa7 | 54042 | the audit: six episodes | kept |
+| fdda4c8f | 54051, 54052 | the second checker: eight episodes; 24,130 receipts, 62 faults | **P4**. All 167 orphans that a member held were read |
+| fdda4c8f | 54053, 54054 | the audit: seven episodes | 35 kept, none broken, 24 not tried |
+
+**P4 was broken in both runs that measured it.** Saturated, they carried 0.92 and 0.91 of the optimum, with a p99 of 5.7 and 8.4 round trips. Lightly loaded, it was 1.2 and 1.4.
+We had no idle machine, so we cannot say how much of that is the busy host, and how much the wait for votes.
+
+| at fdda4c8f, by the second checker | promises |
+| --- | --- |
+| kept | P1, P3, P5a, P5b, P6 to P16, P18, P21 to P26, P28, P29, P31, P32, P34, P35, P50, P55, P56, P60, Q1 to Q7, T1 and O1 to O4 |
+| broken | P4. P2 and P5c as But 1 admits, for four batches |
+| kept only at the earlier commits above | P17, P19, P20, P33 and P41 |
+| not checked | P27, P30, P36, P38 to P40, P42 to P49, P51 to P54, P57 to P59 and P61 to P67. The audit covers most of these, at the earlier commits. P37 is gone |
+
+After the last fixes, two short audits ran on `eb718935`, with seeds 54201 and 54202. Each kept 29 promises, broke none, and left 30 untried.
+
+## After failover, committed rosters and boundaries
+
+Checked by a model that wrote none of it, on 32 cores that others kept at a load of 50 to 290.
+
+### The fourth promise, on idle cores
+
+The two breaks above were the checker's own. Each member's clients are 21 threads of one Python process, which cannot keep up with a saturated network.
+The same seeds, and a new one, were played at 659fd0a6 with only five of those threads. Nothing else ran, and at least 24% of the CPU stayed idle. Each figure is one run of ten seconds, saturated.
+
+| seed | members | round trip | share | p99, committed | p99, tentative |
+| --- | --- | --- | --- | --- | --- |
+| 54051 | 5 | 80 ms | 0.93 | 154 ms | 124 ms |
+| 54041 | 7 | 160 ms | 0.93 | 227 ms | 169 ms |
+| 55004 | 7 | 300 ms | 0.94 | 445 ms | 292 ms |
+| 54041, at a2d779ac | 7 | 160 ms | 0.93 | | 176 ms |
+| 54051, with all 21 threads | 5 | 80 ms | 0.90 | 1,052 ms | 719 ms |
+
+So P4 is kept, narrowly at 80 ms. The node might still have been slow under so many callers. But beside all 21 threads, a ledger in a process of its own had a p99 of 221 ms, where the crowded one had 605; that run shared the machine.
+A first try ran six whole checkers side by side. They used up the cores themselves, and then a2d779ac broke P4 too.
+
+### Unique payments through the new mechanisms
+
+Neither checker has two nodes for one member, or changes a roster amid faults. So a third, small one was written on the second's stage.
+Its clients obey `submission.proto`, pay unique payments, and roam between a member's nodes. It demands that no two ledgers differ, that no payment is read twice,
+that each confirmed one is at its place, and that no refused or revoked one is read. It also checks named consumers, the ends of streams, and what `roster apply` says.
+
+**Failover lost committed batches as first built, with no disk lost.** A second node's empty or copied disk counted towards "or else every voter". That rule is meant for disks that are really gone.
+
+| among four members, of which three have a second node | at | what happened | mended in |
+| --- | --- | --- | --- |
+| The three first nodes are killed while the fourth member is 3 s behind (55005) | 8edb5061 | The standbys replaced about 50 batches of each stream. 32 reads were of a payment made twice. No alarm | 4dc1f0cb |
+| They are only cut off from the rest (55006) | 8edb5061 | Two networks committed, and stayed apart after the healing | 4dc1f0cb |
+| They are killed, and the second nodes then start on copies (55026) | 773cde68 | The copies passed for a mass reboot, and ledgers differed | 845bc4d3 |
+
+A paused first node also resumed a consumer at an old position as it woke (55002; P31). Each seed was played again after its fix, and showed nothing.
+The fix took two tries because the first covered disks that are *known* to be old, and a copy is not.
+
+Rival rosters, changes of voters, revocations, retired keys, departures and last resorts showed no fault, each amid kills, cuts, losses of power and one disk that goes back.
+Nor did the upgrade of a 0.1 network with a revoked producer, a retired key, a closed stream and an unclosed one. Seven early runs failed through this checker's own three mistakes.
+
+### No keeper left
+
+In seed 55047 of the audit, seven of eight members were wiped. The survivor was no keeper of four streams, and had trimmed them beyond their floors, which lagged on the starved machine.
+The others skipped to those floors, and then waited for blocks that nobody had. Limit 34 allows that stop. But no log named `roster floor` (P65), and the origins only said that they were fetching from the survivor.
+
+The episode then wiped the survivor too, although its demand for progress had failed. So every disk was lost (limit 18), and the verdict lists 14 broken promises. An operator who distrusts the node that everybody waits for could do the same.
+
+It recurs at will among six members: let a named consumer hold a stream's floor, wait until another member has trimmed beyond it, and wipe all but that one.
+Plain `roster floor` then signs the old floor again, and changes nothing. `--at-end` ends the wait. This is open, and has no test.
+
+### The runs
+
+All 77 episodes of the audit were played between these commits. The code was final at a7a8ecf7.
+
+| commit | seeds | what was played | outcome, beyond But 1 |
+| --- | --- | --- | --- |
+| a draft of bff9c66a | 55022 | the second checker: joins, and one wipe after another among nine | **Q4** |
+| a later draft | 55032, 55036 | the audit: revocations, rivals and forgeries | **7 and 61** |
+| bff9c66a | 55041 to 55048 | the audit, parts 1 to 8 of 16 | **68** in 55042, **71** in 55045, and **[55047](#no-keeper-left)** |
+| 66c18720 | 55032, 55042 and 55045 again | the episodes that had broken 7, 61, 68 and 71 | kept |
+| 66c18720 | 55064, 55068, 55069, 55072, 55076, 55080 | 17 more episodes | **27, 33 and 34** in 55068 |
+| a7a8ecf7 | 55084, 55088, 55092 | the audit: 17 episodes | 46 kept, none broken, 13 not tried |
+| a7a8ecf7 | 55083, 55086 | the second checker: 12 episodes, 37,719 receipts, 123 faults | kept |
+| a7a8ecf7 | 55005 again, 55081, 55085 | unique payments: failovers, and changes of the roster | kept |
+
+- **61 was the product's fault.** An origin was cut off for two retentions while one producer was revoked. It then set aside 25 saved batches of its *other* producers as too old, with no disk lost. Mended in 3635e14f.
+- **7** needed porting: `Describe` gives a late number until its origin learns of the boundary (4c8d2b2b).
+- **71:** the audit still sent the old greeting, so no key got a session (2269207c).
+- **27, 33 and 34:** an episode wanted a roster in force without a quorum. The removal took effect four minutes late, when those batches were past their retention and consumed. It now waits for the healing (af0daa09), and 55069 kept all. So it no longer releases the guest *before* the disk is lost.
+- **68:** at a load of about 250, a member of weight 3 saved less than one of weight 1. That episode alone kept it at a load of about 40. Nothing was mended, so weights may not hold on a starved host.
+- **Q4:** one reader of cuts had minutes of backlog, and did not end it within 120 s. It read five cuts a second under load, and 39 once its process was idle.
+
+A second reader accepted the three ports. The changes that committed rosters and boundaries made to the audit were read too, and follow the changed promises. No outside check now raises the alarm for conflicting rosters.
+All three checkers missed a further split of failover, with a standby at every member and a partition of two against two. Another tester found it.
+
+At bff9c66a, 31 of 35 reproductions of clients, custody and stores showed nothing, H9 on btrfs showed, and three could not run. At a7a8ecf7 three of the six of answers showed nothing, and three could not run.
+Those six need a waiver, a bare majority, or health in "dead and damaged". Their adapted copies showed nothing at a7a8ecf7, where founding with TLS and the upgrade from 0.1 also worked again.
+
+### Half an hour of heavy use, again
+
+At 66c18720, with seed 55060, among five members. It was not repeated at a7a8ecf7.
+
+| | |
+| --- | --- |
+| time, and turns | 1,837 s, fourteen: 14 kills, 8 losses of power and 6 cuts; 13 of them amid a trim |
+| saved, and replayed | 218 GB in 1,907,249 batches, and 203 GB |
+| lost, repeated, altered or out of order | none. It drained in 0.3 s, and all disks passed `verify` |
+| mean rate | **119 MB/s.** The worst turn saved 78 of the 130 offered. The two at a load under 70 saved all 130 |
+| catching up | 30 to 86 s; the run's end cut the last one short |
+| peaks | 13.8 GB on the one real disk, near which the test held its load back for some 32 s; 1,172 MB of memory |
+
+### Each promise at a7a8ecf7
+
+| by the second checker | promises |
+| --- | --- |
+| kept | P1, P3, P5a, P5b, P6 to P26, P28, P29, P31 to P35, P50, P55, P56, P60, Q1 to Q7, T1 and O1 to O4 |
+| broken | P2 and P5c as But 1 admits: 1,067 uncommitted batches of origins that lost their disks. Of those, 1,063 were set aside with an alarm, as older than the retention of 15 s. P65 [stays broken](#no-keeper-left) |
+| kept only at earlier commits | P4 at 659fd0a6, and P41 |
+| not checked | P27, P30, P36, P38 to P40, P42 to P49, P51 to P54, P57 to P59, P61 to P64, P66 and P67. The audit covers most of these, but for hostile members |
+
+Of the audit's promises, 24, 39, 47, 58, 62 to 64, 66 to 68 and 70 to 72 were kept only at bff9c66a or 66c18720.

@@ -41,10 +41,32 @@ We had made it worse. With an absence of 9 s on another idle machine, we read th
 Slices alone had not ended [the pause of a large trim](bug-trim-inside-the-sync.md): a disk that discards does little else meanwhile, however small the slice. Now the upkeep rests seven times as long as a step took. A busy store does not grow for that, since it writes over what is not yet freed.
 
 The kernel's readahead, 8 MiB on this disk, fetches other streams' blocks. Ending it saved bytes here, but no time. Larger writes, our second guess, changed nothing.
-Our third is that direct writes turn a busy disk's latency into lateness, of which the node tolerates 130 ms, where it tolerates 500 of a sync. So such a disk now [gets the page cache](direct-writes.md). We had no idle machine left to time that.
+Our third is that direct writes turn a busy disk's latency into lateness, of which the node tolerates 130 ms, where it tolerates 500 of a sync. So such a disk now [gets the page cache](direct-writes.md).
+
+## Who reads, and who slows the origins
+
+We then counted each thread's reads and CPU, each second. One run each, on an idle machine. The first has an absence of 9 s, and the others of 7 s, for which the link needs 4.7 s.
+
+| | caught up after, s | share | refused | bytes read for each one sent |
+| --- | --- | --- | --- | --- |
+| with the page cache for a busy disk | 17.7 | 0.64 | 11,121 | about 3 |
+| and long stretches from one holder | 12.2, 14.1 | 0.74, 0.62 | 0, 469 | about 2 |
+| and a lab that reads less | 11.2 | 0.61 | 413 | about 1.2 |
+| and a muted member that goes by its link (`49333027`) | 11.6 | **0.997** | 0 | about 1.2 |
+
+- **Stretches.** A record has one checksum, so a part of a block costs all of it, and neighbouring requests went to different holders. Now a backlog stays with one until another would answer a fifth of a round trip sooner.
+  At first that held from 1 MiB on, as in the table. On crowded hosts with slow links, a simulated member then stayed over five seconds behind, which a test caught. Now it holds from 128 MiB on; that was not timed on a disk.
+- **The lab.** Its disk that forgets read all that a node overwrote on that device, also in files that it could not restore. We had blamed the walks for checkpoints.
+- **The origins were slowed for nothing.** The member's own requests made its disk late, and it then reported about half of an intake that had been cut to drain that queue. But nothing comes unasked to a muted member.
+  Now it only asks for less, and slows the origins once its backlog has stopped shrinking. That run also had other work on the node's threads.
+- **Wrong guess: always write directly.** The member's subscriber then read up to 570 MB/s from the same disk, and the origins fell to 130 to 150 MB/s.
+
+In the flow simulator `crashes` still catches up in 11.3 s, and `away-at-peak` keeps a share of 0.898. Beside 0, 1 and 50 [replays](bug-replays-starve-the-ledger.md), the live p99 is 85, 93 and 93 ms.
 
 ## What is left
 
-**Both aims are missed:** about half of the link's spare rate, and shares of 0.75. The shared disk had nothing to spare, so this lab cannot show what four disks would do. The full 10 GB were not run.
+**The rate is missed:** the member gains at 40% of the link's spare rate, counted from its process's start. It needs about 3 s to start. It then takes 520 of the link's 599 MB/s, but only 215 while it fills the page cache for the first time,
+which on this virtual machine takes its writer a whole core. That is less than the live streams, so the origins were slowed again for the last two seconds of the load.
 
-Holders read twice what they send. A record has one checksum, so a part of a block costs all of it, and neighbouring requests go to different holders. Keeping a stream with one holder, or a checksum for each 64 KiB, would end that.
+**The full 10 GB have no valid run.** In the only one the host withheld four cores, and batches were refused before the member had even returned. It caught up in 52 s, where the link allows 28, with a share of 0.20 and 76,558 refusals.
+All four nodes share one disk, which carries about 1.8 GB/s in all, so this lab cannot show what four disks would do.

@@ -46,3 +46,16 @@ We did not let receivers decide by themselves that keys never go back. An origin
 go back, and would then stop its own stream.
 
 Both bounds are appended to the roster's canonical form only where they exist, so every earlier roster keeps its signature.
+
+## Whose copy the commands take
+
+`close`, `retire-keys` and `ratify` copy a block's hash from one node into the roster, so each way in which that node can be wrong became a refusal.
+
+- `close` and `retire-keys` refuse a node that is still catching up on the stream. None takes a node of another network.
+- Without `--shorten`, they refuse a copy that does not lead through the block which the roster already names, that is forked or damaged, or that a member says is shorter or of another history.
+  They also refuse a node that knows of a rival roster, or whose replicas are full, since it may lack what others have delivered. No stream is ended at a disputed copy.
+- A repeated `retire-keys`, and `ratify`, need `--shorten` at a node that hears no majority: a block of a history that the others have left would halt their stream. Neither goes beyond a stream's end.
+- Closing at the expelled node can only move the end on, within the same history, since its disk may be old. There `--shorten` accepts damage, and moves nothing back.
+- `--trim` takes a forked or damaged copy, since all are to go. It cannot be undone, so it needs `--shorten` while a member is silent or lacks a part, and it never moves an end on.
+
+After a retirement, a node takes a block under the old key only if it leads to the named block or to one under the present key, or if a weak quorum has it and it lies no further on than the named block.

@@ -62,7 +62,7 @@ The last was seen on separate machines, whose links were narrowed for each regio
 receivers there ask the origin, and that is all that the origin ever sees of withholding. This follows from the code; the run was not repeated.
 Such a relay is still avoided for a while, which is right whatever the cause.
 
-## Left, and stated in [the threat model](../docs/guarantees.md#threat-model)
+## Left, and stated in [the threat model](../docs/limits.md#threat-model)
 
 - **Relays do not police an origin's share.** A member that ignores its share can as well flood the others' downlinks itself, so a rule in the
   relay would close nothing, and would refuse honest bursts.

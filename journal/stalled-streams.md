@@ -22,4 +22,4 @@ A member's bare word that it holds more is no fault for readers, though it [affe
 
 The fault simulator now accepts `INVALID` only of an origin that has lied.
 
-**Tests.** `DamagedEverywhere.…`, `DeadMember.AnEndBehindTheOnlyPeersDamageIsCalledStalled`, `KnownIssueOfAHolderWithoutALease.…`.
+**Tests.** `DamagedEverywhere.…`, `DeadMember.AnEndBehindTheOnlyPeersDamageIsCalledStalled`, *KnownIssueOfAHolderWithoutALease.…*.

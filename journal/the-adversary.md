@@ -47,7 +47,7 @@ At `c2a3ccd`, 129 of the seeds 1 to 2,000 failed:
 | faults of the simulator itself | | 3 |
 
 Just before blocks were judged for validity, 22 of 1,000 seeds showed a batch that no producer had signed, or a repeated number. Each of these bugs is now a patch in
-`sim/planted`, and [the simulator's page](../docs/simulator.md#does-it-find-bugs) says how often it is found.
+`sim/planted`, and [the simulator's page](../sim/README.md#does-it-find-bugs) says how often it is found.
 
 ## On the mended code
 
@@ -81,4 +81,4 @@ A seed took 0.077 s of a core on an idle machine, with one seed in 25 drawing 10
 The planted absence of a floor is found by only 2 of 2,000 seeds, since it needs one field to be zero and a load that is large enough to show it.
 
 The lies are drawn by lot, so an attack that needs several exact values at once is out of reach. A witness that denies an origin's last seconds must lower four numbers consistently.
-That is the same as a witness that was rewound, which the storm does play, and [guarantees.md](../docs/guarantees.md#old-and-empty-disks) now says so.
+That is the same as a witness that was rewound, which the storm does play, and [guarantees.md](../docs/limits.md#old-and-empty-disks) now says so.

@@ -28,7 +28,7 @@ Three details came from asking what a liar who follows the floor would do, and w
 ## The other fields
 
 Intake was one way among several. `FalseReports.CannotHoldAnOriginBelowATenth` tries nine lies with three liars of ten, and
-[the guarantees](../docs/guarantees.md#slow-and-greedy-members) list each limit. Two wrong guesses:
+[the guarantees](../docs/limits.md#slow-and-greedy-members) list each limit. Two wrong guesses:
 
 - We first gave every claimed demand an equal share. With one narrow liar and false demands, that left an origin 0.077 of its load. Now an origin
   that is under a tenth disregards as many idle demands as may be false.

@@ -76,7 +76,9 @@ Seeds 1 to 1,100 then broke no rule of commits. Three broke rules of the keepers
 
 ## What is left
 
-- A node on the losing branch of a fork stays there, and cannot read a cut (`KnownIssueOfALosingBranch.…`). To move it, it must first be able to keep the blocks that it leaves: they may be the only copy of batches that had receipts.
+- A node on the losing branch of a fork stays there, and cannot read a cut (~~KnownIssueOfALosingBranch.…~~). To move it, it must first be able to keep the blocks that it leaves: they may be the only copy of batches that had receipts.
 - A start's epoch is not yet that of its blocks, and a promise does not yet stop votes for an older one. Both need the epoch block. Until then a chain covers another only by containing it.
 - A voter that gives up a damaged end, or void blocks, stays current on that stream.
 - Availability fell where safety demanded it. Two lost disks and one absent voter among four commit nothing until that voter is back or removed.
+
+The tests that are struck out were replaced or removed with [one kind of start](one-kind-of-start.md).

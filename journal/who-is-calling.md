@@ -25,7 +25,21 @@ Status and health stay open, since the HTTP port shows the same.
 A consumer belongs to the common name that made it. We first meant to let whoever commits first adopt one that has no owner, as after a migration or a lost disk.
 But an operator who puts a lost consumer back would then lock its ledger out, so only a reader that is no operator adopts.
 
+## A borrowed port
+
+While the node was down, another user could listen on its TCP port, and receive what producers submitted. A test showed it with `tallyrun submit`.
+
+| option | |
+| --- | --- |
+| A Unix socket, or TLS, by default | Every client that uses the default address would break, and would then call a port that is always free. |
+| The client asks who listens | It does not know the node's user, and gRPC reconnects by itself. Clients in other languages would stay open. |
+| A systemd socket unit | Any caller would start a node that its operator had stopped. |
+| **A process of the node's user binds the port, and does not listen** | Callers are refused as before. `SO_REUSEPORT` lets in only that user. |
+
+That option would also let two nodes share one port by mistake, and split the clients between them. So a node sets it only if the kernel says that nobody listens there.
+The holder must not set `SO_REUSEADDR`, which would let anybody in. It therefore cannot start while connections of a listener without `SO_REUSEPORT` linger, and its unit tries again.
+The command is tested against another user. Its unit is only checked by `systemd-analyze`. A node that is run without the package needs the command run beside it.
+
 ## What is left
 
-- While the node is down, another user can listen on its TCP port, and receive what producers submit. A Unix socket or TLS closes that. Making the socket the default would break every client that uses the default address.
 - Peers remember a consumer's name, but not its owner. After a lost disk, another reader can adopt it first.
