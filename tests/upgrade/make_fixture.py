@@ -12,7 +12,7 @@ import tempfile
 from pathlib import Path
 from typing import Any
 
-from old_network import LEAVER, STAYERS, Network, eventually
+from old_network import LEAVER, RECORDS, STAYERS, Network, eventually
 
 EVERYBODY = (*STAYERS, LEAVER)
 # Each stream has so many batches below its floor, and above it.
@@ -29,7 +29,17 @@ def govern(network: Network, *words: str) -> None:
     network.enact()
 
 
-def write_history(network: Network) -> dict[str, Any]:
+def write_papers(network: Network) -> None:
+    """What 0.2 was the first to store outside a node: compressed records, certificates and an archive."""
+    home = network.folder
+    network.at("node0", "submit", "--records", "--zstd", "--wait", "all", *RECORDS)
+    (home / "payment").write_text("a certified payment")
+    network.at("node1", "submit", "--file", "payment", "--certificate", "payment.json")
+    (home / "cut.json").write_text(network.at("node1", "cut", "get"))
+    network.at("node1", "archive", "archive", "--once")
+
+
+def write_history(network: Network, with_papers: bool) -> dict[str, Any]:
     network.start(*EVERYBODY)
     for node in EVERYBODY:
         submit(network, node, range(1, TRIMMED + 1))
@@ -37,6 +47,8 @@ def write_history(network: Network) -> dict[str, Any]:
     eventually(lambda: all(network.extents(node) == trimmed for node in EVERYBODY), "the floors")
     govern(network, "set-retention", "24 h")
     receipts = {node: submit(network, node, range(TRIMMED + 1, TRIMMED + KEPT + 1)) for node in EVERYBODY}
+    if with_papers:
+        write_papers(network)
 
     consumers = []
     for node, name, origins, count in (("node0", "books", EVERYBODY, 9), ("node2", "audit", ("node1", LEAVER), 4)):
@@ -46,8 +58,9 @@ def write_history(network: Network) -> dict[str, Any]:
 
     govern(network, "leave", LEAVER)
     govern(network, "release", LEAVER, "--config", "node0/node.toml")
-    batches = network.ask("node0", "tail", "--count", KEPT * len(EVERYBODY))
-    return {"batches": batches, "receipts": receipts, "consumers": consumers, "extents": network.extents("node0")}
+    extents = network.extents("node0")
+    batches = network.ask("node0", "tail", "--count", sum(end - first for first, end in extents.values()))
+    return {"batches": batches, "receipts": receipts, "consumers": consumers, "extents": extents}
 
 
 def retire_a_key(network: Network) -> None:
@@ -79,16 +92,20 @@ def main() -> None:
     parser.add_argument("fixture", type=Path, help="the .tar.gz to write")
     parser.add_argument("--retire-a-key", action="store_true")
     parser.add_argument("--revoke-producers", action="store_true", help="and ratify one, as 0.1 could")
+    parser.add_argument("--papers", action="store_true", help="records, certificates and an archive, from 0.2 on")
+    parser.add_argument("--suspend", action="store_true", help="node2, from 0.2 on")
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as folder, Network(options.program.resolve(), Path(folder)) as network:
         home = network.folder
         network.run("init", ".", "--nodes", len(EVERYBODY), "--port", 0, "--retention", "1 s")
         shutil.copy(home / "roster.toml", home / "governed.toml")
-        (home / "expected.json").write_text(json.dumps(write_history(network), indent=1))
+        (home / "expected.json").write_text(json.dumps(write_history(network, options.papers), indent=1))
         if options.retire_a_key:
             retire_a_key(network)
         if options.revoke_producers:
             revoke_producers(network)
+        if options.suspend:
+            govern(network, "suspend", "node2")
         network.stop("node2", number=signal.SIGKILL)
         network.stop(*network.nodes)
         tear_tails(home / "node2/data")

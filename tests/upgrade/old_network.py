@@ -11,6 +11,7 @@ from typing import Any, Callable, Optional
 PATIENCE = 120
 STAYERS = ("node0", "node1", "node2")
 LEAVER = "node3"
+RECORDS = [f"pay {number} to the member with the long and compressible name" for number in range(20)]
 
 
 def eventually(holds: Callable[[], object], what: str) -> None:

@@ -10,13 +10,14 @@ import subprocess
 import tempfile
 import tomllib
 import unittest
+from base64 import b64decode
 from pathlib import Path
 
 from faults import power
-from old_network import STAYERS, Network, eventually
+from old_network import RECORDS, STAYERS, Network, eventually
 
 BUILD = Path(os.environ["TALLYRUN_BUILD"])
-DISK_FORMAT = 6
+DISK_FORMAT = 7
 TORN = "torn"
 
 
@@ -48,6 +49,8 @@ class Unpacked(unittest.TestCase):
 
 
 class OpensWhole:
+    feature_level = 0
+
     def test_opens_whole_and_goes_on(self):
         self.assertEqual(self.network.run("verify", "node2").count(TORN), 2)
         self.check_whole()
@@ -112,9 +115,11 @@ class OpensWhole:
         release, level = lines[0].split()[-1], int(lines[-1].split()[-1])
         status = network.status("node0")
         self.assertEqual({(it["version"], it["feature_level"]) for it in status["members"]}, {(release, level)})
-        self.assertEqual(status["roster_feature_level"], 0)
+        self.assertEqual(status["roster_feature_level"], self.feature_level)
         self.assertEqual(network.at("node0", "status").count(f"  {release}\n"), len(STAYERS))
-        self.assertTrue(network.propose("set-feature-level", level))
+        self.assertTrue(network.propose("set", "node0", "--weight", 3))
+        if level > self.feature_level:
+            self.assertTrue(network.propose("set-feature-level", level, "--amend"))
         # Nobody listens at the first, so after the restart the others must find the second.
         address = tomllib.loads((network.folder / "node1/node.toml").read_text())["network"]["listen"]
         self.assertTrue(network.propose("set", "--address", "127.0.0.2:9", "--address", address, "node1", "--amend"))
@@ -129,6 +134,32 @@ class OpensWhole:
         network.stop(*STAYERS)
         network.start(*STAYERS)
         eventually(lambda: all(network.extents(node) == grown for node in STAYERS), "the new batches")
+
+
+class Format6(OpensWhole, Unpacked):
+    fixture, feature_level = "141f985d", 1
+
+    def test_its_certificates_and_its_archive_verify_under_the_keys_of_their_time(self):
+        said = self.network.run("verify", "payment.json", "--payload", "payment", "--roster", "roster.toml")
+        self.assertIn("valid: batch 10 of node1", said)
+        self.assertIn("valid: 4 tips", self.network.run("verify", "cut.json", "--roster", "roster.toml"))
+        self.assertEqual(self.archived("roster.toml"), in_order(self.expected["batches"]))
+
+    def test_its_archive_goes_on_and_its_records_and_its_suspension_remain(self):
+        network = self.network
+        network.start(*STAYERS)
+        read = network.ask("node2", "tail", "--records", "--origin", "node0", "--count", len(RECORDS))
+        self.assertEqual([b64decode(it["payload_base64"]).decode() for it in read if "unreadable" not in it], RECORDS)
+        self.assertEqual([it["name"] for it in network.status("node0")["members"] if it["suspended"]], ["node2"])
+        network.at("node1", "submit", "--timeout", 120, "after the upgrade")
+        network.at("node1", "archive", "archive", "--once")
+        batches = network.ask("node1", "tail", "--count", len(self.expected["batches"]) + 1)
+        self.assertEqual(self.archived("governed.toml"), in_order(batches))
+
+    def archived(self, roster):
+        self.network.run("verify", "archive", "--roster", roster)
+        lines = self.network.run("tail", "--archive", "archive", "--roster", roster, "--json").splitlines()
+        return in_order(map(json.loads, lines))
 
 
 class Format5(OpensWhole, Unpacked):
