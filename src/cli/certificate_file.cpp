@@ -4,6 +4,8 @@
 #include <google/protobuf/util/json_util.h>
 #include <unistd.h>
 
+#include <algorithm>
+
 #include "absl/strings/ascii.h"
 #include "absl/strings/strip.h"
 #include "base/check.h"
@@ -18,13 +20,18 @@ namespace {
 // Twice the largest proof.
 constexpr std::size_t kFileBytesMax = 32 << 20;
 
+// Each bracket costs the parser hundreds of bytes. A true file lists tips, signatures and blocks, and nearly
+// each of its objects holds a hash or a signature.
+bool has_few_brackets(std::string_view json) {
+  return std::ranges::count(json, '[') <= 3 && std::ranges::count(json, '{') <= 4 + std::ssize(json) / 64;
+}
+
 bool parse(const std::string& text, google::protobuf::Message& message) {
   const std::string bare{absl::StripAsciiWhitespace(absl::StripPrefix(text, "\xEF\xBB\xBF"))};
   if (!bare.starts_with('{'))
     return schema::lengths_fit(*message.GetDescriptor(), as_bytes(text)) && message.ParseFromString(text);
-  google::protobuf::util::JsonParseOptions options;
-  options.ignore_unknown_fields = true;
-  return google::protobuf::util::JsonStringToMessage(bare, &message, options).ok();
+  // An unknown field is refused: whoever reads the file would take it for checked.
+  return has_few_brackets(bare) && google::protobuf::util::JsonStringToMessage(bare, &message).ok();
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 """The Python client and `tallyrun verify` judge the published vectors as the C++ library does, with no node."""
 
 import json
+import os
 import unittest
 from base64 import b64decode
 
@@ -68,6 +69,25 @@ class Command(unittest.TestCase):
         text = MessageToJson(TRUE).encode()
         for content in b"", b"{}", b"hello", text[:-9], text + b"\n" + text, b'{"a":' * 100_000:
             self.assertIn("is not one whole certificate", self.verify(content, expect=1))
+
+    def test_a_true_certificate_vouches_for_nothing_that_stands_beside_it(self):
+        paper = json.loads(MessageToJson(TRUE))
+        paper["receipt"]["sequence"] = "999"
+        for beside in {"receipt": paper["receipt"]}, paper | {"proof": "none"}, {"payload": "pay 9"}:
+            content = json.dumps(paper["certificate"] | beside).encode()
+            self.assertIn("is not one whole certificate", self.verify(content, expect=1))
+
+    def test_a_file_of_brackets_costs_no_more_than_one_of_spaces(self):
+        def peak_kb(filling):
+            file = scratch(self) / "cut.json"
+            file.write_text('{"tips":[' + filling * (6_000_000 // len(filling)) + "{}]}")
+            words = [PROGRAM, "verify", file, "--roster", ROSTER]
+            _, status, usage = os.wait4(os.posix_spawn(PROGRAM, words, os.environ), 0)
+            self.assertEqual(os.waitstatus_to_exitcode(status), 1)
+            return usage.ru_maxrss
+
+        for filling in "[", "{},":
+            self.assertLess(peak_kb(filling), peak_kb(" ") + 30_000, filling)
 
     def test_the_roster_must_be_named(self):
         self.assertIn("--roster", run(PROGRAM, "verify", ROSTER.with_name("certificates.jsonl"), expect=1))
