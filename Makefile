@@ -41,7 +41,7 @@ CHANGED = $(shell git diff --name-only $(BASE); git ls-files --others --exclude-
 check: checkers everything
 	@$(MAKE) --no-print-directory -j -O -o checkers -o everything check-format lint-python unit-tests tidy ONLY="$(CHANGED)"
 
-unit-tests: everything
+unit-tests: test-packages everything
 	@$(CTEST) --test-dir $(BUILD) -LE processes
 
 package: configure

@@ -2,9 +2,12 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <mutex>
+#include <set>
 
 #include "absl/strings/str_replace.h"
+#include "absl/strings/str_split.h"
 #include "absl/strings/strip.h"
 #include "base/read.h"
 #include "base/try.h"
@@ -73,19 +76,45 @@ std::vector<CK_SLOT_ID> filled_slots(const CK_FUNCTION_LIST& library) {
   return slots;
 }
 
+bool is_named_module(P11KitUri* uri, CK_FUNCTION_LIST* library) {
+  const char* const wanted = p11_kit_uri_get_module_name(uri);
+  if (wanted != nullptr && p11_kit_uri_get_module_path(uri) == nullptr) {
+    const std::unique_ptr<char, decltype(&std::free)> name{p11_kit_module_get_name(library), std::free};
+    if (!name || std::string_view{name.get()} != wanted) return false;
+  }
+  CK_INFO info{};
+  return library->C_GetInfo(&info) == CKR_OK && p11_kit_uri_match_module_info(uri, &info) != 0;
+}
+
+bool is_named_slot(P11KitUri* uri, const CK_FUNCTION_LIST& library, CK_SLOT_ID slot) {
+  const CK_SLOT_ID wanted = p11_kit_uri_get_slot_id(uri), any_slot = ~CK_SLOT_ID{0};
+  CK_SLOT_INFO info{};
+  return (wanted == any_slot || wanted == slot) && library.C_GetSlotInfo(slot, &info) == CKR_OK &&
+         p11_kit_uri_match_slot_info(uri, &info) != 0;
+}
+
 std::vector<Token> tokens_that_match(P11KitUri* uri, CK_FUNCTION_LIST** modules) {
-  const CK_SLOT_ID named_slot = p11_kit_uri_get_slot_id(uri), any_slot = ~CK_SLOT_ID{0};
   std::vector<Token> tokens;
   for (; *modules != nullptr; ++modules) {
+    if (!is_named_module(uri, *modules)) continue;
     for (const CK_SLOT_ID slot : filled_slots(**modules)) {
       CK_TOKEN_INFO info{};
-      if ((named_slot == any_slot || named_slot == slot) &&
-          (*modules)->C_GetTokenInfo(slot, &info) == CKR_OK && (info.flags & CKF_TOKEN_INITIALIZED) != 0 &&
-          p11_kit_uri_match_token_info(uri, &info) != 0)
+      if (is_named_slot(uri, **modules, slot) && (*modules)->C_GetTokenInfo(slot, &info) == CKR_OK &&
+          (info.flags & CKF_TOKEN_INITIALIZED) != 0 && p11_kit_uri_match_token_info(uri, &info) != 0)
         tokens.push_back({*modules, slot, info.flags});
     }
   }
   return tokens;
+}
+
+// p11-kit would take a mistyped attribute for a vendor's, and pass over it.
+bool has_known_query(const std::string& uri) {
+  const std::pair<std::string, std::string> path_and_query = absl::StrSplit(uri, absl::MaxSplits('?', 1));
+  const std::vector<std::string> parts = absl::StrSplit(path_and_query.second, '&', absl::SkipEmpty{});
+  return std::ranges::all_of(parts, [](const std::string& part) {
+    const std::string name = part.substr(0, part.find('='));
+    return name == "pin-source" || name == "pin-value" || name == "module-path" || name == "module-name";
+  });
 }
 
 // A wrong PIN is not tried twice, since a few tries lock the token.
@@ -169,7 +198,8 @@ class Session {
     TALLYRUN_TRY(loaded);
     modules_ = *loaded;
     const std::vector<Token> tokens = tokens_that_match(uri_, modules_.get());
-    if (tokens.empty()) return trouble("it is not present; connect it, or check the URI and its module");
+    if (tokens.empty())
+      return absl::NotFoundError("it is not present; connect it, or check the URI and its module");
     // The PIN must not be spent on the wrong one.
     if (tokens.size() > 1) return trouble("several tokens match; name one with token= or serial=");
     module_ = tokens[0].module;
@@ -252,35 +282,69 @@ std::string name_of(P11KitUri* uri) {
 // Outlasts its sessions, which end whenever the token goes away.
 class Key {
  public:
-  Key(Uri uri, const ledger::AskSecret& ask) : uri_{std::move(uri)}, pin_{ask} {}
+  Key(Uri uri, const ledger::AskSecret& ask) : uri_{std::move(uri)}, pin_{ask} {
+    const std::lock_guard lock{all().mutex};
+    all().keys.insert(this);
+  }
+  ~Key() {
+    const std::lock_guard lock{all().mutex};
+    all().keys.erase(this);
+  }
 
   absl::StatusOr<ledger::PublicKey> open(TokenKey which) {
-    absl::StatusOr<ledger::PublicKey> key = in_new_session(which, &Session::public_key);
+    absl::StatusOr<ledger::PublicKey> key = wherever_it_is(which, &Session::public_key);
     if (key.ok()) public_key_ = *key;
     return key;
   }
 
   absl::StatusOr<ledger::Signature> sign(const ledger::Digest& digest) {
-    const auto sign_and_check = [&](Session& session) -> absl::StatusOr<ledger::Signature> {
+    return wherever_it_is(TokenKey::kExisting, [&](Session& session) -> absl::StatusOr<ledger::Signature> {
       absl::StatusOr<ledger::Signature> signature = session.sign(digest);
       if (!signature.ok() || ledger::verify(public_key_, digest, *signature)) return signature;
       return trouble("its signature does not fit the public key");
-    };
-    const std::lock_guard lock{mutex_};
-    if (session_) {
-      if (auto signature = sign_and_check(*session_); signature.ok()) return signature;
-    }
-    return in_new_session(TokenKey::kExisting, sign_and_check);
+    });
   }
 
  private:
+  struct All {
+    std::mutex mutex;  // taken before any key's
+    std::set<Key*> keys;
+  };
+  static All& all() {
+    static All& all = *new All;  // a key may be destroyed as the program exits
+    return all;
+  }
+
+  // Some modules look for tokens only as they start, and p11-kit stops one only when its last user lets go.
+  static void end_all_sessions() {
+    const std::lock_guard lock{all().mutex};
+    for (Key* const key : all().keys) {
+      const std::lock_guard keys_lock{key->mutex_};
+      key->session_.reset();
+    }
+  }
+
   template <typename Work>
-  std::invoke_result_t<Work, Session&> in_new_session(TokenKey which, Work work) {
+  std::invoke_result_t<Work, Session&> wherever_it_is(TokenKey which, Work work) {
+    auto result = in_a_session(which, work);
+    if (absl::IsNotFound(result.status())) {
+      end_all_sessions();
+      result = in_a_session(which, work);
+    }
+    if (result.ok()) return result;
+    return trouble(fmt::format("{}: {}", name_, std::string{result.status().message()}));
+  }
+
+  template <typename Work>
+  std::invoke_result_t<Work, Session&> in_a_session(TokenKey which, Work work) {
+    const std::lock_guard lock{mutex_};
+    if (session_) {
+      if (auto result = std::invoke(work, *session_); result.ok()) return result;
+    }
     const absl::Status opened = session_.emplace(uri_.get()).open(pin_, name_, which);
     auto result = opened.ok() ? std::invoke(work, *session_) : opened;
-    if (result.ok()) return result;
-    session_.reset();
-    return trouble(fmt::format("{}: {}", name_, std::string{result.status().message()}));
+    if (!result.ok()) session_.reset();
+    return result;
   }
 
   const Uri uri_;
@@ -297,7 +361,7 @@ absl::StatusOr<Signer> signer_on_token(const std::string& uri, const ledger::Ask
   Uri parsed{p11_kit_uri_new(), p11_kit_uri_free};
   const std::string escaped = absl::StrReplaceAll(uri, {{" ", "%20"}});  // p11-kit would drop the spaces
   if (p11_kit_uri_parse(escaped.c_str(), P11_KIT_URI_FOR_ANY, parsed.get()) != P11_KIT_URI_OK ||
-      p11_kit_uri_any_unrecognized(parsed.get()) != 0) {
+      p11_kit_uri_any_unrecognized(parsed.get()) != 0 || !has_known_query(uri)) {
     return absl::InvalidArgumentError(
         "the PKCS#11 URI is malformed; after its colon, write token=NAME;object=NAME?pin-source=FILE");
   }

@@ -40,10 +40,9 @@ absl::StatusOr<std::filesystem::path> file_for_key(const std::string& name, cons
 }
 
 std::string without_token_uris(const std::string& message) {
-  constexpr std::string_view kScheme = "pkcs11:";
   std::string shown = message;
-  for (std::size_t at = 0; (at = shown.find(kScheme, at)) != shown.npos;) {
-    at += kScheme.size();
+  for (std::size_t at = 0; (at = ledger::find_token_uri(shown, at)) != shown.npos;) {
+    at += ledger::kTokenScheme.size();
     shown.replace(at, shown.find('\n', at) - at, "... (a PKCS#11 URI does not belong there)");
   }
   return shown;

@@ -6,6 +6,7 @@
 
 #include <sstream>
 
+#include "absl/strings/ascii.h"
 #include "base/read.h"
 #include "base/try.h"
 #include "ledger/hex.h"
@@ -42,17 +43,24 @@ absl::Status sync_name_of(const std::filesystem::path& path, const std::string& 
   return status;
 }
 
+absl::Status check_is_no_uri(const std::filesystem::path& path) {
+  if (find_token_uri(path.native()) == std::string::npos) return absl::OkStatus();
+  return absl::InvalidArgumentError(
+      "this key must be a file; only governors and producers can use PKCS#11, with nothing before the URI");
+}
+
 }  // namespace
+
+std::size_t find_token_uri(std::string_view text, std::size_t at) {
+  return absl::AsciiStrToLower(std::string{text}).find(kTokenScheme, at);
+}
 
 absl::StatusOr<SigningKey> read_key_file(const std::filesystem::path& path) {
   return read_key_file(path, {});
 }
 
 absl::StatusOr<SigningKey> read_key_file(const std::filesystem::path& path, const AskSecret& ask) {
-  // The URI may hold a PIN, so it is not repeated.
-  if (path.string().find("pkcs11:") != std::string::npos)
-    return absl::InvalidArgumentError(
-        "this key must be a file; only governors and producers can use PKCS#11");
+  TALLYRUN_TRY(check_is_no_uri(path));
   const absl::StatusOr<std::string> text = read_file(path, kFileBytesMax);
   TALLYRUN_TRY(text);
   if (const std::optional<Seed> seed = from_hex<Seed>(first_word(*text))) return SigningKey{*seed};
@@ -90,6 +98,7 @@ absl::Status write_key_file(const std::filesystem::path& path, const SigningKey&
 }
 
 absl::Status write_secret_file(const std::filesystem::path& path, std::string_view text) {
+  TALLYRUN_TRY(check_is_no_uri(path));
   const std::string failure = fmt::format("cannot write the key file {}", path.string());
   const int file = ::open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600);
   if (file < 0) return absl::ErrnoToStatus(errno, failure);

@@ -4,6 +4,7 @@
 
 #include <sstream>
 
+#include "ledger/key_file.h"
 #include "net/address.h"
 #include "node/units.h"
 
@@ -33,7 +34,8 @@ struct PathKind {
 struct KeyKind {
   static std::optional<std::string> parse(const toml::node& value, const Path& directory) {
     const std::string text = value.value_or(std::string{});
-    return text.starts_with("pkcs11:") ? text : std::optional<std::string>{PathKind::parse(value, directory)};
+    return ledger::find_token_uri(text) == 0 ? text
+                                             : std::optional<std::string>{PathKind::parse(value, directory)};
   }
   static std::string format(const std::string& name) { return quoted(name); }
 };

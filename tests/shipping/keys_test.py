@@ -13,6 +13,24 @@ from network import PATIENCE, PROGRAM, lay_out, run, scratch, start
 
 MODULE = "/usr/lib/softhsm/libsofthsm2.so"
 PIN, WRONG_PIN = "secret-right", "secret-wrong"
+BESIDE_ITS_OWN_SESSION = f"""
+import os, sys, unittest, PyKCS11, tallyrun
+token, drawer, *uris = sys.argv[1:]
+library = PyKCS11.PyKCS11Lib()
+library.load("{MODULE}")
+slot = library.getSlotList()[-1]
+library.initToken(slot, "officer", "cards".ljust(32))
+session = library.openSession(slot, PyKCS11.CKF_RW_SESSION)
+session.login("officer", PyKCS11.CKU_SO)
+keys = [tallyrun.read_key(uri) for uri in uris]
+os.rename(token, drawer)
+for key in keys:
+    unittest.TestCase().assertRaises(tallyrun.Refused, key.sign, bytes(32))
+os.rename(drawer, token)
+for key in keys:
+    key.sign(bytes(32))
+assert session.getSessionInfo().state == PyKCS11.CKS_RW_SO_FUNCTIONS
+"""
 
 
 def at_a_terminal(answer, *words):
@@ -142,6 +160,30 @@ class Token(WithANetwork):
                 producer.submit(b"two").result(PATIENCE)
             self.drawer.rename(self.token)
             self.assertEqual(producer.submit(b"three").result(PATIENCE).sequence, 2)
+
+    def test_python_finds_it_again_under_every_name_and_leaves_the_programs_sessions_alone(self):
+        self.command("keygen", self.uri("ledger"))
+        (link := self.folder / "vendor.so").symlink_to(MODULE)
+        queries = self.query, f"pin-value={PIN}", f"module-path={link}&pin-value={PIN}"
+        uris = [self.uri("ledger", query) for query in queries]
+        run(sys.executable, "-c", BESIDE_ITS_OWN_SESSION, self.token, self.drawer, *uris)
+
+    def test_a_uri_that_names_another_device_finds_none(self):
+        self.command("keygen", self.uri("ada"))
+        self.command("pubkey", f"pkcs11:library-manufacturer=SoftHSM?module-name=softhsm2&pin-value={PIN}")
+        for device in "library-manufacturer=V?", "slot-description=V?", "?module-name=vendor&", "?modul-path=v.so&":
+            with self.subTest(device):
+                uri = f"pkcs11:{device}pin-value={PIN}"
+                self.assertRegex(self.command("pubkey", uri, expect=1), "not present|malformed")
+                self.assertRaises((tallyrun.Refused, ValueError), tallyrun.read_key, uri)
+
+    def test_no_spelling_of_a_uri_becomes_a_file(self):
+        uri = f"PKCS11:token=the%20bank;object=ada?pin-value={PIN}"
+        half = self.command("keygen", uri)
+        self.command("keygen", f" {uri}", expect=1)
+        self.command("roster", "log", "--roster", uri, expect=1)
+        self.assertEqual(list(self.folder.glob(f"*{PIN}*")), [])
+        self.assertEqual(bytes(tallyrun.read_key(uri).verify_key).hex(), half)
 
     def test_a_registered_module_is_found_and_the_pin_is_asked_for_without_echo(self):
         half = self.command("keygen", self.uri("ada"))

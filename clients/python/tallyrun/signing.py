@@ -6,14 +6,14 @@ from typing import Optional, Union
 
 from nacl.signing import SigningKey
 
-from .pkcs11 import TokenKey
+from .pkcs11 import SCHEME, TokenKey
 
 LEAF_BYTES = 4096
 
 
 def read_key(path, passphrase: Optional[bytes] = None) -> Union[SigningKey, TokenKey]:
     """Takes a file that `tallyrun keygen` wrote, an Ed25519 key in PEM, or a PKCS#11 URI."""
-    if str(path).startswith("pkcs11:"):
+    if str(path).lower().startswith(SCHEME):
         return TokenKey(str(path))
     text = Path(path).read_text("utf-8-sig")
     if digits := re.match(r"\s*([0-9a-fA-F]{64})(?!\S)", text):
