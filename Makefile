@@ -133,6 +133,7 @@ tsan:
 	@cmake --build $(BUILD)/tsan -j $(JOBS) --target tallyrun $(THREADED:=_test)
 
 # A sanitized node needs a whole core to keep up with a flood, so those tests run last, by themselves.
+test-asan: export LSAN_OPTIONS = suppressions=$(CURDIR)/.ci/lsan-suppressions.txt:print_suppressions=0
 test-asan: test-packages asan
 	@$(CTEST) --test-dir $(BUILD)/asan -E '^hostile'
 	@$(CTEST) --test-dir $(BUILD)/asan -R '^hostile'

@@ -9,7 +9,7 @@ from subprocess import PIPE, STDOUT, Popen
 from unittest import mock
 
 import tallyrun
-from network import PATIENCE, PROGRAM, lay_out, run, scratch, start
+from network import PATIENCE, PROGRAM, REPOSITORY, lay_out, run, scratch, start
 
 MODULE = "/usr/lib/softhsm/libsofthsm2.so"
 PIN, WRONG_PIN = "secret-right", "secret-wrong"
@@ -116,7 +116,7 @@ class Token(WithANetwork):
         (home / "pin").write_text(PIN + " \r\n")
         self.enterContext(mock.patch.dict(os.environ, SOFTHSM2_CONF=f"{home}/softhsm.conf", XDG_STATE_HOME=str(home)))
         # SoftHSM leaks its copy of the curve's name, and the report does not reach beyond OpenSSL.
-        (home / "leaks").write_text("leak:libcrypto.so\n")
+        (home / "leaks").write_text((REPOSITORY / ".ci/lsan-suppressions.txt").read_text() + "leak:libcrypto.so\n")
         self.enterContext(mock.patch.dict(os.environ, LSAN_OPTIONS=f"suppressions={home}/leaks:print_suppressions=0"))
         run("softhsm2-util", "--init-token", "--free", "--label", "the bank", "--pin", PIN, "--so-pin", "officer")
         (self.token,), self.drawer = (home / "tokens").iterdir(), home / "drawer"
