@@ -2,10 +2,12 @@
 
 #include <fmt/core.h>
 
+#include "absl/strings/ascii.h"
 #include "absl/strings/str_split.h"
 #include "api/diagnosis.h"
 #include "api/metrics.h"
 #include "api/page.h"
+#include "net/address.h"
 
 namespace tallyrun::api {
 namespace {
@@ -19,6 +21,8 @@ std::string_view phrase_of(int code) {
       return "OK";
     case 400:
       return "Bad Request";
+    case 403:
+      return "Forbidden";
     case 404:
       return "Not Found";
     case 405:
@@ -26,6 +30,19 @@ std::string_view phrase_of(int code) {
     default:
       return "Service Unavailable";
   }
+}
+
+// Whoever owns a name can point it at loopback, and so read this server through a browser that shows their
+// page.
+bool names_a_foreign_host(const std::string& request) {
+  constexpr std::string_view kField = "\nhost:";
+  const std::string text = absl::AsciiStrToLower(request);
+  const std::size_t field = text.find(kField);
+  if (field == text.npos) return false;
+  const std::size_t begin = field + kField.size();
+  std::string host = text.substr(begin, text.find_first_of(":\n", begin) - begin);
+  absl::StripAsciiWhitespace(&host);
+  return !host.starts_with('[') && host != "localhost" && !net::Address{host}.literal();
 }
 
 }  // namespace
@@ -49,13 +66,18 @@ class HttpServer::Exchange {
 
     const std::vector<std::string> words =
         absl::StrSplit(request_.substr(0, request_.find('\n')), absl::MaxSplits(' ', 2));
-    const Response response =
-        whole && words.size() == 3 && words[2].starts_with("HTTP/1.")
-            ? server_.respond(words[0], words[1].substr(0, words[1].find('?')))
-            : Response{400, "text/plain", Slice::copy_of(as_bytes("that is no short request of HTTP/1\n"))};
+    const Response response = respond(whole ? words : std::vector<std::string>{});
     unsent_ = {head_of(response)};
     if (words[0] != "HEAD") unsent_.push_back(response.body);
     return answer(socket);
+  }
+
+  Response respond(const std::vector<std::string>& words) {
+    if (words.size() != 3 || !words[2].starts_with("HTTP/1."))
+      return {400, "text/plain", Slice::copy_of(as_bytes("that is no short request of HTTP/1\n"))};
+    if (server_.is_local_ && names_a_foreign_host(request_))
+      return {403, "text/plain", Slice::copy_of(as_bytes("the Host must be localhost or an IP address\n"))};
+    return server_.respond(words[0], words[1].substr(0, words[1].find('?')));
   }
 
   static Slice head_of(const Response& response) {
@@ -84,9 +106,10 @@ class HttpServer::Exchange {
 };
 
 HttpServer::HttpServer(Loop& loop, std::vector<Socket> listeners, std::size_t connections_max,
-                       const Observer& observer, const Door& door)
+                       const Observer& observer, const Door& door, bool is_local)
     : observer_{observer},
       door_{door},
+      is_local_{is_local},
       lobby_{loop,
              std::move(listeners),
              {.places = connections_max,

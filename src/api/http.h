@@ -11,7 +11,7 @@ namespace tallyrun::api {
 class HttpServer {
  public:
   HttpServer(Loop& loop, std::vector<Socket> listeners, std::size_t connections_max, const Observer& observer,
-             const Door& door);
+             const Door& door, bool is_local);
 
  private:
   struct Response {
@@ -25,6 +25,7 @@ class HttpServer {
 
   const Observer& observer_;
   const Door& door_;
+  const bool is_local_;  // only this machine can reach it
   // Each is made once for a status, and shared by all who ask.
   std::shared_ptr<const v1::NodeStatus> shown_;
   Slice metrics_, page_data_;

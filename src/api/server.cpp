@@ -76,7 +76,7 @@ absl::StatusOr<std::unique_ptr<Server>> Server::start(const Options& options, en
     parts->observer = std::make_shared<Observer>(*parts->backend);
     parts->observer->start(parts->hall.calls_loop);
     parts->http.emplace(parts->door_loop, *std::move(http_sockets), lobby_places, *parts->observer,
-                        *parts->door);
+                        *parts->door, net::is_local(options.http_listen));
   }
   return std::unique_ptr<Server>{new Server{std::move(parts)}};
 }

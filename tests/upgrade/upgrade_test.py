@@ -148,7 +148,8 @@ class Format6(OpensWhole, Unpacked):
     def test_its_archive_goes_on_and_its_records_and_its_suspension_remain(self):
         network = self.network
         network.start(*STAYERS)
-        read = network.ask("node2", "tail", "--records", "--origin", "node0", "--count", len(RECORDS))
+        words = "tail", "--records", "--json", "--origin", "node0", "--count", len(RECORDS)
+        read = map(json.loads, network.attempt(*words, "--config", "node2/node.toml").stdout.splitlines())
         self.assertEqual([b64decode(it["payload_base64"]).decode() for it in read if "unreadable" not in it], RECORDS)
         self.assertEqual([it["name"] for it in network.status("node0")["members"] if it["suspended"]], ["node2"])
         network.at("node1", "submit", "--timeout", 120, "after the upgrade")

@@ -39,7 +39,7 @@ class _Session:
         with theirs:
             process = subprocess.Popen(
                 [sys.executable, token_session.__file__],
-                stdin=theirs,
+                stdin=theirs.fileno(),
                 env=os.environ | {"PYTHONPATH": os.pathsep.join(map(str, sys.path))},
                 start_new_session=True,
             )

@@ -5,16 +5,6 @@
 #include "api/serving/local_user.h"
 
 namespace tallyrun::api {
-namespace {
-
-// Other users share one name, so that together they get no more seats than one client.
-Client local_client_at(const Socket& socket) {
-  const absl::StatusOr<uid_t> user = peer_user_of(socket.descriptor());
-  const absl::Status trusted = user.ok() ? check_user_or_group(*user) : user.status();
-  return {trusted.ok() ? "" : "another user", trusted};
-}
-
-}  // namespace
 
 Door::Door(Loop& loop, std::vector<Socket> listeners, Hall& hall, Settings settings)
     : loop_{loop},
@@ -22,6 +12,7 @@ Door::Door(Loop& loop, std::vector<Socket> listeners, Hall& hall, Settings setti
       complain_{std::move(settings.complain)},
       tls_{std::move(settings.tls)},
       seats_{settings.seats},
+      waiting_max_{settings.lobby_places / 2},
       lobby_{loop,
              std::move(listeners),
              {.places = settings.lobby_places,
@@ -32,12 +23,54 @@ Door::Door(Loop& loop, std::vector<Socket> listeners, Hall& hall, Settings setti
 }
 
 void Door::admit(Socket socket) {
-  Client client = tls_.context ? Client{socket.client()} : local_client_at(socket);
+  if (tls_.context) {
+    Client client{socket.client()};
+    return seat(std::move(socket), std::move(client));
+  }
+  UserDirectory::Verdict trusted = judge_local_user(socket);
+  waiting_.push_back({std::move(socket), std::move(trusted)});
+  seat_local_users();
+  if (waiting_.size() > waiting_max_) waiting_.pop_front();
+}
+
+UserDirectory::Verdict Door::judge_local_user(const Socket& socket) {
+  const absl::StatusOr<uid_t> user = peer_user_of(socket.descriptor());
+  if (user.ok() && !is_plainly_trusted(socket.descriptor(), *user)) return directory_.ask(*user);
+  return UserDirectory::at_once(user.status());
+}
+
+void Door::seat_local_users() {
+  waiting_.remove_if([this](LocalUser& user) {
+    if (!UserDirectory::has_come(user.trusted)) return false;
+    // Other users share one name, so that together they get no more seats than one client.
+    const absl::Status& trusted = user.trusted.get();
+    seat(std::move(user.socket), {trusted.ok() ? "" : "another user", trusted});
+    return true;
+  });
+  if (waiting_.empty() || std::exchange(will_look_again_, true)) return;
+  loop_.after(5ms, [this] {
+    will_look_again_ = false;
+    seat_local_users();
+  });
+}
+
+void Door::seat(Socket socket, Client client) {
   const bool has_name = !client.name.empty();
-  if (std::shared_ptr<Seat> seat = seats_.take(std::move(socket), std::move(client)))
-    return Connection::serve(hall_, std::move(seat));
+  if (std::shared_ptr<Seat> taken = seats_.take(std::move(socket), std::move(client))) {
+    if (absl::IsUnavailable(taken->client.trusted)) doubt_for_a_while();
+    return Connection::serve(hall_, std::move(taken));
+  }
   constexpr std::string_view kWhy = "all connections are in use";
   has_name ? complain_("client_turned_away", std::string{kWhy}) : on_shut(kWhy);
+}
+
+// A verdict lasts as long as its connection, so those in doubt must call anew.
+void Door::doubt_for_a_while() {
+  if (std::exchange(has_doubts_, true)) return;
+  loop_.after(2s, [this] {
+    has_doubts_ = false;
+    seats_.hang_up_on([](const Client& client) { return absl::IsUnavailable(client.trusted); });
+  });
 }
 
 void Door::on_shut(std::string_view why) {
@@ -52,7 +85,10 @@ void Door::change_access(Tls tls, const Roles& roles) {
     const Roles before = hall_.router.enforce(roles);
     const bool other_authorities = tls.authorities != tls_.authorities;
     tls_ = std::move(tls);
-    if (other_authorities) lobby_.send_all_away();
+    if (other_authorities) {
+      lobby_.send_all_away();
+      waiting_.clear();
+    }
     seats_.hang_up_on(
         [&](const Client& client) { return other_authorities || roles.gives_less(client, before); });
     changed->set_value();

@@ -3,6 +3,7 @@
 
 #include "api/serving/connection.h"
 #include "api/serving/lobby.h"
+#include "api/serving/user_directory.h"
 
 namespace tallyrun::api {
 
@@ -26,7 +27,16 @@ class Door {
   bool is_shut() const { return Instant::clock::now() - shut_at_.load() < 2s; }
 
  private:
+  struct LocalUser {
+    Socket socket;
+    UserDirectory::Verdict trusted;
+  };
+
   void admit(Socket socket);
+  UserDirectory::Verdict judge_local_user(const Socket& socket);
+  void seat_local_users();
+  void seat(Socket socket, Client client);
+  void doubt_for_a_while();
   void on_shut(std::string_view why);
 
   Loop& loop_;
@@ -35,6 +45,10 @@ class Door {
   Tls tls_;
   Seats seats_;
   std::atomic<Instant> shut_at_ = kLongAgo;
+  UserDirectory directory_;
+  const std::size_t waiting_max_;
+  std::list<LocalUser> waiting_;  // for the directory; the oldest first
+  bool will_look_again_ = false, has_doubts_ = false;
   Lobby lobby_;
 };
 

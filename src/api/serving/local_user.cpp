@@ -21,6 +21,8 @@
 namespace tallyrun::api {
 namespace {
 
+constexpr uid_t kOverflowId = 65534;  // see user_namespaces(7)
+
 union Address {
   sockaddr any;
   sockaddr_in v4;
@@ -82,15 +84,28 @@ absl::StatusOr<uid_t> owner_of_tcp_socket(const Address& from, const Address& to
   return found->idiag_uid;
 }
 
-bool is_in_group(uid_t user, gid_t group) {
+// Nothing if the directory has no such user.
+std::optional<bool> is_in_group(uid_t user, gid_t group) {
   passwd entry{}, *found = nullptr;
   std::array<char, 16 << 10> strings{};
   getpwuid_r(user, &entry, strings.data(), strings.size(), &found);
-  if (found == nullptr) return false;
+  if (found == nullptr) return std::nullopt;
   int count = NGROUPS_MAX;
   std::vector<gid_t> groups(count);
   return getgrouplist(entry.pw_name, entry.pw_gid, groups.data(), &count) > 0 &&
          std::count(groups.begin(), groups.begin() + count, group) > 0;
+}
+
+// Only a Unix socket tells.
+bool peer_has_group(int descriptor, gid_t group) {
+  ucred peer{};
+  socklen_t size = sizeof peer;
+  if (getsockopt(descriptor, SOL_SOCKET, SO_PEERCRED, &peer, &size) == 0 && peer.gid == group) return true;
+  std::vector<gid_t> groups(NGROUPS_MAX);
+  size = groups.size() * sizeof(gid_t);
+  if (getsockopt(descriptor, SOL_SOCKET, SO_PEERGROUPS, groups.data(), &size) != 0) return false;
+  groups.resize(size / sizeof(gid_t));
+  return std::ranges::count(groups, group) > 0;
 }
 
 }  // namespace
@@ -116,16 +131,22 @@ bool nobody_listens_on(const sockaddr* address, socklen_t size) {
 }
 
 absl::Status check_user_or_group(uid_t user) {
-  constexpr uid_t kOverflowUser = 65534;  // see user_namespaces(7)
-  if (user == 0 || user == geteuid() || is_in_group(user, getegid())) {
-    if (user != kOverflowUser) return absl::OkStatus();
+  const std::optional<bool> belongs = user == 0 || user == geteuid() ? true : is_in_group(user, getegid());
+  if (belongs.value_or(false)) {
+    if (user != kOverflowId) return absl::OkStatus();
     return absl::PermissionDeniedError(
         "user 65534 also stands for all users outside the node's container; call as another, or with TLS");
   }
-  return absl::PermissionDeniedError(
-      fmt::format("without TLS the node serves only its own user and group; add user {} to group {}, or give "
-                  "it a client certificate",
-                  user, getegid()));
+  return {belongs ? absl::StatusCode::kPermissionDenied : absl::StatusCode::kUnavailable,
+          fmt::format("without TLS the node serves only its own user and group; add user {} to group {}, or "
+                      "give it a client certificate",
+                      user, getegid())};
+}
+
+bool is_plainly_trusted(int descriptor, uid_t user) {
+  if (user == kOverflowId) return false;
+  return user == 0 || user == geteuid() ||
+         (getegid() != kOverflowId && peer_has_group(descriptor, getegid()));
 }
 
 }  // namespace tallyrun::api

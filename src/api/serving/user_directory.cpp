@@ -1,0 +1,33 @@
+#include "api/serving/user_directory.h"
+
+#include <thread>
+
+#include "api/serving/local_user.h"
+
+namespace tallyrun::api {
+
+UserDirectory::Verdict UserDirectory::ask(uid_t user) {
+  constexpr std::size_t kThreadsMax = 16;
+  std::erase_if(asked_, [](const auto& entry) { return has_come(entry.second); });
+  if (const auto found = asked_.find(user); found != asked_.end()) return found->second;
+  if (asked_.size() == kThreadsMax)
+    return at_once(absl::UnavailableError("the machine's directory of users does not answer"));
+
+  std::packaged_task<absl::Status(uid_t)> look_up{check_user_or_group};
+  const Verdict& verdict = asked_[user] = look_up.get_future();
+  // A look-up cannot be interrupted, and must not hold up the node's stop.
+  std::thread{std::move(look_up), user}.detach();
+  return verdict;
+}
+
+UserDirectory::Verdict UserDirectory::at_once(absl::Status verdict) {
+  std::promise<absl::Status> promise;
+  promise.set_value(std::move(verdict));
+  return promise.get_future();
+}
+
+bool UserDirectory::has_come(const Verdict& verdict) {
+  return verdict.wait_for(std::chrono::seconds{0}) == std::future_status::ready;
+}
+
+}  // namespace tallyrun::api

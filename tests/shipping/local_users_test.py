@@ -1,0 +1,87 @@
+"""Who is served without TLS, whatever the machine's directory of users does."""
+
+import http.client
+import os
+import subprocess
+import tomllib
+import unittest
+from pathlib import Path
+
+from network import PATIENCE, PROGRAM, Process, eventually, lay_out, run, scratch, start
+
+USER = 54321
+ENTRY = f"ledger:x:{USER}:{os.getegid()}::/:/bin/false\n"
+
+
+@unittest.skipUnless(os.geteuid() == 0, "only root can run a command as another user")
+class Directory(unittest.TestCase):
+    def setUp(self):
+        (self.member,) = lay_out(self, 1)
+        self.folder = scratch(self)
+        self.folder.chmod(0o755)
+        self.config = Path(self.member.config)
+        self.address = tomllib.loads(self.config.read_text())["api"]["listen"]
+
+    def start_node(self):
+        """With the files `passwd` and `group` as its directory."""
+        script = 'mount --bind "$0/passwd" /etc/passwd; mount --bind "$0/group" /etc/group; exec "$@"'
+        node = PROGRAM, "node", "--config", self.config
+        Process(self, self.folder / "log", "unshare", "--mount", "sh", "-ec", script, self.folder, *node).start()
+        self.save()
+
+    def save(self):
+        run(PROGRAM, "submit", "--config", self.config, "--timeout", PATIENCE, "pay 5")
+
+    def as_ledger(self, *words, groups="--clear-groups"):
+        with open(PROGRAM) as program:  # it may lie in a folder that only root can enter
+            user = "setpriv", f"--reuid={USER}", f"--regid={USER}", groups, f"/dev/fd/{program.fileno()}"
+            options = {"stdout": subprocess.PIPE, "stderr": subprocess.STDOUT, "pass_fds": [program.fileno()]}
+            ledger = self.enterContext(subprocess.Popen([*user, *words, "--node", self.address], **options))
+        self.addCleanup(ledger.kill)
+        return ledger
+
+    def test_a_silent_one_keeps_only_its_own_users_waiting(self):
+        (self.folder / "passwd").write_text(f"ledger:x:{USER}:{USER}::/:/bin/false\n")
+        os.mkfifo(self.folder / "group")
+        self.start_node()
+        script = f"exec 3<>/dev/tcp/{self.address.replace(':', '/')}; echo PRI >&3; echo called; read"
+        words = "setpriv", f"--reuid={USER}", "bash", "-ec", script
+        caller = self.enterContext(subprocess.Popen(words, stdin=subprocess.PIPE, stdout=subprocess.PIPE))
+        self.assertEqual(caller.stdout.readline(), b"called\n")
+        self.save()
+
+    def test_a_user_whom_it_lacks_for_a_moment_is_served_afterwards(self):
+        for name in "passwd", "group":
+            (self.folder / name).touch()
+        self.start_node()
+        ledger = self.as_ledger("tail", "--count", "1")
+        advice = f"add user {USER} to group".encode()
+        eventually(lambda: advice in self.as_ledger("consumer", "list").communicate(timeout=PATIENCE)[0])
+        self.assertIsNone(ledger.poll())
+        (self.folder / "passwd").write_text(ENTRY)
+        self.assertIn(b"pay 5", ledger.communicate(timeout=PATIENCE)[0])
+
+    def test_on_a_unix_socket_the_groups_of_the_process_count(self):
+        for name in "passwd", "group":
+            (self.folder / name).touch()
+        self.config.write_text(self.config.read_text().replace(self.address, f"unix:{self.folder}/api"))
+        self.address = f"unix:{self.folder}/api"
+        self.start_node()
+        ledger = self.as_ledger("tail", "--count", "1", groups=f"--groups={os.getegid()}")
+        self.assertIn(b"pay 5", ledger.communicate(timeout=PATIENCE)[0])
+
+
+class Http(unittest.TestCase):
+    def test_on_loopback_it_answers_to_no_name_that_a_stranger_could_point_there(self):
+        (member,) = start(lay_out(self, 1))
+        address = tomllib.loads(Path(member.config).read_text())["http"]["listen"]
+        own = dict.fromkeys([address, "localhost", "LocalHost:8080", "[::1]", "[::1]:80"], 200)
+        for host, code in (own | dict.fromkeys(["evil.example:80", "127.0.0.1.example", "unix:80"], 403)).items():
+            connection = http.client.HTTPConnection(address, timeout=PATIENCE)
+            self.addCleanup(connection.close)
+            connection.request("GET", "/", headers={"hOsT": host})
+            self.assertEqual(connection.getresponse().status, code, host)
+
+
+if __name__ == "__main__":
+    unittest.main()
