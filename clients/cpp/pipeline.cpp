@@ -1,5 +1,7 @@
 #include "clients/cpp/pipeline.h"
 
+#include <random>
+
 #include "absl/strings/numbers.h"
 #include "absl/strings/str_cat.h"
 #include "rpc/convert.h"
@@ -17,13 +19,28 @@ bool is_rejection(const grpc::Status& status) {
   return code != grpc::UNAVAILABLE && code != grpc::CANCELLED && code != grpc::DEADLINE_EXCEEDED;
 }
 
-// Whether the batch can never be saved under its number, and so may safely take another. The key's last user
-// may have had batches under way when we asked for its last number, even with the same payload. What is
-// saved under ours can be our own only if an attempt was in doubt.
-bool is_number_lost(const v1::Outcome& outcome, bool in_doubt) {
+// Whose batch has a number. The key's last user may have had batches under way when we asked where to count
+// on, even with the same payload. And a proxy may have sent ours twice, though we saw no break.
+enum class Owner { kUs, kAnother, kUnknown };
+
+Owner owner_of_number(const v1::Outcome& outcome, const PendingBatch& batch) {
   const std::string& reason = outcome.refusal().reason();
-  if (reason == "conflict" || reason == "overtaken") return true;
-  return (outcome.repeat() || reason == "already_saved") && !in_doubt;
+  if (reason == "conflict" || reason == "overtaken") return Owner::kAnother;
+  if (batch.is_pinned || (!outcome.repeat() && reason != "already_saved")) return Owner::kUs;
+  if (outcome.saved_by() != 0)
+    return outcome.saved_by() == batch.request.sender() ? Owner::kUs : Owner::kAnother;
+  // Whoever hands back a batch that has lost its place names no sender.
+  if (batch.in_doubt) return Owner::kUs;
+  return outcome.has_saved_by() ? Owner::kAnother : Owner::kUnknown;
+}
+
+std::uint64_t draw_sender() {
+  std::random_device entropy;
+  return std::uniform_int_distribution<std::uint64_t>{1}(entropy);
+}
+
+absl::Status status_of(const v1::Refusal& refusal) {
+  return {static_cast<absl::StatusCode>(refusal.code()), refusal.message()};
 }
 
 void fail(const PendingBatch& batch, const absl::Status& why) {
@@ -50,10 +67,11 @@ Pipeline::Pipeline(const Node& node, const Signer& key, v1::Identity identity, l
       key_{key},
       producer_{producer},
       identity_{std::move(identity)},
+      sender_{draw_sender()},
       patience_{options.patience},
       uncommitted_bytes_max_{options.uncommitted_bytes},
-      sequence_last_{std::max(identity_.producer_sequence_last() + 1, identity_.producer_sequence_fresh()) -
-                     1},
+      sequence_last_{std::max(identity_.producer_sequence_last(),
+                              std::max<std::uint64_t>(identity_.producer_sequence_fresh(), 1) - 1)},
       uncommitted_{channel_, loop_, [this](std::optional<Entry> unconfirmed, const absl::Status& answer) {
                      if (unconfirmed) on_unconfirmed(*std::move(unconfirmed), answer);
                      if (uncommitted_.bytes() > uncommitted_bytes_max_ && !answer.ok()) {
@@ -86,9 +104,10 @@ void Pipeline::submit(std::optional<std::uint64_t> number, std::string payload, 
   Entry entry{.deadline = Instant::clock::now() + patience_,
               .on_answered = std::move(on_answered),
               .on_settled = std::move(on_settled),
+              .is_pinned = number.has_value(),
               .in_doubt = number.has_value()};
   entry.request.mutable_batch()->set_payload(std::move(payload));
-  if (number) entry.request.mutable_batch()->set_producer_sequence(*number);
+  number ? entry.request.mutable_batch()->set_producer_sequence(*number) : entry.request.set_sender(sender_);
   loop_.post([this, number, entry = std::move(entry)]() mutable {
     if (number && (sent_.contains(*number) || unsent_.contains(*number))) {
       return fail(entry,
@@ -104,6 +123,7 @@ void Pipeline::submit(std::optional<std::uint64_t> number, std::string payload, 
 
 void Pipeline::enqueue(Entry entry, std::optional<std::uint64_t> number) {
   const std::uint64_t sequence = number.value_or(sequence_last_ + 1);
+  if (sequence == 0) return fail(entry, absl::OutOfRangeError("a key's numbers go from 1 to 2^64 - 1"));
   v1::Batch& batch = *entry.request.mutable_batch();
   batch.set_producer(static_cast<std::uint32_t>(producer_));
   batch.set_producer_sequence(sequence);
@@ -176,9 +196,11 @@ void Pipeline::on_outcome(const v1::Outcome& outcome) {
   if (answered.empty()) return;
   Entry& entry = answered.mapped();
   entry.rejections = 0;
-  if (is_number_lost(outcome, entry.in_doubt)) {
-    entry.in_doubt = false;
-    return enqueue(std::move(entry));
+  const Owner owner = owner_of_number(outcome, entry);
+  if (owner == Owner::kAnother) return on_number_lost(std::move(entry), status_of(outcome.refusal()));
+  if (owner == Owner::kUnknown) {
+    entry.in_doubt = true;
+    return fail(entry, absl::AlreadyExistsError("the node cannot tell whose attempt has saved that number"));
   }
   if (!outcome.has_receipt()) return on_refusal(std::move(answered), outcome.refusal());
   const absl::StatusOr<ledger::Receipt> receipt = rpc::from_message(outcome.receipt());
@@ -190,13 +212,20 @@ void Pipeline::on_outcome(const v1::Outcome& outcome) {
   fail(entry, absl::InternalError("the node's receipt is for another batch"));
 }
 
+// The batch is not saved under its number, and never will be. A caller who keeps that number would know
+// nothing of a second one, and would have the payload saved again.
+void Pipeline::on_number_lost(Entry entry, const absl::Status& why) {
+  entry.in_doubt = false;
+  entry.is_pinned ? fail(entry, why) : enqueue(std::move(entry));
+}
+
 void Pipeline::on_refusal(Entries::node_type answered, const v1::Refusal& refusal) {
   Entry& entry = answered.mapped();
-  const absl::Status why{static_cast<absl::StatusCode>(refusal.code()), refusal.message()};
+  const absl::Status why = status_of(refusal);
   // The node has forgotten the receipt, but can look it up.
   if (entry.has_own_receipt() && (absl::IsAlreadyExists(why) || absl::IsOutOfRange(why)))
     return uncommitted_.add(std::move(entry));
-  entry.in_doubt |= absl::IsUnavailable(why);
+  entry.in_doubt |= absl::IsUnavailable(why) || absl::IsAlreadyExists(why) || absl::IsOutOfRange(why);
   const bool worth_retrying = entry.in_doubt || entry.receipt || Instant::clock::now() < entry.deadline;
   if (!absl::IsUnavailable(why) && !(absl::IsResourceExhausted(why) && worth_retrying))
     return fail(entry, why);
@@ -212,8 +241,8 @@ void Pipeline::on_refusal(Entries::node_type answered, const v1::Refusal& refusa
 }
 
 void Pipeline::on_unconfirmed(Entry entry, const absl::Status& answer) {
-  entry.in_doubt = !absl::IsAborted(answer);
-  if (!entry.in_doubt) return enqueue(std::move(entry));
+  if (absl::IsAborted(answer)) return on_number_lost(std::move(entry), answer);
+  entry.in_doubt = true;
   std::exchange(entry.was_unconfirmed, true) ? fail(entry, answer) : send_again(std::move(entry));
 }
 

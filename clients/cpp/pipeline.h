@@ -44,6 +44,7 @@ class Pipeline {
   void read();
   void write();
   void on_outcome(const v1::Outcome& outcome);
+  void on_number_lost(Entry entry, const absl::Status& why);
   void on_refusal(Entries::node_type answered, const v1::Refusal& refusal);
   void on_unconfirmed(Entry entry, const absl::Status& answer);
   void send_again(Entry entry);
@@ -58,6 +59,7 @@ class Pipeline {
   const Signer key_;
   const ledger::ProducerId producer_;
   const v1::Identity identity_;
+  const std::uint64_t sender_;
   const Duration patience_;
   const std::size_t uncommitted_bytes_max_;
   ledger::NetworkId network_{};

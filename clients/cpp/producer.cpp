@@ -22,8 +22,11 @@ absl::StatusOr<v1::Identity> describe_patiently(const Node& node, ledger::Produc
 absl::StatusOr<ledger::ProducerId> find_producer(const Node& node, const ledger::PublicKey& key) {
   const absl::StatusOr<v1::Identity> identity = describe_patiently(node, ledger::ProducerId{});
   TALLYRUN_TRY(identity);
-  for (const v1::Identity::Producer& producer : identity->producers()) {
-    if (producer.public_key() == as_text(key)) return static_cast<ledger::ProducerId>(producer.id());
+  // A revoked key saves nothing new, but must be able to ask what has become of its batches.
+  for (const auto* producers : {&identity->producers(), &identity->revoked_producers()}) {
+    for (const v1::Identity::Producer& producer : *producers) {
+      if (producer.public_key() == as_text(key)) return static_cast<ledger::ProducerId>(producer.id());
+    }
   }
   return absl::PermissionDeniedError("the roster does not list this key among the producers of " +
                                      identity->member_name());

@@ -21,6 +21,7 @@ struct PendingBatch {
   Producer::Done on_answered;  // with its first receipt
   Producer::Done on_settled;   // after that: with its last, once that is committed
   std::optional<ledger::Receipt> receipt;
+  bool is_pinned = false;  // the caller chose its number, so it never gets another
   // An attempt's outcome is unknown, so it must not be given up as refused.
   bool in_doubt = false;
   bool was_unconfirmed = false;  // the node could not say whether it is committed

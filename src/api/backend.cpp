@@ -17,19 +17,18 @@ Backend::Backend(Options options, engine::Engine& engine, custody::Workers& work
 void Backend::submit(std::vector<SubmitRequest> requests, std::shared_ptr<const void> kept,
                      OnOutcomes on_outcomes) {
   const Instant read = Instant::clock::now();
-  auto timed =
-      std::make_shared<OnOutcomes>([self = shared_from_this(), read, on_outcomes = std::move(on_outcomes)](
-                                       ledger::Number number, custody::Outcome outcome) mutable {
-        if (const auto* saved = std::get_if<custody::Saved>(&outcome))
+  auto timed = std::make_shared<OnOutcomes>(
+      [self = shared_from_this(), read, on_outcomes = std::move(on_outcomes)](SubmitAnswer answer) mutable {
+        if (const auto* saved = std::get_if<custody::Saved>(&answer.outcome))
           self->time_saving(saved->receipt, read);
-        on_outcomes(number, std::move(outcome));
+        on_outcomes(std::move(answer));
       });
-  ask([requests = std::move(requests), read, kept = std::move(kept), timed = std::move(timed)](
+  // `timed` keeps this alive.
+  ask([this, requests = std::move(requests), read, kept = std::move(kept), timed = std::move(timed)](
           engine::Engine& engine, Instant now) mutable {
-    for (auto& [batch, has_signature, admission_timeout] : requests) {
-      auto answer = [timed, number = ledger::number_of(batch)](custody::Outcome outcome) {
-        (*timed)(number, std::move(outcome));
-      };
+    for (auto& [batch, has_signature, admission_timeout, sender] : requests) {
+      auto answer = [this, timed, asker = sender, number = ledger::number_of(batch)](
+                        custody::Outcome outcome) { (*timed)(answer_to(asker, number, std::move(outcome))); };
       if (has_signature) {
         engine.submit(std::move(batch), read + patience_for(admission_timeout), std::move(answer), now);
       } else {
@@ -39,6 +38,13 @@ void Backend::submit(std::vector<SubmitRequest> requests, std::shared_ptr<const 
     }
     kept.reset();
   });
+}
+
+SubmitAnswer Backend::answer_to(Sender sender, ledger::Number number, custody::Outcome outcome) {
+  const auto* saved = std::get_if<custody::Saved>(&outcome);
+  if (saved == nullptr || saved->repeat) return {number, std::move(outcome), senders_.find(number)};
+  senders_.add(number, sender);
+  return {number, std::move(outcome)};
 }
 
 void Backend::time_saving(const ledger::Receipt& receipt, Instant read) {

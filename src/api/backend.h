@@ -11,6 +11,12 @@
 
 namespace tallyrun::api {
 
+struct SubmitAnswer {
+  ledger::Number number;
+  custody::Outcome outcome;
+  std::optional<Sender> saved_by;  // if an earlier attempt has saved that number
+};
+
 // What the engine's thread is asked to do shares in the backend, since it may run after the server is gone.
 class Backend : public std::enable_shared_from_this<Backend> {
  public:
@@ -41,12 +47,13 @@ class Backend : public std::enable_shared_from_this<Backend> {
 
   // Takes many at once, since crossing to the engine's thread costs more than a small batch. The callback
   // runs there, once for each. `kept` is dropped when the engine has taken them.
-  using OnOutcomes = absl::AnyInvocable<void(ledger::Number, custody::Outcome)>;
+  using OnOutcomes = absl::AnyInvocable<void(SubmitAnswer)>;
   void submit(std::vector<SubmitRequest> requests, std::shared_ptr<const void> kept, OnOutcomes on_outcomes);
   // On the engine's thread.
   v1::NodeStatus status(bool brief, Instant now) const;
 
  private:
+  SubmitAnswer answer_to(Sender sender, ledger::Number number, custody::Outcome outcome);
   void time_saving(const ledger::Receipt& receipt, Instant read);
   void time_confirmation(const ledger::Receipt& receipt, Instant saved);
 
@@ -58,6 +65,7 @@ class Backend : public std::enable_shared_from_this<Backend> {
   std::optional<asio::thread_pool> readers_{std::in_place, options_.delivery_threads};
   std::optional<asio::thread_pool> replayers_{std::in_place, options_.delivery_threads};
   Latencies latencies_;  // of the engine's thread
+  Senders senders_;      // likewise
 };
 
 }  // namespace tallyrun::api

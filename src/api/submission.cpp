@@ -22,8 +22,8 @@ absl::StatusOr<v1::Identity> describe(const engine::Engine& engine, const Option
   identity.set_member_name(self->name);
   identity.set_payload_bytes_max(options.payload_bytes_max);
   for (const ledger::Producer& producer : self->producers) {
-    if (producer.revoked_in) continue;
-    v1::Identity::Producer& added = *identity.add_producers();
+    v1::Identity::Producer& added =
+        *(producer.revoked_in ? identity.add_revoked_producers() : identity.add_producers());
     added.set_id(static_cast<std::uint32_t>(producer.id));
     added.set_name(producer.name);
     added.set_public_key(producer.key.data(), producer.key.size());
@@ -57,11 +57,12 @@ void submit_one(Backend& backend, const Budget& inbox, Call& call, Request reque
   // has had its turn already.
   if (!request.charge && inbox.spent())
     return answer(call, custody::Refusal{custody::Reason::kUnchecked, 10ms});
-  submit(
-      backend, inbox, {*std::move(parsed)}, std::move(request.charge),
-      [reply = Reply{call}.without_slot()](ledger::Number, custody::Outcome outcome) {
-        reply.post([outcome = std::move(outcome)](Call& call) mutable { answer(call, std::move(outcome)); });
-      });
+  submit(backend, inbox, {*std::move(parsed)}, std::move(request.charge),
+         [reply = Reply{call}.without_slot()](SubmitAnswer given) {
+           reply.post([outcome = std::move(given.outcome)](Call& call) mutable {
+             answer(call, std::move(outcome));
+           });
+         });
 }
 
 struct Awaited {

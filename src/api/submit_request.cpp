@@ -54,6 +54,8 @@ class Parser {
     return read(message, [this](const Field& field) {
       if (field.tag == tag_of(v1::SubmitRequest::kAdmissionTimeoutMsFieldNumber, kVarint))
         request.admission_timeout = std::chrono::milliseconds{static_cast<std::uint32_t>(field.number)};
+      if (field.tag == tag_of(v1::SubmitRequest::kSenderFieldNumber, kVarint))
+        request.sender = Sender{field.number};
       return field.tag != tag_of(v1::SubmitRequest::kBatchFieldNumber, kSized) || read_batch(field.bytes);
     });
   }

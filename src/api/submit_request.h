@@ -3,6 +3,7 @@
 #pragma once
 
 #include "absl/status/statusor.h"
+#include "api/senders.h"
 #include "base/time.h"
 #include "ledger/block.h"
 
@@ -12,6 +13,7 @@ struct SubmitRequest {
   ledger::Batch batch;  // its payload keeps hardly more than itself alive
   bool has_signature = false;
   Duration admission_timeout{};
+  Sender sender{};
 };
 
 absl::StatusOr<SubmitRequest> parse_submit_request(const Slice& bytes);

@@ -60,29 +60,25 @@ class SubmitStream::Answerer {
  public:
   explicit Answerer(Handle<SubmitStream> stream) : stream_{std::move(stream)} {}
 
-  void operator()(ledger::Number number, custody::Outcome outcome) {
+  void operator()(SubmitAnswer answer) {
     if (const std::shared_ptr<Row> row = posted_.lock()) {
       const std::lock_guard lock{row->mutex};
-      if (!row->outcomes.empty()) return row->outcomes.push_back({number, std::move(outcome)});
+      if (!row->outcomes.empty()) return row->outcomes.push_back(std::move(answer));
     }
     const auto row = std::make_shared<Row>();
-    row->outcomes.push_back({number, std::move(outcome)});
+    row->outcomes.push_back(std::move(answer));
     posted_ = row;
     stream_.post([row](SubmitStream& stream) {
-      for (Answer& answer : row->take()) stream.on_outcome(answer.number, std::move(answer.outcome));
+      for (SubmitAnswer& each : row->take()) stream.on_outcome(std::move(each));
     });
   }
 
  private:
-  struct Answer {
-    ledger::Number number;
-    custody::Outcome outcome;
-  };
   struct Row {
     std::mutex mutex;
-    std::vector<Answer> outcomes;  // empty once taken
+    std::vector<SubmitAnswer> outcomes;  // empty once taken
 
-    std::vector<Answer> take() {
+    std::vector<SubmitAnswer> take() {
       const std::lock_guard lock{mutex};
       return std::exchange(outcomes, {});
     }
@@ -142,12 +138,14 @@ void SubmitStream::hand_over(Budget::Charge arrival) {
   submit(backend_, budgets_.inbox, std::exchange(gathered_, {}), std::move(arrival), Answerer{handle()});
 }
 
-void SubmitStream::on_outcome(ledger::Number number, custody::Outcome outcome) {
+void SubmitStream::on_outcome(SubmitAnswer answer) {
+  auto& [number, outcome, saved_by] = answer;
   --unanswered_;
   v1::SubmitResponse response;
   v1::Outcome& message = *response.add_outcomes();
   message.set_producer(static_cast<std::uint32_t>(number.first));
   message.set_producer_sequence(number.second);
+  if (saved_by) message.set_saved_by(static_cast<std::uint64_t>(*saved_by));
   if (auto* saved = std::get_if<custody::Saved>(&outcome)) {
     *message.mutable_receipt() = rpc::to_message(saved->receipt);
     message.set_repeat(saved->repeat);

@@ -40,7 +40,7 @@ class SubmitStream : public std::enable_shared_from_this<SubmitStream> {
   void widen_window();
   void on_request(std::optional<Request> request);
   void hand_over(Budget::Charge arrival);
-  void on_outcome(ledger::Number number, custody::Outcome outcome);
+  void on_outcome(SubmitAnswer answer);
   void write();
 
   std::shared_ptr<Call> call_;

@@ -5,6 +5,7 @@
 
 #include "base/read.h"
 #include "base/try.h"
+#include "cli/stop.h"
 
 namespace tallyrun::cli {
 namespace {
@@ -33,6 +34,7 @@ absl::Status for_each_line(std::size_t bytes_max, const Input::Use& use) {
   std::string line;
   std::size_t place = 1;
   for (bool open = true; open;) {
+    TALLYRUN_TRY(await_input_or_stop(STDIN_FILENO));
     std::string piece;
     const absl::StatusOr<bool> more = read_more(STDIN_FILENO, kStandardInput, piece);
     TALLYRUN_TRY(more);
@@ -41,8 +43,10 @@ absl::Status for_each_line(std::size_t bytes_max, const Input::Use& use) {
     for (const char letter : open ? piece : "\n") {
       if (letter != '\n') {
         line += letter;
-        if (line.size() > bytes_max) return check_size(line.size(), bytes_max, "a line");
+        if (line.size() > bytes_max + (letter == '\r' ? 1 : 0))
+          return check_size(line.size(), bytes_max, "a line");
       } else {
+        if (line.ends_with('\r')) line.pop_back();
         if (!line.empty()) TALLYRUN_TRY(use(place, std::exchange(line, {})));
         ++place;
       }

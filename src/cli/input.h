@@ -19,8 +19,8 @@ struct Input {
   std::vector<std::filesystem::path> files;
   bool lines = false;
 
-  // Lines are used as they come, up to the first that is at fault. Of other input, none is used unless all
-  // can be. An error of `use` ends it.
+  // A line ends with LF or CR LF. Lines are used as they come, up to the first that is at fault. Of other
+  // input, none is used unless all can be. An error of `use` ends it.
   absl::Status for_each(std::size_t bytes_max, const Use& use) const;
 };
 

@@ -12,6 +12,7 @@
 #include "cli/key_lock.h"
 #include "cli/keys.h"
 #include "cli/printer.h"
+#include "cli/stop.h"
 #include "cli/target.h"
 #include "clients/cpp/record_producer.h"
 #include "ledger/hex.h"
@@ -169,8 +170,10 @@ absl::StatusOr<std::optional<ledger::Receipt>> save_all(const Options& options, 
     options.repeated == 0 ? producer.submit(std::move(payload), done)
                           : producer.repeat(options.repeated, std::move(payload), done);
   };
-  const auto save = [&](std::size_t place, std::string payload) {
+  const auto save = [&](std::size_t place, std::string payload) -> absl::Status {
+    if (count == 0) defer_stop();  // whatever is sent must be answered
     printer.await_backlog(kUnprintedMax);
+    TALLYRUN_TRY(check_not_stopped());
     // Lines may come for ever.
     if (options.input.lines && printer.has_failed(stdout))
       return absl::AbortedError("the receipts cannot be printed");
@@ -324,7 +327,9 @@ void add_submit(Commands& commands) {
   command.footer(
       "Exit status 0: all is saved, and has spread as asked. 1: what has no receipt is not saved.\n"
       "2: it is unknown whether some batch is saved; submit it again only with --repeat.\n"
-      "3: all is saved, but the wait ran out, or the receipts could not be printed.");
+      "3: all is saved, but the wait ran out, or the receipts could not be printed.\n"
+      "After SIGTERM, SIGINT or SIGHUP it takes no more input, answers what it has taken, and says where to "
+      "go on.");
 }
 
 }  // namespace tallyrun::cli

@@ -207,6 +207,34 @@ TEST_F(Client, DoesNotTakeAnothersReceiptForTheSamePayload) {
   EXPECT_EQ(must(sender->save("pay 10")).sequence, 2);
 }
 
+TEST_F(Client, GivesNoOtherNumberToABatchThatTheCallerHasNumbered) {
+  start_network(1);
+  constexpr std::uint64_t kRuns = ledger::SavedNumbers::kRunsMax + 1, kOvertaken = 1, kTaken = 2 * kRuns;
+  const auto sender = producer(0);
+  for (std::uint64_t run = 1; run <= kRuns; ++run) sender->repeat(2 * run, "x", [](const auto&) {});
+  sender->flush();
+  std::map<std::uint64_t, absl::Status> answers;
+  for (const std::uint64_t number : {kOvertaken, kTaken})
+    sender->repeat(number, "pay", [&, number](const auto& answer) { answers[number] = answer.status(); });
+  sender->flush();
+  EXPECT_TRUE(absl::IsAborted(answers[kOvertaken])) << answers[kOvertaken];
+  EXPECT_TRUE(absl::IsInvalidArgument(answers[kTaken])) << answers[kTaken];
+  EXPECT_EQ(must(sender->save("next")).sequence, kRuns + 1);
+}
+
+TEST_F(Client, DoesNotTakeACommitForDeliveryToAll) {
+  start_network(4);
+  kill(3);
+  const client::Node node = must(client::Node::at({.address = member(0).config.api_listen}, 2s));
+  const auto key = must(ledger::read_key_file(member(0).producer_key));
+  absl::StatusOr<std::unique_ptr<client::Producer>> sender;
+  ASSERT_TRUE(eventually([&] { return (sender = client::Producer::open(node, key)).ok(); }));
+  must((*sender)->save("pay"));
+  ASSERT_TRUE(eventually([&] { return (*sender)->await(v1::LEVEL_COMMITTED).ok(); }));
+  ASSERT_TRUE(eventually([&] { return (*sender)->await(v1::LEVEL_HELD_BY_MAJORITY).ok(); }));
+  EXPECT_TRUE(absl::IsDeadlineExceeded((*sender)->await(v1::LEVEL_DELIVERED_TO_ALL)));
+}
+
 TEST_F(Client, CallsABatchInDoubtUnknownWhateverEndsIt) {
   start_network(2);
   auto sender = producer(0);

@@ -1,4 +1,4 @@
-"""A producer behind a proxy that limits the size of requests."""
+"""A producer behind a proxy that limits the size of requests, or sends them twice."""
 
 import unittest
 from concurrent.futures import ThreadPoolExecutor
@@ -24,6 +24,46 @@ class Proxy(grpc.GenericRpcHandler):
         self.streams += call.method.endswith("SubmitStream")
         forward = self._channel.stream_stream(call.method)
         return grpc.stream_stream_rpc_method_handler(lambda requests, _: forward(requests))
+
+
+class RetryingProxy(Proxy):
+    """Loses the first answer to each batch, and sends the request again."""
+
+    def service(self, call):
+        if not call.method.endswith("SubmitStream"):
+            return super().service(call)
+        forward = self._channel.stream_stream(call.method)
+
+        def retry(requests, _):
+            for request in requests:
+                list(forward(iter([request])))
+                self.between_attempts()
+                yield from forward(iter([request]), wait_for_ready=True)
+
+        return grpc.stream_stream_rpc_method_handler(retry)
+
+    def between_attempts(self):
+        pass
+
+
+class BehindARetryingProxy(unittest.TestCase):
+    def setUp(self):
+        (self.member,) = start(lay_out(self, 1))
+        self.proxy = RetryingProxy(self, self.member.address)
+        self.submit = PROGRAM, "submit", "--node", self.proxy.address, "--key", self.member.key_file
+        self.node = self.enterContext(tallyrun.Node(self.proxy.address, timeout=PATIENCE))
+
+    def test_each_payment_is_saved_once(self):
+        self.assertIn("saved as batch 1 ", run(*self.submit, "--timeout", PATIENCE, "pay"))
+        with tallyrun.Producer(self.node, self.member.key) as producer:
+            self.assertEqual(producer.submit(b"pay").result(PATIENCE).sequence, 2)
+
+    def test_a_node_that_has_forgotten_the_sender_leaves_the_outcome_unknown(self):
+        self.proxy.between_attempts = lambda: (self.member.stop(), start([self.member]))
+        self.assertIn("cannot tell whose attempt", run(*self.submit, "--timeout", PATIENCE, "pay", expect=2))
+        with tallyrun.Producer(self.node, self.member.key) as producer:
+            self.assertIsInstance(producer.submit(b"pay").exception(PATIENCE), tallyrun.OutcomeUnknown)
+        self.assertIn("saved as batch 3 ", run(PROGRAM, "submit", "--config", self.member.config, "last"))
 
 
 class BehindAProxy(unittest.TestCase):

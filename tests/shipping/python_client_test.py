@@ -1,4 +1,6 @@
+import hashlib
 import os
+import secrets
 import shutil
 import signal
 import sys
@@ -8,12 +10,29 @@ from concurrent.futures import ThreadPoolExecutor
 from unittest import mock
 
 import grpc
+from nacl.bindings import crypto_scalarmult_ed25519_base_noclamp
 from nacl.signing import SigningKey
 from network import PATIENCE, PROGRAM, REPOSITORY, Process, eventually, lay_out, run, scratch, start
 from tallyrun import AlreadySaved, CursorError, Error, Node, OutcomeUnknown, Position, Producer, Refused, Subscriber
 from tallyrun.outbox import Entry, Outbox
 from tallyrun.v1.submission_pb2 import Identity, Outcome, Refusal
 from tallyrun.v1.types_pb2 import Receipt
+
+
+class KeyWithRandomNonces:
+    """Signs validly, but never twice alike, as threshold and hedged Ed25519 do."""
+
+    ORDER = 2**252 + 27742317777372353535851937790883648493
+
+    def __init__(self, key):
+        self.verify_key = key.verify_key
+        self.secret = int.from_bytes(bytes(key.to_curve25519_private_key()), "little")
+
+    def sign(self, digest):
+        nonce = secrets.randbelow(self.ORDER)
+        point = crypto_scalarmult_ed25519_base_noclamp(nonce.to_bytes(32, "little"))
+        challenge = int.from_bytes(hashlib.sha512(point + bytes(self.verify_key) + digest).digest(), "little")
+        return mock.Mock(signature=point + ((nonce + challenge * self.secret) % self.ORDER).to_bytes(32, "little"))
 
 
 class ClientTest(unittest.TestCase):
@@ -137,6 +156,28 @@ class Saving(ClientTest):
         run(PROGRAM, "submit", "--lines", "--timeout", PATIENCE, "--config", member.config, input="x\n" * 30_000)
         self.assertIsInstance(producer.submit(b"pay A", sequence=1).exception(PATIENCE), AlreadySaved)
         self.assertIsInstance(producer.submit(b"pay B", sequence=1).exception(PATIENCE), Refused)
+        with Producer(member.node, KeyWithRandomNonces(member.key), patience=PATIENCE) as hedged:
+            self.assertIsInstance(hedged.submit(b"pay A", sequence=1).exception(PATIENCE), AlreadySaved)
+
+    def test_a_revoked_key_finds_out_what_it_has_saved_and_saves_no_more(self):
+        (member,) = start(lay_out(self, 1))
+        with self.producer(member) as producer:
+            receipt = producer.submit(b"pay", sequence=1).result(PATIENCE)
+        network, (listed,) = member.home.parent, member.node.describe().producers
+        run(PROGRAM, "roster", "revoke-producer", "node0", listed.name, cwd=network)
+        run(PROGRAM, "roster", "sign", "--yes", "--key", *network.glob("governors/*.key"), cwd=network)
+        run(PROGRAM, "roster", "apply", "--config", member.config, cwd=network)
+        eventually(lambda: not member.node.describe().producers, "the revocation")
+        revoked = self.producer(member, patience=PATIENCE)
+        self.assertEqual(revoked.submit(b"pay", sequence=1).result(PATIENCE), receipt)
+        self.assertRaisesRegex(Refused, "unknown_producer", revoked.submit(b"more").result, PATIENCE)
+        self.assertIn("saved as batch 1 ", run(PROGRAM, "submit", "--repeat", 1, "pay", "--config", member.config))
+
+    def test_the_count_does_not_wrap_after_the_last_number(self):
+        (member,) = start(lay_out(self, 1))
+        self.producer(member).submit(b"last", sequence=2**64 - 1).result(PATIENCE)
+        self.assertIsInstance(self.producer(member).submit(b"pay").exception(PATIENCE), Refused)
+        self.assertIn("not saved", run(PROGRAM, "submit", "pay", "--config", member.config, expect=1))
 
     def test_the_oldest_batch_of_a_wiped_node_lies_at_the_floor(self):
         origin, wiped, _ = members = start(lay_out(self, 3, "--retention", "1 s"))

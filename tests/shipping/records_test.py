@@ -136,11 +136,15 @@ class Library(unittest.TestCase):
         for ending in ("producer.send(b'a')", "with producer: producer.send(b'b'); sys.exit(0)"):
             self.assertEqual(run(sys.executable, "-c", opening + ending, PATIENCE), "")
         self.assertEqual(payloads_of(self.reader(member), 2), [b"a", b"b"])
-        for ending, status in (
-            ("with producer: producer.send(b'c'); 1 / 0", 1),
-            (f"os.kill({member.id}, {signal.SIGSTOP:d}); producer.send(b'd')", 0),
-        ):
-            self.assertIn("1 records got no receipt", run(sys.executable, "-c", opening + ending, 0.2, expect=status))
+        failing = opening + "with producer: producer.send(b'c'); 1 / 0"
+        self.assertIn("1 records got no receipt", run(sys.executable, "-c", failing, 0.2, expect=1))
+        unanswered = sys.executable, "-c", opening + "print(flush=True); input(); producer.send(b'd')", "0.2"
+        pipes = dict.fromkeys(("stdin", "stdout", "stderr"), subprocess.PIPE)
+        with subprocess.Popen(unanswered, text=True, **pipes) as program:
+            program.stdout.readline()
+            member.send(signal.SIGSTOP)
+            self.assertIn("1 records got no receipt", program.communicate("\n", PATIENCE)[1])
+        self.assertEqual(program.returncode, 0)
 
     def test_closing_raises_a_refusal_unless_each_records_was_seen(self):
         (member,) = start(lay_out(self, 1))

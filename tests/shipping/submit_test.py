@@ -1,7 +1,9 @@
 """`tallyrun submit` saves what it is given, and says truly what became of it."""
 
+import base64
 import fcntl
 import itertools
+import json
 import os
 import shutil
 import signal
@@ -116,6 +118,12 @@ class Input(SubmitTest):
         self.assertEqual(process.wait(PATIENCE), 0)
         self.assertEqual(self.stream_of(self.member), ["first", "pay B 1000", "last"])
 
+    def test_a_line_may_end_as_on_windows(self):
+        receipts = run(*self.command(self.member, "--lines"), input="pay 5\r\n\r\npay\r7\r\n").splitlines()
+        self.assertEqual(len(receipts), 2)
+        printed = run(PROGRAM, "tail", "--json", "--count", 2, "--config", self.member.config).splitlines()
+        self.assertEqual([base64.b64decode(json.loads(it)["payload_base64"]) for it in printed], [b"pay 5", b"pay\r7"])
+
     def test_empty_lines_count_when_it_says_where_to_go_on(self):
         lines = "a\n\n\nb\n" + "x" * (17 << 20)
         self.assertIn("from input 5 on", run(*self.command(self.member, "--lines"), input=lines, expect=NOT_SAVED))
@@ -208,12 +216,35 @@ class Outcome(SubmitTest):
         run(*self.command(member, "--repeat", "1", "pay", timeout=1), expect=UNKNOWN)
         member.send(signal.SIGCONT)
 
-    def test_a_repeated_batch_whose_number_went_to_another_is_saved_under_a_new_one(self):
+    def test_a_repeated_batch_whose_number_went_to_another_is_not_saved(self):
         (member,) = start(lay_out(self, 1))
         run(*self.command(member, "another"))
         run(*self.command(member, "--repeat", "1", "pay", "and more"), expect=NOT_SAVED)
-        run(*self.command(member, "--repeat", "1", "pay"))
+        for _ in range(2):
+            self.assertIn("input 1: not saved", run(*self.command(member, "--repeat", "1", "pay"), expect=NOT_SAVED))
+        run(*self.command(member, "--repeat", "2", "pay"))
         self.assertEqual(self.stream_of(member), ["another", "pay"])
+
+    def test_a_signal_leaves_no_saved_line_without_its_receipt(self):
+        (member,) = start(lay_out(self, 1))
+        process = self.begin(self.command(member, "--lines"), stdin=self.begin(["yes"]).stdout, stderr=PIPE)
+        receipts = [process.stdout.readline() for _ in range(100)]
+        process.terminate()
+        receipts += process.stdout.readlines()
+        self.assertEqual(process.wait(PATIENCE), NOT_SAVED)
+        self.assertIn(f"nothing is saved from input {len(receipts) + 1} on", process.stderr.read())
+        self.assertEqual(len(self.stream_of(member)), len(receipts))
+
+    def test_a_signal_ends_the_wait_for_input_and_saves_the_records_that_linger(self):
+        (member,) = start(lay_out(self, 1))
+        options = "--lines", "--records", "--linger", "1000", "--batch-bytes", "1"
+        process = self.begin(self.command(member, *options), stderr=PIPE)
+        process.stdin.write("first\nlingers\nhalf a li")
+        self.assertIn("of batch 1 ", process.stdout.readline())
+        process.terminate()
+        self.assertEqual(process.wait(PATIENCE), NOT_SAVED)
+        self.assertRegex(process.stdout.read(), r"\Asaved as record 0 of batch 2 .*\n\Z")
+        self.assertIn("nothing is saved from input 3 on", process.stderr.read())
 
     def test_receipts_that_cannot_be_written_are_no_success(self):
         (member,) = start(lay_out(self, 1))

@@ -1,6 +1,7 @@
 """What a producer has been given and not yet seen committed, and the rules for trying again. No I/O, and no locks."""
 
 import heapq
+import secrets
 from concurrent.futures import Future
 from dataclasses import dataclass, field
 from typing import Any, Optional
@@ -48,9 +49,6 @@ class Entry:
     def cost(self) -> int:
         return len(self.payload) + _ENTRY_BYTES
 
-    def may_have_been_sent(self) -> bool:
-        return self.pinned or self.in_doubt
-
     def is_overdue(self, now: float) -> bool:
         return not self.in_doubt and self.receipt is None and self.deadline < now
 
@@ -65,6 +63,7 @@ class Outbox:
 
     def __init__(self, key, identity, producer: int, uncommitted_bytes: int = 256 << 20):
         self._key, self._identity, self._producer = key, identity, producer
+        self._sender = 1 + secrets.randbelow(2**64 - 1)
         self._entries: dict[int, Entry] = {}
         self._unsent: list[int] = []  # a heap, so that repeats go before newer batches
         self._sent: set[int] = set()
@@ -78,11 +77,11 @@ class Outbox:
     def add(self, entry: Entry, sequence: Optional[int] = None) -> Optional[Error]:
         """Returns the batch's answer if it cannot be signed."""
         entry.sequence = self.sequence_last + 1 if sequence is None else sequence
+        if sequence is None and entry.sequence == 2**64:
+            return entry.failure("out_of_range", "this key has used its last number")
         if not 0 < entry.sequence < 2**64 or entry.sequence in self._entries:
             raise ValueError(f"sequence {entry.sequence} is out of range, or under way already")
-        entry.digest = batch_digest(
-            self._identity.network, self._identity.member, self._producer, entry.sequence, entry.payload
-        )
+        entry.digest = self.digest_of(entry.sequence, entry.payload)
         try:
             entry.signature = self._key.sign(entry.digest).signature
         except Refused as error:
@@ -91,6 +90,9 @@ class Outbox:
         self._entries[entry.sequence] = entry
         heapq.heappush(self._unsent, entry.sequence)
         return None
+
+    def digest_of(self, sequence: int, payload: bytes) -> bytes:
+        return batch_digest(self._identity.network, self._identity.member, self._producer, sequence, payload)
 
     def next_request(self, now: float) -> Optional[SubmitRequest]:
         if not self._unsent or now < self.resting_until or self._sent_alone in self._sent or self.is_full():
@@ -101,17 +103,22 @@ class Outbox:
         batch = Batch(
             producer=self._producer, producer_sequence=entry.sequence, signature=entry.signature, payload=entry.payload
         )
-        return SubmitRequest(batch=batch, admission_timeout_ms=int(1000 * min(max(entry.deadline - now, 0.1), 60)))
+        timeout_ms = int(1000 * min(max(entry.deadline - now, 0.1), 60))
+        return SubmitRequest(batch=batch, admission_timeout_ms=timeout_ms, sender=0 if entry.pinned else self._sender)
 
     def on_outcome(self, outcome, now: float) -> list:
         self._sent.remove(outcome.producer_sequence)
         entry = self._entries.pop(outcome.producer_sequence)
         entry.rejections = 0
+        if not entry.pinned and (outcome.repeat or outcome.refusal.reason == "already_saved"):
+            if self._is_anothers(outcome, entry):
+                error = self._on_number_lost(entry, "conflict", "another batch is saved under this number")
+                return [(entry, error)] if error else []
+            if not entry.in_doubt and not outcome.HasField("saved_by"):
+                message = "the node cannot tell whose attempt has saved that number"
+                return [(entry, OutcomeUnknown("already_saved", message, entry.sequence))]
         if outcome.HasField("refusal"):
             error = self._on_refusal(entry, outcome.refusal, now)
-            return [(entry, error)] if error else []
-        if outcome.repeat and not entry.may_have_been_sent():
-            error = self.add(entry)  # the key's last user gave this number to the same payload
             return [(entry, error)] if error else []
         if outcome.receipt.digest != entry.digest:
             return [(entry, OutcomeUnknown("internal", "the node's receipt is for another batch", entry.sequence))]
@@ -150,15 +157,15 @@ class Outbox:
                 self._send_again(entry)
         return [(entry, error) for entry, error in failed if error]
 
-    def on_looked_up(self, sequence: int, signature: Optional[bytes]) -> list:
-        """With the signature of the batch that has this number in the stream, if that could be read."""
+    def on_looked_up(self, sequence: int, digest: Optional[bytes]) -> list:
+        """With the digest of the batch that has this number in the stream, if that could be read."""
         if sequence not in self.to_look_up:
             return []
         self.to_look_up.remove(sequence)
         entry = self._entries.pop(sequence)
-        if signature is None:
+        if digest is None:
             error = OutcomeUnknown("already_saved", "its number is saved, but the payload cannot be compared", sequence)
-        elif signature == entry.signature:
+        elif digest == entry.digest:
             error = AlreadySaved("already_saved", "the batch is saved, but its receipt is forgotten")
         else:
             error = self._on_number_lost(entry, "conflict", "another batch is saved under this number")
@@ -195,6 +202,13 @@ class Outbox:
         self._unsent = sorted(self._entries.keys() - self.to_look_up - self._sent)
         return [(entry, entry.failure(reason, message)) for entry in lost]
 
+    def _is_anothers(self, outcome: Any, entry: Entry) -> bool:
+        """The key's last user may have given this number to the same payload. But a proxy may have sent ours twice."""
+        if outcome.saved_by:
+            return bool(outcome.saved_by != self._sender)
+        # Whoever hands back a batch that has lost its place names no sender.
+        return outcome.HasField("saved_by") and not entry.in_doubt
+
     def _send_again(self, entry: Entry):
         entry.in_doubt = True
         if self._entries.setdefault(entry.sequence, entry) is entry:
@@ -207,15 +221,15 @@ class Outbox:
         if reason in ("already_saved", "too_old") and entry.receipt and entry.receipt.digest == entry.digest:
             self._uncommitted.add(entry)  # the node has forgotten the receipt, but can look it up
             return None
-        if reason == "already_saved" and entry.may_have_been_sent():
+        entry.in_doubt |= refusal.code == _UNAVAILABLE or reason in ("already_saved", "too_old")
+        if reason == "already_saved":
             self._entries[entry.sequence] = entry
             self.to_look_up.add(entry.sequence)
             return None
-        if reason in ("conflict", "already_saved", "overtaken"):
+        if reason in ("conflict", "overtaken"):
             return self._on_number_lost(entry, reason, refusal.message)
 
         retry_at = now + max(refusal.retry_after_ms, 1) / 1000
-        entry.in_doubt |= refusal.code == _UNAVAILABLE
         passing = refusal.code in (_UNAVAILABLE, _RESOURCE_EXHAUSTED)
         if passing:
             self.resting_until = max(self.resting_until, retry_at)

@@ -75,7 +75,8 @@ class Producer:
         # gRPC would end the whole call over a far too large one.
         limit = self._identity.payload_bytes_max
         if not 0 < len(entry.payload) <= limit:
-            entry.future.set_exception(Refused("bad_size", f"a batch has from 1 to {limit} bytes"))
+            failure = entry.failure if entry.payload else Refused  # the limit may once have been higher
+            entry.future.set_exception(failure("bad_size", f"a batch has from 1 to {limit} bytes"))
             return entry.future
         with self._answered:
             self._answered.wait_for(lambda: self._closed or self._unanswered_bytes < self._window_bytes)
@@ -162,9 +163,9 @@ class Producer:
                 if self._closed:
                     return
                 numbers = set(self._outbox.to_look_up)
-            signatures = self._search.signatures_of(numbers)
+            digests = self._search.digests_of(numbers, self._outbox.digest_of)
             with self._sendable:
-                settled = [pair for each in numbers for pair in self._outbox.on_looked_up(each, signatures.get(each))]
+                settled = [pair for each in numbers for pair in self._outbox.on_looked_up(each, digests.get(each))]
                 self._sendable.notify_all()
             self._settle(settled)
 
@@ -295,7 +296,9 @@ def _introduce(node: Node, key):
     while True:
         try:
             # Asking about some producer waits for the node's recovery. Until then its roster may be an old one.
-            for producer in node.describe(0).producers:
+            identity = node.describe(0)
+            # A revoked key saves nothing new, but must be able to ask what has become of its batches.
+            for producer in (*identity.producers, *identity.revoked_producers):
                 if producer.public_key == bytes(key.verify_key):
                     return producer.id, node.describe(producer.id)
             raise Refused("unknown_producer", "the roster has no such key among this member's producers")

@@ -1,6 +1,7 @@
 """Which batch has a number, when the node has forgotten its receipt. Only the stream itself can tell."""
 
 import threading
+from typing import Callable
 
 import grpc
 
@@ -15,13 +16,13 @@ class Search:
         self._timeout = max(patience, node.timeout)
         self._lock, self._call, self._cancelled = threading.Lock(), None, False
 
-    def signatures_of(self, numbers: set[int]) -> dict[int, bytes]:
+    def digests_of(self, numbers: set[int], digest_of: Callable[[int, bytes], bytes]) -> dict[int, bytes]:
         """Without those that are trimmed, that this client may not read, or that are not found in time."""
         found = {}
         try:
             for batch in self._retained():
                 if batch.producer == self._producer and batch.producer_sequence in numbers:
-                    found[batch.producer_sequence] = batch.signature
+                    found[batch.producer_sequence] = digest_of(batch.producer_sequence, batch.payload)
                     if len(found) == len(numbers):
                         break
         except (Error, grpc.RpcError):
