@@ -93,7 +93,7 @@ struct Parts {
   custody::Consumers consumers{
       context,  outbox,
       keeper,   feed,
-      releases, [this](MemberId origin) -> const quorum::Chain& { return commits.voting().chain(origin); }};
+      replicator, releases, keepers, [this](MemberId origin) -> const quorum::Chain& { return commits.voting().chain(origin); }};
   custody::FloorFetcher floor_fetcher{context,  outbox,  downloads, agreement,
                                       releases, keepers, floors,    std::bind_front(&Parts::examine, this)};
   custody::Checkpointer checkpointer{context,   random, keeper,   saver,   spread,
@@ -115,6 +115,7 @@ struct Parts {
                            replicator,
                            feed,
                            [this](MemberId origin) { return commits.point(origin); },
+[this](MemberId origin) { return commits.milestones().are_noted(origin); },
                            [this](const ledger::Checkpoint& floor) { fork_detector.on_stray_floor(floor); }};
 
   custody::Commits commits{context,
@@ -136,7 +137,7 @@ struct Parts {
                            asker == context.self ? certifier.on_reply(asker, reply)
                                                  : outbox.send(asker, reply);
                          }};
-  custody::Certifier certifier{context, outbox, random, commits, signer, floors};
+  custody::Certifier certifier{context, outbox, random, commits, signer, floors, replicator};
 
   custody::Mender mender{context, outbox, random, feed};
   custody::Branches branches{context,

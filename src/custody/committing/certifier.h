@@ -2,6 +2,9 @@
 // wait meanwhile share the next. So the voters' work does not grow with the number of clients.
 //
 // A round first asks the voters that were quickest last time and two others, and then all.
+//
+// A node whose disk is full may stand at tips that the voters have trimmed, and only its consumers can make room.
+// So its cut then ends at the voters' milestones before those.
 #pragma once
 
 #include <list>
@@ -23,13 +26,13 @@ class Certifier {
   };
 
   Certifier(const Context& context, Outbox& outbox, Random& random, Commits& commits, Signer& signer,
-            const Floors& floors)
+            const Floors& floors, const Replicator& replicator)
       : context_{context},
         outbox_{outbox},
         random_{random},
         commits_{commits},
         signer_{signer},
-        floors_{floors} {}
+        floors_{floors}, replicator_{replicator} {}
 
   // For a committed batch of the node's own.
   void certify(ledger::Sequence sequence, Waiter waiter);
@@ -57,6 +60,7 @@ class Certifier {
     std::optional<quorum::Collector> collector;  // once the seals are found
     Instant ask_at = kNever;
     int askings = 0;
+    std::map<MemberId, quorum::Heights> offers;  // by voter
   };
 
   Round* find(std::uint64_t name);
@@ -65,6 +69,7 @@ class Certifier {
   SealedTips present_cut() const;
   void on_sealed(std::uint64_t name, absl::StatusOr<SealedTips> tips, Instant now);
   void ask(Round& round, const std::set<MemberId>& voters, Instant now);
+  void take_an_offer(Round& round);
   void check(Round& round);
   void finish(std::list<Round>::iterator round);
   void expire(Waiters& waiters, Instant now);
@@ -75,6 +80,7 @@ class Certifier {
   Commits& commits_;
   Signer& signer_;
   const Floors& floors_;
+  const Replicator& replicator_;
   Waiters waiting_;
   std::list<Round> rounds_;  // the oldest first
   std::shared_ptr<const quorum::Certificate> last_, last_cut_;

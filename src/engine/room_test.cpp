@@ -1,0 +1,101 @@
+// A member lacks more than its disk holds, and only its own consumers, or its recovery, can make room.
+#include "engine/test_network.h"
+#include "ledger/keepers.h"
+
+namespace tallyrun::engine {
+namespace {
+
+constexpr ledger::Sequence kBatches = 50;
+
+ledger::Cursor before(ledger::Sequence next) { return {{{member_at(0), {next}}}}; }
+
+struct AMemberWithoutRoom : testing::Test {
+  static constexpr std::size_t kMembers = 8;
+
+  AMemberWithoutRoom() {
+    network.set_retention(1s);
+    network.start_all();
+  }
+  void save_backlog(const Members& origins, std::size_t batch_bytes) {
+    for (std::uint64_t number = 1; number <= kBatches; ++number) {
+      for (const std::size_t origin : origins) network.save(origin, number, std::string(batch_bytes, 'a'));
+      network.run(100ms);
+    }
+    network.run(20s);
+  }
+  void leave_room(std::uint64_t bytes) {
+    store::MemoryFileSystem& disk = network.node(small).disk;
+    disk.set_capacity(disk.used_bytes() + bytes);
+  }
+  // While a stalled consumer at m0 has the keepers hold its stream.
+  void lose_disk_behind_ledger() {
+    ASSERT_EQ(network.commit(0, "audit", {}), absl::OkStatus());
+    ASSERT_EQ(network.commit(small, "ledger", {}), absl::OkStatus());
+    save_backlog({0}, 100'000);
+    ASSERT_EQ(network.commit(small, "ledger", before(kBatches + 1)), absl::OkStatus());
+    network.wipe(small);
+    leave_room(2'400'000);
+    network.start(small);
+    network.run(15s);
+  }
+  absl::StatusOr<quorum::Tips> cut() {
+    std::optional<absl::StatusOr<std::shared_ptr<const quorum::Certificate>>> answer;
+    network[small].certify_cut(network.now + 10s, [&](auto it) { answer = std::move(it); }, network.now);
+    EXPECT_TRUE(network.run_until([&] { return answer.has_value(); }));
+    TALLYRUN_TRY(*answer);
+    EXPECT_EQ(quorum::verify(***answer, *network.roster).status(), absl::OkStatus());
+    return (**answer)->tips();
+  }
+
+  TestNetwork network{kMembers};
+  const std::size_t small = index_of(ledger::rank_keepers(*network.roster, member_at(0), kMembers).back());
+};
+
+TEST_F(AMemberWithoutRoom, GivesCutsOfItsBacklog) {
+  ASSERT_EQ(network.commit(small, "archive", {}), absl::OkStatus());
+  network.kill(small);
+  Members others;
+  for (std::size_t member = 0; member < kMembers; ++member) {
+    if (member != small) others.push_back(member);
+  }
+  save_backlog(others, 15'000);
+  // Or they would still have the last blocks in mind.
+  for (const std::size_t member : others) network.stop(member);
+  leave_room(2'400'000);
+  for (std::size_t member = 0; member < kMembers; ++member) network.start(member);
+
+  ledger::Cursor read;
+  const auto is_read = [&](std::size_t origin) { return read.of(member_at(origin)).next > kBatches; };
+  for (const Instant deadline = network.now + 120s; !std::ranges::all_of(others, is_read); network.run(1s)) {
+    ASSERT_LT(network.now, deadline);
+    for (const auto& [origin, tip] : cut().value_or(quorum::Tips{})) {
+      if (tip.next_sequence > read.of(origin).next) read.positions[origin] = ledger::Position::at(tip);
+    }
+    network.commit(small, "archive", read).IgnoreError();
+  }
+}
+
+TEST_F(AMemberWithoutRoom, CatchesUpWithALedgerThatCommits) {
+  lose_disk_behind_ledger();
+  EXPECT_TRUE(absl::IsUnavailable(network.commit(small, "ledger", before(kBatches + 2))));
+  EXPECT_EQ(network.commit(small, "ledger", before(kBatches + 1)), absl::OkStatus());
+  EXPECT_TRUE(network.run_until_held(small, 0, kBatches + 1));
+}
+
+TEST_F(AMemberWithoutRoom, CatchesUpWithALedgerThatOnlyWaits) {
+  lose_disk_behind_ledger();
+  ASSERT_TRUE(network.resume(small, "ledger", {{member_at(0)}, before(kBatches + 1)}).ok());
+  EXPECT_TRUE(network.run_until_held(small, 0, kBatches + 1));
+}
+
+TEST_F(AMemberWithoutRoom, GetsItsOwnLogBackBeforeReplicasFillIt) {
+  ASSERT_EQ(network.commit(0, "audit", {}), absl::OkStatus());
+  save_backlog({0, 1, 2, 3, 4, 5, 6, 7}, 60'000);
+  network.wipe(small);
+  leave_room(12'000'000);
+  network.start(small);
+  EXPECT_TRUE(network.run_until_serving(small));
+}
+
+}  // namespace
+}  // namespace tallyrun::engine
