@@ -14,7 +14,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from network import PATIENCE, PROGRAM, REPOSITORY, eventually, lay_out, run, scratch, start
 from tallyrun import BadEnvelope, Producer, RecordProducer, RecordReader, RecordsUnknown, Refused, Subscriber
-from tallyrun import aio, pack_records, unpack_records
+from tallyrun import StreamFault, aio, pack_records, unpack_records
 
 FOR_EVER = float("inf")
 
@@ -85,6 +85,18 @@ class Library(unittest.TestCase):
             member.node.commit("ledger", reader.cursor)
             half_read = reader.half_read
         self.assertEqual(half_read, {})
+
+    def test_a_half_read_batch_of_another_history_is_a_fault(self):
+        first, second = (start(lay_out(self, 1))[0] for _ in range(2))
+        for member in (first, second):
+            save(member, pack_records([b"a", b"b"]))
+        reader = self.reader(first, {"mode": "tentative"})
+        next(reader)
+        cursor, half_read = reader.cursor, reader.half_read
+        next(reader)
+        self.assertEqual(next(self.reader(first, {"cursor": cursor}, half_read=half_read)).payload, b"b")
+        with self.assertRaisesRegex(StreamFault, "other_history"):
+            next(self.reader(second, {"cursor": cursor}, half_read=half_read))
 
     def test_what_cannot_be_unpacked_is_reported_and_stops_nothing(self):
         (member,) = start(lay_out(self, 1))
