@@ -212,7 +212,10 @@ absl::Status run_tail(const Options& options) {
     const absl::StatusOr<v1::Cursor> cursor = node->seek(*since, origins);
     TALLYRUN_TRY(cursor);
     *request->mutable_cursor() = *cursor;
-    if (options.from == "oldest") tell_of_trims(*request, *status);
+    // The node may have learned of trims while the seek waited.
+    const absl::StatusOr<v1::NodeStatus> caught_up = node->status();
+    TALLYRUN_TRY(caught_up);
+    if (options.from == "oldest") tell_of_trims(*request, *caught_up);
   }
 
   const bool needs_nodes_word = options.from != "beginning" || !options.consumer.empty();
