@@ -91,9 +91,10 @@ struct Parts {
   custody::Ages ages{context, keeper};
   custody::Releases releases{context, keeper, floors};
   custody::Consumers consumers{
-      context,  outbox,
-      keeper,   feed,
-      replicator, releases, keepers, [this](MemberId origin) -> const quorum::Chain& { return commits.voting().chain(origin); }};
+      context,    outbox,
+      keeper,     feed,
+      replicator, releases,
+      keepers,    [this](MemberId origin) -> const quorum::Chain& { return commits.voting().chain(origin); }};
   custody::FloorFetcher floor_fetcher{context,  outbox,  downloads, agreement,
                                       releases, keepers, floors,    std::bind_front(&Parts::examine, this)};
   custody::Checkpointer checkpointer{context,   random, keeper,   saver,   spread,
@@ -115,7 +116,7 @@ struct Parts {
                            replicator,
                            feed,
                            [this](MemberId origin) { return commits.point(origin); },
-[this](MemberId origin) { return commits.milestones().are_noted(origin); },
+                           [this](MemberId origin) { return commits.milestones().are_noted(origin); },
                            [this](const ledger::Checkpoint& floor) { fork_detector.on_stray_floor(floor); }};
 
   custody::Commits commits{context,

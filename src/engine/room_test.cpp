@@ -40,7 +40,8 @@ struct AMemberWithoutRoom : testing::Test {
   }
   absl::StatusOr<quorum::Tips> cut() {
     std::optional<absl::StatusOr<std::shared_ptr<const quorum::Certificate>>> answer;
-    network[small].certify_cut(network.now + 10s, [&](auto it) { answer = std::move(it); }, network.now);
+    network[small].certify_cut(
+        network.now + 10s, [&](auto it) { answer = std::move(it); }, network.now);
     EXPECT_TRUE(network.run_until([&] { return answer.has_value(); }));
     TALLYRUN_TRY(*answer);
     EXPECT_EQ(quorum::verify(***answer, *network.roster).status(), absl::OkStatus());

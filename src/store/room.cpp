@@ -37,7 +37,8 @@ std::uint64_t Room::for_recovery() const { return owed_bytes > 0 ? owed_bytes + 
 std::uint64_t Room::for_stream(std::uint64_t held_bytes) const {
   if (!has_replicas) return beyond(set_aside());
   const std::uint64_t share = 4 * streams * held_bytes;
-  return beyond(set_aside() + (share < reserve() ? share : reserve() + for_recovery()) + held_bytes / kOwnPart);
+  return beyond(set_aside() + (share < reserve() ? share : reserve() + for_recovery()) +
+                held_bytes / kOwnPart);
 }
 
 std::uint64_t Room::until_full(std::uint64_t held_bytes) const {

@@ -55,7 +55,8 @@ void Certifier::poll(Instant now) {
       if (commits_.record().is_stored(round->record)) finish(round);
     }
     if (now < round->ask_at) continue;
-    if (round->askings >= kAskingsBeforeOffers && round->is_cut && !round->offers.empty() && replicator_.is_full()) {
+    if (round->askings >= kAskingsBeforeOffers && round->is_cut && !round->offers.empty() &&
+        replicator_.is_full()) {
       take_an_offer(*round);
       continue;
     }

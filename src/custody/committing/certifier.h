@@ -3,8 +3,8 @@
 //
 // A round first asks the voters that were quickest last time and two others, and then all.
 //
-// A node whose disk is full may stand at tips that the voters have trimmed, and only its consumers can make room.
-// So its cut then ends at the voters' milestones before those.
+// A node whose disk is full may stand at tips that the voters have trimmed, and only its consumers can make
+// room. So its cut then ends at the voters' milestones before those.
 #pragma once
 
 #include <list>
@@ -32,7 +32,8 @@ class Certifier {
         random_{random},
         commits_{commits},
         signer_{signer},
-        floors_{floors}, replicator_{replicator} {}
+        floors_{floors},
+        replicator_{replicator} {}
 
   // For a committed batch of the node's own.
   void certify(ledger::Sequence sequence, Waiter waiter);

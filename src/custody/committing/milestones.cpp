@@ -9,8 +9,8 @@ namespace {
 
 using Tips = std::vector<ledger::Tip>;
 
-// Of all streams together, in half a megabyte, and of each. The disk of a member that lags must hold a step of
-// every stream.
+// Of all streams together, in half a megabyte, and of each. The disk of a member that lags must hold a step
+// of every stream.
 constexpr std::size_t kMilestonesMax = 8192, kOfEachMin = 64, kOfEachMax = 256;
 
 Offset step_for(Offset backlog_bytes, std::size_t streams) {
@@ -81,7 +81,9 @@ void Milestones::note(MemberId origin) {
   const Offset step = step_for(range.end - floors_.known(origin).checkpoint.tip.offset, context_.id_limit);
   context_.run(
       context_.reads_of(origin),
-      [&archive = context_.archive, origin, range, step] { return read_milestones(archive, origin, range, step); },
+      [&archive = context_.archive, origin, range, step] {
+        return read_milestones(archive, origin, range, step);
+      },
       [this, origin, range, step](const Tips& found, Instant) {
         Tips& tips = record_.streams[origin];
         // The trim may have been taken back since.
@@ -96,7 +98,8 @@ void Milestones::note(MemberId origin) {
 
 void Milestones::store() {
   for (auto& [origin, tips] : record_.streams)
-    std::erase_if(tips, [floor = floors_.height(origin)](const ledger::Tip& it) { return it.height < floor; });
+    std::erase_if(tips,
+                  [floor = floors_.height(origin)](const ledger::Tip& it) { return it.height < floor; });
   has_changed_ = false;
   is_storing_ = true;
   context_.run(

@@ -16,7 +16,8 @@ class Milestones {
  public:
   Milestones(const Context& context, const Floors& floors, const quorum::Voting& voting);
 
-  // The last one up to that height, or else the stream's beginning. Nothing unless the block there is trimmed.
+  // The last one up to that height, or else the stream's beginning. Nothing unless the block there is
+  // trimmed.
   std::optional<ledger::Tip> stand_in_for(MemberId origin, quorum::Height height) const;
   // Those before the base of the copy, which may then be trimmed.
   bool are_noted(MemberId origin) const;

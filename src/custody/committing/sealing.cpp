@@ -34,7 +34,8 @@ absl::StatusOr<SealedTips> seal_cut(const Context& context, SealedTips cut) {
   return cut;
 }
 
-absl::StatusOr<SealedTips> seal_shorter_cut(const Context& context, SealedTips cut, const quorum::Heights& heights) {
+absl::StatusOr<SealedTips> seal_shorter_cut(const Context& context, SealedTips cut,
+                                            const quorum::Heights& heights) {
   for (const auto& [origin, height] : heights) {
     if (!cut.contains(origin) || height >= cut.at(origin).tip.height) continue;
     cut.erase(origin);

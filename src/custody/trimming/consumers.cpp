@@ -61,7 +61,8 @@ absl::Status not_found(const std::string& name) {
 }  // namespace
 
 Consumers::Consumers(const Context& context, Outbox& outbox, Kept<&Memory::consumers> memory,
-                     const Feed& feed, const Replicator& replicator, const Releases& releases, Keepers& keepers, ChainOf chain_of)
+                     const Feed& feed, const Replicator& replicator, const Releases& releases,
+                     Keepers& keepers, ChainOf chain_of)
     : context_{context},
       outbox_{outbox},
       memory_{memory},
@@ -144,7 +145,8 @@ bool Consumers::is_blocked(MemberId origin) const {
 }
 
 bool Consumers::is_reached(MemberId origin, ledger::Sequence next) const {
-  return next <= commit_point(origin) || (is_blocked(origin) && keepers_.committed_elsewhere(origin, next) == next);
+  return next <= commit_point(origin) ||
+         (is_blocked(origin) && keepers_.committed_elsewhere(origin, next) == next);
 }
 
 bool Consumers::awaits_votes(const ledger::Cursor& cursor) const {

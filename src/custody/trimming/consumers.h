@@ -87,7 +87,7 @@ class Consumers {
     bool is_new = false;
     std::set<MemberId> committed;
     Serial last_change = 0;
-    ledger::Cursor named;  // what its last commits asked for, stored or not
+    ledger::Cursor named;    // what its last commits asked for, stored or not
     ledger::Cursor awaited;  // where its reader waits, ahead of what is stored
   };
 
