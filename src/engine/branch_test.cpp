@@ -218,23 +218,26 @@ TEST(FalseOrphan, IsNotDroppedOnTheWordOfItsOriginAndOneVoter) {
 }
 
 // Beyond the bound: two of three lose their disks, and one of them is restored later.
-TEST(LostCommit, HaltsOnlyTheNodeThatKnowsOfItUntilItsReplicasAreWiped) {
-  TestNetwork network{3};
-  network.start_all();
+auto lose_a_commit(TestNetwork& network) {
   network.run(2s);
   network.isolate({2});
   network.save(0, 1, "a");
   network.run(2s);
-  const auto backup = network.node(1).disk.snapshot();
+  auto backup = network.node(1).disk.snapshot();
   for (const std::size_t index : {0, 1}) network.wipe(index);
   network.run(1s);
   network.heal();
   for (const std::size_t index : {0, 1}) network.start(index);
-  ASSERT_TRUE(network.run_until_serving(0));
+  EXPECT_TRUE(network.run_until_serving(0));
   network.save(0, 2, "b");
   network.run(10s);
+  return backup;
+}
 
-  network.rewind(1, *backup);
+TEST(LostCommit, HaltsOnlyTheNodeThatKnowsOfItUntilItsReplicasAreWiped) {
+  TestNetwork network{3};
+  network.start_all();
+  network.rewind(1, *lose_a_commit(network));
   for (int starts = 0; starts < 2; ++starts) {
     network.start(1);
     network.run(30s);
@@ -250,6 +253,24 @@ TEST(LostCommit, HaltsOnlyTheNodeThatKnowsOfItUntilItsReplicasAreWiped) {
   network.wipe_replicas(1);
   network.start(1);
   EXPECT_TRUE(network.run_until_read({1}, 0, {"b", "c"}));
+}
+
+TEST(LostCommit, IsKeptByTheNodeThatKnowsOfItThoughThatIsSuspended) {
+  TestNetwork network{3};
+  network.start_all();
+  network.rewind(1, *lose_a_commit(network));
+  network.start(1);
+  ASSERT_TRUE(network.run_until([&] { return network.status(1).streams[0].forked; }));
+  ledger::Roster next = *network.roster;
+  next.retention = 1s;
+  next.members[1].suspended = true;
+  ASSERT_EQ(network[0].set_roster(network.enact(next), network.now), absl::OkStatus());
+  network.save(0, 3, "c");
+  ASSERT_TRUE(network.run_until_trimmed(0, 0, 3));
+  network.run(30s);
+  const custody::Reading reading = network.read_all(1);
+  ASSERT_FALSE(reading.runs.empty());
+  EXPECT_EQ(as_text(reading.runs[0].batches[0].payload.view()), "a");
 }
 
 }  // namespace

@@ -147,9 +147,14 @@ custody::Delivery& Engine::delivery() { return parts_.feed; }
 
 std::shared_ptr<const custody::Inventory> Engine::inventory() const {
   MemberMap<ledger::Tip> committed;
-  for (const ledger::Member* member : roster()->everybody())
+  std::set<MemberId> stranded;
+  for (const ledger::Member* member : roster()->everybody()) {
     committed[member->id] = parts_.commits.point(member->id);
-  return std::make_shared<const custody::Inventory>(parts_.context.archive, roster(), std::move(committed));
+    if (parts_.context.end_of(member->id) == nullptr && parts_.feed.stream(member->id).short_of_end)
+      stranded.insert(member->id);
+  }
+  return std::make_shared<const custody::Inventory>(parts_.context.archive, roster(), std::move(committed),
+                                                    std::move(stranded));
 }
 
 void Engine::commit(const std::string& consumer, const ledger::Cursor& cursor, custody::OnDone on_done,

@@ -40,7 +40,8 @@ struct AMemberWithoutRoom : testing::Test {
   }
   absl::StatusOr<quorum::Tips> cut() {
     std::optional<absl::StatusOr<std::shared_ptr<const quorum::Certificate>>> answer;
-    network[small].certify_cut(network.now + 10s, [&](auto it) { answer = std::move(it); }, network.now);
+    network[small].certify_cut(
+        network.now + 10s, [&](auto it) { answer = std::move(it); }, network.now);
     EXPECT_TRUE(network.run_until([&] { return answer.has_value(); }));
     TALLYRUN_TRY(*answer);
     EXPECT_EQ(quorum::verify(***answer, *network.roster).status(), absl::OkStatus());
@@ -93,8 +94,56 @@ TEST_F(AMemberWithoutRoom, GetsItsOwnLogBackBeforeReplicasFillIt) {
   save_backlog({0, 1, 2, 3, 4, 5, 6, 7}, 60'000);
   network.wipe(small);
   leave_room(12'000'000);
+  // The replicas come first.
+  network.passes = [this, until = network.now + 10s](std::size_t, std::size_t, ByteView datagram) {
+    for (Reader in{datagram}; network.now < until && in.left() > 0;) {
+      const multicast::Frame frame = multicast::read_frame(in).value();
+      const auto* chunk = std::get_if<multicast::Chunk>(&frame);
+      if (chunk != nullptr && chunk->origin == member_at(small)) return false;
+    }
+    return true;
+  };
   network.start(small);
   EXPECT_TRUE(network.run_until_serving(small));
+}
+
+TEST(TwoVotersWithoutRoom, VoteForWhatTheyHoldOfTheirBacklog) {
+  TestNetwork network{5};
+  network.set_retention(1s);
+  network.start_all();
+  network.run(2s);
+  const auto leave_room = [&](std::size_t member) {
+    network.node(member).disk.set_capacity(network.node(member).disk.used_bytes() + 1'200'000);
+  };
+  leave_room(3);
+  leave_room(4);
+  ASSERT_EQ(network.commit(1, "ledger", {}), absl::OkStatus());
+  network.stop(3);
+  network.stop(4);
+  for (std::uint64_t number = 1; number <= 20; ++number) network.save(0, number, std::string(100'000, 'a'));
+  network.run(5s);
+  network.start(3);
+  network.start(4);
+  for (ledger::Sequence next = 1; next <= 20;) {
+    const auto committed = [&] { return !network[1].delivery().awaits_commit(member_at(0), next); };
+    ASSERT_TRUE(network.run_until(committed)) << "at batch " << next;
+    while (next <= 20 && committed()) ++next;
+    ASSERT_EQ(network.commit(1, "ledger", before(next)), absl::OkStatus());
+  }
+}
+
+TEST(ASuspension, FreesRoomBetweenTwoMembersButErasesNothingUnread) {
+  TestNetwork network{2};
+  network.set_retention(1s);
+  network.start_all();
+  ASSERT_EQ(network.commit(1, "ledger", {}), absl::OkStatus());
+  network.save(0, 1, "pay");
+  ledger::Roster next = *network.roster;
+  next.members[1].suspended = true;
+  ASSERT_EQ(network[0].set_roster(network.enact(next), network.now), absl::OkStatus());
+  EXPECT_TRUE(network.run_until_trimmed(0, 0, 2));
+  network.run(20s);
+  EXPECT_EQ(network.read_committed(1, 0), Payloads{"pay"});
 }
 
 }  // namespace

@@ -63,6 +63,7 @@ void CatchUp::reconfigure() {
     must_store();
   }
   ++changes_;  // also where only a handover has ended
+  set_heard_enough(false);
   voting_.reconfigure(next, host_.secrets);
   begin_round();
 }
@@ -183,9 +184,23 @@ void CatchUp::lower_standings(Standing most) {
 void CatchUp::set_standing(MemberId origin, Standing standing) {
   if (std::exchange(streams_[index_of(origin)].standing, standing) == standing) return;
   ++changes_;
-  voting_.set_current(origin, standing == Standing::kCurrent);
+  voting_.set_current(origin, may_vote(origin));
   to_judge_.insert(origin);
   ready_.changed.push_back(origin);
+}
+
+// One that has forgotten nothing need not hold all of the stream first: the room for that may depend on its
+// votes.
+bool CatchUp::may_vote(MemberId origin) const {
+  return standing(origin) == Standing::kCurrent ||
+         (standing(origin) == Standing::kIntact && trusts_disk_ && has_heard_enough_ &&
+          !handover_.is_underway() && doubt_about(self_, Standing::kIntact) == Tally::Doubt::kNone);
+}
+
+void CatchUp::set_heard_enough(bool has_heard_enough) {
+  if (std::exchange(has_heard_enough_, has_heard_enough) == has_heard_enough) return;
+  for (std::size_t index = 0; index < streams_.size(); ++index)
+    voting_.set_current(member_at(index), may_vote(member_at(index)));
 }
 
 HardState CatchUp::hard_state() const {
@@ -248,7 +263,7 @@ void CatchUp::begin_round() {
   holding_.clear();
   tallies_.clear();
   answered_ = {};
-  has_heard_enough_ = false;
+  set_heard_enough(false);
   for (std::size_t index = 0; index < streams_.size(); ++index) {
     if (streams_[index].standing == Standing::kCurrent && (streams_[index].is_handed_over || !takes_over()))
       continue;
@@ -386,8 +401,8 @@ void CatchUp::count_answer(MemberId voter, Standing best) {
   answered_.add(configuration.seat_of(voter).value(),
                 {.is_intact = best >= Standing::kIntact, .doubt = doubt_about(voter, best)}, 0);
   answered_.set_own(own_seat().value(), own >= Standing::kIntact, doubt_about(self_, own));
-  has_heard_enough_ |=
-      answered_.judge(configuration, [](auto&&...) { return true; }) != Tally::Verdict::kTooFew;
+  if (answered_.judge(configuration, [](auto&&...) { return true; }) != Tally::Verdict::kTooFew)
+    set_heard_enough(true);
 }
 
 // From a random place on, so that each voter supplies others.

@@ -130,6 +130,8 @@ class CatchUp {
   bool is_asking() const { return !tallies_.empty() || handover_.is_underway() || opened_ != epoch(); }
   void must_store() { ++changes_, needed_ = version(); }
   void set_standing(MemberId origin, Standing standing);
+  bool may_vote(MemberId origin) const;
+  void set_heard_enough(bool has_heard_enough);
   void lower_standings(Standing most);
   void add_streams(std::size_t count);
   void reconfigure();

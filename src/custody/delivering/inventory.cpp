@@ -54,6 +54,11 @@ absl::StatusOr<bool> Inventory::holds(MemberId origin, const ledger::Tip& tip) c
   if (const auto end = ledger::Withdrawals::of(*roster_, origin).end; end && end->tip.height < tip.height)
     return absl::FailedPreconditionError(text("lies beyond the end that the governors gave its stream"));
   const store::Extent extent = archive_.extent(origin);
+  if (extent.end.height < tip.height && stranded_.contains(origin)) {
+    return absl::OutOfRangeError(
+        text("lies beyond batches that were trimmed before this node got them; it goes on once its named "
+             "consumers have passed what it holds"));
+  }
   if (extent.durable.height < tip.height) return false;
   const absl::StatusOr<ledger::Tip> held = tip == extent.durable ? tip : archive_.tip_at(origin, tip.offset);
   if (absl::IsOutOfRange(held.status())) return absl::OutOfRangeError(text("is trimmed"));

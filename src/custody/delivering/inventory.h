@@ -8,6 +8,8 @@
 //   DATA_LOSS             damaged, until it is mended
 #pragma once
 
+#include <set>
+
 #include "base/member_map.h"
 #include "custody/delivering/cut_reader.h"
 #include "quorum/proof.h"
@@ -19,10 +21,14 @@ class Inventory {
   // Making a proof hashes the stream from the batch to the tip, and keeps about 100 bytes of each batch.
   static constexpr std::size_t kProofSpanBytesMax = 256 << 20, kProofBytesMax = 16 << 20;
 
-  // `committed`: the node's own commit points.
+  // `committed`: the node's own commit points. `stranded`: the copies that end before a gap that nobody can
+  // fill.
   Inventory(store::Archive& archive, std::shared_ptr<const ledger::Roster> roster,
-            MemberMap<ledger::Tip> committed)
-      : archive_{archive}, roster_{std::move(roster)}, committed_{std::move(committed)} {}
+            MemberMap<ledger::Tip> committed, std::set<MemberId> stranded = {})
+      : archive_{archive},
+        roster_{std::move(roster)},
+        committed_{std::move(committed)},
+        stranded_{std::move(stranded)} {}
 
   // Retiring a key must not strand the ledgers that have agreed on a cut with its signature. So such a
   // certificate passes too, once this node knows by itself that its tips are committed.
@@ -46,6 +52,7 @@ class Inventory {
   store::Archive& archive_;
   std::shared_ptr<const ledger::Roster> roster_;
   MemberMap<ledger::Tip> committed_;
+  std::set<MemberId> stranded_;
 };
 
 }  // namespace tallyrun::custody

@@ -34,7 +34,8 @@ Keeping Releaser::answer(MemberId peer, const KeepingQuery& query, ledger::Incar
   const std::vector<store::Damage> damage = context_.archive.proven_damage();
   Keeping keeping{.incarnation = incarnation, .roster = keepers_.roster()};
   for (const MemberId origin : query.origins) {
-    const bool is_sound = std::ranges::count(damage, origin, &store::Damage::origin) == 0;
+    const bool is_sound = std::ranges::count(damage, origin, &store::Damage::origin) == 0 &&
+                          !sources_.feed.stream(origin).halted;
     const ledger::Sequence released = in_service ? releases_.released(origin) : 0;
     keeping.words[origin] = {.released = sources_.keeper.has_forked(origin) ? 0 : released,
                              .kept = is_sound ? committed(origin) : ledger::kFirstSequence,
@@ -50,7 +51,7 @@ std::optional<Keeping::Signed> Releaser::sign_proposal(MemberId origin) {
   std::optional<Proposal>& proposal = streams_[origin].proposal;
   const ledger::SigningKey* key = context_.signing_key();
   if (!proposal || key == nullptr || !context_.is_voter(context_.self) ||
-      !is_ripe(*proposal, std::min({releases_.released(origin), releasable(origin), committed(origin)})))
+      !is_ripe(*proposal, signable(origin)))
     return std::nullopt;
   if (!proposal->signature || proposal->signature->first != context_.roster->version) {
     proposal->signature = {context_.roster->version,
@@ -77,12 +78,24 @@ ledger::Sequence Releaser::wanted(MemberId origin) const {
   return std::max(proposal ? proposal->checkpoint.tip.next_sequence : 0, sources_.fetcher.shown(origin));
 }
 
+bool Releaser::is_halted(MemberId origin) const {
+  return sources_.keeper.has_forked(origin) || sources_.feed.stream(origin).halted;
+}
+
+// Nobody waits for a suspended member's consumers, so they do not hold its signature back either.
+ledger::Sequence Releaser::signable(MemberId origin) const {
+  const ledger::Member* self = context_.roster->find(context_.self);
+  if (self != nullptr && self->suspended && origin != context_.self && !is_halted(origin))
+    return committed(origin);
+  return std::min({releases_.released(origin), releasable(origin), committed(origin)});
+}
+
 // A stream that has forked, or may have, is evidence, and stays as it is.
 ledger::Sequence Releaser::releasable(MemberId origin) const {
   const std::optional<Proposal>& proposal = streams_.of(origin).proposal;
   const bool may_differ = proposal && proposal->place != Place::kOnChain &&
                           proposal->checkpoint.tip.height <= context_.archive.extent(origin).end.height;
-  if (may_differ || sources_.keeper.has_forked(origin)) return 0;
+  if (may_differ || is_halted(origin)) return 0;
   return std::min(context_.archive.extent(origin).durable.next_sequence, sources_.consumers.passed(origin));
 }
 
@@ -153,13 +166,15 @@ void Releaser::advance(MemberId origin, Instant now) {
 
 // A node that lags has no use for the origin's checkpoints, and makes its own by a walk. If its disk is full
 // too, it may never get to the next floor. So where others can keep, it then keeps only what is unreleased.
+// Not so of a former member's stream, which gets no further floor from which anybody could begin it.
 void Releaser::leave_to_keepers(MemberId origin, ledger::Sequence released, Instant now) {
   Stream& stream = streams_.at(origin);
   const ledger::Checkpoint& base = floors_.base(origin);
   if (origin == context_.self || released <= base.tip.next_sequence) return;
   ledger::Sequence limit =
       std::min(keepers_.kept_above(origin, base.tip.next_sequence, released), committed(origin));
-  if (is_full_ && keepers_.are_few()) limit = std::max(limit, keepers_.released_by_all(origin, released));
+  if (is_full_ && keepers_.are_few() && context_.is_peer(origin))
+    limit = std::max(limit, keepers_.released_by_all(origin, released));
   limit = std::min(limit, releasable(origin));
   const Duration lag = stream.base.update(base.tip.next_sequence, released, now);
   if (stream.proposal && is_ripe(*stream.proposal, limit))

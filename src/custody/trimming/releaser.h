@@ -81,6 +81,8 @@ class Releaser {
   ledger::Sequence kept_from(MemberId origin) const;
   ledger::Sequence wanted(MemberId origin) const;
   ledger::Sequence releasable(MemberId origin) const;
+  bool is_halted(MemberId origin) const;
+  ledger::Sequence signable(MemberId origin) const;
   bool is_ripe(const Proposal& proposal, ledger::Sequence limit) const;
   void compare_with_chain(Stream& stream);
   void advance(MemberId origin, Instant now);

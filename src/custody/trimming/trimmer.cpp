@@ -42,7 +42,8 @@ void Trimmer::tick(Instant now) {
     if (!is_noted_(origin)) continue;
     const ledger::Checkpoint& floor = floors_.base(origin);
     const store::Extent extent = context_.archive.extent(origin);
-    const bool is_kept = memory_.keeper().has_forked(origin) && !is_closed_at(floor);
+    const bool is_kept =
+        (memory_.keeper().has_forked(origin) || feed_.stream(origin).halted) && !is_closed_at(floor);
     const bool is_empty = extent.begin == extent.end;
     // Peers keep what lies below the governors' floor, so a node that holds nothing must first ask them.
     const bool asks_first = is_empty && !may_leave_copy(origin) &&
