@@ -34,8 +34,8 @@ Keeping Releaser::answer(MemberId peer, const KeepingQuery& query, ledger::Incar
   const std::vector<store::Damage> damage = context_.archive.proven_damage();
   Keeping keeping{.incarnation = incarnation, .roster = keepers_.roster()};
   for (const MemberId origin : query.origins) {
-    const bool is_sound = std::ranges::count(damage, origin, &store::Damage::origin) == 0 &&
-                          !sources_.feed.stream(origin).halted;
+    const bool is_sound =
+        std::ranges::count(damage, origin, &store::Damage::origin) == 0 && !is_astray(origin);
     const ledger::Sequence released = in_service ? releases_.released(origin) : 0;
     keeping.words[origin] = {.released = sources_.keeper.has_forked(origin) ? 0 : released,
                              .kept = is_sound ? committed(origin) : ledger::kFirstSequence,
@@ -80,6 +80,16 @@ ledger::Sequence Releaser::wanted(MemberId origin) const {
 
 bool Releaser::is_halted(MemberId origin) const {
   return sources_.keeper.has_forked(origin) || sources_.feed.stream(origin).halted;
+}
+
+// The origin has gone on with other batches than this copy has, so it is no copy of those.
+bool Releaser::is_astray(MemberId origin) const {
+  if (sources_.feed.stream(origin).halted) return true;
+  const std::optional<Proposal>& proposal = streams_.of(origin).proposal;
+  if (!proposal) return false;
+  const ledger::Tip end = context_.archive.extent(origin).end, &proposed = proposal->checkpoint.tip;
+  return proposed.height >= end.height && proposed.next_sequence <= end.next_sequence &&
+         proposed.mark != end.mark;
 }
 
 // Nobody waits for a suspended member's consumers, so they do not hold its signature back either.

@@ -82,6 +82,7 @@ class Releaser {
   ledger::Sequence wanted(MemberId origin) const;
   ledger::Sequence releasable(MemberId origin) const;
   bool is_halted(MemberId origin) const;
+  bool is_astray(MemberId origin) const;
   ledger::Sequence signable(MemberId origin) const;
   bool is_ripe(const Proposal& proposal, ledger::Sequence limit) const;
   void compare_with_chain(Stream& stream);
