@@ -217,5 +217,20 @@ TEST_F(EightMembers, HandOverToFourOtherVotersUnderLoadAndEveryCertificateHolds)
   EXPECT_TRUE(absl::IsFailedPrecondition(quorum::verify(cuts.back(), *first_roster).status()));
 }
 
+TEST_F(EightMembers, NeedNoOldVoterAfterACrashOnceTheyHaveLoggedTheEndOfTheHandover) {
+  ledger::Roster next = with_voters_from(4);
+  ASSERT_EQ(network[1].set_roster(network.roster = network.enact(next), network.now), absl::OkStatus());
+  const Members running{4, 5, 6, 7};
+  const auto is_told = [&](std::size_t index) {
+    return network.node(index).log.find("commit by themselves") != std::string::npos;
+  };
+  ASSERT_TRUE(network.run_until([&] { return std::ranges::count_if(running, is_told) >= 2; }));
+  for (std::size_t index = 0; index < 8; ++index) network.kill(index);
+  for (const std::size_t index : running) network.start(index);
+  ASSERT_TRUE(network.run_until_serving(4));
+  network.save(4, 1, "a");
+  EXPECT_TRUE(network.run_until_committed(running, 4, {"a"}));
+}
+
 }  // namespace
 }  // namespace tallyrun::engine

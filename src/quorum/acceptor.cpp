@@ -2,11 +2,12 @@
 
 namespace tallyrun::quorum {
 
-// Under another roster, one of the two will soon have the other's.
+// Under another roster, one of the two will soon have the other's. A former voter answers too, since
+// the asker may not know that the handover has ended.
 bool Acceptor::is_for_this_voter(const Question& question) const {
   const Question& own = catch_up_.question();
   return question.configuration == own.configuration && question.streams == own.streams &&
-         index_of(question.first) < own.streams && voting_.configuration().seat_of(self_);
+         index_of(question.first) < own.streams;
 }
 
 void Acceptor::on_question(MemberId asker, const Question& question, Instant now) {

@@ -62,9 +62,15 @@ void CatchUp::reconfigure() {
     is_ready_ = false;
     must_store();
   }
-  ++changes_;  // also where only a handover has ended
   voting_.reconfigure(next, host_.secrets);
   begin_round();
+}
+
+// Others rely on what it says of a handover's end, so it stores that first.
+void CatchUp::hear(MemberId voter, const Handover::Word& word) {
+  if (!handover_.on_word(voter, word)) return;
+  must_store();
+  reconfigure();
 }
 
 bool CatchUp::takes_over() const {
@@ -324,7 +330,7 @@ CatchUp::Ready CatchUp::poll(Instant now) {
     for (const MemberId origin : std::exchange(to_judge_, {})) judge(origin);
     get_ready();
   }
-  if (may_speak() && is_ready_ && handover_.on_word(self_, word())) reconfigure();
+  if (may_speak() && is_ready_) hear(self_, word());
   if (may_speak()) inquiry_.poll(opened_ != epoch(), own_seat() && !tallies_.empty(), now, ready_.letters);
   return std::exchange(ready_, {});
 }
@@ -377,7 +383,7 @@ void CatchUp::take(MemberId voter, const Answer& answer, Instant now) {
   if (needs_hashes && !answer.hashes.empty()) count_answer(voter, std::ranges::max(answer.standings));
   query_promises(voter);
   judge_first_start();
-  if (handover_.on_word(voter, answer.handover)) reconfigure();
+  hear(voter, answer.handover);
 }
 
 void CatchUp::count_answer(MemberId voter, Standing best) {

@@ -133,6 +133,7 @@ class CatchUp {
   void lower_standings(Standing most);
   void add_streams(std::size_t count);
   void reconfigure();
+  void hear(MemberId voter, const Handover::Word& word);
   void prepare();
   void start_over();
   void judge_first_start();

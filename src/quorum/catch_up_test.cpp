@@ -443,6 +443,49 @@ TEST_F(FourVoters, ARosterThatComesDuringAHandoverNeedsAllThreeSets) {
   EXPECT_FALSE(hands_over(7));
 }
 
+// Only the old voters have heard that the new ones are ready.
+class AnEndThatOnlyFormerVotersKnow : public FourVoters {
+ protected:
+  void SetUp() override {
+    store({0, 1, 2, 3, 4, 5, 6, 7}, 1);
+    edit = [](std::size_t, Answer& answer) { answer.handover = {}; };
+    enact({4, 5, 6, 7});
+    run(3s);
+    passes = [](std::size_t from, std::size_t to) { return from < 4 || to < 4; };
+    edit = [](auto&&...) {};
+    run(2 * kPace.lease);
+    ASSERT_TRUE(!hands_over(0) && hands_over(4));
+    passes = [](auto...) { return true; };
+  }
+  void expect_commits() {
+    store({4, 5, 6, 7}, 2);
+    run(3 * kPace.lease);
+    EXPECT_FALSE(hands_over(4));
+    EXPECT_EQ(committed(4), 2);
+  }
+};
+
+TEST_F(AnEndThatOnlyFormerVotersKnow, IsReachedAgainAfterTheNewVotersHaveCrashed) {
+  for (const std::size_t index : {4, 5, 6, 7}) start(index, kIntact);
+  expect_commits();
+}
+
+TEST_F(AnEndThatOnlyFormerVotersKnow, HoldsUpNoFurtherHandover) {
+  enact({4, 5, 6});
+  expect_commits();
+}
+
+TEST_F(FourVoters, OneOfThreeNewVotersTellsAnotherOfTheEnd) {
+  nodes[6].reset();
+  enact({4, 5, 6});
+  run(3s);
+  for (const std::size_t index : {0, 1, 2, 3, 4}) nodes[index].reset();
+  start(6, kIntact);
+  store({5, 6}, 1);
+  run(kPace.lease);
+  EXPECT_EQ(committed(6), 1);
+}
+
 TEST_F(FourVoters, AForkedStreamHoldsUpNoHandoverAndGetsNoSecondCommit) {
   store({0, 1, 2}, 1);
   store({3, 4, 5, 6, 7}, 1, /*history=*/1);

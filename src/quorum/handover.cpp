@@ -3,6 +3,15 @@
 #include "quorum/counting.h"
 
 namespace tallyrun::quorum {
+namespace {
+
+// A weak quorum, but for one case: with a quorum of two among three, a voter may hear only one other, and
+// none may be faulty.
+std::size_t witnesses_of(const Configuration& configuration) {
+  return configuration.voters.size() == 3 && configuration.quorum == 2 ? 1 : configuration.weak_quorum();
+}
+
+}  // namespace
 
 void Handover::follow(const ledger::Roster& roster) {
   const std::vector<ledger::Digest> before = std::exchange(digests_, {});
@@ -53,7 +62,7 @@ bool Handover::on_word(MemberId voter, const Word& word) {
     std::vector<Generation> named;
     for (const MemberId its : history_[generation].voters) named.push_back(words_[its].settled);
     known = std::max(known,
-                     std::min(generation, reached_by(history_[generation].weak_quorum(), std::move(named))));
+                     std::min(generation, reached_by(witnesses_of(history_[generation]), std::move(named))));
   }
   const VoterSet& newest = joint_.sets.back();
   if (newest.count([&](Seat seat) { return words_[joint_.voters[seat]].is_ready; }) >= newest.quorum)

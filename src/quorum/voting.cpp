@@ -206,7 +206,7 @@ bool Voting::on_votes(MemberId peer, ByteView text, Instant now) {
   if (!frame) return false;
   const Peer& sender = peers_.at(index_of(peer));
   const bool had_news = crash_vector_.has_news(peer);
-  if (frame->acknowledged && own_seat()) crash_vector_.on_acknowledged(peer, *frame->acknowledged);
+  if (frame->acknowledged) crash_vector_.on_acknowledged(peer, *frame->acknowledged);
   const bool is_counted = sender.seat && peer != self_ && counts(peer, *frame, now);
   if (!had_news && crash_vector_.has_news(peer)) ready_.has_news_for.push_back(peer);
   for (const Entry& entry : frame->entries) {

@@ -138,7 +138,7 @@ void Standings::tick(Instant now) {
 }
 
 void Standings::tell_of_handover() {
-  const bool is_underway = catch_up_.handover().is_underway();
+  const bool is_underway = is_handing_over();
   if (std::exchange(was_handing_over_, is_underway) == is_underway) return;
   outbox_.inform("handover", is_underway
                                  ? "the voters have changed: commits need a quorum of the old voters too, "
