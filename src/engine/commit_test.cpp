@@ -1,6 +1,7 @@
 // Committed reading and certificates, through whole engines.
 #include <gmock/gmock.h>
 
+#include "custody/delivering/inventory.h"
 #include "engine/test_network.h"
 
 namespace tallyrun::engine {
@@ -243,6 +244,33 @@ TEST_F(Commits, ACutIsStoredBeforeAnybodyGetsIt) {
   for (custody::Job& job : std::exchange(node.waiting, {})) node.post(job());
   network.run(100ms);
   EXPECT_EQ(certified_until(cut->value()), 2);
+}
+
+TEST_F(Commits, AStreamThatIsToBeErasedStaysInCutsUntilTheNodesConsumersHaveReadIt) {
+  ASSERT_EQ(network.commit(0, "ledger", {}), absl::OkStatus());
+  network.save(3, 1, "last");
+  ASSERT_TRUE(network.run_until_committed({0, 1, 2}, 3, {"last"}));
+  network.kill(3);
+  ledger::Roster next = *network.roster;
+  next.retention = 2s;
+  next.former_members = {next.members.back()};
+  next.former_members[0].end = {.tip = network.status(0).streams[3].tip, .trimmed = true};
+  next.members.pop_back();
+  ASSERT_EQ(network[0].set_roster(network.roster = network.enact(next), network.now), absl::OkStatus());
+  for (const std::size_t voter : {1, 2}) {
+    ASSERT_TRUE(network.run_until_trimmed(voter, 3, 2));
+    network.run(5s);
+    network.stop(voter);
+    network.start(voter);
+    ASSERT_TRUE(network.run_until_serving(voter));
+  }
+  const Certified cut = certify(0);
+  EXPECT_EQ(certified_until(cut, 3), 2);
+  EXPECT_THAT(network[1].inventory()->missing((*cut)->tips()).value(), testing::IsEmpty());
+
+  ASSERT_EQ(network.commit(0, "ledger", {{{member_at(3), {2}}}}), absl::OkStatus());
+  ASSERT_TRUE(network.run_until_trimmed(0, 3, 2));
+  EXPECT_FALSE(certify(0).value()->streams.contains(member_at(3)));
 }
 
 TEST_F(Commits, AnEmptyNetworkHasAnEmptyCut) {

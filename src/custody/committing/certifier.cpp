@@ -55,7 +55,8 @@ void Certifier::poll(Instant now) {
       if (commits_.record().is_stored(round->record)) finish(round);
     }
     if (now < round->ask_at) continue;
-    if (round->askings >= kAskingsBeforeOffers && round->is_cut && !round->offers.empty() && replicator_.is_full()) {
+    if (round->askings >= kAskingsBeforeOffers && round->is_cut && !round->offers.empty() &&
+        replicator_.is_full()) {
       take_an_offer(*round);
       continue;
     }
@@ -96,12 +97,21 @@ void Certifier::begin_round(Instant now) {
   }
 }
 
-// With the seals that are at hand. A stream that the governors have had erased has none, and is left out.
+// A stream that the governors have had erased stays while this node holds its end, and so until its consumers
+// have read it. Voters that have erased it still know that end, but no other tip.
+bool Certifier::belongs_in_cut(MemberId origin, const ledger::Tip& tip) const {
+  if (context_.roster->find_present_or_former(origin) == nullptr) return false;
+  const ledger::StreamEnd* end = context_.end_of(origin);
+  if (end == nullptr || !end->trimmed) return true;
+  return tip == end->tip && context_.archive.extent(origin).begin.height < tip.height &&
+         std::ranges::count(context_.archive.unreadable(), origin, &store::Damage::origin) == 0;
+}
+
+// With the seals that are at hand.
 SealedTips Certifier::present_cut() const {
   SealedTips cut;
   for (const auto& [origin, tip] : commits_.record().points()) {
-    const ledger::Member* member = context_.roster->find_present_or_former(origin);
-    if (member == nullptr || (member->end && member->end->trimmed)) continue;
+    if (!belongs_in_cut(origin, tip)) continue;
     SealedTip& sealed = cut[origin] = {tip};
     if (const ledger::Seal* seal = commits_.seal_at(origin, tip)) {
       sealed.seal = *seal;

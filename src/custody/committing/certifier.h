@@ -3,8 +3,8 @@
 //
 // A round first asks the voters that were quickest last time and two others, and then all.
 //
-// A node whose disk is full may stand at tips that the voters have trimmed, and only its consumers can make room.
-// So its cut then ends at the voters' milestones before those.
+// A node whose disk is full may stand at tips that the voters have trimmed, and only its consumers can make
+// room. So its cut then ends at the voters' milestones before those.
 #pragma once
 
 #include <list>
@@ -32,7 +32,8 @@ class Certifier {
         random_{random},
         commits_{commits},
         signer_{signer},
-        floors_{floors}, replicator_{replicator} {}
+        floors_{floors},
+        replicator_{replicator} {}
 
   // For a committed batch of the node's own.
   void certify(ledger::Sequence sequence, Waiter waiter);
@@ -66,6 +67,7 @@ class Certifier {
   Round* find(std::uint64_t name);
   Instant next_round_at() const;
   void begin_round(Instant now);
+  bool belongs_in_cut(MemberId origin, const ledger::Tip& tip) const;
   SealedTips present_cut() const;
   void on_sealed(std::uint64_t name, absl::StatusOr<SealedTips> tips, Instant now);
   void ask(Round& round, const std::set<MemberId>& voters, Instant now);
