@@ -226,9 +226,34 @@ TEST_F(Keepers, NeitherTrimNorLeaveBeforeTheirSuccessorsHaveCopies) {
   const auto may_leave = [&] { return network.status(0).streams[ranked[1]].handed_over; };
   EXPECT_THAT(holders_of(2), ElementsAre(0, 1, 2, 3));
   EXPECT_FALSE(may_leave());
+  EXPECT_THAT(network.status(ranked[1]).detail, testing::HasSubstr(fmt::format("m{}", ranked[4])));
   network.passes = [](auto...) { return true; };
   EXPECT_THAT(holders_of(2), ElementsAre(0, 3, 4, 5));
   EXPECT_TRUE(may_leave());
+}
+
+TEST_F(Keepers, LetAMemberLeaveWhileTwoOfThemAreAway) {
+  for (const std::size_t rank : {1, 2}) network.kill(ranked[rank]);
+  save(3);
+  ASSERT_THAT(holders_of(1), ElementsAre(0, 3, 4, 5));
+  enact([&](ledger::Roster& roster) { roster.members[ranked[3]].leaving = true; });
+  EXPECT_TRUE(network.run_until([&] { return network.status(0).streams[ranked[3]].handed_over; }));
+}
+
+// Nobody raises the floor of a former member's stream, and nobody fetches what all have released.
+TEST_F(Keepers, LeaveWithoutSuccessorsForWhatAllHaveReleased) {
+  ASSERT_EQ(hold(0, 1), absl::OkStatus());
+  save(1);
+  ASSERT_THAT(holders_of(1), ElementsAre(0, 1, 2, 3));
+  enact([&](ledger::Roster& roster) {
+    roster.members[ranked[1]].leaving = true;
+    roster.members[ranked[2]].leaving = true;
+    roster.former_members = {roster.members.front()};
+    roster.former_members[0].end = {copy(0).tip};
+    roster.members.erase(roster.members.begin());
+  });
+  EXPECT_TRUE(
+      network.run_until([&] { return network.status(ranked[1]).detail.ends_with("it can be removed"); }));
 }
 
 // The last keeper and the next in rank, who change places if the first is suspended. The last member gets no

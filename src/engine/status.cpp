@@ -76,6 +76,13 @@ std::string explain_health(const Parts& parts, const custody::Status& status, In
              : "";
 }
 
+std::vector<MemberId> awaited_by_leaver(const Parts& parts) {
+  std::vector<MemberId> members;
+  std::ranges::set_union(parts.handover.lacking(parts.saver.saved().next_sequence),
+                         parts.releaser.awaited_heirs(), std::back_inserter(members));
+  return members;
+}
+
 std::string explain(const Parts& parts, const Service& service, const Notes& notes,
                     const custody::Status& status, Instant now) {
   switch (status.state) {
@@ -119,7 +126,7 @@ std::string explain(const Parts& parts, const Service& service, const Notes& not
                  ? "this member is leaving, and has handed over all that it saved and held; it can be removed"
                  : "this member is leaving; most of those who stay must hold what it saved and held, and "
                    "these do not yet: " +
-                       parts.context.names_of(parts.handover.lacking(parts.saver.saved().next_sequence));
+                       parts.context.names_of(awaited_by_leaver(parts));
     case State::kRemoved:
       if (const auto lost = status.beyond_end) {
         return fmt::format(

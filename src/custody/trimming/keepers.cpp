@@ -110,16 +110,23 @@ ledger::Sequence Keepers::kept_above(MemberId origin, ledger::Sequence from, led
   return is_keeper(origin) ? 0 : said_above(origin, &Keeping::Word::kept, from, goal).first;
 }
 
-// One may lie, or be away.
-bool Keepers::are_whole(MemberId origin, ledger::Sequence goal) {
-  int lacking = 0;
-  for (const MemberId keeper : appointed(origin)) {
-    if (keeper == context_.self) continue;
-    const Keeping::Word word = word_of(keeper, origin);
-    lacking += word.kept < goal || word.kept_from > 0 ? 1 : 0;
-    ask(keeper, origin);
+// One keeper may lie, or be away. A stand-in's copy is as good as a keeper's.
+std::vector<MemberId> Keepers::awaited_heirs(MemberId origin, ledger::Sequence from, ledger::Sequence goal) {
+  if (from < goal) from = std::max(from, released_by_all(origin, goal));
+  if (from >= goal) return {};
+  std::ptrdiff_t missing = std::ssize(appointed(origin)) - 1;
+  std::vector<MemberId> heirs;
+  for (const MemberId id : ranking(origin)) {
+    if (missing <= 0) break;
+    const Keeping::Word word = word_of(id, origin);
+    if (id == context_.self || (word.kept >= goal && word.kept_from <= from)) {
+      --missing;
+    } else if (std::ranges::count(appointed(origin), id) > 0) {
+      heirs.push_back(id);
+    }
+    if (id != context_.self) ask(id, origin);
   }
-  return lacking <= 1;
+  return missing > 0 ? heirs : std::vector<MemberId>{};
 }
 
 ledger::Sequence Keepers::released_by_all(MemberId origin, ledger::Sequence goal) {

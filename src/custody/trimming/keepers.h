@@ -40,8 +40,9 @@ class Keepers {
   ledger::Sequence committed_elsewhere(MemberId origin, ledger::Sequence goal);
   // Enough members above this node have taken that floor, or all have released it.
   bool confirm(MemberId origin, const ledger::Tip& floor);
-  // All appointed keepers but one have whole copies up to `goal`, without this node.
-  bool are_whole(MemberId origin, ledger::Sequence goal);
+  // The keepers that must yet fetch what is unreleased of this node's copy, from `from` up to `goal`, before
+  // it may leave.
+  std::vector<MemberId> awaited_heirs(MemberId origin, ledger::Sequence from, ledger::Sequence goal);
   // Every keeper has taken it, in touch or not.
   bool have_all_taken(MemberId origin, const ledger::Tip& floor);
   // Some keeper in touch has not taken it, and may keep the batch `needed` or is one of the `witnesses`.

@@ -119,7 +119,8 @@ void Releaser::compare_with_chain(Stream& stream) {
 void Releaser::tick(Instant now) {
   is_full_ = sources_.replicator.is_full();
   pinned_by_.clear();
-  has_handed_over_ = context_.is_leaving(context_.self);
+  heirs_.clear();
+  is_leaving_ = context_.is_leaving(context_.self);
   std::set<MemberId> pinned;
   for (const ledger::Member* member : context_.roster->everybody()) {
     advance(member->id, now);
@@ -146,7 +147,8 @@ void Releaser::advance(MemberId origin, Instant now) {
   take_back_if_appointed(origin, now);
   if (released <= floor) return;
   if (context_.is_leaving(context_.self) && keepers_.are_few())
-    has_handed_over_ &= keepers_.are_whole(origin, released);
+    std::ranges::copy(keepers_.awaited_heirs(origin, kept_from(origin), released),
+                      std::inserter(heirs_, heirs_.end()));
   if (keepers_.is_keeper(origin)) keepers_.released_by_all(origin, released);  // so that it knows in time
   if (lag > context_.periods.lease() || keepers_.is_anybody_away()) leave_to_keepers(origin, released, now);
 }

@@ -53,7 +53,9 @@ class Releaser {
   void tick(Instant now);
 
   // Of a member that is leaving: enough others keep what is unreleased.
-  bool has_handed_over() const { return has_handed_over_; }
+  bool has_handed_over() const { return is_leaving_ && heirs_.empty(); }
+  // Until then, the keepers that it waits for.
+  const std::set<MemberId>& awaited_heirs() const { return heirs_; }
   // By origin: who has kept this node from trimming that stream, for a while past its retention.
   const std::map<MemberId, std::vector<MemberId>>& pinned_by() const { return pinned_by_; }
 
@@ -99,7 +101,8 @@ class Releaser {
   const OnMismatch on_mismatch_;
   MemberMap<Stream> streams_;
   std::map<MemberId, std::vector<MemberId>> pinned_by_;
-  bool is_full_ = false, has_handed_over_ = false;
+  bool is_full_ = false, is_leaving_ = false;
+  std::set<MemberId> heirs_;
 };
 
 }  // namespace tallyrun::custody
