@@ -38,11 +38,14 @@ absl::Status check_record(std::string_view name, ByteView value) {
 }  // namespace
 
 struct Archive::Parts {
-  Parts(FileSystem& files, const Settings& settings)
-      : origin{files, options_of(settings, Store::kOrigin)},
-        replicas{files, options_of(settings, Store::kReplicas)},
-        origin_records{files, settings.origin_directory},
-        replica_records{files, settings.replica_directory} {}
+  Parts(std::shared_ptr<FileSystem> of_origin, std::shared_ptr<FileSystem> of_replicas,
+        const Settings& settings)
+      : origin_files{std::move(of_origin)},
+        replica_files{std::move(of_replicas)},
+        origin{*origin_files, options_of(settings, Store::kOrigin)},
+        replicas{*replica_files, options_of(settings, Store::kReplicas)},
+        origin_records{*origin_files, settings.origin_directory},
+        replica_records{*replica_files, settings.replica_directory} {}
 
   Log& log(Store store) { return store == Store::kOrigin ? origin : replicas; }
   Log& log(MemberId member) { return member == origin.options().owner.member ? origin : replicas; }
@@ -55,6 +58,8 @@ struct Archive::Parts {
     return found;
   }
 
+  std::shared_ptr<FileSystem> origin_files;
+  std::shared_ptr<FileSystem> replica_files;
   Log origin;
   Log replicas;
   Compactor compactor{replicas};
@@ -68,7 +73,11 @@ absl::StatusOr<std::unique_ptr<Archive>> Archive::open(FileSystem& files, const 
     return absl::InvalidArgumentError(
         "the origin log and the replica store each need a directory of their own");
   }
-  auto parts = std::make_unique<Parts>(files, settings);
+  const auto origin_files = files.hold(settings.origin_directory);
+  TALLYRUN_TRY(origin_files);
+  const auto replica_files = files.hold(settings.replica_directory);
+  TALLYRUN_TRY(replica_files);
+  auto parts = std::make_unique<Parts>(*origin_files, *replica_files, settings);
   const absl::StatusOr<Findings> origin = open_log(parts->origin);
   TALLYRUN_TRY(origin);
   const absl::StatusOr<Findings> replicas = open_log(parts->replicas);
