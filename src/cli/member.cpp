@@ -1,6 +1,4 @@
 #include <fmt/format.h>
-#include <sys/stat.h>
-#include <unistd.h>
 
 #include <csignal>
 
@@ -105,14 +103,10 @@ absl::Status format(const Options& options) {
   return node::format_stores(*config, identity->roster->network, identity->self);
 }
 
-// With the present key's owner, so that the node can read it also if root runs the command.
 absl::Status write_next_key(const node::Config& config, const ledger::SigningKey& key) {
   const std::filesystem::path file = node::next_key_file(config);
   TALLYRUN_TRY(ledger::write_key_file(file, key));
-  struct stat present {};
-  if (stat(config.key.c_str(), &present) == 0 && chown(file.c_str(), present.st_uid, -1) == 0)
-    return absl::OkStatus();
-  return absl::ErrnoToStatus(errno, "cannot give the node's user " + file.string());
+  return node::give_to_owner_of(config.key, file);
 }
 
 // A next key that is there already is used again: a proposal that names it may be on its way.

@@ -1,5 +1,6 @@
 """Four members found a network with TLS. Each party has a folder, and only public files pass between them."""
 
+import os
 import re
 import shutil
 import signal
@@ -84,6 +85,34 @@ class Founding(unittest.TestCase):
         strictly = "openssl", "verify", "-x509_strict", "-CAfile", "authority.crt", "-purpose", "sslserver"
         run(*strictly, "api.crt", cwd=member.home)
         run(*strictly, "clients/audit.crt", cwd=member.home, expect=2)  # no client can pose as the node
+
+    def test_a_renewal_keeps_a_files_owner_mode_and_other_contents(self):
+        member = Party(self)
+        member("member", "create", ".", "--name", "east", "--address", "127.0.0.1:7400", "--tls")
+        file, key = member.home / "api.crt", (member.home / "api.key").read_text()
+        file.write_text(before := "A note.\n" + file.read_text() + key)
+        file.chmod(0o640)
+        owner = (1234, 1235) if os.getuid() == 0 else (os.getuid(), os.getgid())
+        os.chown(file, *owner)
+        member("member", "renew", "--config", "node.toml", umask=0o077)
+        after, facts = file.read_text(), file.stat()
+        self.assertEqual((facts.st_uid, facts.st_gid, facts.st_mode & 0o777), (*owner, 0o640))
+        self.assertTrue(after != before and after.startswith("A note.\n") and after.endswith(key))
+
+    def test_a_backup_without_tls_files_restores_a_node(self):
+        self.found(1)
+        (member,), (ledger,), config = self.members, self.ledgers, ("--config", "node.toml")
+        member("status", *config, "--wait", PATIENCE)
+        member.node.stop()
+        for name in ("authority", "api", "operator"):
+            (member.home / f"{name}.crt").unlink()
+            (member.home / f"{name}.key").unlink()
+        self.assertIn("member certify", member("member", "renew", *config))
+        member.node.start()
+        member("status", *config, "--wait", PATIENCE)
+        member("member", "certify", "ledger.csr", *config)
+        member.send("clients/ledger.crt", ledger)
+        ledger("submit", "--config", "client.toml", "--timeout", PATIENCE, "paid")
 
     def test_a_request_cannot_take_the_operators_name_or_choose_a_path(self):
         member = Party(self)
