@@ -13,7 +13,7 @@
 namespace tallyrun::archiving {
 namespace {
 
-constexpr std::uint32_t kFormat = 1;
+constexpr std::uint32_t kFormatWithoutGaps = 1, kFormat = 2;
 constexpr std::uint64_t kFileBytes = 256 << 20;
 constexpr std::string_view kIndexFile = "index";
 
@@ -26,7 +26,11 @@ absl::StatusOr<Index> from_message(const v1::ArchiveIndex& message) {
     const absl::StatusOr<ledger::Tip> begin = rpc::from_message(stream.begin()),
                                       end = rpc::from_message(stream.end());
     for (const absl::Status& status : {origin.status(), begin.status(), end.status()}) TALLYRUN_TRY(status);
-    index.streams[*origin] = {*begin, {*end, stream.file_position()}};
+    Index::Stream& parts = index.streams[*origin];
+    if (end->offset < begin->offset || (!parts.empty() && begin->offset <= parts.back().end.tip.offset))
+      return absl::DataLossError("the index has a stream out of order");
+    parts.push_back(
+        {parts.empty() ? Place{*begin} : parts.back().end.after_gap(*begin), {*end, stream.file_position()}});
   }
   for (const v1::Certificate& encoded : message.certificates()) {
     absl::StatusOr<quorum::Certificate> certificate = rpc::from_message(encoded);
@@ -38,15 +42,18 @@ absl::StatusOr<Index> from_message(const v1::ArchiveIndex& message) {
 
 v1::ArchiveIndex to_message(const Index& index) {
   v1::ArchiveIndex message;
-  message.set_format(kFormat);
+  message.set_format(kFormatWithoutGaps);
   message.set_begun(index.begun);
   message.set_network(index.network.data(), index.network.size());
   for (const auto& [origin, stream] : index.streams) {
-    v1::ArchiveIndex::Stream& added = *message.add_streams();
-    added.set_origin(index_of(origin));
-    *added.mutable_begin() = rpc::to_message(stream.begin);
-    *added.mutable_end() = rpc::to_message(stream.end.tip);
-    added.set_file_position(stream.end.file_position);
+    if (stream.size() > 1) message.set_format(kFormat);
+    for (const auto& [begin, end] : stream) {
+      v1::ArchiveIndex::Stream& added = *message.add_streams();
+      added.set_origin(index_of(origin));
+      *added.mutable_begin() = rpc::to_message(begin.tip);
+      *added.mutable_end() = rpc::to_message(end.tip);
+      added.set_file_position(end.file_position);
+    }
   }
   for (const quorum::Certificate& certificate : index.certificates)
     *message.add_certificates() = rpc::to_message(certificate);
@@ -59,13 +66,23 @@ std::string with_checksum(const std::string& text) {
 
 }  // namespace
 
+std::filesystem::path blocks_file(const std::filesystem::path& folder, MemberId origin,
+                                  std::uint64_t number) {
+  return folder / fmt::format("{}/{:06}.blocks", index_of(origin), number);
+}
+
+std::uint64_t Place::file_number() const { return tip.offset / kFileBytes; }
+
 std::filesystem::path Place::file(const std::filesystem::path& folder, MemberId origin) const {
-  return folder / fmt::format("{}/{:06}.blocks", index_of(origin), tip.offset / kFileBytes);
+  return blocks_file(folder, origin, file_number());
 }
 
 Place Place::at(const ledger::Tip& next) const {
-  const bool ends_file = next.offset / kFileBytes != tip.offset / kFileBytes;
-  return {next, ends_file ? 0 : file_position + next.offset - tip.offset};
+  return Place{tip, file_position + next.offset - tip.offset}.after_gap(next);
+}
+
+Place Place::after_gap(const ledger::Tip& next) const {
+  return {next, Place{next}.file_number() == file_number() ? file_position : 0};
 }
 
 std::vector<MemberId> Index::origins() const {
@@ -77,10 +94,9 @@ std::vector<MemberId> Index::origins() const {
   return {origins.begin(), origins.end()};
 }
 
-const quorum::Certificate* Index::certificate_of(MemberId origin) const {
+const quorum::Certificate* Index::certificate_of(MemberId origin, const ledger::Tip& tip) const {
   const auto found = std::ranges::find_if(certificates, [&](const quorum::Certificate& certificate) {
-    return certificate.streams.contains(origin) &&
-           certificate.streams.at(origin).tip == streams.at(origin).end.tip;
+    return certificate.streams.contains(origin) && certificate.streams.at(origin).tip == tip;
   });
   return found == certificates.end() ? nullptr : &*found;
 }
@@ -98,9 +114,9 @@ absl::StatusOr<Index> read_index(const std::filesystem::path& folder) {
   v1::ArchiveIndex message;
   if (with_checksum(body) != *text || !message.ParseFromString(body))
     return absl::DataLossError(path + " is altered or damaged");
-  if (message.format() != kFormat) {
-    return absl::FailedPreconditionError(
-        fmt::format("{} has format {}, and this release reads only {}", path, message.format(), kFormat));
+  if (message.format() != kFormat && message.format() != kFormatWithoutGaps) {
+    return absl::FailedPreconditionError(fmt::format("{} has format {}, and this release reads only up to {}",
+                                                     path, message.format(), kFormat));
   }
   return from_message(message);
 }

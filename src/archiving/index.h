@@ -12,33 +12,40 @@
 
 namespace tallyrun::archiving {
 
+std::filesystem::path blocks_file(const std::filesystem::path& folder, MemberId origin, std::uint64_t number);
+
 // A point between two blocks, in their stream and in its files.
 struct Place {
   ledger::Tip tip;
   std::uint64_t file_position = 0;
 
   // Of the next block.
+  std::uint64_t file_number() const;
   std::filesystem::path file(const std::filesystem::path& folder, MemberId origin) const;
   // After the next block, which ends at `next`.
   Place at(const ledger::Tip& next) const;
+  // Where the blocks go on after a gap that ends at `next`.
+  Place after_gap(const ledger::Tip& next) const;
   bool operator==(const Place&) const = default;
 };
 
 struct Index {
-  struct Stream {
-    ledger::Tip begin;
-    Place end;  // what the files have beyond it is no part of the archive
+  // Of a stream, without a gap.
+  struct Part {
+    Place begin;
+    Place end;  // what the files have beyond the last is no part of the archive
   };
+  using Stream = std::vector<Part>;  // in order, and never empty
 
   ledger::NetworkId network{};
   std::map<MemberId, Stream> streams;
   std::vector<quorum::Certificate> certificates;  // the newest first
-  bool begun = false;  // until then, a stream may begin with the oldest block that the node has
+  bool begun = false;  // until then, it is no fault that a stream's first blocks are trimmed
 
   // Also of the streams that only the certificates name, so that none can be left out unnoticed.
   std::vector<MemberId> origins() const;
-  // The newest that has this stream's end as a tip, or null.
-  const quorum::Certificate* certificate_of(MemberId origin) const;
+  // The newest that has this tip, or null.
+  const quorum::Certificate* certificate_of(MemberId origin, const ledger::Tip& tip) const;
 };
 
 bool is_archive(const std::filesystem::path& folder);

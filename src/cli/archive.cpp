@@ -98,18 +98,32 @@ class Archiver {
     const quorum::Tips goals = with_closed_streams(cut->tips(), status_);
     for (const auto& [origin, goal] : goals) TALLYRUN_TRY(copy(origin, goal));
     TALLYRUN_TRY(writer_.certify(*cut, goals));
+    if (!writer_.has_begun() && has_reached_every_stream()) TALLYRUN_TRY(writer_.set_begun());
     return wait_out(commit(&client::Node::commit));
+  }
+
+  // The cuts of a new or upgraded node leave streams out, until it learns of their commits.
+  bool has_reached_every_stream() const {
+    const ledger::Cursor archived = writer_.cursor();
+    const auto is_reached = [&](const v1::MemberStatus& member) {
+      return archived.of(member_at(member.id())).next >= member.first_sequence();
+    };
+    const auto are_reached = [&](const auto& members) {
+      return std::all_of(members.begin(), members.end(), is_reached);
+    };
+    return has_caught_up(status_) && are_reached(status_.members()) && are_reached(status_.former_members());
   }
 
   absl::Status copy(MemberId origin, const ledger::Tip& goal) {
     const auto reached = [&] { return writer_.end(origin).value_or(ledger::Tip{}).offset; };
     while (reached() < goal.offset) {
-      const bool is_new = !writer_.end(origin);
-      const absl::StatusOr<v1::Blocks> fetched =
-          node_.fetch_blocks(origin, reached(), /*or_oldest=*/is_new && !writer_.has_begun());
+      const absl::StatusOr<v1::Blocks> fetched = node_.fetch_blocks(origin, reached(), /*or_oldest=*/true);
       if (!fetched.ok()) return pass_over(origin, fetched.status());
-      if (is_new) TALLYRUN_TRY(begin(origin, fetched->begin()));
-      if (!is_new && fetched->blocks().empty())
+      const absl::StatusOr<ledger::Tip> begin = rpc::from_message(fetched->begin());
+      TALLYRUN_TRY(begin);
+      const bool skips = !writer_.end(origin) || begin->offset > reached();
+      if (skips) skip_to(origin, *begin);
+      if (!skips && fetched->blocks().empty())
         return pass_over(origin, absl::UnavailableError("the node lacks some of it"));
       for (const std::string& block : fetched->blocks()) {
         if (reached() >= goal.offset) break;
@@ -122,14 +136,20 @@ class Archiver {
     return pass_over(origin, absl::DataLossError("the voters have certified another history"));
   }
 
-  absl::Status begin(MemberId origin, const v1::Tip& encoded) {
-    const absl::StatusOr<ledger::Tip> tip = rpc::from_message(encoded);
-    TALLYRUN_TRY(tip);
-    if (tip->next_sequence > ledger::kFirstSequence)
-      tell(fmt::format("the stream of {} begins at batch {}, since the node has trimmed the rest",
-                       name_of(origin), tip->next_sequence));
-    writer_.begin(origin, *tip);
-    return absl::OkStatus();
+  // To wait for what is trimmed would lose the rest of the stream too, and hold back its trimming for good.
+  void skip_to(MemberId origin, const ledger::Tip& tip) {
+    const ledger::Cursor archived = writer_.cursor();
+    if (tip.next_sequence > archived.of(origin).next) {
+      if (writer_.has_begun() || archived.positions.contains(origin)) {
+        report_fault(fmt::format(
+            "the stream of {}: its batches before {} are trimmed, and the archive goes on from there",
+            name_of(origin), tip.next_sequence));
+      } else {
+        tell(fmt::format("the stream of {} begins at batch {}, since the node has trimmed the rest",
+                         name_of(origin), tip.next_sequence));
+      }
+    }
+    writer_.skip_to(origin, tip);
   }
 
   absl::Status commit(decltype(&client::Node::commit) how) {
@@ -143,9 +163,13 @@ class Archiver {
   absl::Status pass_over(MemberId origin, const absl::Status& why) {
     const std::string text = fmt::format("the stream of {}: {}", name_of(origin), std::string{why.message()});
     if (client::is_passing(why)) return wait_out({why.code(), text});
+    report_fault(text);
+    return absl::OkStatus();
+  }
+
+  void report_fault(const std::string& text) {
     tell("FAULT in " + text);
     outcome_ = absl::DataLossError("not every stream could be archived; see above");
-    return absl::OkStatus();
   }
 
   absl::Status wait_out(const absl::Status& status) {

@@ -186,9 +186,12 @@ absl::Status replay_archive(const Options& options, Since since) {
   };
   for (const MemberId origin : reader->index().origins()) {
     if (left == 0 || (!wanted->empty() && std::ranges::count(*wanted, origin) == 0)) continue;
-    const absl::Status read = reader->read(origin, print_block);
+    absl::Status read = reader->read(origin, print_block);
     TALLYRUN_TRY(write_lines(stdout, std::exchange(unwritten, {})));
-    if (!absl::IsCancelled(read)) TALLYRUN_TRY(read);
+    if (read.ok() || absl::IsCancelled(read)) continue;
+    if (!absl::IsDataLoss(read)) return read;
+    put(stderr, "tallyrun: FAULT: {}\n", std::string{read.message()});
+    outcome = absl::DataLossError("not every stream could be read; see above");
   }
   return outcome;
 }

@@ -14,8 +14,8 @@ nlohmann::json check(const archiving::Reader& reader, MemberId origin) {
   nlohmann::json report{{"origin", index_of(origin)}, {"name", reader.roster().name_of(origin)}};
   const auto stream = reader.index().streams.find(origin);
   if (stream != reader.index().streams.end()) {
-    report["first_sequence"] = stream->second.begin.next_sequence;
-    report["last_sequence"] = stream->second.end.tip.next_sequence - 1;
+    report["first_sequence"] = stream->second.front().begin.tip.next_sequence;
+    report["last_sequence"] = stream->second.back().end.tip.next_sequence - 1;
   }
   const absl::Status status =
       reader.read(origin, [](const ledger::HashedBlock&) { return absl::OkStatus(); });
