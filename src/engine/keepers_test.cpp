@@ -400,6 +400,18 @@ TEST_F(Suspension, FreesTheKeepersAndTellsTheMembersConsumerWhatItHasMissed) {
   EXPECT_EQ(network.save(ranked[kLast], 2, "own").sequence, 2);
 }
 
+TEST_F(Suspension, HasTheMemberSayThatABatchIsTrimmedAsSoonAsItsStatusDoes) {
+  network.kill(ranked[kLast]);
+  save(3);
+  suspend(kLast);
+  ASSERT_THAT(holders_of(3), IsEmpty());
+  suspend(kLast, false);
+  network.start(ranked[kLast]);
+  ASSERT_TRUE(network.run_until_trimmed(ranked[kLast], 0, 4));
+  const absl::Status fetched = network[ranked[kLast]].delivery().fetch_committed(member_at(0), 1).status();
+  EXPECT_TRUE(absl::IsOutOfRange(fetched)) << fetched;
+}
+
 TEST_F(Suspension, LetsABatchBeDeliveredToAllOthers) {
   network.kill(ranked[kLast]);
   std::optional<absl::Status> answer;

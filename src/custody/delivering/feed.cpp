@@ -309,7 +309,9 @@ bool Feed::awaits_commit(MemberId origin, ledger::Sequence sequence) const {
 
 absl::StatusOr<Run> Feed::fetch_from(const Stream& known, MemberId origin, ledger::Sequence sequence) {
   const std::string batch = fmt::format("batch {} of member {}", sequence, index_of(origin));
-  if (sequence < ledger::kFirstSequence || sequence >= known.offered()) {
+  // Just after a jump to a floor, the stream is not yet offered that far.
+  const bool is_trimmed = sequence < archive_.extent(origin).begin.next_sequence;
+  if (sequence < ledger::kFirstSequence || (sequence >= known.offered() && !is_trimmed)) {
     if (known.end && sequence >= known.end->next) {
       return trusts_ends_ ? absl::NotFoundError(batch + " lies past the end of its stream")
                           : absl::UnavailableError(batch + ": cannot say yet, the node's roster may be old");
