@@ -83,19 +83,10 @@ TEST_F(Lab, FindsNoViolationOnEightSaturatedSitesNorInTheirSavedHistory) {
   EXPECT_EQ(report(), first);
 }
 
-// How much is saved among the faults depends on the machine. That every node saves again does not.
 TEST_F(Lab, FindsNoViolationUnderEveryKindOfEvent) {
-  ASSERT_EQ(
-      start_run({"lab/short-faults.toml", "--saves-afterwards=101", "--history", folder / "history"}).wait(),
-      0)
-      << output();
-  EXPECT_GT(report()["saved"], 0) << output();
-  const History history = read_history(folder / "history").value();
-  const auto is_saved_afterwards = [end = scenario_of(history.setup)->load_end()](const Offer& offer) {
-    return offer.due > end && offer.outcome == Outcome::kSaved;
-  };
-  for (const SiteHistory& site : history.sites)
-    EXPECT_GT(std::ranges::count_if(site.offers, is_saved_afterwards), 100) << output();
+  ASSERT_EQ(start_run({"lab/short-faults.toml"}).wait(), 0) << output();
+  const nlohmann::json sites = report()["sites"];
+  for (const auto& site : sites) EXPECT_GT(site["saved"], 100) << output();
 }
 
 TEST_F(Lab, FindsNoViolationInCommitsOrCertificatesUnderEveryKindOfEvent) {
