@@ -135,6 +135,7 @@ void Requester::poll(Instant now) {
                            kScanSpacingPerVisit * static_cast<Duration::rep>(visits));
   std::erase_if(large, [&](Want& want) { return !survey(want, visits_each, now); });
   ask_large(large, now);
+  are_requests_scarce_ = !budget_.affords(kRequestCost, now);
   turn_ = random_.below(UINT16_MAX);
   waits_for_credit_ = !large.empty();
   if (waits_for_credit_) due_ = std::min(due_, credit_due());
@@ -169,7 +170,7 @@ bool Requester::survey(Want& want, std::size_t visits_max, Instant now) {
   bool large_due = false;
   for (const Gap* next = want.gaps->after(0); next != nullptr;) {
     const Gap gap = *next;
-    if (visits_max-- == 0) {
+    if (visits_max-- == 0 || (want.in_vain && gap.range.begin >= want.room_end)) {
       want.room_end = std::min(want.room_end, gap.range.begin);
       due_ = std::min(due_, now + context_.timing.receipt_interval());
       break;
@@ -179,7 +180,7 @@ bool Requester::survey(Want& want, std::size_t visits_max, Instant now) {
     } else if (gap.range.begin >= want.room_end || (want.in_vain && gap.attempts == 0)) {
       due_ = std::min(due_, now + context_.timing.receipt_interval());
       if (!want.in_vain && !is_coming) backlog_bytes_ += gap.range.size();
-    } else if (!want.is_urgent || !is_small(gap) || gap.attempts >= kBackOffSteps ||
+    } else if (!want.is_urgent || !is_small(gap) || gap.attempts >= kBackOffSteps || are_requests_scarce_ ||
                !has_credit_for(debt_for_small, now)) {
       // A small gap that nobody fills takes its turn too. A few would otherwise use up a narrow downlink's
       // budget.

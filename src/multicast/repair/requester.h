@@ -92,6 +92,8 @@ class Requester {
   Instant due_ = kNever;
   Instant scanned_ = kLongAgo;
   bool waits_for_credit_ = false;
+  // The last scan has used them up. Then no small gap goes first, since any member can make those up.
+  bool are_requests_scarce_ = false;
   std::size_t turn_ = 0;
   std::uint64_t backlog_bytes_ = 0;
 };

@@ -52,6 +52,15 @@ TEST(Requester, PausesLongerAfterItHasVisitedAMembersCrumbs) {
   EXPECT_LT(ann.requester.next_deadline(), kStart + 1050ms);
 }
 
+TEST(Requester, AsksForABacklogInLargePartsWhateverIsSaidToBeLostInIt) {
+  ShortOfMemory ann{2, TestNode::kLink};
+  ann.reassembler.on_claim(kBob, kBob, 1'000'000, kStart);
+  for (Offset at = 0; at < 2000; at += 2) ann.reassembler.on_sent({kBob, {at, at + 1}}, kStart + 1s);
+
+  ann.requester.poll(kStart + 1s);
+  EXPECT_GT(ann.context.take<Request>(kBob).at(0).range.size(), 2000U);
+}
+
 // A thousand punctual members that all ask would keep their starved hubs from ever recovering.
 TEST(Requester, AsksInVainOnlyAtATrickleHoweverManyStreamsHaveGaps) {
   TestContext context{1000, kAnn};
