@@ -52,6 +52,19 @@ TEST(Requester, PausesLongerAfterItHasVisitedAMembersCrumbs) {
   EXPECT_LT(ann.requester.next_deadline(), kStart + 1050ms);
 }
 
+TEST(Requester, SpendsTheFewRequestsOfALateHostOnTheFrontOfAStreamAndNotOnFalseLossesFarAhead) {
+  constexpr Offset kTrueEnd = 1'000'000;
+  ShortOfMemory ann{2, TestNode::kLink};
+  ann.requester.set_host(Rate{10}, 0, kStart);
+  ann.reassembler.on_claim(kBob, kBob, kTrueEnd, kStart);
+  for (Offset at = 2 * kTrueEnd; at < 3 * kTrueEnd; at += 1000)
+    ann.reassembler.on_sent({kBob, {at, at + 500}}, kStart);
+
+  for (Instant now = kStart + 1s; now < kStart + 2s; now += 100ms) ann.requester.poll(now);
+  const auto is_true = [](const Request& request) { return request.range.end <= kTrueEnd; };
+  EXPECT_GE(std::ranges::count_if(ann.context.take<Request>(kBob), is_true), 5);
+}
+
 TEST(Requester, AsksForABacklogInLargePartsWhateverIsSaidToBeLostInIt) {
   ShortOfMemory ann{2, TestNode::kLink};
   ann.reassembler.on_claim(kBob, kBob, 1'000'000, kStart);
