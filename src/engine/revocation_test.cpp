@@ -302,6 +302,19 @@ TEST_F(Revocation, SetsAsideWhatWasNotForwardedInTimeAndTheStreamGoesOnByItself)
   for (const std::size_t member : kHonest) EXPECT_THAT(network.read_all(member).faults, testing::IsEmpty());
 }
 
+TEST_F(Revocation, CutsTheOriginsLogBeforeItOpensAnEpoch) {
+  start_with_two_producers();
+  network.isolate({4});
+  network.save(4, 1, "revoked");
+  revoke();
+  ASSERT_TRUE(run_until_thawed());
+  network.heal();
+  EXPECT_TRUE(
+      network.run_until([&] { return network.node(4).log.find("set aside in") != std::string::npos; }));
+  EXPECT_TRUE(network.run_until_serving(4));
+  EXPECT_THAT(network.node(4).log, testing::Not(testing::HasSubstr("goes on from sequence 2")));
+}
+
 TEST_F(Revocation, LetsALongStreamHealFromItsLastCopy) {
   network.settings.multicast.memory_bytes = 24 << 20;
   network.start_all();

@@ -86,7 +86,9 @@ struct WaypointMemory {
 
 struct VotingMemory {
   quorum::HardState state;
-  quorum::Height synced = 0;  // of all streams together: replicas that hold less have gone back
+  quorum::Height synced = 0;   // of all streams together: replicas that hold less have gone back
+  bool has_gone_back = false;  // until the node has caught up, and has stored how far that is committed
+  std::uint64_t volume = 0;    // the label of the replicas that it has voted with
 
   bool operator==(const VotingMemory&) const = default;
 };

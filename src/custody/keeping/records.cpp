@@ -16,6 +16,7 @@ schema::StatesRecord schema_of(const StatesRecord&);
 schema::CommitsRecord schema_of(const CommitsRecord&);
 schema::LeapRecord schema_of(const LeapRecord&);
 schema::MilestonesRecord schema_of(const MilestonesRecord&);
+schema::VolumeRecord schema_of(const VolumeRecord&);
 
 template <typename Record>
 using SchemaOf = decltype(schema_of(std::declval<Record>()));
@@ -47,5 +48,7 @@ template Bytes encode_record(const LeapRecord&);
 template std::optional<LeapRecord> parse_record(ByteView);
 template Bytes encode_record(const MilestonesRecord&);
 template std::optional<MilestonesRecord> parse_record(ByteView);
+template Bytes encode_record(const VolumeRecord&);
+template std::optional<VolumeRecord> parse_record(ByteView);
 
 }  // namespace tallyrun::custody

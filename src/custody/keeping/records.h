@@ -56,8 +56,15 @@ struct LeapRecord {
   std::map<ledger::ProducerId, std::uint64_t> from;
 };
 
+// Replicas that have gone back get a new label, so those that they stand in for cannot return unnoticed.
+struct VolumeRecord {
+  static constexpr std::string_view kName = "volume";
+
+  std::uint64_t label = 0;
+};
+
 using TaggedRecords = std::tuple<Memory, CommitsRecord, FloorsRecord, GivenUpRecord, ProducersRecord,
-                                 StatesRecord, LeapRecord, MilestonesRecord>;
+                                 StatesRecord, LeapRecord, MilestonesRecord, VolumeRecord>;
 
 // For each of those. An empty record counts as none.
 template <typename Record>

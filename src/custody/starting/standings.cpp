@@ -24,6 +24,7 @@ Standings::Standings(const Context& context, Outbox& outbox, Random& random, Kep
                      const Slate& slate, Commits& commits, Feed& feed)
     : context_{context},
       outbox_{outbox},
+      random_{random},
       memory_{memory},
       slate_{slate},
       commits_{commits},
@@ -69,18 +70,38 @@ void Standings::begin(Instant now) {
         (disk.writes < mark->writes || context_.archive.extent(context_.self).end.offset < mark->log_end)));
   if (mark && state.own.epoch != mark->epoch && state.own.epoch != mark->next_epoch) mark.reset();
   was_recovering_ = disk.own.recovering || is_behind_mark_;
-  has_gone_back_ =
-      was_recovering_ || commits_.voting().synced_in_all() < (mark ? mark->synced : disk.voting.synced);
+  const auto volume =
+      parse_record<VolumeRecord>(context_.recall(VolumeRecord::kName, store::Store::kReplicas));
+  const bool are_replicas_old =
+      volume.value_or(VolumeRecord{}).label != disk.voting.volume ||
+      commits_.voting().synced_in_all() < (mark ? mark->synced : disk.voting.synced);
+  if (are_replicas_old) label_volume(now);
+  const bool is_old = was_recovering_ || are_replicas_old;
+  has_gone_back_ = memory_.change(kNever).has_gone_back |= is_old;
   const Standing proven = mark ? std::min(mark->most, Standing::kIntact) : Standing::kUnproven;
-  catch_up_.start(state, has_gone_back_ ? Standing::kBehind : proven, disk.own.epoch);
+  catch_up_.start(state, is_old ? Standing::kBehind : proven, disk.own.epoch);
   tick(now);
   store(now);
+}
+
+// If the label cannot be written, the next start takes the replicas for old again.
+void Standings::label_volume(Instant now) {
+  const VolumeRecord volume{random_.next()};
+  context_.archive.put(VolumeRecord::kName, encode_record(volume), store::Store::kReplicas).IgnoreError();
+  memory_.change(now).volume = volume.label;
+}
+
+bool Standings::is_any_stream(const std::function<bool(MemberId)>& is_so) const {
+  return std::ranges::any_of(context_.roster->everybody(), [&](const ledger::Member* member) {
+    return !catch_up_.host().is_abandoned(member->id) && is_so(member->id);
+  });
 }
 
 absl::Status Standings::declare_current() {
   if (std::ranges::min(catch_up_.hard_state().standings) >= Standing::kIntact)
     return absl::FailedPreconditionError("the node counts as current already");
-  if (has_gone_back_) {
+  if (was_recovering_ ||
+      is_any_stream([&](MemberId origin) { return catch_up_.standing(origin) == Standing::kBehind; })) {
     return absl::FailedPreconditionError(
         "this disk was empty or old, so the node may lack batches that ledgers have read. "
         "Wait for the voters, or have the governors remove those that are gone for good");
@@ -93,10 +114,20 @@ bool Standings::may_lag(MemberId origin) const {
   return has_gone_back_ && commits_.point(origin).height < caught_up_at_.of(origin).value_or(UINT64_MAX);
 }
 
+void Standings::note_catching_up() {
+  if (!memory_.latest().has_gone_back) return;
+  if (was_recovering_ || is_any_stream(std::bind_front(&Standings::may_lag, this)))
+    return caught_up_in_.reset();
+  if (!caught_up_in_) caught_up_in_ = commits_.record().hurry();
+  if (!commits_.record().is_stored(*caught_up_in_)) return;
+  memory_.change(kNever).has_gone_back = false;
+  caught_up_in_.reset();
+}
+
 void Standings::poll(Instant now) {
   const bool is_recovering = memory_.keeper().latest().own.recovering;
   if (!std::exchange(was_recovering_, is_recovering) && is_recovering) catch_up_.distrust_disk();
-  has_gone_back_ |= is_recovering;
+  if (is_recovering) has_gone_back_ = memory_.change(kNever).has_gone_back = true;
   catch_up_.on_stored(memory_.stored().state.version);
   quorum::CatchUp::Ready ready = catch_up_.poll(now);
   acceptor_.poll(ready);
@@ -135,6 +166,7 @@ void Standings::store(Instant now) {
 void Standings::tick(Instant now) {
   const Periods& periods = context_.periods;
   catch_up_.tick({quorum::patience(periods.round_trip, periods.heartbeat), periods.lease()}, now);
+  note_catching_up();
 }
 
 void Standings::tell_of_handover() {

@@ -19,7 +19,7 @@ class Standings {
   void begin(Instant now);
   // The operator's word that the disk has not gone back. Refused where the node knows better.
   absl::Status declare_current();
-  // One of the stores held less at this start than it had synced before.
+  // One of the stores held less than it had synced: at this start, or at one that never caught up.
   bool has_gone_back() const { return has_gone_back_; }
   // It has gone back, and has not yet seen committed all that it fetched to catch up on that stream.
   bool may_lag(MemberId origin) const;
@@ -57,11 +57,16 @@ class Standings {
   };
 
   quorum::CatchUp::Host host() const;
+  void label_volume(Instant now);
+  // Of the streams on which a node can catch up.
+  bool is_any_stream(const std::function<bool(MemberId)>& is_so) const;
+  void note_catching_up();
   void store(Instant now);
   void tell_of_handover();
 
   const Context& context_;
   Outbox& outbox_;
+  Random& random_;
   Kept<&Memory::voting> memory_;
   const Slate& slate_;
   Commits& commits_;
@@ -70,6 +75,7 @@ class Standings {
   quorum::Acceptor acceptor_{context_.self, context_.network, commits_.voting(), catch_up_};
   MemberMap<std::optional<quorum::Height>> caught_up_at_;  // while it is current
   std::optional<Mark> mark_;                               // as written
+  std::optional<CommitRecord::Version> caught_up_in_;
   std::uint64_t hurried_ = 0;  // the last version of the hard state that anybody has waited for
   bool was_recovering_ = false, is_behind_mark_ = false, has_gone_back_ = false, was_handing_over_ = false;
 };

@@ -43,6 +43,8 @@ bool Startup::yields(bool is_disk_old, Instant now) {
   }
   replay_.forget();
   confirmed_floor_.reset();
+  to_cut_ = end();
+  cut_by_ = now + context_.periods.lease();
   return memory_.stored().recovering && saver_.idle();
 }
 
@@ -101,7 +103,7 @@ void Startup::catch_up(Instant now) {
   const quorum::Rank last{replay_.seal().incarnation, end().height};
   standings_.catch_up().outbid(last.epoch);
   if (standings_.catch_up().standing(context_.self) != quorum::Standing::kCurrent || awaits_tails(now) ||
-      has_no_past())
+      awaits_cut(now) || has_no_past())
     return;
   if (const std::optional<quorum::EpochProof> proof = standings_.catch_up().prove_epoch(last))
     settle(*proof, now);

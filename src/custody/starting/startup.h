@@ -75,6 +75,7 @@ class Startup {
   bool does_anybody_hold_more() const;
   std::size_t count_heard(std::span<const MemberId> peers) const;
   bool awaits_tails(Instant now);
+  bool awaits_cut(Instant now) const { return end() == to_cut_ && now < cut_by_; }
   bool has_no_past() const;
   bool stands_on_floor();
   const ledger::Checkpoint& replay_from() const;
@@ -98,6 +99,8 @@ class Startup {
   Bytes proof_;                  // for that block
   Instant look_at_, grew_at_ = kLongAgo, current_since_ = kNever;
   Instant in_touch_since_ = kNever;  // with a quorum
+  ledger::Tip to_cut_;               // the end of a log that has yielded
+  Instant cut_by_ = kLongAgo;        // or else the cut is wanted no more
   std::optional<Landmark> confirmed_floor_;
   std::uint64_t floor_seen_ = 0;
   bool is_settled_ = false, is_stopped_ = false, is_confirming_ = false;
