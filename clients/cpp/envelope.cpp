@@ -16,11 +16,7 @@ constexpr int kZstdLevel = 1;
 // Empty, unless it is smaller than the body.
 Bytes compress(ByteView body) {
   Bytes frame(body.size() - 1);
-  const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> zstd{ZSTD_createCCtx(), ZSTD_freeCCtx};
-  ZSTD_CCtx_setParameter(zstd.get(), ZSTD_c_compressionLevel, kZstdLevel);
-  // Without it, releases of zstd can read a damaged frame as different records.
-  ZSTD_CCtx_setParameter(zstd.get(), ZSTD_c_checksumFlag, 1);
-  const std::size_t size = ZSTD_compress2(zstd.get(), frame.data(), frame.size(), body.data(), body.size());
+  const std::size_t size = ZSTD_compress(frame.data(), frame.size(), body.data(), body.size(), kZstdLevel);
   frame.resize(ZSTD_isError(size) != 0 ? 0 : size);
   return frame;
 }

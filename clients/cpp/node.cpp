@@ -1,7 +1,6 @@
 #include "clients/cpp/node.h"
 
 #include <grpcpp/create_channel.h>
-#include <grpcpp/security/tls_credentials_options.h>
 
 #include <thread>
 
@@ -32,18 +31,6 @@ grpc::ChannelArguments channel_arguments() {
   return arguments;
 }
 
-std::shared_ptr<grpc::ChannelCredentials> renewable_credentials(const Endpoint& endpoint) {
-  using std::filesystem::absolute;
-  constexpr unsigned kRereadSeconds = 1;
-  grpc::experimental::TlsChannelCredentialsOptions options;
-  options.set_certificate_provider(std::make_shared<grpc::experimental::FileWatcherCertificateProvider>(
-      absolute(endpoint.tls_key), absolute(endpoint.tls_certificate), absolute(endpoint.tls_ca),
-      kRereadSeconds));
-  options.watch_root_certs();
-  options.watch_identity_key_cert_pairs();
-  return grpc::experimental::TlsCredentials(options);
-}
-
 template <typename Stub, typename Request, typename Response>
 absl::StatusOr<Response> call(const std::shared_ptr<grpc::Channel>& channel, Duration timeout,
                               grpc::Status (Stub::*method)(grpc::ClientContext*, const Request&, Response*),
@@ -53,7 +40,7 @@ absl::StatusOr<Response> call(const std::shared_ptr<grpc::Channel>& channel, Dur
   context.set_deadline(gpr_time_from_nanos(timeout.count(), GPR_TIMESPAN));
   Response response;
   const grpc::Status status = (Stub{channel}.*method)(&context, request, &response);
-  if (!status.ok()) return ending_of(status);
+  if (!status.ok()) return rpc::from_grpc(status);
   return response;
 }
 
@@ -86,11 +73,6 @@ v1::CommitRequest commit_request(const std::string& consumer, const ledger::Curs
 
 }  // namespace
 
-absl::Status ending_of(const grpc::Status& call) {
-  const bool is_reset = call.error_code() == grpc::INTERNAL || call.error_code() == grpc::UNKNOWN;
-  return is_reset ? absl::UnavailableError(call.error_message()) : rpc::from_grpc(call);
-}
-
 bool is_passing(const absl::Status& status) {
   if (absl::StrContains(status.message(), "larger than max")) return false;
   return absl::IsUnavailable(status) || absl::IsCancelled(status) || absl::IsResourceExhausted(status) ||
@@ -106,7 +88,7 @@ absl::StatusOr<Node> Node::at(const Endpoint& endpoint, Duration timeout) {
   const auto tls = rpc::read_tls_files(endpoint.tls_ca, endpoint.tls_certificate, endpoint.tls_key);
   TALLYRUN_TRY(tls);
   const auto credentials =
-      tls->has_value() ? renewable_credentials(endpoint) : grpc::InsecureChannelCredentials();
+      tls->has_value() ? grpc::SslCredentials(**tls) : grpc::InsecureChannelCredentials();
   return Node{grpc::CreateCustomChannel(endpoint.address, credentials, channel_arguments()), timeout};
 }
 

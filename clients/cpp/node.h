@@ -20,7 +20,7 @@ namespace tallyrun::client {
 
 struct Endpoint {
   std::string address = "127.0.0.1:7401";  // or "unix:PATH"
-  // PEM files: all three, or none for a node on loopback. Renewed ones are used for the next connection.
+  // PEM files: all three, or none for a node on loopback.
   std::filesystem::path tls_ca, tls_certificate, tls_key;
 };
 
@@ -86,9 +86,6 @@ class Node {
   std::shared_ptr<grpc::Channel> channel_;
   Duration timeout_;
 };
-
-// How a call has ended. One that a proxy has reset is UNAVAILABLE, like any other that broke.
-absl::Status ending_of(const grpc::Status& call);
 
 // The node is away, stopping, starting or busy, or has ended a long call.
 bool is_passing(const absl::Status& status);

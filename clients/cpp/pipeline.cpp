@@ -68,7 +68,7 @@ Pipeline::Pipeline(const Node& node, const Signer& key, v1::Identity identity, l
       producer_{producer},
       identity_{std::move(identity)},
       sender_{draw_sender()},
-      patience_{std::min<Duration>(options.patience, 24h * 365)},  // so that no sum overflows
+      patience_{options.patience},
       uncommitted_bytes_max_{options.uncommitted_bytes},
       sequence_last_{std::max(identity_.producer_sequence_last(),
                               std::max<std::uint64_t>(identity_.producer_sequence_fresh(), 1) - 1)},
@@ -180,13 +180,10 @@ void Pipeline::read() {
 void Pipeline::write() {
   if (!stream_ || !stream_->writable || resting_ || unsent_.empty()) return;
   if (!sent_.empty() && sent_.begin()->second.rejections > 0) return;
-  if (is_probing_ && sent_.contains(probe_)) return;
   if (uncommitted_.bytes() > uncommitted_bytes_max_ || sent_.contains(unsent_.begin()->first)) return;
   Entry& entry = sent_.insert(unsent_.extract(unsent_.begin()))->second;
-  if (!entry.receipt) probe_ = entry.number();
-  // A refusal settles nothing for one in doubt, and would only make the node idle.
-  const Duration left = entry.in_doubt ? patience_ : deadline_of(entry) - Instant::clock::now();
-  entry.request.set_admission_timeout_ms(std::clamp<Duration>(left, 100ms, 60s) / 1ms);
+  const Duration left = std::clamp<Duration>(entry.deadline - Instant::clock::now(), 100ms, 60s);
+  entry.request.set_admission_timeout_ms(left / 1ms);
   stream_->writable = false;
   stream_->call->Write(entry.request, loop_.then([this, stream = stream_](bool ok) {
     stream->writable = ok;
@@ -206,7 +203,6 @@ void Pipeline::on_outcome(const v1::Outcome& outcome) {
     return fail(entry, absl::AlreadyExistsError("the node cannot tell whose attempt has saved that number"));
   }
   if (!outcome.has_receipt()) return on_refusal(std::move(answered), outcome.refusal());
-  is_probing_ &= outcome.repeat();
   const absl::StatusOr<ledger::Receipt> receipt = rpc::from_message(outcome.receipt());
   if (receipt.ok() && receipt->digest == entry.digest) {
     if (!std::exchange(entry.receipt, *receipt)) std::exchange(entry.on_answered, nullptr)(receipt);
@@ -230,12 +226,10 @@ void Pipeline::on_refusal(Entries::node_type answered, const v1::Refusal& refusa
   if (entry.has_own_receipt() && (absl::IsAlreadyExists(why) || absl::IsOutOfRange(why)))
     return uncommitted_.add(std::move(entry));
   entry.in_doubt |= absl::IsUnavailable(why) || absl::IsAlreadyExists(why) || absl::IsOutOfRange(why);
-  const bool worth_retrying = entry.in_doubt || entry.receipt || Instant::clock::now() < deadline_of(entry);
+  const bool worth_retrying = entry.in_doubt || entry.receipt || Instant::clock::now() < entry.deadline;
   if (!absl::IsUnavailable(why) && !(absl::IsResourceExhausted(why) && worth_retrying))
     return fail(entry, why);
 
-  // The probe's next attempt, and then the turn of those behind it.
-  if (is_probing_ && absl::IsUnavailable(why)) patient_until_ = Instant::clock::now() + 2 * patience_;
   unsent_.insert(std::move(answered));
   obstacle_ = refusal.message();
   if (std::exchange(resting_, true)) return;
@@ -262,7 +256,6 @@ void Pipeline::send_again(Entry entry) {
 void Pipeline::on_broken() {
   const std::uint64_t oldest = sent_.empty() ? 0 : sent_.begin()->first;
   doubt_the_sent();
-  is_probing_ = true;
   const std::shared_ptr<Stream> stream = std::exchange(stream_, nullptr);
   stream->call->Finish(&stream->status, loop_.then([this, stream, oldest](bool) {
     // If the call was cancelled here, the greeting has said why.
@@ -294,14 +287,13 @@ void Pipeline::doubt_the_sent() {
 void Pipeline::give_up_overdue() {
   const Instant now = Instant::clock::now();
   give_up(unsent_,
-          [&](const Entry& entry) { return !entry.in_doubt && !entry.receipt && deadline_of(entry) <= now; });
+          [&](const Entry& entry) { return !entry.in_doubt && !entry.receipt && entry.deadline <= now; });
 }
 
-// On a timer of its own, for a silent node causes no other event. A batch with a receipt is kept: this may be
-// its only copy.
+// On a timer of its own, for a silent node causes no other event.
 void Pipeline::keep_giving_up_unanswered(Duration patience_in_doubt) {
   const Instant due = Instant::clock::now() - patience_in_doubt;
-  const auto is_hopeless = [&](const Entry& entry) { return !entry.receipt && entry.deadline <= due; };
+  const auto is_hopeless = [&](const Entry& entry) { return entry.deadline <= due; };
   for (auto& [sequence, entry] : sent_) entry.in_doubt |= is_hopeless(entry);
   give_up(sent_, is_hopeless);
   give_up(unsent_, is_hopeless);
@@ -311,8 +303,10 @@ void Pipeline::keep_giving_up_unanswered(Duration patience_in_doubt) {
 void Pipeline::give_up(Entries& entries, absl::FunctionRef<bool(const Entry&)> is_hopeless) {
   for (auto next = entries.begin(); next != entries.end();) {
     const auto present = next++;
-    if (is_hopeless(present->second))
-      fail(entries.extract(present).mapped(), absl::ResourceExhaustedError(obstacle_));
+    if (!is_hopeless(present->second)) continue;
+    const Entry entry = std::move(entries.extract(present).mapped());
+    entry.has_own_receipt() ? entry.on_settled(absl::DeadlineExceededError(obstacle_))
+                            : fail(entry, absl::ResourceExhaustedError(obstacle_));
   }
 }
 

@@ -51,7 +51,6 @@ class Pipeline {
   void on_broken();
   void on_rejected(std::uint64_t oldest, const grpc::Status& status);
   void doubt_the_sent();
-  Instant deadline_of(const Entry& entry) const { return std::max(entry.deadline, patient_until_); }
   void give_up_overdue();
   void keep_giving_up_unanswered(Duration patience_in_doubt);
   void give_up(Entries& entries, absl::FunctionRef<bool(const Entry&)> is_hopeless);
@@ -73,11 +72,6 @@ class Pipeline {
   std::string obstacle_ = "the node does not answer";  // the latest
   bool resting_ = false;                               // as a retry hint asked
   bool closing_ = false;
-  // After a break, new batches go one at a time until one is saved. A node that is slow to start would turn
-  // the first away while it holds later ones, and then save those first. That wait costs no patience.
-  bool is_probing_ = false;
-  std::uint64_t probe_ = 0;
-  Instant patient_until_ = kLongAgo;
   rpc::Loop loop_;
 };
 

@@ -67,7 +67,6 @@ void Producer::send(std::optional<std::uint64_t> number, std::string payload, Do
   answered_.wait(lock, [&] { return unanswered_bytes_ == 0 || unanswered_bytes_ + bytes <= window_bytes_; });
   unanswered_bytes_ += bytes;
   const std::uint64_t id = ++id_last_;
-  unanswered_.insert(unanswered_.end(), id);
   lock.unlock();
 
   auto on_answered = [this, id, bytes, done = std::move(done)](absl::StatusOr<ledger::Receipt> answer) {
@@ -76,7 +75,6 @@ void Producer::send(std::optional<std::uint64_t> number, std::string payload, Do
     guard.unlock();
     done(std::move(answer));
     guard.lock();
-    unanswered_.erase(id);
     unanswered_bytes_ -= bytes;
     answered_.notify_all();
   };
@@ -95,7 +93,9 @@ void Producer::settle(std::uint64_t id, const absl::StatusOr<ledger::Receipt>& c
   if (committed.ok()) {
     LastReceipt& last = last_receipts_[committed->incarnation];
     if (committed->sequence >= last.receipt.sequence) last = {*committed};
-  } else if (failure_.ok()) {
+  } else if (absl::IsDeadlineExceeded(committed.status())) {
+    failure_.Update(committed.status());
+  } else if (!absl::IsFailedPrecondition(failure_)) {
     failure_ = absl::FailedPreconditionError(
         absl::StrCat("batch ", first.sequence, " may have lost its place: ", committed.status().message()));
     committed.status().ForEachPayload(
@@ -107,8 +107,7 @@ void Producer::settle(std::uint64_t id, const absl::StatusOr<ledger::Receipt>& c
 
 void Producer::flush() {
   std::unique_lock lock{mutex_};
-  answered_.wait(lock,
-                 [this, last = id_last_] { return unanswered_.empty() || *unanswered_.begin() > last; });
+  answered_.wait(lock, [&] { return unanswered_bytes_ == 0; });
 }
 
 absl::StatusOr<ledger::Receipt> Producer::save(std::string payload) {

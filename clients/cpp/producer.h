@@ -5,7 +5,6 @@
 #include <functional>
 #include <map>
 #include <mutex>
-#include <set>
 
 #include "clients/cpp/node.h"
 #include "clients/cpp/signer.h"
@@ -56,7 +55,7 @@ class Producer {
   // so before the key signs an equal payload, whose receipt could pass for this one's.
   // It never gets another number: if that one is lost to it, the answer says that it is not saved.
   void repeat(std::uint64_t number, std::string payload, Done done);
-  // Waits until every batch submitted so far is answered.
+  // Waits until every batch is answered.
   void flush();
   // Submits, and waits for the answer.
   absl::StatusOr<ledger::Receipt> save(std::string payload);
@@ -86,11 +85,10 @@ class Producer {
   const decltype(ProducerOptions::on_moved) on_moved_;
   std::mutex mutex_;
   std::condition_variable answered_;
-  std::set<std::uint64_t> unanswered_;
   std::size_t unanswered_bytes_ = 0;
   std::uint64_t id_last_ = 0;
   std::map<std::uint64_t, ledger::Receipt> uncommitted_;  // the first receipts, in the order of submission
-  absl::Status failure_;                                  // the first of a batch that had a receipt
+  absl::Status failure_;                                  // the gravest of a batch that had a receipt
   // Of the committed ones. A receipt vouches only for its own incarnation.
   std::map<ledger::Incarnation, LastReceipt> last_receipts_;
   std::unique_ptr<Pipeline> pipeline_;

@@ -18,7 +18,6 @@ struct Record {
 struct HalfRead {
   ledger::Sequence sequence = 0;
   std::uint32_t count = 0;
-  ledger::Digest hash{};  // of its block, as in a position
 
   bool operator==(const HalfRead&) const = default;
 };
@@ -33,8 +32,7 @@ class RecordReader {
   RecordReader(Subscriber& subscriber, OnUnreadable on_unreadable,
                std::map<MemberId, HalfRead> half_read = {});
 
-  // Blocks. The errors are those of Subscriber::next, and FAILED_PRECONDITION if a half-read batch has been
-  // replaced.
+  // Blocks. The errors are those of Subscriber::next.
   absl::StatusOr<Record> next();
   // After the batches whose every record `next` has returned. Store or commit this, never the subscriber's.
   // It is empty until the first batch has come.
@@ -54,7 +52,6 @@ class RecordReader {
   v1::SubscribeResponse response_;
   int run_ = 0, batch_ = 0;     // the open batch, or the next
   std::vector<Slice> records_;  // of the open batch
-  ledger::Position after_;      // the open batch
   Record next_;                 // but for its payload
 };
 

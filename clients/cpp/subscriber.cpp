@@ -27,29 +27,20 @@ Subscriber::Subscriber(Node node, v1::SubscribeRequest request, OnFault on_fault
     : node_{std::move(node)},
       request_{std::move(request)},
       on_fault_{std::move(on_fault)},
-      on_wait_{std::move(on_wait)} {
-  if (request_.start() != v1::SubscribeRequest::START_NEW) return;
-  first_response_ = std::async(std::launch::async, [this] { return receive(); });
-  first_response_.wait_for(node_.timeout());
-}
+      on_wait_{std::move(on_wait)} {}
 
 Subscriber::~Subscriber() { cancel(); }
 
 absl::StatusOr<v1::SubscribeResponse> Subscriber::next() {
-  while (failure_.ok()) {
-    absl::StatusOr<v1::SubscribeResponse> response =
-        first_response_.valid() ? first_response_.get() : receive();
-    TALLYRUN_TRY(response);
-    failure_ = advance(*response);
-    if (failure_.ok() && (!response->runs().empty() || !response->committed().empty())) return response;
-  }
-  return failure_;
-}
-
-absl::StatusOr<v1::SubscribeResponse> Subscriber::receive() {
+  TALLYRUN_TRY(failure_);
   while (reader_ || subscribe()) {
     v1::SubscribeResponse response;
-    if (reader_->Read(&response)) return response;
+    if (reader_->Read(&response)) {
+      failure_ = advance(response);
+      TALLYRUN_TRY(failure_);
+      if (!response.runs().empty() || !response.committed().empty()) return response;
+      continue;
+    }
     absl::Status end = rpc::from_grpc(std::exchange(reader_, nullptr)->Finish());
     const bool is_one_too_many = absl::IsResourceExhausted(end) && !started_ && !request_.consumer().empty();
     if (is_final(end) || is_one_too_many) return end;

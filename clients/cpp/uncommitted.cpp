@@ -56,7 +56,8 @@ void Uncommitted::ask() {
 }
 
 void Uncommitted::on_answer(const Call& call) {
-  const absl::Status status = ending_of(call.status);
+  const absl::Status status{static_cast<absl::StatusCode>(call.status.error_code()),
+                            call.status.error_message()};
   if (is_passing(status)) return on_asked_(std::nullopt, status);
   if (!status.ok()) return on_asked_(take(call.asked), status);
   const absl::StatusOr<ledger::Receipt> receipt = call.response.has_moved()

@@ -1,4 +1,3 @@
-#include "api/opening.h"
 #include "api/respond.h"
 #include "base/try.h"
 #include "rpc/convert.h"
@@ -9,24 +8,13 @@ namespace {
 
 constexpr std::size_t kCallsMax = 16, kRequestBytesMax = 16 << 10, kResponseBytes = 1 << 20;
 
-bool is_sought(const v1::SeekRequest& request, MemberId origin) {
-  return request.origins().empty() || std::ranges::count(request.origins(), index_of(origin)) > 0;
-}
-
-// A node offers its own stream only once it has started.
-bool can_seek(const engine::Engine& engine, MemberId self, const v1::SeekRequest& request, Instant now) {
-  return std::ranges::none_of(engine.roster()->everybody(), [&](const ledger::Member* member) {
-    return is_sought(request, member->id) &&
-           (engine.is_refilling(member->id, now) || (member->id == self && is_starting(engine.state(now))));
-  });
-}
-
 absl::StatusOr<Encoded> seek(custody::Delivery& delivery, const ledger::Roster& roster,
                              const v1::SeekRequest& request) {
   const ledger::WallTime time = ledger::wall_time(std::min<std::uint64_t>(request.time_ms(), INT64_MAX));
   ledger::Cursor cursor;
   for (const ledger::Member* member : roster.everybody()) {
-    if (!is_sought(request, member->id)) continue;
+    const auto& named = request.origins();
+    if (!named.empty() && std::count(named.begin(), named.end(), index_of(member->id)) == 0) continue;
     const absl::StatusOr<std::optional<ledger::Position>> position = delivery.seek(member->id, time);
     TALLYRUN_TRY(position);
     if (*position) cursor.positions[member->id] = **position;
@@ -59,9 +47,7 @@ void add_audit(Router& router, Backend& backend, const Budget& outbox) {
                  .outbox = outbox};
   };
   router.add<v1::SeekRequest>(route("Seek"), [&](Call& call, const auto& request) {
-    backend.ask([&backend, request, reply = Reply{call}](engine::Engine& engine, Instant now) {
-      if (!can_seek(engine, backend.options().self, request, now))
-        return reply(absl::UnavailableError("the node has not caught up since it started"));
+    backend.ask([&backend, request, reply = Reply{call}](engine::Engine& engine, Instant) {
       reply_with(backend, reply, [&backend, request, roster = engine.roster()] {
         return seek(backend.delivery(), *roster, request);
       });

@@ -149,15 +149,10 @@ void add_delivery(Router& router, Backend& backend) {
   router.add<v1::CommitRequest>(
       {service, "Commit", Role::kReader, ThreadGroup::kCalls, 64, kCursorBytesMax},
       [&, cursors](Call& call, const auto& request) { commit(backend, cursors, call, request); });
-  router.add<v1::ListConsumersRequest>(
-      {service, "ListConsumers", Role::kReaderOrOperator}, [&](Call& call, const auto&) {
-        backend.ask([reply = Reply{call}](engine::Engine& engine, Instant now) {
-          if (has_old_disk(engine.state(now)))
-            return reply(absl::UnavailableError(
-                "the node's disk is old or empty, so it does not know its consumers yet"));
-          reply(list_consumers(engine));
-        });
-      });
+  router.add<v1::ListConsumersRequest>({service, "ListConsumers", Role::kReaderOrOperator}, [&](Call& call,
+                                                                                                const auto&) {
+    backend.ask([reply = Reply{call}](engine::Engine& engine, Instant) { reply(list_consumers(engine)); });
+  });
   router.add<v1::RemoveConsumerRequest>(
       {service, "RemoveConsumer", Role::kOperator}, [&](Call& call, const auto& request) {
         backend.ask(

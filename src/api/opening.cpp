@@ -10,8 +10,18 @@
 namespace tallyrun::api {
 namespace {
 
+bool has_old_disk(custody::State state) { return state == custody::State::kRecovering || stands_by(state); }
+
+bool is_starting(custody::State state) { return state == custody::State::kStarting || has_old_disk(state); }
+
 bool is_known(const engine::Engine& engine, const std::string& consumer) {
   return std::ranges::count(engine.consumers(), consumer, &custody::Consumer::name) > 0;
+}
+
+bool is_catching_up(const custody::StreamStatus& stream, const custody::Status& status) {
+  return !stream.forked && std::ranges::count(status.stalled_on, stream.origin) == 0 &&
+         (is_starting(status.state) ||
+          (!stream.current && std::ranges::count(status.catching_up_on, stream.origin) > 0));
 }
 
 // What lies beyond the commit point may be replaced. A node that is starting, or has fetched its copy again,
@@ -23,10 +33,6 @@ ledger::Position where_new_begins(const custody::StreamStatus& stream, bool may_
 }
 
 }  // namespace
-
-bool has_old_disk(custody::State state) { return state == custody::State::kRecovering || stands_by(state); }
-
-bool is_starting(custody::State state) { return state == custody::State::kStarting || has_old_disk(state); }
 
 absl::Status check_consumer_name(std::string_view name) {
   const auto allowed = [](char letter) {
@@ -80,7 +86,8 @@ bool Opening::find_places(const engine::Engine& engine, Instant now) {
   for (const custody::StreamStatus& stream : status.streams) {
     if (!origins.empty() && !std::ranges::binary_search(origins, stream.origin)) continue;
     if (interest_.cursor.positions.contains(stream.origin)) continue;
-    if (start_ == v1::SubscribeRequest::START_NEW && engine.is_refilling(stream.origin, now)) {
+    if (start_ == v1::SubscribeRequest::START_NEW && engine.has_gone_back() &&
+        is_catching_up(stream, status)) {
       has_all = false;  // what it fetches again is not new
       continue;
     }
@@ -102,11 +109,9 @@ bool Opening::find_places(const engine::Engine& engine, Instant now) {
 void Opening::begin(engine::Engine& engine, const OnOpen& on_open, Instant now) {
   for (const MemberId origin : interest_.origins) {
     if (engine.roster()->find_present_or_former(origin) != nullptr) continue;
-    // A node that starts may have lost a newer roster with its disk, and one that is cut off may have missed
-    // it.
-    const custody::State state = engine.state(now);
-    const bool may_be_outdated = is_starting(state) || state == custody::State::kNoMajority;
-    const auto code = may_be_outdated ? absl::StatusCode::kUnavailable : absl::StatusCode::kNotFound;
+    // A node that starts may have lost a newer roster with its disk.
+    const auto code =
+        is_starting(engine.state(now)) ? absl::StatusCode::kUnavailable : absl::StatusCode::kNotFound;
     return on_open(absl::Status{code, "the roster has no member " + std::to_string(index_of(origin))});
   }
   const auto open_if = [&](const absl::Status& status) {

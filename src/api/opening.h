@@ -7,10 +7,6 @@
 
 namespace tallyrun::api {
 
-bool has_old_disk(custody::State state);
-// Also with an old disk.
-bool is_starting(custody::State state);
-
 absl::Status check_consumer_name(std::string_view name);
 
 // A subscription on its way through the engine's thread, where it learns where to begin. "Oldest", "new" and

@@ -89,44 +89,6 @@ TEST(Opening, OfNewBatchesGivesNoOldOnesAtANodeThatHasLostItsReplicas) {
   EXPECT_EQ(opened.value().cursor.positions.at(member_at(1)).next, 2);
 }
 
-// Node 0 has lost its replicas, and hears nobody for a minute. Where does its reader begin the stream of node
-// 1?
-ledger::Sequence place_after_a_silence(engine::TestNetwork& network, v1::SubscribeRequest::Start start) {
-  network.wipe_replicas(0);
-  network.isolate({0});
-  network.start(0);
-  v1::SubscribeRequest request;
-  request.set_start(start);
-  Opening opening = Opening::of(request, {}).value();
-  absl::StatusOr<custody::Interest> opened;
-  const auto on_open = [&](auto it) { opened = std::move(it); };
-  const auto opens = [&] { return opened.ok() || opening.open(network[0], on_open, network.now); };
-  network.run(60s);
-  opens();
-  network.heal();
-  return network.run_until(opens) && opened.ok() ? opened->cursor.of(member_at(1)).next : 0;
-}
-
-TEST(Opening, OfNewBatchesWaitsForPeersHoweverLongAfterLostReplicas) {
-  engine::TestNetwork network{4};
-  network.start_all();
-  network.save(1, 1, "old");
-  network.run(2s);
-  network.stop(1);
-  network.start(1);  // so that its stream ends in an epoch block
-  network.run(5s);
-  EXPECT_EQ(place_after_a_silence(network, v1::SubscribeRequest::START_NEW), 2);
-}
-
-TEST(Opening, OfTheOldestBatchesWaitsForPeersHoweverLongAfterLostReplicas) {
-  engine::TestNetwork network{4};
-  network.set_retention(1s);
-  network.start_all();
-  network.save(1, 1, "old");
-  for (const std::size_t index : {0, 1, 2, 3}) ASSERT_TRUE(network.run_until_trimmed(index, 1, 2));
-  EXPECT_EQ(place_after_a_silence(network, v1::SubscribeRequest::START_OLDEST), 2);
-}
-
 TEST(Opening, OfNewBatchesSkipsNoneThatAwaitVotesOnceAWipedNodeHasCaughtUp) {
   engine::TestNetwork network{4};
   network.start_all();

@@ -65,11 +65,7 @@ void take_back(int file, off_t bytes) {
 bool write_whole(int output, std::string_view line) {
   for (std::size_t done = 0; done < line.size();) {
     const ssize_t written = write(output, line.data() + done, line.size() - done);
-    if (written < 0 && (errno == EINTR || errno == EAGAIN)) {
-      pollfd writable{.fd = output, .events = POLLOUT};
-      poll(&writable, 1, -1);
-      continue;
-    }
+    if (written < 0 && errno == EINTR) continue;
     if (written <= 0) {
       take_back(output, static_cast<off_t>(done));
       return false;

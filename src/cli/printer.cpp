@@ -1,7 +1,5 @@
 #include "cli/printer.h"
 
-#include "cli/hand_over.h"
-
 namespace tallyrun::cli {
 
 void Printer::print(std::FILE* stream, std::string text) {
@@ -24,9 +22,10 @@ void Printer::run(const std::stop_token& stop) {
   std::unique_lock lock{mutex_};
   while (changed_.wait(lock, stop, [&] { return !backlog_.empty(); })) {
     const auto& [stream, text] = backlog_.front();
-    const bool had_failed = failed_.contains(stream);  // a line behind a gap would pass for another
     lock.unlock();
-    const bool has_failed = had_failed || !write_lines(stream, text).ok();
+    std::fputs(text.c_str(), stream);
+    std::fflush(stream);
+    const bool has_failed = std::ferror(stream) != 0;
     lock.lock();
     if (has_failed) failed_.insert(stream);
     backlog_.pop_front();

@@ -66,9 +66,7 @@ class Answers {
   }
 
   // A batch that is saved must not pass for unsaved because its receipt could not be printed.
-  int exit_status_of_failure() const {
-    return unknown_ > 0 || printer_.has_failed(stdout) ? kExitUnknown : 1;
-  }
+  int exit_status_of_failure() const { return unknown_ > 0 || std::ferror(stdout) != 0 ? kExitUnknown : 1; }
 
   absl::StatusOr<std::optional<ledger::Receipt>> verdict() const {
     if (unknown_ + refused_ == 0) return last_;
@@ -154,8 +152,9 @@ client::RecordOptions packing(const Options& options) {
 
 // Gives the receipt of the last input.
 absl::StatusOr<std::optional<ledger::Receipt>> save_all(const Options& options, const std::string& origin,
-                                                        client::Producer& producer, Printer& printer) {
+                                                        client::Producer& producer) {
   constexpr std::size_t kUnprintedMax = 10'000;
+  Printer printer;
   Answers answers{printer, origin, options.json};
   EnvelopeFiles envelopes;
   client::RecordProducer records{producer, packing(options)};
@@ -252,16 +251,14 @@ absl::Status submit(const Options& options) {
   if (!certificate) return absl::ErrnoToStatus(errno, "cannot create " + options.certificate.string());
 
   std::signal(SIGPIPE, SIG_IGN);  // the exit status must say what was saved
-  std::signal(SIGXFSZ, SIG_IGN);
-  Printer printer;
-  const auto last = save_all(options, status->member_name(), **producer, printer);
+  const auto last = save_all(options, status->member_name(), **producer);
   lock->reset();
   const absl::Status spread = wait_as_asked(options, **producer, last.ok());
   if (!spread.ok() && exit_status_of(spread) == kExitUnknown) return spread;
   TALLYRUN_TRY(last);
   TALLYRUN_TRY(spread);
   if (certificate.is_open() && *last) TALLYRUN_TRY(certify(*node, moves.follow(**last), certificate));
-  if (!printer.has_failed(stdout)) return absl::OkStatus();
+  if (std::ferror(stdout) == 0) return absl::OkStatus();
   return with_exit_status(
       kExitSavedOnly, absl::UnavailableError("saved, but the receipts cannot be written to standard output"));
 }

@@ -40,8 +40,9 @@ void print(const Options& options, const v1::NodeStatus& status, const v1::Strea
   if (options.format.json) {
     const nlohmann::json line{
         {"origin", fault.origin()}, {"fault", name_of(fault.kind())}, {"message", fault.message()}};
-    write_lines(stdout, line.dump() + '\n').IgnoreError();  // the fault fails the command anyway
+    put("{}\n", line.dump());
   }
+  std::fflush(stdout);
   put(stderr, "tallyrun: FAULT in the stream of {}: {}\n", api::member_name(status, fault.origin()),
       fault.message());
 }
@@ -74,20 +75,19 @@ absl::Status print_batch(const Options& options, const v1::NodeStatus& status, c
   const bool is_consumer = !options.consumer.empty();
   // Unpacking may report a batch, which must come after those before it.
   if (options.format.records) TALLYRUN_TRY(write_lines(stdout, std::exchange(unwritten, {})));
-  std::size_t part = 0;
-  return options.format.for_each_line(
-      status, run, index, outcome, [&](const std::string& line, bool is_data) -> absl::Status {
-        if (left == 0 && !is_consumer) return absl::OkStatus();
-        if (!is_consumer) unwritten += line;
-        if (unwritten.size() > kUnwrittenMax) TALLYRUN_TRY(write_lines(stdout, std::exchange(unwritten, {})));
-        if (left > 0 && is_data) --left;
-        absl::Status taken = is_consumer ? hand_over(stdout, line) : absl::OkStatus();
-        if (!taken.ok() && part > 0)
-          put(stderr, "tallyrun: the first {} records of batch {} of {} will come again\n", part,
-              run.first_sequence() + index, api::member_name(status, run.origin()));
-        ++part;
-        return taken;
-      });
+  const std::vector<Slice> parts = options.format.parts_of(status, run, index, outcome);
+  for (std::size_t part = 0; part < parts.size() && (left > 0 || is_consumer); ++part) {
+    const std::string line = options.format.line(status, run, index, part, parts[part]);
+    if (!is_consumer) unwritten += line;
+    if (unwritten.size() > kUnwrittenMax) TALLYRUN_TRY(write_lines(stdout, std::exchange(unwritten, {})));
+    if (left > 0) --left;
+    const absl::Status taken = is_consumer ? hand_over(stdout, line) : absl::OkStatus();
+    if (!taken.ok() && part > 0)
+      put(stderr, "tallyrun: the first {} records of batch {} of {} will come again\n", part,
+          run.first_sequence() + index, api::member_name(status, run.origin()));
+    TALLYRUN_TRY(taken);
+  }
+  return absl::OkStatus();
 }
 
 // Prints `left` batches or records, and commits the batches that have reached the reader whole.
@@ -212,10 +212,7 @@ absl::Status run_tail(const Options& options) {
     const absl::StatusOr<v1::Cursor> cursor = node->seek(*since, origins);
     TALLYRUN_TRY(cursor);
     *request->mutable_cursor() = *cursor;
-    // The node may have learned of trims while the seek waited.
-    const absl::StatusOr<v1::NodeStatus> caught_up = node->status();
-    TALLYRUN_TRY(caught_up);
-    if (options.from == "oldest") tell_of_trims(*request, *caught_up);
+    if (options.from == "oldest") tell_of_trims(*request, *status);
   }
 
   const bool needs_nodes_word = options.from != "beginning" || !options.consumer.empty();
@@ -265,9 +262,7 @@ void add_tail(Commands& commands) {
                 "Print batches before they commit; one that is taken back is a fault")
       ->excludes(consumer)
       ->excludes(archive);
-  command.add_flag("--committed")
-      ->description("Print batches once they commit, as is the default")
-      ->excludes("--tentative");
+  command.add_flag("--committed")->description("Print only committed batches, as by default");
   options.format.add_flags(command);
   options.target.add_flags(command);
   command.footer(

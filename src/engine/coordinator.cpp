@@ -130,7 +130,6 @@ void Coordinator::tick(Instant now) {
                             parts_.multicast.heartbeat_period_vouched(now),
                             parts_.multicast.round_trip_vouched(now)};
   tick_at_ = now + context_.periods.heartbeat;
-  parts_.archive->set_log_missing(log_missing());
   parts_.replicator.tick(now);
   parts_.states.tick(now);
   parts_.commits.tick(now);
@@ -160,7 +159,6 @@ void Coordinator::tick(Instant now) {
   inbox_.tick();
 
   parts_.attestations.tick(now);
-  parts_.consumers.tick(now);
   parts_.ages.tick(now);
   parts_.floor_fetcher.tick(now);
   parts_.trimmer.tick(now);
@@ -174,14 +172,6 @@ void Coordinator::tick(Instant now) {
   }
   parts_.keepers.tick(now);
   tell_of_absent(now);
-}
-
-// At the least, a recovery has its epoch block to write.
-std::uint64_t Coordinator::log_missing() const {
-  if (!parts_.keeper.latest().own.recovering) return 0;
-  const Offset had = std::max(parts_.archive->extent(context_.self).end.offset,
-                              parts_.floors.known(context_.self).checkpoint.tip.offset);
-  return std::max(parts_.standings.catch_up().end_vouched(), had + 1) - had;
 }
 
 void Coordinator::tell_of_absent(Instant now) {

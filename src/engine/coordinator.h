@@ -28,7 +28,6 @@ class Coordinator {
   void follow_commits(Instant now);
   void offer_own_stream();
   void tick(Instant now);
-  std::uint64_t log_missing() const;
   void tell_of_absent(Instant now);
   void serve(multicast::Read read);
   void on_note(MemberId peer, const custody::Note& note, Instant now);

@@ -125,10 +125,8 @@ void Engine::certify(const ledger::Receipt& receipt, Instant deadline, custody::
 // An old or empty disk has forgotten the last cut. But no one stream may keep a node from giving any.
 void Engine::certify_cut(Instant deadline, custody::OnCertificate on_certificate, Instant now,
                          std::function<bool()> has_left) {
-  const auto may_be_old = [&](MemberId origin) {
-    return is_refilling(origin, now) || coordinator_->health().may_jump(origin, now);
-  };
-  if (std::ranges::any_of(parts_.context.origins, may_be_old))
+  const auto may_jump = [&](MemberId origin) { return coordinator_->health().may_jump(origin, now); };
+  if (std::ranges::any_of(parts_.context.origins, may_jump))
     return on_certificate(absl::UnavailableError("the node has not caught up since it started"));
   parts_.certifier.certify_cut({deadline, std::move(on_certificate), std::move(has_left)});
 }
@@ -260,10 +258,6 @@ bool Engine::retired(Instant now) const {
 }
 
 bool Engine::has_gone_back() const { return parts_.standings.has_gone_back(); }
-
-bool Engine::is_refilling(MemberId origin, Instant now) const {
-  return coordinator_->health().is_refilling(origin, now);
-}
 
 bool Engine::may_lag(MemberId origin) const { return parts_.standings.may_lag(origin); }
 

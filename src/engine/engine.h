@@ -173,8 +173,6 @@ class Engine {
   custody::State state(Instant now) const;
   // It has started on a store that had lost batches.
   bool has_gone_back() const;
-  // Then it cannot say where that stream ends, or what it lacks, until it has caught up.
-  bool is_refilling(MemberId origin, Instant now) const;
   // So it may hold old batches of that stream, and not know yet that they are committed.
   bool may_lag(MemberId origin) const;
   // It may lack committed batches.

@@ -87,23 +87,13 @@ bool Health::is_stalled(MemberId origin, Instant now) const {
          (behind_.contains(origin) && now - behind_.at(origin) > 2 * context_.periods.lease());
 }
 
-// Readers of all streams wait for this, so a stream that stands still beside a majority does not keep it
-// true.
-bool Health::is_refilling(MemberId origin, Instant now) const {
-  if (!parts_.standings.may_lag(origin) || parts_.feed.stream(origin).forked) return false;
-  if (!heard_majority_at_) return true;
-  const Instant moved_at = behind_.contains(origin) ? behind_.at(origin) : parts_.replicator.grew_at(origin);
-  return now < std::max(*heard_majority_at_, moved_at) + 3 * context_.periods.lease();
-}
-
-// A disk that is not known to be old must be readable even without a majority.
+// Readers of all streams wait for this, so no one stream may keep it true, nor may the lack of a majority.
 bool Health::may_jump(MemberId origin, Instant now) const {
   const Duration lease = context_.periods.lease();
   const Instant known_by =
       heard_majority_at_ ? *heard_majority_at_ + 3 * lease : started_at_.value_or(now) + lease;
   const bool may_lack = origin == context_.self ? !parts_.startup.settled() : is_behind(origin);
-  return (now < known_by || is_refilling(origin, now)) && parts_.replicator.grew_at(origin) == kLongAgo &&
-         may_lack;
+  return now < known_by && parts_.replicator.grew_at(origin) == kLongAgo && may_lack;
 }
 
 }  // namespace tallyrun::engine

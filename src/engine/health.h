@@ -15,8 +15,6 @@ class Health {
   std::vector<MemberId> streams_behind() const;
   // Of one of those: it stands still.
   bool is_stalled(MemberId origin, Instant now) const;
-  // It has lost a store, and may not yet know all of that stream to be committed that it once knew.
-  bool is_refilling(MemberId origin, Instant now) const;
   // Whether this node's copy, empty or old, may lie below a floor that it has had no time to fetch.
   bool may_jump(MemberId origin, Instant now) const;
   // Why readers of committed batches wait. Empty unless that has lasted for a lease.

@@ -213,7 +213,6 @@ TEST_F(Orphans, OfARevokedProducerAreSetAside) {
   EXPECT_TRUE(run_until_handed_back(1));
   EXPECT_EQ(network.status(0).counters.orphans_set_aside, 1);
   EXPECT_TRUE(run_until_committed({"first"}));
-  EXPECT_TRUE(absl::IsFailedPrecondition(outcome_of(follow(receipts[0], 2, 1s)).status()));
 }
 
 TEST_F(Orphans, BesideADamagedOneAreSavedAgain) {

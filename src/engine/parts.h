@@ -91,10 +91,9 @@ struct Parts {
   custody::Ages ages{context, keeper};
   custody::Releases releases{context, keeper, floors};
   custody::Consumers consumers{
-      context,    outbox,
-      keeper,     feed,
-      replicator, releases,
-      keepers,    [this](MemberId origin) -> const quorum::Chain& { return commits.voting().chain(origin); }};
+      context,  outbox,
+      keeper,   feed,
+      releases, [this](MemberId origin) -> const quorum::Chain& { return commits.voting().chain(origin); }};
   custody::FloorFetcher floor_fetcher{context,  outbox,  downloads, agreement,
                                       releases, keepers, floors,    std::bind_front(&Parts::examine, this)};
   custody::Checkpointer checkpointer{context,   random, keeper,   saver,   spread,
@@ -116,7 +115,6 @@ struct Parts {
                            replicator,
                            feed,
                            [this](MemberId origin) { return commits.point(origin); },
-                           [this](MemberId origin) { return commits.milestones().are_noted(origin); },
                            [this](const ledger::Checkpoint& floor) { fork_detector.on_stray_floor(floor); }};
 
   custody::Commits commits{context,
@@ -138,7 +136,7 @@ struct Parts {
                            asker == context.self ? certifier.on_reply(asker, reply)
                                                  : outbox.send(asker, reply);
                          }};
-  custody::Certifier certifier{context, outbox, random, commits, signer, floors, replicator};
+  custody::Certifier certifier{context, outbox, random, commits, signer, floors};
 
   custody::Mender mender{context, outbox, random, feed};
   custody::Branches branches{context,

@@ -34,7 +34,7 @@ void lay_out(std::size_t bytes, bool takes_up) {
 }  // namespace
 
 void keep_freed_memory(const Budget& budget) {
-  if (mallctl == nullptr || budget.threads == 0) return;
+  if (mallctl == nullptr || !budget.keeps_freed_memory) return;
   ssize_t never = -1;
   mallctl("arena.0.dirty_decay_ms", nullptr, nullptr, &never, sizeof never);
 }
@@ -52,7 +52,7 @@ void tune_allocator(const Budget& budget) {
       mallctl("arena.0.oversize_threshold", nullptr, nullptr, &run_bytes, sizeof run_bytes) == 0)
     mallctl("arena.0.dirty_decay_ms", nullptr, nullptr, &decay_ms, sizeof decay_ms);
   keep_freed_memory(budget);
-  if (mallctl != nullptr) lay_out(budget.working_bytes, budget.threads > 0);
+  if (mallctl != nullptr) lay_out(budget.working_bytes, budget.keeps_freed_memory);
 }
 
 }  // namespace tallyrun::node

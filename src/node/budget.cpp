@@ -13,9 +13,6 @@ constexpr Duration kSocketTime = 150ms;
 constexpr Duration kWorkingTime = 1s, kFastWorkingTime = 1800ms;
 // From here on the API has plenty with a smaller part.
 constexpr std::size_t kFastMemoryBytes = 1 << 30;
-// For the program itself, and for nine of the largest batches: one fits into any queue, cache or read,
-// however small its share.
-constexpr std::size_t kUnsharedBytes = 192'000'000;
 constexpr Rate kRateOfAThread = Rate::megabits(2500);
 constexpr double kThreadsMax = 32;
 // A block is charged only once it has been read, and a thread may be reading two of the largest.
@@ -61,6 +58,8 @@ Budget budget_for(const Config& config, Rate uplink, Rate downlink, const Machin
                         .queue_bytes = percent(1)},  // the rest is for the allocator and the connections
           .working_bytes = std::min(shared / 5 * 3, static_cast<std::size_t>(link.bytes_in(
                                                         threads > 0 ? kFastWorkingTime : kWorkingTime))),
+          // Where most of the limit is for the largest batches, each that is freed must go at once.
+          .keeps_freed_memory = threads > 0 && shared >= kUnsharedBytes,
           .threads = threads,
           .delivery_threads = std::max<std::size_t>((threads + 3) / 4, 1)};
 }

@@ -7,6 +7,10 @@
 
 namespace tallyrun::node {
 
+// For the program itself, and for the largest batches: one fits into any queue or read, however small its
+// share.
+inline constexpr std::size_t kUnsharedBytes = 192'000'000;
+
 // The one memory limit and the threads, shared out among the parts.
 struct Budget {
   std::size_t total_bytes = 0;
@@ -14,6 +18,7 @@ struct Budget {
   std::size_t api_bytes = 0;
   net::Resources transport;       // its socket's buffers are the kernel's memory, so not a part of the total
   std::size_t working_bytes = 0;  // of the total; see allocator.h
+  bool keeps_freed_memory = false;
   std::size_t threads = 0;
   std::size_t delivery_threads = 0;
 };

@@ -68,6 +68,14 @@ TEST(Budget, GrowsWithLinksThatWereNotDeclaredButOnlyWithinWhatIsSet) {
   EXPECT_EQ(budget_for({.threads = 0}, fast, fast).transport.threads, 0U);
 }
 
+TEST(Budget, LetsAFastNodeKeepFreedMemoryOnlyIfItsLimitHasRoomForThat) {
+  const Rate fast = Rate::megabits(10'000);
+  EXPECT_TRUE(budget_for({}, fast, fast, Machine{}).keeps_freed_memory);
+  const Budget least = budget_for({.memory_bytes = kMemoryBytesMin}, fast, fast, Machine{});
+  EXPECT_GT(least.threads, 0U);
+  EXPECT_FALSE(least.keeps_freed_memory);
+}
+
 TEST(Budget, AsksForNoLargerSocketBuffersThanThePackageAllows) {
   const std::string most =
       std::to_string(budget_for({.uplink = Rate::megabits(1e6)}).transport.socket_buffer_bytes);

@@ -39,7 +39,10 @@ Process::~Process() {
 }
 
 void Process::signal(int number) const {
-  if (!exit_code_) kill(id_, number);
+  if (exit_code_) return;
+  kill(id_, number);
+  // Its threads run on until one of them has got a core and taken the signal.
+  if (siginfo_t change{}; number == SIGSTOP) waitid(P_PID, id_, &change, WSTOPPED | WEXITED | WNOWAIT);
 }
 
 std::optional<int> Process::exit_code() {

@@ -17,6 +17,7 @@ class Process {
   ~Process();
 
   pid_t id() const { return id_; }
+  // After SIGSTOP, it returns only once the child stands still.
   void signal(int number) const;
   // As a shell gives it: 128 and up for a signal. Nothing while it runs.
   std::optional<int> exit_code();

@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <unistd.h>
 
-#include <algorithm>
 #include <array>
 #include <cstdlib>
 
@@ -14,8 +13,6 @@ namespace {
 
 // A largest batch takes about as long to come in.
 constexpr Duration kPeriod = 10ms;
-// What the limit sets aside beyond the queues, which is more than a node takes up within a period.
-constexpr std::size_t kNearBytes = 192'000'000;
 
 }  // namespace
 
@@ -28,7 +25,8 @@ Purger::~Purger() {
 void Purger::watch(std::size_t limit_bytes, Instant now) {
   if (now < watch_at_) return;
   watch_at_ = now + kPeriod;
-  if (resident_bytes() + std::min(kNearBytes, limit_bytes / 2) > limit_bytes) give_back_freed_memory();
+  // What is set aside must be free for the largest batches, which may all come before the next look.
+  if (resident_bytes() + kUnsharedBytes > limit_bytes) give_back_freed_memory();
 }
 
 // The file counts pages: first all that are mapped, and then those that are resident.

@@ -1,7 +1,5 @@
 #include "quorum/catch_up.h"
 
-#include "quorum/counting.h"
-
 namespace tallyrun::quorum {
 namespace {
 
@@ -193,12 +191,6 @@ HardState CatchUp::hard_state() const {
                   voting_.promises().all()};
   for (const Stream& stream : streams_) state.standings.push_back(stream.standing);
   return state;
-}
-
-Offset CatchUp::end_vouched() const {
-  std::vector<Offset> ends;
-  for (const auto& [id, voter] : voters_) ends.push_back(voter.own_end);
-  return reached_by(voting_.configuration().sets.back().weak_quorum, std::move(ends));
 }
 
 Offset CatchUp::end_named() const {

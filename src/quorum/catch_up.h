@@ -83,8 +83,6 @@ class CatchUp {
   bool has_forgotten_start() const { return has_forgotten_start_; }
   // The most bytes that any voter says it holds.
   Offset end_named() const;
-  // The most that a weak quorum does.
-  Offset end_vouched() const;
   // The voters whose answers on it do not count yet.
   std::vector<MemberId> unheard() const;
   // For an epoch block after that one. Nothing until it is current there, and a quorum's promises allow it.

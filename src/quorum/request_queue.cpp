@@ -48,7 +48,7 @@ RequestQueue::Ready RequestQueue::poll(const Voting& voting) {
   return ready;
 }
 
-bool RequestQueue::grant(MemberId asker, Request& request, const Voting& voting, Ready& ready) const {
+bool RequestQueue::grant(MemberId asker, Request& request, const Voting& voting, Ready& ready) {
   const std::vector<Height>& heights = request.heights;
   const auto is_committed = [&](std::size_t index) {
     return heights[index] <= voting.committed(request.origin(index)).height;
@@ -57,8 +57,7 @@ bool RequestQueue::grant(MemberId asker, Request& request, const Voting& voting,
   if (request.committed < heights.size() || request.found.size() < request.awaited) return false;
 
   Tips tips;
-  Heights offers;
-  std::vector<Lookup> missing;
+  std::size_t missing = 0;
   for (std::size_t index = 0; index < heights.size(); ++index) {
     const MemberId origin = request.origin(index);
     if (heights[index] == 0) continue;
@@ -67,22 +66,14 @@ bool RequestQueue::grant(MemberId asker, Request& request, const Voting& voting,
       tips[origin] = *tip;
     } else if (request.found.contains(origin) && request.found[origin].height == heights[index]) {
       tips[origin] = request.found[origin];
-    } else if (const std::optional<ledger::Tip> known = stand_in_(origin, heights[index]); !known) {
-      missing.push_back({asker, origin, heights[index]});
-    } else if (known->height == heights[index]) {
-      tips[origin] = *known;
-    } else if (offers.size() < SignatureReply::kOffersMax) {
-      offers[origin] = known->height;
+    } else {
+      ready.lookups.push_back({asker, origin, heights[index]});
+      ++missing;
     }
   }
-  if (!offers.empty()) {
-    ready.declined.push_back({asker, {.round = request.round, .offers = std::move(offers)}});
-    return true;
-  }
-  request.awaited = request.found.size() + missing.size();
-  ready.lookups.insert(ready.lookups.end(), missing.begin(), missing.end());
-  if (missing.empty()) ready.granted.push_back({asker, request.round, std::move(tips)});
-  return missing.empty();
+  request.awaited = request.found.size() + missing;
+  if (missing == 0) ready.granted.push_back({asker, request.round, std::move(tips)});
+  return missing == 0;
 }
 
 }  // namespace tallyrun::quorum

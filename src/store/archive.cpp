@@ -147,8 +147,6 @@ void Archive::untrim(MemberId origin, const ledger::Tip& tip) {
 void Archive::set_pinned(std::set<MemberId> origins) { parts_->compactor.set_pinned(std::move(origins)); }
 absl::StatusOr<bool> Archive::compact(std::size_t bytes) { return parts_->compactor.compact(bytes); }
 
-void Archive::set_log_missing(std::uint64_t bytes) { parts_->replicas.appender.owe(bytes); }
-
 void Archive::set_cache_bytes(std::size_t bytes) {
   for (Log* log : {&parts_->origin, &parts_->replicas}) log->cache.set_bytes_max(bytes / 2);
 }

@@ -97,8 +97,6 @@ class Archive {
   // One short step of what no sync should wait for: removing the segments that were given up, and keeping the
   // index small. To be called about once a second, and again for as long as it says that it found work.
   absl::StatusOr<bool> tidy(Store store);
-  // The origin log has yet to get so much back, and the replicas leave room for that. Touches no disk.
-  void set_log_missing(std::uint64_t bytes);
   // In place of Settings::cache_bytes.
   void set_cache_bytes(std::size_t bytes);
 

@@ -222,32 +222,6 @@ TEST_F(Client, GivesNoOtherNumberToABatchThatTheCallerHasNumbered) {
   EXPECT_EQ(must(sender->save("next")).sequence, kRuns + 1);
 }
 
-TEST_F(Client, TakesForNewWhatComesAfterItsSubscriberIsMade) {
-  start_network(1);
-  const auto sender = producer(0);
-  v1::SubscribeRequest request;
-  request.set_start(v1::SubscribeRequest::START_NEW);
-  client::Subscriber subscriber{client(0), request};
-  must(sender->save("new"));
-  ASSERT_EQ(sender->await(v1::LEVEL_COMMITTED), absl::OkStatus());
-  EXPECT_THAT(read_payloads(subscriber, 1), testing::ElementsAre("new"));
-}
-
-TEST_F(Client, FlushesWhileLaterBatchesKeepComing) {
-  start_network(1);
-  const auto sender = producer(0);
-  std::atomic<bool> is_flushed = false, has_ended = false;
-  const client::Producer::Done submit_another = [&](const auto&) {
-    has_ended = is_flushed.load();
-    if (!has_ended) sender->submit("later", submit_another);
-  };
-  sender->submit("mine", submit_another);
-  sender->flush();
-  is_flushed = true;
-  ASSERT_TRUE(eventually([&] { return has_ended.load(); }));
-  sender->flush();
-}
-
 TEST_F(Client, DoesNotTakeACommitForDeliveryToAll) {
   start_network(4);
   kill(3);

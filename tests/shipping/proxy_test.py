@@ -1,4 +1,4 @@
-"""Clients behind a proxy that limits the size of requests, sends them twice, or resets calls."""
+"""A producer behind a proxy that limits the size of requests, or sends them twice."""
 
 import unittest
 from concurrent.futures import ThreadPoolExecutor
@@ -44,30 +44,6 @@ class RetryingProxy(Proxy):
 
     def between_attempts(self):
         pass
-
-
-class ResettingProxy(Proxy):
-    """Ends every other ReadCut as gRPC does when nginx has lost its node."""
-
-    resets = False
-
-    def service(self, call):
-        if call.method.endswith("ReadCut"):
-            self.resets = not self.resets
-            if self.resets:
-                return grpc.stream_stream_rpc_method_handler(lambda _, it: it.abort(grpc.StatusCode.INTERNAL, "reset"))
-        return super().service(call)
-
-
-class BehindAResettingProxy(unittest.TestCase):
-    def test_a_cut_is_read_on(self):
-        (member,) = start(lay_out(self, 1))
-        proxy = ResettingProxy(self, member.address)
-        run(PROGRAM, "submit", "--config", member.config, "--wait", "committed", "pay")
-        cut = run(PROGRAM, "cut", "get", "--config", member.config)
-        self.assertEqual(run(PROGRAM, "cut", "read", "-", "--raw", "--node", proxy.address, input=cut), "pay\n")
-        node = self.enterContext(tallyrun.Node(proxy.address, timeout=PATIENCE))
-        self.assertEqual([it.payload for batches in tallyrun.read_cut(node, node.cut()) for it in batches], [b"pay"])
 
 
 class BehindARetryingProxy(unittest.TestCase):

@@ -374,22 +374,6 @@ class Rules(unittest.TestCase):
         self.assertTrue(self.outbox.next_request(now=99))
         self.assertEqual(self.refuse(now=99), [])
 
-    def test_an_overdue_batch_in_doubt_may_wait_at_the_node_as_long_as_a_new_one(self):
-        self.outbox.on_broken()
-        self.assertEqual(self.outbox.next_request(now=99).admission_timeout_ms, 30_000)
-
-    def test_after_a_break_no_batch_overtakes_one_that_the_starting_node_turns_away(self):
-        self.outbox.on_broken()
-        self.outbox.add(Entry(b"newer", deadline=10, pinned=False))
-        for now in (30, 60):
-            self.assertEqual(self.outbox.next_request(now).batch.payload, b"batch")
-            self.assertIsNone(self.outbox.next_request(now))
-            self.assertEqual(self.refuse(now, code=14, reason="recovering"), [])
-        self.assertEqual(self.outbox.next_request(now=61).batch.payload, b"batch")
-        receipt = Receipt(digest=self.outbox.digest_of(1, b"batch"))
-        self.outbox.on_outcome(Outcome(producer_sequence=1, receipt=receipt), now=62)
-        self.assertGreaterEqual(self.outbox.next_request(now=62).admission_timeout_ms, 30_000)
-
     def test_a_number_that_cannot_be_looked_up_leaves_the_outcome_unknown(self):
         self.outbox.on_broken()
         self.assertTrue(self.outbox.next_request(now=1))
@@ -433,13 +417,6 @@ class Reading(ClientTest):
             peer.start()
             self.save(origin, b"after")
             self.assertEqual([batch.payload for batch in reading.result()], [b"meanwhile", b"after"])
-
-    def test_new_is_what_comes_after_it_was_made(self):
-        (member,) = start(lay_out(self, 1))
-        self.save(member, b"old")
-        subscriber = self.subscriber(member, start="new")
-        self.save(member, b"new")
-        self.assertEqual(self.read(subscriber, 1)[0].payload, b"new")
 
     def test_a_named_consumer_goes_on_from_its_commit_unless_the_disk_was_lost(self):
         origin, peer = start(lay_out(self, 2))
@@ -506,26 +483,6 @@ class Connecting(ClientTest):
                 self.assertEqual(producer.submit(b"secret").result(PATIENCE).sequence, 1)
         with Node(member.address, timeout=0.5) as node, self.assertRaises(Error):
             node.describe()
-
-    def test_readers_use_renewed_certificates(self):
-        (member,) = lay_out(self, 1)
-        key, certificate = member.home / "api.key", member.home / "api.crt"
-        request = "req -x509 -newkey rsa:2048 -nodes -subj /CN=api -addext subjectAltName=IP:127.0.0.1"
-        renew = "openssl", *request.split(), "-keyout", key, "-out", certificate
-        run(*renew)
-        member.configure("api", 'tls_certificate = "api.crt"\ntls_key = "api.key"\ntls_client_ca = "api.crt"')
-        files = {"tls_ca": certificate, "tls_certificate": certificate, "tls_key": key}
-        flags = ["--node", member.address, *(f"--{name.replace('_', '-')}={file}" for name, file in files.items())]
-        member.node = self.enterContext(Node(member.address, timeout=PATIENCE, **files))
-        subscriber, tail = self.subscriber(member), Process(self, member.home / "read", PROGRAM, "tail", *flags)
-        tail.start()
-        for payment in ("first payment", "second payment"):
-            member.start()
-            run(PROGRAM, "submit", "--key", member.key_file, "--timeout", PATIENCE, *flags, payment)
-            self.assertEqual(self.read(subscriber, 1)[0].payload, payment.encode())
-            eventually(lambda: payment in tail.log.read_text(), "tail to print it")
-            member.stop(signal.SIGTERM)
-            run(*renew)
 
     def test_pip_installs_it(self):
         copy = scratch(self)

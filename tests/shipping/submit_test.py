@@ -170,22 +170,6 @@ class Outcome(SubmitTest):
         self.assertEqual(self.end(process), 0)
         self.assertEqual(self.stream_of(origin), ["first", "lost", "kept", "kept too"])
 
-    def test_so_are_they_if_the_node_is_away_for_longer_than_the_timeout(self):
-        members = origin, peer = start(lay_out(self, 2))
-        process = self.begin(self.command(origin, "--lines", timeout=10), stderr=PIPE)
-        self.save(process, "first")
-        peer.send(signal.SIGSTOP)
-        self.save(process, "lost")
-        origin.stop()
-        peer.stop()
-        shutil.rmtree(origin.home / "data")
-        print("in vain", file=process.stdin)
-        self.assertIn("input 3: ", process.stderr.readline())
-        start(members)
-        eventually(lambda: origin.node.status().members[0].next_sequence == 3, "the batch to be sent again")
-        self.end(process)
-        self.assertEqual(self.stream_of(origin), ["first", "lost"])
-
     def test_waiting_outlasts_a_restart(self):
         origin, _, late = start(lay_out(self, 3))
         late.stop(signal.SIGTERM)

@@ -1,7 +1,6 @@
 """`tallyrun tail --consumer` commits what its reader has taken: no more, and not much later. It reads whom it is told to."""
 
 import os
-import select
 import shutil
 import socket
 import subprocess
@@ -68,25 +67,6 @@ class Tail(unittest.TestCase):
         self.assertNotEqual(tail("8", "prlimit", "--fsize=5").returncode, 0)
         self.assertEqual((books.read_text(), self.committed()), ("a\nb\n", 2))
         self.assertEqual((tail("2").returncode, books.read_text()), (0, "a\nb\nc\nd\n"))
-
-    def test_nor_a_part_of_the_line_of_an_unreadable_batch(self):
-        books = self.member.home / "books"
-        run(PROGRAM, "submit", "--config", self.member.config, "--records", "pay")
-        command = [PROGRAM, "tail", "--records", "--json", "--consumer", "audit", "--config", self.member.config]
-        with open(books, "w") as output:
-            subprocess.run(["prlimit", "--fsize=5", *command], stdout=output, stderr=subprocess.PIPE, timeout=PATIENCE)
-        self.assertEqual((books.read_text(), self.committed()), ("", 0))
-
-    def test_it_and_submit_wait_for_room_in_a_pipe_that_does_not_block(self):
-        for words in (["submit", *["pay"] * 3000], ["tail", "--committed", "--json", "-n", "3000"]):
-            source, sink = os.pipe()
-            os.set_blocking(sink, False)
-            with subprocess.Popen([PROGRAM, *words, "--config", self.member.config], stdout=sink) as process:
-                with open(source) as printed:
-                    eventually(lambda: not select.select([], [sink], [], 0)[1], "a full pipe")
-                    os.close(sink)
-                    self.assertEqual(len(printed.readlines()), 3000)
-            self.assertEqual(process.returncode, 0)
 
     def test_nor_does_it_without_a_consumer(self):
         command = ["prlimit", "--fsize=5", PROGRAM, "tail", "--raw", "-n", "8", "--config", self.member.config]

@@ -1,8 +1,7 @@
 """Futures that know whether anybody has looked at their error, so that none goes unnoticed."""
 
-import logging
 from concurrent.futures import Future
-from typing import Any, Optional, Sequence
+from typing import Any, Optional
 
 from .errors import AlreadySaved, OutcomeUnknown
 
@@ -15,21 +14,9 @@ class Unnoticed:
 
     def raise_gravest(self) -> None:
         """An unknown outcome comes first: after `Refused`, a caller might send all batches anew."""
-        if errors := list(self.errors.values()):
-            gravest = max(errors, key=lambda error: isinstance(error, OutcomeUnknown))
-            self.errors.pop(id(gravest), None)
-            raise gravest
-
-    def log(self) -> None:
-        errors, self.errors = list(self.errors.values()), {}
-        log_failures(f"{len(errors)} batches", errors)
-
-
-def log_failures(what: str, errors: Sequence[Optional[BaseException]]) -> None:
-    unknown = [error for error in errors if isinstance(error, OutcomeUnknown)]
-    doubts = f"; the numbers {[error.sequence for error in unknown]} may be saved" if unknown else ""
-    if errors:
-        logging.getLogger("tallyrun").error("%s got no receipt: %r%s", what, (unknown or errors)[0], doubts)
+        errors = list(self.errors.values())
+        if errors:
+            raise max(errors, key=lambda error: isinstance(error, OutcomeUnknown))
 
 
 class Answer(Future[Any]):

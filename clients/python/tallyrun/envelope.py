@@ -28,8 +28,7 @@ def pack_records(records: Sequence[bytes], compression: str = "none") -> bytes:
     body = b"".join([_SIZE.pack(len(record)) + record for record in records])
     if not 0 < len(records) <= RECORDS_MAX or len(body) > BODY_BYTES_MAX:
         raise ValueError(f"an envelope has from 1 to {RECORDS_MAX} records, in at most {BODY_BYTES_MAX} bytes")
-    # Without the checksum, releases of zstd can read a damaged frame as different records.
-    if method and len(frame := zstandard.ZstdCompressor(level=1, write_checksum=True).compress(body)) < len(body):
+    if method and len(frame := zstandard.compress(body, level=1)) < len(body):
         return _HEADER.pack(_MAGIC, _VERSION, method, len(records), len(body)) + frame
     return _HEADER.pack(_MAGIC, _VERSION, 0, len(records), len(body)) + body
 

@@ -1,3 +1,4 @@
+import contextlib
 import logging
 import threading
 import time
@@ -11,7 +12,6 @@ from .commits import Commits
 from .errors import Error, Refused, reason_of
 from .node import PASSING, RECONNECT_SECONDS, Node
 from .outbox import Entry, Outbox
-from .process import at_exit, await_answers, check_own, is_inherited, own
 from .search import Search
 from .v1.submission_pb2 import DescribeRequest
 
@@ -31,8 +31,7 @@ class Producer:
     it. If it is then committed elsewhere, `on_moved` is called with both receipts, on the producer's thread.
 
     Leaving a `with` block waits for all answers, and raises a Refused or OutcomeUnknown that nobody has looked at.
-    It also stays for the commits, within the node's timeout. The program's end waits for `patience` seconds.
-    Any other failure that nobody has looked at is logged when the producer ends. A forked child cannot use it.
+    It also stays for the commits, within the node's timeout.
     """
 
     def __init__(
@@ -47,10 +46,9 @@ class Producer:
     ):
         self._node, self._patience, self._window_bytes = node, patience, window_bytes
         producer, self._identity = _introduce(node, key)
-        self._outbox = Outbox(key, self._identity, producer, uncommitted_bytes, patience)
+        self._outbox = Outbox(key, self._identity, producer, uncommitted_bytes)
         lock = threading.RLock()
         self._sendable, self._answered, self._searchable = (threading.Condition(lock) for _ in range(3))
-        self._unanswered: set[Entry] = set()
         self._unanswered_bytes = 0
         self._unnoticed = Unnoticed()
         self._commits = Commits(node.moved, on_moved)
@@ -63,7 +61,6 @@ class Producer:
         ]
         for thread in self._threads:
             thread.start()
-        self._at_exit = at_exit(own(self)._close_at_exit)
 
     def submit(self, payload: bytes, *, sequence: Optional[int] = None) -> Future:
         """Returns a future of the receipt, or of Refused, AlreadySaved or OutcomeUnknown. Blocks on a full window.
@@ -71,7 +68,6 @@ class Producer:
         To be exactly once across a crash of this process too, keep a `sequence` with each payload, and submit
         both again afterwards. The future's callbacks run on the producer's threads, and must not block or submit.
         """
-        check_own(self)
         deadline = time.monotonic() + self._patience
         entry = Entry(bytes(memoryview(payload)), deadline, pinned=sequence is not None, future=Answer(self._unnoticed))
         entry.sequence = sequence or 0
@@ -83,26 +79,20 @@ class Producer:
             entry.future.set_exception(failure("bad_size", f"a batch has from 1 to {limit} bytes"))
             return entry.future
         with self._answered:
-            self._await(lambda: self._closed or self._unanswered_bytes < self._window_bytes)
+            self._answered.wait_for(lambda: self._closed or self._unanswered_bytes < self._window_bytes)
             if self._closed:
                 raise entry.failure("closed", "the producer is closed")
             if error := self._outbox.add(entry, sequence):
                 entry.future.set_exception(error)
                 return entry.future
             self._unanswered_bytes += entry.cost()
-            self._unanswered.add(entry)
             self._sendable.notify_all()
-        if self._closed:  # perhaps by a signal's handler, in the midst of this
-            self._give_up("closed", "the producer is closed", lambda each: each is entry)
         return entry.future
 
     def flush(self, timeout: Optional[float] = None) -> bool:
-        """Waits until every batch submitted so far is answered, one way or another. False if time ran out first."""
-        check_own(self)
+        """Waits until every batch is answered, one way or another. False if time ran out first."""
         with self._answered:
-            self._sendable.notify_all()  # a signal's handler may have interrupted `submit`
-            awaited = list(self._unanswered)
-            return self._await(lambda: all(entry.is_answered for entry in awaited), timeout)
+            return self._answered.wait_for(lambda: self._unanswered_bytes == 0, timeout)
 
     def wait_for(self, level: str) -> None:
         """Flushes, and waits within the node's timeout until each batch with a receipt is "committed", wherever.
@@ -113,7 +103,7 @@ class Producer:
         self.flush()
         with self._answered:
             awaited = set(self._commits.awaited)
-            is_done = self._await(lambda: awaited.isdisjoint(self._commits.awaited), self._node.timeout)
+            is_done = self._answered.wait_for(lambda: awaited.isdisjoint(self._commits.awaited), self._node.timeout)
             receipts = list(self._commits.last.values())
         if self._commits.failure:
             raise self._commits.failure
@@ -133,8 +123,6 @@ class Producer:
 
     def close(self):
         """Stops at once. An unanswered batch is Refused if never sent and without a `sequence`, else OutcomeUnknown."""
-        if is_inherited(self):
-            return
         with self._answered:
             self._closed = True
             for call in filter(None, (self._call, self._question)):
@@ -144,15 +132,11 @@ class Producer:
         self._search.cancel()
         for thread in self._threads:
             thread.join()
-        self._unnoticed.log()
-        self._at_exit.cancel()
 
     def __enter__(self):
         return self
 
     def __exit__(self, _kind, error, _trace):
-        if is_inherited(self):
-            return
         try:
             if error is None or (isinstance(error, SystemExit) and not error.code):
                 self.stay_for_commits()
@@ -160,24 +144,14 @@ class Producer:
         finally:
             self.close()
 
-    def _close_at_exit(self) -> None:
-        try:
-            if self.flush(self._patience):
-                self.stay_for_commits()
-        finally:
-            self.close()
-
-    def _await(self, is_done: Callable[[], bool], timeout: Optional[float] = None) -> bool:
-        return await_answers(self._answered, is_done, timeout, self._threads)
-
     def _run(self):
         try:
             while not self._closed:
                 self._converse()
-                self._give_up("unreachable", "the node is out of reach", self._is_overdue)
+                self._give_up("unreachable", "the node is out of reach", _is_overdue)
                 time.sleep(RECONNECT_SECONDS)
                 if not self._closed:
-                    self._node.reconnect()
+                    self._await_node()
         finally:
             self._closed = True
             self._give_up("closed", "the producer is closed", lambda entry: True)
@@ -226,11 +200,16 @@ class Producer:
             if reason_of(failure) not in PASSING:
                 settled = self._outbox.on_unconfirmed(asked, reason_of(failure), failure.details())
             elif self._outbox.is_full():
-                settled = self._outbox.give_up("uncommitted", "too many batches wait for their commit", self._is_overdue)
+                settled = self._outbox.give_up("uncommitted", "too many batches wait for their commit", _is_overdue)
             else:
                 return
             self._sendable.notify_all()
         self._settle(settled)
+
+    def _await_node(self):
+        """A call that fails at once leaves nobody to drive the reconnection, which then takes seconds."""
+        with contextlib.suppress(grpc.RpcError):
+            self._node.submission.Describe(DescribeRequest(), timeout=0.5, wait_for_ready=True)
 
     def _node_answers(self) -> bool:
         try:
@@ -303,14 +282,12 @@ class Producer:
             else:
                 entry.future.set_result(result)
         with self._answered:
-            for entry, _ in settled:
-                entry.is_answered = True
-                self._unanswered.discard(entry)
-                self._unanswered_bytes -= entry.cost()
+            self._unanswered_bytes -= sum(entry.cost() for entry, _ in settled)
             self._answered.notify_all()
 
-    def _is_overdue(self, entry: Entry) -> bool:
-        return self._outbox.is_overdue(entry, time.monotonic())
+
+def _is_overdue(entry: Entry) -> bool:
+    return entry.is_overdue(time.monotonic())
 
 
 def _introduce(node: Node, key):

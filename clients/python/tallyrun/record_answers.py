@@ -1,11 +1,11 @@
 """A result for each record. A batch's records share one answer, since a Future for each would cost most of the time."""
 
 import asyncio
+import logging
 import threading
 from concurrent.futures import Future
 from typing import Any, Callable, Generator, NamedTuple, Optional
 
-from .answers import log_failures
 from .errors import AlreadySaved, OutcomeUnknown
 
 
@@ -32,8 +32,8 @@ class SharedAnswer:
         self.given_in_loop: dict[asyncio.AbstractEventLoop, asyncio.Future[None]] = {}
 
     def fail(self, error: BaseException, count: int) -> None:
-        self.unnoticed = bytearray([not isinstance(error, AlreadySaved)]) * count
         self.error = error
+        self.unnoticed = bytearray([not isinstance(error, AlreadySaved)]) * count
 
 
 class Failures:
@@ -54,9 +54,7 @@ class Failures:
                 _log(ranked[self._KEPT_MAX:])
 
     def raise_gravest(self) -> None:
-        with self._lock:
-            ranked = self._take_ranked()
-            self._answers = ranked[1:]
+        ranked = self._take_ranked()
         if ranked and ranked[0].error:
             raise ranked[0].error
 
@@ -71,8 +69,9 @@ class Failures:
 
 
 def _log(ranked: list[SharedAnswer]) -> None:
-    count = sum(answer.unnoticed.count(1) for answer in ranked)
-    log_failures(f"{count} records", [answer.error for answer in ranked])
+    if ranked:
+        count = sum(answer.unnoticed.count(1) for answer in ranked)
+        logging.getLogger("tallyrun").error("%d records got no receipt: %r", count, ranked[0].error)
 
 
 class RecordFuture:
@@ -80,15 +79,14 @@ class RecordFuture:
 
     __slots__ = ("_answer", "_index")
 
-    def __init__(self, answer: SharedAnswer) -> None:
-        self._answer, self._index = answer, -1  # until its batch is sealed
+    def __init__(self, answer: SharedAnswer, index: int) -> None:
+        self._answer, self._index = answer, index
 
     def done(self) -> bool:
-        return self._answer.receipt is not None or self._answer.error is not None
+        return self._answer.given.done()
 
     def exception(self, timeout: Optional[float] = None) -> Optional[BaseException]:
-        if not self.done():
-            self._answer.given.result(timeout)
+        self._answer.given.result(timeout)
         if self._answer.error:
             self._answer.unnoticed[self._index] = 0
         return self._answer.error

@@ -4,7 +4,7 @@ namespace tallyrun::custody {
 namespace {
 
 constexpr std::size_t kWaitersMax = 16384, kRoundsMax = 16, kSpareVoters = 2;
-constexpr int kAskingsMax = 16, kAskingsBeforeOffers = 2;
+constexpr int kAskingsMax = 16;
 // Each look visits every waiter, so deadlines are kept only roughly.
 constexpr Duration kBetweenLooksMin = 10ms, kBetweenLooksMax = 250ms;
 
@@ -55,11 +55,6 @@ void Certifier::poll(Instant now) {
       if (commits_.record().is_stored(round->record)) finish(round);
     }
     if (now < round->ask_at) continue;
-    if (round->askings >= kAskingsBeforeOffers && round->is_cut && !round->offers.empty() &&
-        replicator_.is_full()) {
-      take_an_offer(*round);
-      continue;
-    }
     // A voter that had another roster gets a second try only in a new round.
     ++round->askings < kAskingsMax ? ask(*round, round->collector->silent(), now)
                                    : waiting_.merge(round->waiters);
@@ -154,26 +149,9 @@ void Certifier::ask(Round& round, const std::set<MemberId>& voters, Instant now)
 
 void Certifier::on_reply(MemberId voter, const SignatureReply& reply) {
   Round* const round = find(reply.round);
-  if (round == nullptr || !round->collector || !round->collector->silent().contains(voter)) return;
-  if (!reply.offers.empty()) return void(round->offers[voter] = reply.offers);
+  if (round == nullptr || !round->collector) return;
   round->collector->on_signature(voter, reply.signature);
   check(*round);
-}
-
-// One voter's, drawn at random, so that a liar's do not shorten every cut. The others may then offer less.
-void Certifier::take_an_offer(Round& round) {
-  auto offers = std::exchange(round.offers, {});
-  const auto drawn = std::next(offers.begin(), static_cast<std::ptrdiff_t>(random_.below(offers.size())));
-  SealedTips cut = std::exchange(round.collector, std::nullopt)->certificate().streams;
-  round.name = random_.next();
-  round.ask_at = kNever;
-  round.askings = 0;
-  context_.run(
-      Executor::kReads,
-      [&context = context_, cut = std::move(cut), heights = std::move(drawn->second)]() mutable {
-        return seal_shorter_cut(context, std::move(cut), heights);
-      },
-      std::bind_front(&Certifier::on_sealed, this, round.name));
 }
 
 void Certifier::check(Round& round) {

@@ -2,9 +2,6 @@
 // wait meanwhile share the next. So the voters' work does not grow with the number of clients.
 //
 // A round first asks the voters that were quickest last time and two others, and then all.
-//
-// A node whose disk is full may stand at tips that the voters have trimmed, and only its consumers can make
-// room. So its cut then ends at the voters' milestones before those.
 #pragma once
 
 #include <list>
@@ -26,14 +23,13 @@ class Certifier {
   };
 
   Certifier(const Context& context, Outbox& outbox, Random& random, Commits& commits, Signer& signer,
-            const Floors& floors, const Replicator& replicator)
+            const Floors& floors)
       : context_{context},
         outbox_{outbox},
         random_{random},
         commits_{commits},
         signer_{signer},
-        floors_{floors},
-        replicator_{replicator} {}
+        floors_{floors} {}
 
   // For a committed batch of the node's own.
   void certify(ledger::Sequence sequence, Waiter waiter);
@@ -61,7 +57,6 @@ class Certifier {
     std::optional<quorum::Collector> collector;  // once the seals are found
     Instant ask_at = kNever;
     int askings = 0;
-    std::map<MemberId, quorum::Heights> offers;  // by voter
   };
 
   Round* find(std::uint64_t name);
@@ -70,7 +65,6 @@ class Certifier {
   SealedTips present_cut() const;
   void on_sealed(std::uint64_t name, absl::StatusOr<SealedTips> tips, Instant now);
   void ask(Round& round, const std::set<MemberId>& voters, Instant now);
-  void take_an_offer(Round& round);
   void check(Round& round);
   void finish(std::list<Round>::iterator round);
   void expire(Waiters& waiters, Instant now);
@@ -81,7 +75,6 @@ class Certifier {
   Commits& commits_;
   Signer& signer_;
   const Floors& floors_;
-  const Replicator& replicator_;
   Waiters waiting_;
   std::list<Round> rounds_;  // the oldest first
   std::shared_ptr<const quorum::Certificate> last_, last_cut_;

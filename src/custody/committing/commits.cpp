@@ -140,9 +140,9 @@ void Commits::poll(Instant now) {
   if (ready.has_news_for_all) context_.carrier.hurry_votes();
   for (const MemberId peer : ready.has_news_for) context_.carrier.hurry_votes(peer);
   for (const quorum::Lookup& lookup : ready.lookups) {
-    const std::optional<ledger::Tip> earlier = milestones_.stand_in_for(lookup.origin, lookup.height);
-    const bool stands_in = lookup.client != context_.self && earlier && earlier->height > 0;
-    stands_in ? voting_.on_found(lookup.client, lookup.origin, {*earlier}) : finder_.add(lookup);
+    const ledger::Tip* earlier =
+        lookup.client != context_.self ? milestones_.stand_in_for(lookup.origin, lookup.height) : nullptr;
+    earlier != nullptr ? voting_.on_found(lookup.client, lookup.origin, {*earlier}) : finder_.add(lookup);
   }
   finder_.poll(now);
 }

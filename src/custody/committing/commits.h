@@ -60,7 +60,6 @@ class Commits {
   // Of the block at the commit point or a later one, if it came lately.
   const ledger::Seal* seal_at(MemberId origin, const ledger::Tip& tip) const;
   void look_up(const quorum::Lookup& lookup) { finder_.add(lookup); }
-  const Milestones& milestones() const { return milestones_; }
   CommitRecord& record() { return record_; }
 
  private:

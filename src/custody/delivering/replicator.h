@@ -75,9 +75,6 @@ class Replicator {
   // The end of the last block that a peer has supplied to this process.
   Offset grew_to(MemberId origin) const { return at(origin).grew_to; }
   bool cannot_store(MemberId origin) const { return at(origin).last_write_failed; }
-  bool is_full() const {
-    return std::ranges::any_of(context_.origins, std::bind_front(&Replicator::cannot_store, this));
-  }
 
  private:
   using Blocks = std::vector<store::ChecksummedBlock>;

@@ -61,15 +61,12 @@ absl::Status not_found(const std::string& name) {
 }  // namespace
 
 Consumers::Consumers(const Context& context, Outbox& outbox, Kept<&Memory::consumers> memory,
-                     const Feed& feed, const Replicator& replicator, const Releases& releases,
-                     Keepers& keepers, ChainOf chain_of)
+                     const Feed& feed, const Releases& releases, ChainOf chain_of)
     : context_{context},
       outbox_{outbox},
       memory_{memory},
       feed_{feed},
-      replicator_{replicator},
       releases_{releases},
-      keepers_{keepers},
       chain_of_{std::move(chain_of)} {
   for (const std::uint32_t tag : std::exchange(memory_.change(kNever).lost, {}))
     memory_.change(kLongAgo).named[alias_of(tag)].in_doubt = all_streams();
@@ -138,22 +135,11 @@ ledger::Sequence Consumers::commit_point(MemberId origin) const {
                    closed != nullptr ? closed->tip.next_sequence : ledger::kFirstSequence});
 }
 
-bool Consumers::is_blocked(MemberId origin) const {
-  return origin != context_.self &&
-         (replicator_.cannot_store(origin) ||
-          context_.archive.extent(origin).end.next_sequence < releases_.floor_at(origin));
-}
-
-bool Consumers::is_reached(MemberId origin, ledger::Sequence next) const {
-  return next <= commit_point(origin) ||
-         (is_blocked(origin) && keepers_.committed_elsewhere(origin, next) == next);
-}
-
 bool Consumers::awaits_votes(const ledger::Cursor& cursor) const {
   return std::ranges::any_of(cursor.positions, [this](const auto& entry) {
     const auto& [origin, position] = entry;
-    return !is_reached(origin, position.next) &&
-           (position.next <= context_.archive.extent(origin).end.next_sequence || is_blocked(origin));
+    return commit_point(origin) < position.next &&
+           position.next <= context_.archive.extent(origin).end.next_sequence;
   });
 }
 
@@ -176,7 +162,7 @@ absl::Status Consumers::check_move(const NamedCursor& consumer, MemberId origin,
     if (block != nullptr && !position.may_be_after(block->tip.hash))
       return refuse(absl::StatusCode::kFailedPrecondition, "it comes from another history");
   }
-  if (next <= stands_at || is_reached(origin, next)) return absl::OkStatus();
+  if (next <= std::max(stands_at, end)) return absl::OkStatus();
   const ledger::Sequence held = std::max(end, context_.archive.extent(origin).end.next_sequence);
   if (next <= held)
     return refuse(absl::StatusCode::kUnavailable, fmt::format("batch {} is not committed yet", end));
@@ -209,7 +195,6 @@ absl::Status Consumers::move(const std::string& name, NamedCursor& consumer, con
     recent_.at(name).named.positions[origin] = position;
     if (!verdict.ok()) continue;
     kept = position;
-    recent_.at(name).awaited.positions.erase(origin);
     consumer.in_doubt.erase(origin);
     recent_.at(name).committed.insert(origin);
   }
@@ -227,22 +212,8 @@ absl::Status Consumers::enrol(const std::string& name, const ledger::Cursor& cur
     if (consumer.cursor.of(origin).next >= position.next) continue;
     consumer.in_doubt.insert(origin);
     recent_.at(name).committed.erase(origin);
-    recent_.at(name).awaited.positions[origin] = position;
   }
   return absl::OkStatus();
-}
-
-// A reader that waits gets nothing, so it has no reason to commit again.
-void Consumers::tick(Instant now) {
-  for (const auto& [name, recent] : recent_) {
-    ledger::Cursor due = recent.awaited;
-    std::erase_if(due.positions, [this](const auto& entry) {
-      return !is_blocked(entry.first) || !is_reached(entry.first, entry.second.next);
-    });
-    if (due.positions.empty()) continue;
-    for (const auto& [origin, position] : due.positions) recent_.at(name).awaited.positions.erase(origin);
-    move(name, find_or_create(name, Scope::kAllStreams, now), due, Rewind::kRefused).IgnoreError();
-  }
 }
 
 void Consumers::commit(const std::string& name, const ledger::Cursor& cursor, Scope scope, Rewind rewind,
@@ -251,9 +222,11 @@ void Consumers::commit(const std::string& name, const ledger::Cursor& cursor, Sc
   const absl::Status objection = move(name, find_or_create(name, scope, now), cursor, rewind);
   auto on_confirmed = [=, this, on_done = std::move(on_done)](absl::Status status) mutable {
     // Usually the batches that were missing have committed meanwhile.
-    const auto stands = [this](const auto& entry) { return is_reached(entry.first, entry.second.next); };
+    const auto is_reached = [this](const auto& entry) {
+      return entry.second.next <= commit_point(entry.first);
+    };
     if (status.ok() && absl::IsUnavailable(objection) && recent_.contains(name) &&
-        std::ranges::all_of(cursor.positions, stands))
+        std::ranges::all_of(cursor.positions, is_reached))
       return commit(name, cursor, scope, rewind, std::move(on_done), now);
     status.Update(objection);
     on_done(status.ok() ? check_hold(name, cursor) : status);

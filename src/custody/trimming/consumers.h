@@ -3,10 +3,9 @@
 #include <deque>
 #include <set>
 
-#include "custody/delivering/replicator.h"
+#include "custody/delivering/feed.h"
 #include "custody/interface/caller.h"
 #include "custody/keeping/keeper.h"
-#include "custody/trimming/keepers.h"
 #include "custody/trimming/releases.h"
 #include "quorum/chain.h"
 
@@ -22,9 +21,6 @@ namespace tallyrun::custody {
 // A position is stored only if its stream is committed up to there. Batches that were saved, or saved again,
 // below one that lay beyond would be skipped, and trimmed unread. The same goes for a position after an
 // orphan, so its hash is checked if the block is recent. An older one is checked when it is read from.
-//
-// A copy that lacks room, or ends below its floor, cannot grow until the consumers let go of it. So there the
-// voters' word shows how far the stream is committed.
 class Consumers {
  public:
   // Counts the changes. The first is what the disk held at the start.
@@ -34,7 +30,7 @@ class Consumers {
   static constexpr std::size_t kCountMax = 64;
 
   Consumers(const Context& context, Outbox& outbox, Kept<&Memory::consumers> memory, const Feed& feed,
-            const Replicator& replicator, const Releases& releases, Keepers& keepers, ChainOf chain_of);
+            const Releases& releases, ChainOf chain_of);
 
   // Engine says what these answer. An enrolment is a commit that nobody waits for.
   absl::Status enrol(const std::string& name, const ledger::Cursor& cursor, Scope scope, Instant now);
@@ -48,7 +44,6 @@ class Consumers {
 
   // `has_started`: the node has been in service, so it lacks no roster and none of its own batches.
   void poll(bool has_started, Instant now);
-  void tick(Instant now);
 
   // For the attester.
 
@@ -87,14 +82,11 @@ class Consumers {
     bool is_new = false;
     std::set<MemberId> committed;
     Serial last_change = 0;
-    ledger::Cursor named;    // what its last commits asked for, stored or not
-    ledger::Cursor awaited;  // where its reader waits, ahead of what is stored
+    ledger::Cursor named;  // what its last commits asked for, stored or not
   };
 
   absl::Status check(const std::string& name, const ledger::Cursor& cursor) const;
   ledger::Sequence commit_point(MemberId origin) const;
-  bool is_blocked(MemberId origin) const;
-  bool is_reached(MemberId origin, ledger::Sequence next) const;
   bool awaits_votes(const ledger::Cursor& cursor) const;
   absl::Status check_move(const NamedCursor& consumer, MemberId origin, const ledger::Position& position,
                           Rewind rewind) const;
@@ -113,9 +105,7 @@ class Consumers {
   Outbox& outbox_;
   Kept<&Memory::consumers> memory_;
   const Feed& feed_;
-  const Replicator& replicator_;
   const Releases& releases_;
-  Keepers& keepers_;
   ChainOf chain_of_;
   std::map<std::string, Recent> recent_;
   std::deque<Change> unconfirmed_;

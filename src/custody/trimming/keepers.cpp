@@ -1,7 +1,6 @@
 #include "custody/trimming/keepers.h"
 
 #include "ledger/keepers.h"
-#include "quorum/configuration.h"
 #include "quorum/counting.h"
 
 namespace tallyrun::custody {
@@ -131,16 +130,6 @@ ledger::Sequence Keepers::released_by_all(MemberId origin, ledger::Sequence goal
     least = std::min(least, released);
   }
   return least;
-}
-
-ledger::Sequence Keepers::committed_elsewhere(MemberId origin, ledger::Sequence goal) {
-  const auto configuration = quorum::Configuration::of(*context_.roster);
-  std::vector<ledger::Sequence> said;
-  for (const MemberId voter : configuration.voters) {
-    said.push_back(std::min(word_of(voter, origin).kept, goal));
-    if (said.back() < goal && voter != context_.self) ask(voter, origin);
-  }
-  return quorum::reached_by(configuration.weak_quorum(), std::move(said));
 }
 
 bool Keepers::confirm(MemberId origin, const ledger::Tip& floor) {

@@ -36,8 +36,6 @@ class Keepers {
   ledger::Sequence kept_above(MemberId origin, ledger::Sequence from, ledger::Sequence goal);
   // Up to `goal`: the first batch that another member has not released. Suspended ones do not count.
   ledger::Sequence released_by_all(MemberId origin, ledger::Sequence goal);
-  // Up to `goal`: the first batch that fewer than a weak quorum of the voters know to be committed.
-  ledger::Sequence committed_elsewhere(MemberId origin, ledger::Sequence goal);
   // Enough members above this node have taken that floor, or all have released it.
   bool confirm(MemberId origin, const ledger::Tip& floor);
   // All appointed keepers but one have whole copies up to `goal`, without this node.

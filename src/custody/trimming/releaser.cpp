@@ -117,7 +117,8 @@ void Releaser::compare_with_chain(Stream& stream) {
 }
 
 void Releaser::tick(Instant now) {
-  is_full_ = sources_.replicator.is_full();
+  is_full_ =
+      std::ranges::any_of(context_.origins, std::bind_front(&Replicator::cannot_store, &sources_.replicator));
   pinned_by_.clear();
   has_handed_over_ = context_.is_leaving(context_.self);
   std::set<MemberId> pinned;

@@ -39,7 +39,6 @@ void Trimmer::tick(Instant now) {
   if (jobs_ > 0) return;
   for (const ledger::Member* member : context_.roster->everybody()) {
     const MemberId origin = member->id;
-    if (!is_noted_(origin)) continue;
     const ledger::Checkpoint& floor = floors_.base(origin);
     const store::Extent extent = context_.archive.extent(origin);
     const bool is_kept = memory_.keeper().has_forked(origin) && !is_closed_at(floor);

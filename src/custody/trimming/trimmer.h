@@ -20,14 +20,12 @@ namespace tallyrun::custody {
 class Trimmer {
  public:
   using CommitPoint = std::function<ledger::Tip(MemberId origin)>;
-  // The voter has kept what it must remember of the blocks before the base.
-  using IsNoted = std::function<bool(MemberId origin)>;
   // The floor does not lie on this node's chain.
   using OnMismatch = std::function<void(const ledger::Checkpoint& floor)>;
 
   Trimmer(const Context& context, Outbox& outbox, Kept<&Memory::left_behind> memory,
           const Consumers& consumers, const Ages& ages, const Floors& floors, Replicator& replicator,
-          Feed& feed, CommitPoint commit_point, IsNoted is_noted, OnMismatch on_mismatch)
+          Feed& feed, CommitPoint commit_point, OnMismatch on_mismatch)
       : context_{context},
         outbox_{outbox},
         memory_{memory},
@@ -37,7 +35,6 @@ class Trimmer {
         replicator_{replicator},
         feed_{feed},
         commit_point_{std::move(commit_point)},
-        is_noted_{std::move(is_noted)},
         on_mismatch_{std::move(on_mismatch)} {}
 
   void tick(Instant now);
@@ -72,7 +69,6 @@ class Trimmer {
   Replicator& replicator_;
   Feed& feed_;
   const CommitPoint commit_point_;
-  const IsNoted is_noted_;
   const OnMismatch on_mismatch_;
   std::vector<store::Damage> damage_ = context_.archive.proven_damage();  // as of the last tick
 
