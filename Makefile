@@ -132,11 +132,9 @@ tsan:
 	@$(MAKE) --no-print-directory configure BUILD=$(BUILD)/tsan CMAKE_FLAGS=-DTALLYRUN_SANITIZE=thread
 	@cmake --build $(BUILD)/tsan -j $(JOBS) --target tallyrun $(THREADED:=_test)
 
-# A sanitized node needs a whole core to keep up with a flood, so those tests run last, by themselves.
 test-asan: export LSAN_OPTIONS = suppressions=$(CURDIR)/.ci/lsan-suppressions.txt:print_suppressions=0
 test-asan: test-packages asan
-	@$(CTEST) --test-dir $(BUILD)/asan -E '^hostile'
-	@$(CTEST) --test-dir $(BUILD)/asan -R '^hostile'
+	@$(CTEST) --test-dir $(BUILD)/asan
 
 test-tsan: tsan
 	@$(CTEST) --test-dir $(BUILD)/tsan -R "^($$(echo $(THREADED) | tr ' ' '|'))(\.[0-9]+)?$$"

@@ -25,6 +25,10 @@ set(TALLYRUN_SANITIZE "" CACHE STRING "Sanitizers to build with, such as address
 if(TALLYRUN_SANITIZE)
   # Compiles a third faster than -O2, and hides less.
   set(CMAKE_CXX_FLAGS_RELEASE "-O1 -g1 -DNDEBUG -D_GLIBCXX_ASSERTIONS")
+  # But the largest simulated networks would then use up their processor time (journal/bug-sanitized-seeds-too-slow.md).
+  if(TALLYRUN_SANITIZE STREQUAL "address,undefined")
+    add_compile_options(-O2)
+  endif()
   add_compile_options(-fsanitize=${TALLYRUN_SANITIZE} -fno-sanitize-recover=all -fno-omit-frame-pointer)
   add_compile_options($<$<CXX_COMPILER_ID:GNU>:-Wno-tsan>)  # about fences in Asio
   add_link_options(-fsanitize=${TALLYRUN_SANITIZE})

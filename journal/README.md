@@ -125,14 +125,35 @@ before any code. To begin, read the first three.
 
 One entry for each bug that was found at 88358b7 or since: how it showed, its cause, the fix, its test, and what the fix cost.
 An L lost data or gave a wrong answer, an S was a crash or a security hole, and an H was a hang. The open ones are in [the known issues](../docs/known-issues.md).
-[What the fixes cost](what-the-fixes-cost.md) sums them up, in speed, availability and formats.
+[What the fixes cost](what-the-fixes-cost.md) sums them up, in speed, availability and formats. [One table](bugs.md) has the state, entry and test of each bug of 0.2.0, B1 to B145, and of what outside tests found since.
 
 | entry | what happened |
 | --- | --- |
 | [L1](bug-l1-old-disk.md) | An old disk passed for the current one. |
+| [lost disk forgotten](bug-lost-disk-forgotten.md) | A restart forgot that the disk had been lost. |
+| [B31](bug-b31-damaged-voter-votes-twice.md) | A voter whose last block had rotted voted again. |
+| [B33](bug-b33-commit-published-unstored.md) | A commit was published before it was stored. |
+| [B35](bug-b35-closed-before-a-commit.md) | A stream that was closed before a commit spoiled every cut. |
+| [B27 to B39](bug-replaced-before-quorums.md) | Confirmed batches were replaced, in ways that the quorums have ended. |
+| [a stripped floor](bug-lying-keeper-strips-a-floor.md) | One lying keeper kept a wiped member from recovering. |
+| [an ordered floor](bug-ordered-floor-signed.md) | The governors' floor passed for everybody's release. |
+| [standby after the upgrade](bug-upgrade-stands-by.md) | The upgrade left nodes with several addresses standing by. |
+| [an old revocation](bug-upgrade-reopens-revocations.md) | The upgrade let a revoked producer's batch through. |
+| [a restored founder](bug-restored-founder-commits-alone.md) | A founder that was restored from an early backup committed alone. |
+| [suspicions about commits](bug-suspicions-about-commits.md) | Two suspicions about commits were true, and B106 is gone. |
+| [a floor at an orphan](bug-floor-at-an-orphan.md) | The governors' floor made a node drop committed batches. |
+| [B28](bug-b28-majority-without-a-commit.md) | A batch that was confirmed as held by a majority lost its place. |
+| [an absent holder](bug-absent-holder.md) | An expelled member's stream ended without what only an absent voter held. |
+| [votes across a handover](bug-votes-across-a-handover.md) | A forgotten vote counted across the end of a handover. |
+| [a tail waits for a start](bug-tail-waits-for-a-start.md) | A tail waited for an epoch block that could not commit. |
+| [an expelled node's commit](bug-expelled-node-sees-no-commit.md) | An expelled node never saw its last batches commit. |
+| [B32](bug-b32-rewind-hidden.md) | Old replicas passed for intact. |
 | [L2](bug-l2-read-errors.md) | One passing read error lost saved batches. |
 | [L3](bug-l3-planned-removal.md) | A planned removal took away the second copy of a batch that a majority held. |
 | [L4](bug-l4-receipts-without-replicas.md) | Receipts went on while no peer could store the stream. |
+| [removal beside an absent voter](bug-removal-beside-an-absent-voter.md) | A removal while one voter was down stopped all commits. |
+| [standstill, B99](bug-standstill-unreported.md) | Commits stood still, and status said `serving`. |
+| [`Await` after a removal](bug-await-at-a-removed-member.md) | At a removed member, `Await` gave no answer. |
 | [L5](bug-l5-returning-holder.md) | A waived holder that returned in time still forked the stream. |
 | [L6](bug-l6-delivered-unsynced.md) | Ledgers read batches that their nodes had not synced. |
 | [L7](bug-l7-halted-origin.md) | A halted origin refused the retry of a saved batch. |
@@ -182,11 +203,30 @@ An L lost data or gave a wrong answer, an S was a crash or a security hole, and 
 | [absent through rotations](bug-absent-through-rotations.md) | A member that was away while all its peers rotated their keys, or moved, was locked out. |
 | [a moved member](bug-moved-member.md) | A new address that was applied at the moved member's own node never spread. |
 | [healthy too soon](bug-healthy-too-soon.md) | A node called itself healthy with nothing of a dead member's stream, and a stream was closed there. |
+| [a rewind undone](bug-rewind-undone.md) | A dead ledger's last commit undid a rewind. |
+| [another's consumer](bug-anothers-consumer.md) | After a lost disk, any reader could take a consumer. |
+| [doubts about consumers](bug-doubts-about-consumers.md) | New consumers were called rewound, and some that had gone back were not. |
+| [an erased stream in cuts](bug-erased-stream-in-cuts.md) | After a failback, a ledger on cuts missed a leaver's last batches in silence. |
+| [early answers](bug-early-answers.md) | A node named ends, absences and lists before it had caught up. |
+| [new by the clock](bug-new-by-the-clock.md) | A reader of new batches skipped some after its node's start. |
+| [false confirmations](bug-false-confirmations.md) | A trim passed for a commit, a key's new path was ignored, and records were not stored. |
 | [where reading begins](bug-where-reading-begins.md) | `oldest` and `new` meant sequence 1 on a new or wiped node, and were refused while a start waited. |
 | [a widened consumer](bug-widened-consumer.md) | After a wipe, a commit turned a consumer of some streams into one of all. |
 | [removed too soon](bug-removed-too-soon.md) | A consumer that was removed during a recovery came back as `(lost)`. |
 | [slow ends of a producer](bug-slow-ends.md) | A slow link or a slow reader of receipts made saved batches unknown, and the Python producer was slow to return. |
 | [a short copy of a closed stream](bug-short-copy-of-a-closed-stream.md) | Its readers waited in silence while the copy was kept for another consumer. Damage across its end is not mended: that is open. |
+| [B110](bug-b110-old-damage-starves-mending.md) | Damage that nobody could mend starved what every peer could. |
+| [B111](bug-b111-scrub-chases-an-end.md) | The scrub never left the first busy stream. |
+| [B113](bug-b113-dead-and-damaged.md) | One peer's damage kept sound nodes unhealthy. |
+| [B114](bug-b114-damage-beside-a-lone-block.md) | Committed batches stayed damaged beside a block that nobody else had. |
+| [B101](bug-b101-halted-node-gives-no-cuts.md) | A node with one halted stream gave no cut, and was never healthy. |
+| [B75](bug-b75-status-blames-the-innocent.md) | Status blamed other members for the node's own consumer. |
+| [B81, doctor](bug-b81-doctor-passes-without-a-key.md) | `doctor` passed a node that could not start. |
+| [B104](bug-b104-full-replicas-give-no-cut.md) | A full disk stopped all cuts, and nothing said why. |
+| [B112](bug-b112-lost-records-stop-a-stream.md) | Without two records, a stream stopped at that node. |
+| [an idle origin blamed](bug-idle-origin-blamed.md) | A member that had restarted was blamed for pinning the log. |
+| [halts that were gone](bug-halts-that-were-gone.md) | B79, B103, B105 and B109 had gone with their causes. |
+| [B102](bug-b102-halted-leaver.md) | A node with a lost commit could not leave. |
 | [a dead member's damage](bug-damage-of-a-dead-member.md) | It is not mended if it reaches a block that only this node had. Open. |
 | [a log that came back](bug-log-that-came-back.md) | A node erased saved batches from its own log, after one start without its disk. |
 | [passing damage](bug-passing-damage.md) | A disk that misread for a while cost intact blocks. A store could also join two histories of a stream. |
@@ -202,6 +242,21 @@ An L lost data or gave a wrong answer, an S was a crash or a security hole, and 
 | [no floor past damage](bug-no-floor-past-damage.md) | After a restart, no node could make the governors' floor above a recent damaged block. |
 | [tail into a socket](bug-tail-into-a-socket.md) | In ksh, a consumer skipped what its reader had left unread. With a backlog it committed nothing for minutes. |
 | [repeat in doubt](bug-repeat-in-doubt.md) | "Look in the stream, then submit it again" saved a payment twice. Two other messages of `submit` misled. |
+| [an archive at another node](bug-archive-skips-at-another-node.md) | It skipped batches that its own node kept for it. |
+| [B68](bug-b68-former-voters-certify.md) | The keys of voters that had left certified a false batch. |
+| [B69](bug-b69-archive-cut-at-its-beginning.md) | An archive's beginning could be taken out without a key. |
+| [B70](bug-b70-padded-cut.md) | A padded cut passed every check, and could not be read. |
+| [B71](bug-b71-small-wrong-answers.md) | `verify` passed a lost store, and `tail --archive` hid a late beginning and a namesake. |
+| [an archive before a break](bug-archive-waits-for-a-certificate.md) | It waited for good, and kept its node from going on. |
+| [a second archive](bug-archive-takes-a-rewound-consumer.md) | After a lost disk it took the first one's consumer. |
+| [a gap at the beginning](bug-gap-before-the-first-batch.md) | `verify` passed an archive that had missed a stream's first batches. |
+| [signals' handlers](bug-handlers-break-producers.md) | A handler's `submit` dropped a batch, and its `close` hung. |
+| [a worker's module](bug-worker-forgets-its-finalizer.md) | A producer that it had made saved nothing. |
+| [a slow token](bug-slow-token-saves-nothing.md) | Of a long input, `submit` saved nothing. |
+| [lost receipts](bug-one-lost-receipt-of-five.md) | Of five batches that lost their places, the clients named one. |
+| [a confirmed receipt](bug-confirmed-receipt-asked-again.md) | Python's `wait_for` failed for good once an old batch was trimmed. |
+| [signals and output](bug-signals-and-output.md) | A full pipe kept `submit` from stopping, and `tail` left half a line. |
+| [the settlement example](bug-settlement-after-a-snapshot.md) | Its ledgers went on after etcd had lost cuts. |
 | [tools that misled](bug-tools-that-misled.md) | `consumer list` blamed a current consumer, `verify` passed a lost origin log, and the example began from too old a backup. |
 | [answers too sure](bug-answers-too-sure.md) | A halted origin denied a delivered batch, `tail` took a name from an old roster, and two smaller ones. |
 | [old manifest renewed](bug-old-manifest-renewed.md) | Read errors in two starts in a row made a node void its last saved block. |
@@ -209,6 +264,25 @@ An L lost data or gave a wrong answer, an S was a crash or a security hole, and 
 | [a thousand syncs](bug-thousand-syncs.md) | The fix for L6 wrote 200 kB for each block among a thousand members, and `thousand` refused batches. |
 | [a large block read again](bug-large-block-read-again.md) | Holders read a whole block of 16 MiB for every part that was asked of it. |
 | [slow when scarce](bug-slow-when-scarce.md) | On a narrow link or with little memory, a member fetched far more slowly than it could. |
+| [start outruns its cut](bug-start-outruns-its-cut.md) | After a revocation, an origin's start looped for ever. |
+| [reader beyond a shorter stream](bug-reader-beyond-a-shorter-stream.md) | A reader of a lost, longer history was told nothing, and held up trimming. |
+| [trimmed copy of a lost commit](bug-trimmed-copy-of-a-lost-commit.md) | Beyond the bound, a node that had trimmed its whole copy did not halt. |
+| [ruined log hides consumers](bug-ruined-log-hides-consumers.md) | A node whose own log could not be mended never learnt of its consumers, and trimmed nothing. |
+| [two false charges of the oracle](bug-two-false-charges-of-the-oracle.md) | The oracle judged a node before reading its log, and took dropped orphans for a split. |
+| [full node blames the keepers](bug-full-node-blames-the-keepers.md) | A wiped node without room took a hostile origin's early floor. |
+| [release of another history](bug-release-of-another-history.md) | Beyond the bound, a node released batches that it had never had. |
+| [the oracle's excuses](bug-the-oracles-excuses.md) | A verdict on each allowance of the fault simulator. |
+| [a cursor in doubt](bug-cursor-in-doubt.md) | A node showed a peer an attestation that it had not synced. |
+| [upkeep that spins](bug-upkeep-spins.md) | A full disk's index files were folded and unfolded without end. |
+| [feigned starts](bug-feigned-starts.md) | A hostile origin made a wiped node skip batches. |
+| [three flaws of starts](bug-small-flaws-of-starts.md) | Lost replicas went unnoticed, a catch-up was forgotten, and status hid damage. |
+| [a stale end](bug-stale-stream-end.md) | After a revocation an origin went on naming dropped blocks, and never saved again. |
+| [seeds left](bug-seeds-left.md) | Open: seeds that were traced, and not mended. |
+| [alone with a liar](bug-alone-with-a-liar.md) | A wiped node that heard only a hostile origin took its early floor. |
+| [a removed member's cut](bug-removed-members-cut.md) | It went back if that member's disk had once been full. |
+| [a block without an epoch](bug-block-without-an-epoch.md) | A hostile origin's block of epoch zero kept its stream frozen. |
+| [unseen by the simulator](bug-unseen-by-the-simulator.md) | Without their fixes, the fault simulator finds none of B83, B85, B88, B95 and B100. |
+| [a longer lost history](bug-longer-lost-history.md) | A node that had trimmed a lost history did not halt while the new one was shorter. |
 | [own stream unoffered](bug-own-stream-unoffered.md) | A node that restarted alone offered none of its own stream. A removed one answered no retry. |
 | [revoked, then refetched](bug-revoked-then-refetched.md) | A member that had lost its replicas called an honest origin's old block invalid. Two such cases are open. |
 | [a roster confirmed early](bug-roster-confirmed-early.md) | `roster apply` answered before the roster was on a disk. |
@@ -239,11 +313,146 @@ An L lost data or gave a wrong answer, an S was a crash or a security hole, and 
 | [others](bug-found-by-new-seeds.md) | New seeds of the fault simulator found more, most of them in these fixes. |
 | [commits that skip](bug-commits-that-skip.md) | Three ways in which a commit made a consumer skip or repeat. |
 | [orders erased sound copies](bug-orders-erased-sound-copies.md) | The governors' orders erased sound copies. |
+| [orphans released](bug-orphans-released.md) | A member released its orphans' sequences, and lost the batches that took them. |
+| [leaver and orphans](bug-leaver-and-orphans.md) | A planned removal lost orphans, or never ended. |
+| [B40, B41](bug-b40-keepers-lost-in-turn.md) | Nobody made up a keeper's copy. |
+| [B43, B46](bug-b43-rival-rosters-erased.md) | Nodes erased under a rival or withdrawn roster. |
+| [B89](bug-b89-filled-disks.md) | Two disks that another program has filled stop each other. It is open. |
+| [alarm ended by a restart](bug-set-aside-forgotten.md) | A restart ended the alarm for batches that were still set aside. |
+| [B91](bug-b91-kept-batch-never-certified.md) | The certificate of a kept batch never came. |
 | [refusals unnoticed](bug-refusals-unnoticed.md) | Python's `with Producer` ended well though batches were refused. |
 | [replays starve the ledger](bug-replays-starve-the-ledger.md) | Replays starved the live ledger. |
 | [saved of another batch](bug-saved-of-another-batch.md) | "Already saved" was said of another producer's batch. |
 | [trim inside the sync](bug-trim-inside-the-sync.md) | A large trim paused saving and delivery. |
 | [waiver replaced a batch](bug-waiver-replaced-a-batch.md) | A waiver replaced a batch that a majority held. |
+| [B1](bug-b1-flood-passes-memory.md) | A client's flood took a node past 192 MB. |
+| [B3](bug-b3-test-outran-its-stop.md) | A test sent SIGSTOP, and did not wait for the stop. |
+| [B4](bug-b4-repeat-renumbers.md) | The C++ recipe for a crash paid twice. |
+| [B5](bug-b5-repeat-takes-anothers-number.md) | `submit --repeat` confirmed two equal payments, and saved one. |
+| [B6](bug-b6-retrying-proxy.md) | Behind a proxy that retries, a payment was committed twice. |
+| [B7](bug-b7-submit-stopped-by-signal.md) | After SIGTERM, `submit` left saved lines without receipts. |
+| [B8](bug-b8-random-nonces.md) | Python called a saved batch refused. |
+| [B9](bug-b9-revoked-key-cannot-repeat.md) | A revoked key could not find out what it had saved. |
+| [B10](bug-b10-archive-behind-a-hole.md) | An archive went on behind a hole. |
+| [B11](bug-b11-volume-mounted-late.md) | A node overwrote a volume that was mounted after its start. |
+| [B12](bug-b12-receipts-into-deleted-files.md) | Batches were confirmed into deleted files. |
+| [B13](bug-b13-renew-erased-a-key.md) | `member renew` erased a key in the certificate's file. |
+| [B14](bug-b14-renew-as-root.md) | `member renew` as root left files that the node could not read. |
+| [B15](bug-b15-archive-after-rotations.md) | Rotations of keys made a whole archive unreadable. |
+| [B16](bug-b16-archive-begun-early.md) | An archive that was begun with a new or upgraded node never archived. |
+| [B17](bug-b17-archive-gaps.md) | An archive never got past a gap or a bad file. |
+| [B18](bug-b18-backup-without-tls.md) | The documented backup did not start a node with TLS. |
+| [B19](bug-b19-cuts-skip-a-closed-stream.md) | Ledgers on cuts never got a leaver's last batches after `close --trim`. |
+| [B23](bug-b23-new-reader-skips.md) | A running `tail --from new` skipped committed payments after a lost disk. |
+| [B24](bug-b24-half-read-has-no-hash.md) | A reader that resumed within a batch skipped records of its replacement. |
+| [B25](bug-b25-new-begins-late.md) | A subscriber from "new" missed what was saved before its first `next`. |
+| [B26](bug-b26-half-line-of-unreadable.md) | `tail --records --json` left half a line in a full file, and committed past it. |
+| [Erased too soon](bug-erased-too-soon.md) | A closed stream was erased while another member's ledger needed it. |
+| [An empty copy below a floor](bug-empty-copy-skipped-below-a-floor.md) | When may a node give up what it lacks? |
+| [A slow link and a closed stream](bug-slow-link-gave-up-a-closed-stream.md) | Why was the last copy erased? |
+| [A hold after an order to erase](bug-hold-after-an-order-to-erase.md) | Why did keepers ignore a confirmed commit? |
+| [A stand-in called stalled](bug-stand-in-called-stalled.md) | Why did one keeper's outage fail another node's health check? |
+| [A stand-in hid the floor](bug-stand-in-hid-the-floor.md) | Why did `roster floor` do nothing? |
+| [Blamed for an old word](bug-blamed-for-an-old-word.md) | Why did status name members that kept up? |
+| [B107, B85](bug-b107-short-copies.md) | A copy that ended below the floor stopped its stream. |
+| [No keeper left](bug-no-keeper-left.md) | A wiped origin waited for batches that nobody had. |
+| [Proposals believed](bug-proposals-believed.md) | A hostile origin's bare word moved releases, doubts and blame. |
+| [A removed member's consumers](bug-b17-removed-members-consumers.md) | B17: a removed member's consumers waited for good. |
+| [B42](bug-b42-erased-without-a-floor.md) | Full keepers erased a former member's stream beyond its floor. |
+| [B44](bug-b44-void-copy-counts.md) | A void copy counted as one of the keepers' four. |
+| [B45](bug-b45-halted-copy-is-trimmed.md) | A halted node erased the only copy of a committed batch. |
+| [B48](bug-b48-producer-dropped-at-exit.md) | A script that ended without closing its `Producer` dropped its batches. |
+| [B49](bug-b49-worker-runs-no-atexit.md) | A worker of `multiprocessing` saved nothing, in silence. |
+| [B50](bug-b50-inherited-producer.md) | A forked worker sent into its parent's producer, and nothing was saved. |
+| [B51](bug-b51-endless-patience.md) | With `patience=math.inf`, the program's end dropped what waited. |
+| [B52](bug-b52-one-failure-of-five.md) | Of five failed batches, one was reported. |
+| [B53](bug-b53-flush-in-a-handler.md) | `flush` in a signal's handler lost a record, or hung. |
+| [B54](bug-b54-commit-passes-for-all.md) | After a commit, C++ confirmed every other level. |
+| [B67](bug-b67-verify-passed-a-false-receipt.md) | `verify` passed a false receipt. |
+| [B72](bug-b72-zstd-releases-differ.md) | One batch gave different records at two members. |
+| [B73](bug-b73-slow-start-reorders.md) | A start of over 30 s reordered a producer's records. |
+| [B74](bug-b74-lines-from-windows.md) | `submit --lines` signed the empty lines of a file from Windows. |
+| [B76](bug-b76-healthy-without-inodes.md) | Without inodes a node refused every batch, and said that it served. |
+| [B77](bug-b77-ready-with-an-expired-certificate.md) | A node with an expired certificate was ready, and logged nothing. |
+| [B83](bug-b83-backlog-never-committed.md) | A member that had missed more than a diskful never caught up, if its ledger read committed batches. |
+| [B84](bug-b84-no-cut-of-a-backlog.md) | A full member never caught up, if it ran an archive or read cuts. |
+| [B85](bug-b85-reinstated-member-stays-out.md) | A reinstated member never got another batch. |
+| [B86](bug-b86-replicas-crowd-out-the-log.md) | A wiped member never saved again. |
+| [B87](bug-b87-ledger-ahead-of-its-node.md) | A wiped or reinstated member never delivered again, because its ledger was ahead of it. |
+| [B88](bug-b88-votes-need-room.md) | All voters held a batch, and nobody committed it. |
+| [B90](bug-b90-suspension-between-two.md) | Between two members, a suspension freed nothing. |
+| [B95](bug-b95-handover-forgotten.md) | After a change of voters, a restart stopped all commits. |
+| [B96](bug-b96-handover-overtaken.md) | A second change of voters, just as the first ended, stopped commits. |
+| [B100](bug-b100-leave-never-ends.md) | A planned removal never ended, and status named nobody. |
+| [B116](bug-b116-narrow-origins.md) | Narrow members' large batches reached no ledger for minutes. |
+| [B117](bug-b117-large-batch-crowded-out.md) | Small batches kept a large one out. |
+| [B118](bug-b118-route-without-large-packets.md) | Peers stayed on an address that dropped all large packets. |
+| [B119](bug-b119-start-without-a-resolver.md) | A node that started while its resolver failed reached nobody. |
+| [B120](bug-b120-loss-outlasts-itself.md) | Five seconds of heavy loss stopped saving for twenty more. |
+| [B121](bug-b121-flooded-and-starved.md) | On a starved host, false frames held up the other streams. |
+| [B123](bug-b123-child-exit-stalls-parent.md) | A forked child that merely exited stalled its parent's client. |
+| [B124](bug-b124-renewed-certificate-unread.md) | A client never read its renewed certificate. |
+| [B125](bug-b125-reset-by-a-proxy.md) | Behind nginx, a crash of the node ended a cut reader. |
+| [B126](bug-b126-backlog-starves.md) | After a long outage, a producer used an eighth of its node's rate. |
+| [B127](bug-b127-flush-starved.md) | `Producer.flush` did not return while other threads submitted. |
+| [B128](bug-b128-flush-in-a-callback.md) | `flush` in a callback stopped the producer for good. |
+| [B129](bug-b129-errors-not-unpickled.md) | `OutcomeUnknown` could not be unpickled. |
+| [B130](bug-b130-token-never-returns.md) | A token that was away was never found again. |
+| [B131](bug-b131-non-blocking-output.md) | A pipe that does not block cut `submit` and `tail` off. |
+| [B133](bug-b133-python-ended-sessions.md) | Python ended the program's own PKCS#11 sessions. |
+| [B134](bug-b134-uri-named-another-device.md) | Parts of a token's URI were ignored. |
+| [B135](bug-b135-uri-became-a-file.md) | A URI in capitals became a key file. |
+| [B136](bug-b136-secret-key-in-a-proposal.md) | A secret key went into a proposal. |
+| [B138](bug-b138-silent-directory.md) | A silent directory of users stopped the API. |
+| [B139](bug-b139-denied-for-good.md) | A failed look-up denied a client for good. |
+| [B140](bug-b140-supplementary-groups.md) | A process's supplementary groups did not count. |
+| [B141](bug-b141-hellos-keep-a-client-out.md) | Strangers' hellos kept a certified client out. |
+| [B142](bug-b142-foreign-host.md) | The HTTP port answered any `Host`. |
+| [B143](bug-b143-cut-readers-exceed-memory.md) | Sixteen readers of a cut took a node beyond its memory. |
+| [B144](bug-b144-rosters-outgrow-memory.md) | Rosters outgrew the memory limit. |
+| [Uncharged calls](bug-uncharged-calls.md) | Each method of the API was checked for memory that is charged to nothing, and four had some. |
+| [B145](bug-b145-verify-took-a-gigabyte.md) | `verify` took a gigabyte for a file of 4 MB. |
+| [example reuses a number](bug-example-reuses-a-number.md) | The Node.js example gave an orphan's number to a second payment. |
+| [leak in grpc at exit](bug-leak-in-grpc-at-exit.md) | A leak in gRPC failed a sanitized test. |
+| [mixed releases](bug-mixed-releases.md) | Nodes of 0.2.0 and 0.3.0 took each other for their like. |
+| [revoked batch never told](bug-revoked-batch-never-told.md) | A batch that was set aside for good passed for "not yet committed". |
+| [rollback read damage](bug-rollback-read-damage.md) | Release 0.2.0 took a newer store for a damaged one. |
+| [submit drops a saved batch](bug-submit-drops-a-saved-batch.md) | A running `submit` threw away a batch that had a receipt. |
+| [wrong clocks](bug-wrong-clocks.md) | Three ways in which a wrong clock misled. |
+| [standby without rosters](bug-standby-without-rosters.md) | A standby stayed at its first roster, and lost its peers. |
+| [deaf incumbent](bug-deaf-incumbent.md) | A standby did not take over from a node behind a closed port. |
+| [a standby's answers](bug-standbys-answers.md) | A standby blamed the voters, and an alert fired for good. |
+| [late commits](bug-late-commits.md) | Where commits took seconds, a busy producer never learned of any. |
+| ["Socket closed"](bug-socket-closed.md) | On a slow link, a producer never saved its second large batch. |
+| [archives and their consumers](bug-archives-and-their-consumers.md) | An archive could take another's consumer, or spoil itself. |
+| [before an archive's gap](bug-archive-drops-kept-batches.md) | An archive dropped the batches that its node had kept for it. |
+| [an archive after a failover](bug-archive-stays-at-a-replaced-node.md) | It stays at the replaced node. |
+| [two archives, one name](bug-two-archives-one-name.md) | After the upgrade or a lost disk, the wrong archive got a consumer. |
+| [a gap, not damage](bug-gap-taken-for-damage.md) | `verify` called a sound store with an omission damaged. |
+| [`--since` beside a gap](bug-since-before-a-gap.md) | A reader from a time never got past an omission. |
+| [a leaver's archive](bug-leavers-archive-unproven.md) | Nothing certified its end, so it failed `verify`. |
+| [an archive of a lost history](bug-archive-of-a-lost-history.md) | It passed `verify`, and stopped on all streams. |
+| [damaged orphans](bug-damaged-orphans-handed-out.md) | `resubmit` handed out a damaged payload to be signed. |
+| [tight disks](bug-plan-sizes-disks-too-tightly.md) | Healthy nodes filled the disks that `plan` had sized. |
+| [an address for listening](bug-address-nobody-can-call.md) | A proposal took `0.0.0.0`, or port 0, for a member's address. |
+| [alerts that never end](bug-alerts-that-never-end.md) | A standby, and orphans that were dealt with, kept critical alerts firing. |
+| [terminated workers](bug-terminated-workers.md) | Leaving Python's `with Pool()` lost the records that its workers held. |
+| [producers that wait](bug-producers-that-wait-or-keep-quiet.md) | Six cases in which a client waited for good, kept quiet or misled. |
+| [replaced node](bug-clients-stay-at-a-replaced-node.md) | After a failover, running clients stayed at the replaced node. |
+| [a new keeper's cuts](bug-new-keeper-denies-cuts.md) | A new keeper denied cuts that it held. |
+| [small wrong answers of clients](bug-small-wrong-answers-of-clients.md) | Commands and libraries misjudged batches, keys, certificates and cuts. |
+| [seek on a full disk](bug-seek-on-a-full-disk.md) | A node with a full disk answered `Seek` from an old end. |
+| [slow seeds](bug-sanitized-seeds-too-slow.md) | Two seeds ran out of processor time under ASan. |
+| [B122](bug-b122-holders-out-of-reach.md) | A member does not get batches that a distant one holds. |
+| [B132](bug-b132-borrowed-port.md) | Another user could pose as a node that was down. |
+| [B2](bug-b2-one-site-saved-little.md) | One site saved little among the lab's faults. |
+| [B47, B82, B93 and B94](bug-b47-untraced-seeds.md) | Seeds of 0.2.0 that were never traced. |
+| [B92](bug-b92-absence-fills-disks.md) | An absence filled every disk, and a return takes a diskful at a time. |
+| [omitted behind a black hole](bug-omitted-behind-a-black-hole.md) | A node skipped batches that its peers held, while its link dropped large packets. |
+| [standbys from an old copy](bug-standbys-from-an-old-copy.md) | Standbys that were seeded from before the upgrade formed a second network. |
+| [standbys across a split](bug-standbys-across-a-split.md) | Second nodes took over in both halves of a split, and nothing committed after the heal. |
+| [two last resorts](bug-two-last-resorts.md) | Two sides that had removed and erased each other reported no conflict. |
+| [upgrade never starts](bug-upgrade-never-starts.md) | A roster that only one voter had kept an upgraded network from starting. |
 
 ## Finding out
 
@@ -274,6 +483,14 @@ An L lost data or gave a wrong answer, an S was a crash or a security hole, and 
 | [Tests that failed now and then](unsteady-tests.md) | Which measured the machine, and which raced with a vote? |
 | [A first walk through the manual](a-first-walk.md) | What did a newcomer find missing? |
 | [The benchmarks of earlier builds](earlier-benchmarks.md) | What was measured before votes? |
+| [Checks that excused too much](checks-that-excused.md) | Which checks outside the simulator would have passed a bug? |
+| [A pause is no cut](bug-a-pause-is-no-cut.md) | Why did a node that was cut off have the newest batch? |
+| [A glued line](bug-tail-glues-a-line.md) | What does `tail` do with half a line that a kill has left? |
+| [A filling disk](bug-trims-hid-a-filling-disk.md) | Why did its alert never fire? |
+| [Suppressed races](bug-suppressed-races-stall-the-demo.md) | Why did the demo stall under ThreadSanitizer? |
+| [Ports of tests](bug-tests-lose-their-ports.md) | Why could a restarted node not listen? |
+| [An unseen confinement](bug-confinement-unseen.md) | Why did a test of the lab miss three seconds? |
+| [Contradictions](contradictions.md) | Where did the documents disagree, and which was right? |
 
 [trade-off-runs.csv](trade-off-runs.csv) has the simulated runs behind the choices of relays, repair and stalls, and
 [mechanism-runs.csv](mechanism-runs.csv) those in which a mechanism was switched off.

@@ -43,7 +43,7 @@ The price is paid while a quorum is out of touch. Among four such members with o
 | A withdrawn roster, in a file of release 0.1, took effect at a node with an empty disk. | A limit. It raises an alarm. |
 | At a standby, `roster fetch` called an old roster up to date, and `doctor` objected to its port. | Mended. |
 | `roster close --trim` no longer objects beside a conflict of rosters. | The guard is back. |
-| A standby lists its disk's old consumers, or none. With a retired key, it never takes over, and does not say why. | Open. |
+| A standby lists its disk's old consumers, or none. With a retired key, it never takes over, and does not say why. | It lists [none that it cannot vouch for](bug-early-answers.md), and [says why](bug-standbys-answers.md). |
 
 ## What held
 
@@ -76,5 +76,5 @@ Most deleted tests went with what they tested: overruling, void rosters, ratifyi
 ## What is left
 
 - After the halves have met again, each first node keeps talking with the other half's second nodes, so nothing commits. Stopping those and restarting the first nodes was not enough in four runs of four; `declare-current` then helped in one.
-  A last resort that lists one address for each member ended it in both runs that tried, with nothing lost. A second node that cannot become current should stand by again, before it is promised an epoch.
+  A last resort that lists one address for each member ended it in both runs that tried, with nothing lost. Such a second node [now stays standing by](bug-standbys-across-a-split.md).
 - The model has none of the three rules, and the fault simulator's members have one address each.

@@ -6,6 +6,8 @@
 
 **Fix.** Brackets are counted first. A true file has at most three lists, and about one object for each 64 bytes.
 
-**Cost, and what is left.** Empty entries in the binary form are not counted, and their cost was not measured.
+Commas are counted too, and so are the entries of the binary form, where 6 MB of empty tips took 200 MB.
+
+**Cost.** JSON is parsed twice.
 
 **Test.** `test_a_file_of_brackets_costs_no_more_than_one_of_spaces`. Before, 6 MB took 1.6 GB.

@@ -1,6 +1,6 @@
 # Damage in a dead member's stream is not mended, though peers have most of it
 
-**Found by** a tester of the core, on real nodes. It is open: the fix lost data, and was undone.
+**Found by** a tester of the core, on real nodes. The first fix lost data, and was undone. Most of it [was mended later](bug-b114-damage-beside-a-lone-block.md).
 
 **How it showed.** An origin saved ten batches that all held, and an eleventh that reached one member, and died. That member lost the segment. Its readers got `DAMAGED` for all eleven, for as long as the origin was dead (P20, P25).
 

@@ -28,7 +28,7 @@ Each test was seen to fail without its fix. A seed replays only with the build t
 | 29073434, 29171029 | A stream was closed at a block that was never saved, and its readers waited for that. | Status gave as the origin's tip a block whose sync had failed. | Its own tip is what is synced. | `Saving.ABlockWhoseSyncHasFailedIsNotTheTipInStatus` |
 | 29028345, 2798 | A large saved block was never sent. | Bytes that nobody could supply kept the allowance of memory for ever. | They give way to it. | `Allowance.…` |
 | 29501050, 29504405 | A stream was never asked for. | Unanswered requests for another stream's lost bytes kept its only holder too busy for a backlog. | Those wait as a backlog does. | `Requester.GetsToABacklogBesideAStreamWithManyGaps…` |
-| 29516310 | Damage in a closed stream stayed, although every member had that part. | Mending begins at the end of the damage, which lay beyond the stream's, and was lost. | Once mending has failed, the damaged end is cut off and the stream fetched again. That could [erase intact blocks](bug-passing-damage.md), so it was undone, and the bug is [open](bug-short-copy-of-a-closed-stream.md#damage-across-the-end). | `KnownIssueOfADeparture.DamageIsMendedUpToTheEnd…` |
+| 29516310 | Damage in a closed stream stayed, although every member had that part. | Mending begins at the end of the damage, which lay beyond the stream's, and was lost. | Once mending has failed, the damaged end is cut off and the stream fetched again. That could [erase intact blocks](bug-passing-damage.md), so it was undone, and the bug is [open](bug-short-copy-of-a-closed-stream.md#damage-across-the-end). | `Departure.DamageIsMendedUpToTheEnd…` |
 | 30161391 | A reader was told that a closed stream was incomplete just after its end had come. | That was judged only at each tick. | The complaint ends when the copy changes. | `ClosedAhead.IsNoLongerCalledIncomplete…` |
 | 30159535 | A node doubted its named cursors after a loss of power, although enough witnesses had answered. | One then played back to it a note that was meant for another member, and the last note counted. | Only an answer to this start replaces one. | `ConsumerBesideALiar.IsNotDoubtedForANote…` |
 

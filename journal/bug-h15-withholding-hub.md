@@ -39,4 +39,4 @@ An origin that announces bytes and supplies none is so called by every member, o
 ### What is left of that
 
 If the origin is dead too, only other members that are no hubs may have the bytes. They are not tried, so the member waits until a hub has them. That breaks P20: `KnownIssueOfEmptyHubs`.
-Asking such members in turn, at the pace of a search, might mend it. We have not built that.
+Asking such members in turn, at the pace of a search, might mend it. We tried that through the forwarders, after fifty attempts and at one request a heartbeat. The test's reader still had nothing after its minute, and we did not find out why, so that was taken back.

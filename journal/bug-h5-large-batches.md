@@ -67,8 +67,7 @@ But an honest slow member then keeps the network far below the floor for good, s
 and the slow block never ended; at 16 it ended, and the wait was 52. An honest origin on a narrow uplink looks just the same, and its stream would stop for ever.
 No order of turns can do better: where two blocks do not fit, none can end while the last part of the slow one comes. A fix needs partial blocks on the disk, or more memory for each member that may lie.
 
-**A node's own block** takes the same allowance while it is being sent. Near the least memory, the node meanwhile asks for others' largest blocks, which cannot end, and drops them: `KnownIssueOfTheAllowance.…`.
-That wastes its link until its own block has left. We did not try to mend it.
+**A node's own block** takes the same allowance while it is being sent. Near the least memory, the node meanwhile asked for others' largest blocks, which could not end. [That is mended](bug-b116-narrow-origins.md#fetched-in-vain).
 
 We did not measure a false demand on top of these lies.
 

@@ -52,6 +52,16 @@ so kept out every honest holder of that stream's floors. A holder's turn now end
 **Cost.** After a start, the first large floor or proposal of a stream takes twice as long, and so does one that has grown by over a quarter. Large is over 70 kB among sixty, and over 7 kB among a thousand.
 Among the twelve members above, in one run each, all had trimmed after 239 s in place of 112, and the wiped one had its floor after 56 s in place of 30. The liar among ten now takes a node to 79 MB.
 
+## True numbers took many times their size
+
+A state kept a producer's runs as pairs of 64 bits, in a vector that doubled at the 257th: 8 kB, where the encoding has half of one. And each copy of a checkpoint, as a floor, a snapshot or a job's argument, had its own bytes.
+
+**Fix.** A state keeps all runs but the highest encoded, and copies of a checkpoint share theirs. No format changes.
+
+**Test.** `SavedNumbers.OfAProducerThatLeavesGapsTakeLittleMemory…`.
+
+**Cost.** A number that does not follow the producer's highest has up to 256 runs decoded and encoded again.
+
 ## What is left
 
 True numbers still lie outside the limit, in a stream's state and in its floors, and a hostile origin can sign as many as its own producers could have. `KnownIssueOfManyProducers.…` shows it.

@@ -36,4 +36,4 @@ The fault simulator had excused all that the governors order. It now holds them 
 ## What is left
 
 A node whose copy ends below the governors' floor takes no more of that stream until its retention is over and its consumers have read what it holds. Its readers get `INCOMPLETE`, and its log says why.
-Nothing is lost meanwhile. `KnownIssueOfAShortCopy.…` shows it.
+Nothing is lost meanwhile. The second option was [tried](bug-b107-short-copies.md), and [taken back](bug-omitted-behind-a-black-hole.md). `KnownIssueOfAShortCopy.…` shows the wait.

@@ -26,7 +26,7 @@ A log that may be old now only confirms what it has, and all else gets `UNAVAILA
 ## What is left
 
 After a loss of power, what was first offered in the last second waits for a peer. To close that, each delivery of the node's own stream would wait for one more sync of its disk.
-`KnownIssueOfAllPeersDown` shows it.
+It has since been [mended](bug-b33-commit-published-unstored.md), at that price.
 
 No fix can do without that sync. In one run a batch is logged, a peer syncs it, the node offers it, and the power fails before its next write. In another the batch is logged, and never leaves.
 The disks are the same, and no peer answers. The second must not offer the batch, which is on one disk, so neither can the first.

@@ -13,6 +13,12 @@ We did not make the answer exact for ids that older rosters have shared already.
 
 **Tests.** `NewProducer.…` and *VoidProducer.DoesNotLeaveItsNumbers…*, which both failed before, and `RivalProducers.…`.
 
+## Keys that were chosen to share an id
+
+An outside test gave a void roster and its replacement two keys of one derived id, and removed the record `producers`. The second key got `ALREADY_EXISTS` for the first one's number.
+No roster can be void any more, and nothing reads that record, but an upgraded network may have such a past. So where a roster was ever replaced, every producer but a founder's now gets "too old to tell" for a trimmed number.
+`RivalProducers.MayHaveSharedEvenAnIdThatFollowsFromItsKey` shows it.
+
 ## A number that is used again after a lost disk
 
 A review suspected a second way: a batch is lost with its disk, its producer uses the number again, and a late retry of the lost batch gets `ALREADY_EXISTS`. The node does answer so, but that code speaks of the number.

@@ -19,16 +19,16 @@ The test is `Departure.AReaderIsNotToldSoWhileTheRestIsArriving`.
 
 ## Damage across the end
 
-The same reader found this, and it is open. One node holds blocks beyond the end that the governors named, which no other member has, and the origin is gone.
+The same reader found this. Most of it [was mended later](bug-b114-damage-beside-a-lone-block.md). One node holds blocks beyond the end that the governors named, which no other member has, and the origin is gone.
 If one stretch of damage there reaches across that end, it is not mended, although peers have all up to the end (P25). Readers of that node get `DAMAGED`.
 
 **Cause.** Mending goes backwards from the end of the damage, and nobody has that part.
 
 **Two fixes were undone**, since this bug costs only time. Cutting the copy [erased intact blocks](bug-passing-damage.md). Mending backwards from the roster's hash [joined two histories](bug-passing-damage.md#two-histories).
 
-Moving that node's replicas aside ends the wait. The tests are `KnownIssueOfADeparture.…` and *KnownIssueOfAnExpelledMember.…*.
+Moving that node's replicas aside ends the wait. The tests are *KnownIssueOfADeparture.…* and *KnownIssueOfAnExpelledMember.…*.
 
-The fault simulator does not excuse it. `KnownIssueOfDamageAcrossAnEnd.…` tells the story with faults that seeds draw, and the oracle finds a lack of progress. So a new seed can fail by it, as 29516310 once did.
+The fault simulator does not excuse it. *KnownIssueOfDamageAcrossAnEnd.…* tells the story with faults that seeds draw, and the oracle finds a lack of progress. So a new seed can fail by it, as 29516310 once did.
 
 **Why the copy cannot be mended in place.** Take two runs in which a node has lost the segment around the end. In one, it had the named history. In the other, the stream had forked, the node alone had the other side, and the file comes back.
 The node sees the same in both: its blocks before the hole, and the hash of its last one, which only the lost blocks could link to the end. Writing the named blocks into the hole is right in the first run. In the second it hides the only copy of saved batches, or joins two histories.

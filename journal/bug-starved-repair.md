@@ -97,8 +97,17 @@ so that others are asked first, and no new gap is asked of a holder with a backl
 
 ## A large block that was mended late
 
-**Found by** the audit, with seed 35021, at a load of 120 to 215. It is open.
+**Found by** the audit, with seed 35021, at a load of 120 to 215. It is B115.
 
 **How it showed.** A replica's block of 16 MiB was damaged. Mending had not ended when the node was killed 123 s later, and then took 203 s. Its ledger stood still on that stream, and was told of no fault. That breaks P2 and P18.
 
-**Cause.** Not shown. `Mender` fetches up to three times the block, which took 18 to 21 s under a light load. That the busy host took the rest is an inference. It was seen once, has no test of its own, and no fix was tried.
+**Cause.** A late host pays for its requests with what their answers earn. But only answers that filled a gap of a *stream* earned anything. Those for a damaged block counted as waste.
+So it mended at two requests a second. In a unit test that is 1 MB in 20 s, or over five minutes for this block. The audit's run was not repeated, so that this was its cause is an inference from the rate.
+
+**Fix.** An answer that the refetcher takes earns as any other does. That test now takes 1.5 s of simulated time.
+
+**Test.** `Requester.MendsALargeBlockInSecondsOnALateHost`.
+
+**Cost.** No format changes. A late host spends more of its time on mending.
+
+Two other leads were not followed. A fetch of that size begins only while the whole allowance is free, and nothing sets that aside for it. And while another fetch waits, `Refetcher::make_way` discards one that has paused for three spans of liveness, with all that it had.

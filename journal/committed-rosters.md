@@ -58,4 +58,4 @@ In the fault simulator every roster now goes through the vote. Its oracle has lo
 - Release 0.1 cannot read a roster file that has `votes`.
 - A liar can keep a voter's signature from before a lost disk. So beside a liar, all disks lost during one undecided vote count as faulty together.
 - If a quorum loses its disks and forgets that a handover has ended, it takes a last resort to change the voters again.
-- Two last resorts can still split a network. Nodes report that, unless each side has also erased the other's streams.
+- Two last resorts can still split a network. Nodes [report that](bug-two-last-resorts.md).

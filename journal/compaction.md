@@ -40,6 +40,7 @@ The member caught up in 37 s, the bystanders' share was 0.997, and there was no 
 The growth is 2,060 MB above the four copies. We did not take it apart, so these causes are estimates. Catching up prolongs the keeping, by up to 740 MB. The member itself holds up to 600 MB before it trims.
 And a store of over 128 MiB doubles its segments, so it frees in larger steps. Spares are up to 2,400 MB of both figures, which a node of 5 MB/s could do without.
 
-## What is left
+## B92: a node that keeps over half
 
-A node that keeps more than half of the bytes, as among five to eight members, compacts nothing. So it needs room for all streams, which is at most twice what it keeps.
+Among five to eight members a node keeps more than half of the bytes. It compacted nothing, and so needed room for all streams.
+Now, once the disk is getting full, a segment of pinned streams is compacted if a sixth of it is waste. That writes up to five bytes for each that it frees, but only once. The test is `MostlyPinned.GivesBackTheRestOnceTheDiskFills`.

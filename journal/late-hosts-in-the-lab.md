@@ -56,3 +56,30 @@ Two things look worse, and we have not sought their causes.
 
 - **A node of `five-continents` takes 31% more CPU for each GB** in the one steady pair, where the aim was half. Votes alone had [cost up to 11%](carrying-votes.md#in-the-lab).
 - **On an unsteady host the newer nodes carried much less, and later,** in all four runs of `five-continents`. The host mostly withheld more from them, but one run with 7.7 had 0.66, against 0.89 with 9.3.
+
+## Two causes found later
+
+Both are from the flow simulator at f75f6daf, with one seed and a temporary switch for each rule. That they caused the lab's misses is an inference. Each rule works as it was designed, so neither was changed.
+
+**Little is carried while cores are idle.** Sixty members that are all late tolerate only 5 ms before they relay less. One burst of lateness cuts that limit to what has just passed.
+It climbs the more slowly the nearer the lateness is to those 5 ms, and it is taken back only if it is deep while the host is late. So a host that others keep just under the threshold recovers slowest.
+
+| `five-continents`, 8 + 8 s: share, at a mean wait for a core of | 0 | 5 ms | 10 ms |
+| --- | --- | --- | --- |
+| as it is | 0.93 | **0.51** | 0.80 |
+| without the limit on relaying | | 0.89 | 0.74 |
+| the intake follows only the backlog | | | 0.80 |
+
+In a longer run the share stayed near 0.43 for eight seconds, and was back at 0.88 after eight more. With 7 ms it did much the same. With 3 ms it did not dip, nor did 141f985d with 5 ms.
+One seed cannot tell whether that is chance or a change since then.
+
+**A minute's absence takes minutes to make up.** A late holder sends only a short burst in each turn, so the returning member fetches slowly, and slows the origins to below what it gets.
+Five members with 100 Mbit/s offered 1 MB/s each, and one was away for a minute.
+
+| | caught up after | bystanders' share |
+| --- | --- | --- |
+| punctual hosts | 32 s | 0.99 |
+| waits of 15 ms | 106 s; at 141f985d, 91 s | 0.64; 0.67 |
+| and a host sends ahead for all of its lateness | 69 s | 0.98 |
+
+The last row was [tried before, and harmed large networks](bug-h4-other-programs.md).

@@ -941,7 +941,7 @@ The others skipped to those floors, and then waited for blocks that nobody had. 
 The episode then wiped the survivor too, although its demand for progress had failed. So every disk was lost (limit 18), and the verdict lists 14 broken promises. An operator who distrusts the node that everybody waits for could do the same.
 
 It recurs at will among six members: let a named consumer hold a stream's floor, wait until another member has trimmed beyond it, and wipe all but that one.
-Plain `roster floor` then signs the old floor again, and changes nothing. `--at-end` ends the wait. This is open, and has no test.
+Plain `roster floor` then signs the old floor again, and changes nothing. `--at-end` ends the wait. That has [since been mended](bug-no-keeper-left.md).
 
 ### The runs
 

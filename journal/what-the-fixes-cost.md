@@ -184,3 +184,38 @@ Under the stricter oracle, `2229f9b` passed 9,998 of the seeds 27010001 to 27020
 | --- | --- | --- |
 | 27010120 | a cursor is kept | A consumer is unknown, after both of two members were rewound. [The oracle was at fault](fault-simulator.md#sweeps-after-311cbd6). |
 | 27010659 | only synced batches delivered | A member that forges blocks delivers a batch that only it has synced. That was [a bug, and is mended](bug-found-by-new-seeds.md). |
+
+## From 02578b0a to 578fd509
+
+`tallyrun-lab run scenarios/five-continents.toml --warmup 10 --measure 12`, alternately, on 32 cores of an AMD EPYC. All runs were valid, with no violation. The host withheld cores in the first pair.
+
+| | 02578b0a | 578fd509 |
+| --- | --- | --- |
+| core-seconds for a GB | 17.60, 19.37, 17.82 | 19.73, 17.56, 18.72 |
+| goodput, MB/s | 12.36, 12.79, 12.75 | 12.59, 12.77, 12.77 |
+| p99, ms | 630, 511, 501 | 620, 515, 508 |
+
+The median of the first row rose by 5%, which is within the spread. Runs this short give a p99 that cannot be compared with the benchmarks.
+
+## From a230ca99 to acb58d09
+
+By the same method. All runs were valid, with no violation. These fixes include [storing each commit before it is published](bug-b33-commit-published-unstored.md).
+
+| | a230ca99 | acb58d09 |
+| --- | --- | --- |
+| core-seconds for a GB | 19.8, 20.8, 18.2 | 21.4, 20.9, 20.3 |
+| goodput, MB/s | 12.77, 12.77, 12.73 | 12.76, 12.79, 12.80 |
+| p99, ms | 500, 508, 505 | 511, 508, 514 |
+
+## From 00946449 to b5f7ec21
+
+By the same method. All runs were valid, with no violation.
+
+| | 00946449 | b5f7ec21 |
+| --- | --- | --- |
+| core-seconds for a GB | 20.6, 21.1, 20.4 | 20.2, 18.3, 19.7 |
+| goodput, MB/s | 12.79, 12.78, 12.78 | 12.78, 12.71, 12.74 |
+| p50, ms | 435, 435, 437 | 437, 454, 449 |
+| p99, ms | 508, 506, 513 | 516, 545, 534 |
+
+Each later run was slower than each earlier one. We did not find which fix costs that; [those for late hosts](bug-b2-one-site-saved-little.md) changed the multicast. The lower CPU is no gain: the machine itself was 6 to 15% faster in those runs.

@@ -83,8 +83,13 @@ TEST_F(Lab, FindsNoViolationOnEightSaturatedSitesNorInTheirSavedHistory) {
   EXPECT_EQ(report(), first);
 }
 
-// How much is saved among the faults depends on the machine. That every node saves again does not.
 TEST_F(Lab, FindsNoViolationUnderEveryKindOfEvent) {
+  ASSERT_EQ(start_run({"lab/short-faults.toml"}).wait(), 0) << output();
+  const nlohmann::json sites = report()["sites"];
+  for (const auto& site : sites) EXPECT_GT(site["saved"], 100) << output();
+}
+
+TEST_F(Lab, SavesAtEverySiteAfterEveryKindOfEvent) {
   ASSERT_EQ(
       start_run({"lab/short-faults.toml", "--saves-afterwards=101", "--history", folder / "history"}).wait(),
       0)
@@ -147,11 +152,14 @@ TEST_F(Lab, SharesLinksWithTcpAndCongestsAPath) {
 TEST_F(Lab, ConfinesTheNodesToOneCoreAndReleasesThem) {
   wan::Process lab =
       start_run({"scenarios/eight.toml", "--scale=0.1", "--warmup=1", "--measure=6", "--confine=1,1,3"});
+  // A search of all processes can outlast the confinement, so it is not part of the watch.
+  std::vector<pid_t> running;
+  for (; running.empty() && !lab.exit_code(); std::this_thread::sleep_for(10ms)) running = nodes();
+  ASSERT_THAT(running, testing::Not(testing::IsEmpty())) << output();
   std::vector<int> cores_seen;
   for (; !lab.exit_code(); std::this_thread::sleep_for(100ms)) {
-    const std::vector<pid_t> running = nodes();
     cpu_set_t cores{};
-    if (running.empty() || ::sched_getaffinity(running.front(), sizeof cores, &cores) != 0) continue;
+    if (::sched_getaffinity(running.front(), sizeof cores, &cores) != 0) continue;
     if (cores_seen.empty() || cores_seen.back() != CPU_COUNT(&cores)) cores_seen.push_back(CPU_COUNT(&cores));
   }
   ASSERT_EQ(lab.wait(), 0) << output();

@@ -13,6 +13,7 @@
  *   HOSTILE    how many voters besides have voted for every block, and promise anything with an empty tip
  *   OUTSIDER   the origin is no voter. Its restarts and losses are then not counted
  *   TRAITOR    the origin is hostile, and none of the nodes
+ *   LEEWAY     a start names the log that it keeps, and current voters go on voting up to there
  *   BLOCKS, EPOCHS   how many there may be
  *   RESTARTS   0 to 2: how often voters start again
  *   LOSSES     how many of those starts may be on an old or empty disk
@@ -51,6 +52,8 @@ byte proof[EPOCHS];     /* the lowest parent's rank for which the epoch has a pr
 
 /* On each node's disk. */
 byte tip[HONEST], promised[HONEST];
+byte kept[HONEST];      /* the rank that the promised start has named */
+byte leeway[HONEST];    /* the rank up to which it may vote in that rank's epoch */
 byte known[HONEST];     /* its crash vector: the starts of voters that it knows */
 
 /* In each node's memory. */
@@ -102,17 +105,41 @@ inline count_votes() {
 #define COUNTS_FOR(b) (HAS(chain[tip[me]], b) && epoch[b] == epoch[tip[me]])
 #endif
 
+#define HAS_LEEWAY(b) (HAS(chain[tip[me]], b) && epoch[b] == leeway[me] / 8 && RANK(b) <= leeway[me])
+
 /* A vote can only add commits, so each is cast as soon as it may be. */
 inline vote() {
   fresh = 0;
-  for (b : 1 .. blocks) { fresh = fresh | (COUNTS_FOR(b) -> BIT(b) : 0) }
+  for (b : 1 .. blocks) { fresh = fresh | ((IS_FREE && COUNTS_FOR(b)) || HAS_LEEWAY(b) -> BIT(b) : 0) }
   if
-  :: HAS(VOTERS & current, me) && IS_FREE ->
+  :: HAS(VOTERS & current, me) ->
      cast[me * VIEWS + known[me]] = cast[me * VIEWS + known[me]] | fresh;
      count_votes()
   :: else
   fi;
   fresh = 0
+}
+
+#ifdef BUG_LEEWAY_WIDENS
+#define IS_NEW_TAIL(node, rank) true
+#else
+#define IS_NEW_TAIL(node, rank) ((rank) / 8 >= promised[node])
+#endif
+inline promise(node, to_epoch, rank) {
+#ifdef LEEWAY
+  if
+  :: to_epoch > promised[node] ->
+     kept[node] = rank;
+     if
+     :: !HAS(current, node) -> leeway[node] = 0
+     :: HAS(current, node) && IS_NEW_TAIL(node, kept[node]) -> leeway[node] = kept[node]
+     :: else ->
+        leeway[node] = (kept[node] >= leeway[node] -> leeway[node] : (kept[node] / 8 == leeway[node] / 8 -> kept[node] : 0))
+     fi
+  :: else
+  fi;
+#endif
+  promised[node] = MAX(promised[node], to_epoch)
 }
 
 inline sign(after, in_epoch) {
@@ -149,7 +176,7 @@ inline hear(other) {
     other < HONEST && other != me && HAS(VOTERS, other) && !HAS(current, me) &&
         !HAS((HAS(current, other) -> heard_current[me] : heard[me]), other) &&
         (!IS_ORIGIN(me) || (asked && WOULD_PROMISE(OTHER, asked))) && HAS(chain[tip[me]], tip[OTHER]);
-    promised[OTHER] = (IS_ORIGIN(me) -> asked : promised[OTHER]);
+    promise(OTHER, asked * IS_ORIGIN(me), kept[me]);
     known[OTHER] = known[OTHER] | restarts_of[me];
 #ifndef BUG_ANSWERS_OUTLIVE_A_START
     for (n : 0 .. HONEST - 1) {
@@ -160,7 +187,7 @@ inline hear(other) {
     heard[me] = heard[me] | BIT(other);
     heard_current[me] = heard_current[me] | (current & BIT(other));
     known[me] = known[me] | known[OTHER];
-    promised[me] = MAX(promised[me], promised[OTHER])
+    promise(me, promised[OTHER], kept[OTHER])
   }
 }
 
@@ -187,7 +214,7 @@ inline restart() {
 inline restore(block) {
   d_step {
     block <= blocks && MAY_RESTART && (!HAS(VOTERS, me) || (losses < LOSSES && COUNT(forgetful | BIT(me)) < QUORUM));
-    tip[me] = block; promised[me] = epoch[tip[me]]; known[me] = 0;
+    tip[me] = block; promised[me] = epoch[tip[me]]; known[me] = 0; kept[me] = 0; leeway[me] = 0;
     losses = losses + HAS(VOTERS, me); forgetful = forgetful | (VOTERS & BIT(me));
     receipted = (IS_ORIGIN(me) -> 0 : receipted);
     restart()
@@ -207,8 +234,8 @@ end:
   /* The origin. It may ask for any epoch above its disk's, and so for one that a lost disk has used. */
   :: d_step { LEADS && blocks < BLOCKS; save() }
   :: d_step { IS_ORIGIN(me) && !HAS(current, me) && promised[me] < EPOCHS - 1;
-       promised[me]++; asked = promised[me]; heard[me] = 0; heard_current[me] = 0 }
-  :: d_step { IS_ORIGIN(me) && asked && HAS_HEARD_ENOUGH && blocks < BLOCKS;
+       asked = promised[me] + 1; promise(me, asked, RANK(tip[me])); heard[me] = 0; heard_current[me] = 0 }
+  :: d_step { IS_ORIGIN(me) && asked && HAS_HEARD_ENOUGH && blocks < BLOCKS && RANK(tip[me]) >= kept[me];
        assert(HAS(chain[tip[me]], receipted)); /* RECEIPTS */
        assert(asked > epoch[blocks]); /* NO FORK */
        proof[asked] = RANK(tip[me]); asked = 0; become_current(); save() }
@@ -225,10 +252,17 @@ inline forge(after) { d_step { after <= blocks && blocks < BLOCKS && epoch[after
 #endif
 #define SAID(n) said[e * HONEST + (n)]
 
+#ifdef BUG_PROMISE_NAMES_LESS
+#define NAMED(n) RANK(tip[n])
+#else
+#define NAMED(n) MAX(RANK(tip[n]), kept[n])
+#endif
+
+/* It tells each voter that it keeps the last block that it has signed by then. */
 inline collect(other) {
   d_step {
-    other < HONEST && e > 0 && promised[OTHER] <= e && (!SAID(OTHER) || RANK(tip[OTHER]) < SAID(OTHER));
-    promised[OTHER] = e; SAID(OTHER) = RANK(tip[OTHER]);
+    other < HONEST && e > 0 && promised[OTHER] <= e && (!SAID(OTHER) || NAMED(OTHER) < SAID(OTHER));
+    promise(OTHER, e, RANK(blocks)); SAID(OTHER) = NAMED(OTHER);
     for (b : 0 .. HONEST - 1) {
       count = HOSTILE;
       for (n : 0 .. HONEST - 1) { count = count + (SAID(n) && SAID(n) <= SAID(b)) }

@@ -10,11 +10,18 @@ groups:
           summary: "{{ $labels.instance }} is stopped, out of reach, or its engine hangs."
 
       - alert: TallyrunNotSaving
-        expr: tallyrun_ready == 0
+        expr: tallyrun_ready == 0 unless on (job, instance) tallyrun_node_info{state="standby"}
         for: 2m
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} cannot save batches; `tallyrun status` says what it waits for."
+
+      - alert: TallyrunNotCommitting
+        expr: tallyrun_not_committing_streams > 0 unless on (job, instance) tallyrun_node_info{state="standby"}
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Commits stand still at {{ $labels.instance }}, so its ledgers wait; `tallyrun status` says why."
 
       - alert: TallyrunStreamForked
         expr: tallyrun_member_forked == 1
@@ -23,10 +30,10 @@ groups:
           summary: "{{ $labels.member }} has signed two histories, and its stream is halted."
 
       - alert: TallyrunBatchesSetAside
-        expr: tallyrun_orphans_set_aside_total > 0
+        expr: tallyrun_files_set_aside > 0
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.instance }} could not save again some batches that had receipts; its log names the file."
+          summary: "{{ $labels.instance }} holds batches that had receipts, and could not be saved again; its log names the file."
 
       - alert: TallyrunStreamFrozen
         expr: tallyrun_member_frozen == 1
@@ -54,7 +61,7 @@ groups:
           summary: "The stream of {{ $labels.member }} stands still at {{ $labels.instance }}; see its log."
 
       - alert: TallyrunNotCurrent
-        expr: tallyrun_stalled_streams > 0
+        expr: tallyrun_stalled_streams > 0 unless on (job, instance) tallyrun_node_info{state="standby"}
         for: 2m
         labels: {severity: critical}
         annotations:
@@ -72,8 +79,11 @@ groups:
         annotations:
           summary: "The roster of {{ $labels.instance }} has changed; its log says how, under roster_changed."
 
+      # The node's forecast follows a new load at once. The trend sees past the trims that interrupt it.
       - alert: TallyrunDiskFilling
-        expr: tallyrun_store_full_in_seconds < 4 * 3600
+        expr: >-
+          tallyrun_store_full_in_seconds < 4 * 3600
+          or min without (store) (tallyrun_store_free_bytes / (-deriv(tallyrun_store_free_bytes[10m]) > 0)) < 4 * 3600
         for: 10m
         labels: {severity: critical}
         annotations:
@@ -95,7 +105,7 @@ groups:
             Time until the disk is full: {{ $value | humanizeDuration }}.
 
       - alert: TallyrunMemberSilent
-        expr: tallyrun_member_live == 0
+        expr: tallyrun_member_live == 0 unless on (job, instance) tallyrun_node_info{state="standby"}
         for: 2m
         labels: {severity: warning}
         annotations:

@@ -16,6 +16,20 @@ tests:
               summary: >-
                 oslo or one of its consumers keeps a from trimming. Time until the disk is full: 1d 0h 0m 0s.
 
+  - name: a disk that fills wakes somebody, though trims interrupt the forecast
+    interval: 1m
+    input_series:
+      - {series: 'tallyrun_store_full_in_seconds{instance="a"}', values: 600x5 1e9 600x5 1e9x3}
+      - {series: 'tallyrun_store_free_bytes{instance="a", store="replicas"}', values: 4500-60x15}
+      - {series: 'tallyrun_store_free_bytes{instance="steady", store="replicas"}', values: 4500x15}
+    alert_rule_test:
+      - alertname: TallyrunDiskFilling
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: a}
+            exp_annotations:
+              summary: A disk of a is full in 1h 0m 0s.
+
   - name: a restart wakes nobody, and a node that stays unready does
     interval: 1m
     input_series:
@@ -29,6 +43,31 @@ tests:
           - exp_labels: {severity: critical, instance: stuck}
             exp_annotations:
               summary: "stuck cannot save batches; `tallyrun status` says what it waits for."
+
+  - name: a node that stands by wakes nobody
+    interval: 1m
+    input_series:
+      - {series: 'tallyrun_node_info{instance="a", state="standby"}', values: 1x5}
+      - {series: 'tallyrun_ready{instance="a"}', values: 0x5}
+      - {series: 'tallyrun_stalled_streams{instance="a"}', values: 3x5}
+      - {series: 'tallyrun_member_live{instance="a", member="oslo"}', values: 0x5}
+    alert_rule_test:
+      - {alertname: TallyrunNotSaving, eval_time: 5m, exp_alerts: []}
+      - {alertname: TallyrunNotCurrent, eval_time: 5m, exp_alerts: []}
+      - {alertname: TallyrunMemberSilent, eval_time: 5m, exp_alerts: []}
+
+  - name: commits that stand still wake somebody, and a pause does not
+    interval: 1m
+    input_series:
+      - {series: 'tallyrun_not_committing_streams{instance="paused"}', values: 0 0 1 0}
+      - {series: 'tallyrun_not_committing_streams{instance="stuck"}', values: 0 1 2 2}
+    alert_rule_test:
+      - alertname: TallyrunNotCommitting
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: stuck}
+            exp_annotations:
+              summary: "Commits stand still at stuck, so its ledgers wait; `tallyrun status` says why."
 
   - name: a member that stays below the receiver floor is named
     interval: 1m

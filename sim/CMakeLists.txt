@@ -11,7 +11,8 @@ endif()
 
 # `make sim` runs more.
 add_test(NAME seeds COMMAND nice -n 8 $<TARGET_FILE:tallyrun-sim> --seeds 1..200 --jobs 4)
-set_tests_properties(seeds PROPERTIES COST 200)
+# Under ASan, run a failing seed by itself to see where its memory was allocated.
+set_tests_properties(seeds PROPERTIES COST 200 ENVIRONMENT ASAN_OPTIONS=malloc_context_size=0)
 
 # `make planted-bugs` is slow and seldom run, so this notices when the code has moved away from a patch.
 add_test(NAME planted_patches WORKING_DIRECTORY ${PROJECT_SOURCE_DIR}

@@ -46,15 +46,16 @@ class Naming : public testing::Test {
     const Ran ran = insist(node, words, refusal);
     EXPECT_NE(ran.exit_code, 0) << ran.output;
   }
-  // The others refuse the last block of node1's copy, so the voters cannot end the stream.
+  // node0 refuses the last block of node1's copy, and node2 is down, so the voters cannot end the stream.
   void expel_while_node1_has_more() {
     submit("all", "one");
     network_.stop(3, SIGKILL);
     network_.stop(1, SIGTERM);
     add_block_without_batches(1, /*is_valid=*/false);
     network_.start(1);
-    ASSERT_TRUE(eventually([&] { return network_.api(1).status().ok(); }));
-    change({"remove", "node3"});
+    ASSERT_TRUE(network_.becomes_ready(1));
+    network_.stop(2, SIGTERM);
+    change_as_committed({"remove", "node3"});
   }
   // To the copy of a node that is stopped. Returns the tip before it.
   ledger::Tip add_block_without_batches(std::size_t member, bool is_valid = true) {
@@ -100,6 +101,8 @@ TEST_F(Naming, EndsAStreamInTheVotersPlaceOnlyWithTheRecoveryQuorum) {
   EXPECT_THAT(network_.enact_proposal().output, HasSubstr("1 more governor"));
   ASSERT_EQ(network_.roster({"sign", "--yes", "--key", network_.governor_key(2)}).exit_code, 0);
   ASSERT_EQ(insist(0, {"apply"}).exit_code, 0);
+  network_.start(2);
+  ASSERT_TRUE(network_.becomes_ready(2));
   EXPECT_THAT(tallyrun({"tail", "--config", network_.member(2).config_file, "--origin", "node3"}).output,
               testing::AllOf(HasSubstr("one"), HasSubstr("ended before batch 2")));
 }
@@ -114,7 +117,12 @@ TEST_F(Naming, HasNoStreamErasedUnaskedOfWhichASilentMemberMayHoldMore) {
 
 TEST_F(Naming, HasNoStreamErasedUnaskedOfWhichAMemberLacksAPart) {
   expel_while_node1_has_more();
-  expect_refused(1, {"close", "node3", "--trim"}, "would never get it: node0");
+  // The silence of node2 is refused too, so the exit code alone would pass a mere warning of this loss.
+  const Ran refused = insist(1, {"close", "node3", "--trim"}, "would never get it: node0");
+  EXPECT_NE(refused.exit_code, 0);
+  const auto warns = testing::ContainsRegex("WARNING[^\n]*would never get it: node0");
+  EXPECT_THAT(refused.output, testing::Not(warns));
+  EXPECT_THAT(insist(1, {"close", "node3", "--trim", "--shorten"}).output, warns);
 }
 
 // The roster's end lies further on, and a member is silent.

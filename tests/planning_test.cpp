@@ -37,5 +37,13 @@ TEST(Planning, SizesTheDisksForTheRetentionAndAnAbsence) {
   EXPECT_THAT(plan("1").output, HasSubstr("--absence must be a time with its unit"));
 }
 
+TEST(Planning, AllowsForTheLagOfTrimmingAndForTheRecords) {
+  const node::TemporaryDirectory folder;
+  ASSERT_EQ(tallyrun({"init", folder.path(), "--nodes", "60", "--retention", "20 s"}).exit_code, 0);
+  const Ran ran = tallyrun({"plan", folder.path() / "roster.toml", "--uplink", "100 Mbit/s", "--downlink",
+                            "100 Mbit/s", "--demand", "6 kB/s"});
+  EXPECT_THAT(ran.output, testing::ContainsRegex(" 2[0-9] MB  at every member")) << "such nodes hold 18";
+}
+
 }  // namespace
 }  // namespace tallyrun::tests

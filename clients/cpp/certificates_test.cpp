@@ -38,8 +38,9 @@ Signers first_keys(std::initializer_list<std::size_t> members) {
 // retires the old one of 3 after its first block. In version 3, member 7 votes in place of member 6.
 Roster roster_of_version(std::uint64_t version) {
   Roster roster{.network = kNetwork, .governance = {{{"board", kGovernor.public_key()}}, 1, 1}};
+  roster.feature_level = ledger::kLevelOfTaggedRosters;
   if (version > 1) roster = ledger::child_of(std::make_shared<const Roster>(roster_of_version(version - 1)));
-  std::vector<ledger::Member>& members = roster.members;
+  auto& members = roster.members;
   for (std::size_t id = members.size(); id < 8; ++id)
     members.push_back(
         {member_at(id), fmt::format("m{}", id), "host.invalid:7400", 1, {first_key(id).public_key()}});
@@ -102,9 +103,10 @@ std::vector<Case> cases() {
       {"a retired key to spare", "valid 3", certified(first_keys({0, 3, 4, 5}))},
       {"a retired key", one_short, certified(first_keys({0, 1, 3}))},
       {"too few", one_short, certified(first_keys({0, 1}))},
-      {"a former voter", one_short, certified(first_keys({0, 1, 6}))},
-      {"a later voter", one_short, certified(first_keys({0, 1, 7}), 1)},
-      {"a stranger", one_short, certified(first_keys({0, 1, 9}))},
+      {"a former voter", "member 6 is none of its voters", certified(first_keys({0, 1, 6}))},
+      {"a later voter", "member 7 is none of its voters", certified(first_keys({0, 1, 7}), 1)},
+      {"a stranger", "member 9 is none of its voters", certified(first_keys({0, 1, 9}))},
+      {"a stranger to spare", "member 9 is none of its voters", certified(first_keys({0, 1, 4, 9}))},
       {"one key for two voters", one_short,
        certified({{0, first_key(0)}, {1, first_key(1)}, {4, first_key(1)}})},
       {"a block beyond its key's retirement", "m3 did not sign", certified(first_keys({0, 1, 4}), 3, 2)},
@@ -175,6 +177,12 @@ TEST(Certificates, AreJudgedByTheRosterFileAlone) {
 TEST(Certificates, OfLaterVotersAskForANewerRoster) {
   const v1::Certificate newer = certified(first_keys({0, 1, 4})).certificate();
   EXPECT_TRUE(absl::IsFailedPrecondition(verify(newer, roster_of_version(2)).status()));
+}
+
+TEST(Certificates, HaveNoFieldThatNobodyHasSigned) {
+  const Certified padded =
+      edited([](auto& it) { tip(it).GetReflection()->MutableUnknownFields(&tip(it))->AddVarint(99, 1); });
+  EXPECT_TRUE(absl::IsInvalidArgument(verify(padded.certificate(), roster_of_version(3)).status()));
 }
 
 TEST(Certificates, OfARetiredKeyStillHoldByTheRosterOfTheirTime) {

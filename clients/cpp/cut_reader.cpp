@@ -51,7 +51,7 @@ absl::StatusOr<v1::ReadCutResponse> CutReader::next() {
       TALLYRUN_TRY(failure_ = advance(response));
       return response;
     }
-    absl::Status end = rpc::from_grpc(std::exchange(reader_, nullptr)->Finish());
+    absl::Status end = ending_of(std::exchange(reader_, nullptr)->Finish());
     if (end.ok()) return response;
     if (!is_passing(end)) return end;
     if (Instant::clock::now() >= deadline) return absl::UnavailableError(end.message());

@@ -4,6 +4,7 @@
 
 #include "base/codec.h"
 #include "base/try.h"
+#include "clients/cpp/zstd_frame.h"
 
 namespace tallyrun::client {
 namespace {
@@ -16,7 +17,11 @@ constexpr int kZstdLevel = 1;
 // Empty, unless it is smaller than the body.
 Bytes compress(ByteView body) {
   Bytes frame(body.size() - 1);
-  const std::size_t size = ZSTD_compress(frame.data(), frame.size(), body.data(), body.size(), kZstdLevel);
+  const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> zstd{ZSTD_createCCtx(), ZSTD_freeCCtx};
+  ZSTD_CCtx_setParameter(zstd.get(), ZSTD_c_compressionLevel, kZstdLevel);
+  // Without it, releases of zstd can read a damaged frame as different records.
+  ZSTD_CCtx_setParameter(zstd.get(), ZSTD_c_checksumFlag, 1);
+  const std::size_t size = ZSTD_compress2(zstd.get(), frame.data(), frame.size(), body.data(), body.size());
   frame.resize(ZSTD_isError(size) != 0 ? 0 : size);
   return frame;
 }
@@ -31,7 +36,8 @@ absl::StatusOr<Slice> decompress(ByteView frame, std::size_t size) {
   Slice body = Slice::build(size, [&](MutableByteView to) {
     written = ZSTD_decompress(to.data(), to.size(), frame.data(), frame.size());
   });
-  if (written != size) return absl::InvalidArgumentError("the envelope's zstd frame is damaged");
+  if (written != size || !zstd::is_sound(frame, size))
+    return absl::InvalidArgumentError("the envelope's zstd frame is damaged");
   return body;
 }
 

@@ -56,6 +56,16 @@ TEST(Envelope, IsCompressedOnlyIfThatShrinksIt) {
   EXPECT_EQ(pack(tiny, Compression::kZstd), pack(tiny, Compression::kNone));
 }
 
+TEST(Envelope, OfTextIsUnpackedAtEverySize) {
+  Records records;
+  for (const std::size_t count : {3, 30, 300, 20'000}) {
+    for (std::size_t number = records.size(); number < count; ++number)
+      records.push_back("pay " + std::to_string(number % 97) + " to account " +
+                        std::to_string(number * number));
+    EXPECT_TRUE(unpack(pack(records, Compression::kZstd)) == records) << count;
+  }
+}
+
 TEST(Envelope, WithTheLargestRecordIsTheLargestBatch) {
   const Records largest{std::string(kRecordBytesMax, 'x')};
   EXPECT_EQ(pack(largest, Compression::kNone).size(), 16 << 20);

@@ -1,54 +1,36 @@
 #include "clients/cpp/node.h"
 
-#include <grpcpp/create_channel.h>
-
 #include <thread>
 
 #include "absl/strings/match.h"
 #include "base/try.h"
+#include "clients/cpp/connection.h"
 #include "rpc/convert.h"
-#include "rpc/tls.h"
 
 namespace tallyrun::client {
 namespace {
 
 constexpr Duration kRetryPause = 50ms;
 
-grpc::ChannelArguments channel_arguments() {
-  grpc::ChannelArguments arguments;
-  arguments.SetMaxReceiveMessageSize(64 << 20);
-  arguments.SetInt(GRPC_ARG_INITIAL_RECONNECT_BACKOFF_MS, 100);
-  arguments.SetInt(GRPC_ARG_MAX_RECONNECT_BACKOFF_MS, 250);
-  // gRPC's own retries would keep a copy of what is sent, and a proxy has no business here.
-  arguments.SetInt(GRPC_ARG_ENABLE_RETRIES, 0);
-  arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);
-  arguments.SetInt(GRPC_ARG_USE_LOCAL_SUBCHANNEL_POOL, 1);
-  arguments.SetInt(GRPC_ARG_HTTP2_MAX_FRAME_SIZE, 1 << 20);
-  // A machine that loses power closes nothing. Without pings, a subscriber would wait for it for ever.
-  arguments.SetInt(GRPC_ARG_KEEPALIVE_TIME_MS, 5'000);
-  arguments.SetInt(GRPC_ARG_KEEPALIVE_TIMEOUT_MS, 10'000);
-  arguments.SetInt(GRPC_ARG_HTTP2_MAX_PINGS_WITHOUT_DATA, 0);
-  return arguments;
-}
-
 template <typename Stub, typename Request, typename Response>
-absl::StatusOr<Response> call(const std::shared_ptr<grpc::Channel>& channel, Duration timeout,
+absl::StatusOr<Response> call(Connection& connection, Duration timeout,
                               grpc::Status (Stub::*method)(grpc::ClientContext*, const Request&, Response*),
                               const Request& request) {
+  const std::shared_ptr<grpc::Channel> channel = connection.channel();
   finish_reconnecting(*channel);
   grpc::ClientContext context;
   context.set_deadline(gpr_time_from_nanos(timeout.count(), GPR_TIMESPAN));
   Response response;
   const grpc::Status status = (Stub{channel}.*method)(&context, request, &response);
-  if (!status.ok()) return rpc::from_grpc(status);
+  if (!status.ok()) return ending_of(status);
   return response;
 }
 
 // Calls again while the trouble is one that passes.
-auto persist(const std::shared_ptr<grpc::Channel>& channel, Instant deadline, auto method,
-             const auto& request) {
+auto persist(Connection& connection, Instant deadline, auto method, const auto& request) {
   for (;; std::this_thread::sleep_for(kRetryPause)) {
-    auto response = call(channel, std::max<Duration>(deadline - Instant::clock::now(), 1ms), method, request);
+    auto response =
+        call(connection, std::max<Duration>(deadline - Instant::clock::now(), 1ms), method, request);
     if (!is_passing(response.status())) return response;
     if (Instant::clock::now() + kRetryPause >= deadline)
       return decltype(response){absl::DeadlineExceededError(response.status().message())};
@@ -73,6 +55,11 @@ v1::CommitRequest commit_request(const std::string& consumer, const ledger::Curs
 
 }  // namespace
 
+absl::Status ending_of(const grpc::Status& call) {
+  const bool is_reset = call.error_code() == grpc::INTERNAL || call.error_code() == grpc::UNKNOWN;
+  return is_reset ? absl::UnavailableError(call.error_message()) : rpc::from_grpc(call);
+}
+
 bool is_passing(const absl::Status& status) {
   if (absl::StrContains(status.message(), "larger than max")) return false;
   return absl::IsUnavailable(status) || absl::IsCancelled(status) || absl::IsResourceExhausted(status) ||
@@ -87,21 +74,21 @@ void finish_reconnecting(grpc::Channel& channel) {
 absl::StatusOr<Node> Node::at(const Endpoint& endpoint, Duration timeout) {
   const auto tls = rpc::read_tls_files(endpoint.tls_ca, endpoint.tls_certificate, endpoint.tls_key);
   TALLYRUN_TRY(tls);
-  const auto credentials =
-      tls->has_value() ? grpc::SslCredentials(**tls) : grpc::InsecureChannelCredentials();
-  return Node{grpc::CreateCustomChannel(endpoint.address, credentials, channel_arguments()), timeout};
+  return Node{std::make_shared<Connection>(endpoint, *tls), timeout};
 }
+
+std::shared_ptr<grpc::Channel> Node::channel() const { return connection_->channel(); }
 
 absl::StatusOr<v1::Identity> Node::describe(std::optional<ledger::ProducerId> producer) const {
   v1::DescribeRequest request;
   if (producer) request.set_producer(static_cast<std::uint32_t>(*producer));
-  return call(channel_, timeout_, &v1::Submission::Stub::Describe, request);
+  return call(*connection_, timeout_, &v1::Submission::Stub::Describe, request);
 }
 
 absl::StatusOr<v1::NodeStatus> Node::status(bool brief) const {
   v1::GetStatusRequest request;
   request.set_brief(brief);
-  return call(channel_, timeout_, &v1::Monitoring::Stub::GetStatus, request);
+  return call(*connection_, timeout_, &v1::Monitoring::Stub::GetStatus, request);
 }
 
 absl::Status Node::await(const ledger::Receipt& receipt, v1::Level level) const {
@@ -109,7 +96,8 @@ absl::Status Node::await(const ledger::Receipt& receipt, v1::Level level) const 
 }
 
 absl::Status Node::await(const ledger::Receipt& receipt, v1::Level level, Instant deadline) const {
-  return persist(channel_, deadline, &v1::Submission::Stub::Await, await_request(receipt, level)).status();
+  return persist(*connection_, deadline, &v1::Submission::Stub::Await, await_request(receipt, level))
+      .status();
 }
 
 absl::StatusOr<ledger::Receipt> Node::follow(const ledger::Receipt& receipt, ledger::ProducerId producer,
@@ -118,7 +106,7 @@ absl::StatusOr<ledger::Receipt> Node::follow(const ledger::Receipt& receipt, led
   request.set_producer(static_cast<std::uint32_t>(producer));
   request.set_producer_sequence(number);
   const auto response =
-      persist(channel_, Instant::clock::now() + timeout_, &v1::Submission::Stub::Await, request);
+      persist(*connection_, Instant::clock::now() + timeout_, &v1::Submission::Stub::Await, request);
   TALLYRUN_TRY(response);
   return response->has_moved() ? rpc::from_message(response->moved()) : receipt;
 }
@@ -126,19 +114,21 @@ absl::StatusOr<ledger::Receipt> Node::follow(const ledger::Receipt& receipt, led
 absl::StatusOr<v1::CertifiedReceipt> Node::certify(const ledger::Receipt& receipt) const {
   v1::AwaitRequest request = await_request(receipt, v1::LEVEL_COMMITTED);
   request.set_certify(true);
-  auto response = persist(channel_, Instant::clock::now() + timeout_, &v1::Submission::Stub::Await, request);
+  auto response =
+      persist(*connection_, Instant::clock::now() + timeout_, &v1::Submission::Stub::Await, request);
   TALLYRUN_TRY(response);
   return std::move(*response->mutable_certified());
 }
 
 absl::StatusOr<v1::Certificate> Node::cut() const {
-  return persist(channel_, Instant::clock::now() + timeout_, &v1::Cuts::Stub::GetCut, v1::GetCutRequest{});
+  return persist(*connection_, Instant::clock::now() + timeout_, &v1::Cuts::Stub::GetCut,
+                 v1::GetCutRequest{});
 }
 
 absl::StatusOr<v1::HoldsCutResponse> Node::holds(const v1::Certificate& cut) const {
   v1::HoldsCutRequest request;
   *request.mutable_cut() = cut;
-  return persist(channel_, Instant::clock::now() + timeout_, &v1::Cuts::Stub::HoldsCut, request);
+  return persist(*connection_, Instant::clock::now() + timeout_, &v1::Cuts::Stub::HoldsCut, request);
 }
 
 absl::StatusOr<v1::CertifiedReceipt> Node::prove(const v1::Certificate& certificate, MemberId origin,
@@ -147,21 +137,21 @@ absl::StatusOr<v1::CertifiedReceipt> Node::prove(const v1::Certificate& certific
   *request.mutable_certificate() = certificate;
   request.set_origin(index_of(origin));
   request.set_sequence(sequence);
-  return persist(channel_, Instant::clock::now() + timeout_, &v1::Cuts::Stub::Prove, request);
+  return persist(*connection_, Instant::clock::now() + timeout_, &v1::Cuts::Stub::Prove, request);
 }
 
 absl::StatusOr<v1::Run> Node::fetch(MemberId origin, ledger::Sequence sequence) const {
   v1::FetchRequest request;
   request.set_origin(index_of(origin));
   request.set_sequence(sequence);
-  return call(channel_, timeout_, &v1::Delivery::Stub::Fetch, request);
+  return call(*connection_, timeout_, &v1::Delivery::Stub::Fetch, request);
 }
 
 absl::StatusOr<v1::Cursor> Node::seek(ledger::WallTime time, std::span<const std::uint32_t> origins) const {
   v1::SeekRequest request;
   request.set_time_ms(ledger::milliseconds_of(std::max(time, ledger::WallTime{})));
   request.mutable_origins()->Add(origins.begin(), origins.end());
-  return persist(channel_, Instant::clock::now() + timeout_, &v1::Audit::Stub::Seek, request);
+  return persist(*connection_, Instant::clock::now() + timeout_, &v1::Audit::Stub::Seek, request);
 }
 
 absl::StatusOr<v1::Blocks> Node::fetch_blocks(MemberId origin, Offset offset, bool or_oldest) const {
@@ -169,30 +159,38 @@ absl::StatusOr<v1::Blocks> Node::fetch_blocks(MemberId origin, Offset offset, bo
   request.set_origin(index_of(origin));
   request.set_offset(offset);
   request.set_or_oldest(or_oldest);
-  return call(channel_, timeout_, &v1::Audit::Stub::FetchBlocks, request);
+  return call(*connection_, timeout_, &v1::Audit::Stub::FetchBlocks, request);
 }
 
 absl::Status Node::commit(const std::string& consumer, const ledger::Cursor& cursor,
                           bool only_these_streams) const {
-  const v1::CommitRequest request = commit_request(consumer, cursor, only_these_streams);
-  return call(channel_, timeout_, &v1::Delivery::Stub::Commit, request).status();
+  return send_commit(commit_request(consumer, cursor, only_these_streams));
 }
 
 absl::Status Node::rewind(const std::string& consumer, const ledger::Cursor& cursor,
                           bool only_these_streams) const {
   v1::CommitRequest request = commit_request(consumer, cursor, only_these_streams);
   request.set_rewind(true);
-  return call(channel_, timeout_, &v1::Delivery::Stub::Commit, request).status();
+  return send_commit(std::move(request));
+}
+
+absl::Status Node::send_commit(v1::CommitRequest request) const {
+  for (request.set_fence(0);;) {
+    const auto response = call(*connection_, timeout_, &v1::Delivery::Stub::Commit, request);
+    if (!response.ok() || !response->has_fence()) return response.status();
+    request.set_fence(response->fence());
+  }
 }
 
 absl::StatusOr<std::map<std::string, ConsumerCursor>> Node::consumers() const {
-  const auto response = call(channel_, timeout_, &v1::Delivery::Stub::ListConsumers, {});
+  const auto response = call(*connection_, timeout_, &v1::Delivery::Stub::ListConsumers, {});
   TALLYRUN_TRY(response);
   std::map<std::string, ConsumerCursor> consumers;
   for (const auto& consumer : response->consumers()) {
     absl::StatusOr<ledger::Cursor> cursor = rpc::from_message(consumer.cursor());
     TALLYRUN_TRY(cursor);
-    consumers.emplace(consumer.name(), ConsumerCursor{*std::move(cursor), consumer.only_these_streams()});
+    consumers.emplace(consumer.name(),
+                      ConsumerCursor{*std::move(cursor), consumer.only_these_streams(), consumer.rewound()});
   }
   return consumers;
 }
@@ -200,37 +198,38 @@ absl::StatusOr<std::map<std::string, ConsumerCursor>> Node::consumers() const {
 absl::Status Node::remove_consumer(const std::string& consumer) const {
   v1::RemoveConsumerRequest request;
   request.set_consumer(consumer);
-  return call(channel_, timeout_, &v1::Delivery::Stub::RemoveConsumer, request).status();
+  return call(*connection_, timeout_, &v1::Delivery::Stub::RemoveConsumer, request).status();
 }
 
 absl::Status Node::declare_current() const {
-  return call(channel_, timeout_, &v1::Operation::Stub::DeclareCurrent, v1::DeclareCurrentRequest{}).status();
+  return call(*connection_, timeout_, &v1::Operation::Stub::DeclareCurrent, v1::DeclareCurrentRequest{})
+      .status();
 }
 
 absl::StatusOr<std::uint64_t> Node::apply_roster(const std::string& roster_toml) const {
   v1::ApplyRosterRequest request;
   request.set_roster_toml(roster_toml);
-  const auto response = call(channel_, timeout_, &v1::Operation::Stub::ApplyRoster, request);
+  const auto response = call(*connection_, timeout_, &v1::Operation::Stub::ApplyRoster, request);
   TALLYRUN_TRY(response);
   return response->version();
 }
 
 absl::StatusOr<v1::GetRosterResponse> Node::roster() const {
-  return call(channel_, timeout_, &v1::Operation::Stub::GetRoster, v1::GetRosterRequest{});
+  return call(*connection_, timeout_, &v1::Operation::Stub::GetRoster, v1::GetRosterRequest{});
 }
 
 absl::StatusOr<v1::GetCheckpointResponse> Node::checkpoint(MemberId origin, bool at_end) const {
   v1::GetCheckpointRequest request;
   request.set_origin(index_of(origin));
   request.set_at_end(at_end);
-  return call(channel_, timeout_, &v1::Operation::Stub::GetCheckpoint, request);
+  return call(*connection_, timeout_, &v1::Operation::Stub::GetCheckpoint, request);
 }
 
 absl::StatusOr<ledger::Position> Node::position_before(MemberId origin, ledger::Sequence next) const {
   v1::GetPositionRequest request;
   request.set_origin(index_of(origin));
   request.set_next_sequence(next);
-  const auto response = call(channel_, timeout_, &v1::Operation::Stub::GetPosition, request);
+  const auto response = call(*connection_, timeout_, &v1::Operation::Stub::GetPosition, request);
   TALLYRUN_TRY(response);
   ledger::Position position{next};
   if (response->hash().empty() || rpc::copy_exactly(response->hash(), position.hash)) return position;
@@ -240,7 +239,7 @@ absl::StatusOr<ledger::Position> Node::position_before(MemberId origin, ledger::
 absl::StatusOr<v1::CompareCopiesResponse> Node::compare_copies(MemberId origin) const {
   v1::CompareCopiesRequest request;
   request.set_origin(index_of(origin));
-  return call(channel_, timeout_, &v1::Operation::Stub::CompareCopies, request);
+  return call(*connection_, timeout_, &v1::Operation::Stub::CompareCopies, request);
 }
 
 }  // namespace tallyrun::client

@@ -18,14 +18,17 @@
 
 namespace tallyrun::client {
 
+class Connection;
+
 struct Endpoint {
   std::string address = "127.0.0.1:7401";  // or "unix:PATH"
-  // PEM files: all three, or none for a node on loopback.
+  // PEM files: all three, or none for a node on loopback. Renewed ones are used for the next connection.
   std::filesystem::path tls_ca, tls_certificate, tls_key;
 };
 
 struct ConsumerCursor : ledger::Cursor {
   bool only_these_streams = false;
+  bool rewound = false;  // with the node's disk, so these may not be its last positions
 
   bool holds(MemberId origin) const { return !only_these_streams || positions.contains(origin); }
 };
@@ -64,6 +67,8 @@ class Node {
   // A commit that may also move positions back.
   absl::Status rewind(const std::string& consumer, const ledger::Cursor& cursor,
                       bool only_these_streams = false) const;
+  // Either of those, with all of the request's fields. It sets the fence itself.
+  absl::Status send_commit(v1::CommitRequest request) const;
   absl::StatusOr<std::map<std::string, ConsumerCursor>> consumers() const;
   absl::Status remove_consumer(const std::string& consumer) const;
 
@@ -77,15 +82,19 @@ class Node {
 
   Duration timeout() const { return timeout_; }
   // For the generated stubs. It takes the largest batches, and reconnects within a quarter of a second.
-  const std::shared_ptr<grpc::Channel>& channel() const { return channel_; }
+  // Ask for it anew to use renewed TLS files.
+  std::shared_ptr<grpc::Channel> channel() const;
 
  private:
-  Node(std::shared_ptr<grpc::Channel> channel, Duration timeout)
-      : channel_{std::move(channel)}, timeout_{timeout} {}
+  Node(std::shared_ptr<Connection> connection, Duration timeout)
+      : connection_{std::move(connection)}, timeout_{timeout} {}
 
-  std::shared_ptr<grpc::Channel> channel_;
+  std::shared_ptr<Connection> connection_;
   Duration timeout_;
 };
+
+// How a call has ended. One that a proxy has reset is UNAVAILABLE, like any other that broke.
+absl::Status ending_of(const grpc::Status& call);
 
 // The node is away, stopping, starting or busy, or has ended a long call.
 bool is_passing(const absl::Status& status);

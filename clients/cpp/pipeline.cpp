@@ -12,6 +12,7 @@ namespace {
 constexpr absl::string_view kNumberInDoubt = "tallyrun/number-in-doubt";
 // The first may be another batch's fault, and the second an accident.
 constexpr int kRejectionsMax = 3;
+constexpr Duration kSigningSpell = 10ms;
 
 // Whether something, such as a proxy, has ended the call on purpose, and not for want of a node or of time.
 bool is_rejection(const grpc::Status& status) {
@@ -63,16 +64,16 @@ std::optional<std::uint64_t> number_in_doubt(const absl::Status& answer) {
 
 Pipeline::Pipeline(const Node& node, const Signer& key, v1::Identity identity, ledger::ProducerId producer,
                    const ProducerOptions& options)
-    : channel_{node.channel()},
+    : node_{node},
       key_{key},
       producer_{producer},
       identity_{std::move(identity)},
       sender_{draw_sender()},
-      patience_{options.patience},
+      patience_{std::min<Duration>(options.patience, 24h * 365)},  // so that no sum overflows
       uncommitted_bytes_max_{options.uncommitted_bytes},
       sequence_last_{std::max(identity_.producer_sequence_last(),
                               std::max<std::uint64_t>(identity_.producer_sequence_fresh(), 1) - 1)},
-      uncommitted_{channel_, loop_, [this](std::optional<Entry> unconfirmed, const absl::Status& answer) {
+      uncommitted_{node, loop_, [this](std::optional<Entry> unconfirmed, const absl::Status& answer) {
                      if (unconfirmed) on_unconfirmed(*std::move(unconfirmed), answer);
                      if (uncommitted_.bytes() > uncommitted_bytes_max_ && !answer.ok()) {
                        obstacle_ = "too many earlier batches wait for their commit";
@@ -96,29 +97,45 @@ Pipeline::~Pipeline() {
   });
   loop_.stop();
   doubt_the_sent();
-  for (auto& [sequence, entry] : unsent_) fail(entry, absl::CancelledError("the producer was destroyed"));
+  const absl::Status destroyed = absl::CancelledError("the producer was destroyed");
+  for (const auto& [sequence, entry] : unsent_) fail(entry, destroyed);
+  for (const Entry& entry : unsigned_) fail(entry, destroyed);
 }
 
 void Pipeline::submit(std::optional<std::uint64_t> number, std::string payload, Producer::Done on_answered,
                       Producer::Done on_settled) {
-  Entry entry{.deadline = Instant::clock::now() + patience_,
-              .on_answered = std::move(on_answered),
+  Entry entry{.on_answered = std::move(on_answered),
               .on_settled = std::move(on_settled),
               .is_pinned = number.has_value(),
               .in_doubt = number.has_value()};
   entry.request.mutable_batch()->set_payload(std::move(payload));
   number ? entry.request.mutable_batch()->set_producer_sequence(*number) : entry.request.set_sender(sender_);
-  loop_.post([this, number, entry = std::move(entry)]() mutable {
-    if (number && (sent_.contains(*number) || unsent_.contains(*number))) {
-      return fail(entry,
-                  absl::FailedPreconditionError("a batch of that number is under way; repeat it later"));
-    }
-    // gRPC would end the whole call over a far too large one.
-    if (entry.request.batch().payload().size() <= identity_.payload_bytes_max())
-      return enqueue(std::move(entry), number);
-    fail(entry, absl::InvalidArgumentError("a batch has at most " +
-                                           std::to_string(identity_.payload_bytes_max()) + " bytes"));
+  loop_.post([this, entry = std::move(entry)]() mutable {
+    unsigned_.push_back(std::move(entry));
+    if (unsigned_.size() == 1) loop_.after(0s, [this] { sign_for_a_while(); });
   });
+}
+
+// A token may take a tenth of a second for each, and the conversation must go on meanwhile.
+void Pipeline::sign_for_a_while() {
+  const Instant began = Instant::clock::now();
+  for (; !closing_ && !unsigned_.empty(); unsigned_.pop_front()) {
+    if (const Duration spent = Instant::clock::now() - began; spent > kSigningSpell)
+      return loop_.after(spent / 10, [this] { sign_for_a_while(); });
+    take_on(std::move(unsigned_.front()));
+  }
+}
+
+void Pipeline::take_on(Entry entry) {
+  const std::optional<std::uint64_t> number = entry.is_pinned ? std::optional{entry.number()} : std::nullopt;
+  if (number && (sent_.contains(*number) || unsent_.contains(*number)))
+    return fail(entry, absl::FailedPreconditionError("a batch of that number is under way; repeat it later"));
+  entry.deadline = Instant::clock::now() + patience_;
+  // gRPC would end the whole call over a far too large one.
+  if (entry.request.batch().payload().size() <= identity_.payload_bytes_max())
+    return enqueue(std::move(entry), number);
+  fail(entry, absl::InvalidArgumentError("a batch has at most " +
+                                         std::to_string(identity_.payload_bytes_max()) + " bytes"));
 }
 
 void Pipeline::enqueue(Entry entry, std::optional<std::uint64_t> number) {
@@ -140,22 +157,25 @@ void Pipeline::enqueue(Entry entry, std::optional<std::uint64_t> number) {
 
 void Pipeline::connect() {
   if (closing_) return;
-  finish_reconnecting(*channel_);
+  finish_reconnecting(*node_.channel());
   stream_ = std::make_shared<Stream>();
-  stream_->call = v1::Submission::Stub{channel_}.PrepareAsyncSubmitStream(&stream_->context, loop_.queue());
+  stream_->call =
+      v1::Submission::Stub{node_.channel()}.PrepareAsyncSubmitStream(&stream_->context, loop_.queue());
   stream_->call->StartCall(loop_.then([this](bool ok) { ok && !closing_ ? greet() : on_broken(); }));
 }
 
 // Another node may have the address by now. It could say nothing of our batches, and must not be shown them.
 void Pipeline::greet() {
   greeting_ = std::make_unique<Greeting>();
-  greeting_->call = v1::Submission::Stub{channel_}.AsyncDescribe(&greeting_->context, {}, loop_.queue());
+  greeting_->call =
+      v1::Submission::Stub{node_.channel()}.AsyncDescribe(&greeting_->context, {}, loop_.queue());
   greeting_->call->Finish(&greeting_->identity, &greeting_->status, loop_.then([this](bool) {
     const std::unique_ptr<Greeting> greeting = std::move(greeting_);
     const bool is_ours = greeting->identity.network() == identity_.network() &&
                          greeting->identity.member() == identity_.member();
     // A node that has left the roster has no identity, but still answers retries.
     if (is_ours || greeting->status.error_code() == grpc::FAILED_PRECONDITION) {
+      if (!is_ours) hopeless_from_ = std::min(hopeless_from_, Instant::clock::now() + patience_);
       stream_->writable = true;
       read();
       return write();
@@ -180,10 +200,13 @@ void Pipeline::read() {
 void Pipeline::write() {
   if (!stream_ || !stream_->writable || resting_ || unsent_.empty()) return;
   if (!sent_.empty() && sent_.begin()->second.rejections > 0) return;
+  if (is_probing_ && sent_.contains(probe_)) return;
   if (uncommitted_.bytes() > uncommitted_bytes_max_ || sent_.contains(unsent_.begin()->first)) return;
   Entry& entry = sent_.insert(unsent_.extract(unsent_.begin()))->second;
-  const Duration left = std::clamp<Duration>(entry.deadline - Instant::clock::now(), 100ms, 60s);
-  entry.request.set_admission_timeout_ms(left / 1ms);
+  if (!entry.receipt) probe_ = entry.number();
+  // A refusal settles nothing for one in doubt, and would only make the node idle.
+  const Duration left = entry.in_doubt ? patience_ : deadline_of(entry) - Instant::clock::now();
+  entry.request.set_admission_timeout_ms(std::clamp<Duration>(left, 100ms, 60s) / 1ms);
   stream_->writable = false;
   stream_->call->Write(entry.request, loop_.then([this, stream = stream_](bool ok) {
     stream->writable = ok;
@@ -203,6 +226,7 @@ void Pipeline::on_outcome(const v1::Outcome& outcome) {
     return fail(entry, absl::AlreadyExistsError("the node cannot tell whose attempt has saved that number"));
   }
   if (!outcome.has_receipt()) return on_refusal(std::move(answered), outcome.refusal());
+  is_probing_ &= outcome.repeat();
   const absl::StatusOr<ledger::Receipt> receipt = rpc::from_message(outcome.receipt());
   if (receipt.ok() && receipt->digest == entry.digest) {
     if (!std::exchange(entry.receipt, *receipt)) std::exchange(entry.on_answered, nullptr)(receipt);
@@ -225,11 +249,20 @@ void Pipeline::on_refusal(Entries::node_type answered, const v1::Refusal& refusa
   // The node has forgotten the receipt, but can look it up.
   if (entry.has_own_receipt() && (absl::IsAlreadyExists(why) || absl::IsOutOfRange(why)))
     return uncommitted_.add(std::move(entry));
+  // The node has looked that number up, and no attempt that is still on its way can save it any more.
+  if (entry.is_pinned && !entry.receipt && refusal.reason() == "unknown_producer") entry.in_doubt = false;
   entry.in_doubt |= absl::IsUnavailable(why) || absl::IsAlreadyExists(why) || absl::IsOutOfRange(why);
-  const bool worth_retrying = entry.in_doubt || entry.receipt || Instant::clock::now() < entry.deadline;
+  if (refusal.reason() == "recovering" && Instant::clock::now() >= hopeless_from_) {
+    fail(entry, why);
+    obstacle_ = "the member has left the roster";
+    return give_up(unsent_, [](const Entry& it) { return !it.in_doubt; });
+  }
+  const bool worth_retrying = entry.in_doubt || entry.receipt || Instant::clock::now() < deadline_of(entry);
   if (!absl::IsUnavailable(why) && !(absl::IsResourceExhausted(why) && worth_retrying))
     return fail(entry, why);
 
+  // The probe's next attempt, and then the turn of those behind it.
+  if (is_probing_ && absl::IsUnavailable(why)) patient_until_ = Instant::clock::now() + 2 * patience_;
   unsent_.insert(std::move(answered));
   obstacle_ = refusal.message();
   if (std::exchange(resting_, true)) return;
@@ -256,6 +289,7 @@ void Pipeline::send_again(Entry entry) {
 void Pipeline::on_broken() {
   const std::uint64_t oldest = sent_.empty() ? 0 : sent_.begin()->first;
   doubt_the_sent();
+  is_probing_ = true;
   const std::shared_ptr<Stream> stream = std::exchange(stream_, nullptr);
   stream->call->Finish(&stream->status, loop_.then([this, stream, oldest](bool) {
     // If the call was cancelled here, the greeting has said why.
@@ -287,13 +321,14 @@ void Pipeline::doubt_the_sent() {
 void Pipeline::give_up_overdue() {
   const Instant now = Instant::clock::now();
   give_up(unsent_,
-          [&](const Entry& entry) { return !entry.in_doubt && !entry.receipt && entry.deadline <= now; });
+          [&](const Entry& entry) { return !entry.in_doubt && !entry.receipt && deadline_of(entry) <= now; });
 }
 
-// On a timer of its own, for a silent node causes no other event.
+// On a timer of its own, for a silent node causes no other event. A batch with a receipt is kept: this may be
+// its only copy.
 void Pipeline::keep_giving_up_unanswered(Duration patience_in_doubt) {
   const Instant due = Instant::clock::now() - patience_in_doubt;
-  const auto is_hopeless = [&](const Entry& entry) { return entry.deadline <= due; };
+  const auto is_hopeless = [&](const Entry& entry) { return !entry.receipt && entry.deadline <= due; };
   for (auto& [sequence, entry] : sent_) entry.in_doubt |= is_hopeless(entry);
   give_up(sent_, is_hopeless);
   give_up(unsent_, is_hopeless);
@@ -303,10 +338,8 @@ void Pipeline::keep_giving_up_unanswered(Duration patience_in_doubt) {
 void Pipeline::give_up(Entries& entries, absl::FunctionRef<bool(const Entry&)> is_hopeless) {
   for (auto next = entries.begin(); next != entries.end();) {
     const auto present = next++;
-    if (!is_hopeless(present->second)) continue;
-    const Entry entry = std::move(entries.extract(present).mapped());
-    entry.has_own_receipt() ? entry.on_settled(absl::DeadlineExceededError(obstacle_))
-                            : fail(entry, absl::ResourceExhaustedError(obstacle_));
+    if (is_hopeless(present->second))
+      fail(entries.extract(present).mapped(), absl::ResourceExhaustedError(obstacle_));
   }
 }
 

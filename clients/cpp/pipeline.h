@@ -1,6 +1,7 @@
 // A producer's conversation with its node: signing, sending, and sending again.
 #pragma once
 
+#include <deque>
 #include <map>
 
 #include "absl/functional/function_ref.h"
@@ -38,6 +39,8 @@ class Pipeline {
     grpc::Status status;
   };
 
+  void sign_for_a_while();
+  void take_on(Entry entry);
   void enqueue(Entry entry, std::optional<std::uint64_t> number = {});
   void connect();
   void greet();
@@ -51,11 +54,12 @@ class Pipeline {
   void on_broken();
   void on_rejected(std::uint64_t oldest, const grpc::Status& status);
   void doubt_the_sent();
+  Instant deadline_of(const Entry& entry) const { return std::max(entry.deadline, patient_until_); }
   void give_up_overdue();
   void keep_giving_up_unanswered(Duration patience_in_doubt);
   void give_up(Entries& entries, absl::FunctionRef<bool(const Entry&)> is_hopeless);
 
-  const std::shared_ptr<grpc::Channel> channel_;
+  const Node node_;
   const Signer key_;
   const ledger::ProducerId producer_;
   const v1::Identity identity_;
@@ -65,6 +69,7 @@ class Pipeline {
   ledger::NetworkId network_{};
 
   std::uint64_t sequence_last_;
+  std::deque<Entry> unsigned_;
   Entries unsent_, sent_;
   Uncommitted uncommitted_;
   std::shared_ptr<Stream> stream_;
@@ -72,6 +77,13 @@ class Pipeline {
   std::string obstacle_ = "the node does not answer";  // the latest
   bool resting_ = false;                               // as a retry hint asked
   bool closing_ = false;
+  // After a break, new batches go one at a time until one is saved. A node that is slow to start would turn
+  // the first away while it holds later ones, and then save those first. That wait costs no patience.
+  bool is_probing_ = false;
+  std::uint64_t probe_ = 0;
+  Instant patient_until_ = kLongAgo;
+  // A node whose member has left the roster may never learn what it has saved.
+  Instant hopeless_from_ = kNever;
   rpc::Loop loop_;
 };
 

@@ -32,6 +32,13 @@ absl::StatusOr<ledger::ProducerId> find_producer(const Node& node, const ledger:
                                      identity->member_name());
 }
 
+absl::Status loss_of(const ledger::Receipt& first, const absl::Status& why) {
+  absl::Status loss = absl::FailedPreconditionError(
+      absl::StrCat("batch ", first.sequence, " may have lost its place: ", why.message()));
+  why.ForEachPayload([&](auto name, const auto& payload) { loss.SetPayload(name, payload); });
+  return loss;
+}
+
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<Producer>> Producer::open(const Node& node, const Signer& key,
@@ -51,9 +58,10 @@ Producer::Producer(const Node& node, const Signer& key, const v1::Identity& iden
       window_bytes_{options.window_bytes},
       payload_bytes_max_{identity.payload_bytes_max()},
       on_moved_{options.on_moved},
+      on_lost_{options.on_lost},
       pipeline_{std::make_unique<Pipeline>(node, key, identity, producer, options)} {}
 
-Producer::~Producer() = default;
+Producer::~Producer() { is_closing_ = true; }
 
 void Producer::submit(std::string payload, Done done) { send({}, std::move(payload), std::move(done)); }
 
@@ -67,6 +75,7 @@ void Producer::send(std::optional<std::uint64_t> number, std::string payload, Do
   answered_.wait(lock, [&] { return unanswered_bytes_ == 0 || unanswered_bytes_ + bytes <= window_bytes_; });
   unanswered_bytes_ += bytes;
   const std::uint64_t id = ++id_last_;
+  unanswered_.insert(unanswered_.end(), id);
   lock.unlock();
 
   auto on_answered = [this, id, bytes, done = std::move(done)](absl::StatusOr<ledger::Receipt> answer) {
@@ -75,6 +84,7 @@ void Producer::send(std::optional<std::uint64_t> number, std::string payload, Do
     guard.unlock();
     done(std::move(answer));
     guard.lock();
+    unanswered_.erase(id);
     unanswered_bytes_ -= bytes;
     answered_.notify_all();
   };
@@ -85,21 +95,14 @@ void Producer::send(std::optional<std::uint64_t> number, std::string payload, Do
 void Producer::settle(std::uint64_t id, const absl::StatusOr<ledger::Receipt>& committed) {
   std::unique_lock lock{mutex_};
   const ledger::Receipt first = uncommitted_.at(id);
-  if (committed.ok() && *committed != first && on_moved_) {
-    lock.unlock();
-    on_moved_(first, *committed);
-    lock.lock();
-  }
+  if (!committed.ok()) failure_.Update(loss_of(first, committed.status()));
+  lock.unlock();
+  if (committed.ok() && *committed != first && on_moved_) on_moved_(first, *committed);
+  if (!committed.ok() && !is_closing_ && on_lost_) on_lost_(loss_of(first, committed.status()));
+  lock.lock();
   if (committed.ok()) {
     LastReceipt& last = last_receipts_[committed->incarnation];
     if (committed->sequence >= last.receipt.sequence) last = {*committed};
-  } else if (absl::IsDeadlineExceeded(committed.status())) {
-    failure_.Update(committed.status());
-  } else if (!absl::IsFailedPrecondition(failure_)) {
-    failure_ = absl::FailedPreconditionError(
-        absl::StrCat("batch ", first.sequence, " may have lost its place: ", committed.status().message()));
-    committed.status().ForEachPayload(
-        [&](auto name, const auto& payload) { failure_.SetPayload(name, payload); });
   }
   uncommitted_.erase(id);
   answered_.notify_all();
@@ -107,7 +110,8 @@ void Producer::settle(std::uint64_t id, const absl::StatusOr<ledger::Receipt>& c
 
 void Producer::flush() {
   std::unique_lock lock{mutex_};
-  answered_.wait(lock, [&] { return unanswered_bytes_ == 0; });
+  answered_.wait(lock,
+                 [this, last = id_last_] { return unanswered_.empty() || *unanswered_.begin() > last; });
 }
 
 absl::StatusOr<ledger::Receipt> Producer::save(std::string payload) {

@@ -1,10 +1,12 @@
 // Signs payloads and has them saved, many at a time, each exactly once.
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <functional>
 #include <map>
 #include <mutex>
+#include <set>
 
 #include "clients/cpp/node.h"
 #include "clients/cpp/signer.h"
@@ -14,7 +16,7 @@ namespace tallyrun::client {
 class Pipeline;
 
 struct ProducerOptions {
-  // A refused batch is offered again, when the node's hint says, until this long after submit.
+  // A refused batch is offered again, when the node's hint says, until this long after it was signed.
   Duration patience = 30s;
   // A batch without an answer is pursued for this much longer; by default, for as long as it takes.
   std::optional<Duration> patience_in_doubt;
@@ -25,6 +27,9 @@ struct ProducerOptions {
   // For a batch that is committed elsewhere than its receipt said, since the node has lost its disk. On the
   // producer's thread.
   std::function<void(const ledger::Receipt& first, const ledger::Receipt& committed)> on_moved;
+  // For each batch that is given up after its receipt, with what `await` says of the first. On that thread
+  // too.
+  std::function<void(const absl::Status& why)> on_lost;
 };
 
 // Of a batch whose answer was UNKNOWN.
@@ -55,7 +60,7 @@ class Producer {
   // so before the key signs an equal payload, whose receipt could pass for this one's.
   // It never gets another number: if that one is lost to it, the answer says that it is not saved.
   void repeat(std::uint64_t number, std::string payload, Done done);
-  // Waits until every batch is answered.
+  // Waits until every batch submitted so far is answered.
   void flush();
   // Submits, and waits for the answer.
   absl::StatusOr<ledger::Receipt> save(std::string payload);
@@ -83,12 +88,15 @@ class Producer {
   const Node node_;
   const std::size_t window_bytes_, payload_bytes_max_;
   const decltype(ProducerOptions::on_moved) on_moved_;
+  const decltype(ProducerOptions::on_lost) on_lost_;
+  std::atomic<bool> is_closing_ = false;
   std::mutex mutex_;
   std::condition_variable answered_;
+  std::set<std::uint64_t> unanswered_;
   std::size_t unanswered_bytes_ = 0;
   std::uint64_t id_last_ = 0;
   std::map<std::uint64_t, ledger::Receipt> uncommitted_;  // the first receipts, in the order of submission
-  absl::Status failure_;                                  // the gravest of a batch that had a receipt
+  absl::Status failure_;                                  // the first of a batch that had a receipt
   // Of the committed ones. A receipt vouches only for its own incarnation.
   std::map<ledger::Incarnation, LastReceipt> last_receipts_;
   std::unique_ptr<Pipeline> pipeline_;

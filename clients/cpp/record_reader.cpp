@@ -15,7 +15,7 @@ absl::StatusOr<Record> RecordReader::next() {
   while (records_.empty()) TALLYRUN_TRY(open_next_batch());
   Record record = next_;
   record.payload = std::move(records_[next_.index++]);
-  half_read_[next_.origin] = {next_.sequence, next_.index};
+  half_read_[next_.origin] = {next_.sequence, next_.index, after_.hash};
   if (next_.index == records_.size()) close_batch();
   return record;
 }
@@ -32,6 +32,14 @@ absl::Status RecordReader::open_next_batch() {
   if (run.batches().empty()) return absl::InternalError("the node sent a run without batches");
   const v1::Batch& batch = run.batches(batch_);
   next_ = {member_at(run.origin()), run.first_sequence() + batch_, 0, ledger::ProducerId{batch.producer()}};
+  after_ = rpc::position_after(run, batch_ + 1);
+  const auto begun = half_read_.find(next_.origin);
+  if (begun != half_read_.end() && begun->second.sequence == next_.sequence) {
+    if (!ledger::Position{after_.next, begun->second.hash}.may_be_after(after_.hash))
+      return absl::FailedPreconditionError("the half-read batch " + std::to_string(next_.sequence) +
+                                           " has been replaced");
+    next_.index = begun->second.count;
+  }
 
   absl::StatusOr<std::vector<Slice>> records = unpack_records(batch.payload());
   if (records.ok()) {
@@ -41,19 +49,16 @@ absl::Status RecordReader::open_next_batch() {
     whole.payload = Slice::adopt(batch.payload());
     on_unreadable_(whole, records.status());
   }
-  const auto begun = half_read_.find(next_.origin);
-  if (begun != half_read_.end() && begun->second.sequence == next_.sequence)
-    next_.index = begun->second.count;
   if (next_.index >= records_.size()) close_batch();
   return absl::OkStatus();
 }
 
 void RecordReader::close_batch() {
   const v1::Run& run = response_.runs(run_);
-  cursor_.positions[next_.origin] = rpc::position_after(run, ++batch_);
+  cursor_.positions[next_.origin] = after_;
   half_read_.erase(next_.origin);
   records_.clear();
-  if (batch_ < run.batches_size()) return;
+  if (++batch_ < run.batches_size()) return;
   ++run_;
   batch_ = 0;
 }

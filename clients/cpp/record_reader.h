@@ -18,6 +18,7 @@ struct Record {
 struct HalfRead {
   ledger::Sequence sequence = 0;
   std::uint32_t count = 0;
+  ledger::Digest hash{};  // of its block, as in a position
 
   bool operator==(const HalfRead&) const = default;
 };
@@ -32,10 +33,11 @@ class RecordReader {
   RecordReader(Subscriber& subscriber, OnUnreadable on_unreadable,
                std::map<MemberId, HalfRead> half_read = {});
 
-  // Blocks. The errors are those of Subscriber::next.
+  // Blocks. The errors are those of Subscriber::next, and FAILED_PRECONDITION if a half-read batch has been
+  // replaced.
   absl::StatusOr<Record> next();
   // After the batches whose every record `next` has returned. Store or commit this, never the subscriber's.
-  // It is empty until the first batch has come.
+  // It is empty until the first batch has come. `next` changes it, and `half_read`: copy what you keep.
   const ledger::Cursor& cursor() const { return cursor_; }
   // What `next` has returned beyond the cursor.
   const std::map<MemberId, HalfRead>& half_read() const { return half_read_; }
@@ -52,6 +54,7 @@ class RecordReader {
   v1::SubscribeResponse response_;
   int run_ = 0, batch_ = 0;     // the open batch, or the next
   std::vector<Slice> records_;  // of the open batch
+  ledger::Position after_;      // the open batch
   Record next_;                 // but for its payload
 };
 

@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "absl/strings/match.h"
 #include "base/try.h"
 #include "rpc/convert.h"
 
@@ -15,6 +16,9 @@ bool is_final(const absl::Status& status) {
          absl::IsPermissionDenied(status) || (absl::IsResourceExhausted(status) && !is_passing(status));
 }
 
+// The machine's directory lacks this user or the node's group. That may pass, or may need an operator.
+bool is_unknown_user(const absl::Status& status) { return absl::StartsWith(status.message(), "without TLS"); }
+
 absl::StatusCode code_of(const v1::StreamFault& fault) {
   if (fault.kind() == v1::StreamFault::KIND_TRIMMED) return absl::StatusCode::kOutOfRange;
   if (fault.kind() == v1::StreamFault::KIND_OTHER_HISTORY) return absl::StatusCode::kFailedPrecondition;
@@ -27,24 +31,41 @@ Subscriber::Subscriber(Node node, v1::SubscribeRequest request, OnFault on_fault
     : node_{std::move(node)},
       request_{std::move(request)},
       on_fault_{std::move(on_fault)},
-      on_wait_{std::move(on_wait)} {}
+      on_wait_{std::move(on_wait)},
+      cursor_{rpc::from_message(request_.cursor()).value_or(ledger::Cursor{})} {
+  if (request_.start() != v1::SubscribeRequest::START_NEW) return;
+  first_response_ = std::async(std::launch::async, [this] {
+    absl::StatusOr<v1::SubscribeResponse> response = receive();
+    while (response.ok() && !response->has_start()) response = receive();
+    return response;
+  });
+  first_response_.wait_for(node_.timeout());
+}
 
 Subscriber::~Subscriber() { cancel(); }
 
 absl::StatusOr<v1::SubscribeResponse> Subscriber::next() {
-  TALLYRUN_TRY(failure_);
+  while (failure_.ok()) {
+    absl::StatusOr<v1::SubscribeResponse> response =
+        first_response_.valid() ? first_response_.get() : receive();
+    TALLYRUN_TRY(response);
+    failure_ = advance(*response);
+    if (failure_.ok() && (!response->runs().empty() || !response->committed().empty())) return response;
+  }
+  return failure_;
+}
+
+absl::StatusOr<v1::SubscribeResponse> Subscriber::receive() {
   while (reader_ || subscribe()) {
     v1::SubscribeResponse response;
-    if (reader_->Read(&response)) {
-      failure_ = advance(response);
-      TALLYRUN_TRY(failure_);
-      if (!response.runs().empty() || !response.committed().empty()) return response;
-      continue;
-    }
+    if (reader_->Read(&response)) return response;
     absl::Status end = rpc::from_grpc(std::exchange(reader_, nullptr)->Finish());
     const bool is_one_too_many = absl::IsResourceExhausted(end) && !started_ && !request_.consumer().empty();
     if (is_final(end) || is_one_too_many) return end;
     std::this_thread::sleep_for(50ms);
+    if (!is_unknown_user(end)) continue;
+    response.mutable_waiting()->set_reason(std::string{end.message()});
+    return response;
   }
   return absl::CancelledError("the subscriber was cancelled");
 }
@@ -67,8 +88,6 @@ bool Subscriber::subscribe() {
     const std::lock_guard lock{mutex_};
     if (cancelled_) return false;
     context_ = std::make_unique<grpc::ClientContext>();
-    // A call that fails at once leaves nobody to drive the reconnection, which then takes seconds.
-    context_->set_wait_for_ready(true);
   }
   reader_ = v1::Delivery::Stub{node_.channel()}.Subscribe(context_.get(), request_);
   return true;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <future>
 #include <mutex>
 #include <set>
 
@@ -17,7 +18,8 @@ class Subscriber {
   using OnWait = std::function<void(const std::string& reason)>;
 
   // It waits for a node that is away, for as long as it takes. A stream's fault cannot go unnoticed: without
-  // `on_fault` it is an error of `next`.
+  // `on_fault` it is an error of `next`. With START_NEW, the constructor waits within the node's timeout
+  // until the node has fixed that place.
   Subscriber(Node node, v1::SubscribeRequest request, OnFault on_fault = nullptr, OnWait on_wait = nullptr);
   ~Subscriber();
 
@@ -32,6 +34,7 @@ class Subscriber {
   void cancel();
 
  private:
+  absl::StatusOr<v1::SubscribeResponse> receive();
   bool subscribe();
   absl::Status report(const v1::StreamFault& fault);
   absl::Status advance(const v1::SubscribeResponse& response);
@@ -50,6 +53,7 @@ class Subscriber {
   bool cancelled_ = false;
   std::unique_ptr<grpc::ClientContext> context_;
   std::unique_ptr<grpc::ClientReader<v1::SubscribeResponse>> reader_;
+  std::future<absl::StatusOr<v1::SubscribeResponse>> first_response_;  // last, since its thread uses the rest
 };
 
 }  // namespace tallyrun::client

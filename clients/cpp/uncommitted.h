@@ -40,8 +40,8 @@ class Uncommitted {
   using OnAsked = std::function<void(std::optional<PendingBatch> unconfirmed, const absl::Status& answer)>;
 
   // All its calls are for the loop's thread.
-  Uncommitted(std::shared_ptr<grpc::Channel> channel, rpc::Loop& loop, OnAsked on_asked)
-      : channel_{std::move(channel)}, loop_{loop}, on_asked_{std::move(on_asked)} {}
+  Uncommitted(Node node, rpc::Loop& loop, OnAsked on_asked)
+      : node_{std::move(node)}, loop_{loop}, on_asked_{std::move(on_asked)} {}
 
   void add(PendingBatch batch);
   // After some were added.
@@ -60,15 +60,19 @@ class Uncommitted {
     grpc::Status status;
   };
 
+  Batches::iterator to_ask_about();
+  void keep_reminding(std::shared_ptr<Call> call);
   void on_answer(const Call& call);
   PendingBatch take(Batches::iterator batch);
 
-  const std::shared_ptr<grpc::Channel> channel_;
+  const Node node_;
   rpc::Loop& loop_;
   const OnAsked on_asked_;
   Batches batches_;
+  Place awaited_;
   std::size_t bytes_ = 0;
   std::shared_ptr<Call> call_;
+  Duration last_call_took_{};
   bool is_resting_ = false;
 };
 

@@ -13,7 +13,7 @@ import time
 
 import grpc
 import tallyrun
-from tallyrun.v1.delivery_pb2 import SubscribeRequest
+from tallyrun.v1.delivery_pb2 import ListConsumersRequest, SubscribeRequest
 
 CONSUMER = "ledger"
 TRANSFER = re.compile(rb"(\w+) (\d+/\w+) (\d{1,9})")
@@ -43,7 +43,11 @@ def apply(database, batch: tallyrun.Batch):
 
 
 def has_kept_our_place(node: tallyrun.Node) -> bool:
-    return any(consumer.name == CONSUMER and not consumer.rewound for consumer in node.consumers())
+    try:
+        listed = node.delivery.ListConsumers(ListConsumersRequest(), timeout=node.timeout)
+    except grpc.RpcError:
+        return False
+    return any(consumer.name == CONSUMER and not consumer.rewound for consumer in listed.consumers)
 
 
 def knows_what_is_trimmed(node: tallyrun.Node) -> bool:

@@ -33,11 +33,14 @@ function readKey(file) {
   return createPrivateKey({ key, format: "der", type: "pkcs8" });
 }
 
-// Repeats the very same request while the node is away or busy. A batch is never saved twice.
-async function call(method, request) {
+const callOnce = (method, request) => promisify(submission[method]).call(submission, request);
+const call = (method, request) => persist(() => callOnce(method, request));
+
+// Repeats the very same requests while the node is away or busy. A batch is never saved twice.
+async function persist(attempt) {
   for (const giveUpAt = Date.now() + 60_000; ; ) {
     try {
-      return await promisify(submission[method]).call(submission, request);
+      return await attempt();
     } catch (error) {
       const passing = [grpc.status.UNAVAILABLE, grpc.status.RESOURCE_EXHAUSTED].includes(error.code);
       if (!passing || Date.now() > giveUpAt) throw error;
@@ -59,6 +62,16 @@ function signedBatch(key, identity, producer, producerSequence, payload) {
   return { producer, producerSequence: String(producerSequence), signature, payload };
 }
 
+// Until its commit a batch can be lost with the node's disk, so after a break it is sent again.
+function commit(batch) {
+  return persist(async () => {
+    const receipt = await callOnce("submit", { batch });
+    const { producer, producerSequence } = batch;
+    const { moved } = await callOnce("await", { receipt, level: "LEVEL_COMMITTED", producer, producerSequence });
+    return moved ?? receipt;
+  });
+}
+
 async function save(key) {
   const publicKey = createPublicKey(key).export({ format: "der", type: "spki" }).subarray(-32);
   const producer = (await call("describe", {})).producers.find((each) => each.publicKey.equals(publicKey));
@@ -66,14 +79,11 @@ async function save(key) {
   const identity = await call("describe", { producer: producer.id });
 
   const receipts = [];
-  let sequence = BigInt(identity.producerSequenceLast);
+  let sequence = BigInt(identity.producerSequenceFresh);
   for (const text of texts) {
-    const batch = signedBatch(key, identity, producer.id, ++sequence, Buffer.from(text));
-    receipts.push(await call("submit", { batch }));
+    const batch = signedBatch(key, identity, producer.id, sequence++, Buffer.from(text));
+    receipts.push(await commit(batch));
   }
-  // A receipt vouches for the earlier ones of its own incarnation only.
-  const lastOfEach = new Map(receipts.map((receipt) => [receipt.incarnation, receipt]));
-  for (const receipt of lastOfEach.values()) await call("await", { receipt, level: "LEVEL_HELD_BY_MAJORITY" });
   return receipts;
 }
 

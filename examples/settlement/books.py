@@ -6,9 +6,10 @@ No account may go more than DEBIT_CAP below zero. So which transfers are refused
 
 import re
 import sqlite3
-from typing import Iterable
+from typing import Iterable, Optional
 
 from tallyrun import Batch, Cursor, Position
+from tallyrun.v1.certificate_pb2 import Certificate
 
 DEBIT_CAP = 100
 TRANSFER = re.compile(rb"(\w+) (\d+/\w+) (\d{1,9})")
@@ -19,6 +20,7 @@ SCHEMA = """
     CREATE TABLE IF NOT EXISTS refused (origin INTEGER, sequence INTEGER, line INTEGER, reason TEXT);
     CREATE TABLE IF NOT EXISTS cursor (origin INTEGER PRIMARY KEY, next_sequence INTEGER NOT NULL, hash BLOB NOT NULL);
     CREATE TABLE IF NOT EXISTS settled (height INTEGER PRIMARY KEY);
+    CREATE TABLE IF NOT EXISTS last_cut (cut BLOB NOT NULL);
 """
 CREDIT = "INSERT INTO balances VALUES (?, ?) ON CONFLICT (account) DO UPDATE SET amount = amount + excluded.amount"
 
@@ -32,6 +34,10 @@ class Books:
         """Of the last cut that was settled."""
         return self._database.execute("SELECT coalesce(max(height), 0) FROM settled").fetchone()[0]
 
+    def last_cut(self) -> Optional[Certificate]:
+        row = self._database.execute("SELECT cut FROM last_cut").fetchone()
+        return Certificate.FromString(row[0]) if row else None
+
     def cursor(self) -> Cursor:
         return {origin: Position(*rest) for origin, *rest in self._database.execute("SELECT * FROM cursor")}
 
@@ -41,10 +47,11 @@ class Books:
     def refused(self) -> list[tuple[int, int, int, str]]:
         return self._database.execute("SELECT * FROM refused ORDER BY rowid").fetchall()
 
-    def settle(self, height: int, batches: Iterable[Batch]) -> None:
+    def settle(self, height: int, cut: Certificate, batches: Iterable[Batch]) -> None:
         """A whole cut is one transaction, so a crash leaves the books at the cut before."""
         with self._database:
             self._database.execute("INSERT INTO settled VALUES (?)", (height,))
+            self._database.execute("REPLACE INTO last_cut (rowid, cut) VALUES (1, ?)", (cut.SerializeToString(),))
             for batch in batches:
                 for number, line in enumerate(batch.payload.splitlines(), 1):
                     if reason := self._transfer(batch.origin, line):

@@ -17,9 +17,12 @@ PAUSE_SECONDS = 0.1
 
 def settle_next_cut(node: tallyrun.Node, log: CutLog, books: Books) -> None:
     height, cursor = books.height() + 1, books.cursor()
-    if agreed := log.get(height):
+    agreed = log.get(height)
+    if (last := books.last_cut()) and log.get(height - 1) != last:
+        sys.exit(f"etcd has lost cut {height - 1}, which these books have settled; other members' books may differ")
+    if agreed:
         lists = tallyrun.read_cut(node, agreed, cursor, seed=b"%d" % height)
-        books.settle(height, itertools.chain.from_iterable(lists))
+        books.settle(height, agreed, itertools.chain.from_iterable(lists))
     elif tallyrun.cursor_after(cut := node.cut(), cursor) != cursor:
         log.propose(height, cut)
     else:

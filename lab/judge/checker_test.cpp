@@ -144,6 +144,21 @@ TEST(Checker, AllowsALossOnlyWhereADiskWasDestroyedAfterTheReceipt) {
   }
 }
 
+TEST(Checker, AllowsNoLossOfWhatAPeerHadStored) {
+  ExampleRun read{R"({for_s = 0.01, at_s = 3.05, do = "wipe", sites = [0]})"};
+  const Delivery reading = *read.delivery(0, 0, 50);
+  read.drop(0, 50, 2);
+  ASSERT_EQ(read.report().lost_with_disk, 1);
+  ExampleRun certified = read, read_tentatively = read;
+  read.history.sites[0].deliveries.push_back(reading);
+  certified.history.sites[0].certifications.push_back({.serial = 50, .at = reading.seen.at});
+  read_tentatively.history.sites[1].tentative.push_back(reading);
+  for (const ExampleRun* run : {&read, &certified, &read_tentatively}) {
+    EXPECT_EQ(run->report().lost_with_disk, 0);
+    EXPECT_EQ(found_in(*run)["missing"], 1);
+  }
+}
+
 // Batch 50 of site 0 loses its place to a fault, and is saved again after all the others.
 ExampleRun run_with_move(const std::string& event) {
   ExampleRun run{"{for_s = 0.01, " + event + "}"};

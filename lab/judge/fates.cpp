@@ -25,11 +25,14 @@ Fates::Fates(const scenario::Scenario& scenario, const History& history)
       Moment& first = fates_[firsts_.back() + durable.serial].durable;
       first = std::min(first, durable.at);
     }
+    for (const Certification& it : site.certifications) {
+      if (it.serial < count && it.at != kNotYet) fates_[firsts_.back() + it.serial].certified = true;
+    }
     firsts_.push_back(fates_.size());
   }
   join_deliveries();
   for (Fate& fate : fates_) {
-    fate.lost_with_disk = fate.saved() && !fate.seen_by_peer() && destroyed_by(fate, kNotYet);
+    fate.lost_with_disk = fate.saved() && !fate.stored_by_peer() && destroyed_by(fate, kNotYet);
     fate.moved_with_disk = fate.has_receipt() && fate.sequence_least == fate.sequence_most &&
                            fate.sequence_least > fate.offer->sequence && destroyed_by(fate, fate.read);
   }

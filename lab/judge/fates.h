@@ -17,13 +17,15 @@ struct Fate {
   Moment delivered = kNotYet;                                    // at the last other site
   Moment read = kNotYet;                                         // at any site, its own too
   std::uint32_t sequence_least = UINT32_MAX, sequence_most = 0;  // under which it was read
-  bool seen_at_origin = false;
+  bool seen_at_origin = false, certified = false;
   bool lost_with_disk = false, moved_with_disk = false;
 
   bool saved() const { return offer->outcome == Outcome::kSaved; }
   bool has_receipt() const { return saved() && offer->sequence != kSequenceForgotten; }
   Moment saved_at() const { return saved() ? offer->answer.at : kNotYet; }
   bool seen_by_peer() const { return first.at != kNotYet; }
+  // What a default subscriber has read is committed, also at its own site.
+  bool stored_by_peer() const { return seen_by_peer() || seen_at_origin || certified; }
   void see_at_peer(Sighting seen) {
     first = {std::min(first.absent, seen.absent), std::min(first.at, seen.at)};
   }

@@ -55,7 +55,8 @@ void CommittedClient::read() {
 // It is no named consumer, so it may be trimmed past.
 void CommittedClient::on_fault(const custody::StreamFault& fault) {
   using enum custody::StreamFault::Kind;
-  if (fault.kind == kOtherHistory) world_.commits.on_other_history(home(), fault.origin);
+  if (fault.kind == kOtherHistory)
+    world_.commits.on_other_history(home(), fault.origin, cursor_.of(fault.origin));
   if (fault.kind == kOtherHistory || fault.kind == kTrimmed)
     cursor_.positions[fault.origin] = {stream_in(machine_.status().custody, fault.origin).first_sequence};
   has_lost_stream_ |= fault.kind == kOtherHistory || fault.kind == kTrimmed || fault.kind == kForked;
@@ -80,16 +81,28 @@ void CommittedClient::ask_for_cut() {
   });
 }
 
+// No cut waits for a stream that is halted, finds no room, or has stood still for some leases.
+bool CommittedClient::cannot_catch_up(MemberId origin) {
+  return world_.trace.limit(
+      world_.commits.is_beyond_bound() || stream_in(machine_.status().custody, origin).forked ||
+          world_.oracle.record(home()).replicas_failing_until >= machine_.started_at() ||
+          world_.timeline.now() - machine_.started_at() > 2 * machine_.engine().lease(),
+      "a cut went back with a disk");
+}
+
 void CommittedClient::on_cut(const quorum::Certificate& cut) {
   world_.commits.on_certificate(home(), cut);
   const Record& record = world_.oracle.record(home());
   // Damage shows only at the next start.
-  const bool may_forget = std::max(record.harmed_at, record.replicas_harmed_at) >=
-                          std::exchange(cut_run_began_, machine_.started_at());
+  const bool was_harmed = record.last_harm() >= std::exchange(cut_run_began_, machine_.started_at());
   for (const auto& [origin, before] : std::exchange(cut_, cut.tips())) {
     const ledger::Member* member = machine_.engine().roster()->find_present_or_former(origin);
-    const bool is_left_out = member == nullptr || (member->end && member->end->trimmed);
-    world_.trace.expect(cut_[origin].height >= before.height || may_forget || is_left_out || record.has_lied,
+    const bool is_left_out = record.halted_at_commits.contains(origin) && !cut.streams.contains(origin);
+    const bool has_ended = member == nullptr || is_left_out ||
+                           (member->end && (member->end->trimmed || member->end->tip == cut_[origin]));
+    const bool has_all = cut_[origin].height >= before.height ||
+                         (was_harmed && cut_[origin].next_sequence == before.next_sequence);
+    world_.trace.expect(has_all || (was_harmed && cannot_catch_up(origin)) || has_ended || record.has_lied,
                         "a cut never goes back", "that of {} had block {} of {}, and now has {}", home(),
                         before.height, origin, cut_[origin].height);
   }

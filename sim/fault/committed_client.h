@@ -23,6 +23,7 @@ class CommittedClient {
   void read();
   void on_fault(const custody::StreamFault& fault);
   void ask_for_cut();
+  bool cannot_catch_up(MemberId origin);
   void on_cut(const quorum::Certificate& cut);
   void ask_for_certificate();
 

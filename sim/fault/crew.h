@@ -35,7 +35,7 @@ class Crew final : public custody::Workers {
     std::deque<custody::Job> jobs;
     bool busy = false;
   };
-  static constexpr std::size_t kLanes = 9, kWorkersInLane = 3;
+  static constexpr std::size_t kLanes = 10, kWorkersInLane = 3;
 
   void work(Worker& worker, Duration usual);
 

@@ -10,7 +10,7 @@ void Faults::fail_over(MemberId member, Duration length, Duration gap) {
   note(member, "fails over to a copy of its disks", length);
   hold(member, gap);
   const auto first = std::make_shared<Clone>(world_, machine, dice_.split());
-  world_.oracle.record(member).was_booted = true;
+  world_.oracle.record(member).booted_at = world_.timeline.now();
   machine.slate().clear();
   // Each start raises the first's epoch, until none of the second's stands in its way.
   for (Duration at = length / 3; at < length - 500ms; at += dice_.spread(200ms, 2s))

@@ -30,14 +30,14 @@ void Faults::stop(MemberId member, Duration length, std::function<void()> meanwh
 void Faults::move(MemberId member, Duration length) {
   note(member, "moves to another machine", length);
   hold(member, length);
-  world_.oracle.record(member).was_booted = true;
+  world_.oracle.record(member).booted_at = world_.timeline.now();
   world_.machine(member).move();
 }
 
 void Faults::cut_power(MemberId member, Duration length) {
   note(member, "loses power", length);
   hold(member, length);
-  world_.oracle.record(member).was_booted = true;
+  world_.oracle.record(member).booted_at = world_.timeline.now();
   world_.machine(member).lose_power();
 }
 
@@ -114,7 +114,7 @@ void Faults::damage(MemberId member, Disks disks) {
 
 void Faults::fill(MemberId member, Disks disks, Duration length) {
   note(member, fmt::format("has {} full", name_of(disks)), length);
-  disturb(member, length);
+  obstruct(member, disks, length);
   for (Disk* disk : disks_of(member, disks)) {
     disk->files().set_capacity(disk->files().used_bytes() + dice_.size(1, 10'000) - 1);
     later(length, [disk] { disk->files().set_capacity(UINT64_MAX); });
@@ -123,7 +123,7 @@ void Faults::fill(MemberId member, Disks disks, Duration length) {
 
 void Faults::fail_syncs(MemberId member, Disks disks, Duration length) {
   note(member, fmt::format("cannot sync {}", name_of(disks)), length);
-  disturb(member, length);
+  obstruct(member, disks, length);
   for (Disk* disk : disks_of(member, disks)) {
     disk->files().fail_syncs(true);
     later(dice_.up_to(length), [disk] { disk->files().fail_syncs(false); });
@@ -133,7 +133,7 @@ void Faults::fail_syncs(MemberId member, Disks disks, Duration length) {
 
 void Faults::fail_reads(MemberId member, Disks disks, Disk::Trouble trouble, Duration length) {
   note(member, fmt::format("cannot read or open {}", name_of(disks)), length);
-  disturb(member, length);
+  obstruct(member, disks, length);
   for (Disk* disk : disks_of(member, disks)) {
     disk->set_trouble(trouble);
     later(length, [disk] { disk->set_trouble({}); });
@@ -259,6 +259,12 @@ void Faults::disturb(MemberId member, Duration length) {
   later(length, [] {});
 }
 
+void Faults::obstruct(MemberId member, Disks disks, Duration length) {
+  disturb(member, length);
+  Moment& until = world_.oracle.record(member).replicas_failing_until;
+  if (disks != Disks::kOriginLog) until = std::max(until, world_.timeline.now() + length);
+}
+
 void Faults::cut_off(MemberId member, Duration length) {
   disturb(member, length);
   Moment& until = world_.oracle.record(member).cut_off_until;
@@ -283,8 +289,11 @@ void Faults::harm(MemberId member, Disks disks) {
 void Faults::replace(MemberId member, Disks disks, Moment back_to) {
   harm(member, disks);
   ++replacements_[member];
-  if (disks != Disks::kReplicas)
-    world_.oracle.record(member).lapses.push_back({world_.timeline.now(), back_to});
+  Record& record = world_.oracle.record(member);
+  if (disks != Disks::kOriginLog) record.replicas_replaced_at = world_.timeline.now();
+  if (disks == Disks::kReplicas) return;
+  record.log_replaced_at = world_.timeline.now();
+  record.lapses.push_back({world_.timeline.now(), back_to});
 }
 
 std::vector<Disk*> Faults::disks_of(MemberId member, Disks disks) {

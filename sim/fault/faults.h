@@ -63,6 +63,7 @@ class Faults {
  private:
   void note(MemberId member, std::string_view what, Duration length);
   void disturb(MemberId member, Duration length);
+  void obstruct(MemberId member, Disks disks, Duration length);
   void cut_off(MemberId member, Duration length);
   void hold(MemberId member, Duration length);
   void replace(MemberId member, Disks disks, Moment back_to);

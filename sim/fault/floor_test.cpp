@@ -1,5 +1,4 @@
 // Stories that seeds once told about trimming and damage.
-#include "base/known_issue.h"
 #include "sim/fault/operator.h"
 #include "sim/fault/test_world.h"
 
@@ -32,8 +31,7 @@ TEST(Floor, ThatIsOnItsWayWhenItsOriginIsWipedIsNotTakenForTheNewHistory) {
   }
 }
 
-// The oracle does not excuse this, so a seed that draws it fails.
-TEST(KnownIssueOfDamageAcrossAnEnd, LeavesNoLackOfProgress) {
+TEST(DamageAcrossAnEnd, LeavesNoLackOfProgress) {
   TestWorld world{plain_setup(4)};
   const ledger::Tip end = world.chronicle.stream(kOrigin).end()->tip;
   for (const MemberId member : {kThird, MemberId{3}}) world.faults.kill(member, 2s);
@@ -48,7 +46,7 @@ TEST(KnownIssueOfDamageAcrossAnEnd, LeavesNoLackOfProgress) {
   world.subscribers.emplace_back(world, world.machine(kPeer), Subscriber::Kind::kAuditor);
   world.run_for(60s);
   ASSERT_EQ(lack_of_progress(world, kOrigin), "");
-  EXPECTED_TO_FAIL(EXPECT_EQ(lack_of_progress(world), ""));
+  EXPECT_EQ(lack_of_progress(world), "");
 }
 
 // Once members that had all lost their disks took a liar's word that its new blocks were trimmed.

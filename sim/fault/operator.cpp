@@ -29,6 +29,10 @@ void Operator::attend(bool is_overdue) {
             status.detail.starts_with("its disk is empty, and no member") && !is_remembered(member),
             "no member remembered an origin"))
       faults_.declare_current(member);
+    if (world_.trace.limit(status.detail.starts_with("its disk is old, and no member") &&
+                               world_.oracle.record(member).was_ever_harmed() && world_.members().size() == 1,
+                           "the only member's disk went back"))
+      faults_.declare_current(member);
     if (!is_overdue || status.roster_version < world_.registry.roster()->version) continue;
     wipe_holders_of_ruins(member, status);
     press_withholder(member, status);

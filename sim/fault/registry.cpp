@@ -103,7 +103,7 @@ std::shared_ptr<const ledger::Roster> Registry::withdraw_dismissal(MemberId memb
 ledger::Roster Registry::without(MemberId member, std::optional<ledger::StreamEnd> end) const {
   ledger::Roster roster = ledger::child_of(roster_);
   roster.former_members.push_back(*roster.find(member));
-  std::erase(roster.members, roster.former_members.back());
+  roster.members.erase(std::ranges::find(roster.members, roster.former_members.back()));
   roster.former_members.back().leaving = false;
   roster.former_members.back().end = end;
   return roster;

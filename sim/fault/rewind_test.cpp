@@ -23,6 +23,24 @@ void rewind_out_of_sight(TestWorld& world, Duration age) {
   world.run_for(25s);
 }
 
+TEST(Rewind, TheOracleMayLookAtTheHolderBetweenAnyTwoEvents) {
+  fault::Setup setup = plain_setup(5);
+  setup.paces[index_of(kPeer)] = {.disk = 1us, .processor = 1us};
+  TestWorld world{setup};
+  rewind_out_of_sight(world, 310ms);
+  for (const Moment end = world.timeline.now() + 10s; world.timeline.step(end);)
+    world.oracle.inspect(world.machine(kPeer));
+  EXPECT_TRUE(world.has_met("repair: an orphan dropped"));
+}
+
+TEST(Rewind, OrphansThatWereDroppedSplitNoStreamThoughTheirBytesRemain) {
+  TestWorld world{plain_setup(5)};
+  rewind_out_of_sight(world, 310ms);
+  world.run_for(20s);
+  world.chronicle.stream(kOrigin).has_stray_seal = true;
+  world.settle();
+}
+
 TEST(Rewind, GoesOnWithoutTheHolderWhoseBatchesAreSavedAgainOnceItIsBack) {
   for (const Duration age : {310ms, 8000ms}) {
     TestWorld world{plain_setup(5)};

@@ -95,8 +95,11 @@ void Subscriber::resume(Instant now) {
 // Goes back to the cursor that the node has kept.
 void Subscriber::on_resumed(const absl::StatusOr<ledger::Cursor>& kept) {
   if (!kept.ok()) {
+    const auto& own = world_.oracle.record(home());
+    // No voter vouches for the disk of a removed member that has lost its mark.
+    const bool is_unproven = machine_.engine().roster()->find(home()) == nullptr && own.booted_at >= 0s;
     const bool is_told =
-        absl::IsFailedPrecondition(kept.status()) && world_.oracle.record(home()).may_doubt_cursors();
+        absl::IsFailedPrecondition(kept.status()) && (own.may_doubt_cursors() || is_unproven);
     world_.trace.expect(
         world_.trace.limit(is_told, "a named cursor lost, and said so") || is_forgotten(*last_commit_),
         "a cursor is kept", "{} says {}", home(), kept.status().ToString());
@@ -194,6 +197,18 @@ bool Subscriber::is_damaged_elsewhere(MemberId origin) const {
   return may_say_so(origin) || 3 * std::ranges::count_if(voters, may_say_so) >= std::ranges::distance(voters);
 }
 
+// Its node lacks a block below a floor that did not wait for it: it was suspended, or the governors signed
+// that.
+bool Subscriber::is_stranded(MemberId origin) const {
+  const custody::StreamStatus told = told_of(origin);
+  const Stream& stream = world_.chronicle.stream(origin);
+  const Entry* next = stream.block_of(cursor_.of(origin).next);
+  const bool is_missed = next != nullptr && next->height() <= told.floor.height && !machine_.holds(*next);
+  return (is_missed || told.floor.height > told.tip.height) &&
+         (std::ranges::any_of(stream.entries, &Entry::is_decreed) ||
+          world_.oracle.record(home()).left_out_until >= 0s);
+}
+
 bool Subscriber::is_true(const custody::StreamFault& fault) const {
   using Kind = custody::StreamFault::Kind;
   const Stream& stream = world_.chronicle.stream(fault.origin);
@@ -214,10 +229,7 @@ bool Subscriber::is_true(const custody::StreamFault& fault) const {
                    at.next <= it.last + 1;
           }))
         return true;
-      // The oracle reads the node's log only at its next poll. Until then the node must disown that batch.
-      return (is_astray(at, stream.end()) &&
-              absl::IsUnavailable(machine_.engine().delivery().fetch(fault.origin, at.next - 1).status())) ||
-             is_astray(at, world_.chronicle.find_block(told_of(fault.origin).tip)) ||
+      return is_astray(at, world_.chronicle.find_block(told_of(fault.origin).tip)) ||
              (end && is_astray(at, world_.chronicle.find_block(end->tip)));
     case Kind::kForked:
       return own.halted_at_commits.contains(fault.origin) || stream.may_fork() ||
@@ -225,7 +237,7 @@ bool Subscriber::is_true(const custody::StreamFault& fault) const {
     case Kind::kDamaged:
       return told_of(fault.origin).damaged_bytes > 0 && own.was_ever_harmed();
     case Kind::kIncomplete:
-      return goes_further() || told_of(fault.origin).floor.height > told_of(fault.origin).tip.height;
+      return goes_further() || is_stranded(fault.origin);
     case Kind::kInvalid:
       return world_.oracle.record(fault.origin).has_lied;
     case Kind::kStalled:

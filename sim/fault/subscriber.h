@@ -40,6 +40,7 @@ class Subscriber {
   bool may_have_missed(MemberId peer) const;
   bool is_damaged_at(MemberId peer, const Entry& entry) const;
   bool is_damaged_elsewhere(MemberId origin) const;
+  bool is_stranded(MemberId origin) const;
   bool is_true(const custody::StreamFault& fault) const;
   custody::StreamStatus told_of(MemberId origin) const;
   void connect_soon();

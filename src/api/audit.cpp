@@ -1,6 +1,9 @@
 #include "api/respond.h"
+#include "api/run_encoding.h"
+#include "api/seeking.h"
 #include "base/try.h"
 #include "rpc/convert.h"
+#include "rpc/trim_note.h"
 #include "tallyrun/v1/audit.pb.h"
 
 namespace tallyrun::api {
@@ -8,30 +11,35 @@ namespace {
 
 constexpr std::size_t kCallsMax = 16, kRequestBytesMax = 16 << 10, kResponseBytes = 1 << 20;
 
-absl::StatusOr<Encoded> seek(custody::Delivery& delivery, const ledger::Roster& roster,
-                             const v1::SeekRequest& request) {
-  const ledger::WallTime time = ledger::wall_time(std::min<std::uint64_t>(request.time_ms(), INT64_MAX));
-  ledger::Cursor cursor;
-  for (const ledger::Member* member : roster.everybody()) {
-    const auto& named = request.origins();
-    if (!named.empty() && std::count(named.begin(), named.end(), index_of(member->id)) == 0) continue;
-    const absl::StatusOr<std::optional<ledger::Position>> position = delivery.seek(member->id, time);
-    TALLYRUN_TRY(position);
-    if (*position) cursor.positions[member->id] = **position;
-  }
-  return serialize(rpc::to_message(cursor));
-}
+struct Notary {
+  MemberId self{};
+  ledger::NetworkId network{};
+  ledger::SigningKey key;
 
-absl::StatusOr<Encoded> fetch_blocks(custody::Delivery& delivery, const v1::FetchBlocksRequest& request) {
+  v1::TrimNote note_trim(MemberId origin, const ledger::Tip& begin) const {
+    v1::TrimNote note;
+    note.set_member(index_of(self));
+    note.set_origin(index_of(origin));
+    note.set_height(begin.height);
+    note.set_time_ms(std::chrono::system_clock::now().time_since_epoch() / 1ms);
+    rpc::sign(note, network, key);
+    return note;
+  }
+};
+
+absl::StatusOr<Encoded> fetch_blocks(custody::Delivery& delivery, const Notary& notary,
+                                     const v1::FetchBlocksRequest& request) {
   const absl::StatusOr<MemberId> origin = rpc::to_member(request.origin());
   TALLYRUN_TRY(origin);
   const auto start = request.or_oldest() ? custody::Start::kOldest : custody::Start::kBeginning;
   const auto fetched = delivery.fetch_blocks(*origin, request.offset(), start, kResponseBytes);
   TALLYRUN_TRY(fetched);
   v1::Blocks response;
+  response.set_network(notary.network.data(), notary.network.size());
   *response.mutable_begin() = rpc::to_message(fetched->begin);
-  for (const Slice& block : fetched->blocks) response.add_blocks(block.data(), block.size());
-  return serialize(response);
+  if (fetched->begin.offset > request.offset())
+    *response.mutable_trimmed() = notary.note_trim(*origin, fetched->begin);
+  return encode_with_blocks(response, v1::Blocks::kBlocksFieldNumber, fetched->blocks);
 }
 
 }  // namespace
@@ -47,15 +55,23 @@ void add_audit(Router& router, Backend& backend, const Budget& outbox) {
                  .outbox = outbox};
   };
   router.add<v1::SeekRequest>(route("Seek"), [&](Call& call, const auto& request) {
-    backend.ask([&backend, request, reply = Reply{call}](engine::Engine& engine, Instant) {
-      reply_with(backend, reply, [&backend, request, roster = engine.roster()] {
-        return seek(backend.delivery(), *roster, request);
+    backend.ask([&backend, request, reply = Reply{call}](engine::Engine& engine, Instant now) {
+      const absl::StatusOr<Seeking> seeking = Seeking::of(request, engine, now);
+      if (!seeking.ok()) return reply(seeking.status());
+      reply_with(backend, reply, [&backend, seeking]() -> absl::StatusOr<Encoded> {
+        const absl::StatusOr<ledger::Cursor> cursor = seeking->find(backend.delivery());
+        TALLYRUN_TRY(cursor);
+        return serialize(rpc::to_message(*cursor));
       });
     });
   });
   router.add<v1::FetchBlocksRequest>(route("FetchBlocks"), [&](Call& call, const auto& request) {
-    reply_with(backend, Reply{call},
-               [&backend, request] { return fetch_blocks(backend.delivery(), request); });
+    backend.ask([&backend, request, self = backend.options().self, reply = Reply{call}](
+                    engine::Engine& engine, Instant) {
+      const Notary notary{self, engine.roster()->network, engine.member_key()};
+      reply_with(backend, reply,
+                 [&backend, notary, request] { return fetch_blocks(backend.delivery(), notary, request); });
+    });
   });
 }
 

@@ -2,6 +2,7 @@
 
 #include "api/respond.h"
 #include "api/run_encoding.h"
+#include "api/unpacked.h"
 #include "custody/delivering/inventory.h"
 #include "rpc/certificates.h"
 #include "rpc/convert.h"
@@ -21,13 +22,24 @@ constexpr Duration kBetweenLooks = 5ms, kAwaitCutMax = 3s;
 constexpr std::size_t kRequestBytesMax = 1 << 20;
 constexpr std::size_t kResponseBytes = 1 << 20, kSeedBytesMax = 64, kCallsMax = 16;
 
-// Goes on, on a reader's thread, only with a certificate that is true.
-void check(Backend& backend, Call& call, const v1::Certificate& message,
-           std::function<void(const Reply&, const Inventory&, const Certificate&)> go_on) {
+// It is charged for as long as it is kept, which may be long while the readers' threads wait for a disk.
+absl::StatusOr<Certificate> unpack(const Budget& certificates, const v1::Certificate& message) {
+  constexpr std::size_t kUnpackingFactor = 2;
+  if (certificates.spent()) return absl::UnavailableError("too many large certificates; try again");
   absl::StatusOr<quorum::Certificate> parsed = rpc::from_message(message);
+  TALLYRUN_TRY(parsed);
+  const auto charged = std::make_shared<std::pair<quorum::Certificate, Budget::Charge>>(
+      *std::move(parsed), certificates.charge(message.ByteSizeLong() * kUnpackingFactor));
+  return Certificate{charged, &charged->first};
+}
+
+// Goes on, on a reader's thread, only with a certificate that is true.
+void check(Backend& backend, const Budget& certificates, Call& call, const v1::Certificate& message,
+           std::function<void(const Reply&, const Inventory&, const Certificate&)> go_on) {
+  absl::StatusOr<Certificate> parsed = unpack(certificates, message);
   if (!parsed.ok()) return call.finish(parsed.status());
-  backend.ask([&backend, certificate = std::make_shared<const quorum::Certificate>(*std::move(parsed)),
-               go_on = std::move(go_on), reply = Reply{call}](engine::Engine& engine, Instant) {
+  backend.ask([&backend, certificate = *std::move(parsed), go_on = std::move(go_on), reply = Reply{call}](
+                  engine::Engine& engine, Instant) {
     const auto judge = [=, inventory = engine.inventory()] {
       const absl::Status verdict = inventory->check(*certificate);
       verdict.ok() ? go_on(reply, inventory, certificate) : reply(verdict);
@@ -57,10 +69,10 @@ absl::StatusOr<Encoded> holds_cut(const custody::Inventory& inventory, const quo
   return serialize(response);
 }
 
-void prove(Backend& backend, Call& call, const v1::ProveRequest& request) {
+void prove(Backend& backend, const Budget& certificates, Call& call, const v1::ProveRequest& request) {
   const absl::StatusOr<MemberId> origin = rpc::to_member(request.origin());
   if (!origin.ok()) return call.finish(origin.status());
-  check(backend, call, request.certificate(),
+  check(backend, certificates, call, request.certificate(),
         [&backend, origin = *origin, sequence = request.sequence()](
             const Reply& reply, const Inventory& inventory, const Certificate& certificate) {
           reply_with(backend, reply, [=]() -> absl::StatusOr<Encoded> {
@@ -74,10 +86,12 @@ void prove(Backend& backend, Call& call, const v1::ProveRequest& request) {
 // Sends one response at a time, so that what a slow reader has yet to get stays in the stores.
 class CutFeed : public std::enable_shared_from_this<CutFeed> {
  public:
-  CutFeed(Backend& backend, Inventory inventory, custody::CutRange range, quorum::Tips unread)
+  CutFeed(Backend& backend, Inventory inventory, custody::CutRange range, quorum::Tips unread,
+          Budget::Charge unpacked)
       : backend_{backend},
         inventory_{std::move(inventory)},
         range_{std::move(range)},
+        unpacked_{std::move(unpacked)},
         awaited_{std::move(unread)} {}
 
   void go_on(Call& call) {
@@ -109,6 +123,7 @@ class CutFeed : public std::enable_shared_from_this<CutFeed> {
   Backend& backend_;
   const Inventory inventory_;
   const custody::CutRange range_;
+  const Budget::Charge unpacked_;
   const Instant patient_until_ = Instant::clock::now() + kAwaitCutMax;
   quorum::Tips awaited_;
   absl::StatusOr<custody::CutReader> reader_;
@@ -135,20 +150,23 @@ absl::StatusOr<custody::CutRange> range_of(const v1::ReadCutRequest& request) {
   return range;
 }
 
-void read_cut(Backend& backend, Call& call, const v1::ReadCutRequest& request) {
+void read_cut(Backend& backend, const Budget& cursors, const Budget& certificates, Call& call,
+              const v1::ReadCutRequest& request) {
+  const absl::StatusOr<Budget::Charge> unpacked = charge_unpacked(cursors, request);
+  if (!unpacked.ok()) return call.finish(unpacked.status());
   absl::StatusOr<custody::CutRange> asked = range_of(request);
   if (!asked.ok()) return call.finish(asked.status());
-  check(backend, call, request.cut(),
-        [&backend, asked = *std::move(asked)](const Reply& reply, const Inventory& inventory,
-                                              const Certificate& cut) {
-          custody::CutRange range = asked;
+  check(backend, certificates, call, request.cut(),
+        [&backend, unpacked, asked = std::make_shared<custody::CutRange>(*std::move(asked))](
+            const Reply& reply, const Inventory& inventory, const Certificate& cut) {
+          custody::CutRange range = std::move(*asked);
           range.network = cut->network;
           range.tips = cut->tips();
           absl::StatusOr<quorum::Tips> unread = range.unread();
           if (!unread.ok()) return reply(unread.status());
-          reply.post(std::bind_front(
-              &CutFeed::go_on,
-              std::make_shared<CutFeed>(backend, inventory, std::move(range), *std::move(unread))));
+          reply.post(
+              std::bind_front(&CutFeed::go_on, std::make_shared<CutFeed>(backend, inventory, std::move(range),
+                                                                         *std::move(unread), *unpacked)));
         });
 }
 
@@ -173,23 +191,26 @@ void await_certificate(Backend& backend, Call& call, const ledger::Receipt& rece
   });
 }
 
-void add_cuts(Router& router, Backend& backend, const Budget& outbox) {
-  const Budget arrivals{kRequestBytesMax};
+void add_cuts(Router& router, Backend& backend, const Budget& outbox, const Budget& cursors) {
+  const Budget arrivals{kRequestBytesMax}, certificates{8 << 20};
   const auto route = [&](const std::string& method) {
     return Route{"tallyrun.v1.Cuts", method,           Role::kReader, ThreadGroup::kDelivery,
                  kCallsMax,          kRequestBytesMax, arrivals,      outbox};
   };
   router.add<v1::GetCutRequest>(route("GetCut"), [&](Call& call, const auto&) { get_cut(backend, call); });
-  router.add<v1::HoldsCutRequest>(route("HoldsCut"), [&](Call& call, const auto& request) {
-    check(backend, call, request.cut(),
+  router.add<v1::HoldsCutRequest>(route("HoldsCut"), [&, certificates](Call& call, const auto& request) {
+    check(backend, certificates, call, request.cut(),
           [&](const Reply& reply, const Inventory& inventory, const Certificate& cut) {
             reply_with(backend, reply, [=] { return holds_cut(*inventory, *cut); });
           });
   });
   router.add<v1::ReadCutRequest>(route("ReadCut"),
-                                 [&](Call& call, const auto& request) { read_cut(backend, call, request); });
-  router.add<v1::ProveRequest>(route("Prove"),
-                               [&](Call& call, const auto& request) { prove(backend, call, request); });
+                                 [&, cursors, certificates](Call& call, const auto& request) {
+                                   read_cut(backend, cursors, certificates, call, request);
+                                 });
+  router.add<v1::ProveRequest>(route("Prove"), [&, certificates](Call& call, const auto& request) {
+    prove(backend, certificates, call, request);
+  });
 }
 
 }  // namespace tallyrun::api

@@ -1,8 +1,13 @@
+#include <fmt/core.h>
+
 #include "api/cuts.h"
+#include "api/dismissal.h"
 #include "api/feed.h"
 #include "api/opening.h"
+#include "api/rewinds.h"
 #include "api/run_encoding.h"
 #include "api/services.h"
+#include "api/unpacked.h"
 #include "rpc/convert.h"
 #include "tallyrun/v1/delivery.pb.h"
 
@@ -15,8 +20,15 @@ constexpr Duration kBetweenLooks = 250ms;
 // A Fetch that follows an Await finds the batch here and its votes on their way, and need not fail for that.
 constexpr Duration kFetchWaitMax = 2s, kBetweenFetches = 10ms;
 
-// A subscription keeps tables by member. Those of the roster cost the same for everybody, but a cursor may
-// also name members that the node has not heard of yet.
+// A subscription keeps tables by member.
+std::size_t bytes_for_members(const custody::Interest& interest, const ledger::Roster& roster) {
+  constexpr std::size_t kStreamBytes = 240, kIndexBytes = 32;
+  const std::size_t members = index_of(roster.next_member_id());
+  return (interest.origins.empty() ? members : interest.origins.size()) * kStreamBytes +
+         members * kIndexBytes;
+}
+
+// A cursor may also name members that the node has not heard of yet.
 std::size_t bytes_for_strangers(const custody::Interest& interest, const ledger::Roster& roster) {
   constexpr std::size_t kEntryBytes = 128, kIndexBytes = 16;
   const auto& positions = interest.cursor.positions;
@@ -26,27 +38,20 @@ std::size_t bytes_for_strangers(const custody::Interest& interest, const ledger:
   return std::distance(first, positions.end()) * kEntryBytes + span * kIndexBytes;
 }
 
-// For its way to the engine. A request that is no larger than most costs nothing beyond its call's slot.
-absl::StatusOr<Budget::Charge> charge_unpacked(const Budget& cursors,
-                                               const google::protobuf::Message& request) {
-  constexpr std::size_t kUsualBytes = 4 << 10, kUnpackingFactor = 16;
-  const std::size_t bytes = request.ByteSizeLong();
-  if (bytes <= kUsualBytes) return nullptr;
-  if (cursors.spent()) return absl::UnavailableError("too many large cursors; try again");
-  return cursors.charge(bytes * kUnpackingFactor);
-}
-
-using Begin = std::function<void(Call& call, custody::Interest interest, std::size_t extra_bytes)>;
+using Begin = std::function<void(Call& call, custody::Interest interest, const ledger::Roster& roster,
+                                 const std::string& waiting)>;
 
 void open(Backend& backend, Call& call, Opening opening, Begin begin) {
   backend.ask([&backend, opening = std::move(opening), begin = std::move(begin), reply = Reply{call}](
                   engine::Engine& engine, Instant now) mutable {
-    const Opening::OnOpen on_open = [&engine, begin, reply](absl::StatusOr<custody::Interest> interest) {
+    const Opening::OnOpen on_open = [&engine, begin, reply, now](absl::StatusOr<custody::Interest> interest) {
       if (!interest.ok()) return reply(interest.status());
-      const std::size_t extra_bytes = bytes_for_strangers(*interest, *engine.roster());
-      reply.post([begin, interest = *std::move(interest), extra_bytes](Call& call) mutable {
-        if (call.open()) begin(call, std::move(interest), extra_bytes);
-      });
+      // Or a reader that is dismissed would hear each time that its wait is over.
+      const std::string waiting = stands_by(engine.state(now)) ? engine.status(now, true).custody.detail : "";
+      reply.post(
+          [begin, waiting, interest = *std::move(interest), roster = engine.roster()](Call& call) mutable {
+            if (call.open()) begin(call, std::move(interest), *roster, waiting);
+          });
     };
     if (opening.open(engine, on_open, now)) return;
     const auto again = [&backend, opening = std::move(opening), begin](Call& call) {
@@ -56,22 +61,28 @@ void open(Backend& backend, Call& call, Opening opening, Begin begin) {
   });
 }
 
-void subscribe(Backend& backend, const Budget& cursors, Call& call, const v1::SubscribeRequest& request) {
+void subscribe(Backend& backend, const Budget& cursors, const Budget& tables, Call& call,
+               const v1::SubscribeRequest& request) {
   const absl::StatusOr<Budget::Charge> unpacked = charge_unpacked(cursors, request);
   if (!unpacked.ok()) return call.finish(unpacked.status());
   absl::StatusOr<Opening> opening = Opening::of(request, call.caller());
   if (!opening.ok()) return call.finish(opening.status());
 
   const Duration linger = std::min<Duration>(std::chrono::milliseconds{request.linger_ms()}, 1s);
-  const Begin begin = [&backend, cursors, linger, unpacked](Call& call, custody::Interest interest,
-                                                            std::size_t extra_bytes) {
+  const Begin begin = [&backend, cursors, tables, linger, unpacked](Call& call, custody::Interest interest,
+                                                                    const ledger::Roster& roster,
+                                                                    const std::string& waiting) {
+    if (tables.spent())
+      return call.finish(absl::UnavailableError("too many subscriptions for this node's memory; try again"));
+    const std::size_t extra_bytes = bytes_for_strangers(interest, roster);
     if (extra_bytes > 0 && cursors.spent())
       return call.finish(absl::UnavailableError("too many cursors name unknown members; try again"));
     const auto feed = std::make_shared<Feed>(call, linger, backend.readers(), backend.replayers(),
                                              backend.calls_loop().get());
     call.keep(feed);
     call.keep(cursors.charge(extra_bytes));
-    feed->start(backend.delivery(), std::move(interest));
+    call.keep(tables.charge(bytes_for_members(interest, roster)));
+    feed->start(backend.delivery(), std::move(interest), waiting);
   };
   open(backend, call, *std::move(opening), begin);
 }
@@ -98,7 +109,37 @@ void fetch(Backend& backend, Call& call, const v1::FetchRequest& request, Durati
   ReadingTurns{call, backend.readers(), backend.calls_loop().get()}.run(call, read, answer);
 }
 
-void commit(Backend& backend, const Budget& cursors, Call& call, const v1::CommitRequest& request) {
+void refuse_as_stale(Call& call) {
+  call.retire_connection();
+  call.finish(absl::UnavailableError(
+      "the consumer was rewound or removed after this connection was made; commit again"));
+}
+
+v1::CommitResponse ask_for(std::uint64_t fence) {
+  v1::CommitResponse response;
+  response.set_fence(fence);
+  return response;
+}
+
+// A consumer of an earlier release has no mark, so only its positions can show that it is another reader's.
+absl::Status check_may_mark(const engine::Engine& engine, const std::string& name,
+                            const ledger::Cursor& cursor) {
+  const auto is_ahead = [&](const auto& it) { return it.second.next > cursor.of(it.first).next; };
+  for (const custody::Consumer& consumer : engine.consumers()) {
+    if (consumer.name != name || consumer.is_marked ||
+        std::ranges::none_of(consumer.cursor.positions, is_ahead))
+      continue;
+    return absl::AlreadyExistsError(
+        fmt::format("the consumer {} belongs to another reader, which has read further; a backup of that one "
+                    "goes on under "
+                    "another name",
+                    name));
+  }
+  return absl::OkStatus();
+}
+
+void commit(Backend& backend, const Budget& cursors, const std::shared_ptr<Rewinds>& rewinds, Call& call,
+            const v1::CommitRequest& request) {
   const absl::StatusOr<Budget::Charge> unpacked = charge_unpacked(cursors, request);
   if (!unpacked.ok()) return call.finish(unpacked.status());
   if (absl::Status name = check_consumer_name(request.consumer()); !name.ok()) return call.finish(name);
@@ -107,9 +148,20 @@ void commit(Backend& backend, const Budget& cursors, Call& call, const v1::Commi
   const auto scope =
       request.only_these_streams() ? custody::Scope::kNamedStreams : custody::Scope::kAllStreams;
   const auto rewind = request.rewind() ? custody::Rewind::kAllowed : custody::Rewind::kRefused;
-  backend.ask([consumer = request.consumer(), cursor = *std::move(cursor), scope, rewind, unpacked,
-               caller = call.caller(), reply = Reply{call}](engine::Engine& engine, Instant now) {
-    const auto act = [&] { engine.commit(consumer, cursor, reply, now, scope, rewind); };
+  const auto fence = request.has_fence() ? std::optional{request.fence()} : std::nullopt;
+  custody::Caller caller = call.caller();
+  caller.mark = request.mark();
+  backend.ask([consumer = request.consumer(), cursor = *std::move(cursor), scope, rewind, rewinds, unpacked,
+               fence, caller, reply = Reply{call}](engine::Engine& engine, Instant now) {
+    if (fence && fence != rewinds->fence(consumer)) return reply(ask_for(rewinds->fence(consumer)));
+    if (!fence && rewinds->may_precede_one(consumer, caller)) return reply.post(refuse_as_stale);
+    if (caller.mark != 0) {
+      if (const absl::Status may = check_may_mark(engine, consumer, cursor); !may.ok()) return reply(may);
+    }
+    const auto act = [&] {
+      if (rewind == custody::Rewind::kAllowed) rewinds->add(consumer, caller, now);
+      engine.commit(consumer, cursor, reply, now, scope, rewind);
+    };
     if (const absl::Status allowed = engine.act_as(caller, consumer, act, now); !allowed.ok()) reply(allowed);
   });
 }
@@ -133,32 +185,42 @@ void add_delivery(Router& router, Backend& backend) {
   const Options& options = backend.options();
   const Budget readers{options.batches_bytes()};
   const Budget cursors{std::max<std::size_t>(options.memory_bytes / 4, 8 << 20)};
+  const Budget tables{std::max<std::size_t>(options.memory_bytes / 2, 16 << 20)};
+  const auto rewinds = std::make_shared<Rewinds>(Instant::clock::now());  // for the engine's thread
+  const auto dismissal = std::make_shared<Dismissal>(backend);
 
-  add_cuts(router, backend, readers);
+  add_cuts(router, backend, readers, cursors);
   add_audit(router, backend, readers);
-  router.add<v1::SubscribeRequest>(
-      {service, "Subscribe", Role::kReader, ThreadGroup::kDelivery, 256, kCursorBytesMax, Budget{1 << 20},
-       readers},
-      [&, cursors](Call& call, const auto& request) { subscribe(backend, cursors, call, request); });
+  router.add<v1::SubscribeRequest>({service, "Subscribe", Role::kReader, ThreadGroup::kDelivery, 256,
+                                    kCursorBytesMax, Budget{1 << 20}, readers},
+                                   [&, cursors, tables, dismissal](Call& call, const auto& request) {
+                                     dismissal->watch(call);
+                                     subscribe(backend, cursors, tables, call, request);
+                                   });
   router.add<v1::FetchRequest>({.service = service,
                                 .method = "Fetch",
                                 .role = Role::kReader,
                                 .threads = ThreadGroup::kDelivery,
                                 .outbox = readers},
                                [&](Call& call, const auto& request) { fetch(backend, call, request); });
-  router.add<v1::CommitRequest>(
-      {service, "Commit", Role::kReader, ThreadGroup::kCalls, 64, kCursorBytesMax},
-      [&, cursors](Call& call, const auto& request) { commit(backend, cursors, call, request); });
-  router.add<v1::ListConsumersRequest>({service, "ListConsumers", Role::kReaderOrOperator}, [&](Call& call,
-                                                                                                const auto&) {
-    backend.ask([reply = Reply{call}](engine::Engine& engine, Instant) { reply(list_consumers(engine)); });
-  });
+  router.add<v1::CommitRequest>({service, "Commit", Role::kReader, ThreadGroup::kCalls, 64, kCursorBytesMax},
+                                [&, cursors, rewinds](Call& call, const auto& request) {
+                                  commit(backend, cursors, rewinds, call, request);
+                                });
+  router.add<v1::ListConsumersRequest>(
+      {service, "ListConsumers", Role::kReaderOrOperator}, [&](Call& call, const auto&) {
+        backend.ask([reply = Reply{call}](engine::Engine& engine, Instant now) {
+          const absl::Status status = engine.may_claim(engine::Claim::kConsumers, now);
+          status.ok() ? reply(list_consumers(engine)) : reply(status);
+        });
+      });
   router.add<v1::RemoveConsumerRequest>(
-      {service, "RemoveConsumer", Role::kOperator}, [&](Call& call, const auto& request) {
-        backend.ask(
-            [consumer = request.consumer(), reply = Reply{call}](engine::Engine& engine, Instant now) {
-              engine.remove_consumer(consumer, reply, now);
-            });
+      {service, "RemoveConsumer", Role::kOperator}, [&, rewinds](Call& call, const auto& request) {
+        backend.ask([consumer = request.consumer(), rewinds, caller = call.caller(), reply = Reply{call}](
+                        engine::Engine& engine, Instant now) {
+          if (check_consumer_name(consumer).ok()) rewinds->add(consumer, caller, now);
+          engine.remove_consumer(consumer, reply, now);
+        });
       });
 }
 

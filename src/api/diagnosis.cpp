@@ -46,6 +46,10 @@ Answer who_is_current(const v1::NodeStatus& status, const Groups& groups) {
     add(answer, Concern::kAlarm, "Two rosters in force CONFLICT; the governors must give up one side.");
   name_group(answer, groups, Condition::kForked, "Halted for signing two histories");
   name_group(answer, groups, Condition::kInvalid, "Stopped at a block that is not valid");
+  if (status.state() == "standby") {
+    add(answer, Concern::kWarning, "This node stands by, and cannot tell.");
+    return answer;
+  }
   name_group(answer, groups, Condition::kStalled, "Stalled at this node");
   for (const auto* members : {&status.members(), &status.former_members()}) {
     for (const v1::MemberStatus& it : *members) {
@@ -73,6 +77,8 @@ Answer who_is_current(const v1::NodeStatus& status, const Groups& groups) {
   if (!suspended.empty())
     add(answer, Concern::kWarning,
         fmt::format("Suspended, so nothing is kept for: {}.", list_text(suspended)));
+  if (!suspended.empty() && !status.ready())
+    add(answer, Concern::kWarning, "But trimming waits for commits, and for nodes that are starting.");
   return answer;
 }
 
@@ -139,7 +145,10 @@ Answer why_refused(const v1::NodeStatus& status) {
 
 }  // namespace
 
-bool is_healthy(const v1::NodeStatus& status) { return status.ready() && status.catching_up_on().empty(); }
+bool is_healthy(const v1::NodeStatus& status) {
+  return status.ready() && status.catching_up_on().empty() &&
+         std::ranges::count(status.not_committing(), status.member()) == 0;
+}
 
 Condition condition_of(const v1::MemberStatus& member, const v1::NodeStatus& status) {
   const bool self = member.id() == status.member();

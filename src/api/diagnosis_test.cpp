@@ -35,6 +35,8 @@ TEST_F(Diagnosis, FindsNothingWrongWithAHealthyNetwork) {
 TEST_F(Diagnosis, NamesASuspendedMemberThoughItIsCurrent) {
   member(2).set_suspended(true);
   EXPECT_EQ(answer(0), "Yes, all 6 members. Suspended, so nothing is kept for: lima.");
+  status_.set_ready(false);
+  EXPECT_TRUE(answer(0).ends_with("But trimming waits for commits, and for nodes that are starting."));
 }
 
 TEST_F(Diagnosis, ANodeThatIsCatchingUpIsNotHealthy) {
@@ -45,6 +47,19 @@ TEST_F(Diagnosis, ANodeThatIsCatchingUpIsNotHealthy) {
   stalled.add_stalled_on(2);
   EXPECT_EQ(diagnose(stalled)[0].text, "No. Stalled at this node: " + stalled.members(2).name() + ".");
   EXPECT_EQ(answer(0), "No. This node is behind on: lima.");
+}
+
+TEST_F(Diagnosis, AStandbyCallsNoStreamStalled) {
+  status_.set_state("standby");
+  status_.add_stalled_on(2);
+  EXPECT_EQ(answer(0), "This node stands by, and cannot tell.");
+}
+
+TEST_F(Diagnosis, ANodeWhoseOwnBatchesDoNotCommitIsNotHealthy) {
+  status_.add_not_committing(status_.member() + 1);
+  EXPECT_TRUE(is_healthy(status_));
+  status_.add_not_committing(status_.member());
+  EXPECT_FALSE(is_healthy(status_));
 }
 
 TEST_F(Diagnosis, AMemberThatStoresNoMoreIsNotCurrent) {

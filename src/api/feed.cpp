@@ -23,8 +23,9 @@ bool can_afford_more(const Budget& outbox) {
 
 }  // namespace
 
-void Feed::start(custody::Delivery& delivery, custody::Interest interest) {
+void Feed::start(custody::Delivery& delivery, custody::Interest interest, const std::string& waiting) {
   v1::SubscribeResponse first;
+  if (!waiting.empty()) first.mutable_waiting()->set_reason(waiting);
   *first.mutable_start() = rpc::to_message(interest.cursor);
   subscription_ = delivery.subscribe(std::move(interest), [handle = handle()] { handle.post(&Feed::wake); });
   write(serialize(first));

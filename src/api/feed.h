@@ -24,7 +24,7 @@ class Feed : public std::enable_shared_from_this<Feed> {
         replayers_{replayers},
         turns_{call, readers, calls_loop} {}
 
-  void start(custody::Delivery& delivery, custody::Interest interest);
+  void start(custody::Delivery& delivery, custody::Interest interest, const std::string& waiting);
 
  private:
   // What becomes one response.

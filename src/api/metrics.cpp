@@ -61,6 +61,7 @@ void add_node(Metrics& metrics, const v1::NodeStatus& status) {
   metrics.add("catching_up_streams", "Streams on which the node is not current, or cannot tell.",
               status.catching_up_on_size());
   metrics.add("stalled_streams", "Those of them that stand still.", status.stalled_on_size());
+  metrics.add("not_committing_streams", "Streams whose commits stand still.", status.not_committing_size());
   metrics.add("uptime_seconds", "Time since the node started.", status.uptime_seconds());
   metrics.add("roster_version", "The roster in force.", status.roster_version());
   metrics.add("roster_conflict", "Whether a signed roster contradicts it.", status.roster_conflict());
@@ -98,6 +99,7 @@ void add_stores(Metrics& metrics, const v1::NodeStatus& status) {
   };
   add_store("origin_log", status.origin_log_bytes(), status.origin_log_free_bytes());
   add_store("replicas", status.replica_bytes(), status.replica_free_bytes());
+  metrics.add("files_set_aside", "Files of orphans that wait for the operator.", status.files_set_aside());
   metrics.add("replicas_unwritable", "1 while others' streams cannot be stored.",
               status.replicas_unwritable());
   metrics.add("store_full_in_seconds", "Time until a disk is full, at the present growth.",
@@ -108,7 +110,10 @@ void add_stream(Metrics& metrics, const v1::MemberStatus& member, const std::str
   const auto add = [&](const std::string& name, std::string_view help, auto value) {
     metrics.add("member_" + name, help, value, {{"member", label}});
   };
-  add("forked", "Whether it has signed two histories.", member.forked());
+  const bool is_erased =
+      member.has_end() && member.first_sequence() >= std::max(member.end_sequence(), member.next_sequence());
+  add("forked", "Whether it has signed two histories, until its stream is closed and erased.",
+      member.forked() && !is_erased);
   add("frozen", "Whether its stream waits for the voters to agree where a roster takes effect in it.",
       member.frozen());
   add("invalid", "Whether its stream stops at a block that breaks the rules.", member.invalid());

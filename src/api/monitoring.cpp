@@ -10,8 +10,9 @@ using grpc::health::v1::HealthCheckResponse;
 // A node that is catching up already saves, so that one service is healthy before the others.
 HealthCheckResponse health_of(const std::string& service, const engine::Engine& engine, Instant now) {
   HealthCheckResponse response;
-  const bool serving = engine.state(now) == custody::State::kServing &&
-                       (service == "tallyrun.v1.Submission" || !engine.is_catching_up(now));
+  const bool serving =
+      engine.state(now) == custody::State::kServing &&
+      (service == "tallyrun.v1.Submission" || !(engine.is_catching_up(now) || engine.is_not_committing(now)));
   response.set_status(serving ? HealthCheckResponse::SERVING : HealthCheckResponse::NOT_SERVING);
   return response;
 }

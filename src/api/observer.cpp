@@ -41,6 +41,11 @@ void Observer::look(const Handle<Observer>& handle) {
 }
 
 void Observer::record(v1::NodeStatus status) {
+  if (const absl::Status valid = door_.check_certificates(); !valid.ok()) {
+    status.set_ready(false);
+    status.set_state("certificate_invalid");
+    status.set_detail(std::string{valid.message()});
+  }
   const std::lock_guard lock{mutex_};
   if (latest_) history_.push_back(sample_between(*latest_, status));
   if (history_.size() > kSamplesMax) history_.pop_front();

@@ -6,7 +6,7 @@
 #include <mutex>
 
 #include "api/backend.h"
-#include "api/serving/loop.h"
+#include "api/serving/door.h"
 
 namespace tallyrun::api {
 
@@ -23,7 +23,7 @@ struct Sample {
 
 class Observer : public std::enable_shared_from_this<Observer> {
  public:
-  explicit Observer(Backend& backend) : backend_{backend} {}
+  Observer(Backend& backend, const Door& door) : backend_{backend}, door_{door} {}
 
   // Goes on until the loop stops.
   void start(const std::shared_ptr<Loop>& loop);
@@ -37,6 +37,7 @@ class Observer : public std::enable_shared_from_this<Observer> {
   void record(v1::NodeStatus status);
 
   Backend& backend_;
+  const Door& door_;
   mutable std::mutex mutex_;
   std::shared_ptr<const v1::NodeStatus> latest_;
   Instant latest_at_ = kLongAgo;

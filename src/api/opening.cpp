@@ -10,27 +10,13 @@
 namespace tallyrun::api {
 namespace {
 
-bool has_old_disk(custody::State state) { return state == custody::State::kRecovering || stands_by(state); }
-
-bool is_starting(custody::State state) { return state == custody::State::kStarting || has_old_disk(state); }
-
 bool is_known(const engine::Engine& engine, const std::string& consumer) {
   return std::ranges::count(engine.consumers(), consumer, &custody::Consumer::name) > 0;
 }
 
-bool is_catching_up(const custody::StreamStatus& stream, const custody::Status& status) {
-  return !stream.forked && std::ranges::count(status.stalled_on, stream.origin) == 0 &&
-         (is_starting(status.state) ||
-          (!stream.current && std::ranges::count(status.catching_up_on, stream.origin) > 0));
-}
+bool has_old_disk(custody::State state) { return state == custody::State::kRecovering || stands_by(state); }
 
-// What lies beyond the commit point may be replaced. A node that is starting, or has fetched its copy again,
-// may have yet to learn that point. So it names the end of its copy, with the hash by which a reader would
-// notice.
-ledger::Position where_new_begins(const custody::StreamStatus& stream, bool may_lag) {
-  const ledger::Position end = ledger::Position::at(stream.tip);
-  return may_lag && end.has_hash() ? end : ledger::Position{stream.next_committed};
-}
+bool is_starting(custody::State state) { return state == custody::State::kStarting || has_old_disk(state); }
 
 }  // namespace
 
@@ -71,7 +57,7 @@ bool Opening::open(engine::Engine& engine, const OnOpen& on_open, Instant now) {
   const bool is_recovering = has_old_disk(engine.state(now));
   is_placed_ =
       start_ == v1::SubscribeRequest::START_BEGINNING || (!is_recovering && find_places(engine, now));
-  if (!is_placed_ && !is_recovering && !is_known(engine, consumer_)) return false;
+  if (!is_placed_ && !is_recovering && !is_in_vain_ && !is_known(engine, consumer_)) return false;
   const absl::Status allowed = engine.act_as(
       caller_, consumer_, [&] { begin(engine, on_open, now); }, now);
   if (!allowed.ok()) on_open(allowed);
@@ -86,17 +72,16 @@ bool Opening::find_places(const engine::Engine& engine, Instant now) {
   for (const custody::StreamStatus& stream : status.streams) {
     if (!origins.empty() && !std::ranges::binary_search(origins, stream.origin)) continue;
     if (interest_.cursor.positions.contains(stream.origin)) continue;
-    if (start_ == v1::SubscribeRequest::START_NEW && engine.has_gone_back() &&
-        is_catching_up(stream, status)) {
-      has_all = false;  // what it fetches again is not new
-      continue;
+    has_all &= engine.may_claim(engine::Claim::kBeginning, now, {&stream.origin, 1}).ok();
+    if (!places_.positions.contains(stream.origin)) {
+      const std::optional<ledger::Position> wanted = start_ == v1::SubscribeRequest::START_NEW
+                                                         ? find_new(engine, stream.origin, now)
+                                                         : ledger::Position{stream.first_sequence};
+      has_all &= wanted.has_value();
+      if (!wanted) continue;
+      places_.positions[stream.origin] = *wanted;
     }
-    has_all &= !stream.may_jump;
-    const ledger::Position wanted =
-        start_ == v1::SubscribeRequest::START_NEW
-            ? where_new_begins(stream, is_starting(status.state) || engine.may_lag(stream.origin))
-            : ledger::Position{stream.first_sequence};
-    ledger::Position& place = places_.positions.try_emplace(stream.origin, wanted).first->second;
+    ledger::Position& place = places_.positions.at(stream.origin);
     ledger::Sequence next = std::max(std::min(place.next, stream.tip.next_sequence), stream.first_sequence);
     // The node's copy may lie beyond the end that the governors have set.
     if (const auto end = ledger::Withdrawals::of(*engine.roster(), stream.origin).end)
@@ -106,13 +91,21 @@ bool Opening::find_places(const engine::Engine& engine, Instant now) {
   return has_all;
 }
 
+std::optional<ledger::Position> Opening::find_new(const engine::Engine& engine, MemberId origin,
+                                                  Instant now) {
+  came_at_ = std::min(came_at_, now);
+  engine::NewSearch& search = searches_.try_emplace(origin, engine::NewSearch{came_at_}).first->second;
+  const std::optional<ledger::Position> place = engine.find_new(origin, search, now);
+  is_in_vain_ |= search.is_in_vain;
+  return place;
+}
+
 void Opening::begin(engine::Engine& engine, const OnOpen& on_open, Instant now) {
   for (const MemberId origin : interest_.origins) {
     if (engine.roster()->find_present_or_former(origin) != nullptr) continue;
-    // A node that starts may have lost a newer roster with its disk.
-    const auto code =
-        is_starting(engine.state(now)) ? absl::StatusCode::kUnavailable : absl::StatusCode::kNotFound;
-    return on_open(absl::Status{code, "the roster has no member " + std::to_string(index_of(origin))});
+    if (const absl::Status status = engine.may_claim(engine::Claim::kRoster, now); !status.ok())
+      return on_open(status);
+    return on_open(absl::NotFoundError("the roster has no member " + std::to_string(index_of(origin))));
   }
   const auto open_if = [&](const absl::Status& status) {
     status.ok() ? on_open(interest_) : on_open(status);
@@ -157,6 +150,8 @@ void Opening::create_consumer(engine::Engine& engine, const OnOpen& on_open, Ins
 }
 
 absl::Status Opening::place_other_streams(const engine::Engine& engine, Instant now) {
+  if (!is_placed_ && is_in_vain_)
+    return absl::UnavailableError("too few voters remember which batches were new at this call");
   if (!is_placed_)
     return absl::UnavailableError("the node is starting: " + engine.status(now).custody.detail);
   interest_.cursor.positions.merge(places_.positions);

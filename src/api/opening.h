@@ -16,12 +16,13 @@ class Opening {
   using OnOpen = std::function<void(absl::StatusOr<custody::Interest>)>;
 
   static absl::StatusOr<Opening> of(const v1::SubscribeRequest& request, custody::Caller caller);
-  // False if the node does not know yet where a stream begins: call again. That lasts a few leases at most.
+  // False if the node does not know yet where a stream begins: call again.
   [[nodiscard]] bool open(engine::Engine& engine, const OnOpen& on_open, Instant now);
 
  private:
   bool brings_every_position() const;
   bool find_places(const engine::Engine& engine, Instant now);
+  std::optional<ledger::Position> find_new(const engine::Engine& engine, MemberId origin, Instant now);
   void begin(engine::Engine& engine, const OnOpen& on_open, Instant now);
   void create_consumer(engine::Engine& engine, const OnOpen& on_open, Instant now);
   absl::Status place_other_streams(const engine::Engine& engine, Instant now);
@@ -32,7 +33,9 @@ class Opening {
   bool brings_cursor_ = false;
   v1::SubscribeRequest::Start start_{};
   ledger::Cursor places_;  // where `start_` lies in the streams that the request gives no position
-  bool is_placed_ = false;
+  std::map<MemberId, engine::NewSearch> searches_;
+  Instant came_at_ = kNever;
+  bool is_placed_ = false, is_in_vain_ = false;
 };
 
 }  // namespace tallyrun::api

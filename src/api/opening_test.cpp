@@ -34,13 +34,14 @@ TEST(Opening, OfNewBatchesMissesNoneWhileItWaitsForADeadMembersStream) {
   EXPECT_EQ(opened.value().cursor.positions.at(member_at(1)).next, 2);
 }
 
-TEST(Opening, OfNewBatchesAtAStartingNodeSkipsNoneThatReplaceItsTail) {
+void expect_all_that_replace_a_starting_nodes_tail(bool after_a_reboot) {
   engine::TestNetwork network{4};
   network.start_all();
   network.isolate({0, 1});
   network.save(1, 1, "orphan");
   ASSERT_TRUE(network.run_until_read({0}, 1, {"orphan"}));
   network.stop(0);
+  if (after_a_reboot) network.node(0).slate.clear();
   network.wipe(1);
   network.heal();
   network.start(1);
@@ -63,8 +64,17 @@ TEST(Opening, OfNewBatchesAtAStartingNodeSkipsNoneThatReplaceItsTail) {
   network.run(2s);
   ASSERT_TRUE(network.run_until(opens));
   const auto reading = network[0].delivery().subscribe(opened.value(), [] {})->read(SIZE_MAX);
-  ASSERT_EQ(reading.value().faults.size(), 1U);
-  EXPECT_EQ(reading->faults[0].kind, custody::StreamFault::Kind::kOtherHistory);
+  EXPECT_TRUE(reading.value().faults.empty());
+  EXPECT_EQ(opened->cursor.of(member_at(1)).next, 1);
+  EXPECT_EQ(reading->runs.size(), 2U);
+}
+
+TEST(Opening, OfNewBatchesAtAStartingNodeSkipsNoneThatReplaceItsTail) {
+  expect_all_that_replace_a_starting_nodes_tail(/*after_a_reboot=*/false);
+}
+
+TEST(Opening, OfNewBatchesAtARebootedNodeSkipsNoneThatReplaceItsTail) {
+  expect_all_that_replace_a_starting_nodes_tail(/*after_a_reboot=*/true);
 }
 
 TEST(Opening, OfNewBatchesGivesNoOldOnesAtANodeThatHasLostItsReplicas) {
@@ -87,6 +97,44 @@ TEST(Opening, OfNewBatchesGivesNoOldOnesAtANodeThatHasLostItsReplicas) {
     return opened.ok();
   }));
   EXPECT_EQ(opened.value().cursor.positions.at(member_at(1)).next, 2);
+}
+
+// Node 0 has lost its replicas, and hears nobody for a minute. Where does its reader begin the stream of node
+// 1?
+ledger::Sequence place_after_a_silence(engine::TestNetwork& network, v1::SubscribeRequest::Start start) {
+  network.wipe_replicas(0);
+  network.isolate({0});
+  network.start(0);
+  v1::SubscribeRequest request;
+  request.set_start(start);
+  Opening opening = Opening::of(request, {}).value();
+  absl::StatusOr<custody::Interest> opened;
+  const auto on_open = [&](auto it) { opened = std::move(it); };
+  const auto opens = [&] { return opened.ok() || opening.open(network[0], on_open, network.now); };
+  network.run(60s);
+  opens();
+  network.heal();
+  return network.run_until(opens) && opened.ok() ? opened->cursor.of(member_at(1)).next : 0;
+}
+
+TEST(Opening, OfNewBatchesWaitsForPeersHoweverLongAfterLostReplicas) {
+  engine::TestNetwork network{4};
+  network.start_all();
+  network.save(1, 1, "old");
+  network.run(2s);
+  network.stop(1);
+  network.start(1);  // so that its stream ends in an epoch block
+  network.run(5s);
+  EXPECT_EQ(place_after_a_silence(network, v1::SubscribeRequest::START_NEW), 2);
+}
+
+TEST(Opening, OfTheOldestBatchesWaitsForPeersHoweverLongAfterLostReplicas) {
+  engine::TestNetwork network{4};
+  network.set_retention(1s);
+  network.start_all();
+  network.save(1, 1, "old");
+  for (const std::size_t index : {0, 1, 2, 3}) ASSERT_TRUE(network.run_until_trimmed(index, 1, 2));
+  EXPECT_EQ(place_after_a_silence(network, v1::SubscribeRequest::START_OLDEST), 2);
 }
 
 TEST(Opening, OfNewBatchesSkipsNoneThatAwaitVotesOnceAWipedNodeHasCaughtUp) {
@@ -165,6 +213,258 @@ TEST(Opening, PlacesNoReaderBeyondTheEndOfAStream) {
     const auto reader = network[0].delivery().subscribe(opened.value(), [] {});
     EXPECT_TRUE(absl::IsNotFound(reader->read(SIZE_MAX).status())) << start;
   }
+}
+
+// Node 1 has saved batches that node 0 lacks, or will lose.
+class ANewReader : public testing::Test {
+ protected:
+  static constexpr std::uint64_t kOld = 5;
+
+  void save_the_old() {
+    for (std::uint64_t number = 1; number <= kOld; ++number) network.save(1, number, std::string(5000, 'x'));
+    network.run(3s);
+  }
+  void withhold_blocks() {
+    network.passes = [this](std::size_t, std::size_t to, ByteView datagram) {
+      return to != home || !engine::carries_chunk(datagram);
+    };
+  }
+  bool opens() {
+    return opened.ok() || opening.open(
+                              network[home], [&](auto it) { opened = std::move(it); }, network.now);
+  }
+  void wait(Duration span) {
+    for (const Instant end = network.now + span; network.now < end; network.run(250ms)) opens();
+  }
+  ledger::Sequence place_once_all_is_well() {
+    network.heal();
+    network.passes = [](auto...) { return true; };
+    return network.run_until([&] { return opens() && opened.ok(); }) ? opened->cursor.of(member_at(1)).next
+                                                                     : 0;
+  }
+
+  engine::TestNetwork network{4};
+  std::size_t home = 0;  // the reader's node
+  Opening opening = [] {
+    v1::SubscribeRequest request;
+    request.set_start(v1::SubscribeRequest::START_NEW);
+    return Opening::of(request, {}).value();
+  }();
+  absl::StatusOr<custody::Interest> opened;
+};
+
+TEST_F(ANewReader, GetsNothingOldThoughItsNodeLosesTheOthersWhileItRefills) {
+  network.start_all();
+  save_the_old();
+  network.wipe_replicas(0);
+  withhold_blocks();
+  network.start(0);
+  wait(3s);
+  network.isolate({0});
+  wait(60s);
+  EXPECT_EQ(place_once_all_is_well(), kOld + 1);
+}
+
+TEST_F(ANewReader, GetsNothingOldAndMissesNothingHoweverLongTheRefillTakes) {
+  network.start_all();
+  save_the_old();
+  network.wipe_replicas(0);
+  withhold_blocks();
+  network.start(0);
+  wait(3s);
+  network.save(1, kOld + 1, "new");
+  wait(60s);
+  EXPECT_EQ(place_once_all_is_well(), kOld + 1);
+}
+
+TEST_F(ANewReader, GetsNothingOldAfterARestartDuringTheRefill) {
+  network.start_all();
+  save_the_old();
+  network.wipe_replicas(0);
+  withhold_blocks();
+  network.start(0);
+  network.run(5s);
+  network.stop(0);
+  network.start(0);
+  wait(1s);
+  EXPECT_EQ(place_once_all_is_well(), kOld + 1);
+}
+
+TEST_F(ANewReader, GetsNothingOldAtANodesFirstStart) {
+  for (const std::size_t index : {1, 2, 3}) network.start(index);
+  ASSERT_TRUE(network.run_until_serving(1));
+  save_the_old();
+  network.start(0);
+  EXPECT_EQ(place_once_all_is_well(), kOld + 1);
+}
+
+TEST_F(ANewReader, GetsNothingOldOnARestoredBackup) {
+  network.start_all();
+  network.stop(0);
+  const auto backup = network.node(0).disk.snapshot();
+  network.start(0);
+  save_the_old();
+  network.rewind(0, *backup);
+  network.node(0).slate.clear();
+  network.isolate({0});
+  network.start(0);
+  wait(30s);
+  EXPECT_EQ(place_once_all_is_well(), kOld + 1);
+}
+
+TEST_F(ANewReader, GetsNothingOldAtANewcomerThatRestartsBeforeItHasCaughtUp) {
+  network.start_all();
+  save_the_old();
+  ledger::Roster next = *network.roster;
+  home = next.members.size();
+  next.members.push_back(engine::test_member(home));
+  ASSERT_TRUE(network[0].set_roster(network.roster = network.enact(next), network.now).ok());
+  network.add_node();
+  withhold_blocks();
+  network.start(home);
+  network.run(5s);
+  network.stop(home);
+  network.start(home);
+  wait(1s);
+  EXPECT_EQ(place_once_all_is_well(), kOld + 1);
+}
+
+TEST_F(ANewReader, GetsNothingOldAtANodeThatHasFallenBehind) {
+  network.start_all();
+  network.run(3s);
+  withhold_blocks();
+  save_the_old();
+  network.run(30s);
+  wait(10s);
+  EXPECT_EQ(place_once_all_is_well(), kOld + 1);
+}
+
+TEST_F(ANewReader, GetsNothingOldAndMissesNothingAtARestartedNodeThatHasHeardNobody) {
+  network.settings.custody.wall_clock = [this] {
+    return std::chrono::system_clock::time_point{network.now.time_since_epoch()};
+  };
+  network.start_all();
+  network.run(3s);
+  network.stop(0);
+  save_the_old();
+  network.isolate({0});
+  network.start(0);
+  wait(1s);
+  network.save(1, kOld + 1, "new");
+  wait(10s);
+  EXPECT_EQ(place_once_all_is_well(), kOld + 1);
+}
+
+// It calls at a node that has just started, and hears the others only after they have committed more.
+class AnEarlyReader : public ANewReader {
+ protected:
+  void miss_the_old(void (engine::TestNetwork::*take_down)(std::size_t)) {
+    network.settings.custody.wall_clock = [this] { return clock; };
+    network.start_all();
+    network.run(3s);
+    (network.*take_down)(0);
+    save_the_old();
+  }
+  void call() {
+    network.isolate({0});
+    network.start(0);
+    wait(1s);
+  }
+  void save_the_new() {
+    network.save(1, kOld + 1, "new");
+    wait(10s);
+  }
+  void restart_the_others() {
+    for (const std::size_t index : {1, 2, 3}) network.stop(index), network.start(index);
+    wait(10s);
+  }
+
+  ledger::WallTime clock = ledger::wall_time(100'000);
+};
+
+TEST_F(AnEarlyReader, MissesNothingOfAnOriginWhoseClockIsBehind) {
+  miss_the_old(&engine::TestNetwork::stop);
+  clock += 5s;
+  call();
+  clock -= 30s;
+  save_the_new();
+  EXPECT_EQ(place_once_all_is_well(), kOld + 1);
+}
+
+TEST_F(AnEarlyReader, GetsNothingOldOfAnOriginWhoseClockIsAhead) {
+  miss_the_old(&engine::TestNetwork::stop);
+  clock -= 30s;
+  call();
+  save_the_new();
+  EXPECT_EQ(place_once_all_is_well(), kOld + 1);
+}
+
+TEST_F(AnEarlyReader, MissesNothingAfterAReboot) {
+  miss_the_old(&engine::TestNetwork::stop);
+  network.node(0).slate.clear();
+  call();
+  save_the_new();
+  EXPECT_EQ(place_once_all_is_well(), kOld + 1);
+}
+
+TEST_F(AnEarlyReader, MissesNothingAfterLostReplicas) {
+  miss_the_old(&engine::TestNetwork::wipe_replicas);
+  call();
+  save_the_new();
+  EXPECT_EQ(place_once_all_is_well(), kOld + 1);
+}
+
+TEST_F(AnEarlyReader, MissesNothingOfAMemberThatItsNodeDidNotKnow) {
+  miss_the_old(&engine::TestNetwork::stop);
+  ledger::Roster next = *network.roster;
+  next.members.emplace_back(engine::test_member(4)).voter = false;
+  ASSERT_TRUE(network[1].set_roster(network.enact(next), network.now).ok());
+  call();
+  network.roster = network[1].roster();
+  network.add_node();
+  network.start(4);
+  network.isolate({0});
+  ASSERT_TRUE(network.run_until_serving(4));
+  network.save(4, 1, "new");
+  wait(10s);
+  EXPECT_EQ(place_once_all_is_well(), kOld + 1);
+  EXPECT_EQ(opened.value().cursor.of(member_at(4)).next, 1);
+}
+
+TEST_F(AnEarlyReader, BeginsAtItsNodesOwnEndIfNoVoterRemembersItsCall) {
+  miss_the_old(&engine::TestNetwork::stop);
+  network.node(0).slate.clear();
+  call();
+  save_the_new();
+  restart_the_others();
+  EXPECT_EQ(place_once_all_is_well(), 1);
+}
+
+TEST_F(AnEarlyReader, MustCallAgainIfNoVoterRemembersItsCallAndTheReplicasWereLost) {
+  miss_the_old(&engine::TestNetwork::wipe_replicas);
+  call();
+  save_the_new();
+  restart_the_others();
+  network.heal();
+  ASSERT_TRUE(network.run_until([&] { return opens(); }));
+  EXPECT_TRUE(absl::IsUnavailable(opened.status())) << opened.status();
+}
+
+TEST_F(ANewReader, GetsNothingOldWheneverItComesToARestartedNode) {
+  network.start_all();
+  network.run(3s);
+  network.stop(0);
+  save_the_old();
+  withhold_blocks();
+  network.start(0);
+  ASSERT_TRUE(network.run_until_serving(0));
+  network.passes = [](auto...) { return true; };
+  EXPECT_TRUE(network.run_until([&] {
+    engine::NewSearch search;
+    const auto place = network[0].find_new(member_at(1), search, network.now);
+    EXPECT_EQ(place.value_or(ledger::Position{kOld + 1}).next, kOld + 1);
+    return HasFailure() || network.status(0).streams.at(1).next_committed > kOld;
+  }));
 }
 
 }  // namespace

@@ -16,7 +16,7 @@ void offer_roster(Backend& backend, Call& call, std::string_view text,
   absl::StatusOr<ledger::Roster> parsed =
       ledger::parse_roster_toml(text, "roster", ledger::SignatureCheck::kRequire, present);
   if (!parsed.ok()) return call.finish(parsed.status());
-  const auto roster = std::make_shared<const ledger::Roster>(*std::move(parsed));
+  const auto roster = ledger::share(*std::move(parsed));
   backend.ask([roster, reply = Reply{call}](engine::Engine& engine, Instant now) {
     v1::ApplyRosterResponse response;
     response.set_version(roster->version);

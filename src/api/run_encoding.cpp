@@ -159,4 +159,21 @@ Encoded encode_subscribe_response(const custody::Reading& reading) {
   return encoder.finish();
 }
 
+Encoded encode_with_blocks(const google::protobuf::MessageLite& message, int field,
+                           std::span<const Slice> blocks) {
+  // A smaller one could keep a whole read alive, which is not counted.
+  constexpr std::size_t kLargeBytes = 1 << 20;
+  Encoder encoder;
+  std::size_t shared_bytes = 0;
+  for (const Slice& block : blocks) {
+    const bool is_large = block.size() >= kLargeBytes;
+    is_large ? encoder.share(field, block) : encoder.copy(field, block.view());
+    if (is_large) shared_bytes += block.size();
+  }
+  Encoded encoded = encoder.finish();
+  encoded.bytes_kept +=
+      shared_bytes + encoded.pieces.emplace_back(Slice::adopt(message.SerializeAsString())).size();
+  return encoded;
+}
+
 }  // namespace tallyrun::api

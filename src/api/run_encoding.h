@@ -9,5 +9,8 @@ namespace tallyrun::api {
 
 Encoded encode_run(const custody::Run& run);
 Encoded encode_subscribe_response(const custody::Reading& reading);
+// `message`, with `blocks` as its repeated `field`.
+Encoded encode_with_blocks(const google::protobuf::MessageLite& message, int field,
+                           std::span<const Slice> blocks);
 
 }  // namespace tallyrun::api

@@ -4,6 +4,7 @@
 
 #include "base/random.h"
 #include "rpc/convert.h"
+#include "tallyrun/v1/audit.pb.h"
 #include "tallyrun/v1/delivery.pb.h"
 
 namespace tallyrun::api {
@@ -84,6 +85,22 @@ TEST(RunEncoding, SharesALargePayloadAndKeepsItAlive) {
 
   EXPECT_EQ(encoded.pieces.back().data(), payload);
   EXPECT_TRUE(parse<v1::Run>(encoded).batches(0).payload() == expected);
+}
+
+TEST(EncodedBlocks, AreNotCopiedIfTheyAreLarge) {
+  const std::vector blocks{Slice::adopt(Bytes(10, 'a')), Slice::adopt(Bytes(2 << 20, 'b'))};
+  v1::Blocks message;
+  message.set_network("network");
+  const Encoded encoded = encode_with_blocks(message, v1::Blocks::kBlocksFieldNumber, blocks);
+  EXPECT_EQ(std::ranges::count(encoded.pieces, blocks[1].data(), &Slice::data), 1);
+  EXPECT_EQ(encoded.bytes_kept, encoded.size());
+
+  std::string whole;
+  for (const Slice& piece : encoded.pieces) whole += as_text(piece.view());
+  for (const Slice& block : blocks) message.add_blocks(block.data(), block.size());
+  v1::Blocks parsed;
+  ASSERT_TRUE(parsed.ParseFromString(whole));
+  EXPECT_TRUE(parsed.SerializeAsString() == message.SerializeAsString());
 }
 
 }  // namespace

@@ -73,7 +73,7 @@ absl::StatusOr<std::unique_ptr<Server>> Server::start(const Options& options, en
       parts->door_loop, *std::move(sockets), parts->hall,
       Door::Settings{lobby_places, std::min(6 * eighth, kSeatsMax), *std::move(tls), options.complain});
   if (!http_sockets->empty()) {
-    parts->observer = std::make_shared<Observer>(*parts->backend);
+    parts->observer = std::make_shared<Observer>(*parts->backend, *parts->door);
     parts->observer->start(parts->hall.calls_loop);
     parts->http.emplace(parts->door_loop, *std::move(http_sockets), lobby_places, *parts->observer,
                         *parts->door, net::is_local(options.http_listen));

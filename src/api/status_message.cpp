@@ -77,6 +77,8 @@ void fill(v1::NodeStatus& message, const custody::Status& status) {
   message.set_state(std::string{custody::name_of(status.state)});
   if (message.ready() && !status.catching_up_on.empty())
     message.set_state(status.stalled_on.empty() ? "catching_up" : "stalled");
+  else if (message.ready() && std::ranges::count(status.not_committing, member_at(message.member())) > 0)
+    message.set_state("not_committing");
   message.set_detail(status.detail);
   message.set_incarnation(status.incarnation);
   message.set_roster_version(status.roster_version);
@@ -87,6 +89,7 @@ void fill(v1::NodeStatus& message, const custody::Status& status) {
   message.set_origin_log_free_bytes(status.origin_log_free_bytes);
   message.set_replica_bytes(status.replica_bytes);
   message.set_replica_free_bytes(status.replica_free_bytes);
+  message.set_files_set_aside(status.files_set_aside);
   if (status.last_refusal) message.set_last_refusal(std::string{custody::describe(*status.last_refusal)});
   message.set_replicas_unwritable(status.replicas_unwritable);
   if (status.full_in) message.set_full_in_seconds(to_seconds(*status.full_in));
@@ -94,6 +97,7 @@ void fill(v1::NodeStatus& message, const custody::Status& status) {
   for (const MemberId member : status.pinned_by) message.add_pinned_by(index_of(member));
   for (const MemberId member : status.catching_up_on) message.add_catching_up_on(index_of(member));
   for (const MemberId member : status.stalled_on) message.add_stalled_on(index_of(member));
+  for (const MemberId member : status.not_committing) message.add_not_committing(index_of(member));
   if (status.beyond_end) {
     message.mutable_beyond_end()->set_first(status.beyond_end->first);
     message.mutable_beyond_end()->set_last(status.beyond_end->last);
@@ -142,6 +146,8 @@ void fill(v1::MemberStatus& message, const custody::StreamStatus& stream) {
   message.set_first_sequence(stream.first_sequence);
   message.set_next_sequence(stream.next_sequence);
   message.set_next_committed(stream.next_committed);
+  message.set_gap_begin(stream.gap_begin);
+  message.set_gap_end(stream.gap_end);
   message.set_forked(stream.forked);
   for (const MemberId member : stream.pinned_by) message.add_pinned_by(index_of(member));
   message.set_handed_over(stream.handed_over);

@@ -1,4 +1,5 @@
 #include "api/cuts.h"
+#include "api/dismissal.h"
 #include "api/services.h"
 #include "api/submit_stream.h"
 #include "base/try.h"
@@ -160,9 +161,11 @@ void add_submission(Router& router, Backend& backend) {
 
   router.add(
       {service, "SubmitStream", Role::kSubmitter, ThreadGroup::kCalls, 64, request_bytes_max, arrivals},
-      [&backend, budgets = SubmitStream::Budgets{inbox, Budget{kWideWindows}}](Call& call) {
+      [&backend, budgets = SubmitStream::Budgets{inbox, Budget{kWideWindows}},
+       dismissal = std::make_shared<Dismissal>(backend)](Call& call) {
         const auto stream = std::make_shared<SubmitStream>(call, backend, budgets);
         call.keep(stream);
+        dismissal->watch(call);
         stream->read();
       });
 

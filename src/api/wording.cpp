@@ -4,6 +4,8 @@
 
 #include <span>
 
+#include "ledger/roster.h"
+
 namespace tallyrun::api {
 namespace {
 
@@ -32,12 +34,18 @@ std::string time_text(double seconds) {
 }
 
 std::string member_name(const v1::NodeStatus& status, std::uint32_t id) {
-  for (const auto* members : {&status.members(), &status.former_members()}) {
-    for (const v1::MemberStatus& member : *members) {
-      if (member.id() == id) return member.name();
+  const auto find = [&](const auto& matches) -> const v1::MemberStatus* {
+    for (const auto* members : {&status.members(), &status.former_members()}) {
+      const auto found = std::find_if(members->begin(), members->end(), matches);
+      if (found != members->end()) return &*found;
     }
-  }
-  return fmt::format("member {}", id);
+    return nullptr;
+  };
+  const v1::MemberStatus* const member = find([&](const auto& it) { return it.id() == id; });
+  if (member == nullptr) return fmt::format("member {}", id);
+  const bool is_taken =
+      find([&](const auto& it) { return it.id() > id && it.name() == member->name(); }) != nullptr;
+  return is_taken ? ledger::numbered(member->name(), member_at(id)) : member->name();
 }
 
 std::string list_text(const std::vector<std::string>& names) {

@@ -5,10 +5,14 @@
 #include "base/try.h"
 #include "custody/delivering/verify.h"
 #include "ledger/boundary.h"
+#include "rpc/trim_note.h"
 #include "store/file_system.h"
 
 namespace tallyrun::archiving {
 namespace {
+
+// An altered index could name billions of files.
+constexpr std::size_t kFlawsMax = 10000, kFlawsTold = 10;
 
 absl::StatusOr<Slice> read_block(store::File& file, std::uint64_t position) {
   const absl::StatusOr<std::uint64_t> size = file.size();
@@ -26,13 +30,13 @@ absl::StatusOr<Slice> read_block(store::File& file, std::uint64_t position) {
 }
 
 absl::StatusOr<ledger::HashedBlock> check(const absl::StatusOr<Slice>& bytes, const ledger::Roster& roster,
-                                          MemberId origin, const ledger::Tip& before) {
+                                          MemberId origin, const std::optional<ledger::Tip>& before) {
   TALLYRUN_TRY(bytes);
   custody::CheckedRun run = custody::check_run(roster, origin, {&*bytes, 1});
   if (run.blocks.empty())
     return absl::DataLossError("this block is altered, or is signed with a key that the roster lacks");
   if (run.sound == 0) return absl::DataLossError(run.flaw.value_or("this block needs a newer roster"));
-  if (!run.blocks.front().header.follows(before))
+  if (before && !run.blocks.front().header.follows(*before))
     return absl::DataLossError("this block does not follow the one before");
   return ledger::HashedBlock{std::move(run.blocks.front())};
 }
@@ -44,51 +48,98 @@ absl::StatusOr<Reader> Reader::open(std::filesystem::path folder, ledger::Roster
   TALLYRUN_TRY(index);
   if (index->network != roster.network)
     return absl::InvalidArgumentError(folder.string() + " is an archive of another network");
-  Reader reader{std::move(folder), std::move(roster), *std::move(index)};
-  TALLYRUN_TRY(reader.check_ends());
-  return reader;
+  return Reader{std::move(folder), std::move(roster), *std::move(index)};
 }
 
-absl::Status Reader::check_ends() const {
-  for (const quorum::Certificate& certificate : index_.certificates)
-    TALLYRUN_TRY(quorum::verify(certificate, roster_));
-  for (const auto& [origin, stream] : index_.streams) {
-    const std::optional<ledger::StreamEnd> end = ledger::Withdrawals::of(roster_, origin).end;
-    const bool is_closed_there = end && end->tip == stream.end.tip;
-    if (is_closed_there || index_.certificate_of(origin) != nullptr) continue;
-    return absl::DataLossError(
-        fmt::format("neither a certificate nor this roster names the archive's end of the stream of {}; try "
-                    "the newest roster",
-                    roster_.name_of(origin)));
-  }
-  return absl::OkStatus();
+// Whoever cuts an archive can also make it look like an earlier release's. So the roster says what is due.
+bool Reader::is_beginning_excused(MemberId origin, const ledger::Tip& begin) const {
+  const auto note = index_.trim_notes.find(origin);
+  if (note != index_.trim_notes.end())
+    return begin.height <= note->second.height() && rpc::is_signed(note->second, roster_);
+  return begin.next_sequence <= ledger::kFirstSequence || roster_.feature_level < ledger::kLevelOfTrimNotes;
+}
+
+// Only this stream's proof counts. Another's may be older, and signed with keys that are retired by now.
+absl::Status Reader::check_end(MemberId origin, const ledger::Tip& end) const {
+  const std::optional<ledger::StreamEnd> closed = ledger::Withdrawals::of(roster_, origin).end;
+  if (closed && closed->tip == end) return absl::OkStatus();
+  const quorum::Certificate* const certificate = index_.certificate_of(origin, end);
+  if (certificate == nullptr)
+    return absl::DataLossError("neither a certificate nor this roster names it; try the newest roster");
+  TALLYRUN_TRY(quorum::check_within_stream(origin, end, roster_));
+  return quorum::verify_votes(*certificate, roster_).status();
 }
 
 absl::Status Reader::read(MemberId origin, Visitor visit) const {
+  const std::string name = roster_.name_of(origin);
+  const bool is_halted = index_.halted.contains(origin);
+  const std::string halt =
+      "the stream of " + name + " is halted, so batches may be missing or of a lost history";
   if (!index_.streams.contains(origin))
-    return absl::DataLossError("the archive lacks the stream of " + roster_.name_of(origin));
-  const Index::Stream& stream = index_.streams.at(origin);
-  absl::StatusOr<std::unique_ptr<store::File>> file;
-  Place place{stream.begin};
-  while (place.tip.offset < stream.end.tip.offset) {
-    if (place.file_position == 0)
-      file = store::posix_file_system().open(place.file(folder_, origin), store::Access::kRead);
-    if (!file.ok()) return flaw_at(origin, place, file.status());
-    const absl::StatusOr<ledger::HashedBlock> block =
-        check(read_block(**file, place.file_position), roster_, origin, place.tip);
-    if (!block.ok()) return flaw_at(origin, place, block.status());
-    TALLYRUN_TRY(visit(*block));
-    place = place.at(block->tip_after(place.tip));
+    return absl::DataLossError(is_halted ? halt : "the archive lacks the stream of " + name);
+  const Index::Stream& parts = index_.streams.at(origin);
+  Flaws flaws;
+  if (is_halted) flaws.push_back(halt);
+  ledger::Sequence next = parts.front().begin.tip.next_sequence;
+  if (!is_beginning_excused(origin, parts.front().begin.tip)) {
+    flaws.push_back(fmt::format(
+        "the archive lacks batches 1 to {} of {}, and no member has signed that they were trimmed", next - 1,
+        name));
   }
-  if (place == stream.end) return absl::OkStatus();
-  return flaw_at(origin, place,
-                 absl::DataLossError("the blocks before are not those that the voters certified"));
+  for (const Index::Part& part : parts) {
+    if (const ledger::Sequence first = part.begin.tip.next_sequence; first != next)
+      flaws.push_back(fmt::format("the archive lacks batches {} to {} of {}", next, first - 1, name));
+    TALLYRUN_TRY(read_part(origin, part, visit, flaws));
+    next = part.end.tip.next_sequence;
+    if (part.end.tip == ledger::Tip{} && &part != &parts.back()) continue;  // it only marks a gap
+    if (const absl::Status proven = check_end(origin, part.end.tip); !proven.ok())
+      flaws.push_back(fmt::format("nothing proves that batch {} of {} is committed: {}", next - 1, name,
+                                  std::string{proven.message()}));
+  }
+  if (flaws.empty()) return absl::OkStatus();
+  if (const std::size_t count = flaws.size(); count > kFlawsTold) {
+    flaws.resize(kFlawsTold);
+    flaws.push_back(fmt::format("and {} more", count - kFlawsTold));
+  }
+  return absl::DataLossError(fmt::format("{}", fmt::join(flaws, "; ")));
 }
 
-absl::Status Reader::flaw_at(MemberId origin, const Place& place, const absl::Status& why) const {
-  return absl::DataLossError(fmt::format(
-      "{}, byte {}, where batch {} of {} belongs: {}", place.file(folder_, origin).string(),
-      place.file_position, place.tip.next_sequence, roster_.name_of(origin), std::string{why.message()}));
+absl::Status Reader::read_part(MemberId origin, const Index::Part& part, Visitor visit, Flaws& flaws) const {
+  const std::size_t earlier = flaws.size();
+  std::optional<ledger::Tip> tip = part.begin.tip;
+  for (std::uint64_t number = part.begin.file_number();
+       number <= part.end.file_number() && flaws.size() < kFlawsMax; ++number)
+    TALLYRUN_TRY(read_file(origin, part, number, tip, visit, flaws));
+  // Past a flaw, the offset is not known.
+  if (tip && (flaws.size() == earlier ? *tip != part.end.tip : tip->hash != part.end.tip.hash))
+    flaws.push_back(fmt::format("{}: the blocks before byte {} are not those that the voters certified",
+                                part.end.file(folder_, origin).string(), part.end.file_position));
+  return absl::OkStatus();
+}
+
+absl::Status Reader::read_file(MemberId origin, const Index::Part& part, std::uint64_t number,
+                               std::optional<ledger::Tip>& tip, Visitor visit, Flaws& flaws) const {
+  const std::string path = blocks_file(folder_, origin, number);
+  const auto file = store::posix_file_system().open(path, store::Access::kRead);
+  std::uint64_t position = number == part.begin.file_number() ? part.begin.file_position : 0;
+  // Each file before the last has a block at least.
+  const std::uint64_t size = std::max(position + 1, file.ok() ? (*file)->size().value_or(0) : 0);
+  const std::uint64_t end = number == part.end.file_number() ? part.end.file_position : size;
+  while (position < end) {
+    const absl::StatusOr<ledger::HashedBlock> block =
+        check(file.ok() ? read_block(**file, position) : file.status(), roster_, origin, tip);
+    if (!block.ok()) {
+      const std::string batch = tip ? fmt::format("batch {}", tip->next_sequence) : "a later batch";
+      flaws.push_back(fmt::format("{}, byte {}, where {} of {} belongs: {}", path, position, batch,
+                                  roster_.name_of(origin), std::string{block.status().message()}));
+      tip.reset();
+      break;
+    }
+    TALLYRUN_TRY(visit(*block));
+    position += block->bytes.size();
+    tip = block->tip_after(tip.value_or(ledger::Tip{}));
+  }
+  return absl::OkStatus();
 }
 
 }  // namespace tallyrun::archiving

@@ -11,7 +11,6 @@ class Reader {
  public:
   using Visitor = absl::FunctionRef<absl::Status(const ledger::HashedBlock& block)>;
 
-  // Checks the index, and its certificates against `roster`.
   static absl::StatusOr<Reader> open(std::filesystem::path folder, ledger::Roster roster);
 
   const Index& index() const { return index_; }
@@ -19,15 +18,23 @@ class Reader {
 
   // Visits the blocks of a stream in order, until `visit` fails. Each follows the one before,
   // and is signed by its origin and its producers. That they lead to the certified end is known only at the
-  // end. DATA_LOSS names the place of a gap or a change.
+  // end. DATA_LOSS names the places of gaps and changes. What lies beyond a gap, or in the files after a
+  // changed one, is still visited.
   absl::Status read(MemberId origin, Visitor visit) const;
 
  private:
   Reader(std::filesystem::path folder, ledger::Roster roster, Index index)
       : folder_{std::move(folder)}, roster_{std::move(roster)}, index_{std::move(index)} {}
 
-  absl::Status check_ends() const;
-  absl::Status flaw_at(MemberId origin, const Place& place, const absl::Status& why) const;
+  using Flaws = std::vector<std::string>;
+
+  bool is_beginning_excused(MemberId origin, const ledger::Tip& begin) const;
+  absl::Status check_end(MemberId origin, const ledger::Tip& end) const;
+  // These fail only if `visit` does.
+  absl::Status read_part(MemberId origin, const Index::Part& part, Visitor visit, Flaws& flaws) const;
+  // Advances `tip`, which is nothing after a flaw.
+  absl::Status read_file(MemberId origin, const Index::Part& part, std::uint64_t number,
+                         std::optional<ledger::Tip>& tip, Visitor visit, Flaws& flaws) const;
 
   std::filesystem::path folder_;
   ledger::Roster roster_;

@@ -19,13 +19,15 @@ enum class Posture : std::uint8_t {
   kStarting,
   kStandingBy,  // it takes no keys, and only asks whether it would get them
   kIntact,      // its disk has not gone back, so others can catch up from it
+  kIntactHere,  // likewise, but its member may have run at another address since
 };
 
 // A peer's answer to a node that has dialled it.
 struct Verdict {
   std::optional<std::string>
-      rival;          // where it hears another node of that member; nothing if this one is welcome
-  Posture posture{};  // the peer's own
+      rival;                 // where it hears another node of that member; nothing if this one is welcome
+  Posture posture{};         // the peer's own
+  bool refuses_key = false;  // then it has said nothing else
 };
 
 class Incumbent {

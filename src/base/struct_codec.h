@@ -17,6 +17,7 @@
 #include <variant>
 
 #include "base/codec.h"
+#include "base/shared_bytes.h"
 #include "base/time.h"
 
 namespace tallyrun {
@@ -24,7 +25,8 @@ namespace tallyrun {
 template <typename Value>
 concept ByteArray = std::same_as<Value, std::array<std::uint8_t, sizeof(Value)>>;
 template <typename Value>
-concept ByteString = std::same_as<Value, Bytes> || std::same_as<Value, std::string>;
+concept ByteString =
+    std::same_as<Value, Bytes> || std::same_as<Value, SharedBytes> || std::same_as<Value, std::string>;
 
 template <typename Value>
 void write_struct(Writer& writer, const Value& value) {

@@ -2,6 +2,7 @@
 
 #include "absl/strings/escaping.h"
 #include "api/wording.h"
+#include "base/try.h"
 #include "cli/put.h"
 #include "clients/cpp/envelope.h"
 
@@ -14,21 +15,26 @@ void BatchFormat::add_flags(CLI::App& command) {
                    "Print each batch's records; report a batch that is no sound envelope");
 }
 
-std::vector<Slice> BatchFormat::parts_of(const v1::NodeStatus& status, const v1::Run& run, int index,
-                                         absl::Status& outcome) const {
+absl::Status BatchFormat::for_each_line(const v1::NodeStatus& status, const v1::Run& run, int index,
+                                        absl::Status& outcome, Print print) const {
   const std::string& payload = run.batches(index).payload();
-  if (!records) return {Slice{nullptr, as_bytes(payload)}};
-  absl::StatusOr<std::vector<Slice>> unpacked = client::unpack_records(payload);
-  if (unpacked.ok()) return *std::move(unpacked);
+  if (!records) return print(line(status, run, index, 0, {nullptr, as_bytes(payload)}), true);
+  const absl::StatusOr<std::vector<Slice>> unpacked = client::unpack_records(payload);
+  if (unpacked.ok()) {
+    for (std::size_t part = 0; part < unpacked->size(); ++part)
+      TALLYRUN_TRY(print(line(status, run, index, part, (*unpacked)[part]), true));
+    return absl::OkStatus();
+  }
 
   const std::uint64_t sequence = run.first_sequence() + index;
   const std::string why{unpacked.status().message()};
-  if (json) put("{{\"origin\":{},\"sequence\":{},\"unreadable\":\"{}\"}}\n", run.origin(), sequence, why);
-  std::fflush(stdout);
   put(stderr, "tallyrun: batch {} of {} is passed over: {}\n", sequence,
       api::member_name(status, run.origin()), why);
   outcome.Update(absl::DataLossError("not every batch could be unpacked; see above"));
-  return {};
+  if (!json) return absl::OkStatus();
+  return print(
+      fmt::format("{{\"origin\":{},\"sequence\":{},\"unreadable\":\"{}\"}}\n", run.origin(), sequence, why),
+      false);
 }
 
 std::string BatchFormat::line(const v1::NodeStatus& status, const v1::Run& run, int index, std::size_t part,
@@ -53,11 +59,6 @@ std::string BatchFormat::line(const v1::NodeStatus& status, const v1::Run& run, 
                      api::bytes_text(static_cast<double>(payload.size())),
                      absl::CHexEscape(payload.substr(0, kPreviewBytes)),
                      payload.size() > kPreviewBytes ? "..." : "");
-}
-
-void BatchFormat::print(const v1::NodeStatus& status, const v1::Run& run, int index, std::size_t part,
-                        const Slice& bytes) const {
-  put("{}", line(status, run, index, part, bytes));
 }
 
 }  // namespace tallyrun::cli

@@ -1,6 +1,7 @@
 // How the commands that read batches print them.
 #pragma once
 
+#include "absl/functional/function_ref.h"
 #include "base/bytes.h"
 #include "cli/commands.h"
 #include "tallyrun/v1/delivery.pb.h"
@@ -12,12 +13,14 @@ struct BatchFormat {
   bool json = false, raw = false, records = false;
 
   void add_flags(CLI::App& command);
-  // What is printed of a batch: its payload, borrowed, or with `records` those. If it cannot be unpacked
-  // there are none; that is reported, and sets `outcome`.
-  std::vector<Slice> parts_of(const v1::NodeStatus& status, const v1::Run& run, int index,
-                              absl::Status& outcome) const;
-  void print(const v1::NodeStatus& status, const v1::Run& run, int index, std::size_t part,
-             const Slice& bytes) const;
+  // Gives `print` the line of a batch, or with `records` those of its records, until that fails. One that
+  // cannot be unpacked is reported and sets `outcome`. In JSON it has a line too, which `is_data` is false
+  // for.
+  using Print = absl::FunctionRef<absl::Status(const std::string& line, bool is_data)>;
+  absl::Status for_each_line(const v1::NodeStatus& status, const v1::Run& run, int index,
+                             absl::Status& outcome, Print print) const;
+
+ private:
   std::string line(const v1::NodeStatus& status, const v1::Run& run, int index, std::size_t part,
                    const Slice& bytes) const;
 };

@@ -4,35 +4,17 @@
 #include <google/protobuf/util/json_util.h>
 #include <unistd.h>
 
-#include <algorithm>
-
-#include "absl/strings/ascii.h"
-#include "absl/strings/strip.h"
 #include "base/check.h"
 #include "base/read.h"
 #include "base/try.h"
+#include "cli/strict_parse.h"
 #include "ledger/digest.h"
-#include "schema/lengths.h"
 
 namespace tallyrun::cli {
 namespace {
 
 // Twice the largest proof.
 constexpr std::size_t kFileBytesMax = 32 << 20;
-
-// Each bracket costs the parser hundreds of bytes. A true file lists tips, signatures and blocks, and nearly
-// each of its objects holds a hash or a signature.
-bool has_few_brackets(std::string_view json) {
-  return std::ranges::count(json, '[') <= 3 && std::ranges::count(json, '{') <= 4 + std::ssize(json) / 64;
-}
-
-bool parse(const std::string& text, google::protobuf::Message& message) {
-  const std::string bare{absl::StripAsciiWhitespace(absl::StripPrefix(text, "\xEF\xBB\xBF"))};
-  if (!bare.starts_with('{'))
-    return schema::lengths_fit(*message.GetDescriptor(), as_bytes(text)) && message.ParseFromString(text);
-  // An unknown field is refused: whoever reads the file would take it for checked.
-  return has_few_brackets(bare) && google::protobuf::util::JsonStringToMessage(bare, &message).ok();
-}
 
 }  // namespace
 
@@ -50,8 +32,8 @@ absl::StatusOr<v1::CertifiedReceipt> read_certificate_file(const std::string& pa
       path == "-" ? read_all(STDIN_FILENO, name, kFileBytesMax) : read_file(path, kFileBytesMax);
   TALLYRUN_TRY(text);
   v1::CertifiedReceipt bare, whole;
-  if (parse(*text, whole) && whole.has_receipt() && whole.has_certificate()) return whole;
-  if (parse(*text, *bare.mutable_certificate()) &&
+  if (parse_strictly(*text, whole) && whole.has_receipt() && whole.has_certificate()) return whole;
+  if (parse_strictly(*text, *bare.mutable_certificate()) &&
       bare.certificate().network().size() == sizeof(ledger::NetworkId))
     return bare;
   return absl::InvalidArgumentError(

@@ -3,6 +3,7 @@
 #include "cli/batch_format.h"
 #include "cli/certificate_file.h"
 #include "cli/exit_status.h"
+#include "cli/hand_over.h"
 #include "cli/put.h"
 #include "cli/target.h"
 #include "clients/cpp/cut_reader.h"
@@ -69,19 +70,22 @@ absl::Status read(const Options& options, const Connection& to, const v1::Certif
   TALLYRUN_TRY(start);
   client::CutReader reader{to.node, cut, *start, options.seed};
   absl::Status outcome;
-  while (std::ferror(stdout) == 0) {
+  while (true) {
     const absl::StatusOr<v1::ReadCutResponse> response = reader.next();
     TALLYRUN_TRY(response);
     if (response->runs().empty()) return outcome;
     for (const v1::Run& run : response->runs()) {
       for (int index = 0; index < run.batches_size(); ++index) {
-        const std::vector<Slice> parts = options.format.parts_of(to.status, run, index, outcome);
-        for (std::size_t part = 0; part < parts.size(); ++part)
-          options.format.print(to.status, run, index, part, parts[part]);
+        std::string lines;
+        TALLYRUN_TRY(
+            options.format.for_each_line(to.status, run, index, outcome, [&](const std::string& line, bool) {
+              lines += line;
+              return absl::OkStatus();
+            }));
+        TALLYRUN_TRY(write_lines(stdout, lines));
       }
     }
   }
-  return absl::UnavailableError("cannot write to standard output");
 }
 
 absl::Status prove(const Options& options, const Connection& to, const v1::Certificate& cut) {

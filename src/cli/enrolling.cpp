@@ -9,6 +9,7 @@
 #include "cli/put.h"
 #include "ledger/hex.h"
 #include "net/address.h"
+#include "node/identity.h"
 #include "node/text_file.h"
 
 namespace tallyrun::cli {
@@ -19,7 +20,7 @@ using Path = std::filesystem::path;
 struct Options {
   Path directory, config;
   std::string name, node, key;
-  std::vector<std::string> requests;
+  std::vector<std::string> requests, api_names;
   bool reader = false;
   int days = node::kCertificateDays;
 };
@@ -101,29 +102,61 @@ absl::Status create_client(const Options& options) {
   return absl::OkStatus();
 }
 
-absl::Status certify(const Options& options, const node::Config& config, const node::Authority& authority) {
-  const absl::StatusOr<std::vector<ClientRequest>> clients = read_requests(options.requests);
-  return clients.ok() ? hand_out(authority, config, *clients, options.days) : clients.status();
-}
-
-absl::Status renew(const Options& options, const node::Config& config, const node::Authority& authority) {
-  for (const Path& file : {config.tls_certificate, config.client_tls_certificate}) {
-    if (!file.empty()) TALLYRUN_TRY(authority.renew(file, options.days));
-  }
-  put("Renewed for {} days. Reload the node.\n", options.days);
-  return absl::OkStatus();
-}
-
-template <auto kAct>
-absl::Status as_authority(const Options& options) {
+absl::Status certify(const Options& options) {
   const absl::StatusOr<node::Config> config = node::load_config(options.config);
   TALLYRUN_TRY(config);
   const absl::StatusOr<node::Authority> authority = node::Authority::open(*config);
-  return authority.ok() ? kAct(options, *config, *authority) : authority.status();
+  TALLYRUN_TRY(authority);
+  const absl::StatusOr<std::vector<ClientRequest>> clients = read_requests(options.requests);
+  return clients.ok() ? hand_out(*authority, *config, *clients, options.days) : clients.status();
 }
 
 bool is_every_address(const net::Address& address) {
   return address.literal() && address.literal()->address().is_unspecified();
+}
+
+node::Names with_local_hosts(node::Names hosts, const node::Config& config) {
+  hosts.insert({"localhost", "127.0.0.1", "::1"});
+  if (const auto api = net::parse_address(config.api_listen); api.ok() && !is_every_address(*api))
+    hosts.insert(api->host);
+  return hosts;
+}
+
+// Makes the missing files again as `member create` did, from what the roster says of the member.
+absl::Status restore(const Options& options, const node::Config& config, const std::vector<Path>& missing) {
+  const absl::StatusOr<node::Identity> identity = node::load_identity(config);
+  TALLYRUN_TRY(identity);
+  const ledger::Member& member = *identity->roster->find_present_or_former(identity->self);
+  node::Names hosts{options.api_names.begin(), options.api_names.end()};
+  for (const std::string& text : member.addresses()) {
+    if (const auto address = net::parse_address(text); address.ok()) hosts.insert(address->host);
+  }
+  const bool is_lost = node::Authority::is_lost(config);
+  const auto authority =
+      is_lost ? node::Authority::create(config, member.name) : node::Authority::open(config);
+  TALLYRUN_TRY(authority);
+  TALLYRUN_TRY(authority->certify_own(config, with_local_hosts(hosts, config), options.days));
+  for (const Path& file : missing) {
+    TALLYRUN_TRY(node::give_to_owner_of(config.key, file));
+    put("Made {} anew.\n", file.string());
+  }
+  if (is_lost) put("If the authority's key is new, each client needs `tallyrun member certify` again.\n");
+  return absl::OkStatus();
+}
+
+absl::Status renew(const Options& options) {
+  const absl::StatusOr<node::Config> config = node::load_config(options.config);
+  TALLYRUN_TRY(config);
+  const absl::StatusOr<node::Authority> authority = node::Authority::open(*config);
+  if (!node::Authority::is_lost(*config)) TALLYRUN_TRY(authority);
+  const std::vector<Path> missing = node::Authority::missing_files(*config);
+  if (!options.api_names.empty() && std::ranges::count(missing, config->tls_certificate) == 0)
+    return absl::InvalidArgumentError("a certificate keeps its names; for others, first remove " +
+                                      config->tls_certificate.string());
+  TALLYRUN_TRY(missing.empty() ? authority->certify_own(*config, {}, options.days)
+                               : restore(options, *config, missing));
+  put("Renewed for {} days. Reload the node.\n", options.days);
+  return absl::OkStatus();
 }
 
 }  // namespace
@@ -160,22 +193,26 @@ absl::Status create_certificates(const Path& config_file, const std::string& mem
                                  const std::vector<ClientRequest>& clients) {
   const absl::StatusOr<node::Config> config = node::load_config(config_file);
   TALLYRUN_TRY(config);
-  hosts.insert({"localhost", "127.0.0.1", "::1"});
-  if (const auto api = net::parse_address(config->api_listen); api.ok() && !is_every_address(*api))
-    hosts.insert(api->host);
-  const absl::StatusOr<node::Authority> authority = node::Authority::create(*config, member, hosts);
-  return authority.ok() ? hand_out(*authority, *config, clients, node::kCertificateDays) : authority.status();
+  const absl::StatusOr<node::Authority> authority = node::Authority::create(*config, member);
+  TALLYRUN_TRY(authority);
+  TALLYRUN_TRY(
+      authority->certify_own(*config, with_local_hosts(std::move(hosts), *config), node::kCertificateDays));
+  return hand_out(*authority, *config, clients, node::kCertificateDays);
 }
 
 void add_enrolling(Commands& commands, CLI::App& member_group) {
-  const auto certifying = commands.add(
-      member_group, "certify", "Give clients their TLS certificates, or renew them", as_authority<certify>);
+  const auto certifying =
+      commands.add(member_group, "certify", "Give clients their TLS certificates, or renew them", certify);
   certifying.command.add_option("requests", certifying.options.requests, "Files that `client create` made")
       ->required();
-  for (const auto& [command, options] :
-       {certifying,
-        commands.add(member_group, "renew", "Renew the TLS certificates of its node and its operator",
-                     as_authority<renew>)}) {
+  const auto renewing =
+      commands.add(member_group, "renew",
+                   "Renew the TLS certificates of its node and its operator, or make lost ones again", renew);
+  renewing.command
+      .add_option("--api-name", renewing.options.api_names,
+                  "As for `member create`, if the node's certificate is lost")
+      ->allow_extra_args(false);
+  for (const auto& [command, options] : {certifying, renewing}) {
     command.add_option("--config", options.config, "Its configuration file")->required();
     command.add_option("--days", options.days, "How long they last")
         ->check(CLI::Range(1, 3650))

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include "clients/cpp/record_producer.h"
+#include "store/file_system.h"
 
 namespace tallyrun::cli {
 namespace {
@@ -12,7 +13,7 @@ std::string write_envelope(std::uint64_t number, const std::string& envelope) {
   std::string name = fmt::format("unknown-batch-{}-XXXXXX", number);
   const int file = ::mkstemp(name.data());
   const bool is_kept = file >= 0 && ::write(file, envelope.data(), envelope.size()) == std::ssize(envelope) &&
-                       ::fsync(file) == 0;
+                       ::fsync(file) == 0 && store::posix_file_system().sync_directory(".").ok();
   if (file >= 0) ::close(file);
   if (is_kept) return fmt::format("to find out, submit --repeat {} --file {}", number, name);
   if (file >= 0) ::unlink(name.c_str());

@@ -3,10 +3,12 @@
 #include <fmt/format.h>
 
 #include <iostream>
+#include <thread>
 
 #include "cli/keys.h"
 #include "cli/put.h"
 #include "cli/target.h"
+#include "ledger/boundary.h"
 #include "ledger/governance.h"
 #include "ledger/hex.h"
 #include "ledger/roster_chain.h"
@@ -137,6 +139,12 @@ absl::StatusOr<Roster> roster_at(const Target& target, const client::Node& node)
   return ledger::parse_roster_toml(answer->roster_toml(), "the node's roster");
 }
 
+bool awaits_a_boundary(const Roster& roster) {
+  return roster.commit && std::ranges::any_of(roster.everybody(), [&](const ledger::Member* member) {
+           return ledger::Withdrawals::of(roster, member->id).frozen_by == roster.version;
+         });
+}
+
 // Returns the roster that is in force afterwards, with the voters' signatures.
 absl::StatusOr<Roster> enact_at(const Target& target, const Roster& roster) {
   const absl::StatusOr<client::Node> node =
@@ -144,7 +152,14 @@ absl::StatusOr<Roster> enact_at(const Target& target, const Roster& roster) {
   TALLYRUN_TRY(node);
   TALLYRUN_TRY(target.explain(node->apply_roster(ledger::to_toml(roster)).status()));
   absl::StatusOr<Roster> enacted = roster_at(target, *node);
+  // Checks that go by the file would let a withdrawn key sign any block.
+  const Instant deadline = Instant::clock::now() + 15s;
+  for (; enacted.ok() && awaits_a_boundary(*enacted) && Instant::clock::now() < deadline;
+       enacted = roster_at(target, *node))
+    std::this_thread::sleep_for(100ms);
   TALLYRUN_TRY(enacted);
+  if (awaits_a_boundary(*enacted))
+    put("The voters have yet to agree where it takes effect. Then run `tallyrun roster fetch`.\n");
   if (enacted->commit || !enacted->is_last_resort()) {
     put("The node has roster {}, and passes it on.\n", roster.version);
   } else {

@@ -10,6 +10,8 @@
 
 #include <algorithm>
 #include <cerrno>
+#include <fstream>
+#include <string>
 #include <thread>
 
 #include "base/time.h"
@@ -65,7 +67,11 @@ void take_back(int file, off_t bytes) {
 bool write_whole(int output, std::string_view line) {
   for (std::size_t done = 0; done < line.size();) {
     const ssize_t written = write(output, line.data() + done, line.size() - done);
-    if (written < 0 && errno == EINTR) continue;
+    if (written < 0 && (errno == EINTR || errno == EAGAIN)) {
+      pollfd writable{.fd = output, .events = POLLOUT};
+      poll(&writable, 1, -1);
+      continue;
+    }
     if (written <= 0) {
       take_back(output, static_cast<off_t>(done));
       return false;
@@ -78,15 +84,26 @@ bool write_whole(int output, std::string_view line) {
 }  // namespace
 
 absl::Status write_lines(std::FILE* output, std::string_view lines) {
-  if (std::fflush(output) != 0 || std::ferror(output) != 0 || !write_whole(fileno(output), lines))
-    return absl::UnavailableError("cannot write the output");
-  return absl::OkStatus();
+  flockfile(output);
+  const bool is_written =
+      std::fflush(output) == 0 && std::ferror(output) == 0 && write_whole(fileno(output), lines);
+  funlockfile(output);
+  return is_written ? absl::OkStatus() : absl::UnavailableError("cannot write the output");
 }
 
 absl::Status hand_over(std::FILE* output, std::string_view line) {
   TALLYRUN_TRY(write_lines(output, line));
   if (!is_drained(fileno(output))) return absl::UnavailableError("the output's reader has gone");
   return absl::OkStatus();
+}
+
+bool ends_in_half_a_line(std::FILE* output) {
+  struct stat about {};
+  if (fstat(fileno(output), &about) != 0 || !S_ISREG(about.st_mode)) return false;
+  std::ifstream file{"/proc/self/fd/" + std::to_string(fileno(output))};  // `output` is only for writing
+  char last = '\n';
+  file.seekg(-1, std::ios::end).get(last);
+  return last != '\n';
 }
 
 absl::Status make_durable(std::FILE* output) {

@@ -14,6 +14,9 @@ absl::Status write_lines(std::FILE* output, std::string_view lines);
 // reader has taken all of it: what a reader leaves there when it exits is lost. SIGPIPE must be ignored.
 absl::Status hand_over(std::FILE* output, std::string_view line);
 
+// Whether `output` is a file whose last line has no end, as after a kill in the midst of a write.
+bool ends_in_half_a_line(std::FILE* output);
+
 // If `output` is a file, puts on its disk what has been handed over. From any thread.
 absl::Status make_durable(std::FILE* output);
 

@@ -17,7 +17,12 @@ std::optional<std::string> ask_at_terminal(const std::string& prompt) {
 }
 
 absl::StatusOr<ledger::PublicKey> read_public_key(const std::string& text) {
-  if (const auto key = ledger::from_hex<ledger::PublicKey>(text)) return *key;
+  if (const auto key = ledger::from_hex<ledger::PublicKey>(text)) {
+    if (ledger::is_public_half(*key)) return *key;
+    return absl::InvalidArgumentError(
+        "those digits are no public key; if they are from a key file, they are its secret, and `tallyrun "
+        "pubkey` prints the public half");
+  }
   if (const auto key = ledger::public_key_in_pem(read_file(text, 64 << 10).value_or(""))) return *key;
   return absl::InvalidArgumentError(
       text +

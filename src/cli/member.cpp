@@ -1,6 +1,4 @@
 #include <fmt/format.h>
-#include <sys/stat.h>
-#include <unistd.h>
 
 #include <csignal>
 
@@ -105,14 +103,10 @@ absl::Status format(const Options& options) {
   return node::format_stores(*config, identity->roster->network, identity->self);
 }
 
-// With the present key's owner, so that the node can read it also if root runs the command.
 absl::Status write_next_key(const node::Config& config, const ledger::SigningKey& key) {
   const std::filesystem::path file = node::next_key_file(config);
   TALLYRUN_TRY(ledger::write_key_file(file, key));
-  struct stat present {};
-  if (stat(config.key.c_str(), &present) == 0 && chown(file.c_str(), present.st_uid, -1) == 0)
-    return absl::OkStatus();
-  return absl::ErrnoToStatus(errno, "cannot give the node's user " + file.string());
+  return node::give_to_owner_of(config.key, file);
 }
 
 // A next key that is there already is used again: a proposal that names it may be on its way.
@@ -146,7 +140,7 @@ absl::Status rotate_key(const Options& options) {
 // without it. One peer's word would not do: it may lie, or lose its disk.
 absl::Status check_next_key_is_accepted(const node::Config& config, const node::Identity& identity) {
   std::signal(SIGPIPE, SIG_IGN);
-  const std::vector<ledger::Member>& members = identity.roster->members;
+  const auto& members = identity.roster->members;
   const net::Prober prober{
       identity.roster, identity.keys.back(),
       net::find_sources(config.listen, *identity.roster->find_present_or_former(identity.self))};
@@ -165,6 +159,24 @@ absl::Status check_next_key_is_accepted(const node::Config& config, const node::
                   identity.roster->version, fmt::join(lacking, ", ")));
 }
 
+// A link stays, since the key's backup goes by where it leads. That may be on another volume.
+absl::Status move_key(const std::filesystem::path& from, const std::filesystem::path& to) {
+  store::FileSystem& files = store::posix_file_system();
+  if (std::error_code error;
+      std::filesystem::is_symlink(to, error) && !std::filesystem::is_symlink(from, error)) {
+    const std::filesystem::path target = std::filesystem::canonical(to, error);
+    if (error) return absl::ErrnoToStatus(error.value(), "cannot follow " + to.string());
+    TALLYRUN_TRY(ledger::read_key_file(target));  // root must overwrite nothing else
+    const absl::StatusOr<std::string> text = node::read_text_file(from);
+    TALLYRUN_TRY(text);
+    TALLYRUN_TRY(node::write_text_file(target, *text));
+    TALLYRUN_TRY(files.remove(from));
+  } else {
+    TALLYRUN_TRY(files.rename(from, to));
+  }
+  return files.sync_directory(std::filesystem::absolute(from).parent_path());
+}
+
 absl::Status finish_rotation(const Options& options) {
   const absl::StatusOr<node::Config> config = node::load_config(options.config);
   TALLYRUN_TRY(config);
@@ -172,7 +184,10 @@ absl::Status finish_rotation(const Options& options) {
   TALLYRUN_TRY(identity);
   const std::filesystem::path next_file = node::next_key_file(*config);
   if (identity->keys.size() < 2) return absl::FailedPreconditionError("there is no " + next_file.string());
-  if (node::key_in_force(identity->keys, *identity->roster, identity->self) != &identity->keys.back()) {
+  // After an interrupted move, both files have it.
+  const ledger::SigningKey* const in_force =
+      node::key_in_force(identity->keys, *identity->roster, identity->self);
+  if (in_force == nullptr || in_force->public_key() != identity->keys.back().public_key()) {
     return absl::FailedPreconditionError(
         fmt::format("roster {} does not name the next key; the proposal must be applied first",
                     identity->roster->version));
@@ -180,9 +195,7 @@ absl::Status finish_rotation(const Options& options) {
   TALLYRUN_TRY(check_next_key_is_accepted(*config, *identity));
   // The roster first: after a lost disk, the file is all by which the node knows its own key.
   TALLYRUN_TRY(node::update_roster_file(config->roster, *identity->roster));
-  store::FileSystem& files = store::posix_file_system();
-  TALLYRUN_TRY(files.rename(next_file, config->key));
-  TALLYRUN_TRY(files.sync_directory(std::filesystem::absolute(config->key).parent_path()));
+  TALLYRUN_TRY(move_key(next_file, config->key));
   put("{} is now the new key; back it up. Then propose `tallyrun roster retire-keys {}`.\n",
       config->key.string(), identity->roster->name_of(identity->self));
   return absl::OkStatus();

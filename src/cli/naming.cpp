@@ -283,6 +283,8 @@ absl::Status release_there(Copy& copy, Roster& draft, const Naming& naming) {
 absl::Status retire_there(Copy& copy, Roster& draft, const Naming& naming) {
   const absl::StatusOr<const ledger::Member*> member = origin_of(copy, draft);
   TALLYRUN_TRY(member);
+  if (draft.find(copy.origin) == nullptr && !copy.stream.has_end_sequence())
+    return absl::FailedPreconditionError(fmt::format("the stream of {} must be closed first", naming.member));
   if (std::ranges::count(copy.roster.keys_of(copy.origin), (*member)->key()) > 0)
     return node::retire_keys(draft, copy.origin);
   return absl::FailedPreconditionError(fmt::format(

@@ -45,8 +45,9 @@ absl::Status run_list(const Options& options) {
   TALLYRUN_TRY(status);
   for (const auto& [name, cursor] : *consumers) {
     const std::uint64_t unread = batches_unread(cursor, *status);
-    put("{}\n", options.json ? nlohmann::json{{"name", name}, {"batches_unread", unread}}.dump()
-                             : fmt::format("{}: {} batches unread", name, unread));
+    const nlohmann::json object{{"name", name}, {"batches_unread", unread}, {"rewound", cursor.rewound}};
+    const std::string_view doubt = cursor.rewound ? "; rewound with the node's disk" : "";
+    put("{}\n", options.json ? object.dump() : fmt::format("{}: {} batches unread{}", name, unread, doubt));
   }
   return absl::OkStatus();
 }

@@ -2,10 +2,13 @@
 
 #include <fmt/format.h>
 
+#include <cmath>
 #include <nlohmann/json.hpp>
 #include <tuple>
 
+#include "custody/state/periods.h"
 #include "ledger/keepers.h"
+#include "multicast/members/heartbeats.h"
 #include "node/units.h"
 #include "plan/advice.h"
 #include "plan/disks.h"
@@ -124,13 +127,30 @@ std::vector<Rate> growth_in_an_absence(const PlannedNetwork& network, const plan
   std::vector<std::vector<std::size_t>> rankings;
   for (const ledger::Member& origin : roster.members) {
     std::ranges::transform(rank_keepers(roster, origin.id, roster.keepers + 1),
-                           std::back_inserter(rankings.emplace_back()),
-                           [&](MemberId id) { return roster.find(id) - roster.members.data(); });
+                           std::back_inserter(rankings.emplace_back()), [&](MemberId id) {
+                             return std::ranges::lower_bound(roster.members, id, {}, &ledger::Member::id) -
+                                    roster.members.begin();
+                           });
   }
   return plan::growth_in_an_absence(advice.fair_rates, rankings, roster.keepers);
 }
 
+// A batch outstays its retention until a checkpoint has covered it, and the members have released that.
+double bytes_retained(const PlannedNetwork& network, const plan::Advice& advice) {
+  // Measured among sixty members on busy cores. The records are mostly floors and milestones.
+  constexpr int kLeasesToRelease = 3;
+  constexpr double kRecordBytes = 2e6, kRecordBytesPerMember = 32e3;
+  const std::size_t members = network.sites.size();
+  const Duration retention = network.roster.retention;
+  const custody::Periods periods{multicast::heartbeat_period(
+      members, std::ranges::min(network.sites, std::less{}, &plan::Site::uplink).uplink)};
+  const Duration lag = periods.checkpoint(retention, members) + kLeasesToRelease * periods.lease();
+  return advice.optimum.bytes_in(retention + lag) + kRecordBytes +
+         kRecordBytesPerMember * static_cast<double>(members);
+}
+
 std::string as_size(double bytes) {
+  if (bytes < 1e9) return fmt::format("{:.0f} MB", std::ceil(bytes / 1e6));
   return bytes >= 1e12 ? fmt::format("{:.1f} TB", bytes / 1e12) : fmt::format("{:.1f} GB", bytes / 1e9);
 }
 
@@ -142,8 +162,7 @@ std::string disks(const PlannedNetwork& network, const plan::Advice& advice) {
       "\nWhat the disks must hold:\n  {:>10}  at every member, for a retention of {}\n"
       "  {:>10}  more at the median member, if another is away for {}\n  {:>10}  more at {}, which keeps "
       "most\n",
-      as_size(advice.optimum.bytes_in(network.roster.retention)),
-      node::format_duration(network.roster.retention),
+      as_size(bytes_retained(network, advice)), node::format_duration(network.roster.retention),
       as_size(growth[growth.size() / 2].bytes_in(network.absence)), node::format_duration(network.absence),
       as_size(growth.back().bytes_in(network.absence)), busiest);
 }
@@ -197,7 +216,7 @@ std::string plan_as_json(const PlannedNetwork& network) {
     json["members"].push_back({{"name", network.names[site]},
                                {"fair_mb_s", megabytes(advice.fair_rates[site])},
                                {"limited_by", limit_of(network.sites[site], advice.fair_rates[site], advice)},
-                               {"retention_gb", advice.optimum.bytes_in(network.roster.retention) / 1e9},
+                               {"retention_gb", bytes_retained(network, advice) / 1e9},
                                {"absence_gb", growth[site].bytes_in(network.absence) / 1e9}});
   }
   return json.dump(2) + "\n";

@@ -1,5 +1,8 @@
 #include "cli/printer.h"
 
+#include "cli/hand_over.h"
+#include "cli/stop.h"
+
 namespace tallyrun::cli {
 
 void Printer::print(std::FILE* stream, std::string text) {
@@ -22,10 +25,10 @@ void Printer::run(const std::stop_token& stop) {
   std::unique_lock lock{mutex_};
   while (changed_.wait(lock, stop, [&] { return !backlog_.empty(); })) {
     const auto& [stream, text] = backlog_.front();
+    const bool had_failed = failed_.contains(stream);  // a line behind a gap would pass for another
     lock.unlock();
-    std::fputs(text.c_str(), stream);
-    std::fflush(stream);
-    const bool has_failed = std::ferror(stream) != 0;
+    const bool has_failed =
+        had_failed || !await_output_or_stop(fileno(stream)).ok() || !write_lines(stream, text).ok();
     lock.lock();
     if (has_failed) failed_.insert(stream);
     backlog_.pop_front();

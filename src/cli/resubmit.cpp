@@ -5,6 +5,7 @@
 #include <fstream>
 #include <thread>
 
+#include "api/wording.h"
 #include "base/try.h"
 #include "cli/doubts.h"
 #include "cli/put.h"
@@ -26,12 +27,15 @@ struct Options {
   double timeout_seconds = 60;
 };
 
-// The first sequence of that stream which no governors' floor has given up.
-absl::StatusOr<ledger::Sequence> given_up_until(const client::Node& node, MemberId origin) {
+absl::StatusOr<ledger::Roster> roster_at(const client::Node& node) {
   const absl::StatusOr<v1::GetRosterResponse> answer = node.roster();
   TALLYRUN_TRY(answer);
-  const absl::StatusOr<ledger::Roster> roster =
-      ledger::parse_roster_toml(answer->roster_toml(), "the node's roster");
+  return ledger::parse_roster_toml(answer->roster_toml(), "the node's roster");
+}
+
+// The first sequence of that stream which no governors' floor has given up.
+absl::StatusOr<ledger::Sequence> given_up_until(const client::Node& node, MemberId origin) {
+  const absl::StatusOr<ledger::Roster> roster = roster_at(node);
   TALLYRUN_TRY(roster);
   ledger::Sequence until = ledger::kFirstSequence;
   for (const ledger::Roster* step : roster->chain()) {
@@ -42,10 +46,19 @@ absl::StatusOr<ledger::Sequence> given_up_until(const client::Node& node, Member
   return until;
 }
 
+// Any other would refuse even the batches that are committed.
+absl::Status check_is_origin(const client::Node& node, MemberId origin) {
+  const absl::StatusOr<v1::NodeStatus> status = node.status();
+  TALLYRUN_TRY(status);
+  if (status->member() == index_of(origin)) return absl::OkStatus();
+  return absl::FailedPreconditionError("these batches are another member's; run this at the node of " +
+                                       api::member_name(*status, index_of(origin)));
+}
+
 class Resubmitter {
  public:
   Resubmitter(const Options& options, const client::Node& node)
-      : options_{options}, node_{node}, stub_{v1::Submission::NewStub(node.channel())}, doubts_{node} {}
+      : options_{options}, node_{node}, doubts_{node} {}
 
   absl::Status offer(const store::StoredBlock& block) {
     origin_ = block.header.origin;
@@ -95,7 +108,7 @@ class Resubmitter {
       grpc::ClientContext context;
       context.set_deadline(deadline);
       client::finish_reconnecting(*node_.channel());
-      grpc::Status status = stub_->Submit(&context, request, &receipt);
+      grpc::Status status = v1::Submission::Stub{node_.channel()}.Submit(&context, request, &receipt);
       if (!may_pass(status) || std::chrono::system_clock::now() + 200ms >= deadline) return status;
     }
   }
@@ -112,6 +125,7 @@ class Resubmitter {
         status.error_code() == grpc::ALREADY_EXISTS || status.error_code() == grpc::OUT_OF_RANGE;
     // Only now, since a node that is starting may lack the roster.
     if (!given_up_until_) {
+      TALLYRUN_TRY(check_is_origin(node_, origin_));
       const absl::StatusOr<ledger::Sequence> until = given_up_until(node_, origin_);
       TALLYRUN_TRY(until);
       given_up_until_ = *until;
@@ -132,26 +146,57 @@ class Resubmitter {
 
   const Options& options_;
   const client::Node& node_;
-  std::unique_ptr<v1::Submission::Stub> stub_;
   Doubts doubts_;
   MemberId origin_{};
   std::optional<ledger::Sequence> given_up_until_;
   std::uint64_t saved_ = 0, refused_ = 0, unknown_ = 0;
 };
 
-absl::StatusOr<store::Salvage> salvage(const std::string& path, const ledger::NetworkId& network,
+// A retired key will do, since this is only to find damage.
+bool is_signed(const ledger::Block& block, const ledger::Roster& roster) {
+  const ledger::Member* origin = roster.find_present_or_former(block.header.origin);
+  if (origin == nullptr) return false;
+  std::vector<ledger::PublicKey> keys = origin->keys;
+  for (const ledger::RetiredKey& retired : origin->retired_keys) keys.push_back(retired.key);
+  return hash_block(roster.network, block).signed_by(keys);
+}
+
+absl::StatusOr<std::vector<ledger::Block>> intact_blocks_of(const Slice& parcel, const Options& options) {
+  std::vector<ledger::Block> blocks = custody::blocks_of(parcel);
+  if (blocks.empty()) return absl::InvalidArgumentError(options.directory + " is no file of orphans");
+  if (custody::matches_its_name(options.directory, parcel.view())) return blocks;
+  put(stderr, "tallyrun: the file is damaged or renamed; checking its blocks with the node's roster\n");
+  const absl::StatusOr<client::Node> node = options.target.connect(from_seconds(options.timeout_seconds));
+  TALLYRUN_TRY(node);
+  const absl::StatusOr<ledger::Roster> roster = roster_at(*node);
+  TALLYRUN_TRY(roster);
+  std::erase_if(blocks, [&](const ledger::Block& block) { return !is_signed(block, *roster); });
+  return blocks;
+}
+
+absl::StatusOr<store::Salvage> salvage(const Options& options, const ledger::NetworkId& network,
                                        const store::Salvager& salvager) {
+  const std::string& path = options.directory;
   if (std::filesystem::is_directory(path)) return store::salvage(store::posix_file_system(), path, salvager);
   const absl::StatusOr<Slice> parcel = custody::read_parcel(store::posix_file_system(), path);
   TALLYRUN_TRY(parcel);
+  const absl::StatusOr<std::vector<ledger::Block>> blocks = intact_blocks_of(*parcel, options);
+  TALLYRUN_TRY(blocks);
   store::Salvage found{.damaged_bytes = parcel->size()};
-  for (const ledger::Block& block : custody::blocks_of(*parcel)) {
+  for (const ledger::Block& block : *blocks) {
     found.damaged_bytes -= block.bytes.size();
     TALLYRUN_TRY(salvager.on_block({block, 0, hash_block(network, block).hash}));
   }
-  if (found.damaged_bytes == parcel->size())
-    return absl::InvalidArgumentError(path + " is no file of orphans");
   return found;
+}
+
+// A log is moved aside because of its damage, but damage in a file of orphans is news.
+absl::Status check_file_is_whole(const std::string& path, const store::Salvage& found) {
+  if (found.damaged_bytes == 0 || std::filesystem::is_directory(path)) return absl::OkStatus();
+  return absl::DataLossError(fmt::format(
+      "{} bytes of {} are damaged, and their batches were left out; the member that handed them back "
+      "has a copy",
+      found.damaged_bytes, path));
 }
 
 absl::Status extract(const Options& options) {
@@ -168,7 +213,9 @@ absl::Status extract(const Options& options) {
     }
     return absl::OkStatus();
   };
-  return salvage(options.directory, {}, {write_payloads}).status();
+  const absl::StatusOr<store::Salvage> found = salvage(options, {}, {write_payloads});
+  TALLYRUN_TRY(found);
+  return check_file_is_whole(options.directory, *found);
 }
 
 absl::Status run_resubmit(const Options& options) {
@@ -177,10 +224,12 @@ absl::Status run_resubmit(const Options& options) {
   TALLYRUN_TRY(node);
   // Without it no block of a file is recognised in the stream, and their batches are compared one by one.
   ledger::NetworkId network{};
-  std::ignore = rpc::copy_exactly(node->describe().value_or(v1::Identity{}).network(), network);
+  const absl::StatusOr<v1::Identity> identity = node->describe();
+  if (absl::IsPermissionDenied(identity.status())) return identity.status();  // no verdict on any batch
+  std::ignore = rpc::copy_exactly(identity.value_or(v1::Identity{}).network(), network);
   Resubmitter resubmitter{options, *node};
   const absl::StatusOr<store::Salvage> found =
-      salvage(options.directory, network,
+      salvage(options, network,
               {.on_block = [&](const store::StoredBlock& block) { return resubmitter.offer(block); },
                .on_break = [&] { resubmitter.settle_doubts(); }});
   TALLYRUN_TRY(found);
@@ -191,7 +240,8 @@ absl::Status run_resubmit(const Options& options) {
     put("{} more bytes at its ends hold no intact block: if any batch was saved there, it is damaged\n",
         found->stray_bytes);
   }
-  if (resubmitter.refused() + resubmitter.unknown() + found->unread_bytes == 0) return absl::OkStatus();
+  if (resubmitter.refused() + resubmitter.unknown() + found->unread_bytes == 0)
+    return check_file_is_whole(options.directory, *found);
   return absl::DataLossError(
       fmt::format("{} batches were refused, {} may be missing, and {} bytes could not be read; keep {}",
                   resubmitter.refused(), resubmitter.unknown(), found->unread_bytes, options.directory));

@@ -258,7 +258,7 @@ void add_roster(Commands& commands) {
     // For when all have it: journal/bug-h16-junk-stays.md.
     command.add_flag(
         "--trim", options.trim,
-        "Let every node erase it once its named consumers have read it and the retention is over");
+        "Let every node erase it once all named consumers have read it and the retention is over");
     // Lets readers end who would wait for ever; nothing was measured. Off, since it gives up saved batches.
     // For a stream that is reported as incomplete, with no copy left: journal/bug-l15-expelled-tail.md.
     command.add_flag("--shorten", options.shorten,
@@ -266,8 +266,9 @@ void add_roster(Commands& commands) {
     options.target.add_flags(command);
   }
   {
-    auto [command, options] =
-        offer_for_member("retire-keys", "Let a member's older keys sign nothing more", edit<retire_keys>);
+    auto [command, options] = offer_for_member(
+        "retire-keys", "Let a member's older keys, or all of a former member's, sign nothing more",
+        edit<retire_keys>);
     options.target.add_flags(command);
   }
   {

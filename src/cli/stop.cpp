@@ -1,21 +1,34 @@
 #include "cli/stop.h"
 
+#include <fcntl.h>
 #include <poll.h>
 #include <sys/eventfd.h>
+#include <sys/stat.h>
+#include <unistd.h>
 
 #include <array>
 #include <atomic>
 #include <csignal>
+#include <thread>
 
 namespace tallyrun::cli {
 namespace {
 
-std::atomic<bool> is_stopped = false;
+constexpr int kOutputPatienceMs = 5000;
+
+std::atomic<int> stopped_by = 0;
 std::atomic<int> waker = -1;  // the handler may run on any thread
 
-void on_signal(int) {
-  is_stopped = true;
+void on_signal(int number) {
+  stopped_by = number;
   ::eventfd_write(waker, 1);
+}
+
+// False if only a signal has come.
+bool await_or_stop(pollfd wanted) {
+  std::array<pollfd, 2> either{{wanted, {.fd = waker, .events = POLLIN}}};
+  while (::poll(either.data(), either.size(), -1) < 0 && errno == EINTR) continue;
+  return either.front().revents != 0;
 }
 
 }  // namespace
@@ -28,13 +41,33 @@ void defer_stop() {
 }
 
 absl::Status check_not_stopped() {
-  return is_stopped ? absl::CancelledError("stopped by a signal") : absl::OkStatus();
+  return stopped_by != 0 ? absl::CancelledError("stopped by a signal") : absl::OkStatus();
 }
 
 absl::Status await_input_or_stop(int descriptor) {
-  std::array<pollfd, 2> either{{{.fd = descriptor, .events = POLLIN}, {.fd = waker, .events = POLLIN}}};
-  ::poll(either.data(), either.size(), -1);
+  await_or_stop({.fd = descriptor, .events = POLLIN});
   return check_not_stopped();
+}
+
+absl::Status await_output_or_stop(int descriptor) {
+  pollfd writable{.fd = descriptor, .events = POLLOUT};
+  if (await_or_stop(writable) || ::poll(&writable, 1, kOutputPatienceMs) > 0) return absl::OkStatus();
+  const int nowhere = ::open("/dev/null", O_WRONLY | O_CLOEXEC);
+  ::dup2(nowhere, descriptor);
+  ::close(nowhere);
+  return check_not_stopped();
+}
+
+void stop_between_writes(std::FILE* output) {
+  struct stat about {};
+  if (::fstat(fileno(output), &about) != 0 || !S_ISREG(about.st_mode)) return;
+  defer_stop();
+  std::thread{[output] {
+    await_or_stop({.fd = -1});
+    ::flockfile(output);
+    std::signal(stopped_by, SIG_DFL);
+    std::raise(stopped_by);
+  }}.detach();
 }
 
 }  // namespace tallyrun::cli

@@ -1,4 +1,6 @@
+#include <fcntl.h>
 #include <fmt/core.h>
+#include <unistd.h>
 
 #include <csignal>
 #include <fstream>
@@ -17,6 +19,7 @@
 #include "clients/cpp/record_producer.h"
 #include "ledger/hex.h"
 #include "node/layout.h"
+#include "store/file_system.h"
 
 namespace tallyrun::cli {
 namespace {
@@ -66,7 +69,9 @@ class Answers {
   }
 
   // A batch that is saved must not pass for unsaved because its receipt could not be printed.
-  int exit_status_of_failure() const { return unknown_ > 0 || std::ferror(stdout) != 0 ? kExitUnknown : 1; }
+  int exit_status_of_failure() const {
+    return unknown_ > 0 || printer_.has_failed(stdout) ? kExitUnknown : 1;
+  }
 
   absl::StatusOr<std::optional<ledger::Receipt>> verdict() const {
     if (unknown_ + refused_ == 0) return last_;
@@ -152,9 +157,8 @@ client::RecordOptions packing(const Options& options) {
 
 // Gives the receipt of the last input.
 absl::StatusOr<std::optional<ledger::Receipt>> save_all(const Options& options, const std::string& origin,
-                                                        client::Producer& producer) {
+                                                        client::Producer& producer, Printer& printer) {
   constexpr std::size_t kUnprintedMax = 10'000;
-  Printer printer;
   Answers answers{printer, origin, options.json};
   EnvelopeFiles envelopes;
   client::RecordProducer records{producer, packing(options)};
@@ -208,7 +212,8 @@ absl::Status explain_wait(const absl::Status& spread) {
 
 // Unasked, it still stays for the commit, since nobody else could send the batches again. That may run out.
 absl::Status wait_as_asked(const Options& options, client::Producer& producer, bool is_all_saved) {
-  if (options.wait == "saved" && options.certificate.empty()) return absl::OkStatus();
+  if (options.wait == "saved" && options.certificate.empty())
+    return explain_wait(producer.await(v1::LEVEL_SAVED));
   const bool is_named = is_all_saved && !options.wait.empty() && options.wait != "saved";
   const absl::Status spread = producer.await(is_named ? kLevels.at(options.wait) : v1::LEVEL_COMMITTED);
   if (is_named || !options.certificate.empty() || !absl::IsDeadlineExceeded(spread))
@@ -217,10 +222,22 @@ absl::Status wait_as_asked(const Options& options, client::Producer& producer, b
   return absl::OkStatus();
 }
 
-absl::Status certify(const client::Node& node, const ledger::Receipt& receipt, std::ofstream& file) {
+// With its name. A pipe or a terminal has nothing to sync.
+bool make_durable(const std::filesystem::path& path) {
+  std::error_code error;
+  const std::filesystem::path real = std::filesystem::canonical(path, error);
+  if (!std::filesystem::is_regular_file(real, error)) return true;
+  const int file = ::open(real.c_str(), O_WRONLY | O_CLOEXEC);
+  const bool is_synced = file >= 0 && ::fsync(file) == 0;
+  if (file >= 0) ::close(file);
+  return is_synced && store::posix_file_system().sync_directory(real.parent_path()).ok();
+}
+
+absl::Status certify(const client::Node& node, const ledger::Receipt& receipt, std::ofstream& file,
+                     const std::filesystem::path& path) {
   const absl::StatusOr<v1::CertifiedReceipt> certified = node.certify(receipt);
   TALLYRUN_TRY(explain_wait(certified.status()));
-  if (file << to_json_line(*certified) << std::flush) return absl::OkStatus();
+  if (file << to_json_line(*certified) << std::flush && make_durable(path)) return absl::OkStatus();
   return with_exit_status(kExitSavedOnly,
                           absl::ErrnoToStatus(errno, "committed, but cannot write the certificate"));
 }
@@ -243,6 +260,9 @@ absl::Status submit(const Options& options) {
   Moves moves;
   client::ProducerOptions producing = within(timeout);
   producing.on_moved = std::bind_front(&Moves::add, &moves);
+  producing.on_lost = [](const absl::Status& why) {
+    std::fputs(fmt::format("lost: {}\n", std::string{why.message()}).c_str(), stderr);
+  };
   const auto producer = client::Producer::open(*node, *key, producing);
   TALLYRUN_TRY(producer);
 
@@ -251,14 +271,18 @@ absl::Status submit(const Options& options) {
   if (!certificate) return absl::ErrnoToStatus(errno, "cannot create " + options.certificate.string());
 
   std::signal(SIGPIPE, SIG_IGN);  // the exit status must say what was saved
-  const auto last = save_all(options, status->member_name(), **producer);
+  std::signal(SIGXFSZ, SIG_IGN);
+  Printer printer;
+  const auto last = save_all(options, status->member_name(), **producer, printer);
   lock->reset();
   const absl::Status spread = wait_as_asked(options, **producer, last.ok());
+  await_output_or_stop(fileno(stderr)).IgnoreError();  // so that the verdict cannot block either
   if (!spread.ok() && exit_status_of(spread) == kExitUnknown) return spread;
   TALLYRUN_TRY(last);
   TALLYRUN_TRY(spread);
-  if (certificate.is_open() && *last) TALLYRUN_TRY(certify(*node, moves.follow(**last), certificate));
-  if (std::ferror(stdout) == 0) return absl::OkStatus();
+  if (certificate.is_open() && *last)
+    TALLYRUN_TRY(certify(*node, moves.follow(**last), certificate, options.certificate));
+  if (!printer.has_failed(stdout)) return absl::OkStatus();
   return with_exit_status(
       kExitSavedOnly, absl::UnavailableError("saved, but the receipts cannot be written to standard output"));
 }
@@ -266,9 +290,8 @@ absl::Status submit(const Options& options) {
 // A batch that is repeated may be saved already, so only the node's answer can call it unsaved.
 absl::Status run_submit(const Options& options) {
   if (options.repeated == 0) return submit(options);
-  if (options.input.texts.size() + options.input.files.size() > 1)
-    return absl::InvalidArgumentError("--repeat takes one batch");
-  absl::Status outcome = submit(options);
+  const bool is_one = options.input.texts.size() + options.input.files.size() <= 1;
+  absl::Status outcome = is_one ? submit(options) : absl::InvalidArgumentError("--repeat takes one batch");
   const bool is_verdict = absl::IsAborted(outcome);
   if (is_verdict || exit_status_of(outcome) != 1) return outcome;
   return with_exit_status(kExitUnknown,

@@ -12,6 +12,7 @@
 #include "cli/hand_over.h"
 #include "cli/put.h"
 #include "cli/since.h"
+#include "cli/stop.h"
 #include "cli/target.h"
 #include "cli/verify_archive.h"
 #include "clients/cpp/subscriber.h"
@@ -40,9 +41,8 @@ void print(const Options& options, const v1::NodeStatus& status, const v1::Strea
   if (options.format.json) {
     const nlohmann::json line{
         {"origin", fault.origin()}, {"fault", name_of(fault.kind())}, {"message", fault.message()}};
-    put("{}\n", line.dump());
+    write_lines(stdout, line.dump() + '\n').IgnoreError();  // the fault fails the command anyway
   }
-  std::fflush(stdout);
   put(stderr, "tallyrun: FAULT in the stream of {}: {}\n", api::member_name(status, fault.origin()),
       fault.message());
 }
@@ -75,19 +75,20 @@ absl::Status print_batch(const Options& options, const v1::NodeStatus& status, c
   const bool is_consumer = !options.consumer.empty();
   // Unpacking may report a batch, which must come after those before it.
   if (options.format.records) TALLYRUN_TRY(write_lines(stdout, std::exchange(unwritten, {})));
-  const std::vector<Slice> parts = options.format.parts_of(status, run, index, outcome);
-  for (std::size_t part = 0; part < parts.size() && (left > 0 || is_consumer); ++part) {
-    const std::string line = options.format.line(status, run, index, part, parts[part]);
-    if (!is_consumer) unwritten += line;
-    if (unwritten.size() > kUnwrittenMax) TALLYRUN_TRY(write_lines(stdout, std::exchange(unwritten, {})));
-    if (left > 0) --left;
-    const absl::Status taken = is_consumer ? hand_over(stdout, line) : absl::OkStatus();
-    if (!taken.ok() && part > 0)
-      put(stderr, "tallyrun: the first {} records of batch {} of {} will come again\n", part,
-          run.first_sequence() + index, api::member_name(status, run.origin()));
-    TALLYRUN_TRY(taken);
-  }
-  return absl::OkStatus();
+  std::size_t part = 0;
+  return options.format.for_each_line(
+      status, run, index, outcome, [&](const std::string& line, bool is_data) -> absl::Status {
+        if (left == 0 && !is_consumer) return absl::OkStatus();
+        if (!is_consumer) unwritten += line;
+        if (unwritten.size() > kUnwrittenMax) TALLYRUN_TRY(write_lines(stdout, std::exchange(unwritten, {})));
+        if (left > 0 && is_data) --left;
+        absl::Status taken = is_consumer ? hand_over(stdout, line) : absl::OkStatus();
+        if (!taken.ok() && part > 0)
+          put(stderr, "tallyrun: the first {} records of batch {} of {} will come again\n", part,
+              run.first_sequence() + index, api::member_name(status, run.origin()));
+        ++part;
+        return taken;
+      });
 }
 
 // Prints `left` batches or records, and commits the batches that have reached the reader whole.
@@ -148,6 +149,19 @@ void tell_of_trims(const v1::SubscribeRequest& request, const v1::NodeStatus& st
   }
 }
 
+void move_behind_gaps(v1::Cursor& cursor, const v1::NodeStatus& status) {
+  ledger::Cursor sought = rpc::from_message(cursor).value_or(ledger::Cursor{});
+  for (const auto* members : {&status.members(), &status.former_members()}) {
+    for (const v1::MemberStatus& member : *members) {
+      if (sought.of(member_at(member.id())).next != member.gap_begin()) continue;
+      sought.positions[member_at(member.id())] = {member.gap_end()};
+      put(stderr, "tallyrun: batches {} to {} of {} are trimmed, and may be of that time\n",
+          member.gap_begin(), member.gap_end() - 1, member.name());
+    }
+  }
+  cursor = rpc::to_message(sought);
+}
+
 v1::NodeStatus names_in(const ledger::Roster& roster) {
   v1::NodeStatus names;
   for (const ledger::Member* member : roster.everybody()) {
@@ -168,8 +182,25 @@ v1::Run run_of(const ledger::HashedBlock& block) {
   return run;
 }
 
+// Nothing before a stream's first block is later than that says.
+void tell_of_late_beginning(const archiving::Reader& reader, MemberId origin, ledger::WallTime since) {
+  const auto stream = reader.index().streams.find(origin);
+  if (stream == reader.index().streams.end()) return;
+  const ledger::Sequence first = stream->second.front().begin.tip.next_sequence;
+  bool is_earlier = false;
+  const auto look = [&](const ledger::HashedBlock& block) {
+    is_earlier = block.header.stamp.latest < since;
+    return absl::CancelledError();
+  };
+  reader.read(origin, look).IgnoreError();
+  if (first == ledger::kFirstSequence || is_earlier) return;
+  put(stderr, "tallyrun: the archive begins at batch {} of {}, and earlier ones may be of that time\n", first,
+      reader.roster().name_of(origin));
+}
+
 // One stream after another.
-absl::Status replay_archive(const Options& options, Since since) {
+absl::Status replay_archive(const Options& options, ledger::WallTime time) {
+  Since since{time};
   const absl::StatusOr<archiving::Reader> reader = open_archive(options.archive, options.roster);
   TALLYRUN_TRY(reader);
   const v1::NodeStatus names = names_in(reader->roster());
@@ -186,21 +217,26 @@ absl::Status replay_archive(const Options& options, Since since) {
   };
   for (const MemberId origin : reader->index().origins()) {
     if (left == 0 || (!wanted->empty() && std::ranges::count(*wanted, origin) == 0)) continue;
-    const absl::Status read = reader->read(origin, print_block);
+    if (options.since) tell_of_late_beginning(*reader, origin, time);
+    absl::Status read = reader->read(origin, print_block);
     TALLYRUN_TRY(write_lines(stdout, std::exchange(unwritten, {})));
-    if (!absl::IsCancelled(read)) TALLYRUN_TRY(read);
+    if (read.ok() || absl::IsCancelled(read)) continue;
+    if (!absl::IsDataLoss(read)) return read;
+    put(stderr, "tallyrun: FAULT: {}\n", std::string{read.message()});
+    outcome = absl::DataLossError("not every stream could be read; see above");
   }
   return outcome;
 }
 
 absl::Status run_tail(const Options& options) {
   std::signal(SIGXFSZ, SIG_IGN);
+  stop_between_writes(stdout);
   const absl::StatusOr<ledger::WallTime> since =
       options.since ? parse_time(*options.since) : ledger::WallTime{};
   TALLYRUN_TRY(since);
   if (options.since && options.from == "new")
     return absl::InvalidArgumentError("--since excludes --from new");
-  if (!options.archive.empty()) return replay_archive(options, Since{*since});
+  if (!options.archive.empty()) return replay_archive(options, *since);
   const absl::StatusOr<client::Node> node = options.target.connect();
   TALLYRUN_TRY(node);
   const absl::StatusOr<v1::NodeStatus> status = await_names(options, *node);
@@ -212,7 +248,13 @@ absl::Status run_tail(const Options& options) {
     const absl::StatusOr<v1::Cursor> cursor = node->seek(*since, origins);
     TALLYRUN_TRY(cursor);
     *request->mutable_cursor() = *cursor;
-    if (options.from == "oldest") tell_of_trims(*request, *status);
+    // The node may have learned of trims while the seek waited.
+    const absl::StatusOr<v1::NodeStatus> caught_up = node->status();
+    TALLYRUN_TRY(caught_up);
+    if (options.from == "oldest") {
+      tell_of_trims(*request, *caught_up);
+      move_behind_gaps(*request->mutable_cursor(), *caught_up);
+    }
   }
 
   const bool needs_nodes_word = options.from != "beginning" || !options.consumer.empty();
@@ -228,6 +270,10 @@ absl::Status run_tail(const Options& options) {
   client::Subscriber subscriber{*node, *request, on_fault, print_wait};
   // A consumer has yet to commit when its reader goes away.
   if (!options.consumer.empty()) std::signal(SIGPIPE, SIG_IGN);
+  if (!options.consumer.empty() && ends_in_half_a_line(stdout)) {
+    TALLYRUN_TRY(write_lines(stdout, "\n"));
+    put(stderr, "tallyrun: the output ended in half a line; disregard that, since its batch comes again\n");
+  }
   Committer committer{*node, options.consumer, !options.origins.empty()};
   const absl::Status followed = follow(options, *status, subscriber, Since{*since}, committer, outcome);
   TALLYRUN_TRY(options.target.explain(committer.finish()));
@@ -262,7 +308,9 @@ void add_tail(Commands& commands) {
                 "Print batches before they commit; one that is taken back is a fault")
       ->excludes(consumer)
       ->excludes(archive);
-  command.add_flag("--committed")->description("Print only committed batches, as by default");
+  command.add_flag("--committed")
+      ->description("Print batches once they commit, as is the default")
+      ->excludes("--tentative");
   options.format.add_flags(command);
   options.target.add_flags(command);
   command.footer(

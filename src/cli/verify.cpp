@@ -9,10 +9,14 @@
 #include "cli/put.h"
 #include "cli/verify_archive.h"
 #include "cli/verify_certificate.h"
+#include "custody/delivering/omissions.h"
 #include "custody/keeping/keeper.h"
+#include "custody/keeping/orphan_files.h"
 #include "ledger/roster_file.h"
+#include "node/config.h"
 #include "node/identity.h"
 #include "store/audit.h"
+#include "store/records.h"
 
 namespace tallyrun::cli {
 namespace {
@@ -25,13 +29,17 @@ struct VerifyOptions {
   bool json = false, keys = false;
 };
 
+std::optional<fs::path> find_in_or_above(const fs::path& directory, const fs::path& name) {
+  std::error_code error;
+  for (fs::path above = fs::canonical(directory, error); above.has_filename(); above = above.parent_path()) {
+    if (fs::exists(above / name, error)) return above / name;
+  }
+  return std::nullopt;
+}
+
 absl::StatusOr<ledger::Roster> find_roster(const VerifyOptions& options) {
   if (!options.roster.empty()) return ledger::read_roster_file(options.roster);
-  std::error_code error;
-  for (fs::path above = fs::canonical(options.path, error); above.has_filename();
-       above = above.parent_path()) {
-    if (fs::exists(above / "roster.toml", error)) return ledger::read_roster_file(above / "roster.toml");
-  }
+  if (const auto file = find_in_or_above(options.path, "roster.toml")) return ledger::read_roster_file(*file);
   return absl::NotFoundError(
       fmt::format("no roster.toml in or above {}; name one with --roster", options.path));
 }
@@ -42,9 +50,39 @@ bool is_part_of_store(const fs::path& file) {
          (is_copy && (file.stem() == "manifest" || file.stem().string().starts_with("record-")));
 }
 
+// Where a node's other store is, if the two have their usual names.
+std::optional<fs::path> partner_of(const fs::path& store) {
+  if (store.filename() != "origin" && store.filename() != "replicas") return std::nullopt;
+  return store.parent_path() / (store.filename() == "origin" ? "replicas" : "origin");
+}
+
+// Without the node's configuration, a store that is not there may just be on another disk.
+bool is_due(const fs::path& store) {
+  std::error_code ignored;
+  const auto config = node::load_config(find_in_or_above(store.parent_path(), "node.toml").value_or(""));
+  if (!config.ok()) return fs::exists(store, ignored);
+  const auto is_configured = [&](const fs::path& path) {
+    return fs::weakly_canonical(path, ignored) == fs::weakly_canonical(store, ignored);
+  };
+  return fs::exists(store, ignored) || is_configured(config->origin_log) || is_configured(config->replicas);
+}
+
+// One that has lost every file is no store any more, but must not be passed over.
+void add_lost_stores(const fs::path& directory, std::set<std::string>& stores) {
+  for (const std::string& store : std::set{stores}) {
+    const std::optional<fs::path> partner = partner_of(store);
+    if (!partner || store == directory || stores.contains(*partner)) continue;
+    if (is_due(*partner)) {
+      stores.insert(*partner);
+    } else {
+      put(stderr, "tallyrun: there is no {}; that store is lost, unless it is elsewhere\n",
+          partner->string());
+    }
+  }
+}
+
 absl::StatusOr<std::set<std::string>> find_stores(const std::string& directory) {
   std::set<std::string> stores;
-  std::vector<fs::path> named_origin;
   std::error_code error, ignored;
   std::set<fs::path> entered{fs::canonical(directory, ignored)};
   for (fs::recursive_directory_iterator
@@ -56,15 +94,11 @@ absl::StatusOr<std::set<std::string>> find_stores(const std::string& directory) 
     if (entry->is_symlink(ignored) && !entry->exists(ignored))
       return absl::NotFoundError(path.string() + " leads nowhere; is its disk mounted?");
     if (!entry->is_directory(ignored)) continue;
-    if (path.filename() == "origin") named_origin.push_back(path);
     if (path.filename() == "lost+found" || !entered.insert(fs::canonical(path, ignored)).second)
       entry.disable_recursion_pending();
   }
   if (error) return absl::ErrnoToStatus(error.value(), "cannot search " + directory);
-  // An origin log that has lost every file is no store any more, but must not be passed over.
-  for (const fs::path& origin : named_origin) {
-    if (stores.contains(origin.parent_path() / "replicas")) stores.insert(origin);
-  }
+  add_lost_stores(directory, stores);
   if (stores.empty()) return absl::NotFoundError("no origin log or replica store in " + directory);
   return stores;
 }
@@ -77,6 +111,23 @@ void check_own_record(const fs::path& directory, store::Audit& audit) {
   const bool was_written = audit.streams > 0 || fs::exists(directory / ("record-" + name + ".0"), ignored);
   if (audit.store == store::Store::kOrigin && was_written && std::ranges::count(audit.records, name) == 0)
     audit.problems.push_back(fmt::format("the record \"{}\" is blank or missing", name));
+}
+
+void check_orphans(const fs::path& directory, store::Audit& audit) {
+  std::error_code missing;
+  for (const fs::path& file : fs::directory_iterator{directory / "orphans", missing}) {
+    if (file.extension() != ".blocks" && file.extension() != ".set-aside") continue;
+    const absl::StatusOr<Slice> parcel = custody::read_parcel(store::posix_file_system(), file);
+    if (!parcel.ok() || !custody::matches_its_name(file.string(), parcel->view()))
+      audit.problems.push_back(fmt::format("orphans/{} is damaged or renamed", file.filename().string()));
+  }
+}
+
+std::map<MemberId, store::Omission> omissions_in(const std::string& directory) {
+  store::Records records{store::posix_file_system(), directory};
+  std::vector<std::string> warnings;
+  if (!records.load(store::Access::kRead, warnings).ok()) return {};
+  return custody::parse_omissions(records.get(custody::OmissionsRecord::kName).value_or(Bytes{}));
 }
 
 void print(const std::string& directory, const store::Audit& audit) {
@@ -105,7 +156,8 @@ absl::Status verify_stores(const VerifyOptions& options) {
   std::size_t failed = 0;
   for (const std::string& directory : *stores) {
     const auto roster = node::roster_in_force(in_file, {directory});
-    const absl::StatusOr<store::Audit> outcome = store::audit(store::posix_file_system(), directory, *roster);
+    const absl::StatusOr<store::Audit> outcome =
+        store::audit(store::posix_file_system(), directory, *roster, omissions_in(directory));
     if (absl::StrContains(outcome.status().message(), "locked by a running node")) {
       return absl::FailedPreconditionError(
           directory +
@@ -114,6 +166,7 @@ absl::Status verify_stores(const VerifyOptions& options) {
     store::Audit audit =
         outcome.value_or(store::Audit{.problems = {std::string{outcome.status().message()}}});
     if (outcome.ok()) check_own_record(directory, audit);
+    check_orphans(directory, audit);
     failed += !audit.problems.empty();
     options.json ? reports.push_back(to_json(directory, audit)) : print(directory, audit);
   }

@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "absl/time/time.h"
 #include "base/try.h"
 #include "cli/put.h"
 #include "ledger/roster_file.h"
@@ -14,22 +15,36 @@ nlohmann::json check(const archiving::Reader& reader, MemberId origin) {
   nlohmann::json report{{"origin", index_of(origin)}, {"name", reader.roster().name_of(origin)}};
   const auto stream = reader.index().streams.find(origin);
   if (stream != reader.index().streams.end()) {
-    report["first_sequence"] = stream->second.begin.next_sequence;
-    report["last_sequence"] = stream->second.end.tip.next_sequence - 1;
+    report["first_sequence"] = stream->second.front().begin.tip.next_sequence;
+    report["last_sequence"] = stream->second.back().end.tip.next_sequence - 1;
   }
   const absl::Status status =
       reader.read(origin, [](const ledger::HashedBlock&) { return absl::OkStatus(); });
   report["intact"] = status.ok();
   if (!status.ok()) report["problem"] = std::string{status.message()};
+  if (const auto note = reader.index().trim_notes.find(origin);
+      status.ok() && note != reader.index().trim_notes.end()) {
+    report["trimmed_by"] = reader.roster().name_of(member_at(note->second.member()));
+    report["trimmed_time_ms"] = note->second.time_ms();
+  }
   return report;
+}
+
+std::string about_beginning(const nlohmann::json& report) {
+  if (report["first_sequence"] == ledger::kFirstSequence) return "";
+  if (!report.contains("trimmed_by")) return "; nothing shows why it lacks the earlier ones";
+  const absl::Time time = absl::FromUnixMillis(report["trimmed_time_ms"]);
+  return fmt::format("; {} had trimmed the earlier ones by {}", report["trimmed_by"].get<std::string>(),
+                     absl::FormatTime("%Y-%m-%dT%H:%MZ", time, absl::UTCTimeZone()));
 }
 
 std::string verdict(const nlohmann::json& report) {
   if (report.contains("problem")) return "FAILED: " + report["problem"].get<std::string>();
   const ledger::Sequence first = report["first_sequence"], last = report["last_sequence"];
   if (last == 0) return "no batches";
-  if (last < first) return fmt::format("no batches; the archive began after batch {}", last);
-  return fmt::format("batches {} to {} are intact and committed", first, last);
+  if (last < first)
+    return fmt::format("no batches; the archive began after batch {}{}", last, about_beginning(report));
+  return fmt::format("batches {} to {} are intact and committed{}", first, last, about_beginning(report));
 }
 
 }  // namespace

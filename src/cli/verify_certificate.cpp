@@ -31,7 +31,14 @@ nlohmann::json keys_of(const ledger::Roster& roster, const ledger::Member& membe
   for (const ledger::RetiredKey& it : member.retired_keys)
     retired.push_back(
         {{"key", ledger::to_hex(it.key)}, {"last_height", last_height_of(it, roster, member.id)}});
-  return {{"id", index_of(member.id)}, {"name", member.name}, {"keys", keys}, {"retired_keys", retired}};
+  nlohmann::json all{
+      {"id", index_of(member.id)}, {"name", member.name}, {"keys", keys}, {"retired_keys", retired}};
+  if (const auto end = ledger::Withdrawals::of(roster, member.id).end) {
+    all["end"] = {{"height", end->tip.height},
+                  {"next_sequence", end->tip.next_sequence},
+                  {"hash", ledger::to_hex(end->tip.hash)}};
+  }
+  return all;
 }
 
 }  // namespace

@@ -72,6 +72,14 @@ TEST(Message, SurvivesEncoding) {
   EXPECT_EQ(fingerprint(all), 9714479878629337755U) << "an earlier release would misread these messages";
 }
 
+TEST(Message, OfARecallSurvivesEncodingAndFitsAtItsLargest) {
+  const RecallQuery query{.ticket = UINT64_MAX, .first = kOrigin, .age = 24h * 365};
+  const RecallReply reply{query, std::vector<ledger::Sequence>(RecallReply::kStreamsMax, INT64_MAX)};
+  expect_round_trip_and_no_prefix(query);
+  expect_round_trip_and_no_prefix(reply);
+  EXPECT_LE(encode(reply).size(), streams::kMessageBytesMax);
+}
+
 TEST(Message, OfCatchingUpSurvivesEncoding) {
   const quorum::Prepare prepare{.member = kOrigin, .epoch = 2, .nonce = 3, .signature = {4}};
   const quorum::Question question{.prepare = prepare,
@@ -97,7 +105,7 @@ TEST(Message, OfCatchingUpSurvivesEncoding) {
     expect_round_trip_and_no_prefix(message);
     Writer{all}.bytes(encode(message));
   }
-  EXPECT_EQ(fingerprint(all), 2461445136137697708U) << "an earlier release would misread these messages";
+  EXPECT_EQ(fingerprint(all), 16763503744882467923U) << "an earlier release would misread these messages";
 }
 
 TEST(Message, OfCatchingUpFitsAtItsLargest) {

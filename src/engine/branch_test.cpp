@@ -1,8 +1,10 @@
 // A block that a stream has gone on without halts nothing, wherever it turns up, and no ledger reads it.
 #include <gmock/gmock.h>
 
+#include "custody/delivering/inventory.h"
 #include "engine/test_damage.h"
 #include "engine/test_network.h"
+#include "ledger/keepers.h"
 
 namespace tallyrun::engine {
 namespace {
@@ -218,23 +220,130 @@ TEST(FalseOrphan, IsNotDroppedOnTheWordOfItsOriginAndOneVoter) {
 }
 
 // Beyond the bound: two of three lose their disks, and one of them is restored later.
-TEST(LostCommit, HaltsOnlyTheNodeThatKnowsOfItUntilItsReplicasAreWiped) {
+auto lose_a_commit(TestNetwork& network, std::uint64_t more = 0) {
+  network.run(2s);
+  network.isolate({2});
+  network.save(0, 1, "a");
+  for (std::uint64_t count = 0; count < more; ++count) network.save(0, 10 + count, std::string(500, 'm'));
+  network.run(2s);
+  auto backup = network.node(1).disk.snapshot();
+  for (const std::size_t index : {0, 1}) network.wipe(index);
+  network.run(1s);
+  network.heal();
+  for (const std::size_t index : {0, 1}) network.start(index);
+  EXPECT_TRUE(network.run_until_serving(0));
+  network.save(0, 2, "b");
+  network.run(10s);
+  return backup;
+}
+
+// The log of a node that has left so many batches to the keepers, and returns when one has taken their place.
+std::string log_after_keepers_lose(std::uint64_t batches) {
+  TestNetwork network{8};
+  network.set_retention(2s);
+  network.start_all();
+  Members ranked;
+  for (const MemberId member : rank_keepers(*network.roster, member_at(0), 8))
+    ranked.push_back(index_of(member));
+  network.run(2s);
+  network.isolate({ranked.back()});
+  ranked.pop_back();
+  const std::size_t trimmer = ranked.back();
+  for (std::uint64_t number = 1; number <= batches; ++number) network.save(0, number, "a");
+  EXPECT_TRUE(network.run_until_trimmed(trimmer, 0, batches + 1));
+  network.run(2s);
+  const auto backup = network.node(trimmer).disk.snapshot();
+  for (const std::size_t index : ranked) network.wipe(index);
+  network.run(1s);
+  network.heal();
+  for (const std::size_t index : ranked) network.start(index);
+  EXPECT_TRUE(network.run_until_serving(0));
+  network.save(0, batches + 1, "b");
+
+  network.rewind(trimmer, *backup);
+  network.start(trimmer);
+  network.run(30s);
+  return network.node(trimmer).log;
+}
+
+TEST(LostCommit, HaltsANodeThatHasLeftAllOfItToTheKeepers) {
+  EXPECT_THAT(log_after_keepers_lose(1), HasSubstr("were committed, but"));
+}
+
+TEST(ALongerLostHistory, HaltsANodeThatHasLeftAllOfItToTheKeepers) {
+  EXPECT_THAT(log_after_keepers_lose(20), HasSubstr("were committed, but"));
+}
+
+TEST(ALongerLostHistory, HaltsANodeThatHasOnlyItsFloor) {
+  TestNetwork network{4};
+  network.set_retention(1s);
+  network.start_all();
+  network.run(2s);
+  for (std::uint64_t number = 1; number <= 20; ++number) network.save(0, number, "a");
+  ASSERT_TRUE(network.run_until_trimmed(3, 0, 21));
+  network.run(10s);
+  const auto late = network.node(3).disk.snapshot();
+  for (const std::size_t index : {0, 1, 2, 3}) network.wipe(index);
+  network.run(1s);
+  for (const std::size_t index : {0, 1, 2, 3}) network.start(index);
+  network.run(10s);
+  for (const std::size_t index : {0, 1, 2, 3}) ASSERT_TRUE(network[index].declare_current(network.now).ok());
+  ASSERT_TRUE(network.run_until_serving(0));
+  ASSERT_EQ(network.save(0, 21, "b").sequence, 1);
+  network.run(20s);
+
+  network.rewind(3, *late);
+  network.start(3);
+  network.run(60s);
+  EXPECT_THAT(network.node(3).log, HasSubstr("were committed, but"));
+  for (const std::size_t index : {0, 1, 2}) EXPECT_FALSE(network.status(index).streams[0].forked);
+}
+
+TEST(LostCommit, LeavesNoReleaseBehindAtANodeThatLosesItsReplicas) {
   TestNetwork network{3};
+  network.set_retention(1s);
   network.start_all();
   network.run(2s);
   network.isolate({2});
   network.save(0, 1, "a");
-  network.run(2s);
+  network.run(20s);
   const auto backup = network.node(1).disk.snapshot();
   for (const std::size_t index : {0, 1}) network.wipe(index);
   network.run(1s);
   network.heal();
   for (const std::size_t index : {0, 1}) network.start(index);
-  ASSERT_TRUE(network.run_until_serving(0));
-  network.save(0, 2, "b");
   network.run(10s);
-
   network.rewind(1, *backup);
+  network.node(1).slate.clear();
+  network.wipe_replicas(1);
+  network.save(0, 2, "in its place");
+  network.passes = [](std::size_t, std::size_t to, ByteView datagram) {
+    return to != 1 || as_text(datagram).find("in its place") == std::string_view::npos;
+  };
+  network.start(1);
+  network.run(40s);
+  network.passes = [](auto...) { return true; };
+  EXPECT_EQ(network.read(0, 0).value_or(Payloads{}), Payloads{"in its place"});
+  EXPECT_TRUE(network.run_until_trimmed(0, 0, 2));
+}
+
+TEST(LostCommit, LetsNoNodeReleaseTheBatchesInItsPlace) {
+  TestNetwork network{3};
+  network.set_retention(20s);
+  network.start_all();
+  network.rewind(1, *lose_a_commit(network));
+  network.passes = [](std::size_t, std::size_t, ByteView datagram) {
+    return !carries<custody::BranchReply>(datagram);
+  };
+  network.start(1);
+  network.run(60s);
+  EXPECT_EQ(network.read(0, 0).value_or(Payloads{}), Payloads{"b"});
+}
+
+TEST(LostCommit, HaltsOnlyTheNodeThatKnowsOfItUntilItsReplicasAreWiped) {
+  TestNetwork network{3};
+  network.start_all();
+  network.rewind(1, *lose_a_commit(network));
   for (int starts = 0; starts < 2; ++starts) {
     network.start(1);
     network.run(30s);
@@ -250,6 +359,75 @@ TEST(LostCommit, HaltsOnlyTheNodeThatKnowsOfItUntilItsReplicasAreWiped) {
   network.wipe_replicas(1);
   network.start(1);
   EXPECT_TRUE(network.run_until_read({1}, 0, {"b", "c"}));
+}
+
+class HaltedAtALostCommit : public testing::Test {
+ protected:
+  void SetUp() override {
+    network.start_all();
+    network.rewind(1, *lose_a_commit(network));
+    network.start(1);
+    ASSERT_TRUE(network.run_until([&] { return network.status(1).streams[0].forked; }));
+  }
+
+  TestNetwork network{3};
+};
+
+TEST_F(HaltedAtALostCommit, ANodeIsHealthyAndGivesCutsOfTheOtherStreams) {
+  network.save(2, 1, "sound");
+  EXPECT_TRUE(network.run_until([&] { return !network[1].is_catching_up(network.now); }));
+  network.run(20s);
+  std::optional<absl::StatusOr<std::shared_ptr<const quorum::Certificate>>> cut;
+  network[1].certify_cut(
+      network.now + 10s, [&](auto answer) { cut = std::move(answer); }, network.now);
+  ASSERT_TRUE(network.run_until([&] { return cut.has_value(); }));
+  ASSERT_EQ(cut->status(), absl::OkStatus());
+  EXPECT_FALSE(cut->value()->streams.contains(member_at(0)));
+  EXPECT_TRUE(cut->value()->streams.contains(member_at(2)));
+  const custody::CutRange range{.tips = cut->value()->tips()};
+  EXPECT_TRUE(absl::IsFailedPrecondition(network[1].inventory()->read(range).status()));
+  EXPECT_EQ(network[2].inventory()->read(range).status(), absl::OkStatus());
+}
+
+TEST_F(HaltedAtALostCommit, ANodeKnowsThatAfterARestartWithoutAskingAnybody) {
+  network.run(1s);
+  network.lose_power(1);
+  network.isolate({1});
+  network.start(1);
+  EXPECT_TRUE(network.status(1).streams[0].forked);
+  network.run(1s);
+  EXPECT_EQ(network.read_committed(1, 0), Payloads{"a"});
+}
+
+TEST(LostCommit, OfALongerHistoryHaltsItsNodeWhichCanThenLeave) {
+  TestNetwork network{3};
+  network.start_all();
+  network.rewind(1, *lose_a_commit(network, /*more=*/5));
+  network.start(1);
+  EXPECT_TRUE(network.run_until([&] { return network.status(1).streams[0].forked; }));
+  ledger::Roster next = *network.roster;
+  next.members[1].leaving = true;
+  ASSERT_EQ(network[0].set_roster(network.enact(next), network.now), absl::OkStatus());
+  EXPECT_TRUE(network.run_until([&] { return network.status(0).streams[1].handed_over; }));
+  for (const std::size_t index : {0, 2}) EXPECT_FALSE(network.status(index).streams[0].forked);
+}
+
+TEST(LostCommit, IsKeptByTheNodeThatKnowsOfItThoughThatIsSuspended) {
+  TestNetwork network{3};
+  network.start_all();
+  network.rewind(1, *lose_a_commit(network));
+  network.start(1);
+  ASSERT_TRUE(network.run_until([&] { return network.status(1).streams[0].forked; }));
+  ledger::Roster next = *network.roster;
+  next.retention = 1s;
+  next.members[1].suspended = true;
+  ASSERT_EQ(network[0].set_roster(network.enact(next), network.now), absl::OkStatus());
+  network.save(0, 3, "c");
+  ASSERT_TRUE(network.run_until_trimmed(0, 0, 3));
+  network.run(30s);
+  const custody::Reading reading = network.read_all(1);
+  ASSERT_FALSE(reading.runs.empty());
+  EXPECT_EQ(as_text(reading.runs[0].batches[0].payload.view()), "a");
 }
 
 }  // namespace

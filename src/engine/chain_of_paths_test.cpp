@@ -85,6 +85,20 @@ TEST_F(ChainOfPaths, IsNoLongerSearchedForOnceTheCutHasHealed) {
   EXPECT_TRUE(network.run_until([&] { return !is_hub(starter); }));
 }
 
+TEST(KnownIssueOfARing, OfNineCommits) {
+  TestNetwork network{9};
+  network.polls_only_when_due = true;
+  network.start_all();
+  network.passes = [](std::size_t from, std::size_t to, ByteView) {
+    return (from + 1) % 9 == to || (to + 1) % 9 == from;
+  };
+  network.save(0, 1, "a");
+  const bool is_committed = network.run_until_committed({0}, 0, {"a"});
+  EXPECTED_TO_FAIL(EXPECT_TRUE(is_committed));
+  EXPECT_EQ(network.state(0) == custody::State::kServing, is_committed);
+  EXPECT_EQ(network.status(0).not_committing.empty(), is_committed);
+}
+
 class KnownIssueOfEmptyHubs : public ChainOfPaths {};
 
 TEST_F(KnownIssueOfEmptyHubs, AMemberGetsADeadOriginsBatchFromAHolderThatIsNoHub) {

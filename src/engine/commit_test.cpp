@@ -1,6 +1,8 @@
 // Committed reading and certificates, through whole engines.
 #include <gmock/gmock.h>
 
+#include "base/known_issue.h"
+#include "custody/delivering/inventory.h"
 #include "engine/test_network.h"
 
 namespace tallyrun::engine {
@@ -155,9 +157,11 @@ TEST_F(Commits, GoOnUnderOtherVoters) {
   network.isolate({2, 3});
   const ledger::Receipt receipt = network.save(0, 1, "a");
   ledger::Roster next = *network.roster;
-  next.former_members = {next.members.back()};
-  next.members.pop_back();
+  next.former_members = {std::exchange(next.members.back(), test_member(4))};
+  next.fit_voters();
   network.roster = network.enact(next);
+  network.add_node();
+  network.start(4);
   ASSERT_EQ(network[0].set_roster(network.roster, network.now), absl::OkStatus());
 
   EXPECT_FALSE(run_until_committed({0}, 1)) << "two are no quorum of the old voters";
@@ -180,7 +184,8 @@ TEST_F(Commits, OutlastAnEndThatTheGovernorsPutBeforeThem) {
   next.former_members = {next.members.front()};
   next.former_members[0].end = {early};
   next.members.erase(next.members.begin());
-  ASSERT_EQ(network[1].set_roster(network.enact(next), network.now), absl::OkStatus());
+  network.roster = network.enact(next);
+  ASSERT_EQ(network[1].set_roster(network.roster, network.now), absl::OkStatus());
   network.run(2s);
 
   const auto subscription = subscribe(1);
@@ -188,6 +193,58 @@ TEST_F(Commits, OutlastAnEndThatTheGovernorsPutBeforeThem) {
   EXPECT_EQ(reading.runs.size(), 2);
   EXPECT_THAT(reading.faults.at(0).message, testing::HasSubstr("committed up to batch 2"));
   EXPECT_EQ(subscription->read(SIZE_MAX).status().code(), Code::kDataLoss);
+  EXPECT_EQ(certified_until(certify(1)), 2) << "or no stream of the cut could be read";
+}
+
+// m3 is down, and lacks that commit.
+class AnEndBeforeACommit : public testing::Test {
+ protected:
+  void SetUp() override {
+    network.start_all();
+    network.save(0, 1, "a");
+    ASSERT_TRUE(network.run_until_committed({3}, 0, {"a"}));
+    network.kill(3);
+    const ledger::Tip early = network.status(0).streams[0].tip;
+    network.save(0, 2, "b");
+    ASSERT_TRUE(network.run_until_committed({1, 2}, 0, {"a", "b"}));
+    next.former_members = {next.members.front()};
+    next.members.erase(next.members.begin());
+    close_at(early);
+  }
+  void close_at(const ledger::Tip& tip) {
+    next.former_members[0].end = {tip};
+    network.roster = network.enact(next);
+    ASSERT_EQ(network[1].set_roster(network.roster, network.now), absl::OkStatus());
+  }
+  custody::Reading read() {
+    return network[3].delivery().subscribe({.committed = true}, [] {})->read(SIZE_MAX).value();
+  }
+
+  TestNetwork network{4};
+  ledger::Roster next = *network.roster;
+};
+
+TEST_F(AnEndBeforeACommit, IsToldAlsoToTheReadersOfANodeThatLacksIt) {
+  network.start(3);
+  network.run(20s);
+  const custody::Reading reading = read();
+  EXPECT_EQ(reading.runs.size(), 1);
+  ASSERT_EQ(reading.faults.size(), 1);
+  EXPECT_THAT(reading.faults[0].message, testing::HasSubstr("committed up to batch 2"));
+
+  close_at(network.status(1).streams[0].tip);
+  EXPECT_TRUE(network.run_until_committed({3}, 0, {"a", "b"}));
+  network.run(2s);
+  EXPECT_TRUE(read().faults.empty());
+}
+
+using KnownIssueOfAShortenedStream = AnEndBeforeACommit;
+
+TEST_F(KnownIssueOfAShortenedStream, IsToldThoughOnlyOneHolderIsLeft) {
+  network.wipe(2);
+  for (const std::size_t index : {2, 3}) network.start(index);
+  network.run(20s);
+  EXPECTED_TO_FAIL(EXPECT_EQ(read().faults.size(), 1));
 }
 
 TEST_F(Commits, ManyClientsShareTheVotersSignatures) {
@@ -229,11 +286,38 @@ TEST_F(Commits, TheCertificateOfAnOldBatchIsForItsOwnBlockAlsoAfterAllHaveRestar
   EXPECT_EQ(certified_until(certify(2), 1), 2);
 }
 
+TEST_F(Commits, NoCutGoesBackAtARemovedMemberWhoseDiskWasOnceFull) {
+  network.save(0, 1, "a");
+  ASSERT_TRUE(run_until_committed({3}, 1));
+  ASSERT_EQ(certified_until(certify(3)), 2);
+  store::MemoryFileSystem& disk = network.node(3).disk;
+  disk.set_capacity(disk.used_bytes() + 300'000);
+  network.save(0, 2, std::string(500'000, 'b'));
+  network.run(3s);
+  ledger::Roster next = *network.roster;
+  next.retention = 1s;
+  next.former_members = {next.members.back()};
+  next.members.pop_back();
+  ASSERT_EQ(network[0].set_roster(network.roster = network.enact(next), network.now), absl::OkStatus());
+  ASSERT_TRUE(network.run_until_trimmed(0, 0, 3));
+  network.run(10s);
+  for (const std::size_t voter : {0, 1, 2}) {
+    network.kill(voter);  // or it would still have that block in mind
+    network.start(voter);
+    ASSERT_TRUE(network.run_until_serving(voter));
+  }
+  disk.set_capacity(100'000'000);
+  const Certified cut = certify(3);
+  EXPECT_TRUE(!cut.ok() || (*cut)->streams.contains(member_at(0)));
+}
+
 TEST_F(Commits, ACutIsStoredBeforeAnybodyGetsIt) {
   network.run(1s);
-  network.node(1).busy_executor = custody::Executor::kReplicaUpkeep;
+  network.node(1).busy_executor = custody::Executor::kCommits;
   network.save(0, 1, "a");
-  ASSERT_TRUE(run_until_committed({1}, 1));
+  ASSERT_TRUE(run_until_committed({0, 2, 3}, 1));
+  ASSERT_TRUE(network.run_until_held(1, 0, 2));
+  network.run(1s);
   const auto cut = ask(1);
   network.run(1s);
   EXPECT_FALSE(cut->has_value());
@@ -243,6 +327,34 @@ TEST_F(Commits, ACutIsStoredBeforeAnybodyGetsIt) {
   for (custody::Job& job : std::exchange(node.waiting, {})) node.post(job());
   network.run(100ms);
   EXPECT_EQ(certified_until(cut->value()), 2);
+}
+
+TEST_F(Commits, AStreamThatIsToBeErasedStaysInCutsUntilTheNodesConsumersHaveReadIt) {
+  ASSERT_EQ(network.commit(0, "ledger", {}), absl::OkStatus());
+  network.save(3, 1, "last");
+  ASSERT_TRUE(network.run_until_committed({0, 1, 2}, 3, {"last"}));
+  network.kill(3);
+  ledger::Roster next = *network.roster;
+  next.retention = 2s;
+  next.former_members = {next.members.back()};
+  next.former_members[0].end = {.tip = network.status(0).streams[3].tip, .trimmed = true};
+  next.members[0].suspended = true;  // or the others would keep it too
+  next.members.pop_back();
+  ASSERT_EQ(network[0].set_roster(network.roster = network.enact(next), network.now), absl::OkStatus());
+  for (const std::size_t voter : {1, 2}) {
+    ASSERT_TRUE(network.run_until_trimmed(voter, 3, 2));
+    network.run(5s);
+    network.stop(voter);
+    network.start(voter);
+    ASSERT_TRUE(network.run_until_serving(voter));
+  }
+  const Certified cut = certify(0);
+  EXPECT_EQ(certified_until(cut, 3), 2);
+  EXPECT_THAT(network[1].inventory()->missing((*cut)->tips()).value(), testing::IsEmpty());
+
+  ASSERT_EQ(network.commit(0, "ledger", {{{member_at(3), {2}}}}), absl::OkStatus());
+  ASSERT_TRUE(network.run_until_trimmed(0, 3, 2));
+  EXPECT_FALSE(certify(0).value()->streams.contains(member_at(3)));
 }
 
 TEST_F(Commits, AnEmptyNetworkHasAnEmptyCut) {

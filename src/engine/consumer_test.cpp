@@ -70,6 +70,30 @@ class Consumer : public testing::Test {
   std::unique_ptr<TestNetwork> network;
 };
 
+TEST_F(Consumer, IsNotDoubtedForAnUnsyncedCommitThatAWipedPeerAskedAbout) {
+  begin(4);
+  fill({1});
+  commit(0, at({{1, 2}}));
+  network->passes = [](std::size_t, std::size_t to, ByteView datagram) {
+    return to != 0 || !carries<quorum::AttestationQuery>(datagram);
+  };
+  network->wipe(3);
+  network->start(3);
+  network->run(1s);
+  network->node(0).busy_executor = custody::Executor::kSync;
+  (*network)[0].commit(
+      "ledger", at({{1, 3}}), [](const absl::Status&) {}, network->now);
+  network->run(2s);
+  network->passes = [](auto...) { return true; };
+  network->run(2s);
+  network->node(0).waiting.clear();
+  network->node(0).busy_executor.reset();
+  network->lose_power(0);
+  restart(0);
+  network->run(2s);
+  EXPECT_EQ(resume(0), absl::OkStatus());
+}
+
 TEST_F(Consumer, ThatNamesAnUnknownMemberIsNotRefusedByANodeThatMayLackARoster) {
   begin(4);
   network->kill(2);
@@ -92,6 +116,7 @@ TEST_F(Consumer, CannotPassTheEndOfItsNodesOwnStream) {
 TEST_F(Consumer, CannotPassItsNodesCopyOfOneStreamButMovesInTheOthers) {
   begin(3);
   fill({0, 1});
+  ASSERT_TRUE(network->run_until_committed({2}, 1, {"a", "a", "a"}));
   const ledger::Cursor ahead = at({{0, 5}, {1, 4}, {2, 1}});
   EXPECT_TRUE(absl::IsUnavailable(network->commit(2, "ledger", ahead)));
   EXPECT_EQ(network->resume(2, "ledger").value(), at({{0, 1}, {1, 4}, {2, 1}}));
@@ -539,6 +564,155 @@ TEST_F(Consumer, WithALongNameAmongManyComesBackUnderAShortOne) {
   network->run(2s);
   EXPECT_EQ((*network)[2].consumers().size(), custody::Consumers::kCountMax - 2);
   EXPECT_THAT((*network)[2].consumers().back().name, testing::StartsWith("~"));
+}
+
+TEST_F(Consumer, ThatBeganAheadOfItsNodeIsNotToldOfALostDisk) {
+  begin(3);
+  ASSERT_TRUE((*network)[2].enrol("ledger", at({{0, 3}}), custody::Scope::kAllStreams, network->now).ok());
+  network->run(2s);
+  restart(2);
+  EXPECT_FALSE((*network)[2].consumers().at(0).rewound);
+  EXPECT_THAT(resume(2).ToString(), testing::HasSubstr("began ahead"));
+}
+
+TEST_F(Consumer, ThatBeganAfterABatchWhichAwaitedVotesResumesThere) {
+  begin(4);
+  network->isolate({0, 1});
+  network->save(0, 1, "a");
+  ASSERT_TRUE(network->run_until_held(1, 0, 2));
+  ASSERT_TRUE((*network)[1].enrol("ledger", at({{0, 2}}), custody::Scope::kAllStreams, network->now).ok());
+  network->heal();
+  network->run(5s);
+  EXPECT_FALSE((*network)[1].consumers().at(0).rewound);
+  EXPECT_EQ(network->resume(1, "ledger", {{member_at(0)}}), absl::StatusOr<ledger::Cursor>{at({{0, 2}})});
+}
+
+// Only m3 knows of the second commit.
+TEST_F(Consumer, DoesNotGoBackWithTwoBackupsBesideAVoterThatWasAway) {
+  begin(4);
+  fill({3});
+  commit(0, at({{3, 2}}));
+  network->stop(2);
+  const std::array backups{network->node(0).disk.snapshot(), network->node(1).disk.snapshot()};
+  commit(0, at({{3, 4}}));
+  network->stop(3);
+  for (const std::size_t node : {0, 1}) {
+    network->rewind(node, *backups[node]);
+    network->node(node).slate.clear();
+  }
+  for (const std::size_t node : {0, 1, 2}) network->start(node);
+  network->run(30s);
+  EXPECT_TRUE(absl::IsUnavailable(resume(0))) << resume(0);
+  network->start(3);
+  ASSERT_TRUE(network->run_until_serving(0));
+  EXPECT_TRUE(IsFailedPrecondition(resume(0))) << resume(0);
+}
+
+TEST_F(Consumer, OutlastsACrashOfTheLastMember) {
+  begin(2);
+  enact([](ledger::Roster& roster) { roster.members[1].leaving = true; });
+  network->run(10s);
+  enact([](ledger::Roster& roster) {
+    roster.former_members.push_back(roster.members[1]);
+    roster.members.pop_back();
+  });
+  network->kill(1);
+  network->save(0, 1, "a");
+  commit(0, at({{0, 2}}));
+  restart(0);
+  EXPECT_EQ(resume(0), absl::OkStatus());
+}
+
+TEST_F(Consumer, IsNotMovedAfterARewindOrRemovalByACommitThatAwaitedVotes) {
+  for (const custody::Rewind rewind : {custody::Rewind::kAllowed, custody::Rewind::kRefused}) {
+    begin(4);
+    fill({0});
+    commit(1, at({{0, 3}}));
+    network->isolate({0, 1});
+    network->save(0, 4, "a");
+    ASSERT_TRUE(network->run_until_held(1, 0, 5));
+    const auto ignore = [](const absl::Status&) {};
+    (*network)[1].commit("ledger", at({{0, 5}}), ignore, network->now);
+    if (rewind == custody::Rewind::kRefused) remove_consumer(1, "ledger");
+    (*network)[1].commit("ledger", at({{0, 2}}), ignore, network->now, custody::Scope::kAllStreams, rewind);
+    network->heal();
+    network->run(8s);
+    EXPECT_EQ(network->resume(1, "ledger").value().of(member_at(0)).next, 2);
+  }
+}
+
+class OwnedConsumer : public Consumer {
+ protected:
+  void SetUp() override { begin(3); }
+
+  absl::StatusCode commit_as(const custody::Caller& caller, const std::string& name) {
+    std::optional<absl::Status> status;
+    const auto act = [&] {
+      (*network)[2].commit(
+          name, at({{0, 1}, {1, 1}, {2, 1}}), [&](const absl::Status& it) { status = it; }, network->now);
+    };
+    if (const absl::Status allowed = (*network)[2].act_as(caller, name, act, network->now); !allowed.ok())
+      return allowed.code();
+    EXPECT_TRUE(network->run_until([&] { return status.has_value(); }));
+    return status.value().code();
+  }
+  static std::string long_name(std::size_t index) { return fmt::format("{:x>64}", index); }
+};
+
+TEST_F(OwnedConsumer, StaysItsOwnersThroughLostDisks) {
+  ASSERT_EQ(commit_as({"ledger"}, "books"), absl::StatusCode::kOk);
+  wipe(2);
+  network->run(2s);
+  network->wipe(2);
+  network->start(2);
+  EXPECT_EQ(commit_as({"audit"}, "books"), absl::StatusCode::kUnavailable);
+  ASSERT_TRUE(network->run_until_serving(2));
+  EXPECT_EQ(commit_as({"audit"}, "books"), absl::StatusCode::kPermissionDenied);
+  EXPECT_EQ(commit_as({"ledger"}, "books"), absl::StatusCode::kOk);
+}
+
+TEST_F(OwnedConsumer, IsNotDeniedToItsOwnerOnTheWordOfAnOldDisk) {
+  ASSERT_EQ(commit_as({"old"}, "books"), absl::StatusCode::kOk);
+  const auto backup = network->node(2).disk.snapshot();
+  remove_consumer(2, "books");
+  ASSERT_EQ(commit_as({"ledger"}, "books"), absl::StatusCode::kOk);
+  network->rewind(2, *backup);
+  network->start(2);
+  EXPECT_EQ(commit_as({"ledger"}, "books"), absl::StatusCode::kUnavailable);
+  ASSERT_TRUE(network->run_until_serving(2));
+  EXPECT_EQ(commit_as({"ledger"}, "books"), absl::StatusCode::kOk);
+}
+
+TEST_F(OwnedConsumer, KeepsItsMarkThroughAnOldDiskAndALostOne) {
+  ASSERT_EQ(commit_as({.mark = 2026}, "archive"), absl::StatusCode::kOk);
+  const auto backup = network->node(2).disk.snapshot();
+  remove_consumer(2, "archive");
+  ASSERT_EQ(commit_as({.mark = 2027}, "archive"), absl::StatusCode::kOk);
+  for (const bool is_lost : {true, false}) {
+    is_lost ? network->wipe(2) : network->rewind(2, *backup);
+    network->start(2);
+    EXPECT_EQ(commit_as({.mark = 2025}, "archive"), absl::StatusCode::kUnavailable);
+    ASSERT_TRUE(network->run_until_serving(2));
+    EXPECT_EQ(commit_as({.mark = 2026}, "archive"), absl::StatusCode::kAlreadyExists);
+    EXPECT_EQ(commit_as({.mark = 2027}, "archive"), absl::StatusCode::kOk);
+  }
+}
+
+TEST_F(OwnedConsumer, StaysItsOwnersAmongTheMostThatANodeKeeps) {
+  for (std::size_t index = 0; index < custody::Consumers::kCountMax; ++index)
+    ASSERT_EQ(commit_as({long_name(0)}, long_name(index)), absl::StatusCode::kOk);
+  wipe(2);
+  EXPECT_EQ(commit_as({long_name(1)}, long_name(9)), absl::StatusCode::kPermissionDenied);
+  EXPECT_EQ(commit_as({long_name(0)}, long_name(9)), absl::StatusCode::kOk);
+}
+
+TEST_F(OwnedConsumer, WaitsForAnOperatorIfTheVotersHadNoRoomForItsOwner) {
+  for (std::size_t index = 0; index < custody::Consumers::kCountMax; ++index)
+    ASSERT_EQ(commit_as({long_name(index)}, long_name(index)), absl::StatusCode::kOk);
+  wipe(2);
+  EXPECT_EQ(commit_as({long_name(1)}, long_name(9)), absl::StatusCode::kPermissionDenied);
+  EXPECT_EQ(commit_as({"admin", /*is_operator=*/true}, long_name(9)), absl::StatusCode::kOk);
+  EXPECT_EQ(commit_as({long_name(9)}, long_name(9)), absl::StatusCode::kOk);
 }
 
 }  // namespace

@@ -17,8 +17,10 @@ Coordinator::Coordinator(const Settings& settings, Host host, std::unique_ptr<st
   parts_.succession.decide_with({std::bind_front(&custody::Freezes::propose, &parts_.freezes),
                                  std::bind_front(&custody::Freezes::agrees_to, &parts_.freezes)});
   follow_roster(now);
+  parts_.trimmer.recall_omissions();
   for (const MemberId origin : archive.origins()) on_growth(origin, archive.extent(origin).end);
   for (const auto& [origin, fork] : parts_.keeper.latest().forks) parts_.commits.halt(fork, now);
+  parts_.commits.resume_halts(now);
   started_at_ = now;
   parts_.startup.begin(now);
   parts_.standings.begin(now);
@@ -91,12 +93,13 @@ void Coordinator::advance(Instant now) {
   if (parts_.agreement.is_current(now) || now - started_at_ >= context_.periods.lease())
     parts_.replicator.trust_roster(now);
   parts_.attestations.poll();
-  parts_.attester.poll(service_.was_leased(), now);
+  parts_.attester.poll(service_.was_leased() && service_.knows_roster(now), now);
   parts_.triage.set_door(service_.door(now));
   parts_.drafter.poll(now);
   parts_.saver.poll(now);
-  offer_own_stream();  // before anybody is told that all hold a batch
+  offer_own_stream(now);  // before anybody is told that all hold a batch
   follow_commits(now);
+  gate_.poll(now);
   parts_.keeper.poll(now);
   parts_.floors.poll(now);
   parts_.syncer.poll(now);
@@ -106,6 +109,7 @@ void Coordinator::advance(Instant now) {
 
 void Coordinator::follow_commits(Instant now) {
   parts_.commits.poll(now);
+  hindsight_.poll(now);
   parts_.spread.on_committed(parts_.commits.point(context_.self).next_sequence);
   parts_.triage.on_committed(parts_.commits.point(context_.self).next_sequence);
   parts_.triage.poll(now);
@@ -119,7 +123,10 @@ void Coordinator::follow_commits(Instant now) {
 }
 
 // A start may wait for long, and its own readers need not.
-void Coordinator::offer_own_stream() {
+void Coordinator::offer_own_stream(Instant now) {
+  const bool serves = service_.state(now) == custody::State::kServing;
+  if (std::exchange(served_, serves) != serves)
+    parts_.feed.set(context_.self, &custody::Feed::Stream::is_led_here, serves);
   if (service_.knows_log()) return parts_.feed.offer(context_.self, parts_.saver.published());
   if (!parts_.keeper.latest().own.recovering)
     parts_.feed.offer(context_.self, parts_.archive->extent(context_.self).durable.next_sequence);
@@ -130,6 +137,7 @@ void Coordinator::tick(Instant now) {
                             parts_.multicast.heartbeat_period_vouched(now),
                             parts_.multicast.round_trip_vouched(now)};
   tick_at_ = now + context_.periods.heartbeat;
+  parts_.archive->set_log_missing(log_missing());
   parts_.replicator.tick(now);
   parts_.states.tick(now);
   parts_.commits.tick(now);
@@ -154,13 +162,17 @@ void Coordinator::tick(Instant now) {
   disputes_.tick(now);
   parts_.standings.tick(now);
   health_.tick(now);
+  hindsight_.tick(now);
   parts_.feed.set_waiting(service_.failover().state() ? service_.failover().explain()
                                                       : health_.why_readers_wait(now));
   inbox_.tick();
 
   parts_.attestations.tick(now);
+  parts_.consumers.tick(now);
   parts_.ages.tick(now);
   parts_.floor_fetcher.tick(now);
+  parts_.remnants.tick(parts_.keeper.latest().own.recovering, now);
+  parts_.erasures.tick(now);
   parts_.trimmer.tick(now);
   if (service_.has_begun()) {
     parts_.releases.tick(now);
@@ -172,6 +184,14 @@ void Coordinator::tick(Instant now) {
   }
   parts_.keepers.tick(now);
   tell_of_absent(now);
+}
+
+// At the least, a recovery has its epoch block to write.
+std::uint64_t Coordinator::log_missing() const {
+  if (!parts_.keeper.latest().own.recovering) return 0;
+  const Offset had = std::max(parts_.archive->extent(context_.self).end.offset,
+                              parts_.floors.known(context_.self).checkpoint.tip.offset);
+  return std::max(parts_.standings.catch_up().end_vouched(), had + 1) - had;
 }
 
 void Coordinator::tell_of_absent(Instant now) {
@@ -240,7 +260,10 @@ void Coordinator::serve(multicast::Read read) {
 void Coordinator::on_note(MemberId peer, const custody::Note& note, Instant now) {
   // What has come of a block that the peer's last start left unfinished would spoil the next.
   const custody::Note before = std::exchange(parts_.last_notes[peer], note);
-  if (before.pulse.epoch > 0 && before.pulse.epoch < note.pulse.epoch) parts_.replicator.wake(peer, now);
+  if (before.pulse.epoch > 0 && before.pulse.epoch < note.pulse.epoch) {
+    parts_.replicator.wake(peer, now);
+    parts_.floor_fetcher.on_start_of(peer);
+  }
   parts_.standings.catch_up().on_heard(peer, now);
   parts_.rosters.on_heard_of({note.roster_version}, peer, now);
   if (note.roster_version <= context_.roster->version) parts_.agreement.on_note(peer, now);
@@ -252,6 +275,7 @@ void Coordinator::on_note(MemberId peer, const custody::Note& note, Instant now)
   const bool is_fresh = note.echo.epoch == parts_.startup.epoch();
   if (service_.has_begun() && is_fresh) parts_.releases.on_note(peer, note);
   if (note.saved && is_fresh) parts_.feed.on_announced(peer, *note.saved);
+  if (is_fresh) end_inquiry_.on_note(peer, note);
   service_.on_note(peer, note, now);
   notes_.on_note(peer, note, now);
 }

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "base/known_issue.h"
+#include "custody/delivering/inventory.h"
 #include "engine/test_network.h"
 #include "ledger/roster_codec.h"
 
@@ -82,6 +83,21 @@ TEST_F(Departure, LeavesAStreamThatWipedAndNewMembersGet) {
   EXPECT_TRUE(network.run_until_read_to_end({4}, 3, {"a"}));
 }
 
+TEST_F(Departure, LeavesNoStreamThatANewMemberCallsStalled) {
+  ASSERT_TRUE(network.run_until_trimmed(0, 3, 2));
+  save(2, "b", {0, 1, 2});
+  next.members[3].producers[0].revoked_in = next.version + 1;
+  apply();
+  remove();
+  network.run(20s);
+  next.members.push_back(test_member(4));
+  apply();
+  network.add_node();
+  network.start(4);
+  EXPECT_TRUE(network.run_until_held(4, 3, 3));
+  EXPECT_THAT(network.node(4).log, testing::Not(HasSubstr("stalled")));
+}
+
 TEST_F(Departure, WhatOnlyOneMemberGotAllGet) {
   network.isolate({2, 3});
   save(2, "b", {2});
@@ -136,9 +152,7 @@ TEST_F(Departure, AWipedMemberGoesOnFromTheLastCheckpoint) {
   EXPECT_TRUE(absl::IsOutOfRange(network.read(1, 3).status()));
 }
 
-using KnownIssueOfADeparture = Departure;
-
-TEST_F(KnownIssueOfADeparture, DamageIsMendedUpToTheEndThoughNobodyHasWhatLayBeyond) {
+TEST_F(Departure, DamageIsMendedUpToTheEndThoughNobodyHasWhatLayBeyond) {
   network.kill(0);
   network.kill(2);
   save(2, "b", {1});
@@ -152,14 +166,10 @@ TEST_F(KnownIssueOfADeparture, DamageIsMendedUpToTheEndThoughNobodyHasWhatLayBey
   remove();
   close_at(0);
   ASSERT_GT(network.status(1).streams.at(3).damaged_bytes, 0);
-  EXPECTED_TO_FAIL(EXPECT_TRUE(network.run_until_read_to_end({1}, 3, {"a"})));
-
-  // A remedy.
-  move_replicas_aside(1);
   EXPECT_TRUE(network.run_until_read_to_end({1}, 3, {"a"}));
 }
 
-TEST_F(KnownIssueOfADeparture, DamageAcrossTheEndIsMendedThoughAnIntactBlockFollows) {
+TEST_F(Departure, DamageAcrossTheEndIsMendedThoughAnIntactBlockFollows) {
   save(2, "doomed before the end", {0, 1, 2});
   network.kill(0);
   network.kill(2);
@@ -181,12 +191,8 @@ TEST_F(KnownIssueOfADeparture, DamageAcrossTheEndIsMendedThoughAnIntactBlockFoll
   remove();
   close_at(0);
   ASSERT_EQ(network.status(0).streams.at(3).tip.height, 2);
-  EXPECTED_TO_FAIL(EXPECT_TRUE(network.run_until_read_to_end({1}, 3, {"a", "doomed before the end"})));
-  EXPECT_EQ(network.status(1).streams.at(3).tip.height, 4);
-
-  // A remedy.
-  move_replicas_aside(1);
   EXPECT_TRUE(network.run_until_read_to_end({1}, 3, {"a", "doomed before the end"}));
+  EXPECT_EQ(network.status(1).streams.at(3).tip.height, 4);
 }
 
 // m3 dies, and is not removed. Only m1 has had its last batches.
@@ -254,37 +260,57 @@ TEST_F(PassingDamage, BeyondTheEndIsGivenUpWithTheStream) {
   EXPECT_TRUE(network.run_until([&] { return network.status(1).streams.at(3).damaged_bytes == 0; }));
 }
 
-using KnownIssueOfADeadMember = DeadMember;
-
-TEST_F(KnownIssueOfADeadMember, ADamagedEndIsMendedAsFarAsPeersHaveIt) {
+TEST_F(DeadMember, ADamagedEndIsMendedAsFarAsPeersHaveIt) {
   lose_at_m1({"doomed"});
-  EXPECTED_TO_FAIL(EXPECT_TRUE(delivers_what_all_held()));
+  EXPECT_TRUE(delivers_what_all_held());
+  EXPECT_TRUE(network.run_until_committed({1}, 3, {"a", "doomed, but held by all"}));
   EXPECT_TRUE(absl::IsUnavailable(network[1].delivery().fetch(member_at(3), 3).status()));
 
-  // One remedy.
   network.start(3);
   EXPECT_TRUE(network.run_until_read({0, 1, 2}, 3, {"a", "doomed, but held by all", "doomed"}));
 }
 
-TEST_F(KnownIssueOfADeadMember, DamageIsMendedAsFarAsPeersHaveItThoughAnIntactBlockFollows) {
+TEST_F(DeadMember, DamageIsMendedAsFarAsPeersHaveItThoughAnIntactBlockFollows) {
   lose_at_m1({"doomed", "intact"});
-  EXPECTED_TO_FAIL(EXPECT_TRUE(delivers_what_all_held()));
-
-  // A remedy.
-  move_replicas_aside(1);
   EXPECT_TRUE(delivers_what_all_held());
 }
 
-TEST_F(KnownIssueOfADeadMember, APeersDamagedEndLetsASoundNodeGetHealthy) {
+TEST_F(DeadMember, APeersDamagedEndLetsASoundNodeGetHealthy) {
   lose_at_m1({"doomed"});
   network.kill(0);
   network.start(0);
   ASSERT_TRUE(network.run_until_serving(0));
   const auto is_healthy = [&] { return !network[0].is_catching_up(network.now); };
-  EXPECTED_TO_FAIL(EXPECT_TRUE(network.run_until(is_healthy)));
-
-  network.start(3);
   EXPECT_TRUE(network.run_until(is_healthy));
+}
+
+TEST_F(DeadMember, APeerWithADamagedEndVouchesForNoWipedNode) {
+  lose_at_m1({"doomed"});
+  wipe(0);
+  network.run(60s);
+  EXPECT_FALSE(network.status(0).streams.at(3).current);
+}
+
+TEST_F(DeadMember, TheOnlyHolderOfADamagedEndGetsHealthy) {
+  lose_at_m1({"doomed"});
+  ASSERT_TRUE(network.run_until_serving(1));
+  const auto is_healthy = [&] { return !network[1].is_catching_up(network.now); };
+  EXPECT_TRUE(network.run_until(is_healthy));
+  EXPECT_EQ(network.read_committed(1, 3), (Payloads{"a", "doomed, but held by all"}));
+}
+
+using KnownIssueOfADeadMember = DeadMember;
+
+TEST_F(KnownIssueOfADeadMember, ADamagedEndIsMendedThoughItsCommitsWereNotRecorded) {
+  lose_at_m1({"doomed"});
+  network.kill(1);
+  network.node(1).spoil_record("commits");
+  network.start(1);
+  EXPECTED_TO_FAIL(EXPECT_TRUE(delivers_what_all_held()));
+
+  // A remedy.
+  move_replicas_aside(1);
+  EXPECT_TRUE(delivers_what_all_held());
 }
 
 TEST_F(DeadMember, AnEndBehindTheOnlyPeersDamageIsCalledStalled) {
@@ -362,6 +388,7 @@ TEST_F(Departure, AWipedMemberDoesNotBelieveTheEndInItsOldRoster) {
 
 TEST_F(Departure, TheOperatorCanTrimTheStreamButNotBeforeANamedConsumerHasPassedIt) {
   ASSERT_TRUE(network[2].enrol("ledger", {}, custody::Scope::kAllStreams, network.now).ok());
+  next.members[2].suspended = true;  // or the others would keep it too
   remove();
   close_at(0, /*trimmed=*/true);
   wipe(1);
@@ -385,6 +412,7 @@ TEST_F(Departure, AReaderIsToldThatNoMoreComesOfACopyThatIsKeptForAnotherConsume
   ASSERT_TRUE(network.commit(2, "idle", {}).ok());
   network.kill(2);
   save(2, "b", {0, 1});
+  next.members[2].suspended = true;
   remove();
   close_at(0, /*trimmed=*/true);
   for (const std::size_t member : {0, 1}) ASSERT_TRUE(network.run_until_trimmed(member, 3, 3));
@@ -419,6 +447,32 @@ TEST_F(Departure, AReaderIsNotToldSoWhileTheRestIsArriving) {
   EXPECT_THAT(network.read_all(2).faults, testing::IsEmpty());
   network.passes = [](auto...) { return true; };
   EXPECT_TRUE(network.run_until_read_to_end({2}, 3, {"a", large}));
+}
+
+TEST_F(Departure, IsNoEndToANodeThatIsCutOff) {
+  remove();
+  close_at(0);
+  ASSERT_TRUE(network.run_until_read_to_end({1}, 3, {"a"}));
+  network.isolate({1});
+  network.run(20s);
+  EXPECT_EQ(network[1].delivery().fetch(member_at(3), 2).status().code(), kUnavailable);
+  EXPECT_EQ(network.commit(1, "ledger", {{{member_at(4), {1}}}}).code(), kUnavailable);
+}
+
+TEST_F(Departure, RefutesNoCutAtANodeWhoseRosterMayBeOld) {
+  std::shared_ptr<const quorum::Certificate> cut;
+  network.run(1s);
+  network[0].certify_cut(
+      network.now + 10s, [&](const auto& it) { cut = it.value(); }, network.now);
+  ASSERT_TRUE(network.run_until([&] { return cut != nullptr; }));
+  network.stop(1);
+  network.isolate({1});
+  next.former_members = {next.members.back()};
+  next.members.pop_back();
+  next.former_members[0].end = ledger::StreamEnd{};
+  network.roster = network.enact(next);
+  network.start(1);
+  EXPECT_EQ(network[1].inventory()->check(*cut).code(), kUnavailable);
 }
 
 }  // namespace

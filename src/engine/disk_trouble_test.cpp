@@ -35,6 +35,34 @@ TEST(DiskTrouble, AnOriginLogThatSomethingElseFillsBeforeItsFirstTrimIsTrimmed) 
   EXPECT_TRUE(network.run_until_trimmed(0, 0, 2));
 }
 
+absl::Status get_cut(TestNetwork& network) {
+  std::optional<absl::Status> answer;
+  network[0].certify_cut(
+      network.now + 30s, [&](const auto& cut) { answer = cut.status(); }, network.now);
+  EXPECT_TRUE(network.run_until([&] { return answer.has_value(); }));
+  return answer.value();
+}
+
+TEST(DiskTrouble, ThatSomethingElseFillsBeforeTheFirstCommitStopsNoCut) {
+  TestNetwork network{3};
+  network.start_all();
+  network.run(20s);
+  network.save(0, 1, "a");
+  network.node(0).disk.set_capacity(network.node(0).disk.used_bytes());
+  network.run(1s);
+  EXPECT_EQ(get_cut(network), absl::OkStatus());
+}
+
+TEST(DiskTrouble, ThatKeepsACutFromBeingRecordedIsNamed) {
+  TestNetwork network{3};
+  network.start_all();
+  network.run(20s);
+  network.node(0).slow_executor = custody::Executor::kCommits;
+  network.save(0, 1, "a");
+  network.run(1s);
+  EXPECT_NE(get_cut(network).message().find("disk"), absl::string_view::npos);
+}
+
 // The store would refuse any block, though a sixteenth of the log's size is still free.
 TEST(DiskTrouble, AnOriginLogIsCalledFullWhenOnlyTheRoomThatIsSetAsideIsLeft) {
   TestNetwork network{3};

@@ -61,12 +61,14 @@ Output Engine::poll(Instant now) {
     std::move(actions.trains.begin(), actions.trains.end(), std::back_inserter(output.trains));
   }
   parts_.feed.wake_subscribers();
-  output.notices = parts_.outbox.take_notices();
+  output.notices = take_notices();
   if (announced_roster_ != parts_.context.roster) {
     output.roster = announced_roster_ = parts_.context.roster;
   }
   return output;
 }
+
+std::vector<custody::Notice> Engine::take_notices() { return parts_.outbox.take_notices(); }
 
 void Engine::on_sent(Instant now) { parts_.multicast.on_sent(now); }
 
@@ -95,10 +97,16 @@ void Engine::submit(ledger::Batch batch, Instant deadline, custody::OnOutcome on
 
 void Engine::await(const ledger::Receipt& receipt, custody::Level level, Instant deadline,
                    custody::OnDone on_done, Instant now, std::function<bool()> has_left) {
-  if (!coordinator_->service().has_begun())
+  const Service& service = coordinator_->service();
+  if (!service.has_begun() && !(service.knows_log() && state(now) == custody::State::kRemoved))
     return on_done(absl::UnavailableError("the node is still starting"));
-  auto answer = [this, doubt = check_not_replaced(now),
+  auto answer = [this, may_be_old = service.may_be_old(), sequence = receipt.sequence,
+                 doubt = check_not_replaced(now),
                  on_done = std::move(on_done)](const absl::Status& status) mutable {
+    if (may_be_old && !parts_.spread.is_beyond_end(sequence) &&
+        (absl::IsNotFound(status) || absl::IsFailedPrecondition(status)))
+      return on_done(
+          absl::UnavailableError("this member was removed, and its disk may be old; ask another member"));
     if (absl::IsNotFound(status) && !doubt.ok()) return on_done(doubt);
     if (!absl::IsNotFound(status) || !parts_.keeper.has_forked(parts_.context.self)) return on_done(status);
     on_done(absl::FailedPreconditionError(
@@ -122,12 +130,9 @@ void Engine::certify(const ledger::Receipt& receipt, Instant deadline, custody::
   await(receipt, custody::Level::kCommitted, deadline, std::move(on_commit), now, std::move(has_left));
 }
 
-// An old or empty disk has forgotten the last cut. But no one stream may keep a node from giving any.
 void Engine::certify_cut(Instant deadline, custody::OnCertificate on_certificate, Instant now,
                          std::function<bool()> has_left) {
-  const auto may_jump = [&](MemberId origin) { return coordinator_->health().may_jump(origin, now); };
-  if (std::ranges::any_of(parts_.context.origins, may_jump))
-    return on_certificate(absl::UnavailableError("the node has not caught up since it started"));
+  if (const absl::Status status = may_claim(Claim::kCut, now); !status.ok()) return on_certificate(status);
   parts_.certifier.certify_cut({deadline, std::move(on_certificate), std::move(has_left)});
 }
 
@@ -139,17 +144,35 @@ absl::StatusOr<std::uint64_t> Engine::high_water(ledger::ProducerId producer) co
   return parts_.retries.numbers().highest(producer).value_or(0);
 }
 
+// The key's last user may have left batches under way. If the next one gave such a number to an equal
+// payload, nobody could tell the two apart after a restart.
 std::uint64_t Engine::fresh_number(ledger::ProducerId producer) const {
-  return parts_.fresh_numbers.of(producer);
+  // A batch that waits may be forged, and must not use up the numbers.
+  constexpr std::uint64_t kLeadMax = 1 << 20;
+  const std::uint64_t taken =
+      std::max(parts_.fresh_numbers.of(producer) - 1, parts_.saver.highest_saving(producer));
+  return parts_.triage.room().highest_within({producer, taken}, {producer, taken + kLeadMax}).second + 1;
 }
 
 custody::Delivery& Engine::delivery() { return parts_.feed; }
 
 std::shared_ptr<const custody::Inventory> Engine::inventory() const {
   MemberMap<ledger::Tip> committed;
-  for (const ledger::Member* member : roster()->everybody())
+  MemberMap<ledger::Sequence> released;
+  std::set<MemberId> stranded, halted, unmended;
+  for (const ledger::Member* member : roster()->everybody()) {
     committed[member->id] = parts_.commits.point(member->id);
-  return std::make_shared<const custody::Inventory>(parts_.context.archive, roster(), std::move(committed));
+    released[member->id] = parts_.releases.released(member->id);
+    const auto stop = parts_.feed.stream(member->id).short_of_end;
+    if (parts_.context.end_of(member->id) == nullptr && stop &&
+        stop->kind == custody::StreamFault::Kind::kIncomplete)
+      stranded.insert(member->id);
+    if (parts_.commits.is_halted(member->id)) halted.insert(member->id);
+    if (parts_.feed.stream(member->id).unmended) unmended.insert(member->id);
+  }
+  return std::make_shared<const custody::Inventory>(
+      parts_.context.archive, roster(), std::move(committed), std::move(stranded), std::move(halted),
+      parts_.feed.trusts_ends(), std::move(unmended), std::move(released));
 }
 
 void Engine::commit(const std::string& consumer, const ledger::Cursor& cursor, custody::OnDone on_done,
@@ -175,7 +198,7 @@ void Engine::remove_consumer(const std::string& consumer, custody::OnDone on_don
 
 void Engine::resume(const std::string& consumer, const custody::Interest& interest,
                     custody::OnResumed on_resumed, Instant now) {
-  if (!coordinator_->service().has_begun())
+  if (!coordinator_->service().has_begun() && state(now) != custody::State::kRemoved)
     return on_resumed(absl::UnavailableError("the node does not know yet whether its disk is current"));
   const auto is_brought = [&](MemberId origin) { return interest.cursor.positions.contains(origin); };
   const bool brings_all = interest.origins.empty() ? is_brought(parts_.context.self) &&
@@ -199,7 +222,9 @@ absl::Status Engine::declare_current(Instant) {
 absl::StatusOr<ledger::Checkpoint> Engine::checkpoint(MemberId origin, bool at_end) const {
   const custody::Context& context = parts_.context;
   if (!context.roster->find_present_or_former(origin)) return absl::NotFoundError("there is no such member");
-  const ledger::Checkpoint& floor = parts_.floors.stored(origin).checkpoint;
+  const ledger::Checkpoint& floor = parts_.remnants.is_longest_copy(origin)
+                                        ? parts_.floors.base(origin)
+                                        : parts_.floors.stored(origin).checkpoint;
   const ledger::Tip end = parts_.archive->extent(origin).end;
   if (floor.is_sound(context.network) && (!at_end || floor.tip.next_sequence >= end.next_sequence))
     return floor;
@@ -233,6 +258,11 @@ void Engine::apply_roster(std::shared_ptr<const ledger::Roster> roster, custody:
 
 std::shared_ptr<const ledger::Roster> Engine::roster() const { return parts_.context.roster; }
 
+ledger::SigningKey Engine::member_key() const {
+  const ledger::SigningKey* const key = parts_.context.signing_key();
+  return key != nullptr ? *key : parts_.context.keys.front();
+}
+
 void Engine::add_key(const ledger::SigningKey& key, Instant now) {
   parts_.context.keys.push_back(key);
   coordinator_->follow_roster(now);
@@ -248,7 +278,6 @@ void Engine::retire(Instant now) {
   coordinator_->service().retire();
   parts_.multicast.retire(now);
   parts_.keeper.flush(now);
-  parts_.commits.record().hurry();
   parts_.states.stop();
 }
 
@@ -257,11 +286,27 @@ bool Engine::retired(Instant now) const {
          parts_.states.is_stored() && parts_.multicast.retired(now);
 }
 
+absl::Status Engine::may_claim(Claim claim, Instant now, std::span<const MemberId> origins) const {
+  return coordinator_->gate().check(claim, origins, now);
+}
+
+std::optional<ledger::Position> Engine::find_new(MemberId origin, NewSearch& search, Instant now) const {
+  const std::optional<ledger::Position> place = coordinator_->gate().find_new(origin, search, now);
+  const std::optional<store::Omission> omitted = parts_.archive->extent(origin).omitted;
+  if (place && omitted && place->next < omitted->end.next_sequence)
+    return ledger::Position{omitted->end.next_sequence};
+  return place;
+}
+
 bool Engine::has_gone_back() const { return parts_.standings.has_gone_back(); }
 
 bool Engine::may_lag(MemberId origin) const { return parts_.standings.may_lag(origin); }
 
 bool Engine::is_catching_up(Instant) const { return !coordinator_->health().streams_behind().empty(); }
+
+bool Engine::is_not_committing(Instant now) const {
+  return std::ranges::count(coordinator_->health().streams_not_committing(now), parts_.context.self) > 0;
+}
 
 custody::State Engine::state(Instant now) const { return coordinator_->service().state(now); }
 

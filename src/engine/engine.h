@@ -14,6 +14,7 @@
 #include "custody/interface/slate.h"
 #include "custody/interface/status.h"
 #include "custody/interface/workers.h"
+#include "engine/claim.h"
 #include "engine/memory_limit.h"
 #include "ledger/checkpoint.h"
 #include "multicast/multicast.h"
@@ -71,6 +72,8 @@ class Engine {
   void on_datagram(const Arrival& arrival, Instant now);
   void on_burst(const multicast::Burst& burst, Instant now);
   [[nodiscard]] Output poll(Instant now);
+  // What the next poll would log. For a caller that looks at the node before then.
+  std::vector<custody::Notice> take_notices();
   // The last poll's trains have left. For a caller that may be kept waiting for a core.
   void on_sent(Instant now);
   Instant next_deadline() const;
@@ -161,6 +164,8 @@ class Engine {
   // The same, but done only once it is in force and a disk has it. UNAVAILABLE: not yet.
   void apply_roster(std::shared_ptr<const ledger::Roster> roster, custody::OnDone on_done, Instant now);
   std::shared_ptr<const ledger::Roster> roster() const;
+  // The one that signs for the member or, once it has left, any of its keys.
+  ledger::SigningKey member_key() const;
   // Adds to Host::keys, ahead of a roster that names it.
   void add_key(const ledger::SigningKey& key, Instant now);
   // No part may be smaller than it was.
@@ -171,12 +176,18 @@ class Engine {
   bool retired(Instant now) const;
 
   custody::State state(Instant now) const;
+  // UNAVAILABLE until the node has caught up so far that it may say that of those streams, or else of all.
+  absl::Status may_claim(Claim claim, Instant now, std::span<const MemberId> origins = {}) const;
+  // Where a stream stood at the search's first call. Nothing while the node has yet to get there: call again.
+  std::optional<ledger::Position> find_new(MemberId origin, NewSearch& search, Instant now) const;
   // It has started on a store that had lost batches.
   bool has_gone_back() const;
   // So it may hold old batches of that stream, and not know yet that they are committed.
   bool may_lag(MemberId origin) const;
   // It may lack committed batches.
   bool is_catching_up(Instant now) const;
+  // What it saves is not being committed. Other streams do not count, since their origins can hold them up.
+  bool is_not_committing(Instant now) const;
   // Takes time in proportion to the number of members.
   // A `brief` one has only the streams of the members through which this node sends.
   Status status(Instant now, bool brief = false) const;

@@ -1,11 +1,15 @@
 #include "engine/failover.h"
 
+#include "quorum/counting.h"
+
 namespace tallyrun::engine {
 
 using custody::State;
 using quorum::Standing;
 
 void Failover::on_verdict(MemberId peer, const Verdict& verdict, Instant now) {
+  if (verdict.refuses_key) return void(refusing_key_.insert(peer));
+  refusing_key_.erase(peer);
   verdicts_.on_verdict(peer, verdict, now);
   if (verdict.rival || state_) count_at_ = now;
 }
@@ -22,8 +26,8 @@ void Failover::poll(bool was_leased, Instant now) {
   const bool is_certain = 2 * tally.refusing > context_.other_voters.size();
   if (is_certain) parts_.standings.catch_up().fall_behind();
   may_be_spare_ = (may_be_spare_ || is_certain) && standing() < Standing::kIntact;
-  const bool must_wait = (tally.refusing > 0 && tally.refusing >= tally.welcoming) ||
-                         (may_be_spare_ && tally.intact < intact_needed());
+  const bool must_wait =
+      (tally.refusing > 0 && tally.refusing >= tally.welcoming) || (may_be_spare_ && !could_catch_up(tally));
   may_be_spare_ &= must_wait;
   count_at_ = must_wait || tally.refusing > 0 ? now + context_.periods.heartbeat : kNever;
   if (!must_wait) return enter(std::nullopt, {});
@@ -49,7 +53,15 @@ void Failover::enter(std::optional<State> state, std::string rival) {
 
 Posture Failover::posture() const {
   if (state_) return Posture::kStandingBy;
+  if (standing() == Standing::kIntact && has_other_address()) return Posture::kIntactHere;
   return standing() >= Standing::kIntact ? Posture::kIntact : Posture::kStarting;
+}
+
+std::vector<MemberId> Failover::refusing_key() const {
+  std::vector<MemberId> voters = context_.other_voters;
+  std::erase_if(voters, [&](MemberId voter) { return !refusing_key_.contains(voter); });
+  if (voters.size() <= quorum::hostile_max(context_.other_voters.size() + 1)) voters.clear();
+  return voters;
 }
 
 bool Failover::has_other_address() const {
@@ -74,13 +86,28 @@ std::size_t Failover::intact_needed() const {
   return std::min(others, others + 1 - context_.quorum_peers);
 }
 
+// As quorum::Tally will judge. Otherwise each half of a split network would take in the other's second nodes,
+// and both would have lost their first ones by the time they met again.
+bool Failover::could_catch_up(const custody::Verdicts::Tally& tally) const {
+  const bool hears_every_voter = tally.welcoming == context_.other_voters.size();
+  const auto is_beyond_doubt = [&](MemberId voter) {
+    return tally.sure.contains(voter) ||
+           (hears_every_voter && context_.roster->find(voter)->other_addresses.empty());
+  };
+  const auto beyond_doubt =
+      static_cast<std::size_t>(std::ranges::count_if(context_.other_voters, is_beyond_doubt));
+  return std::min(tally.intact, beyond_doubt) >= intact_needed() ||
+         tally.intact >= context_.roster->commit_quorum();
+}
+
 std::string Failover::explain() const {
   if (rival_.empty()) {
     return fmt::format(
         "this member may have a newer disk at another address, so the node waits until {} voters can vouch "
-        "for theirs; start the node that ran last, and if it has rebooted, run `tallyrun declare-current` "
+        "for theirs, or {} if they have second addresses too; start the node that ran last, and if it has "
+        "rebooted, run `tallyrun declare-current` "
         "there",
-        intact_needed());
+        intact_needed(), context_.roster->commit_quorum());
   }
   std::string text =
       state_ == State::kReplaced

@@ -2,6 +2,8 @@
 #include <gmock/gmock.h>
 
 #include "base/incumbent.h"
+#include "base/known_issue.h"
+#include "custody/delivering/inventory.h"
 #include "engine/test_network.h"
 
 namespace tallyrun::engine {
@@ -264,6 +266,21 @@ TEST_F(SecondNode, MakesNoQuorumOfOneHalfOfANetworkIfTheOtherCouldDoTheSame) {
   EXPECT_TRUE(network.run_until_serving(kSecond));
 }
 
+TEST_F(SecondNode, StandsByInOneHalfOfANetworkSoThatTheFirstGoesOnAfterTheHeal) {
+  start_second();
+  ASSERT_TRUE(becomes(kSecond, State::kStandby));
+  cut_off(kFirst);
+  network.isolate({3});
+  network.run(30s);
+  EXPECT_EQ(network.state(kSecond), State::kStandby);
+  cuts.clear();
+  network.run(1s);
+  network.heal();
+  ASSERT_TRUE(network.run_until_serving(kFirst));
+  save(kFirst, "two");
+  EXPECT_TRUE(all_read({"one", "two"}));
+}
+
 TEST_F(SecondNode, NeedsNoOperatorAfterAnOutageInWhichNoDiskWasLost) {
   network.kill(3);
   network.isolate({1});
@@ -315,6 +332,22 @@ TEST_F(SecondNode, OfEachOfAQuorumCannotReplaceWhatTheFirstsHaveCommitted) {
   network.run(30s);
   EXPECT_EQ(network.state(kFirst), State::kRecovering);
   EXPECT_THAT(network.status(kFirst).detail, HasSubstr("too few can vouch for their disks"));
+}
+
+using KnownIssueOfALostSite = SecondNode;
+
+TEST_F(KnownIssueOfALostSite, ThatHadHalfOfTheFirstNodesIsMadeUpForByTheirSeconds) {
+  network.passes = [&](std::size_t from, std::size_t to, ByteView) {
+    network[from].on_verdict(member_at(to), {.posture = network[to].posture()}, network.now);
+    return !stands_by(network.state(from)) && !stands_by(network.state(to));
+  };
+  network.isolate({0, 1});
+  network.run(20s);
+  for (const std::size_t node : {0, 1}) network.wipe(node), network.start(node);
+  network.heal();
+  const bool serves = network.run_until_serving(kFirst);
+  EXPECTED_TO_FAIL(EXPECT_TRUE(serves));
+  EXPECT_THAT(network.status(kFirst).detail, HasSubstr("waits until 2 voters"));
 }
 
 TEST_F(SecondNode, OnACopyLooksLikeARebootSoAQuorumOfThoseWaitsForItsOperators) {
@@ -384,6 +417,43 @@ TEST_F(SecondNode, ThatOneLiarHasMadeUpStopsNeitherSavingNorAStart) {
   network.start(kFirst);
   network[kFirst].on_verdict(member_at(1), {"nowhere:1"}, network.now);
   EXPECT_TRUE(network.run_until_serving(kFirst));
+}
+
+// Its member is suspended, so only the second node keeps those batches for the ledger.
+TEST_F(SecondNode, TakesNoBatchesOfAnErasedStreamFromALedgerOnCutsInSilence) {
+  const ledger::Cursor read{{{member_at(3), {2}}}};
+  network.save(3, 1, "read");
+  ASSERT_TRUE(network.run_until_committed({kFirst}, 3, {"read"}));
+  ASSERT_EQ(network.commit(kFirst, "ledger", read), absl::OkStatus());
+  network.kill(kFirst);
+  fail_over();
+  network.save(3, 2, "last");
+  ASSERT_TRUE(network.run_until_committed({1, 2, kSecond}, 3, {"read", "last"}));
+  ledger::Roster next = *network.roster;
+  next.retention = 2s;
+  next.former_members = {next.members.back()};
+  next.former_members[0].end = {.tip = network.status(1).streams[3].tip, .trimmed = true};
+  next.members[0].suspended = true;
+  next.members.pop_back();
+  ASSERT_EQ(network[1].set_roster(network.enact(next), network.now), absl::OkStatus());
+  for (const std::size_t voter : {1, 2}) ASSERT_TRUE(network.run_until_trimmed(voter, 3, 3));
+  network.run(5s);
+  network.stop(kSecond);
+  network.start(kFirst);
+  ASSERT_TRUE(network.run_until_serving(kFirst));
+  network.commit(kFirst, "ledger", read).IgnoreError();
+  ASSERT_TRUE(network.run_until_trimmed(kFirst, 3, 3));
+  network.run(20s);
+
+  std::optional<quorum::Tips> cut;
+  network[kFirst].certify_cut(
+      network.now + 10s, [&](const auto& it) { cut = it.value()->tips(); }, network.now);
+  ASSERT_TRUE(network.run_until([&] { return cut.has_value(); }));
+  custody::CutRange range{.network = next.network, .tips = *cut};
+  range.start = read;
+  EXPECT_TRUE(absl::IsOutOfRange(network[kFirst].inventory()->read(range).status()));
+  range.start.positions[member_at(3)] = {3};
+  EXPECT_EQ(network[kFirst].inventory()->read(range).status(), absl::OkStatus());
 }
 
 }  // namespace

@@ -1,4 +1,5 @@
 // A hostile origin tries to have its stream erased or skipped.
+#include "engine/test_damage.h"
 #include "engine/test_hostile_origin.h"
 
 namespace tallyrun::engine {
@@ -111,7 +112,7 @@ TEST_F(FalseCheckpoint, CannotLeaveOutANumberThatIsUsed) {
   const History history = extend({}, {"a"});
   hand(kHonest, history);
   ledger::Checkpoint forgetful = checkpoint_after(history);
-  forgetful.producers.clear();
+  forgetful.producers = {};
   announce(kHonest, forgetful);
   network.run(30s);
   expect_kept(kHonest, {"a"});
@@ -190,6 +191,74 @@ TEST_F(FalseCheckpoint, DoesNotDropWhatAnAbsentMemberLacks) {
   EXPECT_THAT(network.status(0).pinned_by, ElementsAre(kLiar));
 }
 
+TEST_F(FalseCheckpoint, CannotMakeAKeeperDenyWhatItHasCommitted) {
+  begin(1s);
+  commit(3, 1);
+  const History history = extend({}, {"a", "b"});
+  hand(kHonest, history);
+  network.run(3s);
+  announce(kHonest, checkpoint_after(extend({}, {"", "", "made up"})));
+  custody::Keeping::Word word;
+  network.passes = [&](std::size_t from, std::size_t to, ByteView datagram) {
+    for (const custody::Message& message : messages_in(datagram)) {
+      const auto* keeping = std::get_if<custody::Keeping>(&message);
+      if (keeping && from == keepers().front() && to == 4) word = keeping->words.at(kLiar);
+    }
+    return true;
+  };
+  network.run(5s);
+  EXPECT_EQ(word.kept, 3) << "or it would not object to an early floor";
+}
+
+TEST_F(FalseCheckpoint, CannotKeepAMemberInDoubtOfItsDisk) {
+  network.set_retention(1s);
+  for (const std::size_t member : {0, 1, 2, 3, 4}) network.start(member);
+  turn_hostile();
+  incarnation = 1;
+  network.run(30s);
+  network.kill(3);
+  const History history = extend({}, {"a"});
+  hand({0, 1, 2}, history);
+  network.start(3);
+  ASSERT_TRUE(network.run_until_committed(kHonest, 4, {"a"}));
+  commit(3, 1);
+  network.stop(3);
+  spoil_text(network.node(3).disk, as_text(history.blocks.front().batches.front().signature));
+  network.passes = [](std::size_t, std::size_t, ByteView datagram) { return !carries_chunk(datagram); };
+  announce(kHonest, checkpoint_after(history));
+  network.start(3);
+  network.run(40s);
+  network.passes = [](auto...) { return true; };
+  EXPECT_TRUE(network.run_until_read({3}, 4, {"a"}));
+}
+
+TEST_F(FalseCheckpoint, HasNothingReleasedWithinTheRetention) {
+  begin(24h);
+  const History history = extend({}, {"a"});
+  hand(kHonest, history);
+  for (const History& proposed : {history, extend(history, {"never sent"})}) {
+    announce(kHonest, checkpoint_after(proposed));
+    network.run(15s);
+  }
+  EXPECT_EQ(network.commit(0, "books", {}), absl::OkStatus());
+}
+
+TEST_F(HostileOrigin, ThatOnlyCallsItselfWillingIsNamedForTheStreamsThatItHoldsBack) {
+  begin(1s);
+  network.node(4).on_liar_polled = [&](const multicast::Actions& actions) {
+    for (const auto& [peer, text] : actions.messages) {
+      const custody::Message message = custody::parse_message(text).value();
+      if (!std::holds_alternative<custody::KeepingQuery>(message)) continue;
+      liar->send_message(
+          peer, encode(custody::Keeping{.incarnation = UINT64_MAX,
+                                        .words = {{member_at(0), {.released = 1, .is_willing = true}}}}));
+    }
+  };
+  network.save(0, 1, "a");
+  network.run(40s);
+  EXPECT_THAT(network.status(0).pinned_by, ElementsAre(kLiar));
+}
+
 TEST_F(FalseCheckpoint, DoesNotMakeAWipedNodeSkipWhatOthersHold) {
   begin(24h);
   const History history = extend({}, {"a"});
@@ -203,6 +272,113 @@ TEST_F(FalseCheckpoint, DoesNotMakeAWipedNodeSkipWhatOthersHold) {
   network.heal();
   network.run(30s);
   expect_kept({0}, {"a"});
+}
+
+// m2's consumer holds a batch back. m0 has lost its disk, and may have fetched that batch again.
+class AloneWithALiar : public HostileOrigin, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(HasFetched, AloneWithALiar, testing::Bool());
+
+TEST_P(AloneWithALiar, AWipedNodeTakesNoEarlyFloor) {
+  begin(1s);
+  commit(2, 1);
+  const History history = extend({}, {"a"});
+  hand(kHonest, history);
+  announce(kHonest, checkpoint_after(history));
+  network.run(10s);
+  network.wipe(0);
+  bool has_floor = false;
+  network.passes = [&](std::size_t, std::size_t to, ByteView datagram) {
+    for (const custody::Message& message : messages_in(datagram)) {
+      const auto* fragment = std::get_if<custody::Fragment>(&message);
+      has_floor |= to == 0 && fragment && fragment->subject.kind == custody::Subject::Kind::kFloor;
+    }
+    return GetParam() || to != 0 || !carries_chunk(datagram);
+  };
+  network.start(0);
+  ASSERT_TRUE(
+      network.run_until([&] { return has_floor && (!GetParam() || stream_at(0).tip == history.tip); }));
+  network.isolate({0, 4});
+  network.run(30s);
+  network.passes = [](auto...) { return true; };
+  network.heal();
+  network.run(30s);
+  EXPECT_EQ(stream_at(0).floor.height, 0);
+  expect_kept({0}, {"a"});
+}
+
+TEST_F(FalseCheckpoint, DoesNotMakeAWipedNodeSkipWhatHonestVotersAreSlowToSupply) {
+  begin(1s);
+  commit(2, 1);
+  const History history = extend({}, {"a"});
+  hand(kHonest, history);
+  announce(kHonest, checkpoint_after(history));
+  network.run(10s);
+  network.wipe(0);
+  network.passes = [](std::size_t, std::size_t to, ByteView datagram) {
+    return to != 0 || !carries_chunk(datagram);
+  };
+  network.start(0);
+  network.run(45s);
+  network.passes = [](auto...) { return true; };
+  network.run(30s);
+  expect_kept({0}, {"a"});
+}
+
+TEST_F(FalseCheckpoint, DoesNotMakeAWipedNodeSkipWhatItHasNoRoomForYet) {
+  begin(1s);
+  commit(2, 1);
+  const Payloads payloads(300, std::string(1000, 'a'));
+  const History history = extend({}, payloads);
+  hand(kHonest, history);
+  announce(kHonest, checkpoint_after(history));
+  network.run(10s);
+  network.wipe(0);
+  network.passes = [](std::size_t, std::size_t to, ByteView datagram) {
+    return to != 0 || !carries_chunk(datagram);
+  };
+  network.start(0);
+  ASSERT_TRUE(network.run_until_serving(0));
+  network.node(0).disk.set_capacity(network.node(0).disk.used_bytes() + 100'000);
+  network.passes = [](auto...) { return true; };
+  network.run(30s);
+  ASSERT_THAT(network.node(0).log, testing::HasSubstr("cannot store the stream of m4"));
+  network.node(0).disk.set_capacity(1 << 30);
+  network.run(30s);
+  expect_kept({0}, payloads);
+}
+
+// It may also keep saying that it has just started.
+class SilentKeeper : public HostileOrigin, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(FeignedStarts, SilentKeeper, testing::Bool());
+
+TEST_P(SilentKeeper, DoesNotMakeAWipedNodeSkipBeyondTheHonestKeepersFloor) {
+  begin(1s);
+  commit(2, 1);
+  const History first = extend({}, {"a"}), second = extend(first, {"b"});
+  hand(kHonest, second);
+  commit(2, 2);
+  announce(kHonest, checkpoint_after(first));
+  network.run(15s);
+  for (const std::size_t member : {1, 2, 3}) {
+    ASSERT_TRUE(network.run_until_trimmed(member, 4, 2));
+    network.kill(member);  // or its memory would still supply the first block
+    network.start(member);
+  }
+  announce(kHonest, checkpoint_after(second));
+  network.run(10s);
+  network.wipe(0);
+  network.passes = [](std::size_t from, std::size_t to, ByteView datagram) {
+    return from != 4 || to != 0 || !carries<custody::Keeping>(datagram);
+  };
+  network.start(0);
+  custody::Note note{.floor = second.tip.height, .proposal = second.tip.height};
+  for (const Instant end = network.now + 40s; network.now < end; network.run(100ms)) {
+    note.pulse.epoch += GetParam() ? 1 : 0;
+    network.tell(4, 0, note);
+  }
+  network.run(2s);
+  EXPECT_EQ(stream_at(0).first_sequence, 2);
+  EXPECT_EQ(stream_at(0).next_sequence, 3);
 }
 
 TEST_F(FalseCheckpoint, CannotSendAWipedNodeToAnotherHistoryThanTheOthersTrimmed) {
@@ -252,7 +428,9 @@ TEST_F(FalseCheckpoint, CannotBePaddedByRepeatingAProducer) {
   const History history = extend({}, {"a"});
   hand(kHonest, history);
   ledger::Checkpoint padded = checkpoint_after(history);
-  Writer{padded.producers}.bytes(history.state.numbers.encode());
+  Bytes twice = history.state.numbers.encode();
+  Writer{twice}.bytes(padded.producers);
+  padded.producers = twice;
   announce(kHonest, padded);
   network.run(30s);
   expect_kept(kHonest, {"a"});

@@ -26,7 +26,7 @@ class Floor : public testing::Test {
   void remove(std::size_t member, std::size_t at) {
     enact(at, [&](ledger::Roster& roster) {
       roster.former_members.push_back(*roster.find(member_at(member)));
-      std::erase(roster.members, roster.former_members.back());
+      roster.members.erase(std::ranges::find(roster.members, roster.former_members.back()));
     });
     network->kill(member);
   }

@@ -15,13 +15,15 @@ using custody::Executor;
 ledger::Checkpoint large_checkpoint(const ledger::NetworkId& network, MemberId origin, std::size_t bytes,
                                     MemberId signer) {
   ledger::Checkpoint checkpoint{.origin = origin, .seal = {.origin = origin, .height = 1}};
-  Writer writer{checkpoint.producers};
-  for (std::uint64_t producer = 0; checkpoint.producers.size() < bytes; ++producer) {
+  Bytes numbers;
+  Writer writer{numbers};
+  for (std::uint64_t producer = 0; numbers.size() < bytes; ++producer) {
     for (const std::uint64_t field : {producer, std::uint64_t{0}, ledger::SavedNumbers::kRunsMax})
       writer.varint(field);
     for (std::size_t field = 0; field < 2 * ledger::SavedNumbers::kRunsMax; ++field)
       writer.varint(std::uint64_t{1} << 50);
   }
+  checkpoint.producers = numbers;
   checkpoint.seal.terms.numbers = ledger::SavedNumbers::parse(checkpoint.producers).value().digest();
   checkpoint.seal.signature = test_key(index_of(signer)).sign(checkpoint.seal.digest(network));
   return checkpoint;

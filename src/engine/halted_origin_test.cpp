@@ -43,7 +43,6 @@ class AHaltedOrigin : public testing::Test {
     next.former_members[0].end = {network.status(1).streams.at(4).tip, /*trimmed=*/true};
     next.retention = 1s;
     ASSERT_TRUE(network[1].set_roster(network.enact(next), network.now).ok());
-    ASSERT_TRUE(network.run_until_trimmed(1, 4, 2));
     ASSERT_TRUE(network.run_until([&] { return network.status(0).roster_version == next.version; }));
   }
 
@@ -93,6 +92,7 @@ TEST_F(AHaltedOrigin, ErasesAClosedStreamAtTheGovernorsWord) {
   network.run(20s);
   order_erasure();
   EXPECT_TRUE(network.run_until_trimmed(0, 4, 2)) << network.node(0).log;
+  EXPECT_TRUE(network.run_until_trimmed(1, 4, 2));
 }
 
 class AnOriginThatHasJustHalted : public AHaltedOrigin {
@@ -124,6 +124,27 @@ TEST_F(AHaltedOriginThatHadAConsumer, KeepsAClosedStreamUntilTheOperatorRemovesT
   network[0].remove_consumer(
       "ledger", [](const absl::Status&) {}, network.now);
   EXPECT_TRUE(network.run_until_trimmed(0, 4, 2));
+  EXPECT_TRUE(network.run_until_trimmed(1, 4, 2));
+}
+
+class AHaltedOriginsConsumer : public AHaltedOrigin {
+  void before_the_fork() override { ASSERT_EQ(network.commit(0, "books", {}), absl::OkStatus()); }
+};
+
+TEST_F(AHaltedOriginsConsumer, IsRemovedForGoodAfterALostDisk) {
+  network.wipe(0);
+  network.start(0);
+  network.run(20s);
+  ASSERT_EQ(network[0].consumers().size(), 1);
+  absl::Status removed = absl::UnknownError("no answer");
+  network[0].remove_consumer(
+      "books", [&](absl::Status status) { removed = std::move(status); }, network.now);
+  network.run(10s);
+  EXPECT_EQ(removed, absl::OkStatus());
+  network.kill(0);
+  network.start(0);
+  network.run(20s);
+  EXPECT_TRUE(network[0].consumers().empty());
 }
 
 }  // namespace

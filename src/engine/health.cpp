@@ -8,17 +8,23 @@ void Health::tick(Instant now) {
   started_at_ = started_at_.value_or(now);
   if (!heard_majority_at_ && parts_.agreement.is_current(now)) heard_majority_at_ = now;
   awaits_origins_ = now < heard_majority_at_.value_or(now) + 2 * context_.periods.lease();
-  damaged_.clear();
+  std::map<MemberId, std::uint64_t> damaged_before = std::exchange(damaged_, {});
   for (const auto& [origin, range] : parts_.archive->unreadable()) {
+    // A new keeper fetches that only for the sake of others.
+    if (range.end <= parts_.archive->extent(origin).untrimmed && !parts_.states.lacks_base(origin)) continue;
     const ledger::StreamEnd* closed = context_.end_of(origin);
-    if (closed == nullptr || range.begin < closed->tip.offset) damaged_.insert(origin);
+    // What no other voter has had is not committed, so no ledger waits for it.
+    const std::optional<ledger::Tip> end =
+        closed != nullptr ? closed->tip : parts_.standings.catch_up().before_lone_damage(origin);
+    if (!end || range.begin < end->offset) damaged_[origin] += range.size();
   }
   std::map<MemberId, Instant> before = std::exchange(behind_, {});
   for (const MemberId origin : streams_behind()) {
     Instant& moved_at = behind_[origin] = before.try_emplace(origin, now).first->second;
     // A block that has been turned away is gathered again and again, but is not underway.
     if (parts_.replicator.grew_at(origin) > now - context_.periods.exchange() ||
-        parts_.replicator.is_underway(origin, now))
+        parts_.replicator.is_underway(origin, now) ||
+        (damaged_.contains(origin) && damaged_.at(origin) < damaged_before[origin]))
       moved_at = now;
   }
   note_uncommitted(now);
@@ -40,9 +46,8 @@ void Health::note_uncommitted(Instant now) {
   }
 }
 
-std::string Health::why_readers_wait(Instant now) const {
-  const Instant lease_ago = now - context_.periods.lease();
-  if (started_at_.value_or(now) > lease_ago) return {};
+std::string Health::lack_of_quorum(Instant now) const {
+  if (started_at_.value_or(now) > now - context_.periods.lease()) return {};
   const std::vector<MemberId> silent = parts_.standings.catch_up().silent_voters(now);
   const quorum::JointConfiguration& configuration = parts_.commits.voting().configuration();
   for (const quorum::VoterSet& voters : configuration.sets) {
@@ -53,9 +58,24 @@ std::string Health::why_readers_wait(Instant now) const {
         "no quorum: a commit takes {} of the {} voters, and this node hears only {}. Silent: {}",
         voters.quorum, voters.seats.size(), heard, context_.names_of(silent));
   }
+  return {};
+}
+
+std::vector<MemberId> Health::streams_not_committing(Instant now) const {
+  std::set<MemberId> origins;
+  if (context_.roster->find(context_.self) == nullptr) return {};
+  if (!lack_of_quorum(now).empty()) origins.insert(context_.self);
+  for (const auto& [origin, uncommitted] : uncommitted_) {
+    if (now - uncommitted.since >= 2 * context_.periods.lease()) origins.insert(origin);
+  }
+  return {origins.begin(), origins.end()};
+}
+
+std::string Health::why_readers_wait(Instant now) const {
+  if (std::string lack = lack_of_quorum(now); !lack.empty()) return lack;
   std::vector<MemberId> origins;
   for (const auto& [origin, uncommitted] : uncommitted_) {
-    if (uncommitted.since <= lease_ago) origins.push_back(origin);
+    if (now - uncommitted.since >= context_.periods.lease()) origins.push_back(origin);
   }
   if (origins.empty()) return {};
   return fmt::format(
@@ -74,7 +94,7 @@ bool Health::is_behind(MemberId origin) const {
   const Stream stream = parts_.feed.stream(origin);
   const ledger::StreamEnd* closed = context_.end_of(origin);
   // What the others hold is then no measure. Its readers are told.
-  if (stream.forked || (closed != nullptr && closed->trimmed)) return false;
+  if (stream.is_halted() || (closed != nullptr && closed->trimmed)) return false;
   if (damaged_.contains(origin)) return true;
   if (stream.end) return std::max(stream.next, ledger::kFirstSequence) < stream.end->next;
   return parts_.standings.catch_up().is_behind(origin) ||
@@ -87,7 +107,11 @@ bool Health::is_stalled(MemberId origin, Instant now) const {
          (behind_.contains(origin) && now - behind_.at(origin) > 2 * context_.periods.lease());
 }
 
-// Readers of all streams wait for this, so no one stream may keep it true, nor may the lack of a majority.
+Instant Health::moved_at(MemberId origin) const {
+  return std::max(behind_.contains(origin) ? behind_.at(origin) : kLongAgo,
+                  parts_.replicator.grew_at(origin));
+}
+
 bool Health::may_jump(MemberId origin, Instant now) const {
   const Duration lease = context_.periods.lease();
   const Instant known_by =

@@ -22,12 +22,12 @@ Purpose purpose_of(const Message& message) {
   return asks ? Purpose::kQuestion : Purpose::kNews;
 }
 
-// It may have the rosters, show that it follows others.
+// It may have the rosters, show that it follows others, and have what it holds certified.
 bool is_business_of_former_member(const Message& message) {
   if (const auto* request = std::get_if<FragmentRequest>(&message))
     return request->subject.kind == Kind::kRoster;
   if (const auto* fragment = std::get_if<Fragment>(&message)) return fragment->subject.kind == Kind::kRoster;
-  return std::holds_alternative<RosterDigest>(message);
+  return std::holds_alternative<RosterDigest>(message) || std::holds_alternative<SignatureRequest>(message);
 }
 
 }  // namespace
@@ -110,6 +110,8 @@ void Inbox::route(MemberId peer, const Message& message, Instant now) {
       [&](const quorum::Prepares& shown) { parts_.standings.catch_up().on_prepares(peer, shown); },
       [&](const HoldingsQuery& query) { parts_.handover.on_query(peer, query); },
       [&](const Holdings& holdings) { parts_.handover.on_holdings(peer, holdings); },
+      [&](const RecallQuery& query) { hindsight_.on_query(peer, query, now); },
+      [&](const RecallReply& reply) { hindsight_.on_reply(peer, reply, now); },
       [&](const OrphanOffer& offer) { parts_.rescuer.on_offer(peer, offer, now); },
       [&](const OrphanVerdict& verdict) { parts_.orphan_holder.on_verdict(peer, verdict); }};
   std::visit(handlers, message);
@@ -143,6 +145,7 @@ void Inbox::on_chain_reply(MemberId peer, const ChainReply& reply, Instant now) 
 void Inbox::on_keeping(MemberId peer, const Keeping& keeping, Instant now) {
   parts_.keepers.on_keeping(peer, keeping);
   if (keeping.proposal && service_.has_begun()) parts_.checkpointer.on_signed(peer, *keeping.proposal, now);
+  if (keeping.proposal) parts_.remnants.on_signed(peer, *keeping.proposal);
   for (const auto& [origin, word] : keeping.words) {
     if (parts_.context.roster->find_present_or_former(origin))
       parts_.floor_fetcher.on_heard_of(origin, word.floor, peer, now);
@@ -151,7 +154,9 @@ void Inbox::on_keeping(MemberId peer, const Keeping& keeping, Instant now) {
 
 void Inbox::serve(MemberId peer, const FragmentRequest& request) {
   const ledger::Floor& floor = parts_.floors.known(request.subject.origin);
-  const ledger::Checkpoint* proposal = parts_.checkpointer.proposal();
+  const ledger::Checkpoint* proposal = parts_.remnants.proposal();
+  if (proposal == nullptr) proposal = parts_.checkpointer.proposal();
+  if (request.subject.origin == peer) proposal = &parts_.floors.base(peer);
   if (request.subject.kind == Kind::kRoster) parts_.rosters.on_fragment_request(peer, request);
   if (request.subject.kind == Kind::kMotion) parts_.succession.on_fragment_request(peer, request);
   if (request.subject.kind == Kind::kOrphans) parts_.orphan_holder.on_request(peer, request);
@@ -172,7 +177,8 @@ void Inbox::on_fetched(MemberId peer, Subject subject, ByteView document, Instan
     case Kind::kOrphans:
       return parts_.rescuer.on_fetched(peer, Slice::copy_of(document), now);
     case Kind::kProposal:
-      return parts_.releaser.on_fetched(peer, document);
+      return subject.origin == parts_.context.self ? parts_.remnants.on_base(document)
+                                                   : parts_.releaser.on_fetched(peer, document);
   }
 }
 

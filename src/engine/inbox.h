@@ -3,14 +3,15 @@
 
 #include "absl/functional/function_ref.h"
 #include "engine/disputes.h"
+#include "engine/hindsight.h"
 #include "engine/service.h"
 
 namespace tallyrun::engine {
 
 class Inbox {
  public:
-  Inbox(Parts& parts, const Service& service, Disputes& disputes)
-      : parts_{parts}, service_{service}, disputes_{disputes} {}
+  Inbox(Parts& parts, const Service& service, Disputes& disputes, Hindsight& hindsight)
+      : parts_{parts}, service_{service}, disputes_{disputes}, hindsight_{hindsight} {}
 
   void on_message(MemberId peer, const custody::Message& message, Instant now);
   // Has `take` called, unless the peer's notes are too many, or have left too much to do. It repeats them.
@@ -36,6 +37,7 @@ class Inbox {
   Parts& parts_;
   const Service& service_;
   Disputes& disputes_;
+  Hindsight& hindsight_;
   std::map<MemberId, Handled> handled_;  // since the last tick
 };
 

@@ -94,7 +94,7 @@ TEST_F(DamagedEverywhere, IsReportedAndKeepsANodeUnreadyUntilItIsGivenUp) {
       [&] { return !network[2].is_catching_up(network.now) && !network.status(2).streams[0].stalled; }));
 }
 
-// A copy has one beginning, so m2 cannot both keep the first batch and go on from the floor.
+// m2 cannot tell that nobody holds what it lacks, so it omits nothing.
 using KnownIssueOfAShortCopy = DamagedEverywhere;
 
 TEST_F(KnownIssueOfAShortCopy, GoesOnFromTheFloorWithinItsRetention) {
@@ -144,9 +144,11 @@ void spoil_a_dead_origins_block(TestNetwork& network, const Members& holders) {
   for (std::size_t index = 1; index < size; ++index) network.start(index);
 }
 
-TEST(ADeadOriginsDamagedBlock, IsReportedOnTheWordOfAWeakQuorumButNotOfOneMember) {
+class ADeadOriginsDamagedBlock : public testing::TestWithParam<std::size_t> {};
+
+TEST_P(ADeadOriginsDamagedBlock, IsReportedOnTheWordOfAWeakQuorumButNotOfOneMember) {
   for (const Members& holders : {Members{1}, Members{1, 2}}) {
-    TestNetwork network{6};
+    TestNetwork network{GetParam()};
     ASSERT_NO_FATAL_FAILURE(spoil_a_dead_origins_block(network, holders));
     const bool is_ready = network.run_until([&] {
       return network.state(4) == custody::State::kServing && !network[4].is_catching_up(network.now);
@@ -157,9 +159,12 @@ TEST(ADeadOriginsDamagedBlock, IsReportedOnTheWordOfAWeakQuorumButNotOfOneMember
   }
 }
 
+// Among five, the quorum needs every member that is left.
+INSTANTIATE_TEST_SUITE_P(AmongFiveAndSix, ADeadOriginsDamagedBlock, testing::Values(5, 6));
+
 // A weak quorum had that block, and the origin is expelled.
 TEST(DamageAtAFew, NoStartIsReadyWithoutThatBlock) {
-  TestNetwork network{7};
+  TestNetwork network{6};
   ASSERT_NO_FATAL_FAILURE(spoil_a_dead_origins_block(network, {1, 2}));
   ledger::Roster next = *network.roster;
   next.former_members.push_back(next.members[0]);
@@ -167,23 +172,23 @@ TEST(DamageAtAFew, NoStartIsReadyWithoutThatBlock) {
   next.fit_voters();
   ASSERT_EQ(next.weak_quorum(), 2);
   ASSERT_TRUE(network[1].set_roster(network.roster = network.enact(next), network.now).ok());
-  ASSERT_TRUE(network.run_until_serving(6));
+  ASSERT_TRUE(network.run_until_serving(5));
 
   // As if every lot fell on the others, when it asks one peer for that block.
   network.passes = [](std::size_t from, std::size_t to, ByteView datagram) {
-    return from != 6 || to > 2 || std::ranges::none_of(messages_in(datagram), [](const custody::Message& it) {
+    return from != 5 || to > 2 || std::ranges::none_of(messages_in(datagram), [](const custody::Message& it) {
              const auto* query = std::get_if<custody::ChainQuery>(&it);
              return query != nullptr && query->landmark.height == 1;
            });
   };
-  network.stop(6);
-  network.start(6);
-  ASSERT_TRUE(network.run_until_serving(6));
-  EXPECT_FALSE(network.run_until([&] { return !network[6].is_catching_up(network.now); }));
+  network.stop(5);
+  network.start(5);
+  ASSERT_TRUE(network.run_until_serving(5));
+  EXPECT_FALSE(network.run_until([&] { return !network[5].is_catching_up(network.now); }));
   network.passes = [](auto...) { return true; };
-  network.stop(6);
-  network.start(6);
-  EXPECT_TRUE(network.run_until([&] { return !network.read_all(6).faults.empty(); }));
+  network.stop(5);
+  network.start(5);
+  EXPECT_TRUE(network.run_until([&] { return !network.read_all(5).faults.empty(); }));
 }
 
 TEST_F(LastResort, HelpsAfterAStop) {
@@ -247,25 +252,22 @@ TEST_F(LastResort, ThatHaltsTheOriginLeavesItItsLog) {
 // The second was made at a node that had neither the first nor as much of the stream.
 TEST_F(LastResort, CallsNoBatchBelowItHeldAfterALowerFloor) {
   network.start_all();
+  network.passes = [](std::size_t, std::size_t, ByteView datagram) { return !carries_chunk(datagram); };
   network.save(0, 1, "a");
   const Bytes low = encode(network[0].checkpoint(member_at(0), /*at_end=*/true).value());
-  network.isolate({2});
+  ASSERT_TRUE(network.commit(0, "keeps the log", {}).ok());
   const ledger::Receipt skipped = network.save(0, 2, "b");
   const Bytes high = encode(network[0].checkpoint(member_at(0), /*at_end=*/true).value());
-  ASSERT_TRUE(network.commit(0, "keeps the log", {}).ok());
-  network.kill(2);
-  network.heal();
+  network.isolate({0});
   ledger::Roster next = *network.roster;
   for (const Bytes& floor : {high, low}) {
     next.members[0].floor = floor;
     network.roster = network.enact(next);
   }
-  ASSERT_TRUE(network[0].set_roster(network.roster, network.now).ok());
-  network.passes = [](std::size_t, std::size_t to, ByteView datagram) {
-    return to != 2 || !carries_chunk(datagram);
-  };
-  network.start(2);
+  for (const std::size_t member : {0, 1})
+    ASSERT_TRUE(network[member].set_roster(network.roster, network.now).ok());
   ASSERT_TRUE(network.run_until_trimmed(2, 0, 3));
+  network.heal();
 
   std::optional<absl::Status> answer;
   network[0].await(
@@ -309,12 +311,10 @@ class SkippedBatch : public testing::Test {
     next.members[0].floor = encode(network[0].checkpoint(member_at(0), /*at_end=*/true).value());
     network.roster = network.enact(next);
     ASSERT_TRUE(network[0].set_roster(network.roster, network.now).ok());
-    network.passes = [](std::size_t, std::size_t to, ByteView datagram) {
-      return to != 2 || !carries_chunk(datagram);
-    };
+    network.run(100s);
+    for (const std::size_t holder : {0, 1}) ASSERT_TRUE(network.run_until_trimmed(holder, 0, 2));
     network.start(2);
     ASSERT_TRUE(network.run_until_trimmed(2, 0, 2));
-    network.passes = [](auto...) { return true; };
   }
   void restart_origin() {
     network.kill(0);

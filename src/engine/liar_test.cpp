@@ -256,14 +256,13 @@ TEST_P(LiarInAnAnswer, DoesNotHoldUpARecovery) {
 }
 
 TEST_F(Liar, CannotCountAsAHolderWithAnotherHistory) {
-  network.isolate({0, 1, 4});
   const ledger::Receipt receipt = network.save(0, 1, "a");
   const ledger::Reach true_one = ledger::Reach::at(network.status(0).streams[0].tip);
   for (const ledger::Reach held : {ledger::Reach{true_one.next, true_one.mark + 1}, true_one}) {
     tell(0, {.echo = {network.status(0).incarnation}, .held = held});
     std::optional<absl::Status> result;
     network[0].await(
-        receipt, custody::Level::kHeldByMajority, network.now + 2s,
+        receipt, custody::Level::kDeliveredToAll, network.now + 2s,
         [&](absl::Status status) { result = status; }, network.now);
     ASSERT_TRUE(network.run_until([&] { return result.has_value(); }));
     EXPECT_EQ(result->ok(), held == true_one);

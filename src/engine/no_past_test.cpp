@@ -67,5 +67,67 @@ TEST(NoPast, AFounderWhoseRosterListsOnlyItselfWaitsForTheNewest) {
   EXPECT_EQ(network.save(0, 2, "b").sequence, 2);
 }
 
+// It was alone when the backup was taken, and m1 has joined since.
+class RestoredFounder : public testing::Test {
+ protected:
+  void SetUp() override {
+    network.start_all();
+    network.run(2s);
+    const auto backup = network.node(0).disk.snapshot();
+    const auto first = std::exchange(network.roster, with_newcomer(network));
+    ASSERT_TRUE(network[0].set_roster(network.roster, network.now).ok());
+    network.start(1);
+    network.save(0, 1, "a");
+    ASSERT_TRUE(network.run_until_committed({1}, 0, {"a"}));
+    newest = std::exchange(network.roster, first);
+    network.rewind(0, *backup);
+  }
+  // As when m1 calls.
+  void expect_to_go_on_with_the_newest_roster() {
+    ASSERT_TRUE(network[0].set_roster(newest, network.now).ok());
+    ASSERT_TRUE(network.run_until_serving(0));
+    EXPECT_EQ(network.save(0, 3, "b").sequence, 2);
+  }
+
+  TestNetwork network{1};
+  std::shared_ptr<const ledger::Roster> newest;
+};
+
+TEST_F(RestoredFounder, ThatKnowsItsDiskToBeOldDoesNotGoOnAlone) {
+  for (int starts = 0; starts < 2; ++starts) {
+    network.kill(0);
+    network.start(0);
+    expect_to_wait(network);
+  }
+  expect_to_go_on_with_the_newest_roster();
+}
+
+TEST_F(RestoredFounder, WithoutAMarkDoesNotGoOnAloneThoughNobodyCalls) {
+  network.node(0).slate.clear();
+  for (int starts = 0; starts < 2; ++starts) {
+    network.kill(0);
+    network.start(0);
+    network.run(30s);
+    ASSERT_TRUE(network.refusal(0, network.batch(0, 2, "alone")));
+  }
+  expect_to_go_on_with_the_newest_roster();
+}
+
+TEST(AnOnlyVoter, ThatHasRebootedIsReadAtOnceAndSavesOnItsOperatorsWord) {
+  TestNetwork network{1};
+  network.start_all();
+  network.save(0, 1, "a");
+  network.lose_power(0);
+  network.start(0);
+  network.run(30s);
+  EXPECT_EQ(network.read_committed(0, 0), Payloads{"a"});
+  EXPECT_THAT(network.status(0).detail, HasSubstr("`tallyrun declare-current`"));
+  ASSERT_TRUE(network[0].declare_current(network.now).ok());
+  EXPECT_EQ(network.save(0, 2, "b").sequence, 2);
+  network.kill(0);
+  network.start(0);
+  EXPECT_TRUE(network.run_until_serving(0));
+}
+
 }  // namespace
 }  // namespace tallyrun::engine

@@ -60,12 +60,14 @@ custody::Note Notes::note_for(MemberId peer) const {
   };
   note.is_witness = !heard.settled && (correspondents_.of(peer).was_settled ||
                                        (is_elder() && parts_.releases.has_first_disk()));
-  note.wants_saved = !parts_.feed.stream(peer).announced;
+  const custody::Feed::Stream stream = parts_.feed.stream(peer);
+  note.wants_saved = !stream.announced || stream.has_open_question();
   // After a lost disk it may go on with less than it once announced.
   const bool is_news = heard.wants_saved || heard.echo <= service_.first_pulse();
   if (service_.has_begun() && (is_news || note.final)) note.saved = parts_.saver.saved().next_sequence;
   if (service_.has_begun() && parts_.checkpointer.proposal())
     note.proposal = parts_.checkpointer.proposal()->tip.height;
+  if (parts_.remnants.proposal()) note.proposal = parts_.remnants.proposal()->tip.height;
   const ledger::Tip& floor = parts_.floors.known(peer).checkpoint.tip;
   if (floor.height > heard.floor) note.floor_held = floor.height;
   return note;
@@ -75,6 +77,7 @@ Bytes Notes::write(MemberId peer) {
   custody::Note note = note_for(peer);
   // No reason to write before the next heartbeat.
   note.underway = !parts_.syncer.is_waiting(peer) && parts_.replicator.is_underway(peer, polled_at_);
+  note.has_orphans = parts_.orphan_holder.may_hold_any_of(peer);
   return encode(note);
 }
 
@@ -105,7 +108,7 @@ void Notes::update_headline(Instant now) {
       .hurries_all = !service_.was_leased() || now - service_.awaited_at() < periods.background(),
       .final = service_.has_begun() && service_.state(now) == custody::State::kLeaving &&
                parts_.saver.idle() && parts_.releaser.has_handed_over() &&
-               parts_.handover.is_done(parts_.saver.saved().next_sequence)};
+               parts_.handover.is_done(parts_.saver.saved().next_sequence, now)};
   if (next == headline_) return;
   headline_ = next;
   for (const MemberId peer : context_.peers) {

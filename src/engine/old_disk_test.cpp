@@ -1,7 +1,6 @@
 // When a start may go on without a member, and when that member may hold what the disk lacks.
 #include <gmock/gmock.h>
 
-#include "base/known_issue.h"
 #include "engine/test_network.h"
 
 namespace tallyrun::engine {
@@ -478,16 +477,12 @@ TEST_F(AllPeersDown, ANodeOffersWhatItHadOfferedJustBeforeItLostPower) {
   expect_both_but_only_tentatively();
 }
 
-class KnownIssueOfAllPeersDown : public AllPeersDown {};
-
-TEST_F(KnownIssueOfAllPeersDown, ANodeOffersItsLedgerWhatThatHadReadJustBeforeItCrashed) {
+TEST_F(AllPeersDown, ANodeOffersItsLedgerWhatThatHadReadJustBeforeItCrashed) {
   ASSERT_EQ(network.read_committed(0, 0), Payloads{"a"});
   network.kill(0);
   network.start(0);
   network.run(20s);
-  const Payloads offered = network.read_committed(0, 0);
-  EXPECTED_TO_FAIL(EXPECT_EQ(offered, Payloads{"a"}));
-  EXPECT_TRUE(absl::IsUnavailable(network[0].delivery().fetch_committed(member_at(0), 1).status()));
+  EXPECT_EQ(network.read_committed(0, 0), Payloads{"a"});
 
   network.start(1);
   EXPECT_TRUE(network.run_until_committed({0}, 0, {"a", "b"}));

@@ -190,6 +190,33 @@ TEST_F(Orphans, UnderAReusedNumberAreSetAsideWithAnAlarm) {
   EXPECT_TRUE(absl::IsAborted(outcome_of(follow(receipts[0], 2)).status()));
 }
 
+TEST_F(Orphans, ThatAreSetAsideRaiseTheirAlarmAgainAfterARestart) {
+  start();
+  orphan({"a"});
+  network.save(0, 2, "other");
+  network.start(1);
+  ASSERT_TRUE(run_until_handed_back(1));
+  network.stop(0);
+  network.node(0).log.clear();
+  network.start(0);
+  network.run(2s);
+  EXPECT_EQ(network.status(0).counters.orphans_set_aside, 1);
+  EXPECT_THAT(network.node(0).log, HasSubstr(files(0, ".set-aside").at(0)));
+}
+
+TEST_F(Orphans, ThatAreSetAsideAreCountedUntilTheirFilesAreDeleted) {
+  start();
+  orphan({"a"});
+  network.save(0, 2, "other");
+  network.start(1);
+  ASSERT_TRUE(run_until_handed_back(1));
+  for (const std::size_t member : Members{0, 1}) {
+    ASSERT_TRUE(network.run_until([&] { return network.status(member).files_set_aside == 1; }));
+    ASSERT_TRUE(network.node(member).disk.remove(files(member, ".set-aside").at(0)).ok());
+    EXPECT_TRUE(network.run_until([&] { return network.status(member).files_set_aside == 0; }));
+  }
+}
+
 TEST_F(Orphans, OlderThanTheRetentionAreSetAside) {
   network.set_retention(20s);
   start();
@@ -200,6 +227,19 @@ TEST_F(Orphans, OlderThanTheRetentionAreSetAside) {
   EXPECT_THAT(network.node(0).log, HasSubstr("older than the retention"));
   EXPECT_EQ(network[0].high_water({}).value(), 1);
   EXPECT_EQ(network.save(0, 2, "a").sequence, 2);
+}
+
+TEST_F(Orphans, AreNoOlderThanTheBlocksBeforeThem) {
+  const auto clock = std::make_shared<ledger::WallTime>(1000h);
+  network.settings.custody.wall_clock = [clock] { return *clock; };
+  network.start_all();
+  network.save(0, 1, "first");
+  ASSERT_TRUE(run_until_committed({"first"}));
+  *clock -= 500h;
+  orphan({"a"});
+  *clock += 500h;
+  network.start(1);
+  EXPECT_TRUE(run_until_committed({"first", "a"}));
 }
 
 TEST_F(Orphans, OfARevokedProducerAreSetAside) {
@@ -213,6 +253,7 @@ TEST_F(Orphans, OfARevokedProducerAreSetAside) {
   EXPECT_TRUE(run_until_handed_back(1));
   EXPECT_EQ(network.status(0).counters.orphans_set_aside, 1);
   EXPECT_TRUE(run_until_committed({"first"}));
+  EXPECT_TRUE(absl::IsFailedPrecondition(outcome_of(follow(receipts[0], 2, 1s)).status()));
 }
 
 TEST_F(Orphans, BesideADamagedOneAreSavedAgain) {
@@ -324,6 +365,92 @@ TEST_F(Orphans, HaveNoneOfTheFreshNumbers) {
   EXPECT_EQ(network[0].fresh_number({}), fresh + 1);
   lose_the_origins_disk();
   EXPECT_GT(network[0].fresh_number({}), fresh + 1'000'000'000);
+}
+
+// Many batches in few blocks, so that their sequences reach further than their heights.
+TEST_F(Orphans, ReleaseNoneOfTheBatchesThatHaveTakenTheirPlaces) {
+  network.set_retention(2s);
+  start();
+  network.isolate({0, 1});
+  for (std::uint64_t number = 2; number < 40; ++number) network.offer(0, network.batch(0, number, "orphan"));
+  ASSERT_TRUE(network.run_until_held(1, 0, 40));
+  network.run(200ms);
+  network.kill(1);
+  lose_the_origins_disk();
+  for (std::uint64_t number = 100; number < 110; ++number) network.save(0, number, "younger");
+  network.passes = [](std::size_t, std::size_t to, ByteView datagram) {
+    return to != 1 || !(carries<custody::BranchReply>(datagram) || carries_chunk(datagram));
+  };
+  network.run(20s);
+  network.start(1);
+  network.run(30s);
+  EXPECT_LE(network.status(0).streams[0].first_sequence, 2);
+  network.passes = [](auto...) { return true; };
+  EXPECT_TRUE(network.run_until_read({1}, 0, Payloads(10, "younger"), {2}));
+}
+
+class OrphansAndALeaver : public Orphans {
+ protected:
+  void let_leave(std::size_t member) {
+    ledger::Roster next = *network.roster;
+    next.members[member].leaving = true;
+    network.roster = network.enact(next);
+    ASSERT_TRUE(network[2].set_roster(network.roster, network.now).ok());
+  }
+  [[nodiscard]] bool run_until_handed_over(std::size_t member) {
+    return network.run_until([&] { return network.status(2).streams.at(member).handed_over; });
+  }
+};
+
+TEST_F(OrphansAndALeaver, ThatHoldsThemKeepItUntilTheirOriginIsBack) {
+  start();
+  orphan({"a"});
+  let_the_holder_leave_them();
+  let_leave(1);
+  ASSERT_FALSE(run_until_handed_over(1));
+  EXPECT_THAT(network.status(1).detail, HasSubstr("m0"));
+  network.start(0);
+  ASSERT_TRUE(run_until_handed_over(1));
+  network.wipe(1);
+  EXPECT_TRUE(run_until_committed({"first", "a"}));
+}
+
+TEST_F(OrphansAndALeaver, ThatHasNotYetDroppedThemAreNotCoveredByALongerHistory) {
+  start();
+  orphan({"a"});
+  const std::string longer(5000, 'y');
+  network.save(0, 9, longer);
+  network.passes = [](std::size_t, std::size_t to, ByteView datagram) {
+    return to != 1 || !carries<custody::BranchReply>(datagram);
+  };
+  let_leave(1);
+  network.start(1);
+  ASSERT_FALSE(run_until_handed_over(1));
+  network.passes = [](auto...) { return true; };
+  ASSERT_TRUE(run_until_handed_over(1));
+  network.wipe(1);
+  EXPECT_TRUE(run_until_committed({"first", longer, "a"}));
+}
+
+TEST_F(OrphansAndALeaver, ThatHasSetThemAsideDoNotHoldItUp) {
+  start();
+  orphan({std::string(50'000, 'a')});
+  network.save(0, 2, "other");
+  let_leave(1);
+  network.start(1);
+  EXPECT_TRUE(run_until_handed_over(1));
+  EXPECT_EQ(files(0, ".set-aside").size(), 1);
+}
+
+TEST_F(OrphansAndALeaver, WhoseOwnTheyAreAreSavedBeforeItGoes) {
+  start();
+  orphan({std::string(700'000, 'a'), std::string(700'000, 'b')});
+  let_the_holder_leave_them();
+  let_leave(0);
+  network.start(0);
+  ASSERT_TRUE(run_until_handed_over(0));
+  EXPECT_EQ(network.read_committed(2, 0).size(), 3);
+  EXPECT_EQ(network.refusal(0, network.batch(0, 9, "new")), Reason::kLeft);
 }
 
 }  // namespace

@@ -22,6 +22,7 @@
 #include "custody/talking/rosters.h"
 #include "custody/trimming/checkpointer.h"
 #include "custody/trimming/releaser.h"
+#include "custody/trimming/remnants.h"
 #include "custody/trimming/trimmer.h"
 #include "engine/engine.h"
 #include "engine/peer_jobs.h"
@@ -61,7 +62,8 @@ struct Parts {
   custody::RosterAgreement agreement{context};
 
   custody::RetryState retries{0};
-  custody::Saver saver{context, outbox, retries, std::bind_front(&custody::Commits::on_saved, &commits)};
+  custody::Saver saver{context, outbox, keeper, retries,
+                       std::bind_front(&custody::Commits::on_saved, &commits)};
   custody::Triage triage{context, outbox, random, retries, saver};
   custody::Drafter drafter{context, triage, saver};
   custody::Rescuer rescuer{context, outbox, downloads, orphan_files, retries, triage};
@@ -91,16 +93,20 @@ struct Parts {
   custody::Ages ages{context, keeper};
   custody::Releases releases{context, keeper, floors};
   custody::Consumers consumers{
-      context,  outbox,
-      keeper,   feed,
-      releases, [this](MemberId origin) -> const quorum::Chain& { return commits.voting().chain(origin); }};
-  custody::FloorFetcher floor_fetcher{context,  outbox,  downloads, agreement,
-                                      releases, keepers, floors,    std::bind_front(&Parts::examine, this)};
+      context,    outbox,
+      keeper,     feed,
+      replicator, releases,
+      keepers,    [this](MemberId origin) -> const quorum::Chain& { return commits.voting().chain(origin); }};
+  custody::FloorFetcher floor_fetcher{
+      context,    outbox,   downloads, agreement, keeper,
+      replicator, releases, keepers,   floors,    std::bind_front(&Parts::examine, this)};
   custody::Checkpointer checkpointer{context,   random, keeper,   saver,   spread,
                                      consumers, ages,   releases, keepers, floors};
+  custody::Remnants remnants{context, outbox, downloads, last_notes, keepers, floors};
+  custody::Erasures erasures{context, outbox, feed, replicator, consumers, ages, releases, keepers, floors};
   custody::Releaser releaser{context,
                              outbox,
-                             {keeper, replicator, feed, consumers, ages, floor_fetcher},
+                             {keeper, replicator, feed, consumers, ages, floor_fetcher, erasures},
                              downloads,
                              releases,
                              keepers,
@@ -112,9 +118,12 @@ struct Parts {
                            consumers,
                            ages,
                            floors,
+                           states,
+                           keepers,
                            replicator,
                            feed,
                            [this](MemberId origin) { return commits.point(origin); },
+                           [this](MemberId origin) { return commits.milestones().are_noted(origin); },
                            [this](const ledger::Checkpoint& floor) { fork_detector.on_stray_floor(floor); }};
 
   custody::Commits commits{context,
@@ -127,7 +136,8 @@ struct Parts {
                              signer.on_found(lookup, link);
                              standings.catch_up().on_found(lookup.origin);
                            }};
-  custody::Standings standings{context, outbox, random, keeper, slate, commits, feed};
+  custody::Holes holes{context, commits.record(), floors, feed};
+  custody::Standings standings{context, outbox, random, keeper, slate, commits, holes, feed};
   custody::Attestations attestations{context, outbox, random, keeper, commits.voting(), standings.catch_up()};
   custody::Attester attester{context, outbox, random, commits.voting(), attestations, releases, consumers};
   custody::Succession succession{
@@ -136,9 +146,9 @@ struct Parts {
                            asker == context.self ? certifier.on_reply(asker, reply)
                                                  : outbox.send(asker, reply);
                          }};
-  custody::Certifier certifier{context, outbox, random, commits, signer, floors};
+  custody::Certifier certifier{context, outbox, random, commits, signer, floors, replicator};
 
-  custody::Mender mender{context, outbox, random, feed};
+  custody::Mender mender{context, outbox, random, feed, holes};
   custody::Branches branches{context,
                              outbox,
                              random,
@@ -150,15 +160,26 @@ struct Parts {
   custody::ForkDetector fork_detector{context, outbox,   random, keeper,        replicator,
                                       commits, branches, floors, floor_fetcher, feed};
   custody::Sweeper sweeper{context, saver, replicator, commits, branches, feed};
-  custody::Freezes freezes{context, outbox, random, last_notes, replicator, standings.catch_up(),
-                           sweeper, commits};
+  custody::Freezes freezes{context,    outbox,      random,     keeper,
+                           last_notes, revocations, replicator, standings.catch_up(),
+                           sweeper,    commits};
   custody::RemoteDamage remote_damage{context, outbox, random, replicator, floors, feed};
   custody::Census census{context, outbox, last_notes};
-  custody::Startup startup{context,   outbox,        keeper,  last_notes,
-                           standings, commits,       saver,   replicator,
-                           floors,    fork_detector, retries, std::bind_front(&Parts::on_settling, this)};
-  custody::Handover handover{context, outbox, keeper, last_notes, spread};
-  custody::Shortfalls shortfalls{context, outbox, replicator, feed};
+  custody::Startup startup{context,
+                           outbox,
+                           keeper,
+                           last_notes,
+                           standings,
+                           commits,
+                           saver,
+                           replicator,
+                           floors,
+                           fork_detector,
+                           sweeper,
+                           retries,
+                           std::bind_front(&Parts::on_settling, this)};
+  custody::Handover handover{context, outbox, keeper, last_notes, spread, commits, orphan_holder};
+  custody::Shortfalls shortfalls{context, outbox, replicator, keepers, feed};
 
  private:
   void examine(const ledger::Seal& seal) { fork_detector.examine(seal); }

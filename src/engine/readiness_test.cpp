@@ -113,6 +113,20 @@ TEST_F(Readiness, DoesNotComeWithTheEndOfACut) {
   EXPECT_TRUE(has_batch());
 }
 
+TEST_F(Readiness, DeniesNothingThatOnlyItsOriginHoldsAtTheEndOfACut) {
+  save_with({4});
+  restart();
+  network.run(5s);
+  network.isolate({0});
+  network.run(15s);
+  network.isolate({4});
+  network.run(2s);
+  network.heal();
+  ASSERT_TRUE(network.run_until([&] { return is_ready(); }));
+  EXPECT_TRUE(has_batch() || network.status(4).streams[4].next_committed == 1);
+  expect_no_denial_until_it_comes();
+}
+
 TEST_F(Readiness, WaitsTwoLeasesForTheOnlyHolder) {
   save_with({3, 4});
   network.kill(4);

@@ -1,6 +1,7 @@
 // m3 is removed while it is alive and saving.
 #include <gmock/gmock.h>
 
+#include "base/known_issue.h"
 #include "custody/state/periods.h"
 #include "engine/test_network.h"
 #include "ledger/boundary.h"
@@ -37,6 +38,34 @@ class Removal : public testing::Test {
   ledger::Roster next = *network.roster;
 };
 
+TEST_F(Removal, ShowsTheMemberThatItsLastBatchIsCommittedThoughItHasMissedTheVotes) {
+  network.passes = [](std::size_t, std::size_t to, ByteView) { return to != 3; };
+  network.save(3, 2, "b");
+  ASSERT_TRUE(network.run_until_committed({0}, 3, {"a", "b"}));
+  remove();
+  apply_at(0);
+  network.run(5s);
+  network.passes = [](auto...) { return true; };
+  EXPECT_TRUE(network.run_until_committed({3}, 3, {"a", "b"}));
+}
+
+TEST_F(Removal, LeavesTheMemberACutOfAllThatItHasRead) {
+  network.save(0, 1, "b");
+  ASSERT_TRUE(network.run_until_committed({3}, 0, {"b"}));
+  remove();
+  apply_at(0);
+  network.run(5s);
+  ASSERT_EQ(network.state(3), State::kRemoved);
+  network.save(0, 2, "none of its business");
+  std::optional<absl::StatusOr<std::shared_ptr<const quorum::Certificate>>> cut;
+  network[3].certify_cut(
+      network.now + 10s, [&](auto answer) { cut = std::move(answer); }, network.now);
+  ASSERT_TRUE(network.run_until([&] { return cut.has_value(); }));
+  ASSERT_EQ(cut->status(), absl::OkStatus());
+  EXPECT_EQ(cut->value()->tips().at(member_at(0)).next_sequence, 2);
+  EXPECT_EQ(quorum::verify_votes(*cut->value(), *network[0].roster()).status(), absl::OkStatus());
+}
+
 TEST_F(Removal, StopsTheMemberAtItsFirstContactLongBeforeItsLeaseEnds) {
   network.isolate({3});
   remove();
@@ -48,6 +77,55 @@ TEST_F(Removal, StopsTheMemberAtItsFirstContactLongBeforeItsLeaseEnds) {
   network.run(500ms);
   EXPECT_EQ(network.state(3), State::kRemoved);
   EXPECT_EQ(network.refusal(3, network.batch(3, 2, "b")), Reason::kLeft);
+}
+
+// "a" is committed, and "b" lies beyond the end.
+class AwaitAtARemovedMember : public Removal {
+ protected:
+  void SetUp() override {
+    Removal::SetUp();
+    inside = network.save(3, 1, "a");
+    network.run(3s);
+    network.isolate({3});
+    beyond = network.save(3, 2, "b");
+    remove();
+    close_at(0);
+    apply_at(0);
+    network.run(2s);
+    network.heal();
+  }
+  absl::StatusCode await(const ledger::Receipt& receipt) {
+    std::optional<absl::Status> answer;
+    network[3].await(
+        receipt, custody::Level::kCommitted, network.now + 30s,
+        [&](absl::Status it) { answer = std::move(it); }, network.now);
+    EXPECT_TRUE(network.run_until([&] { return answer.has_value(); }));
+    return answer.value().code();
+  }
+  void start_again() {
+    network.start(3);
+    network.run(5s);
+    ASSERT_EQ(network.state(3), State::kRemoved);
+  }
+
+  ledger::Receipt inside, beyond;
+};
+
+TEST_F(AwaitAtARemovedMember, EndsForABatchBeyondTheEnd) {
+  EXPECT_EQ(await(beyond), absl::StatusCode::kFailedPrecondition);
+}
+
+TEST_F(AwaitAtARemovedMember, IsAnsweredAfterARestart) {
+  network.kill(3);
+  start_again();
+  EXPECT_EQ(await(inside), absl::StatusCode::kOk);
+  EXPECT_EQ(await(beyond), absl::StatusCode::kFailedPrecondition);
+}
+
+TEST_F(AwaitAtARemovedMember, DisownsNoCommittedBatchOnAnEmptyDisk) {
+  network.wipe(3);
+  start_again();
+  EXPECT_EQ(await(inside), absl::StatusCode::kUnavailable);
 }
 
 TEST_F(Removal, StopsAMemberThatHearsNobodyWithinALease) {
@@ -156,6 +234,18 @@ TEST_F(Removal, TheExpelledMemberListsItsBatchesBeyondTheEndAlsoAfterARestart) {
   EXPECT_EQ(network.status(3).beyond_end, (custody::Sequences{2, 3}));
 }
 
+TEST_F(Removal, WaitsForAVoterThatIsSlowToSupplyWhatOnlyItHolds) {
+  network.passes = [](std::size_t, std::size_t to, ByteView it) { return to == 2 || !carries_chunk(it); };
+  network.save(3, 2, "b");
+  ASSERT_TRUE(network.run_until_held(2, 3, 3));
+  remove();
+  apply_at(0);
+  network.run(3s);
+  network.passes = [](auto...) { return true; };
+  EXPECT_TRUE(network.run_until_read_to_end({0, 1, 2}, 3, {"a", "b"}));
+  EXPECT_TRUE(network.run_until_committed({0, 1, 2}, 3, {"a", "b"}));
+}
+
 TEST_F(Removal, EndsTheStreamAfterAllThatAnyVoterHadAndCommitsThat) {
   network.isolate({2, 3});
   network.save(3, 2, "b");
@@ -166,6 +256,22 @@ TEST_F(Removal, EndsTheStreamAfterAllThatAnyVoterHadAndCommitsThat) {
   network.heal();
   EXPECT_TRUE(network.run_until_read_to_end({0, 1, 2}, 3, {"a", "b"}));
   EXPECT_TRUE(network.run_until_committed({0, 1, 2}, 3, {"a", "b"}));
+}
+
+class KnownIssueOfAnAbsentHolder : public Removal {};
+
+TEST_F(KnownIssueOfAnAbsentHolder, WhatOnlyItHadOfARemovedMemberIsDeliveredAfterAMinute) {
+  network.isolate({2, 3});
+  network.save(3, 2, "b");
+  ASSERT_TRUE(network.run_until_held(2, 3, 3));
+  remove();
+  apply_at(0);
+  network.run(60s);
+  network.heal();
+  const bool is_delivered = network.run_until_committed({0, 1, 2}, 3, {"a", "b"}) &&
+                            network.run_until_read_to_end({0, 1, 2}, 3, {"a", "b"});
+  EXPECTED_TO_FAIL(EXPECT_TRUE(is_delivered));
+  EXPECT_TRUE(is_delivered || network.node(2).log.find("are set aside") != std::string::npos);
 }
 
 // m0 and m1 lose what was committed, and end the stream while m2 is away.
@@ -193,7 +299,7 @@ TEST_F(Removal, CommitsTheLastBatchOfAMemberThatWasExpelledInTheMiddleOfAStart) 
   network.isolate({2, 3});
   network.save(3, 2, "b");
   ASSERT_TRUE(network.run_until_held(2, 3, 3));
-  network.kill(3);
+  network.wipe(3);
   network.isolate({2});
   network.passes = [](std::size_t, std::size_t to, ByteView datagram) {
     return !carries_chunk(datagram) && (to != 3 || !carries<quorum::Answer>(datagram));

@@ -207,6 +207,7 @@ TEST(LateDisk, IsNotWhatARecoveryHasFetchedBeforeAFloorCame) {
   ASSERT_TRUE(network.run_until([&] { return network.status(1).streams[0].tip.next_sequence == 3; }));
   ledger::Roster next = *network.roster;
   next.members[0].floor = encode(network[0].checkpoint(member_at(0), /*at_end=*/true).value());
+  next.retention = 1s;  // so that the peers cease to offer the rest
   network.wipe(0);
   network.passes = [](std::size_t, std::size_t, ByteView datagram) {
     for (Reader in{datagram}; in.left() > 0;) {

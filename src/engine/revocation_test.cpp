@@ -302,6 +302,35 @@ TEST_F(Revocation, SetsAsideWhatWasNotForwardedInTimeAndTheStreamGoesOnByItself)
   for (const std::size_t member : kHonest) EXPECT_THAT(network.read_all(member).faults, testing::IsEmpty());
 }
 
+TEST_F(Revocation, CutsTheOriginsLogBeforeItOpensAnEpoch) {
+  start_with_two_producers();
+  network.isolate({4});
+  network.save(4, 1, "revoked");
+  revoke();
+  ASSERT_TRUE(run_until_thawed());
+  network.kill(4);
+  network.roster = network[0].roster();
+  network.start(4);
+  network.heal();
+  EXPECT_TRUE(network.run_until_serving(4));
+  EXPECT_THAT(network.node(4).log, testing::Not(testing::HasSubstr("goes on from sequence 2")));
+}
+
+TEST_F(Revocation, CostsALeaverNoBatchThatLayBehindARevokedOne) {
+  start_with_two_producers();
+  network.isolate({4});
+  network.save(4, 1, "revoked");
+  submit_as_the_other(1, "moves up");
+  revoke();
+  ASSERT_TRUE(run_until_thawed());
+  ledger::Roster next = *network[0].roster();
+  next.members[4].leaving = true;
+  ASSERT_TRUE(network[0].set_roster(network.enact(next), network.now).ok());
+  network.heal();
+  ASSERT_TRUE(network.run_until([&] { return stream_at(0).handed_over; }));
+  EXPECT_EQ(network.read_committed(0, 4), Payloads{"moves up"});
+}
+
 TEST_F(Revocation, LetsALongStreamHealFromItsLastCopy) {
   network.settings.multicast.memory_bytes = 24 << 20;
   network.start_all();

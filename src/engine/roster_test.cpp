@@ -139,6 +139,33 @@ TEST(RivalProducers, MayHaveSharedAnIdThatDoesNotFollowFromItsKey) {
   }
 }
 
+// Somebody may have chosen two keys for that.
+TEST(RivalProducers, MayHaveSharedEvenAnIdThatFollowsFromItsKey) {
+  TestNetwork network{3};
+  network.set_retention(10s);
+  const ledger::SigningKey key = test_key(3, kProducerKey);
+  const ledger::ProducerId id = ledger::producer_id_of(key.public_key());
+  ledger::Roster winner = ledger::child_of(network.roster);
+  winner.members.emplace_back(test_member(3)).producers[0].id = id;
+  winner.replaces = {ledger::Digest{1}};
+  winner.predates_votes = true;
+  ++winner.version;
+  winner.sign(test_key(0, kGovernorKey));
+  network.roster = std::make_shared<ledger::Roster>(winner);
+  network.add_node();
+  network.start_all();
+  const ledger::Batch batch =
+      sign_batch(winner.network, member_at(3),
+                 {.producer = id, .producer_sequence = 1, .payload = Slice::adopt(std::string{"a"})}, key)
+          .batch;
+  ASSERT_EQ(network.refusal(3, batch), std::nullopt);
+  ASSERT_TRUE(network.run_until_trimmed(3, 3, 2));
+  network.wipe(3);
+  network.start(3);
+  ASSERT_TRUE(network.run_until_serving(3));
+  EXPECT_EQ(network.refusal(3, batch), custody::Reason::kTooOld);
+}
+
 TEST(FormerMember, IsCalledNoMoreOnceItsStreamIsClosedAndAnotherHasItsAddress) {
   TestNetwork network{4};
   network.start_all();

@@ -63,6 +63,19 @@ TEST(Saving, ARetryGetsTheFirstReceiptAlsoAfterARestart) {
   EXPECT_TRUE(network.run_until_read({0, 1, 2}, 0, {"a", "b"}));
 }
 
+TEST(Saving, ANumberThatIsUnderWayIsNotFresh) {
+  TestNetwork network{3};
+  network.start_all();
+  network.node(0).slow_executor = custody::Executor::kOriginLog;
+  network.offer(0, network.batch(0, 1, "is being saved"));
+  network.run(100ms);
+  ASSERT_EQ(network[0].high_water({}).value(), 0);
+  EXPECT_EQ(network[0].fresh_number({}), 2);
+  network.offer(0, network.batch(0, 3, "waits"));
+  network.offer(0, network.batch(0, UINT64_MAX - 1, "may be forged"));
+  EXPECT_EQ(network[0].fresh_number({}), 4);
+}
+
 TEST(Saving, AStartReadsOnlyTheEndOfALongLog) {
   TestNetwork network{3};
   network.settings.custody.replay_bytes = 1000;
@@ -142,6 +155,16 @@ TEST(Saving, OverloadIsRefusedWithAHintWhileTheAllowanceIsUsed) {
   }
   EXPECT_NEAR(saved.size(), 11 * 100'000 / 6200, 15) << "ten seconds of load, and one of waiting";
   EXPECT_TRUE(network.run_until_read({1}, 0, saved));
+}
+
+TEST(Saving, ABatchThatIsLargerThanTheQueueWaitsBehindSmallOnes) {
+  TestNetwork network{3};
+  network.settings.custody.memory_bytes = 64 << 10;
+  network.start_all();
+  network.offer(0, network.batch(0, 1, "small"), 1min);
+  const Reply large = network.offer(0, network.batch(0, 2, std::string(100'000, '.')), 1min);
+  network.run(10s);
+  EXPECT_TRUE(std::holds_alternative<custody::Saved>(large->value()));
 }
 
 TEST(Saving, TheQueueIsBoundedButNeverRefusesASavedBatch) {

@@ -26,7 +26,7 @@ void Service::poll(Instant now) {
   // Where the stream has forked, or the member is removed, a start may never settle. What it has saved must
   // not wait for that.
   rests_ = !parts_.startup.settled() && (is_halted() || is_removed()) && (rests_ || parts_.startup.rest());
-  if (knows_roster(now)) parts_.feed.trust_ends();
+  parts_.feed.trust_ends(knows_roster(now));
   if (retiring_ && parts_.saver.idle()) parts_.startup.stop();
   if (!parts_.startup.settled() || parts_.startup.is_stopped()) return;
   if (!term_) {
@@ -78,7 +78,10 @@ State Service::state(Instant now) const {
   if (retiring_) return State::kStopping;
   if (const std::optional<State> aside = failover_.state()) return *aside;
   if (!term_) return parts_.keeper.latest().own.recovering ? State::kRecovering : State::kStarting;
-  if (self->leaving) return State::kLeaving;
+  return self->leaving ? State::kLeaving : state_in_term(now);
+}
+
+State Service::state_in_term(Instant now) const {
   if (lacks_own_roster()) return State::kStarting;
   if (parts_.saver.disk_full(now) || parts_.disks.is_nearly_full()) return State::kDiskFull;
   if (now - renewal().at <= context_.periods.own_lease()) {
@@ -113,21 +116,21 @@ custody::Triage::Door Service::door(Instant now) const {
       {State::kStopping, Reason::kStopping},
       {State::kStandby, Reason::kStandby},
       {State::kReplaced, Reason::kStandby},
-      {State::kLeaving, Reason::kLeft},
       {State::kRemoved, Reason::kLeft},
       {State::kHalted, Reason::kHalted},
       {State::kNotReplicated, Reason::kNotReplicated},
       {State::kNetworkBusy, Reason::kNetworkBusy}};
-  const bool may_be_old = rests_ && may_lack_batches();
+  const State present = state(now);
+  const bool is_leaving = present == State::kLeaving;
   // Until the epoch block is committed, a tail that this start has not seen may yet be.
-  const bool may_judge =
-      rests_ || (has_begun() && (parts_.startup.is_open() || state(now) != State::kStarting));
+  const bool may_judge = rests_ || (has_begun() && (parts_.startup.is_open() || present != State::kStarting));
   // A halted origin will never learn what its lost log held.
   const Reason unknown = is_removed() ? Reason::kRecovering : Reason::kTooOld;
   return {.recovered = may_judge && !lacks_own_roster(),
-          .closed = may_be_old ? unknown : kClosedFor.at(state(now)),
+          .closed = may_be_old() ? unknown : kClosedFor.at(is_leaving ? state_in_term(now) : present),
           .forked = is_halted(),
-          .may_be_old = may_be_old};
+          .may_be_old = may_be_old(),
+          .is_leaving = is_leaving};
 }
 
 }  // namespace tallyrun::engine

@@ -23,6 +23,7 @@ class Service {
   bool has_begun() const { return term_ && parts_.startup.settled(); }
   // It can say what it has saved: in service, or halted or removed, with its log read.
   bool knows_log() const { return has_begun() || rests_; }
+  bool may_be_old() const { return rests_ && may_lack_batches(); }
   bool was_leased() const { return term_ && term_->was_leased; }
   custody::Lease::Rise renewal() const { return lease_.renewal(context_.quorum_peers); }
   bool may_be_replaced(Instant now) const {
@@ -33,6 +34,8 @@ class Service {
   // When a client last waited for the peers' syncs.
   Instant awaited_at() const { return awaited_at_; }
   bool lacks_own_roster() const { return parts_.saver.roster_version() > context_.roster->version; }
+  bool knows_roster(Instant now) const;
+  bool is_removed() const { return context_.roster->find(context_.self) == nullptr; }
   custody::State state(Instant now) const;
   custody::Triage::Door door(Instant now) const;
 
@@ -44,8 +47,7 @@ class Service {
     bool was_leased = false;
   };
 
-  bool knows_roster(Instant now) const;
-  bool is_removed() const { return context_.roster->find(context_.self) == nullptr; }
+  custody::State state_in_term(Instant now) const;
   bool is_halted() const {
     return parts_.keeper.has_forked(context_.self) || parts_.commits.is_halted(context_.self);
   }

@@ -113,6 +113,31 @@ TEST(EmptyCopy, GetsWhatPeersStillHoldBelowTheGovernorsFloor) {
   EXPECT_TRUE(network.run_until_read({2}, 0, {"a"}));
 }
 
+// The voters have certified a checkpoint at the same place, which one member has not released.
+TEST(TheGovernorsFloor, IsNobodysRelease) {
+  for (const std::size_t reader : {0, 1}) {
+    TestNetwork network{5};
+    network.set_retention(1s);
+    network.start_all();
+    ASSERT_EQ(network.commit(reader, "books", {}), absl::OkStatus());
+    network.save(0, 1, "a");
+    network.save(0, 2, "b");
+    network.run(20s);
+    ledger::Roster next = *network.roster;
+    next.members[0].floor = encode(network[1].checkpoint(member_at(0), /*at_end=*/true).value());
+    ASSERT_EQ(network[1].set_roster(network.roster = network.enact(next), network.now), absl::OkStatus());
+    network.run(20s);
+
+    EXPECT_EQ(network.commit(reader, "books", {{{member_at(0), {2}}}}), absl::OkStatus());
+    EXPECT_TRUE(network.run_until_read({reader}, 0, {"b"}, {2}));
+    network.save(0, 3, "c");
+    ASSERT_TRUE(network.run_until_read({reader}, 0, {"c"}, {3}));
+    network.run(1s);
+    EXPECT_EQ(network.commit(reader, "books", {{{member_at(0), {4}}}}), absl::OkStatus());
+    EXPECT_TRUE(network.run_until_trimmed(reader, 0, 4));
+  }
+}
+
 TEST(ClosedAndTrimmedStream, IsFetchedAgainForAConsumer) {
   TestNetwork network{4};
   network.start_all();

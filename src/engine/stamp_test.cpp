@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "base/known_issue.h"
 #include "engine/test_network.h"
 
 namespace tallyrun::engine {
@@ -48,6 +49,52 @@ TEST(FetchingBlocks, GivesNoneThatIsUncommittedAndSkipsNoneThatIsTrimmed) {
   ASSERT_TRUE(network[1].delivery().fetch(member_at(0), 2).ok());
   EXPECT_EQ(fetch(custody::Start::kOldest)->begin.next_sequence, 2);
   EXPECT_TRUE(fetch(custody::Start::kOldest)->blocks.empty());
+}
+
+TEST(Seeking, IsNotMisledByTheClockOfAStartThatSavedNothing) {
+  TestNetwork network{3};
+  ledger::WallTime clock = ledger::wall_time(10);
+  network.settings.custody.wall_clock = [&] { return clock; };
+  network.start_all();
+  network.save(0, 1, "a");
+  network.kill(0);
+  clock = ledger::wall_time(1'000'000);
+  network.start(0);
+  ASSERT_TRUE(network.run_until_serving(0));
+  for (const std::uint64_t number : {2, 3}) {
+    clock = ledger::wall_time(10 * number);
+    network.save(0, number, "a");
+  }
+  network.run(5s);
+  const auto position = network[1].delivery().seek(member_at(0), ledger::wall_time(25)).value();
+  EXPECT_EQ(position.value_or(ledger::Position{}).next, 3);
+}
+
+// A batch of the time 50 is trimmed. Does a node claim that it has all since 40?
+bool hides_a_trim_after_the_clock_went_back(void (TestNetwork::*take_down)(std::size_t)) {
+  TestNetwork network{4};
+  ledger::WallTime clock = ledger::wall_time(50);
+  network.settings.custody.wall_clock = [&] { return clock; };
+  network.set_retention(5s);
+  network.start_all();
+  network.save(0, 1, "a");
+  for (const std::size_t index : {0, 1, 2, 3}) EXPECT_TRUE(network.run_until_trimmed(index, 0, 2));
+  (network.*take_down)(0);
+  clock = ledger::wall_time(20);
+  network.start(0);
+  EXPECT_TRUE(network.run_until_serving(0));
+  network.save(0, 2, "b");
+  EXPECT_TRUE(network.run_until([&] { return network[1].delivery().fetch_committed(member_at(0), 2).ok(); }));
+  return network[1].delivery().seek(member_at(0), ledger::wall_time(40)).value().has_value();
+}
+
+TEST(Seeking, HidesNoTrimThoughTheClockWentBackBehindATrimmedLog) {
+  EXPECT_FALSE(hides_a_trim_after_the_clock_went_back(&TestNetwork::kill));
+}
+
+TEST(KnownIssueOfAClockSetFarBack, HidesNoTrimAfterALostDisk) {
+  const bool hides = hides_a_trim_after_the_clock_went_back(&TestNetwork::wipe);
+  EXPECTED_TO_FAIL(EXPECT_FALSE(hides));
 }
 
 }  // namespace

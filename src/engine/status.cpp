@@ -5,6 +5,16 @@ namespace {
 
 using custody::State;
 
+// A trim proves no commit, unless the voters have signed its floor.
+ledger::Sequence next_committed(const Parts& parts, MemberId origin) {
+  const ledger::Floor& floor = parts.floors.stored(origin);
+  const ledger::Sequence proven =
+      std::max(parts.commits.point(origin).next_sequence,
+               floor.signatures.empty() ? ledger::kFirstSequence : floor.checkpoint.tip.next_sequence);
+  return std::max(parts.feed.stream(origin).as_committed().offered(),
+                  std::min(proven, parts.archive->extent(origin).begin.next_sequence));
+}
+
 custody::StreamStatus stream_status(const Parts& parts, const Service& service, const Notes& notes,
                                     MemberId origin, Instant now) {
   const store::Extent extent = parts.archive->extent(origin);
@@ -22,9 +32,10 @@ custody::StreamStatus stream_status(const Parts& parts, const Service& service, 
       .first_sequence = extent.begin.next_sequence,
       .next_sequence = next,
       .next_offered = offered,
-      .next_committed =
-          std::max(parts.feed.stream(origin).as_committed().offered(), extent.begin.next_sequence),
+      .next_committed = next_committed(parts, origin),
       .retained = {extent.begin.offset, extent.end.offset},
+      .gap_begin = extent.omitted ? extent.omitted->begin.next_sequence : 0,
+      .gap_end = extent.omitted ? extent.omitted->end.next_sequence : 0,
       .tip = own ? extent.durable : extent.end,
       .floor = parts.floors.stored(origin).checkpoint.tip,
       .synced = extent.durable.offset,
@@ -76,12 +87,50 @@ std::string explain_health(const Parts& parts, const custody::Status& status, In
              : "";
 }
 
+std::string explain_leaving(const Parts& parts, const Notes& notes, Instant now) {
+  if (notes.says_final())
+    return "this member is leaving, and has handed over all that it saved and held; it can be removed";
+  std::string text = "this member is leaving";
+  std::vector<MemberId> heirs;
+  std::ranges::set_union(parts.handover.lacking(parts.saver.saved().next_sequence),
+                         parts.releaser.awaited_heirs(), std::back_inserter(heirs));
+  if (!heirs.empty()) {
+    text += "; most of those who stay must hold what it saved and held, and these do not yet: " +
+            parts.context.names_of(heirs);
+  }
+  if (const std::vector<MemberId> unsettled = parts.handover.unsettled(now); !unsettled.empty()) {
+    text +=
+        "; batches that it holds of these members, or they of it, have yet to be committed or saved again: " +
+        parts.context.names_of(unsettled);
+  }
+  return text;
+}
+
+// No peer talks with such a node, so whatever else it seems to wait for would mislead.
+std::optional<std::string> explain_key(const Parts& parts, const Failover& failover) {
+  const custody::Context& context = parts.context;
+  const ledger::Member* self = context.roster->find(context.self);
+  if (self != nullptr &&
+      std::ranges::count(context.keys, self->key(), &ledger::SigningKey::public_key) == 0) {
+    return fmt::format("roster {} has replaced this node's key; give it the member's new key, and restart it",
+                       context.roster->version);
+  }
+  const std::vector<MemberId> refusing = failover.refusing_key();
+  if (refusing.empty() || failover.has_rival()) return std::nullopt;
+  return fmt::format(
+      "these voters refuse this node's key: {}; if it was replaced, give the node the new key and roster, "
+      "and otherwise see that their roster lists this member",
+      context.names_of(refusing));
+}
+
 std::string explain(const Parts& parts, const Service& service, const Notes& notes,
                     const custody::Status& status, Instant now) {
   switch (status.state) {
     case State::kServing:
       return explain_health(parts, status, now);
     case State::kStarting:
+      if (std::ranges::count(parts.archive->damage(), parts.context.self, &store::Damage::origin) > 0)
+        return parts.startup.hindrance(now).text;
       return service.lacks_own_roster()
                  ? fmt::format("waiting for roster {}, which this member's stream names",
                                parts.saver.roster_version())
@@ -115,11 +164,7 @@ std::string explain(const Parts& parts, const Service& service, const Notes& not
     case State::kHalted:
       return "this member's stream has forked; it can go on only as a new member";
     case State::kLeaving:
-      return notes.says_final()
-                 ? "this member is leaving, and has handed over all that it saved and held; it can be removed"
-                 : "this member is leaving; most of those who stay must hold what it saved and held, and "
-                   "these do not yet: " +
-                       parts.context.names_of(parts.handover.lacking(parts.saver.saved().next_sequence));
+      return explain_leaving(parts, notes, now);
     case State::kRemoved:
       if (const auto lost = status.beyond_end) {
         return fmt::format(
@@ -142,6 +187,8 @@ custody::Status status_of(const Parts& parts, const Service& service, const Note
                           const Health& health, std::span<const MemberId> origins, Instant now) {
   custody::Status status{.state = service.state(now),
                          .catching_up_on = health.streams_behind(),
+                         .not_committing = service.failover().state() ? std::vector<MemberId>{}
+                                                                      : health.streams_not_committing(now),
                          .beyond_end = parts.handover.beyond_end(),
                          .incarnation = parts.startup.epoch(),
                          .roster_version = parts.context.roster->version,
@@ -154,12 +201,18 @@ custody::Status status_of(const Parts& parts, const Service& service, const Note
   std::ranges::copy_if(status.catching_up_on, std::back_inserter(status.stalled_on),
                        [&](MemberId origin) { return health.is_stalled(origin, now); });
   status.detail = explain(parts, service, notes, status, now);
+  if (status.state == State::kServing && !status.not_committing.empty())
+    status.detail += fmt::format("{}commits stand still: {}", status.detail.empty() ? "" : "; ",
+                                 health.why_readers_wait(now));
   if (!service.has_begun() && status.state <= State::kRecovering) {
     custody::Hindrance hindrance = parts.startup.hindrance(now);
-    status.detail = std::move(hindrance.text);
+    status.detail = parts.remnants.hindrance().value_or(std::move(hindrance.text));
     status.waiting_for = std::move(hindrance.members);
   }
+  if (status.state == State::kStandby || (!service.has_begun() && status.state <= State::kRecovering))
+    status.detail = explain_key(parts, service.failover()).value_or(status.detail);
   parts.disks.report(status);
+  status.files_set_aside = parts.orphan_holder.files_set_aside();
   std::set<MemberId> pinned_by;
   for (const auto& [origin, members] : parts.releaser.pinned_by())
     pinned_by.insert(members.begin(), members.end());

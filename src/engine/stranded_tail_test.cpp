@@ -1,6 +1,7 @@
 // m1 goes down with batches of m0 that are not committed, and returns when that stream is trimmed or closed.
 #include <gmock/gmock.h>
 
+#include "custody/delivering/inventory.h"
 #include "engine/test_network.h"
 
 namespace tallyrun::engine {
@@ -66,6 +67,19 @@ TEST_F(AStrandedTail, BelowTheFloorIsNotKeptForAConsumerThatCanNeverReadIt) {
   EXPECT_TRUE(network.run_until_trimmed(1, 0, kMissed + 4));
   network.run(10s);
   EXPECT_EQ(network.status(0).counters.orphans_set_aside, 0) << "the stream went on in the same epoch";
+}
+
+TEST_F(AStrandedTail, EndsTheWaitOfALedgerThatReadsCuts) {
+  trim_without_the_holder();
+  network.start(1);
+  ASSERT_EQ(network[1].enrol("cuts", {{{member_at(0), {1}}}}, custody::Scope::kNamedStreams, network.now),
+            absl::OkStatus());
+  quorum::Tips agreed{{member_at(0), tip()}};
+  EXPECT_TRUE(network.run_until([&] { return absl::IsOutOfRange(network[1].inventory()->await(agreed)); }));
+  EXPECT_EQ(network.status(1).streams.at(0).first_sequence, 1);
+
+  ASSERT_EQ(network.commit(1, "cuts", {{{member_at(0), ledger::Position::at(tip())}}}), absl::OkStatus());
+  EXPECT_TRUE(network.run_until_trimmed(1, 0, tip().next_sequence));
 }
 
 TEST_F(AStrandedTail, IsKeptForAConsumerThatWasOnceAheadOfItsNode) {

@@ -33,6 +33,22 @@ class StreamFaults : public testing::Test {
     EXPECT_THAT(faults, ElementsAre(std::pair{member_at(0), kind}));
   }
 
+  ledger::Cursor read_a_longer_history_that_is_lost() {
+    network.start_all();
+    network.isolate({0});
+    network.save(0, 1, "lost");
+    network.save(0, 2, "lost too");
+    const ledger::Position read_to = network[0].delivery().position_before(member_at(0), 3).value();
+    network.wipe(0);
+    network.run(1s);
+    network.heal();
+    network.start(0);
+    EXPECT_TRUE(network.run_until_serving(0));
+    network.save(0, 3, "in their place");
+    network.run(10s);
+    return {{{member_at(0), read_to}}};
+  }
+
   TestNetwork network{5};
   std::unique_ptr<custody::Subscription> subscription;
   std::vector<std::pair<MemberId, Kind>> faults;
@@ -48,6 +64,56 @@ TEST_F(StreamFaults, Trimmed) {
   subscribe(2);
   expect_only(Kind::kTrimmed);
   EXPECT_EQ(payloads, Payloads{"later"}) << "it never skips";
+}
+
+TEST_F(StreamFaults, AnotherHistoryThatWasLongerThanTheOriginsOwn) {
+  network.start_all();
+  network.isolate({0});
+  network.save(0, 1, "lost");
+  network.save(0, 2, "lost too");
+  const ledger::Position read_to = network[0].delivery().position_before(member_at(0), 3).value();
+  network.wipe(0);
+  network.run(1s);
+  network.heal();
+  network.start(0);
+  subscribe(0, {.cursor = {{{member_at(0), read_to}}}});
+  ASSERT_TRUE(network.run_until_serving(0));
+  network.save(0, 3, "in their place");
+  expect_only(Kind::kOtherHistory);
+}
+
+TEST_F(StreamFaults, AnotherHistoryThatWasLongerAlsoAtAnotherNode) {
+  subscribe(2, {.cursor = read_a_longer_history_that_is_lost()});
+  expect_only(Kind::kOtherHistory);
+}
+
+TEST_F(StreamFaults, StalledForAReaderOfCommitsFromALongerHistory) {
+  subscribe(2, {.cursor = read_a_longer_history_that_is_lost(), .committed = true});
+  expect_only(Kind::kStalled);
+}
+
+TEST_F(StreamFaults, NoneForAPositionFromAQuickerNode) {
+  network.start_all();
+  network.run(3s);
+  network.passes = [](std::size_t, std::size_t, ByteView datagram) { return !carries_chunk(datagram); };
+  network.save(0, 1, "a");
+  subscribe(2,
+            {.cursor = {{{member_at(0), network[0].delivery().position_before(member_at(0), 2).value()}}}});
+  EXPECT_FALSE(network.run_until([&] { return read(), !faults.empty(); }));
+}
+
+TEST_F(StreamFaults, NoneForAPositionThatTheOriginHasYetToRecoverOrToReach) {
+  network.start_all();
+  network.save(0, 1, "a");
+  ASSERT_TRUE(network.run_until_committed({0}, 0, {"a"}));
+  const ledger::Position read_to = network[0].delivery().position_before(member_at(0), 2).value();
+  network.wipe(0);
+  network.start(0);
+  subscribe(0, {.cursor = {{{member_at(0), read_to}}}});
+  EXPECT_TRUE(network.run_until([&] { return read(), network.state(0) == custody::State::kServing; }));
+  subscribe(0, {.cursor = {{{member_at(0), {.next = 3}}}}});
+  read();
+  EXPECT_THAT(faults, testing::IsEmpty());
 }
 
 TEST_F(StreamFaults, AnotherHistoryAlsoAmongStreamsThatAreNamed) {

@@ -32,7 +32,8 @@ Edit removing(const Members& members, std::optional<ledger::StreamEnd> end = {},
               bool as_last_resort = false) {
   return [=](Roster& roster) {
     for (const std::size_t member : members) {
-      std::erase(roster.members, roster.former_members.emplace_back(*roster.find(member_at(member))));
+      roster.members.erase(std::ranges::find(
+          roster.members, roster.former_members.emplace_back(*roster.find(member_at(member)))));
       roster.former_members.back().end = end;
     }
     roster.version += as_last_resort ? 1 : 0;
@@ -44,6 +45,15 @@ bool has_precommit(ByteView datagram) {
     const auto* word = std::get_if<quorum::BallotWord>(&message);
     return word != nullptr && word->precommit;
   });
+}
+
+bool has_votes(ByteView datagram) {
+  for (Reader in{datagram}; in.left() > 0;) {
+    const multicast::Frame frame = multicast::read_frame(in).value();
+    const auto* envelope = std::get_if<multicast::ControlMessage>(&frame);
+    if (envelope && envelope->kind == multicast::ControlMessage::Kind::kVotes) return true;
+  }
+  return false;
 }
 
 class Succession : public testing::Test {
@@ -81,6 +91,59 @@ TEST_F(Succession, TakesAFewRoundTripsAndLeavesAProof) {
   EXPECT_LT(network.now - began, 300ms);
   const Shared parsed = ledger::parse_roster(encode(*network[3].roster())).value();
   EXPECT_EQ(enacted_part(parsed, ledger::Source::kPeer)->digest(), one->digest());
+}
+
+TEST_F(Succession, LetsNoProducerOfALosingRivalSignUnderAnIdThatGoesToAnotherKey) {
+  const auto admitting = [&](std::size_t key) {
+    return successor(first, [=](Roster& roster) {
+      roster.members[0].producers.push_back({ledger::ProducerId{1}, "new", test_key(key).public_key(), 2});
+    });
+  };
+  const auto signed_by = [&](std::size_t key, std::string payload) {
+    ledger::Batch batch = network.batch(0, 1, std::move(payload));
+    batch.producer = ledger::ProducerId{1};
+    return sign_batch(first->network, member_at(0), batch, test_key(key)).batch;
+  };
+  network.start_all();
+  network.isolate({0});
+  apply(0, admitting(8));
+  network.run(1s);
+  EXPECT_TRUE(network.refusal(0, signed_by(8, "void")));
+  network.save(0, 1, "a");
+  ASSERT_EQ(await(apply(1, admitting(9))), absl::OkStatus());
+  network.heal();
+  ASSERT_TRUE(follow(all, admitting(9)));
+  EXPECT_FALSE(network.refusal(0, signed_by(9, "b")));
+  EXPECT_TRUE(network.run_until_committed(all, 0, {"a", "b"}));
+}
+
+TEST_F(Succession, HaltsAStreamThatHasGoneOnWithoutTheFloorOfALastResort) {
+  network.start_all();
+  network.isolate({0, 3});
+  for (const std::uint64_t number : {1, 2}) network.save(0, number, "lost");
+  ASSERT_TRUE(network.run_until_read({3}, 0, {"lost", "lost"}));
+  const Shared resort = successor(first, [&](Roster& roster) {
+    roster.members[0].floor = encode(network[3].checkpoint(member_at(0), /*at_end=*/true).value());
+    roster.retention = 1s;
+    ++roster.version;
+  });
+  network.wipe(0);
+  network.isolate({3});
+  network.run(1s);
+  network.start(0);
+  ASSERT_TRUE(network.run_until_serving(0));
+  network.save(0, 3, "paid");
+  ASSERT_TRUE(network.run_until_committed({1}, 0, {"paid"}));
+  network.passes = [](std::size_t, std::size_t to, ByteView it) { return to != 3 || !has_votes(it); };
+  network.heal();
+  ASSERT_TRUE(network.run_until_read({3}, 0, {"paid"}));
+  ASSERT_EQ(network.read_committed(3, 0), Payloads{});
+
+  network.isolate({3});
+  apply(3, resort);
+  network.run(20s);
+  EXPECT_TRUE(network.status(3).streams[0].forked);
+  EXPECT_GT(network.status(3).streams[0].tip.next_sequence, 1);
 }
 
 TEST_F(Succession, CommitsSeveralVersionsInTurn) {
@@ -194,12 +257,13 @@ TEST_F(Succession, AsALastResortDropsANewcomerThatNeverStartsThoughAnotherVoterI
   EXPECT_TRUE(network.run_until_committed({0, 1, 2}, 0, {"a"}));
 }
 
-class TwoLastResorts : public Succession, public testing::WithParamInterface<bool> {};
+class TwoLastResorts : public Succession, public testing::WithParamInterface<int> {};
 
 TEST_P(TwoLastResorts, ThatRemoveEachOtherAreReportedEverywhereAlsoAfterARestart) {
   network.start_all();
   network.isolate({0, 1});
-  const auto end = GetParam() ? std::optional{ledger::StreamEnd{}} : std::nullopt;
+  const auto end =
+      GetParam() > 0 ? std::optional{ledger::StreamEnd{.trimmed = GetParam() > 1}} : std::nullopt;
   for (const std::size_t member : all)
     apply(member, successor(first, removing(member < 2 ? Members{2, 3} : Members{0, 1}, end, true)));
   network.run(20s);
@@ -212,7 +276,7 @@ TEST_P(TwoLastResorts, ThatRemoveEachOtherAreReportedEverywhereAlsoAfterARestart
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(WithClosedStreams, TwoLastResorts, testing::Bool());
+INSTANTIATE_TEST_SUITE_P(WithOpenClosedAndErasedStreams, TwoLastResorts, testing::Range(0, 3));
 
 class SuccessionOfThree : public Succession {
  protected:

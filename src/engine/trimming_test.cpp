@@ -40,6 +40,17 @@ TEST_F(Trimming, WaitsForTheRetentionAndThenAnOldCursorFails) {
   EXPECT_TRUE(absl::IsNotFound(network[1].delivery().fetch(member_at(0), 2).status()));
 }
 
+TEST(TheFloor, ReachesTheCommitPointWhileMostVotersHoldMore) {
+  TestNetwork network{5};
+  network.set_retention(10s);
+  network.start_all();
+  network.save(0, 1, "a");
+  ASSERT_TRUE(network.run_until_committed({3, 4}, 0, {"a"}));
+  network.passes = [](std::size_t, std::size_t to, ByteView it) { return to < 3 || !carries_chunk(it); };
+  network.save(0, 2, "b");
+  EXPECT_TRUE(network.run_until_trimmed(0, 0, 2));
+}
+
 TEST_F(Trimming, GoesOnAlthoughTheOriginNeverRunsForAWholeRetention) {
   network.save(0, 1, "a");
   for (int restarts = 0; restarts < 4; ++restarts) {
@@ -511,6 +522,37 @@ TEST_P(TwoFullMembers, CatchUpThoughEachHasFilledItsDiskWithAnotherStream) {
   for (const Instant end = network.now + 10min; network.now < end && !(has_all(3) && has_all(4));)
     network.run(1s);
   EXPECT_TRUE(has_all(3) && has_all(4));
+}
+
+// Each lacks the stream of which the other has one of only four copies.
+TEST(KnownIssueOfFilledDisks, TwoMembersCatchUpThoughAnotherProgramHasTakenTheirReserves) {
+  constexpr std::uint64_t kBatches = 20;
+  TestNetwork network{5};
+  network.set_retention(1s);
+  network.start_all();
+  network.run(3s);
+  network.passes = [](std::size_t, std::size_t to, ByteView datagram) {
+    return to < 3 || as_text(datagram).find(std::string(100, to == 3 ? 'b' : 'a')) == std::string_view::npos;
+  };
+  for (std::uint64_t number = 1; number <= kBatches; ++number) {
+    network.save(0, number, std::string(20'000, 'a'));
+    network.save(1, number, std::string(20'000, 'b'));
+  }
+  network.run(5s);
+  const auto leave_room = [&](std::uint64_t bytes) {
+    for (const std::size_t member : {3, 4})
+      network.node(member).disk.set_capacity(network.node(member).disk.used_bytes() + bytes);
+  };
+  const auto catch_up = [&] {
+    return network.run_until_held(3, 1, kBatches + 1) && network.run_until_held(4, 0, kBatches + 1);
+  };
+  leave_room(0);
+  network.passes = [](auto...) { return true; };
+  const bool have_caught_up = catch_up();
+  EXPECTED_TO_FAIL(EXPECT_TRUE(have_caught_up));
+
+  leave_room(2'000'000);
+  EXPECT_TRUE(catch_up());
 }
 
 TEST_F(Trimming, GoesAsFarAsAConsumerHasReadThoughNoWaypointLiesThere) {

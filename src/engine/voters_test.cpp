@@ -44,6 +44,23 @@ TEST_F(Electorate, CommitsThoughOneFounderNeverStarts) {
   EXPECT_TRUE(gets_healthy(1));
 }
 
+TEST_F(Electorate, SaysThatNothingCommitsWhileItNeedsAVoterThatHasOnlyItsLostKey) {
+  network.start_all();
+  ledger::Roster next = *network.roster;
+  next.members[3].keys = {test_key(3, kNextKey).public_key(), test_key(3).public_key()};
+  next.lost_keys = {member_at(3)};
+  ASSERT_EQ(network[0].set_roster(network.enact(next), network.now), absl::OkStatus());
+  network.run(5s);
+  network.kill(2);
+  network.save(0, 1, "a");
+  network.run(15s);
+  for (const std::size_t index : {0, 1, 3})
+    EXPECT_THAT(network.status(index).not_committing, testing::ElementsAre(member_at(0))) << index;
+
+  network[3].add_key(test_key(3, kNextKey), network.now);
+  EXPECT_TRUE(commits(3, 1));
+}
+
 TEST_F(Electorate, NeedsNoAbsentVoterAfterAllHaveCrashedOrStopped) {
   network.start_all();
   ASSERT_TRUE(commits(1, network.save(0, 1, "a").sequence));
@@ -215,6 +232,21 @@ TEST_F(EightMembers, HandOverToFourOtherVotersUnderLoadAndEveryCertificateHolds)
   for (const quorum::Certificate& cut : cuts)
     EXPECT_EQ(quorum::verify(cut, *last_roster).status(), absl::OkStatus());
   EXPECT_TRUE(absl::IsFailedPrecondition(quorum::verify(cuts.back(), *first_roster).status()));
+}
+
+TEST_F(EightMembers, NeedNoOldVoterAfterACrashOnceTheyHaveLoggedTheEndOfTheHandover) {
+  ledger::Roster next = with_voters_from(4);
+  ASSERT_EQ(network[1].set_roster(network.roster = network.enact(next), network.now), absl::OkStatus());
+  const Members running{4, 5, 6, 7};
+  const auto is_told = [&](std::size_t index) {
+    return network.node(index).log.find("commit by themselves") != std::string::npos;
+  };
+  ASSERT_TRUE(network.run_until([&] { return std::ranges::count_if(running, is_told) >= 2; }));
+  for (std::size_t index = 0; index < 8; ++index) network.kill(index);
+  for (const std::size_t index : running) network.start(index);
+  ASSERT_TRUE(network.run_until_serving(4));
+  network.save(4, 1, "a");
+  EXPECT_TRUE(network.run_until_committed(running, 4, {"a"}));
 }
 
 }  // namespace

@@ -25,7 +25,7 @@ bool Checkpoint::is_sound(const NetworkId& network) const {
 std::optional<StreamState> Checkpoint::state(const NetworkId& network) const {
   if (tip == Tip{}) return StreamState{};
   std::optional<SavedNumbers> numbers = SavedNumbers::parse(producers);
-  if (!numbers || numbers->encode() != producers || seal.hash(network) != tip.hash ||
+  if (!numbers || !std::ranges::equal(numbers->encode(), producers) || seal.hash(network) != tip.hash ||
       numbers->digest() != seal.terms.numbers)
     return std::nullopt;
   return StreamState{seal.terms.roster_version, *std::move(numbers)};

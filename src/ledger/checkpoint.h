@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/shared_bytes.h"
 #include "ledger/seal.h"
 #include "ledger/tip.h"
 #include "ledger/validity.h"
@@ -11,7 +12,7 @@ struct Checkpoint {
   MemberId origin{};
   Tip tip;
   // Which of its producers' sequences were saved before `tip`, encoded by the origin.
-  Bytes producers;
+  SharedBytes producers;
   // Of the block before `tip`: a member that holds another there can prove the fork, though all have trimmed.
   Seal seal;
 

@@ -10,9 +10,11 @@ using FeatureLevel = std::uint32_t;
 
 // What each level adds. Level 0 is roster format 4.
 inline constexpr FeatureLevel kLevelOfTaggedRosters = 1;  // quorum share, keepers, addresses, suspension
+inline constexpr FeatureLevel kLevelOfTrimNotes =
+    2;  // an archive must show why it lacks a stream's beginning
 
 // The highest that this program has, and that of a new network.
-inline constexpr FeatureLevel kFeatureLevel = kLevelOfTaggedRosters;
+inline constexpr FeatureLevel kFeatureLevel = kLevelOfTrimNotes;
 
 // UNIMPLEMENTED if this program lacks it.
 absl::Status check_feature_level(std::uint64_t level);

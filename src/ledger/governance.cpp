@@ -43,8 +43,9 @@ std::vector<const Member*> members_concerned(const Roster& parent, const Roster&
 // The voters have judged a roster that they have committed, and earlier releases had no such rule.
 bool ends_stream_in_voters_place(const Roster& parent, const Roster& roster, const Member& after) {
   const Member* const before = parent.find_present_or_former(after.id);
-  if (!after.end || roster.commit || (before && before->end == after.end) || votes_of(parent).empty())
-    return false;
+  if (!after.end || roster.commit || (before && before->end == after.end)) return false;
+  constexpr std::uint32_t kFirstLevelWithVotes = 2;
+  if (parent.feature_level < kFirstLevelWithVotes && votes_of(parent).empty()) return false;
   const std::optional<StreamEnd> end = Withdrawals::of(parent, after.id).end;
   return !end || end->tip != after.end->tip || end->last_read != after.end->last_read;
 }
@@ -69,7 +70,7 @@ std::vector<std::string> governors_who_signed(const Governance& governance, cons
   return names;
 }
 
-bool all_have_signed(const std::vector<Member>& members, const Signatures& signatures) {
+bool all_have_signed(const VersionedList<Member>& members, const Signatures& signatures) {
   return std::ranges::all_of(members, [&](const Member& it) { return signatures.contains(it.key()); });
 }
 

@@ -17,6 +17,9 @@ std::size_t find_token_uri(std::string_view text, std::size_t at = 0);
 // Also takes PEM that is encrypted.
 absl::StatusOr<SigningKey> read_key_file(const std::filesystem::path& path, const AskSecret& ask);
 
+// Whether any secret key has these bytes as its public half.
+[[nodiscard]] bool is_public_half(const PublicKey& key);
+
 std::optional<PublicKey> public_key_in_pem(std::string_view text);
 std::string to_pem(const PublicKey& key);
 

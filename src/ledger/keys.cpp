@@ -3,8 +3,10 @@
 #include <sodium.h>
 
 #include <algorithm>
+#include <bit>
 
 #include "ed25519/verify.h"
+#include "ledger/key_file.h"
 
 namespace tallyrun::ledger {
 namespace {
@@ -24,7 +26,17 @@ Array random_array() {
 
 }  // namespace
 
-SigningKey SigningKey::generate() { return SigningKey{random_array<Seed>()}; }
+bool is_public_half(const PublicKey& key) {
+  start_sodium();
+  return crypto_core_ed25519_is_valid_point(key.data()) == 1;
+}
+
+// Both halves are written as 64 digits. One seed in sixteen would pass for a public half, so those are
+// skipped.
+SigningKey SigningKey::generate() {
+  const Seed seed = random_array<Seed>();
+  return is_public_half(std::bit_cast<PublicKey>(seed)) ? generate() : SigningKey{seed};
+}
 
 SigningKey::SigningKey(const Seed& seed) {
   start_sodium();
@@ -76,6 +88,14 @@ bool verify(const PublicKey& key, const Digest& digest, const Signature& signatu
 bool verify(std::span<const PublicKey> keys, const Digest& digest, const Signature& signature) {
   return std::any_of(keys.begin(), keys.end(),
                      [&](const PublicKey& key) { return verify(key, digest, signature); });
+}
+
+PublicKey void_key_after(const PublicKey& key) {
+  start_sodium();
+  PublicKey point;
+  crypto_core_ed25519_from_uniform(point.data(),
+                                   Hasher{"tallyrun void key v1", {}}.bytes(key).finish().data());
+  return point;
 }
 
 NetworkId new_network_id() { return random_array<NetworkId>(); }

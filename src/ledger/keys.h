@@ -37,6 +37,9 @@ class SigningKey {
 // Whether any of `keys` signed. The first is tried first.
 [[nodiscard]] bool verify(std::span<const PublicKey> keys, const Digest& digest, const Signature& signature);
 
+// A valid key whose secret nobody can know, to take the place of `key`.
+PublicKey void_key_after(const PublicKey& key);
+
 NetworkId new_network_id();
 
 // A key file is one line: the seed in hexadecimal. It is for its owner only, and never overwritten.

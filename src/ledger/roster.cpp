@@ -14,7 +14,7 @@ namespace tallyrun::ledger {
 namespace {
 
 template <typename Entry, typename Id>
-const Entry* find_by_id(const std::vector<Entry>& entries, Id id) {
+const Entry* find_by_id(const VersionedList<Entry>& entries, Id id) {
   // Until somebody leaves, an id is its entry's place.
   if (const auto place = static_cast<std::size_t>(id); place < entries.size() && entries[place].id == id)
     return &entries[place];
@@ -24,13 +24,13 @@ const Entry* find_by_id(const std::vector<Entry>& entries, Id id) {
 }
 
 template <typename Entry>
-void sort_by_id(std::vector<Entry>& entries) {
+void sort_by_id(VersionedList<Entry>& entries) {
   std::stable_sort(entries.begin(), entries.end(),
                    [](const Entry& a, const Entry& b) { return a.id < b.id; });
 }
 
 template <typename Entry>
-bool ids_rise(const std::vector<Entry>& entries) {
+bool ids_rise(const VersionedList<Entry>& entries) {
   const auto out_of_order = [](const Entry& a, const Entry& b) { return a.id >= b.id; };
   return std::adjacent_find(entries.begin(), entries.end(), out_of_order) == entries.end();
 }
@@ -176,8 +176,11 @@ const Member* Roster::find_present_or_former(MemberId id) const {
 
 const Member* Roster::find_present_or_former(std::string_view name) const {
   if (const Member* present = find(name)) return present;
-  const auto former = std::ranges::find(former_members.rbegin(), former_members.rend(), name, &Member::name);
-  return former == former_members.rend() ? nullptr : &*former;
+  const Member* last = nullptr;
+  for (const Member& former : former_members) {
+    if (former.name == name) last = &former;
+  }
+  return last;
 }
 
 std::vector<const Member*> Roster::everybody() const {
@@ -228,7 +231,7 @@ void Roster::fit_voters() {
   std::size_t count = voters().size();
   for (auto member = members.begin(); member != members.end() && count < kVotersMin; ++member)
     count += std::exchange(member->voter, true) ? 0 : 1;
-  for (auto member = members.rbegin(); count > kVotersMax; ++member)
+  for (std::reverse_iterator member{members.end()}; count > kVotersMax; ++member)
     count -= std::exchange(member->voter, false) ? 1 : 0;
 }
 
@@ -257,6 +260,17 @@ void Roster::sort() {
 void Roster::sign(const SigningKey& key) {
   sort();
   signatures[key.public_key()] = key.sign(digest());
+}
+
+std::shared_ptr<const Roster> share(Roster roster) {
+  const auto share_producers = [](Member& member, const Member& before) {
+    member.producers.share_with(before.producers, [](Producer&, const Producer&) {});
+  };
+  if (const Roster* const parent = roster.parent.roster.get()) {
+    roster.members.share_with(parent->members, share_producers);
+    roster.former_members.share_with(parent->former_members, share_producers);
+  }
+  return std::make_shared<const Roster>(std::move(roster));
 }
 
 std::optional<RosterFlaw> find_flaw(const Roster& roster) {

@@ -14,6 +14,7 @@
 #include "ledger/endorsement.h"
 #include "ledger/feature_level.h"
 #include "ledger/quorum_share.h"
+#include "ledger/versioned_list.h"
 
 namespace tallyrun::ledger {
 
@@ -74,7 +75,7 @@ struct Member {
   double weight = 1;
   // The present identity first, then those before it, so that old blocks stay verifiable.
   std::vector<PublicKey> keys;
-  std::vector<Producer> producers;  // by rising id
+  VersionedList<Producer> producers;  // by rising id
   std::vector<RetiredKey> retired_keys;
   bool leaving = false;          // it saves no more, and hands over what it has saved
   std::optional<StreamEnd> end;  // only of a former member
@@ -141,9 +142,9 @@ struct Roster {
   Rate receiver_floor;
   // Every member keeps every batch for at least this long. Whole milliseconds.
   Duration retention = kDefaultRetention;
-  std::vector<Member> members;  // by rising id
+  VersionedList<Member> members;  // by rising id
   // Those who left: their ids stay taken, and their streams verifiable.
-  std::vector<Member> former_members;
+  VersionedList<Member> former_members;
   // Members who cannot sign this version, although it gives them a new key or producer.
   std::set<MemberId> lost_keys;
   // The digests of proposals that this one withdraws. It skips past their versions.
@@ -191,6 +192,10 @@ struct Roster {
   bool is_signed_by(const PublicKey& key) const { return signatures.contains(key); }
   bool operator==(const Roster&) const = default;
 };
+
+// For a roster that may become part of a chain. It shares the members and producers that are as in its
+// parent.
+std::shared_ptr<const Roster> share(Roster roster);
 
 // "oslo#7": for a former member, since a newcomer may take its name.
 std::string numbered(std::string_view name, MemberId id);

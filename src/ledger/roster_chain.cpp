@@ -188,6 +188,15 @@ absl::Status check_chain(const Roster& roster, const Roster& trusted) {
   return absl::OkStatus();
 }
 
+bool may_have_split_off(const Roster& roster, const Member& former) {
+  const auto is_last_key = [&](const RetiredKey& it) { return void_key_after(it.key) == former.key(); };
+  const auto has_removed_it = [&](const Roster* step) {
+    return step->is_last_resort() && !step->find(former.id) && step->parent.roster->find(former.id);
+  };
+  return std::ranges::any_of(roster.chain(), has_removed_it) &&
+         std::ranges::none_of(former.retired_keys, is_last_key);
+}
+
 const Roster* common_ancestor(const Roster& one, const Roster& other) {
   using Link = std::pair<const Roster*, Digest>;
   Link a{&one, one.digest()}, b{&other, other.digest()};

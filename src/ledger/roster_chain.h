@@ -26,6 +26,9 @@ enum class Standing {
 };
 Standing standing_of(const Roster& offered, const Roster& present);
 
+// A last resort has removed that member, and its key still counts. So it may follow a rival chain.
+bool may_have_split_off(const Roster& roster, const Member& former);
+
 // The last version that both chains share; null if there is none.
 const Roster* common_ancestor(const Roster& one, const Roster& other);
 

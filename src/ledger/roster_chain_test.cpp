@@ -1,6 +1,7 @@
 #include "ledger/roster_chain.h"
 
 #include <gmock/gmock.h>
+#include <malloc.h>
 
 #include "ledger/checkpoint.h"
 #include "ledger/governance.h"
@@ -69,6 +70,12 @@ void revoke(Roster& roster) { roster.members[0].producers[0].revoked_in = roster
 void remove_last(Roster& roster) {
   roster.former_members.push_back(roster.members.back());
   roster.members.pop_back();
+}
+
+TEST(Governance, EndsAStreamInTheVotersPlaceOnlyByTheRecoveryQuorumEvenBeforeAnyVote) {
+  const auto remove_and_close = [](Roster& it) { remove_last(it), it.former_members[0].end.emplace(); };
+  EXPECT_FALSE(passes(founded(), remove_and_close));
+  EXPECT_TRUE(passes(founded(), remove_and_close, kRecoveryQuorum));
 }
 
 TEST(Governance, SetsAFloorOnlyByTheRecoveryQuorumAndOnlyOfThatStream) {
@@ -213,7 +220,7 @@ TEST(RosterChain, NeverReturnsToAKeyThoughItWasForgotten) {
 }
 
 TEST(RosterChain, ChangesNothingAboutWhoCouldSignUnderEarlierVersions) {
-  using Producers = std::vector<Producer>;
+  using Producers = VersionedList<Producer>;
   const Signers signers{"a", "b", "c", "m0"};
   const Shared added = child(
       founded(),
@@ -444,6 +451,31 @@ TEST(RosterChanges, TellAnyTwoEditsApart) {
     EXPECT_TRUE(descriptions.insert(describe_changes(*child(base, edit))).second) << descriptions.size();
   EXPECT_THAT(describe_changes(*child(base, edits.back())),
               testing::Contains(HasSubstr("WARNING: every node erases all")));
+}
+
+std::size_t heap_bytes() { return mallinfo2().uordblks + mallinfo2().hblkhd; }
+
+// Each version changes another member, and gives the first a further producer somewhere among its many.
+TEST(LongChain, TakesMemoryOnlyForWhatHasChanged) {
+  constexpr std::uint32_t kMembers = 300, kProducers = 1000, kVersions = 150;
+  Shared last = founded(kMembers);
+  const std::size_t at_first = heap_bytes();
+  for (std::uint32_t step = 0, added = 1; step < kVersions; ++step) {
+    const auto edit = [&](Roster& roster) {
+      roster.members[step * 7 % kMembers].weight += 1;
+      for (; added < kProducers + step; ++added)
+        roster.members[0].producers.push_back(
+            {ProducerId{added * 7919 % 10'007}, "desk", {}, roster.version});
+    };
+    last = child(last, edit, {"a", "b", "c", "m0"});
+  }
+  const std::size_t whole = heap_bytes() - at_first;
+  const Bytes chain = encode(*last);
+  const std::size_t before = heap_bytes();
+  const Shared parsed = parse_roster(chain).value();
+  EXPECT_LE(heap_bytes(), before + whole / 15);
+  EXPECT_TRUE(std::ranges::equal(parsed->chain(), last->chain(),
+                                 [](const Roster* one, const Roster* other) { return *one == *other; }));
 }
 
 }  // namespace

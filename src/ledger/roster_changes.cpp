@@ -90,7 +90,11 @@ void compare(Lines& lines, const std::string& member, const Producer* before, co
 }
 
 void compare_keys(Lines& lines, const Member& before, const Member& after) {
-  compare(lines, after.name + "'s key", to_hex(before.key()), to_hex(after.key()));
+  if (after.key() == void_key_after(before.key())) {
+    say(lines, "{} gets a key that nobody can sign with", after.name);
+  } else {
+    compare(lines, after.name + "'s key", to_hex(before.key()), to_hex(after.key()));
+  }
   for (const PublicKey& key : after.keys) {
     if (key != after.key() && std::ranges::count(before.keys, key) == 0)
       say(lines, "{}'s blocks may also be signed by key {}", after.name, to_hex(key));

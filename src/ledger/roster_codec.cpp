@@ -209,7 +209,7 @@ void read_members(Reader& reader, Roster& roster) {
     if (has_extensions(roster)) read_extensions_of(reader, changed[id].second);
   }
   for (auto* list : {&roster.members, &roster.former_members})
-    std::erase_if(*list, [&](const Member& member) { return changed.contains(member.id); });
+    list->erase_if([&](const Member& member) { return changed.contains(member.id); });
   for (auto& [id, entry] : changed)
     (entry.first ? roster.former_members : roster.members).push_back(std::move(entry.second));
   roster.sort();
@@ -309,7 +309,7 @@ absl::StatusOr<Shared> expand(const Step& step, const Shared& parent, const Vote
   if (!reader.done() || roster.digest() != step.digest)
     return step.is_in_format3 ? absl::InvalidArgumentError(std::string{kLimitOfFormat3}) : malformed();
   TALLYRUN_TRY(check_step(roster));
-  return std::make_shared<const Roster>(std::move(roster));
+  return share(std::move(roster));
 }
 
 absl::StatusOr<News> find_news(ByteView chain, const Shared& trusted) {

@@ -105,7 +105,7 @@ absl::StatusOr<Shared> with_votes(const Shared& roster, const VotesOfChain& vote
     if (gains_commit) next.commit = found->second.commit;
     if (gains_decisions) next.decisions = found->second.decisions;
     if (gains_commit || gains_decisions) TALLYRUN_TRY(check_votes(next));
-    last = std::make_shared<const Roster>(std::move(next));
+    last = share(std::move(next));
   }
   return last;
 }

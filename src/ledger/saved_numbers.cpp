@@ -12,54 +12,93 @@ auto run_reaching(auto& runs, std::uint64_t sequence) {
 
 }  // namespace
 
-bool SavedNumbers::add(Number number) {
-  const std::uint64_t sequence = number.second;
-  auto& [forgotten_below, runs, digest] = producers_[number.first];
-  auto run = run_reaching(runs, sequence);
-  if (sequence < forgotten_below || (run != runs.end() && run->first <= sequence)) return false;
-
-  digest.reset();
-  run = runs.insert(run, {sequence, sequence});
-  if (const auto next = run + 1; next != runs.end() && next->first - 1 == sequence) {
+bool SavedNumbers::Runs::add(std::uint64_t sequence) {
+  if (find(sequence) != Known::kNeverSaved) return false;
+  Run* const run = list.insert(run_reaching(list, sequence), Run{sequence, sequence});
+  if (const Run* const next = run + 1; next != list.end() && next->first - 1 == sequence) {
     run->last = next->last;
-    runs.erase(next);
+    list.erase(next);
   }
-  if (run != runs.begin() && (run - 1)->last + 1 == sequence) {
+  if (run != list.begin() && (run - 1)->last + 1 == sequence) {
     (run - 1)->last = run->last;
-    runs.erase(run);
+    list.erase(run);
   }
-  if (runs.size() > kRunsMax) {
-    forgotten_below = runs.front().last + 1;
-    runs.erase(runs.begin());
+  if (list.size() > kRunsMax) {
+    forgotten_below = list.front().last + 1;
+    list.erase(list.begin());
   }
   return true;
 }
 
+Known SavedNumbers::Runs::find(std::uint64_t sequence) const {
+  if (sequence < forgotten_below) return Known::kForgotten;
+  const Run* const run = run_reaching(list, sequence);
+  return run != list.end() && run->first <= sequence ? Known::kSaved : Known::kNeverSaved;
+}
+
+void SavedNumbers::Runs::read(Reader& reader, std::size_t count) {
+  std::uint64_t before = forgotten_below;
+  list.resize(count);
+  for (Run& run : list) {
+    run.first = before + reader.varint(UINT64_MAX - before);
+    before = run.last = run.first + reader.varint(UINT64_MAX - run.first);
+  }
+}
+
+void SavedNumbers::Producer::pack(const Runs& runs) {
+  std::array<std::uint8_t, kProducerBytesMax> bytes;
+  std::uint8_t* end = bytes.data();
+  lower_end = forgotten_below = runs.forgotten_below;
+  lower_count = runs.list.size() - 1;
+  for (const Run& run : std::span{runs.list}.first(lower_count)) {
+    end = write_varint(run.last - run.first, write_varint(run.first - lower_end, end));
+    lower_end = run.last;
+  }
+  lower.assign(bytes.data(), end);
+  highest = runs.list.back();
+}
+
+SavedNumbers::Runs SavedNumbers::Producer::unpack() const {
+  Runs runs{forgotten_below};
+  Reader reader{lower};
+  runs.read(reader, lower_count);
+  runs.list.push_back(highest);
+  return runs;
+}
+
+bool SavedNumbers::add(Number number) {
+  const std::uint64_t sequence = number.second;
+  const auto [entry, is_new] = producers_.try_emplace(number.first);
+  Producer& producer = entry->second;
+  if (is_new) {
+    producer.highest = {sequence, sequence};
+  } else if (sequence > 0 && sequence - 1 == producer.highest.last) {
+    producer.highest.last = sequence;
+  } else {
+    Runs runs = producer.unpack();
+    if (!runs.add(sequence)) return false;
+    producer.pack(runs);
+  }
+  producer.digest.reset();
+  return true;
+}
+
 Known SavedNumbers::find(Number number) const {
-  const auto producer = producers_.find(number.first);
-  if (producer == producers_.end()) return Known::kNeverSaved;
-  const auto& [forgotten_below, runs, digest] = producer->second;
-  if (number.second < forgotten_below) return Known::kForgotten;
-  const auto run = run_reaching(runs, number.second);
-  return run != runs.end() && run->first <= number.second ? Known::kSaved : Known::kNeverSaved;
+  const auto found = producers_.find(number.first);
+  if (found == producers_.end() || number.second > found->second.highest.last) return Known::kNeverSaved;
+  return found->second.unpack().find(number.second);
 }
 
 std::optional<std::uint64_t> SavedNumbers::highest(ProducerId producer) const {
   const auto found = producers_.find(producer);
   if (found == producers_.end()) return std::nullopt;
-  return found->second.runs.back().last;
+  return found->second.highest.last;
 }
 
 void SavedNumbers::Producer::write(Writer& writer, ProducerId id) const {
-  writer.varint(static_cast<std::uint32_t>(id));
-  writer.varint(forgotten_below);
-  writer.varint(runs.size());
-  std::uint64_t before = forgotten_below;
-  for (const Run& run : runs) {
-    writer.varint(run.first - before);
-    writer.varint(run.last - run.first);
-    before = run.last;
-  }
+  writer.varints({static_cast<std::uint32_t>(id), forgotten_below, lower_count + 1U});
+  writer.bytes(lower);
+  writer.varints({highest.first - lower_end, highest.last - highest.first});
 }
 
 Bytes SavedNumbers::encode() const {
@@ -97,13 +136,10 @@ std::optional<SavedNumbers> SavedNumbers::parse(ByteView bytes) {
   Reader reader{bytes};
   while (reader.left() > 0) {
     Producer& producer = numbers.producers_[static_cast<ProducerId>(reader.varint(UINT32_MAX))];
-    std::uint64_t before = producer.forgotten_below = reader.varint();
-    producer.runs.resize(reader.varint(kRunsMax));
-    if (producer.runs.empty()) reader.fail();
-    for (Run& run : producer.runs) {
-      run.first = before + reader.varint(UINT64_MAX - before);
-      before = run.last = run.first + reader.varint(UINT64_MAX - run.first);
-    }
+    Runs runs{reader.varint()};
+    runs.read(reader, reader.varint(kRunsMax));
+    if (runs.list.empty()) return std::nullopt;
+    producer.pack(runs);
   }
   if (!reader.done()) return std::nullopt;
   return numbers;

@@ -3,6 +3,7 @@
 #include <map>
 #include <optional>
 
+#include "absl/container/inlined_vector.h"
 #include "base/codec.h"
 #include "ledger/batch.h"
 
@@ -43,14 +44,28 @@ class SavedNumbers {
     std::uint64_t first = 0, last = 0;
     bool operator==(const Run&) const = default;
   };
-  struct Producer {
+  struct Runs {
     std::uint64_t forgotten_below = 0;
-    std::vector<Run> runs;  // rising, apart, and never none
+    absl::InlinedVector<Run, kRunsMax + 1> list;  // rising and apart
+
+    bool add(std::uint64_t sequence);
+    Known find(std::uint64_t sequence) const;
+    void read(Reader& reader, std::size_t count);
+  };
+  // A node has one for each producer of every member. So all runs but the highest stay encoded, in which form
+  // one usually takes two bytes.
+  struct Producer {
+    std::uint64_t forgotten_below = 0, lower_end = 0;
+    Run highest;
+    Bytes lower;
+    std::uint16_t lower_count = 0;
     mutable std::optional<Digest> digest;
 
+    void pack(const Runs& runs);  // at least one
+    Runs unpack() const;
     void write(Writer& writer, ProducerId id) const;
     bool operator==(const Producer& other) const {
-      return forgotten_below == other.forgotten_below && runs == other.runs;
+      return forgotten_below == other.forgotten_below && highest == other.highest && lower == other.lower;
     }
   };
 

@@ -59,6 +59,10 @@ double part_arrived(double loss) {
   return std::pow(1 - std::clamp(loss, 0.0, kLossMax), loss > kLossHeavy ? kBias : 1);
 }
 
+Rate arrived(const Overload& overload, const LinkTuning& tuning) {
+  return overload.stretch.rate() * (tuning.bytes_include_lost ? part_arrived(overload.loss) : 1);
+}
+
 }  // namespace
 
 Capacity::Capacity(Rate hint)
@@ -84,6 +88,7 @@ void Capacity::on_sample(LinkSample sample, Tuning tuning, Instant now) {
   if (drain_) drain_->follow(sample);
   if (sample.span <= 0s) return;
   detector_.add(sample, tuning);
+  if (const auto before = loss_spell_.on_sample(sample.all_paths, now)) restore(*before);
   // What is lost within a reaction of our yielding was sent before it.
   const auto dropping = now - overflowed_at() < tuning.reaction
                             ? std::nullopt
@@ -138,6 +143,10 @@ void Capacity::back_off(const Overload& overload, const Tuning& tuning, Instant 
                    .at_peak = overload.stretch.rate()};
   measured_ = read_off(overload, tuning, now);
   if (measured_ < drain_->capacity_before * kFallSuspect) note_fall(now);
+  if (overload.loss > kLossHeavy) {
+    loss_spell_.on_fall(drain_->was_starting ? kFirstGuess : drain_->capacity_before,
+                        arrived(overload, tuning), overload.stretch.queue >= 2 * tuning.queue_tolerated, now);
+  }
   watch_for_collapse(overload, now);
   cross_traffic_.on_overload(overload, is_first);
   // A collapse overflows any buffer, so its loss says nothing of the buffer's depth.
@@ -167,8 +176,7 @@ void Capacity::watch_for_collapse(const Overload& overload, Instant now) {
 
 Rate Capacity::read_off(const Overload& overload, const Tuning& tuning, Instant now) {
   const auto& [stretch, loss, choked] = overload;
-  Rate carried = stretch.rate();
-  if (tuning.bytes_include_lost) carried = carried * part_arrived(loss);
+  Rate carried = arrived(overload, tuning);
 
   // Between samples with a short queue the link may have been idle, so they show only a lower bound. If
   // jitter can explain the queue, there may have been none at all.
@@ -211,6 +219,14 @@ void Capacity::take_back() {
   starting_ = drain_->was_starting;
   drops_ = false;
   rate_ = measured_ * kRestart;
+  drain_.reset();
+}
+
+void Capacity::restore(Rate capacity) {
+  if (capacity <= steady()) return;
+  measured_ = capacity;
+  rate_ = measured_ * kRestart;
+  drops_ = false;
   drain_.reset();
 }
 

@@ -11,6 +11,7 @@
 
 #include "measure/cross_traffic.h"
 #include "measure/jitter.h"
+#include "measure/loss_spell.h"
 #include "measure/loss_watch.h"
 #include "measure/stall_watch.h"
 
@@ -71,6 +72,7 @@ class Capacity {
   void watch_for_collapse(const Overload& overload, Instant now);
   Rate read_off(const Overload& overload, const Tuning& tuning, Instant now);
   void take_back();
+  void restore(Rate capacity);
   void end_drain(const Tuning& tuning);
   void climb(const LinkSample& sample, const Tuning& tuning, Instant now);
   double growth(double reaction_seconds) const;
@@ -80,6 +82,7 @@ class Capacity {
   Jitter jitter_;
   OverloadDetector detector_;
   LossWatch loss_watch_;
+  LossSpell loss_spell_;
   CrossTraffic cross_traffic_;
   StallWatch stall_watch_;
 

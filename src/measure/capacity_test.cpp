@@ -123,6 +123,20 @@ TEST(Capacity, OfAnUnknownUplinkDriftsBackFromItsFirstFallToo) {
   EXPECT_EQ(link.estimate.steady(), Capacity{Rate{}}.steady());
 }
 
+TEST(Capacity, IsBackSoonAfterAHeavyLossThatYieldingDidNotEnd) {
+  Bottleneck link{kLink};
+  link.tuning.bytes_include_lost = true;
+  link.demand = kLink / 5;
+  link.run(5s);
+  link.loss = 0.5;
+  link.run(5s);
+  ASSERT_LT(link.estimate.steady(), kLink / 20);
+  link.loss = 0;
+  link.demand = link.estimate.rate() / 2;  // too little to climb
+  link.run(10s);
+  EXPECT_GT(link.estimate.steady(), kLink * 0.9);
+}
+
 TEST(Capacity, TakesASuppositionOnlyUntilItHasSeenAQueue) {
   Bottleneck link{Rate{}};
   link.estimate.suppose(kLink);

@@ -12,6 +12,8 @@ namespace tallyrun::measure {
 class Lateness {
  public:
   void on_read(Duration waited);
+  // No datagram was left to read.
+  void on_caught_up() { reading_least_ = 0s; }
   void on_stored(Duration waited, Instant now);
   // True if a span has ended, and the figures are new.
   bool poll(Instant now);
@@ -23,7 +25,7 @@ class Lateness {
     // What has recurred in every span, as in CoDel. A pause shows in only one span, and does not count.
     Duration wait;
     // The part of it that is spent behind our own work. A host that only waits for a core then catches up
-    // with everything, so some datagram has hardly waited.
+    // with everything.
     Duration backlog;
   };
   // Since the last call.

@@ -162,7 +162,7 @@ void Controller::follow_host(Instant now) {
   const double wasted = static_cast<double>(duplicates - std::exchange(duplicate_bytes_, duplicates)) /
                         context_.datagram_payload();
   retries.settle(wasted, now);
-  parts_.requester.set_host(parts_.host.retry_rate(), wasted, now);
+  parts_.requester.set_host(parts_.host.retry_rate());
 }
 
 // The host's limit spares our own stream, whose fair rate is for the plan to lower. Nor may it make one

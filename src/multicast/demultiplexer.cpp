@@ -81,9 +81,13 @@ void Demultiplexer::on_chunks(MemberId from, const ChunkRun& run, Instant arrive
     return parts_.conduct.of(from).on_malformed();
   if (!is_parity(run.offset)) parts_.outbox.counters.chunk_bytes_received += run.bytes.size();
   if (run.leg == Leg::kFirstHop) on_first_hops(run, arrived, now);
-  if (run.leg == Leg::kRepair) parts_.refetcher.on_chunk(from, run.whole(), now);
-  is_answer(run.leg) ? parts_.requester.on_answer(from, run, now)
-                     : parts_.budget.on_live_bytes(run.bytes.size());
+  if (run.leg == Leg::kRepair && parts_.refetcher.on_chunk(from, run.whole(), now)) {
+    parts_.requester.on_refetched(from, run, now);
+  } else if (is_answer(run.leg)) {
+    parts_.requester.on_answer(from, run, now);
+  } else {
+    parts_.budget.on_live_bytes(run.bytes.size());
+  }
   if (is_parity(run.offset)) return parts_.parity.on_parity(run, now);
   if (context_.knows(run.origin)) parts_.planner.on_stream_bytes(run.origin, run.bytes.size());
   parts_.reassembler.on_chunk(from, run, now);

@@ -56,13 +56,23 @@ void AddressBook::on_found(MemberId member, const std::string& address, const Na
   on_news_(member);
 }
 
+void AddressBook::on_met(MemberId member, const asio::ip::address& address) {
+  entries_.at(member).met_at = address;
+}
+
 std::vector<Listed> AddressBook::listed(MemberId member) const {
   std::vector<Listed> all;
-  const std::vector<Line>& lines = entries_.at(member).lines;
+  const Entry& entry = entries_.at(member);
+  const std::vector<Line>& lines = entry.lines;
   for (std::size_t rank = 0; rank < lines.size(); ++rank) {
     for (const Endpoint& endpoint : lines[rank].endpoints) {
       if (std::ranges::count(all, endpoint, &Listed::endpoint) == 0) all.push_back({endpoint, rank});
     }
+  }
+  if (!all.empty() || entry.failure.ok() || !entry.met_at) return all;
+  for (std::size_t rank = 0; rank < lines.size(); ++rank) {
+    if (const absl::StatusOr<Address> name = parse_address(lines[rank].address); name.ok())
+      all.push_back({{*entry.met_at, name->port}, rank});
   }
   return all;
 }

@@ -22,6 +22,8 @@ class AddressBook {
   void adopt(const ledger::Roster& roster);
   // Looks up the member's names, unless it has just done so.
   void refresh(MemberId member, Instant now);
+  // It has proved its key from there. That stands in for names that have only ever failed to resolve.
+  void on_met(MemberId member, const asio::ip::address& address);
 
   std::vector<Listed> listed(MemberId member) const;
   bool is_a_members(const asio::ip::address& address) const;
@@ -40,6 +42,7 @@ class AddressBook {
   struct Entry {
     std::vector<Line> lines;
     absl::Status failure;  // of the last look-up
+    std::optional<asio::ip::address> met_at;
     Instant refreshed_at = kLongAgo;
     std::shared_ptr<const void> asking;  // owns the look-ups of the last refresh
     std::size_t dials_failed = 0;

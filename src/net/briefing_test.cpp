@@ -7,6 +7,7 @@
 #include <csignal>
 #include <future>
 
+#include "base/known_issue.h"
 #include "ledger/governance.h"
 #include "ledger/roster_chain.h"
 #include "ledger/roster_codec.h"
@@ -121,12 +122,15 @@ class Listener : public testing::Test {
   const std::uint16_t port = find_free_ports(1)->front();
   const Shared first = founded(port);
   std::promise<Shared> taken;
-  const Transport::Settings settings{.complain = [](std::string_view, const std::string&) {},
-                                     .held_keys =
-                                         [] {
-                                           return std::vector{key_of("member"), key_of("next")};
-                                         },
-                                     .on_briefed = [&](Shared newer) { taken.set_value(std::move(newer)); }};
+  std::once_flag taking;
+  const Transport::Settings settings{
+      .complain = [](std::string_view, const std::string&) {},
+      .held_keys =
+          [] {
+            return std::vector{key_of("member"), key_of("next")};
+          },
+      .on_briefed =
+          [&](Shared newer) { std::call_once(taking, [&] { taken.set_value(std::move(newer)); }); }};
   const std::unique_ptr<Transport> listener = Transport::open(settings, first, key_of("member")).value();
 };
 
@@ -157,6 +161,73 @@ TEST_F(Listener, ParsesNoHelloThatNamesHundredsOfAuthorities) {
   // Only after parsing would it have found that the hello names no network.
   EXPECT_EQ(ERR_GET_REASON(ERR_peek_error()), SSL_R_SSLV3_ALERT_ILLEGAL_PARAMETER);
   ERR_clear_error();
+}
+
+// The listener is the member's node at its first address.
+class Standby : public Listener {
+ protected:
+  Standby() { listener->set_posture(Posture::kStandingBy); }
+
+  std::unique_ptr<Transport> start(const Shared& roster, MemberId member, std::string_view key) const {
+    const Transport::Settings its{.self = member, .listen = elsewhere, .complain = settings.complain};
+    return Transport::open(its, roster, key_of(key)).value();
+  }
+
+  const std::string elsewhere = "127.0.0.1:" + std::to_string(find_free_ports(1)->front());
+};
+
+TEST_F(Standby, IsBriefedByItsMembersOtherNode) {
+  Roster next = ledger::child_of(first);
+  next.members[0].other_addresses = {elsewhere};
+  const Shared newer = signed_by("governor", std::move(next));
+  const auto other_node = start(newer, MemberId{0}, "member");
+  expect_it_to_take(newer);
+}
+
+class CallingStandby : public Standby {
+ protected:
+  void expect_it_to_take_from_its_peer(const Shared& newer, std::string_view peers_key) {
+    ASSERT_NE(briefed(common, newer), nullptr);
+    const auto peer = start(newer, MemberId{1}, peers_key);
+    listener->set_roster(common, key_of("member"));
+    const Train train{MemberId{1}, Slice::adopt(std::string{"hello"}), 1000};
+    const std::jthread calling{[&](const std::stop_token& stop) {
+      for (; !stop.stop_requested(); std::this_thread::sleep_for(10ms))
+        listener->send({&train, 1}, std::chrono::steady_clock::now());
+    }};
+    expect_it_to_take(newer);
+  }
+
+  const Shared common = [this] {
+    Roster next = ledger::child_of(first);
+    next.members[0].other_addresses = {"127.0.0.2:1"};
+    next.members.push_back(
+        {.id = MemberId{1}, .name = "peer", .address = elsewhere, .keys = {key_of("peer").public_key()}});
+    return signed_by("governor", std::move(next));
+  }();
+};
+
+TEST_F(CallingStandby, IsBriefedByItsPeer) { expect_it_to_take_from_its_peer(child(common, 2h), "peer"); }
+
+TEST_F(CallingStandby, IsBriefedByAPeerWhoseNewKeyItRefuses) {
+  Roster rotated = ledger::child_of(common);
+  rotated.members[1].keys = {key_of("its next").public_key(), key_of("peer").public_key()};
+  rotated.sign(key_of("peer"));
+  expect_it_to_take_from_its_peer(signed_by("governor", std::move(rotated)), "its next");
+}
+
+using KnownIssueOfAStrandedStandby = CallingStandby;
+
+TEST_F(KnownIssueOfAStrandedStandby, IsBriefedByAPeerThatHasMoved) {
+  Roster moved = ledger::child_of(common);
+  moved.members[1].address = "127.0.0.1:" + std::to_string(find_free_ports(1)->front());
+  const Shared newer = signed_by("governor", std::move(moved));
+  ASSERT_NE(briefed(common, newer), nullptr);
+  listener->set_roster(common, key_of("member"));
+  const auto peer =
+      Transport::open({.self = MemberId{1}, .complain = settings.complain}, newer, key_of("peer")).value();
+  const bool is_briefed = taken.get_future().wait_for(6s) == std::future_status::ready;
+  EXPECTED_TO_FAIL(EXPECT_TRUE(is_briefed));
 }
 
 // Its roster's key is retired in a later one, and gives way to `successor`.

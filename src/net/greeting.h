@@ -28,7 +28,7 @@ struct Rival {
   bool operator==(const Rival&) const = default;
 };
 
-// Only the listener fills in the last two.
+// Only the listener fills in the last.
 struct Greeting {
   static constexpr std::size_t kBytes = 42;
 

@@ -28,7 +28,7 @@ void Handshake::brief(MemberId peer, std::shared_ptr<const ledger::Roster> roste
   start_tls(peer, Purpose::kBriefing, [this, roster = std::move(roster)] {
     hear(kStandingBytes, [this, roster] {
       Bytes briefing = briefing_for(heard_, *roster);
-      if (briefing.empty()) return end(absl::OkStatus());
+      if (briefing.empty()) briefing.resize(kLengthBytes);
       say(std::move(briefing), [this] { end(absl::OkStatus()); });
     });
   });
@@ -73,15 +73,14 @@ void Handshake::offer_keys(std::uint8_t key_number) {
   session->local = near_end_;
   if (!observer_.self.stands_by()) observer_.on_keys(session);
   // If the write fails, the peer has hung up, and the read finds its reason.
-  tls_->write(encode(Greeting{key_number, observer_.self}));
+  tls_->write(encode(Greeting{key_number, observer_.self, context_->roster().version}));
   hear(Greeting::kBytes, [this, session] {
     const Greeting reply = parse_greeting(heard_);
     session->host = reply.node.host;
     observer_.on_verdict(session->peer, reply);
     const absl::Status outcome = conclude(*session, reply);
     outcome.ok() ? observer_.on_confirmed(*session) : observer_.on_void(*session);
-    if (reply.roster_version < context_->roster().version && observer_.on_outdated)
-      observer_.on_outdated(session->peer);
+    if (reply.roster_version < context_->roster().version) observer_.on_outdated(session->peer, far_end_);
     end(outcome);
   });
 }
@@ -111,6 +110,8 @@ void Handshake::accept_keys() {
       (!reply.rival && !reply.node.stands_by() && !greeting.node.stands_by())) {
     observer_.on_keys(session);
     observer_.on_confirmed(*session);
+  } else if (greeting.roster_version < context_->roster().version) {
+    observer_.on_outdated(session->peer, session->endpoint);
   }
   say(encode(reply), [this] { end(absl::OkStatus()); });
 }
@@ -119,6 +120,7 @@ void Handshake::accept_briefing() {
   say(observer_.on_briefing(), [this] {
     hear(kLengthBytes, [this] {
       const std::size_t bytes = decode_length(heard_);
+      if (bytes == 0) return end(absl::OkStatus());
       if (!observer_.on_offered(bytes))
         return end(absl::ResourceExhaustedError("it offers many rosters too soon after another"));
       hear(bytes, [this] {
@@ -144,6 +146,7 @@ void Handshake::repeat(std::function<TlsConnection::Step()> step, Then then) {
   const Step result = step();
   if (result == Step::kDone) return then();
   if (result == Step::kFailed) {
+    if (tls_->is_key_refused()) observer_.on_key_refused(tls_->peer().id);
     return end(tls_->rosters_differ() ? absl::UnauthenticatedError(tls_->failure())
                                       : absl::PermissionDeniedError(tls_->failure()));
   }

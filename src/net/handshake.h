@@ -30,10 +30,12 @@ class Handshake : public std::enable_shared_from_this<Handshake> {
     std::function<std::optional<Rival>(const Session&)> find_rival = [](const auto&) { return std::nullopt; };
     // What the listener has said.
     std::function<void(MemberId, const Greeting&)> on_verdict = [](auto...) {};
+    std::function<void(MemberId)> on_key_refused = [](auto...) {};
     // Always, once, and last. UNAUTHENTICATED: the two rosters differ about a key. ABORTED: this node stands
     // by, or is turned away.
     std::function<void(const absl::Status&)> on_ended;
-    std::function<void(MemberId)> on_outdated;  // the listener has an older roster
+    // The node there has an older roster. It is the listener, or a dialler that gets no keys.
+    std::function<void(MemberId, const Endpoint&)> on_outdated = [](auto...) {};
     // The rest is for a listener: its standing, whether it will hear so much, and what it has heard.
     std::function<Bytes()> on_briefing;
     std::function<bool(std::size_t bytes)> on_offered;

@@ -8,6 +8,7 @@
 #include <asio/post.hpp>
 #include <csignal>
 
+#include "ledger/roster_chain.h"
 #include "net/briefing.h"
 #include "net/connect.h"
 #include "net/sources.h"
@@ -43,7 +44,8 @@ std::shared_ptr<const ledger::Roster> with_former_members(const ledger::Roster& 
   auto all = std::make_shared<ledger::Roster>(roster);
   for (const ledger::Member& former : roster.former_members) {
     const bool was_present = roster.parent.roster && roster.parent.roster->find(former.id) != nullptr;
-    if (former.id == self || was_present || !former.end || !former.end->trimmed)
+    if (former.id == self || was_present || !former.end || !former.end->trimmed ||
+        may_have_split_off(roster, former))
       all->members.push_back(former);
   }
   all->sort();
@@ -85,6 +87,7 @@ absl::Status KeyExchange::start(const Endpoint& local, std::shared_ptr<const led
 
   adopt(std::move(roster), key);
   accept_next();
+  brief_other_nodes();
   thread_ = std::jthread{[this] {
     pthread_setname_np(pthread_self(), "key exchange");
     block_broken_pipes();
@@ -114,7 +117,8 @@ void KeyExchange::look_up(MemberId peer) {
 void KeyExchange::adopt(std::shared_ptr<const ledger::Roster> roster, const ledger::SigningKey& key) {
   roster_ = std::move(roster);
   roster = with_former_members(*roster_, self_);
-  for (const ledger::Member& before : tls_ ? tls_->roster().members : std::span<const ledger::Member>{}) {
+  const ledger::Roster nobody;
+  for (const ledger::Member& before : (tls_ ? tls_->roster() : nobody).members) {
     const ledger::Member* const after = roster->find(before.id);
     if (after == nullptr) keyring_.dismiss(before.id);
     if (after != nullptr && after->key() != before.key()) keyring_.identity_changed(before.id, now());
@@ -217,10 +221,11 @@ bool KeyExchange::prepare_other_key() {
 }
 
 // Its roster may be so old that it knows neither the key nor the address of any member that has a newer one.
-void KeyExchange::brief(MemberId peer) {
+void KeyExchange::brief(MemberId peer, const std::optional<Endpoint>& at) {
   constexpr std::size_t kBriefingsMax = 8;
   if (roster_->parent.roster == nullptr || tls_->roster().find(peer) == nullptr) return;
-  const absl::StatusOr<std::vector<Endpoint>> endpoints = addresses_.to_dial(peer);
+  absl::StatusOr<std::vector<Endpoint>> endpoints = addresses_.to_dial(peer);
+  if (at && endpoints.ok() && std::ranges::count(*endpoints, *at) > 0) endpoints = std::vector{*at};
   if (!endpoints.ok() || being_briefed_.size() >= kBriefingsMax || !being_briefed_.insert(peer).second)
     return keyring_.end_trust(peer);
   // It may have been turned away, or have been given only a part. If it is still silent, a dial will tell.
@@ -232,6 +237,38 @@ void KeyExchange::brief(MemberId peer) {
     });
   };
   call(*endpoints, tls_, on_ended, [peer, roster = roster_](Handshake& it) { it.brief(peer, roster); });
+}
+
+// No peer calls a node that stands by, and it may no longer know any by its key or address.
+void KeyExchange::brief_other_nodes() {
+  briefing_pause_.expires_after(kBriefingPause);
+  briefing_pause_.async_wait([this](asio::error_code) { brief_other_nodes(); });
+  if (roster_->parent.roster == nullptr || roster_->find(self_) == nullptr) return;
+  const std::vector<Listed> own = addresses_.listed(self_);
+  for (const auto& [endpoint, rank] : own) {
+    const bool is_here =
+        endpoint.port() == introduction_.port && std::ranges::count(sources_, endpoint.address()) > 0;
+    if (own.size() == 1 || is_here) continue;
+    call(
+        {endpoint}, tls_, [](const absl::Status&) {},
+        [self = self_, roster = roster_](Handshake& it) { it.brief(self, roster); });
+  }
+}
+
+// A caller that refuses this node's key has not said who it is. Those that share its address take turns.
+void KeyExchange::brief_standby_at(const asio::ip::address& source) {
+  std::vector<std::pair<MemberId, Endpoint>> nodes;
+  for (const ledger::Member& member : roster_->members) {
+    if (member.id == self_ || member.other_addresses.empty()) continue;
+    for (const auto& [endpoint, rank] : addresses_.listed(member.id)) {
+      if (endpoint.address() == source) nodes.emplace_back(member.id, endpoint);
+    }
+  }
+  if (nodes.empty()) return;
+  const auto& [member, endpoint] = nodes[standbys_briefed_ % nodes.size()];
+  if (being_briefed_.contains(member)) return;
+  ++standbys_briefed_;
+  brief(member, endpoint);
 }
 
 bool KeyExchange::admit_briefing(std::size_t bytes) {
@@ -270,6 +307,7 @@ void KeyExchange::answer(Tcp::socket socket) {
     if (absl::IsUnauthenticated(outcome) && now() > keys_read_at_ + 250ms) {
       keys_read_at_ = now();
       prepare_other_key();
+      brief_standby_at(source);
     }
     complain_("caller_refused", fmt::format("{}: {}", source.to_string(), std::string{outcome.message()}));
   };
@@ -311,6 +349,7 @@ void KeyExchange::on_keys(const std::shared_ptr<Session>& session, const TlsCont
   if (session->key_number != kProbeKeyNumber) {
     met_.insert(peer);
     unreachable_.erase(peer);
+    addresses_.on_met(peer, session->endpoint.address());
     addresses_.refresh(peer, now());
     on_addresses(peer);
     paths_.on_connected(peer, session->endpoint, now());
@@ -329,6 +368,8 @@ std::optional<Rival> KeyExchange::rival_of(const Session& session) {
   if (tls_->roster().find(session.peer) == nullptr) return std::nullopt;
   const std::vector<Listed> listed = addresses_.listed(session.peer);
   if (listed.size() == 1 && listed.front().endpoint == session.endpoint) return std::nullopt;
+  // One that is heard, but can be reached at no address, is of no more use than one that is silent.
+  if (paths_.unanswered_for(session.peer, now()) > keyring_.lease()) return std::nullopt;
   return keyring_.rival_of(session, now());
 }
 
@@ -349,8 +390,12 @@ Handshake::Observer KeyExchange::observer(std::shared_ptr<const TlsContext> cont
       .on_void = std::bind_front(&Keyring::remove, &keyring_),
       .find_rival = std::bind_front(&KeyExchange::rival_of, this),
       .on_verdict = std::bind_front(&KeyExchange::on_verdict, this),
+      .on_key_refused =
+          [this](MemberId peer) {
+            if (on_verdict_) on_verdict_(peer, {.refuses_key = true});
+          },
       .on_ended = std::move(on_ended),
-      .on_outdated = [this](MemberId peer) { brief(peer); },
+      .on_outdated = [this](MemberId peer, const Endpoint& at) { brief(peer, at); },
       .on_briefing = [this] { return encode_standing(*roster_); },
       .on_offered = [this](std::size_t bytes) { return admit_briefing(bytes); },
       .on_briefed =

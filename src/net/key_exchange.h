@@ -58,7 +58,9 @@ class KeyExchange {
             OnEnded on_ended, std::function<void(Handshake&)> begin);
   void on_dial_ended(MemberId peer, const absl::Status& outcome);
   bool prepare_other_key();
-  void brief(MemberId peer);
+  void brief(MemberId peer, const std::optional<Endpoint>& at = std::nullopt);
+  void brief_other_nodes();
+  void brief_standby_at(const asio::ip::address& source);
   bool admit_briefing(std::size_t bytes);
   void accept_next();
   void answer(asio::ip::tcp::socket socket);
@@ -80,7 +82,7 @@ class KeyExchange {
 
   asio::io_context loop_{1};
   asio::ip::tcp::acceptor acceptor_{loop_};
-  asio::steady_timer accept_pause_{loop_};
+  asio::steady_timer accept_pause_{loop_}, briefing_pause_{loop_};
   AddressBook addresses_;
   asio::ip::address listening_;
   Introduction introduction_;
@@ -93,6 +95,7 @@ class KeyExchange {
   std::set<MemberId> refused_by_;  // at the last dial, with the key in force
   Instant keys_read_at_ = kLongAgo;
   std::set<MemberId> being_briefed_;
+  std::size_t standbys_briefed_ = 0;
   Instant long_briefing_at_ = kLongAgo;
   std::set<MemberId> met_;                        // keys were exchanged with them, so they have a path
   std::set<MemberId> unreachable_;                // at the last dial

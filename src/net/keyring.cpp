@@ -52,6 +52,11 @@ void Keyring::set_lease(Duration lease) {
   lease_ = lease;
 }
 
+Duration Keyring::lease() {
+  const std::lock_guard lock{mutex_};
+  return lease_;
+}
+
 void Keyring::set_posture(Posture posture) {
   const std::lock_guard lock{mutex_};
   if ((std::exchange(posture_, posture) == Posture::kStandingBy) == (posture == Posture::kStandingBy)) return;

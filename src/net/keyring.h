@@ -46,6 +46,7 @@ class Keyring {
 
   // For so long a peer's incumbent must be silent before another of its nodes gets keys.
   void set_lease(Duration lease);
+  Duration lease();
   // A node that stands by has no sessions. So it dials whenever it has something to send.
   void set_posture(Posture posture);
   Posture posture();

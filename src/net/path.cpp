@@ -54,6 +54,11 @@ void Path::on_needed(Instant now) {
   search_ = Search{.began = now, .next_round = route_ ? now + kPatience : now, .last_round = now};
 }
 
+void Path::on_large(Instant now) {
+  if (listed_.size() > 1 && trial_at_ == kNever)
+    trial_at_ = std::max(now, tried_at_ + kTrialPause * host_.ack_interval);
+}
+
 bool Path::take_ack(Instant now) {
   if (now >= data_at_ + kAckLife) return false;
   acked_at_ = now;
@@ -90,7 +95,12 @@ void Path::on_response(std::uint64_t number, Instant now) {
   const auto answered = std::ranges::find(challenges_, number, &Challenge::number);
   if (answered == challenges_.end()) return;
   const Route route = answered->route;
-  if (!route_ || rounds() > 0 || cost_of(route) < cost_of(*route_)) use(route, now);
+  const bool carries_more = answered->is_padded && trials_ > kTrialsMax;
+  if (!route_ || rounds() > 0 || carries_more || cost_of(route) < cost_of(*route_)) use(route, now);
+  if (route == *route_ && answered->is_padded) {
+    trials_ = 0;
+    trial_at_ = kNever;
+  }
   if (route == *route_) on_ack(now);
   // Which closes the spare ports that have lost.
   std::erase_if(challenges_, [&](const Challenge& it) { return it.number == number || it.route.from; });
@@ -104,7 +114,7 @@ void Path::use(Route route, Instant now) {
 }
 
 bool Path::is_busy(Instant now) const {
-  return (search_ || return_at_ != kNever) && now < needed_at_ + kIdleAfter;
+  return (search_ || return_at_ != kNever || trial_at_ != kNever) && now < needed_at_ + kIdleAfter;
 }
 
 Path::Sendings Path::poll(Instant now) {
@@ -119,11 +129,22 @@ Path::Sendings Path::poll(Instant now) {
     // Most often, only an acknowledgement was lost.
     return challenge(round == 1 && route_ ? std::vector{*route_} : all_routes(now), now);
   }
+  if (now >= trial_at_ && route_ && rounds() == 0) return try_full_size(now);
   if (now < return_at_) return {};
   const std::vector<Route> better = better_routes();
   return_pause_ = std::min(2 * return_pause_, kReturnPauseMax);
   return_at_ = better.empty() ? kNever : now + return_pause_;
-  return challenge(better, now);
+  return challenge(better, now, /*is_padded=*/true);
+}
+
+Path::Sendings Path::try_full_size(Instant now) {
+  trials_ = trials_ > kTrialsMax ? 1 : trials_ + 1;
+  tried_at_ = now;
+  trial_at_ = now + (trials_ > kTrialsMax ? kTrialPause * host_.ack_interval : kPatience);
+  if (trials_ <= kTrialsMax) return challenge({*route_}, now, /*is_padded=*/true);
+  std::vector<Route> others = all_routes(now);
+  std::erase_if(others, [&](const Route& it) { return it.to == route_->to; });
+  return challenge(others, now, /*is_padded=*/true);
 }
 
 // The roster's order counts first, and then the port. An address that is no longer listed comes last.
@@ -154,11 +175,11 @@ std::vector<Route> Path::all_routes(Instant now) const {
 }
 
 // Each repeats the response, since the peer's challenge may have come while no route back was known.
-Path::Sendings Path::challenge(const std::vector<Route>& routes, Instant now) {
+Path::Sendings Path::challenge(const std::vector<Route>& routes, Instant now, bool is_padded) {
   Sendings sendings;
   for (const Route& route : routes) {
-    challenges_.push_back({host_.draw() | 1, route, now});
-    sendings.push_back({route, {challenges_.back().number, peers_challenge_}});
+    challenges_.push_back({host_.draw() | 1, route, now, is_padded});
+    sendings.push_back({route, {challenges_.back().number, peers_challenge_}, is_padded});
   }
   return sendings;
 }

@@ -4,6 +4,9 @@
 // as in RFC 9000, section 8.2, and the first to be answered is used. Hearing a peer proves nothing, and nor
 // does its silence: a path can fail in one direction, and many carry traffic in only one.
 //
+// Small datagrams keep the acknowledgements coming on a route that drops all large ones. So where there is a
+// choice, a route that carries large ones is tried now and then with a challenge of full size.
+//
 // A route leads only to an address that the roster lists, never to where a datagram came from. It carries
 // nothing but challenges until the peer has shown that it is there, by an answer or by a key exchange.
 #pragma once
@@ -29,6 +32,9 @@ class Path {
   static constexpr Duration kIdleAfter = 12s;
   // Between tries of routes that are better than one that works. A gateway forgets a flow within the second.
   static constexpr Duration kReturnPauseMin = 5s, kReturnPauseMax = 80s;
+  // Between trials of full size, in intervals of acknowledgement. After so many that fail, other routes get
+  // one.
+  static constexpr int kTrialPause = 5, kTrialsMax = 3;
 
   // What all paths of a node share.
   struct Host {
@@ -39,6 +45,7 @@ class Path {
   struct Sending {
     Route route;
     PathMessage message;
+    bool is_padded = false;  // to the size that every path must carry
   };
   using Sendings = std::vector<Sending>;
 
@@ -58,6 +65,8 @@ class Path {
 
   // There is something to send.
   void on_needed(Instant now);
+  // It is larger than the datagrams of an idle network.
+  void on_large(Instant now);
   // Whether what is about to be sent acknowledges the peer's data.
   bool take_ack(Instant now);
 
@@ -78,12 +87,14 @@ class Path {
     std::uint64_t number = 0;
     Route route;
     Instant sent;
+    bool is_padded = false;
   };
 
   std::size_t cost_of(const Route& route) const;
   std::vector<Route> better_routes() const;
   std::vector<Route> all_routes(Instant now) const;
-  Sendings challenge(const std::vector<Route>& routes, Instant now);
+  Sendings challenge(const std::vector<Route>& routes, Instant now, bool is_padded = false);
+  Sendings try_full_size(Instant now);
   void on_response(std::uint64_t number, Instant now);
   void use(Route route, Instant now);
   void on_news(Instant now);
@@ -94,6 +105,8 @@ class Path {
   std::optional<Search> search_;
   Instant return_at_ = kNever;
   Duration return_pause_{};
+  Instant trial_at_ = kNever, tried_at_ = kLongAgo;
+  int trials_ = 0;  // that have had no answer
 
   Instant data_at_ = kLongAgo, acked_at_ = kLongAgo;
   std::uint64_t peers_challenge_ = 0;

@@ -25,6 +25,7 @@ class PathTest : public testing::TestWithParam<Duration> {
     Duration pause = 250ms;  // between its datagrams of data; zero: it has nothing to say
     Instant sent_at = kLongAgo, delivered_at = kLongAgo;
     int messages = 0, challenges = 0;
+    bool sends_large = false;
   };
   struct Packet {
     int to = 0;
@@ -45,10 +46,10 @@ class PathTest : public testing::TestWithParam<Duration> {
     if (passes_(route)) wire_.push_back({1 - from, now_ + delay_, acknowledges, message});
   }
   void transmit(int from, const Path::Sendings& sendings) {
-    for (const auto& [route, message] : sendings) {
+    for (const auto& [route, message, is_padded] : sendings) {
       ++sides_[from].messages;
       sides_[from].challenges += message.challenge != 0;
-      transmit(from, route, message);
+      if (!is_padded || passes_large_(route)) transmit(from, route, message);
     }
   }
   void deliver(const Packet& packet) {
@@ -61,6 +62,7 @@ class PathTest : public testing::TestWithParam<Duration> {
     Side& side = sides_[index];
     if (side.pause > 0s && now_ >= side.sent_at + side.pause) {
       side.path.on_needed(side.sent_at = now_);
+      if (side.sends_large) side.path.on_large(now_);
       if (side.path.route()) transmit(index, *side.path.route(), std::nullopt);
     }
     transmit(index, side.path.poll(now_));
@@ -98,6 +100,7 @@ class PathTest : public testing::TestWithParam<Duration> {
   std::array<Side, 2> sides_{Side{Path{host_}}, Side{Path{host_}}};
   Side &ann_ = sides_[kAnn], &bob_ = sides_[kBob];
   std::function<bool(const Route&)> passes_ = [](const Route&) { return true; };
+  std::function<bool(const Route&)> passes_large_ = passes_;
   Duration delay_ = 150ms;
   std::deque<Packet> wire_;
 };
@@ -163,6 +166,29 @@ TEST_P(PathTest, ReturnsToTheFirstAddressAndItsOwnPort) {
   run(Path::kReturnPauseMax + 1s);
   EXPECT_EQ(ann_.path.route(), Route{address_of(kBob, 0)});
   EXPECT_EQ(open_ports(), 0U);
+}
+
+TEST_P(PathTest, AvoidsAnAddressForAsLongAsItDropsLargeDatagrams) {
+  ann_.sends_large = true;
+  run(1min);
+  passes_large_ = [](const Route& route) { return route.to.address().is_v6(); };
+  run(Path::kTrialPause * GetParam() + Path::kTrialsMax * Path::kPatience);
+  for (int look = 0; look < 100; ++look) {
+    run(1s);
+    ASSERT_EQ(ann_.path.route(), Route{address_of(kBob, 1)});
+  }
+  passes_large_ = passes_;
+  run(Path::kReturnPauseMax + 1s);
+  EXPECT_EQ(ann_.path.route(), Route{address_of(kBob, 0)});
+}
+
+TEST_P(PathTest, TriesASoundRouteSeldomAndKeepsOneThatNoOtherBeats) {
+  ann_.sends_large = true;
+  run(10min);
+  EXPECT_LE(ann_.challenges, 10min / (Path::kTrialPause * GetParam()) + 1);
+  passes_large_ = [](const Route&) { return false; };
+  EXPECT_TRUE(heals());
+  EXPECT_EQ(ann_.path.route(), Route{address_of(kBob, 0)});
 }
 
 TEST_P(PathTest, LeavesAnAddressThatIsNoLongerListedOnlyForOneThatAnswers) {

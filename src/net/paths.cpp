@@ -18,6 +18,18 @@ constexpr int kRoundsBeforeDialling = 3;
 // All peers that are sought at about the same time share the ports.
 constexpr Duration kPortFreshFor = 1s;
 constexpr std::size_t kSparePortBufferBytes = 4 << 20;
+// Heartbeats are usually smaller than the first. Every path must carry an IP packet of the second.
+constexpr std::size_t kIdleBytesMax = 256, kPacketBytes = 1200;
+
+Bytes plaintext_of(const Path::Sending& sending) {
+  Bytes plaintext;
+  Writer writer{plaintext};
+  writer.fixed(sending.message.challenge);
+  writer.fixed(sending.message.response);
+  const std::size_t header_bytes = sending.route.to.address().is_v4() ? 28 : 48;
+  if (sending.is_padded) plaintext.resize(kPacketBytes - header_bytes - kSealBytes);
+  return plaintext;
+}
 
 std::uint64_t draw_secret() {
   std::uint64_t number = 0;
@@ -66,12 +78,13 @@ void Paths::on_moved(MemberId peer, const Endpoint& far_end, Instant now) {
   tell_of_change(peer, before);
 }
 
-std::optional<Way> Paths::way_to(MemberId id, Instant now) {
+std::optional<Way> Paths::way_to(MemberId id, std::size_t datagram_bytes, Instant now) {
   std::shared_ptr<Session> session = keyring_.for_sealing(id, now);
   if (!session) return std::nullopt;
   const std::lock_guard lock{mutex_};
   Peer& peer = entry(id);
   peer.path.on_needed(now);
+  if (datagram_bytes > kIdleBytesMax) peer.path.on_large(now);
   watch(id, peer, now);
   if (!peer.path.route()) return std::nullopt;
   return Way{std::move(session), *peer.path.route(), peer.path.take_ack(now)};
@@ -143,6 +156,12 @@ PathStatuses Paths::statuses(Instant now) {
   return all;
 }
 
+Duration Paths::unanswered_for(MemberId peer, Instant now) {
+  const std::lock_guard lock{mutex_};
+  const Peer* const found = peers_.find(peer);
+  return found != nullptr ? found->path.unanswered_for(now) : Duration{};
+}
+
 Paths::Peer& Paths::entry(MemberId id) {
   Peer* const found = peers_.find(id);
   return found != nullptr ? *found : peers_.try_emplace(id, Peer{Path{host_}});
@@ -160,9 +179,10 @@ void Paths::send(MemberId id, Path& path, const Path::Sendings& sendings, Instan
   const std::shared_ptr<Session> session = keyring_.for_sealing(id, now);
   if (!session || session->path_messages_sealed + sendings.size() > kCountMax) return;
   const std::uint32_t flags = kPathMessage | (path.take_ack(now) ? kAcknowledges : 0);
-  for (const auto& [route, message] : sendings) {
-    const auto plaintext = std::bit_cast<std::array<std::uint8_t, sizeof message>>(message);
-    std::array<std::uint8_t, sizeof message + kSealBytes> sealed;
+  for (const Path::Sending& sending : sendings) {
+    const Route& route = sending.route;
+    const Bytes plaintext = plaintext_of(sending);
+    Bytes sealed(plaintext.size() + kSealBytes);
     cipher_.seal(session->sealing_key, {self_, session->key_number, flags | session->path_messages_sealed++},
                  plaintext, sealed.data());
     const Message datagram{route.to, sealed, sealed.size()};

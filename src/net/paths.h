@@ -27,7 +27,7 @@ class Paths {
   void on_moved(MemberId peer, const Endpoint& far_end, Instant now);
 
   // Nothing while keys or a route are lacking. They are being sought then.
-  std::optional<Way> way_to(MemberId peer, Instant now);
+  std::optional<Way> way_to(MemberId peer, std::size_t datagram_bytes, Instant now);
   // A fresh, authentic datagram came, with that counter.
   void on_data(MemberId peer, std::uint32_t counter, Instant now);
   void on_message(MemberId peer, std::uint32_t counter, ByteView plaintext, Instant now);
@@ -38,6 +38,7 @@ class Paths {
   void poll(double share, Instant now);
 
   PathStatuses statuses(Instant now);
+  Duration unanswered_for(MemberId peer, Instant now);
 
  private:
   struct Peer {

@@ -80,6 +80,9 @@ ProbeResult measure(Echoes& echoes, std::size_t mtu) {
 ProbeResult probe_at(const Endpoint& endpoint, const Prober& prober, MemberId peer, std::size_t mtu) {
   const auto session = exchange_keys(prober, peer, endpoint, kProbeKeyNumber);
   if (!session.ok()) return {.handshake = session.status()};
+  const ledger::Member* const self = prober.roster->find(prober.key.public_key());
+  if (self == nullptr)
+    return {.handshake = absl::FailedPreconditionError("it takes a key that this roster does not list")};
   ProbeResult result;
   for (const asio::ip::address& source : prober.sources) {
     if (result.path_mtu > 0 || !can_reach(source, endpoint)) continue;
@@ -88,7 +91,7 @@ ProbeResult probe_at(const Endpoint& endpoint, const Prober& prober, MemberId pe
     // As the nodes count them: with a DNS name in the roster they leave room for IPv6, and echo no more than
     // that.
     const std::size_t header_bytes = datagram_overhead(*prober.roster) - kSealBytes;
-    Echoes echoes{prober.roster->find(prober.key.public_key())->id, header_bytes, **session, **socket};
+    Echoes echoes{self->id, header_bytes, **session, **socket};
     result = measure(echoes, mtu);
   }
   return result;

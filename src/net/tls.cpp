@@ -247,6 +247,7 @@ TlsConnection::Step TlsConnection::step_for(int result) {
     failure_ = kNoCommonVersion;
   } else if (ERR_GET_REASON(code) == SSL_R_SSLV3_ALERT_BAD_CERTIFICATE) {
     rosters_differ_ = true;
+    is_key_refused_ = peer_ != nullptr;
     failure_ = "its roster does not have this member's key";
   } else {
     const char* const reason = ERR_reason_error_string(code);

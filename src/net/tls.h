@@ -60,6 +60,8 @@ class TlsConnection {
   const std::string& failure() const { return failure_; }
   // Whether that is because the two sides' rosters differ about a key.
   bool rosters_differ() const { return rosters_differ_; }
+  // By the member that was dialled.
+  bool is_key_refused() const { return is_key_refused_ && dialled_; }
 
   // After negotiate.
   Purpose purpose() const { return purpose_; }
@@ -81,6 +83,7 @@ class TlsConnection {
   std::uint64_t bytes_read_ = 0;  // of plain text
   bool named_network_ = false;
   bool rosters_differ_ = false;
+  bool is_key_refused_ = false;
   std::string failure_;
 };
 

@@ -162,7 +162,8 @@ void Transport::set_posture(Posture posture) {
 
 void Transport::send(std::span<const Train> trains, Instant now) {
   for (const Train& train : trains) {
-    if (const std::optional<Way> way = parts_->paths.way_to(train.to, now)) {
+    const std::size_t largest = std::min(train.datagram_bytes, train.datagrams.size());
+    if (const std::optional<Way> way = parts_->paths.way_to(train.to, largest, now)) {
       parts_->shards.add(*way, train.datagrams, train.datagram_bytes);
       parts_->traffic.bytes_sent += train.datagrams.size();
     } else {

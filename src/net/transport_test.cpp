@@ -62,6 +62,7 @@ class TransportTest : public testing::TestWithParam<std::size_t> {
                             .complain = complain,
                             .on_verdict =
                                 [complain](MemberId, const Verdict& verdict) {
+                                  if (verdict.refuses_key) return complain("", "key refused");
                                   complain("",
                                            verdict.rival ? "turned away for " + *verdict.rival : "welcome");
                                 },
@@ -312,6 +313,14 @@ TEST_P(TransportTest, KeepsAnAddressWhileItsNameDoesNotResolve) {
   EXPECT_TRUE(reaches(0, 1) && reaches(1, 0));
 }
 
+TEST_P(TransportTest, AnswersAMemberWhoseNameHasNeverResolvedWhereItCalledFrom) {
+  start(0);
+  roster_.members[0].address = fmt::format("unknown.test:{}", ports_[0]);
+  resolver_ = [](std::string_view) -> Names::Found { return absl::NotFoundError("no such name"); };
+  start(1);
+  EXPECT_TRUE(reaches(0, 1) && reaches(1, 0));
+}
+
 TEST_P(TransportTest, FindsAMemberThatHasGoneToItsOtherAddress) {
   roster_.members[0].address = fmt::format("both.test:{}", ports_[0]);
   const Endpoint other{asio::ip::make_address("127.0.0.2"), ports_[0]};
@@ -343,6 +352,29 @@ TEST_P(TransportTest, TalksWithASecondNodeOfAMemberOnlyOnceTheFirstHasBeenSilent
   nodes_[1]->set_lease(1ms);
   ASSERT_TRUE(reaches(0, 1) && reaches(1, 0));
   EXPECT_EQ(nodes_[1]->paths().at(MemberId{0}).address, listen_[0]);
+}
+
+TEST_P(TransportTest, WelcomesASecondNodeOnceTheFirstHasAnsweredNothingForALease) {
+  roster_.members[0].other_addresses = {to_string(endpoint(3))};
+  start(0), start(1);
+  nodes_[1]->set_lease(3s);
+  ASSERT_TRUE(reaches(0, 1));
+  const std::unique_ptr<Transport> deaf = std::move(nodes_[0]);
+  listen_[0] = to_string(endpoint(3));
+  start(0);
+  EXPECT_TRUE(eventually([&] {
+    const Train train{MemberId{1}, Slice::adopt(std::string{"hello"}), kDatagramBytes};
+    deaf->send({&train, 1}, now());
+    send(0, 1, "hello"), send(1, 0, "hello"), turn(1);
+    return nodes_[0]->counters().handshakes_completed > 0;
+  }));
+}
+
+TEST_P(TransportTest, TellsItsNodeThatAPeerRefusesItsKey) {
+  start(0);
+  roster_.members[0].keys = {ledger::SigningKey::generate().public_key()};
+  start(1);
+  EXPECT_TRUE(complains_of(0, 1, "key refused"));
 }
 
 TEST_P(TransportTest, DialsPastANodeThatStandsBy) {
@@ -545,6 +577,12 @@ TEST_P(TransportTest, EchoesAProbeWithoutDisturbingTraffic) {
   EXPECT_EQ(probe_from_first(roster()).path_mtu, 1500U);
   EXPECT_TRUE(reaches(1, 0));
   EXPECT_EQ(nodes_[0]->counters().datagrams_unreadable, 0U);
+}
+
+TEST_P(TransportTest, RefusesToProbeWithAKeyThatOnlyThePeersOlderRosterLists) {
+  start(1);
+  roster_.members[0].keys = {ledger::SigningKey::generate().public_key()};
+  EXPECT_TRUE(absl::IsFailedPrecondition(probe_from_first(roster()).handshake));
 }
 
 // IPv6 carries twenty bytes more than one message to the kernel may hold.

@@ -39,6 +39,26 @@ absl::StatusOr<Ssl<Object>> read_pem_file(const Path& file,
   return absl::InvalidArgumentError("the TLS file " + file.string() + " is unusable");
 }
 
+bool is_missing(const Path& file) {
+  std::error_code ignored;
+  return std::filesystem::symlink_status(file, ignored).type() == std::filesystem::file_type::not_found;
+}
+
+absl::StatusOr<Ssl<EVP_PKEY>> read_or_make_key(const Path& file) {
+  return is_missing(file) ? make_key(file) : read_pem_file(file, PEM_read_bio_PrivateKey);
+}
+
+// In place of the file's first one, if it has any. It may hold a key and a chain besides.
+absl::Status write_certificate(const Path& file, std::string_view certificate) {
+  constexpr std::string_view kBegin = "-----BEGIN CERTIFICATE-----", kEnd = "-----END CERTIFICATE-----";
+  absl::StatusOr<std::string> text = is_missing(file) ? std::string{} : read_text_file(file);
+  TALLYRUN_TRY(text);
+  const std::size_t begin = text->find(kBegin), end = text->find(kEnd, begin);
+  if (end == std::string::npos) return write_text_file(file, text->insert(0, certificate));
+  return write_text_file(file,
+                         text->replace(begin, end - begin, certificate.substr(0, certificate.find(kEnd))));
+}
+
 void add_name(X509_NAME* subject, int part, std::string_view text) {
   TALLYRUN_CHECK(X509_NAME_add_entry_by_NID(subject, part, V_ASN1_UTF8STRING, as_bytes(text).data(),
                                             static_cast<int>(text.size()), -1, 0));
@@ -103,13 +123,22 @@ void Authority::configure(Config& config) {
   for (Names* role : {&config.submitters, &config.readers, &config.operators}) role->emplace(kOperatorName);
 }
 
-absl::StatusOr<Authority> Authority::create(const Config& config, const std::string& member,
-                                            const Names& hosts) {
-  absl::StatusOr<Ssl<EVP_PKEY>> own_key = make_key(authority_key_file(config)),
-                                api_key = make_key(config.tls_key),
-                                operator_key = make_key(config.client_tls_key);
-  for (const auto* key : {&own_key, &api_key, &operator_key}) TALLYRUN_TRY(*key);
+std::vector<Path> Authority::missing_files(const Config& config) {
+  std::vector<Path> files{config.tls_client_ca, authority_key_file(config),    config.tls_certificate,
+                          config.tls_key,       config.client_tls_certificate, config.client_tls_key};
+  std::erase_if(files, [](const Path& file) { return file.empty() || !is_missing(file); });
+  return files;
+}
 
+bool Authority::is_lost(const Config& config) {
+  return !config.tls_client_ca.empty() && is_missing(config.tls_client_ca) &&
+         (!is_missing(authority_key_file(config)) ||
+          (is_missing(config.tls_certificate) && is_missing(config.client_tls_certificate)));
+}
+
+absl::StatusOr<Authority> Authority::create(const Config& config, const std::string& member) {
+  absl::StatusOr<Ssl<EVP_PKEY>> own_key = read_or_make_key(authority_key_file(config));
+  TALLYRUN_TRY(own_key);
   Authority authority;
   authority.key_ = *std::move(own_key);
   authority.certificate_ = draft("Tallyrun authority", authority.key_.get());
@@ -118,12 +147,6 @@ absl::StatusOr<Authority> Authority::create(const Config& config, const std::str
   extend(own, own, NID_basic_constraints, "critical,CA:TRUE,pathlen:0");
   extend(own, own, NID_key_usage, "critical,keyCertSign");
   TALLYRUN_TRY(write_text_file(config.tls_client_ca, authority.sign(own, kAuthorityDays)));
-
-  const Ssl<X509> api = authority.draft_leaf("Tallyrun node", api_key->get(), "serverAuth");
-  add_hosts(api.get(), hosts);
-  TALLYRUN_TRY(write_text_file(config.tls_certificate, authority.sign(api.get(), kCertificateDays)));
-  const CertificateRequest request{std::string{kOperatorName}, *std::move(operator_key)};
-  TALLYRUN_TRY(write_text_file(config.client_tls_certificate, authority.certify(request, kCertificateDays)));
   return authority;
 }
 
@@ -144,16 +167,40 @@ absl::StatusOr<Authority> Authority::open(const Config& config) {
 }
 
 std::string Authority::certify(const CertificateRequest& request, int days) const {
-  return sign(draft_leaf(request.name, request.key.get(), "clientAuth").get(), days) +
-         pem_by(PEM_write_bio_X509, certificate_.get());
+  return with_chain(sign(draft_leaf(request.name, request.key.get(), "clientAuth").get(), days));
 }
 
-absl::Status Authority::renew(const Path& file, int days) const {
-  const auto certificate = read_pem_file(file, PEM_read_bio_X509);
+absl::Status Authority::certify_own(const Config& config, const Names& hosts, int days) const {
+  TALLYRUN_TRY(issue({config.tls_certificate, config.tls_key, "Tallyrun node", "serverAuth", hosts}, days));
+  return issue(
+      {config.client_tls_certificate, config.client_tls_key, std::string{kOperatorName}, "clientAuth"}, days);
+}
+
+absl::Status Authority::issue(const Leaf& leaf, int days) const {
+  if (leaf.file.empty()) return absl::OkStatus();
+  if (!is_missing(leaf.file)) return renew(leaf, days);
+  const absl::StatusOr<Ssl<EVP_PKEY>> key = read_or_make_key(leaf.key_file);
+  TALLYRUN_TRY(key);
+  const Ssl<X509> certificate = draft_leaf(leaf.name, key->get(), leaf.usage);
+  if (!leaf.hosts.empty()) add_hosts(certificate.get(), leaf.hosts);
+  return write_certificate(leaf.file, with_chain(sign(certificate.get(), days)));
+}
+
+absl::Status Authority::renew(const Leaf& leaf, int days) const {
+  const auto certificate = read_pem_file(leaf.file, PEM_read_bio_X509);
   TALLYRUN_TRY(certificate);
   if (X509_verify(certificate->get(), key_.get()) != 1)
-    return absl::FailedPreconditionError(file.string() + " is from another authority, which must renew it");
-  return write_text_file(file, sign(certificate->get(), days));
+    return absl::FailedPreconditionError(leaf.file.string() +
+                                         " is from another authority, which must renew it");
+  if (is_missing(leaf.key_file)) {
+    return absl::FailedPreconditionError(leaf.key_file.string() + " is missing; to get a new key, remove " +
+                                         leaf.file.string() + " too");
+  }
+  return write_certificate(leaf.file, sign(certificate->get(), days));
+}
+
+std::string Authority::with_chain(const std::string& certificate) const {
+  return certificate + pem_by(PEM_write_bio_X509, certificate_.get());
 }
 
 Ssl<X509> Authority::draft_leaf(const std::string& name, EVP_PKEY* key, const char* usage) const {

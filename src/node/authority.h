@@ -24,19 +24,32 @@ std::optional<CertificateRequest> parse_request(std::string_view text);
 
 class Authority {
  public:
-  // Names the files that `create` writes, and gives the operator every role.
+  // Names the files that `create` and `certify_own` write, and gives the operator every role.
   static void configure(Config& config);
-  // Also certifies the node, for these names and addresses, and the operator.
-  static absl::StatusOr<Authority> create(const Config& config, const std::string& member,
-                                          const Names& hosts);
+  static std::vector<std::filesystem::path> missing_files(const Config& config);
+  // Its certificate is gone, and a new one would disown no certificate that is left here.
+  static bool is_lost(const Config& config);
+  // With the old key, if that is left.
+  static absl::StatusOr<Authority> create(const Config& config, const std::string& member);
   static absl::StatusOr<Authority> open(const Config& config);
 
   // The client's certificate, followed by the authority's.
   std::string certify(const CertificateRequest& request, int days) const;
-  // Makes the certificate in that file last for so long from now.
-  absl::Status renew(const std::filesystem::path& file, int days) const;
+  // Makes the node's and the operator's certificates last for so long from now. One that is missing is made,
+  // the node's for these names and addresses.
+  absl::Status certify_own(const Config& config, const Names& hosts, int days) const;
 
  private:
+  struct Leaf {
+    std::filesystem::path file, key_file;
+    std::string name;
+    const char* usage = nullptr;
+    Names hosts;
+  };
+
+  absl::Status issue(const Leaf& leaf, int days) const;
+  absl::Status renew(const Leaf& leaf, int days) const;
+  std::string with_chain(const std::string& certificate) const;
   std::string sign(X509* certificate, int days) const;
   ledger::Ssl<X509> draft_leaf(const std::string& name, EVP_PKEY* key, const char* usage) const;
 

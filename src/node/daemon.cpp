@@ -97,8 +97,9 @@ absl::Status Daemon::open_engine() {
                fmt::format("{}; so after a crash this node will wait for every member",
                            std::string{slate.status().message()}));
   }
-  const engine::Host host{store::posix_file_system(), executors_,  identity_.keys,
-                          identity_.roster_in_file,   draw_seed(), slate.value_or(custody::Slate{})};
+  engine::Host host{store::posix_file_system(), executors_,  identity_.keys,
+                    identity_.roster_in_file,   draw_seed(), slate.value_or(custody::Slate{})};
+  host.slate.is_disk_aged = is_aged(config_.origin_log);
   auto engine = engine::Engine::open(settings, host, std::chrono::steady_clock::now());
   TALLYRUN_TRY(engine);
   engine_ = *std::move(engine);
@@ -121,8 +122,7 @@ absl::Status Daemon::open_transport() {
        .complain = [this](std::string_view event,
                           const std::string& text) { log_.write(LogLevel::kWarning, event, text); },
        // From the files, since the next key may have been made since the start.
-       .held_keys = [config =
-                         config_] { return read_keys(config).value_or(std::vector<ledger::SigningKey>{}); },
+       .held_keys = [this] { return read_keys(last_loaded()).value_or(std::vector<ledger::SigningKey>{}); },
        .on_briefed =
            [this](const std::shared_ptr<const ledger::Roster>& newer) {
              mailbox_.post([this, newer](Instant now) { engine_->set_roster(newer, now).IgnoreError(); });
@@ -157,7 +157,16 @@ absl::Status Daemon::open_api() {
   return absl::OkStatus();
 }
 
+Config Daemon::last_loaded() const {
+  const std::lock_guard lock{last_loaded_mutex_};
+  return last_loaded_;
+}
+
 void Daemon::reconfigure(const Config& config) {
+  {
+    const std::lock_guard lock{last_loaded_mutex_};
+    last_loaded_ = config;
+  }
   if (const std::vector<std::string> keys = changes_for_a_restart(config_, config); !keys.empty()) {
     log_.record(LogLevel::kWarning, "restart_needed",
                 fmt::format("the change of {} is not applied until a restart", fmt::join(keys, ", ")));
@@ -241,14 +250,14 @@ void Daemon::follow_traffic(Instant now) {
 void Daemon::follow_roster(Instant now) {
   const std::shared_ptr<const ledger::Roster> roster = engine_->roster();
   if (key_in_force(identity_.keys, *roster, identity_.self) == nullptr) {
-    if (const auto keys = read_keys(config_); keys.ok()) add_keys(*keys, now);
+    if (const auto keys = read_keys(last_loaded()); keys.ok()) add_keys(*keys, now);
   }
   const ledger::SigningKey* const key = key_in_force(identity_.keys, *roster, identity_.self);
   transport_->set_roster(roster, key != nullptr ? *key : identity_.keys.front());
   if (key == nullptr && roster->find(identity_.self) != nullptr) {
     log_.write(LogLevel::kError, "key_missing",
                fmt::format("the roster names a new key; put it in {} and send SIGHUP",
-                           next_key_file(config_).string()));
+                           next_key_file(last_loaded()).string()));
   }
   if (net::datagram_overhead(*roster) > datagram_overhead_) {
     log_.write(LogLevel::kWarning, "restart_advised",

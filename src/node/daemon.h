@@ -2,6 +2,7 @@
 #pragma once
 
 #include <future>
+#include <mutex>
 
 #include "api/server.h"
 #include "engine/link_size.h"
@@ -35,6 +36,8 @@ class Daemon {
   absl::Status open_engine();
   absl::Status open_transport();
   absl::Status open_api();
+  // From any thread.
+  Config last_loaded() const;
 
   // On the engine's thread.
   bool await(std::function<bool(Instant)> holds, Duration patience);
@@ -44,6 +47,8 @@ class Daemon {
   void follow_roster(Instant now);
 
   const Config config_;
+  mutable std::mutex last_loaded_mutex_;
+  Config last_loaded_ = config_;
   Budget budget_;
   Purger purger_;
   engine::LinkSize uplink_{config_.uplink, undeclared_link_max()},

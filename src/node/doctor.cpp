@@ -7,6 +7,7 @@
 
 #include "absl/cleanup/cleanup.h"
 #include "absl/time/clock.h"
+#include "api/serving/tls.h"
 #include "ledger/roster_chain.h"
 #include "measure/path_mtu.h"
 #include "net/interfaces.h"
@@ -91,15 +92,19 @@ std::vector<Finding> find_other_keys(const Path& directory, const Identity& iden
   return findings;
 }
 
-Finding examine_certificate(const Path& file) {
-  const absl::StatusOr<absl::Time> expiry = expiry_of(file);
-  if (!expiry.ok()) return failure("TLS", expiry.status());
-  const absl::Duration left = *expiry - absl::Now();
-  const std::string fact = fmt::format("{} is valid until {}", file.string(),
-                                       absl::FormatTime("%F", *expiry, absl::UTCTimeZone()));
+Finding examine_tls(const api::TlsFiles& files) {
+  const Path& file = files.certificate;
+  const absl::StatusOr<api::Tls> tls = api::Tls::load(files);
+  if (!tls.ok()) return failure("TLS", tls.status());
+  const absl::Time expiry = tls->validity.until;
+  const absl::Duration left = expiry - absl::Now();
+  const bool is_its_own = expiry_of(file).value_or(expiry) == expiry;
+  const std::string fact =
+      fmt::format("{}{} is valid until {}", is_its_own ? "" : "the clients' authority, or an issuer of ",
+                  file.string(), absl::FormatTime("%F", expiry, absl::UTCTimeZone()));
   if (left > 30 * absl::Hours(24)) return {Verdict::kFine, "TLS", fact};
   return {left > absl::ZeroDuration() ? Verdict::kWarning : Verdict::kFailure, "TLS",
-          fact + "; renew it, as with `tallyrun member renew`"};
+          fact + (is_its_own ? "; renew it, as with `tallyrun member renew`" : "; renew it")};
 }
 
 // The median of a few small synced writes, to a file without a name.
@@ -205,7 +210,7 @@ std::vector<Finding> judge_paths(const ledger::Member& peer, const std::vector<n
 }
 
 std::vector<Finding> examine_paths(const Config& config, const Identity& identity, const AskNode& ask_node) {
-  const std::vector<ledger::Member>& members = identity.roster->members;
+  const auto& members = identity.roster->members;
   const ledger::Member& self = *identity.roster->find(identity.self);
   const ledger::SigningKey* const key = key_in_force(identity.keys, *identity.roster, identity.self);
   const net::Prober prober{identity.roster, key ? *key : identity.keys.front(),
@@ -253,7 +258,7 @@ std::vector<Finding> examine(const Path& config_file, const AskNode& ask_node) {
   if (!identity.ok()) return {failure("key and roster", identity.status())};
 
   const Budget budget = budget_for(*config);
-  const std::vector<ledger::Member>& members = identity->roster->members;
+  const auto& members = identity->roster->members;
   const Rate own_stream =
       std::min(config->stream_rate_max, config->uplink / static_cast<double>(members.size()));
   std::vector<Finding> findings{
@@ -267,8 +272,10 @@ std::vector<Finding> examine(const Path& config_file, const AskNode& ask_node) {
       examine_socket_buffers(budget.transport.socket_buffer_bytes)};
   if (const absl::Status fits = this_machine().check_holds(budget.total_bytes); !fits.ok())
     findings.push_back({Verdict::kWarning, "memory", std::string{fits.message()}});
-  for (const Path& file : {config->tls_certificate, config->client_tls_certificate}) {
-    if (!file.empty()) findings.push_back(examine_certificate(file));
+  for (const api::TlsFiles& files :
+       {api::TlsFiles{config->tls_certificate, config->tls_key, config->tls_client_ca},
+        api::TlsFiles{config->client_tls_certificate, config->client_tls_key, config->client_tls_ca}}) {
+    if (!files.empty()) findings.push_back(examine_tls(files));
   }
   std::ranges::copy(find_other_keys(std::filesystem::absolute(config->key).parent_path(), *identity),
                     std::back_inserter(findings));

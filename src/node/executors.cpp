@@ -19,6 +19,7 @@ Executors::Executors(std::size_t threads, Mailbox& mailbox) : mailbox_{mailbox} 
   pools_.emplace_back("replica sync", mailbox, Urgency::kUrgent);
   pools_.emplace_back("replica upkeep", mailbox, Urgency::kRoutine);
   pools_.emplace_back("origin reads", mailbox, Urgency::kUrgent);
+  pools_.emplace_back("commits", mailbox, Urgency::kUrgent);
   pool_of(custody::Executor::kReplicas).set_threads(2);
   set_threads(threads);
 }

@@ -33,7 +33,7 @@ absl::StatusOr<Identity> load_identity(const Config& config) {
   const absl::StatusOr<std::vector<ledger::SigningKey>> keys = read_keys(config);
   TALLYRUN_TRY(keys);
   for (const auto& store : {config.origin_log, config.replicas}) TALLYRUN_TRY(check_can_be_migrated(store));
-  const auto in_file = std::make_shared<const ledger::Roster>(*std::move(file));
+  const auto in_file = ledger::share(*std::move(file));
   const auto roster = roster_in_force(in_file, {config.origin_log, config.replicas});
   // A removed member's node still starts, to say what became of its batches.
   for (const ledger::SigningKey& key : *keys) {

@@ -2,10 +2,14 @@
 
 #include <fmt/core.h>
 
+#include <bit>
+
 #include "ledger/governance.h"
+#include "ledger/key_file.h"
 #include "ledger/roster_chain.h"
 #include "ledger/roster_file.h"
 #include "ledger/roster_log.h"
+#include "net/address.h"
 #include "node/text_file.h"
 
 namespace tallyrun::node {
@@ -54,9 +58,65 @@ absl::Status check_new_producers(const ledger::Member* before, const ledger::Mem
   return absl::OkStatus();
 }
 
-// For what is yet to be signed. A roster in force need not satisfy this, nor a last resort.
+std::map<ledger::PublicKey, std::string> holders_of_keys(const Roster& roster) {
+  std::map<ledger::PublicKey, std::string> holders;
+  for (const ledger::Governor& governor : roster.governance.governors) holders[governor.key] = governor.name;
+  for (const ledger::Member* member : roster.everybody()) {
+    for (const ledger::PublicKey& key : member->keys) holders[key] = member->name;
+    for (const ledger::Producer& producer : member->producers) holders[producer.key] = producer.name;
+  }
+  return holders;
+}
+
+// One secret in sixteen of those that earlier releases made passes for a public half. Its own gives it away.
+absl::Status check_new_keys(const Roster& before, const Roster& after) {
+  const auto known = holders_of_keys(before), listed = holders_of_keys(after);
+  const auto is_secret_in_use = [&](const ledger::PublicKey& digits) {
+    const ledger::PublicKey half = ledger::SigningKey{std::bit_cast<ledger::Seed>(digits)}.public_key();
+    return known.contains(half) || listed.contains(half);
+  };
+  for (const auto& [key, holder] : listed) {
+    if (known.contains(key) || (ledger::is_public_half(key) && !is_secret_in_use(key))) continue;
+    return absl::InvalidArgumentError(
+        fmt::format(R"(the key of "{}" is no public key, and may be a secret one)", holder));
+  }
+  return absl::OkStatus();
+}
+
+// A node can listen there, but no peer can call it.
+bool is_wildcard(const std::string& text) {
+  const absl::StatusOr<net::Address> address = net::parse_address(text);
+  if (!address.ok()) return false;
+  const std::optional<net::Endpoint> literal = address->literal();
+  return address->port == 0 || (literal && net::unmapped(literal->address()).is_unspecified());
+}
+
+absl::Status check_new_addresses(const Roster& before, const Roster& after) {
+  std::multiset<std::string> listed;
+  for (const ledger::Member& member : after.members)
+    std::ranges::copy(member.addresses(), std::inserter(listed, listed.end()));
+  for (const ledger::Member& member : after.members) {
+    const ledger::Member* const was = before.find(member.id);
+    for (const std::string& address : member.addresses()) {
+      if (address.empty() || (was != nullptr && std::ranges::count(was->addresses(), address) > 0)) continue;
+      if (is_wildcard(address)) {
+        return absl::InvalidArgumentError(
+            fmt::format(R"("{}" cannot have {}, which no peer can call)", member.name, address));
+      }
+      if (listed.count(address) == 1) continue;
+      return absl::InvalidArgumentError(
+          fmt::format(R"("{}" cannot have {}, which is another member's address)", member.name, address));
+    }
+  }
+  return absl::OkStatus();
+}
+
+// For what is yet to be signed. A roster in force need not satisfy this.
 absl::Status check_may_be_proposed(const Roster& proposal) {
   const Roster* const parent = proposal.parent.roster.get();
+  const Roster nothing;
+  TALLYRUN_TRY(check_new_keys(parent != nullptr ? *parent : nothing, proposal));
+  TALLYRUN_TRY(check_new_addresses(parent != nullptr ? *parent : nothing, proposal));
   if (parent == nullptr || proposal.is_last_resort()) return absl::OkStatus();
   if (count_members_only_in(proposal, *parent) > 1 || count_members_only_in(*parent, proposal) > 1) {
     return absl::FailedPreconditionError(

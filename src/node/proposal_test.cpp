@@ -19,5 +19,43 @@ TEST(NewProducer, HasTheIdOfItsKeyAlsoAsANewcomersAndIsRefusedAnyOther) {
   EXPECT_TRUE(absl::IsFailedPrecondition(check_current(draft, {})));
 }
 
+TEST(NewKey, IsNeverASecretOneNorOneThatCannotSign) {
+  const engine::TestNetwork network{3};
+  for (int count = 0; count < 200; ++count) {
+    ledger::Roster draft = ledger::child_of(network.roster);
+    const ledger::Seed digits = count == 0 ? ledger::Seed{} : ledger::SigningKey::generate().seed();
+    std::ranges::copy(digits, draft.governance.governors.front().key.begin());
+    ASSERT_TRUE(absl::IsInvalidArgument(check_current(draft, {})));
+  }
+}
+
+TEST(NewKey, IsNotTheSecretOfAListedOneThoughThatLooksPublic) {
+  const engine::TestNetwork network{3};
+  const ledger::PublicKey digits = engine::test_key(7).public_key();
+  ledger::Roster roster = *network.roster;
+  roster.members[0].producers[0].key = ledger::SigningKey{std::bit_cast<ledger::Seed>(digits)}.public_key();
+  ledger::Roster draft = ledger::child_of(share(roster));
+  ASSERT_EQ(add_producer(draft, "m1", "second", digits), absl::OkStatus());
+  EXPECT_TRUE(absl::IsInvalidArgument(check_current(draft, {})));
+}
+
+TEST(NewAddress, IsOneThatPeersCanCall) {
+  const engine::TestNetwork network{3};
+  ledger::Roster draft = ledger::child_of(network.roster);
+  for (const char* address : {"0.0.0.0:7400", "[::]:7400", "example.com:0"}) {
+    draft.members[0].address = address;
+    EXPECT_TRUE(absl::IsInvalidArgument(check_current(draft, {}))) << address;
+  }
+}
+
+TEST(NewAddress, IsNoOtherMembersThoughTwoMaySwap) {
+  const engine::TestNetwork network{3};
+  ledger::Roster draft = ledger::child_of(network.roster);
+  std::swap(draft.members[0].address, draft.members[1].address);
+  EXPECT_EQ(check_current(draft, {}), absl::OkStatus());
+  draft.members[0].address = draft.members[1].address = "example.com:7400";
+  EXPECT_TRUE(absl::IsInvalidArgument(check_current(draft, {})));
+}
+
 }  // namespace
 }  // namespace tallyrun::node

@@ -8,10 +8,11 @@
 namespace tallyrun::node {
 namespace {
 
-template <typename Named>
-absl::StatusOr<Named*> find_named(std::vector<Named>& all, std::string_view kind, std::string_view name) {
+template <typename List>
+absl::StatusOr<typename List::value_type*> find_named(List& all, std::string_view kind,
+                                                      std::string_view name) {
   const auto found =
-      std::find_if(all.begin(), all.end(), [&](const Named& each) { return each.name == name; });
+      std::find_if(all.begin(), all.end(), [&](const auto& each) { return each.name == name; });
   if (found == all.end()) return absl::NotFoundError(fmt::format(R"(the roster has no {} "{}")", kind, name));
   return &*found;
 }
@@ -87,7 +88,7 @@ absl::Status remove_member(ledger::Roster& roster, std::string_view name) {
   TALLYRUN_TRY(member);
   (*member)->leaving = (*member)->suspended = false;
   roster.former_members.push_back(**member);
-  std::erase(roster.members, roster.former_members.back());
+  roster.members.erase(std::ranges::find(roster.members, roster.former_members.back()));
   roster.fit_voters();
   return absl::OkStatus();
 }
@@ -115,6 +116,14 @@ absl::Status retire_keys(ledger::Roster& roster, MemberId member) {
   ledger::Member* const found = to_edit(roster.find_present_or_former(member));
   if (!found) return absl::NotFoundError(fmt::format("the roster has no member {}", index_of(member)));
   std::vector<ledger::PublicKey>& keys = found->keys;
+  // A former member needs no key any more, but the roster must list one.
+  const auto is_voided = [&](const ledger::RetiredKey& it) {
+    return ledger::void_key_after(it.key) == keys.front();
+  };
+  if (roster.find(member) == nullptr && std::ranges::none_of(found->retired_keys, is_voided)) {
+    keys.insert(keys.begin(), ledger::void_key_after(keys.front()));
+    roster.lost_keys.insert(member);
+  }
   if (keys.size() == 1) return absl::FailedPreconditionError(fmt::format("{} has no other key", found->name));
   for (; keys.size() > 1; keys.pop_back()) found->retired_keys.push_back({keys.back()});
   return absl::OkStatus();
@@ -135,7 +144,7 @@ absl::Status add_producer(ledger::Roster& roster, std::string_view member, std::
                           const ledger::PublicKey& key) {
   const auto found = find_named(roster.members, "member", member);
   TALLYRUN_TRY(found);
-  std::vector<ledger::Producer>& producers = (*found)->producers;
+  auto& producers = (*found)->producers;
   if (find_named(producers, "producer", name).ok()) {
     return absl::AlreadyExistsError(
         fmt::format(R"({} has a producer "{}" already; choose another name)", member, name));

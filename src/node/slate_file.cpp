@@ -45,6 +45,10 @@ Birth birth_of(int descriptor) {
   return birth;
 }
 
+bool was_restored(const struct stat& file) {
+  return file.st_mtim.tv_sec != file.st_ctim.tv_sec || file.st_mtim.tv_nsec != file.st_ctim.tv_nsec;
+}
+
 class SlateFile {
  public:
   explicit SlateFile(int descriptor) : descriptor_{descriptor} {}
@@ -68,8 +72,7 @@ class SlateFile {
     struct stat file {};
     if (std::cmp_less(pread(descriptor_, &page, sizeof page, 0), offsetof(Page, more_size)) ||
         page.size > page.bytes.size() || page.more_size > page.more.size() || page.birth != birth_ ||
-        fstat(descriptor_, &file) != 0 || file.st_mtim.tv_sec != file.st_ctim.tv_sec ||
-        file.st_mtim.tv_nsec != file.st_ctim.tv_nsec)
+        fstat(descriptor_, &file) != 0 || was_restored(file))
       return {};
     Bytes bytes{page.bytes.begin(), page.bytes.begin() + page.size};
     if (page.size == page.bytes.size())
@@ -104,6 +107,14 @@ std::filesystem::path slate_file(const ledger::NetworkId& network, MemberId memb
   const std::string_view directories = named != nullptr && *named != 0 ? named : "/dev/shm";
   return std::filesystem::path{directories.substr(0, directories.find(':'))} /
          fmt::format("tallyrun-{:.16}-{}.mark", ledger::to_hex(network), index_of(member));
+}
+
+bool is_aged(const std::filesystem::path& directory) {
+  // A network takes longer than this to grow, and its founder to be restored.
+  constexpr std::time_t kSecondsMin = 60;
+  struct stat found {};
+  return stat(directory.c_str(), &found) != 0 || was_restored(found) ||
+         std::abs(std::time(nullptr) - found.st_mtim.tv_sec) >= kSecondsMin;
 }
 
 absl::StatusOr<custody::Slate> open_slate(const std::filesystem::path& file) {

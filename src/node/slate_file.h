@@ -15,4 +15,7 @@ std::filesystem::path slate_file(const ledger::NetworkId& network, MemberId memb
 // Fails unless the file is in memory, this user's alone, and in use by no other process.
 absl::StatusOr<custody::Slate> open_slate(const std::filesystem::path& file);
 
+// For Slate::is_disk_aged.
+bool is_aged(const std::filesystem::path& directory);
+
 }  // namespace tallyrun::node

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "ledger/keys.h"
+#include "node/temporary_directory.h"
 
 namespace tallyrun::node {
 namespace {
@@ -13,6 +14,13 @@ class SlateFile : public testing::Test {
 
   const std::filesystem::path file = slate_file(ledger::new_network_id(), member_at(0));
 };
+
+TEST(ADirectory, IsAgedOnceItHasBeenGivenItsOldTime) {
+  const TemporaryDirectory directory;
+  EXPECT_FALSE(is_aged(directory.path()));
+  last_write_time(directory.path(), last_write_time(directory.path()) - std::chrono::seconds{1});
+  EXPECT_TRUE(is_aged(directory.path()));
+}
 
 TEST_F(SlateFile, HandsItsLastBytesToTheNextProcess) {
   {

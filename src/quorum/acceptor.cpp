@@ -2,11 +2,12 @@
 
 namespace tallyrun::quorum {
 
-// Under another roster, one of the two will soon have the other's.
+// Under another roster, one of the two will soon have the other's. A former voter answers too, since
+// the asker may not know that the handover has ended.
 bool Acceptor::is_for_this_voter(const Question& question) const {
   const Question& own = catch_up_.question();
   return question.configuration == own.configuration && question.streams == own.streams &&
-         index_of(question.first) < own.streams && voting_.configuration().seat_of(self_);
+         index_of(question.first) < own.streams;
 }
 
 void Acceptor::on_question(MemberId asker, const Question& question, Instant now) {
@@ -49,15 +50,21 @@ Answer Acceptor::answer(const Question& question, std::vector<Lookup>& lookups) 
                 .epoch = catch_up_.epoch(),
                 .last_start = voting_.last_start(),
                 .handover = catch_up_.word(),
-                .first = question.first};
-  if (question.wants_hashes || question.wants_promise) voting_.share_starts(asker);
+                .first = question.first,
+                .has_locked_roster = catch_up_.host().has_locked_roster()};
+  if (question.wants_hashes || question.wants_promise || answer.handover != Handover::Word{})
+    voting_.share_starts(asker);
   std::size_t bytes = 0;
   for (std::size_t index = index_of(question.first);
        index < question.streams && bytes < Answer::kStreamBytesMax; ++index) {
     const MemberId origin = member_at(index);
-    const ledger::Tip tip = tip_to_name(origin, question.wants_hashes, lookups);
+    ledger::Tip tip = tip_to_name(origin, question.wants_hashes, lookups);
+    // To name what nobody can fetch is to be silent. It answers instead as if it had lost those blocks.
+    const std::optional<ledger::Tip> sound = catch_up_.before_lone_damage(origin);
+    const bool names_less = sound && sound->height < tip.height && origin != asker;
+    if (names_less) tip = *sound;
     bytes += varint_size(answer.heights.emplace_back(tip.height)) + sizeof(Standing);
-    answer.standings.push_back(catch_up_.standing(origin));
+    answer.standings.push_back(names_less ? Standing::kBehind : catch_up_.standing(origin));
     if (origin == asker && question.wants_promise) {
       answer.promise = catch_up_.promise(question.prepare);
       answer.tip = voting_.synced(asker).tip;

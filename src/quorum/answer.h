@@ -40,6 +40,7 @@ struct Answer {
   std::vector<Mac> hashes;
   std::vector<Epoch> promised;  // with the hashes
   BallotProgress ballot;
+  bool has_locked_roster = false;  // see CatchUp::Host
 
   bool operator==(const Answer&) const = default;
 };
@@ -53,7 +54,7 @@ struct PreparesQuery {
 
 // It is also how a node learns that a Prepare of its own stands in the way of its present one.
 struct Prepares {
-  static constexpr std::size_t kCountMax = 10;
+  static constexpr std::size_t kCountMax = 8;
 
   std::vector<Prepare> prepares;
 

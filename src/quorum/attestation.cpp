@@ -7,6 +7,8 @@ namespace tallyrun::quorum {
 std::size_t bytes_of(const AttestedConsumer& consumer) {
   constexpr std::size_t kFramingBytes = 4;
   std::size_t bytes = kFramingBytes + consumer.name.size() + (consumer.streams.empty() ? 0 : kFramingBytes);
+  if (!consumer.owner.empty()) bytes += kFramingBytes + consumer.owner.size();
+  if (consumer.mark != 0) bytes += kFramingBytes + sizeof(consumer.mark);
   for (const MemberId origin : consumer.streams) bytes += varint_size(index_of(origin));
   return bytes + 2 * (varint_size(consumer.name.size()) - 1);
 }

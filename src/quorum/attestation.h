@@ -21,6 +21,8 @@ inline std::string alias_of(std::uint32_t tag) {
 struct AttestedConsumer {
   std::string name;
   std::vector<MemberId> streams;  // empty: all
+  std::string owner;              // empty: that of the one before, if any
+  std::uint64_t mark = 0;         // by which its reader knows it
 
   bool operator==(const AttestedConsumer&) const = default;
 };

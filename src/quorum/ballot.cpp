@@ -71,6 +71,14 @@ bool Ballot::has_prevoted_for(MemberId voter, const ledger::Digest& motion) cons
   return word != nullptr && word->prevote && word->motion->digest == motion;
 }
 
+bool Ballot::may_prevote_for(const Motion& motion) const {
+  const auto has_prevoted = [&](Seat seat) {
+    return has_prevoted_for(configuration_.voters[seat], motion.digest);
+  };
+  const auto backs = [&](const VoterSet& set) { return set.count(has_prevoted) >= set.blocking; };
+  return motion.lock || host_.approves(motion, std::ranges::all_of(configuration_.sets, backs));
+}
+
 // A liar could hide a lock in each round, and show it to some voters in the next. So one of a past round
 // comes by way of the leader.
 bool Ballot::wants(MemberId source, const Motion::Summary& motion, bool is_current) const {
@@ -93,7 +101,7 @@ std::vector<MemberId> Ballot::sources(bool is_current) const {
 }
 
 bool Ballot::take(MemberId source, Motion motion, bool is_current) {
-  if (!wants(source, motion.summary(), is_current) || (!motion.lock && !host_.approves(motion))) return false;
+  if (!wants(source, motion.summary(), is_current) || !may_prevote_for(motion)) return false;
   state_.motion = std::move(motion);
   enter(state_.lock());
   return true;
@@ -177,8 +185,7 @@ void Ballot::prevote(const Conditions& conditions, Instant now) {
   const bool is_chosen =
       state_.round == 1 || (leader() == self_ ? began_at_ && now - *began_at_ >= conditions.exchange
                                               : has_prevoted_for(leader(), state_.motion->digest));
-  if (is_chosen && (state_.motion->lock || host_.approves(*state_.motion)))
-    state_.prevote = state_.motion->digest;
+  if (is_chosen && may_prevote_for(*state_.motion)) state_.prevote = state_.motion->digest;
 }
 
 }  // namespace tallyrun::quorum

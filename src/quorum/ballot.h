@@ -24,8 +24,9 @@ class Ballot {
     std::function<bool(MemberId, const ledger::Digest&, const ledger::Signature&)> verify;
     // Its voter has not started again, and this node knows the starts that it knew.
     std::function<bool(MemberId voter, const BallotWord&)> stands;
-    // Asked before each prevote for a motion that has no lock.
-    std::function<bool(const Motion&)> approves;
+    // Asked before each prevote for a motion that has no lock. It is backed if every quorum has a voter that
+    // has prevoted for it.
+    std::function<bool(const Motion&, bool is_backed)> approves;
   };
   struct Conditions {
     bool is_current = false;  // the node has caught up since its start
@@ -65,6 +66,7 @@ class Ballot {
   // Null unless it is of the present round.
   const BallotWord* word_of(MemberId voter) const;
   bool has_prevoted_for(MemberId voter, const ledger::Digest& motion) const;
+  bool may_prevote_for(const Motion& motion) const;
   bool wants(MemberId source, const Motion::Summary& motion, bool is_current) const;
   std::optional<ledger::Endorsement> count(ledger::Phase phase) const;
   Round round_reached_by(std::size_t count, const VoterSet& set) const;

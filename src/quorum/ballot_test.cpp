@@ -27,7 +27,7 @@ class Electorate {
           member_at(index), ledger::Slot{}, configuration_, BallotState{},
           Ballot::Host{[](const auto&) { return ledger::Signature{}; }, [](auto&&...) { return true; },
                        [this](MemberId voter, const auto&) { return voter != restarted; },
-                       [this, index](const Motion& it) { return it.is_roster || index < approvers; }});
+                       [this, index](const Motion& it, bool) { return it.is_roster || index < approvers; }});
     }
   }
 

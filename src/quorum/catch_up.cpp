@@ -1,5 +1,7 @@
 #include "quorum/catch_up.h"
 
+#include "quorum/counting.h"
+
 namespace tallyrun::quorum {
 namespace {
 
@@ -60,9 +62,19 @@ void CatchUp::reconfigure() {
     is_ready_ = false;
     must_store();
   }
-  ++changes_;  // also where only a handover has ended
+  for (const MemberId voter : voting_.configuration().voters) {
+    if (!next.seat_of(voter)) lag_.forget(voter);
+  }
+  forget_answers();
   voting_.reconfigure(next, host_.secrets);
   begin_round();
+}
+
+// Others rely on what it says of a handover's end, so it stores that first.
+void CatchUp::hear(MemberId voter, const Handover::Word& word) {
+  if (!handover_.on_word(voter, word)) return;
+  must_store();
+  reconfigure();
 }
 
 bool CatchUp::takes_over() const {
@@ -80,13 +92,17 @@ void CatchUp::start(const HardState& stored, Standing most, Epoch spent) {
   handover_.recall_settled(stored.settled);
   reconfigure();
   for (const Prepare& promised : stored.promised) voting_.adopt(promised);
-  voting_.adopt(stored.own);
   // It has lost a roster under which it may have answered.
   if (stored.version > 0 && !handover_.has_had(stored.configuration)) most = Standing::kBehind;
   const Standing best = stored.standings.empty() ? Standing::kCurrent : std::ranges::max(stored.standings);
   for (std::size_t index = 0; index < streams_.size(); ++index)
     set_standing(member_at(index),
                  std::min(most, index < stored.standings.size() ? stored.standings[index] : best));
+  for (const auto& [origin, tails] : stored.leeway) {
+    if (index_of(origin) < streams_.size() && standing(origin) > Standing::kBehind)
+      voting_.leeway().recall(origin, tails);
+  }
+  voting_.adopt(stored.own);
   trusts_disk_ = std::min(most, best) >= Standing::kIntact;
   // A first start that has met nobody goes on, as when a founder is restarted before the others have come.
   const bool goes_on = stored.own.epoch == kFirstEpoch && best == Standing::kUnproven &&
@@ -103,6 +119,11 @@ void CatchUp::distrust_disk() {
   for (std::size_t index = 0; index < streams_.size(); ++index) {
     if (streams_[index].standing == Standing::kUnproven) set_standing(member_at(index), Standing::kBehind);
   }
+}
+
+void CatchUp::forget_votes(MemberId origin) {
+  set_standing(origin, Standing::kBehind);
+  prepare();
 }
 
 void CatchUp::fall_behind() {
@@ -127,10 +148,19 @@ void CatchUp::start_over() {
   prepare();
 }
 
-void CatchUp::prepare() {
+void CatchUp::keep_only(const Rank& last) {
+  if (last < prepare_.kept) prepare(last);
+}
+
+// An old disk may well end in orphans.
+Rank CatchUp::log_to_keep() const {
+  return standing(self_) > Standing::kBehind ? voting_.synced(self_).rank() : Rank{};
+}
+
+void CatchUp::prepare(const Rank& kept) {
   lower_standings(Standing::kIntact);
   const Epoch last = std::max(spent_, voting_.promises().of(self_).epoch);
-  prepare_ = {self_, last + 1, random_.next()};
+  prepare_ = {.member = self_, .epoch = last + 1, .nonce = random_.next(), .kept = kept};
   const std::optional<ledger::Signature> signature = host_.sign(prepare_.digest(network_));
   // A thief may have used up its epochs. It then waits until that key is retired.
   prepare_.signature = signature.value_or(ledger::Signature{});
@@ -169,8 +199,11 @@ void CatchUp::judge_first_start() {
 
 void CatchUp::declare_intact() {
   trusts_disk_ = true;
-  for (std::size_t index = 0; index < streams_.size(); ++index)
-    set_standing(member_at(index), std::max(streams_[index].standing, Standing::kIntact));
+  for (std::size_t index = 0; index < streams_.size(); ++index) {
+    const MemberId origin = member_at(index);
+    if (standing(origin) > Standing::kBehind || !host_.is_abandoned(origin))  // see get_ready
+      set_standing(origin, std::max(standing(origin), Standing::kIntact));
+  }
 }
 
 void CatchUp::lower_standings(Standing most) {
@@ -181,16 +214,48 @@ void CatchUp::lower_standings(Standing most) {
 void CatchUp::set_standing(MemberId origin, Standing standing) {
   if (std::exchange(streams_[index_of(origin)].standing, standing) == standing) return;
   ++changes_;
-  voting_.set_current(origin, standing == Standing::kCurrent);
+  if (standing == Standing::kBehind) voting_.leeway().forget(origin);
+  voting_.set_current_until(origin, 0);
+  voting_.set_intact(origin,
+                     standing >= Standing::kIntact && doubt_about(self_, standing) == Tally::Doubt::kNone);
+  voting_.set_current(origin, may_vote(origin));
   to_judge_.insert(origin);
   ready_.changed.push_back(origin);
+}
+
+// One that has forgotten nothing need not hold all of the stream first: the room for that may depend on its
+// votes.
+bool CatchUp::may_vote(MemberId origin) const {
+  return standing(origin) == Standing::kCurrent ||
+         (standing(origin) == Standing::kIntact && trusts_disk_ && has_heard_enough_ &&
+          !handover_.is_underway() && doubt_about(self_, Standing::kIntact) == Tally::Doubt::kNone);
+}
+
+void CatchUp::set_heard_enough(bool has_heard_enough) {
+  if (std::exchange(has_heard_enough_, has_heard_enough) == has_heard_enough) return;
+  for (std::size_t index = 0; index < streams_.size(); ++index)
+    voting_.set_current(member_at(index), may_vote(member_at(index)));
+}
+
+void CatchUp::forget_answers() {
+  answered_ = {};
+  set_heard_enough(false);
+  for (std::size_t index = 0; index < streams_.size(); ++index)
+    voting_.set_current_until(member_at(index), 0);
 }
 
 HardState CatchUp::hard_state() const {
   HardState state{version(), voting_.configuration().digest, handover_.settled_digest(), prepare_,
                   voting_.promises().all()};
   for (const Stream& stream : streams_) state.standings.push_back(stream.standing);
+  state.leeway = voting_.leeway().tails();
   return state;
+}
+
+Offset CatchUp::end_vouched() const {
+  std::vector<Offset> ends;
+  for (const auto& [id, voter] : voters_) ends.push_back(voter.own_end);
+  return reached_by(voting_.configuration().sets.back().weak_quorum, std::move(ends));
 }
 
 Offset CatchUp::end_named() const {
@@ -210,7 +275,9 @@ std::vector<MemberId> CatchUp::unheard() const {
 }
 
 Promise CatchUp::promise(const Prepare& prepare) const {
-  Promise promise{voting_.synced(prepare.member).rank(), handover_.settled()};
+  const Rank tip = voting_.synced(prepare.member).rank();
+  const bool is_known = tip.epoch > 0 || tip.height == 0;
+  Promise promise{is_known ? std::max(tip, prepare.kept) : tip, handover_.settled()};
   promise.signature =
       host_.sign(promise.digest(network_, prepare, question().configuration)).value_or(ledger::Signature{});
   return promise;
@@ -239,8 +306,7 @@ void CatchUp::begin_round() {
   voters_ = {};
   holding_.clear();
   tallies_.clear();
-  answered_ = {};
-  has_heard_enough_ = false;
+  forget_answers();
   for (std::size_t index = 0; index < streams_.size(); ++index) {
     if (streams_[index].standing == Standing::kCurrent && (streams_[index].is_handed_over || !takes_over()))
       continue;
@@ -268,6 +334,11 @@ std::vector<MemberId> CatchUp::silent_voters(Instant now) const {
 bool CatchUp::is_behind(MemberId origin) const {
   return standing(origin) != Standing::kCurrent ||
          lag_.is_behind(voting_.configuration(), origin, voting_.synced(origin).height());
+}
+
+std::optional<ledger::Tip> CatchUp::before_lone_damage(MemberId origin) const {
+  const std::optional<ledger::Tip> sound = host_.sound_until(origin);
+  return sound && !lag_.is_anybody_beyond(origin, sound->height) ? sound : std::nullopt;
 }
 
 void CatchUp::on_answer(MemberId voter, const Answer& answer) {
@@ -305,9 +376,7 @@ CatchUp::Ready CatchUp::poll(Instant now) {
   follow_starts();
   for (const MemberId voter : std::set{holding_}) {
     std::optional<Answer>& held = voters_[voter].held;
-    if (held && (held->promise || (own_seat() && !held->hashes.empty())) &&
-        !voting_.knows_starts(voter, held->epoch, held->last_start))
-      continue;
+    if (held && needs_starts(*held) && !voting_.knows_starts(voter, held->epoch, held->last_start)) continue;
     holding_.erase(voter);
     if (held) take(voter, *std::exchange(held, std::nullopt), now);
   }
@@ -316,9 +385,15 @@ CatchUp::Ready CatchUp::poll(Instant now) {
     for (const MemberId origin : std::exchange(to_judge_, {})) judge(origin);
     get_ready();
   }
-  if (may_speak() && is_ready_ && handover_.on_word(self_, word())) reconfigure();
+  if (may_speak() && is_ready_) hear(self_, word());
   if (may_speak()) inquiry_.poll(opened_ != epoch(), own_seat() && !tallies_.empty(), now, ready_.letters);
   return std::exchange(ready_, {});
+}
+
+// The end of a handover lets fewer votes commit, and one of those may have been cancelled before it.
+bool CatchUp::needs_starts(const Answer& answer) const {
+  return answer.promise || (own_seat() && !answer.hashes.empty()) ||
+         (handover_.is_underway() && answer.handover != Handover::Word{});
 }
 
 // A voter's start cancels its answers.
@@ -354,7 +429,8 @@ void CatchUp::take(MemberId voter, const Answer& answer, Instant now) {
     lag_.on_word(voter, origin, claim.height, claim.is_intact);
     if (origin == self_) voters_[voter].vouches = answer.standings[place] > Standing::kBehind;
     const auto tally = tallies_.find(origin);
-    if (tally == tallies_.end() || needs_hashes == answer.hashes.empty()) continue;
+    if (tally == tallies_.end() || needs_hashes == answer.hashes.empty() || answer.has_locked_roster)
+      continue;
     if (needs_hashes) claim = {claim.height, answer.promised[place], answer.hashes[place], claim.is_intact};
     if (origin == self_ && !needs_hashes) {
       if (!answer.promise) continue;
@@ -369,7 +445,7 @@ void CatchUp::take(MemberId voter, const Answer& answer, Instant now) {
   if (needs_hashes && !answer.hashes.empty()) count_answer(voter, std::ranges::max(answer.standings));
   query_promises(voter);
   judge_first_start();
-  if (handover_.on_word(voter, answer.handover)) reconfigure();
+  hear(voter, answer.handover);
 }
 
 void CatchUp::count_answer(MemberId voter, Standing best) {
@@ -378,8 +454,19 @@ void CatchUp::count_answer(MemberId voter, Standing best) {
   answered_.add(configuration.seat_of(voter).value(),
                 {.is_intact = best >= Standing::kIntact, .doubt = doubt_about(voter, best)}, 0);
   answered_.set_own(own_seat().value(), own >= Standing::kIntact, doubt_about(self_, own));
-  has_heard_enough_ |=
-      answered_.judge(configuration, [](auto&&...) { return true; }) != Tally::Verdict::kTooFew;
+  if (answered_.judge(configuration, [](auto&&...) { return true; }) != Tally::Verdict::kTooFew)
+    set_heard_enough(true);
+}
+
+bool CatchUp::has_heard_enough_with(const std::set<MemberId>& voters) const {
+  if (has_heard_enough_ || voters.empty()) return has_heard_enough_;
+  const JointConfiguration& configuration = voting_.configuration();
+  Tally answered = answered_;
+  for (const MemberId voter : voters) {
+    if (const std::optional<Seat> seat = configuration.seat_of(voter))
+      answered.add(*seat, {.doubt = doubt_about(voter, Standing::kUnproven)}, 0);
+  }
+  return answered.judge(configuration, [](auto&&...) { return true; }) != Tally::Verdict::kTooFew;
 }
 
 // From a random place on, so that each voter supplies others.
@@ -429,7 +516,7 @@ void CatchUp::judge(MemberId origin) {
   Stream& stream = streams_[index_of(origin)];
   stream.judged_at = voting_.synced(origin).height();
   if (own_seat())
-    tally->second.set_own(*own_seat(), stream.standing >= Standing::kIntact,
+    tally->second.set_own(*own_seat(), stream.standing >= Standing::kIntact && !host_.has_locked_roster(),
                           doubt_about(self_, stream.standing));
   const JointConfiguration& configuration = voting_.configuration();
   unread_.clear();
@@ -444,11 +531,25 @@ void CatchUp::judge(MemberId origin) {
   };
   if (verdict == Tally::Verdict::kQuorum || (verdict == Tally::Verdict::kEveryVoter && !may_be_unknown()))
     set_standing(origin, Standing::kCurrent);
+  if (stream.standing == Standing::kUnproven && own_seat() && !handover_.is_underway() &&
+      voting_.committed(origin).height < stream.judged_at && !host_.is_abandoned(origin))
+    judge_beginning(origin, tally->second);
   if (stream.standing == Standing::kCurrent && (stream.is_handed_over || !takes_over())) {
     tallies_.erase(tally);
   } else if (!unread_.empty()) {
     ready_.lookups.push_back({self_, origin, unread_[random_.below(unread_.size())]});
   }
+}
+
+// The room for the rest may depend on its votes. A voter that has voted for this node's tip has the same
+// blocks up to there, so for those its answer counts as if it had named no more.
+void CatchUp::judge_beginning(MemberId origin, Tally tally) {
+  const Height synced = voting_.synced(origin).height();
+  const auto agrees = [&](Seat seat, const Tally::Claim& claim) {
+    return claim.promised <= voting_.promises().of(origin).epoch && voting_.has_voted(seat, origin, synced);
+  };
+  if (tally.judge(voting_.configuration(), agrees) == Tally::Verdict::kQuorum)
+    voting_.set_current_until(origin, synced);
 }
 
 // No forked stream may hold a handover up. The node ceases to vote on it instead.

@@ -24,6 +24,14 @@ class CatchUp {
     std::function<Height(MemberId origin)> trimmed_to;
     std::function<Height(MemberId origin)> end_of;      // by the roster; beyond all blocks while it is open
     std::function<bool(MemberId origin)> is_abandoned;  // it has forked, or the governors have had it erased
+    // Where damage begins that nobody has mended, beyond the commit point.
+    std::function<std::optional<ledger::Tip>(MemberId origin)> sound_until = [](MemberId) {
+      return std::nullopt;
+    };
+    // The next roster may be in force then. If that removes voters, the rest can commit although so many
+    // still go by this one that they would make a node current. So this voter's word on the streams does not
+    // count.
+    std::function<bool()> has_locked_roster = [] { return false; };
   };
   struct Ready {
     std::vector<Letter> letters;
@@ -43,12 +51,16 @@ class CatchUp {
   void start(const HardState& stored, Standing most, Epoch spent = 0);
   // The disk has turned out old. If the node has relied on it, it starts again, which cancels its votes.
   void distrust_disk();
+  // That copy has lost blocks which may be committed. The node starts again, which cancels its votes.
+  void forget_votes(MemberId origin);
   // The member has run on another disk since, though this one may lack none of its own stream.
   void fall_behind();
   // It may have, so the node must hear the voters again.
   void recheck();
   // Its stream has a block of that epoch. It starts again, unless its own is later.
   void outbid(Epoch spent);
+  // Its log ends there. It starts again if it has said that it keeps more.
+  void keep_only(const Rank& last);
   // By the operator's word, the disk has never gone back.
   void declare_intact();
 
@@ -83,6 +95,8 @@ class CatchUp {
   bool has_forgotten_start() const { return has_forgotten_start_; }
   // The most bytes that any voter says it holds.
   Offset end_named() const;
+  // The most that a weak quorum does.
+  Offset end_vouched() const;
   // The voters whose answers on it do not count yet.
   std::vector<MemberId> unheard() const;
   // For an epoch block after that one. Nothing until it is current there, and a quorum's promises allow it.
@@ -97,12 +111,20 @@ class CatchUp {
   bool has_taken_over(MemberId origin) const {
     return standing(origin) == Standing::kCurrent && !tallies_.contains(origin);
   }
-  // Enough voters have answered for it to be current on a stream, if it held all that they name.
-  bool has_heard_enough() const { return has_heard_enough_; }
+  // Enough voters have answered for it to be current on a stream, if it held all that they name. Those
+  // `voters` count as if they had, and had vouched for nothing.
+  bool has_heard_enough_with(const std::set<MemberId>& voters) const;
   // It is not current, or may have missed a commit since.
   bool is_behind(MemberId origin) const;
+  // The tip before lasting damage in blocks that no other voter in touch has had.
+  std::optional<ledger::Tip> before_lone_damage(MemberId origin) const;
+  // By the word of the voters that are in touch.
+  bool is_anybody_beyond(MemberId origin, Height height) const {
+    return lag_.is_anybody_beyond(origin, height);
+  }
   // The voters that have not answered lately.
   std::vector<MemberId> silent_voters(Instant now) const;
+  const Lag& lag() const { return lag_; }
   const Handover& handover() const { return handover_; }
   Handover::Word word() const { return {handover_.settled(), is_ready_}; }
   const Host& host() const { return host_; }
@@ -128,15 +150,22 @@ class CatchUp {
   bool is_asking() const { return !tallies_.empty() || handover_.is_underway() || opened_ != epoch(); }
   void must_store() { ++changes_, needed_ = version(); }
   void set_standing(MemberId origin, Standing standing);
+  bool may_vote(MemberId origin) const;
+  void set_heard_enough(bool has_heard_enough);
+  void forget_answers();
   void lower_standings(Standing most);
   void add_streams(std::size_t count);
   void reconfigure();
-  void prepare();
+  void hear(MemberId voter, const Handover::Word& word);
+  Rank log_to_keep() const;
+  void prepare() { prepare(log_to_keep()); }
+  void prepare(const Rank& kept);
   void start_over();
   void judge_first_start();
   void follow_own_promise();
   void begin_round();
 
+  bool needs_starts(const Answer& answer) const;
   void follow_starts();
   void cancel_answers(MemberId voter);
   void take(MemberId voter, const Answer& answer, Instant now);
@@ -144,6 +173,7 @@ class CatchUp {
   void query_promises(MemberId voter);
   bool covers(MemberId voter, MemberId origin, const Tally::Claim& claim);
   void judge(MemberId origin);
+  void judge_beginning(MemberId origin, Tally tally);
   void judge_grown();
   void get_ready();
 

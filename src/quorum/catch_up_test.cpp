@@ -141,7 +141,7 @@ class Rejoining : public testing::Test {
     Bytes text;
     nodes[from]->voting.write(to, 1000, text);
     bytes_sent[from] += text.size();
-    if (text.empty() || !reaches(from, to)) return;
+    if (text.empty() || index_of(to) == deaf_to_votes || !reaches(from, to)) return;
     EXPECT_TRUE(nodes[index_of(to)]->voting.on_votes(member_at(from), text, now));
   }
 
@@ -164,6 +164,7 @@ class Rejoining : public testing::Test {
   std::function<bool(std::size_t from, std::size_t to)> passes = [](auto...) { return true; };
   std::function<void(std::size_t from, Answer& answer)> edit = [](auto&&...) {};
   std::map<std::size_t, std::size_t> bytes_sent;
+  std::optional<std::size_t> deaf_to_votes;  // and to the starts that come with them
   bool has_forked = false;
   Instant now{1h};
 };
@@ -441,6 +442,69 @@ TEST_F(FourVoters, ARosterThatComesDuringAHandoverNeedsAllThreeSets) {
   run(2 * kPace.lease);
   EXPECT_EQ(committed(7), 1);
   EXPECT_FALSE(hands_over(7));
+}
+
+TEST_F(FourVoters, NobodyLearnsTheEndOfAHandoverBeforeTheStartsThatPrecededIt) {
+  edit = [](std::size_t, Answer& answer) { answer.handover = {}; };
+  enact({0, 1, 2, 4});
+  run(3s);
+  deaf_to_votes = 7;
+  passes = [](std::size_t from, std::size_t to) { return from != 4 || to != 7; };
+  wipe(4);
+  run(3s);
+  edit = [](auto&&...) {};
+  run(3 * kPace.lease);
+  ASSERT_FALSE(hands_over(0));
+  ASSERT_NE(promised(7, 4), promised(0, 4));
+  EXPECT_TRUE(hands_over(7));
+
+  deaf_to_votes.reset();
+  run(kPace.lease);
+  EXPECT_FALSE(hands_over(7));
+  EXPECT_EQ(promised(7, 4), promised(0, 4));
+}
+
+// Only the old voters have heard that the new ones are ready.
+class AnEndThatOnlyFormerVotersKnow : public FourVoters {
+ protected:
+  void SetUp() override {
+    store({0, 1, 2, 3, 4, 5, 6, 7}, 1);
+    edit = [](std::size_t, Answer& answer) { answer.handover = {}; };
+    enact({4, 5, 6, 7});
+    run(3s);
+    passes = [](std::size_t from, std::size_t to) { return from < 4 || to < 4; };
+    edit = [](auto&&...) {};
+    run(2 * kPace.lease);
+    ASSERT_TRUE(!hands_over(0) && hands_over(4));
+    passes = [](auto...) { return true; };
+  }
+  void expect_commits() {
+    store({4, 5, 6, 7}, 2);
+    run(3 * kPace.lease);
+    EXPECT_FALSE(hands_over(4));
+    EXPECT_EQ(committed(4), 2);
+  }
+};
+
+TEST_F(AnEndThatOnlyFormerVotersKnow, IsReachedAgainAfterTheNewVotersHaveCrashed) {
+  for (const std::size_t index : {4, 5, 6, 7}) start(index, kIntact);
+  expect_commits();
+}
+
+TEST_F(AnEndThatOnlyFormerVotersKnow, HoldsUpNoFurtherHandover) {
+  enact({4, 5, 6});
+  expect_commits();
+}
+
+TEST_F(FourVoters, OneOfThreeNewVotersTellsAnotherOfTheEnd) {
+  nodes[6].reset();
+  enact({4, 5, 6});
+  run(3s);
+  for (const std::size_t index : {0, 1, 2, 3, 4}) nodes[index].reset();
+  start(6, kIntact);
+  store({5, 6}, 1);
+  run(kPace.lease);
+  EXPECT_EQ(committed(6), 1);
 }
 
 TEST_F(FourVoters, AForkedStreamHoldsUpNoHandoverAndGetsNoSecondCommit) {

@@ -18,15 +18,19 @@ const ledger::Roster* last_with(const ledger::Digest& configuration, const ledge
   return it;
 }
 
-// A signature that does not hold is not counted, and spoils nothing: its key may have been retired since.
+// A voter's signature that does not hold is not counted, and spoils nothing: its key may have been retired
+// since. Those of others could make a cut too large to be read.
 absl::Status check_voters(const Certificate& certificate, const Configuration& configuration,
                           const ledger::Roster& roster) {
+  for (const auto& [voter, signature] : certificate.signatures) {
+    if (!std::ranges::binary_search(configuration.voters, voter))
+      return is_false(fmt::format("member {} is none of its voters", index_of(voter)));
+  }
   const ledger::Digest digest = statement(configuration, certificate.tips());
   const std::size_t needed = configuration.weak_quorum();
   std::size_t valid = 0;
   for (const auto& [voter, signature] : certificate.signatures) {
-    if (std::ranges::binary_search(configuration.voters, voter) &&
-        ledger::verify(roster.keys_of(voter), digest, signature) && ++valid == needed)
+    if (ledger::verify(roster.keys_of(voter), digest, signature) && ++valid == needed)
       return absl::OkStatus();
   }
   const std::size_t others = certificate.signatures.size() - valid;
@@ -71,11 +75,22 @@ Tips Certificate::tips() const {
   return all;
 }
 
+absl::Status check_within_stream(MemberId origin, const ledger::Tip& tip, const ledger::Roster& roster) {
+  const std::optional<ledger::StreamEnd> end = ledger::Withdrawals::of(roster, origin).end;
+  if (!end || (tip.next_sequence <= end->tip.next_sequence &&
+               (tip.height < end->tip.height || tip.hash == end->tip.hash)))
+    return absl::OkStatus();
+  return is_false(fmt::format("roster version {} ends the stream of {} without its block {}", roster.version,
+                              roster.name_of(origin), tip.height));
+}
+
 absl::StatusOr<std::uint64_t> verify(const Certificate& certificate, const ledger::Roster& roster) {
   absl::StatusOr<std::uint64_t> version = verify_votes(certificate, roster);
   TALLYRUN_TRY(version);
-  for (const auto& [origin, sealed] : certificate.streams)
+  for (const auto& [origin, sealed] : certificate.streams) {
+    TALLYRUN_TRY(unless_newer(check_within_stream(origin, sealed.tip, roster), certificate, roster));
     TALLYRUN_TRY(unless_newer(check_origin(sealed.seal, roster), certificate, roster));
+  }
   return version;
 }
 

@@ -34,6 +34,10 @@ struct Certificate {
   bool operator==(const Certificate&) const = default;
 };
 
+// Fails if the roster has closed the stream before that tip, or at another block. Voters that have left since
+// may sign anything.
+absl::Status check_within_stream(MemberId origin, const ledger::Tip& tip, const ledger::Roster& roster);
+
 // Gives the version of the last roster in this chain that has the certificate's configuration.
 //
 // Keys are judged by `roster` itself. One that was replaced still counts. One that was retired does not,
@@ -41,8 +45,8 @@ struct Certificate {
 //
 // INVALID_ARGUMENT: it is false, or of another network. FAILED_PRECONDITION: only a newer roster can tell.
 absl::StatusOr<std::uint64_t> verify(const Certificate& certificate, const ledger::Roster& roster);
-// The same without the origins' signatures, which are nearly all the work of a large cut. For a node, which
-// goes on to compare the tips with blocks that it has verified.
+// The same without the streams' ends and the origins' signatures, which are nearly all the work of a large
+// cut. For a node, which goes on to compare the tips with blocks that it has verified.
 absl::StatusOr<std::uint64_t> verify_votes(const Certificate& certificate, const ledger::Roster& roster);
 
 }  // namespace tallyrun::quorum

@@ -3,10 +3,26 @@
 #include "quorum/counting.h"
 
 namespace tallyrun::quorum {
+namespace {
+
+// A weak quorum, but for one case: with a quorum of two among three, a voter may hear only one other, and
+// none may be faulty.
+std::size_t witnesses_of(const Configuration& configuration) {
+  return configuration.voters.size() == 3 && configuration.quorum == 2 ? 1 : configuration.weak_quorum();
+}
+
+std::set<MemberId> former_members_of(const ledger::Roster& roster) {
+  std::set<MemberId> members;
+  for (const ledger::Member& former : roster.former_members) members.insert(former.id);
+  return members;
+}
+
+}  // namespace
 
 void Handover::follow(const ledger::Roster& roster) {
   const std::vector<ledger::Digest> before = std::exchange(digests_, {});
   history_.clear();
+  removed_by_.clear();
   for (const ledger::Roster* step : roster.chain()) {
     for (const ledger::Member& former : step->former_members) {
       if (step->is_last_resort() && step->parent.roster->find(former.id)) excused_.insert(former.id);
@@ -21,10 +37,10 @@ void Handover::follow(const ledger::Roster& roster) {
                    .finish();
     history_.push_back(configuration);
     digests_.push_back(digest);
+    removed_by_.push_back(former_members_of(*step));
   }
   if (digests_ != before) words_.clear();
-  removed_.clear();
-  for (const ledger::Member& former : roster.former_members) removed_.insert(former.id);
+  removed_ = former_members_of(roster);
   settle(settled_);
 }
 
@@ -40,7 +56,7 @@ std::optional<JointConfiguration> Handover::recall(const ledger::Digest& digest,
   const Generation first = std::min({settled, settled_, last});
   const auto sets = std::span{history_}.subspan(first, last - first + 1);
   return last == latest() ? JointConfiguration::of(sets, digest, removed_, excused_)
-                          : JointConfiguration::of(sets, digest, {});
+                          : JointConfiguration::of(sets, digest, removed_by_[last]);
 }
 
 // As with a commit, a node sees the quorum for itself, or takes the word of so many that one is honest. No
@@ -53,7 +69,7 @@ bool Handover::on_word(MemberId voter, const Word& word) {
     std::vector<Generation> named;
     for (const MemberId its : history_[generation].voters) named.push_back(words_[its].settled);
     known = std::max(known,
-                     std::min(generation, reached_by(history_[generation].weak_quorum(), std::move(named))));
+                     std::min(generation, reached_by(witnesses_of(history_[generation]), std::move(named))));
   }
   const VoterSet& newest = joint_.sets.back();
   if (newest.count([&](Seat seat) { return words_[joint_.voters[seat]].is_ready; }) >= newest.quorum)

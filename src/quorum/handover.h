@@ -43,6 +43,7 @@ class Handover {
   // By generation. Each digest covers those before, so a configuration that comes back has another.
   std::vector<Configuration> history_;
   std::vector<ledger::Digest> digests_;
+  std::vector<std::set<MemberId>> removed_by_;  // when it began
   std::set<MemberId> removed_, excused_;
   Generation settled_ = 0;
   std::map<MemberId, Word> words_;

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "quorum/promise.h"
+#include "quorum/leeway.h"
 
 namespace tallyrun::quorum {
 
@@ -9,7 +9,7 @@ enum class Standing : std::uint8_t {
   kBehind,    // it may have forgotten blocks that it has voted for
   kUnproven,  // it has not, if this disk is the last that it ran on
   kIntact,    // it has not
-  kCurrent,   // it has not, and has heard the voters since its start: only then does it vote
+  kCurrent,   // it has not, and holds what the voters have named since its start
 };
 
 // What must outlive a start. That of a node which has never run is blank.
@@ -19,6 +19,7 @@ struct HardState {
   Prepare own;
   std::vector<Prepare> promised;
   std::vector<Standing> standings;  // by origin
+  Leeway::Tails leeway;
 
   bool operator==(const HardState&) const = default;
 };

@@ -1,6 +1,19 @@
 #include "quorum/joint.h"
 
 namespace tallyrun::quorum {
+namespace {
+
+// Of those that are left of these voters. The newest voters have fewer than two of their quorums share.
+std::size_t faulty_max(const Configuration& configuration, const Configuration& newest,
+                       const std::set<MemberId>& removed) {
+  const auto votes_no_more = [&](MemberId voter) {
+    return !removed.contains(voter) && !std::ranges::binary_search(newest.voters, voter);
+  };
+  return 2 * newest.quorum - newest.voters.size() - 1 +
+         std::ranges::count_if(configuration.voters, votes_no_more);
+}
+
+}  // namespace
 
 JointConfiguration JointConfiguration::of(const Configuration& configuration) {
   return of({&configuration, 1}, configuration.digest(), {});
@@ -21,6 +34,9 @@ JointConfiguration JointConfiguration::of(std::span<const Configuration> configu
     const std::size_t left = seats.size(), blocking = configuration.voters.size() - configuration.quorum + 1;
     if (left == 0) continue;
     std::size_t quorum = configuration.quorum;
+    const std::size_t safe = blocking + faulty_max(configuration, configurations.back(), removed);
+    for (const MemberId voter : configuration.voters)
+      quorum -= quorum > safe && removed.contains(voter) && !excused.contains(voter) ? 1 : 0;
     for (const MemberId voter : configuration.voters)
       quorum -= quorum > blocking && excused.contains(voter) ? 1 : 0;
     joint.sets.push_back(

@@ -28,8 +28,9 @@ struct JointConfiguration {
   std::vector<VoterSet> sets;    // the oldest first
 
   static JointConfiguration of(const Configuration& configuration);
-  // A removed voter's seat stays empty. If the governors have removed so many that no quorum is left, it
-  // takes all that are. Those that a last resort has removed are `excused`: the rest need only be so many
+  // A removed voter's seat stays empty. It lowers its set's quorum, as long as that still shares a sound
+  // voter with every whole quorum of the set. If the governors have removed so many that no quorum is left,
+  // it takes all that are. Those that a last resort has removed are `excused`: the rest need only be so many
   // that every quorum has one of them.
   static JointConfiguration of(std::span<const Configuration> configurations, const ledger::Digest& digest,
                                const std::set<MemberId>& removed, const std::set<MemberId>& excused = {});

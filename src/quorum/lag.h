@@ -19,12 +19,23 @@ class Lag {
   // The first that the voters say of a new stream binds no sooner than any other word.
   void add_streams(std::size_t before, std::size_t now);
   bool is_behind(const JointConfiguration& configuration, MemberId origin, Height synced) const;
+  bool is_anybody_beyond(MemberId origin, Height height) const;
+  // By its last word.
+  bool is_intact(MemberId voter, MemberId origin) const;
+  // By the voters' last words, no later block was committed. Nothing if too few have spoken.
+  std::optional<Height> committed_at_most(const JointConfiguration& configuration, MemberId origin) const;
+  // An honest voter holds so much.
+  Height held_at_least(const JointConfiguration& configuration, MemberId origin) const;
 
  private:
   struct Word {
     Height due = 0, latest = 0;
     bool is_given = false, is_intact = false;
   };
+
+  // Of the other voters that are intact.
+  std::vector<Height> heights(const JointConfiguration& configuration, const VoterSet& set,
+                              MemberId origin) const;
 
   const MemberId self_;
   MemberMap<std::vector<Word>> words_;  // by voter, and then by origin

@@ -4,13 +4,15 @@ namespace tallyrun::quorum {
 
 ledger::Digest Prepare::digest(const ledger::NetworkId& network) const {
   ledger::Hasher hasher{"tallyrun prepare v1", network};
-  return hasher.fixed(static_cast<std::uint32_t>(member)).fixed(epoch).fixed(nonce).finish();
+  hasher.fixed(static_cast<std::uint32_t>(member)).fixed(epoch).fixed(nonce);
+  if (kept != Rank{}) hasher.fixed(kept.epoch).fixed(kept.height);
+  return hasher.finish();
 }
 
 ledger::Digest Promise::digest(const ledger::NetworkId& network, const Prepare& prepare,
                                const ledger::Digest& configuration) const {
   ledger::Hasher hasher{"tallyrun promise v2", network};
-  hasher.bytes(prepare.digest(network)).bytes(configuration);
+  hasher.bytes(Prepare{prepare.member, prepare.epoch, prepare.nonce}.digest(network)).bytes(configuration);
   return hasher.fixed(tip.epoch).fixed(tip.height).fixed(settled).finish();
 }
 

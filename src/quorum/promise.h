@@ -1,6 +1,6 @@
 // The first phase of Paxos, for one member's stream. A member that starts signs a Prepare for a higher epoch.
 // Each voter promises at most one for each epoch, and none below one that it has promised. From then on it
-// votes for no block of an earlier epoch.
+// votes for no block of an earlier epoch, but see leeway.h.
 #pragma once
 
 #include <functional>
@@ -17,12 +17,11 @@ namespace tallyrun::quorum {
 using Verifier = std::function<bool(MemberId, const ledger::Digest&, const ledger::Signature&)>;
 
 struct Prepare {
-  static constexpr std::size_t kBytesMax = 90;
-
   MemberId member{};
   Epoch epoch = 0;
   std::uint64_t nonce = 0;  // so that a disk which has gone back cannot ask for an epoch a second time
   ledger::Signature signature{};
+  Rank kept;  // the epoch block's parent will rank no lower
 
   ledger::Digest digest(const ledger::NetworkId& network) const;
   bool operator==(const Prepare&) const = default;
@@ -30,7 +29,7 @@ struct Prepare {
 
 // A voter's word that it has synced that Prepare, and how far it held that member's stream afterwards.
 struct Promise {
-  Rank tip;
+  Rank tip;                // or what the member keeps, if that is more
   Generation settled = 0;  // by the voter's knowledge: the configurations from this one on were in force
   ledger::Signature signature{};
 

@@ -30,6 +30,8 @@ absl::Status check_inclusion(const CertifiedReceipt& certified, std::optional<By
   const ledger::BlockHeader& header = block->header;
   if (receipt.sequence < header.first_sequence || receipt.sequence >= header.next_sequence())
     return is_false(fmt::format("it does not begin with the block of batch {}", receipt.sequence));
+  if (header.next_sequence() > stream->second.tip.next_sequence)
+    return is_false("its batches lie beyond the certified tip");
   auto [batch, digest] = block->batches[receipt.sequence - header.first_sequence];
   if (digest != receipt.digest || header.incarnation != receipt.incarnation)
     return is_false(fmt::format("the stream has another batch as number {}", receipt.sequence));

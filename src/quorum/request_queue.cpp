@@ -15,6 +15,10 @@ void RequestQueue::add(MemberId asker, const SignatureRequest& part, std::size_t
   request->committed = std::min<std::size_t>(request->committed, part.skipped);
   request->asked_at = now;
   request->awaited = 0;
+  // Large blocks take longer to read than a round lasts.
+  for (const Request& earlier : std::span{requests.begin(), request}) {
+    for (const auto& [origin, tip] : earlier.found) request->note(origin, tip);
+  }
 
   std::size_t heights = 0;
   for (const Request& it : requests) heights += it.heights.size();
@@ -26,11 +30,12 @@ void RequestQueue::add(MemberId asker, const SignatureRequest& part, std::size_t
 void RequestQueue::on_found(const Lookup& lookup, const Link& link) {
   const auto requests = requests_.find(lookup.client);
   if (requests == requests_.end()) return;
-  for (Request& request : requests->second) {
-    const std::size_t index = index_of(lookup.origin) - index_of(request.first);
-    if (index < request.heights.size() && request.heights[index] == link.height())
-      request.found[lookup.origin] = link.tip;
-  }
+  for (Request& request : requests->second) request.note(lookup.origin, link.tip);
+}
+
+void RequestQueue::Request::note(MemberId origin, const ledger::Tip& tip) {
+  const std::size_t index = index_of(origin) - index_of(first);
+  if (index < heights.size() && heights[index] == tip.height) found[origin] = tip;
 }
 
 void RequestQueue::drop_older_than(Instant then) {
@@ -48,7 +53,7 @@ RequestQueue::Ready RequestQueue::poll(const Voting& voting) {
   return ready;
 }
 
-bool RequestQueue::grant(MemberId asker, Request& request, const Voting& voting, Ready& ready) {
+bool RequestQueue::grant(MemberId asker, Request& request, const Voting& voting, Ready& ready) const {
   const std::vector<Height>& heights = request.heights;
   const auto is_committed = [&](std::size_t index) {
     return heights[index] <= voting.committed(request.origin(index)).height;
@@ -57,7 +62,8 @@ bool RequestQueue::grant(MemberId asker, Request& request, const Voting& voting,
   if (request.committed < heights.size() || request.found.size() < request.awaited) return false;
 
   Tips tips;
-  std::size_t missing = 0;
+  Heights offers;
+  std::vector<Lookup> missing;
   for (std::size_t index = 0; index < heights.size(); ++index) {
     const MemberId origin = request.origin(index);
     if (heights[index] == 0) continue;
@@ -66,14 +72,22 @@ bool RequestQueue::grant(MemberId asker, Request& request, const Voting& voting,
       tips[origin] = *tip;
     } else if (request.found.contains(origin) && request.found[origin].height == heights[index]) {
       tips[origin] = request.found[origin];
-    } else {
-      ready.lookups.push_back({asker, origin, heights[index]});
-      ++missing;
+    } else if (const std::optional<ledger::Tip> known = stand_in_(origin, heights[index]); !known) {
+      missing.push_back({asker, origin, heights[index]});
+    } else if (known->height == heights[index]) {
+      tips[origin] = *known;
+    } else if (offers.size() < SignatureReply::kOffersMax) {
+      offers[origin] = known->height;
     }
   }
-  request.awaited = request.found.size() + missing;
-  if (missing == 0) ready.granted.push_back({asker, request.round, std::move(tips)});
-  return missing == 0;
+  if (!offers.empty()) {
+    ready.declined.push_back({asker, {.round = request.round, .offers = std::move(offers)}});
+    return true;
+  }
+  request.awaited = request.found.size() + missing.size();
+  ready.lookups.insert(ready.lookups.end(), missing.begin(), missing.end());
+  if (missing.empty()) ready.granted.push_back({asker, request.round, std::move(tips)});
+  return missing.empty();
 }
 
 }  // namespace tallyrun::quorum

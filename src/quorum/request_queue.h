@@ -17,10 +17,19 @@ class RequestQueue {
     std::uint64_t round = 0;
     Tips tips;
   };
+  struct Declined {
+    MemberId asker{};
+    SignatureReply reply;
+  };
+  // The last tip that is known up to that height, if the block there is trimmed.
+  using StandIn = std::function<std::optional<ledger::Tip>(MemberId origin, Height height)>;
   struct Ready {
     std::vector<Granted> granted;
+    std::vector<Declined> declined;
     std::vector<Lookup> lookups;  // to be answered with on_found, or dropped
   };
+
+  explicit RequestQueue(StandIn stand_in) : stand_in_{std::move(stand_in)} {}
 
   void add(MemberId asker, const SignatureRequest& part, std::size_t id_limit, Instant now);
   void on_found(const Lookup& lookup, const Link& link);
@@ -38,10 +47,12 @@ class RequestQueue {
     std::size_t awaited = 0;      // so many must be found before it is worth another look
 
     MemberId origin(std::size_t index) const { return member_at(index_of(first) + index); }
+    void note(MemberId origin, const ledger::Tip& tip);
   };
 
-  static bool grant(MemberId asker, Request& request, const Voting& voting, Ready& ready);
+  bool grant(MemberId asker, Request& request, const Voting& voting, Ready& ready) const;
 
+  StandIn stand_in_;
   std::map<MemberId, std::vector<Request>> requests_;  // by asker, the oldest first
 };
 

@@ -23,7 +23,7 @@ class Requests : public testing::Test {
   }
 
   Voting voting{member_at(0)};
-  RequestQueue queue;
+  RequestQueue queue{[](MemberId, Height) { return std::nullopt; }};
 };
 
 TEST_F(Requests, WaitUntilTheVoterKnowsOfTheCommitItself) {
@@ -62,6 +62,21 @@ TEST_F(Requests, AnOldBlockIsLookedUpOnce) {
 
   queue.on_found(lookup, link(4));
   EXPECT_EQ(queue.poll(voting).granted.at(0).tips.at(kAsker), link(4).tip);
+}
+
+TEST_F(Requests, ACutIsSignedThoughEachRoundLastsForOnlyOneRead) {
+  Tips tips;
+  for (std::size_t index = 0; index < 4; ++index) {
+    voting.commit(member_at(index), link(9));
+    tips[member_at(index)] = link(4).tip;
+  }
+  for (std::uint64_t round = 0; round < tips.size(); ++round) {
+    const Instant now{round * 1s};
+    queue.add(kAsker, requests_for(round, tips).at(0), kMembers, now);
+    queue.drop_older_than(now);
+    queue.on_found(queue.poll(voting).lookups.at(0), link(4));
+  }
+  EXPECT_EQ(queue.poll(voting).granted.size(), 1);
 }
 
 TEST_F(Requests, OnlyAMembersLatestAreKeptAndNoneThatOverrunsTheRoster) {

@@ -16,7 +16,7 @@ void Tracker::on_reconfigured(const JointConfiguration& before) {
   reseat(progress_);
   reseat(kept_);
   Height decided = 0;
-  for (const Progress& progress : progress_) decided = std::max(decided, height_of_quorum(progress.epoch));
+  for (const Progress& progress : progress_) decided = std::max(decided, height_of_quorum(progress));
   commit(decided);
 }
 
@@ -35,7 +35,7 @@ void Tracker::count(Seat seat, Entry::Kind kind, const Link& link) {
   if (link.height() > progress.synced) {
     if (std::exchange(progress.synced, link.height()) <= committed_) ++ahead_;
     progress.epoch = link.epoch;
-    if (ahead_ >= configuration_->sets.back().quorum) decided = height_of_quorum(link.epoch);
+    if (ahead_ >= configuration_->sets.back().quorum) decided = height_of_quorum(progress);
   }
   if (kind == Entry::Kind::kCommitted && link.height() > progress.committed) {
     progress.committed = link.height();
@@ -44,13 +44,16 @@ void Tracker::count(Seat seat, Entry::Kind kind, const Link& link) {
   commit(decided);
 }
 
-Height Tracker::height_of_quorum(Epoch epoch) const {
+Height Tracker::height_of_quorum(const Progress& vote) const {
+  const auto is_of_its_epoch = [&](const Progress& other) {
+    return other.epoch == vote.epoch && (vote.epoch > 0 || other.synced == vote.synced);
+  };
   Height lowest = named_;
   for (const VoterSet& set : configuration_->sets) {
     std::vector<Height> heights;
     heights.reserve(set.seats.size());
     for (const Seat seat : set.seats) {
-      if (progress_[seat].epoch == epoch) heights.push_back(progress_[seat].synced);
+      if (is_of_its_epoch(progress_[seat])) heights.push_back(progress_[seat].synced);
     }
     lowest = std::min(lowest, reached_by(set.quorum, std::move(heights)));
   }

@@ -36,6 +36,10 @@ class Tracker {
   void count(Seat seat, Entry::Kind kind, const Link& link);
   void commit(Height height);
   Height committed() const { return committed_; }
+  // For that block or a later one, beyond the commit point.
+  bool has_voted(Seat seat, Height height) const {
+    return !progress_.empty() && progress_[seat].synced >= height;
+  }
 
   // Keeps a few of each voter: the lowest, so that a node that lags gets on, and the latest.
   void keep(Seat seat, const Entry& entry);
@@ -53,7 +57,7 @@ class Tracker {
   };
   using Kept = std::array<Entry, kKeptMax>;  // one at or below the commit point is a free place
 
-  Height height_of_quorum(Epoch epoch) const;
+  Height height_of_quorum(const Progress& vote) const;
   Height height_of_weak_quorum() const;
 
   const JointConfiguration* configuration_;

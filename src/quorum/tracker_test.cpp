@@ -51,6 +51,16 @@ TEST(Tracker, VotesOfDifferentEpochsDoNotAddUp) {
   EXPECT_EQ(tracker.committed(), 5);
 }
 
+TEST(Tracker, AddsUpNoVotesForDifferentBlocksOfUnknownEpochs) {
+  Tracker tracker{kOfFour};
+  tracker.count(0, kVote, block(5, 0));
+  tracker.count(1, kVote, block(4, 0));
+  tracker.count(2, kVote, block(4, 0));
+  EXPECT_EQ(tracker.committed(), 0);
+  tracker.count(3, kVote, block(4, 0));
+  EXPECT_EQ(tracker.committed(), 4);
+}
+
 TEST(Tracker, AWeakQuorumsWordCommits) {
   Tracker tracker{kOfFour};
   tracker.count(0, kCommitted, block(6, 2));

@@ -38,7 +38,7 @@ struct Entry {
 
 // Those of a voter's crash vector that it has numbered from `after` + 1 to `through`.
 struct Starts {
-  static constexpr std::size_t kPreparesMax = 8;
+  static constexpr std::size_t kPreparesMax = 6;
 
   ChangeLog::Serial after = 0, through = 0;
   std::uint64_t tag = 0;  // of the whole vector

@@ -37,7 +37,15 @@ void Voting::set_epoch(Epoch epoch) {
 
 void Voting::set_current(MemberId origin, bool is_current) {
   if (std::exchange(at(origin).is_current, is_current) == is_current) return;
-  if (is_current) return vote(origin);
+  is_current ? vote(origin) : retract(origin);
+}
+
+void Voting::set_current_until(MemberId origin, Height height) {
+  if (std::exchange(at(origin).current_until, height) == height || at(origin).is_current) return;
+  height > 0 ? vote(origin) : retract(origin);
+}
+
+void Voting::retract(MemberId origin) {
   writer_.retract(origin);
   if (own_seat()) at(origin).tracker.forget(*own_seat());
 }
@@ -59,14 +67,18 @@ void Voting::use_keys(const ledger::NetworkId& network, Verifier verifier,
 }
 
 void Voting::grant(const Prepare& prepare, Instant now) {
-  if (promises_.grant(prepare, now)) on_promised(prepare.member);
+  const Epoch before = promises_.of(prepare.member).epoch;
+  if (promises_.grant(prepare, now)) on_promised(prepare.member, before);
 }
 
 void Voting::adopt(const Prepare& prepare) {
-  if (promises_.adopt(prepare)) on_promised(prepare.member);
+  const Epoch before = promises_.of(prepare.member).epoch;
+  if (promises_.adopt(prepare)) on_promised(prepare.member, before);
 }
 
-void Voting::on_promised(MemberId member) {
+void Voting::on_promised(MemberId member, Epoch before) {
+  at(member).is_intact ? leeway_.on_promised(promises_.of(member), before, committed(member).height)
+                       : leeway_.forget(member);
   crash_vector_.on_start(member);
   const Epoch epoch = promises_.of(member).epoch;
   if (Peer& peer = peers_.at(index_of(member)); peer.epoch < epoch) {
@@ -129,11 +141,13 @@ void Voting::on_synced(MemberId origin, const ledger::Tip& tip) {
 void Voting::reset(MemberId origin, const Link& end) {
   Stream& stream = at(origin);
   synced_in_all_ -= stream.synced.height();
+  if (stream.synced.height() >= std::max<Height>(end.height(), 1)) ++cuts_;
   stream = {.tracker = Tracker{configuration_},
             .chain = Chain{end},
             .is_current = stream.is_current,
             .is_removed = stream.is_removed,
-            .is_frozen = stream.is_frozen};
+            .is_frozen = stream.is_frozen,
+            .is_intact = stream.is_intact};
   writer_.retract(origin);
   ready_.committed.push_back(origin);
 }
@@ -160,18 +174,21 @@ void Voting::on_found(MemberId client, MemberId origin, const Link& link) {
   client == self_ ? on_block(origin, link) : answer(client, origin, link);
 }
 
-bool Voting::may_vote(MemberId origin) const {
+bool Voting::may_vote(MemberId origin, const Link& link) const {
   const Stream& stream = at(origin);
   const bool abstains =
       stream.synced.height() == stream.recalled && stream.recalled > stream.tracker.committed();
-  return own_seat() && stream.is_current && !stream.is_frozen && !abstains &&
-         (stream.is_removed || stream.synced.epoch >= promises_.of(origin).epoch);
+  const bool is_current = stream.is_current || (link.height() > 0 && link.height() <= stream.current_until);
+  const bool is_unpromised =
+      link.epoch == stream.synced.epoch && (stream.is_removed || link.epoch >= promises_.of(origin).epoch);
+  return own_seat() && is_current && !stream.is_frozen && !abstains &&
+         (is_unpromised || leeway_.allows(origin, link.rank()));
 }
 
 // Receivers tell an abridged height by their own ends, so it serves only while a stream grows slowly.
 void Voting::vote(MemberId origin) {
   Stream& stream = at(origin);
-  if (!may_vote(origin) || stream.synced.height() <= stream.recalled) return;
+  if (!may_vote(origin, stream.synced) || stream.synced.height() <= stream.recalled) return;
   const Height growth =
       std::max(stream.synced.height() - stream.examined, stream.examined - stream.examined_before);
   writer_.vote(origin, stream.synced.tip, growth <= Entry::kHeightCycle / 2);
@@ -206,7 +223,7 @@ bool Voting::on_votes(MemberId peer, ByteView text, Instant now) {
   if (!frame) return false;
   const Peer& sender = peers_.at(index_of(peer));
   const bool had_news = crash_vector_.has_news(peer);
-  if (frame->acknowledged && own_seat()) crash_vector_.on_acknowledged(peer, *frame->acknowledged);
+  if (frame->acknowledged) crash_vector_.on_acknowledged(peer, *frame->acknowledged);
   const bool is_counted = sender.seat && peer != self_ && counts(peer, *frame, now);
   if (!had_news && crash_vector_.has_news(peer)) ready_.has_news_for.push_back(peer);
   for (const Entry& entry : frame->entries) {
@@ -268,8 +285,17 @@ bool Voting::check(Seat seat, const Entry& entry, const Link& link) {
   const MemberId voter = configuration_.voters[seat];
   const bool fits =
       entry.mac == mac_of(key_for(voter), voter, peers_[index_of(voter)].epoch, entry.kind, link.tip.hash);
-  if (fits) at(entry.origin).tracker.count(seat, entry.kind, link);
-  return fits;
+  if (!fits) return false;
+  Tracker& tracker = at(entry.origin).tracker;
+  tracker.count(seat, entry.kind, link);
+  if (entry.kind == Kind::kCommitted && takes_one_word()) tracker.commit(link.height());
+  return true;
+}
+
+// With a quorum of two among three, a voter may hear only one other, and none may be faulty.
+bool Voting::takes_one_word() const {
+  return own_seat() && configuration_.sets.size() == 1 && configuration_.voters.size() == 3 &&
+         configuration_.sets.back().quorum == 2;
 }
 
 void Voting::advance(MemberId origin) {
@@ -347,8 +373,7 @@ void Voting::on_query(MemberId peer, const Entry& query) {
 void Voting::answer(MemberId peer, MemberId origin, const Link& link) {
   const Stream& stream = at(origin);
   const Kind kind = link.height() <= stream.committed.height ? Kind::kCommitted : Kind::kVote;
-  const bool votes = may_vote(origin) && link.epoch == stream.synced.epoch;
-  if (!own_seat() || (kind == Kind::kVote && !votes)) return;
+  if (!own_seat() || (kind == Kind::kVote && !may_vote(origin, link))) return;
   tell(peer, {kind, false, origin, mac_of(key_for(peer), self_, epoch_, kind, link.tip.hash), link.height()});
 }
 

@@ -9,6 +9,7 @@
 
 #include "base/time.h"
 #include "quorum/crash_vector.h"
+#include "quorum/leeway.h"
 #include "quorum/tracker.h"
 #include "quorum/vote_writer.h"
 
@@ -55,6 +56,13 @@ class Voting {
   void set_epoch(Epoch epoch);
   // It votes only where it is current, and for no epoch below the one that it has promised.
   void set_current(MemberId origin, bool is_current);
+  // It is current on the blocks up to there, though not on the stream.
+  void set_current_until(MemberId origin, Height height);
+  bool has_voted(Seat seat, MemberId origin, Height height) const {
+    return at(origin).tracker.has_voted(seat, height);
+  }
+  // Whether it knows all that it has promised that member.
+  void set_intact(MemberId origin, bool is_intact) { at(origin).is_intact = is_intact; }
   // That member will open no further epoch, so the promise to it holds its last blocks up no longer.
   void set_removed(MemberId origin, bool is_removed);
   // It casts no vote there meanwhile: see ledger/boundary.h.
@@ -65,6 +73,8 @@ class Voting {
   void grant(const Prepare& prepare, Instant now);
   void adopt(const Prepare& prepare);
   const Promises& promises() const { return promises_; }
+  Leeway& leeway() { return leeway_; }
+  const Leeway& leeway() const { return leeway_; }
   CrashVector::Serial last_start() const { return crash_vector_.last(); }
   // Whether it knows all that the voter knew, in that epoch, up to that number.
   bool knows_starts(MemberId voter, Epoch epoch, CrashVector::Serial last) const {
@@ -113,6 +123,8 @@ class Voting {
   const Link& synced(MemberId origin) const { return at(origin).synced; }
   // The sum of those heights.
   Height synced_in_all() const { return synced_in_all_; }
+  // How often a copy has given up synced blocks, and got no higher for it.
+  std::uint64_t cuts() const { return cuts_; }
   // What stands for that block in a vote between this node and the peer, one of which is the voter.
   Mac mac_with(MemberId peer, MemberId voter, Epoch epoch, const ledger::Digest& block);
 
@@ -122,9 +134,10 @@ class Voting {
     Chain chain;
     Link synced;
     ledger::Tip committed;
-    bool is_current = false, is_removed = false, is_frozen = false;
+    bool is_current = false, is_removed = false, is_frozen = false, is_intact = false;
     bool is_asked_about = false;  // since the last examination, and its commit point has not moved
-    Height recalled = 0;          // needs no vote
+    Height current_until = 0;
+    Height recalled = 0;                       // needs no vote
     Height examined = 0, examined_before = 0;  // what was synced at the last two examinations
   };
   struct Peer {
@@ -139,15 +152,17 @@ class Voting {
   std::optional<Seat> own_seat() const { return peers_.at(index_of(self_)).seat; }
   const MacKey& key_for(MemberId peer);
 
-  bool may_vote(MemberId origin) const;
+  bool may_vote(MemberId origin, const Link& link) const;
   void vote(MemberId origin);
+  void retract(MemberId origin);
   void vote_again();
-  void on_promised(MemberId member);
+  void on_promised(MemberId member, Epoch before);
   void cancel_votes(MemberId voter);
   [[nodiscard]] bool counts(MemberId voter, const VoteFrame& frame, Instant now);
   [[nodiscard]] bool follow_epoch(MemberId voter, Epoch epoch, Instant now);
   void hear(Seat seat, Entry entry);
   bool check(Seat seat, const Entry& entry, const Link& link);
+  bool takes_one_word() const;
   void advance(MemberId origin);
 
   void examine();
@@ -161,12 +176,14 @@ class Voting {
   Epoch epoch_ = 0;
   JointConfiguration configuration_;
   Promises promises_;
+  Leeway leeway_;
   CrashVector crash_vector_{promises_};
   PairSecrets secrets_;
   std::vector<Stream> streams_;
   std::vector<Peer> peers_;
   std::deque<MemberId> in_mind_;  // the origins of the chains' blocks, the oldest first
   Height synced_in_all_ = 0;
+  std::uint64_t cuts_ = 0;
   VoteWriter writer_;
   Ready ready_;
   bool awaits_commit_ = false;

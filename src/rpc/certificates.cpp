@@ -11,6 +11,14 @@ absl::Status is_malformed(std::string_view why) {
   return absl::InvalidArgumentError(fmt::format("the certificate is malformed: {}", why));
 }
 
+// Nobody signs such a field, so it could pass for checked, or make a cut too large to be read.
+template <typename Message>
+absl::Status check_fields_are_known(Message message) {
+  const std::size_t bytes = message.ByteSizeLong();
+  message.DiscardUnknownFields();
+  return message.ByteSizeLong() == bytes ? absl::OkStatus() : is_malformed("it has an unknown field");
+}
+
 std::string text_of(ByteView bytes) { return std::string{as_text(bytes)}; }
 
 // The new entry of a list that must go by rising member.
@@ -89,10 +97,13 @@ absl::StatusOr<quorum::Certificate> from_message(const v1::Certificate& message)
     TALLYRUN_TRY(entry);
     if (!copy_exactly(given.signature(), (*entry)->second)) return is_malformed("a signature has 64 bytes");
   }
+  // Last, since it copies the message, and one of empty parts takes thirty times its size.
+  TALLYRUN_TRY(check_fields_are_known(message));
   return certificate;
 }
 
 absl::StatusOr<quorum::CertifiedReceipt> from_message(const v1::CertifiedReceipt& message) {
+  TALLYRUN_TRY(check_fields_are_known(message));
   const absl::StatusOr<ledger::Receipt> receipt = from_message(message.receipt());
   TALLYRUN_TRY(receipt);
   absl::StatusOr<quorum::Certificate> certificate = from_message(message.certificate());

@@ -147,7 +147,8 @@ Room Appender::measure_room() const {
 Room Appender::measure_room(std::uint64_t free_bytes) const {
   Room room{.has_replicas = directory_.options.store == Store::kReplicas || neighbour_ != nullptr,
             .segment_bytes = directory_.options.segment_bytes,
-            .free_bytes = free_bytes};
+            .free_bytes = free_bytes,
+            .owed_bytes = neighbour_ != nullptr ? owed_bytes_.load() : 0};
   for (const Catalog* catalog : {&std::as_const(catalog_), neighbour_}) {
     if (catalog == nullptr) continue;
     room.used_bytes += catalog->usage().used_bytes;

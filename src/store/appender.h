@@ -2,6 +2,8 @@
 // they take turns. Nothing that it writes is durable until the Committer has synced it.
 #pragma once
 
+#include <atomic>
+
 #include "store/block_cache.h"
 #include "store/catalog.h"
 #include "store/directory.h"
@@ -33,6 +35,8 @@ class Appender {
 
   // The other store lies on the same disk. Only while opening.
   void share_disk_with(const Catalog& neighbour) { neighbour_ = &neighbour; }
+  // The other store needs so much more. That counts only if they share the disk.
+  void owe(std::uint64_t bytes) { owed_bytes_ = bytes; }
   Room measure_room(std::uint64_t free_bytes) const;
 
   // If all its blocks are trimmed, and nobody is appending.
@@ -68,6 +72,7 @@ class Appender {
   BlockCache& cache_;
   Spares& spares_;
   const Catalog* neighbour_ = nullptr;
+  std::atomic<std::uint64_t> owed_bytes_ = 0;
   std::mutex mutex_;
   std::size_t active_records_ = 0;
   std::uint64_t spare_bytes_ = 0;  // what the active segment had when it was begun

@@ -38,11 +38,14 @@ absl::Status check_record(std::string_view name, ByteView value) {
 }  // namespace
 
 struct Archive::Parts {
-  Parts(FileSystem& files, const Settings& settings)
-      : origin{files, options_of(settings, Store::kOrigin)},
-        replicas{files, options_of(settings, Store::kReplicas)},
-        origin_records{files, settings.origin_directory},
-        replica_records{files, settings.replica_directory} {}
+  Parts(std::shared_ptr<FileSystem> of_origin, std::shared_ptr<FileSystem> of_replicas,
+        const Settings& settings)
+      : origin_files{std::move(of_origin)},
+        replica_files{std::move(of_replicas)},
+        origin{*origin_files, options_of(settings, Store::kOrigin)},
+        replicas{*replica_files, options_of(settings, Store::kReplicas)},
+        origin_records{*origin_files, settings.origin_directory},
+        replica_records{*replica_files, settings.replica_directory} {}
 
   Log& log(Store store) { return store == Store::kOrigin ? origin : replicas; }
   Log& log(MemberId member) { return member == origin.options().owner.member ? origin : replicas; }
@@ -55,6 +58,8 @@ struct Archive::Parts {
     return found;
   }
 
+  std::shared_ptr<FileSystem> origin_files;
+  std::shared_ptr<FileSystem> replica_files;
   Log origin;
   Log replicas;
   Compactor compactor{replicas};
@@ -68,7 +73,11 @@ absl::StatusOr<std::unique_ptr<Archive>> Archive::open(FileSystem& files, const 
     return absl::InvalidArgumentError(
         "the origin log and the replica store each need a directory of their own");
   }
-  auto parts = std::make_unique<Parts>(files, settings);
+  const auto origin_files = files.hold(settings.origin_directory);
+  TALLYRUN_TRY(origin_files);
+  const auto replica_files = files.hold(settings.replica_directory);
+  TALLYRUN_TRY(replica_files);
+  auto parts = std::make_unique<Parts>(*origin_files, *replica_files, settings);
   const absl::StatusOr<Findings> origin = open_log(parts->origin);
   TALLYRUN_TRY(origin);
   const absl::StatusOr<Findings> replicas = open_log(parts->replicas);
@@ -144,8 +153,14 @@ void Archive::untrim(MemberId origin, const ledger::Tip& tip) {
   parts_->log(origin).catalog.untrim(origin, tip);
 }
 
+void Archive::omit(MemberId origin, const Omission& omission) {
+  parts_->log(origin).catalog.omit(origin, omission);
+}
+
 void Archive::set_pinned(std::set<MemberId> origins) { parts_->compactor.set_pinned(std::move(origins)); }
 absl::StatusOr<bool> Archive::compact(std::size_t bytes) { return parts_->compactor.compact(bytes); }
+
+void Archive::set_log_missing(std::uint64_t bytes) { parts_->replicas.appender.owe(bytes); }
 
 void Archive::set_cache_bytes(std::size_t bytes) {
   for (Log* log : {&parts_->origin, &parts_->replicas}) log->cache.set_bytes_max(bytes / 2);
@@ -180,8 +195,8 @@ std::vector<Damage> Archive::proven_damage() const { return parts_->of_both(&Cat
 std::vector<Damage> Archive::damage() const { return parts_->of_both(&Catalog::damage); }
 std::vector<Damage> Archive::unreadable() const { return parts_->of_both(&Catalog::unreadable); }
 
-absl::Status Archive::mend(MemberId origin, Offset offset, const Slice& bytes) {
-  return store::mend(parts_->log(origin), origin, offset, bytes);
+absl::Status Archive::mend(MemberId origin, Offset offset, const Slice& bytes, const ledger::Tip& known) {
+  return store::mend(parts_->log(origin), origin, offset, bytes, known);
 }
 
 void Archive::scrub(Store store, std::size_t bytes) {

@@ -86,6 +86,9 @@ class Archive {
   // Takes a trim back: the stream begins at that earlier tip again, and what it lacks from there on is
   // damage. The next sync makes it durable.
   void untrim(MemberId origin, const ledger::Tip& tip);
+  // The stream does without these blocks, of which it has none, and goes on from their end if it was shorter.
+  // It can have one such place. The next sync makes the end durable, but opening takes the place for damage.
+  void omit(MemberId origin, const Omission& omission);
   // The streams that are kept past their retention, in place of those named before. Touches no disk.
   void set_pinned(std::set<MemberId> origins);
   // Copies about this much out of the replicas' segments that are mostly trimmed, and gives up those that it
@@ -97,6 +100,8 @@ class Archive {
   // One short step of what no sync should wait for: removing the segments that were given up, and keeping the
   // index small. To be called about once a second, and again for as long as it says that it found work.
   absl::StatusOr<bool> tidy(Store store);
+  // The origin log has yet to get so much back, and the replicas leave room for that. Touches no disk.
+  void set_log_missing(std::uint64_t bytes);
   // In place of Settings::cache_bytes.
   void set_cache_bytes(std::size_t bytes);
 
@@ -127,7 +132,8 @@ class Archive {
   // range, or as much of its end as can be fetched at once. Keeps the whole blocks that the hash chain
   // proves, from the end backwards. INVALID_ARGUMENT if there are none: ask another holder.
   // OK also if that range needs no mending any more.
-  absl::Status mend(MemberId origin, Offset offset, const Slice& bytes);
+  // The bytes may also end at `known`, a tip that this very copy has had.
+  absl::Status mend(MemberId origin, Offset offset, const Slice& bytes, const ledger::Tip& known = {});
   // Reads about this much from the disk, in search of damage. Goes round and round.
   // To be called about once a second: each call also tries again what the disk has refused.
   void scrub(Store store, std::size_t bytes);

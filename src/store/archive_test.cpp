@@ -50,6 +50,18 @@ TEST_F(Archives, HandOutBytesThatDoNotKeepTheirBlockAlive) {
   EXPECT_NE(byte.data(), archive->read_block(kPeer, 1)->bytes.data() + 5);
 }
 
+TEST_F(Archives, KeepNoBlockInMemoryThatIsLargerThanTheirCache) {
+  const auto is_in_memory = [&](std::uint64_t height) {
+    return archive->read_block(kPeer, height)->bytes.data() ==
+           archive->read_block(kPeer, height)->bytes.data();
+  };
+  archive->set_cache_bytes(100'000);
+  ASSERT_OK(archive->append(peer.grow()));
+  ASSERT_OK(archive->append(peer.grow(1, 100'000)));
+  EXPECT_TRUE(is_in_memory(1));
+  EXPECT_FALSE(is_in_memory(2));
+}
+
 TEST_F(Archives, RefuseABlockThatDoesNotFollow) {
   own.grow();
   EXPECT_TRUE(absl::IsInvalidArgument(archive->append(own.grow())));

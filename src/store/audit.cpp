@@ -24,7 +24,7 @@ class StreamAuditor {
         roster_{roster},
         audit_{audit} {}
 
-  absl::Status run() {
+  absl::Status run(const Omission& omitted) {
     const Extent extent = log_.catalog.extent(origin_);
     if (!member_) complain("its origin is not in the roster");
     tip_ = extent.begin;
@@ -32,7 +32,8 @@ class StreamAuditor {
       const absl::StatusOr<std::vector<StoredBlock>> blocks =
           read_blocks(log_, origin_, &Place::offset, offset, 1 << 20);
       if (absl::IsDataLoss(blocks.status()) || is_refusal(blocks.status())) {
-        offset = skip_damage(offset, blocks.status());
+        const bool is_omitted = omitted.begin.offset <= offset && offset < omitted.end.offset;
+        offset = is_omitted ? skip(omitted) : skip_damage(offset, blocks.status());
         continue;
       }
       TALLYRUN_TRY(blocks);
@@ -56,6 +57,15 @@ class StreamAuditor {
 
   void complain(const std::string& problem) {
     if (audit_.problems.size() < kProblemsMax) audit_.problems.push_back(name() + ": " + problem);
+  }
+
+  Offset skip(const Omission& omitted) {
+    end_chain();
+    audit_.notes.push_back(
+        fmt::format("{}: the node has gone on without batches {} to {}, which were trimmed", name(),
+                    omitted.begin.next_sequence, omitted.end.next_sequence - 1));
+    tip_ = omitted.end;
+    return omitted.end.offset;
   }
 
   Offset skip_damage(Offset offset, const absl::Status& read) {
@@ -153,7 +163,8 @@ absl::Status look_for_orphans(FileSystem& files, const std::string& directory, A
 
 }  // namespace
 
-absl::StatusOr<Audit> audit(FileSystem& files, const std::string& directory, const ledger::Roster& roster) {
+absl::StatusOr<Audit> audit(FileSystem& files, const std::string& directory, const ledger::Roster& roster,
+                            const std::map<MemberId, Omission>& omissions) {
   Log log{files, {.directory = directory, .access = Access::kRead}};
   const absl::StatusOr<Findings> findings = open_log(log);
   TALLYRUN_TRY(findings);
@@ -166,7 +177,8 @@ absl::StatusOr<Audit> audit(FileSystem& files, const std::string& directory, con
                                       findings->torn_bytes));
   }
   for (const MemberId origin : log.catalog.origins()) {
-    TALLYRUN_TRY(StreamAuditor(log, origin, roster, audit).run());
+    const Omission omitted = omissions.contains(origin) ? omissions.at(origin) : Omission{};
+    TALLYRUN_TRY(StreamAuditor(log, origin, roster, audit).run(omitted));
     audit.streams += 1;
   }
   TALLYRUN_TRY(audit_records(files, directory, audit));

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "ledger/roster.h"
 #include "store/file_system.h"
 #include "store/stream.h"
@@ -22,7 +24,8 @@ struct Audit {
 };
 
 // Reads all of one stopped store, and changes nothing. Checks the checksums, every hash chain, and the
-// signatures of origins and producers.
-absl::StatusOr<Audit> audit(FileSystem& files, const std::string& directory, const ledger::Roster& roster);
+// signatures of origins and producers. It may lack the `omissions`, which are by origin.
+absl::StatusOr<Audit> audit(FileSystem& files, const std::string& directory, const ledger::Roster& roster,
+                            const std::map<MemberId, Omission>& omissions = {});
 
 }  // namespace tallyrun::store

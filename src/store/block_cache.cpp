@@ -25,7 +25,8 @@ void BlockCache::set_bytes_max(std::size_t bytes_max) {
 void BlockCache::put(Key key, Record record) {
   const std::lock_guard guard{mutex_};
   const std::size_t size = cost(record.block.size());
-  if (bytes_max_ == 0 || !records_.emplace(key, Kept{std::move(record)}).second) return;
+  if (record.block.size() > bytes_max_) return add_shortfall(size);
+  if (!records_.emplace(key, Kept{std::move(record)}).second) return;
   while (bytes_ + size > bytes_max_ && !order_.empty()) drop_oldest();
   bytes_ += size;
   order_.push_back(key);

@@ -16,7 +16,7 @@ class BlockCache {
   explicit BlockCache(std::size_t bytes_max) : bytes_max_{bytes_max} {}
 
   void set_bytes_max(std::size_t bytes_max);
-  // Keeps this one whatever its size, since the newest block is about to be asked for.
+  // One that is larger than the whole cache is left to the page cache.
   void put(Key key, Record record);
   bool has(Key key) const;
   // `bytes`: how much of it is wanted.

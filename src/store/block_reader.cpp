@@ -25,6 +25,15 @@ absl::Status trimmed(MemberId origin, const Extent& extent) {
                                            index_of(origin), extent.begin.next_sequence));
 }
 
+absl::Status check_not_omitted(MemberId origin, const Extent& extent, Scale scale, std::uint64_t value) {
+  const std::optional<Omission>& omitted = extent.omitted;
+  if (!omitted || value < Place::at(omitted->begin).*scale || value >= Place::at(omitted->end).*scale)
+    return absl::OkStatus();
+  return absl::OutOfRangeError(
+      fmt::format("the batches {} to {} of stream {} were trimmed before this node got them",
+                  omitted->begin.next_sequence, omitted->end.next_sequence - 1, index_of(origin)));
+}
+
 absl::Status outdated() { return absl::AbortedError("the run is out of date"); }
 
 }  // namespace
@@ -202,6 +211,8 @@ absl::Status BlockReader::walk_entries(MemberId origin, Scale scale, std::uint64
   while (true) {
     Lookup lookup = catalog_.look_up(origin, scale, from);
     if (from < Place::at(lookup.extent.begin).*scale) return stop(trimmed(origin, lookup.extent));
+    if (const absl::Status kept = check_not_omitted(origin, lookup.extent, scale, from); !kept.ok())
+      return stop(kept);
     const Place end = Place::at(readable_end(lookup.extent));
     if (from >= end.*scale) return absl::OkStatus();
     if (!lookup.run) return stop(lookup.may_be_unread ? unread(origin) : damaged(origin));
@@ -251,23 +262,31 @@ void BlockReader::retry() {
   }
 }
 
+std::size_t BlockReader::scrub(MemberId origin, Range& left, std::size_t bytes) {
+  const Extent extent = catalog_.extent(origin);
+  const Offset begin = std::max(left.begin, extent.begin.offset);
+  const Offset end = std::min(left.end, extent.durable.offset);
+  if (begin >= end) return 0;
+  const std::uint64_t size = std::min<std::uint64_t>(bytes, end - begin);
+  left.begin = check(origin, {begin, begin + size});
+  for (const auto& [its_origin, range] : catalog_.unreadable()) {
+    if (its_origin == origin && range.begin <= left.begin) left.begin = std::max(left.begin, range.end);
+  }
+  return size;
+}
+
 void BlockReader::scrub(std::size_t bytes) {
   const std::lock_guard scrubbing{scrub_mutex_};
   retry();
   for (const MemberId origin : catalog_.origins()) {
-    if (origin < scrubbed_.first) continue;
-    const Extent extent = catalog_.extent(origin);
-    const Offset begin = std::max(origin == scrubbed_.first ? scrubbed_.second : 0, extent.begin.offset);
-    if (begin >= extent.durable.offset) continue;
-    const std::uint64_t size = std::min<std::uint64_t>(bytes, extent.durable.offset - begin);
-    scrubbed_ = {origin, check(origin, {begin, begin + size})};
-    for (const auto& [its_origin, range] : catalog_.unreadable()) {
-      if (its_origin == origin && range.begin <= scrubbed_.second)
-        scrubbed_.second = std::max(scrubbed_.second, range.end);
-    }
-    if ((bytes -= size) == 0) return;
+    if (origin < scrubbed_) continue;
+    if (std::exchange(scrubbed_, origin) != origin || !unscrubbed_)
+      unscrubbed_ = Range{0, catalog_.extent(origin).durable.offset};
+    bytes -= scrub(origin, *unscrubbed_, bytes);
+    if (bytes == 0) return;
   }
   scrubbed_ = {};
+  unscrubbed_.reset();
 }
 
 }  // namespace tallyrun::store

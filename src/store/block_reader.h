@@ -38,6 +38,8 @@ class BlockReader {
   // Returns the end of the last block that the disk was asked for.
   Offset prefetch(Lookup& lookup, Range range) const;
   void retry();
+  // Returns how many of `bytes` it has spent.
+  std::size_t scrub(MemberId origin, Range& left, std::size_t bytes);
   const ledger::Tip& readable_end(const Extent& extent) const;
   absl::Status open_file(Lookup& lookup) const;
   // These say ABORTED if the blocks must be looked up again.
@@ -57,7 +59,9 @@ class BlockReader {
   BlockCache& cache_;
   PieceChecksums checksums_;
   std::mutex scrub_mutex_;
-  std::pair<MemberId, Offset> scrubbed_{};
+  MemberId scrubbed_{};
+  // Of that stream, once its turn has begun. What it gains meanwhile waits for the next.
+  std::optional<Range> unscrubbed_;
 };
 
 }  // namespace tallyrun::store

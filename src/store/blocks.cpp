@@ -16,7 +16,7 @@ struct Wanted {
 
 absl::StatusOr<Wanted> wanted_before(Log& log, MemberId origin, Offset offset) {
   const Extent extent = log.catalog.extent(origin);
-  for (const ledger::Tip& tip : {extent.end, extent.durable}) {
+  for (const ledger::Tip& tip : {extent.end, extent.durable, extent.omitted.value_or(Omission{}).begin}) {
     if (tip.offset == offset) return Wanted{tip.height, tip.hash};
   }
   const absl::StatusOr<StoredBlock> next = read_block(log, origin, &Place::offset, offset);
@@ -103,7 +103,7 @@ absl::StatusOr<StoredBlock> read_block(Log& log, MemberId origin, Scale scale, s
 absl::StatusOr<ledger::Tip> tip_at(Log& log, MemberId origin, Offset offset) {
   const Extent extent = log.catalog.extent(origin);
   if (offset < extent.begin.offset) return absl::OutOfRangeError("that part of the stream is trimmed");
-  for (const ledger::Tip& tip : {extent.begin, extent.end, extent.durable}) {
+  for (const ledger::Tip& tip : {extent.begin, extent.whole_from(), extent.end, extent.durable}) {
     if (tip.offset == offset) return tip;
   }
   const absl::StatusOr<StoredBlock> last = read_block(log, origin, &Place::offset, offset - 1);
@@ -121,15 +121,16 @@ absl::StatusOr<ledger::Tip> tip_at(Log& log, MemberId origin, Offset offset) {
 // A signature would prove only that the origin once signed a block, perhaps one that was fenced off since.
 // The hash in the next block proves that it is the very block that was lost.
 // Not even the governors' hash will do: lost blocks may read right again, beside those of another history.
-absl::Status mend(Log& log, MemberId origin, Offset offset, const Slice& bytes) {
+absl::Status mend(Log& log, MemberId origin, Offset offset, const Slice& bytes, const ledger::Tip& known) {
   const std::uint64_t history = log.catalog.history();
   const Offset end = offset + bytes.size();
   const std::vector<Damage> damage = log.catalog.unreadable();
   const auto hole = std::find_if(damage.begin(), damage.end(), [&](const Damage& candidate) {
-    return candidate.origin == origin && candidate.range.end == end;
+    return candidate.origin == origin && candidate.range.begin < end && end <= candidate.range.end;
   });
-  if (hole == damage.end()) return absl::OkStatus();
-  absl::StatusOr<Wanted> wanted = wanted_before(log, origin, end);
+  if (hole == damage.end() || (end != hole->range.end && end != known.offset)) return absl::OkStatus();
+  absl::StatusOr<Wanted> wanted =
+      end == hole->range.end ? wanted_before(log, origin, end) : Wanted{known.height, known.hash};
   if (is_damage(wanted.status())) return absl::OkStatus();  // the hole has grown, or was trimmed
   TALLYRUN_TRY(wanted);
 

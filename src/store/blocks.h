@@ -14,6 +14,6 @@ absl::StatusOr<std::vector<StoredBlock>> read_blocks(Log& log, MemberId origin, 
 // NOT_FOUND past the end.
 absl::StatusOr<StoredBlock> read_block(Log& log, MemberId origin, Scale scale, std::uint64_t value);
 absl::StatusOr<ledger::Tip> tip_at(Log& log, MemberId origin, Offset offset);
-absl::Status mend(Log& log, MemberId origin, Offset offset, const Slice& bytes);
+absl::Status mend(Log& log, MemberId origin, Offset offset, const Slice& bytes, const ledger::Tip& known);
 
 }  // namespace tallyrun::store

@@ -358,6 +358,7 @@ void Catalog::cut(MemberId origin, const ledger::Tip& tip, Keep keep) {
   stream.extent.end = tip;
   if (keep != Keep::kBefore || stream.extent.begin.offset > tip.offset) stream.extent.begin = tip;
   stream.extent.durable = tip;
+  if (keep != Keep::kBefore || tip.offset < stream.extent.whole_from().offset) stream.extent.omitted.reset();
   cuts_.push_back({origin, keep == Keep::kOrphans ? Cut::kSetAside : from.offset, next_segment_});
   ++history_;
   changed_ = needs_all_copies_ = true;
@@ -369,6 +370,11 @@ void Catalog::trim(MemberId origin, const ledger::Tip& tip) {
   StreamIndex& stream = streams_[origin];
   if (tip.offset <= stream.extent.begin.offset) return;
   stream.extent.begin = tip;
+  if (std::optional<Omission>& omitted = stream.extent.omitted;
+      omitted && tip.offset > omitted->begin.offset) {
+    omitted->begin = tip;
+    if (tip.offset >= omitted->end.offset) omitted.reset();
+  }
   if (tip.offset >= stream.extent.end.offset && tip != stream.extent.end) {
     stream.extent.end = tip;
     needs_all_copies_ = true;
@@ -386,6 +392,17 @@ void Catalog::untrim(MemberId origin, const ledger::Tip& tip) {
   stream.extent.begin = tip;
   moved_.insert(origin);
   changed_ = may_have_gaps_ = true;
+}
+
+void Catalog::omit(MemberId origin, const Omission& omission) {
+  const std::lock_guard guard{mutex_};
+  Extent& extent = streams_[origin].extent;
+  if (omission.begin.offset < extent.begin.offset) return;
+  extent.omitted = omission;
+  if (omission.end.offset <= extent.end.offset) return;
+  extent.end = omission.end;
+  moved_.insert(origin);
+  changed_ = needs_all_copies_ = true;
 }
 
 // Whether the block at `offset` still lies where it was looked up.

@@ -76,9 +76,9 @@ class Catalog {
   Offset first_intact(MemberId origin, Offset from) const;
   // What is not trimmed of the streams in these segments.
   Ranges ranges_in(const std::set<std::uint64_t>& segments) const;
-  // Those that are more than half waste, so that copying frees more than it writes, and whose other blocks
+  // Those that are waste by more than one part in `parts`, and whose other blocks
   // may all move. The oldest come first. The active segment counts only from `active_bytes_min` on.
-  std::vector<Root> sparse_roots(absl::FunctionRef<bool(MemberId)> may_move,
+  std::vector<Root> sparse_roots(absl::FunctionRef<bool(MemberId)> may_move, std::uint64_t parts,
                                  std::uint64_t active_bytes_min) const;
 
   // Opening.
@@ -130,6 +130,7 @@ class Catalog {
 
   void trim(MemberId origin, const ledger::Tip& tip);
   void untrim(MemberId origin, const ledger::Tip& tip);
+  void omit(MemberId origin, const Omission& omission);
   // A durable segment of copies, which take their blocks' places. False if a cut has come since `history`.
   bool adopt(SizedSegment copies, const Table& table, std::uint64_t history);
   // Three outcomes of reading blocks of that run. Only damage takes them out of the index.

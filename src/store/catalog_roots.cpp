@@ -38,7 +38,7 @@ std::vector<Catalog::Root> Catalog::roots() const {
 }
 
 std::vector<Catalog::Root> Catalog::sparse_roots(absl::FunctionRef<bool(MemberId)> may_move,
-                                                 std::uint64_t active_bytes_min) const {
+                                                 std::uint64_t parts, std::uint64_t active_bytes_min) const {
   const std::lock_guard guard{mutex_};
   auto live_bytes = count_live_bytes();
   for (const auto& [origin, stream] : streams_) {
@@ -48,7 +48,7 @@ std::vector<Catalog::Root> Catalog::sparse_roots(absl::FunctionRef<bool(MemberId
   if (active_ && active_->size < active_bytes_min) live_bytes.erase(active_);
   std::vector<Root> roots;
   const auto add_if_sparse = [&](Root root, std::uint64_t size) {
-    if (root.live_bytes > 0 && 2 * root.live_bytes < size) roots.push_back(std::move(root));
+    if (root.live_bytes > 0 && parts * root.live_bytes < (parts - 1) * size) roots.push_back(std::move(root));
   };
   for (const auto& [number, segment] : segments_)
     add_if_sparse({number, nullptr, live_bytes[segment.get()]}, segment->size);

@@ -64,6 +64,58 @@ TEST_F(Compaction, LosesNothingWhereverPowerFails) {
   EXPECT_LT(used(), used_before / 2);
 }
 
+using FullDiskWithIndexFiles = ArchiveFixture;
+
+TEST_F(FullDiskWithIndexFiles, UpkeepRestsUntilThereIsRoomToCopyASegment) {
+  settings.roots_max = 4;
+  settings.segment_bytes = 64 << 10;
+  reopen();
+  TestStream kept{member_at(7)};
+  for (int round = 0; round < 60; ++round) {
+    ASSERT_OK(archive->append(peer.grow(1, 6000)));
+    ASSERT_OK(archive->append(kept.grow(1, 3000)));
+  }
+  archive->trim(kPeer, peer.tips.back());
+  ASSERT_OK(archive->sync(Store::kReplicas));
+  const auto comes_to_rest = [&](std::uint64_t free_bytes) {
+    disk.set_capacity(disk.used_bytes() + free_bytes);
+    for (int step = 0; step < 1000; ++step) {
+      const bool has_copied = archive->compact(1 << 20).value_or(false);
+      if (!archive->tidy(Store::kReplicas).value_or(false) && !has_copied) return true;
+    }
+    return false;
+  };
+  EXPECT_TRUE(comes_to_rest(8000));
+  const std::uint64_t used_before = disk.used_bytes();
+  EXPECT_TRUE(comes_to_rest(40'000));
+  EXPECT_LT(disk.used_bytes(), used_before - 30'000);
+  expect_whole(kept);
+}
+
+using MostlyPinned = ArchiveFixture;
+
+TEST_F(MostlyPinned, GivesBackTheRestOnceTheDiskFills) {
+  TestStream kept{member_at(7)};
+  reopen();
+  for (int round = 0; round < 100; ++round) {
+    save(kept, 2);
+    save(peer, 1);
+  }
+  archive->trim(kPeer, peer.tips.back());
+  archive->set_pinned({member_at(7)});
+  ASSERT_OK(sync_and_tidy(*archive, Store::kReplicas));
+  const std::uint64_t used_before = archive->usage(Store::kReplicas).used_bytes;
+  for (int round = 0; round < 100; ++round) {
+    disk.set_capacity(disk.used_bytes() + used_before / 10);
+    archive->compact(used_before / 20).IgnoreError();
+    ASSERT_OK(sync_and_tidy(*archive, Store::kReplicas));
+  }
+  EXPECT_LT(archive->usage(Store::kReplicas).used_bytes, used_before * 4 / 5);
+  EXPECT_FALSE(archive->compact(used_before).value());
+  lose_power();
+  expect_whole(kept);
+}
+
 // As a keeper during an absence: one small stream is kept, and a large one is trimmed after a while.
 class PinnedStream : public ArchiveFixture, public testing::WithParamInterface<std::size_t> {
  protected:

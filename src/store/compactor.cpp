@@ -52,23 +52,46 @@ std::set<std::uint64_t> Compactor::choose_sources(std::size_t bytes) {
   }();
   if (has_room && pinned.empty()) return {};
 
-  const auto may_move = [&](MemberId origin) { return !has_room || pinned.contains(origin); };
+  const auto is_pinned = [&](MemberId origin) { return pinned.contains(origin); };
+  const auto may_move = [&](MemberId origin) { return !has_room || is_pinned(origin); };
+  // Copying should free more than it writes. But waiting frees nothing of a pinned stream's segments.
+  const auto find_sparse_roots = [&, active_bytes_min = log_.options().segment_bytes / 4] {
+    const std::vector<Catalog::Root> roots = log_.catalog.sparse_roots(may_move, 2, active_bytes_min);
+    return has_room || !roots.empty() ? roots : log_.catalog.sparse_roots(is_pinned, 6, UINT64_MAX);
+  };
   const std::uint64_t room_bytes = log_.appender.measure_room(usage.free_bytes).for_copies();
+  const Search search{bytes_trimmed(), log_.catalog.history(), room_bytes,
+                      has_room ? pinned : std::set<MemberId>{}};
   for (int unfoldings = 0;; ++unfoldings) {
     std::set<std::uint64_t> sources;
     std::shared_ptr<const IndexFile> index;
     std::uint64_t live_bytes = 0;
-    for (const Catalog::Root& root : log_.catalog.sparse_roots(may_move, log_.options().segment_bytes / 4)) {
+    for (const Catalog::Root& root : find_sparse_roots()) {
       if (!index) index = root.index;
       if (root.index || live_bytes + root.live_bytes > room_bytes) continue;
       if ((live_bytes += root.live_bytes) > bytes && !sources.empty()) break;
       sources.insert(root.last_segment);
     }
-    if (!sources.empty() || unfoldings == kUnfoldingsMax) return sources;
-    if (index ? !log_.indexer.unfold(index).ok()
-              : has_room || !log_.indexer.unfold_sparsest().value_or(false))
-      return {};
+    if (!sources.empty()) in_vain_.reset();
+    if (!sources.empty() || unfoldings == kUnfoldingsMax || (in_vain_ && in_vain_->covers(search)))
+      return sources;
+    const absl::StatusOr<bool> has_unfolded = unfold(index, has_room);
+    if (has_unfolded.value_or(false)) continue;
+    if (has_unfolded.ok()) in_vain_ = search;
+    return {};
   }
+}
+
+absl::StatusOr<bool> Compactor::unfold(const std::shared_ptr<const IndexFile>& sparse, bool has_room) {
+  if (!sparse) return has_room ? false : log_.indexer.unfold_sparsest();
+  TALLYRUN_TRY(log_.indexer.unfold(sparse));
+  return true;
+}
+
+std::uint64_t Compactor::bytes_trimmed() const {
+  std::uint64_t bytes = 0;
+  for (const MemberId origin : log_.catalog.origins()) bytes += log_.catalog.extent(origin).begin.offset;
+  return bytes;
 }
 
 // Of two copies of a block, a start takes the one in the later segment. Reserving ends the active segment

@@ -16,7 +16,21 @@ class Compactor {
   absl::StatusOr<bool> compact(std::size_t bytes);
 
  private:
+  // All that decides whether a search below the index files finds something to copy.
+  struct Search {
+    std::uint64_t trimmed_bytes = 0, history = 0, room_bytes = 0;
+    std::set<MemberId> movable;  // none stands for all
+
+    bool covers(const Search& other) const {
+      return trimmed_bytes == other.trimmed_bytes && history == other.history && movable == other.movable &&
+             room_bytes >= other.room_bytes;
+    }
+  };
+
   std::set<std::uint64_t> choose_sources(std::size_t bytes);
+  // That file, or on a full disk any with waste. False if there is none.
+  absl::StatusOr<bool> unfold(const std::shared_ptr<const IndexFile>& sparse, bool has_room);
+  std::uint64_t bytes_trimmed() const;
   absl::Status reserve_numbers_above(std::uint64_t source);
   // Returns the segment's size, which is 0 if no block could be read.
   absl::StatusOr<std::uint64_t> fill(const SegmentFile& file, Table& table, const Catalog::Ranges& ranges,
@@ -30,6 +44,8 @@ class Compactor {
   // They lapse at a cut, which voids what has a lower number.
   Range numbers_;
   std::uint64_t history_ = 0;
+  // It is not repeated, since the upkeep folds those files again.
+  std::optional<Search> in_vain_;
 };
 
 }  // namespace tallyrun::store

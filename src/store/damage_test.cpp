@@ -102,6 +102,17 @@ TEST_F(Damaged, ATableThatSpoilsWhileTheStoreIsOpenCostsNoBlock) {
   EXPECT_THAT(archive->damage(), ElementsAre());
 }
 
+TEST_F(Damaged, IsFoundBehindAStreamThatGrowsFasterThanItIsScrubbed) {
+  TestStream later{MemberId{2}};
+  save(later, 1);
+  disk.flip_bit(segments("replicas").front().path, 8 * 100);
+  for (int round = 0; round < 20; ++round) {
+    save(peer, 3);
+    archive->scrub(Store::kReplicas, 1);
+  }
+  EXPECT_THAT(archive->damage(), ElementsAre(Damage{MemberId{2}, later.range(1, 1)}));
+}
+
 // The disk gives wrong bytes for the first block, until the bit is flipped back.
 class DamagedForAWhile : public Damaged {
  protected:

@@ -15,6 +15,7 @@
 #include "absl/functional/function_ref.h"
 #include "absl/status/statusor.h"
 #include "base/bytes.h"
+#include "base/try.h"
 
 namespace tallyrun::store {
 
@@ -38,7 +39,8 @@ class File {
   virtual absl::Status write(std::uint64_t position, std::span<const ByteView> parts) = 0;
   absl::Status write(std::uint64_t position, ByteView bytes) { return write(position, {&bytes, 1}); }
   virtual absl::Status truncate(std::uint64_t size) = 0;
-  // Makes the contents durable, but not the name.
+  // Makes the contents durable, but not the name. Fails if the path by which it was opened no longer leads to
+  // this file, since nobody would find them.
   virtual absl::Status sync() = 0;
   virtual absl::StatusOr<std::uint64_t> size() = 0;
   // From now on, overwriting needs no room, also where the file system would write a copy. There it may fill
@@ -63,6 +65,14 @@ class FileSystem {
   virtual absl::StatusOr<std::unique_ptr<File>> open(const std::string& path, Access access) = 0;
   virtual absl::Status rename(const std::string& from, const std::string& to) = 0;
   virtual absl::Status remove(const std::string& path) = 0;
+
+  // For the paths in this directory, which is made if need be. They stay with it if it is moved, or another
+  // is mounted in its place. So that other is never touched, and syncs fail. A simulated directory cannot
+  // move.
+  virtual absl::StatusOr<std::shared_ptr<FileSystem>> hold(const std::string& directory) {
+    TALLYRUN_TRY(make_directory(directory));
+    return std::shared_ptr<FileSystem>{this, [](FileSystem*) {}};
+  }
 
   // With its parents, durably. It may exist already.
   virtual absl::Status make_directory(const std::string& directory) = 0;

@@ -10,10 +10,12 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <atomic>
 #include <climits>
 #include <filesystem>
 #include <random>
 
+#include "base/check.h"
 #include "base/try.h"
 #include "store/direct_parts.h"
 #include "store/failure.h"
@@ -22,9 +24,13 @@
 namespace tallyrun::store {
 namespace {
 
+// Of the whole process, as a quota is its user's.
+std::atomic<std::uint64_t> refusals_by_quota = 0;
+
 // Abseil's own codes will not do: it takes a device that is away for a file that is missing.
 absl::Status failure(absl::StatusCode otherwise, const char* action, const std::string& path, int error) {
   const absl::Status status = absl::ErrnoToStatus(error, std::string{"cannot "} + action + ' ' + path);
+  if (error == EDQUOT) ++refusals_by_quota;
   const bool is_plain = error == ENOENT || error == ENOTDIR || absl::IsPermissionDenied(status) ||
                         absl::IsResourceExhausted(status);
   return is_plain ? status : absl::Status{otherwise, status.message()};
@@ -41,6 +47,20 @@ absl::Status failure(const char* action, const std::string& path) {
 
 absl::Status outcome(int result, const char* action, const std::string& path) {
   return result == 0 ? absl::OkStatus() : failure(action, path);
+}
+
+// It asks for no times: the kernel would then store finer ones with the next write.
+absl::Status check_place(int descriptor, const std::string& path) {
+  struct statx opened {};
+  struct statx named {};
+  if (::statx(descriptor, "", AT_EMPTY_PATH, STATX_INO, &opened) != 0 ||
+      ::statx(AT_FDCWD, path.c_str(), 0, STATX_INO, &named) != 0)
+    return fatal(failure("find the open file", path));
+  const auto identity = [](const struct statx& it) {
+    return std::tuple{it.stx_dev_major, it.stx_dev_minor, it.stx_ino};
+  };
+  if (identity(opened) == identity(named)) return absl::OkStatus();
+  return absl::InternalError(path + " was replaced while it was in use; has a volume been mounted there?");
 }
 
 std::span<iovec> left_after(std::span<iovec> vectors, std::size_t count) {
@@ -64,6 +84,15 @@ void hurry_room(const std::string& directory) {
   if (descriptor < 0) return;
   ::syncfs(descriptor);  // if it fails, the room comes later
   ::close(descriptor);
+}
+
+bool exceeds_quota(const std::string& directory) {
+  constexpr off_t kTrialBytes = 1 << 20;  // with less, a store counts as full anyway
+  const int descriptor = ::open(directory.c_str(), O_RDWR | O_TMPFILE | O_CLOEXEC, 0600);
+  if (descriptor < 0) return errno == EDQUOT;
+  const int error = ::posix_fallocate(descriptor, 0, kTrialBytes);
+  ::close(descriptor);
+  return error == EDQUOT;
 }
 
 class PosixFile : public File {
@@ -110,7 +139,10 @@ class PosixFile : public File {
     return outcome(::ftruncate(descriptor_, static_cast<off_t>(size)), "truncate", path_);
   }
 
-  absl::Status sync() override { return fatal(outcome(::fdatasync(descriptor_), "sync", path_)); }
+  absl::Status sync() override {
+    TALLYRUN_TRY(fatal(outcome(::fdatasync(descriptor_), "sync", path_)));
+    return check_place(descriptor_, path_);
+  }
 
   absl::StatusOr<std::uint64_t> size() override {
     struct stat facts {};
@@ -152,12 +184,13 @@ class DirectFile final : public PosixFile {
   using PosixFile::PosixFile;
 
   // Some take the flag and copy all the same, as tmpfs. Those state no alignment.
-  static absl::StatusOr<std::unique_ptr<File>> open(const std::string& path) {
+  static absl::StatusOr<std::unique_ptr<File>> open(int directory, const char* name,
+                                                    const std::string& path) {
     struct statx facts {};
-    if (::statx(AT_FDCWD, path.c_str(), 0, STATX_DIOALIGN, &facts) != 0) return refusal("measure", path);
+    if (::statx(directory, name, 0, STATX_DIOALIGN, &facts) != 0) return refusal("measure", path);
     const std::size_t alignment = std::max(facts.stx_dio_offset_align, facts.stx_dio_mem_align);
     if (alignment == 0 || alignment > kPageBytes) return refusal("write directly to", path, ENOTSUP);
-    const int descriptor = ::open(path.c_str(), O_WRONLY | O_DIRECT | O_CLOEXEC);
+    const int descriptor = ::openat(directory, name, O_WRONLY | O_DIRECT | O_CLOEXEC);
     if (descriptor < 0) return refusal("open", path);
     return std::make_unique<DirectFile>(descriptor, path);
   }
@@ -169,41 +202,54 @@ class DirectFile final : public PosixFile {
 
 class PosixFileSystem final : public FileSystem {
  public:
+  PosixFileSystem() = default;
+  PosixFileSystem(int held, std::string path) : held_{held}, held_path_{std::move(path)} {}
+  PosixFileSystem(const PosixFileSystem&) = delete;
+  ~PosixFileSystem() override {
+    if (held_ != AT_FDCWD) ::close(held_);
+  }
+
   absl::StatusOr<std::unique_ptr<File>> open(const std::string& path, Access access) override {
-    if (access == Access::kWriteDirectly) return DirectFile::open(path);
+    if (access == Access::kWriteDirectly) return DirectFile::open(held_, name_of(path), path);
     const int flags = access == Access::kRead ? O_RDONLY : O_RDWR | O_CREAT;
-    const int descriptor = ::open(path.c_str(), flags | O_CLOEXEC, 0640);
+    const int descriptor = ::openat(held_, name_of(path), flags | O_CLOEXEC, 0640);
     if (descriptor < 0) return refusal("open", path);
     return std::make_unique<PosixFile>(descriptor, path);
   }
 
   absl::Status rename(const std::string& from, const std::string& to) override {
-    return outcome(::rename(from.c_str(), to.c_str()), "rename", from);
+    return outcome(::renameat(held_, name_of(from), held_, name_of(to)), "rename", from);
   }
 
   absl::Status remove(const std::string& path) override {
-    TALLYRUN_TRY(outcome(::unlink(path.c_str()), "remove", path));
+    TALLYRUN_TRY(outcome(::unlinkat(held_, name_of(path), 0), "remove", path));
     hurry_room(std::filesystem::path{path}.parent_path());
     return absl::OkStatus();
   }
 
+  absl::StatusOr<std::shared_ptr<FileSystem>> hold(const std::string& directory) override {
+    TALLYRUN_TRY(make_directory(directory));
+    const int descriptor = open_directory(directory);
+    if (descriptor < 0) return refusal("open", directory);
+    return std::make_shared<PosixFileSystem>(descriptor,
+                                             (std::filesystem::path{directory} / "").parent_path());
+  }
+
   absl::Status make_directory(const std::string& directory) override {
-    std::filesystem::path made = std::filesystem::path{directory}.is_absolute() ? "/" : ".";
-    for (const std::filesystem::path& name : std::filesystem::path{directory}.relative_path()) {
-      const std::string parent = made;
-      made /= name;
-      if (::access(made.c_str(), F_OK) == 0) continue;
-      if (::mkdir(made.c_str(), 0750) != 0 && errno != EEXIST) return failure("create", made);
-      TALLYRUN_TRY(sync_directory(parent));
-    }
-    return absl::OkStatus();
+    if (directory.empty() || ::faccessat(held_, name_of(directory), F_OK, 0) == 0) return absl::OkStatus();
+    const std::string parent = std::filesystem::path{directory}.parent_path();
+    TALLYRUN_TRY(make_directory(parent));
+    if (::mkdirat(held_, name_of(directory), 0750) != 0 && errno != EEXIST)
+      return failure("create", directory);
+    return sync_directory(parent.empty() ? "." : parent);
   }
 
   absl::Status sync_directory(const std::string& directory) override {
-    const int descriptor = ::open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+    const int descriptor = open_directory(directory);
     if (descriptor < 0) return refusal("open", directory);
     const PosixFile closer{descriptor, directory};
-    return fatal(outcome(::fsync(descriptor), "sync", directory));
+    TALLYRUN_TRY(fatal(outcome(::fsync(descriptor), "sync", directory)));
+    return check_place(descriptor, directory);
   }
 
   absl::Status for_each_name(const std::string& directory, NameVisitor visit) override {
@@ -212,12 +258,16 @@ class PosixFileSystem final : public FileSystem {
          entry.increment(error)) {
       if (std::error_code ignored; !entry->is_directory(ignored)) visit(entry->path().filename().native());
     }
-    return error ? refusal("list", directory, error.value()) : absl::OkStatus();
+    if (error) return refusal("list", directory, error.value());
+    return held_ == AT_FDCWD ? absl::OkStatus() : check_place(held_, held_path_);
   }
 
   absl::StatusOr<std::uint64_t> free_bytes(const std::string& directory) override {
     struct statvfs facts {};
     if (::statvfs(directory.c_str(), &facts) != 0) return refusal("measure", directory);
+    // Bytes are of no use without a file to put them in. Some count no files, as btrfs.
+    if (facts.f_files != 0 && facts.f_favail == 0) return 0;
+    if (is_quota_used_up(directory)) return 0;
     // Some tell no size, as ramfs. Only a write can find those full.
     constexpr std::uint64_t kPlenty = std::uint64_t{1} << 50;
     if (facts.f_blocks == 0) return kPlenty;
@@ -232,6 +282,32 @@ class PosixFileSystem final : public FileSystem {
   }
 
   std::uint32_t entropy() override { return std::random_device{}(); }
+
+ private:
+  // `statvfs` knows no quota. So after a refusal, only a trial can tell whether there is room again.
+  bool is_quota_used_up(const std::string& directory) {
+    const std::uint64_t refusals = refusals_by_quota;
+    if (refusals == refusals_outlived_) return false;
+    if (exceeds_quota(directory)) return true;
+    refusals_outlived_ = refusals;
+    return false;
+  }
+
+  // The end of the path, from the held directory on.
+  const char* name_of(const std::string& path) const {
+    if (held_ == AT_FDCWD) return path.c_str();
+    TALLYRUN_CHECK(path.starts_with(held_path_));
+    const std::size_t name = path.find_first_not_of('/', held_path_.size());
+    return name == path.npos ? "." : &path[name];
+  }
+
+  int open_directory(const std::string& directory) const {
+    return ::openat(held_, name_of(directory), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+  }
+
+  const int held_ = AT_FDCWD;
+  const std::string held_path_;  // without a slash at its end
+  std::atomic<std::uint64_t> refusals_outlived_ = 0;
 };
 
 }  // namespace

@@ -29,11 +29,16 @@ std::uint64_t Room::set_aside() const {
 // They may take most of what is set aside, since mending and compacting lead to more room.
 std::uint64_t Room::for_copies() const { return beyond(segment_bytes / 32); }
 
+// The log must leave its own part, which is at most a reserve, and small streams may take half of another.
+std::uint64_t Room::for_recovery() const { return owed_bytes > 0 ? owed_bytes + reserve() * 3 / 2 : 0; }
+
 // Those that grow into the reserve stop at a quarter of an equal share. With their waste, they take half of
 // it.
 std::uint64_t Room::for_stream(std::uint64_t held_bytes) const {
   if (!has_replicas) return beyond(set_aside());
-  return beyond(set_aside() + std::min(4 * streams * held_bytes, reserve()) + held_bytes / kOwnPart);
+  const std::uint64_t share = 4 * streams * held_bytes;
+  return beyond(set_aside() + (share < reserve() ? share : reserve() + for_recovery()) +
+                held_bytes / kOwnPart);
 }
 
 std::uint64_t Room::until_full(std::uint64_t held_bytes) const {

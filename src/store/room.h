@@ -8,6 +8,8 @@
 //   2. A segment is small beside the reserve. Compaction leaves at most half of each as waste, so most
 //      of what is trimmed in the reserve comes free again.
 //   3. No new block takes the room that compaction needs to empty a segment.
+//
+// A node that recovers trims nothing. So the replicas leave it room for the rest of its log.
 #pragma once
 
 #include <algorithm>
@@ -25,6 +27,7 @@ struct Room {
   std::uint64_t used_bytes = 0;
   std::uint64_t free_bytes = 0;
   std::size_t streams = 0;
+  std::uint64_t owed_bytes = 0;  // to a recovery of the origin log, which lies on the same disk
 
   std::uint64_t segment_bytes_max() const;
   // For blocks that are mended or compacted.
@@ -37,6 +40,7 @@ struct Room {
  private:
   std::uint64_t set_aside() const;
   std::uint64_t reserve() const;
+  std::uint64_t for_recovery() const;
   std::uint64_t beyond(std::uint64_t bytes) const { return free_bytes - std::min(free_bytes, bytes); }
 };
 

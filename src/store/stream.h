@@ -15,14 +15,28 @@ struct Owner {
   bool operator==(const Owner&) const = default;
 };
 
+// Blocks within an extent that the store has gone on without. They are no damage, and read as if trimmed.
+struct Omission {
+  ledger::Tip begin, end;
+  ledger::WallTime made_at = ledger::WallTime::max();  // if that is known
+
+  Range range() const { return {begin.offset, end.offset}; }
+  bool has_batch(ledger::Sequence sequence) const {
+    return begin.next_sequence <= sequence && sequence < end.next_sequence;
+  }
+};
+
 // Damage does not change an extent: it is what the store has taken on, not what it can read just now.
 struct Extent {
   ledger::Tip begin;     // all before is trimmed
   ledger::Tip durable;   // all before survives a power loss
   ledger::Tip end;       // where the next block goes
   Offset untrimmed = 0;  // since it was opened, the store has taken back trims up to here
+  std::optional<Omission> omitted;
 
-  std::uint64_t bytes() const { return end.offset - begin.offset; }
+  // Nothing after this is trimmed or omitted.
+  const ledger::Tip& whole_from() const { return omitted ? omitted->end : begin; }
+  std::uint64_t bytes() const { return end.offset - begin.offset - (omitted ? omitted->range().size() : 0); }
 };
 
 // A block with the checksum that it is stored under. That is cheapest to take just after hashing, and the

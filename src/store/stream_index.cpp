@@ -137,12 +137,17 @@ Offset StreamIndex::first_intact(Offset from) const {
 
 std::vector<Range> StreamIndex::gaps() const {
   std::vector<Range> gaps;
+  const Range omitted = extent.omitted ? extent.omitted->range() : Range{};
+  const auto add = [&](Offset begin, Offset end) {
+    if (begin < std::min(end, omitted.begin)) gaps.push_back({begin, std::min(end, omitted.begin)});
+    if (std::max(begin, omitted.end) < end) gaps.push_back({std::max(begin, omitted.end), end});
+  };
   Offset covered = extent.begin.offset;
   for (const Run& run : runs_) {
-    if (run.begin.offset > covered) gaps.push_back({covered, run.begin.offset});
+    add(covered, run.begin.offset);
     covered = std::max(covered, run.end.offset);
   }
-  if (extent.end.offset > covered) gaps.push_back({covered, extent.end.offset});
+  add(covered, extent.end.offset);
   return gaps;
 }
 

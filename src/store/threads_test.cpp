@@ -31,6 +31,34 @@ void follow(Archive& archive, const TestStream& stream) {
 
 INSTANTIATE_TEST_SUITE_P(Roots, OnARealDisk, testing::Values(Settings{}.roots_max, 2));
 
+TEST_P(OnARealDisk, ConfirmsNothingIntoADeletedSegment) {
+  const auto archive =
+      Archive::open(posix_file_system(), {{kNetwork, kSelf}, root + "/origin/", root + "/replicas"}).value();
+  TestStream own{kSelf};
+  ASSERT_OK(archive->append(own.grow()));
+  ASSERT_OK(archive->sync(Store::kOrigin));
+  ASSERT_TRUE(std::filesystem::remove(root + "/origin/000000000001.segment"));
+
+  ASSERT_OK(archive->append(own.grow()));
+  EXPECT_TRUE(absl::IsInternal(archive->sync(Store::kOrigin)));
+  EXPECT_EQ(archive->extent(kSelf).durable, own.tips[1]);
+}
+
+TEST_P(OnARealDisk, LeavesAloneADirectoryThatTakesItsPlace) {
+  const auto archive =
+      Archive::open(posix_file_system(), {{kNetwork, kSelf}, root + "/origin", root + "/replicas"}).value();
+  for (const std::string& directory : {root + "/origin", root + "/replicas"}) {
+    std::filesystem::rename(directory, directory + ".away");
+    std::filesystem::create_directory(directory);
+  }
+
+  ASSERT_OK(archive->append(TestStream{kSelf}.grow()));
+  EXPECT_TRUE(absl::IsInternal(archive->sync(Store::kOrigin)));
+  EXPECT_TRUE(absl::IsInternal(archive->put("votes", as_bytes("one"), Store::kReplicas)));
+  EXPECT_TRUE(std::filesystem::is_empty(root + "/origin"));
+  EXPECT_TRUE(std::filesystem::is_empty(root + "/replicas"));
+}
+
 TEST_P(OnARealDisk, AppendsSyncsReadsTrimsAndScrubsRunTogether) {
   Settings settings{{kNetwork, kSelf}, root + "/a/origin", root + "/b/replicas", 20000, 8000};
   settings.roots_max = GetParam();

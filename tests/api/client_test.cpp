@@ -126,6 +126,23 @@ TEST_F(Client, IsWarnedOfAStolenNodesInventionAndReadsTheOthersOnUnderLoad) {
   }));
 }
 
+TEST_F(Client, GetsReceiptsWhileASlowTokenSignsABacklog) {
+  constexpr int kBatches = 1000;
+  start_network(1);
+  const ledger::SigningKey key = must(ledger::read_key_file(member(0).producer_key));
+  int receipts = 0, slow_signatures = 0;
+  const auto sign = [&](const ledger::Digest& digest) {
+    if (receipts == 0 && ++slow_signatures < kBatches / 2) std::this_thread::sleep_for(100ms);
+    return key.sign(digest);
+  };
+  const auto producer = must(client::Producer::open(client(0), {key.public_key(), sign}, {.patience = 2min}));
+  for (int count = 0; count < kBatches; ++count)
+    producer->submit("pay", [&](const auto& answer) { receipts += answer.ok(); });
+  producer->flush();
+  EXPECT_EQ(receipts, kBatches);
+  EXPECT_LT(slow_signatures, kBatches / 2);
+}
+
 TEST_F(Client, DoesNotAwaitAgainWhatWasConfirmedAndHasBeenTrimmedSince) {
   start_network(1);
   const auto sender = producer(0);
@@ -220,6 +237,32 @@ TEST_F(Client, GivesNoOtherNumberToABatchThatTheCallerHasNumbered) {
   EXPECT_TRUE(absl::IsAborted(answers[kOvertaken])) << answers[kOvertaken];
   EXPECT_TRUE(absl::IsInvalidArgument(answers[kTaken])) << answers[kTaken];
   EXPECT_EQ(must(sender->save("next")).sequence, kRuns + 1);
+}
+
+TEST_F(Client, TakesForNewWhatComesAfterItsSubscriberIsMade) {
+  start_network(1);
+  const auto sender = producer(0);
+  v1::SubscribeRequest request;
+  request.set_start(v1::SubscribeRequest::START_NEW);
+  client::Subscriber subscriber{client(0), request};
+  must(sender->save("new"));
+  ASSERT_EQ(sender->await(v1::LEVEL_COMMITTED), absl::OkStatus());
+  EXPECT_THAT(read_payloads(subscriber, 1), testing::ElementsAre("new"));
+}
+
+TEST_F(Client, FlushesWhileLaterBatchesKeepComing) {
+  start_network(1);
+  const auto sender = producer(0);
+  std::atomic<bool> is_flushed = false, has_ended = false;
+  const client::Producer::Done submit_another = [&](const auto&) {
+    has_ended = is_flushed.load();
+    if (!has_ended) sender->submit("later", submit_another);
+  };
+  sender->submit("mine", submit_another);
+  sender->flush();
+  is_flushed = true;
+  ASSERT_TRUE(eventually([&] { return has_ended.load(); }));
+  sender->flush();
 }
 
 TEST_F(Client, DoesNotTakeACommitForDeliveryToAll) {

@@ -7,6 +7,7 @@
 
 #include "grpc/reflection/v1alpha/reflection.grpc.pb.h"
 #include "rpc/convert.h"
+#include "tallyrun/v1/cuts.grpc.pb.h"
 #include "tallyrun/v1/operation.grpc.pb.h"
 #include "tests/api/fixture.h"
 #include "tests/api/raw_connection.h"
@@ -19,6 +20,7 @@ using testing::HasSubstr;
 constexpr std::string_view kSubscribe = "/tallyrun.v1.Delivery/Subscribe";
 constexpr std::string_view kSubmit = "/tallyrun.v1.Submission/Submit";
 constexpr std::string_view kFetch = "/tallyrun.v1.Delivery/Fetch";
+constexpr std::string_view kReadCut = "/tallyrun.v1.Cuts/ReadCut";
 constexpr std::string_view kCheck = "/grpc.health.v1.Health/Check";
 constexpr std::size_t kLargest = 16 << 20, kFrameBytesMax = 256 << 10;
 // Announces a request of 16 MiB.
@@ -266,6 +268,28 @@ TEST_F(Flood, OfCursorsThatNameUnknownMembersIsRefusedInTheEnd) {
   client::Subscriber healthy{client(0), {}};
   EXPECT_EQ(read_payloads(healthy, 1).size(), 1U);
   expect_within_its_memory();
+}
+
+TEST_F(Flood, OfCutReadersWithHugeCursorsIsRefusedInTheEnd) {
+  start_network(1);
+  ASSERT_TRUE(client(0).await(must(producer(0)->save(std::string(1 << 20, 'x'))), v1::LEVEL_COMMITTED).ok());
+  v1::ReadCutRequest request;
+  *request.mutable_cut() = must(client(0).cut());
+  for (std::uint32_t origin = 25'000; origin < 65'000; ++origin)
+    request.mutable_start()->add_positions()->set_origin(origin);
+  std::deque<RawConnection> readers;
+  const std::string body = Frame::only_request(request.SerializeAsString()).body;
+  std::optional<Frame> answer;
+  for (int count = 0; count < 16 && (!answer || (answer->flags & Frame::kEndStream) == 0); ++count) {
+    const RawConnection& reader = readers.emplace_back(api(), 1000);
+    reader.send(Frame::call(kReadCut).bytes() +
+                Frame{Frame::kData, Frame::kNone, 1, body.substr(0, 5)}.bytes());
+    ASSERT_EQ(reader.next_frame_of(1).value_or(Frame{}).type, Frame::kWindow);
+    reader.send(Frame{Frame::kData, Frame::kEndStream, 1, body.substr(5)}.bytes());
+    ASSERT_TRUE(answer = reader.next_frame_of(1));
+  }
+  EXPECT_NE(answer->flags & Frame::kEndStream, 0);
+  EXPECT_GT(readers.size(), 1U);
 }
 
 TEST_F(Flood, OfTablesInARosterIsNotParsed) {

@@ -87,5 +87,13 @@ TEST_F(Protocol, ANodeThatStopsSaysWhichCallsItHasTaken) {
   EXPECT_EQ(frame->body, std::string("\0\0\0\5\0\0\0\0", 8)) << "stream 5, and no error";
 }
 
+TEST_F(Protocol, OutlastsTheResetOfACallThatWasNeverSent) {
+  start_network(1);
+  const RawConnection connection{member(0).config.api_listen};
+  for (const char byte : Frame::cancel(1).bytes()) connection.send({&byte, 1});
+  connection.send(Frame::call(Attempt{}.path, 3).bytes() + Frame::only_request("", 3).bytes());
+  EXPECT_EQ(connection.next_frame_of(3).value_or(Frame{}).type, Frame::kHeaders);
+}
+
 }  // namespace
 }  // namespace tallyrun::tests

@@ -85,6 +85,18 @@ TEST_F(Records, OfAHalfReadBatchAreNeitherSkippedNorRepeated) {
   }
 }
 
+TEST_F(Records, OfABatchThatHasReplacedAHalfReadOneAreNotSkipped) {
+  start_network(1);
+  const auto batches = producer(0);
+  RecordProducer records{*batches, {.linger = Duration::max()}};
+  for (const char* text : {"a", "b"}) records.send(text);
+  ASSERT_EQ(records.flush(), absl::OkStatus());
+  client::Subscriber subscriber{client(0), {}};
+  RecordReader reader{
+      subscriber, fail_on_unreadable, {{member(0).id, {.sequence = 1, .count = 1, .hash = {1}}}}};
+  for (int count = 0; count < 2; ++count) EXPECT_TRUE(absl::IsFailedPrecondition(reader.next().status()));
+}
+
 TEST_F(Records, GoOnAfterAPlainBatchAndABadEnvelopeAndNeedNoFlush) {
   start_network(1);
   const auto batches = producer(0);

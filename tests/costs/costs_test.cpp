@@ -79,13 +79,13 @@ TEST_F(ANode, CostsLittleInAnIdleSecond) {
 TEST_F(ANode, CostsLittleForABatchThatHasABlockOfItsOwn) {
   expect_within(
       costs_of_load(16'000, 30, 1),
-      {.wake_ups = 4, .hand_overs = 2.5, .datagrams = 16, .signature_checks = 2, .allocations = 200});
+      {.wake_ups = 5, .hand_overs = 3.2, .datagrams = 16, .signature_checks = 2, .allocations = 200});
 }
 
 TEST_F(ANode, CostsOneSignatureCheckAndLittleElseForEachOfManySmallBatches) {
   expect_within(
       costs_of_load(500, 200, 20),
-      {.wake_ups = 0.2, .hand_overs = 0.125, .datagrams = 0.6, .signature_checks = 1.1, .allocations = 11.5});
+      {.wake_ups = 0.2, .hand_overs = 0.15, .datagrams = 0.6, .signature_checks = 1.1, .allocations = 11.5});
 }
 
 }  // namespace

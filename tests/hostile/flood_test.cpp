@@ -59,8 +59,8 @@ class HostileFlood : public testing::Test {
     }
   }
 
-  // Repeats `attack` until so much has been sent, the honest streams have flowed after that, and `done`
-  // holds.
+  // Repeats `attack` until so much has been sent, and the honest streams have flowed after that: each has
+  // saved more, and every ledger has read that as committed. Then it waits for `done`.
   void endure(
       const std::string& kind, std::size_t bytes, const std::function<void()>& attack,
       const std::function<bool()>& done = [] { return true; }) {
@@ -155,23 +155,21 @@ TEST_F(HostileFlood, OfFalseVotesAndQuestionsAboutCommits) {
   Random random{1};
   const auto height = [&] { return random.next() >> (random.chance(0.8) ? 56 : random.below(64)); };
   const std::uint64_t before = committed();
-  endure(
-      "votes", kManyFrames,
-      [&] {
-        quorum::VoteFrame frame{.epoch = random.below(2)};
-        while (frame.entries.size() < 50) {
-          frame.entries.push_back({static_cast<quorum::Entry::Kind>(random.below(3)), random.chance(0.5),
-                                   member_at(random.below(5)), static_cast<quorum::Mac>(random.next()),
-                                   height()});
-        }
-        Bytes text;
-        Writer out{text};
-        write_votes(out, frame);
-        rogue->send(multicast::ControlMessage{.kind = multicast::ControlMessage::Kind::kVotes, .body = text});
-        rogue->send(
-            custody::Message{custody::SignatureRequest{random.next(), kVictim, 2, 0, {height(), height()}}});
-      },
-      [&] { return committed() > before; });
+  endure("votes", kManyFrames, [&] {
+    quorum::VoteFrame frame{.epoch = random.below(2)};
+    while (frame.entries.size() < 50) {
+      frame.entries.push_back({static_cast<quorum::Entry::Kind>(random.below(3)), random.chance(0.5),
+                               member_at(random.below(5)), static_cast<quorum::Mac>(random.next()),
+                               height()});
+    }
+    Bytes text;
+    Writer out{text};
+    write_votes(out, frame);
+    rogue->send(multicast::ControlMessage{.kind = multicast::ControlMessage::Kind::kVotes, .body = text});
+    rogue->send(
+        custody::Message{custody::SignatureRequest{random.next(), kVictim, 2, 0, {height(), height()}}});
+  });
+  EXPECT_GT(committed(), before);
 }
 
 TEST_F(HostileFlood, OfFalseReleasesAndClaimsToKeep) {
@@ -196,31 +194,29 @@ TEST_F(HostileFlood, OfStartsAndFalseAnswers) {
   const ledger::NetworkId& id = rogue->identity().roster->network;
   quorum::Prepare start{kRogue};
   const std::uint64_t before = committed();
-  endure(
-      "starts", kManyFrames,
-      [&] {
-        quorum::Question question = rogue->heard().question;
-        const std::vector<std::uint64_t> boasts(question.streams, UINT64_MAX - ++start.epoch);
-        quorum::Promise promise{{boasts.front(), boasts.front()}};
-        promise.signature = key.sign(promise.digest(id, question.prepare, question.configuration));
-        rogue->send(
-            custody::Message{quorum::Answer{question.round,
-                                            start.epoch,
-                                            0,
-                                            {UINT32_MAX, true},
-                                            promise,
-                                            ledger::Tip{.offset = boasts.front(), .height = boasts.front()},
-                                            {},
-                                            boasts,
-                                            std::vector(boasts.size(), quorum::Standing::kCurrent),
-                                            std::vector<quorum::Mac>(boasts.size()),
-                                            boasts}});
-        start.signature = key.sign(start.digest(id));
-        question.prepare = start;
-        question.wants_promise = question.wants_hashes = true;
-        rogue->send(custody::Message{question});
-      },
-      [&] { return committed() > before; });
+  endure("starts", kManyFrames, [&] {
+    quorum::Question question = rogue->heard().question;
+    const std::vector<std::uint64_t> boasts(question.streams, UINT64_MAX - ++start.epoch);
+    quorum::Promise promise{{boasts.front(), boasts.front()}};
+    promise.signature = key.sign(promise.digest(id, question.prepare, question.configuration));
+    rogue->send(
+        custody::Message{quorum::Answer{question.round,
+                                        start.epoch,
+                                        0,
+                                        {UINT32_MAX, true},
+                                        promise,
+                                        ledger::Tip{.offset = boasts.front(), .height = boasts.front()},
+                                        {},
+                                        boasts,
+                                        std::vector(boasts.size(), quorum::Standing::kCurrent),
+                                        std::vector<quorum::Mac>(boasts.size()),
+                                        boasts}});
+    start.signature = key.sign(start.digest(id));
+    question.prepare = start;
+    question.wants_promise = question.wants_hashes = true;
+    rogue->send(custody::Message{question});
+  });
+  EXPECT_GT(committed(), before);
   EXPECT_TRUE(eventually([&] { return status().state() == "serving"; }));
 }
 

@@ -150,7 +150,7 @@ void Rogue::on_message(const ControlMessage& message) {
     if (const auto* verdict = std::get_if<custody::OrphanVerdict>(&parsed)) heard_.orphan_verdict = *verdict;
     return;
   }
-  if (message.kind == ControlMessage::Kind::kVotes) return;
+  if (message.kind != ControlMessage::Kind::kHeartbeat) return;
   const multicast::Heartbeat heartbeat = multicast::decode_heartbeat(message.body).value();
   if (!heartbeat.note.empty()) heard_.note = custody::parse_note(heartbeat.note).value();
 }

@@ -1,37 +1,20 @@
 """An archive, or a reader that begins at a time, leaves nothing out in silence."""
 
+import hashlib
 import os
 import shutil
+import subprocess
 import time
 import unittest
 from datetime import datetime, timezone
 from unittest import mock
 
-from network import PROGRAM, eventually, lay_out, run, start
+from archives import ArchiveCase
+from network import PATIENCE, PROGRAM, eventually, run, start
+from tallyrun.v1.audit_pb2 import ArchiveIndex
 
 
-class Gaps(unittest.TestCase):
-    def begin(self, retention):
-        self.origin, self.other, self.auditor = start(lay_out(self, 3, "--retention", retention))
-        self.home = self.origin.home.parent
-
-    def at(self, member, *words, **options):
-        return run(PROGRAM, *words, "--config", member.config, cwd=self.home, **options)
-
-    def save(self, *words):
-        self.at(self.origin, "submit", "--wait", "all", *words)
-
-    def archive(self, folder="archive", **options):
-        return self.at(self.auditor, "archive", folder, "--once", **options)
-
-    def enact(self, *words):
-        run(PROGRAM, "roster", *words, cwd=self.home)
-        run(PROGRAM, "roster", "sign", "--yes", "--key", "governors/a.key", "governors/b.key", cwd=self.home)
-        self.at(self.origin, "roster", "apply")
-
-    def wait_for_trim(self, *members):
-        eventually(lambda: all(each.node.status().members[0].first_sequence == 2 for each in members), "the trim")
-
+class Gaps(ArchiveCase):
     def test_an_archive_does_not_go_on_behind_a_lost_file(self):
         self.begin("1 h")
         self.save("a")
@@ -40,11 +23,238 @@ class Gaps(unittest.TestCase):
         self.save("b")
         self.assertIn("000000.blocks is missing", self.archive(expect=1))
 
+    def test_an_archive_stops_when_its_folder_is_moved(self):
+        self.begin("1 h")
+        self.save("a")
+        command = [PROGRAM, "archive", self.home / "archive", "--config", self.auditor.config]
+        archiver = self.enterContext(subprocess.Popen(command))
+        self.addCleanup(archiver.kill)
+
+        def positions():
+            return [p.next_sequence for each in self.auditor.node.consumers() for p in each.cursor.positions]
+
+        eventually(lambda: 2 in positions(), "the archive's commit")
+        (self.home / "archive").rename(self.home / "away")
+        self.save("b")
+        eventually(lambda: archiver.poll() is not None or 3 in positions(), "the archive's next round")
+        self.assertNotIn(3, positions())
+        self.assertEqual(archiver.wait(PATIENCE), 1)
+        self.archive("away")
+        self.assertIn("batches 1 to 2", run(PROGRAM, "verify", "away", "--roster", "roster.toml", cwd=self.home))
+
+    def test_an_archive_with_a_closed_stream_outlasts_new_keys(self):
+        self.begin("1 h")
+        self.at(self.other, "submit", "--wait", "all", "last words")
+        self.enact("remove", "node1")
+        self.other.stop()
+        self.insist(self.origin, "roster", "close", "node1", "--trim")
+        self.archive()
+        self.apply()
+        for member in (self.origin, self.auditor):
+            self.save("under an old key")
+            eventually(lambda: self.auditor.node.status().roster_version == self.origin.node.status().roster_version)
+            self.at(member, "member", "rotate-key")
+            self.apply()
+            self.insist(member, "member", "finish-rotation")
+            self.insist(member, "roster", "retire-keys", member.home.name)
+            self.apply()
+        self.save("under a new key")
+        self.archive()
+        self.assertIn("last words", self.read("tail", "--raw", "--archive"))
+
+    def test_an_archive_goes_on_past_a_gap_and_names_it(self):
+        self.begin("1 s")
+        self.save("before")
+        self.archive()
+        self.auditor.stop()
+        self.enact("suspend", "node2")
+        self.save("missed")
+        self.wait_for_trim(self.origin, self.other, first=3)
+        self.enact("set-retention", "1 h")
+        self.enact("reinstate", "node2")
+        start([self.auditor])
+        self.save("after")
+        self.assertIn("before 3 are trimmed", self.archive(expect=1))
+        self.insist(self.auditor, "archive", "archive", "--once")
+        self.assertIn("lacks batches 2 to 2 of node0", self.read("verify", expect=1))
+        self.assertIn("before\nafter\n", self.read("tail", "--raw", "--archive", expect=1))
+
+    def test_another_members_node_makes_no_gap_of_what_the_archives_own_keeps(self):
+        self.begin("1 s")
+        self.save("before")
+        self.archive()
+        self.auditor.stop()
+        self.enact("suspend", "node2")
+        start([self.auditor])
+        self.save("kept")
+        eventually(lambda: self.auditor.node.status().members[0].next_committed == 3, "the commit")
+        self.wait_for_trim(self.other, first=3)
+        self.enact("set-retention", "1 h")
+        self.save("after")
+        self.assertIn("go on at node2", self.at(self.other, "archive", "archive", "--once", expect=1))
+        self.assertFalse(self.other.node.consumers())
+        eventually(lambda: self.auditor.node.status().members[0].next_committed == 4, "the commit")
+        self.archive()
+        self.assertEqual(self.read("tail", "--raw", "--archive"), "before\nkept\nafter\n")
+
+    def test_an_archive_can_move_to_a_node_that_has_all_that_it_lacks(self):
+        self.begin("1 h")
+        self.save("before")
+        self.at(self.other, "archive", "archive", "--once")
+        self.archive()
+        self.at(self.other, "consumer", "remove", "archive")
+        shutil.copytree(self.home / "archive", self.home / "backup")
+        self.save("missed")
+        self.archive()
+        self.enact("set-retention", "1 s")
+        self.wait_for_trim(self.auditor, first=3)
+        self.assertIn("before 3 are trimmed", self.archive("backup", expect=1))
+
+    def test_a_finished_archive_does_not_move_the_consumer_of_its_successor(self):
+        self.begin("1 h")
+        self.save("a")
+        self.archive()
+        self.at(self.auditor, "consumer", "remove", "archive")
+        self.archive("successor")
+        self.save("b")
+        self.assertIn("another reader", self.archive(expect=1))
+        self.assertEqual(self.auditor.node.consumers()[0].cursor.positions[0].next_sequence, 2)
+
+    def leave_as_an_earlier_release_would(self):
+        index = self.index()
+        index.ClearField("mark")
+        index.ClearField("home")
+        self.replace_index(index)
+
+    def test_nor_if_both_are_of_an_earlier_release(self):
+        self.begin("1 h")
+        self.save("a")
+        self.archive()
+        self.leave_as_an_earlier_release_would()
+        self.at(self.auditor, "consumer", "remove", "archive")
+        self.save("b")
+        self.at(self.auditor, "tail", "--consumer", "archive", "--from", "oldest", "-n", 2)
+        self.save("c")
+        self.assertIn("another reader", self.archive(expect=1))
+        self.assertEqual(self.auditor.node.consumers()[0].cursor.positions[0].next_sequence, 3)
+
+    def test_a_backup_from_before_the_upgrade_goes_on(self):
+        self.begin("1 h")
+        self.save("a")
+        self.archive()
+        self.leave_as_an_earlier_release_would()
+        self.at(self.auditor, "consumer", "remove", "archive")
+        backup = self.index()
+        self.save("b")
+        self.archive()
+        self.replace_index(backup)
+        self.archive()
+
+    def test_a_finished_archive_gets_its_beginning_signed_and_no_gap(self):
+        self.begin_late()
+        index = self.index()
+        index.ClearField("trim_notes")
+        self.replace_index(index)
+        self.at(self.auditor, "consumer", "remove", "archive")
+        self.save("later")
+        self.enact("set-retention", "1 s")
+        self.wait_for_trim(self.auditor, first=4)
+        self.assertIn("begin a new archive", self.archive(expect=1))
+        self.assertFalse(self.auditor.node.consumers())
+        self.assertIn("node2 had trimmed the earlier ones", self.read("verify"))
+
+    def test_an_earlier_release_is_told_that_it_cannot_read_the_blocks(self):
+        self.begin("1 h")
+        self.origin.stop()
+        start([self.origin])
+        self.save("a")
+        self.archive()
+        self.assertEqual(self.index().format, 2)
+
+    def test_an_archive_whose_first_cut_had_no_streams_gets_them_later(self):
+        self.begin("1 s")
+        self.save("trimmed")
+        self.wait_for_trim(self.auditor)
+        self.enact("set-retention", "1 h")
+        self.save("kept")
+        index = ArchiveIndex(format=1, network=self.auditor.node.cut().network, begun=True).SerializeToString()
+        self.auditor.node.commit("archive", {})
+        (self.home / "archive").mkdir()
+        (self.home / "archive/index").write_bytes(index + hashlib.sha256(index).digest())
+        self.insist(self.auditor, "archive", "archive", "--once")
+        self.assertIn("batches 2 to 2 are intact", self.read("verify"))
+
+    def test_an_archive_that_is_cut_does_not_pass_for_one_that_began_late(self):
+        self.begin_late()
+        self.assertIn("node2 had trimmed the earlier ones", self.read("verify"))
+        index = self.index()
+        index.streams[0].begin.CopyFrom(index.streams[0].end)
+        index.streams[0].file_position = 0
+        for cover in (lambda: None, lambda: setattr(index.trim_notes[0], "height", 99), index.trim_notes.pop):
+            cover()
+            self.replace_index(index)
+            self.assertIn("lacks batches 1 to 2 of node0", self.read("verify", expect=1))
+
+    def test_a_stream_that_is_emptied_does_not_pass(self):
+        self.begin("1 h")
+        self.save("a")
+        self.archive()
+        index = self.index()
+        index.streams[0].end.CopyFrom(index.streams[0].begin)
+        index.streams[0].file_position = 0
+        self.replace_index(index)
+        self.assertIn("node0: FAILED", self.read("verify", expect=1))
+
+    def test_an_earlier_releases_archive_gets_its_beginning_signed(self):
+        self.begin_late()
+        index = self.index()
+        index.ClearField("trim_notes")
+        index.ClearField("home")
+        self.replace_index(index)
+        self.archive()
+        self.assertIn("node2 had trimmed the earlier ones", self.read("verify"))
+
+    def test_a_reader_is_told_that_an_archive_may_begin_after_its_time(self):
+        self.begin_late()
+        self.assertIn("begins at batch 2 of node0", self.read("tail", "--since", "2001-02-03", "--archive"))
+        self.assertEqual(self.read("tail", "--since", "2201-02-03", "--archive"), "")
+
     def test_a_second_archive_does_not_move_the_consumer_of_the_first(self):
         self.begin("1 h")
         self.save("a")
         self.archive()
         self.assertIn("--consumer", self.archive("second", expect=1))
+
+    def test_nor_does_it_take_that_consumer_after_the_node_has_lost_its_disk(self):
+        self.begin("1 h")
+        self.save("a")
+        self.archive()
+        self.auditor.stop()
+        shutil.rmtree(self.auditor.home / "data")
+        start([self.auditor])
+        self.assertIn("--consumer", self.archive("second", expect=1))
+
+    def test_nor_if_the_voters_have_abbreviated_its_name(self):
+        self.begin("1 h")
+        self.save("a")
+        words = "--once", "--consumer", "a" * 64
+        self.at(self.auditor, "archive", "archive", *words)
+        for number in range(20):
+            self.auditor.node.commit(f"{number:060}", {})
+        self.auditor.stop()
+        shutil.rmtree(self.auditor.home / "data")
+        start([self.auditor])
+        self.assertIn("--consumer", self.at(self.auditor, "archive", "second", *words, expect=1))
+
+    def test_a_backup_holds_back_a_stream_that_has_begun_since(self):
+        self.begin("1 h")
+        self.archive()
+        shutil.copytree(self.home / "archive", self.home / "backup")
+        self.save("a" * 5000)
+        self.archive()
+        command = PROGRAM, "archive", "backup", "--once", "--config", self.auditor.config
+        run("prlimit", "--fsize=4000", *command, cwd=self.home, expect=1)
+        self.assertEqual({it.next_sequence for it in self.auditor.node.consumers()[0].cursor.positions}, {1})
 
     def test_a_single_run_waits_for_a_node_that_catches_up(self):
         self.begin("1 h")
@@ -65,6 +275,7 @@ class Gaps(unittest.TestCase):
         start([self.auditor])
         self.wait_for_trim(self.auditor)
         self.assertIn("before 2 are trimmed", self.archive(expect=1))
+        self.assertIn("lacks batches 1 to 1 of node0\n", self.read("verify", expect=1))
 
     def test_a_reader_is_told_of_trimmed_batches_that_may_be_of_its_time(self):
         self.begin("1 s")

@@ -132,6 +132,18 @@ class Auditing(unittest.TestCase):
         index.write_bytes(index.read_bytes()[1:])
         self.assertIn(f"{index} is altered", self.verify(expect=1))
 
+    def test_a_bad_file_hides_no_later_one(self):
+        (large := self.folder.with_name("large")).write_bytes(bytes(8 << 20))
+        run(PROGRAM, "submit", "--config", self.members[0].config, "--timeout", 400, "--file", *[large] * 32)
+        self.save(0, "in the second file")
+        self.save(1, "in another stream")
+        run(*self.archiver, "--once")
+        self.assertIn("batches 1 to 33 are intact", self.verify())
+        (self.folder / "0/000000.blocks").write_bytes(b"junk")
+        said = self.replay(expect=1)
+        for text in ("000000.blocks, byte 0", "in the second file", "in another stream"):
+            self.assertIn(text, said)
+
     def test_another_networks_archive_and_other_folders_are_refused(self):
         run(*self.archiver, "--once")
         (stranger,) = start(lay_out(self, 1))

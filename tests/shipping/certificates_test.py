@@ -14,6 +14,7 @@ from tallyrun.v1.certificate_pb2 import CertifiedReceipt
 ROSTER = REPOSITORY / "tests/vectors/roster.toml"
 VECTORS = [json.loads(line) for line in (REPOSITORY / "tests/vectors/certificates.jsonl").read_text().splitlines()]
 TRUE = CertifiedReceipt.FromString(b64decode(VECTORS[0]["certified_receipt"]))
+UNKNOWN_FIELD = b"\x7a\x05pay 9"
 
 
 class Library(unittest.TestCase):
@@ -35,6 +36,12 @@ class Library(unittest.TestCase):
             flipped = true[:index] + bytes([byte ^ 1 << index % 8]) + true[index + 1:]
             with self.assertRaises((CertificateError, DecodeError), msg=index):
                 roster.verify_receipt(CertifiedReceipt.FromString(flipped))
+
+    def test_no_field_passes_that_nobody_has_signed(self):
+        roster = Roster(ROSTER, program=PROGRAM)
+        for message, verify in (TRUE, roster.verify_receipt), (TRUE.certificate, roster.verify):
+            padded = message.FromString(message.SerializeToString() + UNKNOWN_FIELD)
+            self.assertRaisesRegex(CertificateError, "unknown field", verify, padded)
 
     def test_an_edited_roster_is_refused(self):
         edited = scratch(self) / "roster.toml"
@@ -77,17 +84,33 @@ class Command(unittest.TestCase):
             content = json.dumps(paper["certificate"] | beside).encode()
             self.assertIn("is not one whole certificate", self.verify(content, expect=1))
 
+    def test_nothing_passes_that_a_parser_would_drop(self):
+        text, binary = json.dumps(json.loads(MessageToJson(TRUE))), TRUE.SerializeToString()
+        false = CertifiedReceipt(receipt={"sequence": 999}).SerializeToString()
+        for content in (
+            text.replace("{", '{"receipt": {"sequence": "999"}, ', 1).encode(),
+            text.replace("{", '{"\\u0072eceipt": {"sequence": "999"}, ', 1).encode(),
+            text.replace("{", '{receipt: {"sequence": "999"}, ', 1).encode(),
+            text.replace('"nextSequence"', '"next_sequence": "999", "nextSequence"', 1).encode(),
+            false + binary,
+            binary + UNKNOWN_FIELD,
+            false + TRUE.certificate.SerializeToString(),
+        ):
+            with self.subTest(content=content[:50]):
+                self.assertIn("is not one whole certificate", self.verify(content, expect=1))
+
     def test_a_file_of_brackets_costs_no_more_than_one_of_spaces(self):
-        def peak_kb(filling):
+        def peak_kb(filling, head='{"tips":[', tail="{}]}"):
             file = scratch(self) / "cut.json"
-            file.write_text('{"tips":[' + filling * (6_000_000 // len(filling)) + "{}]}")
+            file.write_text(head + filling * (6_000_000 // len(filling)) + tail)
             words = [PROGRAM, "verify", file, "--roster", ROSTER]
             _, status, usage = os.wait4(os.posix_spawn(PROGRAM, words, os.environ), 0)
             self.assertEqual(os.waitstatus_to_exitcode(status), 1)
             return usage.ru_maxrss
 
-        for filling in "[", "{},":
+        for filling in "[", "{},", "0,":
             self.assertLess(peak_kb(filling), peak_kb(" ") + 30_000, filling)
+        self.assertLess(peak_kb("\x1a\x00", "", ""), peak_kb(" ") + 30_000, "empty tips in the binary form")
 
     def test_the_roster_must_be_named(self):
         self.assertIn("--roster", run(PROGRAM, "verify", ROSTER.with_name("certificates.jsonl"), expect=1))

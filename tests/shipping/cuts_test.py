@@ -18,7 +18,8 @@ def save(member, *payloads, level="committed"):
     with contextlib.closing(Producer(member.node, member.key, patience=PATIENCE)) as producer:  # awaits no commit
         futures = [producer.submit(payload) for payload in payloads]
         receipts = [future.result() for future in futures]
-    member.node.wait_for(receipts, level)
+    if level:
+        member.node.wait_for(receipts, level)
     return receipts
 
 
@@ -81,7 +82,7 @@ class Committing(CutTest):
         for member in members[3:]:
             member.stop()
 
-        (receipt,) = save(origin, b"second", level="majority")
+        (receipt,) = save(origin, b"second", level=None)
         tentative = self.subscriber(peer, mode="tentative")
         while tentative.cursor.get(0, Position(1)).next_sequence < 3:
             next(tentative)
@@ -90,6 +91,7 @@ class Committing(CutTest):
         self.assertEqual(cursor_after(peer.node.cut())[0].next_sequence, 2)
         with Node(origin.address, timeout=0.5) as hasty:
             self.assert_fails("deadline_exceeded", "", hasty.wait_for, receipt, "committed")
+            self.assert_fails("deadline_exceeded", "", hasty.wait_for, receipt, "majority")
             self.assert_fails("deadline_exceeded", "", hasty.certify, receipt)
         tail = [PROGRAM, "tail", "--config", peer.config, "--consumer", "ledger", "--raw", "-n", 1]
         self.assertNotIn("second", run("timeout", 2, *tail, expect=124))

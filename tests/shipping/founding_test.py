@@ -1,9 +1,12 @@
 """Four members found a network with TLS. Each party has a folder, and only public files pass between them."""
 
+import contextlib
+import os
 import re
 import shutil
 import signal
 import unittest
+from http.client import HTTPConnection
 
 import tallyrun
 from network import PATIENCE, PROGRAM, Process, eventually, lay_out, run, scratch
@@ -78,12 +81,75 @@ class Founding(unittest.TestCase):
         self.assertRegex(member("doctor", *config), "api.crt is valid until .*; renew it")
         member("member", "renew", *config)
         self.assertNotIn("renew it", member("doctor", *config))
+        authority = (member.home / "authority.crt").read_text()
+        shorten = "openssl x509 -in authority.crt -signkey authority.key -days 5 -out authority.crt"
+        run(*shorten.split(), cwd=member.home)
+        self.assertIn("renew it", member("doctor", *config))
+        (member.home / "authority.crt").write_text(authority)
+        away = (member.home / "api.key").rename(member.home / "away")
+        self.assertRegex(member("doctor", *config, expect=1), "failed +TLS.*api.key")
+        away.rename(member.home / "api.key")
         member.node.send(signal.SIGHUP)
         eventually(lambda: "access_reloaded" in member.node.log.read_text())
         member("roster", "fetch", *config)
         strictly = "openssl", "verify", "-x509_strict", "-CAfile", "authority.crt", "-purpose", "sslserver"
         run(*strictly, "api.crt", cwd=member.home)
         run(*strictly, "clients/audit.crt", cwd=member.home, expect=2)  # no client can pose as the node
+
+    def test_a_node_whose_certificate_has_expired_is_unready_until_it_is_renewed(self):
+        self.found(1)
+        (member,), config = self.members, ("--config", "node.toml")
+        member("status", *config, "--wait", PATIENCE)
+        member.node.stop()
+        http = re.findall(r'listen = "(.*)"', lay_out(self, 1)[0].config.read_text())[2]
+        settings = member.home / "node.toml"
+        settings.write_text(re.sub(r"(?m)^\[http\]\n[^\[]*", "", settings.read_text()) + f'[http]\nlisten = "{http}"\n')
+        authority = "-CA", "authority.crt", "-CAkey", "authority.key"
+        x509 = "openssl", "x509", "-copy_extensions", "copy"
+        run(*x509, "-x509toreq", "-in", "api.crt", "-key", "api.key", "-out", "api.csr", cwd=member.home)
+        run(*x509, "-req", "-in", "api.csr", *authority, "-days", -1, "-out", "api.crt", cwd=member.home)
+        member.node.start()
+        eventually(lambda: "expired on" in member.node.log.read_text())
+
+        def get(path):
+            with contextlib.closing(HTTPConnection(http)) as connection:
+                connection.request("GET", path)
+                response = connection.getresponse()
+                return f"{response.status} {response.read().decode()}"
+
+        eventually(lambda: get("/readyz").startswith("503 certificate_invalid"))
+        eventually(lambda: "tallyrun_ready 0" in get("/metrics"))
+        member("member", "renew", *config)
+        member.node.send(signal.SIGHUP)
+        eventually(lambda: get("/readyz").startswith("200"))
+
+    def test_a_renewal_keeps_a_files_owner_mode_and_other_contents(self):
+        member = Party(self)
+        member("member", "create", ".", "--name", "east", "--address", "127.0.0.1:7400", "--tls")
+        file, key = member.home / "api.crt", (member.home / "api.key").read_text()
+        file.write_text(before := "A note.\n" + file.read_text() + key)
+        file.chmod(0o640)
+        owner = (1234, 1235) if os.getuid() == 0 else (os.getuid(), os.getgid())
+        os.chown(file, *owner)
+        member("member", "renew", "--config", "node.toml", umask=0o077)
+        after, facts = file.read_text(), file.stat()
+        self.assertEqual((facts.st_uid, facts.st_gid, facts.st_mode & 0o777), (*owner, 0o640))
+        self.assertTrue(after != before and after.startswith("A note.\n") and after.endswith(key))
+
+    def test_a_backup_without_tls_files_restores_a_node(self):
+        self.found(1)
+        (member,), (ledger,), config = self.members, self.ledgers, ("--config", "node.toml")
+        member("status", *config, "--wait", PATIENCE)
+        member.node.stop()
+        for name in ("authority", "api", "operator"):
+            (member.home / f"{name}.crt").unlink()
+            (member.home / f"{name}.key").unlink()
+        self.assertIn("member certify", member("member", "renew", *config))
+        member.node.start()
+        member("status", *config, "--wait", PATIENCE)
+        member("member", "certify", "ledger.csr", *config)
+        member.send("clients/ledger.crt", ledger)
+        ledger("submit", "--config", "client.toml", "--timeout", PATIENCE, "paid")
 
     def test_a_request_cannot_take_the_operators_name_or_choose_a_path(self):
         member = Party(self)

@@ -5,7 +5,7 @@ import os
 import re
 import unittest
 
-from network import BUILD, PROGRAM, REPOSITORY, run, scratch
+from network import BUILD, ISOLATED, PROGRAM, REPOSITORY, run, scratch
 
 FOLDERS = (".", "docs", "clients/*", "examples/*")
 DOCUMENTS = sorted(file for folder in FOLDERS for file in REPOSITORY.glob(f"{folder}/*.md"))
@@ -15,7 +15,7 @@ FENCED = re.compile(r"^(?:```|<!--).*?^(?:```|-->)$", re.MULTILINE | re.DOTALL)
 COMMAND = re.compile(r"(?:^|[`/]|sudo (?:-u \w+ )?)tallyrun (?![a-z ]+ v\d|server name)([a-z][^`|&;#\n]*)", re.MULTILINE)
 
 # When the shell ends, so does all that it started. The alarm is for a loop that waits in vain.
-ISOLATED = "unshare --user --map-root-user --net --mount --pid --fork --kill-child --mount-proc timeout 400".split()
+SHELL = [*ISOLATED, "timeout", "400", "bash", "-c"]
 PRELUDE = "ip link set lo up\nset -eux\n"
 
 
@@ -32,7 +32,7 @@ class Documents(unittest.TestCase):
             (directory / name).symlink_to(REPOSITORY / name)
         script = PRELUDE + "".join(RUNNABLE.findall(document.read_text()))
         environment = os.environ | {"PATH": f"{BUILD}/bin:{os.environ['PATH']}:/usr/sbin", "TMPDIR": str(directory)}
-        run(*ISOLATED, "bash", "-c", script, cwd=directory, env=environment, input="")
+        run(*SHELL, script, cwd=directory, env=environment, input="")
 
     def test_no_command_escapes_by_being_indented(self):
         for document in DOCUMENTS:

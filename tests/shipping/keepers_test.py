@@ -70,7 +70,14 @@ class AnAbsentMembersBatch(unittest.TestCase):
         self.expect_it_on_return()
 
     def test_outlasts_the_suspension_of_three_keepers_and_the_lost_disk_of_the_fourth(self):
-        self.begin(rank_of_absent=-1)  # A keeper whose successor is the absent member must keep its copy.
+        self.begin(rank_of_absent=-1)
+        self.lose_every_keeper()
+
+    def test_so_it_does_if_the_absent_member_is_their_successor(self):
+        self.begin(rank_of_absent=KEEPERS)
+        self.lose_every_keeper()
+
+    def lose_every_keeper(self):
         for keeper in self.holders()[1:]:
             self.enact(self.origin, "suspend", keeper.home.name)
             eventually(lambda: keeper not in self.holders(), "the suspended keeper to trim")

@@ -2,6 +2,7 @@
 
 import os
 import pty
+import signal
 import sys
 import unittest
 from pathlib import Path
@@ -9,7 +10,7 @@ from subprocess import PIPE, STDOUT, Popen
 from unittest import mock
 
 import tallyrun
-from network import PATIENCE, PROGRAM, REPOSITORY, lay_out, run, scratch, start
+from network import PATIENCE, PROGRAM, REPOSITORY, eventually, lay_out, run, scratch, start
 
 MODULE = "/usr/lib/softhsm/libsofthsm2.so"
 PIN, WRONG_PIN = "secret-right", "secret-wrong"
@@ -70,6 +71,31 @@ class WithANetwork(unittest.TestCase):
         self.enact("node0/member.key", governor)
 
 
+class Moved(WithANetwork):
+    def test_the_next_key_is_found_beside_the_path_of_the_last_reload(self):
+        member = start([self.member])[0]
+        (member.home / "member.key").rename(member.home / "moved.key")
+        member.config.write_text(member.config.read_text().replace("member.key", "moved.key"))
+        member.send(signal.SIGHUP)
+        eventually(lambda: "event=reloaded" in member.log.read_text())
+        self.command("member", "rotate-key", "--config", member.config)
+        self.enact("governors/a.key", "governors/b.key")
+        self.command("submit", "--config", member.config, "--wait", "committed", "--timeout", PATIENCE, "after")
+        self.assertNotIn("key_missing", member.log.read_text())
+
+    def test_a_rotation_puts_the_new_key_where_the_link_leads(self):
+        link, vault = self.member.home / "member.key", scratch(self) / "secret"
+        link.symlink_to(link.rename(vault))
+        start([self.member])
+        self.command("member", "rotate-key", "--config", self.member.config)
+        new_half = self.command("pubkey", f"{link}.next")
+        self.enact("governors/a.key", "governors/b.key")
+        self.command("member", "finish-rotation", "--config", self.member.config)
+        self.assertEqual(self.command("pubkey", vault), new_half)
+        self.assertFalse(os.path.exists(f"{link}.next"))
+        self.assertTrue(link.is_symlink())
+
+
 class Pem(WithANetwork):
     def make(self, name, *options, algorithm="ed25519"):
         run("openssl", "genpkey", "-algorithm", algorithm, "-out", self.folder / name, *options)
@@ -115,9 +141,10 @@ class Token(WithANetwork):
         (home / "softhsm.conf").write_text(f"directories.tokendir = {home}/tokens\nlog.level = ERROR\n")
         (home / "pin").write_text(PIN + " \r\n")
         self.enterContext(mock.patch.dict(os.environ, SOFTHSM2_CONF=f"{home}/softhsm.conf", XDG_STATE_HOME=str(home)))
-        # SoftHSM leaks its copy of the curve's name, and the report does not reach beyond OpenSSL.
-        (home / "leaks").write_text((REPOSITORY / ".ci/lsan-suppressions.txt").read_text() + "leak:libcrypto.so\n")
-        self.enterContext(mock.patch.dict(os.environ, LSAN_OPTIONS=f"suppressions={home}/leaks:print_suppressions=0"))
+        # SoftHSM leaks its copy of the curve's name, and only the slow unwinder sees beyond OpenSSL.
+        (home / "leaks").write_text((REPOSITORY / ".ci/lsan-suppressions.txt").read_text() + "leak:libsofthsm2.so\n")
+        options = f"suppressions={home}/leaks:print_suppressions=0:fast_unwind_on_malloc=0"
+        self.enterContext(mock.patch.dict(os.environ, LSAN_OPTIONS=options))
         run("softhsm2-util", "--init-token", "--free", "--label", "the bank", "--pin", PIN, "--so-pin", "officer")
         (self.token,), self.drawer = (home / "tokens").iterdir(), home / "drawer"
         self.query = f"module-path={MODULE}&pin-source=file:{home}/pin"

@@ -2,14 +2,16 @@
 
 import http.client
 import os
+import select
 import subprocess
 import tomllib
 import unittest
 from pathlib import Path
 
+import tallyrun
 from network import PATIENCE, PROGRAM, Process, eventually, lay_out, run, scratch, start
 
-USER = 54321
+USER, GROUP = 54321, 54322
 ENTRY = f"ledger:x:{USER}:{os.getegid()}::/:/bin/false\n"
 
 
@@ -22,11 +24,12 @@ class Directory(unittest.TestCase):
         self.config = Path(self.member.config)
         self.address = tomllib.loads(self.config.read_text())["api"]["listen"]
 
-    def start_node(self):
+    def start_node(self, group=os.getegid()):
         """With the files `passwd` and `group` as its directory."""
         script = 'mount --bind "$0/passwd" /etc/passwd; mount --bind "$0/group" /etc/group; exec "$@"'
         node = PROGRAM, "node", "--config", self.config
-        Process(self, self.folder / "log", "unshare", "--mount", "sh", "-ec", script, self.folder, *node).start()
+        apart = "setpriv", f"--regid={group}", "--keep-groups", "unshare", "--mount"
+        Process(self, self.folder / "log", *apart, "sh", "-ec", script, self.folder, *node).start()
         self.save()
 
     def save(self):
@@ -54,12 +57,50 @@ class Directory(unittest.TestCase):
         for name in "passwd", "group":
             (self.folder / name).touch()
         self.start_node()
-        ledger = self.as_ledger("tail", "--count", "1")
         advice = f"add user {USER} to group".encode()
         eventually(lambda: advice in self.as_ledger("consumer", "list").communicate(timeout=PATIENCE)[0])
+        ledger = self.as_ledger("tail", "--count", "1")
+        self.assertTrue(select.select([ledger.stdout], [], [], PATIENCE)[0], "it does not say why it waits")
+        self.assertTrue(any(advice in line for line in ledger.stdout))
         self.assertIsNone(ledger.poll())
         (self.folder / "passwd").write_text(ENTRY)
         self.assertIn(b"pay 5", ledger.communicate(timeout=PATIENCE)[0])
+
+    def test_a_user_whose_groups_it_lacks_for_a_moment_is_served_afterwards(self):
+        (self.folder / "passwd").write_text(f"ledger:x:{USER}:{USER}::/:/bin/false\n")
+        (self.folder / "group").touch()
+        self.start_node(GROUP)
+        ledger = self.as_ledger("tail", "--count", "1")
+        advice = f"add user {USER} to group".encode()
+        eventually(lambda: advice in self.as_ledger("consumer", "list").communicate(timeout=PATIENCE)[0])
+        (self.folder / "group").write_text(f"node:x:{GROUP}:ledger\n")
+        self.assertIn(b"pay 5", ledger.communicate(timeout=PATIENCE)[0])
+
+    @unittest.expectedFailure
+    def test_a_user_is_not_denied_while_a_local_groups_remote_members_are_unknown(self):
+        (self.folder / "passwd").write_text(f"ledger:x:{USER}:{USER}::/:/bin/false\n")
+        (self.folder / "group").write_text(f"node:x:{GROUP}:\n")
+        self.start_node(GROUP)
+        self.assertFalse(any(b"add user" in line and b"waiting" not in line for line in self.as_ledger("tail").stdout))
+
+    def test_a_user_who_was_denied_is_judged_anew(self):
+        (self.folder / "passwd").write_text(f"ledger:x:{USER}:{USER}::/:/bin/false\n")
+        (self.folder / "group").write_text(f"node:x:{GROUP}:\n")
+        self.start_node(GROUP)
+        node = self.enterContext(tallyrun.Node(self.address, timeout=PATIENCE))
+
+        def is_denied():
+            os.seteuid(USER)
+            try:
+                return not node.describe()
+            except tallyrun.Error:
+                return True
+            finally:
+                os.seteuid(0)
+
+        self.assertTrue(is_denied())
+        (self.folder / "group").write_text(f"node:x:{GROUP}:ledger\n")
+        eventually(lambda: not is_denied())
 
     def test_on_a_unix_socket_the_groups_of_the_process_count(self):
         for name in "passwd", "group":

@@ -3,9 +3,11 @@
 import json
 import os
 import signal
+import socket
 import subprocess
 import tempfile
 import time
+import tomllib
 import unittest
 from pathlib import Path
 
@@ -16,6 +18,8 @@ BUILD = Path(os.environ.get("TALLYRUN_BUILD", REPOSITORY / "build"))
 PROGRAM = BUILD / "bin/tallyrun"
 # Far longer than a slow machine needs.
 PATIENCE = 120
+# Runs a command as process 1, in a network of its own.
+ISOLATED = "unshare --user --map-root-user --net --mount --pid --fork --kill-child --mount-proc".split()
 
 
 def eventually(holds, what="a condition"):
@@ -101,8 +105,19 @@ class Member(Process):
         eventually(is_ready, f"{self.home.name} to be ready")
 
 
+def reserve(test: unittest.TestCase, address: str) -> None:
+    """No other test finds the port free while its node is down. The node can still listen there."""
+    holder = test.enterContext(socket.socket())
+    holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    holder.bind(("127.0.0.1", int(address.rpartition(":")[2])))
+
+
 def lay_out(test: unittest.TestCase, size: int, *options) -> list[Member]:
     network = json.loads(run(PROGRAM, "init", scratch(test), "--nodes", size, "--port", 0, "--json", *options))
+    roster = tomllib.loads(Path(network["roster"]).read_text())
+    for description, entry in zip(network["members"], roster["member"]):
+        for address in description["api"], description["http"], entry["address"]:
+            reserve(test, address)
     return [Member(test, description) for description in network["members"]]
 
 

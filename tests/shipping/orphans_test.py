@@ -55,6 +55,71 @@ class OrphansTest(unittest.TestCase):
         self.assertEqual(self.origin.node.follow(receipt, producer, 2, "committed").sequence, 3)
         self.assertEqual(self.stream(3), [b"first", b"younger", b"orphan"])
 
+    @unittest.expectedFailure
+    def test_a_client_of_an_earlier_release_does_not_take_their_numbers_either(self):
+        self.orphan(b"orphan")
+        identity = self.origin.node.describe(self.origin.node.describe().producers[0].id)
+        self.assertNotEqual(identity.producer_sequence_last + 1, 2)
+
+    def lose_with_a_revocation(self):
+        name, network = self.origin.node.describe().producers[0].name, self.origin.home.parent
+        self.kill(self.origin)
+        start([self.holder, *self.others])
+        run(PROGRAM, "roster", "revoke-producer", "node0", name, cwd=network)
+        run(PROGRAM, "roster", "sign", "--yes", "--key", *network.glob("governors/*.key"), cwd=network)
+        run(PROGRAM, "roster", "apply", "--config", self.holder.config, cwd=network)
+        self.go_on_with_a_new_disk()
+
+    def test_python_names_each_batch_that_is_lost_after_its_receipt(self):
+        with self.assertLogs("tallyrun", "ERROR") as logs, self.assertRaises(tallyrun.OutcomeUnknown):
+            with tallyrun.Producer(self.origin.node, self.origin.key) as producer:
+                self.kill(self.holder, *self.others)
+                for future in [producer.submit(payload) for payload in (b"a", b"b", b"c")]:
+                    future.result()
+                self.lose_with_a_revocation()
+        self.assertEqual([record.args[1] for record in logs.records], [3, 4])
+
+    def test_so_does_the_command(self):
+        command = PROGRAM, "submit", "--config", self.origin.config, "--lines", "--timeout", str(PATIENCE)
+        pipes = dict.fromkeys(("stdin", "stdout", "stderr"), subprocess.PIPE)
+        submit = self.enterContext(subprocess.Popen(command, text=True, **pipes))
+        self.addCleanup(submit.kill)
+        print("before", file=submit.stdin, flush=True)
+        self.stream(2)
+        self.kill(self.holder, *self.others)
+        print("a\nb", file=submit.stdin, flush=True)
+        for _ in range(3):
+            self.assertIn("saved as", submit.stdout.readline())
+        self.lose_with_a_revocation()
+        self.assertRegex(submit.communicate(timeout=2 * PATIENCE)[1], "as number 3;.*\n.*as number 4;")
+        self.assertIn("not saved", run(PROGRAM, "submit", "--config", self.origin.config, "--repeat", 3, "a", expect=1))
+
+    def test_python_logs_a_loss_that_nobody_has_asked_about(self):
+        self.addCleanup((producer := tallyrun.Producer(self.origin.node, self.origin.key)).close)
+        self.kill(self.holder, *self.others)
+        producer.submit(b"a").result()
+        self.lose_with_a_revocation()
+        eventually(lambda: producer._commits.failure, "the loss")
+        with self.assertLogs("tallyrun", "ERROR") as logs:
+            producer.close()
+        self.assertIn("with number 2, may have lost its place", logs.output[0])
+
+    def test_the_command_fails_for_a_loss_though_it_was_to_wait_only_for_receipts(self):
+        command = PROGRAM, "submit", "--config", self.origin.config, "--lines", "--wait=saved", f"--timeout={PATIENCE}"
+        pipes = dict.fromkeys(("stdin", "stdout", "stderr"), subprocess.PIPE)
+        submit = self.enterContext(subprocess.Popen(command, text=True, **pipes))
+        self.addCleanup(submit.kill)
+        print("before", file=submit.stdin, flush=True)
+        self.stream(2)
+        self.kill(self.holder, *self.others)
+        print("a", file=submit.stdin, flush=True)
+        for _ in range(2):
+            self.assertIn("saved as", submit.stdout.readline())
+        self.lose_with_a_revocation()
+        self.assertTrue(any("as number 3;" in line for line in submit.stderr))
+        submit.stdin.close()
+        self.assertEqual(submit.wait(PATIENCE), 2)
+
     def test_the_operator_can_get_at_one_that_is_set_aside(self):
         self.orphan(b"orphan", b"its sibling")
         self.submit("rival", "--repeat", 2)
@@ -67,6 +132,24 @@ class OrphansTest(unittest.TestCase):
         run(*resubmit, "--extract", folder)
         self.submit("--file", next(folder.glob("batch-2-*")))
         self.assertEqual(self.stream(4), [b"first", b"rival", b"its sibling", b"orphan"])
+        eventually(lambda: all(it.node.status().files_set_aside == 1 for it in (self.origin, self.holder)), "alerts")
+        file.unlink()
+        eventually(lambda: self.origin.node.status().files_set_aside == 0, "the alert's end")
+
+    def test_a_damaged_one_is_neither_called_refused_nor_handed_out(self):
+        self.orphan(b"pay 100", b"its sibling")
+        self.submit("rival", "--repeat", 2)
+        self.holder.start()
+        eventually(lambda: "are set aside" in self.origin.log.read_text())
+        (file,) = self.origin.home.glob("data/origin/orphans/*.set-aside")
+        file.write_bytes(file.read_bytes().replace(b"pay 100", b"pay 900"))
+        resubmit = PROGRAM, "resubmit", file, "--config", self.origin.config
+        self.assertNotIn("is refused", run(*resubmit, expect=1))
+        folder = scratch(self)
+        self.assertIn("are damaged", run(*resubmit, "--extract", folder, expect=1))
+        self.assertFalse(list(folder.glob("batch-2-*")))
+        self.origin.stop()
+        self.assertIn(f"{file.name} is damaged", run(PROGRAM, "verify", self.origin.home / "data", expect=1))
 
     def test_the_python_producers_send_again_what_no_member_holds(self):
         moves = []

@@ -135,7 +135,7 @@ class Packages(unittest.TestCase):
         trace = scratch(self) / "trace"
         self.assertEqual(self.unit_values("RuntimeDirectoryPreserve"), ["yes"])  # or a crash would cost the mark
         runtime = Path(self.enterContext(tempfile.TemporaryDirectory(dir="/dev/shm")))
-        tracer = "env", f"RUNTIME_DIRECTORY={runtime}", "strace", "--daemonize", "-f", "-qq", "-o", trace
+        tracer = "env", f"RUNTIME_DIRECTORY={runtime}", "strace", "--daemonize", "-fy", "-qq", "-o", trace
         node = Process(self, trace.with_name("log"), *tracer, *command)
         node.start()
         run(self.program, "status", "--config", config, "--wait", PATIENCE)
@@ -158,7 +158,8 @@ class Packages(unittest.TestCase):
         families = set(re.findall(r"socket\((AF_\w+)", trace))
         self.assertEqual(families - set(self.unit_values("RestrictAddressFamilies")[0].split()), set())
         self.assertNotIn("PROT_WRITE|PROT_EXEC", trace)
-        written = re.findall(r'"(/[^"]*)", O_(?:WRONLY|RDWR)', trace)
+        opened = re.findall(r'(?:<([^<>]*)>, )?"([^"]*)", O_(?:WRONLY|RDWR)', trace)
+        written = [Path(directory, name) for directory, name in opened]
         self.assertEqual({any(map(Path(file).is_relative_to, writable)) for file in written}, {True})
 
     def test_both_clients_work_as_installed(self):

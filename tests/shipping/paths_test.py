@@ -14,9 +14,8 @@ import unittest
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from network import PATIENCE, PROGRAM, Process, eventually, run
+from network import ISOLATED, PATIENCE, PROGRAM, Process, eventually, run
 
-ISOLATED = "unshare --user --map-root-user --net --mount --pid --fork --kill-child --mount-proc".split()
 HOSTS = (1, 2, 3)
 
 

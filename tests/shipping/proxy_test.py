@@ -1,21 +1,30 @@
-"""A producer behind a proxy that limits the size of requests, or sends them twice."""
+"""Clients behind a proxy that limits the size of requests, sends them twice or late, or resets calls."""
 
+import subprocess
+import threading
+import time
 import unittest
 from concurrent.futures import ThreadPoolExecutor
+from unittest import mock
 
 import grpc
 
 import tallyrun
-from network import PATIENCE, PROGRAM, lay_out, run, scratch, start
+from network import PATIENCE, PROGRAM, eventually, lay_out, run, scratch, start
+from tallyrun.v1.delivery_pb2 import CommitRequest
+from tallyrun.v1.submission_pb2 import AwaitRequest
 
 LIMIT = 100_000
 
 
 class Proxy(grpc.GenericRpcHandler):
+    options = []
+
     def __init__(self, test, target):
         self.streams = 0
         self._channel = test.enterContext(grpc.insecure_channel(target, [("grpc.enable_http_proxy", 0)]))
-        server = grpc.server(ThreadPoolExecutor(16), [self], options=[("grpc.max_receive_message_length", LIMIT)])
+        options = [("grpc.max_receive_message_length", LIMIT), *self.options]
+        server = grpc.server(ThreadPoolExecutor(16), [self], options=options)
         self.address = f"127.0.0.1:{server.add_insecure_port('127.0.0.1:0')}"
         server.start()
         test.addCleanup(server.stop, None)
@@ -44,6 +53,142 @@ class RetryingProxy(Proxy):
 
     def between_attempts(self):
         pass
+
+
+class ResettingProxy(Proxy):
+    """Ends every other ReadCut as gRPC does when nginx has lost its node."""
+
+    resets = False
+
+    def service(self, call):
+        if call.method.endswith("ReadCut"):
+            self.resets = not self.resets
+            if self.resets:
+                return grpc.stream_stream_rpc_method_handler(lambda _, it: it.abort(grpc.StatusCode.INTERNAL, "reset"))
+        return super().service(call)
+
+
+class RecordingProxy(Proxy):
+    """Keeps the requests of one method. If it `swallows` them, their calls end as if their time had run out."""
+
+    def __init__(self, test, target, method, swallows=False):
+        self.requests, self._method, self._swallows = [], method, swallows
+        super().__init__(test, target)
+
+    def service(self, call):
+        def record(request, context):
+            self.requests.append(request)
+            if self._swallows:
+                context.abort(grpc.StatusCode.DEADLINE_EXCEEDED, "late")
+            return self._channel.unary_unary(call.method)(request)
+
+        is_recorded = call.method.endswith(self._method)
+        return grpc.unary_unary_rpc_method_handler(record) if is_recorded else super().service(call)
+
+
+class LaggingProxy(Proxy):
+    """As a narrow link, on which each answer waits behind a subscriber's batches."""
+
+    def service(self, call):
+        def lag(request, _):
+            time.sleep(2.5)
+            return self._channel.unary_unary(call.method)(request)
+
+        is_late = call.method.endswith(("Await", "Describe"))
+        return grpc.unary_unary_rpc_method_handler(lag) if is_late else super().service(call)
+
+
+class StuckProxy(Proxy):
+    """The first Describe that names no producer hangs, as at an upstream that has since been replaced."""
+
+    options = [("grpc.http2.max_ping_strikes", 0)]  # or it would end the stuck call itself
+
+    def __init__(self, test, target):
+        self._first, self._ended = threading.Lock(), threading.Event()
+        test.addCleanup(self._ended.set)
+        super().__init__(test, target)
+
+    def service(self, call):
+        def hang_once(request, _):
+            if not request and self._first.acquire(blocking=False):
+                self._ended.wait()
+            return self._channel.unary_unary(call.method)(request)
+
+        is_greeting = call.method.endswith("Describe")
+        return grpc.unary_unary_rpc_method_handler(hang_once) if is_greeting else super().service(call)
+
+
+class BehindASlowProxy(unittest.TestCase):
+    def setUp(self):
+        (self.member,) = start(lay_out(self, 1))
+
+    def check_that_a_rewind_outlasts(self, commit):
+        run(PROGRAM, "submit", "--config", self.member.config, "--wait", "committed", *"abc")
+        proxy = RecordingProxy(self, self.member.address, "Commit")
+        commit(proxy.address)
+        self.member.node.commit("books", {0: tallyrun.Position(2)}, rewind=True)
+        with grpc.insecure_channel(self.member.address, [("grpc.use_local_subchannel_pool", 1)]) as channel:
+            channel.unary_unary("/tallyrun.v1.Delivery/Commit")(proxy.requests[-1], timeout=PATIENCE)
+        self.assertEqual(self.member.node.consumers()[0].cursor.positions[0].next_sequence, 2)
+
+    def test_the_commands_late_commit_does_not_undo_a_rewind(self):
+        self.check_that_a_rewind_outlasts(lambda at: run(PROGRAM, "tail", "--node", at, "--consumer", "books", "-n", 3))
+
+    @unittest.expectedFailure
+    def test_nor_does_one_without_a_fence(self):
+        def commit(address):
+            with tallyrun.Node(address) as node:
+                cursor = {"positions": [{"origin": 0, "next_sequence": 4}]}
+                node.delivery.Commit(CommitRequest(consumer="books", cursor=cursor), timeout=PATIENCE)
+
+        self.member.node.commit("books", {})
+        self.check_that_a_rewind_outlasts(commit)
+
+    def test_nor_does_pythons(self):
+        def commit(address):
+            with tallyrun.Node(address, timeout=PATIENCE) as node:
+                node.commit("books", {0: tallyrun.Position(4)})
+
+        self.check_that_a_rewind_outlasts(commit)
+
+    def test_both_producers_learn_of_a_commit_though_answers_take_seconds(self):
+        address = LaggingProxy(self, self.member.address).address
+        with self.subTest("the command"):
+            options = "--key", self.member.key_file, "--wait", "committed", "--timeout", PATIENCE
+            run(PROGRAM, "submit", "--node", address, *options, "pay")
+        node = self.enterContext(tallyrun.Node(address, timeout=PATIENCE))
+        with tallyrun.Producer(node, self.member.key, patience=PATIENCE) as producer:
+            producer.submit(b"pay").result()
+            producer.wait_for("committed")
+
+    def test_a_greeting_that_hangs_is_not_waited_out(self):
+        self.enterContext(mock.patch("tallyrun.producer._QUESTION_SECONDS_MAX", 2 * PATIENCE))
+        node = self.enterContext(tallyrun.Node(StuckProxy(self, self.member.address).address, timeout=PATIENCE))
+        with tallyrun.Producer(node, self.member.key, patience=PATIENCE) as producer:
+            producer.submit(b"pay").result()
+
+    def test_newer_receipts_do_not_displace_the_question_about_a_commit(self):
+        proxy = RecordingProxy(self, self.member.address, "Await", swallows=True)
+        command = PROGRAM, "submit", "--node", proxy.address, "--key", self.member.key_file, "--lines"
+        submit = self.enterContext(subprocess.Popen(command, text=True, stdin=subprocess.PIPE, stdout=subprocess.PIPE))
+        self.addCleanup(submit.kill)
+        for payload in "ab":
+            print(payload, file=submit.stdin, flush=True)
+            self.assertIn("saved as", submit.stdout.readline())
+            before = len(proxy.requests)
+            eventually(lambda: len(proxy.requests) > before + 1, "more questions")
+        self.assertEqual({AwaitRequest.FromString(each).receipt.sequence for each in proxy.requests}, {1})
+
+
+class BehindAResettingProxy(unittest.TestCase):
+    def test_a_cut_is_read_on(self):
+        (member,) = start(lay_out(self, 1))
+        proxy = ResettingProxy(self, member.address)
+        run(PROGRAM, "submit", "--config", member.config, "--wait", "committed", "pay")
+        cut = run(PROGRAM, "cut", "get", "--config", member.config)
+        self.assertEqual(run(PROGRAM, "cut", "read", "-", "--raw", "--node", proxy.address, input=cut), "pay\n")
+        node = self.enterContext(tallyrun.Node(proxy.address, timeout=PATIENCE))
+        self.assertEqual([it.payload for batches in tallyrun.read_cut(node, node.cut()) for it in batches], [b"pay"])
 
 
 class BehindARetryingProxy(unittest.TestCase):

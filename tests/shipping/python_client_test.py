@@ -5,6 +5,7 @@ import shutil
 import signal
 import sys
 import threading
+import time
 import unittest
 from concurrent.futures import ThreadPoolExecutor
 from unittest import mock
@@ -15,6 +16,7 @@ from nacl.signing import SigningKey
 from network import PATIENCE, PROGRAM, REPOSITORY, Process, eventually, lay_out, run, scratch, start
 from tallyrun import AlreadySaved, CursorError, Error, Node, OutcomeUnknown, Position, Producer, Refused, Subscriber
 from tallyrun.outbox import Entry, Outbox
+from tallyrun.v1.delivery_pb2 import SubscribeRequest
 from tallyrun.v1.submission_pb2 import Identity, Outcome, Refusal
 from tallyrun.v1.types_pb2 import Receipt
 
@@ -173,6 +175,17 @@ class Saving(ClientTest):
         self.assertRaisesRegex(Refused, "unknown_producer", revoked.submit(b"more").result, PATIENCE)
         self.assertIn("saved as batch 1 ", run(PROGRAM, "submit", "--repeat", 1, "pay", "--config", member.config))
 
+    def test_a_producer_does_not_ask_again_about_a_batch_that_was_confirmed_and_is_trimmed(self):
+        (member,) = start(lay_out(self, 1, "--retention", "1 s"))
+        producer = self.producer(member, patience=PATIENCE)
+        for _ in range(3):
+            sequence = producer.submit(b"pay").result(PATIENCE).sequence
+            producer.wait_for("all")
+            producer.wait_for("majority")
+            eventually(lambda: member.node.status().members[0].first_sequence > sequence, "a trim")
+            member.stop()
+            start([member])
+
     def test_the_count_does_not_wrap_after_the_last_number(self):
         (member,) = start(lay_out(self, 1))
         self.producer(member).submit(b"last", sequence=2**64 - 1).result(PATIENCE)
@@ -295,6 +308,7 @@ class Saving(ClientTest):
         (member,) = start(lay_out(self, 1))
         producer = self.producer(member, patience=PATIENCE)
         with mock.patch.object(member.node.submission, "Describe", side_effect=Left) as describe:
+            describe.future.return_value.result.side_effect = Left
             member.stop()
             eventually(lambda: any(call.kwargs.get("wait_for_ready") for call in describe.mock_calls), "a call that waits")
             member.start()
@@ -369,10 +383,45 @@ class Rules(unittest.TestCase):
         self.assertIsNone(self.outbox.next_request(now=1.499))
         self.assertEqual(self.outbox.next_request(now=1.5).batch.payload, b"batch")
 
+    def test_newer_receipts_do_not_displace_the_question_about_a_commit(self):
+        for number in (1, 2):
+            receipt = {"sequence": number, "digest": self.outbox.digest_of(number, b"batch")}
+            self.outbox.on_outcome(Outcome(producer_sequence=number, receipt=receipt), 1)
+            self.assertEqual(self.outbox.next_question().producer_sequence, 1)
+            self.outbox.add(Entry(b"batch", deadline=10, pinned=False))
+            self.outbox.next_request(now=1)
+        asked = self.outbox.next_question().receipt
+        self.outbox.on_committed(asked, asked)
+        self.assertEqual(self.outbox.next_question().producer_sequence, 2)
+
+    def test_a_node_that_has_left_and_never_recovers_keeps_no_batch_waiting(self):
+        self.outbox.on_broken()
+        self.outbox.on_left(now=1)
+        self.outbox.add(Entry(b"never sent", deadline=10, pinned=False))
+        for now, answers in (2, []), (99, [OutcomeUnknown, Refused]):
+            self.assertTrue(self.outbox.next_request(now))
+            self.assertEqual(self.refuse(now, code=14, reason="recovering"), answers)
+
     def test_a_batch_in_doubt_outlasts_all_patience(self):
         self.outbox.on_broken()
         self.assertTrue(self.outbox.next_request(now=99))
         self.assertEqual(self.refuse(now=99), [])
+
+    def test_an_overdue_batch_in_doubt_may_wait_at_the_node_as_long_as_a_new_one(self):
+        self.outbox.on_broken()
+        self.assertEqual(self.outbox.next_request(now=99).admission_timeout_ms, 30_000)
+
+    def test_after_a_break_no_batch_overtakes_one_that_the_starting_node_turns_away(self):
+        self.outbox.on_broken()
+        self.outbox.add(Entry(b"newer", deadline=10, pinned=False))
+        for now in (30, 60):
+            self.assertEqual(self.outbox.next_request(now).batch.payload, b"batch")
+            self.assertIsNone(self.outbox.next_request(now))
+            self.assertEqual(self.refuse(now, code=14, reason="recovering"), [])
+        self.assertEqual(self.outbox.next_request(now=61).batch.payload, b"batch")
+        receipt = Receipt(digest=self.outbox.digest_of(1, b"batch"))
+        self.outbox.on_outcome(Outcome(producer_sequence=1, receipt=receipt), now=62)
+        self.assertGreaterEqual(self.outbox.next_request(now=62).admission_timeout_ms, 30_000)
 
     def test_a_number_that_cannot_be_looked_up_leaves_the_outcome_unknown(self):
         self.outbox.on_broken()
@@ -385,6 +434,13 @@ class Rules(unittest.TestCase):
         self.outbox.add(Entry(b"kept", deadline=10, pinned=True), sequence=1)
         self.assertTrue(self.outbox.next_request(now=100))
         self.assertEqual(self.refuse(now=100), [OutcomeUnknown])
+
+    @unittest.expectedFailure
+    def test_a_restarted_nodes_repeat_may_be_of_the_keys_last_user(self):
+        self.outbox.on_broken()
+        self.assertTrue(self.outbox.next_request(now=1))
+        outcome = Outcome(producer_sequence=1, repeat=True, receipt={"digest": self.outbox.digest_of(1, b"batch")})
+        self.assertEqual([type(answer) for _, answer in self.outbox.on_outcome(outcome, 1)], [OutcomeUnknown])
 
     def test_a_revoked_key_does_not_prove_that_an_earlier_attempt_failed(self):
         self.outbox.on_broken()
@@ -408,6 +464,7 @@ class Reading(ClientTest):
     def test_from_new_it_misses_nothing_that_came_while_its_node_was_away(self):
         origin, peer, _ = start(lay_out(self, 3))
         self.save(origin, b"old")
+        self.read(self.subscriber(peer), 1)  # to hold it is not yet to have seen it commit
         subscriber = self.subscriber(peer, start="new")
         with ThreadPoolExecutor() as pool:
             reading = pool.submit(self.read, subscriber, 2)
@@ -417,6 +474,13 @@ class Reading(ClientTest):
             peer.start()
             self.save(origin, b"after")
             self.assertEqual([batch.payload for batch in reading.result()], [b"meanwhile", b"after"])
+
+    def test_new_is_what_comes_after_it_was_made(self):
+        (member,) = start(lay_out(self, 1))
+        self.save(member, b"old")
+        subscriber = self.subscriber(member, start="new")
+        self.save(member, b"new")
+        self.assertEqual(self.read(subscriber, 1)[0].payload, b"new")
 
     def test_a_named_consumer_goes_on_from_its_commit_unless_the_disk_was_lost(self):
         origin, peer = start(lay_out(self, 2))
@@ -483,6 +547,64 @@ class Connecting(ClientTest):
                 self.assertEqual(producer.submit(b"secret").result(PATIENCE).sequence, 1)
         with Node(member.address, timeout=0.5) as node, self.assertRaises(Error):
             node.describe()
+
+    def test_a_tls_key_may_come_from_a_pipe_or_be_taken_away(self):
+        (member,) = lay_out(self, 1)
+        request = "req -x509 -newkey rsa:2048 -nodes -subj /CN=api -addext subjectAltName=IP:127.0.0.1"
+        run("openssl", *request.split(), "-keyout", "api.key", "-out", "api.crt", cwd=member.home)
+        member.configure("api", 'tls_certificate = "api.crt"\ntls_key = "api.key"\ntls_client_ca = "api.crt"')
+        key, certificate = shutil.copy(member.home / "api.key", member.home / "tail.key"), member.home / "api.crt"
+        flags = "--node", member.address, "--tls-ca", certificate, "--tls-certificate", certificate, "--tls-key"
+        tail = Process(self, member.home / "read", PROGRAM, "tail", *flags, key)
+        tail.start()
+        submit = PROGRAM, "submit", "--key", member.key_file, "--timeout", PATIENCE, *flags, "/dev/stdin"
+        for payment in ("first payment", "second payment"):
+            member.start()
+            run(*submit, payment, input=(member.home / "api.key").read_text())
+            eventually(lambda: payment in tail.log.read_text(), "tail to print it")
+            key.unlink(missing_ok=True)
+            time.sleep(2)  # for a watcher of files to notice
+            member.stop(signal.SIGTERM)
+
+    def test_readers_use_renewed_certificates(self):
+        (member,) = lay_out(self, 1)
+        key, certificate = member.home / "api.key", member.home / "api.crt"
+        request = "req -x509 -newkey rsa:2048 -nodes -subj /CN=api -addext subjectAltName=IP:127.0.0.1"
+        renew = "openssl", *request.split(), "-keyout", key, "-out", certificate
+        run(*renew)
+        member.configure("api", 'tls_certificate = "api.crt"\ntls_key = "api.key"\ntls_client_ca = "api.crt"')
+        files = {"tls_ca": certificate, "tls_certificate": certificate, "tls_key": key}
+        flags = ["--node", member.address, *(f"--{name.replace('_', '-')}={file}" for name, file in files.items())]
+        member.node = self.enterContext(Node(member.address, timeout=PATIENCE, **files))
+        subscriber, tail = self.subscriber(member), Process(self, member.home / "read", PROGRAM, "tail", *flags)
+        tail.start()
+        for payment in ("first payment", "second payment"):
+            member.start()
+            run(PROGRAM, "submit", "--key", member.key_file, "--timeout", PATIENCE, *flags, payment)
+            self.assertEqual(self.read(subscriber, 1)[0].payload, payment.encode())
+            eventually(lambda: payment in tail.log.read_text(), "tail to print it")
+            member.stop(signal.SIGTERM)
+            run(*renew)
+
+    def test_renewals_leave_no_connection_behind_and_break_no_call(self):
+        (member,) = lay_out(self, 1)
+        key, certificate = member.home / "api.key", member.home / "api.crt"
+        request = "req -x509 -newkey rsa:2048 -nodes -subj /CN=api -addext subjectAltName=IP:127.0.0.1"
+        run("openssl", *request.split(), "-keyout", key, "-out", certificate)
+        member.configure("api", 'tls_certificate = "api.crt"\ntls_key = "api.key"\ntls_client_ca = "api.crt"')
+        member.start()
+        files = {"tls_ca": certificate, "tls_certificate": certificate, "tls_key": key}
+        node = self.enterContext(Node(member.address, timeout=PATIENCE, **files))
+        node.status()
+        call = node.delivery.Subscribe(SubscribeRequest())
+        next(call)
+        before = len(os.listdir("/proc/self/fd"))
+        for _ in range(20):
+            changed_at = key.stat().st_ctime_ns
+            eventually(lambda: key.touch() or key.stat().st_ctime_ns != changed_at)
+            node.status()
+        eventually(lambda: node.status() and len(os.listdir("/proc/self/fd")) < before + 10, "descriptors to close")
+        self.assertTrue(call.is_active())
 
     def test_pip_installs_it(self):
         copy = scratch(self)

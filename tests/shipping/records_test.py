@@ -1,6 +1,7 @@
 """Records on real nodes, through the Python client, asyncio and the command."""
 
 import asyncio
+import contextlib
 import itertools
 import json
 import re
@@ -12,9 +13,10 @@ import tracemalloc
 import unittest
 from concurrent.futures import ThreadPoolExecutor
 
+import zstandard
 from network import PATIENCE, PROGRAM, REPOSITORY, eventually, lay_out, run, scratch, start
 from tallyrun import BadEnvelope, Producer, RecordProducer, RecordReader, RecordsUnknown, Refused, Subscriber
-from tallyrun import aio, pack_records, unpack_records
+from tallyrun import StreamFault, aio, pack_records, unpack_records
 
 FOR_EVER = float("inf")
 
@@ -41,6 +43,35 @@ class Envelopes(unittest.TestCase):
                 records = [bytes.fromhex(record) for record in vector["records"]] * vector["times"]
                 self.assertTrue(unpack_records(payload) == records == unpack_records(pack_records(records, "zstd")))
                 self.assertTrue(payload[5] or pack_records(records) == payload)
+
+    def test_no_flipped_bit_of_a_compressed_one_gives_other_records(self):
+        records = [b"pay %d to account %d" % (number, number**5) for number in range(40)]
+        envelope = pack_records(records, "zstd")
+        for index, bit in itertools.product(range(len(envelope)), range(8)):
+            damaged = envelope[:index] + bytes([envelope[index] ^ 1 << bit]) + envelope[index + 1:]
+            with contextlib.suppress(BadEnvelope):
+                self.assertEqual(unpack_records(damaged), records)
+
+    def test_sound_frames_of_every_level_are_taken(self):
+        lines = (REPOSITORY / "LICENSE").read_bytes().splitlines()
+        for level, count in itertools.product((-5, 1, 5, 19), (3, 30, 300, 6000)):
+            records = [lines[number % len(lines)] + b"%d" % number**3 for number in range(count)]
+            plain = pack_records(records)
+            frame = zstandard.ZstdCompressor(level).compress(plain[14:])
+            self.assertEqual(unpack_records(plain[:5] + b"\1" + plain[6:14] + frame), records)
+
+    def test_a_damaged_frame_without_a_checksum_is_malformed(self):
+        """zstd 1.5.4 and 1.5.7 both take this one, and give different records."""
+        envelope = bytes.fromhex(
+            "89545245010128000000a104000028b52ffd60a1031d0900f6963214c06739604bc475ff5fa54c49a6245985a1a7c33b33002900"
+            "2a0031f0549c9e2436f55353a69ff28ad619efb48eec49d30a19694ade58ad1e10870302848281018143c1c1210e090206854201"
+            "200cba703a7bee105b58f1a13831c42eddd077e64f728f8cab21334e5cde756598475a2232219d14231915167dee0bd96e89bcf3"
+            "09cd527ab909569da25b4834581565d54ef3b4e642062a15d5d050db10b51215b5966c60b95e32574f112494f889a83163fbe587"
+            "a78e0a4fa71b372485e3ca8443eb2afa9daf1a1c014ea811200cc76aeafe06b0a314d20110661c41c1735384fe6f9f01016f0468"
+            "18c5cd1ccea81f3ecf2aab729e293c9fe29d4847175cf71b96bda9b6b07d9c8b87c5ba1854a851e5eb7cd878d078b018a1cdf690"
+            "096c15"
+        )
+        self.assertRaises(BadEnvelope, unpack_records, envelope)
 
 
 class Library(unittest.TestCase):
@@ -85,6 +116,18 @@ class Library(unittest.TestCase):
             member.node.commit("ledger", reader.cursor)
             half_read = reader.half_read
         self.assertEqual(half_read, {})
+
+    def test_a_half_read_batch_of_another_history_is_a_fault(self):
+        first, second = (start(lay_out(self, 1))[0] for _ in range(2))
+        for member in (first, second):
+            save(member, pack_records([b"a", b"b"]))
+        reader = self.reader(first, {"mode": "tentative"})
+        next(reader)
+        cursor, half_read = reader.cursor, reader.half_read
+        next(reader)
+        self.assertEqual(next(self.reader(first, {"cursor": cursor}, half_read=half_read)).payload, b"b")
+        with self.assertRaisesRegex(StreamFault, "other_history"):
+            next(self.reader(second, {"cursor": cursor}, half_read=half_read))
 
     def test_what_cannot_be_unpacked_is_reported_and_stops_nothing(self):
         (member,) = start(lay_out(self, 1))

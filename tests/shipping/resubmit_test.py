@@ -37,6 +37,14 @@ class Resubmit(unittest.TestCase):
         read = run(PROGRAM, "tail", "--config", peers[0].config, "--raw", "--count", 4)
         self.assertEqual(read.split(), ["before", "behind", "last", "new"])
 
+    def test_another_members_node_judges_no_batch(self):
+        origin, peer, *_ = start(lay_out(self, 4))
+        run(PROGRAM, "submit", "--config", origin.config, "paid")
+        origin.stop()
+        said = run(PROGRAM, "resubmit", origin.home / "data/origin", "--config", peer.config, expect=1)
+        self.assertIn("at the node of node0", said)
+        self.assertNotIn("refused", said)
+
     def test_segments_that_have_lost_their_manifest_are_read_where_the_node_has_left_them(self):
         origin, peer = members = start(lay_out(self, 2))
         run(PROGRAM, "submit", "--config", origin.config, "first", "second")

@@ -170,6 +170,23 @@ class Outcome(SubmitTest):
         self.assertEqual(self.end(process), 0)
         self.assertEqual(self.stream_of(origin), ["first", "lost", "kept", "kept too"])
 
+    def test_so_are_they_if_the_node_is_away_for_longer_than_the_timeout(self):
+        members = origin, peer = start(lay_out(self, 2))
+        process = self.begin(self.command(origin, "--lines", timeout=10), stderr=PIPE)
+        self.save(process, "first")
+        peer.send(signal.SIGSTOP)
+        self.save(process, "lost")
+        origin.stop()
+        peer.stop()
+        shutil.rmtree(origin.home / "data")
+        for place in (3, 4):  # each takes most of the timeout
+            print("in vain", file=process.stdin)
+            self.assertIn(f"input {place}: ", process.stderr.readline())
+        start(members)
+        eventually(lambda: origin.node.status().members[0].next_sequence == 3, "the batch to be sent again")
+        self.end(process)
+        self.assertEqual(self.stream_of(origin), ["first", "lost"])
+
     def test_waiting_outlasts_a_restart(self):
         origin, _, late = start(lay_out(self, 3))
         late.stop(signal.SIGTERM)
@@ -207,6 +224,10 @@ class Outcome(SubmitTest):
             self.assertIn("saved as batch 2 ", run(*self.command(member, "--repeat", "2", "in doubt")))
         self.assertEqual(self.stream_of(member), ["first", "in doubt"])
 
+    def test_a_repeat_of_two_batches_calls_neither_unsaved(self):
+        (member,) = lay_out(self, 1)
+        self.assertIn("takes one batch", run(*self.command(member, "--repeat", "1", "a", "b"), expect=UNKNOWN))
+
     def test_a_repeat_that_reaches_no_node_leaves_the_outcome_unknown(self):
         (member,) = start(lay_out(self, 1))
         run(*self.command(member, "pay"))
@@ -219,7 +240,7 @@ class Outcome(SubmitTest):
     def test_a_repeated_batch_whose_number_went_to_another_is_not_saved(self):
         (member,) = start(lay_out(self, 1))
         run(*self.command(member, "another"))
-        run(*self.command(member, "--repeat", "1", "pay", "and more"), expect=NOT_SAVED)
+        run(*self.command(member, "--repeat", "1", "pay", "and more"), expect=UNKNOWN)
         for _ in range(2):
             self.assertIn("input 1: not saved", run(*self.command(member, "--repeat", "1", "pay"), expect=NOT_SAVED))
         run(*self.command(member, "--repeat", "2", "pay"))
@@ -234,6 +255,14 @@ class Outcome(SubmitTest):
         self.assertEqual(process.wait(PATIENCE), NOT_SAVED)
         self.assertIn(f"nothing is saved from input {len(receipts) + 1} on", process.stderr.read())
         self.assertEqual(len(self.stream_of(member)), len(receipts))
+
+    def test_a_signal_ends_it_though_nobody_reads_its_output(self):
+        (member,) = start(lay_out(self, 1))
+        lines = self.begin(["yes"]).stdout
+        process = self.begin(self.command(member, "--lines"), stdin=lines, stderr=subprocess.STDOUT)
+        eventually(lambda: member.node.status().members[0].next_sequence > 2000, "more receipts than a pipe holds")
+        process.terminate()
+        self.assertEqual(process.wait(PATIENCE), UNKNOWN)
 
     def test_a_signal_ends_the_wait_for_input_and_saves_the_records_that_linger(self):
         (member,) = start(lay_out(self, 1))

@@ -1,4 +1,4 @@
-"""A node whose log nobody reads, and a node in a small container."""
+"""A node whose log nobody reads, one in a small container, and one whose disk has no inodes."""
 
 import fcntl
 import os
@@ -32,6 +32,22 @@ class Surroundings(unittest.TestCase):
                      echo 800000000 >memory.max && echo 100000 100000 >cpu.max && exec "$@" """
         isolated = "unshare", "--map-root-user", "--mount", "sh", "-ec", contain, "sh"
         self.assertIn("600 MB of memory, 0 threads", run(*isolated, PROGRAM, "doctor", *self.config))
+
+    def test_a_disk_without_inodes_is_full(self):
+        exhaust = """mv data/origin formatted && mkdir data/origin
+                     mount -t tmpfs -o size=1G,nr_inodes=100 disk data/origin && cp -a formatted/. data/origin
+                     "$1" node --config node.toml &
+                     trap "kill $!" EXIT
+                     "$1" submit --config node.toml --timeout $2 first
+                     touch data/origin/other{1..100} 2>/dev/null || true
+                     until "$1" status --config node.toml --json | grep -q '"state": *"disk_full"'; do
+                       [ $SECONDS -lt $((2 * $2)) ]
+                       sleep 0.1
+                     done
+                     rm data/origin/other*
+                     "$1" submit --config node.toml --timeout $2 second"""
+        isolated = "unshare", "--map-root-user", "--mount", "bash", "-ec", exhaust, "bash"
+        self.assertIn("saved as batch 2", run(*isolated, PROGRAM, PATIENCE, cwd=self.member.home))
 
 
 if __name__ == "__main__":

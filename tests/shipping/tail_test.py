@@ -1,9 +1,12 @@
 """`tallyrun tail --consumer` commits what its reader has taken: no more, and not much later. It reads whom it is told to."""
 
 import os
+import select
 import shutil
+import signal
 import socket
 import subprocess
+import time
 import tomllib
 import unittest
 from concurrent.futures import ThreadPoolExecutor
@@ -33,6 +36,29 @@ class Tail(unittest.TestCase):
         self.begin(sink)
         self.assertEqual([os.read(source, 2) for _ in range(3)], [b"a\n", b"b\n", b"c\n"])
         eventually(lambda: self.committed() == 3, "the commit")
+
+    def test_a_signal_leaves_no_half_line_in_a_file(self):
+        large, output = self.member.home / "large", self.member.home / "output"
+        large.write_text("x" * (16 << 20))
+        run(PROGRAM, "submit", "--config", self.member.config, "--timeout", PATIENCE, "--file", large)
+        for _ in range(5):
+            output.write_text("")
+            tail = Process(self, output, PROGRAM, "tail", "--raw", "--config", self.member.config)
+            tail.start()
+            deadline = time.monotonic() + PATIENCE
+            while output.stat().st_size < 4096 and time.monotonic() < deadline:
+                time.sleep(0.0005)
+            self.assertEqual(tail.stop(signal.SIGTERM), -signal.SIGTERM)
+            self.assertEqual(output.read_text()[-2:], "x\n")
+
+    def test_no_batch_is_glued_to_the_half_line_that_a_kill_has_left(self):
+        output = self.member.home / "output"
+        for left, kept in ("a\nb", "a\nb\n"), ("a\n\0\0", "a\n\0\0\n"), ("a\n", "a\n"), ("", ""):
+            output.write_text(left)
+            words = "--raw", "--count", 2, "--consumer", f"after{len(left)}", "--config", self.member.config
+            said = run("sh", "-c", '"$@" >>"$0"', output, PROGRAM, "tail", *words)
+            self.assertEqual("half a line" in said, left != kept)
+            self.assertEqual(output.read_text(), kept + "a\nb\n")
 
     def test_what_is_left_in_a_socket_is_not_committed(self):
         """That is what `|` is in ksh."""
@@ -67,6 +93,25 @@ class Tail(unittest.TestCase):
         self.assertNotEqual(tail("8", "prlimit", "--fsize=5").returncode, 0)
         self.assertEqual((books.read_text(), self.committed()), ("a\nb\n", 2))
         self.assertEqual((tail("2").returncode, books.read_text()), (0, "a\nb\nc\nd\n"))
+
+    def test_nor_a_part_of_the_line_of_an_unreadable_batch(self):
+        books = self.member.home / "books"
+        run(PROGRAM, "submit", "--config", self.member.config, "--records", "pay")
+        command = [PROGRAM, "tail", "--records", "--json", "--consumer", "audit", "--config", self.member.config]
+        with open(books, "w") as output:
+            subprocess.run(["prlimit", "--fsize=5", *command], stdout=output, stderr=subprocess.PIPE, timeout=PATIENCE)
+        self.assertEqual((books.read_text(), self.committed()), ("", 0))
+
+    def test_it_and_submit_wait_for_room_in_a_pipe_that_does_not_block(self):
+        for words in (["submit", *["pay"] * 3000], ["tail", "--committed", "--json", "-n", "3000"]):
+            source, sink = os.pipe()
+            os.set_blocking(sink, False)
+            with subprocess.Popen([PROGRAM, *words, "--config", self.member.config], stdout=sink) as process:
+                with open(source) as printed:
+                    eventually(lambda: not select.select([], [sink], [], 0)[1], "a full pipe")
+                    os.close(sink)
+                    self.assertEqual(len(printed.readlines()), 3000)
+            self.assertEqual(process.returncode, 0)
 
     def test_nor_does_it_without_a_consumer(self):
         command = ["prlimit", "--fsize=5", PROGRAM, "tail", "--raw", "-n", "8", "--config", self.member.config]

@@ -60,6 +60,16 @@ class Verify(unittest.TestCase):
             file.unlink()
         self.assertFalse(self.verify(expect=1)["origin"]["intact"])
 
+    def test_a_store_that_is_empty_or_gone_is_not_passed_over(self):
+        self.member.stop()
+        for store in ("origin", "replicas"):
+            moved = (self.data / store).rename(self.member.home / "elsewhere")
+            self.assertFalse(self.verify(expect=1)[store]["intact"])
+            (self.data / store).mkdir()
+            self.assertFalse(self.verify(expect=1)[store]["intact"])
+            moved.rename(self.data / store)
+            run(PROGRAM, "verify", self.data / store)
+
     def test_a_link_that_leads_nowhere_is_not_passed_over(self):
         self.member.stop()
         (self.data / "replicas").rename(self.member.home / "elsewhere")

@@ -149,7 +149,11 @@ class Format6(OpensWhole, Unpacked):
         network = self.network
         network.start(*STAYERS)
         words = "tail", "--records", "--json", "--origin", "node0", "--count", len(RECORDS)
-        read = map(json.loads, network.attempt(*words, "--config", "node2/node.toml").stdout.splitlines())
+        ran = network.attempt(*words, "--config", "node2/node.toml")
+        # The batches before the envelope are plain ones.
+        self.assertEqual(ran.returncode, 1, ran.stderr)
+        self.assertEqual(ran.stderr.splitlines()[-1], "tallyrun: not every batch could be unpacked; see above")
+        read = map(json.loads, ran.stdout.splitlines())
         self.assertEqual([b64decode(it["payload_base64"]).decode() for it in read if "unreadable" not in it], RECORDS)
         self.assertEqual([it["name"] for it in network.status("node0")["members"] if it["suspended"]], ["node2"])
         network.at("node1", "submit", "--timeout", 120, "after the upgrade")

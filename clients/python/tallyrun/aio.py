@@ -69,11 +69,17 @@ class RecordProducer:
         await _start(self._producer.wait_for, level)
 
 
+class _HastySubscriber(subscriber.Subscriber):
+    def _await_start(self) -> None:
+        """Its constructor runs in the event loop."""
+
+
 class Subscriber:
     """tallyrun.Subscriber, with the same options, for `async with` and `async for`. `on_fault` runs on a thread."""
 
     def __init__(self, node: Node, cursor: Optional[Cursor] = None, **options: Any) -> None:
-        self._subscriber = subscriber.Subscriber(node, cursor, **options)
+        self._subscriber = _HastySubscriber(node, cursor, **options)
+        self.is_tentative = self._subscriber.is_tentative
         # Both are as of the last list that was handed out. The thread may be one ahead.
         self.cursor: Cursor = dict(self._subscriber.cursor)
         self.committed: dict[int, int] = {}
@@ -83,6 +89,11 @@ class Subscriber:
         self._subscriber.close()
 
     async def __aenter__(self) -> "Subscriber":
+        try:
+            await _start(subscriber.Subscriber._await_start, self._subscriber)
+        except asyncio.CancelledError:
+            self.close()
+            raise
         return self
 
     async def __aexit__(self, *_: object) -> None:
@@ -109,7 +120,7 @@ class RecordReader(Unpacker):
     def __init__(
         self, batches: Subscriber, *, on_unreadable: OnUnreadable = log_unreadable, half_read: Optional[HalfRead] = None
     ) -> None:
-        super().__init__(batches.cursor, on_unreadable, half_read)
+        super().__init__(batches.cursor, on_unreadable, half_read, batches.is_tentative)
         self._subscriber = batches
 
     def __aiter__(self) -> "RecordReader":

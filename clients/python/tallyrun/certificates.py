@@ -1,5 +1,6 @@
 """Checks certificates offline, as certificate.proto describes them."""
 
+import copy
 import hashlib
 import io
 import json
@@ -45,7 +46,15 @@ def _seal_digest_and_hash(network: bytes, origin: int, height: int, seal: Seal) 
     return digest, _digest(b"tallyrun chain v1", network, digest, seal.signature)
 
 
+def _check_fields_are_known(message: Union[Certificate, CertifiedReceipt]) -> None:
+    known = copy.deepcopy(message)
+    known.DiscardUnknownFields()
+    is_same = len(known.SerializeToString()) == len(message.SerializeToString())
+    _require(is_same, "the certificate is malformed: it has an unknown field")
+
+
 def _check_form(certificate: Certificate) -> None:
+    _check_fields_are_known(certificate)
     sized = [(certificate.network, 16), (certificate.configuration, 32)]
     sized += [(each.signature, 64) for each in certificate.signatures]
     for each in certificate.tips:
@@ -142,6 +151,7 @@ class Roster:
 
     def verify_receipt(self, certified: CertifiedReceipt, payload: Optional[bytes] = None) -> int:
         """Also checks that the receipt's batch lies under the certificate, and has this payload, if one is given."""
+        _check_fields_are_known(certified)
         version, receipt = self.verify(certified.certificate), certified.receipt
         block = self._first_block(certified)
         index = receipt.sequence - block.first_sequence
@@ -164,26 +174,38 @@ class Roster:
         _require(bool(configuration), "the certificate is false: no roster has its set of voters")
         self._check_voters(certificate, configuration["voters"], configuration["signatures"])
         for tip in certificate.tips:
+            self._check_within_stream(tip)
             self._check_seal(tip)
         return configuration["version"]
 
     def _check_voters(self, certificate: Certificate, voters: list[int], needed: int) -> None:
+        for each in certificate.signatures:
+            _require(each.voter in voters, f"the certificate is false: member {each.voter} is none of its voters")
         tips = (
             struct.pack("<IQQ32sQQ", origin, tip.bytes, tip.height, tip.hash, tip.next_sequence, tip.mark)
             for origin, tip in ((each.origin, each.tip) for each in certificate.tips)
         )
         statement = _digest(b"tallyrun certificate v1", self.network, certificate.configuration, *tips)
         valid = sum(
-            each.voter in voters and _is_signed(self._members[each.voter]["keys"], statement, each.signature)
-            for each in certificate.signatures
+            _is_signed(self._members[each.voter]["keys"], statement, each.signature) for each in certificate.signatures
         )
         _require(
             valid >= needed,
             f"the certificate is false: it has {valid} of the {needed} voters' signatures that it needs",
         )
 
-    def _check_seal(self, certified: CertifiedTip) -> None:
+    def _check_within_stream(self, certified: CertifiedTip) -> None:
         _require(certified.origin in self._members, f"the certificate is false: there is no member {certified.origin}")
+        member, tip = self._members[certified.origin], certified.tip
+        if end := member.get("end"):
+            may_lead_there = tip.height < end["height"] or tip.hash.hex() == end["hash"]
+            _require(
+                may_lead_there and tip.next_sequence <= end["next_sequence"],
+                f"the certificate is false: roster version {self.version} ends the stream of {member['name']} "
+                f"without its block {tip.height}",
+            )
+
+    def _check_seal(self, certified: CertifiedTip) -> None:
         member, height = self._members[certified.origin], certified.tip.height
         digest, block_hash = _seal_digest_and_hash(self.network, certified.origin, height, certified.seal)
         _require(
@@ -198,11 +220,15 @@ class Roster:
 
     def _first_block(self, certified: CertifiedReceipt) -> _Outline:
         origin = certified.receipt.origin
-        tips = [each.tip.hash for each in certified.certificate.tips if each.origin == origin]
+        tips = [each.tip for each in certified.certificate.tips if each.origin == origin]
         _require(bool(tips), "the proof is false: the certificate has no tip of the batch's stream")
         blocks = [_Outline(self.network, origin, block) for block in certified.proof.blocks]
         _require(
-            [block.hash for block in blocks] == [block.previous for block in blocks[1:]] + tips,
+            [block.hash for block in blocks] == [block.previous for block in blocks[1:]] + [tips[0].hash],
             "the proof is false: its blocks do not lead to the certified tip",
+        )
+        _require(
+            blocks[0].first_sequence + blocks[0].batch_count <= tips[0].next_sequence,
+            "the proof is false: its batches lie beyond the certified tip",
         )
         return blocks[0]

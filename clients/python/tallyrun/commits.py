@@ -12,7 +12,9 @@ class Commits:
         self._moved, self._on_moved = moved, on_moved or (lambda *_: None)
         self.awaited: set[Entry] = set()
         self.last: dict[int, Any] = {}  # the last committed receipt of each incarnation
-        self.failure: Optional[Error] = None  # the first
+        self._confirmed: dict[tuple[str, int], Any] = {}  # by level and incarnation
+        self.failure: Optional[Error] = None  # the first; later ones are logged
+        self._unnoticed: Optional[tuple[Entry, Error]] = None
 
     def is_first_answer(self, entry: Entry, result: Any) -> bool:
         """Takes note of a receipt or an error. Another thread may have told of the commit already."""
@@ -21,7 +23,7 @@ class Commits:
                 self.awaited.add(entry)
         elif entry.receipt is not None:
             if not isinstance(result, AlreadySaved):
-                self.failure = self.failure or result
+                self._on_lost(entry, result)
             self._end(entry)
             return False
         return True
@@ -43,6 +45,39 @@ class Commits:
             if receipt.sequence >= self.last.get(receipt.incarnation, receipt).sequence:
                 self.last[receipt.incarnation] = receipt
 
+    def unconfirmed_at(self, level: str) -> list[Any]:
+        """The node could not confirm a receipt again once its batch is trimmed."""
+        return [
+            receipt
+            for incarnation, receipt in self.last.items()
+            if all(self._confirmed.get((each, incarnation)) is not receipt for each in (level, "all"))
+        ]
+
+    def on_confirmed(self, receipts: list[Any], level: str) -> None:
+        self._confirmed.update({(level, receipt.incarnation): receipt for receipt in receipts})
+
+    def raise_failure(self) -> None:
+        if self.failure:
+            self._unnoticed = None
+            raise self.failure
+
+    def log_unnoticed(self) -> None:
+        unnoticed, self._unnoticed = self._unnoticed, None
+        if unnoticed:
+            _log_loss(*unnoticed)
+
+    def _on_lost(self, entry: Entry, error: Error) -> None:
+        if self.failure:
+            _log_loss(entry, error)
+        else:
+            self._unnoticed, self.failure = (entry, error), error
+
     def _end(self, entry: Entry) -> None:
         entry.is_over = True
         self.awaited.discard(entry)
+
+
+def _log_loss(entry: Entry, error: Error) -> None:
+    if error.reason != "closed":
+        text = "batch %d, with number %d, may have lost its place: %r"
+        logging.getLogger("tallyrun").error(text, entry.first_receipt.sequence, entry.sequence, error)

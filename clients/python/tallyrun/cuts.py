@@ -1,13 +1,13 @@
 """Reads from one cut to the next, in the order that every member gets."""
 
 import time
-from contextlib import suppress
 from typing import Iterator, Optional
 
 import grpc
 
 from .errors import CursorError, Error, reason_of
 from .node import PASSING, RECONNECT_SECONDS, Cursor, Node, Position, cursor_to_message
+from .process import check_own, is_inherited, own
 from .subscriber import Batch, take_runs
 from .v1.certificate_pb2 import Certificate
 from .v1.cuts_pb2 import ReadCutRequest
@@ -48,11 +48,12 @@ def read_cut(
         if last_origin is not None:
             request.progress.last_origin = last_origin
             request.progress.cursor.CopyFrom(cursor_to_message(cursor))
-        call = node.cuts.ReadCut(request)
+        call = own(node.cuts.ReadCut(request))
         try:
             for response in call:
                 last_origin = response.runs[-1].origin
                 yield take_runs(response.runs, cursor)
+                check_own(call)
                 deadline = time.monotonic() + node.timeout
             return
         except grpc.RpcError as failure:
@@ -62,7 +63,7 @@ def read_cut(
             if time.monotonic() >= deadline:
                 raise Error("unavailable", failure.details()) from None
         finally:
-            call.cancel()
+            if not is_inherited(call):
+                call.cancel()
         time.sleep(RECONNECT_SECONDS)
-        with suppress(Error):
-            node.status()  # Only a call that waits for the node makes gRPC reconnect at once.
+        node.reconnect()

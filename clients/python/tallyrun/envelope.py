@@ -6,6 +6,7 @@ from typing import Sequence
 import zstandard
 
 from .errors import Error
+from .zstd_frame import check_frame
 
 _MAGIC, _VERSION = b"\x89TRE", 1
 _HEADER = struct.Struct("<4sBBII")  # magic, version, compression, count, the body's size
@@ -28,7 +29,8 @@ def pack_records(records: Sequence[bytes], compression: str = "none") -> bytes:
     body = b"".join([_SIZE.pack(len(record)) + record for record in records])
     if not 0 < len(records) <= RECORDS_MAX or len(body) > BODY_BYTES_MAX:
         raise ValueError(f"an envelope has from 1 to {RECORDS_MAX} records, in at most {BODY_BYTES_MAX} bytes")
-    if method and len(frame := zstandard.compress(body, level=1)) < len(body):
+    # Without the checksum, releases of zstd can read a damaged frame as different records.
+    if method and len(frame := zstandard.ZstdCompressor(level=1, write_checksum=True).compress(body)) < len(body):
         return _HEADER.pack(_MAGIC, _VERSION, method, len(records), len(body)) + frame
     return _HEADER.pack(_MAGIC, _VERSION, 0, len(records), len(body)) + body
 
@@ -55,8 +57,10 @@ def _decompress(frame: bytes, size: int) -> bytes:
     try:
         # The library allocates what the frame says, so that is compared first.
         if frame.startswith(zstandard.FRAME_HEADER) and zstandard.frame_content_size(frame) == size:
-            return zstandard.ZstdDecompressor().decompress(frame, allow_extra_data=False)
-    except zstandard.ZstdError:
+            body = zstandard.ZstdDecompressor().decompress(frame, allow_extra_data=False)
+            check_frame(frame, size)
+            return body
+    except (zstandard.ZstdError, ValueError):
         pass
     raise BadEnvelope("malformed", "the envelope's body is not one sound zstd frame of the stated size")
 

@@ -16,6 +16,10 @@ class Error(Exception):
     def __str__(self):
         return "{1} ({0})".format(*self.args)
 
+    def __reduce__(self) -> tuple[Any, ...]:
+        """By default, unpickling calls the constructor with `args`, which some subclasses need more than."""
+        return Exception.__new__, (type(self), *self.args), self.__dict__
+
 
 class Refused(Error):
     """The batch is not saved, and no attempt of this producer will save it later."""

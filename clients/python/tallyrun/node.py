@@ -1,35 +1,18 @@
 import time
+from contextlib import suppress
 from datetime import datetime, timezone
-from pathlib import Path
 from typing import Any, Iterable, NamedTuple, Optional, Union
 
 import grpc
 
+from .connection import Connection
 from .errors import Error, reason_of
 from .v1 import audit_pb2, certificate_pb2, cuts_pb2, delivery_pb2, monitoring_pb2, submission_pb2, types_pb2
-from .v1.audit_pb2_grpc import AuditStub
-from .v1.cuts_pb2_grpc import CutsStub
-from .v1.delivery_pb2_grpc import DeliveryStub
-from .v1.monitoring_pb2_grpc import MonitoringStub
-from .v1.submission_pb2_grpc import SubmissionStub
 
 RECONNECT_SECONDS = 0.05
 
-_CHANNEL_OPTIONS = [
-    ("grpc.max_receive_message_length", 64 << 20),
-    ("grpc.initial_reconnect_backoff_ms", 100),
-    ("grpc.max_reconnect_backoff_ms", 250),
-    # A repeat that gRPC made by itself could leave a batch in doubt without our knowing.
-    ("grpc.enable_retries", 0),
-    ("grpc.enable_http_proxy", 0),
-    ("grpc.use_local_subchannel_pool", 1),
-    # A machine that loses power closes nothing. Without pings, a subscriber would wait for it for ever.
-    ("grpc.keepalive_time_ms", 5_000),
-    ("grpc.keepalive_timeout_ms", 10_000),
-    ("grpc.http2.max_pings_without_data", 0),
-]
-# The node is away, stopping, starting or busy, or has ended a long call.
-PASSING = {"unavailable", "cancelled", "resource_exhausted", "deadline_exceeded"}
+# The node is away, stopping, starting or busy, or has ended a long call. The last two: a proxy has reset the call.
+PASSING = {"unavailable", "cancelled", "resource_exhausted", "deadline_exceeded", "internal", "unknown"}
 _LEVELS = {
     "majority": submission_pb2.LEVEL_HELD_BY_MAJORITY,
     "committed": submission_pb2.LEVEL_COMMITTED,
@@ -65,25 +48,42 @@ class Node:
     """A connection to a node, for any number of threads. It connects when needed, and again after a break.
 
     `tls_*` are PEM files: all three, or none for a node on loopback. Each call waits for `timeout` seconds
-    at most, also for a node that is not listening yet, and then raises Error.
+    at most, also for a node that is not listening yet, and then raises Error. Renewed files count from the next call.
     """
 
     def __init__(self, address="127.0.0.1:7401", *, tls_ca=None, tls_certificate=None, tls_key=None, timeout=10.0):
-        tls = [Path(file).read_bytes() for file in (tls_ca, tls_key, tls_certificate) if file]
-        if len(tls) == 3:
-            self._channel = grpc.secure_channel(address, grpc.ssl_channel_credentials(*tls), _CHANNEL_OPTIONS)
-        elif not tls:
-            self._channel = grpc.insecure_channel(address, _CHANNEL_OPTIONS)
-        else:
+        tls = [file for file in (tls_ca, tls_key, tls_certificate) if file]
+        if len(tls) not in (0, 3):
             raise ValueError("give tls_ca, tls_certificate and tls_key together")
+        self._connection = Connection(address, tls)
         self.timeout = timeout
         # Where this node's Producers have seen batches committed that had lost their place, by their first digests.
         self.moved: dict[bytes, types_pb2.Receipt] = {}
-        self.submission = SubmissionStub(self._channel)
-        self.delivery = DeliveryStub(self._channel)
-        self.cuts = CutsStub(self._channel)
-        self.audit = AuditStub(self._channel)
-        self.monitoring = MonitoringStub(self._channel)
+
+    @property
+    def submission(self) -> Any:
+        return self._connection.channel().submission
+
+    @property
+    def delivery(self) -> Any:
+        return self._connection.channel().delivery
+
+    @property
+    def cuts(self) -> Any:
+        return self._connection.channel().cuts
+
+    @property
+    def audit(self) -> Any:
+        return self._connection.channel().audit
+
+    @property
+    def monitoring(self) -> Any:
+        return self._connection.channel().monitoring
+
+    def reconnect(self) -> None:
+        """Waits briefly for a node that is away. Only a call that waits makes gRPC reconnect at once."""
+        with suppress(grpc.RpcError, ValueError):  # the second, if it is closed meanwhile
+            self.submission.Describe(submission_pb2.DescribeRequest(), timeout=0.5, wait_for_ready=True)
 
     def describe(self, producer: Optional[int] = None) -> submission_pb2.Identity:
         return self._call(self.submission.Describe, submission_pb2.DescribeRequest(producer=producer))
@@ -148,14 +148,16 @@ class Node:
         request = delivery_pb2.CommitRequest(
             consumer=consumer, cursor=cursor_to_message(cursor), only_these_streams=only_these_streams, rewind=rewind
         )
-        self._call(self.delivery.Commit, request)
+        request.fence = 0
+        while (response := self._call(self.delivery.Commit, request)).HasField("fence"):
+            request.fence = response.fence
 
     def consumers(self) -> "list[delivery_pb2.ListConsumersResponse.Consumer]":
         return list(self._call(self.delivery.ListConsumers, delivery_pb2.ListConsumersRequest()).consumers)
 
     def close(self):
         """After its producers and subscribers are closed."""
-        self._channel.close()
+        self._connection.close()
 
     def __enter__(self):
         return self

@@ -1,14 +1,15 @@
 """What a producer has been given and not yet seen committed, and the rules for trying again. No I/O, and no locks."""
 
 import heapq
+import math
 import secrets
-from concurrent.futures import Future
 from dataclasses import dataclass, field
 from typing import Any, Optional
 
 import grpc
 
 from .errors import AlreadySaved, Error, OutcomeUnknown, Refused
+from .promise import Promise
 from .signing import batch_digest
 from .uncommitted import Uncommitted
 from .v1.submission_pb2 import LEVEL_COMMITTED, AwaitRequest, SubmitRequest
@@ -30,7 +31,7 @@ class Entry:
     deadline: float
     # The caller chose the number, so it names this payload for good.
     pinned: bool
-    future: Future = field(default_factory=Future)
+    future: Promise = field(default_factory=Promise)
     sequence: int = 0
     digest: bytes = b""
     signature: bytes = b""
@@ -43,14 +44,12 @@ class Entry:
     receipt: Any = None
     # The node could not say whether it is committed.
     was_unconfirmed: bool = False
+    is_answered: bool = False
     # It is committed, or was given up after its receipt.
     is_over: bool = False
 
     def cost(self) -> int:
         return len(self.payload) + _ENTRY_BYTES
-
-    def is_overdue(self, now: float) -> bool:
-        return not self.in_doubt and self.receipt is None and self.deadline < now
 
     def failure(self, reason: str, message: str) -> Error:
         # Under a kept number an earlier process may have sent it.
@@ -61,7 +60,7 @@ class Entry:
 class Outbox:
     """Methods that answer batches, or give them up, return pairs of an entry and its first receipt or its error."""
 
-    def __init__(self, key, identity, producer: int, uncommitted_bytes: int = 256 << 20):
+    def __init__(self, key, identity, producer: int, uncommitted_bytes: int = 256 << 20, patience: float = 30.0):
         self._key, self._identity, self._producer = key, identity, producer
         self._sender = 1 + secrets.randbelow(2**64 - 1)
         self._entries: dict[int, Entry] = {}
@@ -73,11 +72,20 @@ class Outbox:
         self._uncommitted, self._uncommitted_bytes = Uncommitted(), uncommitted_bytes
         self.sequence_last = max(identity.producer_sequence_last, identity.producer_sequence_fresh - 1)
         self.resting_until = 0.0
+        self._patience = patience
+        # After a break, new batches go one at a time until one is saved. A node that is slow to start would turn the
+        # first away while it holds later ones, and then save those first. Waiting behind that one costs no patience.
+        self._is_probing = False
+        self._patient_until = 0.0
+        self._hopeless_from = math.inf
 
     def add(self, entry: Entry, sequence: Optional[int] = None) -> Optional[Error]:
         """Returns the batch's answer if it cannot be signed."""
-        entry.sequence = self.sequence_last + 1 if sequence is None else sequence
-        if sequence is None and entry.sequence == 2**64:
+        if sequence is None:
+            entry.sequence = self.sequence_last = self.sequence_last + 1  # at once, since a signal's handler may add too
+        else:
+            entry.sequence = sequence
+        if sequence is None and entry.sequence >= 2**64:
             return entry.failure("out_of_range", "this key has used its last number")
         if not 0 < entry.sequence < 2**64 or entry.sequence in self._entries:
             raise ValueError(f"sequence {entry.sequence} is out of range, or under way already")
@@ -85,8 +93,11 @@ class Outbox:
         try:
             entry.signature = self._key.sign(entry.digest).signature
         except Refused as error:
+            if sequence is None and self.sequence_last == entry.sequence:
+                self.sequence_last -= 1
             return entry.failure(*error.args)
-        self.sequence_last = max(self.sequence_last, entry.sequence)
+        if self.sequence_last < entry.sequence:
+            self.sequence_last = entry.sequence
         self._entries[entry.sequence] = entry
         heapq.heappush(self._unsent, entry.sequence)
         return None
@@ -99,11 +110,13 @@ class Outbox:
             return None
         entry = self._entries[heapq.heappop(self._unsent)]
         self._sent.add(entry.sequence)
-        self._sent_alone = entry.sequence if entry.rejections else 0
+        self._sent_alone = entry.sequence if entry.rejections or (self._is_probing and not entry.receipt) else 0
         batch = Batch(
             producer=self._producer, producer_sequence=entry.sequence, signature=entry.signature, payload=entry.payload
         )
-        timeout_ms = int(1000 * min(max(entry.deadline - now, 0.1), 60))
+        # One in doubt is never given up, so a refusal would only make the node idle.
+        left = self._patience if entry.in_doubt else max(entry.deadline, self._patient_until) - now
+        timeout_ms = int(1000 * min(max(left, 0.1), 60))
         return SubmitRequest(batch=batch, admission_timeout_ms=timeout_ms, sender=0 if entry.pinned else self._sender)
 
     def on_outcome(self, outcome, now: float) -> list:
@@ -119,13 +132,17 @@ class Outbox:
                 return [(entry, OutcomeUnknown("already_saved", message, entry.sequence))]
         if outcome.HasField("refusal"):
             error = self._on_refusal(entry, outcome.refusal, now)
-            return [(entry, error)] if error else []
+            return ([(entry, error)] if error else []) + self._share_refusal_of_probe(outcome.refusal, now)
+        self._is_probing &= outcome.repeat
         if outcome.receipt.digest != entry.digest:
             return [(entry, OutcomeUnknown("internal", "the node's receipt is for another batch", entry.sequence))]
         is_first, entry.receipt = entry.receipt is None, outcome.receipt
         entry.first_receipt = entry.first_receipt or entry.receipt
         self._uncommitted.add(entry)
         return [(entry, entry.receipt)] if is_first else []
+
+    def is_overdue(self, entry: Entry, now: float) -> bool:
+        return not entry.in_doubt and entry.receipt is None and max(entry.deadline, self._patient_until) < now
 
     def is_full(self) -> bool:
         return self._uncommitted.cost > self._uncommitted_bytes
@@ -187,12 +204,17 @@ class Outbox:
 
     def on_broken(self):
         """The node may come back with another disk."""
+        self._is_probing = True
         for entry in self._uncommitted.take_all():
             self._send_again(entry)
         for sequence in self._sent:
             self._entries[sequence].in_doubt = True
             heapq.heappush(self._unsent, sequence)
         self._sent.clear()
+
+    def on_left(self, now: float) -> None:
+        """A node whose member has left the roster may never learn what it has saved."""
+        self._hopeless_from = min(self._hopeless_from, now + self._patience)
 
     def give_up(self, reason: str, message: str, hopeless) -> list:
         lost = [entry for entry in self._entries.values() if entry.sequence not in self._sent and hopeless(entry)]
@@ -230,14 +252,26 @@ class Outbox:
             return self._on_number_lost(entry, reason, refusal.message)
 
         retry_at = now + max(refusal.retry_after_ms, 1) / 1000
-        passing = refusal.code in (_UNAVAILABLE, _RESOURCE_EXHAUSTED)
+        passing = refusal.code in (_UNAVAILABLE, _RESOURCE_EXHAUSTED) and not self._is_hopeless(refusal, now)
         if passing:
             self.resting_until = max(self.resting_until, retry_at)
-        if not passing or entry.is_overdue(retry_at):
+        if not passing or self.is_overdue(entry, retry_at):
             return entry.failure(reason, refusal.message)
         self._entries[entry.sequence] = entry
         heapq.heappush(self._unsent, entry.sequence)
         return None
+
+    def _is_hopeless(self, refusal: Any, now: float) -> bool:
+        return refusal.reason == "recovering" and now >= self._hopeless_from
+
+    def _share_refusal_of_probe(self, refusal: Any, now: float) -> list:
+        if self._is_hopeless(refusal, now):
+            return self.give_up("left", "the member has left the roster", lambda entry: not entry.in_doubt)
+        if self._is_probing and refusal.code == _UNAVAILABLE:
+            self._patient_until = now + 2 * self._patience  # its next attempt, and then their own
+        elif self._is_probing and refusal.code == _RESOURCE_EXHAUSTED:
+            return self.give_up(refusal.reason, refusal.message, lambda entry: self.is_overdue(entry, now))
+        return []
 
     def _on_number_lost(self, entry: Entry, reason: str, message: str) -> Optional[Error]:
         """It can never be saved under that number: the key's last user took it, or it is too far behind."""

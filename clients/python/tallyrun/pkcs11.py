@@ -71,7 +71,7 @@ class TokenKey:
         self._fields = {name: unquote_to_bytes(value) for name, _, value in pairs}
         self._pin = self._fields.get("pin-value")
         self._wrong_pin: Optional[bytes] = None
-        self._lock = threading.Lock()
+        self._lock = threading.RLock()  # a signal's handler that signs gets a session of its own
         self._session: Optional[_Session]
         self._session, public_key = self._open()
         self.verify_key = VerifyKey(public_key)

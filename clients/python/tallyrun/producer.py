@@ -1,4 +1,3 @@
-import contextlib
 import logging
 import threading
 import time
@@ -12,12 +11,15 @@ from .commits import Commits
 from .errors import Error, Refused, reason_of
 from .node import PASSING, RECONNECT_SECONDS, Node
 from .outbox import Entry, Outbox
+from .process import AtExit, await_answers, check_own, is_inherited, own, released, reprieve
 from .search import Search
 from .v1.submission_pb2 import DescribeRequest
 
 _ACCIDENTS = {grpc.StatusCode.UNAVAILABLE, grpc.StatusCode.CANCELLED, grpc.StatusCode.DEADLINE_EXCEEDED}
 # Where commits take a millisecond, a call for each would double a producer's work.
 _BETWEEN_QUESTIONS_SECONDS = 0.02
+# On a narrow link, an answer can wait long behind the batches of a subscriber.
+_QUESTION_SECONDS_MIN, _QUESTION_SECONDS_MAX = 1.0, 30.0
 
 
 class Producer:
@@ -31,7 +33,8 @@ class Producer:
     it. If it is then committed elsewhere, `on_moved` is called with both receipts, on the producer's thread.
 
     Leaving a `with` block waits for all answers, and raises a Refused or OutcomeUnknown that nobody has looked at.
-    It also stays for the commits, within the node's timeout.
+    It also stays for the commits, within the node's timeout. The program's end waits for `patience` seconds.
+    Any other failure that nobody has looked at is logged when the producer ends. A forked child cannot use it.
     """
 
     def __init__(
@@ -46,9 +49,10 @@ class Producer:
     ):
         self._node, self._patience, self._window_bytes = node, patience, window_bytes
         producer, self._identity = _introduce(node, key)
-        self._outbox = Outbox(key, self._identity, producer, uncommitted_bytes)
-        lock = threading.RLock()
-        self._sendable, self._answered, self._searchable = (threading.Condition(lock) for _ in range(3))
+        self._outbox = Outbox(key, self._identity, producer, uncommitted_bytes, patience)
+        self._lock = threading.RLock()
+        self._sendable, self._answered, self._searchable = (threading.Condition(self._lock) for _ in range(3))
+        self._unanswered: set[Entry] = set()
         self._unanswered_bytes = 0
         self._unnoticed = Unnoticed()
         self._commits = Commits(node.moved, on_moved)
@@ -61,6 +65,8 @@ class Producer:
         ]
         for thread in self._threads:
             thread.start()
+        self._at_exit = AtExit(own(self)._close_at_exit)
+        self._at_exit.schedule()
 
     def submit(self, payload: bytes, *, sequence: Optional[int] = None) -> Future:
         """Returns a future of the receipt, or of Refused, AlreadySaved or OutcomeUnknown. Blocks on a full window.
@@ -68,31 +74,40 @@ class Producer:
         To be exactly once across a crash of this process too, keep a `sequence` with each payload, and submit
         both again afterwards. The future's callbacks run on the producer's threads, and must not block or submit.
         """
+        check_own(self)
+        reprieve.hold_back()
         deadline = time.monotonic() + self._patience
-        entry = Entry(bytes(memoryview(payload)), deadline, pinned=sequence is not None, future=Answer(self._unnoticed))
+        answer = Answer(self._unnoticed, self._lock)
+        entry = Entry(bytes(memoryview(payload)), deadline, pinned=sequence is not None, future=answer)
         entry.sequence = sequence or 0
         entry.future.set_running_or_notify_cancel()  # what has been sent cannot be called back
         # gRPC would end the whole call over a far too large one.
         limit = self._identity.payload_bytes_max
         if not 0 < len(entry.payload) <= limit:
             failure = entry.failure if entry.payload else Refused  # the limit may once have been higher
-            entry.future.set_exception(failure("bad_size", f"a batch has from 1 to {limit} bytes"))
+            entry.future.give(failure("bad_size", f"a batch has from 1 to {limit} bytes"))
             return entry.future
         with self._answered:
-            self._answered.wait_for(lambda: self._closed or self._unanswered_bytes < self._window_bytes)
+            self._await(lambda: self._closed or self._unanswered_bytes < self._window_bytes)
             if self._closed:
                 raise entry.failure("closed", "the producer is closed")
             if error := self._outbox.add(entry, sequence):
-                entry.future.set_exception(error)
+                entry.future.give(error)
                 return entry.future
             self._unanswered_bytes += entry.cost()
+            self._unanswered.add(entry)
             self._sendable.notify_all()
+        if self._closed:  # perhaps by a signal's handler, in the midst of this
+            self._give_up("closed", "the producer is closed", lambda each: each is entry)
         return entry.future
 
     def flush(self, timeout: Optional[float] = None) -> bool:
-        """Waits until every batch is answered, one way or another. False if time ran out first."""
+        """Waits until every batch submitted so far is answered, one way or another. False if time ran out first."""
+        check_own(self)
         with self._answered:
-            return self._answered.wait_for(lambda: self._unanswered_bytes == 0, timeout)
+            self._sendable.notify_all()  # a signal's handler may have interrupted `submit`
+            awaited = list(self._unanswered)
+            return self._await(lambda: all(entry.is_answered for entry in awaited), timeout)
 
     def wait_for(self, level: str) -> None:
         """Flushes, and waits within the node's timeout until each batch with a receipt is "committed", wherever.
@@ -103,14 +118,14 @@ class Producer:
         self.flush()
         with self._answered:
             awaited = set(self._commits.awaited)
-            is_done = self._answered.wait_for(lambda: awaited.isdisjoint(self._commits.awaited), self._node.timeout)
-            receipts = list(self._commits.last.values())
-        if self._commits.failure:
-            raise self._commits.failure
+            is_done = self._await(lambda: awaited.isdisjoint(self._commits.awaited), self._node.timeout)
+            receipts = self._commits.unconfirmed_at(level)
+        self._commits.raise_failure()
         if not is_done:
             raise Error("deadline_exceeded", "some batches are saved, but not known to be committed")
         if level != "committed":
             self._node.wait_for(receipts, level)
+            self._commits.on_confirmed(receipts, level)
 
     def stay_for_commits(self) -> None:
         """As wait_for("committed"), but if time runs out it only logs that: the batches are saved all the same."""
@@ -123,6 +138,8 @@ class Producer:
 
     def close(self):
         """Stops at once. An unanswered batch is Refused if never sent and without a `sequence`, else OutcomeUnknown."""
+        if is_inherited(self):
+            return
         with self._answered:
             self._closed = True
             for call in filter(None, (self._call, self._question)):
@@ -130,13 +147,19 @@ class Producer:
             self._answered.notify_all()
             self._searchable.notify_all()
         self._search.cancel()
-        for thread in self._threads:
-            thread.join()
+        with released(self._lock):
+            for thread in self._threads:
+                thread.join()
+        self._unnoticed.log()
+        self._commits.log_unnoticed()
+        self._at_exit.cancel()
 
     def __enter__(self):
         return self
 
     def __exit__(self, _kind, error, _trace):
+        if is_inherited(self):
+            return
         try:
             if error is None or (isinstance(error, SystemExit) and not error.code):
                 self.stay_for_commits()
@@ -144,14 +167,24 @@ class Producer:
         finally:
             self.close()
 
+    def _close_at_exit(self) -> None:
+        try:
+            if self.flush(self._patience):
+                self.stay_for_commits()
+        finally:
+            self.close()
+
+    def _await(self, is_done: Callable[[], bool], timeout: Optional[float] = None) -> bool:
+        return await_answers(self._answered, is_done, timeout, self._threads)
+
     def _run(self):
         try:
             while not self._closed:
                 self._converse()
-                self._give_up("unreachable", "the node is out of reach", _is_overdue)
+                self._give_up("unreachable", "the node is out of reach", self._is_overdue)
                 time.sleep(RECONNECT_SECONDS)
                 if not self._closed:
-                    self._await_node()
+                    self._node.reconnect()
         finally:
             self._closed = True
             self._give_up("closed", "the producer is closed", lambda entry: True)
@@ -170,21 +203,24 @@ class Producer:
             self._settle(settled)
 
     def _watch_commits(self):
+        seconds = _QUESTION_SECONDS_MIN
         while True:
             with self._answered:
                 request = self._answered.wait_for(lambda: self._closed or self._outbox.next_question())
                 if self._closed:
                     return
-                ask_again_at = time.monotonic() + _BETWEEN_QUESTIONS_SECONDS
-                self._question = self._node.submission.Await.future(request, timeout=1)
+                asked_at = time.monotonic()
+                self._question = self._node.submission.Await.future(request, timeout=seconds)
             try:
-                response = self._question.result()
+                response = _await_call(self._question, self._give_up_if_full)
                 self._on_committed(request.receipt, response.moved if response.HasField("moved") else request.receipt)
             except grpc.FutureCancelledError:
-                return
+                continue
             except grpc.RpcError as failure:
                 self._on_unconfirmed(request.receipt, failure)
-            time.sleep(max(0.0, ask_again_at - time.monotonic()))
+            taken = time.monotonic() - asked_at
+            seconds = min(max(2 * taken, _QUESTION_SECONDS_MIN), _QUESTION_SECONDS_MAX)
+            time.sleep(max(0.0, _BETWEEN_QUESTIONS_SECONDS - taken))
 
     def _on_committed(self, asked, receipt):
         with self._sendable:
@@ -196,28 +232,42 @@ class Producer:
             self._answered.notify_all()
 
     def _on_unconfirmed(self, asked, failure):
+        if reason_of(failure) in PASSING:
+            return self._give_up_if_full()
         with self._sendable:
-            if reason_of(failure) not in PASSING:
-                settled = self._outbox.on_unconfirmed(asked, reason_of(failure), failure.details())
-            elif self._outbox.is_full():
-                settled = self._outbox.give_up("uncommitted", "too many batches wait for their commit", _is_overdue)
-            else:
-                return
+            settled = self._outbox.on_unconfirmed(asked, reason_of(failure), failure.details())
             self._sendable.notify_all()
         self._settle(settled)
 
-    def _await_node(self):
-        """A call that fails at once leaves nobody to drive the reconnection, which then takes seconds."""
-        with contextlib.suppress(grpc.RpcError):
-            self._node.submission.Describe(DescribeRequest(), timeout=0.5, wait_for_ready=True)
+    def _give_up_if_full(self) -> None:
+        if self._outbox.is_full():
+            self._give_up("uncommitted", "too many batches wait for their commit", self._is_overdue)
 
     def _node_answers(self) -> bool:
+        def meanwhile() -> None:
+            self._give_up("unreachable", "the node is out of reach", self._is_overdue)
+            if self._closed or self._answers_at_once():
+                greeting.cancel()
+
+        greeting = own(self._node.submission.Describe.future(DescribeRequest(), timeout=_QUESTION_SECONDS_MAX))
         try:
-            identity = self._node.submission.Describe(DescribeRequest(), timeout=2)
+            identity = _await_call(greeting, meanwhile)
+        except grpc.FutureCancelledError:
+            return False
         except grpc.RpcError as failure:
             # A node that has left the roster has no identity, but still answers retries.
-            return failure.code() == grpc.StatusCode.FAILED_PRECONDITION
+            if has_left := failure.code() == grpc.StatusCode.FAILED_PRECONDITION:
+                self._outbox.on_left(time.monotonic())
+            return bool(has_left)
         return (identity.network, identity.member) == (self._identity.network, self._identity.member)
+
+    def _answers_at_once(self) -> bool:
+        """An earlier call may hang at a proxy that has since been pointed at the member's other node."""
+        try:
+            self._node.submission.Describe(DescribeRequest(), timeout=_QUESTION_SECONDS_MIN)
+        except grpc.RpcError:
+            return False
+        return True
 
     def _converse(self):
         connected, over = threading.Event(), threading.Event()
@@ -248,7 +298,8 @@ class Producer:
             with self._sendable:
                 over.set()
                 connected.set()
-                self._call.cancel()
+                for call in filter(None, (self._call, self._question)):
+                    call.cancel()
                 self._outbox.on_broken()
                 self._sendable.notify_all()
 
@@ -277,17 +328,24 @@ class Producer:
         with self._answered:
             settled = [(entry, result) for entry, result in settled if self._commits.is_first_answer(entry, result)]
         for entry, result in settled:
-            if isinstance(result, Error):
-                entry.future.set_exception(result)
-            else:
-                entry.future.set_result(result)
+            entry.future.give(result)
         with self._answered:
-            self._unanswered_bytes -= sum(entry.cost() for entry, _ in settled)
+            for entry, _ in settled:
+                entry.is_answered = True
+                self._unanswered.discard(entry)
+                self._unanswered_bytes -= entry.cost()
             self._answered.notify_all()
 
+    def _is_overdue(self, entry: Entry) -> bool:
+        return self._outbox.is_overdue(entry, time.monotonic())
 
-def _is_overdue(entry: Entry) -> bool:
-    return entry.is_overdue(time.monotonic())
+
+def _await_call(call: Any, meanwhile: Callable[[], None]) -> Any:
+    while True:
+        try:
+            return call.result(timeout=1)
+        except grpc.FutureTimeoutError:
+            meanwhile()
 
 
 def _introduce(node: Node, key):

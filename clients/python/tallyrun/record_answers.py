@@ -1,12 +1,13 @@
 """A result for each record. A batch's records share one answer, since a Future for each would cost most of the time."""
 
 import asyncio
-import logging
 import threading
-from concurrent.futures import Future
 from typing import Any, Callable, Generator, NamedTuple, Optional
 
+from .answers import log_failures
 from .errors import AlreadySaved, OutcomeUnknown
+from .process import released
+from .promise import Promise
 
 
 class RecordReceipt(NamedTuple):
@@ -23,17 +24,18 @@ class RecordsUnknown(OutcomeUnknown):
 
 
 class SharedAnswer:
-    def __init__(self) -> None:
+    def __init__(self, producers_lock: "threading.RLock") -> None:
+        self.producers_lock = producers_lock
         self.receipt: Any = None
         self.error: Optional[BaseException] = None
         self.unnoticed = bytearray()  # 1 for each record whose error no caller has seen
-        self.given: Future[None] = Future()
+        self.given = Promise()
         self.given.set_running_or_notify_cancel()
         self.given_in_loop: dict[asyncio.AbstractEventLoop, asyncio.Future[None]] = {}
 
     def fail(self, error: BaseException, count: int) -> None:
-        self.error = error
         self.unnoticed = bytearray([not isinstance(error, AlreadySaved)]) * count
+        self.error = error
 
 
 class Failures:
@@ -54,7 +56,9 @@ class Failures:
                 _log(ranked[self._KEPT_MAX:])
 
     def raise_gravest(self) -> None:
-        ranked = self._take_ranked()
+        with self._lock:
+            ranked = self._take_ranked()
+            self._answers = ranked[1:]
         if ranked and ranked[0].error:
             raise ranked[0].error
 
@@ -69,9 +73,8 @@ class Failures:
 
 
 def _log(ranked: list[SharedAnswer]) -> None:
-    if ranked:
-        count = sum(answer.unnoticed.count(1) for answer in ranked)
-        logging.getLogger("tallyrun").error("%d records got no receipt: %r", count, ranked[0].error)
+    count = sum(answer.unnoticed.count(1) for answer in ranked)
+    log_failures(f"{count} records", [answer.error for answer in ranked])
 
 
 class RecordFuture:
@@ -79,14 +82,16 @@ class RecordFuture:
 
     __slots__ = ("_answer", "_index")
 
-    def __init__(self, answer: SharedAnswer, index: int) -> None:
-        self._answer, self._index = answer, index
+    def __init__(self, answer: SharedAnswer) -> None:
+        self._answer, self._index = answer, -1  # until its batch is sealed
 
     def done(self) -> bool:
-        return self._answer.given.done()
+        return self._answer.receipt is not None or self._answer.error is not None
 
     def exception(self, timeout: Optional[float] = None) -> Optional[BaseException]:
-        self._answer.given.result(timeout)
+        if not self.done():
+            with released(self._answer.producers_lock):
+                self._answer.given.result(timeout)
         if self._answer.error:
             self._answer.unnoticed[self._index] = 0
         return self._answer.error

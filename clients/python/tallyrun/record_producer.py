@@ -1,6 +1,5 @@
 """Gathers small records into batches, so that one signature serves many."""
 
-import atexit
 import math
 import threading
 import time
@@ -12,6 +11,7 @@ from typing import Any, Callable, Optional
 from .envelope import BODY_BYTES_MAX, COMPRESSIONS, RECORD_BYTES_MAX, RECORD_HEADER_BYTES, RECORDS_MAX, pack_records
 from .errors import OutcomeUnknown, Refused
 from .node import Node
+from .process import AtExit, await_answers, check_own, is_inherited, own, released, reprieve
 from .producer import Producer
 from .record_answers import Failures, RecordFuture, RecordsUnknown, SharedAnswer
 
@@ -26,9 +26,21 @@ def is_success(ending: Optional[BaseException]) -> bool:
 @dataclass(eq=False)
 class _Batch:
     due: float
-    records: list[bytes] = field(default_factory=list)
+    answer: SharedAnswer
+    offers: list[tuple[bytes, RecordFuture]] = field(default_factory=list)
     body_bytes: int = 0
-    answer: SharedAnswer = field(default_factory=SharedAnswer)
+    is_sealed: bool = False
+    records: list[bytes] = field(default_factory=list)  # those offered before it was sealed
+    is_answered: bool = False
+
+    def has_room(self, size: int, batch_bytes: int) -> bool:
+        return not self.is_sealed and self.body_bytes + size <= batch_bytes and len(self.offers) < RECORDS_MAX
+
+    def seal(self) -> None:
+        for index, (record, future) in enumerate(self.offers):
+            future._index = index
+            self.records.append(record)
+        self.offers, self.is_sealed = [], True
 
 
 class RecordProducer:
@@ -39,6 +51,7 @@ class RecordProducer:
 
     Leaving a `with` block waits for all answers, and raises a Refused or RecordsUnknown that nobody has looked at.
     After any other end, that is logged. It keeps each batch until it is committed, as a Producer does.
+    A signal's handler may send, flush and close. A forked child cannot use it.
     """
 
     def __init__(
@@ -61,13 +74,16 @@ class RecordProducer:
         self._producer = Producer(node, key, patience=patience, on_moved=on_moved)
         self._lock = threading.RLock()
         self._due, self._progress = threading.Condition(self._lock), threading.Condition(self._lock)
-        self._unsent: deque[_Batch] = deque()  # only the last takes more records
-        self._unanswered: set[_Batch] = set()
+        self._unsent: deque[_Batch] = deque()
+        self._filling = _Batch(math.inf, SharedAnswer(self._lock), is_sealed=True)
+        self._sent: set[_Batch] = set()  # and unanswered
         self._unanswered_bytes = 0
         self._failures = Failures()
-        self._closed = False
-        threading.Thread(target=self._keep_submitting, name="tallyrun-records", daemon=True).start()
-        atexit.register(self._close_at_exit)
+        self._closed = self._has_ended = False
+        self._thread = threading.Thread(target=self._keep_submitting, name="tallyrun-records", daemon=True)
+        self._thread.start()
+        self._at_exit = AtExit(own(self)._close_at_exit)
+        self._at_exit.schedule()
 
     def send(self, record: bytes) -> RecordFuture:
         """Blocks while `buffer_bytes` are unanswered. Raises Refused for a record that is too large."""
@@ -77,41 +93,45 @@ class RecordProducer:
 
     def try_send(self, record: bytes) -> Optional[RecordFuture]:
         """Where `send` would block, this takes nothing and returns None."""
+        check_own(self)
+        reprieve.hold_back()
         if not isinstance(record, bytes):
             record = bytes(memoryview(record))
         size = len(record)
         if size > RECORD_BYTES_MAX:
             raise Refused("bad_size", f"a record has at most {RECORD_BYTES_MAX} bytes")
         with self._lock:
-            if self._closed:
-                raise Refused("closed", "the producer is closed")
-            if not self._has_room():
+            if not self._closed and not self._has_room():
                 return None
-            batch = self._batch_for(size + RECORD_HEADER_BYTES)
-            batch.records.append(record)
-            batch.body_bytes += size + RECORD_HEADER_BYTES
             self._unanswered_bytes += size + _RECORD_OVERHEAD
-            return RecordFuture(batch.answer, len(batch.records) - 1)
+            # A signal's handler may flush between any two steps, and gives up the lock while it waits.
+            while not self._closed:
+                batch = self._batch_for(size + RECORD_HEADER_BYTES)
+                batch.body_bytes += size + RECORD_HEADER_BYTES
+                batch.offers.append((record, future := RecordFuture(batch.answer)))
+                if not (batch.is_sealed or self._closed) or future._index >= 0:
+                    return future
+            raise Refused("closed", "the producer is closed")
 
     def wait_for_room(self, timeout: Optional[float] = None) -> None:
         """Returns when `try_send` is worth another try."""
+        check_own(self)
         with self._lock:
-            if not self._closed and not self._has_room():
-                if len(self._unanswered) == 1:  # nothing else would make room
-                    self._end_linger()
-                self._progress.wait(timeout)
+            self._await(self._make_room, timeout)
 
     def flush(self, timeout: Optional[float] = None) -> bool:
         """Waits until every record sent so far is answered, one way or another. False if time ran out first."""
+        check_own(self)
         with self._lock:
             self._end_linger()
-            awaited = set(self._unanswered)
-            return self._progress.wait_for(lambda: awaited.isdisjoint(self._unanswered), timeout)
+            awaited = [*reversed(self._unsent), *self._sent]
+            return self._await(lambda: all(map(self._is_over, awaited)), timeout)
 
     def wait_for(self, level: str) -> None:
         """Flushes, and then does as Producer.wait_for."""
         self.flush()
-        self._producer.wait_for(level)
+        with released(self._lock):
+            self._producer.wait_for(level)
 
     def raise_unnoticed(self) -> None:
         """Raises the gravest Refused or RecordsUnknown that nobody has looked at, if there is one."""
@@ -119,22 +139,28 @@ class RecordProducer:
 
     def close(self) -> None:
         """Waits for all answers, stays for the commits, and raises what has gone unnoticed."""
+        if is_inherited(self):
+            return
         try:
             self.flush()
-            self._producer.stay_for_commits()
+            with released(self._lock):
+                self._producer.stay_for_commits()
             self.raise_unnoticed()
         finally:
             self.abort()
 
     def abort(self) -> None:
         """Stops at once. An unanswered record is Refused if it was never sent, and else RecordsUnknown."""
+        if is_inherited(self):
+            return
         with self._lock:
             self._closed = True
             self._progress.notify_all()
-        self._producer.close()
+        with released(self._lock):
+            self._producer.close()
         self.flush()
         self._failures.log()
-        atexit.unregister(self._close_at_exit)
+        self._at_exit.cancel()
 
     def __enter__(self) -> "RecordProducer":
         return self
@@ -152,23 +178,35 @@ class RecordProducer:
         finally:
             self.abort()
 
+    def _await(self, is_done: Callable[[], bool], timeout: Optional[float]) -> bool:
+        return await_answers(self._progress, is_done, timeout, (self._thread, *self._producer._threads))
+
+    def _is_over(self, batch: _Batch) -> bool:
+        """One that was begun after the end has only a record whose `send` has raised."""
+        return batch.is_answered or (self._has_ended and not batch.is_sealed)
+
     def _has_room(self) -> bool:
-        return self._unanswered_bytes < self._buffer_bytes or not self._unanswered
+        return self._unanswered_bytes < self._buffer_bytes or not (self._unsent or self._sent)
+
+    def _make_room(self) -> bool:
+        has_room = self._closed or self._has_room()
+        if not has_room and not self._sent:  # nothing else would
+            self._end_linger()
+        return has_room
 
     def _batch_for(self, size: int) -> _Batch:
-        if self._unsent:
-            batch = self._unsent[-1]
-            if batch.body_bytes + size <= self._batch_bytes and len(batch.records) < RECORDS_MAX:
-                return batch
-        self._end_linger()
-        batch = _Batch(time.monotonic() + self._linger)
-        self._unsent.append(batch)
-        self._unanswered.add(batch)
+        batch = self._filling
+        if not batch.has_room(size, self._batch_bytes):
+            batch.due = -math.inf
+            batch = _Batch(time.monotonic() + self._linger, SharedAnswer(self._lock))
+            self._unsent.append(batch)
+            self._due.notify()  # before a signal's handler can add to it, and wait for its answer
+            self._filling = batch
         return batch
 
     def _end_linger(self) -> None:
-        if self._unsent:
-            self._unsent[-1].due = -math.inf
+        for batch in list(self._unsent):
+            batch.due = -math.inf
         self._due.notify()
 
     def _next_due(self) -> Optional[_Batch]:
@@ -176,13 +214,20 @@ class RecordProducer:
             while self._unsent or not self._closed:
                 left = self._unsent[0].due - time.monotonic() if self._unsent else math.inf
                 if left <= 0:
-                    return self._unsent.popleft()
+                    batch = self._unsent.popleft()
+                    batch.seal()
+                    self._sent.add(batch)
+                    return batch
                 self._due.wait(min(left, 3600))
+            self._has_ended = True
         return None
 
     def _keep_submitting(self) -> None:
         while batch := self._next_due():
-            self._submit(batch)
+            if batch.records:
+                self._submit(batch)
+            else:
+                self._settle(batch, None)
 
     def _submit(self, batch: _Batch) -> None:
         def settle(future: Future[Any]) -> None:
@@ -205,10 +250,11 @@ class RecordProducer:
             batch.answer.fail(outcome, count)
         else:
             batch.answer.receipt = outcome
-        batch.answer.given.set_result(None)
+        batch.answer.given.give(None)
         if batch.answer.error:
             self._failures.add(batch.answer)
         with self._lock:
-            self._unanswered.discard(batch)
-            self._unanswered_bytes -= batch.body_bytes + count * (_RECORD_OVERHEAD - RECORD_HEADER_BYTES)
+            batch.is_answered = True
+            self._sent.discard(batch)
+            self._unanswered_bytes -= sum(map(len, batch.records)) + count * _RECORD_OVERHEAD
             self._progress.notify_all()

@@ -13,7 +13,7 @@ from .v1.delivery_pb2 import SubscribeRequest
 class Search:
     def __init__(self, node: Node, origin: int, producer: int, patience: float):
         self._node, self._origin, self._producer = node, origin, producer
-        self._timeout = max(patience, node.timeout)
+        self._timeout = min(max(patience, node.timeout), 86400)  # gRPC takes no infinity
         self._lock, self._call, self._cancelled = threading.Lock(), None, False
 
     def digests_of(self, numbers: set[int], digest_of: Callable[[int, bytes], bytes]) -> dict[int, bytes]:

@@ -1,10 +1,13 @@
+import itertools
 import threading
-from typing import Callable, Iterable, Iterator, NamedTuple, Optional
+from concurrent import futures
+from typing import Any, Callable, Iterable, Iterator, NamedTuple, Optional
 
 import grpc
 
 from .errors import CursorError, StreamFault, reason_of
 from .node import RECONNECT_SECONDS, Cursor, Node, Position, cursor_from_message, cursor_to_message
+from .process import check_own, is_inherited, own
 from .v1 import delivery_pb2
 from .v1.delivery_pb2 import SubscribeRequest
 
@@ -51,6 +54,7 @@ class Subscriber:
 
     A stream begins at its position in `cursor`; else where `consumer` last committed; else at `start`, which is
     "beginning", "oldest" or "new". For a consumer, `start` counts only when it is created.
+    With "new", the constructor waits within the node's timeout until the node has fixed that place.
 
     It gives only committed batches. While they do not commit, `waiting` says why, and `on_wait` is called whenever
     that changes. With the `mode` "tentative" it gives batches sooner, and later a list that may be empty, whenever
@@ -78,6 +82,7 @@ class Subscriber:
         self.cursor: Cursor = dict(cursor or {})
         # By origin, for a tentative reader: the batches before this sequence are committed.
         self.committed: dict[int, int] = {}
+        self.is_tentative = mode.lower() == "tentative"
         self.waiting = ""
         self._on_wait = on_wait
         self._node = node
@@ -90,17 +95,26 @@ class Subscriber:
         )
         self._on_fault = on_fault
         self._reported = set()  # The node repeats its faults after each break.
-        self._lock = threading.Lock()
+        self._lock = threading.RLock()
         self._closed = threading.Event()
         self._call = None
         self._started = False
         self._failure = None
-        self._batches = self._follow()
+        own(self)
+        self._responses = self._follow()
+        self._opening: futures.Future[list[Any]] = futures.Future()  # what was read before the first `next`
+        if self._request.start == SubscribeRequest.START_NEW:
+            threading.Thread(target=self._open, name="tallyrun-subscriber", daemon=True).start()
+        else:
+            self._opening.set_result([])
+        self._batches = self._unpack()
+        self._await_start()
 
     def __iter__(self):
         return self
 
     def __next__(self) -> list[Batch]:
+        check_own(self)
         # A generator that has raised would seem to have come to its end.
         if self._failure:
             raise self._failure
@@ -112,6 +126,8 @@ class Subscriber:
 
     def close(self):
         """Ends the iteration; from any thread."""
+        if is_inherited(self):
+            return
         with self._lock:
             self._closed.set()
             if self._call:
@@ -123,20 +139,37 @@ class Subscriber:
     def __exit__(self, *_):
         self.close()
 
-    def _follow(self) -> Iterator[list[Batch]]:
+    def _open(self) -> None:
+        try:
+            self._opening.set_result(list(itertools.islice(self._responses, 1)))
+        except Exception as failure:
+            self._opening.set_exception(failure)
+
+    def _await_start(self) -> None:
+        futures.wait([self._opening], self._node.timeout)
+
+    def _unpack(self) -> Iterator[list[Batch]]:
+        try:
+            for response in itertools.chain(self._opening.result(), self._responses):
+                if (batches := self._advance(response)) or response.committed:
+                    yield batches
+        finally:
+            self.close()
+
+    def _follow(self) -> Iterator[Any]:
         while call := self._subscribe():
             try:
-                for response in call:
-                    if (batches := self._advance(response)) or response.committed:
-                        yield batches
+                yield from call
             except grpc.RpcError as failure:
                 reason = reason_of(failure)
                 is_one_too_many = reason == "resource_exhausted" and self._request.consumer and not self._started
                 if reason in _FINAL or is_one_too_many:
                     raise CursorError(reason, failure.details()) from None
-            finally:
-                call.cancel()
-            self._closed.wait(RECONNECT_SECONDS)
+                # The machine's directory lacks this user or the node's group. That may need an operator.
+                if failure.details().startswith("without TLS") and self._opening.done():
+                    yield delivery_pb2.SubscribeResponse(waiting={"reason": failure.details()})
+            if not self._closed.wait(RECONNECT_SECONDS):
+                self._node.reconnect()
 
     def _subscribe(self):
         # Even an empty cursor would tell the node that we know better than a consumer that it has lost.
@@ -145,7 +178,7 @@ class Subscriber:
         with self._lock:
             if self._closed.is_set():
                 return None
-            self._call = self._node.delivery.Subscribe(self._request, wait_for_ready=True)
+            self._call = self._node.delivery.Subscribe(self._request)
             return self._call
 
     def _report_faults(self, response):

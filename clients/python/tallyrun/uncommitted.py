@@ -12,6 +12,7 @@ if TYPE_CHECKING:
 class Uncommitted:
     def __init__(self) -> None:
         self._entries: dict[int, dict[int, list["Entry"]]] = {}  # by their receipts' incarnation and sequence
+        self._awaited = (0, 0)
         self.cost = 0
 
     def add(self, entry: "Entry") -> None:
@@ -19,11 +20,17 @@ class Uncommitted:
         self.cost += entry.cost()
 
     def to_ask_about(self) -> Optional["Entry"]:
-        """The last of the oldest incarnation, which vouches for the others of that."""
+        """The last of the oldest incarnation, which vouches for the others of that.
+
+        A question stands until it is answered. Where a commit takes longer than a call, the newest never would be.
+        """
         if not self._entries:
             return None
-        oldest = self._entries[min(self._entries)]
-        return oldest[max(oldest)][0]
+        oldest = min(self._entries)
+        places = self._entries[oldest]
+        if self._awaited[0] != oldest or self._awaited[1] not in places:
+            self._awaited = oldest, max(places)
+        return places[self._awaited[1]][0]
 
     def take(self, receipt: Any, *, with_earlier: bool) -> list["Entry"]:
         places = self._entries.get(receipt.incarnation, {})

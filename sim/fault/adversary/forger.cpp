@@ -214,7 +214,7 @@ Bytes Forger::forge_bomb(MemberId forger) {
   ledger::Roster roster = *world_.registry.roster()->chain().front();
   roster.signatures.clear();
   roster.governance = ledger::with_default_quorums({{"forger", key.public_key()}});
-  std::vector<ledger::Producer>& producers = roster.members.front().producers;
+  auto& producers = roster.members.front().producers;
   for (std::uint32_t id = producers.size(); id < kProducers; ++id) {
     producers.push_back({.id = ledger::ProducerId{id},
                          .name = fmt::format("p{}", id),

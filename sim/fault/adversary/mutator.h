@@ -9,7 +9,9 @@
 #include <typeindex>
 #include <variant>
 
+#include "base/shared_bytes.h"
 #include "ledger/block.h"
+#include "ledger/versioned_list.h"
 #include "multicast/wire/report.h"
 #include "sim/fault/dice.h"
 #include "sim/fault/trace.h"
@@ -72,6 +74,13 @@ class Mutator {
   bool falsify(std::string& text, Slant slant);
   bool falsify_in_place(MutableByteView bytes, Slant slant);
 
+  bool falsify(SharedBytes& shared, Slant slant) {
+    Bytes bytes{shared.begin(), shared.end()};
+    const bool changed = falsify(bytes, slant);
+    shared = bytes;
+    return changed;
+  }
+
   template <std::integral Integer>
   bool falsify(Integer& number, Slant slant) {
     const Integer truth = std::exchange(number, static_cast<Integer>(false_number(number, slant)));
@@ -96,6 +105,14 @@ class Mutator {
       std::swap(list.front(), dice_.pick(list));
     }
     for (Value& value : list) changed |= mutate(value, slant.about(1));
+    return changed;
+  }
+
+  template <typename Value>
+  bool falsify(ledger::VersionedList<Value>& versioned, Slant slant) {
+    std::vector<Value> list(versioned.begin(), versioned.end());
+    const bool changed = falsify(list, slant);
+    versioned = std::move(list);
     return changed;
   }
 

@@ -39,7 +39,8 @@ void Oracle::on_refusal(MemberId origin, Submission& submission, Reason reason) 
     case absl::StatusCode::kOutOfRange:
       // Only the highest runs of a producer's numbers are remembered for ever.
       true_answer = stream.block_of(ledger::Sequence{ledger::SavedNumbers::kRunsMax}) != nullptr;
-      true_answer |= stream.may_fork() && record(origin).was_ever_harmed();
+      true_answer |= stream.may_fork() && record(origin).harmed_at >= 0s &&
+                     world_.machine(origin).status().custody.state == custody::State::kHalted;
       break;
     case absl::StatusCode::kAborted:
       true_answer =

@@ -21,7 +21,6 @@ Entry* Oracle::on_write(MemberId member, ByteView bytes) {
       return nullptr;
   }
   world_.trace.say(Detail::kBatches, "{} stores block {} of {}", member, entry->height(), entry->origin());
-  if (member == entry->origin()) entry->written_in_run = world_.machine(member).run();
   if (record(member).replicas_damaged_in_run != world_.machine(member).run())
     entry->stored_at[member] = world_.timeline.now();
   if (record(member).has_lied) return entry;
@@ -65,7 +64,7 @@ Entry* Oracle::on_sealed(MemberId origin, ledger::Block block) {
                    header.first_sequence, header.next_sequence());
   const Machine& machine = world_.machine(origin);
   entry->sealed_at = world_.timeline.now();
-  entry->sealed_in_run = entry->written_in_run = machine.run();
+  entry->sealed_in_run = machine.run();
   entry->roster = machine.roster();
   if (!record(origin).hostile && !header.opens_epoch) check_uptake(*entry);
   return entry;
@@ -100,10 +99,10 @@ void Oracle::on_sync(MemberId member, Entry& entry) {
   entry.synced_by.insert(member);
   record(member).synced_at[entry.origin()] = world_.timeline.now();
   if (member != entry.origin()) return;
-  // A backup may hold an unsynced block that was replaced since. Opening the disk syncs it, but does not yet
-  // go on from it.
+  // A backup or a peer may hold a block that was replaced since. The origin goes on from it only if it
+  // settles there.
   const std::vector<Entry*>& chain = world_.chronicle.stream(member).chain;
-  const bool is_exhumed = entry.written_in_run != world_.machine(member).run() && !chain.empty() &&
+  const bool is_exhumed = entry.sealed_in_run != world_.machine(member).run() && !chain.empty() &&
                           chain.back()->sealed_at > entry.sealed_at;
   if (!is_exhumed) adopt(entry);
 }

@@ -33,10 +33,10 @@ struct Entry {
 
   Moment sealed_at{};
   std::uint64_t sealed_in_run = 0;
-  std::uint64_t written_in_run = 0;              // the last in which its origin sealed or fetched it
   std::shared_ptr<const ledger::Roster> roster;  // its origin's, when it sealed it
   std::set<MemberId> synced_by;                  // at any time, whatever became of their disks
   std::map<MemberId, Moment> stored_at;          // when each last wrote it, until it drops it
+  std::set<MemberId> dropped_by;                 // as an orphan, whose bytes may still lie in a file
   bool acknowledged = false, forwarded = false;
   Offset sent_until = 0;                      // by its origin
   Moment sent_at = Moment::max();             // when it first got that far

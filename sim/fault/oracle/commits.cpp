@@ -26,26 +26,24 @@ bool CommitOracle::has_quorum(const Entry& entry, const std::vector<const ledger
 }
 
 // Without liars, fewer than a quorum of disks may go back before all have caught up again. With any, two
-// quorums must share a voter that is honest and has kept its disk. A disk that has gone back unnoticed is a
-// liar.
+// quorums must share a voter that is honest and has kept its disk. An old disk that is declared current is
+// a liar. A damaged one has only gone back.
 bool CommitOracle::is_beyond_bound() {
   const auto misleads = [&](MemberId voter) {
     const Record& record = world_.oracle.record(voter);
-    return record.has_lied || record.vouched_for_at >= 0s || record.replicas_touched_in_run > 0 ||
-           record.damaged_in_run > 0;
+    return record.has_lied || record.vouched_for_at >= 0s;
   };
   const auto is_unreliable = [&](MemberId voter) {
     const Record& record = world_.oracle.record(voter);
-    return misleads(voter) || std::max(record.harmed_at, record.replicas_harmed_at) >= all_current_at_;
+    return misleads(voter) || record.last_harm() >= all_current_at_;
   };
-  const auto is_removed = [&](MemberId voter) {
-    return !world_.registry.is_member(voter) || world_.oracle.record(voter).left_out_until >= 0s;
+  const auto is_lost = [&](MemberId voter) {
+    return is_unreliable(voter) || !world_.registry.is_member(voter);
   };
   was_beyond_bound_ |= std::ranges::any_of(world_.registry.issued(), [&](const ledger::Roster* roster) {
     const std::vector<MemberId> voters = roster->voters();
     const std::ptrdiff_t quorum = quorum_of(*roster), overlap = 2 * quorum - std::ssize(voters);
-    const auto is_lost = [&](MemberId voter) { return is_unreliable(voter) || is_removed(voter); };
-    return std::ranges::count_if(voters, is_unreliable) >= overlap &&
+    return roster->version >= all_current_under_ && std::ranges::count_if(voters, is_unreliable) >= overlap &&
            (std::ranges::any_of(voters, misleads) || std::ranges::count_if(voters, is_lost) >= quorum);
   });
   return was_beyond_bound_;
@@ -59,7 +57,7 @@ bool CommitOracle::is_excused(const Entry& committed) {
     return last == nullptr || !last->descends_from(committed);
   };
   return world_.trace.limit(is_beyond_bound(), "a commit was forgotten, beyond the bound") ||
-         world_.trace.limit(std::ranges::any_of(world_.registry.issued(), ends_before),
+         world_.trace.limit(std::ranges::any_of(world_.registry.enacted()->chain(), ends_before),
                             "a stream was closed before a commit");
 }
 
@@ -94,6 +92,7 @@ void CommitOracle::on_status(MemberId member, const custody::Status& status) {
   const Machine& machine = world_.machine(member);
   const Record& record = world_.oracle.record(member);
   for (const custody::StreamStatus& told : status.streams) {
+    if (told.current) current_on_[{member, told.origin}] = machine.started_at();
     const auto later = history_[told.origin].lower_bound(machine.started_at());
     if (!told.current || later == history_[told.origin].begin() || record.has_lied) continue;
     const Entry &owed = *std::prev(later)->second, *end = world_.chronicle.find_block(told.tip);
@@ -104,14 +103,16 @@ void CommitOracle::on_status(MemberId member, const custody::Status& status) {
   }
   if (!status.in_handover && !record.has_lied) check_handover(member);
   if (status.in_handover || !std::ranges::all_of(status.streams, &custody::StreamStatus::current)) return;
-  current_in_run_of_[member] = machine.started_at();
+  current_on_all_[member] = {machine.started_at(), status.roster_version};
   const auto has_caught_up = [&](MemberId it) {
-    const Record& its = world_.oracle.record(it);
-    return current_in_run_of_.contains(it) &&
-           current_in_run_of_[it] > std::max(its.harmed_at, its.replicas_harmed_at);
+    return current_on_all_.contains(it) &&
+           current_on_all_[it].run_began > world_.oracle.record(it).last_harm();
   };
-  if (std::ranges::all_of(world_.members(), has_caught_up) && !is_beyond_bound())
-    all_current_at_ = world_.timeline.now();
+  if (!std::ranges::all_of(world_.members(), has_caught_up) || is_beyond_bound()) return;
+  all_current_at_ = world_.timeline.now();
+  all_current_under_ = status.roster_version;
+  for (const MemberId it : world_.members())
+    all_current_under_ = std::min(all_current_under_, current_on_all_[it].roster_version);
 }
 
 void CommitOracle::on_committed(MemberId member, const ledger::Digest& hash) {
@@ -136,13 +137,11 @@ void CommitOracle::on_committed(MemberId member, const ledger::Digest& hash) {
       entry->height(), entry->origin());
 }
 
-// A node that has lost its disk may have fetched a history that is not committed, or been told of an earlier
-// end.
-void CommitOracle::on_other_history(MemberId member, MemberId origin) {
-  const Record& record = world_.oracle.record(member);
-  world_.trace.expect(
-      record.has_lied || world_.trace.limit(record.was_ever_harmed(), "a commit was forgotten with a disk"),
-      "nothing committed is taken back", "{} disowns what it has committed of {}", member, origin);
+void CommitOracle::on_other_history(MemberId member, MemberId origin, const ledger::Position& read) {
+  const Entry* last = world_.chronicle.find_block(ledger::Tip{.hash = read.hash});
+  world_.trace.expect(world_.oracle.record(member).has_lied || (last != nullptr && is_excused(*last)),
+                      "nothing committed is taken back", "{} disowns what it has committed of {}", member,
+                      origin);
 }
 
 void CommitOracle::on_halt(MemberId member, MemberId origin) {
@@ -177,18 +176,24 @@ void CommitOracle::on_signed(MemberId voter, MemberId origin, std::uint64_t heig
                       height, origin);
 }
 
-// That takes every voter, or a quorum with enough in it that have forgotten nothing. Those that are current
-// stay so, and so do those that have kept their disks and their marks.
+// It has kept its disks and its mark since it was last current, whatever it says now.
+bool CommitOracle::is_intact(MemberId voter, MemberId origin) {
+  const Record& record = world_.oracle.record(voter);
+  const Moment in_doubt_from = std::max(record.last_harm(), record.booted_at);
+  if (record.vouched_for_at >= 0s) return false;  // it may have been current by mistake, and found that out
+  const auto current = current_on_.find({voter, origin});
+  return in_doubt_from < 0s || (current != current_on_.end() && current->second > in_doubt_from);
+}
+
+// That takes every voter, or a quorum with enough in it that have forgotten nothing.
 bool CommitOracle::can_voters_catch_up(const ledger::Roster& newest, MemberId origin,
                                        const std::vector<custody::Status>& statuses) {
   const std::vector<MemberId> running = world_.running();
   std::set<MemberId> answering, intact;
   for (std::size_t place = 0; place < running.size(); ++place) {
-    const Record& record = world_.oracle.record(running[place]);
     if (world_.saboteur.controls(running[place])) continue;
     answering.insert(running[place]);
-    if (stream_in(statuses[place], origin).current ||
-        !(record.was_ever_harmed() || record.was_booted || record.has_lied))
+    if (stream_in(statuses[place], origin).current || is_intact(running[place], origin))
       intact.insert(running[place]);
   }
   const auto suffices = [&](const ledger::Roster* roster) {
@@ -242,13 +247,18 @@ std::string CommitOracle::lack_of_commits() {
       continue;
     if (std::ranges::any_of(statuses, [&](const auto& it) { return stream_in(it, origin->id).frozen; }))
       return fmt::format("the stream of {} stays frozen", origin->id);
+    const auto lags = [&](const custody::Status& it) { return !stream_in(it, origin->id).current; };
+    if (const auto laggard = std::ranges::find_if(statuses, lags); laggard != statuses.end())
+      return fmt::format("{} never becomes current on {}", running[laggard - statuses.begin()], origin->id);
     const Record& its = world_.oracle.record(origin->id);
     const bool has_opened = its.served_in_run == world_.machine(origin->id).run() && !its.has_lied &&
                             (its.key_retired_at < 0s || its.key_retired_at < its.served_at);
-    if (world_.trace.limit(world_.registry.is_member(origin->id) && !has_opened,
-                           "a tail waited for its origin to start"))
-      continue;
-    if (std::string lack = lack_in_stream(origin->id, held[origin->id] = tip); !lack.empty()) return lack;
+    const ledger::Tip committed = highest != nullptr ? highest->tip : ledger::Tip{};
+    const bool tail_waits =
+        world_.trace.limit(world_.registry.is_member(origin->id) && !has_opened && committed != tip,
+                           "a tail waited for its origin to start");
+    held[origin->id] = tail_waits ? committed : tip;
+    if (std::string lack = lack_in_stream(origin->id, held[origin->id]); !lack.empty()) return lack;
   }
   if (held.size() < roster.everybody().size()) return "";
   for (CommittedClient& client : world_.committed_clients) {

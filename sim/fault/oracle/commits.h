@@ -17,7 +17,7 @@ class CommitOracle {
   void on_committed(MemberId member, const ledger::Digest& hash);
   void on_status(MemberId member, const custody::Status& status);
   // It has told a reader of committed batches that those are not in its history.
-  void on_other_history(MemberId member, MemberId origin);
+  void on_other_history(MemberId member, MemberId origin, const ledger::Position& read);
   // It has halted the stream rather than give up a committed block.
   void check_boundary(MemberId origin);
   void on_halt(MemberId member, MemberId origin);
@@ -38,10 +38,16 @@ class CommitOracle {
   std::string lack_of_commits();
 
  private:
+  struct Sighting {
+    Moment run_began{};
+    std::uint64_t roster_version = 0;
+  };
+
   bool has_quorum(const Entry& entry,
                   const std::vector<const ledger::Roster*>& rosters);  // under any of them
   bool is_excused(const Entry& committed);
   void check_handover(MemberId member);
+  bool is_intact(MemberId voter, MemberId origin);
   bool can_voters_catch_up(const ledger::Roster& newest, MemberId origin,
                            const std::vector<custody::Status>& statuses);
   std::string lack_in_stream(MemberId origin, const ledger::Tip& held);
@@ -50,9 +56,11 @@ class CommitOracle {
   std::map<MemberId, const Entry*> highest_;                    // by origin
   std::map<MemberId, std::map<Moment, const Entry*>> history_;  // of those
   std::set<const Entry*> checked_;
-  std::map<MemberId, Moment> current_in_run_of_;  // the last in which each was seen current on all streams
-  std::set<std::uint64_t> handed_over_;           // the rosters whose handovers were checked
+  std::map<MemberId, Sighting> current_on_all_;                 // the last of each, outside a handover
+  std::map<std::pair<MemberId, MemberId>, Moment> current_on_;  // by member and origin: when that run began
+  std::set<std::uint64_t> handed_over_;                         // the rosters whose handovers were checked
   Moment all_current_at_{};
+  std::uint64_t all_current_under_ = 0;  // the voters of earlier rosters count no more
   bool was_beyond_bound_ = false;
 };
 

@@ -88,6 +88,7 @@ class Oracle {
   void check_trim(MemberId trimmer, const Entry& entry);
   bool was_known_to_all(MemberId member, Moment moment);
   void check_retention(MemberId trimmer, const Entry& entry);
+  bool may_rely_on(MemberId eraser, MemberId keeper, const Entry& entry);
   void check_left_to_keepers(MemberId member, Entry& last);
   bool is_released_by_all(const Entry& entry);
   void check_spared(MemberId member, const custody::StreamStatus& told, const Entry& floor);

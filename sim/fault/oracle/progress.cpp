@@ -1,5 +1,6 @@
 #include "sim/fault/oracle/progress.h"
 
+#include "ledger/keepers.h"
 #include "sim/fault/oracle/boundaries.h"
 
 namespace tallyrun::sim::fault {
@@ -20,7 +21,8 @@ bool is_split(World& world, MemberId origin) {
   return std::any_of(stream.entries.begin(), stream.entries.end(), [&](const Entry& entry) {
     std::vector<MemberId> holders = world.oracle.holders_of(entry);
     std::erase_if(holders, [&](MemberId holder) {
-      return (holder == origin && !stream.has(entry)) || world.oracle.record(holder).has_lied;
+      return (holder == origin && !stream.has(entry)) || entry.dropped_by.contains(holder) ||
+             world.oracle.record(holder).has_lied;
     });
     return !holders.empty() && !heights.insert(entry.height()).second;
   });
@@ -156,6 +158,46 @@ const Entry* first_not_held_by_all(World& world, const Statuses& members, const 
   return &hole;
 }
 
+// An order to trim is a floor, but copies stay below it until their retention is over.
+const Entry* first_hole_in_spared(World& world, const Statuses& statuses, MemberId origin) {
+  const std::optional<ledger::StreamEnd> end = end_under(*world.registry.file(), origin);
+  if (!end || !end->trimmed || world.setup.retention <= 1min) return nullptr;
+  for (const Entry* entry : world.chronicle.stream(origin).chain) {
+    const auto keeps = [&](const auto& told) {
+      const Range retained = stream_in(told.second, origin).retained;
+      return retained.begin < entry->tip.offset && entry->tip.offset <= retained.end;
+    };
+    const auto has = [&](const auto& told) { return keeps(told) && world.machine(told.first).holds(*entry); };
+    if (std::ranges::any_of(statuses, keeps) && std::ranges::none_of(statuses, has)) return entry;
+  }
+  return nullptr;
+}
+
+// Enough members had kept it, and each of them lies, is away, or has come to harm since.
+bool are_keepers_lost(World& world, const Statuses& statuses, const Entry& entry) {
+  const auto lies = [&](MemberId member) { return !world.oracle.record(member).is_truthful(); };
+  std::set<MemberId> keepers = entry.synced_by;
+  keepers.insert(entry.origin());
+  std::erase_if(keepers, [&](MemberId member) { return entry.left_by.contains(member) && !lies(member); });
+  return keepers.size() >= ledger::kKeepersMin && std::ranges::all_of(keepers, [&](MemberId keeper) {
+           return lies(keeper) || !statuses.contains(keeper) ||
+                  world.oracle.record(keeper).replicas_harmed_at >= entry.sealed_at;
+         });
+}
+
+// Whoever is further on has left the next block to keepers that have lost it, and has no floor to offer.
+bool is_next_block_gone(World& world, const Statuses& statuses, const custody::StreamStatus& copy) {
+  const auto is_next_and_lost = [&](const Entry& entry) {
+    return entry.range().begin == copy.tip.offset && are_keepers_lost(world, statuses, entry);
+  };
+  if (std::ranges::none_of(world.chronicle.stream(copy.origin).entries, is_next_and_lost)) return false;
+  return std::ranges::all_of(statuses, [&](const auto& other) {
+    const custody::StreamStatus its = stream_in(other.second, copy.origin);
+    return its.floor.height <= copy.tip.height &&
+           (its.tip.height <= copy.tip.height || its.retained.begin > copy.tip.offset);
+  });
+}
+
 // It may stop anywhere. But what one honest member has, each other must get, or say why not.
 std::string lack_in_stream_of_liar(World& world, const Statuses& statuses, MemberId origin) {
   const auto reports_fork = [&](const auto& told) { return stream_in(told.second, origin).forked; };
@@ -172,6 +214,7 @@ std::string lack_in_stream_of_liar(World& world, const Statuses& statuses, Membe
     if (told.tip.height >= height ||
         world.trace.limit(world.saboteur.controls(origin) || told.invalid || told.stalled,
                           "a liar held up its own stream") ||
+        world.trace.limit(is_next_block_gone(world, statuses, told), "no copy of a block is left") ||
         world.trace.unjudged(is_damaged || told.floor_unproven, "whether a liar's stream could still be had"))
       continue;
     return fmt::format("{} lacks blocks of the liar {} that others have, and does not say so", member,
@@ -207,7 +250,8 @@ std::string lack_in_stream(World& world, Statuses statuses, MemberId origin) {
     world.trace.limit(true, "a fork that only damage tells of");
     return lack_in_stream(world, statuses, origin);
   }
-  const Entry* hole = world.oracle.first_hole(origin, world.running());
+  const Entry* hole = first_hole_in_spared(world, statuses, origin);
+  if (!hole) hole = world.oracle.first_hole(origin, world.running());
   if (!hole || !end_of(world, origin) || hole->height() > end_of(world, origin)->height()) return lack;
 
   // Those that report damage may be stuck, and an origin that cannot start keeps its stream from spreading.

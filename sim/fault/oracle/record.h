@@ -23,6 +23,8 @@ struct Record {
   std::uint64_t replicas_damaged_in_run = 0;  // likewise
   std::uint64_t replicas_touched_in_run = 0;  // if only by a flipped bit
   Moment rewound_at = kNone;                  // the last rewind of its origin log
+  Moment log_replaced_at = kNone, replicas_replaced_at = kNone;  // by an empty or an old disk
+  Moment replicas_failing_until = kNone;                         // to take blocks
   std::vector<Lapse> lapses;
 
   std::map<MemberId, Moment> synced_at;  // by origin: the last time that it synced a block
@@ -45,7 +47,7 @@ struct Record {
   Moment key_retired_at = kNone;
 
   // Its starts.
-  bool was_booted = false;  // ever, so that its mark was lost
+  Moment booted_at = kNone;  // the last time that its mark was lost
   bool is_recovering = false;
   Moment vouched_for_at = kNone;  // by its operator, who has declared an old disk to be current
   Moment recovered_in = kNone;    // the beginning of the run in which it last ended a recovery
@@ -87,9 +89,17 @@ struct Record {
       length += pause->second;
     return now - length;
   }
+  // When the last stretch of that length began in which nothing disturbed it.
+  Moment last_calm(Moment now, Duration length) const {
+    for (auto span = disturbances.rbegin(); span != disturbances.rend(); ++span) {
+      if (span->second >= now - length) now = std::min(now, span->first);
+    }
+    return now - length;
+  }
   bool is_truthful() const { return !has_lied && !has_babbled && !has_borrowed_words; }
   bool may_doubt_cursors() const { return harmed_at >= 0s; }
-  bool was_ever_harmed() const { return std::max(harmed_at, replicas_harmed_at) >= 0s; }
+  Moment last_harm() const { return std::max(harmed_at, replicas_harmed_at); }
+  bool was_ever_harmed() const { return last_harm() >= 0s; }
 };
 
 }  // namespace tallyrun::sim::fault

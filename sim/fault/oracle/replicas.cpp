@@ -133,6 +133,23 @@ void Oracle::check_trim(MemberId trimmer, const Entry& entry) {
   }
 }
 
+// Its copy is there, or was lost so lately or quietly that the eraser need not know.
+bool Oracle::may_rely_on(MemberId eraser, MemberId keeper, const Entry& entry) {
+  const Record &own = record(eraser), &its = record(keeper);
+  const Moment heard_at = own.last_calm(world_.timeline.now(), 3 * own.lease_max);
+  const auto later = own.rosters.upper_bound(heard_at);
+  if (later != own.rosters.begin()) {
+    const ledger::Roster& known = *std::prev(later)->second;
+    if (known.find(keeper) == nullptr && known.find_present_or_former(keeper) != nullptr) return false;
+  }
+  if (!its.is_truthful()) return true;
+  const Moment replaced_at = keeper == entry.origin() ? its.log_replaced_at : its.replicas_replaced_at;
+  const Moment stored_at = entry.stored_at.contains(keeper) ? entry.stored_at.at(keeper) : entry.sealed_at;
+  const bool is_gone =
+      stored_at < replaced_at && its.last_harm() < heard_at && !world_.machine(keeper).has_bytes_of(entry);
+  return has_held(keeper, entry) && !is_gone;
+}
+
 // Above the floor, a member erases only what it has no more use for, and what enough members above it have
 // had. So many must have it still, or have lost it to a fault. On a full disk it may also erase what nobody
 // needs.
@@ -147,7 +164,7 @@ void Oracle::check_left_to_keepers(MemberId member, Entry& last) {
                         member, entry->height(), entry->origin());
     if (is_released_by_all(*entry)) continue;
     const auto has_not_erased = [&](const Machine& it) {
-      return has_held(it.id(), *entry) &&
+      return may_rely_on(member, it.id(), *entry) &&
              (!entry->left_by.contains(it.id()) || !record(it.id()).is_truthful() ||
               (it.id() != member && world_.machine(it.id()).holds(*entry)));
     };
@@ -157,7 +174,7 @@ void Oracle::check_left_to_keepers(MemberId member, Entry& last) {
         entry->origin());
     const auto has_keepers = [&](const ledger::Roster* roster) {
       const std::vector<MemberId> ranks = rank_keepers(*roster, entry->origin(), roster->members.size());
-      const auto keeps = [&](MemberId other) { return has_held(other, *entry); };
+      const auto keeps = [&](MemberId other) { return may_rely_on(member, other, *entry); };
       return std::cmp_greater_equal(std::count_if(ranks.begin(), std::ranges::find(ranks, member), keeps),
                                     roster->keepers);
     };
@@ -218,12 +235,14 @@ void Oracle::check_kept(MemberId member, const custody::StreamStatus& told, cons
   std::set<const Entry*> history;
   for (const Entry* entry = end; entry != nullptr; entry = entry->parent) history.insert(entry);
   for (Entry& entry : world_.chronicle.stream(told.origin).entries) {
+    if (history.contains(&entry)) entry.dropped_by.erase(member);
     if (history.contains(&entry) || !has_kept(member, entry)) continue;
     const bool is_orphan =
         (entry.block.batches.empty() || has_retracted(member, entry)) && may_be_orphan(entry);
     entry.stored_at.erase(member);
     if (is_orphan) {
       world_.trace.count("repair: an orphan dropped");
+      entry.dropped_by.insert(member);
       if (!record(member).extents[told.origin].is_damaged) world_.rescues.on_dropped(member, entry);
       continue;
     }

@@ -70,6 +70,7 @@ void Oracle::on_settled(MemberId member) {
 void Oracle::inspect(Machine& machine) {
   Trace& trace = world_.trace;
   const MemberId member = machine.id();
+  for (const custody::Notice& notice : machine.engine().take_notices()) on_notice(member, notice);
   const engine::Status status = machine.status();
   if (std::exchange(record(member).state, status.custody.state) != status.custody.state) {
     record(member).state_since = world_.timeline.now();

@@ -36,6 +36,9 @@ class Call : public std::enable_shared_from_this<Call> {
   bool open() const { return open_; }
   // Keeps `state` alive until the call is over.
   void keep(std::shared_ptr<const void> state) { kept_.push_back(std::move(state)); }
+  void retire_connection() const {
+    if (open_) stream_.retire_connection();
+  }
 
   void read(OnRequest on_request);
   // For a call that has only one request. It must come soon, and whatever follows it is ignored.

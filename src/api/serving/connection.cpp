@@ -239,12 +239,15 @@ void Connection::show_life() {
 
 bool Connection::read_for_a_turn() {
   std::array<std::uint8_t, kLargeFrameBytes> buffer;
+  const auto receive = [&](ByteView bytes) {
+    return nghttp2_session_mem_recv(session_, bytes.data(), bytes.size()) >= 0;
+  };
   credit_ = std::clamp(credit_ + kTurn, -kDebtMax, kTurn);
   for (Instant now = Instant::clock::now(); credit_ > 0s && unhandled_.empty();) {
     // The data of a large frame is cheap. Whatever follows it may be thousands of tiny frames.
     const std::size_t wanted = std::min(data_due_ + Socket::kRecordBytes, buffer.size());
     const std::optional<std::size_t> count = seat_->socket.read({buffer.data(), wanted});
-    if (!count || nghttp2_session_mem_recv(session_, buffer.data(), *count) < 0) return false;
+    if (!count || !sieve_.pass({buffer.data(), *count}, receive)) return false;
     const Instant before = std::exchange(now, Instant::clock::now());
     credit_ -= now - before;
     if (*count < Socket::kRecordBytes) break;
@@ -257,8 +260,14 @@ void Connection::open_call(std::int32_t id) {
   if (!heading_.is_post) return stream.refuse_method();
   if (!heading_.is_grpc) return stream.refuse_content_type();
   absl::StatusOr<Router::Admission> admitted = hall_.router.admit(heading_.path, seat_->client);
-  if (!admitted.ok()) return stream.end_without_response({admitted.status()});
+  if (!admitted.ok()) {
+    stream.end_without_response({admitted.status()});
+    // A user is judged once for each connection, and the directory may have been wrong.
+    if (absl::IsPermissionDenied(seat_->client.trusted)) stream.retire_connection();
+    return;
+  }
   stream.take_turns();
+  admitted->caller.connected_at = began_at_;
   const auto call = std::make_shared<Call>(std::move(stream), admitted->route, std::move(admitted->slot),
                                            std::move(admitted->caller), heading_.deadline);
   call->may_compress_ = heading_.may_compress;

@@ -4,6 +4,7 @@
 // bound that could be set or even seen; see journal/bug-s4-clients-exhaust-memory.md.
 #pragma once
 
+#include "api/serving/reset_sieve.h"
 #include "api/serving/router.h"
 #include "api/serving/seats.h"
 
@@ -75,6 +76,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   Hall& hall_;
   const std::shared_ptr<Seat> seat_;
+  const Instant began_at_ = Instant::clock::now();
   std::shared_ptr<Loop> loop_;
   std::shared_ptr<Connection>
       stay_;  // owns nothing; tasks reach the connection only while it is on their loop
@@ -83,6 +85,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   std::size_t session_bytes_ = 0;
   nghttp2_session* session_ = nullptr;
+  ResetSieve sieve_;
   Budget::Charge excess_, large_frames_;
 
   Duration credit_{};

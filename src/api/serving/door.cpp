@@ -20,6 +20,23 @@ Door::Door(Loop& loop, std::vector<Socket> listeners, Hall& hall, Settings setti
               .visit = [this](Socket& socket) { return socket.greet(tls_); },
               .on_done = [this](Socket socket) { admit(std::move(socket)); },
               .on_accept_failed = [this](const absl::Status& why) { on_shut(std::string{why.message()}); }}} {
+  if (tls_.context) loop_.post([this] { watch_certificates(); });
+}
+
+absl::Status Door::check_certificates() const {
+  const std::lock_guard lock{tls_mutex_};
+  return tls_.validity.check(absl::Now());
+}
+
+// The wall clock may step, so no timer can be set for the day.
+void Door::watch_certificates() {
+  if (std::exchange(watches_certificates_, true)) return;
+  if (const absl::Status valid = check_certificates(); !valid.ok())
+    complain_("certificate_invalid", std::string{valid.message()});
+  loop_.after(1min, [this] {
+    watches_certificates_ = false;
+    watch_certificates();
+  });
 }
 
 void Door::admit(Socket socket) {
@@ -84,7 +101,11 @@ void Door::change_access(Tls tls, const Roles& roles) {
   loop_.post([&, changed] {
     const Roles before = hall_.router.enforce(roles);
     const bool other_authorities = tls.authorities != tls_.authorities;
-    tls_ = std::move(tls);
+    {
+      const std::lock_guard lock{tls_mutex_};
+      tls_ = std::move(tls);
+    }
+    watch_certificates();
     if (other_authorities) {
       lobby_.send_all_away();
       waiting_.clear();

@@ -25,6 +25,8 @@ class Door {
   void change_access(Tls tls, const Roles& roles);
   // Whether it has just had to turn away a client for want of room, and not for that client's own greed.
   bool is_shut() const { return Instant::clock::now() - shut_at_.load() < 2s; }
+  // Fails while no handshake can succeed.
+  absl::Status check_certificates() const;
 
  private:
   struct LocalUser {
@@ -37,18 +39,20 @@ class Door {
   void seat_local_users();
   void seat(Socket socket, Client client);
   void doubt_for_a_while();
+  void watch_certificates();
   void on_shut(std::string_view why);
 
   Loop& loop_;
   Hall& hall_;
   const Complain complain_;
+  mutable std::mutex tls_mutex_;  // the loop's thread reads without it
   Tls tls_;
   Seats seats_;
   std::atomic<Instant> shut_at_ = kLongAgo;
   UserDirectory directory_;
   const std::size_t waiting_max_;
   std::list<LocalUser> waiting_;  // for the directory; the oldest first
-  bool will_look_again_ = false, has_doubts_ = false;
+  bool will_look_again_ = false, has_doubts_ = false, watches_certificates_ = false;
   Lobby lobby_;
 };
 

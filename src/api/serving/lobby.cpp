@@ -54,8 +54,8 @@ bool Lobby::accept_one(const Socket& listener) {
 
 void Lobby::enter(Accepted accepted) {
   if (visitors_.size() >= rules_.places) leave(least_deserving());
-  const auto place = visitors_.insert(
-      visitors_.end(), {std::move(accepted), rules_.visit, Instant::clock::now() + rules_.visit_time_max});
+  const auto place =
+      visitors_.insert(visitors_.end(), {std::move(accepted), rules_.visit, Instant::clock::now()});
   if (!loop_.watch(place->accepted.socket.descriptor(), [this, place] { advance(place); })) {
     leave(place);
     return;
@@ -85,13 +85,23 @@ Duration& Lobby::turn_of(const std::string& source) {
   return turns_[source];
 }
 
-// Of the machine that holds the most places; one that has not been heard, if there is one; the oldest.
+// A crowd is those of one machine who have been heard, or those who have not. Nothing tells a client from the
+// strangers in its crowd, and if all stayed equally long, a slow one would never finish. So the older half of
+// the largest crowd may stay for a slow visit, and the quick get through in the other.
 Lobby::Place Lobby::least_deserving() {
-  std::unordered_map<std::string_view, std::size_t> places;
-  for (const Visitor& visitor : visitors_) ++places[visitor.accepted.source];
-  return std::ranges::max_element(visitors_, {}, [&](const Visitor& visitor) {
-    return std::pair{places[visitor.accepted.source], !visitor.heard};
-  });
+  std::unordered_map<std::string_view, std::array<std::vector<Place>, 2>> machines;
+  for (auto place = visitors_.begin(); place != visitors_.end(); ++place)
+    machines[place->accepted.source][place->heard ? 1 : 0].push_back(place);
+  const auto places_beside = [&](const Visitor& visitor) {
+    const auto& crowds = machines[visitor.accepted.source];
+    return crowds[0].size() + crowds[1].size();
+  };
+  const auto& [unheard, heard] =
+      machines[std::ranges::max_element(visitors_, {}, places_beside)->accepted.source];
+  const std::vector<Place>& crowd = heard.size() > unheard.size() ? heard : unheard;
+  const Duration slow_visit = rules_.visit_time_max / 6;
+  return crowd.front()->came + slow_visit < Instant::clock::now() ? crowd.front()
+                                                                  : crowd[(crowd.size() - 1) / 2];
 }
 
 Socket Lobby::leave(Place place) {
@@ -102,10 +112,10 @@ Socket Lobby::leave(Place place) {
 }
 
 void Lobby::send_late_away() {
-  const Instant now = Instant::clock::now();
-  while (!visitors_.empty() && visitors_.front().deadline <= now) leave(visitors_.begin());
+  const Instant too_early = Instant::clock::now() - rules_.visit_time_max;
+  while (!visitors_.empty() && visitors_.front().came <= too_early) leave(visitors_.begin());
   timing_ = !visitors_.empty();
-  if (timing_) loop_.after(visitors_.front().deadline - now, [this] { send_late_away(); });
+  if (timing_) loop_.after(visitors_.front().came - too_early, [this] { send_late_away(); });
 }
 
 void Lobby::send_all_away() {

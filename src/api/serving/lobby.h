@@ -35,7 +35,7 @@ class Lobby {
   struct Visitor {
     Accepted accepted;
     Visit visit;
-    Instant deadline;
+    Instant came;
     bool heard = false;  // its first message was whole, and made sense
   };
   using Place = std::list<Visitor>::iterator;

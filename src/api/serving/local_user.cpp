@@ -31,10 +31,13 @@ union Address {
 };
 
 absl::Status unknown_user(int error) {
-  return absl::PermissionDeniedError(fmt::format(
-      "the node cannot tell which user is calling ({}); call it from its own machine, on a Unix socket, or "
-      "with TLS",
-      std::system_category().message(error)));
+  const bool may_pass =
+      error == EMFILE || error == ENFILE || error == ENOMEM || error == ENOBUFS || error == EAGAIN;
+  return {may_pass ? absl::StatusCode::kUnavailable : absl::StatusCode::kPermissionDenied,
+          fmt::format("the node cannot tell which user is calling ({}); call it from its own machine, on a "
+                      "Unix socket, or "
+                      "with TLS",
+                      std::system_category().message(error))};
 }
 
 void copy_end(const Address& address, __be32 (&host)[4], __be16& port) {
@@ -84,16 +87,29 @@ absl::StatusOr<uid_t> owner_of_tcp_socket(const Address& from, const Address& to
   return found->idiag_uid;
 }
 
-// Nothing if the directory has no such user.
+bool lists_group_for(const passwd& user, gid_t group) {
+  int count = NGROUPS_MAX;
+  std::vector<gid_t> groups(count);
+  return getgrouplist(user.pw_name, user.pw_gid, groups.data(), &count) > 0 &&
+         std::count(groups.begin(), groups.begin() + count, group) > 0;
+}
+
+bool knows_group(gid_t id) {
+  group entry{}, *found = nullptr;
+  std::array<char, 16 << 10> strings{};
+  return getgrgid_r(id, &entry, strings.data(), strings.size(), &found) == ERANGE || found != nullptr;
+}
+
+// Nothing if the directory lacks that user or group.
 std::optional<bool> is_in_group(uid_t user, gid_t group) {
   passwd entry{}, *found = nullptr;
   std::array<char, 16 << 10> strings{};
   getpwuid_r(user, &entry, strings.data(), strings.size(), &found);
   if (found == nullptr) return std::nullopt;
-  int count = NGROUPS_MAX;
-  std::vector<gid_t> groups(count);
-  return getgrouplist(entry.pw_name, entry.pw_gid, groups.data(), &count) > 0 &&
-         std::count(groups.begin(), groups.begin() + count, group) > 0;
+  if (lists_group_for(entry, group)) return true;
+  // That list silently leaves out what a directory that is down would add. It may have come back since.
+  if (!knows_group(group)) return std::nullopt;
+  return lists_group_for(entry, group);
 }
 
 // Only a Unix socket tells.
@@ -137,6 +153,7 @@ absl::Status check_user_or_group(uid_t user) {
     return absl::PermissionDeniedError(
         "user 65534 also stands for all users outside the node's container; call as another, or with TLS");
   }
+  // Our subscribers know this refusal by its first two words.
   return {belongs ? absl::StatusCode::kPermissionDenied : absl::StatusCode::kUnavailable,
           fmt::format("without TLS the node serves only its own user and group; add user {} to group {}, or "
                       "give it a client certificate",

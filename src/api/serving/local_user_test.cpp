@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 #include <sys/fsuid.h>
+#include <sys/resource.h>
 #include <sys/stat.h>
 
 #include <asio/io_context.hpp>
@@ -43,6 +44,20 @@ TEST(LocalUser, IsNotTakenForRootOnceItHasClosedItsEnd) {
   pair.client.send(asio::buffer("a whole request"));
   pair.client.close();
   EXPECT_TRUE(absl::IsPermissionDenied(pair.caller().status()));
+}
+
+TEST(LocalUser, IsNotDeniedWhileTheKernelCannotBeAsked) {
+  LoopbackPair pair{"127.0.0.1"};
+  rlimit limit{};
+  ASSERT_EQ(getrlimit(RLIMIT_NOFILE, &limit), 0);
+  const rlimit no_descriptors{0, limit.rlim_max};
+  // UBSan needs a descriptor when it first sees a type, such as that of an error's category.
+  ASSERT_FALSE(peer_user_of(-1).ok());
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &no_descriptors), 0);
+  const absl::Status meanwhile = pair.caller().status();
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &limit), 0);
+  EXPECT_TRUE(absl::IsUnavailable(meanwhile)) << meanwhile;
+  EXPECT_TRUE(pair.caller().ok());
 }
 
 TEST(LocalUser, IsKnownOnAUnixSocket) {

@@ -97,6 +97,12 @@ void Stream::refuse_content_type() const {
   end_with(*this, {{":status", "415"}, {"accept", "application/grpc"}});
 }
 
+void Stream::retire_connection() const {
+  nghttp2_submit_goaway(session, NGHTTP2_FLAG_NONE, nghttp2_session_get_last_proc_stream_id(session),
+                        NGHTTP2_NO_ERROR, nullptr, 0);
+  on_queued();
+}
+
 void Stream::allow(std::size_t bytes) const {
   if (bytes == 0) return;
   nghttp2_submit_window_update(session, NGHTTP2_FLAG_NONE, id, static_cast<std::int32_t>(bytes));

@@ -43,6 +43,8 @@ struct Stream {
   void refuse_content_type() const;
   void allow(std::size_t bytes) const;
   void reset() const;
+  // The connection's calls go on, but the client must make another for its next.
+  void retire_connection() const;
 };
 
 bool is_grpc_with_protobuf(std::string_view content_type);

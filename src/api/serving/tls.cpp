@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 #include <openssl/err.h>
 #include <openssl/ssl.h>
+#include <openssl/x509v3.h>
 
 #include "base/bytes.h"
 #include "base/try.h"
@@ -59,7 +60,50 @@ absl::Status unusable(const std::filesystem::path& file) {
                                                 reason != nullptr ? reason : "it is not in PEM"));
 }
 
+absl::Time time_of(const ASN1_TIME* encoded) {
+  std::tm time{};
+  ASN1_TIME_to_tm(encoded, &time);
+  return absl::FromTM(time, absl::UTCTimeZone());
+}
+
+// With its issuers, which follow it in the chain. A client has its own copy of the root.
+absl::Time expiry_of(X509* certificate, const STACK_OF(X509) * chain, int first) {
+  std::optional<absl::Time> last_issuer;
+  for (int index = first; index < sk_X509_num(chain); ++index) {
+    X509* const issuer = sk_X509_value(chain, index);
+    if (X509_check_issued(issuer, certificate) == X509_V_OK && X509_self_signed(issuer, 0) != 1)
+      last_issuer = std::max(last_issuer, std::optional{expiry_of(issuer, chain, index + 1)});
+  }
+  return std::min(time_of(X509_get0_notAfter(certificate)), last_issuer.value_or(absl::InfiniteFuture()));
+}
+
+Validity validity_of(SSL_CTX* context) {
+  absl::Time last_authority = absl::InfinitePast();
+  const STACK_OF(X509_OBJECT)* const trusted = X509_STORE_get0_objects(SSL_CTX_get_cert_store(context));
+  for (int index = 0; index < sk_X509_OBJECT_num(trusted); ++index) {
+    if (const X509* const authority = X509_OBJECT_get0_X509(sk_X509_OBJECT_value(trusted, index)))
+      last_authority = std::max(last_authority, time_of(X509_get0_notAfter(authority)));
+  }
+  X509* const own = SSL_CTX_get0_certificate(context);
+  STACK_OF(X509)* chain = nullptr;
+  SSL_CTX_get0_chain_certs(context, &chain);
+  return {time_of(X509_get0_notBefore(own)), std::min(expiry_of(own, chain, 0), last_authority)};
+}
+
 }  // namespace
+
+absl::Status Validity::check(absl::Time now) const {
+  if (from <= now && now <= until) return absl::OkStatus();
+  const std::string date = absl::FormatTime("%F %T UTC", now < from ? from : until, absl::UTCTimeZone());
+  return absl::FailedPreconditionError(
+      now < from
+          ? fmt::format(
+                "no client can connect: the API's certificate is not valid before {}; check the clock", date)
+          : fmt::format("no client can connect: the API's certificate, an issuer of it or its clients' "
+                        "authority expired on {}; "
+                        "renew it, as with `tallyrun member renew`, and send the node SIGHUP",
+                        date));
+}
 
 absl::StatusOr<Tls> Tls::load(const TlsFiles& files) {
   const auto texts = rpc::read_tls_files(files.client_ca, files.certificate, files.key);
@@ -76,6 +120,7 @@ absl::StatusOr<Tls> Tls::load(const TlsFiles& files) {
     return unusable(files.key);
   if (SSL_CTX_load_verify_file(context, files.client_ca.c_str()) != 1) return unusable(files.client_ca);
   SSL_CTX_set_client_CA_list(context, SSL_load_client_CA_file(files.client_ca.c_str()));
+  tls.validity = validity_of(context);
   return tls;
 }
 

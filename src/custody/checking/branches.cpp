@@ -17,7 +17,7 @@ constexpr std::size_t kProofsMax = 4;
 // The height of the last stored block that ranks no higher. It searches by halves, from the likeliest place.
 absl::StatusOr<Height> last_up_to(store::Archive& archive, MemberId origin, const quorum::Rank& rank) {
   const store::Extent extent = archive.extent(origin);
-  Height low = extent.begin.height, high = extent.durable.height + 1;
+  Height low = extent.whole_from().height, high = extent.durable.height + 1;
   for (Height middle = std::min(rank.height, high - 1); low + 1 < high; middle = low + (high - low) / 2) {
     if (middle <= low) continue;
     const absl::StatusOr<store::StoredBlock> block = archive.read_block(origin, middle);
@@ -44,7 +44,9 @@ bool Branches::is_in_doubt(MemberId origin) const {
   if (commits_.is_halted(origin) || context_.roster->find_present_or_former(origin) == nullptr) return false;
   // The log of a stream that has forked is evidence, and may be the only copy of its history.
   if (keeper_.has_forked(origin)) return origin != context_.self;
-  return held.bytes() > 0;
+  // A copy that is all trimmed still ends in a committed block.
+  return held.bytes() > 0 ||
+         (replicator_.stuck(origin) && held.end.height > 0 && held.end == commits_.decided(origin));
 }
 
 void Branches::tick(Instant now) {
@@ -94,7 +96,8 @@ void Branches::ask_about_tip(MemberId origin, Inquiry& inquiry, Instant now) {
 void Branches::probe(MemberId origin) {
   const Height last = commits_.voting().synced(origin).height();
   const Height first = std::min(
-      last, std::max(commits_.point(origin).height, context_.archive.extent(origin).begin.height) + 1);
+      last,
+      std::max(commits_.decided(origin).height, context_.archive.extent(origin).whole_from().height) + 1);
   const Height height = random_.chance(0.5) ? first : first + random_.below(last - first + 1);
   context_.run(
       context_.reads_of(origin),
@@ -119,13 +122,21 @@ void Branches::ask_voters(const BranchQuery& query) {
   }
 }
 
+// A later epoch is committed here at its height or before. So this copy refutes it without being as long.
+bool Branches::is_overtaken(const BranchQuery& block) const {
+  const quorum::Link* last =
+      commits_.voting().chain(block.origin).find(commits_.decided(block.origin).height);
+  return block.epoch > 0 && last != nullptr && block.epoch < last->epoch &&
+         last->height() <= block.landmark.height;
+}
+
 // All that leads to the end of a closed stream counts as committed here.
 void Branches::on_query(MemberId peer, const BranchQuery& query) {
   if (context_.roster->find_present_or_former(query.origin) == nullptr) return;
   context_.run(
       context_.reads_of(query.origin),
-      [&archive = context_.archive, network = context_.network, query,
-       committed = commits_.point(query.origin), end = Landmark::at(context_.last_tip_of(query.origin))] {
+      [&archive = context_.archive, network = context_.network, query, is_overtaken = is_overtaken(query),
+       committed = commits_.decided(query.origin), end = Landmark::at(context_.last_tip_of(query.origin))] {
         const auto& [origin, landmark, epoch] = query;
         const Comparison comparison = compare(archive, origin, landmark);
         const auto is_final = [&] {
@@ -133,7 +144,8 @@ void Branches::on_query(MemberId peer, const BranchQuery& query) {
                  (query.landmark.height <= end.height &&
                   compare(archive, query.origin, end) == Comparison::kAgrees);
         };
-        BranchReply reply{query, committed.offset, comparison == Comparison::kDiffers && is_final()};
+        BranchReply reply{query, committed.offset,
+                          is_overtaken || (comparison == Comparison::kDiffers && is_final())};
         if (comparison != Comparison::kAgrees && epoch > 0) reply.proof = proof_after(archive, origin, epoch);
         if (reply.proof && !reply.proof->orphans({epoch, landmark.height})) reply.proof.reset();
         if (comparison == Comparison::kDiffers && !reply.proof)
@@ -142,7 +154,7 @@ void Branches::on_query(MemberId peer, const BranchQuery& query) {
       },
       [this, peer](BranchReply reply, Instant) {
         if (reply.is_refuted && reply.instead)
-          contest(peer, reply.query.origin, {reply.instead->height, reply.instead->hash(context_.network)});
+          contest(peer, {reply.query.origin, {reply.instead->height, reply.instead->hash(context_.network)}});
         if (!reply.proof) return outbox_.send(peer, reply);
         std::map<MemberId, quorum::Promise> rest = std::exchange(reply.proof->promises, {});
         reply.promises = static_cast<std::uint32_t>(rest.size());
@@ -155,18 +167,25 @@ void Branches::on_query(MemberId peer, const BranchQuery& query) {
       });
 }
 
-void Branches::contest(MemberId voter, MemberId origin, const Landmark& block) {
-  if (!context_.is_voter(voter) || block.height > commits_.point(origin).height || context_.end_of(origin))
+void Branches::contest(MemberId voter, const BranchQuery& query) {
+  const auto& [origin, block, epoch] = query;
+  if (!context_.is_voter(voter) || block.height > commits_.decided(origin).height || context_.end_of(origin))
     return;
   Contest& contest = contests_[origin];
-  if (contest.block != block) contest = {block};
-  if (contest.asked.insert(voter).second) outbox_.send(voter, BranchQuery{origin, block});
+  if (contest.query != query) contest = {query};
+  if (contest.asked.insert(voter).second) outbox_.send(voter, query);
+}
+
+void Branches::on_replaced(const BranchQuery& block, Instant now) {
+  if (now < contest_at_ || commits_.is_halted(block.origin)) return;
+  contest_at_ = now + context_.periods.lease();
+  contests_.erase(block.origin);
+  for (const MemberId voter : context_.other_voters) contest(voter, block);
 }
 
 void Branches::on_contested(MemberId voter, const BranchQuery& query, Instant now) {
   const auto found = contests_.find(query.origin);
-  if (found == contests_.end() || found->second.block != query.landmark ||
-      !found->second.asked.contains(voter))
+  if (found == contests_.end() || found->second.query != query || !found->second.asked.contains(voter))
     return;
   if (keeper_.has_forked(query.origin) || !found->second.refuters.insert(voter).second) return;
   outbox_.warn("contested", voter,
@@ -183,7 +202,11 @@ void Branches::on_reply(MemberId peer, const BranchReply& reply, Instant now) {
   if (reply.proof) on_proof(peer, reply, inquiry);
   if (!context_.is_voter(peer)) return;
   if (keeper_.has_forked(reply.query.origin)) inquiry.commit_points[peer] = reply.committed;
-  if (reply.is_refuted && reply.query.landmark == inquiry.probe && inquiry.probe.height > 0)
+  // A refutation holds only for the epoch that it names.
+  const bool is_as_asked =
+      reply.query.landmark == inquiry.probe &&
+      (reply.query.epoch == 0 || reply.query.epoch == commits_.voting().synced(found->first).epoch);
+  if (reply.is_refuted && is_as_asked && inquiry.probe.height > 0)
     on_refuted(peer, reply.query, inquiry, now);
 }
 
@@ -231,7 +254,7 @@ void Branches::on_refuted(MemberId voter, const BranchQuery& query, Inquiry& inq
   inquiry.refuters.insert(voter);
   if (inquiry.refuters.size() < weak_quorum()) return;
   const ledger::Tip* held = commits_.voting().find(origin, first.height);
-  if (first.height <= commits_.point(origin).height && held != nullptr && held->hash == first.hash)
+  if (first.height <= commits_.decided(origin).height && held != nullptr && held->hash == first.hash)
     return commits_.halt(origin, now);
   truncate(origin, [&archive = context_.archive, origin, first]() -> absl::StatusOr<quorum::Link> {
     if (compare(archive, origin, first) != Comparison::kAgrees) return absl::NotFoundError("it is gone");
@@ -248,8 +271,8 @@ void Branches::follow_commits(MemberId origin, const Inquiry& inquiry, Instant n
 }
 
 void Branches::drop_uncommitted(MemberId origin) {
-  truncate(origin, [&archive = context_.archive, origin, committed = commits_.point(origin).height] {
-    return read_link(archive, origin, std::max(committed, archive.extent(origin).begin.height));
+  truncate(origin, [&archive = context_.archive, origin, committed = commits_.decided(origin).height] {
+    return read_link(archive, origin, std::max(committed, archive.extent(origin).whole_from().height));
   });
 }
 
@@ -269,7 +292,7 @@ void Branches::truncate(MemberId origin, FindEnd find_end) {
                  if (!end.ok() || end->height() >= examined.height || !is_in_doubt(origin) ||
                      !replicator_.idle(origin) || context_.archive.extent(origin).end != examined)
                    return;
-                 if (origin == context_.self && (end->height() < commits_.point(origin).height ||
+                 if (origin == context_.self && (end->height() < commits_.decided(origin).height ||
                                                  !may_cut_log_(/*is_disk_old=*/true, now)))
                    return;
                  if (commits_.truncate(origin, *end, now)) inquiries_.erase(origin);

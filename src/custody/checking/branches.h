@@ -33,6 +33,8 @@ class Branches {
 
   void on_query(MemberId peer, const BranchQuery& query);
   void on_reply(MemberId peer, const BranchReply& reply, Instant now);
+  // Its origin has signed another in the place of that committed block. The voters say which one stands.
+  void on_replaced(const BranchQuery& block, Instant now);
   // A floor does not lie on the copy, so no vote for its blocks matters any more.
   void drop_uncommitted(MemberId origin);
   // The next block lies beyond a boundary. Nothing happens if the copy is being written to.
@@ -52,7 +54,7 @@ class Branches {
   };
   // A block that is committed here, and in whose place a voter holds another.
   struct Contest {
-    Landmark block;
+    BranchQuery query;
     std::set<MemberId> asked, refuters;
   };
   // For a job: the last block that is to stay.
@@ -64,7 +66,8 @@ class Branches {
   void ask_voters(const BranchQuery& query);
   void on_proof(MemberId peer, const BranchReply& reply, Inquiry& inquiry);
   void on_refuted(MemberId voter, const BranchQuery& query, Inquiry& inquiry, Instant now);
-  void contest(MemberId voter, MemberId origin, const Landmark& block);
+  bool is_overtaken(const BranchQuery& block) const;
+  void contest(MemberId voter, const BranchQuery& query);
   void on_contested(MemberId voter, const BranchQuery& query, Instant now);
   void follow_commits(MemberId origin, const Inquiry& inquiry, Instant now);
   std::size_t weak_quorum() const;
@@ -81,6 +84,7 @@ class Branches {
   std::map<MemberId, Inquiry> inquiries_;  // by origin
   std::map<MemberId, Contest> contests_;
   std::set<MemberId> truncating_;
+  Instant contest_at_ = kLongAgo;
   std::size_t turn_ = 0;
 };
 

@@ -105,11 +105,14 @@ void ForkDetector::examine(const ledger::Seal& other) {
                                  floors_.base(other.origin).seal};
   const auto& left_behind = memory_.keeper().latest().left_behind;
   if (left_behind.contains(other.origin)) kept.push_back(left_behind.at(other.origin));
+  // The governors' floor may be an orphan.
+  const ledger::Seal base =
+      floors_.is_ordered(other.origin) ? ledger::Seal{} : floors_.base(other.origin).seal;
 
   context_.run(
       context_.reads_of(other.origin),
-      [&archive = context_.archive, roster = context_.roster, other, kept = std::move(kept),
-       committed = commits_.point(other.origin).height]() -> Findings {
+      [&archive = context_.archive, roster = context_.roster, other, base, kept = std::move(kept),
+       committed = commits_.record().of(other.origin).height]() -> Findings {
         if (!other.signed_by(roster->network, roster->keys_of(other.origin))) return {};
         const ledger::Tip end = archive.extent(other.origin).end;
         const auto held = seal_at(archive, roster->network, other.origin, std::min(other.height, end.height));
@@ -121,6 +124,12 @@ void ForkDetector::examine(const ledger::Seal& other) {
         for (const ledger::Seal& seal : kept) {
           if (Fork{seal, other}.is_proven(*roster)) return {Fork{seal, other}};
         }
+        if (held && held->incarnation < other.incarnation && other.height <= committed)
+          return {.replaced = Landmark{held->height, held->hash(roster->network)}};
+        if (base.height > 0 && base.incarnation < other.incarnation && other.height <= base.height &&
+            base.height <= committed)
+          return {.replaced = Landmark{base.height, base.hash(roster->network)},
+                  .trimmed_epoch = base.incarnation};
         // Damage at the end cannot be mended by those who hold another block in its place.
         if (other.height != end.height || end.height <= committed || other.hash(roster->network) == end.hash)
           return {};
@@ -147,18 +156,24 @@ void ForkDetector::on_stray_floor(const ledger::Checkpoint& floor) {
 
 // This node holds `fork.one`, and the other block stands. Otherwise its own is only an orphan.
 bool ForkDetector::is_fork(const Fork& fork) const {
-  return !fork.spans_epochs() || fork.one.height <= commits_.point(fork.one.origin).height;
+  const MemberId origin = fork.one.origin;
+  // The governors' floor may be an orphan itself. An origin saves only once its epoch block is committed.
+  const bool has_gone_on = fork.one.incarnation > fork.other.incarnation && floors_.is_ordered(origin) &&
+                           ledger::Position::at(context_.archive.extent(origin).end).has_hash();
+  return !fork.spans_epochs() || fork.one.height <= commits_.decided(origin).height || has_gone_on;
 }
 
 void ForkDetector::act_on(MemberId origin, const Findings& findings, Instant now) {
   if (findings.fork)
     return is_fork(*findings.fork) ? record(*findings.fork, now) : branches_.drop_uncommitted(origin);
+  if (findings.replaced)
+    return branches_.on_replaced({origin, *findings.replaced, findings.trimmed_epoch}, now);
   if (!findings.intact_until || origin == context_.self) return;
   outbox_.alarm("damage",
                 fmt::format("the damaged end of the stream of {} is not in a peer's history: giving it "
                             "up from batch {}, unless it has just been mended",
                             context_.name_of(origin), findings.intact_until->next_sequence));
-  replicator_.cut(origin, *findings.intact_until, now);
+  commits_.give_up_damage(origin, *findings.intact_until, now);
 }
 
 void ForkDetector::record(const Fork& fork, Instant now) {

@@ -45,6 +45,8 @@ class ForkDetector {
   struct Findings {
     std::optional<Fork> fork;
     std::optional<ledger::Tip> intact_until;  // after that lies damage of another history
+    std::optional<Landmark> replaced;         // a committed block, by one of a later epoch
+    quorum::Epoch trimmed_epoch = 0;          // of that block, if only its seal is left
   };
 
   Fork confess(Fork fork) const;

@@ -8,17 +8,29 @@ namespace {
 // An origin that is cut off saves for one more lease. The other is for its last blocks to spread.
 constexpr int kLeasesToDrain = 2;
 constexpr int kLeasesUntilAlarm = kLeasesToDrain + 3;
+// Enough for a restart or a short cut. A voter that is gone for good must not keep a stream frozen.
+constexpr int kLeasesForVoters = 8;
+
+// One that has left in order has handed over all that it had saved.
+bool is_expelled(const ledger::Roster& roster, MemberId member) {
+  const ledger::Roster* step = &roster;
+  while (step != nullptr && step->find(member) == nullptr) step = step->parent.roster.get();
+  return step != &roster && step != nullptr && !step->find(member)->leaving;
+}
 
 }  // namespace
 
 void Freezes::follow_roster(Instant now) {
+  note_upgrade();
   for (const ledger::Member* member : context_.roster->everybody()) {
     const MemberId origin = member->id;
     const std::optional<std::uint64_t> version = context_.withdrawals.of(origin).frozen_by;
     if (version) {
       if (Freeze& freeze = freezes_[origin]; freeze.version != *version)
         freeze = {*version, now, now, commits_.voting().synced(origin).height()};
+      follow_upgrade(origin, freezes_.at(origin), now);
     } else if (freezes_.erase(origin) > 0) {
+      memory_.change(kNever).held_in_time.erase(origin);
       outbox_.inform("boundary", fmt::format("roster {} has taken effect in the stream of {}",
                                              context_.roster->version, context_.name_of(origin)));
     }
@@ -27,19 +39,119 @@ void Freezes::follow_roster(Instant now) {
 
 void Freezes::tick(Instant now) {
   for (auto& [origin, freeze] : freezes_) {
+    follow_upgrade(origin, freeze, now);
     const quorum::Height height = commits_.voting().synced(origin).height();
     if (std::exchange(freeze.height, height) != height) freeze.grew_at = now;
+    if (may_voter_hold_more(origin, freeze)) freeze.lacked_at = now;
+    if (now < last_call(freeze) && misses_a_voter(origin, freeze)) freeze.missed_at = now;
     if (freeze.drained_at == kNever && is_drained(origin, freeze, now)) freeze.drained_at = now;
     if (now - freeze.since >= patience() && catch_up_.standing(origin) == quorum::Standing::kCurrent)
       sweeper_.withhold(origin);
-    freeze.is_due = least(origin, freeze) && has_turn(origin, freeze, now);
-    if (now - freeze.since > kLeasesUntilAlarm * context_.periods.lease() &&
+    freeze.is_due = least(origin, freeze) && has_turn(origin, freeze, now) && !awaits_voters(freeze, now);
+    if (now - freeze.missed_at > kLeasesUntilAlarm * context_.periods.lease() &&
         context_.roster->find(context_.self) != nullptr && !std::exchange(freeze.is_reported, true))
       report(origin);
   }
 }
 
+// Earlier releases did not count their writes.
+void Freezes::note_upgrade() {
+  if (const Memory& disk = memory_.keeper().stored(); disk.writes == 0)
+    memory_.change(kNever).roster_version = disk.releases.roster_version;
+}
+
+bool Freezes::is_of_earlier_release(std::uint64_t version) const {
+  const auto is_unvoted = [&](const ledger::Roster* step) {
+    return step->version >= version && !step->is_last_resort() &&
+           (!step->commit || step->commit->phase == ledger::Phase::kConfirm);
+  };
+  return version <= memory_.latest().roster_version ||
+         std::ranges::any_of(context_.roster->chain(), is_unvoted);
+}
+
+// The versions of those that await their boundary.
+std::vector<std::uint64_t> Freezes::old_revocations(MemberId origin) const {
+  std::vector<std::uint64_t> versions;
+  for (const ledger::Producer& producer : context_.roster->find_present_or_former(origin)->producers) {
+    if (producer.revoked_in && !context_.withdrawals.of(origin).producers.contains(producer.id) &&
+        is_of_earlier_release(*producer.revoked_in))
+      versions.push_back(*producer.revoked_in);
+  }
+  return versions;
+}
+
+void Freezes::follow_upgrade(MemberId origin, Freeze& freeze, Instant now) {
+  if (old_revocations(origin).empty()) return;
+  const std::optional<ledger::Tip> tip = before_late_block(origin);
+  sweeper_.withhold(origin, tip ? tip->next_sequence : UINT64_MAX);
+  if (tip && !memory_.latest().held_in_time.contains(origin)) memory_.change(now).held_in_time[origin] = *tip;
+  const bool are_all_able = freeze.tenure && voters_unable(origin).empty();
+  freeze.all_able_at = are_all_able ? std::min(freeze.all_able_at, now) : kNever;
+  freeze.gives_in = freeze.all_able_at < now - kLeasesForVoters * context_.periods.own_lease();
+}
+
+std::optional<ledger::Tip> Freezes::before_late_block(MemberId origin) const {
+  std::optional<ledger::Tip> first;
+  const auto consider = [&](const auto& tips, auto key) {
+    if (tips.contains(key) && (!first || tips.at(key).height < first->height)) first = tips.at(key);
+  };
+  consider(memory_.latest().held_in_time, origin);
+  for (const std::uint64_t version : old_revocations(origin))
+    consider(revocations_.before_unbounded(origin), version);
+  return first;
+}
+
+// Under the earlier release, which refused those producers' blocks from then on.
+bool Freezes::had_revocations(MemberId origin) const {
+  return std::ranges::all_of(old_revocations(origin), [&](std::uint64_t version) {
+    return version <= memory_.latest().roster_version;
+  });
+}
+
+// They are away, or have not caught up.
+std::vector<MemberId> Freezes::voters_unable(MemberId origin) const {
+  std::vector<MemberId> voters = context_.other_voters;
+  std::erase_if(voters, [&](MemberId voter) {
+    return catch_up_.lag().is_intact(voter, origin) || context_.roster->find(voter)->suspended;
+  });
+  return voters;
+}
+
+// That it agrees to.
+quorum::Height Freezes::most(MemberId origin, const Freeze& freeze, bool is_backed) const {
+  const quorum::Height synced = commits_.voting().synced(origin).height();
+  const std::optional<ledger::Tip> tip = before_late_block(origin);
+  return tip && !is_backed && !freeze.gives_in
+             ? std::min(synced, std::max(tip->height, commits_.decided(origin).height))
+             : synced;
+}
+
 Duration Freezes::patience() const { return kLeasesToDrain * context_.periods.own_lease(); }
+
+Instant Freezes::last_call(const Freeze& freeze) const {
+  return freeze.since + kLeasesForVoters * context_.periods.own_lease();
+}
+
+// Of a removed member, which cannot save its last batches again.
+bool Freezes::may_voter_hold_more(MemberId origin, const Freeze& freeze) const {
+  const auto is_unheard = [&](MemberId voter) { return notes_.of(voter).roster_version < freeze.version; };
+  return context_.roster->find(origin) == nullptr && (catch_up_.is_anybody_beyond(origin, freeze.height) ||
+                                                      std::ranges::any_of(context_.other_voters, is_unheard));
+}
+
+// It may have the only copy of an expelled member's last batches.
+bool Freezes::misses_a_voter(MemberId origin, const Freeze& freeze) const {
+  const auto is_missed = [&](MemberId voter) {
+    return notes_.of(voter).roster_version < freeze.version && !context_.roster->find(voter)->suspended;
+  };
+  return is_expelled(*context_.roster, origin) && std::ranges::any_of(context_.other_voters, is_missed);
+}
+
+// One that returns gets time to supply what it has.
+bool Freezes::awaits_voters(const Freeze& freeze, Instant now) const {
+  return now < last_call(freeze) &&
+         now - freeze.missed_at <= std::min<Duration>(freeze.missed_at - freeze.since, patience());
+}
 
 // No answer depends on this. It only spares an honest origin's last batches from being set aside.
 bool Freezes::is_drained(MemberId origin, const Freeze& freeze, Instant now) const {
@@ -48,7 +160,8 @@ bool Freezes::is_drained(MemberId origin, const Freeze& freeze, Instant now) con
   if (context_.roster->find(origin) != nullptr && last != nullptr && is_under(*last, *context_.roster))
     return true;
   return (!context_.is_peer(origin) || notes_.of(origin).roster_version >= freeze.version) &&
-         now - freeze.grew_at >= context_.periods.exchange() && !replicator_.is_underway(origin, now);
+         now - freeze.grew_at >= context_.periods.exchange() && !replicator_.is_underway(origin, now) &&
+         now - freeze.lacked_at >= context_.periods.exchange();
 }
 
 // Of a stream at rest, all voters propose the same tip. Of a busy one, one goes first, once the others have
@@ -73,22 +186,24 @@ bool Freezes::does_quorum_have(std::uint64_t version) const {
 }
 
 // Nothing while it can agree to no block. It stays put as the copy grows, so no origin can outrun a boundary.
-std::optional<quorum::Height> Freezes::least(MemberId origin, Freeze& freeze) {
+std::optional<quorum::Height> Freezes::least(MemberId origin, Freeze& freeze, bool is_backed) {
   if (freeze.drained_at == kNever || !catch_up_.has_taken_over(origin)) {
     freeze.tenure.reset();
     return std::nullopt;
   }
-  const quorum::Height synced = commits_.voting().synced(origin).height();
+  const quorum::Height held = commits_.voting().synced(origin).height();
   const Tenure tenure{catch_up_.epoch(), commits_.voting().configuration().digest};
-  freeze.least = std::exchange(freeze.tenure, tenure) == tenure ? std::min(freeze.least, synced) : synced;
+  freeze.least = std::exchange(freeze.tenure, tenure) == tenure ? std::min(freeze.least, held) : held;
   if (!sweeper_.is_swept(origin) || !does_quorum_have(freeze.version)) return std::nullopt;
-  return std::max(freeze.least, commits_.point(origin).height);
+  const std::optional<ledger::Tip> tip = before_late_block(origin);
+  const bool is_late = tip && tip->height < freeze.least && (is_backed || had_revocations(origin));
+  return std::max(is_late ? tip->height : freeze.least, commits_.decided(origin).height);
 }
 
-std::optional<ledger::Boundary> Freezes::boundary_at(MemberId origin, quorum::Height height) {
+std::optional<ledger::Boundary> Freezes::boundary_at(MemberId origin, quorum::Height height, bool is_backed) {
   const auto freeze = freezes_.find(origin);
-  if (freeze == freezes_.end() || height > commits_.voting().synced(origin).height() ||
-      height < least(origin, freeze->second).value_or(UINT64_MAX))
+  if (freeze == freezes_.end() || height > most(origin, freeze->second, is_backed) ||
+      height < least(origin, freeze->second, is_backed).value_or(UINT64_MAX))
     return std::nullopt;
   if (height == 0) return ledger::Boundary{origin};
   const quorum::Link* link = commits_.voting().chain(origin).find(height);
@@ -124,24 +239,32 @@ std::optional<Bytes> Freezes::propose() {
   std::vector<ledger::Boundary> due;
   for (const auto& [origin, freeze] : freezes_) {
     if (!freeze.is_due) continue;
-    if (const auto boundary = boundary_at(origin, commits_.voting().synced(origin).height()))
-      due.push_back(*boundary);
+    if (const auto boundary = boundary_at(origin, most(origin, freeze))) due.push_back(*boundary);
   }
   if (due.empty()) return std::nullopt;
   if (due.size() > 1 && random_.chance(0.5)) due = {due[random_.below(due.size())]};
   return encode(due);
 }
 
-bool Freezes::agrees_to(ByteView text) {
+bool Freezes::agrees_to(ByteView text, bool is_backed) {
   const std::vector<ledger::Boundary> boundaries = ledger::parse_boundaries(text);
   std::set<MemberId> agreed;
   for (const ledger::Boundary& boundary : boundaries) {
-    if (boundary_at(boundary.origin, boundary.tip.height) == boundary) agreed.insert(boundary.origin);
+    if (boundary_at(boundary.origin, boundary.tip.height, is_backed) == boundary)
+      agreed.insert(boundary.origin);
   }
   return !agreed.empty() && agreed.size() == boundaries.size();
 }
 
 void Freezes::report(MemberId origin) {
+  if (before_late_block(origin) && !voters_unable(origin).empty()) {
+    return outbox_.alarm(
+        "frozen", origin,
+        fmt::format(
+            "the stream of {} is still frozen: too few voters can tell whether a batch came before an "
+            "earlier release revoked its producer. It waits for {}, unless the governors suspend them",
+            context_.name_of(origin), context_.names_of(voters_unable(origin))));
+  }
   outbox_.alarm("frozen", origin,
                 fmt::format("the stream of {0} is still frozen: no quorum of the voters has agreed where "
                             "roster {1} takes effect in it. If enough are up, they hold different histories, "

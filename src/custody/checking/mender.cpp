@@ -19,49 +19,46 @@ constexpr std::uint64_t kQuickStepBytes = 16 << 20;
 
 void Mender::tick(Instant now) {
   feed_.retry_reads();
-  std::vector<store::Damage> damage = context_.archive.unreadable();
-  std::erase_if(damage,
-                [&](const store::Damage& it) { return !context_.roster->find_present_or_former(it.origin); });
+  const std::vector<MemberId> origins = holes_.survey();
+  if (origins.empty()) boundaries_.clear();
+  for (auto next = repairs_.begin(); next != repairs_.end();)
+    next = goes_on(next->first, next->second, now) ? std::next(next) : repairs_.erase(next);
 
-  if (damage.empty()) boundaries_.clear();
-
-  // One that nobody can serve is given up after a while, so that the others get their turn.
-  for (auto next = repairs_.begin(); next != repairs_.end();) {
-    auto& [origin, repair] = *next;
-    const bool wanted =
-        std::find(damage.begin(), damage.end(), store::Damage{origin, repair.damage}) != damage.end();
-    if (repair.writing || (wanted && deserves_time(origin, repair, now))) {
-      ++next;
-      continue;
-    }
-    if (wanted) complain(origin, repair);
-    context_.carrier.cancel_refetch(origin, repair.wanted);
-    feed_.set(origin, &Feed::Stream::unmended, wanted);
-    next = repairs_.erase(next);
-  }
-
-  const std::size_t first = damage.empty() ? 0 : random_.below(damage.size());
-  for (std::size_t seen = 0; seen < damage.size() && repairs_.size() < kRepairsMax; ++seen) {
-    const auto& [origin, range] = damage[(first + seen) % damage.size()];
-    if (repairs_.contains(origin)) continue;
-    if (range.end > context_.archive.extent(origin).untrimmed) {
-      outbox_.warn("damage", origin,
-                   fmt::format("fetching the {} bytes {} to {} of the stream of {} again",
-                               is_damaged(origin, range) ? "damaged" : "unreadable", range.begin, range.end,
-                               context_.name_of(origin)));
-    }
-    fetch(origin, repairs_[origin] = {.damage = range},
-          std::max(std::exchange(next_steps_[origin], 0), kFirstStepBytes), now);
+  const std::size_t first = origins.empty() ? 0 : random_.below(origins.size());
+  for (std::size_t seen = 0; seen < origins.size() && repairs_.size() < kRepairsMax; ++seen) {
+    const MemberId origin = origins[(first + seen) % origins.size()];
+    if (!repairs_.contains(origin)) begin(origin, now);
   }
 }
 
-// And not merely unreadable.
-bool Mender::is_damaged(MemberId origin, Range range) const {
-  return std::ranges::count(context_.archive.damage(), store::Damage{origin, range}) > 0;
+// One that nobody can serve is given up after a while, so that the others get their turn.
+bool Mender::goes_on(MemberId origin, Repair& repair, Instant now) {
+  if (repair.writing) return true;
+  const std::optional<Range> hole = holes_.ending_at(origin, repair.damage.end);
+  if (hole && hole->begin <= repair.wanted.begin) {
+    repair.damage = *hole;
+    if (deserves_time(origin, repair, now)) return true;
+    complain(origin, repair);
+    holes_.on_failed(origin, *hole);
+  }
+  context_.carrier.cancel_refetch(origin, repair.wanted);
+  return false;
+}
+
+void Mender::begin(MemberId origin, Instant now) {
+  const Range range = holes_.choose(origin, random_);
+  if (range.end > context_.archive.extent(origin).untrimmed) {
+    outbox_.warn("damage", origin,
+                 fmt::format("fetching the {} bytes {} to {} of the stream of {} again",
+                             holes_.is_damaged(origin, range) ? "damaged" : "unreadable", range.begin,
+                             range.end, context_.name_of(origin)));
+  }
+  fetch(origin, repairs_[origin] = {.damage = range},
+        std::max(std::exchange(next_steps_[origin], 0), kFirstStepBytes), now);
 }
 
 void Mender::complain(MemberId origin, const Repair& repair) {
-  const bool damaged = is_damaged(origin, repair.damage);
+  const bool damaged = holes_.is_damaged(origin, repair.damage);
   const std::string_view advice =
       !damaged ? "they may be intact here, so look after the disk"
       : origin == context_.self
@@ -129,8 +126,8 @@ void Mender::on_refetched(streams::Extract extract, Instant now) {
   repair->second.writing = true;
   context_.run(
       upkeep_of(context_.archive.store_of(origin)),
-      [&archive = context_.archive, extract = std::move(extract)] {
-        return archive.mend(extract.origin, extract.offset, extract.bytes.slice());
+      [&archive = context_.archive, extract = std::move(extract), known = holes_.known_tip(origin)] {
+        return archive.mend(extract.origin, extract.offset, extract.bytes.slice(), known);
       },
       [this, origin](const absl::Status& status, Instant then) { on_mended(origin, status, then); });
 }
@@ -145,7 +142,6 @@ void Mender::on_mended(MemberId origin, const absl::Status& status, Instant now)
     next_steps_[origin] =
         std::clamp(was_quick ? 2 * bytes : bytes / 2, std::min(8 * bytes, kStepBytes), kQuickStepBytes);
     repairs_.erase(origin);
-    feed_.set(origin, &Feed::Stream::unmended, false);
     tick(now);
   } else if (absl::IsInvalidArgument(status)) {
     if (repair.is_approaching) boundaries_.erase(origin);

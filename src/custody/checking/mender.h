@@ -3,9 +3,7 @@
 #include <map>
 #include <set>
 
-#include "custody/delivering/feed.h"
-#include "custody/state/context.h"
-#include "custody/talking/outbox.h"
+#include "custody/checking/holes.h"
 
 namespace tallyrun::custody {
 
@@ -13,8 +11,8 @@ namespace tallyrun::custody {
 // hash is in the block after it.
 class Mender {
  public:
-  Mender(const Context& context, Outbox& outbox, Random& random, Feed& feed)
-      : context_{context}, outbox_{outbox}, random_{random}, feed_{feed} {}
+  Mender(const Context& context, Outbox& outbox, Random& random, Feed& feed, Holes& holes)
+      : context_{context}, outbox_{outbox}, random_{random}, feed_{feed}, holes_{holes} {}
 
   void tick(Instant now);
   void on_refetched(streams::Extract extract, Instant now);
@@ -29,11 +27,12 @@ class Mender {
     std::uint64_t bytes_fetched = 0;  // when it was last given more time
   };
 
+  bool goes_on(MemberId origin, Repair& repair, Instant now);
+  void begin(MemberId origin, Instant now);
   void fetch(MemberId origin, Repair& repair, std::uint64_t bytes, Instant now);
   void fetch(MemberId origin, Repair& repair, Range wanted, Instant now);
   void approach(MemberId origin, Repair& repair, Instant now);
   void on_approached(const streams::Extract& extract, Repair& repair, Instant now);
-  bool is_damaged(MemberId origin, Range range) const;
   void complain(MemberId origin, const Repair& repair);
   bool deserves_time(MemberId origin, Repair& repair, Instant now);
   void on_mended(MemberId origin, const absl::Status& status, Instant now);
@@ -42,6 +41,7 @@ class Mender {
   Outbox& outbox_;
   Random& random_;
   Feed& feed_;
+  Holes& holes_;
   std::map<MemberId, Repair> repairs_;
   std::map<MemberId, std::uint64_t> next_steps_;     // after one that succeeded
   std::map<MemberId, std::set<Offset>> boundaries_;  // of blocks in holes, on their holders' word

@@ -28,7 +28,7 @@ ledger::Tip last_sound(store::Archive& archive, MemberId origin, const ledger::W
   for (const auto& [producer, boundary] : withdrawn.producers) known.push_back(boundary.tip);
   for (const auto& [key, boundary] : withdrawn.keys) known.push_back(boundary.tip);
   if (withdrawn.removal) known.push_back(withdrawn.removal->tip);
-  ledger::Tip last = archive.extent(origin).begin;
+  ledger::Tip last = archive.extent(origin).whole_from();
   for (const ledger::Tip& tip : known) {
     if (tip.height > last.height && compare(archive, origin, Landmark::at(tip)) == Comparison::kAgrees)
       last = tip;
@@ -50,11 +50,23 @@ Step sweep(store::Archive& archive, const ledger::NetworkId& network, MemberId o
   return {tip};
 }
 
+// An earlier release's roster names a key's last block, and no voter takes a later one. They could set no
+// boundary while the origin named more.
+ledger::Withdrawals withdrawals_to_sweep(const Context& context, const ledger::Member& member) {
+  ledger::Withdrawals withdrawn = context.withdrawals.of(member.id);
+  for (const auto& [key, last] : member.retired_keys) {
+    if (member.id == context.self && last != ledger::Tip{} &&
+        std::ranges::count(keys_at(*context.roster, member.id, last.height + 1), key) == 0)
+      withdrawn.keys.emplace(key, ledger::Boundary{member.id, UINT64_MAX, last});
+  }
+  return withdrawn;
+}
+
 }  // namespace
 
 void Sweeper::follow_roster() {
   for (const ledger::Member* member : context_.roster->everybody()) {
-    const ledger::Withdrawals& withdrawn = context_.withdrawals.of(member->id);
+    const ledger::Withdrawals withdrawn = withdrawals_to_sweep(context_, *member);
     if (known_.of(member->id) == withdrawn) continue;
     known_[member->id] = withdrawn;
     sweeps_.erase(member->id);
@@ -78,9 +90,10 @@ void Sweeper::hold(MemberId origin) {
   if (!is_held) feed_.set(origin, &Feed::Stream::withheld_from, std::nullopt);
 }
 
-void Sweeper::withhold(MemberId origin) {
-  if (!feed_.stream(origin).withheld_from)
-    feed_.set(origin, &Feed::Stream::withheld_from, context_.archive.extent(origin).end.next_sequence);
+void Sweeper::withhold(MemberId origin, ledger::Sequence first) {
+  const ledger::Sequence from =
+      feed_.stream(origin).withheld_from.value_or(context_.archive.extent(origin).end.next_sequence);
+  feed_.set(origin, &Feed::Stream::withheld_from, std::min(from, first));
 }
 
 void Sweeper::go_on(MemberId origin) {

@@ -23,8 +23,9 @@ class Sweeper {
   // After the commits have, and before the standings do. It holds a frozen stream likewise.
   void follow_roster();
   void tick();
-  // Until the stream has thawed and is swept, readers get nothing new that is not committed.
-  void withhold(MemberId origin);
+  // Until the stream has thawed and is swept, readers get nothing new that is not committed, nor
+  // such a batch from `first` on.
+  void withhold(MemberId origin, ledger::Sequence first = UINT64_MAX);
   bool is_swept(MemberId origin) const { return !sweeps_.contains(origin); }
 
  private:

@@ -118,11 +118,13 @@ void Attestations::on_query(MemberId peer, const quorum::AttestationQuery& query
   for (const auto& [member, version] : query.held) {
     ++reply.answered;
     const bool is_inherited = member == peer && inherited_of(peer);
-    if (!is_inherited && version_of(member) <= version) continue;
+    // If a crash took its own back, the peer's copy would prove that the disk has gone back.
+    const auto& shown = member == context_.self ? memory_.stored() : memory_.latest();
+    if (!is_inherited && (!shown.contains(member) || shown.at(member).version <= version)) continue;
     if (is_inherited) {
       reply.inherited = inherited_of(peer);
     } else {
-      reply.later.push_back(memory_.latest().at(member));
+      reply.later.push_back(shown.at(member));
     }
     if (fits(reply)) continue;
     is_inherited ? reply.inherited.reset() : reply.later.pop_back();
@@ -209,20 +211,22 @@ void Attestations::on_reply(MemberId voter, const quorum::AttestationReply& repl
 void Attestations::finish(MemberId voter, const Fetch& fetch) {
   const quorum::Answer& answer = fetch.answer;
   if (const std::size_t own = index_of(context_.self) - index_of(answer.first);
-      answer.first <= context_.self && own < answer.standings.size()) {
+      answer.first <= context_.self && own < answer.standings.size() && !answer.has_locked_roster) {
     tally_.add(voting_.configuration().seat_of(voter).value(),
                {.is_intact = answer.standings[own] >= Standing::kIntact}, 0);
   }
   if (fetch.holds_answer) catch_up_.on_answer(voter, answer);
 }
 
-// A node never becomes current on a stream that has forked, and its consumers of the others need not wait for
-// that.
+// A node may never become current on a stream that has forked or is damaged, and its consumers of the others
+// need not wait for that.
 void Attestations::poll() {
   if (has_heard_quorum() || !catch_up_.may_speak()) return;
   follow_round();
   const Standing standing = catch_up_.standing(context_.self);
-  if (standing != Standing::kCurrent && !memory_.keeper().has_forked(context_.self)) return;
+  if (standing != Standing::kCurrent && !catch_up_.host().is_abandoned(context_.self) &&
+      std::ranges::count(context_.archive.damage(), context_.self, &store::Damage::origin) == 0)
+    return;
   if (const std::optional<quorum::Seat> seat = voting_.configuration().seat_of(context_.self))
     tally_.set_own(*seat, standing >= Standing::kIntact);
   if (tally_.judge(voting_.configuration(), [](auto&&...) { return true; }) ==

@@ -10,6 +10,9 @@ TEST(AnAttestation, FitsItsMessagesAtItsLargest) {
   for (const quorum::AttestedConsumer& consumer : {quorum::AttestedConsumer{"a"},
                                                    {std::string(774, 'a')},
                                                    {std::string(126, 'a')},
+                                                   {"a", {}, std::string(771, 'a')},
+                                                   {"a", {}, "a"},
+                                                   {std::string(120, 'a'), {}, "", UINT64_MAX},
                                                    {"a", std::vector(257, member_at(60000))}}) {
     const quorum::Attestation attestation{
         member_at(60000),

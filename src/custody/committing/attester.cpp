@@ -26,11 +26,11 @@ void Attester::poll(bool has_started, Instant now) {
 
 void Attester::attest(Instant now) {
   due_ = kNever;
+  if (context_.roster->find(context_.self) == nullptr) return confirm_alone(now);
   if (attestations_.has_lost_this_run()) consumers_.set_known(false, false);
   consumers_.set_known(attestations_.has_heard_quorum(), attestations_.is_disk_intact());
   const ledger::SigningKey* key = context_.signing_key();
-  if (!consumers_.are_known() || key == nullptr || !context_.roster->find(context_.self))
-    return round_.reset();
+  if (!consumers_.are_known() || key == nullptr) return round_.reset();
   if (const std::optional<quorum::Attestation> lost = attestations_.take_lost()) {
     consumers_.on_gone_back(lost->consumers, now);
     releases_.doubt_all(now);
@@ -43,6 +43,18 @@ void Attester::attest(Instant now) {
   }
   if (round_ && attestations_.is_stored(round_->request.attestation)) advance(*round_, now);
   if (!round_) begin_if_due(*key, now);
+}
+
+// No voter answers a removed member. Its disk alone confirms a change, so a start doubts all positions unless
+// that disk is proven not to have gone back.
+void Attester::confirm_alone(Instant now) {
+  round_.reset();
+  if (!consumers_.are_known()) {
+    consumers_.set_known(true, attestations_.is_disk_intact());
+    if (!attestations_.is_disk_intact())
+      consumers_.on_gone_back({{.name = std::string{quorum::kUnknownConsumers}}}, now);
+  }
+  if (!consumers_.is_confirmed()) consumers_.confirm_once_stored(now);
 }
 
 bool Attester::is_outdated(const Round& round) const {

@@ -34,6 +34,7 @@ class Attester {
 
   std::uint64_t keys_retired() const { return context_.roster->find(context_.self)->retired_keys.size(); }
   void attest(Instant now);
+  void confirm_alone(Instant now);
   quorum::AttestationVersion version_after(const quorum::AttestationVersion& last) const;
   void begin_if_due(const ledger::SigningKey& key, Instant now);
   bool is_outdated(const Round& round) const;

@@ -1,10 +1,12 @@
 #include "custody/committing/certifier.h"
 
+#include <bit>
+
 namespace tallyrun::custody {
 namespace {
 
 constexpr std::size_t kWaitersMax = 16384, kRoundsMax = 16, kSpareVoters = 2;
-constexpr int kAskingsMax = 16;
+constexpr int kAskingsMax = 16, kAskingsBeforeOffers = 2;
 // Each look visits every waiter, so deadlines are kept only roughly.
 constexpr Duration kBetweenLooksMin = 10ms, kBetweenLooksMax = 250ms;
 
@@ -50,17 +52,44 @@ void Certifier::poll(Instant now) {
   }
   for (auto round = rounds_.begin(); round != rounds_.end(); ++round) {
     if (!round->collector) continue;
-    if (round->collector->is_complete()) {
-      round->ask_at = kNever;
-      if (commits_.record().is_stored(round->record)) finish(round);
-    }
+    if (round->collector->is_complete()) await_record(round, now);
     if (now < round->ask_at) continue;
+    if (round->askings >= kAskingsBeforeOffers && round->is_cut && !round->offers.empty() && needs_room()) {
+      take_an_offer(*round);
+      continue;
+    }
+    if (const absl::Status prospect = prospect_of(*round, now); !prospect.ok()) {
+      if (!std::exchange(round->is_extended, true)) {
+        extend_to_milestone(*round);
+        continue;
+      }
+      for (auto& [sequence, waiter] : std::exchange(round->waiters, {})) waiter.on_certificate(prospect);
+      continue;
+    }
     // A voter that had another roster gets a second try only in a new round.
-    ++round->askings < kAskingsMax ? ask(*round, round->collector->silent(), now)
-                                   : waiting_.merge(round->waiters);
+    ++round->askings < kAskingsMax ? ask(*round, round->collector->silent(), now) : try_again(*round, now);
   }
   std::erase_if(rounds_, [](const Round& round) { return round.waiters.empty(); });
   if (now >= next_round_at()) begin_round(now);
+}
+
+// Only then is a cut that may go back better than none. A removed member has nothing more to store.
+bool Certifier::needs_room() const {
+  return replicator_.is_full() && context_.roster->find(context_.self) != nullptr;
+}
+
+// From thirteen voters on, the keepers alone are too few to certify a batch.
+absl::Status Certifier::prospect_of(const Round& round, Instant now) const {
+  const quorum::Configuration& configuration = commits_.configuration();
+  if (round.is_cut || round.offers.size() < configuration.weak_quorum()) return absl::OkStatus();
+  std::vector<MemberId> able = configuration.voters;
+  std::erase_if(able, [&](MemberId voter) { return round.offers.contains(voter); });
+  if (able.size() < configuration.weak_quorum())
+    return absl::OutOfRangeError("the batch is committed, but too many voters have trimmed it to certify it");
+  std::erase_if(able, [&](MemberId it) { return it != context_.self && !context_.carrier.is_live(it, now); });
+  if (able.size() < configuration.weak_quorum())
+    return absl::UnavailableError("the batch is committed, but too many voters have trimmed it or are away");
+  return absl::OkStatus();
 }
 
 // Cuts and batches take turns.
@@ -79,7 +108,7 @@ void Certifier::begin_round(Instant now) {
   round.last = sequences.back();
   const auto on_done = std::bind_front(&Certifier::on_sealed, this, round.name);
   if (round.is_cut) {
-    round.record = commits_.record().hurry();
+    round.record = commits_.record().version();
     context_.run(
         Executor::kReads,
         [&context = context_, cut = present_cut()]() mutable { return seal_cut(context, std::move(cut)); },
@@ -92,12 +121,27 @@ void Certifier::begin_round(Instant now) {
   }
 }
 
-// With the seals that are at hand. A stream that the governors have had erased has none, and is left out.
+// A stream that the governors have had erased stays while this node holds its end, and so until its consumers
+// have read it. Voters that have erased it still know that end, but no other tip. And none would sign
+// a commit that the stream has gone on without.
+bool Certifier::belongs_in_cut(MemberId origin, const ledger::Tip& tip) const {
+  if (context_.roster->find_present_or_former(origin) == nullptr || commits_.is_halted(origin)) return false;
+  const ledger::StreamEnd* end = context_.end_of(origin);
+  if (end == nullptr || !end->trimmed) return true;
+  return tip == end->tip && context_.archive.extent(origin).begin.height < tip.height &&
+         std::ranges::count(context_.archive.unreadable(), origin, &store::Damage::origin) == 0;
+}
+
+// With the seals that are at hand.
 SealedTips Certifier::present_cut() const {
   SealedTips cut;
-  for (const auto& [origin, tip] : commits_.record().points()) {
-    const ledger::Member* member = context_.roster->find_present_or_former(origin);
-    if (member == nullptr || (member->end && member->end->trimmed)) continue;
+  for (auto [origin, tip] : commits_.record().points()) {
+    // Nobody reads a cut that goes beyond the governors' end, not even for its other streams.
+    if (const ledger::StreamEnd* end = context_.end_of(origin); end && end->tip.height < tip.height) {
+      tip = end->tip;
+      if (tip.height <= context_.archive.extent(origin).begin.height) continue;
+    }
+    if (!belongs_in_cut(origin, tip)) continue;
     SealedTip& sealed = cut[origin] = {tip};
     if (const ledger::Seal* seal = commits_.seal_at(origin, tip)) {
       sealed.seal = *seal;
@@ -149,9 +193,58 @@ void Certifier::ask(Round& round, const std::set<MemberId>& voters, Instant now)
 
 void Certifier::on_reply(MemberId voter, const SignatureReply& reply) {
   Round* const round = find(reply.round);
-  if (round == nullptr || !round->collector) return;
+  if (round == nullptr || !round->collector || !round->collector->silent().contains(voter)) return;
+  if (!reply.offers.empty()) return void(round->offers[voter] = reply.offers);
   round->collector->on_signature(voter, reply.signature);
   check(*round);
+}
+
+// Returns the tips that it has asked for so far.
+SealedTips Certifier::begin_again(Round& round) {
+  round.name = random_.next();
+  round.ask_at = kNever;
+  round.askings = 0;
+  round.offers.clear();
+  return std::exchange(round.collector, std::nullopt)->certificate().streams;
+}
+
+// The voters may need many rounds to read old tips, but may also be unable to. So a cut keeps its tips for
+// twice as many rounds each time.
+void Certifier::try_again(Round& round, Instant now) {
+  unsigned failed = 0;
+  for (auto& [sequence, waiter] : round.waiters) failed = std::max(failed, ++waiter.failed_rounds);
+  if (!round.is_cut || !round.offers.empty() || std::popcount(failed) <= 1)
+    return waiting_.merge(round.waiters);
+  SealedTips tips = begin_again(round);
+  on_sealed(round.name, std::move(tips), now);
+}
+
+// The batch's proof leads on to that tip.
+void Certifier::extend_to_milestone(Round& round) {
+  const Offset offset = begin_again(round).at(context_.self).tip.offset;
+  const ledger::Tip last = commits_.point(context_.self);
+  const Offset backlog_bytes = context_.archive.extent(context_.self).bytes();
+  context_.run(
+      Executor::kOriginReads,
+      [=, &context = context_, streams = context_.id_limit]() -> absl::StatusOr<SealedTips> {
+        const auto tip = next_milestone(context.archive, context.self, offset, last, backlog_bytes, streams);
+        if (!tip.ok()) return absl::UnavailableError("the stream after the batch cannot be read just now");
+        return seal_cut(context, {{context.self, {*tip}}});
+      },
+      std::bind_front(&Certifier::on_sealed, this, round.name));
+}
+
+// One voter's, drawn at random, so that a liar's do not shorten every cut. The others may then offer less.
+void Certifier::take_an_offer(Round& round) {
+  auto offers = std::exchange(round.offers, {});
+  const auto drawn = std::next(offers.begin(), static_cast<std::ptrdiff_t>(random_.below(offers.size())));
+  SealedTips cut = begin_again(round);
+  context_.run(
+      Executor::kReads,
+      [&context = context_, cut = std::move(cut), heights = std::move(drawn->second)]() mutable {
+        return seal_shorter_cut(context, std::move(cut), heights);
+      },
+      std::bind_front(&Certifier::on_sealed, this, round.name));
 }
 
 void Certifier::check(Round& round) {
@@ -172,6 +265,17 @@ void Certifier::check(Round& round) {
         checked->collector->on_checked(std::move(valid));
         check(*checked);
       });
+}
+
+void Certifier::await_record(std::list<Round>::iterator round, Instant now) {
+  round->ask_at = kNever;
+  round->signed_at = std::min(round->signed_at, now);
+  if (commits_.record().is_stored(round->record)) return finish(round);
+  if (now - round->signed_at < context_.periods.lease()) return;
+  for (auto& [sequence, waiter] : std::exchange(round->waiters, {})) {
+    waiter.on_certificate(absl::UnavailableError(
+        "the node cannot record the cut: the replicas' disk is full, slow or has failed"));
+  }
 }
 
 // Whoever still waits for an earlier cut gets this one, so that cuts never go back.

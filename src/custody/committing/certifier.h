@@ -2,6 +2,9 @@
 // wait meanwhile share the next. So the voters' work does not grow with the number of clients.
 //
 // A round first asks the voters that were quickest last time and two others, and then all.
+//
+// A node whose disk is full may stand at tips that the voters have trimmed, and only its consumers can make
+// room. So its cut then ends at the voters' milestones before those.
 #pragma once
 
 #include <list>
@@ -20,16 +23,18 @@ class Certifier {
     Instant deadline;
     OnCertificate on_certificate;
     std::function<bool()> has_left;  // may be null
+    unsigned failed_rounds = 0;
   };
 
   Certifier(const Context& context, Outbox& outbox, Random& random, Commits& commits, Signer& signer,
-            const Floors& floors)
+            const Floors& floors, const Replicator& replicator)
       : context_{context},
         outbox_{outbox},
         random_{random},
         commits_{commits},
         signer_{signer},
-        floors_{floors} {}
+        floors_{floors},
+        replicator_{replicator} {}
 
   // For a committed batch of the node's own.
   void certify(ledger::Sequence sequence, Waiter waiter);
@@ -50,22 +55,31 @@ class Certifier {
 
   struct Round {
     std::uint64_t name = 0;
-    bool is_cut = false;
+    bool is_cut = false, is_extended = false;
     Waiters waiters;
     ledger::Sequence first = 0, last = 0;        // of those that it began with
     CommitRecord::Version record = 0;            // that must be stored
     std::optional<quorum::Collector> collector;  // once the seals are found
-    Instant ask_at = kNever;
+    Instant ask_at = kNever, signed_at = kNever;
     int askings = 0;
+    std::map<MemberId, quorum::Heights> offers;  // by voter
   };
 
   Round* find(std::uint64_t name);
   Instant next_round_at() const;
+  bool needs_room() const;
+  absl::Status prospect_of(const Round& round, Instant now) const;
   void begin_round(Instant now);
+  bool belongs_in_cut(MemberId origin, const ledger::Tip& tip) const;
   SealedTips present_cut() const;
   void on_sealed(std::uint64_t name, absl::StatusOr<SealedTips> tips, Instant now);
   void ask(Round& round, const std::set<MemberId>& voters, Instant now);
+  SealedTips begin_again(Round& round);
+  void try_again(Round& round, Instant now);
+  void extend_to_milestone(Round& round);
+  void take_an_offer(Round& round);
   void check(Round& round);
+  void await_record(std::list<Round>::iterator round, Instant now);
   void finish(std::list<Round>::iterator round);
   void expire(Waiters& waiters, Instant now);
 
@@ -75,6 +89,7 @@ class Certifier {
   Commits& commits_;
   Signer& signer_;
   const Floors& floors_;
+  const Replicator& replicator_;
   Waiters waiting_;
   std::list<Round> rounds_;  // the oldest first
   std::shared_ptr<const quorum::Certificate> last_, last_cut_;

@@ -1,11 +1,30 @@
 #include "custody/committing/commit_record.h"
 
-namespace tallyrun::custody {
+#include "base/try.h"
 
-CommitRecord::CommitRecord(const Context& context)
-    : context_{context},
-      record_{parse_record<CommitsRecord>(context.recall(CommitsRecord::kName, store::Store::kReplicas))
-                  .value_or(CommitsRecord{})} {}
+namespace tallyrun::custody {
+namespace {
+
+using store::Store;
+
+CommitsRecord recall(const Context& context, Store store) {
+  return parse_record<CommitsRecord>(context.recall(CommitsRecord::kName, store)).value_or(CommitsRecord{});
+}
+
+absl::Status reserve_for(std::size_t streams, store::Archive& archive) {
+  constexpr std::size_t kBytesOfEach = 96;
+  if (absl::IsNotFound(archive.get(CommitsRecord::kName, Store::kReplicas).status()))
+    TALLYRUN_TRY(archive.put(CommitsRecord::kName, {}, Store::kReplicas));
+  return archive.reserve(CommitsRecord::kName, streams * kBytesOfEach, Store::kReplicas);
+}
+
+}  // namespace
+
+CommitRecord::CommitRecord(const Context& context, OnWritten on_written)
+    : context_{context}, on_written_{std::move(on_written)}, record_{recall(context, Store::kReplicas)} {
+  for (const auto& [origin, tip] : recall(context, Store::kOrigin).points) raise(origin, tip);
+  for (const auto& [origin, tip] : record_.points) written_[origin] = tip.height;
+}
 
 ledger::Tip CommitRecord::of(MemberId origin) const {
   const auto found = record_.points.find(origin);
@@ -14,37 +33,71 @@ ledger::Tip CommitRecord::of(MemberId origin) const {
 
 void CommitRecord::raise(MemberId origin, const ledger::Tip& tip) {
   if (tip.height <= of(origin).height) return;
-  record_.points[origin] = tip;
+  record_.points[origin] = raised_[origin] = tip;
   ++latest_;
 }
 
-void CommitRecord::forget(MemberId origin) { latest_ += record_.points.erase(origin); }
-
-CommitRecord::Version CommitRecord::hurry() {
-  hurried_ = latest_;
-  store();
-  return latest_;
+void CommitRecord::forget(MemberId origin) {
+  latest_ += record_.points.erase(origin);
+  for (Points* points : {&raised_, &storing_, &storing_beside_log_}) points->erase(origin);
+  written_[origin] = 0;
 }
 
-void CommitRecord::tick(Instant now) {
-  if (now < store_at_) return;
-  store_at_ = now + context_.periods.background();
-  store();
-}
-
-void CommitRecord::store() {
-  if (is_stored(latest_) || std::exchange(is_storing_, true)) return;
+void CommitRecord::reserve() {
   context_.run(
-      Executor::kReplicaUpkeep,
+      Executor::kCommits,
+      [&archive = context_.archive, streams = context_.id_limit] { return reserve_for(streams, archive); },
+      [](const absl::Status&, Instant) {});
+}
+
+// Commits that come during one write share the next.
+void CommitRecord::poll(Instant now) {
+  if (now < next_deadline()) return;
+  is_storing_ = true;
+  storing_ = std::exchange(raised_, {});
+  store_at_ = now + context_.periods.between_replica_syncs();
+  context_.run(
+      Executor::kCommits,
       [&archive = context_.archive, record = encode_record(record_)] {
-        return archive.put(CommitsRecord::kName, record, store::Store::kReplicas);
+        return archive.put(CommitsRecord::kName, record, Store::kReplicas);
       },
-      [this, version = latest_](const absl::Status& status, Instant) {
+      [this, version = latest_](const absl::Status& status, Instant then) {
         is_storing_ = false;
-        if (!status.ok()) return;
-        stored_ = version;
-        if (!is_stored(hurried_)) store();
+        if (status.ok()) {
+          stored_ = version;
+        } else {
+          store_at_ = then + context_.periods.heartbeat;
+        }
+        on_write_ended(storing_);
       });
+}
+
+void CommitRecord::tick() {
+  const ledger::Tip own = of(context_.self), overdue = std::exchange(own_at_last_tick_, own);
+  if (!is_written(context_.self, overdue) && !is_written(context_.self, own)) store_beside_log();
+}
+
+// The node's own producers must not wait for the replicas' disk.
+void CommitRecord::store_beside_log() {
+  if (std::exchange(is_storing_beside_log_, true)) return;
+  storing_beside_log_ = {{context_.self, of(context_.self)}};
+  context_.run(
+      Executor::kSync,
+      [&archive = context_.archive, record = encode_record(CommitsRecord{storing_beside_log_})] {
+        return archive.put(CommitsRecord::kName, record, Store::kOrigin);
+      },
+      [this](const absl::Status& status, Instant) {
+        is_storing_beside_log_ = false;
+        if (status.ok()) on_write_ended(storing_beside_log_);
+      });
+}
+
+void CommitRecord::on_write_ended(Points& points) {
+  for (const auto& [origin, tip] : std::exchange(points, {})) {
+    if (is_written(origin, tip)) continue;
+    written_[origin] = tip.height;
+    on_written_(origin, tip);
+  }
 }
 
 }  // namespace tallyrun::custody

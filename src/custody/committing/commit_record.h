@@ -1,6 +1,6 @@
-// The highest commit point that this disk has known of each stream. It never goes back, and is stored about
-// once a second. So a node that restarts delivers without waiting for a quorum, and knows what it must not
-// give up.
+// The highest commit point that this disk has known of each stream. It never goes back, and is written before
+// any client hears of it. So a node that restarts delivers again without waiting for a quorum, and knows what
+// it must not give up.
 #pragma once
 
 #include "custody/keeping/records.h"
@@ -12,27 +12,41 @@ class CommitRecord {
  public:
   // Counts the changes.
   using Version = std::uint64_t;
+  // Also if the disk has refused: the others hold that commit, and room may come only once it has been read.
+  using OnWritten = std::function<void(MemberId origin, const ledger::Tip& tip)>;
 
-  explicit CommitRecord(const Context& context);
+  CommitRecord(const Context& context, OnWritten on_written);
 
   const std::map<MemberId, ledger::Tip>& points() const { return record_.points; }
   ledger::Tip of(MemberId origin) const;
   void raise(MemberId origin, const ledger::Tip& tip);
   // The copy no longer has that block: it was lost, ruined, or erased by order.
   void forget(MemberId origin);
+  // For all streams, so that a disk which fills has the room already.
+  void reserve();
 
-  // Has the present points stored at once.
-  Version hurry();
+  bool is_written(MemberId origin, const ledger::Tip& tip) const { return tip.height <= written_.of(origin); }
+  Version version() const { return latest_; }
   bool is_stored(Version version) const { return version <= stored_; }
-  void tick(Instant now);
+
+  void poll(Instant now);
+  void tick();
+  Instant next_deadline() const { return is_storing_ || is_stored(latest_) ? kNever : store_at_; }
 
  private:
-  void store();
+  using Points = std::map<MemberId, ledger::Tip>;
+
+  void store_beside_log();
+  void on_write_ended(Points& points);
 
   const Context& context_;
+  const OnWritten on_written_;
   CommitsRecord record_;
-  Version latest_ = 0, hurried_ = 0, stored_ = 0;
-  bool is_storing_ = false;
+  MemberMap<std::uint64_t> written_;  // heights
+  Points raised_, storing_, storing_beside_log_;
+  Version latest_ = 0, stored_ = 0;
+  ledger::Tip own_at_last_tick_;
+  bool is_storing_ = false, is_storing_beside_log_ = false;
   Instant store_at_ = kLongAgo;
 };
 

@@ -13,6 +13,7 @@ void Commits::follow_roster() {
   configuration_ = quorum::Configuration::of(*context_.roster);
   voting_.add_streams(context_.id_limit);
   for (std::size_t index = known; index < voting_.id_limit(); ++index) take_up(member_at(index));
+  if (known < voting_.id_limit()) record_.reserve();
 }
 
 void Commits::take_up(MemberId origin) {
@@ -24,7 +25,10 @@ void Commits::take_up(MemberId origin) {
     if (extent.end == recorded) return quorum::Link{recorded};
     return read_link(context_.archive, origin, tip.height);
   };
-  voting_.reset(origin, {extent.end, read(extent.end).value_or(quorum::Link{}).epoch});
+  // Its start names the epoch of its own last block.
+  const auto last =
+      origin == context_.self ? read_link(context_.archive, origin, extent.end.height) : read(extent.end);
+  voting_.reset(origin, {extent.end, last.value_or(quorum::Link{}).epoch});
   if (extent.end.hash == ledger::Digest{}) unhashed_.insert(origin);
   if (record_.of(origin).height > 0) {
     if (const absl::StatusOr<quorum::Link> link = read(recorded); link.ok())
@@ -51,14 +55,17 @@ void Commits::on_growth(MemberId origin, const ledger::Tip& end) {
   if (!knows(origin)) return;
   const ledger::Tip known = voting_.chain(origin).end().tip;
   const store::Extent extent = context_.archive.extent(origin);
+  if (end.height <= known.height) cuts_written_ += truncating_.erase(origin);
   // A sync may have been reported before the write that it covers.
   if (end.height == known.height && end.hash == known.hash) return on_synced(origin, extent.durable);
-  if (end.height > known.height && extent.begin.height <= known.height) {
+  if (end.height > known.height && extent.whole_from().height <= known.height) {
     voting_.on_block(origin, {end});  // part of a write that failed, or one that has yet to be reported
   } else {
     finder_.distrust_read();
     seals_[origin].clear();
     voting_.reset(origin, {end});
+    if (extent.omitted) voting_.commit(origin, {extent.omitted->begin});
+    if (end.height < known.height && giving_up_.erase(origin) > 0) ruined_.insert(origin);
     if (end.height <= record_.of(origin).height && end != record_.of(origin)) record_.forget(origin);
   }
   on_synced(origin, extent.durable);
@@ -77,11 +84,12 @@ void Commits::find_epoch(MemberId origin) {
   const ledger::Checkpoint& base = floors_.known_base(origin);
   const std::optional<ledger::Checkpoint> known =
       base.tip == tip.tip ? base : states_.checkpoint_at(origin, tip.tip);
-  if (base.tip == tip.tip && floors_.is_ordered(origin) && context_.is_peer(origin) &&
-      context_.archive.extent(origin).bytes() == 0)
+  const store::Extent extent = context_.archive.extent(origin);
+  const bool has_last_block = extent.whole_from().offset < extent.end.offset;
+  if (base.tip == tip.tip && floors_.is_ordered(origin) && context_.is_peer(origin) && !has_last_block)
     voting_.abstain(origin);
   if (known) return voting_.on_block(origin, {tip.tip, known->seal.incarnation});
-  if (context_.archive.extent(origin).bytes() > 0) finder_.add({context_.self, origin, tip.height()});
+  if (has_last_block) finder_.add({context_.self, origin, tip.height()});
 }
 
 bool Commits::truncate(MemberId origin, const quorum::Link& end, Instant now) {
@@ -97,12 +105,19 @@ bool Commits::truncate(MemberId origin, const quorum::Link& end, Instant now) {
   finder_.distrust_read();
   std::erase_if(seals_[origin], [&](const SealedTip& it) { return it.tip.height > end.height(); });
   truncated_.insert(origin);
+  truncating_.insert(origin);
   replicator_.truncate(origin, end.tip, now);
   return true;
 }
 
+void Commits::give_up_damage(MemberId origin, const ledger::Tip& intact, Instant now) {
+  giving_up_.insert(origin);
+  replicator_.cut(origin, intact, now);
+}
+
 void Commits::halt(MemberId origin, Instant now) {
-  if (!halted_.insert(origin).second) return;
+  if (is_halted(origin)) return;
+  halted_.add(origin, record_.of(origin));
   const std::string text = fmt::format(
       "the batches of {} before {} were committed, but the stream has gone on without some of them: it is "
       "halted at this node, and members may have delivered different batches of it",
@@ -110,6 +125,14 @@ void Commits::halt(MemberId origin, Instant now) {
   outbox_.alarm(kFork, text);
   feed_.set(origin, &Feed::Stream::halted, text);
   replicator_.set_open(origin, false, now);
+}
+
+void Commits::resume_halts(Instant now) {
+  for (const auto& [origin, committed] : halted_.recall()) {
+    if (knows(origin) && committed.height > 0 && committed == record_.of(origin) &&
+        context_.archive.extent(origin).begin.height <= committed.height)
+      halt(origin, now);
+  }
 }
 
 void Commits::halt(const Fork& fork, Instant now) {
@@ -137,26 +160,51 @@ void Commits::poll(Instant now) {
   const quorum::Voting::Ready ready =
       voting_.poll(quorum::patience(context_.periods.round_trip, context_.periods.heartbeat), now);
   for (const MemberId origin : ready.committed) on_commit(origin);
+  record_.poll(now);
   if (ready.has_news_for_all) context_.carrier.hurry_votes();
   for (const MemberId peer : ready.has_news_for) context_.carrier.hurry_votes(peer);
   for (const quorum::Lookup& lookup : ready.lookups) {
-    const ledger::Tip* earlier =
-        lookup.client != context_.self ? milestones_.stand_in_for(lookup.origin, lookup.height) : nullptr;
-    earlier != nullptr ? voting_.on_found(lookup.client, lookup.origin, {*earlier}) : finder_.add(lookup);
+    const std::optional<ledger::Tip> earlier = milestones_.stand_in_for(lookup.origin, lookup.height);
+    const bool stands_in = lookup.client != context_.self && earlier && earlier->height > 0;
+    stands_in ? voting_.on_found(lookup.client, lookup.origin, {*earlier}) : finder_.add(lookup);
   }
   finder_.poll(now);
 }
 
 void Commits::on_commit(MemberId origin) {
-  if (is_halted(origin)) return;
-  const ledger::Tip& tip = points_[origin] = voting_.committed(origin);
+  if (is_halted(origin) && voting_.committed(origin) != record_.of(origin)) return;
+  const ledger::Tip& tip = decided_[origin] = voting_.committed(origin);
   std::erase_if(seals_[origin], [&](const SealedTip& it) { return it.tip.height < tip.height; });
   record_.raise(origin, tip);
+  if (record_.is_written(origin, tip) || tip.height < point(origin).height) publish(origin, tip);
+}
+
+// The copy may have been cut meanwhile.
+void Commits::on_written(MemberId origin, const ledger::Tip& tip) {
+  publish(origin, std::ranges::min(decided(origin), tip, {}, &ledger::Tip::height));
+}
+
+void Commits::publish(MemberId origin, const ledger::Tip& tip) {
+  points_[origin] = tip;
+  moved_.push_back(origin);
   feed_.commit(origin, tip);
 }
 
+// A removed member hears no votes. But a quorum has agreed to the block at which its stream ends.
+void Commits::commit_own_end() {
+  const std::optional<ledger::Boundary>& removal = context_.withdrawals.of(context_.self).removal;
+  if (!removal || removal->tip != context_.last_tip_of(context_.self) ||
+      removal->tip.height <= decided(context_.self).height ||
+      removal->tip.height > voting_.synced(context_.self).height() || is_halted(context_.self))
+    return;
+  const quorum::Link* link = voting_.chain(context_.self).find(removal->tip.height);
+  if (link == nullptr) return finder_.add({context_.self, context_.self, removal->tip.height});
+  if (link->tip == removal->tip) voting_.commit(context_.self, {removal->tip, link->epoch});
+}
+
 void Commits::tick(Instant now) {
-  record_.tick(now);
+  commit_own_end();
+  record_.tick();
   milestones_.tick(now);
   for (std::size_t index = 0; index < voting_.id_limit(); ++index) find_epoch(member_at(index));
   std::erase_if(unhashed_, [&](MemberId origin) {

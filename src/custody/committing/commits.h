@@ -5,6 +5,7 @@
 #pragma once
 
 #include "custody/committing/commit_record.h"
+#include "custody/committing/halts.h"
 #include "custody/committing/link_finder.h"
 #include "custody/committing/milestones.h"
 #include "custody/delivering/replicator.h"
@@ -36,8 +37,14 @@ class Commits {
   void on_synced(MemberId origin, const ledger::Tip& tip);
   // The blocks after `end` are orphans. False, and nothing changes, if one of them is committed.
   bool truncate(MemberId origin, const quorum::Link& end, Instant now);
+  // The blocks after `intact` are damaged, and nobody mends them. Nothing shows that they are orphans.
+  void give_up_damage(MemberId origin, const ledger::Tip& intact, Instant now);
+  // The streams that have lost blocks in that way since the last call.
+  std::set<MemberId> take_ruined() { return std::exchange(ruined_, {}); }
   // Others have committed another block than this node has, at or below its commit point.
   void halt(MemberId origin, Instant now);
+  // At a start, if it still has those commits.
+  void resume_halts(Instant now);
   // Its origin has signed two histories.
   void halt(const Fork& fork, Instant now);
 
@@ -46,7 +53,9 @@ class Commits {
 
   void poll(Instant now);
   void tick(Instant now);
-  Instant next_deadline() const { return std::min(voting_.next_deadline(), finder_.next_deadline()); }
+  Instant next_deadline() const {
+    return std::min({voting_.next_deadline(), finder_.next_deadline(), record_.next_deadline()});
+  }
 
   // The roster's, whose voters sign certificates.
   const quorum::Configuration& configuration() const { return configuration_; }
@@ -54,12 +63,20 @@ class Commits {
   // For the standings, which say under which configuration it votes, and on which streams.
   quorum::Voting& voting() { return voting_; }
   // It lies on the copy. After a start it may for a while be below the record.
+  const ledger::Tip& decided(MemberId origin) const { return decided_.of(origin); }
+  // As much of that as is recorded. Clients hear of no more.
   const ledger::Tip& point(MemberId origin) const { return points_.of(origin); }
+  // The streams whose points have.
+  const std::vector<MemberId>& moved() const { return moved_; }
+  void forget_moved() { moved_.clear(); }
   bool is_halted(MemberId origin) const { return halted_.contains(origin); }
+  // Rises when a copy gives up blocks, and again when they have left the disk.
+  std::uint64_t cuts() const { return voting_.cuts() + cuts_written_; }
   bool has_truncated(MemberId origin) const { return truncated_.contains(origin); }
   // Of the block at the commit point or a later one, if it came lately.
   const ledger::Seal* seal_at(MemberId origin, const ledger::Tip& tip) const;
   void look_up(const quorum::Lookup& lookup) { finder_.add(lookup); }
+  const Milestones& milestones() const { return milestones_; }
   CommitRecord& record() { return record_; }
 
  private:
@@ -67,6 +84,9 @@ class Commits {
   void take_up(MemberId origin);
   void find_epoch(MemberId origin);
   void on_commit(MemberId origin);
+  void on_written(MemberId origin, const ledger::Tip& tip);
+  void publish(MemberId origin, const ledger::Tip& tip);
+  void commit_own_end();
 
   const Context& context_;
   Outbox& outbox_;
@@ -77,16 +97,21 @@ class Commits {
   const LinkFinder::OnFound on_found_;
   quorum::Configuration configuration_;
   quorum::Voting voting_{context_.self};
-  CommitRecord record_{context_};
+  CommitRecord record_{context_, std::bind_front(&Commits::on_written, this)};
   Milestones milestones_{context_, floors_, voting_};
   LinkFinder finder_{context_, [this](const quorum::Lookup& lookup, const quorum::Link& link) {
                        voting_.on_found(lookup.client, lookup.origin, link);
                        on_found_(lookup, link);
                      }};
   MemberMap<std::vector<SealedTip>> seals_;  // from the commit point on, so that a certificate reads no block
-  MemberMap<ledger::Tip> points_;
-  std::set<MemberId> halted_, truncated_;
-  std::set<MemberId> unhashed_;  // their last blocks were damaged at the start
+  MemberMap<ledger::Tip> decided_, points_;
+  std::vector<MemberId> moved_;
+  Halts halted_{context_};
+  std::set<MemberId> truncated_;
+  std::set<MemberId> truncating_;
+  std::uint64_t cuts_written_ = 0;
+  std::set<MemberId> giving_up_, ruined_;  // before and after the cut
+  std::set<MemberId> unhashed_;            // their last blocks were damaged at the start
 };
 
 }  // namespace tallyrun::custody

@@ -13,8 +13,10 @@ struct Found {
 };
 
 Found find(store::Archive& archive, MemberId origin, quorum::Height height) {
-  if (const ledger::Tip begin = archive.extent(origin).begin; begin.height == height)
-    return {quorum::Link{begin}};
+  const store::Extent extent = archive.extent(origin);
+  for (const ledger::Tip& begin : {extent.begin, extent.whole_from()}) {
+    if (begin.height == height) return {quorum::Link{begin}};
+  }
   const absl::StatusOr<store::StoredBlock> block = archive.read_block(origin, height);
   if (!block.ok()) return {block.status()};
   const absl::StatusOr<ledger::Tip> tip =

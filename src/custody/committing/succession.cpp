@@ -9,9 +9,10 @@ using quorum::Motion;
 using quorum::Standing;
 
 // Each answer has had to pass `covers`. It need hold no stream, since a roster may be what gives up their
-// gaps.
+// gaps. A voter that an earlier release took past this entry cannot answer, but has had no part in its vote.
 bool Succession::may_vote() const {
-  return catch_up_.may_speak() && (catch_up_.has_heard_enough() || standing() == Standing::kCurrent);
+  return catch_up_.may_speak() &&
+         (catch_up_.has_heard_enough_with(rosters_.ahead_unvoted()) || standing() == Standing::kCurrent);
 }
 
 Standing Succession::standing() const {
@@ -31,13 +32,15 @@ bool Succession::covers(MemberId voter, const quorum::Answer& answer, Instant no
 }
 
 quorum::Ballot::Host Succession::host() const {
-  return {.sign = catch_up_.host().sign,
-          .verify = catch_up_.host().verify,
-          .stands =
-              [this](MemberId voter, const quorum::BallotWord& word) {
-                return voting_.stands(voter, word.epoch, word.last_start);
-              },
-          .approves = [this](const Motion& it) { return it.is_roster || decider_.is_valid(it.text); }};
+  return {
+      .sign = catch_up_.host().sign,
+      .verify = catch_up_.host().verify,
+      .stands =
+          [this](MemberId voter, const quorum::BallotWord& word) {
+            return voting_.stands(voter, word.epoch, word.last_start);
+          },
+      .approves = [this](const Motion& it,
+                         bool is_backed) { return it.is_roster || decider_.is_valid(it.text, is_backed); }};
 }
 
 void Succession::open() {
@@ -53,9 +56,17 @@ void Succession::open() {
     ballot_.emplace(context_.self, slot_after(*roster_), voting_.configuration(), memory_.latest(), host());
 }
 
+// That one will never vote on this entry, and nothing commits without it.
+bool Succession::follows_only_other_voter() const {
+  return context_.other_voters.size() == 1 && context_.is_voter(context_.self) && !roster_->commit &&
+         rosters_.ahead_unvoted().contains(context_.other_voters.front()) && rosters_.proposal() != nullptr &&
+         ballot_->state().lock() == 0;
+}
+
 void Succession::poll(Instant now) {
   if (roster_ != context_.roster && rosters_.stored_position() == rosters_.position()) open();
   if (now < next_deadline()) return;
+  if (follows_only_other_voter()) return rosters_.put_in_force(ledger::share(*rosters_.proposal()), now);
   const Periods& periods = context_.periods;
   const bool is_current = may_vote();
   propose(is_current);
@@ -70,7 +81,7 @@ void Succession::poll(Instant now) {
     ledger::Roster next = motion.is_roster ? *ledger::parse_roster(motion.text, roster_).value() : *roster_;
     if (motion.is_roster) next.commit = commit;
     if (!motion.is_roster) next.decisions.push_back({motion.text, *commit});
-    return rosters_.put_in_force(std::make_shared<const ledger::Roster>(std::move(next)), now);
+    return rosters_.put_in_force(ledger::share(std::move(next)), now);
   }
   if (memory_.latest() != ballot_->state()) memory_.change(now) = ballot_->state();
   fetch(is_current, now);

@@ -15,7 +15,7 @@ class Succession {
   struct Decider {
     std::function<std::optional<Bytes>()> propose = [] { return std::nullopt; };
     // Whether this voter would prevote for it now. A quorum has said so of each that is committed.
-    std::function<bool(ByteView)> is_valid = [](ByteView) { return false; };
+    std::function<bool(ByteView, bool is_backed)> is_valid = [](ByteView, bool) { return false; };
   };
 
   Succession(const Context& context, Outbox& outbox, Kept<&Memory::ballot> memory, Downloads& downloads,
@@ -48,6 +48,7 @@ class Succession {
   quorum::Standing standing() const;  // the best of any stream
   quorum::Ballot::Host host() const;
   void open();
+  bool follows_only_other_voter() const;
   void propose(bool is_current);
   bool is_sound(const quorum::Motion& motion) const;
   void fetch(bool is_current, Instant now);

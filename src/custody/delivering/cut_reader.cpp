@@ -51,6 +51,11 @@ absl::StatusOr<CutReader> CutReader::open(store::Archive& archive, const CutRang
   CutReader reader{archive};
   for (const auto& [rank, origin] : ranking) {
     const ledger::Position position = range.position_of(origin);
+    if (const std::optional<store::Omission> omitted = archive.extent(origin).omitted) {
+      const ledger::Sequence first = std::max(position.next, omitted->begin.next_sequence);
+      if (omitted->has_batch(first) && first < unread->at(origin).next_sequence)
+        TALLYRUN_TRY(archive.read_batches(origin, first, 1));
+    }
     reader.lanes_.push_back({origin, unread->at(origin), StreamReader{origin, position}});
     // Reading nothing checks the position, so that a bad one is refused before the first batch.
     Lane& lane = reader.lanes_.back();
@@ -64,8 +69,10 @@ absl::Status CutReader::resume_after(MemberId last, const CutRange& range) {
   const auto rank = [&](const Lane& lane) { return range.rank_of(lane.origin); };
   std::rotate(lanes_.begin(), std::ranges::lower_bound(lanes_, range.rank_of(last), {}, rank), lanes_.end());
   if (lanes_.empty() || lanes_.front().origin != last) return absl::OkStatus();
-  TALLYRUN_TRY(fill(lanes_.front()));
-  const Run& next = lanes_.front().ahead.back();
+  // A copy looks ahead, so that no block waits for its turn in memory.
+  Lane scout = lanes_.front();
+  TALLYRUN_TRY(fill(scout));
+  const Run& next = scout.ahead.back();
   if (next.first_sequence == next.block->header.first_sequence) end_turn();
   return absl::OkStatus();
 }

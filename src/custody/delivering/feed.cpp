@@ -19,6 +19,13 @@ bool is_at(ledger::Position position, ledger::Position end) {
   return position.next == end.next && position.may_be_after(end.hash);
 }
 
+StreamFault disowned(MemberId origin, ledger::Position position) {
+  return {origin, Kind::kStalled,
+          fmt::format("member {} says that it has not saved batch {}; if that was read tentatively, the "
+                      "position comes from another, longer history",
+                      index_of(origin), position.next - 1)};
+}
+
 }  // namespace
 
 ledger::Sequence Feed::Stream::offered() const {
@@ -38,11 +45,11 @@ Feed::Stream Feed::Stream::as_committed() const {
   Stream seen = *this;
   seen.next =
       std::min(next, std::max(committed, ledger::kFirstSequence));  // zero is a stream that is unknown
-  if (end && end->next < committed) {
+  if (const ledger::Sequence known = std::max(committed, committed_elsewhere); end && end->next < known) {
     seen.halted = fmt::format(
         "the roster ends this stream before batch {}, but it is committed up to batch {}; the governors "
         "should close it again, after that",
-        end->next, committed - 1);
+        end->next, known - 1);
     seen.end.reset();
   }
   return seen;
@@ -144,7 +151,7 @@ class Feed::Subscriber final : public Subscription {
   void shorten_backlog(MemberId origin, const Stream& stream) {
     const auto found = backlog_.find(origin);
     if (found != backlog_.end() &&
-        (stream.forked || stream.halted || stream.committed >= std::min(found->second, stream.offered())))
+        (stream.is_halted() || stream.committed >= std::min(found->second, stream.offered())))
       backlog_.erase(found);
   }
 
@@ -168,14 +175,14 @@ class Feed::Subscriber final : public Subscription {
     // Whoever has read a closed stream to the roster's end has nothing to fear from another history, whatever
     // is left of the node's copy.
     const bool is_through = stream.end && is_at(reader.position(), *stream.end);
-    const bool forked = (stream.forked || stream.halted) && !is_through;
+    const bool forked = stream.is_halted() && !is_through;
     const auto fork_text = [&] {
       return stream.halted.value_or(fmt::format("member {} has signed two histories", index_of(origin)));
     };
     if (forked) report({origin, Kind::kForked, fork_text()}, reading);
 
     const absl::StatusOr<std::size_t> bytes_read =
-        is_through ? 0 : reader.read(feed_.archive_, stream.offered(), bytes, reading.runs);
+        is_through ? 0 : read_runs(origin, stream, bytes, reading.runs);
     if (!bytes_read.ok()) {
       if (!puts_off_fault(origin, reading)) on_error(origin, stream, bytes_read.status(), reading);
       return 0;
@@ -195,8 +202,33 @@ class Feed::Subscriber final : public Subscription {
       stop(origin, absl::DataLossError(fork_text()));
     } else if (held_up != nullptr && reader.position().next >= held_up->before) {
       report({origin, held_up->kind, held_up->why}, reading);
+    } else if (is_beyond_history(origin, stream, reader.position())) {
+      report(disowned(origin, reader.position()), reading);
     }
     return *bytes_read;
+  }
+
+  // A position with a hash was read somewhere. Without one, it may merely await a batch.
+  bool is_beyond_history(MemberId origin, const Stream& stream, ledger::Position position) {
+    if (!position.has_hash() || position.next <= stream.next ||
+        position.next <= feed_.archive_.extent(origin).end.next_sequence)
+      return false;
+    if (stream.is_led_here) return true;
+    if (!questions_.contains(origin)) questions_[origin] = feed_.ask_for_end(origin);
+    return stream.answer.questions >= questions_[origin] && position.next > stream.answer.end;
+  }
+
+  absl::StatusOr<std::size_t> read_runs(MemberId origin, const Stream& stream, std::size_t bytes,
+                                        std::vector<Run>& runs) {
+    StreamReader& reader = reader_of(origin);
+    const ledger::Position position = reader.position();
+    // A lying origin must not be able to disown what is committed.
+    if ((stream.is_led_here || !is_committed_) && is_beyond_history(origin, stream, position)) {
+      return absl::FailedPreconditionError(
+          fmt::format("the position before batch {} of member {} comes from another, longer history",
+                      position.next, index_of(origin)));
+    }
+    return reader.read(feed_.archive_, stream.offered(), bytes, runs);
   }
 
   // A position that is not checked yet may be of another history than the committed one.
@@ -240,7 +272,12 @@ class Feed::Subscriber final : public Subscription {
 
   void on_error(MemberId origin, const Stream& stream, const absl::Status& error, Reading& reading) {
     const std::string text{error.message()};
-    if (absl::IsOutOfRange(error) || absl::IsFailedPrecondition(error)) {
+    const std::optional<store::Omission> omitted = feed_.archive_.extent(origin).omitted;
+    if (absl::IsOutOfRange(error) && omitted && omitted->has_batch(reader_of(origin).position().next)) {
+      // Told of a trim, it might go on with the oldest batches, which it has read.
+      report({origin, Kind::kIncomplete, text}, reading);
+      feed_.retry_later(origin);
+    } else if (absl::IsOutOfRange(error) || absl::IsFailedPrecondition(error)) {
       report({origin, absl::IsOutOfRange(error) ? Kind::kTrimmed : Kind::kOtherHistory, text}, reading);
       stop(origin, error);
     } else if (!absl::IsDataLoss(error) && !absl::IsUnavailable(error)) {
@@ -250,9 +287,16 @@ class Feed::Subscriber final : public Subscription {
     }
   }
 
+  bool may_be_at_untried_hole(MemberId origin, const Stream& stream) {
+    if (!stream.untried_from) return false;
+    const absl::StatusOr<ledger::Tip> before = feed_.archive_.tip_at(origin, *stream.untried_from);
+    return !before.ok() || reader_of(origin).position().next >= before->next_sequence;
+  }
+
   void wait_at_hole(MemberId origin, const Stream& stream, Reading& reading) {
     feed_.retry_later(origin);
-    if (stream.unmended && std::ranges::count(feed_.archive_.damage(), origin, &store::Damage::origin) > 0) {
+    if (stream.unmended && std::ranges::count(feed_.archive_.damage(), origin, &store::Damage::origin) > 0 &&
+        !may_be_at_untried_hole(origin, stream)) {
       const std::string what =
           fmt::format("the copy of the stream of member {} is damaged", index_of(origin));
       report({origin, Kind::kDamaged, what + ", and no member has supplied that part yet"}, reading);
@@ -277,6 +321,7 @@ class Feed::Subscriber final : public Subscription {
   MemberMap<std::uint64_t> take_backs_;  // that it has seen
   MemberMap<ledger::Sequence> commits_;  // that it was told of
   std::set<std::pair<MemberId, Kind>> reported_;
+  std::map<MemberId, std::uint64_t> questions_;   // the numbers of its own
   std::map<MemberId, ledger::Sequence> backlog_;  // what the node had at first, until that has committed
   std::set<MemberId> stopped_;                    // by a fault that lasts
   std::set<MemberId> unended_;                    // of those that were asked for by name
@@ -309,7 +354,9 @@ bool Feed::awaits_commit(MemberId origin, ledger::Sequence sequence) const {
 
 absl::StatusOr<Run> Feed::fetch_from(const Stream& known, MemberId origin, ledger::Sequence sequence) {
   const std::string batch = fmt::format("batch {} of member {}", sequence, index_of(origin));
-  if (sequence < ledger::kFirstSequence || sequence >= known.offered()) {
+  // Just after a jump to a floor, the stream is not yet offered that far.
+  const bool is_trimmed = sequence < archive_.extent(origin).begin.next_sequence;
+  if (sequence < ledger::kFirstSequence || (sequence >= known.offered() && !is_trimmed)) {
     if (known.end && sequence >= known.end->next) {
       return trusts_ends_ ? absl::NotFoundError(batch + " lies past the end of its stream")
                           : absl::UnavailableError(batch + ": cannot say yet, the node's roster may be old");
@@ -389,12 +436,17 @@ void Feed::set_waiting(std::string reason) {
   waiting_ = std::move(reason);
 }
 
-void Feed::trust_ends() {
-  if (trusts_ends_.exchange(true)) return;
+void Feed::trust_ends(bool trusts) {
+  if (trusts_ends_.exchange(trusts) || !trusts) return;
   const std::lock_guard lock{mutex_};
   for (const auto& [origin, stream] : streams_) {
     if (stream.end) tell_subscribers(origin);
   }
+}
+
+std::uint64_t Feed::ask_for_end(MemberId origin) {
+  const std::lock_guard lock{mutex_};
+  return ++streams_[origin].questions;
 }
 
 void Feed::retry_later(MemberId origin) {

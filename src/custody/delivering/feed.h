@@ -23,6 +23,11 @@ class Feed final : public Delivery {
 
       bool operator==(const Stop&) const = default;
     };
+    // The origin has said, after so many questions, that it has saved only the batches before `end`.
+    struct Answer {
+      std::uint64_t questions = 0;
+      ledger::Sequence end = 0;
+    };
 
     ledger::Sequence next = 0;           // the batches before it may be read
     ledger::Sequence committed = 0;      // the batches before it are, whether or not they may be read
@@ -31,22 +36,29 @@ class Feed final : public Delivery {
     // is current it has those that were committed. Of any others, only the origin's word can tell it.
     bool is_current = false;
     std::optional<ledger::Sequence> announced;
+    bool is_led_here = false;     // this node is its origin and in service, so no later batch stands anywhere
+    std::uint64_t questions = 0;  // one for each reader that has come from beyond the copy
+    Answer answer;
     // How often void batches have been taken back, and from where the last time.
     std::uint64_t take_backs = 0;
     ledger::Sequence taken_back_from = 0;
     bool forked = false;
-    std::optional<std::string> halted;  // why going on would give up committed batches
-    bool unmended = false;              // the last attempt to mend damage has failed
-    std::optional<Stop> refused;        // the next block has come, and is not valid
-    std::optional<Stop> short_of_end;   // or of a floor
+    std::optional<std::string> halted;   // why going on would give up committed batches
+    bool unmended = false;               // an attempt to mend some hole has failed
+    std::optional<Offset> untried_from;  // where the first hole begins of which that is not so
+    std::optional<Stop> refused;         // the next block has come, and is not valid
+    std::optional<Stop> short_of_end;    // or of a floor
     std::optional<ledger::Position> end;
-    std::optional<Stop> damaged_elsewhere;  // at a block that this node has never had
+    ledger::Sequence committed_elsewhere = 0;  // by a weak quorum's word, if that is beyond the end
+    std::optional<Stop> damaged_elsewhere;     // at a block that this node has never had
     // The batches from there on may be a thief's, so not even tentative readers get them uncommitted.
     std::optional<ledger::Sequence> withheld_from;
 
     ledger::Sequence offered() const;
     // The one that readers are told of, or null.
     const Stop* stop() const;
+    bool is_halted() const { return forked || halted.has_value(); }
+    bool has_open_question() const { return answer.questions < questions; }
     bool is_invalid() const { return refused.has_value(); }
     // As it is to those who read only what is committed.
     Stream as_committed() const;
@@ -80,8 +92,9 @@ class Feed final : public Delivery {
   // Why batches do not commit. Empty if they do.
   void set_waiting(std::string reason);
   void set_recovered(bool recovered) { recovered_ = recovered; }
-  // Until then nobody is told that a stream has ended: the node may have lost a roster that moves the end.
-  void trust_ends();
+  // Otherwise nobody is told that a stream has ended: the node may lack a roster that moves the end.
+  void trust_ends(bool trusts);
+  bool trusts_ends() const { return trusts_ends_; }
   // Subscribers whose read has failed look again: nothing else tells them when a disk works once more.
   void retry_reads();
   // Once for all the changes above, or a subscriber would get a response for each.
@@ -94,6 +107,7 @@ class Feed final : public Delivery {
   enum class Audience { kAll, kTentative, kCommitted };
 
   absl::StatusOr<Run> fetch_from(const Stream& known, MemberId origin, ledger::Sequence sequence);
+  std::uint64_t ask_for_end(MemberId origin);
   void retry_later(MemberId origin);
   void tell_subscribers(MemberId origin, Audience audience = Audience::kAll);  // needs the lock
 

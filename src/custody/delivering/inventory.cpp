@@ -26,7 +26,17 @@ absl::Status is_too_far(ledger::Sequence sequence) {
 
 }  // namespace
 
+bool Inventory::is_beyond_end(MemberId origin, const ledger::Tip& tip) const {
+  const std::optional<ledger::StreamEnd> end = ledger::Withdrawals::of(*roster_, origin).end;
+  return end && end->tip.height < tip.height;
+}
+
 absl::Status Inventory::check(const quorum::Certificate& certificate) const {
+  const auto passes_end = [&](const auto& entry) { return is_beyond_end(entry.first, entry.second.tip); };
+  if ((!trusts_ends_ || certificate.roster_version > roster_->version) &&
+      std::ranges::any_of(certificate.streams, passes_end))
+    return absl::UnavailableError(
+        "a tip lies beyond the end of its stream, but this node's roster may be old");
   absl::Status verdict = quorum::verify_votes(certificate, *roster_).status();
   if (absl::IsFailedPrecondition(verdict)) return absl::UnavailableError(verdict.message());
   if (verdict.ok() || !was_valid(certificate)) return verdict;
@@ -51,12 +61,21 @@ absl::StatusOr<bool> Inventory::holds(MemberId origin, const ledger::Tip& tip) c
     return fmt::format("the certified tip of {}, after batch {}, {}", roster_->name_of(origin),
                        tip.next_sequence - 1, what);
   };
-  if (const auto end = ledger::Withdrawals::of(*roster_, origin).end; end && end->tip.height < tip.height)
+  if (is_beyond_end(origin, tip))
     return absl::FailedPreconditionError(text("lies beyond the end that the governors gave its stream"));
   const store::Extent extent = archive_.extent(origin);
+  if (extent.end.height < tip.height && stranded_.contains(origin)) {
+    return absl::OutOfRangeError(
+        text("lies beyond batches that were trimmed before this node got them; it goes on once its named "
+             "consumers have passed what it holds"));
+  }
   if (extent.durable.height < tip.height) return false;
   const absl::StatusOr<ledger::Tip> held = tip == extent.durable ? tip : archive_.tip_at(origin, tip.offset);
   if (absl::IsOutOfRange(held.status())) return absl::OutOfRangeError(text("is trimmed"));
+  if (absl::IsDataLoss(held.status()) || absl::IsUnavailable(held.status())) {
+    const absl::StatusOr<store::StoredBlock> next = archive_.read_block(origin, tip.height + 1);
+    if (next.ok() && next->header.previous == tip.hash) return true;
+  }
   if (!absl::IsNotFound(held.status())) TALLYRUN_TRY(held);
   if (held.ok() && *held == tip) return true;
   if (committed_.of(origin).height < tip.height)
@@ -64,7 +83,7 @@ absl::StatusOr<bool> Inventory::holds(MemberId origin, const ledger::Tip& tip) c
   return absl::FailedPreconditionError(text("is of another history than this node has"));
 }
 
-absl::StatusOr<std::vector<MemberId>> Inventory::missing(const quorum::Tips& tips) const {
+absl::StatusOr<std::vector<MemberId>> Inventory::unreached(const quorum::Tips& tips) const {
   std::vector<MemberId> origins;
   for (const auto& [origin, tip] : tips) {
     const absl::StatusOr<bool> held = holds(origin, tip);
@@ -74,14 +93,57 @@ absl::StatusOr<std::vector<MemberId>> Inventory::missing(const quorum::Tips& tip
   return origins;
 }
 
+// A new keeper fetches what it had trimmed only for the sake of other members. After a restart, only the
+// release tells such a hole from damage.
+bool Inventory::is_needed_here(const store::Damage& hole) const {
+  const store::Extent extent = archive_.extent(hole.origin);
+  const ledger::Sequence released = released_.of(hole.origin);
+  if (hole.range.end <= extent.untrimmed || released >= extent.end.next_sequence) return false;
+  if (released <= extent.begin.next_sequence) return true;
+  const auto needed = archive_.read_batches(hole.origin, released, 1);
+  return !needed.ok() || needed->empty() || hole.range.end > needed->front().offset;
+}
+
+absl::StatusOr<std::vector<MemberId>> Inventory::missing(const quorum::Tips& tips) const {
+  const absl::StatusOr<std::vector<MemberId>> short_ones = unreached(tips);
+  TALLYRUN_TRY(short_ones);
+  std::set<MemberId> origins{short_ones->begin(), short_ones->end()};
+  for (const store::Damage& hole : archive_.unreadable()) {
+    if (tips.contains(hole.origin) && hole.range.begin < tips.at(hole.origin).offset &&
+        !unmended_.contains(hole.origin) && !origins.contains(hole.origin) && is_needed_here(hole))
+      origins.insert(hole.origin);
+  }
+  return std::vector<MemberId>{origins.begin(), origins.end()};
+}
+
 absl::Status Inventory::await(quorum::Tips& tips) const {
-  const absl::StatusOr<std::vector<MemberId>> origins = missing(tips);
+  const absl::StatusOr<std::vector<MemberId>> origins = unreached(tips);
   TALLYRUN_TRY(origins);
   std::erase_if(tips, [&](const auto& entry) { return !std::ranges::binary_search(*origins, entry.first); });
   if (tips.empty()) return absl::OkStatus();
   return absl::UnavailableError(
       fmt::format("this node still lacks {} of the certified tips, such as that of {}", tips.size(),
                   roster_->name_of(origins->front())));
+}
+
+// Cuts leave out a closed stream once it is erased, so no tip would tell its reader what it has missed.
+absl::StatusOr<CutReader> Inventory::read(const CutRange& range) const {
+  for (const MemberId origin : halted_) {
+    if (range.tips.contains(origin)) continue;
+    return absl::FailedPreconditionError(fmt::format(
+        "the stream of {} is halted at this node, and missing from its cuts; read at another member",
+        roster_->name_of(origin)));
+  }
+  for (const ledger::Member& former : roster_->former_members) {
+    if (range.tips.contains(former.id) || !range.start.positions.contains(former.id)) continue;
+    const std::optional<ledger::StreamEnd> end = ledger::Withdrawals::of(*roster_, former.id).end;
+    const ledger::Sequence next = range.start.of(former.id).next;
+    if (end && next < std::min(end->tip.next_sequence, archive_.extent(former.id).begin.next_sequence)) {
+      return absl::OutOfRangeError(
+          fmt::format("batch {} of {} is trimmed, and no cut will have it", next, former.name));
+    }
+  }
+  return CutReader::open(archive_, range);
 }
 
 absl::StatusOr<quorum::CertifiedReceipt> Inventory::prove(const quorum::Certificate& certificate,

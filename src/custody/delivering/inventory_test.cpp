@@ -1,9 +1,11 @@
 #include "custody/delivering/inventory.h"
 
 #include <gmock/gmock.h>
+#include <malloc.h>
 
 #include <random>
 
+#include "base/known_issue.h"
 #include "ledger/roster_chain.h"
 #include "store/test_streams.h"
 
@@ -130,6 +132,22 @@ TEST_F(Cuts, AreResumedAfterAnyBatch) {
   }
 }
 
+TEST_F(Cuts, AreResumedWithoutKeepingABlock) {
+  constexpr std::size_t kLarge = 4 << 20;
+  grow(0, 1);
+  grow(0, 1, kLarge);
+  grow(1);
+  reopen();
+  const CutRange range{.network = kNetwork,
+                       .tips = cut().tips(),
+                       .progress = CutRange::Progress{{{{member_at(0), {2}}}}, member_at(0)}};
+  const auto heap_bytes = [] { return mallinfo2().uordblks + mallinfo2().hblkhd; };
+  const std::size_t before = heap_bytes();
+  const absl::StatusOr<CutReader> reader = inventory().read(range);
+  ASSERT_OK(reader);
+  EXPECT_LT(heap_bytes(), before + kLarge / 2);
+}
+
 TEST_F(Cuts, RepeatNothingIfTheyAreStale) {
   grow(0);
   grow(1);
@@ -188,6 +206,45 @@ TEST_F(Cuts, SayWhatIsTrimmedBeforeTheFirstBatch) {
   EXPECT_EQ(inventory().prove(cut(), member_at(1), 4).status().code(), Code::kOutOfRange);
   EXPECT_THAT(inventory().missing(cut().tips()).value(), IsEmpty());
   EXPECT_EQ(read({kNetwork, cut().tips(), start})->size(), 2);
+}
+
+TEST_F(Cuts, StayHeldAndReadableWhileATrimIsTakenBack) {
+  streams[1].grow(2, 10);
+  const quorum::Certificate old = cut();
+  const ledger::Cursor start{{{member_at(1), ledger::Position::at(streams[1].tips[1])}}};
+  archive->trim(member_at(1), streams[1].tips[1]);
+  grow(1);
+  archive->untrim(member_at(1), {});
+  ASSERT_EQ(archive->unreadable().size(), 1);
+
+  for (const quorum::Certificate& it : {old, cut()})
+    EXPECT_THAT(inventory().missing(it.tips()).value_or(std::vector{member_at(9)}), IsEmpty());
+  EXPECT_EQ(read({kNetwork, cut().tips(), start}).value_or(std::vector<Step>{}).size(), 2);
+  EXPECT_FALSE(read({kNetwork, cut().tips(), {{{member_at(1), {3, ledger::Digest{1}}}}}}).ok());
+  EXPECT_FALSE(read({kNetwork, cut().tips()}).ok());
+
+  ASSERT_OK(archive->sync(store::Store::kReplicas));
+  reopen();
+  for (const ledger::Sequence next : {2, 3}) {
+    MemberMap<ledger::Sequence> released;
+    released[member_at(1)] = next;
+    const Inventory restarted{
+        *archive, std::make_shared<const ledger::Roster>(roster), {}, {}, {}, true, {}, std::move(released)};
+    EXPECT_EQ(restarted.missing(cut().tips())->empty(), next == 3);
+  }
+}
+
+using KnownIssueOfAnErasedStream = Cuts;
+
+TEST_F(KnownIssueOfAnErasedStream, ALedgerThatHasReadNoneOfItIsTold) {
+  streams[3].grow();
+  archive->trim(member_at(3), streams[3].tips[1]);
+  roster.former_members = {roster.members.back()};
+  roster.former_members[0].end = {.tip = streams[3].tips[1], .trimmed = true};
+  roster.members.pop_back();
+  ASSERT_EQ(read({kNetwork, {}, {{{member_at(3), {}}}}}).status().code(), Code::kOutOfRange);
+  const Code unnamed = read({kNetwork}).status().code();
+  EXPECTED_TO_FAIL(EXPECT_EQ(unnamed, Code::kOutOfRange));
 }
 
 TEST_F(Cuts, ProveEveryBatchUnderThemAndNoOther) {

@@ -1,6 +1,7 @@
 #include "custody/delivering/replicator.h"
 
 #include "base/try.h"
+#include "custody/delivering/omissions.h"
 #include "custody/talking/compare.h"
 
 namespace tallyrun::custody {
@@ -128,8 +129,9 @@ Replicator::Verdict Replicator::take(MemberId origin, Checks::Check& check, Bloc
       if (verdict == Revocations::Verdict::kUnproven) return Verdict::kPause;
       if (verdict == Revocations::Verdict::kBeyond) return refuse_beyond_boundary(blocks[count]);
     }
-    if (tip.offset > stream.end ||
-        blocks[count].header.incarnation > quorum::last_epoch_of(context_.roster->version)) {
+    const quorum::Epoch epoch = blocks[count].header.incarnation;
+    if (tip.offset > stream.end || epoch < quorum::kFirstEpoch ||
+        epoch > quorum::last_epoch_of(context_.roster->version)) {
       ++outbox_.counters.blocks_fenced;
       return Verdict::kPause;
     }
@@ -144,6 +146,7 @@ Replicator::Verdict Replicator::take(MemberId origin, Checks::Check& check, Bloc
       ++outbox_.counters.blocks_rejected;
       return Verdict::kPause;
     }
+    revocations_.on_taken(stream.taken, blocks[count]);
     stream.taken = tip;
     stream.failures = 0;
     stream.has_warned = false;
@@ -275,6 +278,13 @@ void Replicator::jump_from(MemberId origin, std::uint64_t height, const ledger::
   interrupt(origin, Verdict::kSeek, now);
 }
 
+void Replicator::jump_keeping(MemberId origin, const ledger::Tip& committed, const ledger::Tip& tip,
+                              bool has_orphans, Instant now) {
+  at(origin).jump = Jump{.to = tip, .keeps_until = committed};
+  if (has_orphans) at(origin).jump->orphans_above = committed.height;
+  interrupt(origin, Verdict::kSeek, now);
+}
+
 void Replicator::set_log_aside(const ledger::Tip& tip, Instant now) {
   outbox_.alarm(
       "recovery",
@@ -333,12 +343,14 @@ void Replicator::write_jump(MemberId origin, const Jump& jump) {
   ++outbox_.counters.jumps;
   context_.run(
       jump.is_cut ? Executor::kReplicaUpkeep : executor_of(origin),  // where damage is mended
-      [&archive = context_.archive, &orphans = orphans_, origin, own = origin == context_.self, jump] {
+      [&archive = context_.archive, &orphans = orphans_, origin, own = origin == context_.self, jump,
+       time = std::chrono::ceil<std::chrono::milliseconds>(context_.settings.wall_clock())] {
         if (jump.keeps_files) return archive.set_aside(jump.to);
         if (jump.orphans_above) {
           if (absl::Status kept = orphans.keep(origin, *jump.orphans_above); !kept.ok()) return kept;
           if (jump.orphans_above == jump.to.height) return archive.cut(origin, jump.to);
         }
+        if (jump.keeps_until) return omit(archive, origin, {*jump.keeps_until, jump.to, time});
         if (own || jump.to.offset < archive.extent(origin).begin.offset)
           return archive.reset(origin, jump.to);
         if (jump.is_cut && before_damaged_end(archive, origin) != jump.to) return absl::OkStatus();

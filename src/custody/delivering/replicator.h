@@ -49,7 +49,10 @@ class Replicator {
   void jump(MemberId origin, const ledger::Tip& tip, Instant now);
   // Likewise forwards, but the blocks above `height` may be orphans, and are kept as such.
   void jump_from(MemberId origin, std::uint64_t height, const ledger::Tip& tip, Instant now);
-  // Likewise for the node's own stream, whose segments are kept for `resubmit`, with an alarm.
+  // Goes on from `tip` too, but keeps the blocks up to `committed`. Those after that may be orphans.
+  void jump_keeping(MemberId origin, const ledger::Tip& committed, const ledger::Tip& tip, bool has_orphans,
+                    Instant now);
+  // Like `jump` for the node's own stream, whose segments are kept for `resubmit`, with an alarm.
   void set_log_aside(const ledger::Tip& tip, Instant now);
   // Drops the blocks after `tip`, which are orphans. Only Commits may ask for that.
   void truncate(MemberId origin, const ledger::Tip& tip, Instant now);
@@ -75,6 +78,9 @@ class Replicator {
   // The end of the last block that a peer has supplied to this process.
   Offset grew_to(MemberId origin) const { return at(origin).grew_to; }
   bool cannot_store(MemberId origin) const { return at(origin).last_write_failed; }
+  bool is_full() const {
+    return std::ranges::any_of(context_.origins, std::bind_front(&Replicator::cannot_store, this));
+  }
 
  private:
   using Blocks = std::vector<store::ChecksummedBlock>;
@@ -84,6 +90,7 @@ class Replicator {
     ledger::Tip to;
     bool is_cut = false, keeps_files = false;
     std::optional<std::uint64_t> orphans_above;
+    std::optional<ledger::Tip> keeps_until;
   };
   struct Stream {
     bool known = false, open = false, paused = false;

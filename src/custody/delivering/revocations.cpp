@@ -33,6 +33,18 @@ Revocations::Verdict Revocations::judge(const SignedBlock& block) const {
   return *hash == block.hash ? Verdict::kPasses : Verdict::kForged;
 }
 
+void Revocations::on_taken(const ledger::Tip& before, const SignedBlock& block) {
+  const MemberId origin = block.header.origin;
+  const ledger::Withdrawals& withdrawn = context_.withdrawals.of(origin);
+  if (!withdrawn.frozen_by) return;
+  for (const ledger::Batch& batch : block.batches) {
+    const ledger::Producer* producer = context_.roster->find_present_or_former(origin)->find(batch.producer);
+    if (producer != nullptr && producer->revoked_in && !withdrawn.producers.contains(producer->id) &&
+        block.header.height > producer->ratified.height)
+      before_unbounded_[origin].try_emplace(*producer->revoked_in, before);
+  }
+}
+
 void Revocations::study(const ledger::Tip& taken, Chain chain) {
   if (chain.empty()) return;
   const MemberId origin = chain.front()->header.origin;

@@ -33,6 +33,13 @@ class Revocations {
   void on_chain_reply(MemberId peer, const ChainReply& reply, Instant now);
   void tick(Instant now);
 
+  void on_taken(const ledger::Tip& before, const SignedBlock& block);
+  // By the version that has revoked a producer: before the first block of that producer which was taken in
+  // this run, while it had no boundary yet.
+  const std::map<std::uint64_t, ledger::Tip>& before_unbounded(MemberId origin) const {
+    return before_unbounded_.of(origin);
+  }
+
  private:
   struct Inquiry {
     std::vector<Landmark> chain;
@@ -54,6 +61,7 @@ class Revocations {
   const OnVerdict on_verdict_;
   MemberMap<std::set<Landmark>> built_on_;  // by origin: under a retired key, and then under a present one
   std::map<MemberId, Inquiry> inquiries_;   // by origin
+  MemberMap<std::map<std::uint64_t, ledger::Tip>> before_unbounded_;
 };
 
 }  // namespace tallyrun::custody

@@ -12,6 +12,18 @@ bool is_plainly_next(const store::StoredBlock& block, ledger::Position position)
   return position.may_be_after(begins_block ? block.header.previous : block.hash);
 }
 
+// For a position just after a hole, as where a trim was taken back.
+bool is_named_by_next_block(store::Archive& archive, MemberId origin, ledger::Position position) {
+  const auto next = archive.read_batches(origin, position.next, 1);
+  if (!next.ok() || next->empty() || next->front().header.first_sequence != position.next) return false;
+  for (ledger::BlockHeader header = next->front().header; header.previous != position.hash;) {
+    const absl::StatusOr<store::StoredBlock> before = archive.read_block(origin, header.height - 1);
+    if (!before.ok() || !before->batches.empty()) return false;
+    header = before->header;
+  }
+  return true;
+}
+
 }  // namespace
 
 Run run_of(store::StoredBlock block, ledger::Sequence from, ledger::Sequence until) {
@@ -26,14 +38,16 @@ Run run_of(store::StoredBlock block, ledger::Sequence from, ledger::Sequence unt
 
 absl::StatusOr<ledger::Position> position_before(store::Archive& archive, MemberId origin,
                                                  ledger::Sequence next) {
-  const ledger::Tip begin = archive.extent(origin).begin;
+  const store::Extent extent = archive.extent(origin);
+  const ledger::Tip& begin = next < extent.whole_from().next_sequence ? extent.begin : extent.whole_from();
   if (next < begin.next_sequence) {
     return absl::OutOfRangeError(fmt::format("batch {} of member {} is trimmed; the oldest retained is {}",
                                              next, index_of(origin), begin.next_sequence));
   }
   if (next == begin.next_sequence) return ledger::Position::at(begin);
   const auto blocks = archive.read_batches(origin, next - 1, 1);
-  if (absl::IsOutOfRange(blocks.status())) return position_before(archive, origin, next);
+  if (absl::IsOutOfRange(blocks.status()) && archive.extent(origin).begin != extent.begin)
+    return position_before(archive, origin, next);
   if (!blocks.ok()) return blocks.status();
   if (blocks->empty()) return absl::DataLossError("the node's copy does not reach that far");
   return ledger::Position{next, blocks->front().hash};
@@ -49,7 +63,7 @@ absl::StatusOr<std::size_t> StreamReader::read(store::Archive& archive, ledger::
 
   absl::StatusOr<std::vector<store::StoredBlock>> blocks =
       archive.read_batches(origin_, position_.next, bytes);
-  if (absl::IsOutOfRange(blocks.status())) {
+  if (absl::IsOutOfRange(blocks.status()) && position_.next < archive.extent(origin_).begin.next_sequence) {
     return floating_ ? read(archive, until, bytes, runs) : check_position(archive);
   }
   if (!blocks.ok()) return blocks.status();
@@ -70,6 +84,8 @@ absl::Status StreamReader::check_position(store::Archive& archive) {
   if (!position_.has_hash() && position_.next >= archive.extent(origin_).begin.next_sequence)
     return absl::OkStatus();
   const absl::StatusOr<ledger::Position> held = position_before(archive, origin_, position_.next);
+  const bool is_after_hole = absl::IsDataLoss(held.status()) || absl::IsUnavailable(held.status());
+  if (is_after_hole && is_named_by_next_block(archive, origin_, position_)) return absl::OkStatus();
   if (!held.ok() || *held == position_) return held.status();
   return absl::FailedPreconditionError(
       fmt::format("the position before batch {} of member {} comes from another history", position_.next,

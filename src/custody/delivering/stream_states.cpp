@@ -43,6 +43,7 @@ bool StreamStates::prepare(MemberId origin, const ledger::Tip& end) {
   Stream& stream = streams_[origin];
   if (std::exchange(stream.end, end) != end) {
     stream.state.reset();
+    stream.found_no_base = false;
     if (!stream.replaying) rebuild(origin, bases_of(origin));
   }
   return stream.state.has_value();
@@ -74,6 +75,10 @@ std::optional<ledger::Checkpoint> StreamStates::checkpoint_at(MemberId origin, c
   return found == stream->snapshots.end() ? std::nullopt : std::optional{*found};
 }
 
+bool StreamStates::lacks_base(MemberId origin) const {
+  return streams_.of(origin).found_no_base && !streams_.of(origin).state;
+}
+
 // The points from which a walk could reach the end, the nearest first.
 Checkpoints StreamStates::bases_of(MemberId origin) const {
   const Stream& stream = streams_.at(origin);
@@ -103,6 +108,7 @@ void StreamStates::rebuild(MemberId origin, Checkpoints bases) {
        producers = std::move(producers)] { return walk_from_any(context, bases, end, producers); },
       [this, &stream, origin, end = *stream.end](absl::StatusOr<ledger::Checkpoint> reached, Instant now) {
         stream.replaying = false;
+        stream.found_no_base = stream.end == end && absl::IsNotFound(reached.status());
         if (stream.end != end || !reached.ok()) return;  // the next tick begins again
         rebuild(origin, {*std::move(reached)});
         if (stream.state) on_rebuilt_(origin, now);

@@ -27,6 +27,8 @@ class StreamStates {
   const ledger::StreamState* state_at(MemberId origin, const ledger::Tip& end) const;
   // Likewise. It reads nothing, so damage does not matter.
   std::optional<ledger::Checkpoint> checkpoint_at(MemberId origin, const ledger::Tip& end) const;
+  // It cannot rebuild that state, since no checkpoint that it knows lies on the copy.
+  bool lacks_base(MemberId origin) const;
   void tick(Instant now);
   // Stores the last snapshots.
   void stop();
@@ -37,7 +39,7 @@ class StreamStates {
     std::optional<ledger::Tip> end;
     std::optional<ledger::StreamState> state;  // at `end`; nothing while it is being rebuilt
     ledger::Seal seal;                         // of the block before `end`, if there is a state
-    bool replaying = false;
+    bool replaying = false, found_no_base = false;
     // The oldest first. One is of use after a crash only if the blocks before it are on the disk, so it stays
     // until that holds for a later one.
     std::vector<ledger::Checkpoint> snapshots;

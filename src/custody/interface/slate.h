@@ -14,6 +14,8 @@ struct Slate {
   Bytes found;
   // Replaces them, before it returns. If it cannot, the next process must find nothing.
   std::function<void(ByteView)> write = [](ByteView) {};
+  // Its files were restored, or last written long ago. So if it has only been formatted, it may be an image.
+  bool is_disk_aged = false;
 };
 
 }  // namespace tallyrun::custody

@@ -42,6 +42,7 @@ struct StreamStatus {
   ledger::Sequence next_offered = 0;    // the first that subscribers cannot have yet
   ledger::Sequence next_committed = 0;  // the same for those that read only what is committed
   Range retained;
+  ledger::Sequence gap_begin = 0, gap_end = 0;  // the batches that it has gone on without
   ledger::Tip
       tip;  // after what is retained; of its own stream, after what is synced, since governors name it
   ledger::Tip floor;  // the one that is stored
@@ -68,6 +69,7 @@ struct Consumer {
   // The disk was lost or rewound, or may have been, and it has not committed every stream since.
   bool rewound = false;
   bool only_these_streams = false;
+  bool is_marked = false;
 };
 
 // Running totals.
@@ -85,6 +87,7 @@ struct Status {
   std::vector<MemberId> waiting_for;     // whose answers or bytes the start lacks
   std::vector<MemberId> catching_up_on;  // streams on which it is not current, or cannot tell
   std::vector<MemberId> stalled_on;      // those of them that stand still
+  std::vector<MemberId> not_committing;  // streams whose commits stand still
   std::optional<Sequences> beyond_end;   // of a removed node: saved here, and never to be delivered
   ledger::Incarnation incarnation = 0;
   std::uint64_t roster_version = 0;
@@ -95,8 +98,9 @@ struct Status {
 
   std::vector<MemberId> pinned_by;  // who keeps either store from being trimmed, past the retention
   std::uint64_t origin_log_bytes = 0, origin_log_free_bytes = 0, replica_bytes = 0, replica_free_bytes = 0;
+  std::uint64_t files_set_aside = 0;
   bool replicas_unwritable = false;
-  std::optional<Duration> full_in;  // at the present growth; nothing if the stores do not grow
+  std::optional<Duration> full_in;  // at the present growth; nothing if no disk is filling
 
   std::vector<StreamStatus> streams;  // by rising id: of this node, its peers, and former members
   Counters counters;

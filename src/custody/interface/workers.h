@@ -18,6 +18,7 @@ enum class Executor {
   kReplicaSync,    // serial: the syncs of others' blocks, for which delivery waits
   kReplicaUpkeep,  // serial: as kSync, for the replica store, so that neither disk waits for the other
   kOriginReads,    // parallel: as kReads, for the origin log, and for the same reason
+  kCommits,        // serial: the record of commits, for which delivery waits too
 };
 
 // Runs on the engine's thread, which then polls.

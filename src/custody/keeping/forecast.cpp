@@ -26,9 +26,10 @@ void Forecast::observe(const store::Usage& before, const store::Usage& after, Du
 // take minutes to notice a new load.
 std::optional<Duration> Forecast::full_in(const store::Usage& usage) const {
   const Rate growth = untrimmed_for_ < kLong ? growth_ : std::max(growth_, growth_lately_);
-  if (growth.bytes_per_second < 1) return std::nullopt;
-  const double seconds =
-      static_cast<double>(usage.room_bytes) / std::max(growth, loss_of_room_).bytes_per_second;
+  const Rate growth_of_others = loss_of_room_ - growth_;  // which a trim must not hide
+  const Rate filling = std::max({growth, growth_of_others, loss_of_room_});
+  if (filling.bytes_per_second < 1) return std::nullopt;
+  const double seconds = static_cast<double>(usage.room_bytes) / filling.bytes_per_second;
   return from_seconds(std::min(seconds, to_seconds(24h * 365)));
 }
 

@@ -11,7 +11,7 @@ namespace tallyrun::custody {
 class Forecast {
  public:
   void observe(const store::Usage& before, const store::Usage& after, Duration span);
-  // Nothing if the store does not grow.
+  // Nothing if nothing on that disk grows.
   std::optional<Duration> full_in(const store::Usage& usage) const;
 
  private:

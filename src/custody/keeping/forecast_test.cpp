@@ -23,7 +23,7 @@ struct ForecastTest : testing::Test {
 };
 
 TEST_F(ForecastTest, FollowsANewLoadWithinSeconds) {
-  pass(100, 0, kMegabyte / 100);
+  pass(100, 0);
   EXPECT_EQ(forecast.full_in(usage), std::nullopt);
   pass(10, 10 * kMegabyte);
   EXPECT_NEAR(seconds_left(), 90, 5);
@@ -32,6 +32,19 @@ TEST_F(ForecastTest, FollowsANewLoadWithinSeconds) {
 TEST_F(ForecastTest, CountsWhatElseFillsTheDisk) {
   pass(200, kMegabyte, 3 * kMegabyte);
   EXPECT_NEAR(seconds_left(), 50, 5);
+}
+
+TEST_F(ForecastTest, CountsThatBesideAnIdleStore) {
+  pass(200, 0, kMegabyte);
+  EXPECT_NEAR(seconds_left(), 800, 50);
+}
+
+TEST_F(ForecastTest, CountsThatThroughEveryTrim) {
+  pass(200, kMegabyte, kMegabyte / 10);
+  for (int second = 0; second < 1000; ++second) {
+    pass(1, second % 100 == 0 ? -99 * kMegabyte : kMegabyte, kMegabyte / 10);
+    ASSERT_LT(seconds_left(), 10'000) << second;
+  }
 }
 
 TEST_F(ForecastTest, SeesPastTheGrowthBetweenTrims) {

@@ -10,6 +10,17 @@ std::size_t room_for(std::size_t record_bytes) {
   return (record_bytes / kStep + 2) * kStep;
 }
 
+// Until each consumer, and one more, has a position of full length in every stream.
+std::size_t growth_of(const ConsumerMemory& consumers, std::size_t streams) {
+  constexpr std::size_t kPositionBytesMin = 40, kPositionBytesMax = 56;
+  std::size_t bytes = (consumers.named.size() + 1) * streams * kPositionBytesMax;
+  for (const auto& [name, consumer] : consumers.named) {
+    for (const auto& [origin, position] : consumer.cursor.positions)
+      bytes -= position.has_hash() && index_of(origin) < streams ? kPositionBytesMin : 0;
+  }
+  return bytes;
+}
+
 }  // namespace
 
 Keeper::Keeper(const Context& context, Outbox& outbox, std::function<void()> on_stored)
@@ -42,15 +53,17 @@ void Keeper::poll(Instant now) {
   const auto memory = std::make_shared<Memory>(latest_);
   context_.run(
       Executor::kSync,
-      [&archive = context_.archive, memory] {
+      [&archive = context_.archive, memory, growth = growth_of(latest_.consumers, context_.id_limit)] {
         const Bytes record = encode_record(*memory);
         const absl::Status status = archive.put(kRecord, record);
-        if (status.ok())
-          archive.reserve(kRecord, room_for(record.size()), store::Store::kOrigin).IgnoreError();
-        return status;
+        const absl::Status room =
+            status.ok() ? archive.reserve(kRecord, room_for(record.size() + growth), store::Store::kOrigin)
+                        : status;
+        return std::pair{status, absl::IsResourceExhausted(room)};
       },
-      [this, memory](const absl::Status& status, Instant then) {
-        on_written(std::move(*memory), status, then);
+      [this, memory](const std::pair<absl::Status, bool>& written, Instant then) {
+        cramped_ = written.second;
+        on_written(std::move(*memory), written.first, then);
       });
 }
 

@@ -25,6 +25,8 @@ class Keeper {
 
   bool is_idle() const { return !writing_since_ && due_ == kNever; }
   bool is_failing() const { return failing_; }
+  // The disk has refused the spare room that goes with the record's size.
+  bool is_cramped() const { return cramped_; }
   // How long the last write took or, if that is longer, the one under way has taken.
   Duration write_time(Instant now) const;
 
@@ -45,7 +47,7 @@ class Keeper {
   Instant not_before_ = kLongAgo;
   std::optional<Instant> writing_since_;
   Duration last_write_time_{};
-  bool failing_ = false;
+  bool failing_ = false, cramped_ = false;
 };
 
 // The right to change one section of the Memory, and to read all of it.

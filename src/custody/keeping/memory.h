@@ -35,6 +35,8 @@ struct NamedCursor {
   Scope scope = Scope::kAllStreams;
   std::set<MemberId> in_doubt;  // the streams that it has not committed since a disk was lost or rewound
   std::string owner;            // the client that it belongs to; empty if none
+  bool began_ahead = false;     // that is the cause of its doubt, and no disk
+  std::uint64_t mark = 0;       // of the first Caller that had one
 
   bool operator==(const NamedCursor&) const = default;
 };
@@ -84,11 +86,31 @@ struct WaypointMemory {
   bool operator==(const WaypointMemory&) const = default;
 };
 
+// The replicas have it too, as a record of its own: see starting/volume.h.
+struct VolumeLabel {
+  static constexpr std::string_view kName = "volume";
+
+  std::uint64_t name = 0;  // drawn when they have gone back
+  std::uint64_t cuts = 0;  // rises when they give up blocks
+
+  bool operator==(const VolumeLabel&) const = default;
+};
+
 struct VotingMemory {
   quorum::HardState state;
-  quorum::Height synced = 0;  // of all streams together: replicas that hold less have gone back
+  quorum::Height synced = 0;   // of all replicas together: those that hold less have gone back
+  bool has_gone_back = false;  // until the node has caught up, and has stored how far that is committed
+  VolumeLabel volume;          // of the replicas that it has voted with
 
   bool operator==(const VotingMemory&) const = default;
+};
+
+// For the revocations of an earlier release: see checking/freezes.h.
+struct UpgradeMemory {
+  std::uint64_t roster_version = 0;              // that this disk had under that release
+  std::map<MemberId, ledger::Tip> held_in_time;  // by origin: before the first late block
+
+  bool operator==(const UpgradeMemory&) const = default;
 };
 
 // All that custody keeps on disk besides blocks, floors and the roster. It is one record, so that a node
@@ -105,11 +127,13 @@ struct Memory {
   WaypointMemory waypoints;                      // Checkpointer
   std::map<MemberId, ledger::Seal> left_behind;  // Trimmer: the last block that it held before a jump
   Offset log_end = 0;                            // Keeper: a log that ends before this has lost its tail
+  std::uint64_t latest_time_ms = 0;              // Saver: of all its blocks, even trimmed ones
   VotingMemory voting;                           // Standings
   std::map<MemberId, quorum::Attestation> attestations;  // Attestations
   std::map<MemberId, Pulse> echoes;                      // Notes
   std::uint64_t writes = 0;                              // Keeper: of this record
   quorum::BallotState ballot;                            // Succession
+  UpgradeMemory upgrade;                                 // Freezes
 
   bool operator==(const Memory&) const = default;
 };

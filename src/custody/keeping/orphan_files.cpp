@@ -27,7 +27,15 @@ absl::Status write_synced(store::FileSystem& files, const std::string& path, Byt
   return (*file)->sync();
 }
 
+std::string checksum_of(ByteView parcel) {
+  return fmt::format("{:016x}", ledger::mark_of(ledger::sha256(parcel)));
+}
+
 }  // namespace
+
+bool matches_its_name(std::string_view path, ByteView parcel) {
+  return path.find(checksum_of(parcel)) != std::string_view::npos;
+}
 
 std::vector<ledger::Block> blocks_of(const Slice& parcel) {
   std::vector<ledger::Block> blocks;
@@ -68,7 +76,8 @@ absl::Status OrphanFiles::keep(MemberId origin, std::uint64_t height) {
     in_parcel = 0;
     return absl::OkStatus();
   };
-  for (std::uint64_t next = std::max(height, extent.begin.height) + 1; next <= extent.end.height; ++next) {
+  for (std::uint64_t next = std::max(height, extent.whole_from().height) + 1; next <= extent.end.height;
+       ++next) {
     const absl::StatusOr<store::StoredBlock> block = archive_.read_block(origin, next);
     if (absl::IsDataLoss(block.status())) ++dropped;
     if (absl::IsUnavailable(block.status()) || absl::IsResourceExhausted(block.status()))
@@ -93,6 +102,7 @@ absl::StatusOr<OrphanFiles::File> OrphanFiles::keep_aside(MemberId origin, ByteV
   const auto written = write(origin, parcel, /*is_set_aside=*/true, *room);
   TALLYRUN_TRY(written);
   if (!*written) return absl::ResourceExhaustedError("too much is set aside already");
+  has_set_aside_ = true;
   return **written;
 }
 
@@ -115,8 +125,8 @@ absl::StatusOr<std::optional<OrphanFiles::File>> OrphanFiles::write(MemberId ori
   const std::string& directory = directory_of(archive_.store_of(origin));
   const ledger::BlockHeader first = ledger::parse_block_header(parcel).value_or(ledger::BlockHeader{});
   const std::string path =
-      fmt::format("{}/{}-{:020}-{:020}-{:016x}{}", directory, index_of(origin), first.incarnation,
-                  first.height, ledger::mark_of(ledger::sha256(parcel)), is_set_aside ? kSetAside : kWaiting);
+      fmt::format("{}/{}-{:020}-{:020}-{}{}", directory, index_of(origin), first.incarnation, first.height,
+                  checksum_of(parcel), is_set_aside ? kSetAside : kWaiting);
   if (!size_of(files_, path).ok()) {
     if (parcel.size() > room) return std::nullopt;
     room -= parcel.size();
@@ -159,6 +169,7 @@ absl::Status OrphanFiles::remove(const File& file) { return store::remove_if_the
 absl::StatusOr<OrphanFiles::File> OrphanFiles::set_aside(const File& file) {
   const std::string path = file.path.substr(0, file.path.size() - kWaiting.size()) + std::string{kSetAside};
   TALLYRUN_TRY(files_.rename(file.path, path));
+  has_set_aside_ = true;
   return File{file.origin, path, true};
 }
 

@@ -1,7 +1,7 @@
 // Orphans are the blocks that a node leaves when it adopts a later epoch. They may hold the only copy of a
 // receipted batch, so they go to files of their own first, in the folder `orphans` of their stream's store.
 //
-// Each file is one parcel: whole blocks back to back, as their origin signed them. So it needs no checksum.
+// Each file is one parcel: whole blocks back to back, as their origin signed them. Its name has its checksum.
 // Every call may come from any thread, and touches the disk.
 #pragma once
 
@@ -14,6 +14,8 @@
 namespace tallyrun::custody {
 
 absl::StatusOr<Slice> read_parcel(store::FileSystem& files, const std::string& path);
+// False if the file is damaged, or was renamed.
+bool matches_its_name(std::string_view path, ByteView parcel);
 // The blocks of a parcel, up to the first that does not parse or fit.
 std::vector<ledger::Block> blocks_of(const Slice& parcel);
 
@@ -45,8 +47,11 @@ class OrphanFiles {
   absl::Status remove(const File& file);
   absl::StatusOr<File> set_aside(const File& file);
 
-  // These touch no disk. Whether `keep` has run since the last call, which at first it may have.
+  // These touch no disk. Whether `keep` has run since `take_news`, which at first it may have.
+  bool has_news() const { return has_news_; }
   bool take_news() { return has_news_.exchange(false); }
+  // Whether a file was set aside since the last call.
+  bool take_set_aside() { return has_set_aside_.exchange(false); }
   // By origin, how many blocks `keep` has left out since the last call.
   std::map<MemberId, std::uint64_t> take_dropped();
 
@@ -60,7 +65,7 @@ class OrphanFiles {
   store::Archive& archive_;
   const std::string origin_directory_, replica_directory_;
   const std::uint64_t bytes_max_;
-  std::atomic<bool> has_news_ = true;
+  std::atomic<bool> has_news_ = true, has_set_aside_ = false;
   std::mutex dropped_mutex_;
   std::map<MemberId, std::uint64_t> dropped_;
 };

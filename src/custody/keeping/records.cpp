@@ -14,8 +14,11 @@ schema::GivenUpRecord schema_of(const GivenUpRecord&);
 schema::ProducersRecord schema_of(const ProducersRecord&);
 schema::StatesRecord schema_of(const StatesRecord&);
 schema::CommitsRecord schema_of(const CommitsRecord&);
+schema::HaltsRecord schema_of(const HaltsRecord&);
+schema::OmissionsRecord schema_of(const OmissionsRecord&);
 schema::LeapRecord schema_of(const LeapRecord&);
 schema::MilestonesRecord schema_of(const MilestonesRecord&);
+schema::VolumeLabel schema_of(const VolumeLabel&);
 
 template <typename Record>
 using SchemaOf = decltype(schema_of(std::declval<Record>()));
@@ -43,9 +46,15 @@ template Bytes encode_record(const StatesRecord&);
 template std::optional<StatesRecord> parse_record(ByteView);
 template Bytes encode_record(const CommitsRecord&);
 template std::optional<CommitsRecord> parse_record(ByteView);
+template Bytes encode_record(const HaltsRecord&);
+template std::optional<HaltsRecord> parse_record(ByteView);
+template Bytes encode_record(const OmissionsRecord&);
+template std::optional<OmissionsRecord> parse_record(ByteView);
 template Bytes encode_record(const LeapRecord&);
 template std::optional<LeapRecord> parse_record(ByteView);
 template Bytes encode_record(const MilestonesRecord&);
 template std::optional<MilestonesRecord> parse_record(ByteView);
+template Bytes encode_record(const VolumeLabel&);
+template std::optional<VolumeLabel> parse_record(ByteView);
 
 }  // namespace tallyrun::custody

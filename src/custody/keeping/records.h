@@ -41,6 +41,23 @@ struct CommitsRecord {
   std::map<MemberId, ledger::Tip> points;  // by origin
 };
 
+struct HaltsRecord {
+  static constexpr std::string_view kName = "halts";
+
+  std::map<MemberId, ledger::Tip> points;  // by origin
+};
+
+struct OmissionsRecord {
+  static constexpr std::string_view kName = "omissions";
+
+  struct Omission {
+    ledger::Tip begin, end;
+    std::uint64_t time_ms = 0;
+  };
+
+  std::map<MemberId, Omission> streams;  // the last of each
+};
+
 struct MilestonesRecord {
   static constexpr std::string_view kName = "milestones";
 
@@ -56,8 +73,9 @@ struct LeapRecord {
   std::map<ledger::ProducerId, std::uint64_t> from;
 };
 
-using TaggedRecords = std::tuple<Memory, CommitsRecord, FloorsRecord, GivenUpRecord, ProducersRecord,
-                                 StatesRecord, LeapRecord, MilestonesRecord>;
+using TaggedRecords =
+    std::tuple<Memory, CommitsRecord, FloorsRecord, GivenUpRecord, ProducersRecord, StatesRecord, LeapRecord,
+               MilestonesRecord, HaltsRecord, OmissionsRecord, VolumeLabel>;
 
 // For each of those. An empty record counts as none.
 template <typename Record>

@@ -8,14 +8,25 @@ void Handover::follow_roster() {
   inherited_ = {};
   if (!context_.is_leaving(context_.self)) return;
   estate_.resize(context_.id_limit);
-  for (const MemberId origin : context_.origins) {
-    const ledger::StreamEnd* end = context_.end_of(origin);
-    estate_[index_of(origin)] = std::min(context_.archive.extent(origin).durable.offset,
-                                         end != nullptr ? end->tip.offset : UINT64_MAX);
-  }
+  for (const MemberId origin : context_.origins) estate_[index_of(origin)] = held(origin);
 }
 
+Offset Handover::held(MemberId origin) const {
+  const ledger::StreamEnd* end = context_.end_of(origin);
+  return std::min(context_.archive.extent(origin).durable.offset,
+                  end != nullptr ? end->tip.offset : UINT64_MAX);
+}
+
+// Nobody takes any more of such a copy.
+bool Handover::is_stopped(MemberId origin) const {
+  return keeper_.has_forked(origin) || commits_.is_halted(origin);
+}
+
+// What it has dropped as orphans since, nobody inherits.
 void Handover::tick() {
+  if (estate_.empty()) return;
+  for (const MemberId origin : context_.origins)
+    estate_[index_of(origin)] = std::min(estate_[index_of(origin)], held(origin));
   for (const MemberId peer : context_.stayers) ask(peer);
 }
 
@@ -41,8 +52,7 @@ void Handover::on_holdings(MemberId peer, const Holdings& holdings) {
   std::size_t& next = inherited_[peer];
   if (index_of(holdings.first) != next || holdings.synced.empty()) return;
   for (const Offset synced : holdings.synced) {
-    // Nobody takes any more of a stream that has forked.
-    if (next == estate_.size() || (synced < estate_[next] && !keeper_.has_forked(member_at(next)))) return;
+    if (next == estate_.size() || (synced < estate_[next] && !is_stopped(member_at(next)))) return;
     ++next;
   }
   ask(peer);
@@ -58,8 +68,30 @@ std::vector<MemberId> Handover::lacking(ledger::Sequence next) const {
   return peers;
 }
 
-bool Handover::is_done(ledger::Sequence next) const {
-  return !context_.stayers.empty() &&
+bool Handover::may_hold_orphans_of(MemberId origin) const {
+  if (is_stopped(origin)) return false;
+  const store::Extent extent = context_.archive.extent(origin);
+  const Offset last = origin == context_.self ? extent.end.offset : estate_.at(index_of(origin));
+  return last > std::max(commits_.point(origin).offset, extent.whole_from().offset) ||
+         orphans_.may_hold_any_of(origin);
+}
+
+// A member could say so for ever, and is then suspended.
+bool Handover::may_get_orphans_from(MemberId peer, Instant now) const {
+  return peer != context_.self && context_.carrier.is_live(peer, now) &&
+         !context_.roster->find(peer)->suspended && (notes_.of(peer).has_orphans || spread_.is_astray(peer));
+}
+
+std::vector<MemberId> Handover::unsettled(Instant now) const {
+  std::vector<MemberId> members;
+  for (const ledger::Member& member : context_.roster->members) {
+    if (may_hold_orphans_of(member.id) || may_get_orphans_from(member.id, now)) members.push_back(member.id);
+  }
+  return members;
+}
+
+bool Handover::is_done(ledger::Sequence next, Instant now) const {
+  return !context_.stayers.empty() && unsettled(now).empty() &&
          context_.stayers.size() - lacking(next).size() >= context_.majority_stayers();
 }
 

@@ -2,9 +2,14 @@
 // copies from then on. When a majority of those who stay holds all that it has saved, and all that it held of
 // the other streams at that moment, its notes say that its stream is final. The roster that then removes it
 // can end the stream exactly there, so no saved batch is lost, and none that a majority held loses that.
+//
+// What is not committed may yet become an orphan. So the leaver also stays until all that it held is
+// committed or handed back, and until it has saved again its own orphans, of every member in touch.
 #pragma once
 
+#include "custody/committing/commits.h"
 #include "custody/keeping/keeper.h"
+#include "custody/orphans/holder.h"
 #include "custody/trimming/spread.h"
 
 namespace tallyrun::custody {
@@ -12,8 +17,14 @@ namespace tallyrun::custody {
 class Handover {
  public:
   Handover(const Context& context, Outbox& outbox, const Keeper& keeper, const LastNotes& notes,
-           const Spread& spread)
-      : context_{context}, outbox_{outbox}, keeper_{keeper}, notes_{notes}, spread_{spread} {}
+           const Spread& spread, const Commits& commits, const OrphanHolder& orphans)
+      : context_{context},
+        outbox_{outbox},
+        keeper_{keeper},
+        notes_{notes},
+        spread_{spread},
+        commits_{commits},
+        orphans_{orphans} {}
 
   // Before any note names that roster.
   void follow_roster();
@@ -22,9 +33,11 @@ class Handover {
   void on_holdings(MemberId peer, const Holdings& holdings);
 
   // Whether this node, which saves no more and has saved the batches before `next`, may call that final.
-  bool is_done(ledger::Sequence next) const;
+  bool is_done(ledger::Sequence next, Instant now) const;
   // Those who stay, and are not known to hold all that this node hands over.
   std::vector<MemberId> lacking(ledger::Sequence next) const;
+  // The origins whose orphans it may hold, itself among them, and the peers that may hold its own.
+  std::vector<MemberId> unsettled(Instant now) const;
   // Whether that peer has called its stream final, and this node has synced all of it.
   bool holds_all_of(MemberId peer) const;
   // If this node has been removed, and its stream is closed: the batches that it saved beyond the end.
@@ -32,12 +45,18 @@ class Handover {
 
  private:
   void ask(MemberId peer);
+  Offset held(MemberId origin) const;
+  bool is_stopped(MemberId origin) const;
+  bool may_hold_orphans_of(MemberId origin) const;
+  bool may_get_orphans_from(MemberId peer, Instant now) const;
 
   const Context& context_;
   Outbox& outbox_;
   const Keeper& keeper_;
   const LastNotes& notes_;
   const Spread& spread_;
+  const Commits& commits_;
+  const OrphanHolder& orphans_;
   std::vector<Offset> estate_;        // by origin: what this node had synced when it got the roster
   MemberMap<std::size_t> inherited_;  // by peer: how many streams of that it holds, from the first on
 };

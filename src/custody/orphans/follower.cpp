@@ -37,6 +37,9 @@ bool Follower::answer(Waiter& waiter, Instant now) {
     return tell(absl::AbortedError(
         "the batch is not in the stream, and its number is taken or overtaken; sign it under a new one"));
   }
+  if (!door.may_be_old && is_revoked(waiter.number.first) &&
+      retries_.numbers().find(waiter.number) == ledger::Known::kNeverSaved)
+    return tell(absl::FailedPreconditionError("the batch has lost its place, and its key is revoked"));
   if (waiter.has_left && waiter.has_left()) return tell(absl::CancelledError("the caller waits no more"));
   if (waiter.deadline <= now) {
     return tell(absl::DeadlineExceededError(
@@ -51,6 +54,12 @@ bool Follower::answer(Waiter& waiter, Instant now) {
   if (is_searching_) return false;
   search(std::move(waiter));
   return true;
+}
+
+bool Follower::is_revoked(ledger::ProducerId id) const {
+  const ledger::Member* self = context_.roster->find_present_or_former(context_.self);
+  const ledger::Producer* producer = self != nullptr ? self->find(id) : nullptr;
+  return producer != nullptr && !producer->may_sign_under(context_.roster->version);
 }
 
 void Follower::search(Waiter waiter) {

@@ -32,6 +32,7 @@ class Follower {
 
   // False if it must wait on.
   bool answer(Waiter& waiter, Instant now);
+  bool is_revoked(ledger::ProducerId id) const;
   void search(Waiter waiter);
 
   const Context& context_;

@@ -20,6 +20,7 @@ void OrphanHolder::tick(Instant now) {
   }
   if (files_.take_news()) unlisted_ = {store::Store::kOrigin, store::Store::kReplicas};
   for (const store::Store store : std::exchange(unlisted_, {})) list(store);
+  if (now >= count_at_ && (files_.take_set_aside() || files_set_aside_ > 0)) count_set_aside();
   std::erase_if(queues_, [](const auto& it) { return it.second.files.empty(); });
   for (auto& [origin, queue] : queues_) {
     // So that no origin can keep the others' parcels out of memory.
@@ -34,16 +35,54 @@ std::size_t OrphanHolder::parcels() const {
   return count;
 }
 
+bool OrphanHolder::may_hold_any_of(MemberId origin) const {
+  const auto found = queues_.find(origin);
+  return files_.has_news() || !unlisted_.empty() || listings_ > 0 ||
+         (found != queues_.end() && !found->second.files.empty());
+}
+
 void OrphanHolder::list(store::Store store) {
+  ++listings_;
   const auto on_listed = [this, store](const absl::StatusOr<std::vector<File>>& files, Instant) {
+    --listings_;
     if (!files.ok()) return void(unlisted_.insert(store));
+    const bool is_first_look = listed_.insert(store).second;
     for (const File& file : *files) {
+      if (file.is_set_aside && is_first_look) recall_set_aside(file);
       std::deque<File>& known = queues_[file.origin].files;
       if (!file.is_set_aside && std::ranges::count(known, file.path, &File::path) == 0) known.push_back(file);
     }
   };
   context_.run(
       upkeep_of(store), [&files = files_, store] { return files.list(store); }, on_listed);
+}
+
+// An earlier run has left it, with at least one batch.
+void OrphanHolder::recall_set_aside(const File& file) {
+  ++files_set_aside_;
+  if (file.origin == context_.self) ++outbox_.counters.orphans_set_aside;
+  outbox_.alarm(
+      kOrphans, file.origin,
+      fmt::format("batches of {} are still set aside in {}", context_.name_of(file.origin), file.path));
+}
+
+// Again and again, since the operator deletes them.
+void OrphanHolder::count_set_aside() {
+  count_at_ = kNever;
+  const auto count = [&files = files_]() -> absl::StatusOr<std::size_t> {
+    std::size_t found = 0;
+    for (const store::Store store : {store::Store::kOrigin, store::Store::kReplicas}) {
+      const absl::StatusOr<std::vector<File>> listed = files.list(store);
+      TALLYRUN_TRY(listed);
+      found += std::ranges::count_if(*listed, &File::is_set_aside);
+    }
+    return found;
+  };
+  context_.run(Executor::kReplicaUpkeep, count,
+               [this](const absl::StatusOr<std::size_t>& found, Instant now) {
+                 files_set_aside_ = found.value_or(std::max<std::size_t>(files_set_aside_, 1));
+                 count_at_ = now + context_.periods.lease();
+               });
 }
 
 void OrphanHolder::offer(MemberId origin, Queue& queue, Instant now) {

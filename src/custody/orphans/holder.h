@@ -20,6 +20,9 @@ class OrphanHolder {
 
   // How many files wait for their origins.
   std::size_t parcels() const;
+  std::size_t files_set_aside() const { return files_set_aside_; }
+  // Also true while it has yet to look.
+  bool may_hold_any_of(MemberId origin) const;
 
  private:
   using File = OrphanFiles::File;
@@ -33,6 +36,8 @@ class OrphanHolder {
   };
 
   void list(store::Store store);
+  void recall_set_aside(const File& file);
+  void count_set_aside();
   void offer(MemberId origin, Queue& queue, Instant now);
   void read(MemberId origin, Queue& queue, std::optional<FragmentRequest> request);
   void retire(MemberId origin, Queue& queue, std::optional<std::string_view> why_set_aside);
@@ -43,7 +48,10 @@ class OrphanHolder {
   OrphanFiles& files_;
   Rescuer& rescuer_;
   std::map<MemberId, Queue> queues_;
-  std::set<store::Store> unlisted_;
+  std::set<store::Store> unlisted_, listed_;
+  int listings_ = 0;  // in progress
+  std::size_t files_set_aside_ = 0;
+  Instant count_at_ = kLongAgo;
 };
 
 }  // namespace tallyrun::custody

@@ -40,7 +40,7 @@ absl::StatusOr<Parcel> open_parcel(const Context& context, const ledger::Roster&
     for (std::size_t index = 0; index < block.batches.size(); ++index)
       parcel.orphans.push_back({{block.batches[index], block.digests[index]},
                                 header.incarnation,
-                                ages ? header.stamp.time : ledger::WallTime{}});
+                                ages ? header.stamp.latest : ledger::WallTime{}});
   }
   parcel.is_flawed = sound_bytes != bytes.size();
   return parcel;

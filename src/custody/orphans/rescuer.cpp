@@ -117,8 +117,10 @@ void Rescuer::judge(const Shared& rescue, Parcel::Orphan orphan, Instant now) {
     ++rescue->set_aside[kPastRetention];
     return;
   }
-  Submission submission{
-      .batch = orphan.hashed.batch, .arrived = now, .deadline = now + context_.periods.lease()};
+  Submission submission{.batch = orphan.hashed.batch,
+                        .arrived = now,
+                        .deadline = now + context_.periods.lease(),
+                        .is_orphan = true};
   submission.callbacks.emplace_back([this, rescue, orphan = std::move(orphan)](const Outcome& outcome) {
     --rescue->pending;
     if (const auto* refusal = std::get_if<Refusal>(&outcome)) {

@@ -8,12 +8,12 @@ constexpr std::size_t kBlockOverheadUsual = 154;
 // More blocks than are saved while a peer that keeps up syncs one and says so.
 constexpr std::size_t kEndsMax = 4096;
 
-// One that is trimmed or damaged is passed over. That matters only if the clock was set back by more than
-// the block's age.
-ledger::Stamp stamp_before(const ledger::Tip& tip, store::Archive& archive, MemberId origin) {
+// `remembered` stands in for a last block that is trimmed or damaged.
+ledger::Stamp stamp_before(const ledger::Tip& tip, store::Archive& archive, MemberId origin,
+                           ledger::WallTime remembered) {
   if (tip.height == 0) return {};
   const absl::StatusOr<store::StoredBlock> last = archive.read_block(origin, tip.height);
-  return last.ok() ? last->header.stamp : ledger::Stamp{};
+  return last.ok() ? last->header.stamp : ledger::Stamp{}.next(remembered);
 }
 
 }  // namespace
@@ -61,6 +61,14 @@ void Saver::open_epoch(Bytes proof) {
   next_commit_.drafts.push_back({{}, drafted_.terms(), std::move(proof)});
 }
 
+std::uint64_t Saver::highest_saving(ledger::ProducerId producer) const {
+  std::uint64_t highest = 0;
+  for (const auto& [number, submission] : saving_) {
+    if (number.first == producer) highest = std::max(highest, number.second);
+  }
+  return highest;
+}
+
 Submission* Saver::find_saving(ledger::Number number) {
   const auto found = saving_.find(number);
   return found == saving_.end() || failed_ ? nullptr : &found->second;
@@ -98,11 +106,14 @@ void Saver::write() {
       Executor::kOriginLog,
       [&archive = context_.archive, author = ledger::Author{context_.network, context_.self, incarnation_},
        key = key != nullptr ? *key : context_.keys.front(), tip = saved_, stamp = stamp_,
+       remembered = ledger::wall_time(latest_time_ms_.latest()),
        time = std::chrono::floor<std::chrono::milliseconds>(context_.settings.wall_clock()),
        commit = std::move(commit)]() mutable {
-        author.stamp = (stamp ? *stamp : stamp_before(tip, archive, author.origin)).next(time);
+        author.stamp = stamp ? *stamp : stamp_before(tip, archive, author.origin, remembered);
         Written written{.bytes = commit.bytes};
         for (const auto& [batches, terms, proof] : commit.drafts) {
+          // A start takes no time from a clock that may not be set yet.
+          if (!batches.empty()) author.stamp = author.stamp.next(time);
           tip = written.blocks.emplace_back(ledger::seal_block(author, tip, batches, key, terms, proof))
                     .tip_after(tip);
         }
@@ -150,6 +161,7 @@ void Saver::acknowledge(const std::vector<ledger::HashedBlock>& blocks, std::siz
     saved_ = block.tip_after(saved_);
     seal_ = block.seal();
     stamp_ = block.header.stamp;
+    latest_time_ms_.change(kNever) = ledger::milliseconds_of(stamp_->latest);
     commit.blocks.push_back(block.bytes);
     if (block.batches.empty()) continue;
     last_with_batches_ = {saved_, seal_};

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "absl/container/node_hash_map.h"
+#include "custody/keeping/keeper.h"
 #include "custody/saving/retry_state.h"
 #include "custody/saving/submission.h"
 #include "custody/state/context.h"
@@ -17,8 +18,12 @@ namespace tallyrun::custody {
 // Blocks that are drafted during one sync share the next.
 class Saver {
  public:
-  Saver(const Context& context, Outbox& outbox, RetryState& retries, OnStored on_saved)
-      : context_{context}, outbox_{outbox}, retries_{retries}, on_saved_{std::move(on_saved)} {}
+  Saver(const Context& context, Outbox& outbox, Keeper& keeper, RetryState& retries, OnStored on_saved)
+      : context_{context},
+        outbox_{outbox},
+        latest_time_ms_{keeper},
+        retries_{retries},
+        on_saved_{std::move(on_saved)} {}
 
   // The log ends there, and the retry state has caught up with it.
   void begin(ledger::Incarnation incarnation, const SealedTip& end, const SealedTip& last_with_batches);
@@ -41,6 +46,8 @@ class Saver {
   bool is_saving(ledger::Number number) const { return saving_.contains(number); }
   // Null if there is none. A retry may join it.
   Submission* find_saving(ledger::Number number);
+  // Of those of that producer, or zero.
+  std::uint64_t highest_saving(ledger::ProducerId producer) const;
 
   const ledger::Tip& saved() const { return saved_; }
   ledger::Incarnation incarnation() const { return incarnation_; }
@@ -93,6 +100,7 @@ class Saver {
 
   const Context& context_;
   Outbox& outbox_;
+  Kept<&Memory::latest_time_ms> latest_time_ms_;
   RetryState& retries_;
   const OnStored on_saved_;
   ledger::Incarnation incarnation_ = 0;

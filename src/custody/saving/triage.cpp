@@ -8,14 +8,14 @@ bool is_lasting(std::optional<Reason> reason) {
          reason != Reason::kNotReplicated && reason != Reason::kDiskSlow && reason != Reason::kNetworkBusy;
 }
 
-// In earlier releases, a rival or void roster could give an id to another key. It had no cause to take one
-// that follows from a key, and could take none of the first roster.
+// In earlier releases, a rival or void roster could give an id to another key. It could take none of the
+// first roster.
 bool may_share_id(const ledger::Producer& producer, const Context& context) {
   const std::vector<const ledger::Roster*> chain = context.roster->chain();
   const ledger::Member* const founder = chain.front()->find(context.self);
   return !producer.rival_keys.empty() ||
          (std::ranges::any_of(chain, [](const ledger::Roster* step) { return !step->replaces.empty(); }) &&
-          producer.id != ledger::producer_id_of(producer.key) && !(founder && founder->find(producer.id)));
+          !(founder && founder->find(producer.id)));
 }
 
 }  // namespace
@@ -41,7 +41,8 @@ Digests check_signatures(const ledger::Roster& roster, MemberId origin,
 
 void Triage::set_door(Door door) {
   const Door before = std::exchange(door_, door);
-  if (before.recovered == door.recovered && (before.closed == door.closed || !is_lasting(door.closed)))
+  if (before.recovered == door.recovered && before.is_leaving == door.is_leaving &&
+      (before.closed == door.closed || !is_lasting(door.closed)))
     return;
   std::vector<Submission> waiting;
   while (!room_.empty()) waiting.push_back(room_.leave(room_.first()));
@@ -65,10 +66,11 @@ void Triage::sort(Submission submission) {
     if (!may_submit(submission.batch) && !door_.may_be_old)
       return refuse(std::move(submission), Reason::kUnknownProducer);
   }
+  if (door_.is_leaving && !submission.is_orphan) return turn_away(std::move(submission), Reason::kLeft);
   // A halted node is about to have read its log.
   if (is_lasting(door_.closed) && (door_.recovered || !door_.forked))
     return turn_away(std::move(submission), *door_.closed);
-  if (has_room_for(submission)) return room_.enter(std::move(submission));
+  if (has_room()) return room_.enter(std::move(submission));
   if (room_.has_twin(submission.batch)) return refuse(std::move(submission), Reason::kUnchecked);
   turn_away(std::move(submission), Reason::kQueueFull);
 }
@@ -90,10 +92,9 @@ bool Triage::may_submit(const ledger::Batch& batch) const {
   return producer != nullptr && producer->may_sign_under(context_.roster->version);
 }
 
-// One batch of any size fits.
-bool Triage::has_room_for(const Submission& submission) const {
-  return room_.empty() ||
-         room_.memory_bytes() + retry_bytes_ + submission.memory_bytes() <= context_.settings.waiting_bytes();
+// The last batch may overdraw it, so that a large one has the same chance as a small one.
+bool Triage::has_room() const {
+  return room_.empty() || room_.memory_bytes() + retry_bytes_ < context_.settings.waiting_bytes();
 }
 
 // A quarter of the queue's memory comes on top for them, however full it is.

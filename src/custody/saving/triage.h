@@ -23,6 +23,8 @@ class Triage {
     bool forked = false;
     // The log may be an old one. It can show that a batch is saved, but not that it is not.
     bool may_be_old = false;
+    // Nothing but orphans may be saved any more.
+    bool is_leaving = false;
   };
 
   Triage(const Context& context, Outbox& outbox, Random& random, const RetryState& retries, Saver& saver)
@@ -65,7 +67,7 @@ class Triage {
   void sort(Submission submission);
   void refuse_for_good(Submission submission, Reason reason, ledger::Sequence rests_on);
   const ledger::Producer* producer_of(const ledger::Batch& batch) const;
-  bool has_room_for(const Submission& submission) const;
+  bool has_room() const;
   bool has_room_for_retry() const;
   void check_retry(Submission submission);
 

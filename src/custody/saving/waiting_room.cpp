@@ -54,6 +54,14 @@ Submission* WaitingRoom::find(Id id) {
   return found == waiting_.end() ? nullptr : &found->second;
 }
 
+ledger::Number WaitingRoom::highest_within(ledger::Number least, ledger::Number most) const {
+  for (const auto& [id, submission] : waiting_) {
+    if (const ledger::Number number = number_of(submission.batch); number <= most)
+      least = std::max(least, number);
+  }
+  return least;
+}
+
 std::optional<WaitingRoom::Id> WaitingRoom::first_uncalled() const {
   const auto found = waiting_.lower_bound(called_below_);
   if (found == waiting_.end()) return std::nullopt;

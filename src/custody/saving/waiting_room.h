@@ -29,6 +29,9 @@ class WaitingRoom {
   // Null if it has left.
   Submission* find(Id id);
 
+  // Of the batches here, the highest number between these two, or else `least`.
+  ledger::Number highest_within(ledger::Number least, ledger::Number most) const;
+
   // These three need a room that is not empty.
   Id first() const { return waiting_.begin()->first; }
   Id last() const { return waiting_.rbegin()->first; }

@@ -11,11 +11,16 @@ namespace {
 // For members outside the quorum. What only they hold keeps its place if it comes in time, and is otherwise
 // saved again.
 constexpr Duration kTailPatience = 1s;
+// A member calls a silent peer after three seconds, and then every two.
+constexpr Duration kCallerPatience = 8s;
 
 }  // namespace
 
 void Startup::begin(Instant now) {
   look_at_ = now;
+  began_alone_ = context_.peers.empty();
+  if (context_.other_voters.empty() && memory_.latest().epoch == 0 && standings_.may_be_image())
+    alone_from_ = now + kCallerPatience;
   if (recovering())
     outbox_.warn("recovery", "the disk is empty, old or damaged: fetching this node's own stream");
 }
@@ -50,6 +55,7 @@ absl::Status Startup::declare_current() {
   if (!has_no_past() || standings_.catch_up().standing(context_.self) != quorum::Standing::kCurrent)
     return standings_.declare_current();
   begins_anew_ = true;
+  if (standings_.is_alone_and_unproven()) return standings_.declare_current();
   return absl::OkStatus();
 }
 
@@ -100,9 +106,12 @@ void Startup::catch_up(Instant now) {
   if (!replay_.advance(replay_from(), end().offset, now) || is_halted) return;
   const quorum::Rank last{replay_.seal().incarnation, end().height};
   standings_.catch_up().outbid(last.epoch);
+  standings_.catch_up().keep_only(last);
   if (standings_.catch_up().standing(context_.self) != quorum::Standing::kCurrent || awaits_tails(now) ||
-      has_no_past())
+      has_no_past() || awaits_callers(now) || standings_.is_alone_and_unproven())
     return;
+  // Only a recovery may cut the log at a boundary, and settling would end it.
+  if (!sweeper_.is_swept(context_.self)) return;
   if (const std::optional<quorum::EpochProof> proof = standings_.catch_up().prove_epoch(last))
     settle(*proof, now);
 }
@@ -132,9 +141,13 @@ bool Startup::awaits_tails(Instant now) {
          count_heard(context_.peers) < context_.peers.size();
 }
 
+// The only voter of its roster needs nobody's answer. But on an image, that roster may be long past.
+bool Startup::awaits_callers(Instant now) const { return context_.other_voters.empty() && now < alone_from_; }
+
 // Nobody remembers this node, and nobody would if it had a past. Its roster may even be too old to name those
 // who do.
 bool Startup::has_no_past() const {
+  if (is_old_and_alone()) return !begins_anew_;
   return recovering() && memory_.latest().epoch == 0 && end().height == 0 && !begins_anew_ &&
          !standings_.catch_up().has_forgotten_start() &&
          std::ranges::none_of(context_.peers, [&](MemberId peer) { return notes_.of(peer).is_witness; });
@@ -215,6 +228,15 @@ Hindrance Startup::hindrance(Instant now) const {
                         context_.names_of(silent), advice),
             silent};
   }
+  if (awaits_callers(now))
+    return {"it is the only voter of its roster, and listens for members that have a newer one"};
+  if (has_no_past() && (memory_.latest().epoch > 0 || end().height > 0)) {
+    return {fmt::format(
+        "its disk is old, and no member of roster {} can say what it has saved since. If the roster has "
+        "changed since, give the node the "
+        "newest. If all that came later is lost, `tallyrun declare-current` goes on from sequence {}",
+        context_.roster->version, end().next_sequence)};
+  }
   if (has_no_past()) {
     return {fmt::format(
         "its disk is empty, and no member of roster {} can say whether it has saved before. If the roster "
@@ -222,6 +244,14 @@ Hindrance Startup::hindrance(Instant now) const {
         "changed since, give the node the newest. If it has never saved, or all is lost, `tallyrun "
         "declare-current` begins its stream at sequence 1",
         context_.roster->version)};
+  }
+  if (standings_.is_alone_and_unproven()) {
+    return {fmt::format(
+        "it is the only voter of roster {}, and after a reboot it cannot tell its disk from a backup. If the "
+        "roster has changed since, give the node the newest. Otherwise `tallyrun declare-current` goes on "
+        "from "
+        "sequence {}",
+        context_.roster->version, end().next_sequence)};
   }
   if (replay_.has_reached(end().offset) && !catch_up.prove_epoch({replay_.seal().incarnation, end().height}))
     return {

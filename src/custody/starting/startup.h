@@ -9,6 +9,7 @@
 #pragma once
 
 #include "custody/checking/fork_detector.h"
+#include "custody/checking/sweeper.h"
 #include "custody/saving/saver.h"
 #include "custody/starting/replay.h"
 #include "custody/starting/standings.h"
@@ -29,7 +30,8 @@ class Startup {
 
   Startup(const Context& context, Outbox& outbox, Kept<&Memory::own> memory, const LastNotes& notes,
           Standings& standings, const Commits& commits, Saver& saver, Replicator& replicator,
-          const Floors& floors, ForkDetector& fork_detector, RetryState& retries, OnSettled on_settled)
+          const Floors& floors, ForkDetector& fork_detector, const Sweeper& sweeper, RetryState& retries,
+          OnSettled on_settled)
       : context_{context},
         outbox_{outbox},
         memory_{memory},
@@ -40,6 +42,7 @@ class Startup {
         replicator_{replicator},
         floors_{floors},
         fork_detector_{fork_detector},
+        sweeper_{sweeper},
         on_settled_{std::move(on_settled)},
         replay_{context, retries} {}
 
@@ -75,6 +78,10 @@ class Startup {
   bool does_anybody_hold_more() const;
   std::size_t count_heard(std::span<const MemberId> peers) const;
   bool awaits_tails(Instant now);
+  bool awaits_callers(Instant now) const;
+  bool is_old_and_alone() const {
+    return recovering() && !is_only_cut_ && began_alone_ && context_.peers.empty();
+  }
   bool has_no_past() const;
   bool stands_on_floor();
   const ledger::Checkpoint& replay_from() const;
@@ -90,6 +97,7 @@ class Startup {
   Replicator& replicator_;
   const Floors& floors_;
   ForkDetector& fork_detector_;
+  const Sweeper& sweeper_;
   const OnSettled on_settled_;
   Replay replay_;
 
@@ -98,10 +106,11 @@ class Startup {
   Bytes proof_;                  // for that block
   Instant look_at_, grew_at_ = kLongAgo, current_since_ = kNever;
   Instant in_touch_since_ = kNever;  // with a quorum
+  Instant alone_from_ = kLongAgo;
   std::optional<Landmark> confirmed_floor_;
   std::uint64_t floor_seen_ = 0;
   bool is_settled_ = false, is_stopped_ = false, is_confirming_ = false;
-  bool was_disk_old_ = false, is_only_cut_ = false, begins_anew_ = false;
+  bool was_disk_old_ = false, is_only_cut_ = false, begins_anew_ = false, began_alone_ = false;
 };
 
 }  // namespace tallyrun::custody

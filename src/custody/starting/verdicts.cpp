@@ -12,7 +12,9 @@ Verdicts::Tally Verdicts::count(std::span<const MemberId> voters, Instant since)
       if (const int times = ++named[*verdict.rival]; times > named[tally.rival]) tally.rival = *verdict.rival;
     } else if (at >= since || heard_at_.of(voter) >= since) {
       ++tally.welcoming;
-      if (at >= since && verdict.posture == Posture::kIntact) ++tally.intact;
+      if (at < since) continue;
+      if (verdict.posture == Posture::kIntact) tally.sure.insert(voter);
+      if (verdict.posture == Posture::kIntact || verdict.posture == Posture::kIntactHere) ++tally.intact;
     }
   }
   return tally;

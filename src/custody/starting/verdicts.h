@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <span>
 
 #include "base/incumbent.h"
@@ -14,8 +15,9 @@ class Verdicts {
  public:
   struct Tally {
     std::size_t refusing = 0, welcoming = 0;
-    std::size_t intact = 0;  // of the welcoming
-    std::string rival;       // where most of the refusing hear the other node
+    std::size_t intact = 0;   // of the welcoming
+    std::set<MemberId> sure;  // those of them whose members cannot have run elsewhere
+    std::string rival;        // where most of the refusing hear the other node
   };
 
   void on_verdict(MemberId peer, const Verdict& verdict, Instant now) { given_[peer] = {verdict, now}; }

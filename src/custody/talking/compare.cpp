@@ -5,12 +5,13 @@ namespace tallyrun::custody {
 Finding locate(store::Archive& archive, MemberId origin, Landmark landmark) {
   const auto agrees_if = [](bool same) { return same ? Comparison::kAgrees : Comparison::kDiffers; };
   const store::Extent extent = archive.extent(origin);
-  for (const ledger::Tip& tip : {extent.begin, extent.end}) {
+  for (const ledger::Tip& tip : {extent.begin, extent.whole_from(), extent.end}) {
     if (landmark.height == tip.height) return {agrees_if(landmark == Landmark::at(tip)), tip.offset};
   }
   if (landmark.height < extent.begin.height) return {Comparison::kTrimmed, extent.begin.offset};
   const absl::StatusOr<store::StoredBlock> block = archive.read_block(origin, landmark.height);
   if (block.ok()) return {agrees_if(block->hash == landmark.hash), block->range().end};
+  if (absl::IsOutOfRange(block.status())) return {Comparison::kTrimmed, extent.whole_from().offset};
   return {absl::IsUnavailable(block.status()) ? Comparison::kUnreadable : Comparison::kNotHeld};
 }
 

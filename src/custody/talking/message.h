@@ -77,6 +77,9 @@ struct KeepingWord {
   std::uint64_t floor = 0;         // the height of the one that it has taken
   bool is_willing = false;         // it has released all that the origin has asked of it
   ledger::Sequence kept_from = 0;  // zero if its copy is whole from its floor on
+  // Where the floor is the governors': the first sound stretch of its copy, which may begin below that.
+  Offset offered_from = 0, offered_until = 0;
+  bool may_be_astray = false;  // its copy may be of a lost history, so nobody may leave blocks to it
 
   bool operator==(const KeepingWord&) const = default;
 };
@@ -165,6 +168,25 @@ struct OrphanVerdict {
   bool operator==(const OrphanVerdict&) const = default;
 };
 
+// "How far had you seen these streams committed, so long ago?"
+struct RecallQuery {
+  std::uint64_t ticket = 0;
+  MemberId first{};
+  Duration age{};
+
+  bool operator==(const RecallQuery&) const = default;
+};
+
+struct RecallReply {
+  static constexpr std::size_t kStreamsMax = 96;
+
+  RecallQuery query;
+  // Of that origin, and of those with the next ids: the first batch that was not. Zero if it cannot say.
+  std::vector<ledger::Sequence> committed;
+
+  bool operator==(const RecallReply&) const = default;
+};
+
 using quorum::SignatureReply;
 using quorum::SignatureRequest;
 
@@ -173,7 +195,7 @@ using Message =
                  BranchQuery, BranchReply, HoldingsQuery, Holdings, OrphanOffer, OrphanVerdict,
                  SignatureRequest, SignatureReply, quorum::Question, quorum::Answer, quorum::PreparesQuery,
                  quorum::Prepares, quorum::Attest, quorum::Attested, quorum::AttestationQuery,
-                 quorum::AttestationReply, quorum::BallotWord>;
+                 quorum::AttestationReply, quorum::BallotWord, RecallQuery, RecallReply>;
 
 Bytes encode(const Message& message);
 // UNIMPLEMENTED for a kind that only a later release knows, which is no fault of the sender.

@@ -18,6 +18,7 @@ enum Flag : std::uint16_t {
   kUnderway = 16,
   kSaved = 32,
   kWantsSaved = 64,
+  kOrphans = 128,
   kExtensions = 512
 };
 
@@ -25,7 +26,7 @@ std::uint64_t flags_of(const Note& note) {
   const auto flag = [](bool set, Flag value) { return set ? std::uint64_t{value} : 0; };
   return flag(note.hurry, kHurry) | flag(note.settled, kSettled) | flag(note.final, kFinal) |
          flag(note.saved.has_value(), kSaved) | flag(note.wants_saved, kWantsSaved) |
-         flag(note.is_witness, kWitness) | flag(note.underway, kUnderway);
+         flag(note.is_witness, kWitness) | flag(note.underway, kUnderway) | flag(note.has_orphans, kOrphans);
 }
 
 }  // namespace
@@ -58,6 +59,7 @@ std::optional<Note> parse_note(ByteView bytes) {
             .held = {reader.varint(), reader.fixed<ledger::Mark>()}};
   note.consumed = note.held.next - reader.varint(note.held.next);
   note.underway = has(kUnderway);
+  note.has_orphans = has(kOrphans);
   note.floor_held = reader.varint();
   note.is_witness = has(kWitness);
   note.wants_saved = has(kWantsSaved);

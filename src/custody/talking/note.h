@@ -46,6 +46,7 @@ struct Note {
   bool is_witness = false;  // it has been a member for as long, and has never lost its disk
   // Its height, if that is more than the recipient has named.
   std::uint64_t floor_held = 0;
+  bool has_orphans = false;  // it may have blocks to hand back
 
   bool operator==(const Note&) const = default;
 };

@@ -41,6 +41,12 @@ ledger::Digest confirmation_of(const ledger::NetworkId& network, const ledger::D
   return statement({network, roster}, Phase::kConfirm, 0, roster);
 }
 
+bool has_last_resort_after(std::uint64_t version, const ledger::Roster& roster) {
+  return std::ranges::any_of(roster.chain(), [&](const ledger::Roster* step) {
+    return step->version > version && step->is_last_resort();
+  });
+}
+
 }  // namespace
 
 absl::Status Rosters::check_format(const store::Archive& archive) {
@@ -132,6 +138,7 @@ void Rosters::put_in_force(Shared roster, Instant now) {
   on_change_(std::move(roster), now);
   log_changes(before);
   holders_.clear();
+  ahead_unvoted_.clear();
   encode_chain();
   if (proposal() == nullptr) proposed_ = nullptr;
   unstored_ = {kStores.begin(), kStores.end()};
@@ -209,10 +216,22 @@ void Rosters::on_digest(MemberId holder, const RosterDigest& held, Instant now) 
   }
   // One that takes this node for removed reads none of its notes.
   if (held.version < position_.version && !context_.carrier.is_live(holder, now)) tell(holder, now);
-  if (context_.roster->descends_from(held.digest)) return;
+  if (context_.roster->descends_from(held.digest)) return confirm_earlier(holder, held, now);
   if (conflict_ && (conflict_->descends_from(held.digest) || conflict_->digest() == held.digest)) return;
   holders_[holder].diverges = true;
   fetch(holder, now);
+}
+
+// An earlier release may have left each voter with another version.
+void Rosters::confirm_earlier(MemberId holder, RosterDigest held, Instant now) {
+  const ledger::SigningKey* key = context_.signing_key();
+  if (is_proven() || !held.confirmation || key == nullptr ||
+      has_last_resort_after(held.version - 1, *context_.roster) ||
+      now - holders_[holder].told_at < context_.periods.exchange())
+    return;
+  holders_[holder].told_at = now;
+  held.confirmation = key->sign(confirmation_of(context_.network, held.digest));
+  outbox_.send(holder, held);
 }
 
 void Rosters::on_confirmation(MemberId voter, const ledger::Signature& signature, Instant now) {
@@ -221,9 +240,9 @@ void Rosters::on_confirmation(MemberId voter, const ledger::Signature& signature
     return;
   confirmations_[voter] = signature;
   if (confirmations_.size() < endorsers_needed(*context_.roster, Phase::kConfirm)) return;
-  const auto proven = std::make_shared<ledger::Roster>(*context_.roster);
-  proven->commit = {.phase = Phase::kConfirm, .signatures = confirmations_};
-  put_in_force(proven, now);
+  ledger::Roster proven = *context_.roster;
+  proven.commit = {.phase = Phase::kConfirm, .signatures = confirmations_};
+  put_in_force(share(std::move(proven)), now);
 }
 
 void Rosters::fetch(MemberId holder, Instant now) {
@@ -248,6 +267,9 @@ void Rosters::on_fetched(MemberId holder, ByteView document, Instant now) {
     return fetch(holder, now);
   }
   const absl::Status status = roster.ok() ? adopt(*roster, Source::kPeer, now) : roster.status();
+  if (status.ok() && (*roster)->version > position_.version &&
+      !has_last_resort_after(position_.version, **roster))
+    ahead_unvoted_.insert(holder);
   // A last resort may have passed over a decision, and that would lie before these versions.
   if (context_.roster == before && holders_[holder].asked_at != kLongAgo) holders_[holder].diverges = true;
   if (absl::IsUnimplemented(status))
@@ -276,8 +298,8 @@ void Rosters::tick(Instant now) {
 }
 
 // Those that a last resort has removed may have removed this node too. Then neither would write to the other.
-// Once its stream is trimmed it is an outsider, with which no keys are exchanged. A newcomer at its address
-// would take each call for a refusal of its own key.
+// Any other is an outsider once its stream is trimmed. A newcomer at its address would take each call for a
+// refusal of its own key.
 void Rosters::call_the_expelled(Instant now) {
   if (now < call_at_ || context_.roster->find(context_.self) == nullptr) return;
   call_at_ = now + context_.periods.lease();
@@ -285,7 +307,9 @@ void Rosters::call_the_expelled(Instant now) {
   for (const ledger::Member& former : context_.roster->former_members) {
     const bool has_made_way =
         std::ranges::count(context_.roster->members, former.address, &ledger::Member::address) > 0;
-    if (!former.end || (!former.end->trimmed && !has_made_way)) tell(former.id, now);
+    if (!former.end ||
+        (!has_made_way && (!former.end->trimmed || may_have_split_off(*context_.roster, former))))
+      tell(former.id, now);
   }
 }
 

@@ -49,6 +49,8 @@ class Rosters {
   const ledger::LogPosition& stored_position() const { return stored_position_; }
   // The successor that this node has been given. Null if there is none.
   const ledger::Roster* proposal() const;
+  // The peers that follow a successor which needed no vote, since an earlier release put it in force.
+  const std::set<MemberId>& ahead_unvoted() const { return ahead_unvoted_; }
   // Some node follows a roster that contradicts this one's. That takes a last resort, or too many liars.
   bool has_conflict() const { return conflict_ != nullptr; }
 
@@ -79,6 +81,7 @@ class Rosters {
   void log_changes(std::uint64_t since);
   absl::Status check_has_not_lost(const ledger::Roster& roster) const;
   void report_conflict(const Shared& other);
+  void confirm_earlier(MemberId holder, RosterDigest held, Instant now);
   void on_confirmation(MemberId voter, const ledger::Signature& signature, Instant now);
   void call_the_expelled(Instant now);
   void encode_chain();
@@ -93,6 +96,7 @@ class Rosters {
   OnChange on_change_;
   Shared proposed_, conflict_;
   std::map<MemberId, Holder> holders_;
+  std::set<MemberId> ahead_unvoted_;
   Instant tell_at_ = kLongAgo, call_at_ = kLongAgo;
   std::vector<Applicant> applicants_;
   ledger::LogPosition stored_position_;

@@ -79,13 +79,15 @@ void Checkpointer::shorten_replay(WaypointMemory& memory, Instant now) {
 }
 
 // By enough members to be of use: by all or, where the rest can leave it to the keepers, by most voters.
+// Nobody passes what is not committed, and without a quorum that can last.
 ledger::Sequence Checkpointer::passed() const {
   std::vector<MemberId> members = keepers_.are_few() ? context_.roster->voters() : keepers_.awaited();
   if (!keepers_.are_few()) members.push_back(context_.self);
   std::vector<ledger::Sequence> passed;
   for (const MemberId member : members)
     passed.push_back(member == context_.self ? consumers_.passed(member) : spread_.of(member).consumed);
-  return quorum::reached_by(keepers_.are_few() ? members.size() / 2 + 1 : members.size(), std::move(passed));
+  const std::size_t enough = keepers_.are_few() ? members.size() / 2 + 1 : members.size();
+  return std::min(spread_.committed(), quorum::reached_by(enough, std::move(passed)));
 }
 
 // The newest that is passed. Failing that the oldest, so that the keepers can say who has not passed it.
@@ -173,10 +175,13 @@ void Checkpointer::on_signed(MemberId voter, const Keeping::Signed& word, Instan
   raise_floor(now);
 }
 
+// The governors' floor is nobody's release, and must not pass for one by being signed.
 void Checkpointer::raise_floor(Instant now) {
+  const bool is_ordered = floors_.is_ordered(context_.self);
+  if (is_ordered) certified_.erase(certified_.begin(), certified_.upper_bound(floors_.height(context_.self)));
   if (certified_.empty()) return;
   const ledger::Sequence released =
-      std::max(releases_.floor_at(context_.self),
+      std::max(is_ordered ? 0 : releases_.floor_at(context_.self),
                keepers_.released_by_all(context_.self, releases_.released(context_.self)));
   while (!certified_.empty() && certified_.begin()->second.checkpoint.tip.next_sequence <= released)
     floors_.add(std::move(certified_.extract(certified_.begin()).mapped()), now);

@@ -8,38 +8,60 @@ namespace {
 constexpr std::size_t kNameBytesMax = 64;
 constexpr std::size_t kCallsWaitingMax = 4096;
 
-using quorum::alias_of;
 using quorum::kUnknownConsumers;
 
-std::string alias_of(const std::string& name) {
-  if (name.starts_with('~')) return name;
-  const ledger::Digest hash = ledger::sha256(as_bytes(name));
-  return alias_of(std::max(Reader{hash}.fixed<std::uint32_t>() >> 4, 1U));
+// Of a lost consumer, if the voters had no room for its owner.
+constexpr std::string_view kUnknownOwner = "(lost)";
+
+bool is_owner(const Caller& caller, const std::string& owner) {
+  return owner != kUnknownOwner && (owner == caller.name || owner == alias_of(caller.name));
 }
 
-// Gives up the longest names first, and then lists of streams: after a loss such a consumer holds all.
-void shorten(std::vector<quorum::AttestedConsumer>& consumers) {
-  using Attested = quorum::AttestedConsumer;
+using Attested = quorum::AttestedConsumer;
+
+// False if even the longest is short.
+bool abbreviate(std::vector<Attested>& consumers, std::string Attested::*field) {
+  const auto size = [&](const Attested& it) { return (it.*field).size(); };
+  std::string& name = (*std::ranges::max_element(consumers, {}, size)).*field;
+  std::string alias = alias_of(name);
+  if (alias.size() >= name.size()) return false;
+  name = std::move(alias);
+  return true;
+}
+
+// After a loss such a consumer holds all streams.
+bool drop_streams(std::vector<Attested>& consumers) {
+  const auto size = [](const Attested& it) { return it.streams.size(); };
+  return !std::exchange(std::ranges::max_element(consumers, {}, size)->streams, {}).empty();
+}
+
+bool drop_a_mark(std::vector<Attested>& consumers) {
+  return std::exchange(std::ranges::max_element(consumers, {}, &Attested::mark)->mark, 0) != 0;
+}
+
+bool drop_owners(std::vector<Attested>& consumers) {
+  int dropped = 0;
+  for (Attested& consumer : consumers) {
+    if (!consumer.owner.empty()) consumer.owner = dropped++ == 0 ? kUnknownOwner : "";
+  }
+  return dropped > 1;
+}
+
+void shorten(std::vector<Attested>& consumers) {
   while (bytes_of(consumers) > quorum::Attestation::kConsumerBytesMax) {
-    std::string& name =
-        std::ranges::max_element(consumers, {}, [](const Attested& it) { return it.name.size(); })->name;
-    auto& streams = std::ranges::max_element(consumers, {}, [](const Attested& it) {
-                      return it.streams.size();
-                    })->streams;
-    if (std::string alias = alias_of(name); alias.size() < name.size()) {
-      name = std::move(alias);
-    } else if (!streams.empty()) {
-      streams.clear();
-    } else {
-      consumers = {
-          {std::string{kUnknownConsumers}}};  // an old disk has brought back dozens that were removed
-    }
+    if (abbreviate(consumers, &Attested::owner) || abbreviate(consumers, &Attested::name) ||
+        drop_a_mark(consumers) || drop_streams(consumers) || drop_owners(consumers))
+      continue;
+    // An old disk has brought back dozens that were removed.
+    consumers = {{.name = std::string{kUnknownConsumers}, .owner = std::string{kUnknownOwner}}};
   }
 }
 
 bool is_in_scope(const NamedCursor& consumer, MemberId origin) {
   return consumer.scope != Scope::kNamedStreams || consumer.cursor.positions.contains(origin);
 }
+
+bool is_rewound(const NamedCursor& consumer) { return !consumer.in_doubt.empty() && !consumer.began_ahead; }
 
 std::optional<ledger::Sequence> hold_of(const NamedCursor& consumer, MemberId origin) {
   if (consumer.in_doubt.contains(origin)) return ledger::kFirstSequence;
@@ -58,18 +80,34 @@ absl::Status not_found(const std::string& name) {
   return absl::NotFoundError(fmt::format("there is no consumer '{}'", name));
 }
 
+absl::Status denial(const std::string& name, const std::string& owner) {
+  return absl::PermissionDeniedError(
+      owner == kUnknownOwner
+          ? fmt::format("the owner of '{}' was lost with the disk; an operator must commit it once", name)
+          : fmt::format(R"(the consumer '{}' belongs to "{}")", name, owner));
+}
+
 }  // namespace
 
+std::string alias_of(const std::string& name) {
+  if (name.starts_with('~')) return name;
+  const ledger::Digest hash = ledger::sha256(as_bytes(name));
+  return quorum::alias_of(std::max(Reader{hash}.fixed<std::uint32_t>() >> 4, 1U));
+}
+
 Consumers::Consumers(const Context& context, Outbox& outbox, Kept<&Memory::consumers> memory,
-                     const Feed& feed, const Releases& releases, ChainOf chain_of)
+                     const Feed& feed, const Replicator& replicator, const Releases& releases,
+                     Keepers& keepers, ChainOf chain_of)
     : context_{context},
       outbox_{outbox},
       memory_{memory},
       feed_{feed},
+      replicator_{replicator},
       releases_{releases},
+      keepers_{keepers},
       chain_of_{std::move(chain_of)} {
   for (const std::uint32_t tag : std::exchange(memory_.change(kNever).lost, {}))
-    memory_.change(kLongAgo).named[alias_of(tag)].in_doubt = all_streams();
+    memory_.change(kLongAgo).named[quorum::alias_of(tag)].in_doubt = all_streams();
 }
 
 std::string Consumers::key_of(const std::string& name) const {
@@ -102,6 +140,8 @@ absl::Status Consumers::check(const std::string& name, const ledger::Cursor& cur
     return absl::ResourceExhaustedError(
         fmt::format("a node keeps at most {} consumers; an operator can remove one", kCountMax));
   }
+  if (memory_.keeper().is_cramped() && !memory_.latest().named.contains(key_of(name)))
+    return absl::UnavailableError("the origin log's disk has no room for another consumer");
   return absl::OkStatus();
 }
 
@@ -135,11 +175,22 @@ ledger::Sequence Consumers::commit_point(MemberId origin) const {
                    closed != nullptr ? closed->tip.next_sequence : ledger::kFirstSequence});
 }
 
+bool Consumers::is_blocked(MemberId origin) const {
+  return origin != context_.self &&
+         (replicator_.cannot_store(origin) ||
+          context_.archive.extent(origin).end.next_sequence < releases_.floor_at(origin));
+}
+
+bool Consumers::is_reached(MemberId origin, ledger::Sequence next) const {
+  return next <= commit_point(origin) ||
+         (is_blocked(origin) && keepers_.committed_elsewhere(origin, next) == next);
+}
+
 bool Consumers::awaits_votes(const ledger::Cursor& cursor) const {
   return std::ranges::any_of(cursor.positions, [this](const auto& entry) {
     const auto& [origin, position] = entry;
-    return commit_point(origin) < position.next &&
-           position.next <= context_.archive.extent(origin).end.next_sequence;
+    return !is_reached(origin, position.next) &&
+           (position.next <= context_.archive.extent(origin).end.next_sequence || is_blocked(origin));
   });
 }
 
@@ -162,7 +213,7 @@ absl::Status Consumers::check_move(const NamedCursor& consumer, MemberId origin,
     if (block != nullptr && !position.may_be_after(block->tip.hash))
       return refuse(absl::StatusCode::kFailedPrecondition, "it comes from another history");
   }
-  if (next <= std::max(stands_at, end)) return absl::OkStatus();
+  if (next <= stands_at || is_reached(origin, next)) return absl::OkStatus();
   const ledger::Sequence held = std::max(end, context_.archive.extent(origin).end.next_sequence);
   if (next <= held)
     return refuse(absl::StatusCode::kUnavailable, fmt::format("batch {} is not committed yet", end));
@@ -181,6 +232,7 @@ NamedCursor& Consumers::find_or_create(const std::string& name, Scope scope, Ins
   if (is_doubted) consumer.in_doubt = all_streams();
   Recent& recent = recent_.try_emplace(name, Recent{.is_new = is_new}).first->second;
   recent.last_change = ++last_change_;
+  if (recent.began_anew == 0) recent.began_anew = last_change_;
   return consumer;
 }
 
@@ -195,6 +247,7 @@ absl::Status Consumers::move(const std::string& name, NamedCursor& consumer, con
     recent_.at(name).named.positions[origin] = position;
     if (!verdict.ok()) continue;
     kept = position;
+    recent_.at(name).awaited.erase(origin);
     consumer.in_doubt.erase(origin);
     recent_.at(name).committed.insert(origin);
   }
@@ -208,25 +261,49 @@ absl::Status Consumers::enrol(const std::string& name, const ledger::Cursor& cur
   TALLYRUN_TRY(check(name, cursor));
   NamedCursor& consumer = find_or_create(name, scope, now);
   move(name, consumer, cursor, Rewind::kRefused).IgnoreError();
+  const bool was_rewound = is_rewound(consumer);
   for (const auto& [origin, position] : cursor.positions) {
     if (consumer.cursor.of(origin).next >= position.next) continue;
     consumer.in_doubt.insert(origin);
+    consumer.began_ahead = !was_rewound;
     recent_.at(name).committed.erase(origin);
+    recent_.at(name).awaited[origin] = {
+        .position = position,
+        .was_saved = position.next <= context_.archive.extent(origin).end.next_sequence};
   }
   return absl::OkStatus();
+}
+
+// A reader that waits gets nothing, so it has no reason to commit again.
+void Consumers::tick(Instant now) {
+  for (const auto& [name, recent] : recent_) {
+    ledger::Cursor due;
+    for (const auto& [origin, awaited] : recent.awaited) {
+      if ((awaited.was_saved || is_blocked(origin)) && is_reached(origin, awaited.position.next))
+        due.positions[origin] = awaited.position;
+    }
+    if (due.positions.empty()) continue;
+    for (const auto& [origin, position] : due.positions) recent_.at(name).awaited.erase(origin);
+    move(name, find_or_create(name, Scope::kAllStreams, now), due, Rewind::kRefused).IgnoreError();
+  }
 }
 
 void Consumers::commit(const std::string& name, const ledger::Cursor& cursor, Scope scope, Rewind rewind,
                        OnDone on_done, Instant now) {
   if (const absl::Status status = check(name, cursor); !status.ok()) return on_done(status);
   const absl::Status objection = move(name, find_or_create(name, scope, now), cursor, rewind);
-  auto on_confirmed = [=, this, on_done = std::move(on_done)](absl::Status status) mutable {
+  if (rewind == Rewind::kAllowed) {
+    recent_.at(name).began_anew = last_change_;
+    std::erase_if(recent_.at(name).awaited, [&](const auto& it) {
+      return cursor.positions.contains(it.first) && cursor.of(it.first).next < it.second.position.next;
+    });
+  }
+  auto on_confirmed = [=, this, serial = last_change_,
+                       on_done = std::move(on_done)](absl::Status status) mutable {
     // Usually the batches that were missing have committed meanwhile.
-    const auto is_reached = [this](const auto& entry) {
-      return entry.second.next <= commit_point(entry.first);
-    };
+    const auto stands = [this](const auto& entry) { return is_reached(entry.first, entry.second.next); };
     if (status.ok() && absl::IsUnavailable(objection) && recent_.contains(name) &&
-        std::ranges::all_of(cursor.positions, is_reached))
+        recent_.at(name).began_anew <= serial && std::ranges::all_of(cursor.positions, stands))
       return commit(name, cursor, scope, rewind, std::move(on_done), now);
     status.Update(objection);
     on_done(status.ok() ? check_hold(name, cursor) : status);
@@ -238,14 +315,27 @@ void Consumers::commit(const std::string& name, const ledger::Cursor& cursor, Sc
 absl::Status Consumers::act_as(const Caller& caller, const std::string& name,
                                const std::function<void()>& act, Instant now) {
   const auto& named = memory_.latest().named;
-  const std::string owner = named.contains(name) ? named.at(name).owner : "";
-  if (!owner.empty() && owner != caller.name && !caller.is_operator)
-    return absl::PermissionDeniedError(fmt::format(R"(the consumer '{}' belongs to "{}")", name, owner));
+  const auto found = named.find(may_be_forgotten(name) ? std::string{kUnknownConsumers} : key_of(name));
+  const bool exists = found != named.end() && !name.empty();
+  std::string owner = exists ? found->second.owner : "";
+  const bool is_anothers = !owner.empty() && !is_owner(caller, owner) && !caller.is_operator;
   // An operator who puts a lost consumer back must not lock its ledger out.
-  const bool takes_it = owner.empty() && !caller.name.empty() &&
-                        (!caller.is_operator || !(named.contains(key_of(name)) || may_be_forgotten(name)));
+  const bool takes_it =
+      owner.empty() && !name.empty() && !caller.name.empty() && !(caller.is_operator && exists);
+  const std::uint64_t mark = exists ? found->second.mark : 0;
+  const bool brings_new_mark = caller.mark != 0 && caller.mark != mark;
+  if ((takes_it || is_anothers || brings_new_mark) && !are_known_)
+    return absl::UnavailableError(fmt::format("the node does not know yet whose '{}' is", name));
+  if (is_anothers) return denial(name, owner);
+  if (brings_new_mark && mark != 0)
+    return absl::AlreadyExistsError(fmt::format("the consumer {} belongs to another reader", name));
+  if (takes_it || is_owner(caller, owner)) owner = caller.name;
+  if (owner == kUnknownOwner) owner.clear();
   act();
-  if (takes_it && named.contains(name)) memory_.change(now).named.at(name).owner = caller.name;
+  if (named.contains(name) && named.at(name).owner != owner)
+    find_or_create(name, Scope::kAllStreams, now).owner = owner;
+  if (caller.mark != 0 && named.contains(name) && named.at(name).mark == 0)
+    find_or_create(name, Scope::kAllStreams, now).mark = caller.mark;
   return absl::OkStatus();
 }
 
@@ -298,9 +388,12 @@ void Consumers::resume(const std::string& name, const Interest& interest, OnResu
   }
   if (!unknown.empty()) {
     return on_resumed(absl::FailedPreconditionError(
-        fmt::format("this node's disk was lost or rewound, so it cannot tell how far '{}' "
-                    "has read the streams of {}; "
+        fmt::format("{}, so it cannot tell how far '{}' has read the streams of {}; "
                     "commit or bring a position for each, or have an operator remove '{}'",
+                    !is_rewound(kept) ? "the consumer began ahead of this node"
+                    : context_.roster->find(context_.self) != nullptr
+                        ? "this node's disk was lost or rewound"
+                        : "no voter tells a removed node whether its disk has gone back",
                     name, context_.names_of(unknown), found->first)));
   }
   if (!restored.positions.empty()) {
@@ -344,8 +437,8 @@ void Consumers::poll(bool has_started, Instant now) {
 std::vector<Consumer> Consumers::list() const {
   std::vector<Consumer> consumers;
   for (const auto& [name, consumer] : memory_.stored().named)
-    consumers.push_back(
-        {name, consumer.cursor, !consumer.in_doubt.empty(), consumer.scope == Scope::kNamedStreams});
+    consumers.push_back({name, consumer.cursor, is_rewound(consumer), consumer.scope == Scope::kNamedStreams,
+                         consumer.mark != 0});
   return consumers;
 }
 
@@ -359,11 +452,18 @@ void Consumers::set_known(bool are_known, bool is_disk_intact) {
     change.on_done(absl::UnavailableError("the node no longer knows whether its disk is current"));
 }
 
+void Consumers::confirm_once_stored(Instant now) {
+  if (memory_.stored() == memory_.latest()) return on_confirmed(last_change_);
+  memory_.change(now);
+}
+
 void Consumers::on_gone_back(const std::vector<quorum::AttestedConsumer>& attested, Instant now) {
   auto& named = memory_.change(now).named;
   last_loss_ = ++last_change_;
   hurry_ = true;
+  std::string owner;
   for (const quorum::AttestedConsumer& lost : attested) {
+    if (!lost.owner.empty()) owner = lost.owner;
     const auto same =
         std::ranges::find(named, alias_of(lost.name), [](const auto& it) { return alias_of(it.first); });
     const std::string name = same != named.end() ? same->first : lost.name;
@@ -371,6 +471,11 @@ void Consumers::on_gone_back(const std::vector<quorum::AttestedConsumer>& attest
     const bool was_absent =
         same == named.end() || (recent_.contains(name) && std::exchange(recent_.at(name).is_new, false));
     NamedCursor& consumer = named[name];
+    // On the old disk it may have been another's, whose commits do not count.
+    if (!consumer.owner.empty() && alias_of(consumer.owner) != alias_of(owner)) recent_.erase(name);
+    if (consumer.mark != 0 && consumer.mark != lost.mark) recent_.erase(name);
+    consumer.owner = owner;
+    consumer.mark = lost.mark;
     if (was_absent || lost.streams.empty())
       consumer.scope = lost.streams.empty() ? Scope::kAllStreams : Scope::kNamedStreams;
     for (const MemberId origin : lost.streams) consumer.cursor.positions.try_emplace(origin);
@@ -382,21 +487,29 @@ void Consumers::on_gone_back(const std::vector<quorum::AttestedConsumer>& attest
       if (!recent.is_new && is_in_scope(consumer, origin) && !recent.committed.contains(origin))
         consumer.in_doubt.insert(origin);
     }
-    if (!consumer.in_doubt.empty()) doubted.push_back(name);
+    consumer.began_ahead &= recent.is_new;
+    if (is_rewound(consumer)) doubted.push_back(name);
   }
   if (doubted.empty()) return;
-  outbox_.warn("consumers", fmt::format("this disk lacks the last positions of the consumers {}; their "
-                                        "streams are kept until each has committed again, or is removed",
-                                        fmt::join(doubted, ", ")));
+  outbox_.warn("consumers",
+               fmt::format("this disk {} the last positions of the consumers {}; their "
+                           "streams are kept until each has committed again, or is removed",
+                           context_.roster->find(context_.self) != nullptr ? "lacks" : "may lack",
+                           fmt::join(doubted, ", ")));
 }
 
 std::vector<quorum::AttestedConsumer> Consumers::to_attest() const {
   std::vector<quorum::AttestedConsumer> consumers;
   for (const auto& [name, consumer] : memory_.latest().named) {
-    consumers.push_back({name});
+    consumers.push_back({.name = name, .owner = consumer.owner, .mark = consumer.mark});
     if (consumer.scope != Scope::kNamedStreams) continue;
     for (const auto& [origin, position] : consumer.cursor.positions)
       consumers.back().streams.push_back(origin);
+  }
+  std::ranges::stable_sort(
+      consumers, {}, [](const Attested& it) { return it.owner.empty() ? it.owner : alias_of(it.owner); });
+  for (std::string last; Attested & consumer : consumers) {
+    if (std::exchange(last, alias_of(consumer.owner)) == alias_of(consumer.owner)) consumer.owner.clear();
   }
   shorten(consumers);
   return consumers;

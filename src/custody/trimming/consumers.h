@@ -3,17 +3,21 @@
 #include <deque>
 #include <set>
 
-#include "custody/delivering/feed.h"
+#include "custody/delivering/replicator.h"
 #include "custody/interface/caller.h"
 #include "custody/keeping/keeper.h"
+#include "custody/trimming/keepers.h"
 #include "custody/trimming/releases.h"
 #include "quorum/chain.h"
 
 namespace tallyrun::custody {
 
-// Cursors that the node keeps by name. The voters remember which there are, so that losing the disk does not
-// let anybody trim what a consumer has yet to read. A change is confirmed once a quorum has stored an
-// attestation that covers it, so that it cannot be undone unnoticed.
+// What a lost consumer is called if the voters had no room for its name.
+std::string alias_of(const std::string& name);
+
+// Cursors that the node keeps by name. The voters remember which there are, and whose, so that losing the
+// disk does not let anybody trim what a consumer has yet to read. A change is confirmed once a quorum has
+// stored an attestation that covers it, so that it cannot be undone unnoticed.
 //
 // After a disk was lost or rewound, each of a consumer's positions is in doubt until it is committed again.
 // Such a stream is held from its beginning, and is not resumed by name.
@@ -21,6 +25,9 @@ namespace tallyrun::custody {
 // A position is stored only if its stream is committed up to there. Batches that were saved, or saved again,
 // below one that lay beyond would be skipped, and trimmed unread. The same goes for a position after an
 // orphan, so its hash is checked if the block is recent. An older one is checked when it is read from.
+//
+// A copy that lacks room, or ends below its floor, cannot grow until the consumers let go of it. So there the
+// voters' word shows how far the stream is committed.
 class Consumers {
  public:
   // Counts the changes. The first is what the disk held at the start.
@@ -30,7 +37,7 @@ class Consumers {
   static constexpr std::size_t kCountMax = 64;
 
   Consumers(const Context& context, Outbox& outbox, Kept<&Memory::consumers> memory, const Feed& feed,
-            const Releases& releases, ChainOf chain_of);
+            const Replicator& replicator, const Releases& releases, Keepers& keepers, ChainOf chain_of);
 
   // Engine says what these answer. An enrolment is a commit that nobody waits for.
   absl::Status enrol(const std::string& name, const ledger::Cursor& cursor, Scope scope, Instant now);
@@ -42,8 +49,9 @@ class Consumers {
   absl::Status act_as(const Caller& caller, const std::string& name, const std::function<void()>& act,
                       Instant now);
 
-  // `has_started`: the node has been in service, so it lacks no roster and none of its own batches.
+  // `has_started`: the node is in service and in touch, so it lacks no roster and none of its own batches.
   void poll(bool has_started, Instant now);
+  void tick(Instant now);
 
   // For the attester.
 
@@ -53,6 +61,8 @@ class Consumers {
   bool are_known() const { return are_known_; }
   // The disk is old or empty: the node has attested these since.
   void on_gone_back(const std::vector<quorum::AttestedConsumer>& attested, Instant now);
+  // So the list shows it.
+  bool is_loss_stored() const { return last_loss_ <= confirmed_ || memory_.stored() == memory_.latest(); }
   bool is_empty() const { return memory_.latest().named.empty(); }
   std::vector<quorum::AttestedConsumer> to_attest() const;
   // Of all names and positions.
@@ -60,6 +70,7 @@ class Consumers {
   Serial last_change() const { return last_change_; }
   bool is_confirmed() const { return confirmed_ == last_change_; }
   void on_confirmed(Serial change) { confirmed_ = change; }
+  void confirm_once_stored(Instant now);
   // Whether, since the last call, something has come up that a client is likely to wait for.
   [[nodiscard]] bool take_hurry() { return std::exchange(hurry_, false); }
 
@@ -77,16 +88,25 @@ class Consumers {
     OnDone on_done;
     ledger::Cursor refused;  // it waits for the votes on batches that are here
   };
+  // Where a reader waits, ahead of what is stored.
+  struct Awaited {
+    ledger::Position position;
+    bool was_saved = false;  // all before it, when the reader came: so it skips nothing that came later
+  };
   // What has become of a consumer in this run.
   struct Recent {
     bool is_new = false;
     std::set<MemberId> committed;
     Serial last_change = 0;
-    ledger::Cursor named;  // what its last commits asked for, stored or not
+    Serial began_anew = 0;  // by its creation or a rewind: earlier commits may not move it any more
+    ledger::Cursor named;   // what its last commits asked for, stored or not
+    std::map<MemberId, Awaited> awaited;
   };
 
   absl::Status check(const std::string& name, const ledger::Cursor& cursor) const;
   ledger::Sequence commit_point(MemberId origin) const;
+  bool is_blocked(MemberId origin) const;
+  bool is_reached(MemberId origin, ledger::Sequence next) const;
   bool awaits_votes(const ledger::Cursor& cursor) const;
   absl::Status check_move(const NamedCursor& consumer, MemberId origin, const ledger::Position& position,
                           Rewind rewind) const;
@@ -105,7 +125,9 @@ class Consumers {
   Outbox& outbox_;
   Kept<&Memory::consumers> memory_;
   const Feed& feed_;
+  const Replicator& replicator_;
   const Releases& releases_;
+  Keepers& keepers_;
   ChainOf chain_of_;
   std::map<std::string, Recent> recent_;
   std::deque<Change> unconfirmed_;

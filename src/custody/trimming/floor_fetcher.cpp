@@ -8,8 +8,9 @@ void FloorFetcher::on_heard_of(MemberId origin, std::uint64_t height, MemberId h
   const auto& offered = offered_.of(origin);
   const bool is_covered = !offered.empty() && !is_unproven(origin) && offered.begin()->first <= height &&
                           height <= offered.rbegin()->first;
-  // Any other holder may have left the origin's signature out.
-  if (!is_wanted || (is_covered && (holder != origin || offered.rbegin()->second.is_signed_by_origin())))
+  // The last holder may have left the origin's signature out, which a node in doubt has use for.
+  const bool may_have_more = holder == origin || releases_.is_in_doubt(origin);
+  if (!is_wanted || (is_covered && (!may_have_more || offered.rbegin()->second.is_signed_by_origin())))
     return;
   if (!agreement_.is_beyond_doubt(now)) return;
   if (const auto asked = asked_.find(origin); asked != asked_.end() && asked->second.contains(holder)) return;
@@ -111,12 +112,30 @@ bool FloorFetcher::may_take(const ledger::Floor& floor, Instant now) {
     if (missing == 0) return false;
     if (!is_released) return keepers_.have_all_taken(origin, tip);
   }
+  if (keepers_.may_hear_only_liars()) {
+    stalls_.forget(origin);
+    return false;
+  }
   // An earlier roster's weak quorum may be hostile by now. But those who were there must have its true
   // floors.
   const std::vector<MemberId> witnesses = counts ? std::vector<MemberId>{} : context_.elders();
   return !keepers_.object(origin, tip, tip.may_follow(end) ? end.next_sequence : 0, witnesses) ||
-         (counts && floor.is_signed_by_origin() && tip.height == offered_.of(origin).rbegin()->first &&
-          stalls_.has_stalled(floor.checkpoint, missing, now));
+         (counts && tip.height == offered_.of(origin).rbegin()->first &&
+          (floor.is_signed_by_origin() || keepers_.has_weak_quorum_taken(origin, tip)) &&
+          is_withheld(floor.checkpoint, missing, now));
+}
+
+// It is no keeper's fault if this node has halted the stream, or has no room. And what an honest voter has is
+// only slow to come.
+bool FloorFetcher::is_withheld(const ledger::Checkpoint& floor, std::uint64_t missing_bytes, Instant now) {
+  const bool lacks_room = replicator_.cannot_store(floor.origin) &&
+                          context_.archive.usage(store::Store::kReplicas).room_bytes < missing_bytes;
+  const ledger::Tip end = context_.archive.extent(floor.origin).end;
+  const bool will_come = floor.tip.may_follow(end) &&
+                         !keepers_.has_weak_quorum_taken(floor.origin, floor.tip) &&
+                         keepers_.can_honest_voter_supply(floor.origin, floor.tip, end.next_sequence);
+  if (lacks_room || will_come || keeper_.has_forked(floor.origin)) stalls_.forget(floor.origin);
+  return stalls_.has_stalled(floor, missing_bytes, now);
 }
 
 void FloorFetcher::take_best(MemberId origin, Instant now) {

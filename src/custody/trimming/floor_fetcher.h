@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "custody/delivering/replicator.h"
 #include "custody/talking/downloads.h"
 #include "custody/talking/roster_agreement.h"
 #include "custody/trimming/keepers.h"
@@ -19,7 +20,8 @@ namespace tallyrun::custody {
 //   - It has released it, and the keepers confirm it.
 //   - It lacks blocks below it, and every keeper has taken it.
 //   - It may have released it on another disk, or was not asked, and no keeper in touch has what it lacks. A
-//     keeper that only says so is passed over after a lease, if the origin has signed.
+//     keeper that only says so is passed over after a lease, if a weak quorum has taken it, or if the
+//     origin has signed and all who offer those blocks may lie. It must hear more peers than may lie.
 //   - It has signed it itself, as its origin.
 class FloorFetcher {
  public:
@@ -27,11 +29,14 @@ class FloorFetcher {
   using OnStray = std::function<void(const ledger::Seal& seal)>;
 
   FloorFetcher(const Context& context, Outbox& outbox, Downloads& downloads, const RosterAgreement& agreement,
-               const Releases& releases, Keepers& keepers, Floors& floors, OnStray on_stray)
+               const Keeper& keeper, const Replicator& replicator, const Releases& releases, Keepers& keepers,
+               Floors& floors, OnStray on_stray)
       : context_{context},
         outbox_{outbox},
         downloads_{downloads},
         agreement_{agreement},
+        keeper_{keeper},
+        replicator_{replicator},
         releases_{releases},
         keepers_{keepers},
         floors_{floors},
@@ -39,6 +44,8 @@ class FloorFetcher {
 
   void on_heard_of(MemberId origin, std::uint64_t height, MemberId holder, Instant now);
   void on_fetched(MemberId holder, MemberId origin, ByteView document);
+  // The fetching of its stream begins anew, which is no keeper's fault.
+  void on_start_of(MemberId origin) { stalls_.forget(origin); }
   void follow_roster();
   void tick(Instant now);
 
@@ -69,12 +76,15 @@ class FloorFetcher {
   bool is_from_before_admission(const ledger::Floor& floor) const;
   void offer(ledger::Floor floor, Instant now);
   bool may_take(const ledger::Floor& floor, Instant now);
+  bool is_withheld(const ledger::Checkpoint& floor, std::uint64_t missing_bytes, Instant now);
   void take_best(MemberId origin, Instant now);
 
   const Context& context_;
   Outbox& outbox_;
   Downloads& downloads_;
   const RosterAgreement& agreement_;
+  const Keeper& keeper_;
+  const Replicator& replicator_;
   const Releases& releases_;
   Keepers& keepers_;
   Floors& floors_;

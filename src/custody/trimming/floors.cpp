@@ -125,6 +125,12 @@ void Floors::follow_roster() {
     for (auto& [origin, floor] : *floors) countersign(floor);
   }
   take_orders();
+  // After a restart, only the copy shows that the erasing has begun.
+  for (const ledger::Member& former : context_.roster->former_members) {
+    if (is_to_be_erased(former.id) &&
+        context_.archive.extent(former.id).begin.height > base(former.id).tip.height)
+      take_order(former.id);
+  }
 }
 
 // A later roster may drop that order. No stream can go on from its floor, which has no state.
@@ -133,13 +139,24 @@ bool Floors::is_to_be_erased(MemberId origin) const {
   return origin != context_.self && end != nullptr && end->trimmed;
 }
 
+bool Floors::has_taken_order(MemberId origin) const {
+  const auto found = erased_to_.find(origin);
+  return is_to_be_erased(origin) && found != erased_to_.end() &&
+         found->second == context_.last_tip_of(origin);
+}
+
+void Floors::take_order(MemberId origin) {
+  erased_to_[origin] = context_.last_tip_of(origin);
+  take_orders();
+}
+
 // From the whole chain, since what was given up under one roster does not come back with its successor.
 void Floors::take_orders() {
   ordered_.clear();
   for (const ledger::Roster* step : context_.roster->chain()) {
     for (const ledger::Member* member : step->everybody()) {
       const std::optional<ledger::StreamEnd>& end = member->end;
-      if (end && end->trimmed && is_to_be_erased(member->id)) ordered_[member->id] = {{member->id, end->tip}};
+      if (end && end->trimmed && has_taken_order(member->id)) ordered_[member->id] = {{member->id, end->tip}};
       if (member->floor.empty()) continue;
       const absl::StatusOr<ledger::Checkpoint> decreed = ledger::parse_checkpoint(member->floor);
       if (decreed.ok() && decreed->is_sound(context_.network) &&

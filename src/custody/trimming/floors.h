@@ -15,7 +15,7 @@ namespace tallyrun::custody {
 // The governors' floors are kept only in the roster, and nobody countersigns them.
 //
 // A node that leaves blocks to the keepers stores a checkpoint above the floor too: the base of its copy.
-// Nobody has signed that, and it is handed to nobody.
+// Nobody has signed that, and it is handed only to an origin that has lost its log.
 class Floors {
  public:
   using Record = std::map<MemberId, ledger::Floor>;
@@ -35,7 +35,11 @@ class Floors {
   const ledger::Checkpoint& known_base(MemberId origin) const;
   // Of an encoded floor of that stream.
   std::size_t size_max(MemberId origin) const;
+  // By the governors' order. Its end is the floor once this node has taken that.
+  bool is_to_be_erased(MemberId origin) const;
+  bool has_taken_order(MemberId origin) const;
 
+  void take_order(MemberId origin);
   // A lower one is ignored.
   void add(ledger::Floor floor, Instant now);
   void add_base(ledger::Checkpoint base, Instant now);
@@ -49,7 +53,6 @@ class Floors {
   using Bases = std::map<MemberId, ledger::Checkpoint>;
 
   const ledger::Floor& or_ordered(MemberId origin, const ledger::Floor& voted) const;
-  bool is_to_be_erased(MemberId origin) const;
   void take_orders();
   void countersign(ledger::Floor& floor) const;
   void hurry_for(MemberId origin, const ledger::Tip& tip, Instant now);
@@ -61,6 +64,7 @@ class Floors {
   Outbox& outbox_;
   Record stored_, unstored_;  // the voters'
   Record ordered_;
+  std::map<MemberId, ledger::Tip> erased_to_;  // by the orders that it has taken
   Bases bases_, unstored_bases_;
   std::map<store::Store, std::uint64_t> own_heights_;  // of this node's floor in each record
   std::set<store::Store> writing_, postponed_, failing_;

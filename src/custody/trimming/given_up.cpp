@@ -34,12 +34,21 @@ void GivenUp::follow_roster(Reached reached) {
     next.gap_for_majority = std::min(next.gap_for_majority, record_.gap_for_majority);
   if (is_spared(reached.all)) next.gap_for_all = std::min(next.gap_for_all, record_.gap_for_all);
   record_ = next;
+  store_at_ = kLongAgo;
+}
+
+void GivenUp::poll(Instant now) {
+  if (now < store_at_ || std::exchange(is_storing_, true)) return;
+  store_at_ = kNever;
   context_.run(
       Executor::kSync,
       [&archive = context_.archive, record = encode_record(record_)] {
         return archive.put(Record::kName, record);
       },
-      [](const absl::Status&, Instant) {});
+      [this](const absl::Status& status, Instant then) {
+        is_storing_ = false;
+        if (!status.ok()) store_at_ = then + context_.periods.background();
+      });
 }
 
 }  // namespace tallyrun::custody

@@ -20,6 +20,8 @@ class GivenUp {
   explicit GivenUp(const Context& context);
 
   void follow_roster(Reached reached);
+  // Writes the record, and again if that fails.
+  void poll(Instant now);
 
   // The first sequence that is not given up.
   ledger::Sequence until() const { return record_.floor.next_sequence; }
@@ -35,6 +37,8 @@ class GivenUp {
 
   const Context& context_;
   Record record_;
+  Instant store_at_ = kNever;
+  bool is_storing_ = false;
 };
 
 }  // namespace tallyrun::custody

@@ -10,7 +10,8 @@ namespace tallyrun::custody {
 // stored before it is told, and is never taken back, so no consumer's hold below it can be kept.
 //
 // A stream is in doubt while it may have a floor that this disk never released: the node is new, has lost a
-// disk, or was suspended. The doubt ends once it has the floor that the origin names after hearing of that.
+// disk, or was suspended. The doubt ends once it has the floor that the origin names after hearing of that,
+// or the keepers have no higher one.
 class Releases {
  public:
   Releases(const Context& context, Kept<&Memory::releases> memory, const Floors& floors)
@@ -33,9 +34,13 @@ class Releases {
   // The doubt is new, and the keepers should be asked for their floors too: the origin may not say.
   bool is_inquiring(MemberId origin) const { return is_doubt_new_ && !can_hold_ && is_in_doubt(origin); }
   // False for the moment in which doubts are likely to end, since a hold may then prove to be too late.
-  bool can_hold() const { return can_hold_; }
+  bool can_hold() const { return can_hold_ || context_.roster->find(context_.self) == nullptr; }
   // The disk was old or empty.
   void doubt_all(Instant now);
+  void end_doubt(MemberId origin) {
+    named_.erase(origin);
+    memory_.change(kNever).beyond_doubt.insert(origin);
+  }
   void follow_roster(Instant now);
 
   // These only in service. The note must know of this start.

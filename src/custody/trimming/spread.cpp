@@ -79,6 +79,7 @@ void Spread::look_up(MemberId peer, const Note& note) {
 void Spread::credit(MemberId peer, const Note& note, bool is_on_log, Instant now) {
   Peer& known = peers_[peer];
   known.overtaken = true;
+  known.is_astray = !is_on_log && note.held.next > context_.archive.extent(context_.self).begin.next_sequence;
   uptake_.on_word(peer, judge(known, note, is_on_log), now);
   if (!is_on_log) {
     known.progress = {};
@@ -141,10 +142,13 @@ void Spread::dismiss() {
 }
 
 void Spread::poll(Instant now) {
+  given_up_.poll(now);
   release(for_commit_, committed_);
+  for (Queue* queue : {&for_majority_, &for_all_, &for_commit_}) refuse_beyond_end(*queue);
   if ((std::exchange(changed_, false) || now >= expiry_) && is_awaited()) {
-    release(for_majority_, held_by_majority());
-    release(for_all_, held_by_all());
+    // However many hold a batch, it can lose its place until it is committed.
+    release(for_majority_, std::min(held_by_majority(), committed_));
+    release(for_all_, std::min(held_by_all(), committed_));
   }
   if (now < expiry_) return;
   expiry_ = kNever;
@@ -183,6 +187,20 @@ void Spread::release(Queue& queue, ledger::Sequence held) {
   while (!queue.calls.empty() && queue.calls.begin()->first < std::max(held, given_up_.until())) {
     const auto call = queue.calls.extract(queue.calls.begin());
     call.mapped().waiter.on_done(answer_for(call.key(), call.mapped().incarnation));
+  }
+}
+
+bool Spread::is_beyond_end(ledger::Sequence sequence) const {
+  const ledger::StreamEnd* end = context_.end_of(context_.self);
+  return end != nullptr && sequence >= end->tip.next_sequence;
+}
+
+void Spread::refuse_beyond_end(Queue& queue) {
+  while (!queue.calls.empty() && is_beyond_end(queue.calls.rbegin()->first)) {
+    queue.calls.extract(std::prev(queue.calls.end()))
+        .mapped()
+        .waiter.on_done(absl::FailedPreconditionError(
+            "this member was removed, and its stream is closed before that batch"));
   }
 }
 

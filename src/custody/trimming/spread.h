@@ -35,7 +35,8 @@ class Spread {
   // `settled`: on this incarnation. Until then, what the peer holds may be of another history.
   void on_note(MemberId peer, const Note& note, bool settled, Instant now);
   // The batches before `next` are.
-  void on_committed(ledger::Sequence next) { committed_ = next; }
+  void on_committed(ledger::Sequence next) { changed_ |= std::exchange(committed_, next) != next; }
+  ledger::Sequence committed() const { return committed_; }
   void await(const ledger::Receipt& receipt, Level level, Waiter waiter, Instant now);
   // The node begins another start, in which those batches may lose their places.
   void dismiss();
@@ -43,7 +44,11 @@ class Spread {
   Instant next_deadline() const { return expiry_; }
 
   Progress of(MemberId peer) const { return peers_.of(peer).progress; }
+  // Its copy may end in blocks that this node has gone on without.
+  bool is_astray(MemberId peer) const { return peers_.of(peer).is_astray; }
   const Uptake& uptake() const { return uptake_; }
+  // Of a member that was removed.
+  bool is_beyond_end(ledger::Sequence sequence) const;
   bool is_commit_awaited() const { return !for_commit_.calls.empty(); }
   bool is_awaited() const { return !for_majority_.calls.empty() || !for_all_.calls.empty(); }
 
@@ -53,6 +58,7 @@ class Spread {
     std::optional<ledger::Reach> on_log;         // the last that it named, if that was
     bool looking_up = false, overtaken = false;  // by later news
     bool may_have_skipped = false;               // up to a floor that this node does not go by
+    bool is_astray = false;
   };
   // Those who await one level.
   struct Queue {
@@ -71,6 +77,7 @@ class Spread {
   ledger::Sequence held_by_majority() const;
   ledger::Sequence held_by_all() const;
   void release(Queue& queue, ledger::Sequence held);
+  void refuse_beyond_end(Queue& queue);
   void expire(Queue& queue, Instant now);
 
   const Context& context_;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <fmt/format.h>
+
 #include "custody/state/context.h"
 #include "ledger/checkpoint.h"
 
@@ -14,6 +16,12 @@ inline std::uint64_t bytes_missing(const ledger::Checkpoint& floor, const ledger
     if (origin == floor.origin) bytes += std::min(offset, range.end) - std::min(offset, range.begin);
   }
   return bytes;
+}
+
+inline std::string describe_wait(const Context& context, MemberId origin, MemberId holder) {
+  return fmt::format(
+      "this node waits for batches of {} that the governors have given up, since {} may still supply them",
+      context.name_of(origin), context.name_of(holder));
 }
 
 // Whether what a node lacks below a floor is still coming. A trickle does not count, or a hostile holder

@@ -1,5 +1,6 @@
 #include "custody/trimming/trimmer.h"
 
+#include "custody/delivering/omissions.h"
 #include "custody/talking/compare.h"
 
 namespace tallyrun::custody {
@@ -39,20 +40,26 @@ void Trimmer::tick(Instant now) {
   if (jobs_ > 0) return;
   for (const ledger::Member* member : context_.roster->everybody()) {
     const MemberId origin = member->id;
+    if (states_.lacks_base(origin)) go_back_to(origin, floors_.base(origin).tip);
+    if (!states_.lacks_base(origin) && cramped_.erase(origin) > 0) tell_readers(origin, std::nullopt);
+    trim_past_omission(origin, now);
+    if (!is_noted_(origin)) continue;
     const ledger::Checkpoint& floor = floors_.base(origin);
     const store::Extent extent = context_.archive.extent(origin);
-    const bool is_kept = memory_.keeper().has_forked(origin) && !is_closed_at(floor);
+    const bool is_kept =
+        (memory_.keeper().has_forked(origin) || feed_.stream(origin).halted) && !is_closed_at(floor);
     const bool is_empty = extent.begin == extent.end;
     // Peers keep what lies below the governors' floor, so a node that holds nothing must first ask them.
     const bool asks_first = is_empty && !may_leave_copy(origin) &&
                             !(is_closed_at(floor) && have_consumers_passed(origin, floor.tip.next_sequence));
-    if (floor.tip.height <= extent.begin.height || is_kept || (asks_first && is_cut_off(now))) {
+    if (floor.tip.height <= extent.begin.height || is_kept || (asks_first && is_cut_off(now)) ||
+        awaits_own_log(floor)) {
       forget_gap(origin);
       continue;
     }
     const std::uint64_t missing = bytes_missing(floor, extent.end, damage_);
     if (missing == 0) forget_gap(origin);
-    const bool has_waited = stalls_.has_stalled(floor, missing, now);
+    const bool has_waited = missing > 0 && has_waited_in_vain(floor, missing, now);
     if (floor.tip.may_follow(extent.end)) {
       if ((is_empty && (has_waited || !asks_first)) ||
           (may_leave_copy(origin) && (has_waited || ages_.has_short_memory()))) {
@@ -68,6 +75,21 @@ void Trimmer::tick(Instant now) {
       give_up_first_hole(floor);
     }
   }
+}
+
+// The node has lost the checkpoint at which its copy begins, and can judge no block without one. So it takes
+// its trim back, and the mender fetches what the keepers hold.
+void Trimmer::go_back_to(MemberId origin, const ledger::Tip& floor) {
+  const Offset begin = context_.archive.extent(origin).begin.offset;
+  if (origin == context_.self || begin <= floor.offset) return;
+  const bool fits = begin - floor.offset <= context_.archive.usage(store::Store::kReplicas).room_bytes;
+  const std::string text = fmt::format(
+      "this node has lost its checkpoint of the stream of {}, and goes on once it has "
+      "fetched {} earlier bytes{}",
+      context_.name_of(origin), begin - floor.offset, fits ? "" : ", for which it has no room");
+  outbox_.warn("damage", origin, text);
+  if (fits) return context_.archive.untrim(origin, floor);
+  if (cramped_.insert(origin).second) tell_readers(origin, text, StreamFault::Kind::kStalled);
 }
 
 // By the governors' order to trim a removed member's stream.
@@ -95,6 +117,36 @@ bool Trimmer::may_erase_until(const ledger::Checkpoint& floor, const ledger::Tip
   const Range hole = first_hole(context_.archive, floor);
   return may_erase(floor.origin, intact) &&
          (until == intact.offset || (hole.begin <= intact.offset && until <= hole.end));
+}
+
+// A time-out cannot tell a slow link from a block that is gone. The voters' floor proves that this node has
+// released what it lacks, or was suspended. The governors' does not, so there it goes by what the peers say.
+bool Trimmer::has_waited_in_vain(const ledger::Checkpoint& floor, std::uint64_t missing_bytes, Instant now) {
+  const MemberId origin = floor.origin;
+  const bool has_stalled = stalls_.has_stalled(floor, missing_bytes, now);
+  if (is_voted(origin) || is_closed_at(floor) || origin == context_.self) return has_stalled;
+  if (is_cut_off(now)) return false;
+  const Offset needed = first_hole(context_.archive, floor).begin;
+  const std::optional<MemberId> holder = keepers_.who_says(origin, [needed](const Keeping::Word& word) {
+    return word.offered_from <= needed && needed < word.offered_until;
+  });
+  if (has_stalled && holder) outbox_.warn("floor", origin, describe_wait(context_, origin, *holder));
+  return has_stalled && !holder;
+}
+
+// A lost log is fetched from below the governors' floor only if it can be had whole: a recovery cannot keep a
+// part.
+bool Trimmer::awaits_own_log(const ledger::Checkpoint& floor) {
+  const MemberId origin = floor.origin;
+  if (origin != context_.self || is_voted(origin) || is_closed_at(floor) || context_.peers.empty())
+    return false;
+  const store::Extent log = context_.archive.extent(origin);
+  if (!floor.tip.may_follow(log.end) || (log.bytes() > 0 && replicator_.grew_to(origin) != log.end.offset))
+    return false;
+  const auto offers_the_rest = [&](const Keeping::Word& word) {
+    return word.offered_from <= log.end.offset && floor.tip.offset <= word.offered_until;
+  };
+  return keepers_.who_says(origin, offers_the_rest) || keepers_.in_touch(origin).empty();
 }
 
 bool Trimmer::is_cut_off(Instant now) const {
@@ -148,10 +200,10 @@ void Trimmer::forget_gap(MemberId origin) {
 }
 
 // Of a closed stream, Shortfalls tells them.
-void Trimmer::tell_readers(MemberId origin, std::optional<std::string> text) {
+void Trimmer::tell_readers(MemberId origin, std::optional<std::string> text, StreamFault::Kind kind) {
   if (context_.end_of(origin) != nullptr) return;
   std::optional<Feed::Stream::Stop> stop;
-  if (text) stop = {.kind = StreamFault::Kind::kIncomplete, .why = *std::move(text)};
+  if (text) stop = {.kind = kind, .why = *std::move(text)};
   feed_.set(origin, &Feed::Stream::short_of_end, std::move(stop));
 }
 
@@ -177,6 +229,7 @@ void Trimmer::give_up_first_hole(const ledger::Checkpoint& floor) {
               intact->next_sequence, context_.name_of(origin));
           outbox_.warn("floor", origin, text);
           if (is_jump) tell_readers(origin, text);
+          if (is_jump && hole.empty() && is_voted(origin)) jump(floor, *intact);
         } else if (is_jump) {
           jump(floor, *intact);
         } else if (!hole.empty()) {
@@ -186,6 +239,67 @@ void Trimmer::give_up_first_hole(const ledger::Checkpoint& floor) {
           trim(floor, hole.end, *intact);
         }
       });
+}
+
+// No hash will lead from the floor to these blocks, so they must be known to be committed. Below the voters'
+// floor the rest never will be.
+std::optional<ledger::Tip> Trimmer::end_to_keep(MemberId origin) const {
+  const store::Extent extent = context_.archive.extent(origin);
+  if (extent.omitted)
+    return extent.omitted->end == extent.end ? std::optional{extent.omitted->begin} : std::nullopt;
+  const ledger::Tip committed = commit_point_(origin);
+  if (committed.height <= extent.begin.height) return std::nullopt;
+  return committed;
+}
+
+// The last seal is stored first, since by that a start tells the omission from damage.
+void Trimmer::omit_up_to(const ledger::Checkpoint& floor, const absl::StatusOr<ledger::Seal>& last,
+                         Instant now) {
+  const MemberId origin = floor.origin;
+  const std::optional<ledger::Tip> kept = end_to_keep(origin);
+  // An omission is never filled. The voters' floor proves that the peers have released these blocks. Below
+  // the governors' they keep what they have, and no time-out proves that they have nothing.
+  if (!kept || !is_voted(origin) || is_closed_at(floor)) return;
+  if (!context_.archive.extent(origin).omitted) {
+    if (!last.ok()) return;
+    memory_.change(now)[origin] = *last;
+    if (!memory_.stored().contains(origin) || memory_.stored().at(origin) != *last) return;
+  }
+  forget_gap(origin);
+  outbox_.warn("jump", origin,
+               fmt::format("the stream of {} goes on from its floor, batch {}; this node keeps what it held "
+                           "before batch {} for its named consumers and the retention",
+                           context_.name_of(origin), floor.tip.next_sequence, kept->next_sequence));
+  replicator_.jump_keeping(origin, *kept, floor.tip, last.ok() && last->incarnation < floor.seal.incarnation,
+                           now);
+}
+
+void Trimmer::recall_omissions() {
+  auto recorded = parse_omissions(context_.recall(OmissionsRecord::kName, store::Store::kReplicas));
+  for (const auto& [origin, hole] : context_.archive.unreadable()) {
+    const ledger::Tip& floor = floors_.stored(origin).checkpoint.tip;
+    if (origin == context_.self || !memory_.latest().contains(origin) || hole.begin >= floor.offset) continue;
+    const std::uint64_t last = memory_.latest().at(origin).height;
+    if (last <= context_.archive.extent(origin).begin.height) continue;
+    const absl::StatusOr<ledger::Tip> begin = context_.archive.tip_at(origin, hole.begin);
+    const auto end = hole.end < floor.offset ? tip_after_damage(context_.archive, origin, hole.end) : floor;
+    if (!begin.ok() || !end.ok() || last < begin->height || end->height <= last) continue;
+    store::Omission omission{*begin, *end};
+    if (recorded[origin].range() == omission.range()) omission.made_at = recorded[origin].made_at;
+    context_.archive.omit(origin, omission);
+  }
+}
+
+// Below the voters' floor the retention is over. Below the governors', the commit that lets go gets a lease
+// to be confirmed, or it would be called too late.
+void Trimmer::trim_past_omission(MemberId origin, Instant now) {
+  const std::optional<store::Omission> omitted = context_.archive.extent(origin).omitted;
+  const bool may_go = omitted && !feed_.stream(origin).is_halted() &&
+                      consumers_.are_beyond(origin, omitted->begin.next_sequence) &&
+                      (is_voted(origin) || omitted->begin.height <= ages_.height_past_retention(origin));
+  if (!may_go) return void(let_go_at_.erase(origin));
+  if (is_voted(origin) || now - let_go_at_.try_emplace(origin, now).first->second >= context_.periods.lease())
+    context_.archive.trim(origin, omitted->end);
 }
 
 // The job only looks. While it waits for the disk, a consumer may come, or the base may be dropped.
@@ -225,7 +339,8 @@ void Trimmer::go_on_from(const ledger::Checkpoint& floor, const ledger::Tip& int
   const MemberId origin = floor.origin;
   const ledger::Tip end = context_.archive.extent(origin).end;
   if (!floor.tip.may_follow(end) || !replicator_.idle(origin)) return;
-  if (!may_leave_copy(origin) && !may_erase_until(floor, intact, end.offset)) return;
+  if (!may_leave_copy(origin) && !may_erase_until(floor, intact, end.offset))
+    return omit_up_to(floor, last, now);
   // Only a recovery may move the end of the node's own log.
   const Keeper& keeper = memory_.keeper();
   if (origin == context_.self && !(keeper.latest().own.recovering && keeper.stored().own.recovering)) return;

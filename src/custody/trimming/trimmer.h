@@ -13,30 +13,39 @@ namespace tallyrun::custody {
 //
 //   - It trims blocks that it holds once its named consumers have passed them, and its own retention is over.
 //   - It gives up blocks that it lacks, or has damaged, once they have not come for a lease, and it may trim
-//     those before them.
+//     those before them. Below the governors' floor, no peer may still offer them either.
+//     A copy that merely ends too soon need not wait for that: it omits what it lacks.
 //   - It jumps at once to the voters' floor if it holds no block of the stream, is new or has recovered: that
 //     was made without it, or on its word before it lost its disk. Nor does it begin to fetch a closed stream
 //     that is to be erased, unless a consumer needs it.
 class Trimmer {
  public:
   using CommitPoint = std::function<ledger::Tip(MemberId origin)>;
+  // The voter has kept what it must remember of the blocks before the base.
+  using IsNoted = std::function<bool(MemberId origin)>;
   // The floor does not lie on this node's chain.
   using OnMismatch = std::function<void(const ledger::Checkpoint& floor)>;
 
   Trimmer(const Context& context, Outbox& outbox, Kept<&Memory::left_behind> memory,
-          const Consumers& consumers, const Ages& ages, const Floors& floors, Replicator& replicator,
-          Feed& feed, CommitPoint commit_point, OnMismatch on_mismatch)
+          const Consumers& consumers, const Ages& ages, const Floors& floors, const StreamStates& states,
+          Keepers& keepers, Replicator& replicator, Feed& feed, CommitPoint commit_point, IsNoted is_noted,
+          OnMismatch on_mismatch)
       : context_{context},
         outbox_{outbox},
         memory_{memory},
         consumers_{consumers},
         ages_{ages},
         floors_{floors},
+        states_{states},
+        keepers_{keepers},
         replicator_{replicator},
         feed_{feed},
         commit_point_{std::move(commit_point)},
+        is_noted_{std::move(is_noted)},
         on_mismatch_{std::move(on_mismatch)} {}
 
+  // Once the floors are known, before anybody reads.
+  void recall_omissions();
   void tick(Instant now);
   void on_growth(MemberId origin);
 
@@ -50,10 +59,17 @@ class Trimmer {
   bool is_voted(MemberId origin) const;
   bool may_leave_copy(MemberId origin) const;
   bool was_ever_suspended() const;
+  bool awaits_own_log(const ledger::Checkpoint& floor);
+  bool has_waited_in_vain(const ledger::Checkpoint& floor, std::uint64_t missing_bytes, Instant now);
   void on_other_history(const ledger::Checkpoint& floor, Instant now);
+  void go_back_to(MemberId origin, const ledger::Tip& floor);
   void forget_gap(MemberId origin);
-  void tell_readers(MemberId origin, std::optional<std::string> text);
+  void tell_readers(MemberId origin, std::optional<std::string> text,
+                    StreamFault::Kind kind = StreamFault::Kind::kIncomplete);
   void give_up_first_hole(const ledger::Checkpoint& floor);
+  std::optional<ledger::Tip> end_to_keep(MemberId origin) const;
+  void omit_up_to(const ledger::Checkpoint& floor, const absl::StatusOr<ledger::Seal>& last, Instant now);
+  void trim_past_omission(MemberId origin, Instant now);
   // In these three, `intact` is the last sound block that would go.
   void trim(const ledger::Checkpoint& floor, Offset until, const ledger::Tip& intact);
   void jump(const ledger::Checkpoint& floor, const ledger::Tip& intact);
@@ -66,14 +82,19 @@ class Trimmer {
   const Consumers& consumers_;
   const Ages& ages_;
   const Floors& floors_;
+  const StreamStates& states_;
+  Keepers& keepers_;
   Replicator& replicator_;
   Feed& feed_;
   const CommitPoint commit_point_;
+  const IsNoted is_noted_;
   const OnMismatch on_mismatch_;
   std::vector<store::Damage> damage_ = context_.archive.proven_damage();  // as of the last tick
 
   Stalls stalls_{context_};
-  int jobs_ = 0;  // in progress
+  std::set<MemberId> cramped_;             // streams that have no room to go back to their floors
+  std::map<MemberId, Instant> let_go_at_;  // by origin: since when nothing holds what precedes its omission
+  int jobs_ = 0;                           // in progress
 };
 
 }  // namespace tallyrun::custody

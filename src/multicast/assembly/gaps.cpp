@@ -34,13 +34,15 @@ void Gaps::truncate(Offset end) {
 
 bool Gaps::hasten(Range range, Instant due) {
   bool any = false;
-  int visited = 0;
-  change_while(
-      range, [&](const Gap&) { return ++visited <= kHastenedMax; },
-      [&](Gap& gap) {
-        if (gap.attempts == 0) gap.due = std::min(gap.due, due);
-        any |= gap.attempts == 0;
-      });
+  for (int visited = 0; visited < kHastenedMax; ++visited) {
+    const Gap* gap = after(range.begin);
+    const Range part = gap != nullptr ? gap->range.within(range) : Range{};
+    if (part.empty()) break;
+    any |= gap->attempts == 0;
+    // Each part takes a request of its own, so no gap is split for nothing.
+    if (gap->attempts == 0 && due < gap->due) change(part, [&](Gap& hastened) { hastened.due = due; });
+    range.begin = part.end;
+  }
   return any;
 }
 

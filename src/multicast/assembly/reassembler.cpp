@@ -22,6 +22,14 @@ constexpr double kTermPartOfLink = 1.0 / 8;
 // By then neighbours, the origin, a claimant and a stranger have all been asked.
 constexpr int kAttemptsOfEveryKind = 6;
 
+// Not while another part has the allowance that the block needs, as when this node sends one of its own. Its
+// pieces take up to a quarter more than its bytes.
+bool could_end(const Context& context, std::size_t memory, std::size_t block_bytes) {
+  const std::size_t allowance = context.allowance_left() + left_of(memory, context.memory_for_receiving());
+  return block_bytes <= allowance ||
+         block_bytes + block_bytes / 4 <= context.memory_for_receiving() + allowance;
+}
+
 }  // namespace
 
 // A member that has left keeps its stream: whatever one node holds of it, all still get.
@@ -406,6 +414,7 @@ Offset Reassembler::room_end(MemberId origin, Instant now) {
   const bool has_room = shared_memory() < sixteenths(kNearlyFull, limit()) ||
                         stream(origin).inflow.memory() < equal_share() / 2;
   if (has_room && !is_crowded_out(origin, now)) return kOffsetMax;
+  if (!could_end(context_, memory_, stream(origin).inflow.head_bytes())) return 0;
   ask_for_favour(origin, now);
   return favoured_ == origin ? stream(origin).inflow.head_end() : 0;
 }

@@ -138,14 +138,16 @@ TEST_F(KnownIssueOfADrippedBlock, NoOtherStreamWaitsForManySpansAtAStretch) {
   EXPECTED_TO_FAIL(EXPECT_LT(longest, 20));
 }
 
-using KnownIssueOfTheAllowance = SmallReassembler;
-
 // The node's own block has the allowance while it is being sent.
-TEST_F(KnownIssueOfTheAllowance, NothingIsFetchedInVainWhileNoBlockCanEnd) {
-  context.allowance_left = [] { return std::size_t{0}; };
+TEST_F(SmallReassembler, FetchesNothingInVainWhileNoBlockCanEnd) {
+  const auto allowance_left = std::exchange(context.allowance_left, [] { return std::size_t{0}; });
   fetch(kBob, kBlockBytes);
   ASSERT_TRUE(context.outbox.actions.candidates.empty());
-  EXPECTED_TO_FAIL(EXPECT_EQ(context.outbox.counters.bytes_dropped_for_memory, 0));
+  EXPECT_EQ(context.outbox.counters.bytes_dropped_for_memory, 0);
+
+  context.allowance_left = allowance_left;
+  fetch(kBob, kBlockBytes);
+  EXPECT_EQ(context.outbox.actions.candidates.size(), 1);
 }
 
 TEST_F(SmallReassembler, ForgetsAPartOfABlockOnlyOnceItsOriginIsSilent) {

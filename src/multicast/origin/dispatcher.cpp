@@ -70,7 +70,12 @@ double Dispatcher::burst_allowed() const {
 }
 
 void Dispatcher::publish(Offset offset, Slice block, Instant now) {
-  if (!dispatched_end_) dispatched_end_ = offset;
+  // After a cut, peers give up their parts of the dropped blocks only if they hear of the new end.
+  if (!dispatched_end_ || offset < *dispatched_end_) {
+    dispatched_end_ = offset;
+    fresh_.clear();
+    bytes_fresh_ = 0;
+  }
   const auto size = static_cast<double>(block.size());
   double& usual = block_bytes_usual_;
   usual += (size - usual) * std::min(kStepOfUsualMax, kStepOfUsual * size / std::max(usual, 1.0));

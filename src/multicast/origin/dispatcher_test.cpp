@@ -30,6 +30,12 @@ class OneRelay : public testing::Test {
   Dispatcher dispatcher{context, plan, relays, own_relay, context.outbox, context.conduct, context.random};
 };
 
+TEST_F(OneRelay, TheStreamsEndFallsWhenItGoesOnFromAnEarlierPlace) {
+  dispatcher.publish(9000, Slice::copy_of(block_of(100)), kStart);
+  dispatcher.publish(1000, Slice::copy_of(block_of(100)), kStart);
+  EXPECT_EQ(dispatcher.dispatched_end(), 1000);
+}
+
 // Returned pieces go first, so one that went round for ever would hold up the whole stream.
 TEST_F(OneRelay, APieceThatKeepsComingBackIsSentByItsOriginInTheEnd) {
   dispatcher.publish(0, Slice::adopt(block_of(100)), kStart);

@@ -54,7 +54,7 @@ class HostController {
   Leeway leeway_;
   Pace pace_;
   bool has_received_ = false;  // in this turn
-  Instant last_traffic_ = kLongAgo;
+  Instant last_traffic_ = kLongAgo, read_at_ = kLongAgo;
 
   Rate retry_rate_ = kUnlimited;
   HostLimit output_, intake_, disk_intake_;

@@ -136,6 +136,24 @@ TEST_F(AHost, ThatTakesTurnAfterTurnIsLateByTheAgeOfItsBacklog) {
   EXPECT_GT(host.leeway().lateness, 400ms);
 }
 
+// Little comes to a host whose intake is limited, so none of it need have come just before a turn.
+TEST_F(AHost, AmongFewTakesInAllIfItCatchesUpInEveryTurnHoweverLate) {
+  context.set_group(group_of(5, kAnn));
+  run(10s, timing.lateness_harmful() * 3);
+  EXPECT_EQ(intake_least, kUnlimited);
+}
+
+TEST_F(AHost, AmongFewTakesInLessIfItNeverCatchesUp) {
+  context.set_group(group_of(5, kAnn));
+  for (; now < kStart + 1s; now += 1ms) {
+    carry(1ms);
+    host.on_datagram(now - 500ms, now);
+    host.poll(shallow, now);
+    host.judge(received, sent, now);
+  }
+  EXPECT_LT(host.intake(), load);
+}
+
 TEST_F(AHost, RetriesTheLessTheLaterItIs) {
   Rate before = kUnlimited;
   for (const Duration late : {30ms, 60ms, 120ms, 240ms}) {

@@ -12,7 +12,8 @@ namespace {
 constexpr double kRoomDefault = 38e6;
 constexpr Duration kRoomDefaultTime = 600ms;
 // A place is good for this many times as long as its bytes would take at our fair rate. Among blocks of one
-// size, the last in line waits once that long.
+// size, the last in line waits once that long. But a narrow uplink cannot use the shares that it is lent, so
+// the time that those ahead need on their own uplinks counts, if it is longer.
 constexpr double kPatience = 2;
 
 std::size_t room_at_receivers(const Context& context, std::span<const plan::Site> sites) {
@@ -46,6 +47,7 @@ void Lineup::take_place(Range range, Instant now) {
                .bytes = std::min<std::size_t>(range.size(), context_.settings.block_bytes_max)};
   const auto bytes = static_cast<double>(own_->bytes);
   patience_bytes_ = kPatience * bytes;
+  time_ahead_ = {};
   lead_bytes_ = std::clamp(lead_bytes_, -bytes, patience_bytes_) + bytes;
 }
 
@@ -76,6 +78,18 @@ std::vector<MemberId> Lineup::find_waiting(std::span<const MemberId> line) const
   return waiting;
 }
 
+Duration Lineup::time_of_those_ahead(Instant now) const {
+  constexpr Rate kUplinkMin = Rate::megabits(0.1);  // no honest member reports less
+  Duration time{};
+  for (const MemberId member : line(now)) {
+    if (member == context_.self()) break;
+    const std::size_t bytes = std::min(place_of(member)->bytes, context_.settings.block_bytes_max);
+    const Rate uplink = context_.peer(member).report.uplink;
+    if (uplink >= kUplinkMin) time += uplink.time_for(static_cast<double>(bytes));
+  }
+  return time;
+}
+
 // Among honest members a block makes up for its wait with the shares that it is lent, and so keeps its lead.
 void Lineup::spend_patience(std::vector<plan::Site> sites, Rate floor, Duration span) {
   sites.front().demand = sites.front().uplink;
@@ -85,7 +99,9 @@ void Lineup::spend_patience(std::vector<plan::Site> sites, Rate floor, Duration 
                               context_.settings.stream_rate_max * ReceiverFloor::kPart);
   lead_bytes_ -= least.bytes_in(span);
   if (!waits(context_.self()) && !is_for_tail()) return;
-  patience_bytes_ -= fair.front().bytes_in(span);
+  const Rate of_the_line =
+      time_ahead_ > 0s ? Rate::of(static_cast<double>(own_->bytes), time_ahead_) : kUnlimited;
+  patience_bytes_ -= std::min(fair.front(), of_the_line).bytes_in(span);
   own_->is_spent = patience_bytes_ <= 0 || (lead_bytes_ <= 0 && !is_for_tail());
   if (own_->is_spent && is_for_tail()) given_up_ = subject_;
 }
@@ -94,7 +110,10 @@ void Lineup::apply(std::span<const MemberId> members, std::vector<plan::Site>& s
                    Instant now) {
   room_ = room_at_receivers(context_, sites);
   const Duration span = now - std::exchange(applied_at_, now);
-  if (own_) spend_patience(sites, floor, span);
+  if (own_) {
+    time_ahead_ = std::max(time_ahead_, time_of_those_ahead(now));
+    spend_patience(sites, floor, span);
+  }
   const std::vector<MemberId> line = this->line(now);
   size_ = line.size();
   waiting_ = find_waiting(line);

@@ -58,6 +58,7 @@ class Lineup {
   std::vector<MemberId> line(Instant now) const;
   std::vector<MemberId> find_waiting(std::span<const MemberId> line) const;
   void take_place(Range range, Instant now);
+  Duration time_of_those_ahead(Instant now) const;
   void spend_patience(std::vector<plan::Site> sites, Rate floor, Duration span);
 
   const Context& context_;
@@ -70,6 +71,7 @@ class Lineup {
   std::optional<Subject> subject_, given_up_;
   std::optional<Place> own_;
   double patience_bytes_ = 0;  // that our fair rate may still forgo
+  Duration time_ahead_{};      // the most that it has been while we had this place
   double lead_bytes_ = 0;      // of our large blocks over our part of the floor
 };
 

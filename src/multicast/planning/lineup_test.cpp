@@ -83,6 +83,16 @@ TEST_F(LiningUp, WaitsForLiarsOnlyTwiceAsLongAsTheBlockWouldTake) {
   EXPECT_NEAR(ratio(time_until_turn({}, kFirst), at_fair_rate), 2, 0.1);
 }
 
+TEST_F(LiningUp, WaitsForNarrowUplinksAsLongAsTheyNeedButNotBelowTheFloor) {
+  stand(kBob, 0);
+  stand(kCarol, 0);
+  context.peer(kBob).report.uplink = Rate::of(kBlockBytes, 3 * at_fair_rate);
+  EXPECT_NEAR(ratio(time_until_turn({}, kFirst), at_fair_rate), 6, 0.1);
+  context.peer(kBob).report.uplink = Rate::of(kBlockBytes, 20 * at_fair_rate);
+  time_until_turn({}, kSecond);
+  EXPECT_NEAR(ratio(now - kStart, at_fair_rate), 2 * 10, 0.5);
+}
+
 // Another liar holds the network to the floor, and so no time is left to wait in vain.
 TEST_F(LiningUp, WaitsForLiarsOnlyWhileItsBlocksKeepTheirPartOfTheFloor) {
   constexpr Offset kBlocks = 50;

@@ -27,7 +27,8 @@ void Refetcher::cancel(MemberId origin, Range range) {
   }
 }
 
-void Refetcher::on_chunk(MemberId from, const Chunk& chunk, Instant now) {
+bool Refetcher::on_chunk(MemberId from, const Chunk& chunk, Instant now) {
+  bool has_taken = false;
   running_.remove_if([&](Job& job) {
     if (job.origin != chunk.origin) return false;
     job.gaps.fill(chunk.range(), [&](const Gap& gap) {
@@ -37,6 +38,7 @@ void Refetcher::on_chunk(MemberId from, const Chunk& chunk, Instant now) {
       job.bytes_fetched += gap.range.size();
       job.progressed = now;
       job.refusals = 0;
+      has_taken = true;
       job.suppliers.on_useful(from, /*is_repair=*/true, job.range.begin + job.bytes_fetched, now);
       return true;
     });
@@ -45,6 +47,7 @@ void Refetcher::on_chunk(MemberId from, const Chunk& chunk, Instant now) {
     outbox_.actions.refetched.push_back({job.origin, job.range.begin, Slice::adopt(std::move(job.bytes))});
     return true;
   });
+  return has_taken;
 }
 
 void Refetcher::make_way(Instant now) {

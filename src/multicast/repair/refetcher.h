@@ -26,7 +26,8 @@ class Refetcher {
 
   void add(MemberId origin, Range range);
   void cancel(MemberId origin, Range range);
-  void on_chunk(MemberId from, const Chunk& chunk, Instant now);
+  // True if it has taken any of the bytes.
+  bool on_chunk(MemberId from, const Chunk& chunk, Instant now);
   // Sends the jobs that nobody can serve to the back of the line.
   void make_way(Instant now);
   // Starts waiting jobs. True if any started.

@@ -19,6 +19,9 @@ constexpr Rate kVainOfAll{10'000};
 // An answer that fills a gap pays for its request, and for two that were refused. So a catch-up finances
 // itself.
 constexpr double kRequestCost = 1, kAnswerGain = 3;
+// While requests are scarce, so many of those go to the same stream first. False gaps in others, which any
+// member can make, would otherwise take them all.
+constexpr int kRequestsKeptPerAnswer = 2;
 // Behind a gap that this many could not fill, asking for more would only be refused too.
 constexpr int kAttemptsInVain = 4;
 constexpr std::size_t kDatagramsBeyondVain = 64;
@@ -27,6 +30,12 @@ constexpr int kAttemptsHopeless = 50;
 // Waits grow with the attempts: after a refusal to a round trip in so many steps, and for an answer so many
 // times.
 constexpr int kBackOffSteps = 12, kSlacksMax = 5;
+
+std::uint64_t take_from(std::uint64_t& stock, std::uint64_t wanted) {
+  const std::uint64_t taken = std::min(stock, wanted);
+  stock -= taken;
+  return taken;
+}
 
 }  // namespace
 
@@ -47,16 +56,33 @@ void Requester::on_answer(MemberId from, const ChunkRun& chunk, Instant now) {
   if (!reassembler_.has_stream(chunk.origin)) return;
   const Gap* gap = reassembler_.stream(chunk.origin).inflow.gaps().after(chunk.offset);
   const Peer& holder = context_.peer(from);
+  const std::uint64_t owed = take_from(bytes_owed_[from], chunk.bytes.size());
+  if (gap == nullptr || gap->range.begin >= chunk.range().end) charge_waste(owed, now);
   // Sooner than a round trip, it is the answer to an earlier request.
   if (gap == nullptr || gap->asked != from || gap->range.begin > chunk.offset ||
       now - gap->asked_at < holder.path.round_trip())
     return;
   holders_.on_answer(from, gap->asked_at);
   holders_.on_supplied(from, chunk.origin, now);
-  budget_.settle(-kAnswerGain, now);
-  if (waits_for_credit_) due_ = std::min(due_, credit_due());
+  earn_requests(chunk.origin, now);
   if (now - holder.missed < context_.timing.round_trip_max)
     due_ = std::min(due_, scanned_ + context_.timing.rescan());
+}
+
+void Requester::on_refetched(MemberId from, const ChunkRun& chunk, Instant now) {
+  take_from(bytes_owed_[from], chunk.bytes.size());
+  earn_requests(chunk.origin, now);
+}
+
+void Requester::earn_requests(MemberId origin, Instant now) {
+  budget_.settle(-kAnswerGain, now);
+  ++answers_[origin];
+  if (waits_for_credit_) due_ = std::min(due_, credit_due());
+}
+
+// Only for what we have asked for. Asking less does not stop other copies, so those could stop us for good.
+void Requester::charge_waste(std::uint64_t bytes, Instant now) {
+  budget_.settle(static_cast<double>(bytes) / context_.datagram_payload(), now);
 }
 
 void Requester::on_lack(MemberId from, const Lack& lack, Instant now) {
@@ -83,6 +109,7 @@ void Requester::on_lack(MemberId from, const Lack& lack, Instant now) {
     job.refusals += bytes > before && !lack.busy ? 1 : 0;
   }
   if (bytes == 0) return;
+  take_from(bytes_owed_[from], lack.range.size());
   if (!lack.busy) holders_.on_lack(from, lack.origin, now);
   if (bytes >= context_.datagram_payload()) pacer_.charge(-bytes, now);
   asked_.add(-bytes, now);
@@ -135,6 +162,8 @@ void Requester::poll(Instant now) {
                            kScanSpacingPerVisit * static_cast<Duration::rep>(visits));
   std::erase_if(large, [&](Want& want) { return !survey(want, visits_each, now); });
   ask_large(large, now);
+  answers_.clear();
+  are_requests_scarce_ = !budget_.affords(kRequestCost, now);
   turn_ = random_.below(UINT16_MAX);
   waits_for_credit_ = !large.empty();
   if (waits_for_credit_) due_ = std::min(due_, credit_due());
@@ -156,6 +185,11 @@ void Requester::ask_large(std::vector<Want>& wants, Instant now) {
     const bool first = want.need.origin == context_.self() && !want.in_vain;
     while (first && has_credit() && ask_next_large(want, now)) continue;
   }
+  for (Want& want : wants) {
+    if (!are_requests_scarce_ || !answers_.contains(want.need.origin)) continue;
+    int kept = kRequestsKeptPerAnswer * std::exchange(answers_.at(want.need.origin), 0);
+    while (kept-- > 0 && has_credit() && ask_next_large(want, now)) continue;
+  }
   while (!wants.empty() && has_credit())
     std::erase_if(wants, [&](Want& want) { return has_credit() && !ask_next_large(want, now); });
 }
@@ -169,7 +203,7 @@ bool Requester::survey(Want& want, std::size_t visits_max, Instant now) {
   bool large_due = false;
   for (const Gap* next = want.gaps->after(0); next != nullptr;) {
     const Gap gap = *next;
-    if (visits_max-- == 0) {
+    if (visits_max-- == 0 || (want.in_vain && gap.range.begin >= want.room_end)) {
       want.room_end = std::min(want.room_end, gap.range.begin);
       due_ = std::min(due_, now + context_.timing.receipt_interval());
       break;
@@ -179,7 +213,7 @@ bool Requester::survey(Want& want, std::size_t visits_max, Instant now) {
     } else if (gap.range.begin >= want.room_end || (want.in_vain && gap.attempts == 0)) {
       due_ = std::min(due_, now + context_.timing.receipt_interval());
       if (!want.in_vain && !is_coming) backlog_bytes_ += gap.range.size();
-    } else if (!want.is_urgent || !is_small(gap) || gap.attempts >= kBackOffSteps ||
+    } else if (!want.is_urgent || !is_small(gap) || gap.attempts >= kBackOffSteps || are_requests_scarce_ ||
                !has_credit_for(debt_for_small, now)) {
       // A small gap that nobody fills takes its turn too. A few would otherwise use up a narrow downlink's
       // budget.
@@ -228,7 +262,7 @@ bool Requester::ask(const Want& want, Gap gap, Instant now) {
   }
 
   const std::uint64_t bytes_max = out_of_reach ? kForwardedRequestBytes : request_bytes(*holder);
-  const Range range = gap.range.within({gap.range.begin, gap.range.begin + bytes_max});
+  const Range range = with_adjoining(*want.gaps, gap.range, now).within({0, gap.range.begin + bytes_max});
   const auto bytes = static_cast<double>(range.size());
   holders_.burden(*holder, holders_.rate_of(*holder).time_for(bytes), now);
   const Request request = pay_for_request(*holder, need, range, now);
@@ -250,11 +284,24 @@ bool Requester::ask(const Want& want, Gap gap, Instant now) {
   return true;
 }
 
+// Any member's words can grind a gap into crumbs. Those that fit one datagram take one request, as its loss
+// would.
+Range Requester::with_adjoining(const Gaps& gaps, Range gap, Instant now) const {
+  const auto joins = [&](const Gap* next) {
+    return next != nullptr && next->range.begin == gap.end && is_due(*next, now) &&
+           next->range.end - gap.begin <= context_.datagram_bytes;
+  };
+  for (const Gap* next = gaps.after(gap.end); joins(next); next = gaps.after(gap.end))
+    gap.end = next->range.end;
+  return gap;
+}
+
 Request Requester::pay_for_request(MemberId holder, const Holders::Need& need, Range range, Instant now) {
   const auto bytes = static_cast<double>(range.size());
   // A tiny request costs a whole datagram, even if it is refused, so that their number is bounded too.
   pacer_.charge(std::max(bytes, context_.datagram_payload()), now);
   asked_.add(bytes, now);
+  bytes_owed_[holder] += range.size();
   budget_.settle(kRequestCost, now);
   ++outbox_.counters.repair_requests;
   return {need.origin, range, need.verified_only || need.suppliers->must_verify(holder, now)};

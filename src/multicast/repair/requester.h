@@ -31,12 +31,11 @@ class Requester {
     pacer_.set_rate(std::min(for_repairs, servable), context_.timing.request_credit(), now);
     downlink_queue_ = queue;
   }
-  // What a late host can afford, and what has lately come twice, both in datagrams.
-  void set_host(Rate affordable, double wasted, Instant now) {
-    affordable_ = affordable;
-    budget_.settle(wasted, now);
-  }
+  // What a late host can afford, in datagrams.
+  void set_host(Rate affordable) { affordable_ = affordable; }
   void on_answer(MemberId from, const ChunkRun& chunk, Instant now);
+  // For an answer that the refetcher has taken.
+  void on_refetched(MemberId from, const ChunkRun& chunk, Instant now);
   void on_lack(MemberId from, const Lack& lack, Instant now);
 
   void poll(Instant now);
@@ -58,6 +57,8 @@ class Requester {
     Offset next = 0;        // where the search for a large gap that is due goes on
   };
 
+  void earn_requests(MemberId origin, Instant now);
+  void charge_waste(std::uint64_t bytes, Instant now);
   std::vector<Want> wants(Instant now);
   // Asks for the small gaps that are due. True if large ones are due too.
   bool survey(Want& want, std::size_t visits_max, Instant now);
@@ -67,6 +68,7 @@ class Requester {
   void ask_large(std::vector<Want>& wants, Instant now);
   bool ask_next_large(Want& want, Instant now);
   bool ask(const Want& want, Gap gap, Instant now);
+  Range with_adjoining(const Gaps& gaps, Range gap, Instant now) const;
   Request pay_for_request(MemberId holder, const Holders::Need& need, Range range, Instant now);
   std::uint64_t request_bytes(MemberId holder) const;
   Duration patience_with(MemberId holder, const Gap& gap, Instant now) const;
@@ -85,6 +87,8 @@ class Requester {
   Pacer pacer_;
   // Not the one that parity and announcements draw on, or they would spend what the answers have earned.
   RetryBudget budget_;
+  MemberMap<std::uint64_t> bytes_owed_;  // by holder: asked for, and neither sent nor refused
+  std::map<MemberId, int> answers_;      // by origin: those that filled a gap since the last scan
   Rate affordable_ = kUnlimited;
   Duration scan_spacing_{};
   measure::Meter asked_{200ms};
@@ -92,6 +96,8 @@ class Requester {
   Instant due_ = kNever;
   Instant scanned_ = kLongAgo;
   bool waits_for_credit_ = false;
+  // The last scan has used them up. Then no small gap goes first, since any member can make those up.
+  bool are_requests_scarce_ = false;
   std::size_t turn_ = 0;
   std::uint64_t backlog_bytes_ = 0;
 };

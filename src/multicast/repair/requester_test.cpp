@@ -52,6 +52,15 @@ TEST(Requester, PausesLongerAfterItHasVisitedAMembersCrumbs) {
   EXPECT_LT(ann.requester.next_deadline(), kStart + 1050ms);
 }
 
+TEST(Requester, AsksForABacklogInLargePartsWhateverIsSaidToBeLostInIt) {
+  ShortOfMemory ann{2, TestNode::kLink};
+  ann.reassembler.on_claim(kBob, kBob, 1'000'000, kStart);
+  for (Offset at = 0; at < 2000; at += 2) ann.reassembler.on_sent({kBob, {at, at + 1}}, kStart + 1s);
+
+  ann.requester.poll(kStart + 1s);
+  EXPECT_GT(ann.context.take<Request>(kBob).at(0).range.size(), 2000U);
+}
+
 // A thousand punctual members that all ask would keep their starved hubs from ever recovering.
 TEST(Requester, AsksInVainOnlyAtATrickleHoweverManyStreamsHaveGaps) {
   TestContext context{1000, kAnn};
@@ -101,10 +110,8 @@ class LateRequester : public testing::Test {
 TEST_F(LateRequester, GoesOnAtOnceWithWhatAnswersEarnWhateverElseDrawsOnTheHost) {
   constexpr Rate kLeast{2};
   ann.context.outbox.retries.set_rate(kLeast, now);
-  ann.requester.set_host(kLeast, 0, now);
-  turn(0s);
-  open.clear();
-  ann.requester.set_host(kLeast, /*wasted=*/1000, now);
+  ann.requester.set_host(kLeast);
+  while (turn(5ms) > 0) open.clear();  // what it had saved up is spent in vain
   EXPECT_EQ(turn(100ms), 0U);
   turn(450ms);
   ASSERT_EQ(open.size(), 1U);
@@ -120,6 +127,106 @@ TEST_F(LateRequester, MakesUpForALateTurnAsFarAsTheUplinkWould) {
   ann.requester.set_downlink(TestNode::kLink, 0s, kStart);
   EXPECT_GE(turn(50ms), TestNode::kLink.bytes_in(host.turn + host.uplink_slack));
   EXPECT_LT(turn(50ms), TestNode::kLink.bytes_in(30ms));
+}
+
+// Ann can afford two requests a second, and has a turn every 50 ms. Bob answers truly by her next turn.
+class StarvedRequester : public testing::Test {
+ protected:
+  static constexpr Rate kLeast{2};
+
+  StarvedRequester() {
+    ann.context.peer(kBob).report.uplink = TestNode::kLink;
+    ann.requester.set_host(kLeast);
+  }
+
+  // Until she has his block, or a minute has passed.
+  Duration time_to_fetch(const std::function<void()>& in_each_turn = [] {}) {
+    ann.reassembler.on_claim(kBob, kBob, block.size(), now);
+    for (; ann.context.outbox.actions.candidates.empty() && now < kStart + 1min; now += 50ms) {
+      ann.context.peer(kBob).heard = now;
+      for (const Request& request : ann.context.take<Request>(kBob)) answer(request);
+      in_each_turn();
+      ann.requester.poll(now);
+    }
+    return now - kStart;
+  }
+
+  void answer(const Request& request) {
+    if (request.origin != kBob) return ann.requester.on_lack(kBob, {request.origin, request.range}, now);
+    hear(kBob, request.range);
+  }
+
+  void hear(MemberId from, Range range) {
+    const Chunk chunk{Leg::kRepair, kBob, range.begin, ByteView{block}.subspan(range.begin, range.size())};
+    ann.requester.on_answer(from, chunk, now);
+    ann.reassembler.on_chunk(from, chunk, now);
+  }
+
+  ShortOfMemory ann{8, TestNode::kLink};
+  const Bytes block = block_of(1'000'000);
+  Instant now = kStart;
+};
+
+TEST_F(StarvedRequester, FetchesAMegabyteInSeconds) { EXPECT_LT(time_to_fetch(), 15s); }
+
+TEST_F(StarvedRequester, DoesSoThoughAMembersWordsHaveGroundTheGapIntoCrumbs) {
+  for (Offset at = 0; at < 8000; at += 2) ann.reassembler.on_sent({kBob, {at, at + 1}}, now);
+  EXPECT_LT(time_to_fetch(), 15s);
+  EXPECT_LT(ann.context.outbox.counters.repair_requests, 1000U);
+}
+
+TEST_F(StarvedRequester, DoesSoBesideFalseGapsInAllOtherStreams) {
+  for (std::size_t origin = index_of(kCarol); origin < ann.context.peers.size(); ++origin)
+    ann.reassembler.on_sent({member_at(origin), {1'000'000'000, 1'000'000'001}}, now);
+  EXPECT_LT(time_to_fetch(), 15s);
+}
+
+TEST_F(StarvedRequester, DoesSoWhileAMemberSendsAnswersUnasked) {
+  EXPECT_LT(time_to_fetch([&] { hear(kCarol, {0, 60'000}); }), 15s);
+}
+
+// As from an origin that takes its late relays for stalled.
+TEST(Requester, AsksOnALateHostThoughChunksKeepComingTwice) {
+  TestNode ann{3};
+  const Bytes block = block_of(1000);
+  const auto hear_copies = [&](Duration span) {
+    for (const Instant end = ann.now + span; ann.now < end; ann.run(20ms)) {
+      const Bytes datagram = datagram_of({Chunk{Leg::kFanOut, kCarol, 0, block}});
+      ann.node.on_datagram({kCarol, datagram, ann.now - 100ms}, ann.now);
+    }
+  };
+  ann.reports[index_of(kBob)].stream_end = 1000;
+  hear_copies(5s);
+  ann.trains.clear();
+  hear_copies(5s);
+  EXPECT_GT(ann.sent_to<Request>(kBob).size() + ann.sent_to<Request>(kCarol).size(), 0U);
+}
+
+// The answers fill no gap of the stream, but they are no waste.
+TEST(Requester, MendsALargeBlockInSecondsOnALateHost) {
+  constexpr Duration kLateness = 300ms;
+  TestNode ann{2};
+  const Bytes filler(1000);
+  const auto hear_late = [&](const Frame& frame) {
+    ann.node.on_datagram({kBob, datagram_of({frame}), ann.now - kLateness}, ann.now);
+  };
+  for (; ann.now < kStart + 5s; ann.run(20ms)) hear_late(HoldingsQuery{});
+
+  const Range block{0, 16 << 20};
+  ann.node.refetch(kBob, block, ann.now);
+  std::uint64_t answered = 0;
+  for (; answered < block.size() && ann.now < kStart + 25s; ann.run(20ms)) {
+    hear_late(HoldingsQuery{});
+    for (const Request& request : ann.sent_to<Request>(kBob)) {
+      for (Offset at = request.range.begin; at < request.range.end; at += filler.size()) {
+        const std::size_t size = std::min<std::size_t>(filler.size(), request.range.end - at);
+        hear_late(Chunk{Leg::kRepair, kBob, at, ByteView{filler}.first(size)});
+      }
+      answered += request.range.size();
+    }
+    ann.trains.clear();
+  }
+  EXPECT_EQ(answered, block.size());
 }
 
 // Damage that nobody can mend is asked for again and again, and each time as if it were the first.

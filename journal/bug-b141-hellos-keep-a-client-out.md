@@ -1,0 +1,10 @@
+# B141: strangers' hellos kept a certified client out
+
+An outside test of the admitted limits sent some 800 TLS hellos a second from a client's own address. The lobby sent the oldest of its 128 visitors away, so none stayed for a round trip of a second.
+
+Before its second message, nothing tells a client from a stranger, and more places would cost memory. So the places are no longer shared evenly: the older half of a crowd may stay for three seconds, and the younger half turns over as before.
+Each attempt of a slow client now has a chance, and the libraries try again. Those who have sent nothing yet are a crowd of their own, so a flood of either kind displaces only its own.
+
+It costs a client that needs between a half and a whole turn-over of the lobby some attempts. A faster flood makes the wait longer.
+
+Test: `Lobby.LetsASlowVisitorOutlastTheManyWhoFollowFromItsMachine`.

@@ -1,0 +1,25 @@
+# A roster that only one voter had kept an upgraded network from starting
+
+**Found by** a tester of [the fix for old revocations](bug-upgrade-reopens-revocations.md). It is older than that fix.
+
+**How it showed.** Under 0.2.0, one of four members was down while a batch committed and its producer was revoked. Two others were restored from older backups, and all started upgraded. All held every batch, and nobody ever saved.
+
+**Cause.** Our first guess was a circle in the frozen stream. But any roster would have done. One of an earlier release is proven by a weak quorum that follows it, and only one voter did. So the others took it for a proposal.
+To vote on that, an upgraded node must first hear every voter. And an answer counts only once the node has that voter's rosters.
+
+**Fix.** Such a voter has had no part in that vote, and never will. So for the vote on rosters it counts as heard, with an answer that vouches for nothing. A liar could give that answer anyway.
+A voter without a proof also confirms the older versions that its peers follow, since each may have been left with another. Between two voters, one follows the other's unvoted roster, as no rival can commit without it.
+
+| also considered | why not |
+| --- | --- |
+| Until it is current, a node takes any roster that the governors have signed, as 0.2.0 did. | A liar could give a withdrawn proposal to a member that upgrades late. |
+
+**A loss that this would have opened.** The three now learn of the revocation, and may fetch the committed batch only after that. By the old rule they would have called it late, and set it aside. [That rule has changed](bug-upgrade-reopens-revocations.md#a-second-fix).
+
+**Tests.** `UpgradedRosters.…`, `UpgradedBackups.…`.
+
+**Cost.** None.
+
+## What is left
+
+An ordinary quorum could close a stream under 0.2.0. As a proposal, that roster needs the recovery quorum, so the others refuse it, and wait: `KnownIssueOfAnOldEnd.…`. They cannot tell it from a new one that would give up commits.

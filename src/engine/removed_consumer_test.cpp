@@ -1,0 +1,69 @@
+// m3 is removed while its ledger has yet to read two batches of m0.
+#include "base/known_issue.h"
+#include "engine/test_network.h"
+
+namespace tallyrun::engine {
+namespace {
+
+class ARemovedMembersConsumer : public testing::Test {
+ protected:
+  void SetUp() override {
+    network.start_all();
+    ASSERT_EQ(commit(1), absl::OkStatus());
+    for (const std::uint64_t number : {1, 2}) network.save(0, number, "a");
+    ASSERT_TRUE(network.run_until_committed({3}, 0, {"a", "a"}));
+    ledger::Roster next = *network.roster;
+    next.former_members = {next.members.back()};
+    next.members.pop_back();
+    ASSERT_EQ(network[0].set_roster(network.roster = network.enact(next), network.now), absl::OkStatus());
+    network.run(10s);
+    ASSERT_EQ(network.state(3), custody::State::kRemoved);
+  }
+  absl::Status commit(ledger::Sequence next, const std::string& name = "books") {
+    return network.commit(3, name, {{{member_at(0), {next}}}});
+  }
+  absl::StatusOr<ledger::Sequence> resume(const std::string& name = "books") {
+    network.run(1s);
+    const absl::StatusOr<ledger::Cursor> cursor = network.resume(3, name, {.origins = {member_at(0)}});
+    TALLYRUN_TRY(cursor);
+    return cursor->of(member_at(0)).next;
+  }
+
+  TestNetwork network{4};
+};
+
+TEST_F(ARemovedMembersConsumer, IsConfirmedAndResumedAfterACrash) {
+  for (const ledger::Sequence next : {2, 3}) {
+    EXPECT_EQ(commit(next), absl::OkStatus());
+    network.kill(3);
+    network.start(3);
+    EXPECT_EQ(resume().value_or(0), next);
+  }
+}
+
+TEST_F(ARemovedMembersConsumer, IsNotResumedFromADiskThatMayHaveGoneBack) {
+  const auto image = network.node(3).disk.snapshot();
+  for (const bool reboots : {false, true}) {
+    for (const char* name : {"books", "younger"}) ASSERT_EQ(commit(2, name), absl::OkStatus());
+    if (reboots) network.lose_power(3);
+    network.rewind(3, *image);
+    network.start(3);
+    for (const char* name : {"books", "younger"})
+      EXPECT_TRUE(absl::IsFailedPrecondition(resume(name).status())) << name << reboots;
+    EXPECT_EQ(commit(2), absl::OkStatus());
+    EXPECT_EQ(resume().value_or(0), 2);
+  }
+}
+
+using KnownIssueOfARemovedMembersReplicas = ARemovedMembersConsumer;
+
+TEST_F(KnownIssueOfARemovedMembersReplicas, TakePositionsWithThemThatLieOnTheOtherDisk) {
+  ASSERT_EQ(commit(2), absl::OkStatus());
+  network.wipe_replicas(3);
+  network.start(3);
+  const ledger::Sequence next = resume().value_or(0);
+  EXPECTED_TO_FAIL(EXPECT_EQ(next, 2));
+}
+
+}  // namespace
+}  // namespace tallyrun::engine

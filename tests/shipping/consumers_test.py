@@ -1,0 +1,51 @@
+"""A named consumer that has gone back stays there, and the operator can see that."""
+
+import json
+import shutil
+import unittest
+
+import grpc
+import tallyrun
+from network import PATIENCE, PROGRAM, eventually, lay_out, run, start
+from tallyrun.v1 import delivery_pb2, delivery_pb2_grpc
+
+
+class Consumers(unittest.TestCase):
+    def setUp(self):
+        self.member, *_ = start(lay_out(self, 3))
+        self.node = self.member.node
+        run(PROGRAM, "submit", "--config", self.member.config, "--wait", "committed", *"12345")
+        channel = grpc.insecure_channel(self.member.address, [("grpc.use_local_subchannel_pool", 1)])
+        self.old_ledger = delivery_pb2_grpc.DeliveryStub(self.enterContext(channel))
+        eventually(lambda: self.commit_as_old_ledger(4) == grpc.StatusCode.OK)
+
+    def commit_as_old_ledger(self, sequence):
+        request = delivery_pb2.CommitRequest(consumer="books", cursor={"positions": [{"next_sequence": sequence}]})
+        return self.old_ledger.Commit.future(request, timeout=PATIENCE).code()
+
+    def position(self):
+        return self.node.consumers()[0].cursor.positions[0].next_sequence
+
+    def test_a_commit_from_an_older_connection_does_not_undo_a_rewind(self):
+        self.node.commit("books", {0: tallyrun.Position(2)}, rewind=True)
+        self.assertEqual(self.commit_as_old_ledger(6), grpc.StatusCode.UNAVAILABLE)
+        self.assertEqual(self.position(), 2)
+        eventually(lambda: self.commit_as_old_ledger(3) == grpc.StatusCode.OK, "a living client to connect again")
+
+    def test_nor_a_removal(self):
+        run(PROGRAM, "consumer", "remove", "--config", self.member.config, "books")
+        self.node.commit("books", {0: tallyrun.Position(2)})
+        self.assertEqual(self.commit_as_old_ledger(6), grpc.StatusCode.UNAVAILABLE)
+        self.assertEqual(self.position(), 2)
+
+    def test_the_list_tells_of_a_lost_disk(self):
+        self.member.stop()
+        shutil.rmtree(self.member.home / "data")
+        start([self.member])
+        command = PROGRAM, "consumer", "list", "--config", self.member.config
+        self.assertIn("rewound", run(*command))
+        self.assertTrue(json.loads(run(*command, "--json"))["rewound"])
+
+
+if __name__ == "__main__":
+    unittest.main()

@@ -1,0 +1,79 @@
+"""Clients whose address comes to lead to their member's other node."""
+
+import contextlib
+import shutil
+import signal
+import socket
+import threading
+import tomllib
+import unittest
+
+import tallyrun
+from network import PATIENCE, PROGRAM, eventually, lay_out, run, start
+
+
+class Relay:
+    """As a name in the DNS: a new `target` counts only for new connections."""
+
+    def __init__(self, test, target):
+        self.target = target
+        self._listener = test.enterContext(socket.create_server(("127.0.0.1", 0)))
+        self.address = "127.0.0.1:%d" % self._listener.getsockname()[1]
+        threading.Thread(target=self._accept, daemon=True).start()
+
+    def _accept(self):
+        with contextlib.suppress(OSError):
+            while True:
+                threading.Thread(target=self._serve, args=self._listener.accept()[:1], daemon=True).start()
+
+    def _serve(self, client):
+        with contextlib.suppress(OSError), client, socket.create_connection(self.target.split(":")) as node:
+            (answers := threading.Thread(target=self._copy, args=(node, client), daemon=True)).start()
+            self._copy(client, node)
+            answers.join()
+
+    def _copy(self, source, sink):
+        with contextlib.suppress(OSError):
+            while piece := source.recv(1 << 16):
+                sink.sendall(piece)
+        with contextlib.suppress(OSError):
+            sink.shutdown(socket.SHUT_RDWR)
+
+
+def peer_address(member):
+    return tomllib.loads((member.home.parent / "roster.toml").read_text())["member"][0]["address"]
+
+
+class AfterAFailover(unittest.TestCase):
+    def test_running_clients_leave_the_replaced_node(self):
+        first, *_ = members = start(lay_out(self, 4))
+        (second,) = lay_out(self, 1)
+        network, version = first.home.parent, first.node.status().roster_version
+        sites = "--address", peer_address(first), "--address", peer_address(second)
+        run(PROGRAM, "roster", "set", "node0", *sites, cwd=network)
+        run(PROGRAM, "roster", "sign", "--yes", "--key", *network.glob("governors/*.key"), cwd=network)
+        run(PROGRAM, "roster", "apply", "--config", first.config, cwd=network)
+        eventually(lambda: all(member.node.status().roster_version > version for member in members), "the roster")
+        shutil.copy(network / "roster.toml", second.home.parent)
+        shutil.copy(first.home / "member.key", second.home)
+        shutil.rmtree(second.home / "data")
+
+        relay = Relay(self, first.address)
+        node = self.enterContext(tallyrun.Node(relay.address, timeout=PATIENCE))
+        self.addCleanup((producer := tallyrun.Producer(node, first.key, patience=PATIENCE)).close)
+        subscriber = self.enterContext(tallyrun.Subscriber(node))
+        producer.submit(b"before")
+        producer.wait_for("all")
+        self.assertEqual(next(subscriber)[0].payload, b"before")
+
+        first.send(signal.SIGSTOP)
+        start([second])
+        relay.target = second.address
+        first.send(signal.SIGCONT)
+        eventually(lambda: first.node.status().state == "replaced", "the first node to learn of the second")
+        producer.submit(b"after").result(PATIENCE)
+        self.assertEqual(next(subscriber)[0].payload, b"after")
+
+
+if __name__ == "__main__":
+    unittest.main()
