@@ -2,19 +2,21 @@
 
 #include <absl/strings/str_split.h>
 #include <sys/resource.h>
+#include <sys/time.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
 #include <array>
+#include <csignal>
 #include <cstring>
 
 namespace tallyrun::sim::fault {
 namespace {
 
-// Hundreds of times what a seed takes, so that sanitizers fit too.
-constexpr rlim_t kProcessorSecondsMax = 60;
 // A report must fit the pipe, since the parent reads it only after the child has ended.
 constexpr std::size_t kFailureBytesMax = 2000;
+// No sanitizer ends a process with this.
+constexpr int kStuckExitCode = 124;
 
 struct Child {
   std::uint64_t seed = 0;
@@ -28,15 +30,25 @@ struct Child {
   std::_Exit(::write(pipe, report.data(), report.size()) == std::ssize(report) ? 0 : 1);
 }
 
-std::pair<pid_t, Child> start(std::uint64_t seed, const std::function<Verdict(std::uint64_t)>& simulate) {
+// Ends the process once it has used `period` of processor time without beginning an event.
+void watch_for_loops(Duration period) {
+  std::signal(SIGVTALRM, [](int) {
+    if (!Timeline::has_stepped.exchange(false)) std::_Exit(kStuckExitCode);
+  });
+  const timeval interval{period / 1s, period % 1s / 1us};
+  const itimerval timer{interval, interval};
+  TALLYRUN_CHECK(::setitimer(ITIMER_VIRTUAL, &timer, nullptr) == 0);
+}
+
+std::pair<pid_t, Child> start(std::uint64_t seed, Duration event_time_max,
+                              const std::function<Verdict(std::uint64_t)>& simulate) {
   std::array<int, 2> ends{};
   TALLYRUN_CHECK(::pipe(ends.data()) == 0);
   std::fflush(stdout);
   const pid_t process = ::fork();
   TALLYRUN_CHECK(process >= 0);
   if (process == 0) {
-    const rlimit limit{kProcessorSecondsMax, kProcessorSecondsMax + 1};
-    ::setrlimit(RLIMIT_CPU, &limit);
+    watch_for_loops(event_time_max);
     report_and_exit(simulate(seed), ends[1]);
   }
   ::close(ends[1]);
@@ -58,6 +70,8 @@ void conclude(const Child& child, int status, Summary& summary) {
   std::string failure = parts.front();
   if (WIFSIGNALED(status)) {
     failure = fmt::format("no crash: {}", ::strsignal(WTERMSIG(status)));
+  } else if (WEXITSTATUS(status) == kStuckExitCode) {
+    failure = "no spinning: an event never ends";
   } else if (status != 0) {
     failure = fmt::format("no crash: exit code {}", WEXITSTATUS(status));
   }
@@ -80,7 +94,7 @@ Summary conduct(const Campaign& campaign, const std::function<Verdict(std::uint6
   for (std::uint64_t seed = campaign.first_seed;;) {
     while (children.size() < campaign.processes && seed <= campaign.last_seed &&
            summary.failures.size() < campaign.failures_max) {
-      children.insert(start(seed++, simulate));
+      children.insert(start(seed++, campaign.event_time_max, simulate));
     }
     if (children.empty()) return summary;
     int status = 0;

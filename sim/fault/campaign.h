@@ -11,6 +11,8 @@ struct Campaign {
   std::uint64_t first_seed = 0, last_seed = 0;
   std::size_t processes = 1;
   std::size_t failures_max = SIZE_MAX;  // no seed is begun after this many
+  // Processor time for one event, which takes milliseconds at most. A whole run is bounded by its events.
+  Duration event_time_max = 60s;
 };
 
 struct Summary {

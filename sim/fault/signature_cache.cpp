@@ -1,10 +1,12 @@
-// Checking Ed25519 would be most of a run's cost, and nearly every signature checked was made by this very
-// process. The linker routes the product's calls to libsodium through here (--wrap), so that those are known
-// to be good. Any other signature is really checked.
+// Checking Ed25519 would be a tenth of a run's cost, and nearly every signature checked was made by this very
+// process. The linker routes the product's signing and checking through here (--wrap), so that those are
+// known to be good. Any other signature is really checked.
 #include <sodium.h>
 
 #include <string>
 #include <unordered_set>
+
+#include "ed25519/verify.h"
 
 namespace {
 
@@ -12,6 +14,7 @@ constexpr std::size_t kRememberedMax = 100'000;
 
 using Byte = unsigned char;
 using Length = unsigned long long;
+using tallyrun::ed25519::Claim;
 
 std::unordered_set<std::string>& made_here() {
   thread_local std::unordered_set<std::string> signatures;
@@ -29,7 +32,7 @@ std::string entry(const Byte* public_key, const Byte* signature, const Byte* mes
 extern "C" {
 
 decltype(crypto_sign_detached) __real_crypto_sign_detached;
-decltype(crypto_sign_verify_detached) __real_crypto_sign_verify_detached;
+decltype(tallyrun::ed25519::verify) __real__ZN8tallyrun7ed255196verifyERKNS0_5ClaimE;
 
 int __wrap_crypto_sign_detached(Byte* signature, Length* signature_length, const Byte* message, Length length,
                                 const Byte* secret_key) {
@@ -39,10 +42,10 @@ int __wrap_crypto_sign_detached(Byte* signature, Length* signature_length, const
   return result;
 }
 
-int __wrap_crypto_sign_verify_detached(const Byte* signature, const Byte* message, Length length,
-                                       const Byte* public_key) {
-  if (made_here().contains(entry(public_key, signature, message, length))) return 0;
-  return __real_crypto_sign_verify_detached(signature, message, length, public_key);
+bool __wrap__ZN8tallyrun7ed255196verifyERKNS0_5ClaimE(const Claim& claim) {
+  const auto& [key, message, signature] = claim;
+  return made_here().contains(entry(key.data(), signature.data(), message.data(), message.size())) ||
+         __real__ZN8tallyrun7ed255196verifyERKNS0_5ClaimE(claim);
 }
 }
 // NOLINTEND(bugprone-reserved-identifier, readability-identifier-naming)

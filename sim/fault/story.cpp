@@ -135,7 +135,7 @@ class Story {
     } else {
       dice_.chance(0.5) ? faults_.stop(starter, 100ms) : faults_.kill(starter, 100ms);
     }
-    while (world_.machine(starter).run() == run) world_.run_for(200ms);
+    while (world_.machine(starter).run() == run && !world_.trace.failed()) world_.run_for(200ms);
     // Its operator knows that the disk has not gone back since it was last current.
     if (loses_power && !world_.commits.has_working_quorum(starter)) faults_.declare_current(starter);
     settle("progress with a minority absent");

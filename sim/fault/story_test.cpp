@@ -3,8 +3,10 @@
 #include <gtest/gtest.h>
 
 #include <csignal>
+#include <ctime>
 
 #include "sim/fault/campaign.h"
+#include "sim/fault/world.h"
 
 namespace tallyrun::sim::fault {
 namespace {
@@ -37,6 +39,31 @@ TEST(Campaign, NamesTheSeedsThatFailOrCrashAndGoesOn) {
   EXPECT_EQ(summary.failures,
             (std::map<std::uint64_t, std::string>{{2, "no crash: Killed"}, {7, "a promise"}}));
   EXPECT_EQ(summary.seeds_reaching.at("rain"), 8);
+}
+
+// The first seed takes ten times as long as one event may.
+TEST(Campaign, EndsALoopWithinAnEventButNoRunThatIsMerelySlow) {
+  const Campaign campaign{.first_seed = 1, .last_seed = 2, .event_time_max = 100ms};
+  const Summary summary = conduct(campaign, [](std::uint64_t seed) {
+    Timeline timeline;
+    while (seed == 2 || std::clock() < CLOCKS_PER_SEC) {
+      if (seed == 1) timeline.after(0s, [] {});
+      timeline.step(0s);
+    }
+    return Verdict{};
+  });
+  EXPECT_EQ(summary.failures,
+            (std::map<std::uint64_t, std::string>{{2, "no spinning: an event never ends"}}));
+}
+
+TEST(World, FailsARunWhoseEventsNeverEnd) {
+  Dice dice{1};
+  World world{draw_setup(kProfiles.front(), dice), dice, Detail::kSilent};
+  world.events_max = 1000;
+  const std::function<void()> again = [&] { world.timeline.after(0s, again); };
+  again();
+  world.run_for(1s);
+  EXPECT_TRUE(world.trace.verdict().failure.starts_with("a run ends"));
 }
 
 }  // namespace

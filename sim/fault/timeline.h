@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <atomic>
 #include <cstdint>
 #include <functional>
 #include <tuple>
@@ -18,7 +19,11 @@ class Timeline {
  public:
   using Action = std::function<void()>;
 
+  // Set by every step of any timeline, for the watchdog of the process to clear.
+  static inline std::atomic<bool> has_stepped = false;
+
   Moment now() const { return now_; }
+  std::uint64_t events_scheduled() const { return scheduled_; }
 
   void at(Moment moment, Action action) {
     events_.push_back({std::max(moment, now_), scheduled_++, std::move(action)});
@@ -36,6 +41,7 @@ class Timeline {
     const Event event = std::move(events_.back());
     events_.pop_back();
     now_ = event.moment;
+    has_stepped.store(true, std::memory_order_relaxed);
     event.action();
     return true;
   }

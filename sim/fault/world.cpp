@@ -89,7 +89,9 @@ void World::deliver(const Datagram& datagram) {
 void World::run_for(Duration length) {
   for (const Moment end = timeline.now() + length; timeline.now() < end && !trace.failed();) {
     const Moment next = std::min(end, timeline.now() + kInspectionInterval);
-    while (!trace.failed() && timeline.step(next)) continue;
+    while (!trace.failed() && timeline.step(next))
+      trace.expect(timeline.events_scheduled() <= events_max, "a run ends", "it has had {} events",
+                   events_max);
     for (Machine& machine : machines) {
       if (machine.is_awake()) oracle.inspect(machine);
     }

@@ -38,6 +38,9 @@ struct World {
   // Runs until `lacking` says nothing, and fails the run with what it last said if that takes too long.
   void expect_soon(std::string_view promise, const std::function<std::string()>& lacking);
 
+  // Counted, and not timed, so that a seed has the same verdict on any host. The median seed has 80,000,
+  // and the longest of 2,000 has 2.7 million.
+  std::uint64_t events_max = 50'000'000;
   Setup setup;
   Dice dice;
   Timeline timeline;
