@@ -24,6 +24,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kCoalescedHelp = "The most datagrams that reach a node in one read";
+constexpr const char* kSavesAfterwardsHelp = "Further batches that each node must save in the drain";
 const CLI::Range kCoalescedRange{std::size_t{1}, scenario::kCoalescedMax};
 
 struct Arguments {
@@ -210,8 +211,9 @@ void add_run_options(CLI::App& command, Arguments& arguments) {
   command.add_option("--patience", options.patience_s,
                      "Seconds of silence that end the drain, or mean a hang");
   command.add_option("--drain", options.drain_s_max, "Seconds after which the drain ends in any case");
-  command.add_option("--saves-afterwards", options.saves_afterwards,
-                     "Further batches that each node must save in the drain");
+  command.add_option("--saves-between", options.saves_between,
+                     "Batches that each node must save between two events; the second waits");
+  command.add_option("--saves-afterwards", options.saves_afterwards, kSavesAfterwardsHelp);
   // Shows that the lab catches a node that does not sync; there is no figure. Off, since every run then
   // fails. For testing the lab itself: journal/lab-durability.md.
   command.add_flag("--ignore-syncs", options.ignore_syncs, "Plants a bug: the nodes' syncs do nothing");
@@ -239,6 +241,8 @@ void add_member_options(CLI::App& command, Arguments& arguments, member::Options
   command.add_flag("--tentative", options.tentative, "Read without waiting for the votes");
   add("--warmup", options.warmup_s, "Seconds")->check(CLI::NonNegativeNumber);
   add("--measure", options.measure_s, "Seconds")->check(CLI::PositiveNumber);
+  command.add_flag("--until-sampled", options.until_sampled,
+                   "Measures on until the node has read, saved, relayed, served and trimmed");
   add("--retention", options.retention_s, "Seconds")->check(CLI::PositiveNumber);
   add("--seed", options.seed, "Of the load");
   add("--directory", options.directory, "A real disk")->check(CLI::ExistingDirectory);
@@ -275,6 +279,7 @@ void add_drive_options(CLI::App& command, Arguments& arguments) {
   command.add_option("--clock-error", options.clock_error_ms, "Its error in ms, if you know it")
       ->excludes(clock);
   command.add_option("--patience", options.patience_s, "Seconds of silence that end the drain");
+  command.add_option("--saves-afterwards", options.saves_afterwards, kSavesAfterwardsHelp);
 }
 
 }  // namespace

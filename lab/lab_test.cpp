@@ -1,7 +1,6 @@
 // The whole lab, with real nodes. These tests check answers, never timings.
 #include <fmt/format.h>
 #include <gmock/gmock.h>
-#include <sched.h>
 
 #include <csignal>
 #include <fstream>
@@ -10,6 +9,7 @@
 
 #include "base/time.h"
 #include "lab/history/file.h"
+#include "lab/judge/fates.h"
 #include "lab/judge/judge.h"
 #include "lab/wan/process.h"
 #include "net/free_ports.h"
@@ -28,6 +28,13 @@ std::string text_of(const fs::path& file) {
   return text.str();
 }
 
+// Of the batches that fell due after one moment, and had their receipt before another.
+std::ptrdiff_t saved_between(const SiteHistory& site, Duration due, Duration answered = Duration::max()) {
+  return std::ranges::count_if(site.offers, [&](const Offer& offer) {
+    return offer.outcome == Outcome::kSaved && offer.due >= due && offer.answer.at <= answered;
+  });
+}
+
 class Lab : public testing::Test {
  protected:
   Lab() {
@@ -40,6 +47,7 @@ class Lab : public testing::Test {
   fs::path disk() const { return folder / "disk"; }
   std::string output() const { return text_of(folder / "output"); }
   nlohmann::json report() const { return nlohmann::json::parse(text_of(folder / "report.json")); }
+  History history() const { return read_history(folder / "history").value(); }
 
   wan::Process start(const char* program, Words words) const {
     words.insert(words.begin(), fs::read_symlink("/proc/self/exe").parent_path() / "../bin" / program);
@@ -49,11 +57,11 @@ class Lab : public testing::Test {
     words.insert(words.begin(), {"run", "--directory", disk(), "--json", folder / "report.json"});
     return start("tallyrun-lab", words);
   }
-  // Returns once the load is running.
-  wan::Process start_long_run() const {
-    wan::Process lab =
-        start_run({"lab/short-faults.toml", "--warmup", "10", "--measure", "1", "--patience", "5"});
-    while (output().find("warming") == std::string::npos && !lab.exit_code())
+  // Eight sites without events. Returns once the load is running.
+  wan::Process start_long_run(Words words) const {
+    words.insert(words.begin(), {"scenarios/eight.toml", "--scale=0.1"});
+    wan::Process lab = start_run(words);
+    while (output().find(" saved ") == std::string::npos && !lab.exit_code())
       std::this_thread::sleep_for(50ms);
     return lab;
   }
@@ -71,9 +79,14 @@ class Lab : public testing::Test {
 };
 
 TEST_F(Lab, FindsNoViolationOnEightSaturatedSitesNorInTheirSavedHistory) {
-  ASSERT_EQ(start_run({"scenarios/eight.toml", "--history", folder / "history"}).wait(), 0) << output();
+  ASSERT_EQ(
+      start_run({"scenarios/eight.toml", "--saves-afterwards=126", "--history", folder / "history"}).wait(),
+      0)
+      << output();
   const nlohmann::json first = report();
-  EXPECT_GT(first["saved"], 1000);
+  const History played = history();
+  for (const SiteHistory& site : played.sites)
+    EXPECT_GT(saved_between(site, scenario_of(played.setup)->warmup), 1000 / 8);
   EXPECT_GT(first["refused"], 0);
   EXPECT_EQ(first["disks_watched"], 8);
   EXPECT_TRUE(fs::is_empty(disk()));
@@ -84,9 +97,12 @@ TEST_F(Lab, FindsNoViolationOnEightSaturatedSitesNorInTheirSavedHistory) {
 }
 
 TEST_F(Lab, FindsNoViolationUnderEveryKindOfEvent) {
-  ASSERT_EQ(start_run({"lab/short-faults.toml"}).wait(), 0) << output();
-  const nlohmann::json sites = report()["sites"];
-  for (const auto& site : sites) EXPECT_GT(site["saved"], 100) << output();
+  ASSERT_EQ(
+      start_run({"lab/short-faults.toml", "--saves-between=17", "--history", folder / "history"}).wait(), 0)
+      << output();
+  const History played = history();
+  for (const SiteHistory& site : played.sites)
+    EXPECT_GT(saved_between(site, played.events.front().begin, played.events.back().begin), 100) << output();
 }
 
 TEST_F(Lab, SavesAtEverySiteAfterEveryKindOfEvent) {
@@ -94,13 +110,14 @@ TEST_F(Lab, SavesAtEverySiteAfterEveryKindOfEvent) {
       start_run({"lab/short-faults.toml", "--saves-afterwards=101", "--history", folder / "history"}).wait(),
       0)
       << output();
-  EXPECT_GT(report()["saved"], 0) << output();
-  const History history = read_history(folder / "history").value();
-  const auto is_saved_afterwards = [end = scenario_of(history.setup)->load_end()](const Offer& offer) {
-    return offer.due > end && offer.outcome == Outcome::kSaved;
-  };
-  for (const SiteHistory& site : history.sites)
-    EXPECT_GT(std::ranges::count_if(site.offers, is_saved_afterwards), 100) << output();
+  const History played = history();
+  for (const SiteHistory& site : played.sites)
+    EXPECT_GT(saved_between(site, scenario_of(played.setup)->load_end()), 100) << output();
+}
+
+TEST_F(Lab, BlamesANodeThatAnEventWaitsForInVain) {
+  EXPECT_EQ(start_run({"lab/short-rough.toml", "--saves-between=100000", "--drain=1"}).wait(), 1);
+  EXPECT_THAT(output(), HasSubstr("did not save between two events"));
 }
 
 TEST_F(Lab, FindsNoViolationInCommitsOrCertificatesUnderEveryKindOfEvent) {
@@ -116,24 +133,34 @@ TEST_F(Lab, FindsNoViolationInCommitsOrCertificatesUnderEveryKindOfEvent) {
     EXPECT_TRUE(scores.contains(key)) << key;
 
   // Another batch's, one with a changed signature, and none at all.
-  History history = read_history(folder / "history").value();
-  std::deque<Certification>& answers = history.sites[0].certifications;
+  History played = history();
+  std::deque<Certification>& answers = played.sites[0].certifications;
   std::erase_if(answers, [](const Certification& answer) { return answer.at == kNotYet; });
   ASSERT_GE(answers.size(), 3);
   answers[0].certificate = answers[1].certificate;
   ++answers[1].certificate.back();
   answers[2].certificate.clear();
-  EXPECT_THAT(judge(history).value().violations.by_kind,
+  EXPECT_THAT(judge(played).value().violations.by_kind,
               testing::ElementsAre(testing::Pair("bad_certificate", 3)));
 }
 
 TEST_F(Lab, StartsColdAndPlaysALongerPathAndASlowDisk) {
-  ASSERT_EQ(start_run({"lab/short-rough.toml"}).wait(), 0) << output();
+  ASSERT_EQ(start_run({"lab/short-rough.toml", "--saves-between=28", "--history", folder / "history"}).wait(),
+            0)
+      << output();
+  const History played = history();
+  const scenario::Scenario scenario = scenario_of(played.setup).value();
+  const Fates fates{scenario, played};
+  // Neither delay can be beaten, however fast the machine.
+  const auto is_far = [](const Fate& fate) {
+    return fate.saved() && fate.delivered - fate.offer->due > 500ms;
+  };
+  const auto is_slow = [](const Fate& fate) {
+    return fate.saved() && fate.saved_at() - fate.offer->sent >= 3s;
+  };
+  EXPECT_GT(std::ranges::count_if(fates.of(0), is_far), 0) << output();
+  EXPECT_GE(std::ranges::count_if(fates.of(1), is_slow), 28) << output();
   const nlohmann::json scores = report();
-  // Neither delay can be beaten, however fast the machine. The slowest 1% are 28 batches. With this seed, so
-  // many fall due at site 1 within 520 ms of the start of its sync of 3 s.
-  EXPECT_GT(scores.at("max_ms"), 500);
-  EXPECT_GT(scores.at("submit_p99_ms"), 2450);
   for (const char* key :
        {"ramp_s", "recovery_s", "catch_up_s", "worst_window_p99_ms", "saved_size_ratio", "idle_cores",
         "all_nodes_cores", "stolen_cores", "others_cores", "signature_checks_per_s", "memory_copy_gb_s"})
@@ -150,32 +177,25 @@ TEST_F(Lab, SharesLinksWithTcpAndCongestsAPath) {
 }
 
 TEST_F(Lab, ConfinesTheNodesToOneCoreAndReleasesThem) {
-  wan::Process lab =
-      start_run({"scenarios/eight.toml", "--scale=0.1", "--warmup=1", "--measure=6", "--confine=1,1,3"});
-  // A search of all processes can outlast the confinement, so it is not part of the watch.
-  std::vector<pid_t> running;
-  for (; running.empty() && !lab.exit_code(); std::this_thread::sleep_for(10ms)) running = nodes();
-  ASSERT_THAT(running, testing::Not(testing::IsEmpty())) << output();
-  std::vector<int> cores_seen;
-  for (; !lab.exit_code(); std::this_thread::sleep_for(100ms)) {
-    cpu_set_t cores{};
-    if (::sched_getaffinity(running.front(), sizeof cores, &cores) != 0) continue;
-    if (cores_seen.empty() || cores_seen.back() != CPU_COUNT(&cores)) cores_seen.push_back(CPU_COUNT(&cores));
-  }
-  ASSERT_EQ(lab.wait(), 0) << output();
-  EXPECT_THAT(cores_seen, testing::ElementsAre(testing::Gt(1), 1, cores_seen.at(0)));
+  const Words words{"scenarios/eight.toml", "--scale=0.1", "--warmup=1", "--measure=6", "--confine=1,1,3"};
+  ASSERT_EQ(start_run(words).wait(), 0) << output();
+  const std::vector<std::vector<int>> cores = report()["unjudged"]["lab"]["cores_of_nodes"];
+  ASSERT_THAT(cores, testing::Each(testing::SizeIs(8)));
+  EXPECT_THAT(cores, testing::ElementsAre(testing::Each(testing::Gt(1)), testing::Each(1), cores.at(0)));
 }
 
 TEST_F(Lab, CatchesNodesThatDoNotSync) {
-  EXPECT_EQ(
-      start_run({"lab/short-faults.toml", "--ignore-syncs", "--measure", "5", "--patience", "3"}).wait(), 1);
+  EXPECT_EQ(start_run({"scenarios/eight.toml", "--scale=0.1", "--warmup=1", "--measure=2", "--ignore-syncs",
+                       "--saves-afterwards=1"})
+                .wait(),
+            1);
   EXPECT_THAT(output(), HasSubstr("seen_before_durable"));
 }
 
 TEST_F(Lab, CatchesANodeThatDiesAndOneThatHangs) {
-  wan::Process lab = start_long_run();
+  wan::Process lab = start_long_run({"--warmup=1", "--measure=60", "--patience=10"});
   const std::vector<pid_t> running = nodes();
-  ASSERT_EQ(running.size(), 5) << output();
+  ASSERT_EQ(running.size(), 8) << output();
   ::kill(running[1], SIGKILL);
   ::kill(running[2], SIGSTOP);
   EXPECT_EQ(lab.wait(), 1);
@@ -186,11 +206,11 @@ TEST_F(Lab, CatchesANodeThatDiesAndOneThatHangs) {
 TEST_F(Lab, LeavesNothingBehindWhenInterruptedOrKilled) {
   for (const int number : {SIGINT, SIGKILL}) {
     fs::remove(folder / "output");
-    wan::Process lab = start_long_run();
-    ASSERT_EQ(nodes().size(), 5) << output();
+    wan::Process lab = start_long_run({"--measure=600"});
+    ASSERT_EQ(nodes().size(), 8) << output();
     lab.signal(number);
     EXPECT_NE(lab.wait(), 0);
-    for (int wait = 0; wait < 300 && !(nodes().empty() && fs::is_empty(disk())); ++wait)
+    for (int wait = 0; wait < 1200 && !(nodes().empty() && fs::is_empty(disk())); ++wait)
       std::this_thread::sleep_for(100ms);
     EXPECT_THAT(nodes(), testing::IsEmpty());
     EXPECT_TRUE(fs::is_empty(disk()));
@@ -210,6 +230,7 @@ TEST_F(Lab, HasOneRealMemberDeliverRelayServeAndTrimAmongStandIns) {
                     "--catching-up=2",
                     "--warmup=2",
                     "--measure=20",
+                    "--until-sampled",
                     "--retention=4",
                     "--own=1",
                     "--link=1000",
@@ -230,9 +251,10 @@ TEST_F(Lab, HasOneRealMemberDeliverRelayServeAndTrimAmongStandIns) {
 }
 
 TEST_F(Lab, ReadsEveryStreamOfOneRealMemberOnceThroughSeveralSubscriptions) {
-  const Words words{"member",  "--members=8", "--subscriptions=3",   "--in=20",     "--out=80",
-                    "--own=1", "--link=1000", "--warmup=1",          "--measure=3", "--directory",
-                    disk(),    "--json",      folder / "report.json"};
+  const Words words{
+      "member",      "--members=8",         "--subscriptions=3", "--in=20",         "--out=80",    "--own=1",
+      "--link=1000", "--warmup=1",          "--measure=3",       "--until-sampled", "--directory", disk(),
+      "--json",      folder / "report.json"};
   ASSERT_EQ(start("tallyrun-lab", words).wait(), 0) << output();
   EXPECT_GT(report().at("delivery_p99_ms"), 0);
 }
@@ -260,11 +282,12 @@ TEST_F(Lab, DrivesNodesThatItDidNotStartAndJoinsTheirHistories) {
   const wan::Process teller = start("tallyrun-lab", {"clock", "--listen", clock});
   std::array running{start_node(0), start_node(1), start_node(2)};
 
-  const auto begin = std::chrono::ceil<std::chrono::seconds>(std::chrono::system_clock::now() + 4s);
+  // Machines that share nothing can only make an appointment. It leaves a slow one time to start a driver.
+  const auto begin = std::chrono::ceil<std::chrono::seconds>(std::chrono::system_clock::now() + 20s);
   const auto drive = [&](const char* sites) {
     return start("tallyrun-lab", {"drive", scenario, "--network", network, "--sites", sites, "--history",
                                   folder / sites, "--start", std::to_string(begin.time_since_epoch().count()),
-                                  "--patience", "8", "--clock", clock});
+                                  "--patience=30", "--saves-afterwards=51", "--clock", clock});
   };
   std::array drivers{drive("0,1"), drive("2")};
   std::this_thread::sleep_until(begin + 3s);
@@ -278,7 +301,7 @@ TEST_F(Lab, DrivesNodesThatItDidNotStartAndJoinsTheirHistories) {
   const Words check{"check",           folder / "0,1", folder / "2",          "--faults",
                     folder / "faults", "--json",       folder / "report.json"};
   ASSERT_EQ(start("tallyrun-lab", check).wait(), 0) << output();
-  EXPECT_GT(report()["sites"][2]["saved"], 50);
+  EXPECT_GT(saved_between(read_history(folder / "2")->sites[2], 7s), 50);
   EXPECT_GT(report()["clock_error_ms"], 0);
   EXPECT_EQ(report()["events"].size(), 1);
 }

@@ -66,7 +66,7 @@ TEST_F(ProducerTest, KeepsOfferingWhileNothingCanBeSentAndCountsThatAsRefused) {
 }
 
 TEST_F(ProducerTest, GoesOnAfterTheLoadUntilEnoughIsSaved) {
-  producer.save_afterwards(2);
+  producer.owe(2, 12s);
   producer.advance(13s);
   producer.saved(producer.next(13s)->serial, 1, 1, {13s, 13s});
   producer.refused(producer.next(13s)->serial, {13s, 13s});
@@ -78,6 +78,18 @@ TEST_F(ProducerTest, GoesOnAfterTheLoadUntilEnoughIsSaved) {
   producer.advance(90s);
   EXPECT_FALSE(producer.next(90s));
   EXPECT_TRUE(producer.progress().finished);
+}
+
+TEST_F(ProducerTest, PaysWhatItOwesOnlyWithBatchesThatFellDueSince) {
+  producer.advance(1s);
+  producer.owe(1, 1s);
+  while (const auto attempt = producer.next(1s))
+    producer.saved(attempt->serial, 1, attempt->serial + 1, {1s, 1s});
+  EXPECT_EQ(producer.owed(), 1);
+  producer.advance(2s);
+  while (const auto attempt = producer.next(2s))
+    producer.saved(attempt->serial, 1, attempt->serial + 1, {2s, 2s});
+  EXPECT_EQ(producer.owed(), 0);
 }
 
 TEST_F(ProducerTest, RetriesWhatIsInDoubtEvenAfterItsDeadline) {

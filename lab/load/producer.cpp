@@ -11,13 +11,13 @@ Producer::Producer(const scenario::Scenario& scenario, std::size_t site, SiteHis
       payloads_{scenario.seed},
       load_{scenario, site},
       upcoming_{load_.next()},
-      load_end_{moment_of(scenario.load_end())},
       owed_batch_bytes_{static_cast<std::uint32_t>(mean_batch_bytes(scenario.sites[site].batch_bytes))} {}
 
 Moment Producer::advance(Moment now) {
   if (!std::exchange(sent_this_turn_, false)) rested_ = turn_;
   turn_ = now;
   auto& offers = history_.offers;
+  if (load_ended_) upcoming_.reset();
   for (; upcoming_ && upcoming_->due <= now; upcoming_ = load_.next()) {
     offers.push_back(
         {.due = moment_of(upcoming_->due), .bytes = static_cast<std::uint32_t>(upcoming_->bytes())});
@@ -30,21 +30,22 @@ Moment Producer::advance(Moment now) {
     offers[stale_.front()].answer = {now, now};
     ++progress_.refused;
   }
+  const std::size_t owed = owed_;
   if (!upcoming_ && !waiting() && unanswered_.empty()) {
-    progress_.finished = owed_ == 0;
-    offer_owed(now);
+    progress_.finished = owed == 0;
+    offer_owed(owed, now);
   }
-  const Moment next_due = upcoming_ ? moment_of(upcoming_->due) : owed_ > 0 ? offer_owed_at_ : kNotYet;
+  const Moment next_due = upcoming_ ? moment_of(upcoming_->due) : owed > 0 ? offer_owed_at_ : kNotYet;
   const Moment due = waiting() || unsigned_ > 0 ? now : next_due;
   if (auditor_ != nullptr) auditor_->expect_receipts(unanswered_.empty() ? due : now);
   return due;
 }
 
 // A node may refuse them all at once, so the rounds are a deadline apart.
-void Producer::offer_owed(Moment now) {
-  if (now <= offer_owed_at_) return;
+void Producer::offer_owed(std::size_t batches, Moment now) {
+  if (batches == 0 || now <= std::max(offer_owed_at_, owed_since_.load())) return;
   offer_owed_at_ = now + deadline_;
-  history_.offers.insert(history_.offers.end(), owed_, {.due = now, .bytes = owed_batch_bytes_});
+  history_.offers.insert(history_.offers.end(), batches, {.due = now, .bytes = owed_batch_bytes_});
 }
 
 bool Producer::waiting() const {
@@ -101,7 +102,7 @@ void Producer::saved(Serial serial, std::uint64_t incarnation, std::uint64_t seq
   }
   progress_.saved_bytes += offer->bytes;
   ++progress_.saved;
-  if (offer->due > load_end_) --owed_;
+  if (owed_ > 0 && offer->due > owed_since_.load()) --owed_;
 }
 
 void Producer::unsure(Serial serial, Moment now) {

@@ -48,10 +48,6 @@ class Producer {
   // Before the first batch: `watcher` is shown each signature before it is sent.
   void show_signatures(std::function<void(Serial, ByteView)> watcher) { watcher_ = std::move(watcher); }
   void show_receipts(Auditor& auditor) { auditor_ = &auditor; }
-  // When the load is over, it goes on offering batches until so many of those are saved.
-  void save_afterwards(std::size_t batches) { owed_ = batches; }
-  // How many of them are not saved yet.
-  std::size_t owed() const { return owed_; }
   Auditor* auditor() const { return auditor_; }
   const std::vector<Failure>& complaints() const { return complaints_; }
   Punctuality punctuality() const { return punctuality_; }
@@ -63,9 +59,18 @@ class Producer {
     std::atomic<bool> finished = false;            // the load has ended, and every offer has its outcome
   };
   const Progress& progress() const { return progress_; }
+  // So many more must be saved of the batches that fall due after `since`. When the load is over, it goes on
+  // offering batches until they are.
+  void owe(std::size_t batches, Moment since) {
+    owed_since_ = since;
+    owed_ += batches;
+  }
+  std::size_t owed() const { return owed_; }
+  // Nothing more of the scenario's load falls due.
+  void end_load() { load_ended_ = true; }
 
  private:
-  void offer_owed(Moment now);
+  void offer_owed(std::size_t batches, Moment now);
   bool waiting() const;
   Serial take_waiting();
   Offer* answer(Serial serial, Sighting sighting);
@@ -76,9 +81,11 @@ class Producer {
   Payloads payloads_;
   scenario::Load load_;
   std::optional<scenario::Offer> upcoming_;
-  Moment load_end_, offer_owed_at_ = load_end_;
+  std::atomic<bool> load_ended_ = false;
+  Moment offer_owed_at_{};
   std::uint32_t owed_batch_bytes_;
-  std::size_t owed_ = 0;
+  std::atomic<std::size_t> owed_ = 0;
+  std::atomic<Moment> owed_since_{};
   // Not sent yet: all from `fresh_` on, and those that are near their deadline.
   Serial fresh_ = 0;
   std::deque<Serial> stale_;

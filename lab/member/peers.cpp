@@ -28,6 +28,7 @@ absl::StatusOr<std::unique_ptr<Peers>> Peers::start(const scenario::Scenario& sc
 
   const std::size_t threads = std::clamp<std::size_t>(std::thread::hardware_concurrency() / kCoresPerThread,
                                                       1, peers->stand_ins_.size());
+  peers->crews_making_ = threads;
   for (std::size_t thread = 0; thread < threads; ++thread) {
     Crew crew{.random = Random{scenario.seed + thread}};
     for (std::size_t index = thread; index < peers->stand_ins_.size(); index += threads)
@@ -61,6 +62,11 @@ bool Peers::are_ready() const {
   return std::ranges::all_of(stand_ins_, [](const StandIn& peer) { return peer.totals().ready.load(); });
 }
 
+bool Peers::have_timed_relaying_since(Instant instant) const {
+  return std::ranges::any_of(
+      stand_ins_, [instant](const StandIn& peer) { return peer.totals().relay_sampled.load() > instant; });
+}
+
 std::uint64_t Peers::total(std::atomic<std::uint64_t> StandIn::Totals::*counter) const {
   std::uint64_t sum = 0;
   for (const StandIn& peer : stand_ins_) sum += peer.totals().*counter;
@@ -72,7 +78,8 @@ void Peers::run(Crew crew, const std::stop_token& stop) {
   while (!stop.stop_requested()) {
     const Instant now = Instant::clock::now();
     for (StandIn* peer : crew.members) peer->poll();
-    if (now >= zero_.load()) make_blocks(crew, now);
+    if (load_ended_ && std::exchange(crew.is_making, false)) --crews_making_;
+    if (crew.is_making && now >= zero_.load()) make_blocks(crew, now);
     while (!crew.under_way.empty() && crew.under_way.begin()->first <= now)
       send(crew, crew.under_way.extract(crew.under_way.begin()).mapped());
     if (crew.members.front() == &stand_ins_.front()) {
@@ -86,6 +93,7 @@ void Peers::run(Crew crew, const std::stop_token& stop) {
 void Peers::make_blocks(Crew& crew, Instant now) {
   for (StandIn* origin : crew.members) {
     const Rate allowed = commons_.backpressure.intake() * (origin->demand() / offered_);
+    const std::size_t before = origin->stream().batches();
     while (const std::optional<Piece> block = origin->stream().next_block(zero_, now, allowed)) {
       for (std::size_t at = 0; at < block->bytes.size(); at += kPieceBytes) {
         const Slice bytes = block->bytes.part(at, std::min(kPieceBytes, block->bytes.size() - at));
@@ -93,6 +101,7 @@ void Peers::make_blocks(Crew& crew, Instant now) {
                                Piece{block->origin, block->offset + at, bytes, block->block});
       }
     }
+    batches_made_ += origin->stream().batches() - before;
   }
 }
 

@@ -26,10 +26,16 @@ class Peers {
   bool are_ready() const;
   // The scenario's times count from then.
   void begin_load(Instant zero) { zero_ = zero; }
+  // No further block is begun. Those that are being made count in `batches_made` once `is_making` is false.
+  void end_load() { load_ended_ = true; }
+  bool is_making() const { return crews_making_ > 0; }
+  std::uint64_t batches_made() const { return batches_made_; }
+  bool have_timed_relaying_since(Instant instant) const;
   std::uint64_t total(std::atomic<std::uint64_t> StandIn::Totals::*counter) const;
   // Only then may the stand-ins and their streams be looked at.
   void stop() { threads_.clear(); }
   std::deque<StandIn>& stand_ins() { return stand_ins_; }
+  const std::deque<StandIn>& stand_ins() const { return stand_ins_; }
   const Commons& commons() const { return commons_; }
 
  private:
@@ -38,6 +44,7 @@ class Peers {
     std::vector<StandIn*> members;
     Random random;
     std::multimap<Instant, Piece> under_way;
+    bool is_making = true;
   };
 
   Peers(std::shared_ptr<const ledger::Roster> roster, Traffic traffic)
@@ -58,6 +65,9 @@ class Peers {
   Rate offered_;                   // by all stand-ins
   std::deque<StandIn> stand_ins_;  // by member, from the second on
   std::atomic<Instant> zero_ = kNever, first_hop_due_ = kLongAgo;
+  std::atomic<bool> load_ended_ = false;
+  std::atomic<std::size_t> crews_making_ = 0;
+  std::atomic<std::uint64_t> batches_made_ = 0;
   // For the first thread, whose first stand-in is the one that catches up.
   std::uint64_t own_bytes_ = 0;
   std::vector<Offset> fetched_;

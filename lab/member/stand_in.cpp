@@ -75,9 +75,10 @@ void StandIn::on_chunk(const multicast::Chunk& chunk, Instant arrived) {
   (is_answer(chunk.leg) ? totals_.fetched_bytes : totals_.relayed_bytes)
       .fetch_add(chunk.bytes.size(), std::memory_order_relaxed);
   if (chunk.leg != Leg::kFanOut || ++chunks_ % kChunksPerSample != 0) return;
-  if (const std::optional<Instant> given =
-          commons_.streams[index_of(chunk.origin)]->first_hop_of(chunk.offset))
-    relay_delays_.push_back({*given, arrived - *given});
+  const std::optional<Instant> given = commons_.streams[index_of(chunk.origin)]->first_hop_of(chunk.offset);
+  if (!given) return;
+  relay_delays_.push_back({*given, arrived - *given});
+  totals_.relay_sampled = *given;
 }
 
 void StandIn::on_own_chunk(const multicast::Chunk& chunk, Instant arrived) {
@@ -127,6 +128,8 @@ void StandIn::send_heartbeat(Instant now) {
   heartbeat.note = note;
   heartbeat_.datagram_largest = 0;
   oldest_kept_ = custodian_.oldest_kept();
+  totals_.below_floor_bytes = custodian_.floor();
+  totals_.own_blocks_trimmed = custodian_.blocks_trimmed_by_node();
   const Bytes body = encode(heartbeat);
   send_frames({ControlMessage{.body = body}, path_.probe(false, clock_now())});
 }

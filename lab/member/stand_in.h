@@ -35,6 +35,8 @@ class StandIn {
     std::atomic<std::uint64_t> wire_bytes_received = 0, relayed_bytes = 0, fetched_bytes = 0;
     std::atomic<std::uint64_t> own_bytes = 0;  // of the node's stream
     std::atomic<std::uint64_t> first_hop_bytes = 0, repair_bytes_sent = 0;
+    std::atomic<std::uint64_t> below_floor_bytes = 0, own_blocks_trimmed = 0;
+    std::atomic<Instant> relay_sampled = kLongAgo;  // the `at` of the latest RelayDelay
     std::atomic<bool> ready = false;
   };
   struct RelayDelay {
@@ -51,7 +53,6 @@ class StandIn {
   void request(MemberId origin, Range range);
 
   Rate demand() const { return heartbeat_.report.demand; }
-  const Custodian& custodian() const { return custodian_; }
   Stream& stream() { return *commons_.streams[index_of(self_)]; }
   // For any thread.
   Offset oldest_kept() const { return oldest_kept_; }

@@ -24,7 +24,8 @@ namespace {
 namespace fs = std::filesystem;
 using Json = nlohmann::ordered_json;
 
-constexpr Duration kPatience = 30s;
+constexpr Duration kPatience = 2min;      // with a start, and with a drain in which nothing moves
+constexpr Duration kOvertimeMax = 10min;  // of `until_sampled`
 constexpr Duration kDiskTrial = 30s;
 constexpr std::size_t kBlockBytesMax = 1 << 20, kBatchOverheadMax = 80;
 constexpr double kOfSlowDisk = 0.8;
@@ -33,11 +34,12 @@ constexpr double kEfficiency = 0.958;  // of full datagrams
 
 // The streams differ as the members' do: by up to 150 to 20.
 scenario::Scenario load_of(const Options& options, Rate total) {
-  scenario::Scenario scenario{.seed = options.seed,
-                              .warmup = from_seconds(options.warmup_s),
-                              .measure = from_seconds(options.measure_s),
-                              .retention = from_seconds(options.retention_s),
-                              .sites = std::vector<scenario::Site>(options.members)};
+  scenario::Scenario scenario{
+      .seed = options.seed,
+      .warmup = from_seconds(options.warmup_s),
+      .measure = from_seconds(options.measure_s) + (options.until_sampled ? kOvertimeMax : 0s),
+      .retention = from_seconds(options.retention_s),
+      .sites = std::vector<scenario::Site>(options.members)};
   Random random{options.seed};
   Rate drawn;
   for (scenario::Site& site : scenario.sites) {
@@ -65,15 +67,20 @@ absl::StatusOr<node::Layout> lay_out(const scenario::Scenario& scenario, Rate li
 
 class Trial {
  public:
-  Trial(const scenario::Scenario& scenario, const Workspace& workspace, Peers& peers, wan::Process& node,
+  // The `load` may last longer than it is measured.
+  Trial(const scenario::Scenario& load, const Workspace& workspace, Peers& peers, wan::Process& node,
         const Options& options)
-      : scenario_{scenario},
+      : scenario_{load},
+        measure_max_{load.measure},
         workspace_{workspace},
         peers_{peers},
         node_{node},
         on_disk_{options.on_disk},
-        readers_{scenario, options.subscriptions,
-                 options.tentative ? ReadMode::kTentative : ReadMode::kDefault} {}
+        is_serving_{options.catching_up_mb_s > 0},
+        readers_{load, options.subscriptions, options.tentative ? ReadMode::kTentative : ReadMode::kDefault},
+        producer_{load, index_of(kNode), history_} {
+    scenario_.measure = from_seconds(options.measure_s);
+  }
 
   absl::Status play(const sockaddr_in& api, const ledger::SigningKey& producer_key) {
     for (const Instant began = Instant::clock::now(); !peers_.are_ready();) {
@@ -92,9 +99,12 @@ class Trial {
     TALLYRUN_TRY(watch_until(scenario_.warmup));
     first_ = read();
     TALLYRUN_TRY(watch_until(scenario_.load_end()));
+    while (scenario_.measure < measure_max_ && !has_sampled_all()) {
+      scenario_.measure = clock_.now() + 1s - scenario_.warmup;
+      TALLYRUN_TRY(watch_until(scenario_.load_end()));
+    }
     last_ = read();
-    for (std::uint64_t count = 0; std::exchange(count, readers_.batches()) != readers_.batches();)
-      TALLYRUN_TRY(pass_until(Instant::clock::now() + 3s));
+    TALLYRUN_TRY(drain());
     readers_.stop(history_);
     peers_.stop();
     return absl::OkStatus();
@@ -120,10 +130,8 @@ class Trial {
       json["cores_by_thread"][name] = (used - first_.by_thread[name]) / seconds;
     json["peak_rss_mb"] = static_cast<double>(rss_peak_of(node_.id())) / 1e6;
     json["peak_stored_mb"] = static_cast<double>(stored_peak_) / 1e6;
-    Offset trimmed = 0;
-    for (const StandIn& peer : peers_.stand_ins()) trimmed += peer.custodian().floor();
-    json["below_floors_mb"] = static_cast<double>(trimmed) / 1e6;
-    json["own_blocks_below_floor"] = peers_.stand_ins().front().custodian().blocks_trimmed_by_node();
+    json["below_floors_mb"] = static_cast<double>(peers_.total(&Totals::below_floor_bytes)) / 1e6;
+    json["own_blocks_below_floor"] = own_blocks_trimmed();
     json.update(judge_delays(scenario_, clock_, peers_, history_));
     for (const auto* complaints : {&std::as_const(history_).failures, &producer_.complaints()}) {
       json["violations"] = json["violations"].get<std::size_t>() + complaints->size();
@@ -134,16 +142,17 @@ class Trial {
   }
 
  private:
+  using Totals = StandIn::Totals;
+
   struct Reading {
     Instant at;
     double cpu_seconds = 0;
     std::map<std::string, double> by_thread;
     std::uint64_t delivered = 0, wire_out = 0, first_hops = 0, relayed = 0, fetched = 0, repaired = 0;
-    std::uint64_t saved = 0, batches_saved = 0, batches_read = 0;
+    std::uint64_t saved = 0, batches_saved = 0, batches_read = 0, batches_made = 0;
   };
 
   Reading read() const {
-    using Totals = StandIn::Totals;
     return {Instant::clock::now(),
             cpu_seconds_of(node_.id()),
             cpu_seconds_by_thread(node_.id()),
@@ -155,7 +164,42 @@ class Trial {
             peers_.total(&Totals::repair_bytes_sent),
             producer_.progress().saved_bytes,
             producer_.progress().saved,
-            readers_.batches()};
+            readers_.batches(),
+            peers_.batches_made()};
+  }
+
+  std::uint64_t own_blocks_trimmed() const { return peers_.stand_ins().front().totals().own_blocks_trimmed; }
+
+  // Each figure has something to go by, of what was offered in the measured period.
+  bool has_sampled_all() const {
+    const Reading now = read();
+    const auto gain = [&](std::uint64_t Reading::*total) { return now.*total - first_.*total; };
+    const bool has_read = now.batches_read > first_.batches_made + now.batches_saved &&
+                          gain(&Reading::delivered) > gain(&Reading::saved);
+    const bool has_relayed = gain(&Reading::first_hops) > 0 && peers_.have_timed_relaying_since(first_.at);
+    const bool has_trimmed = peers_.total(&Totals::below_floor_bytes) > 0 && own_blocks_trimmed() > 0;
+    return has_read && has_relayed && has_trimmed && gain(&Reading::saved) > 0 &&
+           (!is_serving_ || gain(&Reading::fetched) > 0);
+  }
+
+  bool is_drained() const {
+    if (peers_.is_making() || !producer_.progress().finished) return false;
+    const std::uint64_t saved = producer_.progress().saved;
+    return readers_.batches() >= peers_.batches_made() + saved &&
+           peers_.commons().replica.tip().next_sequence >= kFirstSequence + saved;
+  }
+
+  absl::Status drain() {
+    peers_.end_load();
+    producer_.end_load();
+    std::uint64_t batches = 0;
+    for (Instant moved = Instant::clock::now(); !is_drained() && Instant::clock::now() < moved + kPatience;) {
+      TALLYRUN_TRY(pass_until(Instant::clock::now() + 100ms));
+      const std::uint64_t before = std::exchange(batches, readers_.batches());
+      if (batches != before) moved = Instant::clock::now();
+    }
+    // For whatever should not come at all.
+    return pass_until(Instant::clock::now() + 3s);
   }
 
   absl::Status pass_until(Instant instant) {
@@ -186,15 +230,16 @@ class Trial {
     return absl::OkStatus();
   }
 
-  const scenario::Scenario& scenario_;
+  scenario::Scenario scenario_;  // as it is measured
+  const Duration measure_max_;
   const Workspace& workspace_;
   Peers& peers_;
   wan::Process& node_;
-  const bool on_disk_;
+  const bool on_disk_, is_serving_;
   Clock clock_;
   SiteHistory history_;
   Readers readers_;
-  Producer producer_{scenario_, index_of(kNode), history_};
+  Producer producer_;
   Overhead overhead_;
   Reading first_, last_;
   std::uint64_t stored_peak_ = 0;
@@ -295,9 +340,11 @@ std::string verdict(const Json& report) {
        "others_cores", "stolen_cores", "idle_cores");
   line("  machine   checks {:.0f} signatures and copies {:.1f} GB a second\n", "signature_checks_per_s",
        "memory_copy_gb_s");
-  return text + (report["violations"] == 0
-                     ? "No violations.\n"
-                     : fmt::format("{} VIOLATIONS\n", report["violations"].get<std::size_t>()));
+  return text + (report["violations"] == 0 ? "No violations.\n"
+                                           : fmt::format("{} VIOLATIONS: {}, and complaints {}\n",
+                                                         report["violations"].get<std::size_t>(),
+                                                         report["violations_by_kind"].dump(),
+                                                         report.value("complaints", Json::array()).dump()));
 }
 
 }  // namespace tallyrun::lab::member

@@ -43,11 +43,13 @@ absl::StatusOr<ClockOffset> offset_of(const DriveOptions& options) {
 
 // Nobody here knows what the other sites have saved, so only silence says that the streams have ended.
 absl::Status play(const scenario::Scenario& scenario, System& system, std::span<const Endpoint> endpoints,
-                  Clock clock, Duration patience, History& history) {
+                  Clock clock, const DriveOptions& options, History& history) {
   Observers observers{scenario, system, endpoints, {}};
   Clients clients{scenario, system, endpoints, history};
   Progress progress{scenario, endpoints.size()};
+  clients.owe(options.saves_afterwards, moment_of(scenario.load_end()));
   clients.start(clock);
+  const Duration patience = from_seconds(options.patience_s);
   for (Instant tick = clock.zero + 500ms; progress.quiet_for() < patience; tick += 1s) {
     if (absl::Status status = sleep_until(tick); !status.ok()) return status;
     observers.poll(clock, history);
@@ -116,8 +118,7 @@ absl::StatusOr<History> drive(Setup setup, const DriveOptions& options) {
   history.sites.resize(scenario->sites.size(), {.recorded = false});
   for (const std::size_t site : options.sites) history.sites[site].recorded = true;
   catch_interrupts();
-  const absl::Status status =
-      play(*scenario, system, *endpoints, clock, from_seconds(options.patience_s), history);
+  const absl::Status status = play(*scenario, system, *endpoints, clock, options, history);
   if (!status.ok()) return status;
 
   const Instant end = Instant::clock::now();

@@ -18,13 +18,14 @@ absl::Status lay_out_emulated(const Setup& setup, const std::vector<std::string>
                               const std::filesystem::path& directory);
 
 struct DriveOptions {
-  std::filesystem::path network;   // as lay_out wrote it
-  std::vector<std::size_t> sites;  // whose clients run here
-  std::vector<std::string> apis;   // one for each of `sites`; empty: as in their configurations
-  double start = 0;                // of the load, in Unix seconds on the reference clock
-  std::string clock;               // who tells the time; empty: this machine's clock is the reference
-  double clock_error_ms = 0;       // ... and is known to be right to within this
-  double patience_s = 15;          // the drain ends when nothing has moved for this long
+  std::filesystem::path network;     // as lay_out wrote it
+  std::vector<std::size_t> sites;    // whose clients run here
+  std::vector<std::string> apis;     // one for each of `sites`; empty: as in their configurations
+  double start = 0;                  // of the load, in Unix seconds on the reference clock
+  std::string clock;                 // who tells the time; empty: this machine's clock is the reference
+  double clock_error_ms = 0;         // ... and is known to be right to within this
+  double patience_s = 15;            // the drain ends when nothing has moved for this long
+  std::size_t saves_afterwards = 0;  // by each of these nodes, before the drain ends
 };
 
 // A history of those sites alone.

@@ -46,6 +46,18 @@ void Clients::start(Clock clock) {
   loop_->start();
 }
 
+void Clients::owe(std::size_t batches, Moment since) {
+  for (Site& site : sites_) site.producer.owe(batches, since);
+}
+
+std::vector<std::size_t> Clients::sites_that_owe() const {
+  std::vector<std::size_t> owing;
+  for (const Site& site : sites_) {
+    if (site.producer.owed() > 0) owing.push_back(site.endpoint.site);
+  }
+  return owing;
+}
+
 void Clients::stop() {
   busy_share_max_ = loop_->busy_share_max();
   loop_.reset();
@@ -68,7 +80,7 @@ Clients::Totals Clients::totals() const {
   Totals totals;
   for (const Site& site : sites_) {
     const Producer::Progress& progress = site.producer.progress();
-    totals.answered &= progress.finished;
+    totals.answered &= site.producer.owed() == 0 && progress.finished;
     totals.saved += progress.saved;
     totals.saved_bytes += progress.saved_bytes;
     totals.refused += progress.refused;

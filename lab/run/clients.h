@@ -18,6 +18,9 @@ class Clients {
 
   Producer& producer(std::size_t endpoint) { return sites_[endpoint].producer; }
   void start(Clock clock);
+  // For any thread. Every site must save so many more of the batches that fall due after `since`.
+  void owe(std::size_t batches, Moment since);
+  std::vector<std::size_t> sites_that_owe() const;
   void stop();
   // After stop(): the busiest thread's work in its busiest quarter of a second.
   double busy_share_max() const { return busy_share_max_; }

@@ -12,7 +12,9 @@ struct Confinement {
   int cores = 0;  // that are left to all nodes together
   Duration after{}, lasts{};
 
-  void play(std::deque<Host>& hosts, Instant scored_from, const std::stop_token& stop) const;
+  // How many the kernel says that each node may use: before, during and after.
+  using Cores = std::vector<std::vector<int>>;
+  Cores play(std::deque<Host>& hosts, Instant scored_from, const std::stop_token& stop) const;
 };
 
 }  // namespace tallyrun::lab

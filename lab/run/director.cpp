@@ -10,7 +10,8 @@ namespace tallyrun::lab {
 using scenario::Action;
 using scenario::Event;
 
-absl::StatusOr<std::vector<Occurrence>> Director::play(Clock clock, const std::stop_token& stop) {
+absl::StatusOr<std::vector<Occurrence>> Director::play(Clock clock, const Interlude& interlude,
+                                                       const std::stop_token& stop) {
   wan::ask_to_be_punctual(wan::Urgency::kClients);
   const std::vector<Event>& events = scenario_.events;
   std::vector<Occurrence> occurrences(events.size());
@@ -18,8 +19,11 @@ absl::StatusOr<std::vector<Occurrence>> Director::play(Clock clock, const std::s
   const std::vector<Duration> turning_points = scenario_.turning_points();
   std::set times(turning_points.begin(), turning_points.end());
   for (const Event& event : events) times.insert(event.return_at.value_or(event.end));
+  Duration delay{};
   for (const Duration time : times) {
-    if (!sleep_until(clock.zero + time, stop)) return absl::CancelledError();
+    if (interlude && is_calm_before(time)) interlude();
+    if (!sleep_until(clock.zero + time + delay, stop)) return absl::CancelledError();
+    if (interlude) delay = Instant::clock::now() - (clock.zero + time);
     // Whatever is to happen together does, before the slower work on the disks.
     for (std::size_t index = 0; index < events.size(); ++index) {
       if (events[index].begin != time) continue;
@@ -39,6 +43,12 @@ absl::StatusOr<std::vector<Occurrence>> Director::play(Clock clock, const std::s
     if (!status.ok()) return status;
   }
   return occurrences;
+}
+
+bool Director::is_calm_before(Duration time) const {
+  return std::ranges::none_of(scenario_.events, [time](const Event& event) {
+    return event.is_fault() && event.action != Action::kSlowDisk && event.begin < time && time <= event.end;
+  });
 }
 
 void Director::strike(const Event& event) {

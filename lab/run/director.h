@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <span>
 #include <stop_token>
 
@@ -15,10 +16,16 @@ class Director {
   Director(const scenario::Scenario& scenario, wan::Emulator& emulator, std::deque<Host>& hosts)
       : scenario_{scenario}, emulator_{emulator}, hosts_{hosts} {}
 
+  // It is called in each stretch before an event begins or ends, unless a node is stopped or cut off in it.
+  // If it outlasts the stretch, all later events come so much later.
+  using Interlude = std::function<void()>;
+
   // Returns when the last event has been undone.
-  absl::StatusOr<std::vector<Occurrence>> play(Clock clock, const std::stop_token& stop);
+  absl::StatusOr<std::vector<Occurrence>> play(Clock clock, const Interlude& interlude,
+                                               const std::stop_token& stop);
 
  private:
+  bool is_calm_before(Duration time) const;
   void strike(const scenario::Event& event);
   absl::Status damage_disks(const scenario::Event& event, Instant struck);
   absl::Status undo(const scenario::Event& event);

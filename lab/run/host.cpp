@@ -129,6 +129,13 @@ void Host::confine_to(const cpu_set_t& cores) {
   if (process_) bind_to_cores(process_->id(), cores);
 }
 
+int Host::cores() {
+  const std::lock_guard lock{mutex_};
+  cpu_set_t allowed{};
+  if (process_) ::sched_getaffinity(process_->id(), sizeof allowed, &allowed);
+  return CPU_COUNT(&allowed);
+}
+
 bool Host::undisturbed() {
   const std::lock_guard lock{mutex_};
   return process_ && pauses_ == 0 && kills_ == 0;

@@ -39,6 +39,8 @@ class Host {
   absl::Status bring_first_back();
   // Also after a restart.
   void confine_to(const cpu_set_t& cores);
+  // How many the node may use now; 0 if it does not run.
+  int cores();
 
   // Neither paused nor killed by the lab.
   bool undisturbed();

@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 #include <numeric>
 
+#include "base/read.h"
 #include "base/try.h"
 #include "lab/run/sleep.h"
 
@@ -12,6 +13,8 @@ namespace tallyrun::lab {
 namespace {
 
 // Reads a link once a second.
+constexpr Duration kPatience = 2min;
+
 struct Meter {
   std::string name;
   std::function<wan::LinkCounters()> read;
@@ -22,6 +25,8 @@ struct Meter {
     const std::uint64_t before = std::exchange(bytes, read().bytes);
     megabits.push_back(Rate::of(bytes - before, 1s) / Rate::megabits(1));
   }
+
+  bool has_counted() const { return std::reduce(megabits.begin(), megabits.end()) > 0; }
 
   nlohmann::json summary() const {
     const double mean = std::reduce(megabits.begin(), megabits.end()) / megabits.size();
@@ -55,6 +60,12 @@ absl::Status spawn(const wan::Site& site, std::vector<std::string> arguments,
   TALLYRUN_TRY(process);
   processes.push_back(*std::move(process));
   return absl::OkStatus();
+}
+
+// An outsider has no other socket.
+bool listens(const wan::Process& server) {
+  const std::string sockets = read_file(fmt::format("/proc/{}/net/tcp", server.id())).value_or("");
+  return std::ranges::count(sockets, '\n') > 1;  // the first line is a heading
 }
 
 std::vector<std::string> client_of(const Transfer& transfer) {
@@ -99,8 +110,12 @@ absl::StatusOr<nlohmann::json> Interference::play(const scenario::Scenario& scen
   const std::vector<Transfer> transfers = transfers_of(*this, scenario.sites.size());
   std::vector<wan::Process> processes;
   std::vector<Meter> meters;
-  for (const Transfer& transfer : transfers)
-    TALLYRUN_TRY(spawn(emulator.site(transfer.outsider), {"iperf3", "--server"}, processes));
+  for (const Transfer& transfer : transfers) {
+    TALLYRUN_TRY(spawn(emulator.site(transfer.outsider), {"iperf3", "--server", "--version4"}, processes));
+    while (!listens(processes.back()) && !processes.back().exit_code()) {
+      if (!sleep_until(Instant::clock::now() + 10ms, stop)) return absl::CancelledError();
+    }
+  }
 
   if (!sleep_until(clock.zero + scenario.warmup, stop)) return absl::CancelledError();
   for (const Transfer& transfer : transfers) {
@@ -113,7 +128,11 @@ absl::StatusOr<nlohmann::json> Interference::play(const scenario::Scenario& scen
                       std::bind_front(&wan::Emulator::path_counters, &emulator, from, to)});
   }
 
-  for (Duration time = scenario.warmup + 1s; time <= scenario.load_end(); time += 1s) {
+  // On a slow machine, a short load may be over before a transfer has begun.
+  const auto end = [&] {
+    return scenario.load_end() + (std::ranges::all_of(meters, &Meter::has_counted) ? 0s : kPatience);
+  };
+  for (Duration time = scenario.warmup + 1s; time <= end(); time += 1s) {
     if (!sleep_until(clock.zero + time, stop)) return absl::CancelledError();
     for (Meter& meter : meters) meter.sample();
   }

@@ -12,6 +12,7 @@
 #include "lab/run/observers.h"
 #include "lab/run/overhead.h"
 #include "lab/run/progress.h"
+#include "lab/run/sleep.h"
 #include "lab/run/testbed.h"
 #include "lab/run/yardstick.h"
 #include "lab/wan/privileges.h"
@@ -23,6 +24,11 @@ namespace {
 constexpr Duration kStartTimeMax = 3min;
 // Without a warm-up, the load starts at most a second after the last process.
 constexpr Duration kColdStartTime = 950ms;
+
+template <typename Result>
+bool is_ready(const std::future<Result>& future) {
+  return future.wait_for(0s) == std::future_status::ready;
+}
 
 class Run {
  public:
@@ -37,13 +43,12 @@ class Run {
         drain_max_{from_seconds(options.drain_s_max)},
         interference_{options.interference},
         confinement_{options.confinement},
+        saves_between_{options.saves_between},
+        saves_afterwards_{options.saves_afterwards},
         history_{history},
         observers_{scenario, system, testbed.endpoints, options.traced},
         clients_{scenario, system, testbed.endpoints, history},
-        excused_until_(hosts_.size(), Instant::clock::now()) {
-    for (std::size_t site = 0; site < hosts_.size(); ++site)
-      clients_.producer(site).save_afterwards(options.saves_afterwards);
-  }
+        excused_until_(hosts_.size(), Instant::clock::now()) {}
 
   // Nodes that take too long get their load anyway, and are judged by what they do with it.
   absl::Status start_nodes() {
@@ -73,14 +78,14 @@ class Run {
     if (scenario_.warmup > 0s) clock_.zero = Instant::clock::now() + 1500ms + 2ms * hosts_.size();
     clients_.start(clock_);
 
-    Director director{scenario_, emulator_, hosts_};
     std::stop_source stop;
-    auto events = std::async(std::launch::async, [&] { return director.play(clock_, stop.get_token()); });
+    auto events = std::async(std::launch::async, [&] { return direct(stop.get_token()); });
     auto interfering = std::async(std::launch::async, [&] {
       return interference_.play(scenario_, emulator_, clock_, stop.get_token());
     });
     const auto confining = std::async(std::launch::async, [&] {
-      if (confinement_) confinement_->play(hosts_, clock_.zero + scenario_.warmup, stop.get_token());
+      if (confinement_)
+        cores_had_ = confinement_->play(hosts_, clock_.zero + scenario_.warmup, stop.get_token());
     });
     const absl::Cleanup stopper = [&] { stop.request_stop(); };
 
@@ -89,12 +94,12 @@ class Run {
     // Off the whole seconds, at which events tend to fall.
     for (Instant tick = clock_.zero + 500ms;; tick += 1s) {
       TALLYRUN_TRY(watch_second(tick, progress));
-      if (events.valid() && events.wait_for(0s) == std::future_status::ready) {
+      if (events.valid() && is_ready(events)) {
         auto occurrences = events.get();
         TALLYRUN_TRY(occurrences);
         history_.events = *std::move(occurrences);
       }
-      if (!events.valid() && over(progress)) break;
+      if (!events.valid() && is_ready(confining) && over(progress)) break;
     }
     const absl::StatusOr<nlohmann::json> notes = interfering.get();
     interference_notes_ = notes.value_or(nullptr);
@@ -107,6 +112,8 @@ class Run {
       examine(site);
       hosts_[site].kill();
     }
+    for (const std::size_t site : overdue_)
+      history_.sites[site].failures.push_back({clock_.now(), "did not save between two events"});
     disks_->conclude(clock_, history_);
     const wan::Lateness lateness = emulator_.lateness();
     history_.emulator = {lateness.packets - lateness_before_.packets,
@@ -119,6 +126,24 @@ class Run {
   }
 
  private:
+  absl::StatusOr<std::vector<Occurrence>> direct(const std::stop_token& stop) {
+    const Director::Interlude interlude = [&] { await_saves(stop); };
+    auto occurrences =
+        Director{scenario_, emulator_, hosts_}.play(clock_, saves_between_ > 0 ? interlude : nullptr, stop);
+    clients_.owe(saves_afterwards_, std::max(clock_.now(), moment_of(scenario_.load_end())));
+    return occurrences;
+  }
+
+  void await_saves(const std::stop_token& stop) {
+    if (!overdue_.empty()) return;
+    clients_.owe(saves_between_, clock_.now());
+    do {
+      overdue_ = clients_.sites_that_owe();
+    } while (!overdue_.empty() && !is_out_of_time() && sleep_until(Instant::clock::now() + 10ms, stop));
+  }
+
+  bool is_out_of_time() const { return clock_.now() > scenario_.load_end() + drain_max_; }
+
   // Looks at the nodes at `tick`, and at their costs half a second later: on the whole second, where the
   // scored period is most likely to begin and end.
   absl::Status watch_second(Instant tick, Progress& progress) {
@@ -167,14 +192,14 @@ class Run {
 
   // A drained network is watched a little longer, for whatever should not come at all.
   bool over(const Progress& progress) const {
-    const Moment now = clock_.now();
     const Duration wait = clients_.drained() ? 1s + 2 * scenario_.round_trip_max() : patience_;
-    return progress.quiet_for() > wait || now > scenario_.load_end() + drain_max_;
+    return progress.quiet_for() > wait || is_out_of_time();
   }
 
   nlohmann::json own_notes() const {
     nlohmann::json notes = overhead_.to_json();
     notes["client_thread_busy_max"] = clients_.busy_share_max();
+    if (confinement_) notes["cores_of_nodes"] = cores_had_;
     notes["emulator_late_ms_max"] = to_seconds(emulator_.lateness().worst) * 1e3;
     for (std::size_t site = 0; site < hosts_.size(); ++site) {
       notes["uplink_drops"].push_back(emulator_.uplink_counters(site).dropped);
@@ -191,6 +216,9 @@ class Run {
   const Duration patience_, drain_max_;
   const Interference& interference_;
   const std::optional<Confinement> confinement_;
+  const std::size_t saves_between_, saves_afterwards_;
+  std::vector<std::size_t> overdue_;  // sites that an event has waited for in vain
+  Confinement::Cores cores_had_;
   nlohmann::json interference_notes_;
   History& history_;
   Observers observers_;

@@ -23,8 +23,9 @@ struct RunOptions {
   // The drain ends when nothing has moved for this long, and a node that is silent as long has hung.
   double patience_s = 30;
   double drain_s_max = 600;
-  // The drain lasts until every node has saved so many further batches, however slow the machine is.
-  std::size_t saves_afterwards = 0;
+  // However slow the machine is, every node must save so many batches in each calm stretch between events,
+  // and so many after the load. The next event waits for that, and so does the end of the drain.
+  std::size_t saves_between = 0, saves_afterwards = 0;
 };
 
 // Call it before any thread is started. A failure means that the lab could not do its work.

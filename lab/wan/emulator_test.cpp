@@ -53,12 +53,23 @@ class Emulated : public testing::Test {
   }
 
   static void send(const Descriptor& socket, ByteView bytes) {
-    EXPECT_EQ(::send(socket.get(), bytes.data(), bytes.size(), 0), std::ssize(bytes));
+    while (!bytes.empty()) {
+      const ssize_t sent = TEMP_FAILURE_RETRY(::send(socket.get(), bytes.data(), bytes.size(), 0));
+      ASSERT_GT(sent, 0);
+      bytes = bytes.subspan(sent);
+    }
   }
 
   static Bytes receive(const Descriptor& socket, std::size_t most) {
     Bytes bytes(most);
-    bytes.resize(std::max<ssize_t>(0, ::recv(socket.get(), bytes.data(), most, MSG_WAITALL)));
+    bytes.resize(std::max<ssize_t>(0, TEMP_FAILURE_RETRY(::recv(socket.get(), bytes.data(), most, 0))));
+    return bytes;
+  }
+
+  static Bytes receive_all(const Descriptor& stream, std::size_t count) {
+    Bytes bytes;
+    for (Bytes part; bytes.size() < count && !(part = receive(stream, count - bytes.size())).empty();)
+      bytes.insert(bytes.end(), part.begin(), part.end());
     return bytes;
   }
 
@@ -88,8 +99,11 @@ TEST_F(Emulated, ATcpStreamSurvivesLossAndSplitting) {
   ASSERT_EQ(::listen(listener.get(), 1), 0);
   ASSERT_EQ(with_address(::connect, sender, 1), 0);
   const Bytes sent = noise(4 << 20);
-  auto received = std::async(
-      [&] { return receive(Descriptor{::accept(listener.get(), nullptr, nullptr)}, sent.size()); });
+  auto received = std::async([&] {
+    return receive_all(
+        Descriptor{static_cast<int>(TEMP_FAILURE_RETRY(::accept(listener.get(), nullptr, nullptr)))},
+        sent.size());
+  });
   send(sender, sent);
 
   EXPECT_TRUE(received.get() == sent);
@@ -141,7 +155,7 @@ TEST(ProcessDeathTest, DiesWithAParentThatIsKilled) {
   GTEST_FLAG_SET(death_test_style, "threadsafe");
   ASSERT_EQ(::prctl(PR_SET_CHILD_SUBREAPER, 1), 0);
   const auto spawn_and_die = [] {
-    const absl::StatusOr<Process> orphan = Process::spawn({{"sleep", "20"}});
+    const absl::StatusOr<Process> orphan = Process::spawn({{"sleep", "120"}});
     ::raise(SIGKILL);
   };
   EXPECT_EXIT(spawn_and_die(), testing::KilledBySignal(SIGKILL), "");

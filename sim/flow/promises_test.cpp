@@ -36,6 +36,24 @@ class Promises : public testing::Test {
 
 TEST_F(Promises, HoldWhenTheUplinksAreFull) { expect_kept(); }
 
+// The lab's tests wait for these amounts, since their machine may be slow.
+TEST_F(Promises, IncludeThatFullUplinksSaveMuchAndRefuseTheRest) {
+  const Figures figures = play_it();
+  EXPECT_GT(figures["saved"], 1000);
+  EXPECT_GT(figures["refused"], 0);
+}
+
+TEST_F(Promises, IncludeThatEverySiteSavesAmongEveryKindOfEvent) {
+  network = scenario::read("lab/short-faults.toml").value();
+  const Record record = play(network, {});
+  EXPECT_EQ(score(record)["violations"], 0);
+  for (const SiteRecord& site : record.sites) {
+    std::size_t saved = 0;
+    for (const Block& block : site.blocks) saved += network.scores(block.saved_at) ? block.batches : 0;
+    EXPECT_GT(saved, 100);
+  }
+}
+
 TEST_F(Promises, HoldBehindPolicers) {
   network.network.policed = true;
   network = scale(network, 3);
