@@ -74,15 +74,15 @@ Posture Keyring::posture() {
 
 std::shared_ptr<Session> Keyring::for_sealing(MemberId id, Instant now) {
   const std::lock_guard lock{mutex_};
-  Peer* const peer = find(id);
-  if (peer == nullptr) return nullptr;
-  const auto newest = std::find_if(peer->sessions.rbegin(), peer->sessions.rend(),
-                                   [](const Held& held) { return held.confirmed; });
-  const bool usable = newest != peer->sessions.rend() && now < newest->expires_at &&
-                      newest->session->datagrams_sealed < kDatagramsMax;
-  if (!usable || now >= newest->renew_at || newest->session->datagrams_sealed >= kRenewAfterDatagrams)
-    want(id, *peer, now);
-  return usable ? newest->session : nullptr;
+  std::shared_ptr<Session> session = newest_session(id, now);
+  if (!session || session->datagrams_sealed < kRenewAfterDatagrams) return session;
+  want(id, entry(id), now);
+  return session->datagrams_sealed < kDatagramsMax ? session : nullptr;
+}
+
+bool Keyring::has_keys(MemberId peer, Instant now) {
+  const std::lock_guard lock{mutex_};
+  return newest_session(peer, now) != nullptr;
 }
 
 std::shared_ptr<Session> Keyring::for_opening(MemberId id, std::uint8_t key_number, Instant now) {
@@ -201,6 +201,17 @@ Keyring::Peer& Keyring::entry(MemberId id) {
 
 Keyring::Peer* Keyring::find(MemberId id) {
   return index_of(id) < peers_.size() && peers_[index_of(id)].member ? &peers_[index_of(id)] : nullptr;
+}
+
+// Asks for another if there is none, or it is old.
+std::shared_ptr<Session> Keyring::newest_session(MemberId id, Instant now) {
+  Peer* const peer = find(id);
+  if (peer == nullptr) return nullptr;
+  const auto newest = std::find_if(peer->sessions.rbegin(), peer->sessions.rend(),
+                                   [](const Held& held) { return held.confirmed; });
+  const bool usable = newest != peer->sessions.rend() && now < newest->expires_at;
+  if (!usable || now >= newest->renew_at) want(id, *peer, now);
+  return usable ? newest->session : nullptr;
 }
 
 void Keyring::want(MemberId id, Peer& peer, Instant now, bool only_doubted) {

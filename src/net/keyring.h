@@ -51,8 +51,11 @@ class Keyring {
   void set_posture(Posture posture);
   Posture posture();
 
-  // Null if there is no session yet; one has been asked for then.
+  // Null if there is no session yet; one has been asked for then. It reads the session's count, so only the
+  // thread that runs the protocol may call it.
   std::shared_ptr<Session> for_sealing(MemberId peer, Instant now);
+  // Asks for a session likewise.
+  bool has_keys(MemberId peer, Instant now);
   std::shared_ptr<Session> for_opening(MemberId peer, std::uint8_t key_number, Instant now);
   // A fresh, authentic datagram came.
   void heard(const Session& session, Instant now);
@@ -102,6 +105,7 @@ class Keyring {
 
   Peer& entry(MemberId id);
   Peer* find(MemberId id);
+  std::shared_ptr<Session> newest_session(MemberId id, Instant now);
   void want(MemberId id, Peer& peer, Instant now, bool only_doubted = false);
 
   const MemberId self_;

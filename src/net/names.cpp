@@ -22,15 +22,17 @@ void Names::look_up(const std::string& address, Asker asker) {
   }
 }
 
-void Names::Shared::answer(const std::string& address, const Found& found) {
+// The answer moves to the loop whole, so that the two threads share nothing of it.
+void Names::Shared::answer(const std::string& address, Found found) {
   const std::lock_guard lock{mutex};
   auto entry = askers.extract(address);
   if (entry.empty()) return;
-  for (Asker& asker : entry.mapped()) {
-    asio::post(asker.executor, [found, owner = asker.owner, on_found = std::move(asker.on_found)] {
-      if (const auto alive = owner.lock()) on_found(found);
-    });
-  }
+  const asio::any_io_executor loop = entry.mapped().front().executor;
+  asio::post(loop, [found = std::move(found), waiting = std::move(entry.mapped())] {
+    for (const Asker& asker : waiting) {
+      if (const auto alive = asker.owner.lock()) asker.on_found(found);
+    }
+  });
 }
 
 void Names::shutdown() {

@@ -34,7 +34,7 @@ class Names final : public asio::execution_context::service {
  private:
   // Outlives the service, while a look-up does.
   struct Shared {
-    void answer(const std::string& address, const Found& found);
+    void answer(const std::string& address, Found found);
 
     const Resolve resolve;
     std::mutex mutex;

@@ -119,7 +119,7 @@ void Paths::tell_of_change(MemberId id, const std::optional<Route>& before) {
 
 // It counts as something to send. So it costs a dial if there are no keys, and else a challenge at most.
 void Paths::on_unreadable(MemberId id, Instant now) {
-  if (!keyring_.for_sealing(id, now)) return;
+  if (!keyring_.has_keys(id, now)) return;
   const std::lock_guard lock{mutex_};
   Peer& peer = entry(id);
   peer.path.on_needed(now);

@@ -12,7 +12,8 @@
 
 namespace tallyrun::net {
 
-// Any thread may call.
+// Any thread may call, but only the one that runs the protocol may seal: way_to, on_data, on_message and
+// poll.
 class Paths {
  public:
   // `look_up` asks for a peer's names to be resolved again. It must not block or call back.
