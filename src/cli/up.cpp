@@ -27,7 +27,9 @@ std::string last_words_of(const node::LaidOutMember& member) {
 }
 
 bool is_ready(const node::LaidOutMember& member) {
-  const absl::StatusOr<client::Node> node = client::Node::at({member.config.api_listen}, 100ms);
+  // Enough for a busy host. A node that does not listen yet refuses at once.
+  constexpr Duration kAnswerTime = 3s;
+  const absl::StatusOr<client::Node> node = client::Node::at({member.config.api_listen}, kAnswerTime);
   const absl::StatusOr<v1::NodeStatus> status = node.ok() ? node->status(/*brief=*/true) : node.status();
   return status.ok() && status->ready();
 }
