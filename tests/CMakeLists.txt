@@ -1,13 +1,15 @@
 # Tests on real processes of the shipped program, through its command line and its API.
 tallyrun_library(processes USES node client GTest::gmock TEST_SHARDS 8 TESTS_START_PROCESSES)
-target_compile_definitions(processes PUBLIC TALLYRUN_PROGRAM="$<TARGET_FILE:tallyrun>")
-add_dependencies(processes tallyrun)
+target_compile_definitions(processes PUBLIC TALLYRUN_PROGRAM="$<TARGET_FILE:tallyrun>"
+                           PRIVATE SLOW_CLOCK_LIBRARY="$<TARGET_FILE:slow_clock>")
+add_dependencies(processes tallyrun slow_clock)
 
 add_subdirectory(api)
 add_subdirectory(audit)
 add_subdirectory(costs)
 add_subdirectory(hostile)
 add_subdirectory(shipping)
+add_subdirectory(slow_clock)
 add_subdirectory(upgrade)
 
 # The check that keeps folders apart can fail: here, the node is allowed no folder but its own.

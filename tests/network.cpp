@@ -20,7 +20,7 @@ std::filesystem::path log_file(const node::LaidOutMember& member) {
 }  // namespace
 
 bool eventually(const std::function<bool()>& holds) {
-  const Instant end = std::chrono::steady_clock::now() + 60s;
+  const Instant end = std::chrono::steady_clock::now() + 2min;
   while (!holds()) {
     if (std::chrono::steady_clock::now() > end) return false;
     std::this_thread::sleep_for(10ms);
@@ -58,8 +58,14 @@ std::string Network::log(std::size_t index) const {
   return node::read_text_file(log_file(member(index))).value_or("");
 }
 
-void Network::start(std::size_t index) {
-  const std::vector<std::string> command{TALLYRUN_PROGRAM, "node", "--config", member(index).config_file};
+void Network::start(std::size_t index) { start_under({}, index); }
+
+void Network::start_with_slow_clock(std::size_t index, const std::filesystem::path& file) {
+  start_under({"/usr/bin/env", "LD_PRELOAD=" SLOW_CLOCK_LIBRARY, "SLOW_CLOCK=" + file.string()}, index);
+}
+
+void Network::start_under(std::vector<std::string> command, std::size_t index) {
+  command.insert(command.end(), {TALLYRUN_PROGRAM, "node", "--config", member(index).config_file});
   TALLYRUN_CHECK(processes_.try_emplace(index, command, log_file(member(index))).second);
 }
 

@@ -35,6 +35,8 @@ class Network {
   std::string log(std::size_t index) const;
 
   void start(std::size_t index);
+  // Its steady clock crawls while that file exists, so that its lease does not run out.
+  void start_with_slow_clock(std::size_t index, const std::filesystem::path& file);
   [[nodiscard]] bool start_all();
   [[nodiscard]] bool becomes_ready(std::size_t index) const;
   node::Process& process(std::size_t index) { return processes_.at(index); }
@@ -63,6 +65,8 @@ class Network {
   std::size_t adopt(const std::string& name, std::optional<MemberId> id = {});
 
  private:
+  void start_under(std::vector<std::string> command, std::size_t index);
+
   node::TemporaryDirectory directory_;
   node::Layout layout_;
   std::map<std::size_t, node::Process> processes_;

@@ -38,12 +38,23 @@ RawSocket::RawSocket(const std::string& address)
 RawSocket::~RawSocket() { close(descriptor_); }
 
 bool RawSocket::send(std::string_view bytes) const {
-  return ::send(descriptor_, bytes.data(), bytes.size(), MSG_NOSIGNAL) == std::ssize(bytes);
+  while (!bytes.empty()) {
+    const ssize_t sent = TEMP_FAILURE_RETRY(::send(descriptor_, bytes.data(), bytes.size(), MSG_NOSIGNAL));
+    if (sent < 0) return false;
+    bytes.remove_prefix(sent);
+  }
+  return true;
 }
 
 std::string RawSocket::receive(std::size_t bytes) const {
   std::string text(bytes, '\0');
-  if (bytes > 0) text.resize(std::max<ssize_t>(recv(descriptor_, text.data(), bytes, MSG_WAITALL), 0));
+  std::size_t filled = 0;
+  while (filled < bytes) {
+    const ssize_t received = TEMP_FAILURE_RETRY(recv(descriptor_, &text[filled], bytes - filled, 0));
+    if (received <= 0) break;
+    filled += received;
+  }
+  text.resize(filled);
   return text;
 }
 

@@ -132,7 +132,13 @@ TEST_F(Records, InDoubtAreSavedOnceByRepeatingTheirEnvelope) {
   absl::Status unknown;
   {
     const auto batches = producer_with({.patience = 3s, .patience_in_doubt = 1s});
-    must(batches->save("connected"));
+    // Under one number, since its patience may run out on a slow host.
+    ASSERT_TRUE(eventually([&] {
+      bool is_saved = false;
+      batches->repeat(1, "connected", [&](const auto& receipt) { is_saved = receipt.ok(); });
+      batches->flush();
+      return is_saved;
+    }));
     process(0).signal(SIGSTOP);
     RecordProducer records{*batches};
     records.send("pay");

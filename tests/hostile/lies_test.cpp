@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <csignal>
+#include <fstream>
 
 #include "base/struct_codec.h"
 #include "clients/cpp/producer.h"
@@ -19,7 +20,8 @@ constexpr std::size_t kVictim = 0, kBystander = 1, kSpare = 2, kRogue = 3;
 class HostileLies : public testing::Test {
  protected:
   void SetUp() override {
-    for (const std::size_t member : {kVictim, kBystander, kSpare}) network.start(member);
+    network.start_with_slow_clock(kVictim, slow_clock);
+    for (const std::size_t member : {kBystander, kSpare}) network.start(member);
     for (const std::size_t member : {kVictim, kBystander, kSpare}) ASSERT_TRUE(network.becomes_ready(member));
     rogue.emplace(network, kRogue, kVictim);
   }
@@ -96,6 +98,7 @@ class HostileLies : public testing::Test {
   }
 
   Network network{kRogue + 1};
+  const std::filesystem::path slow_clock = network.directory() / "slow clock";
   std::optional<Rogue> rogue;
 };
 
@@ -104,13 +107,15 @@ TEST_F(HostileLies, InVotesCountOnlyOnce) {
   ASSERT_TRUE(saves_a_batch());
   ASSERT_TRUE(eventually([&] { return rogue->flush(), victims_stream().next_committed() == 2; }));
 
-  // The victim saves only while its lease lasts, so the producer stands ready.
   const ledger::SigningKey key = ledger::read_key_file(network.member(kVictim).producer_key).value();
   const auto producer = client::Producer::open(network.api(kVictim), key, {}).value();
+  std::ofstream{slow_clock}.close();  // the victim saves only while its lease lasts
+  ASSERT_TRUE(network.becomes_ready(kVictim));
   network.process(kBystander).signal(SIGSTOP);
   network.stop(kSpare, SIGKILL);
   producer->submit(std::string{"paid again"}, [](const auto& receipt) { EXPECT_TRUE(receipt.ok()); });
   EXPECT_TRUE(eventually([&] { return victims_stream().tip().next_sequence() == 3; }));
+  std::filesystem::remove(slow_clock);
   for (int lies = 0; lies < 200; ++lies) ASSERT_EQ(committed(), 1);
   network.process(kBystander).signal(SIGCONT);
   EXPECT_TRUE(eventually([&] { return committed() == 2; }));

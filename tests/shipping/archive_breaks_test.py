@@ -10,9 +10,8 @@ from network import PATIENCE, PROGRAM, Process, eventually, run, start
 
 
 class Breaks(ArchiveCase):
-    def save_without_archiving(self):
-        self.save("archived")
-        self.archive()
+    def begin_with_a_batch_to_archive(self, retention):
+        self.begin_archived("archived", retention)
         self.save("held")
         eventually(lambda: self.auditor.node.cut().tips[0].tip.next_sequence == 3, "the commit")
 
@@ -24,8 +23,7 @@ class Breaks(ArchiveCase):
         eventually(lambda: any(it.end.next_sequence == next_sequence for it in self.index().streams), "the archive")
 
     def test_an_archive_takes_what_no_voter_can_certify_and_so_lets_its_node_go_on(self):
-        self.begin("1 s")
-        self.save_without_archiving()
+        self.begin_with_a_batch_to_archive("1 s")
         self.auditor.stop(signal.SIGTERM)
         self.enact("suspend", "node2")
         self.save("missed")
@@ -47,8 +45,7 @@ class Breaks(ArchiveCase):
 
         Returns a time between batches 2 and 3.
         """
-        self.begin("1 s")
-        self.save_without_archiving()
+        self.begin_with_a_batch_to_archive("1 s")
         self.auditor.stop(signal.SIGTERM)
         self.enact("suspend", "node2")
         between = datetime.now(timezone.utc)
@@ -85,8 +82,7 @@ class Breaks(ArchiveCase):
         self.assertIn("lacks batches 3 to 3", self.read("verify", expect=1))
 
     def test_an_archive_takes_what_lies_before_damage_and_certifies_it_once_that_is_mended(self):
-        self.begin("1 h")
-        self.save_without_archiving()
+        self.begin_with_a_batch_to_archive("1 h")
         self.save("to be damaged")
         self.save("last")
         members = self.origin, self.other, self.auditor
@@ -108,8 +104,7 @@ class Breaks(ArchiveCase):
         self.assertIn("batches 1 to 4 are intact", self.read("verify"))
 
     def remove_the_auditor(self):
-        self.begin("1 h")
-        self.save_without_archiving()
+        self.begin_with_a_batch_to_archive("1 h")
         self.enact("remove", "node2")
         eventually(lambda: self.auditor.node.status().state == "removed", "the removal")
         self.auditor.stop(signal.SIGTERM)

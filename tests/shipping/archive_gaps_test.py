@@ -63,9 +63,7 @@ class Gaps(ArchiveCase):
         self.assertIn("last words", self.read("tail", "--raw", "--archive"))
 
     def test_an_archive_goes_on_past_a_gap_and_names_it(self):
-        self.begin("1 s")
-        self.save("before")
-        self.archive()
+        self.begin_archived("before", "1 s")
         self.auditor.stop()
         self.enact("suspend", "node2")
         self.save("missed")
@@ -80,9 +78,7 @@ class Gaps(ArchiveCase):
         self.assertIn("before\nafter\n", self.read("tail", "--raw", "--archive", expect=1))
 
     def test_another_members_node_makes_no_gap_of_what_the_archives_own_keeps(self):
-        self.begin("1 s")
-        self.save("before")
-        self.archive()
+        self.begin_archived("before", "1 s")
         self.auditor.stop()
         self.enact("suspend", "node2")
         start([self.auditor])

@@ -40,6 +40,14 @@ class ArchiveCase(unittest.TestCase):
         command = [PROGRAM, *words, "--config", member.config]
         eventually(lambda: subprocess.run(command, cwd=self.home, capture_output=True).returncode == 0, words)
 
+    def begin_archived(self, payload, retention):
+        """A short retention holds only once the archive has begun, or the batch might be trimmed before."""
+        self.begin("1 h")
+        self.save(payload)
+        self.archive()
+        if retention != "1 h":
+            self.enact("set-retention", retention)
+
     def begin_late(self):
         self.begin("1 s")
         self.save("trimmed")

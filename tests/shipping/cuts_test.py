@@ -9,7 +9,7 @@ import struct
 import threading
 import unittest
 
-from network import PATIENCE, PROGRAM, eventually, lay_out, run, scratch, start
+from network import PATIENCE, PROGRAM, eventually, lay_out, run, scratch, start, start_with_a_slow_clock
 from tallyrun import CertificateError, Error, Node, Position, Producer, Roster, Subscriber, cursor_after, read_cut
 from tallyrun.v1.certificate_pb2 import Certificate
 
@@ -73,16 +73,17 @@ class CutTest(unittest.TestCase):
 
 class Committing(CutTest):
     def test_without_a_quorum_a_batch_is_only_tentative(self):
-        members = start(lay_out(self, 5))
+        members = start_with_a_slow_clock(self, 5)
         origin, peer = members[:2]
         save(origin, b"first")
         committed = self.subscriber(peer, consumer="ledger")
         self.assertEqual([batch.payload for batch in next(committed)], [b"first"])
         peer.node.commit("ledger", committed.cursor)
-        for member in members[3:]:
-            member.stop()
+        with origin.within_its_lease():
+            for member in members[3:]:
+                member.stop()
+            (receipt,) = save(origin, b"second", level=None)
 
-        (receipt,) = save(origin, b"second", level=None)
         tentative = self.subscriber(peer, mode="tentative")
         while tentative.cursor.get(0, Position(1)).next_sequence < 3:
             next(tentative)

@@ -1,5 +1,6 @@
 """A network of real nodes on loopback, for one test."""
 
+import contextlib
 import json
 import os
 import signal
@@ -45,16 +46,34 @@ def scratch(test: unittest.TestCase) -> Path:
     return Path(test.enterContext(tempfile.TemporaryDirectory(prefix="tallyrun-")))
 
 
+class SlowClock:
+    """Inside `with`, the steady clock of the processes that have its `environment` crawls: see tests/slow_clock."""
+
+    def __init__(self, test: unittest.TestCase):
+        self._file = scratch(test) / "slow"
+        library = BUILD / "test/libslow_clock.so"
+        self.environment = {**os.environ, "LD_PRELOAD": str(library), "SLOW_CLOCK": str(self._file)}
+
+    def __enter__(self):
+        self._file.touch()
+        return self
+
+    def __exit__(self, *_):
+        self._file.unlink()
+
+
 class Process:
     """Can be started again and again, and never outlives its test."""
 
     def __init__(self, test: unittest.TestCase, log: Path, *command):
         self.log, self._command, self._process = log, command, None
+        self.clock: SlowClock | None = None
         test.addCleanup(self.stop)
 
     def start(self):
         with self.log.open("a") as log:
-            self._process = subprocess.Popen(self._command, stdout=log, stderr=log)
+            environment = self.clock and self.clock.environment
+            self._process = subprocess.Popen(self._command, stdout=log, stderr=log, env=environment)
 
     @property
     def program(self):
@@ -104,6 +123,13 @@ class Member(Process):
 
         eventually(is_ready, f"{self.home.name} to be ready")
 
+    @contextlib.contextmanager
+    def within_its_lease(self):
+        """It goes on saving though its peers stop. It must have been started with a `clock`."""
+        with self.clock:
+            self.wait_until_ready()
+            yield
+
 
 def reserve(test: unittest.TestCase, address: str) -> None:
     """No other test finds the port free while its node is down. The node can still listen there."""
@@ -119,6 +145,13 @@ def lay_out(test: unittest.TestCase, size: int, *options) -> list[Member]:
         for address in description["api"], description["http"], entry["address"]:
             reserve(test, address)
     return [Member(test, description) for description in network["members"]]
+
+
+def start_with_a_slow_clock(test: unittest.TestCase, size: int) -> list[Member]:
+    """Only the first member has one."""
+    members = lay_out(test, size)
+    members[0].clock = SlowClock(test)
+    return start(members)
 
 
 def start(members: list[Member]) -> list[Member]:

@@ -1,16 +1,17 @@
 """Batches that have a receipt, and lose their place with their node's disk."""
 
+import contextlib
 import shutil
 import subprocess
 import unittest
 
 import tallyrun
-from network import PATIENCE, PROGRAM, eventually, lay_out, run, scratch, start
+from network import PATIENCE, PROGRAM, eventually, run, scratch, start, start_with_a_slow_clock
 
 
 class OrphansTest(unittest.TestCase):
     def setUp(self):
-        self.origin, self.holder, *self.others = self.members = start(lay_out(self, 4))
+        self.origin, self.holder, *self.others = self.members = start_with_a_slow_clock(self, 4)
         self.submit("first", "--wait", "all")
 
     def submit(self, *arguments):
@@ -19,6 +20,12 @@ class OrphansTest(unittest.TestCase):
     def kill(self, *members):
         for member in members:
             member.stop()
+
+    @contextlib.contextmanager
+    def saving_without(self, *members):
+        with self.origin.within_its_lease():
+            self.kill(*members)
+            yield
 
     def go_on_with_a_new_disk(self, *returning):
         self.origin.stop()
@@ -36,8 +43,8 @@ class OrphansTest(unittest.TestCase):
     def orphan(self, *payloads):
         """Under the numbers from 2 on. Their client is gone, and their holder down."""
         producer = tallyrun.Producer(self.origin.node, self.origin.key)
-        self.kill(*self.others)
-        receipts = [producer.submit(payload).result() for payload in payloads]
+        with self.saving_without(*self.others):
+            receipts = [producer.submit(payload).result() for payload in payloads]
         producer.close()
         eventually(lambda: self.holder.node.status().members[0].next_sequence == len(payloads) + 2)
         self.kill(self.holder)
@@ -73,9 +80,9 @@ class OrphansTest(unittest.TestCase):
     def test_python_names_each_batch_that_is_lost_after_its_receipt(self):
         with self.assertLogs("tallyrun", "ERROR") as logs, self.assertRaises(tallyrun.OutcomeUnknown):
             with tallyrun.Producer(self.origin.node, self.origin.key) as producer:
-                self.kill(self.holder, *self.others)
-                for future in [producer.submit(payload) for payload in (b"a", b"b", b"c")]:
-                    future.result()
+                with self.saving_without(self.holder, *self.others):
+                    for future in [producer.submit(payload) for payload in (b"a", b"b", b"c")]:
+                        future.result()
                 self.lose_with_a_revocation()
         self.assertEqual([record.args[1] for record in logs.records], [3, 4])
 
@@ -86,18 +93,18 @@ class OrphansTest(unittest.TestCase):
         self.addCleanup(submit.kill)
         print("before", file=submit.stdin, flush=True)
         self.stream(2)
-        self.kill(self.holder, *self.others)
-        print("a\nb", file=submit.stdin, flush=True)
-        for _ in range(3):
-            self.assertIn("saved as", submit.stdout.readline())
+        with self.saving_without(self.holder, *self.others):
+            print("a\nb", file=submit.stdin, flush=True)
+            for _ in range(3):
+                self.assertIn("saved as", submit.stdout.readline())
         self.lose_with_a_revocation()
         self.assertRegex(submit.communicate(timeout=2 * PATIENCE)[1], "as number 3;.*\n.*as number 4;")
         self.assertIn("not saved", run(PROGRAM, "submit", "--config", self.origin.config, "--repeat", 3, "a", expect=1))
 
     def test_python_logs_a_loss_that_nobody_has_asked_about(self):
         self.addCleanup((producer := tallyrun.Producer(self.origin.node, self.origin.key)).close)
-        self.kill(self.holder, *self.others)
-        producer.submit(b"a").result()
+        with self.saving_without(self.holder, *self.others):
+            producer.submit(b"a").result()
         self.lose_with_a_revocation()
         eventually(lambda: producer._commits.failure, "the loss")
         with self.assertLogs("tallyrun", "ERROR") as logs:
@@ -111,10 +118,10 @@ class OrphansTest(unittest.TestCase):
         self.addCleanup(submit.kill)
         print("before", file=submit.stdin, flush=True)
         self.stream(2)
-        self.kill(self.holder, *self.others)
-        print("a", file=submit.stdin, flush=True)
-        for _ in range(2):
-            self.assertIn("saved as", submit.stdout.readline())
+        with self.saving_without(self.holder, *self.others):
+            print("a", file=submit.stdin, flush=True)
+            for _ in range(2):
+                self.assertIn("saved as", submit.stdout.readline())
         self.lose_with_a_revocation()
         self.assertTrue(any("as number 3;" in line for line in submit.stderr))
         submit.stdin.close()
@@ -155,8 +162,8 @@ class OrphansTest(unittest.TestCase):
         moves = []
         records = tallyrun.RecordProducer(self.origin.node, self.origin.key, on_moved=lambda *both: moves.append(both))
         with records:
-            self.kill(self.holder, *self.others)
-            receipts = [records.send(record).result().batch for record in (b"a", b"b")]
+            with self.saving_without(self.holder, *self.others):
+                receipts = [records.send(record).result().batch for record in (b"a", b"b")]
             self.go_on_with_a_new_disk(self.holder, *self.others)
         self.assertEqual([payload[-1:] for payload in self.stream(3)], [b"t", b"a", b"b"])
         self.assertEqual([first for first, _ in moves], receipts)
@@ -169,12 +176,12 @@ class OrphansTest(unittest.TestCase):
         pipes = dict.fromkeys(("stdin", "stdout", "stderr"), subprocess.PIPE)
         submit = self.enterContext(subprocess.Popen(command, text=True, **pipes))
         self.addCleanup(submit.kill)
-        for line in ("before", "lost"):
-            print(line, file=submit.stdin, flush=True)
-            self.assertIn("saved as", submit.stdout.readline())
-            if line == "before":
-                self.stream(2)
-                self.kill(self.holder, *self.others)
+        print("before", file=submit.stdin, flush=True)
+        self.stream(2)
+        with self.saving_without(self.holder, *self.others):
+            print("lost", file=submit.stdin, flush=True)
+            for _ in range(2):
+                self.assertIn("saved as", submit.stdout.readline())
         self.go_on_with_a_new_disk(self.holder, *self.others)
         said = submit.communicate(timeout=PATIENCE)[1]
         self.assertEqual(submit.returncode, 0, said)

@@ -14,7 +14,7 @@ import unittest
 from concurrent.futures import ThreadPoolExecutor
 
 import zstandard
-from network import PATIENCE, PROGRAM, REPOSITORY, eventually, lay_out, run, scratch, start
+from network import PATIENCE, PROGRAM, REPOSITORY, SlowClock, eventually, lay_out, run, scratch, start
 from tallyrun import BadEnvelope, Producer, RecordProducer, RecordReader, RecordsUnknown, Refused, Subscriber
 from tallyrun import StreamFault, aio, pack_records, unpack_records
 
@@ -275,11 +275,12 @@ class Command(unittest.TestCase):
         folder = scratch(self)
         command = *self.submit, "--records", "--lines", "--timeout", "5"
         pipes = dict.fromkeys(("stdin", "stdout", "stderr"), subprocess.PIPE)
-        with subprocess.Popen(command, cwd=folder, text=True, **pipes) as submit:
+        with SlowClock(self) as clock:
+            submit = self.enterContext(subprocess.Popen(command, cwd=folder, text=True, env=clock.environment, **pipes))
             print("first", file=submit.stdin, flush=True)
             self.assertIn("saved as record 0 of batch 1", submit.stdout.readline())
-            self.member.send(signal.SIGSTOP)
-            errors = submit.communicate("second\n")[1]
+        self.member.send(signal.SIGSTOP)
+        errors = submit.communicate("second\n")[1]
         self.member.send(signal.SIGCONT)
         self.assertEqual(submit.returncode, 2)
         run(*self.submit, *re.search(r"input 2: unknown: .* submit (--repeat .*)", errors)[1].split(), cwd=folder)

@@ -12,7 +12,7 @@ import termios
 import unittest
 from subprocess import PIPE
 
-from network import PATIENCE, PROGRAM, eventually, lay_out, run, scratch, start
+from network import PATIENCE, PROGRAM, SlowClock, eventually, lay_out, run, scratch, start, start_with_a_slow_clock
 
 NOT_SAVED, UNKNOWN, SAVED_ONLY, NONSENSE = 1, 2, 3, 105
 
@@ -30,6 +30,15 @@ class SubmitTest(unittest.TestCase):
     def save(self, process, line):
         print(line, file=process.stdin)
         self.assertIn("saved as batch", process.stdout.readline())
+
+    def begin_hastily(self, member, *words, **streams):
+        """Its short timeout does not press on its first batch, which is saved."""
+        with SlowClock(self) as clock:
+            process = self.begin(self.command(member, *words, timeout=10), env=clock.environment, **streams)
+            if "--lines" in words:
+                print("first", file=process.stdin)
+            self.assertIn("saved as batch", process.stdout.readline())
+        return process
 
     def end(self, process):
         process.stdin.close()
@@ -156,11 +165,12 @@ class Outcome(SubmitTest):
         self.assertEqual(self.stream_of(member), ["first"])
 
     def test_batches_that_went_with_the_disk_are_sent_again(self):
-        members = origin, peer = start(lay_out(self, 2))
+        members = origin, peer = start_with_a_slow_clock(self, 2)
         process = self.begin(self.command(origin, "--lines", "--wait", "all"))
         self.save(process, "first")
-        peer.send(signal.SIGSTOP)  # saving goes on for a lease
-        self.save(process, "lost")
+        with origin.within_its_lease():
+            peer.send(signal.SIGSTOP)
+            self.save(process, "lost")
         origin.stop()
         peer.stop()
         shutil.rmtree(origin.home / "data")
@@ -171,11 +181,13 @@ class Outcome(SubmitTest):
         self.assertEqual(self.stream_of(origin), ["first", "lost", "kept", "kept too"])
 
     def test_so_are_they_if_the_node_is_away_for_longer_than_the_timeout(self):
-        members = origin, peer = start(lay_out(self, 2))
-        process = self.begin(self.command(origin, "--lines", timeout=10), stderr=PIPE)
-        self.save(process, "first")
-        peer.send(signal.SIGSTOP)
-        self.save(process, "lost")
+        members = origin, peer = start_with_a_slow_clock(self, 2)
+        with SlowClock(self) as clock:
+            process = self.begin(self.command(origin, "--lines", timeout=10), stderr=PIPE, env=clock.environment)
+            self.save(process, "first")
+            with origin.within_its_lease():
+                peer.send(signal.SIGSTOP)
+                self.save(process, "lost")
         origin.stop()
         peer.stop()
         shutil.rmtree(origin.home / "data")
@@ -199,22 +211,19 @@ class Outcome(SubmitTest):
     def test_a_wait_that_runs_out_is_not_a_refusal(self):
         origin, _, absent = start(lay_out(self, 3))
         absent.stop()
-        process = self.begin(self.command(origin, "--wait", "all", "pay", timeout=10))
-        self.assertIn("saved as batch", process.stdout.readline())
+        process = self.begin_hastily(origin, "--wait", "all", "pay")
         self.assertEqual(self.end(process), SAVED_ONLY)
 
     def test_a_silent_node_leaves_the_outcome_unknown_within_the_timeout(self):
         (member,) = start(lay_out(self, 1))
-        process = self.begin(self.command(member, "--lines", timeout=10))
-        self.save(process, "first")
+        process = self.begin_hastily(member, "--lines")
         member.send(signal.SIGSTOP)
         print("in doubt", file=process.stdin)
         self.assertEqual(self.end(process), UNKNOWN)
 
     def test_a_batch_in_doubt_is_saved_once_if_it_is_repeated_under_its_number(self):
         (member,) = start(lay_out(self, 1))
-        process = self.begin(self.command(member, "--lines", timeout=10), stderr=PIPE)
-        self.save(process, "first")
+        process = self.begin_hastily(member, "--lines", stderr=PIPE)
         member.send(signal.SIGSTOP)
         print("\nin doubt", file=process.stdin)
         self.assertEqual(self.end(process), UNKNOWN)
