@@ -3,6 +3,7 @@
 from .numbers import GAPS_KEPT
 from .promise import promise
 from .record import digest_of, name_of
+from .removal import origins_of
 from .saving import without_a_quorum
 
 
@@ -32,10 +33,11 @@ def orphans_come_back(record, expect):
 @promise(74, "Await follows a batch to where it is committed, and never calls it lost")
 def batches_are_followed(record, expect):
     for call in record.all("follow"):
-        origin, _, _, digest = call["receipt"]
+        origin, _, sequence, digest = call["receipt"]
+        is_beyond_the_end = origin in origins_of(record, "remove") and sequence > record.end_of(origin)
         if call["code"] == "OK":
             expect(record.lasted(call["found"]) and call["found"][3] == digest, "it is not there", call)
-        elif call["code"] == "ABORTED":
+        elif call["code"] == "ABORTED" or (call["code"] == "FAILED_PRECONDITION" and is_beyond_the_end):
             expect(all(digest_of(place.batch) != digest for place in record.history[origin].values()), "read", call)
         else:
             expect(call["code"] not in ("NOT_FOUND", "FAILED_PRECONDITION"), "it is called lost", call)

@@ -72,6 +72,10 @@ def broken_off(reader, code, consumer=""):
     return event("subscribe", 50, 0, reader=reader, code=code, consumer=consumer, cursor={})
 
 
+def closed_before(origin, number):
+    return event("follow", 60, origin, receipt=receipt(origin, number), code="FAILED_PRECONDITION")
+
+
 def storing_again(*times_and_nexts):
     """Two disks are full when member 0 saves at 30 s. This is what one of them says afterwards."""
     yield {**fault("full", 1, 12, 40), "members": [1, 2]}
@@ -283,6 +287,8 @@ PLANTED = {
     "one that has not is said to have": (8, wait(32, 3, code="FAILED_PRECONDITION")),
     "a batch is followed to another": (74, event("follow", 50, 0, receipt=receipt(0, 4), found=receipt(0, 3))),
     "a followed batch is called lost": (74, event("follow", 50, 0, receipt=receipt(0, 4), code="NOT_FOUND")),
+    "one of a present member is said to lie beyond the end": (74, closed_before(0, 4)),
+    "one of an expelled member that is read is said to": (74, *GUEST, closed_before(3, 2)),
     "one that is read must be signed again": (74, event("follow", 50, 0, receipt=receipt(0, 3), code="ABORTED")),
     "read without a quorum": (75, without_two("kill", 29, 33)),
     "saved long after the quorum is gone": (6, without_two("kill", 14, 35)),
@@ -466,6 +472,9 @@ class VerdictTest(unittest.TestCase):
 
     def test_a_late_number_may_be_given_until_the_boundary_is_known(self):
         self.assertNotIn(7, broken(*SAVED_LATE, event("describe", 62, 0, producer=0, last=9)))
+
+    def test_a_batch_may_lie_beyond_the_end_of_an_expelled_members_stream(self):
+        self.assertNotIn(74, broken(*GUEST, closed_before(3, 3)))
 
     def test_rates_may_be_in_proportion(self):
         self.assertNotIn(68, broken(*shares(heavy=3000, light=1100, capped=100)))
