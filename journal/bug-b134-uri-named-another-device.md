@@ -7,3 +7,5 @@
 **Fix.** Each attribute that names a device is honoured or refused. C++ matches libraries, slots and `module-name`. Python refuses those.
 
 **Test.** `test_a_uri_that_names_another_device_finds_none`, which failed before in all four cases.
+
+A later test named two devices in one URI, by repeating an attribute or by both `module-name` and `module-path`. The last one won. Such a URI is now refused: `test_a_uri_that_names_two_devices_is_refused`.

@@ -29,6 +29,6 @@ class Signer {
   Sign sign_;
 };
 
-inline bool is_on_token(std::string_view name) { return ledger::find_token_uri(name) == 0; }
+inline bool is_on_token(std::string_view name) { return ledger::is_token_uri(name); }
 
 }  // namespace tallyrun::client

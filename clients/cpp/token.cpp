@@ -77,8 +77,7 @@ std::vector<CK_SLOT_ID> filled_slots(const CK_FUNCTION_LIST& library) {
 }
 
 bool is_named_module(P11KitUri* uri, CK_FUNCTION_LIST* library) {
-  const char* const wanted = p11_kit_uri_get_module_name(uri);
-  if (wanted != nullptr && p11_kit_uri_get_module_path(uri) == nullptr) {
+  if (const char* const wanted = p11_kit_uri_get_module_name(uri)) {
     const std::unique_ptr<char, decltype(&std::free)> name{p11_kit_module_get_name(library), std::free};
     if (!name || std::string_view{name.get()} != wanted) return false;
   }
@@ -107,14 +106,23 @@ std::vector<Token> tokens_that_match(P11KitUri* uri, CK_FUNCTION_LIST** modules)
   return tokens;
 }
 
-// p11-kit would take a mistyped attribute for a vendor's, and pass over it.
-bool has_known_query(const std::string& uri) {
-  const std::pair<std::string, std::string> path_and_query = absl::StrSplit(uri, absl::MaxSplits('?', 1));
-  const std::vector<std::string> parts = absl::StrSplit(path_and_query.second, '&', absl::SkipEmpty{});
-  return std::ranges::all_of(parts, [](const std::string& part) {
-    const std::string name = part.substr(0, part.find('='));
-    return name == "pin-source" || name == "pin-value" || name == "module-path" || name == "module-name";
-  });
+std::multiset<std::string> attributes_in(const std::string& part, char separator) {
+  std::multiset<std::string> names;
+  for (const auto attribute : absl::StrSplit(part, separator, absl::SkipEmpty{}))
+    names.emplace(attribute.substr(0, attribute.find('=')));
+  return names;
+}
+
+// p11-kit would pass over an attribute that is mistyped or comes again, and a module's name beside its path.
+bool is_unambiguous(const std::string& uri) {
+  const std::pair<std::string, std::string> path_and_query =
+      absl::StrSplit(uri.substr(uri.find(':') + 1), absl::MaxSplits('?', 1));
+  const auto path = attributes_in(path_and_query.first, ';'),
+             query = attributes_in(path_and_query.second, '&');
+  const std::size_t pins = query.count("pin-source") + query.count("pin-value"),
+                    modules = query.count("module-path") + query.count("module-name");
+  return std::ranges::adjacent_find(path) == path.end() && pins <= 1 && modules <= 1 &&
+         pins + modules == query.size();
 }
 
 // A wrong PIN is not tried twice, since a few tries lock the token.
@@ -361,7 +369,7 @@ absl::StatusOr<Signer> signer_on_token(const std::string& uri, const ledger::Ask
   Uri parsed{p11_kit_uri_new(), p11_kit_uri_free};
   const std::string escaped = absl::StrReplaceAll(uri, {{" ", "%20"}});  // p11-kit would drop the spaces
   if (p11_kit_uri_parse(escaped.c_str(), P11_KIT_URI_FOR_ANY, parsed.get()) != P11_KIT_URI_OK ||
-      p11_kit_uri_any_unrecognized(parsed.get()) != 0 || !has_known_query(uri)) {
+      p11_kit_uri_any_unrecognized(parsed.get()) != 0 || !is_unambiguous(uri)) {
     return absl::InvalidArgumentError(
         "the PKCS#11 URI is malformed; after its colon, write token=NAME;object=NAME?pin-source=FILE");
   }

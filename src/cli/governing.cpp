@@ -215,10 +215,11 @@ absl::Status propose(const Path& file, Roster proposal) {
   return absl::OkStatus();
 }
 
-absl::StatusOr<NamedKey> parse_named_key(const std::string& text) {
+absl::StatusOr<NamedKey> parse_named_key(const std::string& text,
+                                         std::span<const ledger::Governor> governors) {
   const std::size_t equals = text.find('=');
-  if (equals == text.npos) return absl::InvalidArgumentError(text + " is not NAME=KEY");
-  const absl::StatusOr<ledger::PublicKey> key = read_public_key(text.substr(equals + 1));
+  if (equals == text.npos) return absl::InvalidArgumentError("a key needs a name; write NAME=KEY");
+  const absl::StatusOr<ledger::PublicKey> key = read_public_key(text.substr(equals + 1), governors);
   TALLYRUN_TRY(key);
   return NamedKey{text.substr(0, equals), *key};
 }

@@ -14,7 +14,8 @@ struct NamedKey {
   std::string name;
   ledger::PublicKey key{};
 };
-absl::StatusOr<NamedKey> parse_named_key(const std::string& text);
+absl::StatusOr<NamedKey> parse_named_key(const std::string& text,
+                                         std::span<const ledger::Governor> governors = {});
 
 void add_file_flags(CLI::App& command, node::RosterFiles& files);
 void add_governing(Commands& commands, CLI::App& group);

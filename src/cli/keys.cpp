@@ -4,6 +4,7 @@
 
 #include <fstream>
 
+#include "absl/strings/ascii.h"
 #include "base/read.h"
 #include "ledger/hex.h"
 
@@ -16,17 +17,37 @@ std::optional<std::string> ask_at_terminal(const std::string& prompt) {
   return answer != nullptr && *answer != '\0' ? std::optional<std::string>{answer} : std::nullopt;
 }
 
-absl::StatusOr<ledger::PublicKey> read_public_key(const std::string& text) {
-  if (const auto key = ledger::from_hex<ledger::PublicKey>(text)) {
-    if (ledger::is_public_half(*key)) return *key;
-    return absl::InvalidArgumentError(
-        "those digits are no public key; if they are from a key file, they are its secret, and `tallyrun "
-        "pubkey` prints the public half");
+std::string spell_public_key(const ledger::PublicKey& key) {
+  const ledger::Digest checksum = ledger::sha256(key);
+  std::string text = ledger::to_hex(key);
+  std::size_t letters = 0;
+  for (char& digit : text) {
+    if (!absl::ascii_isalpha(digit)) continue;
+    // The first two letters always differ in case.
+    const bool is_capital = letters < 2 ? letters == 0 : (checksum[letters / 8] >> (letters % 8) & 1) != 0;
+    if (is_capital) digit = absl::ascii_toupper(digit);
+    ++letters;
   }
-  if (const auto key = ledger::public_key_in_pem(read_file(text, 64 << 10).value_or(""))) return *key;
-  return absl::InvalidArgumentError(
-      text +
-      " must be the 64 digits that `tallyrun keygen` printed, or a file with an Ed25519 public key in PEM");
+  return text;
+}
+
+absl::StatusOr<ledger::PublicKey> read_public_key(const std::string& text,
+                                                  std::span<const ledger::Governor> governors) {
+  if (const auto key = ledger::from_hex<ledger::PublicKey>(text)) {
+    if (text == spell_public_key(*key) || std::ranges::count(governors, *key, &ledger::Governor::key) > 0)
+      return *key;
+    return absl::InvalidArgumentError(
+        "those digits are not a public key as `tallyrun pubkey` prints it, with its capitals; if they are "
+        "from a key file, they are its secret");
+  }
+  // The text is not repeated unless it names a file, since it may be a secret.
+  const absl::StatusOr<std::string> pem = read_file(text, 64 << 10);
+  if (!pem.ok()) {
+    return absl::InvalidArgumentError(
+        "a public key must be the 64 digits that `tallyrun keygen` printed, or a readable file in PEM");
+  }
+  if (const auto key = ledger::public_key_in_pem(*pem)) return *key;
+  return absl::InvalidArgumentError(text + " holds no Ed25519 public key in PEM");
 }
 
 absl::StatusOr<std::filesystem::path> file_for_key(const std::string& name, const client::Signer& signer) {
@@ -46,10 +67,8 @@ absl::StatusOr<std::filesystem::path> file_for_key(const std::string& name, cons
 
 std::string without_token_uris(const std::string& message) {
   std::string shown = message;
-  for (std::size_t at = 0; (at = ledger::find_token_uri(shown, at)) != shown.npos;) {
-    at += ledger::kTokenScheme.size();
+  for (std::size_t at = 0; (at = ledger::find_possible_pin(shown, at)) != shown.npos;)
     shown.replace(at, shown.find('\n', at) - at, "... (a PKCS#11 URI does not belong there)");
-  }
   return shown;
 }
 

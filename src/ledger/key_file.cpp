@@ -16,6 +16,7 @@ namespace tallyrun::ledger {
 namespace {
 
 constexpr std::size_t kFileBytesMax = 64 << 10;
+constexpr std::string_view kTokenScheme = "pkcs11:";
 
 std::string first_word(std::string_view text) {
   constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
@@ -44,15 +45,25 @@ absl::Status sync_name_of(const std::filesystem::path& path, const std::string& 
 }
 
 absl::Status check_is_no_uri(const std::filesystem::path& path) {
-  if (find_token_uri(path.native()) == std::string::npos) return absl::OkStatus();
+  if (find_possible_pin(path.native()) == std::string::npos) return absl::OkStatus();
   return absl::InvalidArgumentError(
-      "this key must be a file; only governors and producers can use PKCS#11, with nothing before the URI");
+      "this key must be a file; only governors and producers can use PKCS#11, by a URI that begins with its "
+      "scheme");
 }
 
 }  // namespace
 
-std::size_t find_token_uri(std::string_view text, std::size_t at) {
-  return absl::AsciiStrToLower(std::string{text}).find(kTokenScheme, at);
+bool is_token_uri(std::string_view text) {
+  return absl::AsciiStrToLower(std::string{text}).starts_with(kTokenScheme);
+}
+
+std::size_t find_possible_pin(std::string_view text, std::size_t at) {
+  const std::string lower = absl::AsciiStrToLower(std::string{text});
+  const auto end_of = [&](std::string_view word) {
+    const std::size_t found = lower.find(word, at);
+    return found == lower.npos ? found : found + word.size();
+  };
+  return std::min(end_of(kTokenScheme), end_of("pin-value="));
 }
 
 absl::StatusOr<SigningKey> read_key_file(const std::filesystem::path& path) {
@@ -85,7 +96,8 @@ absl::StatusOr<SigningKey> read_key_file(const std::filesystem::path& path, cons
 }
 
 std::optional<PublicKey> public_key_in_pem(std::string_view text) {
-  return half_of<PublicKey>(from_pem(text, PEM_read_bio_PUBKEY), EVP_PKEY_get_raw_public_key);
+  const auto key = half_of<PublicKey>(from_pem(text, PEM_read_bio_PUBKEY), EVP_PKEY_get_raw_public_key);
+  return key && is_public_half(*key) ? key : std::nullopt;
 }
 
 std::string to_pem(const PublicKey& key) {

@@ -10,9 +10,9 @@ namespace tallyrun::ledger {
 // Gets a passphrase or a PIN from the user. Nothing if nobody is there.
 using AskSecret = std::function<std::optional<std::string>(const std::string& prompt)>;
 
-// Where a PKCS#11 URI begins in `text`, from `at` on, or `npos`. Such a URI may hold a PIN.
-inline constexpr std::string_view kTokenScheme = "pkcs11:";
-std::size_t find_token_uri(std::string_view text, std::size_t at = 0);
+bool is_token_uri(std::string_view text);
+// Where `text` may go on with a PIN, from `at` on, or `npos`: within a PKCS#11 URI, however mistyped.
+std::size_t find_possible_pin(std::string_view text, std::size_t at = 0);
 
 // Also takes PEM that is encrypted.
 absl::StatusOr<SigningKey> read_key_file(const std::filesystem::path& path, const AskSecret& ask);

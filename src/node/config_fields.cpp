@@ -34,8 +34,7 @@ struct PathKind {
 struct KeyKind {
   static std::optional<std::string> parse(const toml::node& value, const Path& directory) {
     const std::string text = value.value_or(std::string{});
-    return ledger::find_token_uri(text) == 0 ? text
-                                             : std::optional<std::string>{PathKind::parse(value, directory)};
+    return ledger::is_token_uri(text) ? text : std::optional<std::string>{PathKind::parse(value, directory)};
   }
   static std::string format(const std::string& name) { return quoted(name); }
 };
@@ -64,8 +63,7 @@ struct NamesKind {
     if (!value.is_array()) return std::nullopt;
     Names names;
     for (const toml::node& name : *value.as_array()) names.insert(name.value_or(std::string{}));
-    // An empty list would read as "nobody", and could mean "everybody".
-    return names.empty() || names.contains("") ? std::nullopt : std::optional{names};
+    return names.contains("") ? std::nullopt : std::optional{names};
   }
   static std::string format(const Names& names) {
     std::string text;
@@ -128,8 +126,7 @@ std::span<const ConfigField> config_fields() {
   constexpr std::string_view kDirectory = "a directory's path in quotes";
   constexpr std::string_view kAddress = R"(an address, such as "127.0.0.1:7400" or "[::]:7400")";
   constexpr std::string_view kRate = R"(a rate above zero with its unit, such as "10 Gbit/s" or "20 MB/s")";
-  constexpr std::string_view kNames =
-      R"(a list of one or more certificates' common names, such as ["ledger"])";
+  constexpr std::string_view kNames = R"(a list of certificates' common names, such as ["ledger"])";
   static const ConfigField kFields[] = {
       field<PathKind>("member", "key", &Config::key, kFile),
       field<PathKind>("member", "roster", &Config::roster, kFile),

@@ -50,7 +50,7 @@ TEST(Config, AnErrorNamesTheFileTheLineAndTheRemedy) {
       {"[api]\nlisten = \"0.0.0.0:7401\"", "set tls_certificate"},
       {"\n[api]\ntls_key = \"api.key\"", R"("tls_certificate" is missing)"},
       {"\n[api]\nreaders = [\"ledger\"]", R"("tls_certificate" is missing)"},
-      {"[api]\noperators = []", "one or more"},
+      {"[api]\noperators = [\"\"]", "a list of"},
       {"\n[netwrk]", "the tables are [member], [network]"},
   };
   for (const auto& [text, remedy] : mistakes) {

@@ -5,6 +5,7 @@
 #include <bit>
 
 #include "ledger/governance.h"
+#include "ledger/hex.h"
 #include "ledger/key_file.h"
 #include "ledger/roster_chain.h"
 #include "ledger/roster_file.h"
@@ -76,7 +77,10 @@ absl::Status check_new_keys(const Roster& before, const Roster& after) {
     return known.contains(half) || listed.contains(half);
   };
   for (const auto& [key, holder] : listed) {
-    if (known.contains(key) || (ledger::is_public_half(key) && !is_secret_in_use(key))) continue;
+    if (known.contains(key)) continue;
+    if (ledger::from_hex<ledger::Seed>(holder))
+      return absl::InvalidArgumentError("a name cannot be 64 digits, which may be a secret key");
+    if (ledger::is_public_half(key) && !is_secret_in_use(key)) continue;
     return absl::InvalidArgumentError(
         fmt::format(R"(the key of "{}" is no public key, and may be a secret one)", holder));
   }

@@ -3,8 +3,6 @@
 import json
 import subprocess
 
-import nacl.signing
-
 PEER_PORT = 7400
 API_PORT = 7401
 HTTP_PORT = 7402
@@ -53,10 +51,6 @@ def run_in(folder, *command):
 
 def secret_of(key):
     return bytes.fromhex(key.read_text())
-
-
-def public_half(key):
-    return bytes(nacl.signing.SigningKey(secret_of(key)).verify_key).hex()
 
 
 def create_member(program, folder, name, host, data):

@@ -64,6 +64,7 @@ class TokenKey:
     def __init__(self, uri: str) -> None:
         pairs = [part.partition("=") for part in re.split("[;?&]", uri[len(SCHEME):]) if part]
         is_well_formed = all(equals and name in _FIELDS for name, equals, _ in pairs)
+        is_well_formed &= len({name for name, _, _ in pairs}) == len(pairs)
         # PyKCS11 prints a path that it cannot load.
         if not is_well_formed or any(name == "module-path" and "=" in value for name, _, value in pairs):
             raise ValueError("the PKCS#11 URI is malformed; write pkcs11:token=NAME;object=NAME?pin-source=FILE")

@@ -15,6 +15,8 @@ def read_key(path, passphrase: Optional[bytes] = None) -> Union[SigningKey, Toke
     """Takes a file that `tallyrun keygen` wrote, an Ed25519 key in PEM, or a PKCS#11 URI."""
     if str(path).lower().startswith(SCHEME):
         return TokenKey(str(path))
+    if re.search(f"{SCHEME}|pin-value", str(path), re.IGNORECASE):  # an error about the file would show the PIN
+        raise ValueError(f"a PKCS#11 URI must begin with {SCHEME}")
     text = Path(path).read_text("utf-8-sig")
     if digits := re.match(r"\s*([0-9a-fA-F]{64})(?!\S)", text):
         return SigningKey(bytes.fromhex(digits[1]))

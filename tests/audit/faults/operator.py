@@ -7,7 +7,7 @@ import subprocess
 import time
 import tomllib
 
-from founding import GOVERNORS, invite, public_half, run_in, sign
+from founding import GOVERNORS, invite, run_in, sign
 
 from .forger import Forger
 
@@ -140,7 +140,7 @@ class Operator:
         for key in keys.values():
             if not key.exists():
                 self._run("keygen", key)
-        self._run("roster", "set-governors", *(f"--governor={name}={public_half(key)}" for name, key in keys.items()))
+        self._run("roster", "set-governors", *(f"--governor={name}={self._run('pubkey', key)}" for name, key in keys.items()))
         self.apply("governors", None, signers=signers)
 
     def add_producer(self, member, producer):
