@@ -1,4 +1,5 @@
 #include "api/services.h"
+#include "base/toml_cost.h"
 #include "ledger/roster_file.h"
 #include "rpc/convert.h"
 #include "tallyrun/v1/operation.pb.h"
@@ -27,17 +28,9 @@ void offer_roster(Backend& backend, Call& call, std::string_view text,
   });
 }
 
-// Each value and table takes up to 300 bytes once it is parsed, however short its text.
-bool has_too_many_parts(std::string_view toml) {
-  constexpr std::ptrdiff_t kPartsMax = 80'000;
-  constexpr std::string_view kMarks = "=,.[";
-  return std::ranges::count_if(toml, [&](char letter) { return kMarks.find(letter) != kMarks.npos; }) >
-         kPartsMax;
-}
-
 // The text is read on the API's thread, but its history against the engine's.
 void apply_roster(Backend& backend, Call& call, v1::ApplyRosterRequest request) {
-  if (has_too_many_parts(request.roster_toml()))
+  if (count_toml_parts(request.roster_toml()) > kTomlPartsFree)
     return call.finish(
         absl::InvalidArgumentError("the roster has too many parts; give the node its file instead"));
   backend.ask(

@@ -2,10 +2,12 @@
 
 #include <fmt/format.h>
 
+#include "base/codec.h"
 #include "base/try.h"
 #include "node/text_file.h"
 #include "rpc/certificates.h"
 #include "rpc/convert.h"
+#include "rpc/plain.h"
 
 namespace tallyrun::archiving {
 namespace {
@@ -116,13 +118,18 @@ absl::StatusOr<Index> read_index(const std::filesystem::path& folder) {
   const absl::StatusOr<std::string> text = node::read_text_file(path);
   TALLYRUN_TRY(text);
   const std::string body = text->substr(0, text->size() - sizeof(ledger::Digest));
-  v1::ArchiveIndex message;
-  if (with_checksum(body) != *text || !message.ParseFromString(body))
-    return absl::DataLossError(path + " is altered or damaged");
-  if (message.format() != kFormat && message.format() != kFormatWithoutGaps) {
-    return absl::FailedPreconditionError(fmt::format("{} has format {}, and this release reads only up to {}",
-                                                     path, message.format(), kFormat));
+  const absl::Status damaged = absl::DataLossError(path + " is altered or damaged");
+  if (with_checksum(body) != *text) return damaged;
+  // It comes first, and a later one may have fields that are not known here.
+  Reader head{as_bytes(body)};
+  const std::uint64_t format = head.varint() == v1::ArchiveIndex::kFormatFieldNumber << 3 ? head.varint() : 0;
+  if (format != kFormat && format != kFormatWithoutGaps) {
+    return absl::FailedPreconditionError(
+        fmt::format("{} has format {}, and this release reads only up to {}", path, format, kFormat));
   }
+  v1::ArchiveIndex message;
+  if (!rpc::is_plain(*v1::ArchiveIndex::descriptor(), as_bytes(body)) || !message.ParseFromString(body))
+    return damaged;
   return from_message(message);
 }
 

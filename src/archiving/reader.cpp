@@ -11,7 +11,7 @@
 namespace tallyrun::archiving {
 namespace {
 
-// An altered index could name billions of files.
+// An altered index could name billions of files. The streams share this bound.
 constexpr std::size_t kFlawsMax = 10000, kFlawsTold = 10;
 
 absl::StatusOr<Slice> read_block(store::File& file, std::uint64_t position) {
@@ -86,12 +86,14 @@ absl::Status Reader::read(MemberId origin, Visitor visit) const {
         "the archive lacks batches 1 to {} of {}, and no member has signed that they were trimmed", next - 1,
         name));
   }
+  std::optional<ledger::Tip> last_judged;  // each proof costs a quorum's signatures
   for (const Index::Part& part : parts) {
     if (const ledger::Sequence first = part.begin.tip.next_sequence; first != next)
       flaws.push_back(fmt::format("the archive lacks batches {} to {} of {}", next, first - 1, name));
     TALLYRUN_TRY(read_part(origin, part, visit, flaws));
     next = part.end.tip.next_sequence;
     if (part.end.tip == ledger::Tip{} && &part != &parts.back()) continue;  // it only marks a gap
+    if (std::exchange(last_judged, part.end.tip) == part.end.tip) continue;
     if (const absl::Status proven = check_end(origin, part.end.tip); !proven.ok())
       flaws.push_back(fmt::format("nothing proves that batch {} of {} is committed: {}", next - 1, name,
                                   std::string{proven.message()}));
@@ -106,9 +108,10 @@ absl::Status Reader::read(MemberId origin, Visitor visit) const {
 
 absl::Status Reader::read_part(MemberId origin, const Index::Part& part, Visitor visit, Flaws& flaws) const {
   const std::size_t earlier = flaws.size();
+  const std::size_t flaws_max = kFlawsTold + kFlawsMax / index_.streams.size();
   std::optional<ledger::Tip> tip = part.begin.tip;
   for (std::uint64_t number = part.begin.file_number();
-       number <= part.end.file_number() && flaws.size() < kFlawsMax; ++number)
+       number <= part.end.file_number() && flaws.size() < flaws_max; ++number)
     TALLYRUN_TRY(read_file(origin, part, number, tip, visit, flaws));
   // Past a flaw, the offset is not known.
   if (tip && (flaws.size() == earlier ? *tip != part.end.tip : tip->hash != part.end.tip.hash))

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <poll.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <array>
@@ -39,6 +40,10 @@ absl::StatusOr<std::string> read_file(const std::filesystem::path& path, std::si
   const int descriptor = ::open(path.c_str(), O_RDONLY | O_CLOEXEC);
   if (const int error = errno; descriptor < 0)
     return absl::ErrnoToStatus(error, "cannot read " + path.string());
+  // A pipe or a device may never end.
+  constexpr std::size_t kSizelessBytesMax = 64 << 20;
+  if (struct stat file{}; ::fstat(descriptor, &file) != 0 || !S_ISREG(file.st_mode))
+    bytes_max = std::min(bytes_max, kSizelessBytesMax);
   absl::StatusOr<std::string> text = read_all(descriptor, path.string(), bytes_max);
   ::close(descriptor);
   return text;

@@ -1,8 +1,7 @@
 // tallyrun plan: what a network's links can carry, before anyone pays for them.
 #include <fmt/format.h>
 
-#include <fstream>
-
+#include "base/read.h"
 #include "cli/commands.h"
 #include "cli/plan_report.h"
 #include "cli/put.h"
@@ -25,11 +24,7 @@ struct PlanOptions {
 constexpr Rate kUnknown{-1};
 
 bool is_scenario(const std::string& file) {
-  std::ifstream in{file};
-  for (std::string line; std::getline(in, line);) {
-    if (line.find("rtt_ms") != std::string::npos) return true;
-  }
-  return false;
+  return read_file(file).value_or("").find("rtt_ms") != std::string::npos;
 }
 
 absl::StatusOr<PlannedNetwork> read_scenario(const std::string& file, double scale) {
@@ -51,6 +46,9 @@ absl::StatusOr<PlannedNetwork> read_roster(const std::string& file) {
   TALLYRUN_TRY(roster);
   if (roster->members.size() < 2)
     return absl::InvalidArgumentError(file + ": a plan needs at least two members");
+  if (roster->members.size() > scenario::kSitesMax)
+    return absl::InvalidArgumentError(
+        fmt::format("{}: a plan is for up to {} members", file, scenario::kSitesMax));
   PlannedNetwork network{.roster = *roster};
   for (const ledger::Member& member : roster->members) {
     network.names.push_back(member.name);

@@ -4,6 +4,7 @@
 
 #include "absl/strings/escaping.h"
 #include "base/read.h"
+#include "base/toml_cost.h"
 #include "ledger/roster_chain.h"
 #include "ledger/roster_codec.h"
 #include "ledger/toml_fields.h"
@@ -201,22 +202,8 @@ Roster::Parent read_parent(TomlFields& fields, const std::shared_ptr<const Roste
   return parent;
 }
 
-// toml++ bounds how deeply values nest, but recurses once for each dot of a key, and any client may send it
-// text.
-absl::Status check_depth(std::string_view text, std::string_view file_name) {
-  constexpr int kDotsMax = 130;  // more than an address can have
-  int line = 1, dots = 0;
-  for (const char letter : text) {
-    if (letter == '\n') ++line, dots = 0;
-    if (letter != '.' || ++dots <= kDotsMax) continue;
-    return absl::InvalidArgumentError(
-        fmt::format("{}:{}: a line may have at most {} dots", file_name, line, kDotsMax));
-  }
-  return absl::OkStatus();
-}
-
 absl::StatusOr<toml::table> parse_toml(std::string_view text, std::string_view file_name) {
-  TALLYRUN_TRY(check_depth(text, file_name));
+  TALLYRUN_TRY(check_toml_cost(text, file_name));
   try {
     return toml::parse(text, file_name);
   } catch (const toml::parse_error& error) {

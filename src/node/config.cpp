@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/toml_cost.h"
 #include "base/try.h"
 #include "ledger/toml_fields.h"
 #include "net/address.h"
@@ -78,6 +79,7 @@ absl::Status check_whole(const toml::table& file, const Config& config) {
 }
 
 absl::StatusOr<Config> parse(std::string_view text, const std::filesystem::path& file, bool is_for_node) {
+  TALLYRUN_TRY(check_toml_cost(text, file.string()));
   toml::table tables;
   try {
     tables = toml::parse(text, file.string());

@@ -6,6 +6,8 @@
 #include <cmath>
 
 #include "base/read.h"
+#include "base/toml_cost.h"
+#include "base/try.h"
 #include "scenario/fields.h"
 
 namespace tallyrun::scenario {
@@ -17,7 +19,8 @@ constexpr Bounds kTime{.most = 1e7};
 constexpr Bounds kSpan{.least = 1e-6, .most = 1e7};
 constexpr Bounds kMtu{576, 65535, true};
 constexpr Bounds kPercent{.most = 100};
-constexpr std::size_t kSitesMax = 65535;
+// An event can name every site with a word.
+constexpr std::size_t kSitesOfEventsMax = 4 << 20;
 
 Duration seconds(double count) { return Duration{std::llround(count * 1e9)}; }
 Duration milliseconds(double count) { return seconds(count / 1e3); }
@@ -175,6 +178,10 @@ Scenario parse_scenario(const toml::table& root, absl::Status& verdict) {
     parse_group({*group, verdict}, batch_bytes, scenario);
   if (scenario.sites.size() < 2) fields.complain("sites", "must describe at least two sites");
   for (const toml::table* event : fields.tables("events")) {
+    if (scenario.events.size() * scenario.sites.size() > kSitesOfEventsMax) {
+      fields.complain("events", "are too many for so many sites");
+      break;
+    }
     scenario.events.push_back(parse_event({*event, verdict}, scenario));
   }
   std::ranges::stable_sort(scenario.events, {}, &Event::begin);
@@ -185,6 +192,7 @@ Scenario parse_scenario(const toml::table& root, absl::Status& verdict) {
 }  // namespace
 
 absl::StatusOr<Scenario> parse(std::string_view text, std::string_view file_name) {
+  TALLYRUN_TRY(check_toml_cost(text, file_name));
   toml::table root;
   try {
     root = toml::parse(text);
