@@ -9,3 +9,11 @@
 **Cost, and what is left.** Such a user waits about 5 ms more for each new connection.
 
 **Test.** `test_a_silent_one_keeps_only_its_own_users_waiting`, which failed before. Its first form passed without the fix: opening the pipe that stands for the directory let the look-up end.
+
+## Two more ways to wait
+
+A user whom the local files put into the group still waited, since `getgrouplist` asks every source. The user's and the group's own entries come from the first source that has them, so those are now looked at first.
+
+The list of waiting connections dropped its oldest. So a stranger with 64 connections could push out a member whose look-up was slow. It now drops one of the user who has the most.
+
+Tests: `test_a_member_in_the_local_files_does_not_wait_for_a_silent_source` and `test_a_stranger_cannot_crowd_out_a_user_who_waits_for_a_slow_one`.

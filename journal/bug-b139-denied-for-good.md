@@ -14,12 +14,20 @@
 
 A user who had an entry, and whose *groups* came from such a directory, was still denied: `getgrouplist` reports no failure.
 
-**Fix.** A user is denied only if the directory knows the node's group too, and still leaves the user out after that. And a denial ends the connection in good order, so the next call is judged anew.
-That covers a group which the local files name and a remote directory fills: its outage cannot be seen, and costs the calls made during it. The C library gives the very answer that it gives for a stranger, so the only other choice is to deny nobody for good.
+The first fix denied a user only if the directory knew the node's group too. That missed a group which the local files name and a remote directory fills.
 
-**Cost.** At a node whose group has no entry, other users' readers wait instead of ending.
+| option | |
+| --- | --- |
+| Deny if `nsswitch.conf` names only local sources | Debian's default has `systemd`, which may be remote. So it would hardly ever apply. |
+| Deny after some minutes | An outage can last longer, and the node would have to remember users. |
+| **Deny nobody for good** | The C library gives the very same answer for a member and a stranger, so the node cannot be sure. |
 
-**Tests.** `test_a_user_whose_groups_it_lacks_for_a_moment_is_served_afterwards` and `test_a_user_who_was_denied_is_judged_anew`.
+**Fix.** Every user who is not found in the group gets `UNAVAILABLE`, except `nobody`, who can never be served. Each refusal ends the connection in good order, so the next call is judged anew.
+That replaced the timer of two seconds, which would also have cut off such a user's calls for the status.
+
+**Cost.** A stranger's reader waits, and says why, where it used to end.
+
+**Tests.** `test_a_user_whose_groups_it_lacks_for_a_moment_is_served_afterwards`, `test_a_user_who_was_denied_is_judged_anew` and `test_a_user_is_not_denied_while_a_local_groups_remote_members_are_unknown`.
 
 ## A failure of `sock_diag`
 

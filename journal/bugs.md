@@ -143,10 +143,10 @@ Tests named `KnownIssue…`, and those said to fail, are expected to fail. Not e
 | B133 | fixed | [b133-python-ended-sessions](bug-b133-python-ended-sessions.md) | `test_python_finds_it_again_under_every_name_and_leaves_the_programs_sessions_alone` |
 | B134 | fixed | [b134-uri-named-another-device](bug-b134-uri-named-another-device.md) | `test_a_uri_that_names_another_device_finds_none` |
 | B135 | fixed | [b135-uri-became-a-file](bug-b135-uri-became-a-file.md) | `test_no_spelling_of_a_uri_becomes_a_file` |
-| B136 | partly: "a secret for a public key" | [b136-secret-key-in-a-proposal](bug-b136-secret-key-in-a-proposal.md) | `NewKey.IsNotTheSecretOfAListedOneThoughThatLooksPublic`, `NewKey.IsNeverASecretOneNorOneThatCannotSign`, `NewAddress.IsNoOtherMembersThoughTwoMaySwap` |
+| B136 | fixed | [b136-secret-key-in-a-proposal](bug-b136-secret-key-in-a-proposal.md) | `test_a_secret_that_looks_like_one_reaches_no_file`, `NewKey.IsNeverASecretOneNorOneThatCannotSign`, `NewAddress.IsNoOtherMembersThoughTwoMaySwap` |
 | B137 | fixed | [replaced-before-quorums](bug-replaced-before-quorums.md) | `Revocation.BindsThoughACutOffVoterLosesItsOriginLog` |
 | B138 | fixed | [b138-silent-directory](bug-b138-silent-directory.md) | `test_a_silent_one_keeps_only_its_own_users_waiting` |
-| B139 | partly: "a remote group" | [b139-denied-for-good](bug-b139-denied-for-good.md) | `test_a_user_whom_it_lacks_for_a_moment_is_served_afterwards`, `LocalUser.PassesOnlyAsRootOrTheNodesOwnUserOrGroup` |
+| B139 | fixed | [b139-denied-for-good](bug-b139-denied-for-good.md) | `test_a_user_is_not_denied_while_a_local_groups_remote_members_are_unknown`, `LocalUser.PassesOnlyAsRootOrTheNodesOwnUserOrGroup` |
 | B140 | fixed | [b140-supplementary-groups](bug-b140-supplementary-groups.md) | `test_on_a_unix_socket_the_groups_of_the_process_count` |
 | B141 | fixed | [b141-hellos-keep-a-client-out](bug-b141-hellos-keep-a-client-out.md) | `Lobby.LetsASlowVisitorOutlastTheManyWhoFollowFromItsMachine` |
 | B142 | fixed | [b142-foreign-host](bug-b142-foreign-host.md) | `test_on_loopback_it_answers_to_no_name_that_a_stranger_could_point_there` |

@@ -40,6 +40,19 @@ That option would also let two nodes share one port by mistake, and split the cl
 The holder must not set `SO_REUSEADDR`, which would let anybody in. It therefore cannot start while connections of a listener without `SO_REUSEPORT` linger, and its unit tries again.
 The command is tested against another user. Its unit is only checked by `systemd-analyze`. A node that is run without the package needs the command run beside it.
 
+## TLS without roles
+
+With TLS and no role named, every certified client had all three. With a company's own authority, that is every service of the company. Worse, the manual says to shut a client out by taking its name out of the roles, and taking out the last name let everybody in.
+
+| option | |
+| --- | --- |
+| Everybody may submit and read, but not operate | All payments would still be open, and so would the trap of the last name. |
+| Refuse such a configuration | After the upgrade the node would not vote, and a reload that takes out the last name would leave that client in. |
+| **A client has only the roles that list it** | The node runs, each refusal names the list, and `doctor` fails. |
+
+`"*"` lists everybody, for certificates without a common name. `member create` has always named the roles, so only a configuration that was written by hand needs the step.
+Test: `Access.WithTlsAClientHasNoRoleUnlessTheConfigurationGivesIt`.
+
 ## What is left
 
 - Peers remember a consumer's name, but not its owner. After a lost disk, another reader can adopt it first.

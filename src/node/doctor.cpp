@@ -277,6 +277,11 @@ std::vector<Finding> examine(const Path& config_file, const AskNode& ask_node) {
         api::TlsFiles{config->client_tls_certificate, config->client_tls_key, config->client_tls_ca}}) {
     if (!files.empty()) findings.push_back(examine_tls(files));
   }
+  if (!config->tls_client_ca.empty() && config->submitters.empty() && config->readers.empty() &&
+      config->operators.empty()) {
+    findings.push_back({Verdict::kFailure, "roles",
+                        "no client has one; name them in api.submitters, api.readers and api.operators"});
+  }
   std::ranges::copy(find_other_keys(std::filesystem::absolute(config->key).parent_path(), *identity),
                     std::back_inserter(findings));
 

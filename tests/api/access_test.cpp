@@ -72,7 +72,7 @@ TEST_F(Access, WithoutTlsServesNoOtherUserOfTheMachine) {
   for (const char* arguments : {"tail --count 1", "declare-current", "consumer remove ledger"}) {
     const Ran ran = as_nobody(arguments);
     EXPECT_NE(ran.exit_code, 0) << arguments;
-    EXPECT_THAT(ran.output, testing::HasSubstr("add user 65534 to group")) << arguments;
+    EXPECT_THAT(ran.output, testing::HasSubstr("user 65534 also stands for all")) << arguments;
     EXPECT_THAT(ran.output, testing::Not(testing::HasSubstr("secret")));
   }
   EXPECT_EQ(as_nobody("status").exit_code, 0);
@@ -167,8 +167,25 @@ TEST_F(Access, EachRoleOpensItsOwnCallsAndNoOthers) {
   EXPECT_TRUE(absl::IsPermissionDenied(client::Subscriber(client_named("guest"), {}).next().status()));
 }
 
+TEST_F(Access, WithTlsAClientHasNoRoleUnlessTheConfigurationGivesIt) {
+  const auto may_call = [this](const char* name, const std::string& method) {
+    return !is_denied(client_named(name), "/tallyrun.v1." + method);
+  };
+  start_with_tls([](node::Config& config) { config.readers = {"ledger"}; });
+  ASSERT_TRUE(may_call("ledger", "Delivery/Fetch"));
+
+  reload([](node::Config& config) { config.readers.clear(); }, "access_reloaded");
+  for (const char* method : {"Submission/Submit", "Delivery/Fetch", "Operation/DeclareCurrent"})
+    EXPECT_FALSE(may_call("ledger", method)) << method;
+  EXPECT_THAT(command(0, "doctor").output, testing::HasSubstr("name them in api.submitters"));
+
+  reload([](node::Config& config) { config.readers = {"*"}; }, "access_reloaded");
+  EXPECT_TRUE(eventually([&] { return may_call("guest", "Delivery/Fetch"); }));
+  EXPECT_FALSE(may_call("guest", "Operation/DeclareCurrent"));
+}
+
 TEST_F(Access, WithTlsCarriesBatchesOfEverySizeBothWays) {
-  start_with_tls([](node::Config&) {});
+  start_with_tls([](node::Config& config) { config.submitters = config.readers = {"ledger"}; });
   const auto sender = must(client::Producer::open(
       client_named("ledger"), must(ledger::read_key_file(member(0).producer_key)), {.patience = 2min}));
   std::vector<std::string> payloads;

@@ -3,6 +3,7 @@
 import http.client
 import os
 import select
+import socket
 import subprocess
 import tomllib
 import unittest
@@ -11,7 +12,7 @@ from pathlib import Path
 import tallyrun
 from network import PATIENCE, PROGRAM, Process, eventually, lay_out, run, scratch, start
 
-USER, GROUP = 54321, 54322
+USER, GROUP, STRANGER = 54321, 54322, 54323
 ENTRY = f"ledger:x:{USER}:{os.getegid()}::/:/bin/false\n"
 
 
@@ -24,9 +25,12 @@ class Directory(unittest.TestCase):
         self.config = Path(self.member.config)
         self.address = tomllib.loads(self.config.read_text())["api"]["listen"]
 
-    def start_node(self, group=os.getegid()):
+    def start_node(self, group=os.getegid(), sources="files"):
         """With the files `passwd` and `group` as its directory."""
-        script = 'mount --bind "$0/passwd" /etc/passwd; mount --bind "$0/group" /etc/group; exec "$@"'
+        (self.folder / "nsswitch.conf").write_text(f"passwd: files\ngroup: {sources}\n")
+        script = """for name in passwd group nsswitch.conf; do mount --bind "$0/$name" /etc/$name; done
+            HESIOD_CONFIG="$0/hesiod.conf" exec "$@"
+        """
         node = PROGRAM, "node", "--config", self.config
         apart = "setpriv", f"--regid={group}", "--keep-groups", "unshare", "--mount"
         Process(self, self.folder / "log", *apart, "sh", "-ec", script, self.folder, *node).start()
@@ -76,12 +80,49 @@ class Directory(unittest.TestCase):
         (self.folder / "group").write_text(f"node:x:{GROUP}:ledger\n")
         self.assertIn(b"pay 5", ledger.communicate(timeout=PATIENCE)[0])
 
-    @unittest.expectedFailure
     def test_a_user_is_not_denied_while_a_local_groups_remote_members_are_unknown(self):
         (self.folder / "passwd").write_text(f"ledger:x:{USER}:{USER}::/:/bin/false\n")
         (self.folder / "group").write_text(f"node:x:{GROUP}:\n")
         self.start_node(GROUP)
-        self.assertFalse(any(b"add user" in line and b"waiting" not in line for line in self.as_ledger("tail").stdout))
+        ledger = self.as_ledger("tail", "--count", "1")
+        self.assertTrue(any(b"add user" in line for line in ledger.stdout))
+        (self.folder / "group").write_text(f"node:x:{GROUP}:ledger\n")
+        self.assertIn(b"pay 5", ledger.communicate(timeout=PATIENCE)[0])
+
+    def start_beside_a_silent_source(self, sources):
+        """The source `hesiod` begins by reading its configuration, which is a pipe."""
+        users = f"ledger:x:{USER}:{USER}::/:/bin/false\nstranger:x:{STRANGER}:{STRANGER}::/:/bin/false\n"
+        (self.folder / "passwd").write_text(users)
+        (self.folder / "group").write_text(f"node:x:{GROUP}:ledger\n")
+        os.mkfifo(self.folder / "hesiod.conf")
+        self.start_node(GROUP, sources)
+
+    def connect_as(self, user):
+        os.seteuid(user)
+        try:
+            connection = self.enterContext(socket.create_connection(self.address.split(":"), PATIENCE))
+        finally:
+            os.seteuid(0)
+        connection.sendall(b"PRI")
+        return connection
+
+    def test_a_member_in_the_local_files_does_not_wait_for_a_silent_source(self):
+        self.start_beside_a_silent_source("files hesiod")
+        self.assertIn(b"pay 5", self.as_ledger("tail", "--count", "1").communicate(timeout=PATIENCE)[0])
+
+    def test_a_stranger_cannot_crowd_out_a_user_who_waits_for_a_slow_one(self):
+        self.start_beside_a_silent_source("hesiod files")
+        ledger = self.connect_as(USER)
+        self.save()  # so the node has heard the ledger
+        strangers = [self.connect_as(STRANGER) for _ in range(70)]
+        self.assertTrue(select.select(strangers, [], [], PATIENCE)[0], "none is sent away")
+
+        def is_answered():
+            os.close(os.open(self.folder / "hesiod.conf", os.O_RDWR))  # whoever reads it finds it empty
+            return select.select([ledger], [], [], 0)[0]
+
+        eventually(is_answered)
+        self.assertTrue(ledger.recv(1))
 
     def test_a_user_who_was_denied_is_judged_anew(self):
         (self.folder / "passwd").write_text(f"ledger:x:{USER}:{USER}::/:/bin/false\n")
@@ -110,6 +151,44 @@ class Directory(unittest.TestCase):
         self.start_node()
         ledger = self.as_ledger("tail", "--count", "1", groups=f"--groups={os.getegid()}")
         self.assertIn(b"pay 5", ledger.communicate(timeout=PATIENCE)[0])
+
+
+@unittest.skipUnless(os.geteuid() == 0, "needs a second user")
+class HeldPorts(unittest.TestCase):
+    # In a network of its own, where the default ports are free.
+    SCRIPT = """import errno, os, socket, subprocess, sys
+program, config = sys.argv[1:]
+subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+places = [("127.0.0.1", 7401), ("127.0.0.1", 7402)]
+if os.path.exists("/proc/net/if_inet6") and open("/proc/net/if_inet6").read():
+    places += [("::1", 7401), ("::1", 7402)]
+squatter = socket.create_server(places[1])
+holder = subprocess.Popen([program, "hold-port", "--config", config], stdout=subprocess.PIPE)
+try:
+    for _ in places[1:]:
+        holder.stdout.readline()
+    squatter.close()
+    holder.stdout.readline()
+    os.seteuid(65534)
+    for place in places:
+        try:
+            socket.create_server(place, family=socket.AF_INET6 if ":" in place[0] else socket.AF_INET, reuse_port=True)
+            sys.exit(f"another user listens on {place}")
+        except OSError as error:
+            assert error.errno == errno.EADDRINUSE, error
+finally:
+    os.seteuid(0)
+    holder.kill()
+    holder.wait()
+"""
+
+    def test_are_those_of_the_api_and_of_http_on_both_addresses_of_localhost(self):
+        (member,) = lay_out(self, 1)
+        text = member.config.read_text()
+        for table, port in ("api", 7401), ("http", 7402):
+            text = text.replace(tomllib.loads(text)[table]["listen"], f"127.0.0.1:{port}")
+        member.config.write_text(text)
+        run("unshare", "--net", "/usr/bin/python3", "-Ic", self.SCRIPT, PROGRAM, member.config)
 
 
 class Http(unittest.TestCase):

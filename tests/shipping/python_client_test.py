@@ -533,12 +533,18 @@ class Reading(ClientTest):
 
 
 class Connecting(ClientTest):
+    TLS = """tls_certificate = "api.crt"
+tls_key = "api.key"
+tls_client_ca = "api.crt"
+submitters = ["api"]
+readers = ["api"]"""
+
     def test_tls_lets_in_only_a_client_with_a_certificate(self):
         (member,) = lay_out(self, 1)
         key, certificate = member.home / "api.key", member.home / "api.crt"
         request = "req -x509 -newkey rsa:2048 -nodes -subj /CN=api -addext subjectAltName=IP:127.0.0.1"
         run("openssl", *request.split(), "-keyout", key, "-out", certificate)
-        member.configure("api", 'tls_certificate = "api.crt"\ntls_key = "api.key"\ntls_client_ca = "api.crt"')
+        member.configure("api", self.TLS)
         member.start()
         with Node(
             member.address, tls_ca=certificate, tls_certificate=certificate, tls_key=key, timeout=PATIENCE
@@ -552,7 +558,7 @@ class Connecting(ClientTest):
         (member,) = lay_out(self, 1)
         request = "req -x509 -newkey rsa:2048 -nodes -subj /CN=api -addext subjectAltName=IP:127.0.0.1"
         run("openssl", *request.split(), "-keyout", "api.key", "-out", "api.crt", cwd=member.home)
-        member.configure("api", 'tls_certificate = "api.crt"\ntls_key = "api.key"\ntls_client_ca = "api.crt"')
+        member.configure("api", self.TLS)
         key, certificate = shutil.copy(member.home / "api.key", member.home / "tail.key"), member.home / "api.crt"
         flags = "--node", member.address, "--tls-ca", certificate, "--tls-certificate", certificate, "--tls-key"
         tail = Process(self, member.home / "read", PROGRAM, "tail", *flags, key)
@@ -572,7 +578,7 @@ class Connecting(ClientTest):
         request = "req -x509 -newkey rsa:2048 -nodes -subj /CN=api -addext subjectAltName=IP:127.0.0.1"
         renew = "openssl", *request.split(), "-keyout", key, "-out", certificate
         run(*renew)
-        member.configure("api", 'tls_certificate = "api.crt"\ntls_key = "api.key"\ntls_client_ca = "api.crt"')
+        member.configure("api", self.TLS)
         files = {"tls_ca": certificate, "tls_certificate": certificate, "tls_key": key}
         flags = ["--node", member.address, *(f"--{name.replace('_', '-')}={file}" for name, file in files.items())]
         member.node = self.enterContext(Node(member.address, timeout=PATIENCE, **files))
@@ -591,7 +597,7 @@ class Connecting(ClientTest):
         key, certificate = member.home / "api.key", member.home / "api.crt"
         request = "req -x509 -newkey rsa:2048 -nodes -subj /CN=api -addext subjectAltName=IP:127.0.0.1"
         run("openssl", *request.split(), "-keyout", key, "-out", certificate)
-        member.configure("api", 'tls_certificate = "api.crt"\ntls_key = "api.key"\ntls_client_ca = "api.crt"')
+        member.configure("api", self.TLS)
         member.start()
         files = {"tls_ca": certificate, "tls_certificate": certificate, "tls_key": key}
         node = self.enterContext(Node(member.address, timeout=PATIENCE, **files))

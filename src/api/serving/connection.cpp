@@ -263,7 +263,7 @@ void Connection::open_call(std::int32_t id) {
   if (!admitted.ok()) {
     stream.end_without_response({admitted.status()});
     // A user is judged once for each connection, and the directory may have been wrong.
-    if (absl::IsPermissionDenied(seat_->client.trusted)) stream.retire_connection();
+    if (!seat_->client.trusted.ok()) stream.retire_connection();
     return;
   }
   stream.take_turns();

@@ -41,27 +41,33 @@ void Door::watch_certificates() {
 
 void Door::admit(Socket socket) {
   if (tls_.context) {
-    Client client{socket.client()};
+    Client client{.name = socket.client(), .is_certified = true};
     return seat(std::move(socket), std::move(client));
   }
-  UserDirectory::Verdict trusted = judge_local_user(socket);
-  waiting_.push_back({std::move(socket), std::move(trusted)});
+  const absl::StatusOr<uid_t> user = peer_user_of(socket.descriptor());
+  if (!user.ok() || is_plainly_trusted(socket.descriptor(), *user))
+    return seat_local_user(std::move(socket), user.status());
+  waiting_.push_back({std::move(socket), *user, directory_.ask(*user)});
   seat_local_users();
-  if (waiting_.size() > waiting_max_) waiting_.pop_front();
+  if (waiting_.size() > waiting_max_) send_one_away();
 }
 
-UserDirectory::Verdict Door::judge_local_user(const Socket& socket) {
-  const absl::StatusOr<uid_t> user = peer_user_of(socket.descriptor());
-  if (user.ok() && !is_plainly_trusted(socket.descriptor(), *user)) return directory_.ask(*user);
-  return UserDirectory::at_once(user.status());
+// The oldest connection of the user who has the most.
+void Door::send_one_away() {
+  std::map<uid_t, std::size_t> counts;
+  for (const LocalUser& user : waiting_) ++counts[user.id];
+  waiting_.erase(std::ranges::max_element(waiting_, {}, [&](const LocalUser& it) { return counts[it.id]; }));
+}
+
+// Other users share one name, so that together they get no more seats than one client.
+void Door::seat_local_user(Socket socket, const absl::Status& trusted) {
+  seat(std::move(socket), {trusted.ok() ? "" : "another user", trusted});
 }
 
 void Door::seat_local_users() {
   waiting_.remove_if([this](LocalUser& user) {
     if (!UserDirectory::has_come(user.trusted)) return false;
-    // Other users share one name, so that together they get no more seats than one client.
-    const absl::Status& trusted = user.trusted.get();
-    seat(std::move(user.socket), {trusted.ok() ? "" : "another user", trusted});
+    seat_local_user(std::move(user.socket), user.trusted.get());
     return true;
   });
   if (waiting_.empty() || std::exchange(will_look_again_, true)) return;
@@ -73,21 +79,10 @@ void Door::seat_local_users() {
 
 void Door::seat(Socket socket, Client client) {
   const bool has_name = !client.name.empty();
-  if (std::shared_ptr<Seat> taken = seats_.take(std::move(socket), std::move(client))) {
-    if (absl::IsUnavailable(taken->client.trusted)) doubt_for_a_while();
+  if (std::shared_ptr<Seat> taken = seats_.take(std::move(socket), std::move(client)))
     return Connection::serve(hall_, std::move(taken));
-  }
   constexpr std::string_view kWhy = "all connections are in use";
   has_name ? complain_("client_turned_away", std::string{kWhy}) : on_shut(kWhy);
-}
-
-// A verdict lasts as long as its connection, so those in doubt must call anew.
-void Door::doubt_for_a_while() {
-  if (std::exchange(has_doubts_, true)) return;
-  loop_.after(2s, [this] {
-    has_doubts_ = false;
-    seats_.hang_up_on([](const Client& client) { return absl::IsUnavailable(client.trusted); });
-  });
 }
 
 void Door::on_shut(std::string_view why) {

@@ -31,14 +31,15 @@ class Door {
  private:
   struct LocalUser {
     Socket socket;
+    uid_t id;
     UserDirectory::Verdict trusted;
   };
 
   void admit(Socket socket);
-  UserDirectory::Verdict judge_local_user(const Socket& socket);
+  void send_one_away();
+  void seat_local_user(Socket socket, const absl::Status& trusted);
   void seat_local_users();
   void seat(Socket socket, Client client);
-  void doubt_for_a_while();
   void watch_certificates();
   void on_shut(std::string_view why);
 
@@ -52,7 +53,7 @@ class Door {
   UserDirectory directory_;
   const std::size_t waiting_max_;
   std::list<LocalUser> waiting_;  // for the directory; the oldest first
-  bool will_look_again_ = false, has_doubts_ = false, watches_certificates_ = false;
+  bool will_look_again_ = false, watches_certificates_ = false;
   Lobby lobby_;
 };
 

@@ -94,22 +94,24 @@ bool lists_group_for(const passwd& user, gid_t group) {
          std::count(groups.begin(), groups.begin() + count, group) > 0;
 }
 
-bool knows_group(gid_t id) {
+bool lists_member(gid_t id, std::string_view name) {
   group entry{}, *found = nullptr;
   std::array<char, 16 << 10> strings{};
-  return getgrgid_r(id, &entry, strings.data(), strings.size(), &found) == ERANGE || found != nullptr;
+  getgrgid_r(id, &entry, strings.data(), strings.size(), &found);
+  if (found == nullptr) return false;
+  for (char** member = entry.gr_mem; *member != nullptr; ++member) {
+    if (*member == name) return true;
+  }
+  return false;
 }
 
-// Nothing if the directory lacks that user or group.
-std::optional<bool> is_in_group(uid_t user, gid_t group) {
+// An entry comes from the first source that has it, but a user's list of groups waits for every source.
+bool is_in_group(uid_t user, gid_t group) {
   passwd entry{}, *found = nullptr;
   std::array<char, 16 << 10> strings{};
   getpwuid_r(user, &entry, strings.data(), strings.size(), &found);
-  if (found == nullptr) return std::nullopt;
-  if (lists_group_for(entry, group)) return true;
-  // That list silently leaves out what a directory that is down would add. It may have come back since.
-  if (!knows_group(group)) return std::nullopt;
-  return lists_group_for(entry, group);
+  return found != nullptr &&
+         (entry.pw_gid == group || lists_member(group, entry.pw_name) || lists_group_for(entry, group));
 }
 
 // Only a Unix socket tells.
@@ -147,17 +149,16 @@ bool nobody_listens_on(const sockaddr* address, socklen_t size) {
 }
 
 absl::Status check_user_or_group(uid_t user) {
-  const std::optional<bool> belongs = user == 0 || user == geteuid() ? true : is_in_group(user, getegid());
-  if (belongs.value_or(false)) {
-    if (user != kOverflowId) return absl::OkStatus();
+  if (user == kOverflowId) {
     return absl::PermissionDeniedError(
         "user 65534 also stands for all users outside the node's container; call as another, or with TLS");
   }
+  if (user == 0 || user == geteuid() || is_in_group(user, getegid())) return absl::OkStatus();
   // Our subscribers know this refusal by its first two words.
-  return {belongs ? absl::StatusCode::kPermissionDenied : absl::StatusCode::kUnavailable,
-          fmt::format("without TLS the node serves only its own user and group; add user {} to group {}, or "
-                      "give it a client certificate",
-                      user, getegid())};
+  return absl::UnavailableError(
+      fmt::format("without TLS the node serves only its own user and group; add user {} to group {}, or "
+                  "give it a client certificate",
+                  user, getegid()));
 }
 
 bool is_plainly_trusted(int descriptor, uid_t user) {

@@ -16,8 +16,8 @@ absl::StatusOr<uid_t> peer_user_of(int descriptor);
 bool nobody_listens_on(const sockaddr* address, socklen_t size);
 
 // Passes root, this process's user, and the members of its group: those who could open a file of mode 660.
-// It may wait long for the directory of users. UNAVAILABLE if that lacks the user or the group: one that is
-// down looks the same.
+// It may wait long for the directory of users. Others get UNAVAILABLE, since a directory that is down gives
+// the same answer for a member as for a stranger.
 absl::Status check_user_or_group(uid_t user);
 
 // Whether the kernel alone shows that this connection's `user` is one of those.

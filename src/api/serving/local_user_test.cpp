@@ -75,7 +75,7 @@ TEST(LocalUser, PassesOnlyAsRootOrTheNodesOwnUserOrGroup) {
 
   const gid_t own_group = getegid();
   constexpr uid_t kDaemon = 1;
-  EXPECT_TRUE(absl::IsPermissionDenied(check_user_or_group(kDaemon)));
+  EXPECT_TRUE(absl::IsUnavailable(check_user_or_group(kDaemon)));
   ASSERT_EQ(setegid(kDaemon), 0);
   EXPECT_TRUE(check_user_or_group(kDaemon).ok());
   ASSERT_EQ(setegid(kNobody), 0);

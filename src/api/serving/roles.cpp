@@ -12,8 +12,11 @@ constexpr Role kRoles[] = {Role::kSubmitter, Role::kReader, Role::kOperator};
 }  // namespace
 
 absl::Status Roles::check(const Client& client, Role role) const {
+  const auto is_among = [&](const auto& names) {
+    return !client.is_certified || names.contains(client.name) || names.contains("*");
+  };
   const auto require = [&](const auto& names, std::string_view list) {
-    if (empty() || names.contains(client.name)) return client.trusted;
+    if (is_among(names)) return client.trusted;
     return absl::PermissionDeniedError(
         fmt::format(R"("{}" is not among this node's api.{})", client.name, list));
   };
@@ -25,7 +28,7 @@ absl::Status Roles::check(const Client& client, Role role) const {
     case Role::kOperator:
       return require(operators, "operators");
     case Role::kReaderOrOperator:
-      return require(operators.contains(client.name) ? operators : readers, "readers or api.operators");
+      return require(is_among(operators) ? operators : readers, "readers or api.operators");
     case Role::kAnyone:
       break;
   }

@@ -15,13 +15,13 @@ enum class Role { kAnyone, kSubmitter, kReader, kOperator, kReaderOrOperator };
 struct Client {
   std::string name;      // the common name in its certificate, if it has one
   absl::Status trusted;  // or why it has no role at all
+  bool is_certified = false;
 };
 
-// If all are empty, every trusted client may do everything.
+// A certified client has the roles that list its name, or "*". A trusted local user has them all.
 struct Roles {
   std::set<std::string, std::less<>> submitters, readers, operators;
 
-  bool empty() const { return submitters.empty() && readers.empty() && operators.empty(); }
   absl::Status check(const Client& client, Role role) const;
   bool gives_any(const Client& client) const;
   bool gives_less(const Client& client, const Roles& than) const;
