@@ -484,6 +484,7 @@ An L lost data or gave a wrong answer, an S was a crash or a security hole, and 
 | [A first walk through the manual](a-first-walk.md) | What did a newcomer find missing? |
 | [The benchmarks of earlier builds](earlier-benchmarks.md) | What was measured before votes? |
 | [Checks that excused too much](checks-that-excused.md) | Which checks outside the simulator would have passed a bug? |
+| [The outside scripts, run on the fixes](outside-scripts.md) | Which bugs of 0.2.0 still show on real processes? |
 | [A pause is no cut](bug-a-pause-is-no-cut.md) | Why did a node that was cut off have the newest batch? |
 | [A glued line](bug-tail-glues-a-line.md) | What does `tail` do with half a line that a kill has left? |
 | [A filling disk](bug-trims-hid-a-filling-disk.md) | Why did its alert never fire? |

@@ -154,6 +154,16 @@ Tests named `KnownIssue…`, and those said to fail, are expected to fail. Not e
 | B144 | partly: "many producers" | [b144-rosters-outgrow-memory](bug-b144-rosters-outgrow-memory.md), [large-checkpoints](bug-large-checkpoints.md) | `LongChain.TakesMemoryOnlyForWhatHasChanged`, `KnownIssueOfManyProducers.…` |
 | B145 | fixed | [b145-verify-took-a-gigabyte](bug-b145-verify-took-a-gigabyte.md) | `test_a_file_of_brackets_costs_no_more_than_one_of_spaces` |
 
+## Steps that are gone
+
+Some [outside scripts](outside-scripts.md) rest on a step that no longer exists.
+
+- There is no waiver. Where the scripts of B31 and B34 waived, the origin starts on its old disk by itself, or is falsely declared current; no second batch commits. A wiped origin that once replaced a majority's batch after a waiver now waits.
+- There is no consumer `(lost)` (B80). One is removed by its name at a halted node, and stays removed.
+- A roster in force cannot be replaced (B46, B57). The withdrawn retention never takes effect, and three ways to give a producer's id to a second key are refused.
+- A removed member's node cannot close its stream (B64). The governors move the end back and on, and a node with the old end waits.
+- The records of reservations are gone (B137). A voter that loses every record it has vouches for no revoked producer.
+
 ## The suspicions
 
 | suspicion | outcome | entry | test |
