@@ -126,10 +126,7 @@ void Multicast::on_admitted(std::size_t bytes, std::size_t batches, Instant now)
 }
 
 bool Multicast::make_room_to_publish(std::size_t bytes, Instant now) {
-  const std::size_t share = parts_->context.memory_for_sending();
-  const auto has_room = [&] {
-    return bytes <= share - std::min(share, parts_->dispatcher.memory()) + parts_->context.allowance_left();
-  };
+  const auto has_room = [&] { return bytes <= parts_->dispatcher.memory_left(); };
   if (has_room()) return true;
   parts_->refetcher.make_way(now);
   parts_->reassembler.make_way(now);

@@ -84,8 +84,9 @@ void Dispatcher::publish(Offset offset, Slice block, Instant now) {
   // The plan is a second behind a surge, and the queues are not.
   if (!routes_.has_room()) return;
   Piece parity = redundancy_.parity_of(fresh_.back(), now);
+  if (parity.bytes.empty() || parity.bytes.size() > memory_left()) return;
   bytes_fresh_ += parity.bytes.size();
-  if (!parity.bytes.empty()) fresh_.push_back(std::move(parity));
+  fresh_.push_back(std::move(parity));
 }
 
 void Dispatcher::send_again(Piece piece) {
@@ -239,6 +240,11 @@ Train Dispatcher::first_hop(MemberId relay, Piece piece, Instant now) {
     piece = {added.range().end, piece.bytes.after(added.bytes.size()), piece.relays_tried};
   }
   return train.finish_for(relay);
+}
+
+std::size_t Dispatcher::memory_left() const {
+  const std::size_t share = context_.memory_for_sending();
+  return share - std::min(share, memory()) + context_.allowance_left();
 }
 
 std::size_t Dispatcher::memory() const {

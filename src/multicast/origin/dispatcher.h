@@ -48,6 +48,8 @@ class Dispatcher {
   // What is left of the foremost block.
   Range next_block() const;
   std::size_t memory() const;
+  // Of its share, and of the allowance for one block.
+  std::size_t memory_left() const;
   // The size of the block that a byte of our stream is usually in.
   double block_bytes_usual() const { return block_bytes_usual_; }
   // The end of the last block that is wholly on its way.

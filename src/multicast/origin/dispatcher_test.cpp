@@ -36,6 +36,21 @@ TEST_F(OneRelay, TheStreamsEndFallsWhenItGoesOnFromAnEarlierPlace) {
   EXPECT_EQ(dispatcher.dispatched_end(), 1000);
 }
 
+TEST_F(OneRelay, ParityFollowsABlockOnlyIfThereIsMemoryForIt) {
+  constexpr std::size_t kBlockBytes = 10'000;
+  context.settings.memory_bytes = 8 * kBlockBytes;
+  context.report.sees_loss = true;
+  context.peer(kBob).missed = kStart;
+  plan.output_each = plan.intake_least = context.report.output = TestNode::kLink * 10;
+  dispatcher.on_plan(kStart);
+  context.allowance_left = [] { return std::size_t{0}; };
+  dispatcher.publish(0, Slice::adopt(block_of(kBlockBytes)), kStart);
+  EXPECT_EQ(dispatcher.memory(), kBlockBytes);
+  context.allowance_left = [] { return std::size_t{kBlockBytes}; };
+  dispatcher.publish(kBlockBytes, Slice::adopt(block_of(kBlockBytes)), kStart);
+  EXPECT_GT(dispatcher.memory(), 2 * kBlockBytes);
+}
+
 // Returned pieces go first, so one that went round for ever would hold up the whole stream.
 TEST_F(OneRelay, APieceThatKeepsComingBackIsSentByItsOriginInTheEnd) {
   dispatcher.publish(0, Slice::adopt(block_of(100)), kStart);
