@@ -1,5 +1,4 @@
 // m3 is removed while its ledger has yet to read two batches of m0.
-#include "base/known_issue.h"
 #include "engine/test_network.h"
 
 namespace tallyrun::engine {
@@ -55,14 +54,35 @@ TEST_F(ARemovedMembersConsumer, IsNotResumedFromADiskThatMayHaveGoneBack) {
   }
 }
 
-using KnownIssueOfARemovedMembersReplicas = ARemovedMembersConsumer;
-
-TEST_F(KnownIssueOfARemovedMembersReplicas, TakePositionsWithThemThatLieOnTheOtherDisk) {
+TEST_F(ARemovedMembersConsumer, KeepsItsPositionWhenOnlyTheReplicasAreLost) {
   ASSERT_EQ(commit(2), absl::OkStatus());
   network.wipe_replicas(3);
+  for (int starts = 0; starts < 2; ++starts) {
+    network.start(3);
+    EXPECT_EQ(resume().value_or(0), 2);
+    network.kill(3);
+  }
+}
+
+// It has caught up on its streams, but has yet to hear which attestation the voters hold.
+TEST(AMemberThatIsRemovedWhileStarting, KeepsItsConsumersPositions) {
+  TestNetwork network{4};
+  network.start_all();
+  ASSERT_EQ(network.commit(3, "books", {{{member_at(0), {1}}}}), absl::OkStatus());
+  network.run(3s);
+  network.kill(3);
+  network.passes = [](std::size_t, std::size_t, ByteView it) {
+    return !carries<quorum::AttestationReply>(it);
+  };
   network.start(3);
-  const ledger::Sequence next = resume().value_or(0);
-  EXPECTED_TO_FAIL(EXPECT_EQ(next, 2));
+  ASSERT_TRUE(network.run_until_serving(3));
+  ledger::Roster next = *network.roster;
+  next.former_members = {next.members.back()};
+  next.members.pop_back();
+  ASSERT_EQ(network[0].set_roster(network.roster = network.enact(next), network.now), absl::OkStatus());
+  ASSERT_TRUE(network.run_until([&] { return network.state(3) == custody::State::kRemoved; }));
+  network.run(1s);
+  EXPECT_EQ(network.resume(3, "books", {.origins = {member_at(0)}}).status(), absl::OkStatus());
 }
 
 }  // namespace

@@ -40,6 +40,11 @@ class Attestations {
   // A quorum has said, in this epoch, which it has.
   bool has_heard_quorum() const { return heard_in_ > 0 && heard_in_ == epoch(); }
   bool is_disk_intact() const { return catch_up_.standing(context_.self) == quorum::Standing::kIntact; }
+  // It is, or it was until the node became current, and no voter has shown otherwise.
+  bool was_disk_intact() const {
+    return !lost_ && (is_disk_intact() || (catch_up_.trusts_disk() &&
+                                           catch_up_.standing(context_.self) == quorum::Standing::kCurrent));
+  }
   quorum::Epoch epoch() const { return catch_up_.question().prepare.epoch; }
   // The highest that this disk has signed, or that was taken as lost.
   quorum::AttestationVersion own_version() const { return std::max(version_of(context_.self), followed_); }

@@ -50,8 +50,8 @@ void Attester::attest(Instant now) {
 void Attester::confirm_alone(Instant now) {
   round_.reset();
   if (!consumers_.are_known()) {
-    consumers_.set_known(true, attestations_.is_disk_intact());
-    if (!attestations_.is_disk_intact())
+    consumers_.set_known(true, attestations_.was_disk_intact());
+    if (!attestations_.was_disk_intact())
       consumers_.on_gone_back({{.name = std::string{quorum::kUnknownConsumers}}}, now);
   }
   if (!consumers_.is_confirmed()) consumers_.confirm_once_stored(now);

@@ -97,7 +97,12 @@ void Standings::begin(Instant now) {
   const bool is_newcomer = state.version == 0 && !context_.roster->chain().front()->find(context_.self);
   has_gone_back_ = memory.has_gone_back |= is_old || is_newcomer || (mark && mark->has_gone_back);
   const Standing proven = mark ? std::min(mark->most, Standing::kIntact) : Standing::kUnproven;
-  catch_up_.start(state, is_old ? Standing::kBehind : proven, disk.own.epoch);
+  // A removed member never catches up, so its own stream and its consumers must not fall with its replicas.
+  const bool spares_log = is_old && !was_recovering_ && context_.roster->find(context_.self) == nullptr;
+  catch_up_.start(state, is_old && !spares_log ? Standing::kBehind : proven, disk.own.epoch);
+  for (const MemberId origin : context_.origins) {
+    if (spares_log) catch_up_.forget_votes(origin);
+  }
   tick(now);
   store(now);
 }
