@@ -44,6 +44,12 @@ absl::Status Gate::check(Claim claim, std::span<const MemberId> origins, Instant
     behind.push_back(member_at(index));
   std::erase_if(behind, [&](MemberId origin) { return is_stranger(origin) || allows(claim, origin, now); });
   if (behind.empty()) return absl::OkStatus();
+  if (service_.is_removed()) {
+    return absl::UnavailableError(
+        "this member was removed, and its disk may be old; ask another member or, if the node last ran on "
+        "this "
+        "very disk, run `tallyrun declare-current`");
+  }
   return absl::UnavailableError("the node has not caught up with " + context_.names_of(behind));
 }
 
@@ -88,7 +94,11 @@ bool Gate::knows_beginning(MemberId origin, Instant now) const {
 }
 
 bool Gate::knows_end(MemberId origin, Instant now) const {
-  if (service_.is_removed()) return !parts_.standings.has_gone_back();
+  // Nobody tells a removed member how far a stream goes, so its disk must be proven.
+  if (service_.is_removed()) {
+    return !parts_.standings.has_gone_back() &&
+           (catch_up_.standing(origin) >= quorum::Standing::kIntact || catch_up_.host().is_abandoned(origin));
+  }
   return is_in_touch(now) && has_reached(origin, goal(origin), now);
 }
 

@@ -143,8 +143,8 @@ void Spread::dismiss() {
 
 void Spread::poll(Instant now) {
   given_up_.poll(now);
-  release(for_commit_, committed_);
   for (Queue* queue : {&for_majority_, &for_all_, &for_commit_}) refuse_beyond_end(*queue);
+  release(for_commit_, committed_);
   if ((std::exchange(changed_, false) || now >= expiry_) && is_awaited()) {
     // However many hold a batch, it can lose its place until it is committed.
     release(for_majority_, std::min(held_by_majority(), committed_));
