@@ -277,9 +277,9 @@ An L lost data or gave a wrong answer, an S was a crash or a security hole, and 
 | [feigned starts](bug-feigned-starts.md) | A hostile origin made a wiped node skip batches. |
 | [three flaws of starts](bug-small-flaws-of-starts.md) | Lost replicas went unnoticed, a catch-up was forgotten, and status hid damage. |
 | [a stale end](bug-stale-stream-end.md) | After a revocation an origin went on naming dropped blocks, and never saved again. |
-| [seeds left](bug-seeds-left.md) | Open: seeds that were traced, and not mended. |
+| [seeds left](bug-seeds-left.md) | Seeds that failed in long sweeps: each cause, and what is still open. |
 | [alone with a liar](bug-alone-with-a-liar.md) | A wiped node that heard only a hostile origin took its early floor. |
-| [a removed member's cut](bug-removed-members-cut.md) | It went back if that member's disk had once been full. |
+| [a removed member's cut](bug-removed-members-cut.md) | It went back with that member's disk, or if that had once been full. |
 | [a block without an epoch](bug-block-without-an-epoch.md) | A hostile origin's block of epoch zero kept its stream frozen. |
 | [unseen by the simulator](bug-unseen-by-the-simulator.md) | Without their fixes, the fault simulator finds none of B83, B85, B88, B95 and B100. |
 | [a longer lost history](bug-longer-lost-history.md) | A node that had trimmed a lost history did not halt while the new one was shorter. |

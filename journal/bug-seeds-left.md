@@ -26,29 +26,37 @@ A sweep of b7ec1889 from seed 200000 was stopped early, somewhere past 201877. T
 
 | seed | what happens | why it stays |
 | --- | --- | --- |
-| 200193 | A removed member loses its replicas, and doubts its consumers' positions. | One standing covers both disks, and no voter vouches for a removed member. The error is on the safe side, and no fix was tried. |
-| 201211 | With a limit of 64 kB, the multicast holds 4 kB more than that and one block. | Its relay and its dispatcher were both beyond their shares. By reading, a node's own chunks count in both. No fix was tried. |
+| 200193 | A removed member loses its replicas, and doubts its consumers' positions. | [Mended since](#the-36-seeds). |
+| 201211 | With a limit of 64 kB, the multicast holds 4 kB more than that and one block. | We guessed that a node's own chunks count twice. They do not, and [a like seed](#the-36-seeds) had another cause. |
 | 201877 | An origin dies while it starts from an old disk, and a voter is wiped. Its tail never commits. | That is [an unfinished start](bug-tail-waits-for-a-start.md#what-is-left). |
 
-Of the seeds 1000000 to 1000999 on the final protocol, three failed. Their causes are read from the traces.
+## The 36 seeds
 
-| seed | what happens |
-| --- | --- |
-| 1000033 | The governors close a removed member's stream before its commits, at a block that it has trimmed. Its next cut leaves that stream out, where the oracle demands exactly their end. |
-| 1000843 | Beyond the bound, the voters end a removed member's stream before its only commit. Its next cut leaves that stream out. |
-| 1000687 | Beyond the bound, a wiped origin is declared current. A wiped voter never becomes current on that stream, so the origin stays `starting`. Not understood. |
+Of the seeds 1000000 to 1014999 and 1100000 to 1111999 of b5f7ec21, 36 failed. All replay on 52983205, and each was traced there.
 
-That sweep went on to 1014999, and from 1100000 to 1111999. Of these 27,000 seeds of b5f7ec21, 36 failed. [Some cuts and a certificate](bug-removed-members-cut.md#what-is-left) were read from their traces. The rest are not traced, so each may be a bug or a false charge. The early trims come first.
+### Mended
 
-| broken | seeds |
-| --- | --- |
-| no early trim | 1014370, 1106984, 1111705 |
-| a cut never goes back | 1000033, 1000843, 1003279, 1008516, 1013479, 1014128, 1101425, 1101439, 1105501, 1106713, 1110096 |
-| commits go on while a quorum does | 1004265, 1005781, 1008398, 1011231, 1106268, 1109586, 1111607 |
-| progress after the storm | 1000687, 1007246, 1013402, 1102164, 1104077, 1105401 |
-| a certificate is true | 1005395, 1009190, 1105836 |
-| a cursor is kept | 1103249, 1106248 |
-| bounded memory | 1009164 |
-| progress after the last resort | 1105315 |
-| progress with a minority absent | 1106188 |
-| all is still there | 1109038 |
+| seeds | cause | fix, and its test |
+| --- | --- | --- |
+| fourteen | A cut went back, or a certificate was refused. | [Their own entry](bug-removed-members-cut.md#fourteen-more-seeds). |
+| 1103249, 1106248 | A member was removed just after a restart. It was current, but had yet to hear the voters about its consumers. Only the standing "intact" counted as proof of its disk, and "current" did not. | A disk that was proven at the start stays so. `AMemberThatIsRemovedWhileStarting.…` |
+| 200193, from above | A removed member lost its replicas. One standing covered both disks, so it doubted the positions on the other. | Its own stream's standing now depends on the origin log alone. A voter's does not, since it can catch up. `ARemovedMembersConsumer.KeepsItsPosition…` |
+| 1009164 | The multicast made room for a block, and then added 5 kB of parity to it. | Parity is left out where it does not fit. `OneRelay.ParityFollows…` |
+| 1111705 | A wiped node took a hostile origin's early floor. The one honest member that had the batches was cut off. | A false charge: that is limit 35, whose text now names this case. The oracle counts it only if no honest member with a copy had been undisturbed for a lease. |
+
+### Open
+
+| seeds | cause | why it stays |
+| --- | --- | --- |
+| 1004265, 1005781, 1008398, 1011231, 1106268, 1109586, 1111607 | An origin died or stood still in a start, and too few voters remembered its last commit. | That is [an unfinished start](bug-tail-waits-for-a-start.md#what-is-left). See below. |
+| 1014370, 1106984 | Beyond the bound, a release or a copy of a lost history counted for the batches in its place. | That is [B44](bug-b44-void-copy-counts.md). |
+| 1007246 | A wiped origin had appended its fetched log, but the sync found no descriptor. Nothing synced it again. | Not mended yet. |
+| 1105315 | A wiped origin waited for a keeper's word on its log below the governors' floor. Its only peer was suspended. | Not mended yet. |
+| 1000687, 1013402, 1104077 | One voter was dead, and others were wiped. One of those became current, and was restarted: while still `recovering`, or 90 ms later, before it had stored that. It then counts as lost again, so no quorum can catch up. | The error is on the safe side, and status names the remedy, which is to remove the dead voter. A disk that is still recovering must not pass for intact, or its consumers' old positions would. |
+| 1106188 | A wiped voter lost power before it had caught up on a closed stream, and a second of three voters was away. `declare-current` was refused. | That is limit 30. The story takes a node that serves for one that has caught up. |
+| 1102164, 1105401 | Beyond the bound, one stream had no intact copy, so a handover could not end. A node that remembered its end took no promise from those that had forgotten. | The governors' floor is the remedy, but the simulated ones sign it only after progress. We did not try it. |
+| 1109038 | Beyond the bound, a removed member's stream stayed frozen beside damage. | It is like 60471 above. |
+
+**Two ideas for the unfinished start, neither built.** A voter could repeat the votes that it had cast before its promise. But we read the faults of four of these seeds, and in each the voters had since rebooted or lost disks.
+Or a voter could join v − q + 1 others that vote for the tail, since every proof has one of them. But one of those may lie, and a quorum of them needs no help.
+What remains is for the voters to agree that a dead origin's prepare has lapsed, as they do when it is removed.

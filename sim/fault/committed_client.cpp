@@ -90,19 +90,36 @@ bool CommittedClient::cannot_catch_up(MemberId origin) {
       "a cut went back with a disk");
 }
 
+// A closed stream may end before an earlier cut, as CommitOracle::check_boundary judges. A cut then has just
+// that end, unless the node has trimmed it.
+bool CommittedClient::has_ended(MemberId origin, std::uint64_t before) {
+  const ledger::Roster& roster = *machine_.engine().roster();
+  const std::optional<ledger::StreamEnd> end = end_under(roster, origin);
+  if (!end) return roster.find_present_or_former(origin) == nullptr;
+  const custody::StreamStatus told = stream_in(machine_.status().custody, origin);
+  const bool has_trimmed_it = told.retained.begin >= end->tip.offset && cut_[origin].height == 0;
+  return end->trimmed || end->tip == cut_[origin] || (end->tip.height < before && has_trimmed_it);
+}
+
+// Its ledger must read on to make room, so it settles for the tips that the voters remember.
+bool CommittedClient::needs_room() {
+  const Record& record = world_.oracle.record(home());
+  return world_.trace.limit(record.replicas_failing_until >= machine_.started_at() &&
+                                machine_.engine().roster()->find(home()) != nullptr,
+                            "a cut went back on a full disk");
+}
+
 void CommittedClient::on_cut(const quorum::Certificate& cut) {
   world_.commits.on_certificate(home(), cut);
   const Record& record = world_.oracle.record(home());
   // Damage shows only at the next start.
   const bool was_harmed = record.last_harm() >= std::exchange(cut_run_began_, machine_.started_at());
   for (const auto& [origin, before] : std::exchange(cut_, cut.tips())) {
-    const ledger::Member* member = machine_.engine().roster()->find_present_or_former(origin);
     const bool is_left_out = record.halted_at_commits.contains(origin) && !cut.streams.contains(origin);
-    const bool has_ended = member == nullptr || is_left_out ||
-                           (member->end && (member->end->trimmed || member->end->tip == cut_[origin]));
     const bool has_all = cut_[origin].height >= before.height ||
                          (was_harmed && cut_[origin].next_sequence == before.next_sequence);
-    world_.trace.expect(has_all || (was_harmed && cannot_catch_up(origin)) || has_ended || record.has_lied,
+    world_.trace.expect(has_all || (was_harmed && cannot_catch_up(origin)) || is_left_out ||
+                            has_ended(origin, before.height) || record.has_lied || needs_room(),
                         "a cut never goes back", "that of {} had block {} of {}, and now has {}", home(),
                         before.height, origin, cut_[origin].height);
   }

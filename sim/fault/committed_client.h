@@ -24,6 +24,8 @@ class CommittedClient {
   void on_fault(const custody::StreamFault& fault);
   void ask_for_cut();
   bool cannot_catch_up(MemberId origin);
+  bool has_ended(MemberId origin, std::uint64_t before);
+  bool needs_room();
   void on_cut(const quorum::Certificate& cut);
   void ask_for_certificate();
 

@@ -85,6 +85,7 @@ class Oracle {
   bool has_saved_beyond_boundary(MemberId origin);
   void check_extent(MemberId member, const custody::StreamStatus& told);
   const Entry* check_floor(MemberId member, const custody::StreamStatus& told);
+  bool may_be_misled(MemberId trimmer, const Entry& entry);
   void check_trim(MemberId trimmer, const Entry& entry);
   bool was_known_to_all(MemberId member, Moment moment);
   void check_retention(MemberId trimmer, const Entry& entry);

@@ -103,6 +103,19 @@ void Oracle::check_retention(MemberId trimmer, const Entry& entry) {
                       entry.height(), entry.origin());
 }
 
+// A hostile origin has shown an early floor to a node that cannot tell what it has released, and no honest
+// member that still has the block could hand it over.
+bool Oracle::may_be_misled(MemberId trimmer, const Entry& entry) {
+  const Record& own = record(trimmer);
+  const Moment since = world_.timeline.now() - own.lease_max;
+  const auto supplies_it = [&](MemberId other) {
+    return other != trimmer && record(other).is_truthful() && record(other).disturbed_until < since &&
+           has_copy(other, entry);
+  };
+  return record(entry.origin()).has_lied && (own.was_ever_harmed() || own.joined_at >= 0s) &&
+         !has_copy(trimmer, entry) && std::ranges::none_of(world_.running(), supplies_it);
+}
+
 void Oracle::check_trim(MemberId trimmer, const Entry& entry) {
   Trace& trace = world_.trace;
   const MemberId origin = entry.origin();
@@ -119,6 +132,13 @@ void Oracle::check_trim(MemberId trimmer, const Entry& entry) {
       std::count_if(ranks.begin(), std::ranges::find(ranks, trimmer), lies), roster.keepers);
   if (trace.limit(has_only_liars_word, "every keeper lied"))
     std::erase_if(audience, [&](MemberId it) { return it != trimmer; });
+  const auto needs_it = [&](MemberId member) {
+    const auto pins = [&](const Subscriber& it) { return it.home() == member && it.pins(entry); };
+    return !has_held(member, entry) || std::ranges::any_of(world_.subscribers, pins);
+  };
+  if (trace.limit(std::ranges::any_of(audience, needs_it) && may_be_misled(trimmer, entry),
+                  "a liar made a wiped node skip its batches"))
+    return;
   for (const MemberId member : audience) {
     trace.expect(has_held(member, entry), "no early trim",
                  "{} trims block {} of {}, which {} has never synced", trimmer, entry.height(), origin,
