@@ -4,13 +4,11 @@ JOBS ?= $(shell nproc)
 SEEDS ?= 1..2000
 AUDIT_SEEDS ?= 1 2 3 4
 
-# A test may start a dozen threads or processes, but most of them wait.
-TEST_JOBS ?= $$(( $(JOBS) * 3 / 4 ))
-CTEST = ctest --output-on-failure --no-tests=error -j $(TEST_JOBS)
+CTEST = ctest --output-on-failure --no-tests=error -j $(JOBS)
 SOURCES = $(shell git ls-files --cached --others --exclude-standard '*.h' '*.cpp')
 
 .PHONY: all packages test-packages configure everything demo test package sim audit-tools audit planted-bugs bench nats plots
-.PHONY: release check unit-tests soak calibrate model clean
+.PHONY: release check unit-tests starved soak calibrate model clean
 
 all: configure
 	@cmake --build $(BUILD) -j $(JOBS) --target programs
@@ -31,8 +29,22 @@ demo: configure
 	@cmake --build $(BUILD) -j $(JOBS) --target tallyrun
 	@tools/demo $(BUILD)/bin/tallyrun
 
+# usage: $(call suite,BUILD)    One kind after the other: see cmake/Tests.cmake.
+KINDS ?= simulated real-clock
+only.simulated = -LE real-clock
+only.real-clock = -L real-clock
+suite = status=0; $(foreach kind,$(KINDS),$(CTEST) $(only.$(kind)) --test-dir $(1) || status=1;) exit $$status
+
 test: test-packages everything
-	@$(CTEST) --test-dir $(BUILD)
+	@$(call suite,$(BUILD))
+
+# The tests on a real clock, as a slow and noisy host would run them. For fewer: make starved TESTS=^lab
+STARVED_CORES ?= 8
+SEED ?= 1
+TESTS ?= .
+
+starved: test-packages everything
+	@tools/starve $(STARVED_CORES) $(SEED) $(CTEST) -j $(STARVED_CORES) -L real-clock -R '$(TESTS)' --test-dir $(BUILD)
 
 # For a small change: the style of the files that differ from BASE, and the tests that start no process.
 BASE ?= HEAD~1
@@ -134,7 +146,7 @@ tsan:
 
 test-asan: export LSAN_OPTIONS = suppressions=$(CURDIR)/.ci/lsan-suppressions.txt:print_suppressions=0
 test-asan: test-packages asan
-	@$(CTEST) --test-dir $(BUILD)/asan
+	@$(call suite,$(BUILD)/asan)
 
 test-tsan: tsan
 	@$(CTEST) --test-dir $(BUILD)/tsan -R "^($$(echo $(THREADED) | tr ' ' '|'))(\.[0-9]+)?$$"
@@ -143,13 +155,15 @@ test-tsan: tsan
 
 # Fuzzing, with clang.
 
-.PHONY: fuzz
+.PHONY: fuzzers fuzz
 
 FUZZ_SECONDS ?= 10
 
-fuzz: checkers
+fuzzers: checkers
 	@$(MAKE) --no-print-directory configure BUILD=$(BUILD)/fuzzing CMAKE_FLAGS="-DCMAKE_C_COMPILER=clang -DCMAKE_CXX_COMPILER=clang++ \
 	  -DCMAKE_DISABLE_PRECOMPILE_HEADERS=ON \
 	  -DTALLYRUN_SANITIZE=address,undefined,fuzzer-no-link -DTALLYRUN_FUZZ=ON -DTALLYRUN_FUZZ_SECONDS=$(FUZZ_SECONDS)"
 	@cmake --build $(BUILD)/fuzzing -j $(JOBS) --target fuzzers
-	@ctest --output-on-failure --no-tests=error -j $(JOBS) --test-dir $(BUILD)/fuzzing -R ^fuzz-
+
+fuzz: fuzzers
+	@$(CTEST) --test-dir $(BUILD)/fuzzing -R ^fuzz-

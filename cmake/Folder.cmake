@@ -2,6 +2,7 @@
 # for tallyrun_program. A large folder sorts its files into sub-folders, which are all of that one library.
 
 include(${CMAKE_CURRENT_LIST_DIR}/Precompiled.cmake)
+include(${CMAKE_CURRENT_LIST_DIR}/Tests.cmake)
 
 # Folders depend one way. The target's files may include only from this folder, from the libraries in `uses`,
 # and from what those use. A library that is not defined yet allows nothing, so there can be no cycle.
@@ -34,40 +35,14 @@ function(tallyrun_check_includes target uses files)
   target_sources(${target} PRIVATE ${target}.checked)
 endfunction()
 
-# A slow test program runs as several tests, NAME.1 and so on, each with its share of the cases.
-# Tests on real processes mostly wait, so they start first. `make check` leaves them out.
-# They run on a real clock, so those on a simulated one give way to them. A sanitized node needs far more CPU.
-function(tallyrun_add_tests name shards on_processes simulated)
-  set(give_way)
-  if(simulated)
-    set(give_way nice -n 12)
-  endif()
-  set(processors 1)
-  if(TALLYRUN_SANITIZE)
-    set(processors 2)
-  endif()
-  if(NOT shards)
-    set(shards 1)
-  endif()
-  foreach(shard RANGE 1 ${shards})
-    math(EXPR index "${shard} - 1")
-    set(test ${name})
-    if(shards GREATER 1)
-      set(test ${name}.${shard})
-    endif()
-    add_test(NAME ${test} COMMAND ${give_way} $<TARGET_FILE:${name}_test> WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
-    set_tests_properties(${test} PROPERTIES ENVIRONMENT "GTEST_TOTAL_SHARDS=${shards};GTEST_SHARD_INDEX=${index}" COST ${shards})
-    if(on_processes)
-      set_tests_properties(${test} PROPERTIES LABELS processes COST 100 PROCESSORS ${processors})
-    endif()
-  endforeach()
-endfunction()
-
 # tallyrun_library(NAME [LAYERS sub-folder...] [GROUPS sub-folder...] [USES library...] [TEST_USES library...]
-#                  [TEST_SHARDS count] [TESTS_START_PROCESSES | TESTS_ARE_SIMULATED])
+#                  [TEST_SHARDS count] [TESTS_ARE argument-of-tallyrun_test...])
 # A layer may include only the layers before it, and the folder's own files come last. Groups have no order.
 function(tallyrun_library name)
-  cmake_parse_arguments(arg "TESTS_START_PROCESSES;TESTS_ARE_SIMULATED" "TEST_SHARDS" "LAYERS;GROUPS;USES;TEST_USES" ${ARGN})
+  cmake_parse_arguments(arg "" "TEST_SHARDS" "LAYERS;GROUPS;USES;TEST_USES;TESTS_ARE" ${ARGN})
+  if(NOT arg_TEST_SHARDS)
+    set(arg_TEST_SHARDS 1)
+  endif()
   set(patterns *.cpp *.h)
   foreach(group ${arg_LAYERS} ${arg_GROUPS})
     list(APPEND patterns ${group}/*.cpp ${group}/*.h)
@@ -90,7 +65,7 @@ function(tallyrun_library name)
     tallyrun_use_precompiled(${name}_test test_headers)
     tallyrun_check_includes(${name}_test "${name};${arg_TEST_USES}" "${tests}")
     set_target_properties(${name}_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test)
-    tallyrun_add_tests(${name} "${arg_TEST_SHARDS}" ${arg_TESTS_START_PROCESSES} ${arg_TESTS_ARE_SIMULATED})
+    tallyrun_sharded_tests(${name} ${arg_TEST_SHARDS} ${arg_TESTS_ARE})
   endif()
 endfunction()
 

@@ -10,10 +10,10 @@ if(NOT TALLYRUN_SANITIZE)
 endif()
 
 # `make sim` runs more.
-add_test(NAME seeds COMMAND nice -n 8 $<TARGET_FILE:tallyrun-sim> --seeds 1..200 --jobs 4)
 # Under ASan, run a failing seed by itself to see where its memory was allocated.
-set_tests_properties(seeds PROPERTIES COST 200 ENVIRONMENT ASAN_OPTIONS=malloc_context_size=0)
+tallyrun_test(seeds COMMAND $<TARGET_FILE:tallyrun-sim> --seeds 1..200 --jobs 8 COST 200
+  ENVIRONMENT ASAN_OPTIONS=malloc_context_size=0)
 
 # `make planted-bugs` is slow and seldom run, so this notices when the code has moved away from a patch.
-add_test(NAME planted_patches WORKING_DIRECTORY ${PROJECT_SOURCE_DIR}
+tallyrun_test(planted_patches WORKING_DIRECTORY ${PROJECT_SOURCE_DIR}
   COMMAND sh -c "cat sim/planted/*.patch | patch --dry-run --batch --forward -p1")

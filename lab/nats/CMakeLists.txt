@@ -1,1 +1,1 @@
-tallyrun_library(nats USES load TEST_USES absl::strings)
+tallyrun_library(nats USES load TEST_USES absl::strings TESTS_ARE REAL_CLOCK 1)

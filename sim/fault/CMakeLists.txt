@@ -1,4 +1,4 @@
-tallyrun_library(fault GROUPS adversary oracle USES engine CLI11::CLI11 absl::strings TEST_SHARDS 12 TESTS_ARE_SIMULATED)
+tallyrun_library(fault GROUPS adversary oracle USES engine CLI11::CLI11 absl::strings TEST_SHARDS 12)
 
 # See signature_cache.cpp and allocations.cpp.
 target_link_options(fault INTERFACE

@@ -4,7 +4,8 @@ pkg_check_modules(nghttp2 REQUIRED IMPORTED_TARGET libnghttp2)
 
 tallyrun_library(api
   LAYERS serving
-  USES engine net rpc standard_proto nlohmann_json::nlohmann_json prometheus-cpp::core PkgConfig::nghttp2)
+  USES engine net rpc standard_proto nlohmann_json::nlohmann_json prometheus-cpp::core PkgConfig::nghttp2
+  TESTS_ARE REAL_CLOCK 1)
 
 # The status page's files become string constants.
 set(type.html text/html)

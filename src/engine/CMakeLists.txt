@@ -1,1 +1,1 @@
-tallyrun_library(engine USES custody multicast absl::function_ref TEST_SHARDS 12 TESTS_ARE_SIMULATED)
+tallyrun_library(engine USES custody multicast absl::function_ref TEST_SHARDS 12)

@@ -1,1 +1,1 @@
-tallyrun_library(node USES api net engine absl::time)
+tallyrun_library(node USES api net engine absl::time TESTS_ARE REAL_CLOCK 1)

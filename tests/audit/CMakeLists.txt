@@ -31,14 +31,13 @@ foreach(source faults/pay_lines.cpp recording/follow.cpp)
   add_dependencies(audit audit_${name})
 endforeach()
 
-add_test(NAME audit_checker COMMAND /usr/bin/python3 -m unittest discover -p *_test.py
-         WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
-set_tests_properties(audit_checker PROPERTIES ENVIRONMENT
-                     "AUDIT_UNDO_LIBRARY=$<TARGET_FILE:audit_undo_log>;AUDIT_BUILD=${PROJECT_BINARY_DIR}")
+tallyrun_test(audit_checker COMMAND /usr/bin/python3 -m unittest discover -p *_test.py
+  REAL_CLOCK 1 WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR}
+  ENVIRONMENT AUDIT_UNDO_LIBRARY=$<TARGET_FILE:audit_undo_log> AUDIT_BUILD=${PROJECT_BINARY_DIR})
 
 # A sanitizer's own memory would count against the node's limit.
 if(NOT TALLYRUN_SANITIZE)
-  add_test(NAME audit COMMAND /usr/bin/python3 ${CMAKE_CURRENT_SOURCE_DIR} --build ${PROJECT_BINARY_DIR}
-                              run --short --members 5)
-  set_tests_properties(audit PROPERTIES SKIP_RETURN_CODE 77 PROCESSORS 2 TIMEOUT 1200 LABELS processes COST 200)
+  tallyrun_test(audit COMMAND /usr/bin/python3 ${CMAKE_CURRENT_SOURCE_DIR} --build ${PROJECT_BINARY_DIR}
+    run --short --members 5 REAL_CLOCK 4 PROCESSES COST 200)
+  set_tests_properties(audit PROPERTIES SKIP_RETURN_CODE 77)
 endif()
