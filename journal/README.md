@@ -480,7 +480,7 @@ An L lost data or gave a wrong answer, an S was a crash or a security hole, and 
 | [Two hundred and a thousand members on separate machines](separate-machines.md) | What do real nodes show once they have cores to spare? |
 | [Earlier builds on separate machines](earlier-hosts.md) | What was measured there before votes? |
 | [The final figures, beside the first release](final-figures.md) | What did quorums cost, and what did the work on the data path gain? |
-| [Tests that failed now and then](unsteady-tests.md) | Which measured the machine, and which raced with a vote? |
+| [Tests that failed now and then](unsteady-tests.md) | Which measured the machine, which raced with a vote, and what do they wait for now? |
 | [A first walk through the manual](a-first-walk.md) | What did a newcomer find missing? |
 | [The benchmarks of earlier builds](earlier-benchmarks.md) | What was measured before votes? |
 | [Checks that excused too much](checks-that-excused.md) | Which checks outside the simulator would have passed a bug? |

@@ -22,3 +22,29 @@ A profile of one victim, which may not have stalled, had `Gaps::after` and `Requ
 Now the steps that need only CPU run first, and then each suite by itself, with its tests in parallel as before. No test's limits, timing or workload changed.
 
 This mends nothing in the node, and it has a cost: that accidental starvation is what showed B2 and B121, and CI will seldom show their like again. To look for them, run `make test` beside a build.
+
+## Three refusals, and what the tests now wait for
+
+CI refused the same body of fixes three times. The last run lost 18.7 of 32 cores to its host.
+
+| test | the cause | what changed |
+| --- | --- | --- |
+| the lab on eight saturated sites, and under every kind of event | They asked for 1,000 and 100 receipts in a fixed time. A sanitized node had 0.08 of a core | They wait for those amounts. Two tests in the flow simulator keep the times |
+| the lab's confinement | It polled for a state that lasts three seconds | The lab reads each node's mask back from the kernel, before, during and after |
+| one member among stand-ins | Its drain ended after three quiet seconds, and all that was unread counted as a violation | It drains until all is read, answered and sent, and names violations by kind. The period goes on until each figure has samples |
+| `seeds` under ASan | A limit on processor time | [A limit on events](bug-sanitized-seeds-too-slow.md#the-limit-counts-events) |
+| `net.1` under TSan | A race in the product: a worker read a count that only the protocol's thread may touch | The node is mended (02350456) |
+
+**Counting only after the faults** had been tried, and taken back: a node that stalls between two faults would pass. So the events now wait too (`--saves-between`). In each of six calm stretches every site must save 17 batches, or the run fails.
+That asks more than 100 in all did. But the waits keep recoveries from overlapping, so the same scenario is still played on its own times, with the amount afterwards.
+
+| not taken | why |
+| --- | --- |
+| playing again, more slowly, until the amount is reached | It is a retry, and a rare stall would pass |
+| a scenario's clock that stands still | The judge compares real times of clients and disks |
+| pausing with SIGSTOP in `make starved` | A stop interrupts calls, and collides with tests that stop nodes themselves. Loops of real-time priority take the cores as a host does |
+
+**Weights.** At a load near 80, the 73 tests on a real clock used 0.06 to 1.4 cores each on average, and most under 0.5. Those that start the lab, the audit or a flood weigh three or four, and the rest one; under a sanitizer, half as much again.
+Priorities are gone, since the two kinds of test no longer meet.
+
+**What is still a window.** Drivers on several machines can only make an appointment, which their test sets 20 s ahead. The test that kills one of the lab's nodes has a minute for it.
