@@ -24,8 +24,38 @@ From eight voters on, both halves of a split can do that. We played it on proces
 
 So the fix also keeps ledgers from differing.
 
+## Both halves still committed
+
+We had read from the code that outdated answers could do harm from eight voters on. `TwoSites.…` gives each member two engines, and was worse than that. Each half committed another batch as number 1, and nobody had declared anything.
+
+| the second nodes | 4 voters | 8 voters |
+| --- | --- | --- |
+| Some have served before, and kept their marks. | both commit | neither, nor after the heal |
+| Those have also restarted eight times, unheard. | both commit | both commit |
+| All are empty, but the first nodes' leases still run. | both commit | both commit |
+
+There were two causes. A voter with several addresses counted in full while it called itself current, and only a clock ended that. And a replaced disk could outbid its successor just by starting often enough, so that no voter exposed it.
+
+**The rule.** Two nodes of one voter never both count. A crash vector already cancels the words of the lower epoch. It now has what it needs for that.
+
+| part | what it gains by itself |
+| --- | --- |
+| A voter with several addresses counts as intact only among a whole quorum of intact voters, current or not. Two such quorums share a sound voter, so the later takeover hears of the earlier. | The third row. The model breaks without it. |
+| A disk that is not intact begins a new *era* of 2^20 epochs, and an intact one stays in its own. So a replaced disk always has the lower epoch. | The second row. The model breaks without it. |
+| A node that is shown a later start of its own stands by, as if it had begun on an old disk. | It does not outbid the node in service, so that one goes on after the heal. |
+
+[`failover.pml`](../model/failover.pml) has no lease, and checks up to 694,716 states. It leaves out failing back, which the tests have.
+
+**A wrong guess.** We first let a second node go on once a quorum greeted it as intact. Replaced disks do that until they are exposed. Empty second nodes then took their members' places, and nothing committed after the heal. They now wait until that quorum is current.
+
+| also considered | why not |
+| --- | --- |
+| Let a majority of intact voters make a node current. That would also save some lost sites. | Two majorities may share only a liar. The model finds that among five. |
+| Let an answer lapse with its voter's lease. | Safety would rest on clocks, and the first two rows need no outdated answer. |
+
+**Cost.** A voter with several addresses that replaces its disk within one lease no longer slips through while a quorum is missing. That member's `incarnation` jumps to the next multiple of 1,048,576 after a reboot or failover.
+If it is down while one of its keys is retired, its next start counts as a reboot. No format changes.
+
 ## What is left
 
-If so many first nodes are lost that the rest are no quorum, the survivors see just what one side of a split sees. A side with most of the first nodes could safely go on, but catching up has no such rule. So the second nodes wait for the governors, and status says for how many voters: `KnownIssueOfALostSite.…`.
-
-Those outdated answers still count, and only the second nodes' waiting keeps them from doing harm. A second node that takes its own disk for intact does not wait.
+If so many first nodes are lost that the rest are no quorum, the survivors see just what one side of a split sees. So the second nodes wait for the governors, and status says for how many voters: `KnownIssueOfALostSite.…`.

@@ -16,6 +16,11 @@ void Failover::on_verdict(MemberId peer, const Verdict& verdict, Instant now) {
 
 void Failover::poll(bool was_leased, Instant now) {
   has_served_ |= was_leased;
+  // It begins anew when it hears of a later start, lest it outbid a node that is only out of its reach.
+  if (parts_.standings.catch_up().has_forgotten_start() && !std::exchange(knows_later_start_, true)) {
+    has_begun_ = false;
+    count_at_ = now;
+  }
   if (now < count_at_ || state_ == State::kReplaced) return;
   if (!std::exchange(has_begun_, true)) may_be_spare_ = begins_as_spare();
   // A node that is turned away asks again within a lease.
@@ -87,17 +92,18 @@ std::size_t Failover::intact_needed() const {
 }
 
 // As quorum::Tally will judge. Otherwise each half of a split network would take in the other's second nodes,
-// and both would have lost their first ones by the time they met again.
+// and both would have lost their first ones by the time they met again. A whole quorum of intact voters
+// soon becomes current, unless some of them turn out to have been replaced.
 bool Failover::could_catch_up(const custody::Verdicts::Tally& tally) const {
   const bool hears_every_voter = tally.welcoming == context_.other_voters.size();
   const auto is_beyond_doubt = [&](MemberId voter) {
-    return tally.sure.contains(voter) ||
-           (hears_every_voter && context_.roster->find(voter)->other_addresses.empty());
+    return context_.roster->find(voter)->other_addresses.empty() &&
+           (hears_every_voter || tally.sure.contains(voter));
   };
   const auto beyond_doubt =
       static_cast<std::size_t>(std::ranges::count_if(context_.other_voters, is_beyond_doubt));
   return std::min(tally.intact, beyond_doubt) >= intact_needed() ||
-         tally.intact >= context_.roster->commit_quorum();
+         tally.sure.size() >= context_.roster->commit_quorum();
 }
 
 std::string Failover::explain() const {

@@ -4,8 +4,7 @@
 //              agree. On what may be a spare disk, also until enough intact voters welcome it for it to catch
 //              up. So no outage of the others puts it in the place of a node whose disk they will need.
 //   replaced   most voters have turned it away after it has been in service. That lasts until a restart, so
-//   two
-//              nodes never take turns.
+//              two nodes never take turns.
 #pragma once
 
 #include "custody/starting/verdicts.h"
@@ -50,7 +49,7 @@ class Failover {
   std::string rival_;
   std::set<MemberId> refusing_key_;
   Instant count_at_ = kLongAgo, recheck_at_ = kLongAgo;
-  bool has_begun_ = false, has_served_ = false, may_be_spare_ = false;
+  bool has_begun_ = false, has_served_ = false, may_be_spare_ = false, knows_later_start_ = false;
 };
 
 }  // namespace tallyrun::engine

@@ -5,6 +5,9 @@
 namespace tallyrun::quorum {
 namespace {
 
+// The epochs of a member with several addresses come in eras of so many, each of which belongs to one disk.
+constexpr Epoch kEra = Epoch{1} << 20;
+
 // The promises to a retired key lapse, so a member that has lost its disk may never learn of those epochs.
 Epoch spent_by_retired_keys(const ledger::Roster& roster, MemberId member) {
   Epoch spent = 0;
@@ -23,6 +26,7 @@ void CatchUp::follow(const ledger::Roster& roster) {
   network_ = roster.network;
   spent_ = std::max(spent_, spent_by_retired_keys(roster, self_));
   limit_ = last_epoch_of(roster.version);
+  const bool had_other_address = has_other_address(self_);
   with_other_addresses_.clear();
   for (const ledger::Member& member : roster.members) {
     if (!member.other_addresses.empty()) with_other_addresses_.insert(member.id);
@@ -39,15 +43,16 @@ void CatchUp::follow(const ledger::Roster& roster) {
   reconfigure();
   for (std::size_t index = 0; index < streams_.size(); ++index)
     voting_.set_removed(member_at(index), roster.find(member_at(index)) == nullptr);
-  if (prepare_.epoch == 0) prepare();
+  const bool needs_era =
+      has_other_address(self_) && !had_other_address && best_standing() < Standing::kIntact;
+  if (prepare_.epoch == 0 || needs_era) prepare();
 }
 
 // Answers count only between nodes that know the same streams. So one that is current on any has heard a
 // quorum that knew of no others, and nothing of those was committed by then.
 void CatchUp::add_streams(std::size_t count) {
   const std::size_t before = streams_.size();
-  const Standing best =
-      before > 0 ? std::ranges::max(streams_, {}, &Stream::standing).standing : Standing::kBehind;
+  const Standing best = best_standing();
   streams_.resize(count, {.is_handed_over = is_ready_});
   for (std::size_t index = before; index < count; ++index) set_standing(member_at(index), best);
   lag_.add_streams(before, count);
@@ -82,8 +87,12 @@ bool CatchUp::takes_over() const {
          std::ranges::binary_search(voting_.configuration().sets.back().seats, *own_seat());
 }
 
+Standing CatchUp::best_standing() const {
+  return streams_.empty() ? Standing::kBehind : std::ranges::max(streams_, {}, &Stream::standing).standing;
+}
+
 Tally::Doubt CatchUp::doubt_about(MemberId voter, Standing standing) const {
-  if (standing < Standing::kCurrent && with_other_addresses_.contains(voter)) return Tally::Doubt::kSpare;
+  if (has_other_address(voter)) return Tally::Doubt::kSpare;
   return standing == Standing::kBehind ? Tally::Doubt::kLost : Tally::Doubt::kNone;
 }
 
@@ -108,6 +117,7 @@ void CatchUp::start(const HardState& stored, Standing most, Epoch spent) {
   const bool goes_on = stored.own.epoch == kFirstEpoch && best == Standing::kUnproven &&
                        most >= Standing::kIntact && stored.promised.size() <= 1 && own_seat();
   spent_ = std::max({spent_, spent, stored.own.epoch, most == Standing::kBehind ? kFirstEpoch : 0});
+  prepare_ = stored.own;
   prepare();
   if (!goes_on) return;
   prepare_ = stored.own;
@@ -127,11 +137,11 @@ void CatchUp::forget_votes(MemberId origin) {
 }
 
 void CatchUp::fall_behind() {
-  if (std::ranges::max(streams_, {}, &Stream::standing).standing > Standing::kBehind) start_over();
+  if (best_standing() > Standing::kBehind) start_over();
 }
 
 void CatchUp::recheck() {
-  if (std::ranges::max(streams_, {}, &Stream::standing).standing < Standing::kCurrent) return;
+  if (best_standing() < Standing::kCurrent) return;
   lower_standings(Standing::kIntact);
   begin_round();
 }
@@ -157,14 +167,26 @@ Rank CatchUp::log_to_keep() const {
   return standing(self_) > Standing::kBehind ? voting_.synced(self_).rank() : Rank{};
 }
 
+// A mark cannot tell whether its member has since run on another disk, but the voters can. A disk that is not
+// intact begins a new era, and one that leaves its era is intact no more. So however often a replaced disk
+// starts, it never outbids its successor. A current one may follow the retirement of a key into a later era.
+Epoch CatchUp::claim_epoch() {
+  const Epoch next = std::max(spent_, voting_.promises().of(self_).epoch) + 1;
+  if (!has_other_address(self_) || next == kFirstEpoch || best_standing() == Standing::kCurrent) return next;
+  if (best_standing() == Standing::kIntact && next / kEra == prepare_.epoch / kEra) return next;
+  trusts_disk_ = false;
+  lower_standings(Standing::kUnproven);
+  return (next / kEra + 1) * kEra;
+}
+
 void CatchUp::prepare(const Rank& kept) {
+  const Epoch epoch = claim_epoch();
   lower_standings(Standing::kIntact);
-  const Epoch last = std::max(spent_, voting_.promises().of(self_).epoch);
-  prepare_ = {.member = self_, .epoch = last + 1, .nonce = random_.next(), .kept = kept};
+  prepare_ = {.member = self_, .epoch = epoch, .nonce = random_.next(), .kept = kept};
   const std::optional<ledger::Signature> signature = host_.sign(prepare_.digest(network_));
   // A thief may have used up its epochs. It then waits until that key is retired.
   prepare_.signature = signature.value_or(ledger::Signature{});
-  if (!signature || last >= limit_) prepare_ = {};
+  if (!signature || epoch > limit_) prepare_ = {};
   is_announced_ = false;
   must_store();
   begin_round();
@@ -216,8 +238,7 @@ void CatchUp::set_standing(MemberId origin, Standing standing) {
   ++changes_;
   if (standing == Standing::kBehind) voting_.leeway().forget(origin);
   voting_.set_current_until(origin, 0);
-  voting_.set_intact(origin,
-                     standing >= Standing::kIntact && doubt_about(self_, standing) == Tally::Doubt::kNone);
+  voting_.set_intact(origin, standing >= (has_other_address(self_) ? Standing::kCurrent : Standing::kIntact));
   voting_.set_current(origin, may_vote(origin));
   to_judge_.insert(origin);
   ready_.changed.push_back(origin);
@@ -228,7 +249,7 @@ void CatchUp::set_standing(MemberId origin, Standing standing) {
 bool CatchUp::may_vote(MemberId origin) const {
   return standing(origin) == Standing::kCurrent ||
          (standing(origin) == Standing::kIntact && trusts_disk_ && has_heard_enough_ &&
-          !handover_.is_underway() && doubt_about(self_, Standing::kIntact) == Tally::Doubt::kNone);
+          !handover_.is_underway() && !has_other_address(self_));
 }
 
 void CatchUp::set_heard_enough(bool has_heard_enough) {
@@ -450,7 +471,7 @@ void CatchUp::take(MemberId voter, const Answer& answer, Instant now) {
 
 void CatchUp::count_answer(MemberId voter, Standing best) {
   const JointConfiguration& configuration = voting_.configuration();
-  const Standing own = std::ranges::max(streams_, {}, &Stream::standing).standing;
+  const Standing own = best_standing();
   answered_.add(configuration.seat_of(voter).value(),
                 {.is_intact = best >= Standing::kIntact, .doubt = doubt_about(voter, best)}, 0);
   answered_.set_own(own_seat().value(), own >= Standing::kIntact, doubt_about(self_, own));

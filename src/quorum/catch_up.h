@@ -146,6 +146,8 @@ class CatchUp {
 
   std::optional<Seat> own_seat() const { return voting_.configuration().seat_of(self_); }
   bool takes_over() const;
+  bool has_other_address(MemberId member) const { return with_other_addresses_.contains(member); }
+  Standing best_standing() const;
   Tally::Doubt doubt_about(MemberId voter, Standing standing) const;
   bool is_asking() const { return !tallies_.empty() || handover_.is_underway() || opened_ != epoch(); }
   void must_store() { ++changes_, needed_ = version(); }
@@ -158,6 +160,7 @@ class CatchUp {
   void reconfigure();
   void hear(MemberId voter, const Handover::Word& word);
   Rank log_to_keep() const;
+  Epoch claim_epoch();
   void prepare() { prepare(log_to_keep()); }
   void prepare(const Rank& kept);
   void start_over();

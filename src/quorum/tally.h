@@ -4,8 +4,9 @@
 //   else every voter. That is no proof if a quorum of them may have left their proper disks at another
 //   address.
 //
-// A mark cannot tell whether its member has since run at another address. So a spare that is intact counts as
-// such only among a whole quorum of intact voters.
+// No node can tell whether another of its member is taking over elsewhere, even if it is current. So a voter
+// with several addresses counts as intact only among a whole quorum of intact voters. Two such quorums share
+// a disk, which tells the later one of the other's starts. So two nodes of one voter never both count.
 //
 // An answer counts only once the node holds what it names, so to name what does not exist is to be silent.
 #pragma once
@@ -16,7 +17,7 @@ namespace tallyrun::quorum {
 
 class Tally {
  public:
-  // Of a disk that is not current.
+  // Of a voter's disk.
   enum class Doubt {
     kNone,
     kLost,   // it is empty or old

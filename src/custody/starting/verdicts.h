@@ -16,7 +16,7 @@ class Verdicts {
   struct Tally {
     std::size_t refusing = 0, welcoming = 0;
     std::size_t intact = 0;   // of the welcoming
-    std::set<MemberId> sure;  // those of them whose members cannot have run elsewhere
+    std::set<MemberId> sure;  // those of them that are current, or have only one address
     std::string rival;        // where most of the refusing hear the other node
   };
 
