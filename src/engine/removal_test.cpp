@@ -1,7 +1,6 @@
 // m3 is removed while it is alive and saving.
 #include <gmock/gmock.h>
 
-#include "base/known_issue.h"
 #include "custody/state/periods.h"
 #include "engine/test_network.h"
 #include "ledger/boundary.h"
@@ -258,21 +257,42 @@ TEST_F(Removal, EndsTheStreamAfterAllThatAnyVoterHadAndCommitsThat) {
   EXPECT_TRUE(network.run_until_committed({0, 1, 2}, 3, {"a", "b"}));
 }
 
-class KnownIssueOfAnAbsentHolder : public Removal {};
+TEST(AnExpulsion, WaitsAlsoForAnAbsentHolderThatDoesNotVote) {
+  TestNetwork network{6};
+  ledger::Roster next = *network.roster;
+  next.members[4].voter = false;
+  network.found(next);
+  network.start_all();
+  network.isolate({4, 5});
+  network.save(5, 1, "a");
+  ASSERT_TRUE(network.run_until_held(4, 5, 2));
+  next.former_members = {next.members.back()};
+  next.members.pop_back();
+  ASSERT_EQ(network[0].set_roster(network.enact(next), network.now), absl::OkStatus());
+  network.run(20s);
+  network.heal();
+  EXPECT_TRUE(network.run_until_committed({0, 4}, 5, {"a"}));
+}
 
-TEST_F(KnownIssueOfAnAbsentHolder, WhatOnlyItHadOfARemovedMemberIsDeliveredAfterAMinute) {
+// The parameter says whether the batch is a forgery, signed long after the expulsion. Nobody else can tell.
+class AHolderThatStaysAway : public Removal, public testing::WithParamInterface<bool> {};
+
+TEST_P(AHolderThatStaysAway, SetsAsideWhatOnlyItHadOfAnExpelledMember) {
   network.isolate({2, 3});
-  network.save(3, 2, "b");
-  ASSERT_TRUE(network.run_until_held(2, 3, 3));
+  if (!GetParam()) network.save(3, 2, "b");
   remove();
   apply_at(0);
   network.run(60s);
+  ASSERT_TRUE(network.run_until_read_to_end({0, 1}, 3, {"a"}));
+  if (GetParam()) network.save_at_clone(3, {2}, 2, "b");
+  ASSERT_TRUE(network.run_until_held(2, 3, 3));
   network.heal();
-  const bool is_delivered = network.run_until_committed({0, 1, 2}, 3, {"a", "b"}) &&
-                            network.run_until_read_to_end({0, 1, 2}, 3, {"a", "b"});
-  EXPECTED_TO_FAIL(EXPECT_TRUE(is_delivered));
-  EXPECT_TRUE(is_delivered || network.node(2).log.find("are set aside") != std::string::npos);
+  EXPECT_TRUE(
+      network.run_until([&] { return network.node(2).log.find("are set aside") != std::string::npos; }));
+  for (const std::size_t member : {0, 1, 2}) EXPECT_EQ(network.read_committed(member, 3), Payloads{"a"});
 }
+
+INSTANTIATE_TEST_SUITE_P(WithAReceiptOrAForgery, AHolderThatStaysAway, testing::Bool());
 
 // m0 and m1 lose what was committed, and end the stream while m2 is away.
 TEST_F(Removal, LetsTheGovernorsMoveAnEndThatForgetfulVotersHaveSetBeforeACommit) {

@@ -8,7 +8,7 @@ namespace {
 // An origin that is cut off saves for one more lease. The other is for its last blocks to spread.
 constexpr int kLeasesToDrain = 2;
 constexpr int kLeasesUntilAlarm = kLeasesToDrain + 3;
-// Enough for a restart or a short cut. A voter that is gone for good must not keep a stream frozen.
+// Enough for a restart or a short cut. A member that is gone for good must not keep a stream frozen.
 constexpr int kLeasesForVoters = 8;
 
 // One that has left in order has handed over all that it had saved.
@@ -43,11 +43,11 @@ void Freezes::tick(Instant now) {
     const quorum::Height height = commits_.voting().synced(origin).height();
     if (std::exchange(freeze.height, height) != height) freeze.grew_at = now;
     if (may_voter_hold_more(origin, freeze)) freeze.lacked_at = now;
-    if (now < last_call(freeze) && misses_a_voter(origin, freeze)) freeze.missed_at = now;
+    if (now < last_call(freeze) && misses_a_member(origin, freeze)) freeze.missed_at = now;
     if (freeze.drained_at == kNever && is_drained(origin, freeze, now)) freeze.drained_at = now;
     if (now - freeze.since >= patience() && catch_up_.standing(origin) == quorum::Standing::kCurrent)
       sweeper_.withhold(origin);
-    freeze.is_due = least(origin, freeze) && has_turn(origin, freeze, now) && !awaits_voters(freeze, now);
+    freeze.is_due = least(origin, freeze) && has_turn(origin, freeze, now) && !awaits_members(freeze, now);
     if (now - freeze.missed_at > kLeasesUntilAlarm * context_.periods.lease() &&
         context_.roster->find(context_.self) != nullptr && !std::exchange(freeze.is_reported, true))
       report(origin);
@@ -140,15 +140,15 @@ bool Freezes::may_voter_hold_more(MemberId origin, const Freeze& freeze) const {
 }
 
 // It may have the only copy of an expelled member's last batches.
-bool Freezes::misses_a_voter(MemberId origin, const Freeze& freeze) const {
-  const auto is_missed = [&](MemberId voter) {
-    return notes_.of(voter).roster_version < freeze.version && !context_.roster->find(voter)->suspended;
+bool Freezes::misses_a_member(MemberId origin, const Freeze& freeze) const {
+  const auto is_missed = [&](MemberId peer) {
+    return notes_.of(peer).roster_version < freeze.version && !context_.roster->find(peer)->suspended;
   };
-  return is_expelled(*context_.roster, origin) && std::ranges::any_of(context_.other_voters, is_missed);
+  return is_expelled(*context_.roster, origin) && std::ranges::any_of(context_.peers, is_missed);
 }
 
 // One that returns gets time to supply what it has.
-bool Freezes::awaits_voters(const Freeze& freeze, Instant now) const {
+bool Freezes::awaits_members(const Freeze& freeze, Instant now) const {
   return now < last_call(freeze) &&
          now - freeze.missed_at <= std::min<Duration>(freeze.missed_at - freeze.since, patience());
 }

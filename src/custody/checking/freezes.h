@@ -50,7 +50,7 @@ class Freezes {
     quorum::Height height = 0;    // to which it grew then
     Instant lacked_at = since;    // when another voter may last have held more
     Instant drained_at = kNever;  // from then on it waits for no more that the origin saved before it knew
-    Instant missed_at = since;    // when it last waited for a voter to hear of it
+    Instant missed_at = since;    // when it last waited for a member to hear of it
     std::optional<Tenure> tenure;
     quorum::Height least = 0;                             // that it agrees to, in that tenure
     std::pair<ledger::Digest, ledger::Digest> last_read;  // a tip's hash, and what StreamEnd says of it
@@ -62,8 +62,8 @@ class Freezes {
   Duration patience() const;
   Instant last_call(const Freeze& freeze) const;
   bool may_voter_hold_more(MemberId origin, const Freeze& freeze) const;
-  bool misses_a_voter(MemberId origin, const Freeze& freeze) const;
-  bool awaits_voters(const Freeze& freeze, Instant now) const;
+  bool misses_a_member(MemberId origin, const Freeze& freeze) const;
+  bool awaits_members(const Freeze& freeze, Instant now) const;
   bool is_drained(MemberId origin, const Freeze& freeze, Instant now) const;
   bool has_turn(MemberId origin, const Freeze& freeze, Instant now) const;
   bool does_quorum_have(std::uint64_t version) const;
