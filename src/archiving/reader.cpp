@@ -67,7 +67,8 @@ absl::Status Reader::check_end(MemberId origin, const ledger::Tip& end) const {
   if (certificate == nullptr)
     return absl::DataLossError("neither a certificate nor this roster names it; try the newest roster");
   TALLYRUN_TRY(quorum::check_within_stream(origin, end, roster_));
-  return quorum::verify_votes(*certificate, roster_).status();
+  TALLYRUN_TRY(quorum::verify_votes(*certificate, roster_));
+  return quorum::check_backing(*certificate, {&origin, 1}, roster_);
 }
 
 absl::Status Reader::read(MemberId origin, Visitor visit) const {

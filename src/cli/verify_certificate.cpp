@@ -33,6 +33,7 @@ nlohmann::json keys_of(const ledger::Roster& roster, const ledger::Member& membe
         {{"key", ledger::to_hex(it.key)}, {"last_height", last_height_of(it, roster, member.id)}});
   nlohmann::json all{
       {"id", index_of(member.id)}, {"name", member.name}, {"keys", keys}, {"retired_keys", retired}};
+  if (roster.find(member.id) == nullptr) all["former"] = true;
   if (const auto end = ledger::Withdrawals::of(roster, member.id).end) {
     all["end"] = {{"height", end->tip.height},
                   {"next_sequence", end->tip.next_sequence},

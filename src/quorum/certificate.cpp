@@ -48,6 +48,22 @@ absl::Status check_origin(const ledger::Seal& seal, const ledger::Roster& roster
                               roster.name_of(seal.origin), seal.height, roster.version));
 }
 
+bool is_backed_by_origin_or_end(MemberId origin, const SealedTip& sealed, const ledger::Roster& roster) {
+  if (const ledger::Member* member = roster.find(origin))
+    return member->retired_keys.empty() || sealed.seal.signed_by(roster.network, member->keys);
+  const std::optional<ledger::StreamEnd> end = ledger::Withdrawals::of(roster, origin).end;
+  return end && end->tip.hash == sealed.tip.hash && end->tip.next_sequence == sealed.tip.next_sequence;
+}
+
+bool is_signed_by_a_member(const Certificate& certificate, const ledger::Roster& roster) {
+  const ledger::Roster* const then = last_with(certificate.configuration, roster);
+  if (then == nullptr) return false;
+  const ledger::Digest digest = statement(Configuration::of(*then), certificate.tips());
+  return std::ranges::any_of(certificate.signatures, [&](const auto& it) {
+    return roster.find(it.first) != nullptr && ledger::verify(roster.keys_of(it.first), digest, it.second);
+  });
+}
+
 // Voters and keys that do not fit may be those of a later roster.
 absl::Status unless_newer(const absl::Status& verdict, const Certificate& certificate,
                           const ledger::Roster& roster) {
@@ -84,13 +100,28 @@ absl::Status check_within_stream(MemberId origin, const ledger::Tip& tip, const 
                               roster.name_of(origin), tip.height));
 }
 
+absl::Status check_backing(const Certificate& certificate, std::span<const MemberId> origins,
+                           const ledger::Roster& roster) {
+  const auto unbacked = std::ranges::find_if(origins, [&](MemberId origin) {
+    return !is_backed_by_origin_or_end(origin, certificate.streams.at(origin), roster);
+  });
+  if (unbacked == origins.end() || is_signed_by_a_member(certificate, roster)) return absl::OkStatus();
+  return absl::InvalidArgumentError(fmt::format(
+      "the certificate may be false: no member of roster version {} stands behind its tip of {}. If "
+      "you had it before its signers left, check it against the roster of that time",
+      roster.version, roster.name_of(*unbacked)));
+}
+
 absl::StatusOr<std::uint64_t> verify(const Certificate& certificate, const ledger::Roster& roster) {
   absl::StatusOr<std::uint64_t> version = verify_votes(certificate, roster);
   TALLYRUN_TRY(version);
+  std::vector<MemberId> origins;
   for (const auto& [origin, sealed] : certificate.streams) {
+    origins.push_back(origin);
     TALLYRUN_TRY(unless_newer(check_within_stream(origin, sealed.tip, roster), certificate, roster));
     TALLYRUN_TRY(unless_newer(check_origin(sealed.seal, roster), certificate, roster));
   }
+  TALLYRUN_TRY(unless_newer(check_backing(certificate, origins, roster), certificate, roster));
   return version;
 }
 

@@ -37,13 +37,19 @@ struct Certificate {
 // Fails if the roster has closed the stream before that tip, or at another block. Voters that have left since
 // may sign anything.
 absl::Status check_within_stream(MemberId origin, const ledger::Tip& tip, const ledger::Roster& roster);
+// Nobody need guard a key that is retired, or whose member has left. So such keys prove none of these tips by
+// themselves: a present member must have signed, as a voter or as the origin, unless the roster names that
+// end.
+absl::Status check_backing(const Certificate& certificate, std::span<const MemberId> origins,
+                           const ledger::Roster& roster);
 
 // Gives the version of the last roster in this chain that has the certificate's configuration.
 //
 // Keys are judged by `roster` itself. One that was replaced still counts. One that was retired does not,
 // since a thief could use it today and name an old configuration.
 //
-// INVALID_ARGUMENT: it is false, or of another network. FAILED_PRECONDITION: only a newer roster can tell.
+// INVALID_ARGUMENT: it is false, may be, or is of another network. FAILED_PRECONDITION: only a newer roster
+// can tell.
 absl::StatusOr<std::uint64_t> verify(const Certificate& certificate, const ledger::Roster& roster);
 // The same without the streams' ends and the origins' signatures, which are nearly all the work of a large
 // cut. For a node, which goes on to compare the tips with blocks that it has verified.

@@ -172,13 +172,16 @@ class Roster:
     def _check_signatures(self, certificate: Certificate) -> int:
         configuration = self._configurations.get(certificate.configuration.hex())
         _require(bool(configuration), "the certificate is false: no roster has its set of voters")
-        self._check_voters(certificate, configuration["voters"], configuration["signatures"])
+        signers = self._check_voters(certificate, configuration["voters"], configuration["signatures"])
         for tip in certificate.tips:
             self._check_within_stream(tip)
             self._check_seal(tip)
+        if all(self._members[signer].get("former") for signer in signers):
+            for tip in certificate.tips:
+                self._check_backing(tip)
         return configuration["version"]
 
-    def _check_voters(self, certificate: Certificate, voters: list[int], needed: int) -> None:
+    def _check_voters(self, certificate: Certificate, voters: list[int], needed: int) -> list[int]:
         for each in certificate.signatures:
             _require(each.voter in voters, f"the certificate is false: member {each.voter} is none of its voters")
         tips = (
@@ -186,12 +189,27 @@ class Roster:
             for origin, tip in ((each.origin, each.tip) for each in certificate.tips)
         )
         statement = _digest(b"tallyrun certificate v1", self.network, certificate.configuration, *tips)
-        valid = sum(
-            _is_signed(self._members[each.voter]["keys"], statement, each.signature) for each in certificate.signatures
-        )
+        signers = [
+            each.voter
+            for each in certificate.signatures
+            if _is_signed(self._members[each.voter]["keys"], statement, each.signature)
+        ]
         _require(
-            valid >= needed,
-            f"the certificate is false: it has {valid} of the {needed} voters' signatures that it needs",
+            len(signers) >= needed,
+            f"the certificate is false: it has {len(signers)} of the {needed} voters' signatures that it needs",
+        )
+        return signers
+
+    def _check_backing(self, certified: CertifiedTip) -> None:
+        """Nobody need guard a key that is retired, or whose member has left. Such keys prove nothing by themselves."""
+        member, tip = self._members[certified.origin], certified.tip
+        digest, _ = _seal_digest_and_hash(self.network, certified.origin, tip.height, certified.seal)
+        end = member.get("end", {})
+        is_end = (end.get("hash"), end.get("next_sequence")) == (tip.hash.hex(), tip.next_sequence)
+        _require(
+            is_end if member.get("former") else _is_signed(member["keys"], digest, certified.seal.signature),
+            f"the certificate may be false: no member of roster version {self.version} stands behind its tip of "
+            f"{member['name']}. If you had it before its signers left, check it against the roster of that time",
         )
 
     def _check_within_stream(self, certified: CertifiedTip) -> None:
