@@ -450,7 +450,7 @@ An L lost data or gave a wrong answer, an S was a crash or a security hole, and 
 | [B92](bug-b92-absence-fills-disks.md) | An absence filled every disk, and a return takes a diskful at a time. |
 | [omitted behind a black hole](bug-omitted-behind-a-black-hole.md) | A node skipped batches that its peers held, while its link dropped large packets. |
 | [standbys from an old copy](bug-standbys-from-an-old-copy.md) | Standbys that were seeded from before the upgrade formed a second network. |
-| [standbys across a split](bug-standbys-across-a-split.md) | Second nodes took over in both halves of a split, and nothing committed after the heal. |
+| [standbys across a split](bug-standbys-across-a-split.md) | Second nodes took over in both halves of a split. Both committed, or neither did after the heal. |
 | [two last resorts](bug-two-last-resorts.md) | Two sides that had removed and erased each other reported no conflict. |
 | [upgrade never starts](bug-upgrade-never-starts.md) | A roster that only one voter had kept an upgraded network from starting. |
 

@@ -33,7 +33,9 @@ They give in only after eight leases in which every voter was there and had caug
 The same story with a member's retired key delivered nothing false. But the origin kept its blocks beyond the named one, which no voter takes. So none became current on that stream, it stayed frozen, and all nodes said `stalled`.
 The origin now drops them as orphans when it starts, and saves their batches again. The test is `UpgradedRevocation.OfAMembersKeyHasItsNodeDropTheBlocksBeyondTheNamedOne`.
 
-## What is left
+## Why the rest cannot be mended
 
-If fewer than v − q + 1 voters come with a disk that had the revocation, the origin and the rest are a quorum, and may have committed the batch. `UpgradedBackups.…` has that very scene with a genuine batch. No rule can tell the two apart, so the batch passes: `KnownIssueOfAnOldRevocation.…`.
-Between two voters, the origin's word alone lets it pass.
+If fewer than v − q + 1 voters come with a disk that had the revocation, the origin and the rest are a quorum. They may have committed the batch, and have been restored from backups since, which is within the bound.
+
+`UpgradedBackups.…` has that scene with a genuine batch, and `UpgradedRevocation.ThatOnlyOneVoterRemembersBindsOnlyFromTheUpgradeOn` with a thief's. All five disks hold the same in both. A rule that refuses the second batch gives up a committed one in the first.
+So such a revocation binds as a new one does, from its boundary on, and limit 9 says so. Between two voters, the origin's word alone lets the batch pass.

@@ -45,7 +45,7 @@ Tests named `KnownIssue…`, and those said to fail, are expected to fail. Not e
 | B35 | partly: "a shortened stream" | [b35-closed-before-a-commit](bug-b35-closed-before-a-commit.md) | `Removal.EndsTheStreamAfterAllThatAnyVoterHadAndCommitsThat`, `Commits.OutlastAnEndThatTheGovernorsPutBeforeThem` |
 | B36 | fixed | [replaced-before-quorums](bug-replaced-before-quorums.md) | `ReplacedBlock.IsNotReadByAMemberThatHasLostItsDisk` |
 | B37 | fixed | [replaced-before-quorums](bug-replaced-before-quorums.md) | `SecondNode.NeverSavesWhileTheFirstStillDoes` |
-| B38 | partly: "two last resorts" | [replaced-before-quorums](bug-replaced-before-quorums.md), [breaking-failover-and-freezes](breaking-failover-and-freezes.md) | `Succession.LetsNeitherSideOfAPartitionRemoveTheOther`, `TwoLastResorts.…` |
+| B38 | fixed | [replaced-before-quorums](bug-replaced-before-quorums.md), [two-last-resorts](bug-two-last-resorts.md) | `Succession.LetsNeitherSideOfAPartitionRemoveTheOther`, `TwoLastResorts.…` |
 | B39 | unavoidable; our clients send such batches again | [replaced-before-quorums](bug-replaced-before-quorums.md), [orphans](orphans.md) | `tests/shipping/orphans_test.py` |
 | B40 | fixed | [b40-keepers-lost-in-turn](bug-b40-keepers-lost-in-turn.md) | `AStandIn.…` |
 | B41 | fixed | [b40-keepers-lost-in-turn](bug-b40-keepers-lost-in-turn.md) | `Keepers.OfAFormerMembersStreamAreSucceeded…` |
@@ -75,7 +75,7 @@ Tests named `KnownIssue…`, and those said to fail, are expected to fail. Not e
 | B65 | fixed | [early-answers](bug-early-answers.md) | `test_a_node_that_is_cut_off_denies_no_member` |
 | B66 | fixed | [early-answers](bug-early-answers.md) | `Opening.OfNewBatchesWaitsForPeers…`, `Opening.OfTheOldestBatchesWaitsForPeers…` |
 | B67 | fixed | [b67-verify-passed-a-false-receipt](bug-b67-verify-passed-a-false-receipt.md) | `test_a_true_certificate_vouches_for_nothing_that_stands_beside_it`, `test_nothing_passes_that_a_parser_would_drop` |
-| B68 | partly: "former voters' keys" | [b68-former-voters-certify](bug-b68-former-voters-certify.md) | `tests/shipping/former_keys_test.py`; `test_they_certify_no_false_batch_before_its_end` fails |
+| B68 | fixed | [b68-former-voters-certify](bug-b68-former-voters-certify.md) | `tests/shipping/former_keys_test.py`, `AnArchiveThatStopsBeforeAFormerMembersEnd.…` |
 | B69 | fixed | [b69-archive-cut-at-its-beginning](bug-b69-archive-cut-at-its-beginning.md) | `test_an_archive_that_is_cut_does_not_pass_for_one_that_began_late`, `test_an_earlier_releases_archive_gets_its_beginning_signed` |
 | B70 | fixed | [b70-padded-cut](bug-b70-padded-cut.md) | `Certificates.HaveNoFieldThatNobodyHasSigned`, `test_no_field_passes_that_nobody_has_signed` |
 | B71 | fixed | [b71-small-wrong-answers](bug-b71-small-wrong-answers.md) | `test_a_store_that_is_empty_or_gone_is_not_passed_over`, `test_a_reader_is_told_that_an_archive_may_begin_after_its_time`, `MemberNames.…` |
@@ -248,7 +248,9 @@ The checks that excused too much have their verdicts in [one entry for the simul
 | operations | `archive` and `verify` of 0.2.0 failed on new blocks. | partly: the old `archive` still exits, and the changelog has the step | [archives-and-their-consumers](bug-archives-and-their-consumers.md) | `test_an_earlier_release_is_told…` |
 | operations | At another node, `resubmit` called committed batches refused. | fixed | [small-wrong-answers-of-clients](bug-small-wrong-answers-of-clients.md) | `test_another_members_node_judges_no_batch` |
 | operations | `TallyrunDiskFilling` never fired. | fixed | [trims-hid-a-filling-disk](bug-trims-hid-a-filling-disk.md) | `ForecastTest.CountsThat…` |
-| operations | The upgrade let a revoked producer's batch commit. | partly: "an old revocation" | [upgrade-reopens-revocations](bug-upgrade-reopens-revocations.md) | `UpgradedRevocation.…`, `KnownIssueOfAnOldRevocation.…` |
+| operations | The upgrade let a revoked producer's batch commit. | fixed as far as is possible: limit 9 | [upgrade-reopens-revocations](bug-upgrade-reopens-revocations.md) | `UpgradedRevocation.…` |
+| failover | With standbys, both halves of a split committed. | fixed | [standbys-across-a-split](bug-standbys-across-a-split.md) | `TwoSites.…` |
+| a fix | An expelled member's stream ended without what an absent member held. | fixed as far as is possible: limit 6 | [absent-holder](bug-absent-holder.md) | `AnExpulsion.…`, `AHolderThatStaysAway.…` |
 | the clients | `close` in a signal's handler hung. | fixed | [handlers-break-producers](bug-handlers-break-producers.md) | `test_a_handler_may_close_in_the_midst_of_a_submit` |
 | the clients | `submit` in a handler dropped its batch. | fixed | [handlers-break-producers](bug-handlers-break-producers.md) | `test_a_handler_may_submit…` |
 | the clients | A start with the clock ahead spoiled `Seek`. | fixed | [wrong-clocks](bug-wrong-clocks.md) | `Seeking.IsNotMisledByTheClockOfAStartThatSavedNothing` |

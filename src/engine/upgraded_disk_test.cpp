@@ -250,14 +250,13 @@ TEST_F(UpgradedRevocation, OfAMembersKeyHasItsNodeDropTheBlocksBeyondTheNamedOne
   EXPECT_TRUE(network.run_until_committed(kAll, 4, {"honest", "beyond"})) << "saved again, under the new key";
 }
 
-using KnownIssueOfAnOldRevocation = UpgradedRevocation;
-
-TEST_F(KnownIssueOfAnOldRevocation, IsNotReopenedThoughOnlyOneVoterRemembersIt) {
-  revoke_and_upgrade({4}, {0});
+// The disks are those of the next test, in which that batch is committed.
+TEST_F(UpgradedRevocation, ThatOnlyOneVoterRemembersBindsOnlyFromTheUpgradeOn) {
+  revoke_and_upgrade({4}, {3});
   for (const std::size_t member : kAll) network.start(member);
   network.run(60s);
-  EXPECT_FALSE(network.status(0).streams[4].frozen);
-  EXPECTED_TO_FAIL(EXPECT_EQ(network.read_committed(0, 4), Payloads{"honest"}));
+  expect_thaw_with({"honest", "late"});
+  EXPECT_NE(network.refusal(4, network.batch(4, 3, "later")), std::nullopt);
 }
 
 // m3 was away, and m0 to m2 come with backups from before the batch.
@@ -277,7 +276,7 @@ TEST_P(UpgradedBackups, ThatLackTheRevocationStartAndKeepWhatWasCommitted) {
   for (const std::size_t member : kAll) EXPECT_TRUE(network.run_until_serving(member));
 }
 
-INSTANTIATE_TEST_SUITE_P(ByWhoHasIt, UpgradedBackups, testing::Values(Members{4}, Members{3, 4}));
+INSTANTIATE_TEST_SUITE_P(ByWhoHasIt, UpgradedBackups, testing::Values(Members{3}, Members{4}, Members{3, 4}));
 
 // By member: the version of the roster at which an earlier release has left it.
 class UpgradedRosters : public testing::TestWithParam<std::vector<std::uint64_t>> {};
