@@ -15,7 +15,14 @@ A tester of the fix found that Python's longer greeting hung at a proxy's old up
 
 **Cost.** A question to a node that has frozen behind a proxy can take 30 s to be asked again.
 
-## What is left
+## Futures without locks
 
-A tester of the fix found that `concurrent.futures.wait` holds the locks of all its futures, so a handler's `flush` takes two seconds for each batch. One stop in four to eight took over 15 s.
-We tried waiting only for the first lock. The 24th stop still took over 30 s, perhaps at the lock of the wait's own event, so that change was left out.
+A tester of the fix found that `concurrent.futures.wait` holds the locks of all its futures, so a handler's `flush` took two seconds for each batch. One stop in four to eight took over 15 s.
+We tried waiting only for the first lock. The 24th stop still took over 30 s, since the wait's own event has a lock too.
+
+Now a producer's thread takes no lock that a caller can hold, and the timeout and the stand-in are gone. A future's lock only served to keep its state still for one reader, so each reader pins its own view instead.
+A thread for each `wait` or `as_completed` takes that waiter's locks. One for the whole process would stop for good at a lock that `KeyboardInterrupt` has left behind.
+
+**Cost.** In three alternating runs on a busy host, a future took 2.6 to 3.1 µs from its making to its result, and 5.4 to 6.4 before. A `wait` that finds unanswered futures starts a thread: 490 to 520 µs in a tight loop, and 7 to 14 before.
+
+**Test.** `test_a_handler_may_flush_between_any_two_lines_of_a_wait_for_futures`.

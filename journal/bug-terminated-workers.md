@@ -35,8 +35,20 @@ The 50 ms remain if the producer was made during that step, or on another thread
 
 **Test.** `test_so_does_a_terminated_worker_that_has_just_put_the_old_handler_back`.
 
-## What is left
+## The design that stays
 
-The same tester had a worker set a handler around each `send`, ten times a second. Nine of thirty such workers ran on after `terminate`, and none did with the first fix.
-The signal's only trace is its own disposition, which `signal.signal` wipes. A trace elsewhere takes a handler of our own in C, or the state of some other function of the C library. Neither was tried.
-The second fix stays, since the first one's hang needed no handler at all.
+The same tester had a worker set a handler around each `send`, ten times a second. Nine of thirty such workers ran on after `terminate`: the signal's only trace was its own disposition, which `signal.signal` wipes.
+Both races came from looking later for what had happened earlier. So nothing looks any more, and one rule replaces the second and third fix: **in a worker, SIGTERM's default action is our handler.**
+
+- The handler is our own C (`clients/python/native.cpp`). While a producer is open, it writes to a pipe that a thread reads. Otherwise, at a second signal, and in a forked child, it kills.
+- A worker's `signal.signal` is wrapped. When the program asks for the default, it gets that handler, and the true default is never in place between the two. It still sees `SIG_DFL`.
+
+| also weighed, by reading | why not |
+| --- | --- |
+| `faulthandler.register` on a pipe, a handler in C that Python ships | It writes nothing on a thread of gRPC's. With `all_threads` it walks other threads' frames without the interpreter's lock. |
+| our handler, without the wrapper | No handler survives a program that sets the default, and a producer of another thread cannot show Python anything else to put back. |
+
+**Cost.** The package has a compiled library, which [the check of zstd frames](bug-b72-zstd-releases-differ.md#one-walk-for-both) shares. An idle worker no longer wakes.
+C code that sets the default through the C library has asked for the true one, and gets it until the next producer is made.
+
+**Tests.** `test_also_if_it_has_made_the_producer_under_its_own_handler`, `test_or_on_another_thread`, `test_a_handler_that_is_set_after_the_signal_does_not_undo_it`.

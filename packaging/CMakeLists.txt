@@ -68,7 +68,7 @@ file(GLOB CPACK_DEBIAN_NODE_PACKAGE_CONTROL_EXTRA debian/*)
 
 set(CPACK_DEBIAN_PYTHON_PACKAGE_NAME python3-tallyrun)
 set(CPACK_DEBIAN_PYTHON_PACKAGE_SECTION python)
-set(CPACK_DEBIAN_PYTHON_PACKAGE_ARCHITECTURE all)
+set(CPACK_DEBIAN_PYTHON_PACKAGE_SHLIBDEPS ON)
 set(CPACK_DEBIAN_PYTHON_DESCRIPTION "The Python client.")
 set(CPACK_DEBIAN_PYTHON_PACKAGE_DEPENDS "python3, python3-cryptography, python3-grpcio, python3-nacl, python3-protobuf, python3-zstandard")
 set(CPACK_DEBIAN_PYTHON_PACKAGE_SUGGESTS "tallyrun, python3-pykcs11")  # to check rosters, and for tokens

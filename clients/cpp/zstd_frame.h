@@ -1,5 +1,5 @@
 // Holds a zstd frame to those rules of RFC 8878 that some releases of zstd check, and others do not.
-// Otherwise one damaged frame could give two members different records. zstd_frame.py is the twin.
+// Otherwise one damaged frame could give two members different records. The Python client links this too.
 #pragma once
 
 #include "base/bytes.h"

@@ -61,15 +61,9 @@ Backward::Backward(ByteView content) : content_{content} {
     left_ = 8 * std::ssize(content) - std::countl_zero(content.back()) - 1;
 }
 
-std::size_t Backward::peek(std::size_t count) const {
+std::size_t Backward::peek_bytewise(std::size_t count) const {
   const std::size_t left = std::max<std::int64_t>(left_, 0), there = std::min(count, left);
   return bits_at(content_, left - there, there) << (count - there);
-}
-
-std::size_t Backward::bits(std::size_t count) {
-  const std::size_t value = peek(count);
-  skip(count);
-  return value;
 }
 
 FseTable fse_table(const std::vector<int>& counts) {

@@ -1,6 +1,8 @@
 // The bit streams and tables of zstd, by chapter 4 of RFC 8878. A table that breaks its rules is empty.
 #pragma once
 
+#include <bit>
+#include <cstring>
 #include <vector>
 
 #include "base/bytes.h"
@@ -28,12 +30,25 @@ class Backward {
  public:
   explicit Backward(ByteView content);
 
-  std::size_t peek(std::size_t count) const;
+  // Up to 32 bits. Most of a frame's walk is spent here, so the usual case is one load.
+  std::size_t peek(std::size_t count) const {
+    std::uint64_t word = 0;
+    if (std::endian::native != std::endian::little || left_ < 64) return peek_bytewise(count);
+    const std::size_t end = (left_ + 7) / 8;
+    std::memcpy(&word, content_.data() + end - sizeof word, sizeof word);
+    return word << (8 * end - left_) >> 1 >> (63 - count);
+  }
   void skip(std::size_t count) { left_ -= static_cast<std::int64_t>(count); }
-  std::size_t bits(std::size_t count);
+  std::size_t bits(std::size_t count) {
+    const std::size_t value = peek(count);
+    skip(count);
+    return value;
+  }
   std::int64_t left() const { return left_; }
 
  private:
+  std::size_t peek_bytewise(std::size_t count) const;
+
   ByteView content_;
   std::int64_t left_ = -1;
 };

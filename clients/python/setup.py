@@ -1,10 +1,10 @@
-"""Generates tallyrun.v1 from the repository's .proto files while the package is built."""
+"""Generates tallyrun.v1 from the repository's .proto files, and compiles the package's one library."""
 
 import shutil
 import subprocess
 from pathlib import Path
 
-from setuptools import setup
+from setuptools import Extension, setup
 from setuptools.command.build_py import build_py
 
 PROTO = Path(__file__).resolve().parents[2] / "proto"
@@ -22,4 +22,12 @@ class BuildWithApi(build_py):
         Path(self.build_lib, "tallyrun/v1/__init__.py").touch()
 
 
-setup(cmdclass={"build_py": BuildWithApi})
+NATIVE = Extension(
+    "tallyrun._native",
+    ["native.cpp", "../cpp/zstd_frame.cpp", "../cpp/zstd_tables.cpp"],
+    include_dirs=["../..", "../../src"],
+    extra_compile_args=["-std=c++20", "-O2", "-g1", "-fstack-protector-strong", "-D_GLIBCXX_ASSERTIONS"],
+    py_limited_api=True,
+)
+
+setup(cmdclass={"build_py": BuildWithApi}, ext_modules=[NATIVE])

@@ -109,18 +109,48 @@ class Programs(unittest.TestCase):
         """
         self.assertEqual((self.run_program(self.TERMINATE + program), self.saved()), ("-15\n", 1))
 
-    def test_our_handler_does_not_stay_if_a_worker_puts_it_back_after_closing(self):
-        program = """
-            import time
+    def terminate_at_once(self, *steps):
+        program = f"""
             def work():
-                with make(tallyrun.Producer):
-                    old = signal.signal(signal.SIGTERM, signal.SIG_IGN)
-                signal.signal(signal.SIGTERM, old)
-                while tallyrun.termination._get_handler(signal.SIGTERM) != signal.SIG_DFL:
-                    time.sleep(0.05)
-            multiprocessing.get_context("fork").Process(target=work).start()
+                {"; ".join(steps)}
+                stay()
+            terminate_itself = lambda: signal.raise_signal(signal.SIGTERM)
+            (worker := context.Process(target=work)).start()
+            worker.join({PATIENCE})
+            print(worker.exitcode)
+            worker.kill()
         """
-        self.assertEqual(self.run_program(program), "")
+        return self.run_program(self.TERMINATE + program), self.saved()
+
+    def test_also_if_it_has_made_the_producer_under_its_own_handler(self):
+        steps = "old = signal.signal(signal.SIGTERM, print)", "send()", "signal.signal(signal.SIGTERM, old)"
+        self.assertEqual(self.terminate_at_once(*steps, "terminate_itself()"), ("-15\n", 1))
+
+    def test_or_on_another_thread(self):
+        send = "(thread := threading.Thread(target=send)).start()", "thread.join()"
+        put_back = "signal.signal(signal.SIGTERM, signal.signal(signal.SIGTERM, print))"
+        self.assertEqual(self.terminate_at_once(*send, put_back, "terminate_itself()"), ("-15\n", 1))
+
+    def test_a_handler_that_is_set_after_the_signal_does_not_undo_it(self):
+        steps = "send()", "terminate_itself()", "signal.signal(signal.SIGTERM, print)"
+        self.assertEqual(self.terminate_at_once(*steps), ("-15\n", 1))
+
+    def test_a_worker_sees_the_default_and_dies_at_once_if_it_puts_that_back_after_closing(self):
+        steps = (
+            "producer = make(tallyrun.Producer)",
+            "old = signal.signal(signal.SIGTERM, signal.SIG_IGN)",
+            "producer.close()",
+            "signal.signal(signal.SIGTERM, old)",
+            "print(old is signal.getsignal(signal.SIGTERM) is signal.SIG_DFL, flush=True)",
+            "terminate_itself()",
+            "os._exit(1)",
+        )
+        self.assertEqual(self.terminate_at_once(*steps), ("True\n-15\n", 0))
+
+    def test_a_workers_child_dies_alone(self):
+        child = "(child := os.fork()) or (terminate_itself(), os._exit(1))"
+        steps = "send()", child, "print(os.waitpid(child, 0)[1], flush=True)", "sys.exit(7)"
+        self.assertEqual(self.terminate_at_once(*steps), ("15\n7\n", 1))
 
     def test_a_workers_own_handler_prevails(self):
         program = """
@@ -148,10 +178,10 @@ class Programs(unittest.TestCase):
         self.assertEqual((run(sys.executable, file), self.saved()), ("", 1))
 
     INTERRUPT = """
-            def interrupt(call, after_lines, handler):
+            def interrupt(call, after_lines, handler, within="/tallyrun/"):
                 def trace(frame, event, _):
                     nonlocal after_lines
-                    if event == "line" and "/tallyrun/" in frame.f_code.co_filename:
+                    if event == "line" and within in frame.f_code.co_filename:
                         if (after_lines := after_lines - 1) == 0:
                             handler()
                     return trace
@@ -195,6 +225,30 @@ class Programs(unittest.TestCase):
             finally:
                 future._condition.release()
         self.assertEqual(wait([future], PATIENCE).done, {future})
+
+    def test_a_handler_may_flush_between_any_two_lines_of_a_wait_for_futures(self):
+        program = f"""
+            import queue
+            from concurrent.futures import as_completed, wait
+            lines = 0
+            def flush():
+                gate.put(None)
+                assert producer.flush({PATIENCE}) and all(future.result(0) for future in futures)
+            def wait_for_all():
+                wait(futures, 0.001)
+                gate.put(None)
+                assert sorted(map(id, as_completed(futures, {PATIENCE}))) == sorted(map(id, futures))
+            with make(tallyrun.Producer) as producer:
+                while True:
+                    gate = queue.SimpleQueue()
+                    with producer._answered:  # so that nothing is sent yet
+                        producer.submit(b"keeps the others waiting").add_done_callback(lambda _, gate=gate: gate.get())
+                        futures = [producer.submit(b"pay") for _ in range(2)]
+                    if not interrupt(wait_for_all, lines := lines + 1, flush, within=""):
+                        break
+            print(lines > 100)
+        """
+        self.assertEqual(self.run_program(self.INTERRUPT + program), "True\n")
 
     def test_a_handler_may_close_in_the_midst_of_a_submit(self):
         program = """

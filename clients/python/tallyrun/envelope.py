@@ -6,7 +6,7 @@ from typing import Sequence
 import zstandard
 
 from .errors import Error
-from .zstd_frame import check_frame
+from .native import is_sound_frame
 
 _MAGIC, _VERSION = b"\x89TRE", 1
 _HEADER = struct.Struct("<4sBBII")  # magic, version, compression, count, the body's size
@@ -58,9 +58,9 @@ def _decompress(frame: bytes, size: int) -> bytes:
         # The library allocates what the frame says, so that is compared first.
         if frame.startswith(zstandard.FRAME_HEADER) and zstandard.frame_content_size(frame) == size:
             body = zstandard.ZstdDecompressor().decompress(frame, allow_extra_data=False)
-            check_frame(frame, size)
-            return body
-    except (zstandard.ZstdError, ValueError):
+            if is_sound_frame(bytes(frame), len(frame), size):
+                return body
+    except zstandard.ZstdError:
         pass
     raise BadEnvelope("malformed", "the envelope's body is not one sound zstd frame of the stated size")
 

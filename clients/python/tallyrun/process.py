@@ -14,7 +14,7 @@ from contextlib import contextmanager, suppress
 from typing import Callable, ClassVar, Container, Iterator, Optional, TypeVar
 
 from .errors import Error
-from .termination import Reprieve
+from .termination import Reprieve, replace_default_action
 
 _Client = TypeVar("_Client")
 _own: "weakref.WeakSet[object]" = weakref.WeakSet()
@@ -70,7 +70,9 @@ class AtExit:
 
     @classmethod
     def run_all(cls) -> None:
-        for each in reversed(list(cls._pending)):
+        tried: set[AtExit] = set()
+        while untried := [each for each in cls._pending.copy() if each not in tried]:  # the task may make more
+            tried.add(each := untried[-1])
             try:
                 each._run()
             except Exception:
@@ -102,6 +104,12 @@ reprieve = Reprieve(AtExit.run_all)
 def _is_worker() -> bool:
     """One that is still importing its module has a name, but no parent yet."""
     return multiprocessing.current_process().name != "MainProcess"
+
+
+# From a worker's start: its main thread may be about to set a handler when another makes a producer.
+multiprocessing.util.register_after_fork(reprieve, lambda _: replace_default_action())
+if _is_worker():
+    replace_default_action()
 
 
 @contextmanager

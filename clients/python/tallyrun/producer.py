@@ -80,7 +80,6 @@ class Producer:
         answer = Answer(self._unnoticed, self._lock)
         entry = Entry(bytes(memoryview(payload)), deadline, pinned=sequence is not None, future=answer)
         entry.sequence = sequence or 0
-        entry.future.set_running_or_notify_cancel()  # what has been sent cannot be called back
         # gRPC would end the whole call over a far too large one.
         limit = self._identity.payload_bytes_max
         if not 0 < len(entry.payload) <= limit:

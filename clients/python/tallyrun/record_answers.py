@@ -30,7 +30,6 @@ class SharedAnswer:
         self.error: Optional[BaseException] = None
         self.unnoticed = bytearray()  # 1 for each record whose error no caller has seen
         self.given = Promise()
-        self.given.set_running_or_notify_cancel()
         self.given_in_loop: dict[asyncio.AbstractEventLoop, asyncio.Future[None]] = {}
 
     def fail(self, error: BaseException, count: int) -> None:
