@@ -9,6 +9,7 @@
 
 **Fix.** A stream is halted in the archive once its node halts it or shows another history. It stays so until the archive reaches a certified tip or the roster's end. The other streams are copied and committed without it.
 
-A tester of that fix lost a history that was longer than the new one, so the node had no block to show. The archive now compares a certified tip with its own last file: `test_so_it_does_if_that_history_is_the_longer`. If the tip lies in an earlier file, it finds out only once the stream has grown.
+A tester of that fix lost a history that was longer than the new one, so the node had no block to show. The archive now compares a certified tip with its own last file: `test_so_it_does_if_that_history_is_the_longer`.
+That missed a tip in an earlier file of 256 MiB, and one before a gap or an uncertified end. The files' sizes say where any tip's next block lies, so it now compares in every part: `AnArchivesWriter.TellsThemApartInAnEarlierFileAndBeforeAGap`.
 
 **Cost.** The consumer holds that stream until the operator begins a new archive.

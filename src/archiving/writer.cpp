@@ -90,17 +90,29 @@ absl::Status Writer::skip_to(MemberId origin, const ledger::Tip& tip) {
 }
 
 bool Writer::contradicts(MemberId origin, const ledger::Tip& tip) const {
-  const auto& [begin, end] = appended_.at(origin).back();
-  if (tip.offset < begin.tip.offset || tip.offset >= end.tip.offset ||
-      Place{tip}.file_number() != end.file_number())
-    return false;
-  const std::uint64_t bytes_after = end.tip.offset - tip.offset;
-  if (bytes_after > end.file_position) return true;
+  return std::ranges::any_of(appended_.at(origin), [&](const Index::Part& part) {
+    if (tip.offset == part.end.tip.offset) return tip != part.end.tip;
+    return tip.offset >= part.begin.tip.offset && tip.offset < part.end.tip.offset &&
+           !leads_to(origin, tip, part.end).value_or(true);
+  });
+}
+
+// A part's blocks lie back to back in its files, so the bytes in between tell where the tip's next would be.
+absl::StatusOr<bool> Writer::leads_to(MemberId origin, const ledger::Tip& tip, const Place& end) const {
+  std::uint64_t bytes_after = end.tip.offset - tip.offset, file_end = end.file_position;
+  for (std::uint64_t number = end.file_number(); number > Place{tip}.file_number(); --number) {
+    bytes_after -= file_end;
+    std::error_code error;
+    file_end = std::filesystem::file_size(blocks_file(folder_, origin, number - 1), error);
+    if (error) return absl::DataLossError(error.message());
+  }
+  if (bytes_after == 0 || bytes_after > file_end) return false;
+  const auto file = files_->open(Place{tip}.file(folder_, origin), store::Access::kRead);
+  TALLYRUN_TRY(file);
   Bytes bytes(std::min<std::uint64_t>(bytes_after, ledger::kBlockOverheadMax));
-  const auto file = files_->open(end.file(folder_, origin), store::Access::kRead);
-  if (!file.ok() || !(*file)->read(end.file_position - bytes_after, bytes).ok()) return false;
+  TALLYRUN_TRY((*file)->read(file_end - bytes_after, bytes));
   const std::optional<ledger::BlockHeader> next = ledger::parse_block_header(bytes);
-  return !next || !next->follows(tip);
+  return next && next->follows(tip);
 }
 
 bool Writer::has_stream(MemberId origin) const {

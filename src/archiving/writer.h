@@ -24,7 +24,7 @@ class Writer {
   bool has_stream(MemberId origin) const;
   // After all that was appended. Nothing if the stream has not begun.
   std::optional<ledger::Tip> end(MemberId origin) const;
-  // Whether the stream's last file shows that it has not passed through that earlier tip.
+  // Whether the stream's files show that it has not passed through that earlier tip.
   bool contradicts(MemberId origin, const ledger::Tip& tip) const;
   // Begins a stream, or goes on with it after a gap. What was appended before that is made durable.
   absl::Status skip_to(MemberId origin, const ledger::Tip& tip);
@@ -56,6 +56,7 @@ class Writer {
         appended_{index_.streams} {}
 
   bool has_blocks_in_last_part(MemberId origin) const;
+  absl::StatusOr<bool> leads_to(MemberId origin, const ledger::Tip& tip, const Place& end) const;
   absl::Status replace_index(Index next);
   absl::Status turn_to(MemberId origin, const Place& end);
   absl::Status close_file();

@@ -41,6 +41,22 @@ TEST_F(AnArchivesWriter, TellsAnEarlierTipOfItsOwnFromOneOfAnotherHistory) {
   }
 }
 
+TEST_F(AnArchivesWriter, TellsThemApartInAnEarlierFileAndBeforeAGap) {
+  stream.tips.front().offset = (256 << 20) - 3000;  // so the third block is the file's last
+  Writer writer = open();
+  for (const auto& [first_height, last_height] : {std::pair{1, 3}, {4, 5}, {7, 8}}) {
+    copy(writer, first_height, last_height);
+    for (ledger::Tip tip : stream.tips) {
+      EXPECT_FALSE(writer.contradicts(kPeer, tip)) << tip.height;
+      tip.hash.front() ^= 1;
+      EXPECT_TRUE(writer.contradicts(kPeer, tip)) << tip.height;
+    }
+  }
+  ledger::Tip within_a_block = stream.tips[2];
+  within_a_block.offset = 256 << 20;
+  EXPECT_TRUE(writer.contradicts(kPeer, within_a_block));
+}
+
 TEST_F(AnArchivesWriter, GivesTwoOfAnEarlierReleaseDifferentMarksThoughTheyHaveOnePath) {
   std::set<std::uint64_t> marks;
   for (int count = 0; count < 2; ++count) {
