@@ -180,21 +180,20 @@ v1::ListConsumersResponse list_consumers(const engine::Engine& engine) {
 
 }  // namespace
 
-void add_delivery(Router& router, Backend& backend) {
+void add_delivery(Router& router, Backend& backend, Dismissal& dismissal) {
   const std::string service = "tallyrun.v1.Delivery";
   const Options& options = backend.options();
   const Budget readers{options.batches_bytes()};
   const Budget cursors{std::max<std::size_t>(options.memory_bytes / 4, 8 << 20)};
   const Budget tables{std::max<std::size_t>(options.memory_bytes / 2, 16 << 20)};
   const auto rewinds = std::make_shared<Rewinds>(Instant::clock::now());  // for the engine's thread
-  const auto dismissal = std::make_shared<Dismissal>(backend);
 
   add_cuts(router, backend, readers, cursors);
   add_audit(router, backend, readers);
   router.add<v1::SubscribeRequest>({service, "Subscribe", Role::kReader, ThreadGroup::kDelivery, 256,
                                     kCursorBytesMax, Budget{1 << 20}, readers},
-                                   [&, cursors, tables, dismissal](Call& call, const auto& request) {
-                                     dismissal->watch(call);
+                                   [&, cursors, tables](Call& call, const auto& request) {
+                                     dismissal.watch(call);
                                      subscribe(backend, cursors, tables, call, request);
                                    });
   router.add<v1::FetchRequest>({.service = service,

@@ -15,9 +15,18 @@ void dismiss(Call& call) {
 
 }  // namespace
 
+void Dismissal::on_call(Call& call) {
+  // Operators and monitors mean this very node.
+  if (call.route().role != Role::kSubmitter && call.route().role != Role::kReader) return;
+  const std::lock_guard lock{mutex_};
+  if (!std::exchange(is_look_due_, true)) look_later(call.loop());
+  if (stood_by_ && Instant::clock::now() > call.caller().connected_at + kBetweenLooks)
+    call.retire_connection();
+}
+
 void Dismissal::watch(Call& call) {
   const std::lock_guard lock{mutex_};
-  if (calls_.empty()) look_later(call.loop());
+  if (!std::exchange(is_look_due_, true)) look_later(call.loop());
   std::erase_if(calls_, kHasEnded);
   calls_.emplace_back(call.weak_from_this(), Reply{call}.without_slot());
 }
@@ -40,10 +49,12 @@ void Dismissal::look(const std::shared_ptr<Loop>& loop) {
 bool Dismissal::dismiss_if(bool stands_by) {
   const std::lock_guard lock{mutex_};
   std::erase_if(calls_, kHasEnded);
+  stood_by_ = stands_by;
   if (stands_by) {
     for (const auto& [call, reply] : std::exchange(calls_, {})) reply.post(dismiss);
   }
-  return !calls_.empty();
+  is_look_due_ = !calls_.empty();
+  return is_look_due_;
 }
 
 }  // namespace tallyrun::api

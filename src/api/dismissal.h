@@ -13,18 +13,21 @@ class Dismissal : public std::enable_shared_from_this<Dismissal> {
  public:
   explicit Dismissal(Backend& backend) : backend_{backend} {}
 
-  // From the call's own thread.
+  // These are for the call's own thread. Any call of a producer or reader can be its connection's last.
+  void on_call(Call& call);
+  // One that would never end by itself is also ended.
   void watch(Call& call);
 
  private:
   void look_later(const std::shared_ptr<Loop>& loop);
   void look(const std::shared_ptr<Loop>& loop);
-  // Whether any call is left to watch.
+  // Whether another look is due.
   bool dismiss_if(bool stands_by);
 
   Backend& backend_;
   std::mutex mutex_;
-  std::vector<std::pair<std::weak_ptr<Call>, Reply>> calls_;  // a look is due unless there are none
+  std::vector<std::pair<std::weak_ptr<Call>, Reply>> calls_;
+  bool is_look_due_ = false, stood_by_ = false;
 };
 
 }  // namespace tallyrun::api

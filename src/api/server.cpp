@@ -35,7 +35,8 @@ absl::StatusOr<Tls> tls_for(const std::string& listen, const Access& access) {
 
 struct Server::Parts {
   std::shared_ptr<Backend> backend;
-  Router router;
+  std::shared_ptr<Dismissal> dismissal = std::make_shared<Dismissal>(*backend);
+  Router router{std::bind_front(&Dismissal::on_call, dismissal)};
   Hall hall{router,
             backend->calls_loop(),
             {},
@@ -61,8 +62,8 @@ absl::StatusOr<std::unique_ptr<Server>> Server::start(const Options& options, en
   while (parts->hall.delivery_loops.size() < options.delivery_threads)
     parts->hall.delivery_loops.push_back(std::make_shared<Loop>("rpc"));
   parts->router.enforce(options.access.roles);
-  add_submission(parts->router, *parts->backend);
-  add_delivery(parts->router, *parts->backend);
+  add_submission(parts->router, *parts->backend, *parts->dismissal);
+  add_delivery(parts->router, *parts->backend, *parts->dismissal);
   add_operation(parts->router, *parts->backend);
   add_monitoring(parts->router, *parts->backend, parts->hall.calls_loop);
   add_reflection(parts->router);

@@ -1,13 +1,14 @@
-// Each adds the methods of one file of proto/. The backend must outlive the router.
+// Each adds the methods of one file of proto/. The backend and the dismissal must outlive the router.
 #pragma once
 
 #include "api/backend.h"
+#include "api/dismissal.h"
 #include "api/serving/router.h"
 
 namespace tallyrun::api {
 
-void add_submission(Router& router, Backend& backend);
-void add_delivery(Router& router, Backend& backend);
+void add_submission(Router& router, Backend& backend, Dismissal& dismissal);
+void add_delivery(Router& router, Backend& backend, Dismissal& dismissal);
 // Its responses share the `outbox` of all readers.
 void add_audit(Router& router, Backend& backend, const Budget& outbox);
 void add_operation(Router& router, Backend& backend);

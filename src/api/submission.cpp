@@ -136,7 +136,7 @@ void await(Backend& backend, Call& call, const v1::AwaitRequest& request) {
 
 }  // namespace
 
-void add_submission(Router& router, Backend& backend) {
+void add_submission(Router& router, Backend& backend, Dismissal& dismissal) {
   const std::string service = "tallyrun.v1.Submission";
   const Options& options = backend.options();
   const Budget inbox{options.memory_bytes / 2};
@@ -161,11 +161,10 @@ void add_submission(Router& router, Backend& backend) {
 
   router.add(
       {service, "SubmitStream", Role::kSubmitter, ThreadGroup::kCalls, 64, request_bytes_max, arrivals},
-      [&backend, budgets = SubmitStream::Budgets{inbox, Budget{kWideWindows}},
-       dismissal = std::make_shared<Dismissal>(backend)](Call& call) {
+      [&backend, &dismissal, budgets = SubmitStream::Budgets{inbox, Budget{kWideWindows}}](Call& call) {
         const auto stream = std::make_shared<SubmitStream>(call, backend, budgets);
         call.keep(stream);
-        dismissal->watch(call);
+        dismissal.watch(call);
         stream->read();
       });
 

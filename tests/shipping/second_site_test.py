@@ -4,12 +4,13 @@ import contextlib
 import shutil
 import signal
 import socket
+import subprocess
 import threading
 import tomllib
 import unittest
 
 import tallyrun
-from network import PATIENCE, PROGRAM, eventually, lay_out, run, start
+from network import PATIENCE, PROGRAM, eventually, lay_out, run, scratch, start
 
 
 class Relay:
@@ -44,6 +45,16 @@ def peer_address(member):
     return tomllib.loads((member.home.parent / "roster.toml").read_text())["member"][0]["address"]
 
 
+def end_of_cut(node):
+    with contextlib.suppress(tallyrun.Error):
+        return tallyrun.cursor_after(node.cut())[0].next_sequence
+
+
+def has_archived(member, end):
+    with contextlib.suppress(tallyrun.Error):
+        return any(it.next_sequence == end for each in member.node.consumers() for it in each.cursor.positions)
+
+
 class AfterAFailover(unittest.TestCase):
     def test_running_clients_leave_the_replaced_node(self):
         first, *_ = members = start(lay_out(self, 4))
@@ -65,6 +76,9 @@ class AfterAFailover(unittest.TestCase):
         producer.submit(b"before")
         producer.wait_for("all")
         self.assertEqual(next(subscriber)[0].payload, b"before")
+        archive = self.enterContext(subprocess.Popen([PROGRAM, "archive", scratch(self), "--node", relay.address]))
+        self.addCleanup(archive.kill)
+        eventually(lambda: has_archived(first, 2), "the archive to begin")
 
         first.send(signal.SIGSTOP)
         start([second])
@@ -73,6 +87,13 @@ class AfterAFailover(unittest.TestCase):
         eventually(lambda: first.node.status().state == "replaced", "the first node to learn of the second")
         producer.submit(b"after").result(PATIENCE)
         self.assertEqual(next(subscriber)[0].payload, b"after")
+        with self.subTest("a ledger of cuts"):
+            late_relay = Relay(self, first.address)
+            (cuts := self.enterContext(tallyrun.Node(late_relay.address, timeout=PATIENCE))).status()
+            late_relay.target = second.address
+            eventually(lambda: end_of_cut(cuts) == 3, "a cut of the second node")
+        with self.subTest("an archive"):
+            eventually(lambda: has_archived(second, 3), "the archive to go on")
 
 
 if __name__ == "__main__":

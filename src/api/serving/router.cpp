@@ -20,7 +20,11 @@ void build_descriptions(const google::protobuf::FileDescriptor& file) {
 void Router::add(const Route& route, Handler handler) {
   const auto* service = google::protobuf::DescriptorPool::generated_pool()->FindServiceByName(route.service);
   if (services_.insert(route.service).second && service != nullptr) build_descriptions(*service->file());
-  entries_.emplace("/" + route.service + "/" + route.method, Entry{route, std::move(handler)});
+  Handler both = [this, handler = std::move(handler)](Call& call) {
+    before_each_(call);
+    handler(call);
+  };
+  entries_.emplace("/" + route.service + "/" + route.method, Entry{route, std::move(both)});
 }
 
 Roles Router::enforce(Roles roles) {

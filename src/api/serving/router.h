@@ -19,6 +19,9 @@ class Router {
     custody::Caller caller;
   };
 
+  // It sees every call before that call's handler does.
+  explicit Router(Handler before_each = [](Call&) {}) : before_each_{std::move(before_each)} {}
+
   // For a handler that reads for itself.
   void add(const Route& route, Handler handler);
 
@@ -52,6 +55,7 @@ class Router {
 
   Budget::Charge take_slot(const Entry& entry, const std::string& client, bool has_role);
 
+  const Handler before_each_;
   std::map<std::string, Entry, std::less<>> entries_;
   std::set<std::string> services_;
   const std::shared_ptr<Slots> slots_ = std::make_shared<Slots>();
