@@ -82,7 +82,11 @@ std::shared_ptr<grpc::Channel> Node::channel() const { return connection_->chann
 absl::StatusOr<v1::Identity> Node::describe(std::optional<ledger::ProducerId> producer) const {
   v1::DescribeRequest request;
   if (producer) request.set_producer(static_cast<std::uint32_t>(*producer));
-  return call(*connection_, timeout_, &v1::Submission::Stub::Describe, request);
+  return send_describe(request, timeout_);
+}
+
+absl::StatusOr<v1::Identity> Node::send_describe(const v1::DescribeRequest& request, Duration timeout) const {
+  return call(*connection_, timeout, &v1::Submission::Stub::Describe, request);
 }
 
 absl::StatusOr<v1::NodeStatus> Node::status(bool brief) const {

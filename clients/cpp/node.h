@@ -40,6 +40,7 @@ class Node {
   static absl::StatusOr<Node> at(const Endpoint& endpoint, Duration timeout = 10s);
 
   absl::StatusOr<v1::Identity> describe(std::optional<ledger::ProducerId> producer = {}) const;
+  absl::StatusOr<v1::Identity> send_describe(const v1::DescribeRequest& request, Duration timeout) const;
   absl::StatusOr<v1::NodeStatus> status(bool brief = false) const;
   // Outlasts a restart of the node. Covers the earlier receipts of the same incarnation; see Producer::await.
   absl::Status await(const ledger::Receipt& receipt, v1::Level level) const;

@@ -44,16 +44,6 @@ absl::Status status_of(const v1::Refusal& refusal) {
   return {static_cast<absl::StatusCode>(refusal.code()), refusal.message()};
 }
 
-void fail(const PendingBatch& batch, const absl::Status& why) {
-  const Producer::Done& done = batch.receipt ? batch.on_settled : batch.on_answered;
-  if (!batch.in_doubt) return done(why);
-  const std::string number = std::to_string(batch.number());
-  absl::Status unknown = absl::UnknownError(
-      absl::StrCat("an attempt may have saved it, as number ", number, "; ", why.message()));
-  unknown.SetPayload(kNumberInDoubt, absl::Cord{number});
-  done(unknown);
-}
-
 }  // namespace
 
 std::optional<std::uint64_t> number_in_doubt(const absl::Status& answer) {
@@ -100,6 +90,26 @@ Pipeline::~Pipeline() {
   const absl::Status destroyed = absl::CancelledError("the producer was destroyed");
   for (const auto& [sequence, entry] : unsent_) fail(entry, destroyed);
   for (const Entry& entry : unsigned_) fail(entry, destroyed);
+  if (!has_left_doubt_) end_turn();
+}
+
+// If that is lost, the key's next user only leaves a gap.
+void Pipeline::end_turn() const {
+  v1::DescribeRequest request;
+  request.set_producer(static_cast<std::uint32_t>(producer_));
+  request.set_ends_turn(identity_.turn());
+  node_.send_describe(request, 1s).IgnoreError();
+}
+
+void Pipeline::fail(const Entry& batch, const absl::Status& why) {
+  const Producer::Done& done = batch.receipt ? batch.on_settled : batch.on_answered;
+  if (!batch.in_doubt) return done(why);
+  has_left_doubt_ |= !batch.receipt;
+  const std::string number = std::to_string(batch.number());
+  absl::Status unknown = absl::UnknownError(
+      absl::StrCat("an attempt may have saved it, as number ", number, "; ", why.message()));
+  unknown.SetPayload(kNumberInDoubt, absl::Cord{number});
+  done(unknown);
 }
 
 void Pipeline::submit(std::optional<std::uint64_t> number, std::string payload, Producer::Done on_answered,

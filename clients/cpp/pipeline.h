@@ -39,6 +39,8 @@ class Pipeline {
     grpc::Status status;
   };
 
+  void end_turn() const;
+  void fail(const Entry& batch, const absl::Status& why);
   void sign_for_a_while();
   void take_on(Entry entry);
   void enqueue(Entry entry, std::optional<std::uint64_t> number = {});
@@ -76,7 +78,7 @@ class Pipeline {
   std::unique_ptr<Greeting> greeting_;
   std::string obstacle_ = "the node does not answer";  // the latest
   bool resting_ = false;                               // as a retry hint asked
-  bool closing_ = false;
+  bool closing_ = false, has_left_doubt_ = false;
   // After a break, new batches go one at a time until one is saved. A node that is slow to start would turn
   // the first away while it holds later ones, and then save those first. That wait costs no patience.
   bool is_probing_ = false;

@@ -9,10 +9,14 @@
 namespace tallyrun::client {
 namespace {
 
-absl::StatusOr<v1::Identity> describe_patiently(const Node& node, ledger::ProducerId producer) {
+absl::StatusOr<v1::Identity> describe_patiently(const Node& node, ledger::ProducerId producer,
+                                                bool begins_turn) {
+  v1::DescribeRequest request;
+  request.set_producer(static_cast<std::uint32_t>(producer));
+  request.set_begins_turn(begins_turn);
   const Instant deadline = Instant::clock::now() + node.timeout();
   while (true) {
-    absl::StatusOr<v1::Identity> identity = node.describe(producer);
+    absl::StatusOr<v1::Identity> identity = node.send_describe(request, node.timeout());
     if (!absl::IsUnavailable(identity.status()) || Instant::clock::now() >= deadline) return identity;
     std::this_thread::sleep_for(50ms);
   }
@@ -20,7 +24,8 @@ absl::StatusOr<v1::Identity> describe_patiently(const Node& node, ledger::Produc
 
 // Asking about some producer waits for the node's recovery. Until then its roster may be an old one.
 absl::StatusOr<ledger::ProducerId> find_producer(const Node& node, const ledger::PublicKey& key) {
-  const absl::StatusOr<v1::Identity> identity = describe_patiently(node, ledger::ProducerId{});
+  const absl::StatusOr<v1::Identity> identity =
+      describe_patiently(node, ledger::ProducerId{}, /*begins_turn=*/false);
   TALLYRUN_TRY(identity);
   // A revoked key saves nothing new, but must be able to ask what has become of its batches.
   for (const auto* producers : {&identity->producers(), &identity->revoked_producers()}) {
@@ -45,7 +50,7 @@ absl::StatusOr<std::unique_ptr<Producer>> Producer::open(const Node& node, const
                                                          ProducerOptions options) {
   const absl::StatusOr<ledger::ProducerId> producer = find_producer(node, key.public_key());
   TALLYRUN_TRY(producer);
-  const absl::StatusOr<v1::Identity> identity = describe_patiently(node, *producer);
+  const absl::StatusOr<v1::Identity> identity = describe_patiently(node, *producer, /*begins_turn=*/true);
   TALLYRUN_TRY(identity);
   if (identity->network().size() != ledger::NetworkId{}.size())
     return absl::InternalError("not a network's id");

@@ -56,8 +56,7 @@ class Producer {
 
   // From any thread.
   void submit(std::string payload, Done done);
-  // Asks again for a batch that was UNKNOWN, under the number that it had, so that it is not saved twice. Do
-  // so before the key signs an equal payload, whose receipt could pass for this one's.
+  // Asks again for a batch that was UNKNOWN, under the number that it had, so that it is not saved twice.
   // It never gets another number: if that one is lost to it, the answer says that it is not saved.
   void repeat(std::uint64_t number, std::string payload, Done done);
   // Waits until every batch submitted so far is answered.

@@ -2,6 +2,7 @@
 #include "api/dismissal.h"
 #include "api/services.h"
 #include "api/submit_stream.h"
+#include "api/turns.h"
 #include "base/try.h"
 #include "rpc/convert.h"
 
@@ -11,7 +12,7 @@ namespace {
 constexpr Duration kAwaitMax = 10min;
 constexpr std::size_t kWideWindows = 4;
 
-absl::StatusOr<v1::Identity> describe(const engine::Engine& engine, const Options& options,
+absl::StatusOr<v1::Identity> describe(const engine::Engine& engine, const Options& options, Turns& turns,
                                       const v1::DescribeRequest& request, Instant now) {
   const auto roster = engine.roster();
   const ledger::Member* self = roster->find(options.self);
@@ -35,7 +36,12 @@ absl::StatusOr<v1::Identity> describe(const engine::Engine& engine, const Option
     const auto last = engine.high_water(producer);
     TALLYRUN_TRY(last);
     identity.set_producer_sequence_last(*last);
-    identity.set_producer_sequence_fresh(engine.fresh_number(producer));
+    turns.end(producer, request.ends_turn());
+    Turns::Turn turn{.first_number = engine.fresh_number(producer)};
+    if (request.begins_turn() && std::ranges::count(self->producers, producer, &ledger::Producer::id) > 0)
+      turn = turns.begin(producer, turn.first_number, engine.status(now, true).custody.incarnation);
+    identity.set_producer_sequence_fresh(turn.first_number);
+    identity.set_turn(turn.id);
   }
   return identity;
 }
@@ -143,11 +149,13 @@ void add_submission(Router& router, Backend& backend, Dismissal& dismissal) {
   // With room to spare, so that a batch that is somewhat too large gets the engine's own clear answer.
   const std::size_t request_bytes_max = options.payload_bytes_max + (1 << 20);
   const Budget arrivals{options.batches_bytes()};
+  const auto turns = std::make_shared<Turns>();  // for the engine's thread
 
   router.add<v1::DescribeRequest>(
-      {service, "Describe", Role::kSubmitter}, [&](Call& call, const v1::DescribeRequest& request) {
-        backend.ask([&backend, request, reply = Reply{call}](engine::Engine& engine, Instant now) {
-          const absl::StatusOr<v1::Identity> identity = describe(engine, backend.options(), request, now);
+      {service, "Describe", Role::kSubmitter}, [&, turns](Call& call, const v1::DescribeRequest& request) {
+        backend.ask([&backend, turns, request, reply = Reply{call}](engine::Engine& engine, Instant now) {
+          const absl::StatusOr<v1::Identity> identity =
+              describe(engine, backend.options(), *turns, request, now);
           identity.ok() ? reply(*identity) : reply(identity.status());
         });
       });

@@ -1,5 +1,7 @@
 """Clients behind a proxy that limits the size of requests, sends them twice or late, or resets calls."""
 
+import queue
+import signal
 import subprocess
 import threading
 import time
@@ -12,7 +14,7 @@ import grpc
 import tallyrun
 from network import PATIENCE, PROGRAM, eventually, lay_out, run, scratch, start
 from tallyrun.v1.delivery_pb2 import CommitRequest
-from tallyrun.v1.submission_pb2 import AwaitRequest
+from tallyrun.v1.submission_pb2 import AwaitRequest, SubmitRequest
 
 LIMIT = 100_000
 
@@ -84,6 +86,19 @@ class RecordingProxy(Proxy):
 
         is_recorded = call.method.endswith(self._method)
         return grpc.unary_unary_rpc_method_handler(record) if is_recorded else super().service(call)
+
+
+class HoldingProxy(Proxy):
+    """Keeps the batches that it gets, and answers none."""
+
+    def __init__(self, test, target):
+        self.requests = queue.SimpleQueue()
+        super().__init__(test, target)
+
+    def service(self, call):
+        if not call.method.endswith("SubmitStream"):
+            return super().service(call)
+        return grpc.stream_stream_rpc_method_handler(lambda requests, _: filter(self.requests.put, requests))
 
 
 class LaggingProxy(Proxy):
@@ -178,6 +193,53 @@ class BehindASlowProxy(unittest.TestCase):
             before = len(proxy.requests)
             eventually(lambda: len(proxy.requests) > before + 1, "more questions")
         self.assertEqual({AwaitRequest.FromString(each).receipt.sequence for each in proxy.requests}, {1})
+
+
+class BehindAHoldingProxy(unittest.TestCase):
+    """A payment of the key's last user is still in the proxy, and the next one makes an equal payment."""
+
+    def setUp(self):
+        (self.member,) = start(lay_out(self, 1))
+        self.submit = PROGRAM, "submit", "--config", self.member.config, "--timeout", PATIENCE
+
+    def hold_pythons(self):
+        proxy = HoldingProxy(self, self.member.address)
+        producer = tallyrun.Producer(self.enterContext(tallyrun.Node(proxy.address, timeout=PATIENCE)), self.member.key)
+        future = producer.submit(b"pay")
+        request = SubmitRequest.FromString(proxy.requests.get(timeout=PATIENCE))
+        producer.close()
+        self.assertIsInstance(future.exception(), tallyrun.OutcomeUnknown)
+        return request
+
+    def hold_the_commands(self):
+        proxy = HoldingProxy(self, self.member.address)
+        command = PROGRAM, "submit", "--node", proxy.address, "--key", self.member.key_file, "pay"
+        self.assertIn("unknown", run(*command, expect=2))
+        return SubmitRequest.FromString(proxy.requests.get(timeout=PATIENCE))
+
+    def test_they_share_no_receipt_if_the_node_restarts_before_it_answers(self):
+        held = self.hold_pythons()
+        with tallyrun.Producer(self.member.node, self.member.key, patience=PATIENCE) as producer:
+            first = self.member.node.submission.Submit(held, timeout=PATIENCE)
+            self.member.send(signal.SIGSTOP)
+            second = producer.submit(b"pay")
+            eventually(lambda: producer._outbox._sent or not producer._outbox._entries, "the attempt")
+            self.member.stop()
+            start([self.member])
+            self.assertEqual((first.sequence, second.result(PATIENCE).sequence), (1, 2))
+
+    def check_a_repeat_after_an_equal_payment(self, held):
+        self.assertIn("saved as batch 1 ", run(*self.submit, "pay"))
+        self.assertIn("saved as batch 2 ", run(*self.submit, "--repeat", held.batch.producer_sequence, "pay"))
+
+    def test_nor_if_the_first_is_repeated_afterwards(self):
+        self.check_a_repeat_after_an_equal_payment(self.hold_the_commands())
+
+    def test_nor_if_the_node_has_restarted_between_the_two(self):
+        held = self.hold_pythons()
+        self.member.stop()
+        start([self.member])
+        self.check_a_repeat_after_an_equal_payment(held)
 
 
 class BehindAResettingProxy(unittest.TestCase):

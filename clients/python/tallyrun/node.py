@@ -85,8 +85,9 @@ class Node:
         with suppress(grpc.RpcError, ValueError):  # the second, if it is closed meanwhile
             self.submission.Describe(submission_pb2.DescribeRequest(), timeout=0.5, wait_for_ready=True)
 
-    def describe(self, producer: Optional[int] = None) -> submission_pb2.Identity:
-        return self._call(self.submission.Describe, submission_pb2.DescribeRequest(producer=producer))
+    def describe(self, producer: Optional[int] = None, *, begins_turn: bool = False) -> submission_pb2.Identity:
+        request = submission_pb2.DescribeRequest(producer=producer, begins_turn=begins_turn)
+        return self._call(self.submission.Describe, request)
 
     def status(self) -> monitoring_pb2.NodeStatus:
         return self._call(self.monitoring.GetStatus, monitoring_pb2.GetStatusRequest())

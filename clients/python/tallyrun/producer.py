@@ -2,13 +2,14 @@ import logging
 import threading
 import time
 from concurrent.futures import Future
+from contextlib import suppress
 from typing import Any, Callable, Optional
 
 import grpc
 
 from .answers import Answer, Unnoticed
 from .commits import Commits
-from .errors import Error, Refused, reason_of
+from .errors import Error, OutcomeUnknown, Refused, reason_of
 from .node import PASSING, RECONNECT_SECONDS, Node
 from .outbox import Entry, Outbox
 from .process import AtExit, await_answers, check_own, is_inherited, own, released, reprieve
@@ -50,6 +51,8 @@ class Producer:
         self._node, self._patience, self._window_bytes = node, patience, window_bytes
         producer, self._identity = _introduce(node, key)
         self._outbox = Outbox(key, self._identity, producer, uncommitted_bytes, patience)
+        # Only while it has left no outcome unknown.
+        self._farewell: Optional[DescribeRequest] = DescribeRequest(producer=producer, ends_turn=self._identity.turn)
         self._lock = threading.RLock()
         self._sendable, self._answered, self._searchable = (threading.Condition(self._lock) for _ in range(3))
         self._unanswered: set[Entry] = set()
@@ -151,6 +154,7 @@ class Producer:
                 thread.join()
         self._unnoticed.log()
         self._commits.log_unnoticed()
+        self._end_turn()
         self._at_exit.cancel()
 
     def __enter__(self):
@@ -172,6 +176,13 @@ class Producer:
                 self.stay_for_commits()
         finally:
             self.close()
+
+    def _end_turn(self) -> None:
+        """If that is lost, the key's next user only leaves a gap."""
+        farewell, self._farewell = self._farewell, None
+        if farewell:
+            with suppress(grpc.RpcError, ValueError):  # the second, if the node is closed
+                self._node.submission.Describe(farewell, timeout=_QUESTION_SECONDS_MIN)
 
     def _await(self, is_done: Callable[[], bool], timeout: Optional[float] = None) -> bool:
         return await_answers(self._answered, is_done, timeout, self._threads)
@@ -327,6 +338,8 @@ class Producer:
         with self._answered:
             settled = [(entry, result) for entry, result in settled if self._commits.is_first_answer(entry, result)]
         for entry, result in settled:
+            if isinstance(result, OutcomeUnknown):
+                self._farewell = None
             entry.future.give(result)
         with self._answered:
             for entry, _ in settled:
@@ -357,7 +370,7 @@ def _introduce(node: Node, key):
             # A revoked key saves nothing new, but must be able to ask what has become of its batches.
             for producer in (*identity.producers, *identity.revoked_producers):
                 if producer.public_key == bytes(key.verify_key):
-                    return producer.id, node.describe(producer.id)
+                    return producer.id, node.describe(producer.id, begins_turn=True)
             raise Refused("unknown_producer", "the roster has no such key among this member's producers")
         except Error as error:
             if error.reason != "unavailable" or time.monotonic() > deadline:
