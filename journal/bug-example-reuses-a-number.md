@@ -10,3 +10,17 @@ Nor can the node refuse the numbers that it has leapt over. Clients send their o
 **Cost.** None.
 
 **Test.** `tests/shipping/node_example_test.py` runs the example.
+
+## Why the node cannot protect the old libraries
+
+We recorded two programs on the library of 0.2.0. One let it count. The other gave a number of its own, as a program does that sends an orphan again. Their calls and metadata were equal byte for byte, but for a timeout: three times `Describe`, and one batch under `producer_sequence_last + 1`.
+While the orphan's holder is away, the node cannot tell whether that number is taken. It can give both programs only the same answer.
+
+| answer | the first program | the second |
+| --- | --- | --- |
+| a receipt, as today | It may take an orphan's number. | Right. |
+| a leap in `producer_sequence_last` | Right. | If it resumes behind that field, it skips payments in silence. |
+| `conflict` or `overtaken` | It counts on by one, through a leap of at least 2^32. | It is told that its batch never will be saved, signs it anew, and is read twice. |
+| wait until every member is heard | Right, as under 0.2.0. | After any reboot, one absent member stops every producer that keeps its own count. No single member may be needed. |
+
+Today's answer is the only one that harms no program which follows the present documents. With different payloads it also loses nothing, since the orphan is set aside with an alarm.

@@ -19,5 +19,18 @@ A third went through nginx, which opens a connection for each call. So our libra
 
 ## What is left
 
-Behind a proxy, the node cannot tell the late commit of a client without a fence from a new one.
-The two requests are equal, and both come on a new connection. To refuse all such commits after a rewind would stop the released clients for good. `test_nor_does_one_without_a_fence` is expected to fail.
+Behind a proxy, no rule in the node can protect a client that sends no fence. Take two runs in which no new batch comes, a consumer is rewound from 4 to 2, and somebody then reads batches 2 and 3.
+
+1. That reader is the restored ledger, which commits 4. The node must store that and trim, or a full disk is never freed.
+2. That reader is another program, or the ledger crashes before it has stored them. The dead ledger's commit of 4 arrives. The node must do neither.
+
+The node gets the same bytes on the same new connections at the same times, for as long as one likes. So every rule fails in one of the two. These were weighed against the released clients, and not built:
+
+| rule | how it fails |
+| --- | --- |
+| Refuse such a commit once, so that only a living client repeats it. | Several can be on their way, and proxies repeat too. |
+| Store it, but trim nothing until some commit passes a batch that is younger than the rewind, which no dead ledger can have read. | On a full disk no such batch can come. The released example ledger rewinds with every commit, so it would stop its network for good. A reader by name would still skip. |
+| Take it only over batches that the node has served since the rewind. | Run 2. And a commit that skips batches on purpose would be refused for good. |
+| Refuse it for some minutes after a rewind. | The node cannot see a proxy, so every released client would stall after a rewind, and a longer delay still gets through. |
+
+`test_nor_does_one_without_a_fence` is expected to fail.

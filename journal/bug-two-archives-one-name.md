@@ -13,3 +13,16 @@ The first version took the path alone. A tester gave a finished archive and its 
 **Cost.** A backup that ends before the archive did at its upgrade looks like a finished archive. It must go on under another name. A mark takes twelve of an attestation's 780 bytes, and is dropped if short names do not make room.
 
 Two archives of 0.2.0 that end at the very same batches cannot be told apart. The first then gets the consumer, and has all that the other would have got.
+
+## Why an older backup is refused
+
+Earlier releases stored nothing that tells two archives apart. Let one be finished at batch 5, and let its successor begin with the same blocks and reach batch 9. The successor's backup from batch 5 then has the same blocks as the finished archive, and can have the same path, as in two containers.
+The node is in the same state, whichever of the two now runs. Only the operator knows whether the archive that reached 9 is lost, or lives on elsewhere.
+
+| answer to both | the backup | the finished archive |
+| --- | --- | --- |
+| take the consumer | Right. | It lets the nodes trim what its living successor lacks. |
+| go on under a new consumer, unasked | The old consumer holds back all trimming until somebody notices. | So does the new one, after a single run. |
+| refuse, and say what to do | One more command. Nothing is lost, since the old consumer still holds what it held. | Right. |
+
+So the refusal stays. `test_nor_if_both_are_of_an_earlier_release` shows it.
