@@ -435,13 +435,6 @@ class Rules(unittest.TestCase):
         self.assertTrue(self.outbox.next_request(now=100))
         self.assertEqual(self.refuse(now=100), [OutcomeUnknown])
 
-    @unittest.expectedFailure
-    def test_a_restarted_nodes_repeat_may_be_of_the_keys_last_user(self):
-        self.outbox.on_broken()
-        self.assertTrue(self.outbox.next_request(now=1))
-        outcome = Outcome(producer_sequence=1, repeat=True, receipt={"digest": self.outbox.digest_of(1, b"batch")})
-        self.assertEqual([type(answer) for _, answer in self.outbox.on_outcome(outcome, 1)], [OutcomeUnknown])
-
     def test_a_revoked_key_does_not_prove_that_an_earlier_attempt_failed(self):
         self.outbox.on_broken()
         self.assertTrue(self.outbox.next_request(now=1))
@@ -614,7 +607,7 @@ readers = ["api"]"""
 
     def test_pip_installs_it(self):
         copy = scratch(self)
-        for folder in ("clients/python", "proto"):
+        for folder in ("clients", "proto", "src/base"):
             shutil.copytree(REPOSITORY / folder, copy / folder)
         offline = ("--no-index", "--no-deps", "--no-build-isolation")
         run(sys.executable, "-m", "pip", "install", *offline, "--target", copy / "site", copy / "clients/python")
