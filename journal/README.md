@@ -426,7 +426,7 @@ An L lost data or gave a wrong answer, an S was a crash or a security hole, and 
 | ["Socket closed"](bug-socket-closed.md) | On a slow link, a producer never saved its second large batch. |
 | [archives and their consumers](bug-archives-and-their-consumers.md) | An archive could take another's consumer, or spoil itself. |
 | [before an archive's gap](bug-archive-drops-kept-batches.md) | An archive dropped the batches that its node had kept for it. |
-| [an archive after a failover](bug-archive-stays-at-a-replaced-node.md) | It stays at the replaced node. |
+| [an archive after a failover](bug-archive-stays-at-a-replaced-node.md) | It stayed at the replaced node. |
 | [two archives, one name](bug-two-archives-one-name.md) | After the upgrade or a lost disk, the wrong archive got a consumer. |
 | [a gap, not damage](bug-gap-taken-for-damage.md) | `verify` called a sound store with an omission damaged. |
 | [`--since` beside a gap](bug-since-before-a-gap.md) | A reader from a time never got past an omission. |

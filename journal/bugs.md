@@ -13,7 +13,7 @@ Tests named `KnownIssue…`, and those said to fail, are expected to fail. Not e
 | B3 | fixed | [b3-test-outran-its-stop](bug-b3-test-outran-its-stop.md) | `test_no_ending_of_a_program_loses_a_record_in_silence` |
 | B4 | fixed | [b4-repeat-renumbers](bug-b4-repeat-renumbers.md) | `Client.GivesNoOtherNumberToABatchThatTheCallerHasNumbered` |
 | B5 | fixed | [b5-repeat-takes-anothers-number](bug-b5-repeat-takes-anothers-number.md) | `test_a_repeated_batch_whose_number_went_to_another_is_not_saved` |
-| B6 | partly: "a shared receipt" | [b6-retrying-proxy](bug-b6-retrying-proxy.md) | `tests/shipping/proxy_test.py`; `test_a_restarted_nodes_repeat_may_be_of_the_keys_last_user` fails |
+| B6 | fixed | [b6-retrying-proxy](bug-b6-retrying-proxy.md) | `tests/shipping/proxy_test.py` |
 | B7 | fixed | [b7-submit-stopped-by-signal](bug-b7-submit-stopped-by-signal.md) | `test_a_signal_leaves_no_saved_line_without_its_receipt`, `test_a_signal_ends_the_wait_for_input_and_saves_the_records_that_linger` |
 | B8 | fixed | [b8-random-nonces](bug-b8-random-nonces.md) | `test_already_saved_is_said_only_of_that_very_batch` |
 | B9 | fixed | [b9-revoked-key-cannot-repeat](bug-b9-revoked-key-cannot-repeat.md) | `test_a_revoked_key_finds_out_what_it_has_saved_and_saves_no_more` |
@@ -27,7 +27,7 @@ Tests named `KnownIssue…`, and those said to fail, are expected to fail. Not e
 | B17 | fixed | [b17-archive-gaps](bug-b17-archive-gaps.md), [b17-removed-members-consumers](bug-b17-removed-members-consumers.md), [archive-waits-for-a-certificate](bug-archive-waits-for-a-certificate.md) | `test_an_archive_goes_on_past_a_gap_and_names_it`, `test_a_bad_file_hides_no_later_one`, `ARemovedMembersConsumer.…` |
 | B18 | fixed | [b18-backup-without-tls](bug-b18-backup-without-tls.md) | `test_a_backup_without_tls_files_restores_a_node` |
 | B19 | partly: "an erased stream in cuts" | [b19-cuts-skip-a-closed-stream](bug-b19-cuts-skip-a-closed-stream.md), [erased-too-soon](bug-erased-too-soon.md) | `Commits.AStreamThatIsToBeErasedStaysInCutsUntilTheNodesConsumersHaveReadIt` |
-| B20 | partly: "a late commit" | [rewind-undone](bug-rewind-undone.md) | `test_a_commit_from_an_older_connection_does_not_undo_a_rewind` |
+| B20 | fixed for clients with a fence, and unavoidable for others: "a late commit" | [rewind-undone](bug-rewind-undone.md) | `test_a_commit_from_an_older_connection_does_not_undo_a_rewind` |
 | B21 | fixed | [anothers-consumer](bug-anothers-consumer.md) | `OwnedConsumer.StaysItsOwnersThroughLostDisks` |
 | B22 | fixed | [doubts-about-consumers](bug-doubts-about-consumers.md) | `Consumer.DoesNotGoBackWithTwoBackupsBesideAVoterThatWasAway` |
 | B23 | fixed | [b23-new-reader-skips](bug-b23-new-reader-skips.md) | `Opening.OfNewBatchesAtAStartingNodeSkipsNoneThatReplaceItsTail` |
@@ -262,13 +262,13 @@ The checks that excused too much have their verdicts in [one entry for the simul
 | the clients | With a slow token, `submit` saved nothing. | fixed | [slow-token-saves-nothing](bug-slow-token-saves-nothing.md) | `Client.GetsReceiptsWhileASlowTokenSignsABacklog` |
 | the clients | Of five lost receipts, the clients named one. | fixed | [one-lost-receipt-of-five](bug-one-lost-receipt-of-five.md), [small-wrong-answers-of-clients](bug-small-wrong-answers-of-clients.md) | `test_python_names_each_batch_that_is_lost_after_its_receipt` |
 | the clients | Workers of "forkserver" and of pools lost records. | fixed | [worker-forgets-its-finalizer](bug-worker-forgets-its-finalizer.md), [terminated-workers](bug-terminated-workers.md) | `test_so_does_a_worker_whose_module_makes_the_producer`, `test_so_does_a_worker_that_its_pool_terminates` |
-| the clients | Six cases in which a client waited for good, kept quiet or misled. | partly: "a signal within a wait" | [producers-that-wait-or-keep-quiet](bug-producers-that-wait-or-keep-quiet.md) | in that file |
+| the clients | Six cases in which a client waited for good, kept quiet or misled. | fixed | [producers-that-wait-or-keep-quiet](bug-producers-that-wait-or-keep-quiet.md) | in that file |
 | the clients | After a failover, running clients stayed at the replaced node. | fixed | [clients-stay-at-a-replaced-node](bug-clients-stay-at-a-replaced-node.md) | `tests/shipping/second_site_test.py` |
 | the clients | A TLS key from a pipe aborted the command. | fixed | [b124-renewed-certificate-unread](bug-b124-renewed-certificate-unread.md) | `test_a_tls_key_may_come_from_a_pipe_or_be_taken_away` |
 | the clients | C++ forgot a TLS key whose file had gone. | fixed | [b124-renewed-certificate-unread](bug-b124-renewed-certificate-unread.md) | `test_a_tls_key_may_come_from_a_pipe_or_be_taken_away` |
 | the clients | `wait_for` failed for good after a trim. | fixed | [confirmed-receipt-asked-again](bug-confirmed-receipt-asked-again.md) | `test_a_producer_does_not_ask_again…` |
 | the clients | A busy producer learned of no slow commit. | fixed | [late-commits](bug-late-commits.md) | `test_newer_receipts_do_not_displace_the_question_about_a_commit` |
-| the clients | Behind nginx, a dead ledger's commit undid a rewind. | partly: "a late commit" | [rewind-undone](bug-rewind-undone.md) | `tests/shipping/proxy_test.py` |
+| the clients | Behind nginx, a dead ledger's commit undid a rewind. | fixed for clients with a fence, and unavoidable for others: "a late commit" | [rewind-undone](bug-rewind-undone.md) | `tests/shipping/proxy_test.py` |
 | the clients | `result()` in a handler hung. | fixed | [small-wrong-answers-of-clients](bug-small-wrong-answers-of-clients.md) | `test_a_handler_may_wait_for_its_own_answer` |
 | the clients | On a slow link, the second large batch was never saved. | fixed | [socket-closed](bug-socket-closed.md) | `Protocol.OutlastsTheReset…` |
 | the clients | After a kill, `tail` glued a batch to half a line. | fixed | [tail-glues-a-line](bug-tail-glues-a-line.md) | `test_no_batch_is_glued…` |
@@ -288,6 +288,8 @@ The checks that excused too much have their verdicts in [one entry for the simul
 | the core | A stand-in called itself stalled, and refused `Seek`. | fixed | [stand-in-called-stalled](bug-stand-in-called-stalled.md) | `AStandIn.IsNotStalled…` |
 | the core | An unfinished stand-in kept `roster floor` from working. | fixed | [stand-in-hid-the-floor](bug-stand-in-hid-the-floor.md) | `AStandIn.ThatTheLastKeepers…` |
 | operations | Status briefly blamed members that kept up. | fixed | [blamed-for-an-old-word](bug-blamed-for-an-old-word.md) | `AStoppedLedger.…` |
-| a fix | After a failover, `archive` stays at the replaced node. | open: "an archive after a failover" | [archive-stays-at-a-replaced-node](bug-archive-stays-at-a-replaced-node.md) | none |
+| a fix | After a failover, `archive` stayed at the replaced node. | fixed | [archive-stays-at-a-replaced-node](bug-archive-stays-at-a-replaced-node.md) | `test_running_clients_leave_the_replaced_node` |
+| a fix | A worker lost its records, or forgot a SIGTERM, if it had just changed its handler. | fixed | [terminated-workers](bug-terminated-workers.md#the-design-that-stays) | `test_or_on_another_thread`, `test_a_handler_that_is_set_after_the_signal_does_not_undo_it` |
+| a fix | Python read compressed records at 5 MB/s. | fixed | [b72-zstd-releases-differ](bug-b72-zstd-releases-differ.md#one-walk-for-both) | none; measured |
 
 What the fault simulator, the model and CI found meanwhile is in [the index](README.md#bugs), as are the finds of earlier outside tests.
