@@ -3,6 +3,22 @@
 #include "base/struct_codec.h"
 
 namespace tallyrun::quorum {
+namespace {
+
+// Owners and marks come last, and only if there are any, so that what release 0.3 has signed stays valid.
+Bytes encode(const std::vector<AttestedConsumer>& consumers) {
+  Bytes bytes;
+  Writer writer{bytes};
+  const auto write = [&](const auto&... fields) { (write_struct(writer, fields), ...); };
+  write(consumers.size());
+  for (const auto& [name, streams, owner, mark] : consumers) write(name, streams);
+  if (std::ranges::any_of(consumers, [](const auto& it) { return !it.owner.empty() || it.mark != 0; })) {
+    for (const auto& [name, streams, owner, mark] : consumers) write(owner, mark);
+  }
+  return bytes;
+}
+
+}  // namespace
 
 std::size_t bytes_of(const AttestedConsumer& consumer) {
   constexpr std::size_t kFramingBytes = 4;
@@ -25,7 +41,7 @@ ledger::Digest Attestation::digest(const ledger::NetworkId& network) const {
       .fixed(version.keys_retired)
       .fixed(version.epoch)
       .fixed(version.counter)
-      .bytes(encode_struct(consumers))
+      .bytes(encode(consumers))
       .finish();
 }
 

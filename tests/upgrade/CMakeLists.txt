@@ -3,7 +3,8 @@ target_link_libraries(migration_test node GTest::gmock GTest::gtest_main)
 set_target_properties(migration_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test)
 add_test(NAME migration COMMAND migration_test WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
 
-foreach(case Format6 Format5 Format5WithRevokedProducers Format3 Format3WithARetiredKey ADiskLostInTheUpgrade)
+foreach(case Format7 Format6 Format5 Format5WithRevokedProducers Format3 Format3WithARetiredKey
+             ADiskLostInTheUpgrade ADiskOfFormat7LostInTheUpgrade)
   add_test(NAME upgrade.${case} COMMAND unshare --user --map-root-user --net
            ${DEBIAN_PYTHON} -B ${CMAKE_CURRENT_SOURCE_DIR}/upgrade_test.py --verbose ${case})
   set_tests_properties(upgrade.${case} PROPERTIES TIMEOUT 900 COST 100 ENVIRONMENT

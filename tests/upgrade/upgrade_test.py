@@ -167,6 +167,12 @@ class Format6(OpensWhole, Unpacked):
         return in_order(map(json.loads, lines))
 
 
+class Format7(Format6):
+    fixture = "02578b0a"
+    # That is still the format, so there are no steps of a migration.
+    test_outlives_a_loss_of_power_at_each_step = None
+
+
 class Format5(OpensWhole, Unpacked):
     fixture = "a2d779ac"
 
@@ -201,6 +207,10 @@ class ADiskLostInTheUpgrade(Unpacked):
         resumed = self.network.attempt("tail", "--consumer", name, "--count", 1, "--config", "node0/node.toml")
         self.assertEqual(resumed.stdout, "")
         self.assertIn(f"cannot tell how far '{name}' has read", resumed.stderr)
+
+
+class ADiskOfFormat7LostInTheUpgrade(ADiskLostInTheUpgrade):
+    fixture = "02578b0a"
 
 
 class Format3WithARetiredKey(Unpacked):
