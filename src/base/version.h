@@ -7,9 +7,9 @@ namespace tallyrun {
 
 // The wire formats that this program speaks. A release keeps that of the one before, so that members can
 // upgrade one at a time. What an older peer can safely skip needs no new number: see docs/upgrades.md.
-// Format 8 is not kept: its voters honour neither epochs nor boundaries, so their votes must not count.
+// Format 9 is not kept: its starts do not say how much of the log they keep, and its voters may vote twice.
 using WireVersion = std::uint16_t;
-inline constexpr WireVersion kWireVersionMin = 9, kWireVersion = 9;
+inline constexpr WireVersion kWireVersionMin = 10, kWireVersion = 10;
 
 struct Release {
   std::uint16_t major = 0, minor = 0, patch = 0;

@@ -16,7 +16,7 @@ namespace tallyrun::store {
 namespace {
 
 constexpr std::string_view kMagic = "TALY";
-constexpr std::array<std::uint32_t, 4> kFormatsRead{kFormatVersionMin, 5, 6,
+constexpr std::array<std::uint32_t, 5> kFormatsRead{kFormatVersionMin, 5, 6, 7,
                                                     kFormatVersion};  // no release wrote 4
 constexpr const char* kNewSuffix = ".new";
 constexpr std::size_t kEnvelopeBytes = 24;

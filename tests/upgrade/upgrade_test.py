@@ -17,7 +17,7 @@ from faults import power
 from old_network import RECORDS, STAYERS, Network, eventually
 
 BUILD = Path(os.environ["TALLYRUN_BUILD"])
-DISK_FORMAT = 7
+DISK_FORMAT = 8
 TORN = "torn"
 
 
@@ -169,8 +169,6 @@ class Format6(OpensWhole, Unpacked):
 
 class Format7(Format6):
     fixture = "02578b0a"
-    # That is still the format, so there are no steps of a migration.
-    test_outlives_a_loss_of_power_at_each_step = None
 
 
 class Format5(OpensWhole, Unpacked):
