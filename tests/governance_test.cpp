@@ -211,9 +211,7 @@ TEST(GovernorsFloor, LetsAStreamGoOnWhenEveryCopyOfItIsLost) {
     EXPECT_THAT(network.log(member), HasSubstr("node0's stream gets a floor"));
     const Ran read = tallyrun({"tail", "--config", network.member(member).config_file, "--from", "oldest",
                                "--raw", "--count", "1"});
-    // A reader is told if the commit takes longer than a lease.
-    const std::string notices = "(tallyrun: (waiting|this may have to wait)[^\n]*\n)*";
-    EXPECT_THAT(read.output, testing::MatchesRegex(std::string{notices}.append("kept\n").append(notices)));
+    EXPECT_EQ(read.output, "kept\n");
     EXPECT_EQ(read.exit_code, 0);
   }
 }

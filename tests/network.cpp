@@ -4,6 +4,9 @@
 
 #include <thread>
 
+#include "absl/strings/match.h"
+#include "absl/strings/str_join.h"
+#include "absl/strings/str_split.h"
 #include "ledger/governance.h"
 #include "ledger/roster_file.h"
 #include "ledger/test_votes.h"
@@ -28,12 +31,22 @@ bool eventually(const std::function<bool()>& holds) {
   return true;
 }
 
+std::string without_notices(const std::string& output) {
+  std::vector<std::string> lines = absl::StrSplit(output, '\n');
+  std::erase_if(lines, [](const std::string& line) {
+    return line.starts_with("tallyrun: waiting") || line.starts_with("tallyrun: this may have to wait") ||
+           absl::StrContains(line, "Waiting for thread pool to idle");
+  });
+  return absl::StrJoin(lines, "\n");
+}
+
 Ran tallyrun(std::vector<std::string> arguments) {
   const node::TemporaryDirectory scratch;
   arguments.insert(arguments.begin(), TALLYRUN_PROGRAM);
   node::Process process{arguments, scratch.path() / "output"};
   EXPECT_TRUE(eventually([&] { return process.exit_code().has_value(); })) << arguments[1] << " does not end";
-  return {process.exit_code().value_or(-1), node::read_text_file(scratch.path() / "output").value()};
+  return {process.exit_code().value_or(-1),
+          without_notices(node::read_text_file(scratch.path() / "output").value())};
 }
 
 Network::Network(std::size_t size, const std::function<void(node::Config&)>& adjust) {

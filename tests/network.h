@@ -15,8 +15,10 @@ namespace tallyrun::tests {
 
 struct Ran {
   int exit_code = 0;
-  std::string output;  // both streams
+  std::string output;  // both streams, without notices
 };
+// A command, or gRPC at its exit, says so when something takes long, as it may on a slow host.
+std::string without_notices(const std::string& output);
 // Runs `tallyrun` to its end.
 Ran tallyrun(std::vector<std::string> arguments);
 

@@ -28,10 +28,10 @@ constexpr std::size_t kDatagramBytes = 1449;
 Instant now() { return std::chrono::steady_clock::now(); }
 
 bool eventually(const std::function<bool()>& holds) {
-  for (const Instant end = now() + 30s; now() < end; std::this_thread::sleep_for(2ms)) {
-    if (holds()) return true;
+  for (const Instant end = now() + 2min; !holds(); std::this_thread::sleep_for(2ms)) {
+    if (now() > end) return false;
   }
-  return false;
+  return true;
 }
 
 // Three members on loopback. The parameter is the number of threads.

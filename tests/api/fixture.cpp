@@ -10,10 +10,10 @@ namespace tallyrun::tests {
 
 Ran shell(const std::string& command) {
   FILE* const pipe = popen(("(" + command + ") 2>&1").c_str(), "r");
-  Ran ran;
-  for (int letter = 0; (letter = std::fgetc(pipe)) != EOF;) ran.output += static_cast<char>(letter);
-  ran.exit_code = WEXITSTATUS(pclose(pipe));
-  return ran;
+  std::string output;
+  for (int letter = 0; (letter = std::fgetc(pipe)) != EOF;) output += static_cast<char>(letter);
+  const int status = pclose(pipe);
+  return {WEXITSTATUS(status), without_notices(output)};
 }
 
 long peak_memory_of(const node::Process& process) {

@@ -109,6 +109,7 @@ TEST_F(HostileLies, InVotesCountOnlyOnce) {
 
   const ledger::SigningKey key = ledger::read_key_file(network.member(kVictim).producer_key).value();
   const auto producer = client::Producer::open(network.api(kVictim), key, {}).value();
+  ASSERT_TRUE(network.becomes_ready(kVictim));
   std::ofstream{slow_clock}.close();  // the victim saves only while its lease lasts
   ASSERT_TRUE(network.becomes_ready(kVictim));
   network.process(kBystander).signal(SIGSTOP);

@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import re
 import signal
 import socket
 import subprocess
@@ -21,6 +22,8 @@ PROGRAM = BUILD / "bin/tallyrun"
 PATIENCE = 120
 # Runs a command as process 1, in a network of its own.
 ISOLATED = "unshare --user --map-root-user --net --mount --pid --fork --kill-child --mount-proc".split()
+# A command, or gRPC at its exit, says so when something takes long.
+NOTICE = re.compile(r"(?m)^(tallyrun: (waiting|this may have to wait)|E\d+ .* Waiting for thread pool to idle).*\n")
 
 
 def eventually(holds, what="a condition"):
@@ -32,14 +35,14 @@ def eventually(holds, what="a condition"):
 
 
 def run(*command, expect=0, **options) -> str:
-    """Returns both streams."""
+    """Returns both streams, without the notices of waiting that a slow host brings about."""
     command = [str(word) for word in command]
     ran = subprocess.run(
         command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, timeout=5 * PATIENCE, **options
     )
     if ran.returncode != expect:
         raise AssertionError(f"{' '.join(command)[:200]} exited with {ran.returncode}:\n{ran.stdout}")
-    return ran.stdout
+    return NOTICE.sub("", ran.stdout)
 
 
 def scratch(test: unittest.TestCase) -> Path:
@@ -126,6 +129,7 @@ class Member(Process):
     @contextlib.contextmanager
     def within_its_lease(self):
         """It goes on saving though its peers stop. It must have been started with a `clock`."""
+        self.wait_until_ready()  # which may take long once it is slow
         with self.clock:
             self.wait_until_ready()
             yield
