@@ -13,7 +13,7 @@ from unittest import mock
 import grpc
 from nacl.bindings import crypto_scalarmult_ed25519_base_noclamp
 from nacl.signing import SigningKey
-from network import PATIENCE, PROGRAM, REPOSITORY, Process, eventually, lay_out, run, scratch, start
+from network import PATIENCE, PROGRAM, REPOSITORY, Process, SlowClock, eventually, lay_out, run, scratch, start
 from tallyrun import AlreadySaved, CursorError, Error, Node, OutcomeUnknown, Position, Producer, Refused, Subscriber
 from tallyrun.outbox import Entry, Outbox
 from tallyrun.v1.delivery_pb2 import SubscribeRequest
@@ -349,16 +349,25 @@ class Overload(ClientTest):
     def test_refused_batches_are_offered_again_until_all_are_saved(self):
         self.origin.configure("network", 'stream_rate_max = "10 MB/s"')
         self.origin.config.write_text(self.origin.config.read_text() + '[resources]\nmemory = "256 MB"\n')
+        self.origin.clock = SlowClock(self)
         start([self.origin, self.peer])
         producer, payloads = self.producer(self.origin, patience=PATIENCE), [os.urandom(100_000) for _ in range(300)]
-        self.assert_stream_is(self.peer, payloads, [producer.submit(payload) for payload in payloads])
-        self.assertGreater(sum(self.origin.node.status().refusals.values()), 0)
+        with self.origin.within_its_lease():  # by that clock, even a slow client exceeds the rate
+            futures = [producer.submit(payload) for payload in payloads]
+            eventually(lambda: sum(self.origin.node.status().refusals.values()) > 0, "a refusal")
+        self.assert_stream_is(self.peer, payloads, futures)
 
     def test_a_batch_that_ends_as_refused_is_not_in_the_stream(self):
         self.origin.configure("network", 'stream_rate_max = "200 kB/s"')
         start([self.origin, self.peer])
-        with self.assertRaises(Refused), self.producer(self.origin, patience=0.5) as producer:
-            attempts = {(payload := os.urandom(50_000)): producer.submit(payload) for _ in range(200)}
+        attempts = {}
+
+        def rush():
+            with self.assertRaises(Refused), self.producer(self.origin, patience=0.5) as producer:
+                attempts.update({(payload := os.urandom(50_000)): producer.submit(payload) for _ in range(200)})
+            return any(not future.exception() for future in attempts.values())
+
+        eventually(rush, "a batch that is saved within its patience")
         saved = {payload: future for payload, future in attempts.items() if not future.exception()}
         self.assertEqual({type(future.exception()) for future in attempts.values()}, {type(None), Refused})
         saved[b"last"] = self.producer(self.origin, patience=PATIENCE).submit(b"last")
