@@ -1,17 +1,16 @@
 add_executable(migration_test migration_test.cpp)
 target_link_libraries(migration_test node GTest::gmock GTest::gtest_main)
 set_target_properties(migration_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test)
-add_test(NAME migration COMMAND migration_test WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
+tallyrun_test(migration COMMAND $<TARGET_FILE:migration_test> WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
 
 foreach(case Format7 Format6 Format5 Format5WithRevokedProducers Format3 Format3WithARetiredKey
              ADiskLostInTheUpgrade ADiskOfFormat7LostInTheUpgrade)
-  add_test(NAME upgrade.${case} COMMAND unshare --user --map-root-user --net
-           ${DEBIAN_PYTHON} -B ${CMAKE_CURRENT_SOURCE_DIR}/upgrade_test.py --verbose ${case})
-  set_tests_properties(upgrade.${case} PROPERTIES TIMEOUT 900 COST 100 ENVIRONMENT
-    "TALLYRUN_BUILD=${PROJECT_BINARY_DIR};PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/audit")
+  tallyrun_test(upgrade.${case} COMMAND ${DEBIAN_PYTHON} -B ${CMAKE_CURRENT_SOURCE_DIR}/upgrade_test.py --verbose ${case}
+    REAL_CLOCK 1 PROCESSES COST 100
+    ENVIRONMENT TALLYRUN_BUILD=${PROJECT_BINARY_DIR} PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/audit)
 endforeach()
 
 add_subdirectory(next_release)
-add_test(NAME upgrade.Rolling COMMAND ${DEBIAN_PYTHON} -B ${CMAKE_CURRENT_SOURCE_DIR}/rolling_test.py --verbose)
-set_tests_properties(upgrade.Rolling PROPERTIES TIMEOUT 900 LABELS processes COST 100 ENVIRONMENT
-  "TALLYRUN_BUILD=${PROJECT_BINARY_DIR};PYTHONPATH=${PROJECT_BINARY_DIR}/python:${PROJECT_SOURCE_DIR}/tests/shipping")
+tallyrun_test(upgrade.Rolling COMMAND ${DEBIAN_PYTHON} -B ${CMAKE_CURRENT_SOURCE_DIR}/rolling_test.py --verbose
+  REAL_CLOCK 1 PROCESSES COST 100 ENVIRONMENT TALLYRUN_BUILD=${PROJECT_BINARY_DIR}
+  PYTHONPATH=${PROJECT_BINARY_DIR}/python:${PROJECT_SOURCE_DIR}/tests/shipping)

@@ -23,8 +23,7 @@ TORN = "torn"
 
 def setUpModule():
     links = json.loads(subprocess.check_output(["ip", "-json", "link", "show", "up"]))
-    assert not any(links), "run this with ctest, which makes a network namespace"
-    subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+    assert [link["ifname"] for link in links if link] == ["lo"], "run this with ctest, which makes a network namespace"
 
 
 def in_order(batches):
