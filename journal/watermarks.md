@@ -1,0 +1,173 @@
+# Trimming by lasting watermarks
+
+**None of this is built.** The rules are [modelled](../model/README.md#watermarks) for one stream. All sizes are counted from the fields, unless a line says "measured". The rest is argued.
+
+## The problem
+
+A floor needs its origin, and every member's release at one moment, since a release lapses when its member goes away. So when two of seven take turns away, the origin never trims, though each catches up.
+A release is also unsigned, and names a sequence. That gave [early](bug-release-of-another-history.md) [trims](bug-b44-void-copy-counts.md), and four ways for a node to take a floor that it cannot check.
+[Keepers](keepers.md) added a ranking, stand-ins, bases, heirs, milestones and remnants. `custody/trimming` has 4,100 lines.
+
+## The rule
+
+> Each member signs a **watermark** for each stream, which counts until it signs another. Each voter signs the least of them as its **floor**. A node erases, or skips, what lies below the floors of a weak quorum. Nobody is asked anything.
+
+*Mark* already means two things, hence *watermark*. In full:
+
+1. A watermark names a block by height and hash. The member has synced it, knows it to be committed, and its named consumers have passed it. Its retention is over, by the member's clock or a weak quorum's.
+2. A member first **announces** how far it will go, and grants no new hold below that. Its watermark goes there only once a quorum has stored the announcement. After a lost disk it fetches that back.
+3. A voter signs as its floor a block that it has, that is committed and past the retention, and that the watermark of every member has reached, unless that member is suspended.
+   A watermark counts only if its block is on the voter's copy, and the voter has the roster that it names. The voter's own consumers count through its watermark, like anybody's.
+   If the governors have signed a **longest lag**, the voter also signs what is past that, whatever the watermarks say.
+4. A node erases up to a height that a weak quorum's floors have reached, leaving out those that its copy contradicts. It still waits for its own consumers and retention, and keeps a halted copy.
+   If its copy ends below that height, it goes on from a certified checkpoint at or below it.
+5. A voter repeats as its own any floor that it has gone by.
+6. A newcomer, or a member that is reinstated, is owed what is within the retention when the voters learn of it. It announces that point before it grants a hold.
+
+Watermarks and floors only rise along one history. So an old one is still true, anybody may pass it on, and nothing lapses at a start, with a roster or behind a cut.
+The origin has no part, so the streams of dead and former members are trimmed like any other. `close --trim` then only takes a stream out of the cuts, once its floor is its end.
+
+**The longest lag** is a time and a number of bytes, both beyond the retention. Each voter measures them on its own disk and by its uptime; over the bytes, the oldest blocks go first.
+It takes no vote and no reinstatement. A member is *lagging* while a floor is above its watermark: status says so, its readers get `TRIMMED` at the gap, and it counts again when its watermark is past the floor.
+An operator's bound on a consumer is the same thing at one node, in rule 1 and in the node's own trim.
+
+**Who holds the room** is whoever has the least watermark, and every voter has its signature for that. A voter's floors name it too, for the status of the others.
+
+## Keepers go
+
+Every member keeps all that anybody needs. **That is the price of this design, and it is high.**
+
+| growth of a disk for each hour of an absence, at 690 MB/s | 60 members | 200 | 1,000 |
+| --- | --- | --- | --- |
+| four keepers, on average | 0.17 TB | 0.05 | 0.01 |
+| everybody keeps | 2.5 TB | 2.5 | 2.5 |
+
+With a day's retention, an absence of an hour takes 4% more disk, and one of a day doubles it. In `long-absence` all disks together would grow by 26,500 MB, where 3,687 were measured and 3,000 are the target.
+That target must be withdrawn, or the scenario given a longest lag. `plan --absence` and guarantee 7 change with it.
+
+We chose it because "I keep this" cannot be made lasting. It turns false when a disk is lost or the ranking changes, so it must be asked for again and again, and that is where the keepers' bugs were.
+"I no longer need this" stays true. Without keepers every voter can also certify a backlog, any neighbour can supply it, and no batch hangs on four disks.
+
+If the disks prove too dear, there is a way back without questions: a second floor that waits only for the watermarks of a stream's four keepers, and by which the others trim.
+It brings back the ranking, milestones and the loss of four disks. It is not modelled.
+
+## Options
+
+In a **round**, each member signs one list of its watermarks, and each voter one list of its floors. With N streams they take 17 N + 100 and 25 N + 100 bytes. There are 60, 100 and 100 voters.
+A node receives this much in a round, and checks so many signatures:
+
+| | 60 members | 200 | 1,000 | why, or why not |
+| --- | --- | --- | --- | --- |
+| today: floors, proposals and words | 117 kB; 1,200 | 580 kB; 6,800 | 2.9 MB; 34,000 | It stalls. |
+| a signature on each watermark, to all | 360 kB; 3,600 | 4 MB; 40,000 | 100 MB; a million | Too dear. |
+| lists to all, and each node finds the least itself | 67 kB; 60 | 700 kB; 200 | 17 MB; 1,000 | The starting design. The model shows that it stalls. |
+| **lists to the voters**, at a voter | 163 kB; 120 | 1.2 MB; 300 | 20 MB; 1,100 | Chosen. |
+| the same, at any other member | 96 kB; 60 | 510 kB; 100 | 2.5 MB; 100 | With sixteen voters: 26 kB, 82 kB and 400 kB. |
+
+A voter stores the latest of all that it receives, twice like any record: 0.3, 2.4 and 39 MB. Another member stores its own list: 2, 7 and 34 kB. Among a thousand, a voter also sends 27 MB in a round.
+Two more were not costed. If the origin gathers signatures on one checkpoint, an absent member's cannot count for the next. If a watermark names a cut, one slow consumer of one stream holds them all.
+
+A round takes a 32nd of the retention, by default 45 minutes, which among a thousand is 7 kB/s into a voter. It is no shorter than `Periods::checkpoint` allows today, with a hundred times the round's bytes in place of that function's 4 MiB.
+A full node signs after one exchange. Trimming lags the retention by up to three rounds, or 9%, where today it lags by a sixteenth.
+
+Checking members × streams hashes must not take as many reads. So every node notes a checkpoint of each stream wherever the stream's time passes a multiple of a round, and at the end of one that stands still. Members name those, so a voter sees few different heights.
+That is only for speed: a full node names any block with batches, and the others read its hash and walk to it. The notes take about 35 × N × 230 bytes besides the producers' numbers, 8 MB among a thousand. Thin them as waypoints are thinned now.
+
+## What the model found
+
+`model/check watermarks` searches 18 networks of two to five members, 2.1 million states in all, and finds 24 planted bugs. It took 78 s of CPU.
+Progress needs no search for cycles: every step raises something, so the model lets each turn of absence run out, and then asserts that all is erased. Among four, one turn each is enough.
+
+These guesses were wrong. The model refuted the first three. We saw the others while writing it, and it confirms them. All are planted bugs now.
+
+| guess | what happens | now |
+| --- | --- | --- |
+| A newcomer has signed nothing, so it may grant any hold. | Voters that have not heard of it sign floors past its new consumer. | rule 6 |
+| It is enough that the newcomer knows that bound. | It loses its disk, and the bound with it. | It announces the bound. |
+| A node erases only by floors that are on its copy. | Between two members, one is wiped and then full. The other's floor is beyond its copy for good. | A floor counts unless the copy contradicts it. So erasing and skipping are one rule. |
+| Each node can find the least watermark itself. | A full node cannot check those that are ahead of it. If a voter believes them, one of a lost history counts. | The voters judge. A watermark is committed, so enough of them have its block. |
+| A lasting watermark needs only a signature. | A node signs, loses its disk, and grants a hold below. Then the old watermark turns up. | rule 2 |
+| What a node has announced, it may sign. | It announced on a lost history, and signs the true one unread. | Rule 1 is checked again at the signing. |
+| A node skips up to its own watermark. | A newcomer has none. | rule 4 |
+| Floors need no repeating, since watermarks last. | A liar helps one voter to a floor and falls silent. A newcomer cannot begin. | rule 5 |
+
+We ran 56 more networks once, among them each planted bug's without its bug. Seven failed. Six have more faults than [the bound](../docs/guarantees.md#what-must-hold) allows: both holders of a block are gone, no quorum is left,
+or a liar and a lost disk leave one floor and no copy. In the seventh, only a suspended member knew of a newcomer. So rule 6 dates from when a member that is awaited knows.
+
+**Only argued:** how lists travel and are stored, for the model lets everybody read what is signed; that a quorum returns an announcement; several streams on one disk; the lag in bytes; retired keys and handovers;
+the governors' floor; and a stream that is closed before a watermark, which should then count as its end.
+
+**What stays.** Without a longest lag, one member or consumer still holds every disk, and a liar can sign nothing. Announcing needs a quorum, so without one trimming soon stops.
+A suspended or lagging node whose copy ends below the floor cannot tell whether that was a lost history. A hash of eight bytes can be ground, but two committed blocks of one height already take more faults than the bound.
+
+## The wire
+
+It takes the next wire version, and a joint restart. Both lists are packed, since they are signed. A field without a size is a varint, and streams go by rising origin.
+
+    watermarks = member version roster_version count (origin_gap height hash:8 announced)* signature:64
+    floors     = voter version roster_version count (origin_gap height tip_digest:16 ripe held_by)* signature:64
+    version    = keys_retired epoch counter
+
+The tags are `tallyrun watermarks v1` and `tallyrun floors v1`. `announced` and `ripe` are sequences: the first that may still be held, and the first within the voter's retention. `tip_digest` is of the whole tip, under `tallyrun tip v1`.
+`held_by` is a member's id plus one, or zero. The sizes above allow four bytes for a height and five for a sequence, and leave out `origin_gap` and `held_by`, which add one to three bytes to an entry.
+The highest version of a signer counts, under its unretired keys. Only present voters' floors count, and a node goes by floors only under its peers' newest roster, as today.
+
+| where | change |
+| --- | --- |
+| the note | `proposal` goes. It gains the counters of the sender's two lists and, from a voter, that of the addressee's watermarks which it has synced. `floor` and `floor_held` stay, for the governors' floor. |
+| the kinds of `Subject` | `FLOOR` and `PROPOSAL` go. `WATERMARKS` and `FLOORS` name a signer, and any voter serves them. `CHECKPOINT` names a stream, and gives the holder's last one up to the height `since`. |
+| `ConsumerAttestation` | It gains the version of the watermarks that a quorum has synced, under `tallyrun attestation v3`. When that attestation is confirmed, their announcement is stored. |
+| `AttestationQuery` | Unchanged, but a voter also puts it to one other in each round. It then fetches the watermarks that it lacks. No vote waits for those. |
+| `Keeping` | Only `kept`, `offered_from` and `offered_until` stay, for a blocked consumer and the governors' floor. |
+| `SignatureReply.offers` | It goes with the milestones. |
+| the roster | `longest_lag_ms` and `longest_lag_bytes`, from feature level 3; zero is none. `keepers` stays in old digests, and is ignored. |
+
+A node whose disk has gone back fetches the list that its attestation names, and its own last floors, and signs nothing lower. If no voter has the list, it takes its commit points as announced, which is safe.
+A newcomer takes for rule 6 the `ripe` of a quorum's floors that name its roster, leaving out suspended voters: the lowest that a weak quorum does not exceed.
+
+## The disk, and the migration
+
+It takes the next disk format. No block, segment or manifest changes.
+
+| record | becomes |
+| --- | --- |
+| `custody` | `releases` and `waypoints.to_propose` go. It gains the own watermarks and the own floors, each stored before it is sent. |
+| `floors` | For each stream, the checkpoint at which the copy begins, without signatures or bases. Stored before anything is erased, as now. |
+| `checkpoints`, new, with the replicas | The noted checkpoints. If it is lost, a walk makes them again. |
+| `lists-K`, new, in a voter's origin log | Both lists of the members 32 K to 32 K + 31, so that a write is at most 1.4 MB. At most one write of each in a second. |
+| `milestones` | It is deleted. |
+
+1. `releases.own` becomes the first announcement. There is no watermark yet, so every stream stays at its floor until each member has run once, or is suspended.
+2. A stored floor of the voters becomes that voter's own floor. **A base must not, nor the governors' floor:** somebody still needs what lies below those.
+3. A node whose copy begins at a base takes its trim back, as a stand-in does today, if it has room. Until enough voters have, a member that was away can certify little of its backlog.
+   So the upgrade guide should ask that every member be up or suspended until `pinned_by` is empty. Then there are no bases.
+
+## What goes
+
+- `keepers`, `releaser`, `releases`, `floor_fetcher`, `checkpointer`, `remnants` and `erasures` in `custody/trimming`, `committing/milestones`, and `ledger/keepers`: 2,200 lines. We guess that 900 replace them.
+  `Checkpointer::shorten_replay` must move, and so must whatever else rides on a proposal. `stalls` stays for the governors' floor.
+- Whatever checks that a sequence is of the history that stands, the keepers' cases in `revocations` and `repair/holders`, a leaver's heirs, `roster set-keepers`, and the models `keepers` and `floors`.
+- The known issues *a copy of a lost history* and *a skipped closed stream*, by the model. *Keepers out of reach*, *no keeper left*, *an old certificate* and *lost records*, and limits 34 and 35, since no copy begins above the floor. Some may be mended before then.
+- Not *a start without a quorum*, *filled disks* or *a diskful at a time*.
+
+## Catching up, and a wiped node
+
+**Catching up on spare capacity.** A returning member can fetch from any neighbour that has room, and not from four. Nobody copies a backlog to a stand-in, or compacts around a kept stream.
+It may also take its time, since its watermark frees the others' disks step by step. The sharing of links is a separate change.
+
+**A recovery that does not grow with history.** `CHECKPOINT` serves any height. A checkpoint is certified if a weak quorum's floors name its tip, the node's own do, or an ordinary certificate does; its seal proves the rest.
+So a wiped node takes two. It verifies, votes and saves from one near the end. It serves its ledger from one at or below its cursor, and fills the stretch between forwards, and then what is left down to the floor.
+Beginning near the end skips nothing, since the node's watermark passes only what it has without a gap, and its old one still holds the rest at every other member.
+That needs a copy of two stretches whose first one grows, which would also end *a long log*, *short copy* and *short majority*. It needs no further change of the wire.
+**It is not modelled.** A vote would no longer say that the voter has all earlier blocks, so settle first that such a voter counts as a lost disk until its gap is closed.
+
+## Four packages
+
+They share no files. The first lands its headers first, and all are released together.
+
+| package | files | done when |
+| --- | --- | --- |
+| formats | `src/ledger`, `src/quorum`, `src/schema`, `custody/talking`, `custody/keeping`, `tests/upgrade`, `fuzz`, the pages on the two formats and on upgrades | Both lists are signed, carried and stored. A store with bases migrates. |
+| the rule | `custody/trimming`, `custody/committing`, `custody/leaving`, `custody/state`, `src/engine`, `docs/custody.md` | Rules 1, 3 and 4 are pure functions, with a test for each planted bug. Two of seven take turns away, and the origin trims. |
+| beginning anywhere | `src/store`, `custody/delivering`, `custody/checking`, `custody/starting`, `custody/saving`, `multicast/repair`, `model`; its engine tests in a new file | Checkpoints are noted and served. A copy has two stretches, and a wiped node saves within 5 s. |
+| judging and operating | `sim`, `lab`, `scenarios`, the other `tests`, `proto`, `custody/interface`, `src/api`, `src/cli`, `src/node`, `src/plan`, `monitoring`, the other documents | The simulator checks the model's four properties under overlapping absences, and its planted bugs follow. Status and an alert name who holds the room, and until when. |
