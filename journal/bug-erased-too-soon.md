@@ -14,12 +14,25 @@ Both that [time-out](bug-slow-link-gave-up-a-closed-stream.md) and that [word](b
 
 **Test.** `AnOrderToErase.WaitsForAConsumerWhoseNodeThenLosesItsDisk`. Four older tests had the others erase a stream that one member's consumer held. They now suspend that member.
 
-A tester of the fix found a new wait: a full node had skipped to the end, and the others kept the stream for its consumer for good. Such a node now counts as through: `AnOrderToErase.WaitsForNoNodeThatHasSkippedTheRest`.
+A tester of the fix found a new wait: a full node had skipped to the end, and the others kept the stream for its consumer for good. Such a node counts as through. Later, [it ceased to skip](bug-slow-link-gave-up-a-closed-stream.md#nobody-skips-what-a-member-may-have).
 
 **Cost.** One absent member, one stopped consumer or one liar keeps an expelled member's junk on every disk, until it is suspended. Status names it.
 
-## What is left
+## A ledger that had read none of it
 
-- Nobody waits for a suspended member, nor for a ledger without a name. If that reads cuts, and its cursor does not name the stream, it is not told: it looks just like one that began after the erasure.
-  The two requests are equal. To refuse both would stop for good every ledger that began at `cursor_after` of a later cut, which cannot name the stream. Nor can cuts keep its end, since a wiped node has no seal of that.
-- A node that has no room for the rest of the stream still skips it, and tells its readers. The order must work on disks that the junk has filled.
+Nobody waits for a suspended member, nor for a ledger without a name. If that read cuts, and its cursor did not name the stream, it was not told. It looked just like a ledger that began after the erasure, since cuts left an erased stream out.
+
+| option | why not |
+| --- | --- |
+| Refuse both. | It stops every ledger that began at `cursor_after` of a later cut, which cannot name the stream. |
+| Have the libraries name every member at 1. | A member may be admitted, save and be erased between two cuts. |
+| Mark new cursors with a flag. | It helps no program that is written already. |
+
+**Fix.** Cuts go on naming the stream's end, as they do for any stream that is trimmed whole. Then `cursor_after` names it, and whoever has not read it gets `OUT_OF_RANGE`. No client changes.
+We had ruled that out, since a wiped node has no seal of the end. But the roster has its hash, so any peer can supply it. Each node keeps it in `custody`.
+
+**Test.** `Commits.ALedgerOfCutsIsToldOfAnErasedStreamThatItsCursorDoesNotName`, which also replaces every disk.
+
+**Cost.** Some 230 bytes in every cut, as for any former member. A node with a new disk leaves the stream out until a peer has answered. A ledger that begins at such a cut is refused later, until its cursor names the end.
+
+Of a stream that an earlier release has erased everywhere, no seal is left. It stays out of cuts, and only a cursor that names it is refused.

@@ -4,8 +4,10 @@
 
 **Cause.** A floor carries no time. So `Seek` did not know whether the omitted batches were of that time, and answered with their beginning.
 
-**Fix.** The node records when it has omitted them. They were past their retention by then, so a later time lies behind the gap. For a time that may lie within it, `Seek` answers as before, since a reader must be told. `tail` then says so, and begins behind the gap, as it does after a trim. Status names the gap, so that other readers can do the same.
+**Fix.** A reader must be told, so `Seek` answers as before. But `tail` says so and begins behind the gap, as it does after a trim. Status names the gap, so that other readers can do the same.
 
-**Cost.** That compares two clocks, with a retention to spare. If the origin's was further ahead than that, a reader is not told of trimmed batches whose stamps, though not their saving, were after its time.
+**A wrong turn.** At first the node also recorded when it had omitted the batches, and took any later time to lie behind the gap. That compared two clocks. If the origin's was over a retention ahead, a reader was not told of batches of its time. Now only a block behind the gap can show that, as after a trim.
 
-**Tests.** `AShortCopy.HasATimeAfterItsGapLieBehindThat`, `test_a_reader_whose_time_lies_in_a_gap_is_told_and_begins_behind_it`.
+**Cost.** Until such a block is older than the time sought, a reader is told of a gap that may not concern it.
+
+**Tests.** `AShortCopy.HasATimeLieBehindItsGapOnlyIfALaterBlockShowsThat`, `test_a_reader_whose_time_lies_in_a_gap_is_told_and_begins_behind_it`.

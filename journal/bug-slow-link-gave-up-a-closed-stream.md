@@ -11,8 +11,17 @@
 A tester of the fix found the loss again while the node lacked a new roster: answers under another roster did not count. They do now.
 
 **Test.** `AnOrderToErase.WaitsForAConsumerWhoseNodeFetchesSlowly`, which fails without the fix.
-`AnOrderToErase.WaitsForNoNodeThatHasSkippedTheRest` had dropped packets to stand for a full disk, and so demanded this very loss. It now fills the disk, and asserts the same.
 
-## What is left
+## Nobody skips what a member may have
 
-A node without room skips: `KnownIssueOfASkippedClosedStream.…`. When the others waited for such a node, [junk that had filled one disk stayed on all](bug-erased-too-soon.md). A slow node also skips if no named consumer needs the stream. We have not tried to make that one wait.
+That fix left two exceptions, a node without room and a node without a consumer. A test for the first showed a third: a node skipped while all four keepers were away, since the rest of the quorum had trimmed the stream.
+
+Now there is one rule. A node skips only when every member that is not suspended is in touch, and none has had the rest for two leases. Or else the keepers have all erased it, which they do without it only if it is suspended.
+
+Waiting alone would bring back [junk that stays on every disk](bug-erased-too-soon.md). So a node also releases the part that it holds. A full one erases what all have released, and fetches more. Whole copies stay whole, since no floor follows from which a wiped node could begin.
+The former origin's last proposal had stopped every such trim at its own height, which the second test below showed.
+
+**Tests.** These fail without the rule: `AnUnreadStreamToErase.PassesThroughADiskThatHoldsLessThanHalfOfIt`, `AnUnreadStreamToErase.IsAwaitedWhileAllItsKeepersAreAway`, `AnOrderToErase.WaitsForANodeThatGetsRoomLate` and `AnOrderToErase.WaitsForASlowNodeWithoutConsumers`.
+An older test demanded the loss: that the others erase a stream which a full node's consumer needs. `AnOrderToErase.WaitsForNoFullNodeThatIsSuspended` asserts the same once that member is suspended.
+
+**Cost.** A full member holds the erasure up for a retention for each diskful that it lacks. One that has no room for a single block, or whose ledger reads cuts and lacks room for the whole rest, holds it up until it gets room or is suspended. Status names it.

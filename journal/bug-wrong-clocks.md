@@ -9,10 +9,22 @@ An outside test of the clients stepped an origin's clock across restarts.
 - **After a start with the clock set back, `--since` skipped batches in silence,** if the last block was trimmed or damaged: `latest` began anew. The node now keeps it in its record `custody`, which costs no further write.
   Test: `Seeking.HidesNoTrimThoughTheClockWentBackBehindATrimmedLog`. So a trim and a restart no longer cure a batch's time that lay far ahead.
 
-## What is left
+## After a lost disk
 
-An origin that loses its disk loses that record too. If all its blocks are trimmed, and its clock is behind by over a retention, the skip remains.
-The time would have to be in the checkpoint, which the voters sign and a seal must prove. No seal has it, so that takes a new format of blocks and floors.
+An origin that loses its disk loses that record too. If all its blocks were trimmed, and its clock was behind by over a retention, the skip remained.
 
-Two ways without a new format were weighed, and not built. `Seek` could notice the blank stamp of the block that opens the new epoch, but only until that block is trimmed too.
-Or the peers could tell a recovering origin its last time. Each would have to store that for every stream, and one that has jumped to the floor would not know it.
+| option | why not |
+| --- | --- |
+| Put the time into the checkpoint. | No seal proves it, so that takes a new format of blocks and floors. |
+| Have `Seek` notice the blank stamp of the epoch block. | That block is trimmed too. |
+| Trust no stamp that is older than the retention. | It rests on the reader's clock, which at the origin is the wrong one. |
+| Have each peer remember the last stamp that it has stored. | One that has jumped to the floor never saw it. |
+
+**Fix.** The origin tells them. While it proposes to trim its whole log, its notes carry the time. So each member stores it no later than its release, and a floor needs all releases. A member that starts is told again, with the stream's end.
+They echo it to an origin that is starting. It takes the highest that more voters name than may lie. Both are extensions of the note.
+
+**Tests.** `Seeking.HidesNoTrimThoughTheClockWentBackWithALostDisk`, `Seeking.HidesNoTrimThoughAllDisksWereLostInTurn`, `Seeking.IsNotSpoiledByOneVotersEchoOfATimeFarAhead`.
+
+**Cost.** Ten bytes in those notes, and as many for each idle member in `custody`.
+
+The time is not signed, so a voter that loses its disk cannot get it from another. It is gone if the origin's disk is lost and too few voters still have it. A next format of floors should carry it.

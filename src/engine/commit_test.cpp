@@ -329,7 +329,7 @@ TEST_F(Commits, ACutIsStoredBeforeAnybodyGetsIt) {
   EXPECT_EQ(certified_until(cut->value()), 2);
 }
 
-TEST_F(Commits, AStreamThatIsToBeErasedStaysInCutsUntilTheNodesConsumersHaveReadIt) {
+TEST_F(Commits, AStreamThatIsToBeErasedStaysInCutsThoughOthersHaveErasedIt) {
   ASSERT_EQ(network.commit(0, "ledger", {}), absl::OkStatus());
   network.save(3, 1, "last");
   ASSERT_TRUE(network.run_until_committed({0, 1, 2}, 3, {"last"}));
@@ -354,7 +354,36 @@ TEST_F(Commits, AStreamThatIsToBeErasedStaysInCutsUntilTheNodesConsumersHaveRead
 
   ASSERT_EQ(network.commit(0, "ledger", {{{member_at(3), {2}}}}), absl::OkStatus());
   ASSERT_TRUE(network.run_until_trimmed(0, 3, 2));
-  EXPECT_FALSE(certify(0).value()->streams.contains(member_at(3)));
+  EXPECT_EQ(certified_until(certify(0), 3), 2);
+}
+
+TEST_F(Commits, ALedgerOfCutsIsToldOfAnErasedStreamThatItsCursorDoesNotName) {
+  network.save(3, 1, "unread");
+  ASSERT_TRUE(network.run_until_committed({0, 1, 2}, 3, {"unread"}));
+  network.kill(3);
+  ledger::Roster next = *network.roster;
+  next.retention = 2s;
+  next.former_members = {next.members.back()};
+  next.former_members[0].end = {.tip = network.status(0).streams[3].tip, .trimmed = true};
+  next.members.pop_back();
+  ASSERT_EQ(network[0].set_roster(network.roster = network.enact(next), network.now), absl::OkStatus());
+  for (const std::size_t member : {0, 1, 2}) ASSERT_TRUE(network.run_until_trimmed(member, 3, 2));
+  // In the end no disk is left that has held the stream.
+  for (const std::size_t member : {0, 1, 2}) {
+    network.wipe(member);
+    network.start(member);
+    ASSERT_TRUE(network.run_until_serving(member));
+    network.run(10s);
+  }
+  const Certified cut = certify(0);
+  ASSERT_EQ(certified_until(cut, 3), 2);
+  const quorum::Tips tips = (*cut)->tips();
+  const auto read_from = [&](const ledger::Cursor& start) {
+    return network[1].inventory()->read({network.roster->network, tips, start}).status().code();
+  };
+  EXPECT_EQ(read_from({}), absl::StatusCode::kOutOfRange);
+  EXPECT_EQ(read_from({{{member_at(3), ledger::Position::at(tips.at(member_at(3)))}}}),
+            absl::StatusCode::kOk);
 }
 
 TEST_F(Commits, AnEmptyNetworkHasAnEmptyCut) {

@@ -176,6 +176,7 @@ void Coordinator::tick(Instant now) {
   parts_.trimmer.tick(now);
   if (service_.has_begun()) {
     parts_.releases.tick(now);
+    parts_.corroboration.tick(now);
     parts_.checkpointer.tick(now);
     parts_.releaser.set_proposal(context_.self, parts_.checkpointer.proposal());
     parts_.releaser.tick(now);

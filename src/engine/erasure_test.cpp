@@ -1,8 +1,8 @@
 // m3 is removed, and its stream is to be erased. The ledger at m0 has yet to read its last batch.
 #include <gmock/gmock.h>
 
-#include "base/known_issue.h"
 #include "engine/test_network.h"
+#include "ledger/keepers.h"
 
 namespace tallyrun::engine {
 namespace {
@@ -56,10 +56,9 @@ class AnEarlyOrderToErase : public AnOrderToErase {
   AnEarlyOrderToErase() { retention = 1h; }
 };
 
-TEST_F(AnEarlyOrderToErase, LetsAConsumerBeginThoughAFullNodeHasSkippedTheRest) {
+TEST_F(AnEarlyOrderToErase, LetsAConsumerBeginBesideAFullNode) {
   lose_replicas_and_room();
-  ASSERT_TRUE(network.run_until_trimmed(0, 3, 3));
-  network.run(20s);
+  network.run(60s);
   EXPECT_EQ(network.commit(1, "late", {{{member_at(3), {2}}}}), absl::OkStatus());
 }
 
@@ -104,19 +103,33 @@ TEST_F(AnOrderToErase, RefusesAHoldThatTheKeepersWouldNotHonour) {
   EXPECT_EQ(network.commit(1, "late", {{{member_at(3), {2}}}}).code(), absl::StatusCode::kOutOfRange);
 }
 
-TEST_F(AnOrderToErase, WaitsForNoNodeThatHasSkippedTheRest) {
+TEST_F(AnOrderToErase, WaitsForANodeThatGetsRoomLate) {
   lose_replicas_and_room();
+  network.run(60s);
+  EXPECT_THAT(copy_at(1).pinned_by, testing::ElementsAre(member_at(0)));
+  EXPECT_FALSE(copy_at(0).incomplete);
+  network.node(0).disk.set_capacity(1 << 30);
+  EXPECT_TRUE(network.run_until([&] { return network[0].delivery().fetch_committed(member_at(3), 2).ok(); }));
+}
+
+TEST_F(AnOrderToErase, WaitsForNoFullNodeThatIsSuspended) {
+  lose_replicas_and_room();
+  network.run(20s);
+  ledger::Roster next = *network.roster;
+  next.members[0].suspended = true;
+  enact(next);
   for (const std::size_t member : {0, 1, 2}) EXPECT_TRUE(network.run_until_trimmed(member, 3, 3));
 }
 
-using KnownIssueOfASkippedClosedStream = AnOrderToErase;
-
-TEST_F(KnownIssueOfASkippedClosedStream, IsLostToALedgerWhoseNodeGetsRoomTooLate) {
-  lose_replicas_and_room();
+TEST_F(AnOrderToErase, WaitsForASlowNodeWithoutConsumers) {
+  network.wipe_replicas(2);
+  const auto all = std::exchange(network.passes, [](std::size_t, std::size_t to, ByteView datagram) {
+    return to != 2 || !carries_chunk(datagram);
+  });
+  network.start(2);
   network.run(60s);
-  network.node(0).disk.set_capacity(1 << 30);
-  network.run(60s);
-  EXPECTED_TO_FAIL(EXPECT_TRUE(network[0].delivery().fetch_committed(member_at(3), 2).ok()));
+  network.passes = all;
+  EXPECT_TRUE(network.run_until([&] { return network[2].delivery().fetch_committed(member_at(3), 2).ok(); }));
 }
 
 TEST_F(AnOrderToErase, WaitsForNoSuspendedMember) {
@@ -137,6 +150,69 @@ TEST_F(AnOrderToErase, StaysCarriedOutAfterARestartOrALostDisk) {
   network.wipe(0);
   network.start(0);
   EXPECT_TRUE(network.run_until_trimmed(0, 3, 3));
+}
+
+// The last member is removed. The last in its ranks was away while it saved.
+class AnUnreadStreamToErase : public testing::Test {
+ protected:
+  void begin(std::size_t members) {
+    network.emplace(members);
+    origin = members - 1;
+    for (const MemberId it : rank_keepers(*network->roster, member_at(origin), members))
+      ranks.push_back(index_of(it));
+    late = ranks.back();
+    network->set_retention(1s);
+    network->start_all();
+    ASSERT_EQ(network->commit(late, "books", {{{member_at(origin), {1}}}}), absl::OkStatus());
+    network->stop(late);
+    for (std::uint64_t number = 1; number <= kBatches; ++number) network->save(origin, number, payload);
+    ASSERT_TRUE(network->run_until_committed({ranks[1]}, origin, Payloads(kBatches, payload)));
+    network->run(1s);
+    network->kill(origin);
+    ledger::Roster next = *network->roster;
+    next.former_members = {next.members.back()};
+    next.former_members[0].end = {.tip = network->status(ranks[1]).streams[origin].tip, .trimmed = true};
+    next.members.pop_back();
+    ASSERT_EQ((*network)[ranks[1]].set_roster(network->roster = network->enact(next), network->now),
+              absl::OkStatus());
+    network->run(60s);
+  }
+  void read_all_and_see_it_erased() {
+    for (ledger::Sequence next = 1; next <= kBatches; ++next) {
+      const auto has_it = [&] {
+        return (*network)[late].delivery().fetch_committed(member_at(origin), next).ok();
+      };
+      ASSERT_TRUE(network->run_until(has_it)) << next;
+      ASSERT_EQ(network->commit(late, "books", {{{member_at(origin), {next + 1}}}}), absl::OkStatus());
+    }
+    for (const std::size_t member : std::span{ranks}.subspan(1))
+      EXPECT_TRUE(network->run_until_trimmed(member, origin, kBatches + 1));
+  }
+
+  static constexpr std::uint64_t kBatches = 20;
+  const std::string payload = std::string(200'000, 'x');
+  std::optional<TestNetwork> network;
+  std::vector<std::size_t> ranks;
+  std::size_t origin = 0, late = 0;
+};
+
+TEST_F(AnUnreadStreamToErase, PassesThroughADiskThatHoldsLessThanHalfOfIt) {
+  ASSERT_NO_FATAL_FAILURE(begin(4));
+  network->node(late).disk.set_capacity(network->node(late).disk.used_bytes() + 9 * payload.size());
+  network->start(late);
+  network->run(60s);
+  read_all_and_see_it_erased();
+}
+
+TEST_F(AnUnreadStreamToErase, IsAwaitedWhileAllItsKeepersAreAway) {
+  ASSERT_NO_FATAL_FAILURE(begin(14));
+  const std::span keepers = std::span{ranks}.subspan(1, 4);
+  ASSERT_EQ(network->status(ranks[5]).streams[origin].first_sequence, kBatches + 1);
+  for (const std::size_t keeper : keepers) network->stop(keeper);
+  network->start(late);
+  network->run(60s);
+  for (const std::size_t keeper : keepers) network->start(keeper);
+  read_all_and_see_it_erased();
 }
 
 }  // namespace

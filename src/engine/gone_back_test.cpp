@@ -297,11 +297,9 @@ TEST_F(ACopyOfALostHistory, CountsAsNoKeeper) {
   EXPECT_EQ(network.status(ranks[4]).streams[0].first_sequence, 1);
 }
 
-using KnownIssueOfALostHistory = ACopyOfALostHistory;
-
-TEST_F(KnownIssueOfALostHistory, ReleasesNothingOfTheTrueOne) {
+TEST_F(ACopyOfALostHistory, ReleasesNothingOfTheTrueOne) {
   network.run(40s);
-  EXPECTED_TO_FAIL(EXPECT_EQ(network.status(0).streams[0].first_sequence, 1));
+  EXPECT_EQ(network.status(0).streams[0].first_sequence, 1);
 }
 
 TEST(ACommit, IsReadOnlyOnceItIsStored) {

@@ -137,6 +137,8 @@ void Inbox::on_chain_reply(MemberId peer, const ChainReply& reply, Instant now) 
   parts_.fork_detector.on_chain_reply(reply);
   parts_.remote_damage.on_chain_reply(peer, reply, now);
   parts_.census.on_chain_reply(peer, reply);
+  parts_.corroboration.on_chain_reply(peer, reply, now);
+  parts_.erasures.on_chain_reply(reply, now);
   parts_.shortfalls.on_chain_reply(peer, reply);
   disputes_.on_chain_reply(peer, reply, now);
   parts_.floor_fetcher.on_heard_of(origin, reply.floor, peer, now);

@@ -1,11 +1,22 @@
 #include "engine/notes.h"
 
+#include "quorum/counting.h"
+
 namespace tallyrun::engine {
+namespace {
+
+std::uint64_t time_of(const std::map<MemberId, std::uint64_t>& times, MemberId origin) {
+  const auto found = times.find(origin);
+  return found == times.end() ? 0 : found->second;
+}
+
+}  // namespace
 
 void Notes::on_note(MemberId peer, const custody::Note& note, Instant now) {
   Correspondent& correspondent = correspondents_[peer];
   custody::Pulse& echo = echoes_.change(kNever)[peer];
   if (note.pulse.epoch != echo.epoch || note.pulse > echo) echo = note.pulse;
+  keep_times(peer, note);
   correspondent.was_settled |= note.settled;
   // A start that is still asking may not have had our answer. Two that hurry would repeat theirs for ever.
   if (!note.settled && !headline_.hurry) correspondent.sent_at_once.clear();
@@ -15,6 +26,18 @@ void Notes::on_note(MemberId peer, const custody::Note& note, Instant now) {
   // not.
   if (headline_.hurry && awaits(peer)) parts_.multicast.hurry_note(peer);
   reminders_.begin(context_.periods, now);
+}
+
+// A checkpoint has no time, so the members keep that of a log which is trimmed whole, in case its origin
+// loses its disk. It comes with the proposal, and so is stored no later than the release.
+void Notes::keep_times(MemberId peer, const custody::Note& note) {
+  if (note.time_ms > time_of(times_.latest(), peer)) times_.change(kNever)[peer] = note.time_ms;
+  if (note.echoed_time_ms <= parts_.saver.latest_time_ms() || service_.has_begun()) return;
+  std::vector<std::uint64_t> echoed;
+  for (const MemberId voter : context_.other_voters)
+    echoed.push_back(parts_.last_notes.of(voter).echoed_time_ms);
+  const std::size_t liars = quorum::hostile_max(context_.roster->voters().size());
+  parts_.saver.recall_time(quorum::reached_by(liars + 1, std::move(echoed)));
 }
 
 bool Notes::awaits(MemberId peer) const {
@@ -65,8 +88,13 @@ custody::Note Notes::note_for(MemberId peer) const {
   // After a lost disk it may go on with less than it once announced.
   const bool is_news = heard.wants_saved || heard.echo <= service_.first_pulse();
   if (service_.has_begun() && (is_news || note.final)) note.saved = parts_.saver.saved().next_sequence;
-  if (service_.has_begun() && parts_.checkpointer.proposal())
-    note.proposal = parts_.checkpointer.proposal()->tip.height;
+  const ledger::Checkpoint* proposal = service_.has_begun() ? parts_.checkpointer.proposal() : nullptr;
+  if (proposal != nullptr) note.proposal = proposal->tip.height;
+  const ledger::Checkpoint& last =
+      proposal != nullptr ? *proposal : parts_.floors.known(context_.self).checkpoint;
+  if ((proposal != nullptr || note.saved) && last.tip.next_sequence == parts_.saver.saved().next_sequence)
+    note.time_ms = parts_.saver.latest_time_ms();
+  if (!heard.settled) note.echoed_time_ms = time_of(times_.latest(), peer);
   if (parts_.remnants.proposal()) note.proposal = parts_.remnants.proposal()->tip.height;
   const ledger::Tip& floor = parts_.floors.known(peer).checkpoint.tip;
   if (floor.height > heard.floor) note.floor_held = floor.height;

@@ -48,6 +48,7 @@ class Notes {
     return headline_.hurry && (headline_.hurries_all || context_.is_voter(peer));
   }
   bool awaits(MemberId peer) const;
+  void keep_times(MemberId peer, const custody::Note& note);
   Bytes write(MemberId peer);
   void send_if_changed(MemberId peer);
   void update_headline(Instant now);
@@ -57,6 +58,7 @@ class Notes {
   const custody::Context& context_;
   const Service& service_;
   custody::Kept<&custody::Memory::echoes> echoes_{parts_.keeper};
+  custody::Kept<&custody::Memory::times> times_{parts_.keeper};
   Headline headline_;
   MemberMap<Correspondent> correspondents_;
   custody::Reminders reminders_;

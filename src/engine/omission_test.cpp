@@ -28,7 +28,8 @@ class AShortCopy : public testing::Test {
     network.heal();
   }
   ledger::WallTime wall_time() const {
-    return ledger::WallTime{std::chrono::floor<std::chrono::milliseconds>(network.now.time_since_epoch())};
+    return ledger::WallTime{std::chrono::floor<std::chrono::milliseconds>(network.now.time_since_epoch())} +
+           clock_ahead;
   }
   void set_suspended(bool is_suspended) {
     ledger::Roster next = *network[2].roster();
@@ -72,6 +73,7 @@ class AShortCopy : public testing::Test {
   }
 
   TestNetwork network{5};
+  std::chrono::milliseconds clock_ahead{};
   ledger::Tip floor;
 };
 
@@ -87,16 +89,24 @@ TEST_F(AShortCopy, GoesOnFromTheFloorAndKeepsWhatIsUnread) {
   EXPECT_TRUE(network.run_until_trimmed(1, 0, floor.next_sequence));
 }
 
-TEST_F(AShortCopy, HasATimeAfterItsGapLieBehindThat) {
-  const ledger::WallTime before_the_missed = wall_time();
+TEST_F(AShortCopy, HasATimeLieBehindItsGapOnlyIfALaterBlockShowsThat) {
+  const auto first_since = [&](ledger::WallTime time) {
+    return network[1].delivery().seek(kOrigin, time).value().value().next;
+  };
+  clock_ahead = 1h;
+  const ledger::WallTime of_the_missed = wall_time();
   return_after_a_suspension();
+  clock_ahead = {};
   ASSERT_TRUE(network.run_until_held(1, 0, floor.next_sequence));
   for (int starts = 1; starts <= 2; ++starts) {
     network.run(10s);
-    EXPECT_EQ(network[1].delivery().seek(kOrigin, wall_time()).value().value().next, floor.next_sequence);
-    EXPECT_EQ(network[1].delivery().seek(kOrigin, before_the_missed).value().value().next, 2);
+    EXPECT_EQ(first_since(of_the_missed - 1min), 2);
     restart(1);
   }
+  network.save(0, 5, "new");
+  network.run(2s);
+  EXPECT_EQ(first_since(of_the_missed - 1min), 2);
+  EXPECT_EQ(first_since(of_the_missed + 1min), floor.next_sequence + 1);
 }
 
 TEST_F(AShortCopy, KeepsNoOrphanBeforeTheFloor) {

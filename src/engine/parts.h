@@ -103,15 +103,19 @@ struct Parts {
   custody::Checkpointer checkpointer{context,   random, keeper,   saver,   spread,
                                      consumers, ages,   releases, keepers, floors};
   custody::Remnants remnants{context, outbox, downloads, last_notes, keepers, floors};
-  custody::Erasures erasures{context, outbox, feed, replicator, consumers, ages, releases, keepers, floors};
-  custody::Releaser releaser{context,
-                             outbox,
-                             {keeper, replicator, feed, consumers, ages, floor_fetcher, erasures},
-                             downloads,
-                             releases,
-                             keepers,
-                             floors,
-                             std::bind_front(&Parts::examine, this)};
+  custody::Erasures erasures{context,   outbox, random,   keeper,  feed,
+                             consumers, ages,   releases, keepers, floors};
+  custody::Corroboration corroboration{
+      context, outbox, random, last_notes, floors, [this](MemberId origin) { return commits.point(origin); }};
+  custody::Releaser releaser{
+      context,
+      outbox,
+      {keeper, replicator, feed, consumers, ages, floor_fetcher, erasures, corroboration},
+      downloads,
+      releases,
+      keepers,
+      floors,
+      std::bind_front(&Parts::examine, this)};
   custody::Trimmer trimmer{context,
                            outbox,
                            keeper,
@@ -146,7 +150,7 @@ struct Parts {
                            asker == context.self ? certifier.on_reply(asker, reply)
                                                  : outbox.send(asker, reply);
                          }};
-  custody::Certifier certifier{context, outbox, random, commits, signer, floors, replicator};
+  custody::Certifier certifier{context, outbox, random, commits, signer, floors, erasures, replicator};
 
   custody::Mender mender{context, outbox, random, feed, holes};
   custody::Branches branches{context,

@@ -1,6 +1,5 @@
 #include <gtest/gtest.h>
 
-#include "base/known_issue.h"
 #include "engine/test_network.h"
 
 namespace tallyrun::engine {
@@ -71,7 +70,7 @@ TEST(Seeking, IsNotMisledByTheClockOfAStartThatSavedNothing) {
 }
 
 // A batch of the time 50 is trimmed. Does a node claim that it has all since 40?
-bool hides_a_trim_after_the_clock_went_back(void (TestNetwork::*take_down)(std::size_t)) {
+bool hides_a_trim_after_the_clock_went_back(const std::function<void(TestNetwork&)>& take_down) {
   TestNetwork network{4};
   ledger::WallTime clock = ledger::wall_time(50);
   network.settings.custody.wall_clock = [&] { return clock; };
@@ -79,7 +78,7 @@ bool hides_a_trim_after_the_clock_went_back(void (TestNetwork::*take_down)(std::
   network.start_all();
   network.save(0, 1, "a");
   for (const std::size_t index : {0, 1, 2, 3}) EXPECT_TRUE(network.run_until_trimmed(index, 0, 2));
-  (network.*take_down)(0);
+  take_down(network);
   clock = ledger::wall_time(20);
   network.start(0);
   EXPECT_TRUE(network.run_until_serving(0));
@@ -89,12 +88,42 @@ bool hides_a_trim_after_the_clock_went_back(void (TestNetwork::*take_down)(std::
 }
 
 TEST(Seeking, HidesNoTrimThoughTheClockWentBackBehindATrimmedLog) {
-  EXPECT_FALSE(hides_a_trim_after_the_clock_went_back(&TestNetwork::kill));
+  EXPECT_FALSE(hides_a_trim_after_the_clock_went_back([](TestNetwork& network) { network.kill(0); }));
 }
 
-TEST(KnownIssueOfAClockSetFarBack, HidesNoTrimAfterALostDisk) {
-  const bool hides = hides_a_trim_after_the_clock_went_back(&TestNetwork::wipe);
-  EXPECTED_TO_FAIL(EXPECT_FALSE(hides));
+TEST(Seeking, HidesNoTrimThoughTheClockWentBackWithALostDisk) {
+  EXPECT_FALSE(hides_a_trim_after_the_clock_went_back([](TestNetwork& network) { network.wipe(0); }));
+}
+
+TEST(Seeking, HidesNoTrimThoughAllDisksWereLostInTurn) {
+  EXPECT_FALSE(hides_a_trim_after_the_clock_went_back([](TestNetwork& network) {
+    for (const std::size_t index : {0, 1, 2, 3}) {
+      network.wipe(index);
+      network.start(index);
+      EXPECT_TRUE(network.run_until_serving(index));
+      network.run(5s);
+    }
+    for (const std::size_t index : {1, 2, 3}) {
+      network.kill(index);
+      network.start(index);
+      EXPECT_TRUE(network.run_until_serving(index));
+    }
+    network.wipe(0);
+  }));
+}
+
+TEST(Seeking, IsNotSpoiledByOneVotersEchoOfATimeFarAhead) {
+  TestNetwork network{4};
+  network.settings.custody.wall_clock = [] { return ledger::wall_time(20); };
+  network.start_all();
+  network.turn_liar(3);
+  network.kill(0);
+  network.start(0);
+  network.tell(3, 0, custody::Note{.echoed_time_ms = 1'000'000});
+  ASSERT_TRUE(network.run_until_serving(0));
+  network.save(0, 1, "a");
+  ASSERT_TRUE(network.run_until_committed({0}, 0, {"a"}));
+  EXPECT_EQ(network[0].delivery().fetch(member_at(0), 1)->block->header.stamp.latest, ledger::wall_time(20));
 }
 
 }  // namespace

@@ -18,7 +18,6 @@ struct Owner {
 // Blocks within an extent that the store has gone on without. They are no damage, and read as if trimmed.
 struct Omission {
   ledger::Tip begin, end;
-  ledger::WallTime made_at = ledger::WallTime::max();  // if that is known
 
   Range range() const { return {begin.offset, end.offset}; }
   bool has_batch(ledger::Sequence sequence) const {

@@ -55,12 +55,14 @@ void ForkDetector::on_chain_query(MemberId peer, ChainReply reply) {
   reply.ends_below = context_.archive.extent(origin).end.height < reply.query.landmark.height;
   reply.floor = floors_.height(origin);
   reply.trimmed = floors_.base(origin).tip.height;
+  ledger::Seal oldest = reply.query.landmark.height <= reply.floor ? floors_.known(origin).checkpoint.seal
+                                                                   : floors_.base(origin).seal;
+  const std::map<MemberId, ledger::Seal>& ends = memory_.keeper().latest().ends;
+  if (ends.contains(origin) && reply.query.landmark == Landmark{ends.at(origin).height})
+    oldest = ends.at(origin);
   context_.run(
       context_.reads_of(origin),
-      [&context = context_, origin, reply,
-       oldest = reply.query.landmark.height <= reply.floor
-                    ? floors_.known(origin).checkpoint.seal
-                    : floors_.base(origin).seal]() mutable -> std::optional<ChainReply> {
+      [&context = context_, origin, reply, oldest]() mutable -> std::optional<ChainReply> {
         const Landmark landmark = reply.query.landmark;
         const Comparison comparison = compare(context.archive, origin, landmark);
         // A reply that neither agrees nor shows a seal disowns the block, so a failed read gets none.

@@ -121,15 +121,16 @@ void Certifier::begin_round(Instant now) {
   }
 }
 
-// A stream that the governors have had erased stays while this node holds its end, and so until its consumers
-// have read it. Voters that have erased it still know that end, but no other tip. And none would sign
-// a commit that the stream has gone on without.
+// Voters that have erased a stream still know its end, but no other tip. And none would sign a commit that
+// the stream has gone on without.
 bool Certifier::belongs_in_cut(MemberId origin, const ledger::Tip& tip) const {
   if (context_.roster->find_present_or_former(origin) == nullptr || commits_.is_halted(origin)) return false;
   const ledger::StreamEnd* end = context_.end_of(origin);
   if (end == nullptr || !end->trimmed) return true;
-  return tip == end->tip && context_.archive.extent(origin).begin.height < tip.height &&
-         std::ranges::count(context_.archive.unreadable(), origin, &store::Damage::origin) == 0;
+  const bool can_be_read =
+      context_.archive.extent(origin).begin.height < tip.height &&
+      std::ranges::count(context_.archive.unreadable(), origin, &store::Damage::origin) == 0;
+  return tip == end->tip && (can_be_read || erasures_.seal_of_end(origin) != nullptr);
 }
 
 // With the seals that are at hand.
@@ -147,6 +148,8 @@ SealedTips Certifier::present_cut() const {
       sealed.seal = *seal;
     } else if (last_cut_ && last_cut_->streams.contains(origin) && last_cut_->streams.at(origin).tip == tip) {
       sealed = last_cut_->streams.at(origin);
+    } else if (const ledger::Seal* last = erasures_.seal_of_end(origin)) {
+      sealed.seal = *last;
     } else if (const ledger::Checkpoint& base = floors_.base(origin); base.tip == tip) {
       sealed.seal = base.seal;
     }

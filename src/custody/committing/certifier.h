@@ -12,6 +12,7 @@
 #include "custody/committing/sealing.h"
 #include "custody/committing/signer.h"
 #include "custody/interface/certificates.h"
+#include "custody/trimming/erasures.h"
 #include "custody/trimming/floors.h"
 #include "quorum/collector.h"
 
@@ -27,13 +28,14 @@ class Certifier {
   };
 
   Certifier(const Context& context, Outbox& outbox, Random& random, Commits& commits, Signer& signer,
-            const Floors& floors, const Replicator& replicator)
+            const Floors& floors, const Erasures& erasures, const Replicator& replicator)
       : context_{context},
         outbox_{outbox},
         random_{random},
         commits_{commits},
         signer_{signer},
         floors_{floors},
+        erasures_{erasures},
         replicator_{replicator} {}
 
   // For a committed batch of the node's own.
@@ -89,6 +91,7 @@ class Certifier {
   Commits& commits_;
   Signer& signer_;
   const Floors& floors_;
+  const Erasures& erasures_;
   const Replicator& replicator_;
   Waiters waiting_;
   std::list<Round> rounds_;  // the oldest first

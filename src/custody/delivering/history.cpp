@@ -42,11 +42,6 @@ absl::StatusOr<std::optional<ledger::Position>> seek(store::Archive& archive, Me
     if (middle.header.stamp.latest < time) {
       from = middle.header.next_sequence();
       after_earlier = {from, middle.hash};
-      // The omitted blocks' times are not known, but they were a retention old when they were omitted. A
-      // clock that then stood before this block was wrong.
-      if (from == omitted.begin.next_sequence && middle.header.stamp.latest < omitted.made_at &&
-          omitted.made_at < time)
-        after_earlier = ledger::Position::at(omitted.end);
     } else {
       until = middle.header.first_sequence;
     }

@@ -126,7 +126,8 @@ absl::Status Inventory::await(quorum::Tips& tips) const {
                   roster_->name_of(origins->front())));
 }
 
-// Cuts leave out a closed stream once it is erased, so no tip would tell its reader what it has missed.
+// A cut leaves out an erased stream if its node lacks the seal of the end, as after an earlier release. No
+// tip then tells its reader what it has missed.
 absl::StatusOr<CutReader> Inventory::read(const CutRange& range) const {
   for (const MemberId origin : halted_) {
     if (range.tips.contains(origin)) continue;

@@ -9,8 +9,7 @@ namespace {
 absl::Status put_on_record(store::Archive& archive, MemberId origin, const store::Omission& omission) {
   const Bytes stored = archive.get(OmissionsRecord::kName, store::Store::kReplicas).value_or(Bytes{});
   OmissionsRecord record = parse_record<OmissionsRecord>(stored).value_or(OmissionsRecord{});
-  record.streams[origin] = {omission.begin, omission.end,
-                            static_cast<std::uint64_t>(omission.made_at.time_since_epoch().count())};
+  record.streams[origin] = {omission.begin, omission.end};
   return archive.put(OmissionsRecord::kName, encode_record(record), store::Store::kReplicas);
 }
 
@@ -27,8 +26,7 @@ absl::Status omit(store::Archive& archive, MemberId origin, const store::Omissio
 std::map<MemberId, store::Omission> parse_omissions(ByteView record) {
   const OmissionsRecord parsed = parse_record<OmissionsRecord>(record).value_or(OmissionsRecord{});
   std::map<MemberId, store::Omission> omissions;
-  for (const auto& [origin, it] : parsed.streams)
-    omissions[origin] = {it.begin, it.end, ledger::wall_time(it.time_ms)};
+  for (const auto& [origin, it] : parsed.streams) omissions[origin] = {it.begin, it.end};
   return omissions;
 }
 

@@ -343,14 +343,13 @@ void Replicator::write_jump(MemberId origin, const Jump& jump) {
   ++outbox_.counters.jumps;
   context_.run(
       jump.is_cut ? Executor::kReplicaUpkeep : executor_of(origin),  // where damage is mended
-      [&archive = context_.archive, &orphans = orphans_, origin, own = origin == context_.self, jump,
-       time = std::chrono::ceil<std::chrono::milliseconds>(context_.settings.wall_clock())] {
+      [&archive = context_.archive, &orphans = orphans_, origin, own = origin == context_.self, jump] {
         if (jump.keeps_files) return archive.set_aside(jump.to);
         if (jump.orphans_above) {
           if (absl::Status kept = orphans.keep(origin, *jump.orphans_above); !kept.ok()) return kept;
           if (jump.orphans_above == jump.to.height) return archive.cut(origin, jump.to);
         }
-        if (jump.keeps_until) return omit(archive, origin, {*jump.keeps_until, jump.to, time});
+        if (jump.keeps_until) return omit(archive, origin, {*jump.keeps_until, jump.to});
         if (own || jump.to.offset < archive.extent(origin).begin.offset)
           return archive.reset(origin, jump.to);
         if (jump.is_cut && before_damaged_end(archive, origin) != jump.to) return absl::OkStatus();

@@ -134,6 +134,8 @@ struct Memory {
   std::uint64_t writes = 0;                              // Keeper: of this record
   quorum::BallotState ballot;                            // Succession
   UpgradeMemory upgrade;                                 // Freezes
+  std::map<MemberId, ledger::Seal> ends;                 // Erasures: of the streams that it erases
+  std::map<MemberId, std::uint64_t> times;               // Notes: the highest `time_ms` of each peer
 
   bool operator==(const Memory&) const = default;
 };

@@ -52,7 +52,6 @@ struct OmissionsRecord {
 
   struct Omission {
     ledger::Tip begin, end;
-    std::uint64_t time_ms = 0;
   };
 
   std::map<MemberId, Omission> streams;  // the last of each

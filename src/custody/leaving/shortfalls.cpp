@@ -74,7 +74,8 @@ std::optional<Stop> Shortfalls::stop_of(MemberId origin, const Shortfall& shortf
   const std::string name = context_.name_of(origin);
   const ledger::Sequence end = shortfall.end.tip.next_sequence, held = shortfall.held.next_sequence;
   if (shortfall.end.trimmed) {
-    if (!has_lasted(shortfall.since, kLeasesOfKeeping)) return std::nullopt;
+    if (!has_lasted(shortfall.since, kLeasesOfKeeping) || replicator_.cannot_store(origin))
+      return std::nullopt;
     return Stop{.kind = Kind::kIncomplete,
                 .why = fmt::format("the roster has the stream of {} erased before batch {}, so this node's "
                                    "copy, which ends before batch {}, may never grow; it is kept until the "

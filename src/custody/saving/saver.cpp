@@ -113,7 +113,7 @@ void Saver::write() {
         Written written{.bytes = commit.bytes};
         for (const auto& [batches, terms, proof] : commit.drafts) {
           // A start takes no time from a clock that may not be set yet.
-          if (!batches.empty()) author.stamp = author.stamp.next(time);
+          if (!batches.empty()) author.stamp = author.stamp.next(remembered).next(time);
           tip = written.blocks.emplace_back(ledger::seal_block(author, tip, batches, key, terms, proof))
                     .tip_after(tip);
         }
@@ -161,7 +161,7 @@ void Saver::acknowledge(const std::vector<ledger::HashedBlock>& blocks, std::siz
     saved_ = block.tip_after(saved_);
     seal_ = block.seal();
     stamp_ = block.header.stamp;
-    latest_time_ms_.change(kNever) = ledger::milliseconds_of(stamp_->latest);
+    recall_time(ledger::milliseconds_of(stamp_->latest));
     commit.blocks.push_back(block.bytes);
     if (block.batches.empty()) continue;
     last_with_batches_ = {saved_, seal_};

@@ -49,6 +49,12 @@ class Saver {
   // Of those of that producer, or zero.
   std::uint64_t highest_saving(ledger::ProducerId producer) const;
 
+  // Of all its blocks, even trimmed ones. No later batch is stamped as if there had been none of that time.
+  std::uint64_t latest_time_ms() const { return latest_time_ms_.latest(); }
+  void recall_time(std::uint64_t time_ms) {
+    latest_time_ms_.change(kNever) = std::max(latest_time_ms(), time_ms);
+  }
+
   const ledger::Tip& saved() const { return saved_; }
   ledger::Incarnation incarnation() const { return incarnation_; }
   // Of the block that ends before this sequence, if that is one of the latest.

@@ -22,11 +22,16 @@ enum Flag : std::uint16_t {
   kExtensions = 512
 };
 
+enum Extension : std::uint8_t { kTime = 1, kEchoedTime = 2 };
+
+bool has_extensions(const Note& note) { return note.time_ms > 0 || note.echoed_time_ms > 0; }
+
 std::uint64_t flags_of(const Note& note) {
   const auto flag = [](bool set, Flag value) { return set ? std::uint64_t{value} : 0; };
   return flag(note.hurry, kHurry) | flag(note.settled, kSettled) | flag(note.final, kFinal) |
          flag(note.saved.has_value(), kSaved) | flag(note.wants_saved, kWantsSaved) |
-         flag(note.is_witness, kWitness) | flag(note.underway, kUnderway) | flag(note.has_orphans, kOrphans);
+         flag(note.is_witness, kWitness) | flag(note.underway, kUnderway) | flag(note.has_orphans, kOrphans) |
+         flag(has_extensions(note), kExtensions);
 }
 
 }  // namespace
@@ -42,6 +47,12 @@ Bytes encode(const Note& note) {
   writer.fixed(note.held.mark);
   writer.varints({held - note.consumed, note.floor_held});
   if (note.saved) writer.varint(*note.saved);
+  const auto extend = [&](Extension tag, std::uint64_t value) {
+    if (value > 0) write_extension(writer, tag, [value](Writer& out) { out.varint(value); });
+  };
+  extend(kTime, note.time_ms);
+  extend(kEchoedTime, note.echoed_time_ms);
+  if (has_extensions(note)) end_extensions(writer);
   return bytes;
 }
 
@@ -64,7 +75,12 @@ std::optional<Note> parse_note(ByteView bytes) {
   note.is_witness = has(kWitness);
   note.wants_saved = has(kWantsSaved);
   if (has(kSaved)) note.saved = reader.varint();
-  if (has(kExtensions)) skip_extensions(reader);
+  if (has(kExtensions)) {
+    read_extensions(reader, [&](std::uint64_t tag, Reader& value) {
+      if (tag == kTime) note.time_ms = value.varint(INT64_MAX);
+      if (tag == kEchoedTime) note.echoed_time_ms = value.varint(INT64_MAX);
+    });
+  }
   if (!reader.done()) return std::nullopt;
   return note;
 }

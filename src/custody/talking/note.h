@@ -48,6 +48,11 @@ struct Note {
   std::uint64_t floor_held = 0;
   bool has_orphans = false;  // it may have blocks to hand back
 
+  // The latest time of the sender's blocks, if all are trimmed or about to be. Only with `proposal` or
+  // `saved`.
+  std::uint64_t time_ms = 0;
+  std::uint64_t echoed_time_ms = 0;  // the highest that the recipient has told, until it has settled
+
   bool operator==(const Note&) const = default;
 };
 

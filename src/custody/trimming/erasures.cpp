@@ -1,18 +1,55 @@
 #include "custody/trimming/erasures.h"
 
+#include "custody/talking/compare.h"
 #include "custody/trimming/stalls.h"
 
 namespace tallyrun::custody {
 
 void Erasures::tick(Instant now) {
   pinned_by_.clear();
+  const bool may_find = now >= find_at_;
+  if (may_find) find_at_ = now + context_.periods.exchange();
   for (const ledger::Member& former : context_.roster->former_members) {
     if (!floors_.is_to_be_erased(former.id)) continue;
     const ledger::Tip end = context_.last_tip_of(former.id);
+    if (may_find && end.height > 0 && seal_of_end(former.id) == nullptr) find_seal(former.id, end);
     release_if_due(former.id, end, now);
     if (!floors_.has_taken_order(former.id) && may_take_order(former.id, end, now))
       floors_.take_order(former.id);
   }
+}
+
+bool Erasures::is_of_end(const ledger::Seal& seal) const {
+  return floors_.is_to_be_erased(seal.origin) &&
+         seal.hash(context_.network) == context_.last_tip_of(seal.origin).hash;
+}
+
+const ledger::Seal* Erasures::seal_of_end(MemberId origin) const {
+  const auto found = memory_.latest().find(origin);
+  return found != memory_.latest().end() && is_of_end(found->second) ? &found->second : nullptr;
+}
+
+// Any block differs from a hash of zeros, so the peer answers with its seal.
+void Erasures::find_seal(MemberId origin, const ledger::Tip& end) {
+  context_.run(
+      context_.reads_of(origin),
+      [&context = context_, origin, height = end.height] {
+        return seal_at(context.archive, context.network, origin, height);
+      },
+      [this, origin, end](const std::optional<ledger::Seal>& seal, Instant then) {
+        keep(seal.value_or(floors_.base(origin).seal), then);
+        if (seal_of_end(origin) != nullptr) return;
+        if (const std::optional<MemberId> peer = context_.random_live_peer(random_, then))
+          outbox_.send(*peer, ChainQuery{origin, Landmark{end.height}});
+      });
+}
+
+void Erasures::on_chain_reply(const ChainReply& reply, Instant now) {
+  if (reply.instead) keep(*reply.instead, now);
+}
+
+void Erasures::keep(const ledger::Seal& seal, Instant now) {
+  if (is_of_end(seal) && seal_of_end(seal.origin) == nullptr) memory_.change(now)[seal.origin] = seal;
 }
 
 bool Erasures::is_through(MemberId origin) const {
@@ -20,14 +57,16 @@ bool Erasures::is_through(MemberId origin) const {
          releases_.released(origin) >= context_.last_tip_of(origin).next_sequence;
 }
 
-// Once the node has skipped to the end, it will fetch nothing for its consumers. So another's release does
-// not show that the retention is over.
+// A part counts too, so that a full node can erase it and fetch the rest. One that has skipped to the end
+// will fetch nothing for its consumers, so another's release does not show that the retention is over.
 void Erasures::release_if_due(MemberId origin, const ledger::Tip& end, Instant now) {
   const store::Extent copy = context_.archive.extent(origin);
-  const ledger::Sequence passed = std::max(copy.begin.next_sequence, consumers_.passed(origin));
-  if (is_through(origin) || std::min(copy.durable.next_sequence, passed) < end.next_sequence) return;
-  if (copy.begin.next_sequence >= end.next_sequence || is_past_retention(origin, end))
-    releases_.release(origin, end.next_sequence, now);
+  if (copy.begin.next_sequence >= end.next_sequence) return releases_.release(origin, end.next_sequence, now);
+  const ledger::Sequence held = copy.durable.next_sequence;
+  const ledger::Sequence settled =
+      held >= end.next_sequence ? end.next_sequence : std::min(held, feed_.stream(origin).committed);
+  if (is_past_retention(origin, end))
+    releases_.release(origin, std::min(settled, consumers_.passed(origin)), now);
 }
 
 bool Erasures::is_past_retention(MemberId origin, const ledger::Tip& end) const {
@@ -56,27 +95,21 @@ bool Erasures::are_all_through(MemberId origin, const ledger::Tip& end) {
   return !pinned_by_.contains(origin);
 }
 
-// The order must work on a disk that is full. Any other node waits for what a consumer needs and a peer has.
+// A member that is away may have the rest.
 bool Erasures::has_waited_in_vain(MemberId origin, const ledger::Tip& end, std::uint64_t missing_bytes,
                                   Instant now) {
-  const bool is_overdue = has_stalled(origin, missing_bytes, now);
-  if (replicator_.cannot_store(origin) || consumers_.passed(origin) >= end.next_sequence) return is_overdue;
-  const std::optional<MemberId> holder = keepers_.who_says(origin, [&end](const Keeping::Word& word) {
-    const bool may_be_whole = word.kept_from == 0 || word.kept_from == UINT64_MAX;  // or under another roster
-    return word.floor < end.height && may_be_whole && word.kept >= end.next_sequence;
+  Lack& lack = lacks_[origin];
+  if (lack.bytes != missing_bytes || keepers_.is_anybody_away()) lack = {missing_bytes, now};
+  const bool is_overdue = now - lack.since >= 2 * context_.periods.lease();
+  const store::Extent copy = context_.archive.extent(origin);
+  const ledger::Sequence needed = (copy.end.offset < end.offset ? copy.end : copy.begin).next_sequence;
+  const std::optional<MemberId> holder = keepers_.who_says(origin, [&](const Keeping::Word& word) {
+    const bool may_begin_in_time =
+        word.kept_from <= needed || word.kept_from == UINT64_MAX;  // another roster
+    return word.floor < end.height && may_begin_in_time && word.kept >= end.next_sequence;
   });
   if (is_overdue && holder) outbox_.warn("floor", origin, describe_wait(context_, origin, *holder));
   return is_overdue && !holder;
-}
-
-// The time counts only while a quorum is in touch.
-bool Erasures::has_stalled(MemberId origin, std::uint64_t missing_bytes, Instant now) {
-  const auto is_live = [&](MemberId voter) { return context_.carrier.is_live(voter, now); };
-  Lack& lack = lacks_[origin];
-  if (lack.bytes != missing_bytes ||
-      std::cmp_less(std::ranges::count_if(context_.other_voters, is_live), context_.quorum_peers))
-    lack = {missing_bytes, now};
-  return now - lack.since >= 2 * context_.periods.lease();
 }
 
 }  // namespace tallyrun::custody

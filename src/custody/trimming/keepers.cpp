@@ -24,10 +24,18 @@ void Keepers::follow_roster() {
   std::erase_if(awaited_, [&](MemberId peer) { return roster.find(peer)->suspended; });
 }
 
-// After a start, it may have forgotten what it has released, and lost what it has kept.
+// After a start, it may have forgotten what it has released, and lost what it has kept. Its own stream may
+// go on with other batches than the others have spoken of.
 void Keepers::on_note(MemberId peer, const Note& note) {
   Peer& known = peers_[peer];
-  if (std::exchange(known.incarnation, note.pulse.epoch) != note.pulse.epoch) known.streams.clear();
+  if (std::exchange(known.incarnation, note.pulse.epoch) == note.pulse.epoch) return;
+  known.streams.clear();
+  for (auto& [id, other] : peers_) {
+    const auto heard = other.streams.find(peer);
+    if (heard == other.streams.end() || heard->second.word == Keeping::Word{}) continue;
+    heard->second.word.released = 0;
+    heard->second.word.may_be_astray = true;
+  }
 }
 
 void Keepers::on_keeping(MemberId peer, const Keeping& keeping) {

@@ -12,10 +12,11 @@ std::uint64_t Releaser::Delayed::update(std::uint64_t value, Instant now, Durati
   return earlier;
 }
 
-// A start names none, since the same height may then be of another history.
+// After a start, the same height may be of another history.
 void Releaser::on_note(MemberId origin, const Note& note, Instant now) {
   const std::uint64_t height = note.proposal;
   std::optional<Proposal>& held = streams_[origin].proposal;
+  if (std::exchange(streams_[origin].epoch, note.pulse.epoch) != note.pulse.epoch) held.reset();
   if (held && held->checkpoint.tip.height == height) return;
   if (height == 0) return held.reset();
   downloads_.fetch({Subject::Kind::kProposal, origin}, origin, floors_.size_max(origin), now);
@@ -48,14 +49,15 @@ Keeping Releaser::answer(MemberId peer, const KeepingQuery& query, ledger::Incar
         std::max(context_.archive.extent(origin).durable.next_sequence, releases_.floor_at(origin));
     const Range offered = offer(origin, damage);
     keeping.words[origin] = {
-        .released = is_halted(origin) || is_astray(origin) ? 0 : std::min(released, reached),
+        .released =
+            is_halted(origin) || is_astray(origin) ? 0 : std::min({released, reached, corroborated(origin)}),
         .kept = is_sound ? committed(origin) : ledger::kFirstSequence,
         .floor = floors_.height(origin),
         .is_willing = in_service && std::max(released, releasable(origin)) >= wanted(origin),
         .kept_from = is_sound && !is_astray(origin) ? kept_from(origin) : UINT64_MAX,
         .offered_from = offered.begin,
         .offered_until = offered.end,
-        .may_be_astray = may_be_astray(origin)};
+        .may_be_astray = corroborated(origin) == 0};
     if (floors_.is_to_be_erased(origin)) keeping.words[origin].is_willing = false;
     if (sources_.erasures.is_through(origin))
       keeping.words[origin].released = context_.last_tip_of(origin).next_sequence;
@@ -106,6 +108,12 @@ ledger::Sequence Releaser::wanted(MemberId origin) const {
   return std::max(proposal ? proposal->checkpoint.tip.next_sequence : 0, sources_.fetcher.shown(origin));
 }
 
+// The others erase a closed stream only once this node has had all of it.
+bool Releaser::must_reach_end(MemberId origin) const {
+  return floors_.is_to_be_erased(origin) &&
+         context_.archive.extent(origin).end.height < context_.last_tip_of(origin).height;
+}
+
 bool Releaser::is_halted(MemberId origin) const {
   return sources_.keeper.has_forked(origin) || sources_.feed.stream(origin).halted;
 }
@@ -120,14 +128,11 @@ bool Releaser::is_astray(MemberId origin) const {
          proposed.mark != end.mark;
 }
 
-// The disk may be old, and nothing has shown since that its commits are of the history that stands.
-bool Releaser::may_be_astray(MemberId origin) const {
-  const std::vector<quorum::Standing>& standings = sources_.keeper.latest().voting.state.standings;
+// The batches before this one are known to be of the history that stands.
+ledger::Sequence Releaser::corroborated(MemberId origin) const {
+  if (!sources_.corroboration.is_in_doubt(origin)) return UINT64_MAX;
   const std::optional<Proposal>& proposal = streams_.of(origin).proposal;
-  return index_of(origin) < standings.size() && standings[index_of(origin)] < quorum::Standing::kIntact &&
-         context_.is_peer(origin) &&
-         committed(origin) > context_.archive.extent(origin).begin.next_sequence &&
-         !(proposal && proposal->place == Place::kOnChain);
+  return proposal && proposal->place == Place::kOnChain ? proposal->checkpoint.tip.next_sequence : 0;
 }
 
 // Nobody waits for a suspended member's consumers, so they do not hold its signature back either.
@@ -249,17 +254,17 @@ void Releaser::await_heirs(MemberId origin) {
 
 // A node that lags has no use for the origin's checkpoints, and makes its own by a walk. If its disk is full
 // too, it may never get to the next floor. So where others can keep, it then keeps only what is unreleased.
-// Not so of a former member's stream, which gets no further floor from which anybody could begin it.
+// A former member's stream gets no further floor from which anybody could begin it, so a whole copy stays.
 void Releaser::leave_to_keepers(MemberId origin, ledger::Sequence released, Instant now) {
   Stream& stream = streams_.at(origin);
   const ledger::Checkpoint& base = floors_.base(origin);
   if (origin == context_.self || released <= base.tip.next_sequence) return;
   ledger::Sequence limit = keepers_.kept_above(origin, base.tip.next_sequence, released);
-  if (is_full_ && keepers_.are_few() && context_.is_peer(origin))
+  if (is_full_ && (context_.is_peer(origin) ? keepers_.are_few() : must_reach_end(origin)))
     limit = std::max(limit, keepers_.released_by_all(origin, released));
-  limit = std::min(limit, releasable(origin));
+  limit = std::min({limit, releasable(origin), corroborated(origin)});
   const Duration lag = stream.base.update(base.tip.next_sequence, released, now);
-  if (stream.proposal && is_ripe(*stream.proposal, limit))
+  if (stream.proposal && !floors_.is_to_be_erased(origin) && is_ripe(*stream.proposal, limit))
     return floors_.add_base(stream.proposal->checkpoint, now);
 
   const Goal goal{.next_sequence = limit, .height = sources_.ages.height_past_retention(origin)};
@@ -302,8 +307,8 @@ void Releaser::take_back_if_needed(MemberId origin, Instant now) {
   if (!grace || vacant_for <= *grace) return;
   const ledger::Sequence first = kept_from(origin);
   const ledger::Tip& floor = floors_.stored(origin).checkpoint.tip;
-  if (wanted(origin) > context_.archive.extent(origin).end.next_sequence || !has_room_to_take_back(origin) ||
-      !keepers_.can_supply(origin, floor, first))
+  if (wanted(origin) > context_.archive.extent(origin).end.next_sequence || must_reach_end(origin) ||
+      !has_room_to_take_back(origin) || !keepers_.can_supply(origin, floor, first))
     return;
   outbox_.inform("keeper",
                  fmt::format("this node has become a keeper of the stream of {}, and fetches its batches "

@@ -2,6 +2,7 @@
 
 #include "custody/delivering/replicator.h"
 #include "custody/delivering/walk.h"
+#include "custody/trimming/corroboration.h"
 #include "custody/trimming/erasures.h"
 #include "custody/trimming/floor_fetcher.h"
 
@@ -27,6 +28,7 @@ class Releaser {
     const Ages& ages;
     const FloorFetcher& fetcher;
     const Erasures& erasures;
+    const Corroboration& corroboration;
   };
 
   Releaser(const Context& context, Outbox& outbox, Sources sources, Downloads& downloads, Releases& releases,
@@ -87,7 +89,8 @@ class Releaser {
     Delayed goal;                                            // what all are asked to release
     std::pair<ledger::Sequence, std::uint64_t> first_batch;  // after the base, and the height of its block
     std::optional<Proposal> proposal;
-    bool is_reading = false;  // one job at a time, however fast the origin changes its proposal
+    ledger::Incarnation epoch = 0;  // of the origin
+    bool is_reading = false;        // one job at a time, however fast the origin changes its proposal
     Lag floor, base, retention, backlog, vacancy, doubt;
     std::optional<ledger::Sequence> bequest;  // how far its copy was committed when it began to leave
   };
@@ -97,9 +100,10 @@ class Releaser {
   Range offer(MemberId origin, std::span<const store::Damage> damage) const;
   ledger::Sequence wanted(MemberId origin) const;
   ledger::Sequence releasable(MemberId origin) const;
+  bool must_reach_end(MemberId origin) const;
   bool is_halted(MemberId origin) const;
   bool is_astray(MemberId origin) const;
-  bool may_be_astray(MemberId origin) const;
+  ledger::Sequence corroborated(MemberId origin) const;
   ledger::Sequence signable(MemberId origin) const;
   bool is_ripe(const Proposal& proposal, ledger::Sequence limit) const;
   void compare_with_chain(Stream& stream);

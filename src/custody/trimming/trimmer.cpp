@@ -1,6 +1,5 @@
 #include "custody/trimming/trimmer.h"
 
-#include "custody/delivering/omissions.h"
 #include "custody/talking/compare.h"
 
 namespace tallyrun::custody {
@@ -275,7 +274,6 @@ void Trimmer::omit_up_to(const ledger::Checkpoint& floor, const absl::StatusOr<l
 }
 
 void Trimmer::recall_omissions() {
-  auto recorded = parse_omissions(context_.recall(OmissionsRecord::kName, store::Store::kReplicas));
   for (const auto& [origin, hole] : context_.archive.unreadable()) {
     const ledger::Tip& floor = floors_.stored(origin).checkpoint.tip;
     if (origin == context_.self || !memory_.latest().contains(origin) || hole.begin >= floor.offset) continue;
@@ -284,9 +282,7 @@ void Trimmer::recall_omissions() {
     const absl::StatusOr<ledger::Tip> begin = context_.archive.tip_at(origin, hole.begin);
     const auto end = hole.end < floor.offset ? tip_after_damage(context_.archive, origin, hole.end) : floor;
     if (!begin.ok() || !end.ok() || last < begin->height || end->height <= last) continue;
-    store::Omission omission{*begin, *end};
-    if (recorded[origin].range() == omission.range()) omission.made_at = recorded[origin].made_at;
-    context_.archive.omit(origin, omission);
+    context_.archive.omit(origin, {*begin, *end});
   }
 }
 
