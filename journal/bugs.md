@@ -26,7 +26,7 @@ Tests named `KnownIssue…`, and those said to fail, are expected to fail. Not e
 | B16 | fixed | [b16-archive-begun-early](bug-b16-archive-begun-early.md) | `test_an_archive_whose_first_cut_had_no_streams_gets_them_later` |
 | B17 | fixed | [b17-archive-gaps](bug-b17-archive-gaps.md), [b17-removed-members-consumers](bug-b17-removed-members-consumers.md), [archive-waits-for-a-certificate](bug-archive-waits-for-a-certificate.md) | `test_an_archive_goes_on_past_a_gap_and_names_it`, `test_a_bad_file_hides_no_later_one`, `ARemovedMembersConsumer.…` |
 | B18 | fixed | [b18-backup-without-tls](bug-b18-backup-without-tls.md) | `test_a_backup_without_tls_files_restores_a_node` |
-| B19 | partly: "an erased stream in cuts" | [b19-cuts-skip-a-closed-stream](bug-b19-cuts-skip-a-closed-stream.md), [erased-too-soon](bug-erased-too-soon.md) | `Commits.AStreamThatIsToBeErasedStaysInCutsUntilTheNodesConsumersHaveReadIt` |
+| B19 | fixed | [b19-cuts-skip-a-closed-stream](bug-b19-cuts-skip-a-closed-stream.md), [erased-too-soon](bug-erased-too-soon.md) | `Commits.AStreamThatIsToBeErased…`, `Commits.ALedgerOfCutsIsTold…` |
 | B20 | fixed for clients with a fence, and unavoidable for others: "a late commit" | [rewind-undone](bug-rewind-undone.md) | `test_a_commit_from_an_older_connection_does_not_undo_a_rewind` |
 | B21 | fixed | [anothers-consumer](bug-anothers-consumer.md) | `OwnedConsumer.StaysItsOwnersThroughLostDisks` |
 | B22 | fixed | [doubts-about-consumers](bug-doubts-about-consumers.md) | `Consumer.DoesNotGoBackWithTwoBackupsBesideAVoterThatWasAway` |
@@ -51,7 +51,7 @@ Tests named `KnownIssue…`, and those said to fail, are expected to fail. Not e
 | B41 | fixed | [b40-keepers-lost-in-turn](bug-b40-keepers-lost-in-turn.md) | `Keepers.OfAFormerMembersStreamAreSucceeded…` |
 | B42 | fixed | [b42-erased-without-a-floor](bug-b42-erased-without-a-floor.md) | `Keepers.ThatAreFullKeepAFormerMembersStreamFromItsFloor` |
 | B43 | fixed | [b43-rival-rosters-erased](bug-b43-rival-rosters-erased.md) | `KeepersAnswer.UnderARivalRosterCostsNoCopy` |
-| B44 | partly: "a copy of a lost history" | [b44-void-copy-counts](bug-b44-void-copy-counts.md) | `ACopyOfALostHistory.…`, `KnownIssueOfALostHistory.…` |
+| B44 | fixed | [b44-void-copy-counts](bug-b44-void-copy-counts.md) | `ACopyOfALostHistory.…` |
 | B45 | fixed | [b45-halted-copy-is-trimmed](bug-b45-halted-copy-is-trimmed.md) | `LostCommit.IsKeptByTheNodeThatKnowsOfItThoughThatIsSuspended` |
 | B46 | fixed | [b43-rival-rosters-erased](bug-b43-rival-rosters-erased.md) | `Succession.ChoosesOneOfTwoRivals…` |
 | B47 | open: "untraced seeds" | [b47-untraced-seeds](bug-b47-untraced-seeds.md) | none |
@@ -216,11 +216,11 @@ The checks that excused too much have their verdicts in [one entry for the simul
 | a fix | `verify` passed an archive with an emptied stream. | fixed | [b69-archive-cut-at-its-beginning](bug-b69-archive-cut-at-its-beginning.md) | `test_a_stream_that_is_emptied_does_not_pass` |
 | a fix | `Seek` named an old end on a full disk. | fixed | [seek-on-a-full-disk](bug-seek-on-a-full-disk.md) | `Seeking.NamesNoEndAtANodeThatHasFallenBehind` |
 | a fix | A node that was cut off skipped batches that its peers held. | fixed | [b107-short-copies](bug-b107-short-copies.md) | `ACopyThatIsCutOff.…` |
-| a fix | Beside an omission, `--since` and "new" began before it. | fixed | [since-before-a-gap](bug-since-before-a-gap.md) | `AShortCopy.HasATimeAfter…`; none for "new" |
+| a fix | Beside an omission, `--since` and "new" began before it. | fixed | [since-before-a-gap](bug-since-before-a-gap.md) | `AShortCopy.HasATimeLie…`; none for "new" |
 | a fix | `verify` called a store with an omission damaged. | fixed | [gap-taken-for-damage](bug-gap-taken-for-damage.md) | `test_a_gap_in_a_nodes_copy…` |
 | a fix | Just after a restart, "new" gave old batches. | fixed | [early-answers](bug-early-answers.md) | `ANewReader.GetsNothingOldWheneverItComesToARestartedNode` |
 | a fix | After a start, "new" skipped batches that were saved since the call. | fixed | [new-by-the-clock](bug-new-by-the-clock.md) | `AnEarlyReader.…` |
-| a fix | One full member kept `close --trim` from erasing anywhere. | fixed | [erased-too-soon](bug-erased-too-soon.md) | `AnOrderToErase.WaitsForNoNodeThatHasSkippedTheRest` |
+| a fix | One full member kept `close --trim` from erasing anywhere. | fixed | [erased-too-soon](bug-erased-too-soon.md) | `AnUnreadStreamToErase.PassesThrough…` |
 | a fix | Standbys from before the upgrade formed a second network. | fixed, by undoing that fix | [standbys-from-an-old-copy](bug-standbys-from-an-old-copy.md) | `UpgradedDisks.StaySparesSinceAllMayBeCopies` |
 | a fix | Behind a link that dropped large packets, a node skipped batches. | fixed | [omitted-behind-a-black-hole](bug-omitted-behind-a-black-hole.md) | `ACopyThatGetsOnlySmallPackets.…` |
 | a fix | Two restored members kept an upgraded network from starting. | fixed | [upgrade-never-starts](bug-upgrade-never-starts.md) | `UpgradedRosters.…`, `UpgradedBackups.…` |
@@ -254,7 +254,7 @@ The checks that excused too much have their verdicts in [one entry for the simul
 | the clients | `close` in a signal's handler hung. | fixed | [handlers-break-producers](bug-handlers-break-producers.md) | `test_a_handler_may_close_in_the_midst_of_a_submit` |
 | the clients | `submit` in a handler dropped its batch. | fixed | [handlers-break-producers](bug-handlers-break-producers.md) | `test_a_handler_may_submit…` |
 | the clients | A start with the clock ahead spoiled `Seek`. | fixed | [wrong-clocks](bug-wrong-clocks.md) | `Seeking.IsNotMisledByTheClockOfAStartThatSavedNothing` |
-| the clients | With the clock set back, `--since` hid trimmed batches. | partly: "a clock set far back" | [wrong-clocks](bug-wrong-clocks.md) | `Seeking.HidesNoTrim…`, `KnownIssueOfAClockSetFarBack.…` |
+| the clients | With the clock set back, `--since` hid trimmed batches. | fixed | [wrong-clocks](bug-wrong-clocks.md) | `Seeking.HidesNoTrim…` |
 | the clients | A young orphan was set aside as too old. | fixed | [wrong-clocks](bug-wrong-clocks.md) | `Orphans.AreNoOlderThanTheBlocksBeforeThem` |
 | the tools | A standby never got a roster. | fixed | [standby-without-rosters](bug-standby-without-rosters.md) | `Standby.…` |
 | the tools | A standby did not take over from a node behind a closed port. | fixed | [deaf-incumbent](bug-deaf-incumbent.md) | `TransportTest.WelcomesASecondNode…` |
@@ -283,7 +283,7 @@ The checks that excused too much have their verdicts in [one entry for the simul
 | the core | A made-up proposal had batches released at once. | fixed | [proposals-believed](bug-proposals-believed.md) | `FalseCheckpoint.HasNothingReleasedWithinTheRetention` |
 | the core | After `roster floor`, a consumer's commits were refused. | fixed | [ordered-floor-signed](bug-ordered-floor-signed.md) | `TheGovernorsFloor.IsNobodysRelease` |
 | the core | A slow link made a node skip batches below the governors' floor. | fixed | [empty-copy-skipped-below-a-floor](bug-empty-copy-skipped-below-a-floor.md) | `AnEmptyCopyThatGetsOnlySmallPackets.…`, `AWipedOrigin.…` |
-| the core | A slow link had a closed stream erased unread. | partly: "a skipped closed stream" | [slow-link-gave-up-a-closed-stream](bug-slow-link-gave-up-a-closed-stream.md) | `AnOrderToErase.WaitsForAConsumerWhoseNodeFetchesSlowly` |
+| the core | A slow link had a closed stream erased unread. | fixed | [slow-link-gave-up-a-closed-stream](bug-slow-link-gave-up-a-closed-stream.md) | `AnOrderToErase.WaitsForAConsumerWhoseNodeFetchesSlowly` |
 | the core | Keepers erased a closed stream that a confirmed commit held. | fixed | [hold-after-an-order-to-erase](bug-hold-after-an-order-to-erase.md) | `AnOrderToErase.RefusesAHold…`, `AnEarlyOrderToErase.…` |
 | the core | A stand-in called itself stalled, and refused `Seek`. | fixed | [stand-in-called-stalled](bug-stand-in-called-stalled.md) | `AStandIn.IsNotStalled…` |
 | the core | An unfinished stand-in kept `roster floor` from working. | fixed | [stand-in-hid-the-floor](bug-stand-in-hid-the-floor.md) | `AStandIn.ThatTheLastKeepers…` |
