@@ -13,21 +13,21 @@ Tests: `NewKey.IsNotTheSecretOfAListedOneThoughThatLooksPublic`, `NewKey.IsNever
 
 ## The last one in sixteen
 
-That left one in sixteen of the older secrets that no roster lists. No look at the 32 bytes can tell, so the key's holder must say something more.
+That left one in sixteen of the older secrets that no roster lists. The same 64 digits are also somebody's true public key, so no rule that looks only at them can refuse the one and take the other. The key's holder would have to say more.
 
 | option | |
 | --- | --- |
-| A signature by the key, as proof of possession | It makes a key 192 digits, needs the token at hand for each `pubkey`, and has no place in a PEM file. |
+| A signature by the key, as proof of possession | It makes a key 192 digits, and has no place in a PEM file. |
 | A prefix, such as `ed25519:` | Whoever is told that it is missing types it before the secret. |
-| A checksum after the digits | Scripts that cut 64 characters from `keygen`, decode them, or paste them into a roster would break. |
-| **A checksum in the digits' capitals,** as in EIP-55 | The output is still 64 hexadecimal digits, and a pipe from `keygen` works as before. |
+| A checksum in the digits' capitals, as in EIP-55 | Built in 505e8e9b, and taken back. It stopped every secret, and a pipe from `keygen` worked as before. But it refused each true key that a script had computed, or that was copied from a roster or noted down earlier. The first such script broke within minutes. It also let 64 zeros into an entry, since they have no letters. |
+| **Let such a secret never gain power** | No script breaks. |
 
-`keygen` and `pubkey` print that form, and the commands take no other digits. Its first two letters differ in case, and a key file is all in one case, so no secret with two letters passes. It also catches typing errors.
-`set-governors` must list those who stay, so it takes their keys in any case. Files and `roster review` keep the lower case.
+Each of the first three works only by refusing plain digits, which the last release documents. Everybody would pay for a rare mistake.
 
-**Cost.** A key that was noted down earlier must be printed again, or given as PEM. A script that compares the output of `pubkey` must ignore the case.
-Digits that somebody writes into an entry or a proposal by hand get only the earlier checks. By then they are in a file that is meant for others.
+**Fix.** The rule now holds in both orders. A new key is also refused if any key that a roster has ever listed is its secret. So a secret that slips into a roster cannot sign there, then or later.
 
-An outside test then found three more ways. A secret with a newline after it was repeated in the error, one that was given as a *name* went into the proposal, and a PEM key that cannot sign went into an entry. All are closed.
+**Cost, and what is left.** A proposal with a new key computes one public half for each listed key. The digits still reach the proposal, so discard that key if it is used for anything else.
 
-**Tests.** `PublicKeys` in `tests/shipping/keys_test.py`.
+An outside test found three more ways. A secret with a newline after it was repeated in the error, one that was given as a *name* went into the proposal, and a PEM key that cannot sign went into an entry. All are closed.
+
+**Tests.** `NewKey.IsNotOneWhoseSecretAnyRosterHasShown`, and `PublicKeys` in `tests/shipping/keys_test.py`.

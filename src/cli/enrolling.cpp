@@ -7,6 +7,7 @@
 #include "base/try.h"
 #include "cli/keys.h"
 #include "cli/put.h"
+#include "ledger/hex.h"
 #include "net/address.h"
 #include "node/identity.h"
 #include "node/text_file.h"
@@ -53,7 +54,7 @@ absl::Status hand_out(const node::Authority& authority, const node::Config& conf
     TALLYRUN_TRY(node::write_text_file(file, authority.certify(client, days)));
     put("Send {} to {}, to lie beside its client.toml. {}.\n", file.string(), client.name,
         describe_roles(config, client.name));
-    if (client.producer) put("  Its producer's key is {}.\n", spell_public_key(*client.producer));
+    if (client.producer) put("  Its producer's key is {}.\n", ledger::to_hex(*client.producer));
   }
   return absl::OkStatus();
 }
@@ -97,7 +98,7 @@ absl::Status create_client(const Options& options) {
   put("Send {} to the node's operator; it holds no secret.\nPut the {}.crt that comes back beside {}.\n",
       request_file.string(), options.name, config_file.string());
   if (const auto key = ledger::public_key_in_pem(*producer))
-    put("Its producer's key is {}.\n", spell_public_key(*key));
+    put("Its producer's key is {}.\n", ledger::to_hex(*key));
   return absl::OkStatus();
 }
 

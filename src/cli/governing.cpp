@@ -215,11 +215,10 @@ absl::Status propose(const Path& file, Roster proposal) {
   return absl::OkStatus();
 }
 
-absl::StatusOr<NamedKey> parse_named_key(const std::string& text,
-                                         std::span<const ledger::Governor> governors) {
+absl::StatusOr<NamedKey> parse_named_key(const std::string& text) {
   const std::size_t equals = text.find('=');
   if (equals == text.npos) return absl::InvalidArgumentError("a key needs a name; write NAME=KEY");
-  const absl::StatusOr<ledger::PublicKey> key = read_public_key(text.substr(equals + 1), governors);
+  const absl::StatusOr<ledger::PublicKey> key = read_public_key(text.substr(equals + 1));
   TALLYRUN_TRY(key);
   return NamedKey{text.substr(0, equals), *key};
 }

@@ -14,8 +14,7 @@ struct NamedKey {
   std::string name;
   ledger::PublicKey key{};
 };
-absl::StatusOr<NamedKey> parse_named_key(const std::string& text,
-                                         std::span<const ledger::Governor> governors = {});
+absl::StatusOr<NamedKey> parse_named_key(const std::string& text);
 
 void add_file_flags(CLI::App& command, node::RosterFiles& files);
 void add_governing(Commands& commands, CLI::App& group);

@@ -2,6 +2,7 @@
 #include "cli/commands.h"
 #include "cli/keys.h"
 #include "cli/put.h"
+#include "ledger/hex.h"
 
 namespace tallyrun::cli {
 namespace {
@@ -14,7 +15,7 @@ template <auto kObtain>
 absl::Status print_public_half(const Options& options) {
   const absl::StatusOr<client::Signer> key = kObtain(options.key, ask_at_terminal);
   TALLYRUN_TRY(key);
-  put("{}\n", spell_public_key(key->public_key()));
+  put("{}\n", ledger::to_hex(key->public_key()));
   return absl::OkStatus();
 }
 

@@ -4,7 +4,6 @@
 
 #include <fstream>
 
-#include "absl/strings/ascii.h"
 #include "base/read.h"
 #include "ledger/hex.h"
 
@@ -17,28 +16,12 @@ std::optional<std::string> ask_at_terminal(const std::string& prompt) {
   return answer != nullptr && *answer != '\0' ? std::optional<std::string>{answer} : std::nullopt;
 }
 
-std::string spell_public_key(const ledger::PublicKey& key) {
-  const ledger::Digest checksum = ledger::sha256(key);
-  std::string text = ledger::to_hex(key);
-  std::size_t letters = 0;
-  for (char& digit : text) {
-    if (!absl::ascii_isalpha(digit)) continue;
-    // The first two letters always differ in case.
-    const bool is_capital = letters < 2 ? letters == 0 : (checksum[letters / 8] >> (letters % 8) & 1) != 0;
-    if (is_capital) digit = absl::ascii_toupper(digit);
-    ++letters;
-  }
-  return text;
-}
-
-absl::StatusOr<ledger::PublicKey> read_public_key(const std::string& text,
-                                                  std::span<const ledger::Governor> governors) {
+absl::StatusOr<ledger::PublicKey> read_public_key(const std::string& text) {
   if (const auto key = ledger::from_hex<ledger::PublicKey>(text)) {
-    if (text == spell_public_key(*key) || std::ranges::count(governors, *key, &ledger::Governor::key) > 0)
-      return *key;
+    if (ledger::is_public_half(*key)) return *key;
     return absl::InvalidArgumentError(
-        "those digits are not a public key as `tallyrun pubkey` prints it, with its capitals; if they are "
-        "from a key file, they are its secret");
+        "those digits are no public key; if they are from a key file, they are its secret, and `tallyrun "
+        "pubkey` prints the public half");
   }
   // The text is not repeated unless it names a file, since it may be a secret.
   const absl::StatusOr<std::string> pem = read_file(text, 64 << 10);

@@ -2,20 +2,14 @@
 #pragma once
 
 #include "clients/cpp/signer.h"
-#include "ledger/roster.h"
 
 namespace tallyrun::cli {
 
 // Without echo. Nothing if there is no terminal.
 std::optional<std::string> ask_at_terminal(const std::string& prompt);
 
-// 64 digits, whose capitals are a checksum, much as in EIP-55. A secret is 64 digits too, but all in one
-// case.
-std::string spell_public_key(const ledger::PublicKey& key);
-
-// That spelling, or a file in PEM. The key of one of the `governors` is public in any spelling.
-absl::StatusOr<ledger::PublicKey> read_public_key(const std::string& text,
-                                                  std::span<const ledger::Governor> governors = {});
+// 64 digits, or a file in PEM.
+absl::StatusOr<ledger::PublicKey> read_public_key(const std::string& text);
 
 // The file that is locked while the key is in use, and beside which its signing log lies. For a key on a
 // token, it is an empty one in the user's state directory.

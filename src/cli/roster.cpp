@@ -136,7 +136,7 @@ absl::Status declare_key_lost(Roster& roster, const Options& options) {
 absl::Status set_governors(Roster& roster, const Options& options) {
   std::vector<ledger::Governor> governors;
   for (const std::string& text : options.governors) {
-    const absl::StatusOr<NamedKey> governor = parse_named_key(text, roster.governance.governors);
+    const absl::StatusOr<NamedKey> governor = parse_named_key(text);
     TALLYRUN_TRY(governor);
     governors.push_back({governor->name, governor->key});
   }

@@ -69,20 +69,45 @@ std::map<ledger::PublicKey, std::string> holders_of_keys(const Roster& roster) {
   return holders;
 }
 
-// One secret in sixteen of those that earlier releases made passes for a public half. Its own gives it away.
+ledger::PublicKey half_if_secret(const ledger::PublicKey& digits) {
+  return ledger::SigningKey{std::bit_cast<ledger::Seed>(digits)}.public_key();
+}
+
+// Former members and revoked producers stay in a roster, but former governors do not.
+std::set<ledger::PublicKey> keys_ever_in(const Roster& roster) {
+  std::set<ledger::PublicKey> keys;
+  for (const auto& [key, holder] : holders_of_keys(roster)) keys.insert(key);
+  for (const ledger::Member* member : roster.everybody()) {
+    for (const ledger::RetiredKey& retired : member->retired_keys) keys.insert(retired.key);
+  }
+  for (const Roster* step : roster.chain()) {
+    for (const ledger::Governor& governor : step->governance.governors) keys.insert(governor.key);
+  }
+  return keys;
+}
+
+// One secret in sixteen of those that earlier releases made passes for a public half. So the two halves of a
+// key must never both be listed, in either order: then no secret that a roster shows can sign anything.
 absl::Status check_new_keys(const Roster& before, const Roster& after) {
-  const auto known = holders_of_keys(before), listed = holders_of_keys(after);
-  const auto is_secret_in_use = [&](const ledger::PublicKey& digits) {
-    const ledger::PublicKey half = ledger::SigningKey{std::bit_cast<ledger::Seed>(digits)}.public_key();
-    return known.contains(half) || listed.contains(half);
-  };
-  for (const auto& [key, holder] : listed) {
-    if (known.contains(key)) continue;
+  const auto known = holders_of_keys(before);
+  auto added = holders_of_keys(after);
+  std::erase_if(added, [&](const auto& it) { return known.contains(it.first); });
+  if (added.empty()) return absl::OkStatus();
+  std::set<ledger::PublicKey> listed = keys_ever_in(after);
+  listed.merge(keys_ever_in(before));
+  for (const auto& [key, holder] : added) {
     if (ledger::from_hex<ledger::Seed>(holder))
       return absl::InvalidArgumentError("a name cannot be 64 digits, which may be a secret key");
-    if (ledger::is_public_half(key) && !is_secret_in_use(key)) continue;
+    if (ledger::is_public_half(key) && !listed.contains(half_if_secret(key))) continue;
     return absl::InvalidArgumentError(
         fmt::format(R"(the key of "{}" is no public key, and may be a secret one)", holder));
+  }
+  for (const ledger::PublicKey& digits : listed) {
+    const auto exposed = added.find(half_if_secret(digits));
+    if (exposed == added.end()) continue;
+    return absl::InvalidArgumentError(
+        fmt::format(R"(a roster shows the secret of the key of "{}" in place of a public key; make another)",
+                    exposed->second));
   }
   return absl::OkStatus();
 }

@@ -39,6 +39,21 @@ TEST(NewKey, IsNotTheSecretOfAListedOneThoughThatLooksPublic) {
   EXPECT_TRUE(absl::IsInvalidArgument(check_current(draft, {})));
 }
 
+TEST(NewKey, IsNotOneWhoseSecretAnyRosterHasShown) {
+  const engine::TestNetwork network{3};
+  const ledger::PublicKey digits = engine::test_key(7).public_key();
+  ledger::Roster mistaken = *network.roster;
+  mistaken.governance.governors.front().key = digits;
+  ledger::Roster mended = ledger::child_of(share(mistaken));
+  mended.governance = network.roster->governance;
+  for (const ledger::Roster& parent : {mistaken, mended}) {
+    ledger::Roster draft = ledger::child_of(share(parent));
+    const ledger::SigningKey exposed{std::bit_cast<ledger::Seed>(digits)};
+    ASSERT_EQ(add_producer(draft, "m1", "second", exposed.public_key()), absl::OkStatus());
+    EXPECT_TRUE(absl::IsInvalidArgument(check_current(draft, {})));
+  }
+}
+
 TEST(NewAddress, IsOneThatPeersCanCall) {
   const engine::TestNetwork network{3};
   ledger::Roster draft = ledger::child_of(network.roster);

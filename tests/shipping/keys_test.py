@@ -3,7 +3,6 @@
 import os
 import pty
 import signal
-import subprocess
 import sys
 import unittest
 from pathlib import Path
@@ -98,36 +97,22 @@ class Moved(WithANetwork):
 
 
 class PublicKeys(WithANetwork):
-    def test_a_secret_that_looks_like_one_reaches_no_file(self):
-        # These digits are a point of the curve, as are those of one secret in sixteen.
-        digits = self.command("keygen", "other.key").lower()
-        for secret in digits, digits.upper():
-            for words in (
-                ("roster", "set-governors", "--governor", f"ada={secret}"),
-                ("roster", "set", "node0", "--key", secret),
-                ("roster", "add-producer", "node0", "new", "--key", secret),
-                ("member", "create", "new", "--name", "new", "--address", "localhost:1", "--producer", f"p={secret}"),
-            ):
-                said = subprocess.run([PROGRAM, *words], cwd=self.folder, capture_output=True, text=True)
-                self.assertIn("not a public key", said.stderr, words)
-                self.assertNotIn(secret, said.stdout + said.stderr)
-        self.assertEqual([file for file in self.folder.rglob("*.toml") if digits in file.read_text()], [])
+    def test_digits_are_taken_in_either_case(self):
+        ada, ben = self.command("keygen", "ada.key"), self.command("keygen", "ben.key")
+        said = self.command("roster", "set-governors", f"--governor=ada={ada.lower()}", f"--governor=ben={ben.upper()}")
+        self.assertIn(f"ben becomes a governor, with key {ben}", said)
 
-    def test_a_secret_in_another_wrong_place_is_neither_shown_nor_proposed(self):
+    def test_a_secret_in_a_wrong_place_is_neither_shown_nor_proposed(self):
         secret, public = Path(self.member.key_file).read_text().strip(), self.command("keygen", "other.key")
         for governor in f"ada={secret}\n", secret, f"{secret}={public}":
             self.assertNotIn(secret, self.command("roster", "set-governors", "--governor", governor, expect=1))
 
-    def test_one_in_pem_must_be_able_to_sign(self):
+    def test_one_that_cannot_sign_reaches_no_entry(self):
         zeros = "MCowBQYDK2VwAyEA" + "A" * 43 + "="
         (self.folder / "zeros.pem").write_text(f"-----BEGIN PUBLIC KEY-----\n{zeros}\n-----END PUBLIC KEY-----\n")
-        words = "member", "create", "new", "--name", "new", "--address", "localhost:1", "--producer", "p=zeros.pem"
-        self.assertIn("no Ed25519 public key", self.command(*words, expect=1))
-
-    def test_a_governor_who_stays_may_be_copied_from_the_roster(self):
-        stays, joins = self.command("pubkey", "governors/a.key").lower(), self.command("keygen", "ada.key")
-        said = self.command("roster", "set-governors", f"--governor=a={stays}", f"--governor=ada={joins}")
-        self.assertIn(f"ada becomes a governor, with key {joins.lower()}", said)
+        for key in "zeros.pem", "0" * 64:
+            words = "member", "create", "new", "--name", "new", "--address", "localhost:1", "--producer", f"p={key}"
+            self.assertRegex(self.command(*words, expect=1), "no (Ed25519 )?public key")
 
 
 class Pem(WithANetwork):
@@ -153,14 +138,14 @@ class Pem(WithANetwork):
             half = self.command("pubkey", file)
             file.write_text(file.read_text(), "utf-8-sig", newline="\r\n")
             self.assertEqual(self.command("pubkey", file), half)
-            self.assertEqual(bytes(tallyrun.read_key(file).verify_key).hex(), half.lower())
+            self.assertEqual(bytes(tallyrun.read_key(file).verify_key).hex(), half)
 
     def test_an_encrypted_key_needs_its_passphrase(self):
         file = self.make("key", "-aes256", "-pass", f"pass:{PIN}")
         self.assertIn("is encrypted", self.command("pubkey", file, expect=1))
         self.assertIn("passphrase is wrong", at_a_terminal(WRONG_PIN, "pubkey", file))
         half = bytes(tallyrun.read_key(file, PIN.encode()).verify_key).hex()
-        self.assertIn(half, at_a_terminal(PIN, "pubkey", file).lower())
+        self.assertIn(half, at_a_terminal(PIN, "pubkey", file))
 
     def test_an_unfit_key_is_refused_by_its_cause(self):
         self.assertIn("is X25519", self.command("pubkey", self.make("other", algorithm="x25519"), expect=1))
@@ -245,7 +230,7 @@ class Token(WithANetwork):
         self.command("keygen", f" {uri}", expect=1)
         self.command("roster", "log", "--roster", uri, expect=1)
         self.assertEqual(list(self.folder.glob(f"*{PIN}*")), [])
-        self.assertEqual(bytes(tallyrun.read_key(uri).verify_key).hex(), half.lower())
+        self.assertEqual(bytes(tallyrun.read_key(uri).verify_key).hex(), half)
 
     def test_a_mistyped_or_misplaced_uri_shows_its_pin_nowhere(self):
         for scheme in "pkcs#11:", "pkcs11;", "", "file:pkcs11:":
@@ -272,7 +257,7 @@ class Token(WithANetwork):
         said = at_a_terminal(PIN, "pubkey", "pkcs11:token=the bank")
         self.assertEqual(said.split("\r\n")[:2], ['PIN for the PKCS#11 token "the bank": ', half])
         program = "import sys, tallyrun; print(bytes(tallyrun.read_key(sys.argv[1]).verify_key).hex())"
-        self.assertIn(half.lower(), run(sys.executable, "-c", program, f"pkcs11:token=the bank?pin-value={PIN}"))
+        self.assertIn(half, run(sys.executable, "-c", program, f"pkcs11:token=the bank?pin-value={PIN}"))
 
     def test_each_mistake_is_named_and_the_pin_never_is(self):
         self.command("keygen", self.uri("ada"))
