@@ -16,4 +16,6 @@ A user whom the local files put into the group still waited, since `getgrouplist
 
 The list of waiting connections dropped its oldest. So a stranger with 64 connections could push out a member whose look-up was slow. It now drops one of the user who has the most.
 
+Sixteen strangers whose look-ups hung took all the threads. A user who has been served since the node's start now always gets one. One who calls for the first time must still wait for a free thread.
+
 Tests: `test_a_member_in_the_local_files_does_not_wait_for_a_silent_source` and `test_a_stranger_cannot_crowd_out_a_user_who_waits_for_a_slow_one`.

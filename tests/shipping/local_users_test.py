@@ -12,7 +12,7 @@ from pathlib import Path
 import tallyrun
 from network import PATIENCE, PROGRAM, Process, eventually, lay_out, run, scratch, start
 
-USER, GROUP, STRANGER = 54321, 54322, 54323
+USER, GROUP, STRANGERS = 54321, 54322, range(54323, 54343)
 ENTRY = f"ledger:x:{USER}:{os.getegid()}::/:/bin/false\n"
 
 
@@ -91,8 +91,8 @@ class Directory(unittest.TestCase):
 
     def start_beside_a_silent_source(self, sources):
         """The source `hesiod` begins by reading its configuration, which is a pipe."""
-        users = f"ledger:x:{USER}:{USER}::/:/bin/false\nstranger:x:{STRANGER}:{STRANGER}::/:/bin/false\n"
-        (self.folder / "passwd").write_text(users)
+        users = {"ledger": USER} | {f"stranger{user}": user for user in STRANGERS}
+        (self.folder / "passwd").write_text("".join(f"{name}:x:{user}:{user}::/:\n" for name, user in users.items()))
         (self.folder / "group").write_text(f"node:x:{GROUP}:ledger\n")
         os.mkfifo(self.folder / "hesiod.conf")
         self.start_node(GROUP, sources)
@@ -109,12 +109,15 @@ class Directory(unittest.TestCase):
     def test_a_member_in_the_local_files_does_not_wait_for_a_silent_source(self):
         self.start_beside_a_silent_source("files hesiod")
         self.assertIn(b"pay 5", self.as_ledger("tail", "--count", "1").communicate(timeout=PATIENCE)[0])
+        strangers = [self.connect_as(user) for user in STRANGERS]
+        self.assertTrue(select.select(strangers, [], [], PATIENCE)[0], "the threads for look-ups do not run out")
+        self.assertIn(b"pay 5", self.as_ledger("tail", "--count", "1").communicate(timeout=PATIENCE)[0])
 
     def test_a_stranger_cannot_crowd_out_a_user_who_waits_for_a_slow_one(self):
         self.start_beside_a_silent_source("hesiod files")
         ledger = self.connect_as(USER)
         self.save()  # so the node has heard the ledger
-        strangers = [self.connect_as(STRANGER) for _ in range(70)]
+        strangers = [self.connect_as(STRANGERS[0]) for _ in range(70)]
         self.assertTrue(select.select(strangers, [], [], PATIENCE)[0], "none is sent away")
 
         def is_answered():

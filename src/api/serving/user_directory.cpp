@@ -8,9 +8,16 @@ namespace tallyrun::api {
 
 UserDirectory::Verdict UserDirectory::ask(uid_t user) {
   constexpr std::size_t kThreadsMax = 16;
-  std::erase_if(asked_, [](const auto& entry) { return has_come(entry.second); });
+  for (auto entry = asked_.begin(); entry != asked_.end();) {
+    if (!has_come(entry->second)) {
+      ++entry;
+      continue;
+    }
+    if (entry->second.get().ok()) once_served_.insert(entry->first);
+    entry = asked_.erase(entry);
+  }
   if (const auto found = asked_.find(user); found != asked_.end()) return found->second;
-  if (asked_.size() == kThreadsMax)
+  if (asked_.size() >= kThreadsMax && !once_served_.contains(user))
     return at_once(absl::UnavailableError("the machine's directory of users does not answer"));
 
   std::packaged_task<absl::Status(uid_t)> look_up{check_user_or_group};

@@ -5,6 +5,7 @@
 
 #include <future>
 #include <map>
+#include <set>
 
 #include "absl/status/status.h"
 
@@ -15,7 +16,7 @@ class UserDirectory {
  public:
   using Verdict = std::shared_future<absl::Status>;
 
-  // What `check_user_or_group` will say. Nothing is remembered once it has.
+  // What `check_user_or_group` will say. No verdict is used twice.
   Verdict ask(uid_t user);
 
   static Verdict at_once(absl::Status verdict);
@@ -23,6 +24,7 @@ class UserDirectory {
 
  private:
   std::map<uid_t, Verdict> asked_;
+  std::set<uid_t> once_served_;  // strangers cannot take their threads
 };
 
 }  // namespace tallyrun::api
