@@ -23,3 +23,49 @@ A node that had grown threads told the allocator to keep all that was freed, alt
 **Cost.** At the default limit, each reader reads a block of over 7 MB from the page cache. That was not timed.
 
 **Tests.** `Archives.KeepNoBlockInMemoryThatIsLargerThanTheirCache` and `Budget.LetsAFastNodeKeepFreedMemoryOnlyIfItsLimitHasRoomForThat`.
+
+## Every method at once
+
+An outside test then called all methods at once, each within its limits, while three peers saved batches of 16 MiB. A node of 256 MB reached 279.
+
+| cause | fix |
+| --- | --- |
+| A request of empty or unknown entries took forty times its size: 100 MB for `ApplyRoster`, 45 for a cut. | Entries are counted before a request is unpacked. It may have 65,536. |
+| Five rosters could wait for the engine, parsed or not. | A long one keeps the next from arriving until the engine has it. |
+| A proof was held three times over. | Its response takes over the outlines. |
+| A response from the engine was charged only once the API's thread got to it: up to 80 lists of consumers, of over a megabyte each among a thousand members. | It is charged where it is made. |
+
+That test is easy on the fix, whose count refuses its requests. So a harder one keeps just within the count, asks for proofs over 150,000 batches, and holds 470 connections with 940 unfinished requests.
+These are the peaks of consecutive rounds of 15 s, in MB, on a busy machine.
+
+| | first test | harder test |
+| --- | --- | --- |
+| before | 233, 247, 279 | |
+| all but the fix for proofs | 175, 149, 171 | 230, 213, 213 |
+| all | | 207, 211, 219 |
+
+**Tests.** `Entries.…`, `Flood.OfEmptyEntriesWithinTheLimitOfARequestIsNotUnpacked` and `EncodedProof.…`. The second and fourth fixes were read from the code, and have none.
+
+## What bounds each method
+
+Calls are those of one client; all together may have a quarter more. Sizes are for the least limit. A *largest* is 16 MiB, and each shared bound takes one more message of any size.
+
+| method | calls | its request | while it waits | its response |
+| --- | --- | --- | --- | --- |
+| `Submit` | 1,024 | a window of 16 KiB each; larger ones share 7.7 MB | 3.8 MB on the way to the engine, and then the engine's queues | 4 MiB for the method |
+| `SubmitStream` | 64 | windows of 64 KiB, and four wider; the same 7.7 MB | the same | 1,024 outcomes a call, and 4 MiB |
+| `Await` | 1,024 | 4 KiB | a receipt | 4 MiB; a proof is up to a largest |
+| `Describe`, `ListConsumers`, `GetStatus` | 64 each | 4 KiB | nothing | 4 MiB each |
+| `Subscribe` | 256 | 256 KiB; large ones share 1 MiB | cursors over 4 KiB share 8 MiB, and tables 16 MiB | the readers' 7.7 MB |
+| `Commit` | 64 | the same | the same 8 MiB; a node has 64 consumers | a number |
+| `Fetch`; `FetchBlocks`, `Seek` | 64; 16 each | 4 KiB; 16 KiB | the request | the readers' 7.7 MB |
+| `GetCut`, `HoldsCut`, `ReadCut`, `Prove` | 16 each | 1 MiB; large ones share 1 MiB | certificates share 8 MiB, and cursors the 8 MiB above | the readers' 7.7 MB |
+| `ApplyRoster` | 4 | 4 MiB and 80,000 values, which took up to 35 MB to parse; large ones share 1 MiB | the same charge | a number |
+| `GetRoster`, `GetCheckpoint`, `GetPosition`, `CompareCopies` | 4 each | 4 KiB | nothing | 4 MiB each; the roster's chain or one checkpoint may be larger |
+| `DeclareCurrent`; `RemoveConsumer` | 4; 64 | 4 KiB | a name | empty |
+| health's `Check` and `Watch`; reflection | 64 each; 8 | 4 KiB; 512 bytes | nothing | 4 MiB each |
+
+Besides, each thread that reads may hold a largest block before that is charged, and each connection 64 KiB.
+
+**What is left.** Each row is a bound, but their worst cases add up to more than 256 MB. So that the sum holds at the least limit is measured, and not proven.
+To charge a read beforehand would take the readers' whole bound there, so that one slow replay held up every ledger.

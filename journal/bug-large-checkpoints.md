@@ -66,3 +66,14 @@ A state kept a producer's runs as pairs of 64 bits, in a vector that doubled at 
 
 True numbers still lie outside the limit, in a stream's state and in its floors, and a hostile origin can sign as many as its own producers could have. `KnownIssueOfManyProducers.…` shows it.
 To refuse them would stop a valid stream. They would have to be kept on the disk, where every block's check would look them up. That was not built.
+
+No cheaper way closes it:
+
+| option | |
+| --- | --- |
+| Encode them more tightly | 256 runs are any 512 of 2^64 numbers, so no encoding takes under 3.6 kB for the worst producer. |
+| Forget more where memory is short | Each block names the digest of all its stream's numbers, so every member must keep the same. |
+| Limit the producers in a roster | With the several copies that a node holds, the least limit has room for a few thousand at worst. Rosters in force may have more, and revoked producers stay in them. |
+| Keep only the state on the disk | The records `floors` and `states` hold all streams' numbers, and are read and written whole. So the disk format must change too. |
+
+No call of the API adds a producer. That takes the governors, so they can bound it.

@@ -8,7 +8,7 @@ Tests named `KnownIssue…`, and those said to fail, are expected to fail. Not e
 
 | | state | entry | test |
 | --- | --- | --- | --- |
-| B1 | partly: the peak fell, but that is no proof of a bound | [b1-flood-passes-memory](bug-b1-flood-passes-memory.md) | `Flood.ThatFillsEveryBoundAtOnceStaysWithinTheLeastLimit`, `Archives.KeepNoBlockInMemory…` |
+| B1 | partly: each method is bounded, but their sum is only measured | [b1-flood-passes-memory](bug-b1-flood-passes-memory.md) | `Flood.ThatFillsEveryBoundAtOnceStaysWithinTheLeastLimit`, `Archives.KeepNoBlockInMemory…` |
 | B2 | partly: two causes are mended, and the rest is "busy host" | [b2-one-site-saved-little](bug-b2-one-site-saved-little.md) | `AHost.AmongFewTakesInAll…` |
 | B3 | fixed | [b3-test-outran-its-stop](bug-b3-test-outran-its-stop.md) | `test_no_ending_of_a_program_loses_a_record_in_silence` |
 | B4 | fixed | [b4-repeat-renumbers](bug-b4-repeat-renumbers.md) | `Client.GivesNoOtherNumberToABatchThatTheCallerHasNumbered` |
@@ -143,7 +143,7 @@ Tests named `KnownIssue…`, and those said to fail, are expected to fail. Not e
 | B133 | fixed | [b133-python-ended-sessions](bug-b133-python-ended-sessions.md) | `test_python_finds_it_again_under_every_name_and_leaves_the_programs_sessions_alone` |
 | B134 | fixed | [b134-uri-named-another-device](bug-b134-uri-named-another-device.md) | `test_a_uri_that_names_another_device_finds_none` |
 | B135 | fixed | [b135-uri-became-a-file](bug-b135-uri-became-a-file.md) | `test_no_spelling_of_a_uri_becomes_a_file` |
-| B136 | fixed | [b136-secret-key-in-a-proposal](bug-b136-secret-key-in-a-proposal.md) | `test_a_secret_that_looks_like_one_reaches_no_file`, `NewKey.IsNeverASecretOneNorOneThatCannotSign`, `NewAddress.IsNoOtherMembersThoughTwoMaySwap` |
+| B136 | partly: "a secret for a public key", which only a break could stop | [b136-secret-key-in-a-proposal](bug-b136-secret-key-in-a-proposal.md) | `NewKey.IsNotTheSecretOfAListedOneThoughThatLooksPublic`, `NewKey.IsNotOneWhoseSecretAnyRosterHasShown`, `NewKey.IsNeverASecretOneNorOneThatCannotSign`, `NewAddress.IsNoOtherMembersThoughTwoMaySwap` |
 | B137 | fixed | [replaced-before-quorums](bug-replaced-before-quorums.md) | `Revocation.BindsThoughACutOffVoterLosesItsOriginLog` |
 | B138 | fixed | [b138-silent-directory](bug-b138-silent-directory.md) | `test_a_silent_one_keeps_only_its_own_users_waiting` |
 | B139 | fixed | [b139-denied-for-good](bug-b139-denied-for-good.md) | `test_a_user_is_not_denied_while_a_local_groups_remote_members_are_unknown`, `LocalUser.PassesOnlyAsRootOrTheNodesOwnUserOrGroup` |

@@ -76,9 +76,9 @@ void prove(Backend& backend, const Budget& certificates, Call& call, const v1::P
         [&backend, origin = *origin, sequence = request.sequence()](
             const Reply& reply, const Inventory& inventory, const Certificate& certificate) {
           reply_with(backend, reply, [=]() -> absl::StatusOr<Encoded> {
-            const auto certified = inventory->prove(*certificate, origin, sequence);
+            auto certified = inventory->prove(*certificate, origin, sequence);
             TALLYRUN_TRY(certified);
-            return serialize(rpc::to_message(*certified));
+            return encode_certified(*std::move(certified));
           });
         });
 }
@@ -179,12 +179,10 @@ void await_certificate(Backend& backend, Call& call, const ledger::Receipt& rece
                                  reply](const absl::StatusOr<Certificate>& given) {
       if (!given.ok()) return reply(given.status());
       reply_with(backend, reply, [inventory, given, receipt]() -> absl::StatusOr<Encoded> {
-        const auto certified = inventory->prove(**given, receipt.origin, receipt.sequence);
+        auto certified = inventory->prove(**given, receipt.origin, receipt.sequence);
         TALLYRUN_TRY(certified);
         if (certified->receipt != receipt) return absl::NotFoundError("this node has saved no such batch");
-        v1::AwaitResponse response;
-        *response.mutable_certified() = rpc::to_message(*certified);
-        return serialize(response);
+        return encode_certified(*std::move(certified), v1::AwaitResponse::kCertifiedFieldNumber);
       });
     };
     engine.certify(receipt, deadline, on_certificate, now, [caller] { return caller.expired(); });

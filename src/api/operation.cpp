@@ -13,12 +13,12 @@ void declare_current(Backend& backend, Call& call) {
 }
 
 void offer_roster(Backend& backend, Call& call, std::string_view text,
-                  const std::shared_ptr<const ledger::Roster>& present) {
+                  const std::shared_ptr<const ledger::Roster>& present, const Budget::Charge& arrival) {
   absl::StatusOr<ledger::Roster> parsed =
       ledger::parse_roster_toml(text, "roster", ledger::SignatureCheck::kRequire, present);
   if (!parsed.ok()) return call.finish(parsed.status());
   const auto roster = ledger::share(*std::move(parsed));
-  backend.ask([roster, reply = Reply{call}](engine::Engine& engine, Instant now) {
+  backend.ask([roster, arrival, reply = Reply{call}](engine::Engine& engine, Instant now) {
     v1::ApplyRosterResponse response;
     response.set_version(roster->version);
     const auto on_done = [reply, response](const absl::Status& status) {
@@ -28,15 +28,19 @@ void offer_roster(Backend& backend, Call& call, std::string_view text,
   });
 }
 
-// The text is read on the API's thread, but its history against the engine's.
-void apply_roster(Backend& backend, Call& call, v1::ApplyRosterRequest request) {
-  if (count_toml_parts(request.roster_toml()) > kTomlPartsFree)
+// The text is read on the API's thread, but its history against the engine's. A long one keeps the next from
+// arriving until the engine has it.
+void apply_roster(Backend& backend, Call& call, const Request& request) {
+  std::optional<v1::ApplyRosterRequest> message = call.parse<v1::ApplyRosterRequest>(request);
+  if (!message) return;
+  const auto text = std::make_shared<const std::string>(std::move(*message->mutable_roster_toml()));
+  if (count_toml_parts(*text) > kTomlPartsFree)
     return call.finish(
         absl::InvalidArgumentError("the roster has too many parts; give the node its file instead"));
   backend.ask(
-      [&backend, request = std::move(request), reply = Reply{call}](engine::Engine& engine, Instant) mutable {
-        reply.post([&backend, request = std::move(request), present = engine.roster()](Call& call) {
-          offer_roster(backend, call, request.roster_toml(), present);
+      [&backend, text, arrival = request.charge, reply = Reply{call}](engine::Engine& engine, Instant) {
+        reply.post([&backend, text, arrival, present = engine.roster()](Call& call) {
+          offer_roster(backend, call, *text, present, arrival);
         });
       });
 }
@@ -98,9 +102,9 @@ void add_operation(Router& router, Backend& backend) {
   const std::string service = "tallyrun.v1.Operation";
   router.add<v1::DeclareCurrentRequest>({service, "DeclareCurrent", Role::kOperator, ThreadGroup::kCalls, 4},
                                         [&](Call& call, const auto&) { declare_current(backend, call); });
-  router.add<v1::ApplyRosterRequest>(
-      {service, "ApplyRoster", Role::kOperator, ThreadGroup::kCalls, 4, 4 << 20},
-      [&](Call& call, auto request) { apply_roster(backend, call, std::move(request)); });
+  router.add({service, "ApplyRoster", Role::kOperator, ThreadGroup::kCalls, 4, 4 << 20}, [&](Call& call) {
+    call.read_single([&](const Request& request) { apply_roster(backend, call, request); });
+  });
   router.add<v1::GetRosterRequest>({service, "GetRoster", Role::kOperator, ThreadGroup::kCalls, 4},
                                    [&](Call& call, const auto&) { get_roster(backend, call); });
   router.add<v1::GetCheckpointRequest>(

@@ -1,6 +1,7 @@
 #include "api/run_encoding.h"
 
 #include "base/codec.h"
+#include "rpc/certificates.h"
 #include "tallyrun/v1/delivery.pb.h"
 
 namespace tallyrun::api {
@@ -28,6 +29,10 @@ class Encoder {
   }
   void copy(int field, ByteView bytes) {
     nested(field, bytes.size());
+    append(bytes);
+  }
+  // Fields that are encoded already.
+  void append(ByteView bytes) {
     writer_.bytes(bytes);
     if (copied_.size() >= kPieceBytes) cut();
   }
@@ -173,6 +178,34 @@ Encoded encode_with_blocks(const google::protobuf::MessageLite& message, int fie
   Encoded encoded = encoder.finish();
   encoded.bytes_kept +=
       shared_bytes + encoded.pieces.emplace_back(Slice::adopt(message.SerializeAsString())).size();
+  return encoded;
+}
+
+Encoded encode_certified(quorum::CertifiedReceipt certified, std::optional<int> field) {
+  const auto size_of_entry = [](const ledger::Outline& outline) {
+    return Encoder::nested_size(outline.bytes.size()) + Encoder::nested_size(outline.signature.size());
+  };
+  quorum::Proof proof = std::exchange(certified.proof, {});
+  const std::string head = rpc::to_message(certified).SerializeAsString();
+  std::size_t proof_bytes = 0, shared_bytes = 0;
+  for (const ledger::Outline& outline : proof) proof_bytes += Encoder::nested_size(size_of_entry(outline));
+
+  Encoder encoder;
+  if (field) encoder.nested(*field, head.size() + Encoder::nested_size(proof_bytes));
+  encoder.append(as_bytes(head));
+  encoder.nested(v1::CertifiedReceipt::kProofFieldNumber, proof_bytes);
+  for (ledger::Outline& outline : proof) {
+    encoder.nested(v1::Proof::kBlocksFieldNumber, size_of_entry(outline));
+    if (Bytes bytes = std::move(outline.bytes); bytes.size() < kSharedBytesMin) {
+      encoder.copy(v1::Proof::Block::kOutlineFieldNumber, bytes);
+    } else {
+      shared_bytes += bytes.capacity();
+      encoder.share(v1::Proof::Block::kOutlineFieldNumber, Slice::adopt(std::move(bytes)));
+    }
+    encoder.copy(v1::Proof::Block::kSignatureFieldNumber, outline.signature);
+  }
+  Encoded encoded = encoder.finish();
+  encoded.bytes_kept += shared_bytes;
   return encoded;
 }
 

@@ -4,6 +4,7 @@
 
 #include "api/serving/encoded.h"
 #include "custody/interface/delivery.h"
+#include "quorum/proof.h"
 
 namespace tallyrun::api {
 
@@ -12,5 +13,7 @@ Encoded encode_subscribe_response(const custody::Reading& reading);
 // `message`, with `blocks` as its repeated `field`.
 Encoded encode_with_blocks(const google::protobuf::MessageLite& message, int field,
                            std::span<const Slice> blocks);
+// A CertifiedReceipt, or a message that has it as its only `field`. A proof can be as large as a block.
+Encoded encode_certified(quorum::CertifiedReceipt certified, std::optional<int> field = std::nullopt);
 
 }  // namespace tallyrun::api

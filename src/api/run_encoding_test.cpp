@@ -3,9 +3,11 @@
 #include <gtest/gtest.h>
 
 #include "base/random.h"
+#include "rpc/certificates.h"
 #include "rpc/convert.h"
 #include "tallyrun/v1/audit.pb.h"
 #include "tallyrun/v1/delivery.pb.h"
+#include "tallyrun/v1/submission.pb.h"
 
 namespace tallyrun::api {
 namespace {
@@ -101,6 +103,23 @@ TEST(EncodedBlocks, AreNotCopiedIfTheyAreLarge) {
   v1::Blocks parsed;
   ASSERT_TRUE(parsed.ParseFromString(whole));
   EXPECT_TRUE(parsed.SerializeAsString() == message.SerializeAsString());
+}
+
+TEST(EncodedProof, IsWhatTheGeneratedCodeWritesButNoCopy) {
+  const quorum::CertifiedReceipt certified{
+      .receipt = {.sequence = 7},
+      .proof = {{Bytes(10, 'a'), {1}}, {Bytes(1 << 20, 'b'), {2}}, {Bytes(99, 'c'), {3}}}};
+  v1::AwaitResponse expected;
+  *expected.mutable_certified() = rpc::to_message(certified);
+  EXPECT_TRUE(parse<v1::CertifiedReceipt>(encode_certified(certified)).SerializeAsString() ==
+              expected.certified().SerializeAsString());
+
+  quorum::CertifiedReceipt given = certified;
+  const std::uint8_t* const large = given.proof[1].bytes.data();
+  const Encoded encoded = encode_certified(std::move(given), v1::AwaitResponse::kCertifiedFieldNumber);
+  EXPECT_TRUE(parse<v1::AwaitResponse>(encoded).SerializeAsString() == expected.SerializeAsString());
+  EXPECT_EQ(std::ranges::count(encoded.pieces, large, &Slice::data), 1);
+  EXPECT_GE(encoded.bytes_kept, encoded.size());
 }
 
 }  // namespace

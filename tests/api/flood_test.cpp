@@ -306,6 +306,16 @@ TEST_F(Flood, OfTablesInARosterIsNotParsed) {
   expect_within_its_memory();
 }
 
+TEST_F(Flood, OfEmptyEntriesWithinTheLimitOfARequestIsNotUnpacked) {
+  start_network(1);
+  v1::HoldsCutRequest request;
+  for (int count = 0; count < 500'000; ++count) request.mutable_cut()->add_tips();
+  grpc::ClientContext context;
+  v1::HoldsCutResponse response;
+  EXPECT_THAT(v1::Cuts::Stub{client(0).channel()}.HoldsCut(&context, request, &response).error_message(),
+              HasSubstr("entries is larger than max"));
+}
+
 // A page in a browser can post plain text anywhere, under the certificate of whoever looks at it.
 TEST_F(Flood, OfRequestsThatAreNoGrpcIsRefused) {
   start_network(1);

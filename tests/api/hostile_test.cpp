@@ -17,8 +17,7 @@ class Hostile : public Nodes {
   void expect_bounded_and_serving(std::size_t index) {
     EXPECT_EQ(producer(index)->save("still here").status(), absl::OkStatus());
 #ifndef TALLYRUN_SANITIZED  // a sanitizer holds on to freed memory
-    const Ran peak = shell(fmt::format("awk '/VmHWM/ {{print $2}}' /proc/{}/status", process(index).id()));
-    EXPECT_LT(std::stol(peak.output), 256'000) << "kB";
+    EXPECT_LT(peak_memory_of(process(index)), 256'000 * 1024);
 #endif
   }
 };

@@ -3,6 +3,8 @@
 #include <fmt/core.h>
 #include <google/protobuf/stubs/logging.h>
 
+#include "api/serving/entries.h"
+
 namespace tallyrun::api {
 namespace {
 
@@ -22,6 +24,12 @@ absl::Status too_large(std::size_t size, std::size_t size_max) {
   return absl::ResourceExhaustedError(
       fmt::format("the request is too large: {} bytes is larger than max ({})", size, size_max));
 }
+
+bool lacks_room(const Budget& outbox, const Encoded& response) {
+  return response.bytes_kept > 0 && outbox.spent();
+}
+
+absl::Status too_much_is_sent() { return absl::UnavailableError("too much is being sent; try again"); }
 
 }  // namespace
 
@@ -46,6 +54,11 @@ void Call::widen_window(std::size_t bytes) {
 }
 
 bool Call::parse(const Request& request, google::protobuf::Message& message) {
+  if (has_too_many_entries(*message.GetDescriptor(), request.bytes.view())) {
+    finish(absl::ResourceExhaustedError(fmt::format(
+        "the request is malformed, or its number of entries is larger than max ({})", kEntriesMax)));
+    return false;
+  }
   // It would write a line for each malformed text, past our log and its limits.
   const google::protobuf::LogSilencer silencer;
   if (!message.ParseFromArray(request.bytes.data(), static_cast<int>(request.bytes.size())))
@@ -153,8 +166,7 @@ void Call::finish(Ending ending) {
 
 void Call::reply(const absl::StatusOr<Encoded>& response, std::shared_ptr<const void> kept) {
   if (!response.ok()) return finish(response.status());
-  if (response->bytes_kept > 0 && route_.outbox.spent())
-    return finish(absl::UnavailableError("too much is being sent; try again"));
+  if (lacks_room(route_.outbox, *response)) return finish(too_much_is_sent());
   write(*response, [kept = std::move(kept)] {});
   finish(absl::OkStatus());
 }
@@ -212,8 +224,13 @@ void Reply::operator()(const absl::Status& status) const {
   post([status, slot = slot_](Call& call) { call.finish(status); });
 }
 
+// It is charged from here on, since the call's loop may be kept from its core while more are made.
 void Reply::operator()(const Encoded& response) const {
-  post([response, slot = slot_](Call& call) { call.reply(response); });
+  if (lacks_room(outbox_, response)) return (*this)(too_much_is_sent());
+  post([response, slot = slot_, charge = outbox_.charge(response.bytes_kept)](Call& call) {
+    call.write(response, [] {});
+    call.finish(absl::OkStatus());
+  });
 }
 
 }  // namespace tallyrun::api

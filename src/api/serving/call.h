@@ -105,7 +105,8 @@ class Call : public std::enable_shared_from_this<Call> {
 // more work under way by cancelling the calls that asked for it.
 class Reply : public Handle<Call> {
  public:
-  explicit Reply(Call& call) : Handle{call.loop(), call.weak_from_this()}, slot_{call.slot()} {}
+  explicit Reply(Call& call)
+      : Handle{call.loop(), call.weak_from_this()}, slot_{call.slot()}, outbox_{call.route().outbox} {}
 
   // For one who has a bound of its own on what it keeps waiting.
   Reply without_slot() const;
@@ -117,6 +118,7 @@ class Reply : public Handle<Call> {
 
  private:
   Budget::Charge slot_;
+  Budget outbox_;
 };
 
 }  // namespace tallyrun::api
