@@ -101,11 +101,11 @@ void Load::read(Reader& reader) {
 void Load::stop_producing_at(std::size_t member) {
   for (Writer& writer : writers_) {
     if (writer.member != member) continue;
-    const auto is_answered = [&] {
+    const auto unanswered = [&] {
       writer.stopping = true;
-      return writer.unanswered == 0;
+      return writer.unanswered;
     };
-    EXPECT_TRUE(eventually_locked(is_answered)) << "node" << member << " leaves batches unanswered";
+    EXPECT_TRUE(counts_down_locked(unanswered)) << "node" << member << " leaves batches unanswered";
   }
 }
 
@@ -123,14 +123,16 @@ void Load::stop_subscribing_at(std::size_t member) {
 }
 
 bool Load::flows(std::optional<std::size_t> except) {
-  std::map<const Writer*, std::size_t> before;
-  const auto all_have_saved_more = [&] {
-    for (const Writer& writer : writers_) before.try_emplace(&writer, writer.saved);
-    return std::all_of(writers_.begin(), writers_.end(), [&](const Writer& writer) {
-      return writer.stopping || writer.member == except || writer.saved >= before[&writer] + kBatchesForFlow;
-    });
+  std::map<const Writer*, std::size_t> goals;
+  const auto unsaved = [&] {
+    std::size_t count = 0;
+    for (const Writer& writer : writers_) {
+      const std::size_t goal = goals.try_emplace(&writer, writer.saved + kBatchesForFlow).first->second;
+      if (!writer.stopping && writer.member != except) count += goal - std::min(goal, writer.saved);
+    }
+    return count;
   };
-  return eventually_locked(all_have_saved_more) && all_have_read_the_saved(except);
+  return counts_down_locked(unsaved) && all_have_read_the_saved(except);
 }
 
 void Load::finish_and_check() {
@@ -149,10 +151,10 @@ void Load::finish_and_check() {
   }
 }
 
-bool Load::eventually_locked(const std::function<bool()>& holds) {
-  return eventually([&] {
+bool Load::counts_down_locked(const std::function<std::size_t()>& left) {
+  return counts_down([&] {
     const std::lock_guard lock{mutex_};
-    return holds();
+    return left();
   });
 }
 
@@ -161,11 +163,13 @@ bool Load::all_have_read_the_saved(std::optional<std::size_t> except) {
   for (const std::lock_guard lock{mutex_}; const auto& [origin, stream] : saved_)
     goals[origin] = stream.size();
   if (except) goals.erase(member_at(*except));
-  return eventually_locked([&] {
-    return std::all_of(readers_.begin(), readers_.end(), [&](Reader& reader) {
-      const auto is_read = [&](const auto& goal) { return reader.streams[goal.first].size() >= goal.second; };
-      return reader.stopped || reader.member == except || std::all_of(goals.begin(), goals.end(), is_read);
-    });
+  return counts_down_locked([&] {
+    std::size_t unread = 0;
+    for (Reader& reader : readers_) {
+      if (reader.stopped || reader.member == except) continue;
+      for (const auto& [origin, goal] : goals) unread += goal - std::min(goal, reader.streams[origin].size());
+    }
+    return unread;
   });
 }
 

@@ -58,8 +58,8 @@ class Load {
   void write(Writer& writer, std::uint64_t seed);
   void submit(Writer& writer, const std::string& payload);
   void read(Reader& reader);
-  // Evaluates `holds` under the lock.
-  bool eventually_locked(const std::function<bool()>& holds);
+  // Evaluates `left` under the lock.
+  bool counts_down_locked(const std::function<std::size_t()>& left);
   bool all_have_read_the_saved(std::optional<std::size_t> except);
 
   const Network& network_;

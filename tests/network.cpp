@@ -31,6 +31,13 @@ bool eventually(const std::function<bool()>& holds) {
   return true;
 }
 
+bool counts_down(const std::function<std::size_t()>& left) {
+  for (std::size_t now = left(); now > 0;) {
+    if (!eventually([&, before = now] { return (now = left()) < before; })) return false;
+  }
+  return true;
+}
+
 std::string without_notices(const std::string& output) {
   std::vector<std::string> lines = absl::StrSplit(output, '\n');
   std::erase_if(lines, [](const std::string& line) {

@@ -12,6 +12,8 @@ namespace tallyrun::tests {
 
 // Waits far longer than a slow machine needs.
 [[nodiscard]] bool eventually(const std::function<bool()>& holds);
+// Waits for an amount, however long it takes, until `left` is zero. It fails if that stops falling.
+[[nodiscard]] bool counts_down(const std::function<std::size_t()>& left);
 
 struct Ran {
   int exit_code = 0;

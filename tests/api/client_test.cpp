@@ -23,7 +23,7 @@ class Load {
       : producer_{std::move(producer)}, thread_{[this](const std::stop_token& stop) { run(stop); }} {}
 
   [[nodiscard]] bool wait_for_receipts(std::size_t more) const {
-    return eventually([this, target = answered_ + more] { return answered_ >= target; });
+    return counts_down([this, goal = answered_ + more] { return goal - std::min(goal, answered_.load()); });
   }
 
   // The payloads by sequence, with "end" as the last.

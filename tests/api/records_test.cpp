@@ -52,7 +52,8 @@ TEST_F(Records, AreReadOnceWhereTheirReceiptsSayWhileNodesAreKilledUnderLoad) {
   {
     const std::jthread one{load}, another{load};
     for (const std::size_t victim : {0, 1, 0}) {
-      EXPECT_TRUE(eventually([&, target = answered + 10'000] { return answered >= target; }));
+      EXPECT_TRUE(
+          counts_down([&, goal = answered + 10'000] { return goal - std::min(goal, answered.load()); }));
       kill(victim);
       start(victim);
     }

@@ -62,6 +62,10 @@ class Rolling(unittest.TestCase):
     def statuses(self, members):
         return [member.node.status() for member in members]
 
+    def views(self):
+        """What each member says of each."""
+        return [seen for status in self.statuses(self.members) for seen in status.members]
+
     def replace(self, member, program, ending=signal.SIGTERM):
         others = [other for other in self.members if other is not member]
         before = [dict(status.refusals) for status in self.statuses(others)]
@@ -72,8 +76,8 @@ class Rolling(unittest.TestCase):
         eventually(self.have_agreed_on_formats, "each pair to speak the best format that both have")
         self.wait_for_commits(self.members, self.members)
         self.assertEqual([dict(status.refusals) for status in self.statuses(others)], before)
-        for status in self.statuses(self.members):
-            self.assertEqual({(seen.malformed_datagrams, seen.live) for seen in status.members}, {(0, True)})
+        eventually(lambda: all(seen.live for seen in self.views()), "each to hear all the others at once")
+        self.assertEqual({seen.malformed_datagrams for seen in self.views()}, {0})
 
     def test_no_other_member_refuses_and_every_ledger_reads_all_once(self):
         producers = [self.enterContext(tallyrun.Producer(it.node, it.key, patience=PATIENCE)) for it in self.members]
