@@ -22,6 +22,20 @@ Voters could refuse such an end. But a roster that only some approve of would ke
 
 **Tests.** `AnEndBeforeACommit.…`, `Governance.EndsAStreamInTheVotersPlaceOnlyByTheRecoveryQuorumEvenBeforeAnyVote`.
 
-## What is left
+## A third fix
 
-One holder's word may be a lie, and would let any voter halt a closed stream's readers. So a node that hears fewer than a weak quorum says nothing, as in the first seconds after a start: `KnownIssueOfAShortenedStream.…`. Nobody asks about a stream that is to be erased.
+A weak quorum's word came too late or never. A reader that was waiting at a starting node got an ordinary end first. With one holder left, or after `--trim`, nobody was told.
+
+Readers of commits now hear of an end that the governors have set only once the members in touch have answered, or two leases have passed. One member's word is enough if anybody shows the origin's signature on a later block. The node keeps asking, since a holder may be away.
+
+| also considered | why not |
+| --- | --- |
+| Report every end that the voters did not set. That needs no message. | A frozen stream that the governors end without any loss would fail its readers for good. So would every stream that 0.2.0 has closed. |
+| Take one member's word alone. | Any liar could turn any such end into a fault. |
+| Wait for every member. | One dead member would keep the end from every reader. |
+
+**Tests.** `ALostTail.…`, each with and without `--trim`.
+
+**Cost.** Those ends reach readers about a second later. A liar can call a tail committed that the governors have indeed given up. That withholds no batch, since it comes at the end.
+
+**What nobody can tell.** If all who saw that commit are away, a reader that has got the end is gone by the time they return. If they have lost it or erased it, no node differs from one whose stream lost nothing. Limit 32 says so.

@@ -1,7 +1,6 @@
 // Committed reading and certificates, through whole engines.
 #include <gmock/gmock.h>
 
-#include "base/known_issue.h"
 #include "custody/delivering/inventory.h"
 #include "engine/test_network.h"
 
@@ -236,15 +235,6 @@ TEST_F(AnEndBeforeACommit, IsToldAlsoToTheReadersOfANodeThatLacksIt) {
   EXPECT_TRUE(network.run_until_committed({3}, 0, {"a", "b"}));
   network.run(2s);
   EXPECT_TRUE(read().faults.empty());
-}
-
-using KnownIssueOfAShortenedStream = AnEndBeforeACommit;
-
-TEST_F(KnownIssueOfAShortenedStream, IsToldThoughOnlyOneHolderIsLeft) {
-  network.wipe(2);
-  for (const std::size_t index : {2, 3}) network.start(index);
-  network.run(20s);
-  EXPECTED_TO_FAIL(EXPECT_EQ(read().faults.size(), 1));
 }
 
 TEST_F(Commits, ManyClientsShareTheVotersSignatures) {

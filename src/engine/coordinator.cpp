@@ -62,6 +62,7 @@ void Coordinator::follow_roster(Instant now) {
   parts_.attestations.follow_roster(now);
   parts_.certifier.follow_roster();
   parts_.freezes.follow_roster(now);
+  parts_.shortfalls.follow_roster();
   for (const ledger::Member* member : context_.roster->everybody()) follow_end(*member, now);
 }
 

@@ -47,7 +47,8 @@ Feed::Stream Feed::Stream::as_committed() const {
       std::min(next, std::max(committed, ledger::kFirstSequence));  // zero is a stream that is unknown
   if (const ledger::Sequence known = std::max(committed, committed_elsewhere); end && end->next < known) {
     seen.halted = fmt::format(
-        "the roster ends this stream before batch {}, but it is committed up to batch {}; the governors "
+        "the roster ends this stream before batch {}, but it was seen committed up to batch {}; the "
+        "governors "
         "should close it again, after that",
         end->next, known - 1);
     seen.end.reset();
@@ -197,7 +198,8 @@ class Feed::Subscriber final : public Subscription {
       const std::lock_guard lock{feed_.mutex_};
       enqueue(origin);
     } else if (stream.end && reader.position().next >= stream.end->next) {
-      if (feed_.trusts_ends_) reach_end(origin, reader, *stream.end, reading);
+      if (feed_.trusts_ends_ && !(is_committed_ && stream.is_end_in_doubt))
+        reach_end(origin, reader, *stream.end, reading);
     } else if (forked) {
       stop(origin, absl::DataLossError(fork_text()));
     } else if (held_up != nullptr && reader.position().next >= held_up->before) {

@@ -49,7 +49,8 @@ class Feed final : public Delivery {
     std::optional<Stop> refused;         // the next block has come, and is not valid
     std::optional<Stop> short_of_end;    // or of a floor
     std::optional<ledger::Position> end;
-    ledger::Sequence committed_elsewhere = 0;  // by a weak quorum's word, if that is beyond the end
+    ledger::Sequence committed_elsewhere = 0;  // by the others' word, if that is beyond the end
+    bool is_end_in_doubt = false;              // they have yet to say that
     std::optional<Stop> damaged_elsewhere;     // at a block that this node has never had
     // The batches from there on may be a thief's, so not even tentative readers get them uncommitted.
     std::optional<ledger::Sequence> withheld_from;

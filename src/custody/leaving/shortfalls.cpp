@@ -14,31 +14,16 @@ constexpr int kLeasesOfKeeping = 3;
 }  // namespace
 
 void Shortfalls::tick(Instant now) {
-  const bool may_ask = now >= ask_at_;
-  if (may_ask) ask_at_ = now + context_.periods.lease() / 2;
+  lost_tails_.tick(now);
   for (const ledger::Member& former : context_.roster->former_members) {
-    if (const ledger::StreamEnd* end = context_.end_of(former.id); end && former.id != context_.self) {
+    if (const ledger::StreamEnd* end = context_.end_of(former.id); end && former.id != context_.self)
       follow(former.id, *end, now);
-      if (may_ask) look_beyond(former.id, *end);
-    }
   }
   std::erase_if(shortfalls_, [&](const auto& entry) {
     const bool is_open = context_.end_of(entry.first) == nullptr;
     if (is_open) feed_.set(entry.first, &Feed::Stream::short_of_end, std::nullopt);
     return is_open;
   });
-}
-
-// The voters' own end leaves out no commit. Readers are told only once they can have had all before.
-void Shortfalls::look_beyond(MemberId origin, const ledger::StreamEnd& end) {
-  const std::optional<ledger::Boundary>& boundary = context_.withdrawals.of(origin).removal;
-  if ((boundary && boundary->tip == end.tip) || end.trimmed) return;
-  const Feed::Stream stream = feed_.stream(origin);
-  const ledger::Sequence next = end.tip.next_sequence;
-  if (std::max(stream.committed, stream.committed_elsewhere) > next) return;
-  const ledger::Sequence committed = keepers_.committed_elsewhere(origin, UINT64_MAX);
-  if (committed > next && stream.as_committed().offered() == next)
-    feed_.set(origin, &Feed::Stream::committed_elsewhere, committed);
 }
 
 void Shortfalls::follow(MemberId origin, const ledger::StreamEnd& end, Instant now) {
@@ -108,6 +93,7 @@ void Shortfalls::on_growth(MemberId origin, const ledger::Tip& end) {
 
 // The fork detector asks peers at random about such a stream.
 void Shortfalls::on_chain_reply(MemberId peer, const ChainReply& reply) {
+  lost_tails_.on_chain_reply(reply);
   if (const auto found = shortfalls_.find(reply.query.origin); found != shortfalls_.end())
     found->second.peers_ends[peer] = reply.synced;
 }

@@ -1,12 +1,11 @@
 // Tells the readers and the log when the rest of a closed stream does not come. A quorum held the end that
-// the voters set, so this takes lost disks, or an end that the governors have named. It also
-// tells them if such an end leaves out batches that others have read as committed.
+// the voters set, so this takes lost disks, or an end that the governors have named.
 #pragma once
 
 #include <map>
 
 #include "custody/delivering/replicator.h"
-#include "custody/trimming/keepers.h"
+#include "custody/leaving/lost_tails.h"
 
 namespace tallyrun::custody {
 
@@ -14,8 +13,13 @@ class Shortfalls {
  public:
   Shortfalls(const Context& context, Outbox& outbox, const Replicator& replicator, Keepers& keepers,
              Feed& feed)
-      : context_{context}, outbox_{outbox}, replicator_{replicator}, keepers_{keepers}, feed_{feed} {}
+      : context_{context},
+        outbox_{outbox},
+        replicator_{replicator},
+        feed_{feed},
+        lost_tails_{context, outbox, keepers, feed} {}
 
+  void follow_roster() { lost_tails_.follow_roster(); }
   void on_chain_reply(MemberId peer, const ChainReply& reply);
   void on_growth(MemberId origin, const ledger::Tip& end);
   void tick(Instant now);
@@ -32,17 +36,15 @@ class Shortfalls {
   };
 
   void follow(MemberId origin, const ledger::StreamEnd& end, Instant now);
-  void look_beyond(MemberId origin, const ledger::StreamEnd& end);
   bool merely_lags(MemberId origin, const Shortfall& shortfall, Instant now) const;
   std::optional<Feed::Stream::Stop> stop_of(MemberId origin, const Shortfall& shortfall, Instant now) const;
 
   const Context& context_;
   Outbox& outbox_;
   const Replicator& replicator_;
-  Keepers& keepers_;
   Feed& feed_;
+  LostTails lost_tails_;
   std::map<MemberId, Shortfall> shortfalls_;
-  Instant ask_at_ = kLongAgo;
 };
 
 }  // namespace tallyrun::custody
