@@ -25,7 +25,17 @@ Two tests of cuts now stall the new thread in place of the upkeep's, and one of 
 **Cost.** Every committed delivery waits for two small synced writes, and for up to 1/32 of a round trip between writes. That was not measured on real disks. A node has one more thread.
 A batch with a block of its own costs a node 4.1 wake-ups and 2.6 hand-overs, so three bounds of `tests/costs` rose by about a quarter.
 
-## What is left
+## A disk that refuses the record
 
-A disk that refuses the write holds no reader up, so its node can still forget those commits. So can a backup from before them. Either matters only beyond the bound.
-No rule at that node can help: its disk is the same, byte for byte, as a backup that holds a true orphan. `KnownIssueOfAnUnstoredCommit.…` shows it.
+A node still published a commit whose record its disk had refused, so it could forget that too.
+
+It now writes the record beside the origin log instead, and publishes once either disk has it. If the replicas' disk has failed and the other refuses too, it publishes nothing. Such a node stores no new block either, so its readers lose only the last commits until its restart.
+
+**Tests.** `AnUnstoredCommit.…`.
+
+**Cost.** While the replicas' disk refuses, the log's takes one more record in each heartbeat.
+
+**What cannot be mended.** Both matter only beyond the bound, and the ledger then gets `OTHER_HISTORY`.
+
+- A backup from before the commit is the same, byte for byte, as one that holds a true orphan.
+- If both disks refuse even their reserved room, the commit is published all the same. Room comes only from trimming, and that waits for the readers: `AnUnstoredCommit.IsReadIfNothingElseCouldMakeRoomForIt`. The store reports a file that it cannot open in the same way.

@@ -1,7 +1,6 @@
 // What a node knows about a disk that has gone back, after further restarts.
 #include <gmock/gmock.h>
 
-#include "base/known_issue.h"
 #include "engine/test_damage.h"
 #include "engine/test_network.h"
 #include "ledger/keepers.h"
@@ -234,30 +233,6 @@ TEST(ACommitJustBeforeACrash, HaltsTheStreamThatHasGoneOnWithoutIt) {
   network.run(20s);
   EXPECT_EQ(network.read_committed(1, 0), Payloads{"a"});
   EXPECT_THAT(network.node(1).log, testing::HasSubstr("halted at this node"));
-}
-
-TEST(KnownIssueOfAnUnstoredCommit, HaltsTheStreamThatHasGoneOnWithoutIt) {
-  TestNetwork network{3};
-  network.start_all();
-  network.run(2s);
-  network.stop(2);
-  network.node(1).busy_executor = custody::Executor::kCommits;
-  network.save(0, 1, "a");
-  network.run(1s);
-  const auto disk = network.node(1).disk.snapshot();
-  network.node(1).disk.fail_syncs(true);
-  for (custody::Job& job : network.node(1).waiting) network.node(1).post(job());
-  ASSERT_TRUE(network.run_until_committed({1}, 0, {"a"}));
-  network.node(1).disk.fail_syncs(false);
-  for (const std::size_t index : {0, 1}) network.wipe(index);
-  network.node(1).busy_executor.reset();
-  network.start_all();
-  network.save(0, 2, "b");
-  ASSERT_TRUE(network.run_until_committed({1, 2}, 0, {"b"}));
-  network.rewind(1, *disk);
-  network.start(1);
-  network.run(20s);
-  EXPECTED_TO_FAIL(EXPECT_EQ(network.read_committed(1, 0), Payloads{"a"}));
 }
 
 // All four keepers lose their disks. One of those turns up again, and its node cannot find out that it is

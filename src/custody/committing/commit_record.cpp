@@ -22,7 +22,9 @@ absl::Status reserve_for(std::size_t streams, store::Archive& archive) {
 
 CommitRecord::CommitRecord(const Context& context, OnWritten on_written)
     : context_{context}, on_written_{std::move(on_written)}, record_{recall(context, Store::kReplicas)} {
-  for (const auto& [origin, tip] : recall(context, Store::kOrigin).points) raise(origin, tip);
+  for (const auto& [origin, tip] : recall(context, Store::kOrigin).points) {
+    if (tip.height <= context.archive.extent(origin).durable.height) raise(origin, tip);
+  }
   for (const auto& [origin, tip] : record_.points) written_[origin] = tip.height;
 }
 
@@ -65,30 +67,33 @@ void CommitRecord::poll(Instant now) {
         is_storing_ = false;
         if (status.ok()) {
           stored_ = version;
-        } else {
-          store_at_ = then + context_.periods.heartbeat;
+          return on_write_ended(storing_);
         }
-        on_write_ended(storing_);
+        store_at_ = then + context_.periods.heartbeat;
+        raised_.merge(storing_);
+        store_beside_log(/*ends_if_refused=*/absl::IsResourceExhausted(status));
       });
 }
 
 void CommitRecord::tick() {
   const ledger::Tip own = of(context_.self), overdue = std::exchange(own_at_last_tick_, own);
-  if (!is_written(context_.self, overdue) && !is_written(context_.self, own)) store_beside_log();
+  if (!is_written(context_.self, overdue) && !is_written(context_.self, own))
+    store_beside_log(/*ends_if_refused=*/false);
 }
 
-// The node's own producers must not wait for the replicas' disk.
-void CommitRecord::store_beside_log() {
-  if (std::exchange(is_storing_beside_log_, true)) return;
-  storing_beside_log_ = {{context_.self, of(context_.self)}};
+// The replicas' disk refuses the record, or the node's own producers have waited for it too long.
+void CommitRecord::store_beside_log(bool ends_if_refused) {
+  const auto is_new = [&](const auto& point) { return !is_written(point.first, point.second); };
+  if (std::ranges::none_of(record_.points, is_new) || std::exchange(is_storing_beside_log_, true)) return;
+  storing_beside_log_ = record_.points;
   context_.run(
       Executor::kSync,
       [&archive = context_.archive, record = encode_record(CommitsRecord{storing_beside_log_})] {
         return archive.put(CommitsRecord::kName, record, Store::kOrigin);
       },
-      [this](const absl::Status& status, Instant) {
+      [this, ends_if_refused](const absl::Status& status, Instant) {
         is_storing_beside_log_ = false;
-        if (status.ok()) on_write_ended(storing_beside_log_);
+        if (status.ok() || ends_if_refused) on_write_ended(storing_beside_log_);
       });
 }
 

@@ -12,7 +12,8 @@ class CommitRecord {
  public:
   // Counts the changes.
   using Version = std::uint64_t;
-  // Also if the disk has refused: the others hold that commit, and room may come only once it has been read.
+  // In either store. Also if neither takes it and the replicas' disk is full, since room may come only once
+  // that commit has been read.
   using OnWritten = std::function<void(MemberId origin, const ledger::Tip& tip)>;
 
   CommitRecord(const Context& context, OnWritten on_written);
@@ -36,7 +37,7 @@ class CommitRecord {
  private:
   using Points = std::map<MemberId, ledger::Tip>;
 
-  void store_beside_log();
+  void store_beside_log(bool ends_if_refused);
   void on_write_ended(Points& points);
 
   const Context& context_;
