@@ -20,6 +20,17 @@ A voter without a proof also confirms the older versions that its peers follow, 
 
 **Cost.** None.
 
-## What is left
+## An old end
 
-An ordinary quorum could close a stream under 0.2.0. As a proposal, that roster needs the recovery quorum, so the others refuse it, and wait: `KnownIssueOfAnOldEnd.…`. They cannot tell it from a new one that would give up commits.
+An ordinary quorum could close a stream under 0.2.0. Once the other voters had confirmed the roster before it, that one needed the recovery quorum. They refused it, and waited for good.
+Our first test of that failed for another reason: its governors had no valid quorum.
+
+The stricter rule protects commits, and 0.2.0 made none. So an upgraded node judges a peer's roster by the old rule until it has seen a commit. The voters then vote on it as on any other, and their signatures prove it to all who come later.
+
+| also considered | why not |
+| --- | --- |
+| Let no confirmation count as a vote. | An ordinary quorum could then give up commits, until the feature level is raised. |
+
+**Tests.** `AnOldEnd.…`.
+
+**Cost.** An ordinary quorum keeps that power for the seconds of an upgrade. If the others go on by `declare-current`, the late node's roster loses unless it names the voters' own end.

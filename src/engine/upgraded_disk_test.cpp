@@ -1,6 +1,5 @@
 // The first start after an upgrade.
 #include "base/incumbent.h"
-#include "base/known_issue.h"
 #include "custody/keeping/records.h"
 #include "custody/talking/rosters.h"
 #include "engine/test_network.h"
@@ -307,26 +306,70 @@ TEST_P(UpgradedRosters, ThatDifferEndAtTheNewest) {
   EXPECT_EQ(network[0].roster()->version, versions.back());
 }
 
-TEST(KnownIssueOfAnOldEnd, ThatOnlyOneVoterHasLetsTheUpgradedNetworkStart) {
+// An ordinary quorum has closed m4's stream, and only m3 has that roster.
+class AnOldEnd : public testing::Test {
+ protected:
+  void SetUp() override {
+    ledger::Roster first = *network.roster;
+    first.governance = ledger::with_default_quorums({first.governance.governors.front(),
+                                                     {"second", test_key(1, kGovernorKey).public_key()},
+                                                     {"third", test_key(2, kGovernorKey).public_key()}});
+    first.feature_level = 1;
+    network.found(first);
+    network.start_all();
+  }
+  void upgrade_the_others() {
+    for (const std::size_t member : {0, 1, 2, 3, 4}) network.kill(member);
+    enact_unvoted(network, [](ledger::Roster& it) {
+      it.former_members = {it.members.back()};
+      it.members.pop_back();
+      it.sign(test_key(1, kGovernorKey));
+    });
+    for (const std::size_t member : {0, 1, 2})
+      as_left_by_earlier_release(network, member), network.start(member);
+  }
+  void bring_end() {
+    enact_unvoted(network, [](ledger::Roster& it) {
+      it.former_members[0].end.emplace();
+      it.sign(test_key(1, kGovernorKey));
+    });
+    as_left_by_earlier_release(network, 3);
+    network.start(3);
+  }
+  void expect_all_to_follow_it() {
+    for (const std::size_t member : kAll) {
+      ASSERT_TRUE(network.run_until_serving(member));
+      network.kill(member);
+      if (network.roster->parent.roster) network.roster = network.roster->parent.roster;  // its file is old
+      network.start(member);
+      EXPECT_EQ(network[member].roster()->version, 3);
+    }
+  }
+
   TestNetwork network{5};
-  ledger::Roster first = *network.roster;
-  first.governance.governors.push_back({"other", test_key(1, kGovernorKey).public_key()});
-  first.governance.recovery_quorum = 2;
-  network.found(first);
-  network.start_all();
-  for (const std::size_t member : {0, 1, 2, 3, 4}) network.kill(member);
-  enact_unvoted(network, [](ledger::Roster& it) {
-    it.former_members = {it.members.back()};
-    it.members.pop_back();
-  });
-  for (const std::size_t member : {0, 1, 2})
-    as_left_by_earlier_release(network, member), network.start(member);
+};
+
+TEST_F(AnOldEnd, LetsTheUpgradedNetworkStart) {
+  upgrade_the_others();
+  bring_end();
+  expect_all_to_follow_it();
+}
+
+TEST_F(AnOldEnd, LetsItStartThoughTheOthersHaveConfirmedTheRosterBefore) {
+  upgrade_the_others();
   network.run(10s);
-  enact_unvoted(network, [](ledger::Roster& it) { it.former_members[0].end.emplace(); });
-  as_left_by_earlier_release(network, 3);
-  network.start(3);
-  const bool serves = network.run_until_serving(0);
-  EXPECTED_TO_FAIL(EXPECT_TRUE(serves));
+  bring_end();
+  expect_all_to_follow_it();
+}
+
+TEST_F(AnOldEnd, IsRefusedByVotersThatHaveSeenACommit) {
+  network.save(4, 1, "a");
+  ASSERT_TRUE(network.run_until_committed(kAll, 4, {"a"}));
+  upgrade_the_others();
+  network.run(10s);
+  bring_end();
+  network.run(30s);
+  EXPECT_EQ(network[0].roster()->version, 2);
 }
 
 using Versions = std::vector<std::uint64_t>;

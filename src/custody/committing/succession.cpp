@@ -43,6 +43,27 @@ quorum::Ballot::Host Succession::host() const {
                          bool is_backed) { return it.is_roster || decider_.is_valid(it.text, is_backed); }};
 }
 
+bool Succession::is_upgrading() const {
+  const auto has_committed = [&](const ledger::Member* it) { return voting_.committed(it->id).height > 0; };
+  return memory_.keeper().latest().upgrade.roster_version > 0 &&
+         std::ranges::none_of(context_.roster->everybody(), has_committed);
+}
+
+// A quorum has judged it, so it stands even if this node would take it no longer.
+ledger::Roster Succession::enact(const Motion& motion, const ledger::Endorsement& commit) const {
+  if (!motion.is_roster) {
+    ledger::Roster next = *roster_;
+    next.decisions.push_back({motion.text, commit});
+    return next;
+  }
+  absl::StatusOr<Rosters::Shared> parsed = ledger::parse_roster(motion.text, roster_);
+  if (!parsed.ok()) parsed = ledger::parse_roster(motion.text, Rosters::without_votes(*roster_));
+  ledger::Roster next = *parsed.value();
+  next.parent.roster = roster_;
+  next.commit = commit;
+  return next;
+}
+
 void Succession::open() {
   roster_ = context_.roster;
   wake();
@@ -66,6 +87,7 @@ bool Succession::follows_only_other_voter() const {
 void Succession::poll(Instant now) {
   if (roster_ != context_.roster && rosters_.stored_position() == rosters_.position()) open();
   if (now < next_deadline()) return;
+  rosters_.set_upgrading(is_upgrading());
   if (follows_only_other_voter()) return rosters_.put_in_force(ledger::share(*rosters_.proposal()), now);
   const Periods& periods = context_.periods;
   const bool is_current = may_vote();
@@ -76,13 +98,8 @@ void Succession::poll(Instant now) {
   // propose.
   if (ballot_->is_underway() && (conditions.is_stored || memory_.keeper().is_failing()))
     speak(ballot_->word(conditions), now);
-  if (std::optional<ledger::Endorsement> commit = ballot_->poll(conditions, now)) {
-    const Motion& motion = *ballot_->state().motion;
-    ledger::Roster next = motion.is_roster ? *ledger::parse_roster(motion.text, roster_).value() : *roster_;
-    if (motion.is_roster) next.commit = commit;
-    if (!motion.is_roster) next.decisions.push_back({motion.text, *commit});
-    return rosters_.put_in_force(ledger::share(std::move(next)), now);
-  }
+  if (std::optional<ledger::Endorsement> commit = ballot_->poll(conditions, now))
+    return rosters_.put_in_force(ledger::share(enact(*ballot_->state().motion, *commit)), now);
   if (memory_.latest() != ballot_->state()) memory_.change(now) = ballot_->state();
   fetch(is_current, now);
   due_ = now + (ballot_->state().motion ? periods.hurried() : periods.heartbeat);
@@ -142,8 +159,8 @@ bool Succession::is_sound(const Motion& motion) const {
                       !endorses(*roster_, *motion.lock, ledger::Phase::kPrevote, motion.digest)))
     return false;
   if (!motion.is_roster) return motion.digest == ledger::digest_of_decision(context_.network, motion.text);
-  const Rosters::Shared next = ledger::parse_offered_roster(motion.text, roster_).value_or(nullptr);
-  return next && next->parent.roster == roster_ && next->digest() == motion.digest &&
+  const Rosters::Shared next = rosters_.parse_offer(motion.text).value_or(nullptr);
+  return next && next->parent.digest == roster_->digest() && next->digest() == motion.digest &&
          encode_step(*next) == motion.text;
 }
 

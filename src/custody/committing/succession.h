@@ -47,7 +47,9 @@ class Succession {
   bool may_vote() const;
   quorum::Standing standing() const;  // the best of any stream
   quorum::Ballot::Host host() const;
+  bool is_upgrading() const;
   void open();
+  ledger::Roster enact(const quorum::Motion& motion, const ledger::Endorsement& commit) const;
   bool follows_only_other_voter() const;
   void propose(bool is_current);
   bool is_sound(const quorum::Motion& motion) const;

@@ -259,9 +259,27 @@ void Rosters::on_fragment_request(MemberId peer, const FragmentRequest& request)
                    ByteView{chain_}.subspan(known != vote_offsets_.end() ? known->second : 0));
 }
 
+Rosters::Shared Rosters::without_votes(const ledger::Roster& roster) {
+  Shared last;
+  for (const ledger::Roster* step : roster.chain()) {
+    ledger::Roster bare = *step;
+    bare.parent.roster = last;
+    bare.commit.reset();
+    bare.decisions.clear();
+    last = share(std::move(bare));
+  }
+  return last;
+}
+
+absl::StatusOr<Rosters::Shared> Rosters::parse_offer(ByteView document) const {
+  absl::StatusOr<Shared> roster = ledger::parse_offered_roster(document, context_.roster);
+  if (!is_upgrading_ || !absl::IsInvalidArgument(roster.status())) return roster;
+  return ledger::parse_offered_roster(document, without_votes(*context_.roster));
+}
+
 void Rosters::on_fetched(MemberId holder, ByteView document, Instant now) {
   const Shared before = context_.roster;
-  const absl::StatusOr<Shared> roster = ledger::parse_offered_roster(document, before);
+  const absl::StatusOr<Shared> roster = parse_offer(document);
   if (absl::IsNotFound(roster.status()) && !holders_[holder].diverges) {
     holders_[holder] = {.diverges = true};
     return fetch(holder, now);

@@ -45,6 +45,13 @@ class Rosters {
   // It continues the one in force.
   void put_in_force(Shared roster, Instant now);
 
+  // Until an upgraded node has seen a commit, an entry may be of the release before, whatever the voters have
+  // signed since. An ordinary quorum could end a stream then, and no commit is at stake yet.
+  void set_upgrading(bool is_upgrading) { is_upgrading_ = is_upgrading; }
+  // A chain that a peer offers.
+  absl::StatusOr<Shared> parse_offer(ByteView document) const;
+  static Shared without_votes(const ledger::Roster& roster);
+
   const ledger::LogPosition& position() const { return position_; }
   const ledger::LogPosition& stored_position() const { return stored_position_; }
   // The successor that this node has been given. Null if there is none.
@@ -100,6 +107,7 @@ class Rosters {
   Instant tell_at_ = kLongAgo, call_at_ = kLongAgo;
   std::vector<Applicant> applicants_;
   ledger::LogPosition stored_position_;
+  bool is_upgrading_ = false;
 
   // Of the roster in force.
   ledger::LogPosition position_;
