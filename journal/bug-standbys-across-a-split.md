@@ -54,7 +54,7 @@ There were two causes. A voter with several addresses counted in full while it c
 | Let an answer lapse with its voter's lease. | Safety would rest on clocks, and the first two rows need no outdated answer. |
 
 **Cost.** A voter with several addresses that replaces its disk within one lease no longer slips through while a quorum is missing. That member's `incarnation` jumps to the next multiple of 1,048,576 after a reboot or failover.
-If it is down while one of its keys is retired, its next start counts as a reboot. No format changes.
+If it is down while one of its keys is retired, its next start counts as a reboot. A backup from earlier in the same era no longer collides with a promise, so it looks like a reboot, as one of the last epoch always did. No format changes.
 
 ## What is left
 

@@ -40,9 +40,9 @@ Tests named `KnownIssue…`, and those said to fail, are expected to fail. Not e
 | B30 | fixed | [replaced-before-quorums](bug-replaced-before-quorums.md) | `Electorate.ColdBackupsCommitNoSecondHistory` |
 | B31 | fixed | [b31-damaged-voter-votes-twice](bug-b31-damaged-voter-votes-twice.md) | `GoneBack.IsACopyThatHasGivenUpADamagedEnd` |
 | B32 | fixed | [b32-rewind-hidden](bug-b32-rewind-hidden.md) | `GoneBack.IsABackupOfTheReplicasThoughTheOwnLogHasGrownUnnoticed`, `GoneBack.IsAVolumeThatWasAwayThoughItHoldsNoFewerBlocks`, `GoneBack.IsABackupOfTheReplicasWhoseOrphansMakeUpForWhatItLacks` |
-| B33 | partly: "an unstored commit" | [b33-commit-published-unstored](bug-b33-commit-published-unstored.md) | `ACommitJustBeforeACrash.…` |
+| B33 | fixed as far as is possible | [b33-commit-published-unstored](bug-b33-commit-published-unstored.md) | `ACommitJustBeforeACrash.…`, `AnUnstoredCommit.…` |
 | B34 | fixed | [replaced-before-quorums](bug-replaced-before-quorums.md) | `Succession.ChoosesOneOfTwoRivals…` |
-| B35 | partly: "a shortened stream" | [b35-closed-before-a-commit](bug-b35-closed-before-a-commit.md) | `Removal.EndsTheStreamAfterAllThatAnyVoterHadAndCommitsThat`, `Commits.OutlastAnEndThatTheGovernorsPutBeforeThem` |
+| B35 | fixed as far as is possible: limit 32 | [b35-closed-before-a-commit](bug-b35-closed-before-a-commit.md) | `Removal.EndsTheStreamAfterAllThatAnyVoterHadAndCommitsThat`, `Commits.OutlastAnEndThatTheGovernorsPutBeforeThem`, `ALostTail.…` |
 | B36 | fixed | [replaced-before-quorums](bug-replaced-before-quorums.md) | `ReplacedBlock.IsNotReadByAMemberThatHasLostItsDisk` |
 | B37 | fixed | [replaced-before-quorums](bug-replaced-before-quorums.md) | `SecondNode.NeverSavesWhileTheFirstStillDoes` |
 | B38 | fixed | [replaced-before-quorums](bug-replaced-before-quorums.md), [two-last-resorts](bug-two-last-resorts.md) | `Succession.LetsNeitherSideOfAPartitionRemoveTheOther`, `TwoLastResorts.…` |
@@ -223,7 +223,7 @@ The checks that excused too much have their verdicts in [one entry for the simul
 | a fix | One full member kept `close --trim` from erasing anywhere. | fixed | [erased-too-soon](bug-erased-too-soon.md) | `AnUnreadStreamToErase.PassesThrough…` |
 | a fix | Standbys from before the upgrade formed a second network. | fixed, by undoing that fix | [standbys-from-an-old-copy](bug-standbys-from-an-old-copy.md) | `UpgradedDisks.StaySparesSinceAllMayBeCopies` |
 | a fix | Behind a link that dropped large packets, a node skipped batches. | fixed | [omitted-behind-a-black-hole](bug-omitted-behind-a-black-hole.md) | `ACopyThatGetsOnlySmallPackets.…` |
-| a fix | Two restored members kept an upgraded network from starting. | fixed | [upgrade-never-starts](bug-upgrade-never-starts.md) | `UpgradedRosters.…`, `UpgradedBackups.…` |
+| a fix | Two restored members kept an upgraded network from starting. | fixed | [upgrade-never-starts](bug-upgrade-never-starts.md) | `UpgradedRosters.…`, `UpgradedBackups.…`, `AnOldEnd.…` |
 | a fix | Leaving `with Pool()` now and then never returned. | fixed | [terminated-workers](bug-terminated-workers.md) | `test_so_does_a_terminated_worker_whose_main_thread_never_returns_to_python` |
 | a fix | After the upgrade, a finished archive locked its successor out. | fixed | [two-archives-one-name](bug-two-archives-one-name.md) | `test_nor_if_both_are_of_an_earlier_release` |
 | operations | A removal beside an absent voter stopped all commits. | partly: "several removals" | [removal-beside-an-absent-voter](bug-removal-beside-an-absent-voter.md) | `ARemovalBesideAnAbsentVoter.…`, `KnownIssueOfSeveralRemovals.…` |
