@@ -491,6 +491,8 @@ An L lost data or gave a wrong answer, an S was a crash or a security hole, and 
 | [A filling disk](bug-trims-hid-a-filling-disk.md) | Why did its alert never fire? |
 | [Suppressed races](bug-suppressed-races-stall-the-demo.md) | Why did the demo stall under ThreadSanitizer? |
 | [Ports of tests](bug-tests-lose-their-ports.md) | Why could a restarted node not listen? |
+| [A race on the sealing count](bug-race-on-the-sealing-count.md) | What did ThreadSanitizer report of the transport on a loaded host? |
+| [Tests on a slow host](tests-on-a-slow-host.md) | Which tests asked for speed, and what do they wait for now? |
 | [An unseen confinement](bug-confinement-unseen.md) | Why did a test of the lab miss three seconds? |
 | [Contradictions](contradictions.md) | Where did the documents disagree, and which was right? |
 

@@ -164,7 +164,7 @@ TEST(KeygenCommand, SyncsTheKeyAndItsNameBeforeItShowsThePublicHalf) {
                         scratch.path().string(), TALLYRUN_PROGRAM));
   EXPECT_EQ(ran.exit_code, 0);
   EXPECT_THAT(ran.output,
-              testing::ContainsRegex("a.key>.*" + scratch.path().filename().string() + ">.*[0-9a-fA-F]{64}"));
+              testing::ContainsRegex("a.key>.*" + scratch.path().filename().string() + ">.*[0-9a-f]{64}"));
 }
 
 TEST(RosterCommand, SyncsTheNewRosterBeforeItReplacesTheOld) {

@@ -395,8 +395,10 @@ TEST_F(SlowClient, HearsFromTheNodeWhileItsLargeRequestArrives) {
   slow.call(kSubmit);
   slow.data(kLargestPrefix);
   slow.next_frame_of(1);
+  // Not with `data`, which would discard what the other thread is too slow to read.
+  const std::string part = Frame{Frame::kData, Frame::kNone, 1, std::string(1000, 'x')}.bytes();
   const std::jthread sender{[&](const std::stop_token& stop) {
-    while (!stop.stop_requested() && slow.data(std::string(1000, 'x'))) std::this_thread::sleep_for(50ms);
+    while (!stop.stop_requested() && slow.send(part)) std::this_thread::sleep_for(50ms);
   }};
   for (int heard = 0; heard < 3; ++heard) ASSERT_TRUE(slow.next_frame());
 }
@@ -407,6 +409,7 @@ TEST_F(SlowClient, WithAFullSocketDoesNotKeepTheNodeFromStopping) {
   for (int count = 0; count < 20; ++count) ASSERT_TRUE(sender->save(std::string(1'000'000, 'x')).ok());
   const RawConnection reader{api()};
   subscribe(reader);
+  read_until_a_large_response_begins(reader);
   std::this_thread::sleep_for(1s);  // for the socket to fill
   EXPECT_EQ(network_->stop(0, SIGTERM), 0);
 }
