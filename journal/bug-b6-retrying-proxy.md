@@ -32,4 +32,8 @@ A producer begins a turn when it asks for its first number. It ends that when it
 **Cost.** One more call at a producer's close, which gives up after a second. A gap after each restart of the node, and after each producer that is killed or leaves an outcome unknown.
 A leap is one of 2^32, so a given old number is signed again once in four billion times for each batch of the new producer. Released clients take no turns, and count as before.
 
+**What it broke.** Only one producer may use a key at a time, but several had always got by. Now each that overlaps another leaps, and after 257 leaps the node has forgotten the numbers of one that still runs.
+That was told `overtaken`, signed the next number, and had billions to go: 48,863 refusals in 15 s, and no answer. Each round without a receipt now skips twice as many numbers (`test_producers_catch_up_with_one_whose_numbers_have_leapt`).
+A skip for each batch would leave as many gaps, and so overtake the others in turn. A released client that shares its key with newer ones still counts by ones.
+
 **Tests.** `BehindAHoldingProxy` in `tests/shipping/proxy_test.py`, and `src/api/turns_test.cpp`. The first replaces a test that expected the second option's answer.

@@ -229,6 +229,7 @@ void Pipeline::on_outcome(const v1::Outcome& outcome) {
   if (answered.empty()) return;
   Entry& entry = answered.mapped();
   entry.rejections = 0;
+  if (outcome.refusal().reason() == "overtaken" && !entry.is_pinned) catch_up(entry.number());
   const Owner owner = owner_of_number(outcome, entry);
   if (owner == Owner::kAnother) return on_number_lost(std::move(entry), status_of(outcome.refusal()));
   if (owner == Owner::kUnknown) {
@@ -237,6 +238,7 @@ void Pipeline::on_outcome(const v1::Outcome& outcome) {
   }
   if (!outcome.has_receipt()) return on_refusal(std::move(answered), outcome.refusal());
   is_probing_ &= outcome.repeat();
+  skip_ = 0;
   const absl::StatusOr<ledger::Receipt> receipt = rpc::from_message(outcome.receipt());
   if (receipt.ok() && receipt->digest == entry.digest) {
     if (!std::exchange(entry.receipt, *receipt)) std::exchange(entry.on_answered, nullptr)(receipt);
@@ -244,6 +246,13 @@ void Pipeline::on_outcome(const v1::Outcome& outcome) {
   }
   entry.in_doubt = true;
   fail(entry, absl::InternalError("the node's receipt is for another batch"));
+}
+
+// Other users of the key may have leapt far ahead, so each round without a receipt skips twice as far.
+void Pipeline::catch_up(std::uint64_t overtaken) {
+  if (overtaken <= skipped_to_) return;
+  skipped_to_ = sequence_last_ += std::min(skip_, UINT64_MAX - sequence_last_);
+  skip_ = 2 * skip_ + 1;
 }
 
 // The batch is not saved under its number, and never will be. A caller who keeps that number would know

@@ -49,6 +49,7 @@ class Pipeline {
   void read();
   void write();
   void on_outcome(const v1::Outcome& outcome);
+  void catch_up(std::uint64_t overtaken);
   void on_number_lost(Entry entry, const absl::Status& why);
   void on_refusal(Entries::node_type answered, const v1::Refusal& refusal);
   void on_unconfirmed(Entry entry, const absl::Status& answer);
@@ -70,7 +71,7 @@ class Pipeline {
   const std::size_t uncommitted_bytes_max_;
   ledger::NetworkId network_{};
 
-  std::uint64_t sequence_last_;
+  std::uint64_t sequence_last_, skip_ = 0, skipped_to_ = 0;
   std::deque<Entry> unsigned_;
   Entries unsent_, sent_;
   Uncommitted uncommitted_;

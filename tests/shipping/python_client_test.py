@@ -3,6 +3,7 @@ import os
 import secrets
 import shutil
 import signal
+import subprocess
 import sys
 import threading
 import time
@@ -128,6 +129,23 @@ class Saving(ClientTest):
         with self.assertRaisesRegex(Refused, "overtaken"):
             ahead.submit(b"chosen", sequence=1).result(PATIENCE)
         self.assertEqual(late.submit(b"ours").result(PATIENCE).sequence, 258)
+
+    def test_producers_catch_up_with_one_whose_numbers_have_leapt(self):
+        (member,) = start(lay_out(self, 1))
+        command = PROGRAM, "submit", "--config", member.config, "--lines", "--timeout", str(PATIENCE)
+        submit = self.enterContext(subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True))
+        self.addCleanup(submit.kill)
+        print("first", file=submit.stdin, flush=True)
+        self.assertIn("saved as batch 1 ", submit.stdout.readline())
+        late, ahead = self.producer(member), self.producer(member)
+        for future in [ahead.submit(b"x", sequence=run << 40) for run in range(1, 258)]:
+            future.result(PATIENCE)
+        with self.subTest("Python"):
+            futures = [late.submit(b"late") for _ in range(20)]
+            self.assertEqual({future.result(PATIENCE).sequence for future in futures}, set(range(259, 279)))
+        with self.subTest("the command"):
+            self.assertEqual(submit.communicate("late\n" * 20, PATIENCE)[0].count("saved as batch"), 20)
+        self.assertEqual(member.node.status().members[0].next_sequence, 299)
 
     def test_a_new_producer_goes_on_after_the_last_number(self):
         (member,) = start(lay_out(self, 1))

@@ -71,6 +71,7 @@ class Outbox:
         self.to_look_up: set[int] = set()
         self._uncommitted, self._uncommitted_bytes = Uncommitted(), uncommitted_bytes
         self.sequence_last = max(identity.producer_sequence_last, identity.producer_sequence_fresh - 1)
+        self._skip = self._skipped_to = 0
         self.resting_until = 0.0
         self._patience = patience
         # After a break, new batches go one at a time until one is saved. A node that is slow to start would turn the
@@ -134,6 +135,7 @@ class Outbox:
             error = self._on_refusal(entry, outcome.refusal, now)
             return ([(entry, error)] if error else []) + self._share_refusal_of_probe(outcome.refusal, now)
         self._is_probing &= outcome.repeat
+        self._skip = 0
         if outcome.receipt.digest != entry.digest:
             return [(entry, OutcomeUnknown("internal", "the node's receipt is for another batch", entry.sequence))]
         is_first, entry.receipt = entry.receipt is None, outcome.receipt
@@ -248,6 +250,8 @@ class Outbox:
             self._entries[entry.sequence] = entry
             self.to_look_up.add(entry.sequence)
             return None
+        if reason == "overtaken" and not entry.pinned:
+            self._catch_up(entry.sequence)
         if reason in ("conflict", "overtaken"):
             return self._on_number_lost(entry, reason, refusal.message)
 
@@ -260,6 +264,12 @@ class Outbox:
         self._entries[entry.sequence] = entry
         heapq.heappush(self._unsent, entry.sequence)
         return None
+
+    def _catch_up(self, overtaken: int) -> None:
+        """Other users of the key may have leapt far ahead, so each round without a receipt skips twice as far."""
+        if overtaken > self._skipped_to:
+            self._skipped_to = self.sequence_last = self.sequence_last + self._skip
+            self._skip = 2 * self._skip + 1
 
     def _is_hopeless(self, refusal: Any, now: float) -> bool:
         return refusal.reason == "recovering" and now >= self._hopeless_from
