@@ -90,5 +90,22 @@ TEST_F(ARemovedMember, ConfirmsNoCommitBeyondTheGovernorsEnd) {
   EXPECT_TRUE(absl::IsFailedPrecondition(await(ask(beyond)).status()));
 }
 
+TEST_F(ARemovedMember, EndsARoundOfCertificatesWhereTheGovernorsEndItsStream) {
+  const ledger::Receipt within = commit(3, {"a"});
+  const ledger::Tip end = network.status(3).streams.at(3).tip;
+  const ledger::Receipt beyond = commit(3, {"a", "b"});
+  network.passes = [](std::size_t, std::size_t, ByteView it) {
+    return !carries<custody::SignatureReply>(it);
+  };
+  const auto first = ask(within), second = ask(beyond);
+  network.run(100ms);
+  remove({{end}});
+  network.passes = [](auto...) { return true; };
+  EXPECT_TRUE(absl::IsFailedPrecondition(await(second).status()));
+  const Certified certified = await(first);
+  ASSERT_EQ(certified.status(), absl::OkStatus());
+  EXPECT_EQ(quorum::verify(**certified, *network.roster).status(), absl::OkStatus());
+}
+
 }  // namespace
 }  // namespace tallyrun::engine

@@ -2,6 +2,8 @@
 
 #include <bit>
 
+#include "custody/trimming/spread.h"
+
 namespace tallyrun::custody {
 namespace {
 
@@ -70,7 +72,16 @@ void Certifier::poll(Instant now) {
     ++round->askings < kAskingsMax ? ask(*round, round->collector->silent(), now) : try_again(*round, now);
   }
   std::erase_if(rounds_, [](const Round& round) { return round.waiters.empty(); });
+  refuse_beyond_end();
   if (now >= next_round_at()) begin_round(now);
+}
+
+// A roster may have closed the stream since those batches were committed.
+void Certifier::refuse_beyond_end() {
+  const ledger::StreamEnd* end = context_.end_of(context_.self);
+  while (end != nullptr && !waiting_.empty() && waiting_.rbegin()->first >= end->tip.next_sequence) {
+    waiting_.extract(std::prev(waiting_.end())).mapped().on_certificate(closed_before_batch());
+  }
 }
 
 // Only then is a cut that may go back better than none. A removed member has nothing more to store.
@@ -225,7 +236,9 @@ void Certifier::try_again(Round& round, Instant now) {
 // The batch's proof leads on to that tip.
 void Certifier::extend_to_milestone(Round& round) {
   const Offset offset = begin_again(round).at(context_.self).tip.offset;
-  const ledger::Tip last = commits_.point(context_.self);
+  ledger::Tip last = commits_.point(context_.self);
+  if (const ledger::StreamEnd* end = context_.end_of(context_.self); end && end->tip.height < last.height)
+    last = end->tip;
   const Offset backlog_bytes = context_.archive.extent(context_.self).bytes();
   context_.run(
       Executor::kOriginReads,

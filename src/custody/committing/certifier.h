@@ -71,6 +71,7 @@ class Certifier {
   Instant next_round_at() const;
   bool needs_room() const;
   absl::Status prospect_of(const Round& round, Instant now) const;
+  void refuse_beyond_end();
   void begin_round(Instant now);
   bool belongs_in_cut(MemberId origin, const ledger::Tip& tip) const;
   SealedTips present_cut() const;

@@ -197,10 +197,7 @@ bool Spread::is_beyond_end(ledger::Sequence sequence) const {
 
 void Spread::refuse_beyond_end(Queue& queue) {
   while (!queue.calls.empty() && is_beyond_end(queue.calls.rbegin()->first)) {
-    queue.calls.extract(std::prev(queue.calls.end()))
-        .mapped()
-        .waiter.on_done(absl::FailedPreconditionError(
-            "this member was removed, and its stream is closed before that batch"));
+    queue.calls.extract(std::prev(queue.calls.end())).mapped().waiter.on_done(closed_before_batch());
   }
 }
 

@@ -11,6 +11,10 @@
 
 namespace tallyrun::custody {
 
+inline absl::Status closed_before_batch() {
+  return absl::FailedPreconditionError("this member was removed, and its stream is closed before that batch");
+}
+
 // How far this node's stream has spread, by its peers' notes, and who waits for it to spread further.
 // A note counts only if the block that it names is on this node's log.
 class Spread {
