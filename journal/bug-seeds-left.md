@@ -42,6 +42,9 @@ Of the seeds 1000000 to 1014999 and 1100000 to 1111999 of b5f7ec21, 36 failed. A
 | 1103249, 1106248 | A member was removed just after a restart. It was current, but had yet to hear the voters about its consumers. Only the standing "intact" counted as proof of its disk, and "current" did not. | A disk that was proven at the start stays so. `AMemberThatIsRemovedWhileStarting.…` |
 | 200193, from above | A removed member lost its replicas. One standing covered both disks, so it doubted the positions on the other. | Its own stream's standing now depends on the origin log alone. A voter's does not, since it can catch up. `ARemovedMembersConsumer.KeepsItsPosition…` |
 | 1009164 | The multicast made room for a block, and then added 5 kB of parity to it. | Parity is left out where it does not fit. `OneRelay.ParityFollows…` |
+| 1007246 | A wiped origin had appended its fetched log, but the sync found no descriptor. No peer sends those blocks again, so nothing synced them, and it stayed `recovering`. | It repeats that sync, as it does for its own blocks. `Unreadable.AWipedOriginWhoseFetchedLog…` |
+| 1105315 | A wiped origin waited for a keeper's word on its log below the governors' floor. Its only peer was suspended, and so no keeper. | It waits only if some peer is not suspended. `AWipedOriginWhoseOnlyPeerIsSuspended.…` |
+| 1014370, 1106984 | Beyond the bound, a release or a copy of a lost history counted for the batches in its place. | That is [B44](bug-b44-void-copy-counts.md#one-rule-for-releases-and-copies). Its fix changed the traces, so these seeds cannot confirm it. |
 | 1111705 | A wiped node took a hostile origin's early floor. The one honest member that had the batches was cut off. | A false charge: that is limit 35, whose text now names this case. The oracle counts it only if no honest member with a copy had been undisturbed for a lease. |
 
 ### Open
@@ -49,9 +52,6 @@ Of the seeds 1000000 to 1014999 and 1100000 to 1111999 of b5f7ec21, 36 failed. A
 | seeds | cause | why it stays |
 | --- | --- | --- |
 | 1004265, 1005781, 1008398, 1011231, 1106268, 1109586, 1111607 | An origin died or stood still in a start, and too few voters remembered its last commit. | That is [an unfinished start](bug-tail-waits-for-a-start.md#what-is-left). See below. |
-| 1014370, 1106984 | Beyond the bound, a release or a copy of a lost history counted for the batches in its place. | That is [B44](bug-b44-void-copy-counts.md). |
-| 1007246 | A wiped origin had appended its fetched log, but the sync found no descriptor. Nothing synced it again. | Not mended yet. |
-| 1105315 | A wiped origin waited for a keeper's word on its log below the governors' floor. Its only peer was suspended. | Not mended yet. |
 | 1000687, 1013402, 1104077 | One voter was dead, and others were wiped. One of those became current, and was restarted: while still `recovering`, or 90 ms later, before it had stored that. It then counts as lost again, so no quorum can catch up. | The error is on the safe side, and status names the remedy, which is to remove the dead voter. A disk that is still recovering must not pass for intact, or its consumers' old positions would. |
 | 1106188 | A wiped voter lost power before it had caught up on a closed stream, and a second of three voters was away. `declare-current` was refused. | That is limit 30. The story takes a node that serves for one that has caught up. |
 | 1102164, 1105401 | Beyond the bound, one stream had no intact copy, so a handover could not end. A node that remembered its end took no promise from those that had forgotten. | The governors' floor is the remedy, but the simulated ones sign it only after progress. We did not try it. |

@@ -383,5 +383,26 @@ TEST_F(SkippedBatch, IsNotCoveredAfterARetentionAndALostDisk) {
   EXPECT_EQ(await(later, kDeliveredToAll), absl::StatusCode::kOutOfRange);
 }
 
+// It has the beginning of its log again, and nobody is left to offer the rest.
+TEST(AWipedOriginWhoseOnlyPeerIsSuspended, GoesOnFromTheGovernorsFloor) {
+  constexpr const char* kDoomed = "this batch is doomed";
+  TestNetwork network{2};
+  network.start_all();
+  ledger::Roster next = *network.roster;
+  next.members[1].suspended = true;
+  ASSERT_EQ(network[1].set_roster(network.roster = network.enact(next), network.now), absl::OkStatus());
+  network.save(0, 1, "a");
+  network.save(0, 2, kDoomed);
+  ASSERT_TRUE(network.run_until_committed({0, 1}, 0, {"a", kDoomed}));
+  next.members[0].floor = encode(network[1].checkpoint(member_at(0), /*at_end=*/true).value());
+  network.wipe(0);
+  spoil_text(network.node(1).disk, kDoomed);
+  network.start(0);
+  ASSERT_TRUE(network.run_until([&] { return network.status(0).streams[0].tip.height > 0; }));
+  ASSERT_EQ(network[1].set_roster(network.enact(next), network.now), absl::OkStatus());
+  ASSERT_TRUE(network.run_until_serving(0));
+  EXPECT_EQ(network.save(0, 3, "c").sequence, 3);
+}
+
 }  // namespace
 }  // namespace tallyrun::engine

@@ -95,6 +95,24 @@ TEST_F(Unreadable, ANodeWithoutDescriptorsStoresAndTrimsAgainAfterwards) {
   network.save(0, 4, "d");
 }
 
+// The blocks are appended, so no peer sends them again.
+TEST_F(Unreadable, AWipedOriginWhoseFetchedLogCouldNotBeSyncedRecoversAfterwards) {
+  network.start_all();
+  network.save(0, 1, "a");
+  ASSERT_TRUE(network.run_until_committed({1, 2}, 0, {"a"}));
+  network.wipe(0);
+  network.start(0);
+  network.node(0).disk.set_trouble([](Attempt attempt, const std::string& path) {
+    const bool fails = attempt == Attempt::kOpen && path.starts_with("origin/manifest");
+    return fails ? absl::ResourceExhaustedError(path) : absl::OkStatus();
+  });
+  network.run(10s);
+  ASSERT_THAT(network.node(0).log, HasSubstr("cannot store the stream of m0"));
+  heal(0);
+  ASSERT_TRUE(network.run_until_serving(0));
+  EXPECT_EQ(network.save(0, 2, "b").sequence, 2);
+}
+
 // The proposal is compared with the chain only once, so a failed read must not count as an answer.
 TEST_F(Unreadable, AVoterThatCouldNotReadAProposalsBlockAsksAgain) {
   network.set_retention(10s);

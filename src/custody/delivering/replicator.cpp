@@ -230,16 +230,37 @@ void Replicator::append(MemberId origin, const ledger::Tip& before, Blocks block
   context_.run(
       Executor::kOriginLog,
       [&archive = context_.archive, own = std::vector<ledger::HashedBlock>{blocks.begin(), blocks.end()}] {
-        TALLYRUN_TRY(archive.append(own));
-        return archive.sync(store::Store::kOrigin);
+        const absl::Status appended = archive.append(own);
+        return std::pair{appended, appended.ok() ? archive.sync(store::Store::kOrigin) : appended};
       },
-      std::move(finish));
+      [this, finish = std::move(finish)](const std::pair<absl::Status, absl::Status>& written,
+                                         Instant now) mutable {
+        const auto& [appended, synced] = written;
+        if (!appended.ok()) return finish(appended, now);
+        unsynced_.emplace_back(std::move(finish));
+        on_log_synced(synced, now);
+      });
 }
 
-void Replicator::on_written(MemberId origin, const absl::Status& status, Instant now) {
-  --at(origin).writes;
-  at(origin).last_write_failed = !status.ok();
-  if (status.ok()) return conclude(origin, now);
+// Nobody sends again what is in the log. So after a refusal that may pass, those writes wait for a later
+// sync.
+void Replicator::on_log_synced(const absl::Status& status, Instant now) {
+  if (absl::IsResourceExhausted(status)) return on_refusal(context_.self, status, now);
+  for (ReplicaWriter::OnWritten& finish : std::exchange(unsynced_, {})) finish(status, now);
+}
+
+void Replicator::sync_log_again() {
+  if (unsynced_.empty() || std::exchange(is_syncing_log_, true)) return;
+  context_.run(
+      Executor::kOriginLog, [&archive = context_.archive] { return archive.sync(store::Store::kOrigin); },
+      [this](const absl::Status& status, Instant now) {
+        is_syncing_log_ = false;
+        on_log_synced(status, now);
+      });
+}
+
+void Replicator::on_refusal(MemberId origin, const absl::Status& status, Instant now) {
+  at(origin).last_write_failed = true;
   if (now - complained_at_ > context_.periods.lease()) {
     outbox_.alarm("disk", fmt::format("cannot store the stream of {}: {}", context_.name_of(origin),
                                       status.ToString()));
@@ -248,7 +269,15 @@ void Replicator::on_written(MemberId origin, const absl::Status& status, Instant
   interrupt(origin, Verdict::kPause, now);
 }
 
+void Replicator::on_written(MemberId origin, const absl::Status& status, Instant now) {
+  --at(origin).writes;
+  if (!status.ok()) return on_refusal(origin, status, now);
+  at(origin).last_write_failed = false;
+  conclude(origin, now);
+}
+
 void Replicator::tick(Instant now) {
+  sync_log_again();
   for (std::size_t index = 0; index < streams_.size(); ++index) {
     const MemberId origin = member_at(index);
     if (!at(origin).paused || !at(origin).open || now < at(origin).resume_at) continue;

@@ -127,6 +127,9 @@ class Replicator {
   Verdict take(MemberId origin, Checks::Check& check, Blocks& taken, Instant now);
   void await_roster(MemberId origin, std::uint64_t version);
   void append(MemberId origin, const ledger::Tip& before, Blocks blocks, std::size_t charge);
+  void on_log_synced(const absl::Status& status, Instant now);
+  void sync_log_again();
+  void on_refusal(MemberId origin, const absl::Status& status, Instant now);
   void on_written(MemberId origin, const absl::Status& status, Instant now);
   bool drop_amended_flaw(MemberId origin);
   void interrupt(MemberId origin, Verdict verdict, Instant now);
@@ -144,8 +147,9 @@ class Replicator {
   std::vector<Stream> streams_;
   Checks checks_{context_, std::bind_front(&Replicator::take_checked, this)};
   ReplicaWriter writer_{context_};
+  std::vector<ReplicaWriter::OnWritten> unsynced_;  // of the node's own log
   Instant complained_at_ = kLongAgo;
-  bool trusts_roster_ = false;
+  bool trusts_roster_ = false, is_syncing_log_ = false;
 };
 
 }  // namespace tallyrun::custody

@@ -137,7 +137,7 @@ bool Trimmer::has_waited_in_vain(const ledger::Checkpoint& floor, std::uint64_t 
 // part.
 bool Trimmer::awaits_own_log(const ledger::Checkpoint& floor) {
   const MemberId origin = floor.origin;
-  if (origin != context_.self || is_voted(origin) || is_closed_at(floor) || context_.peers.empty())
+  if (origin != context_.self || is_voted(origin) || is_closed_at(floor) || keepers_.awaited().empty())
     return false;
   const store::Extent log = context_.archive.extent(origin);
   if (!floor.tip.may_follow(log.end) || (log.bytes() > 0 && replicator_.grew_to(origin) != log.end.offset))
