@@ -1,0 +1,182 @@
+# One order of all streams, modelled before it is built
+
+**None of this is built.** The rule's safety is *modelled* among up to five members. Latencies and bytes are *estimated*. Everything else is only *argued*.
+
+## The problem
+
+A ledger can refuse an overdraft alike everywhere only if all members apply all streams in one order. Today they need a consensus of their own to agree on [cuts](../docs/certificates.md#cuts).
+We want numbered cuts from a layer above committed streams, which a network may leave off. In `five-continents` the targets are:
+
+- from saved to ordered at the last member, a p99 of 1.2 s at half load and 1.8 s when saturated;
+- a cost of at most two points of share;
+- a pause of at most 3 s when a leader dies, or a region.
+
+A committed stream cannot tell two stories. So if the voters write their votes into their streams, the order can be a pure function of those, and needs no hard state of its own.
+
+## The options
+
+We began with Bullshark. Its leader's block, in every second round, is decided once a third of the next round name it. Shoal has a leader in each round.
+Both move in lock step, so a batch waits for the next leader, besides three commits: its own, the leader's and the votes'. A commit has a p99 of 395 ms at half load, so there is no time to wait.
+
+Estimated by `model/order_estimate.py`: the p99 in ms, with seeds 1 and 2. The *echo* is [explained below](#a-commit-that-only-some-can-see), and each rule over streams needs it, or something like it.
+
+| rule | half load | saturated | without the echo, seed 1 | points of share |
+| --- | --- | --- | --- | --- |
+| Bullshark | **1,635 · 1,635** | **1,951 · 1,950** | 1,313; 1,625 | under 0.7 |
+| a leader in each round, as in Shoal | **1,295 · 1,295** | 1,567 · 1,555 | 1,079; 1,376 | under 0.7 |
+| **a slot every 100 ms, in terms (chosen)** | 1,026 · 1,029 | 1,270 · 1,261 | 925; 1,163 | 0.8 |
+| the same, all sixty propose, and not the central twenty | 1,080 · 1,083 | 1,320 · 1,299 | | 0.8 |
+| the same, no word waits for a batch | 972 · 975 | 1,227 · 1,219 | | **2.3** |
+| the same, a slot every 200 ms | 1,114 · 1,114 | 1,332 · 1,338 | | 0.4 |
+| three direct messages after the commit, beside the streams | 779 · 778 | 876 · 866 | | not estimated |
+
+Bold figures miss a target. The chosen rule pauses for 1.6 s at half load and 1.8 s when saturated if a proposer dies, and for 2.1 s if Europe does (p99, if the next opener lives).
+
+- **The last row is the floor** for Mysticeti, which decides on blocks that nobody has certified, in three message delays. It is a second consensus, with votes to sync, equivocation, and lost disks to recover. [Custody](../docs/custody.md#catching-up) shows what that costs to get right.
+- **Sailfish** saves most of a commit by counting votes before their broadcast ends. Here an origin that loses its disk may go on without such a vote, and the model then finds two orders.
+- **Deciding each slot by itself,** as Mysticeti does, would skip a dead proposer without a pause. But if a quorum of 40 takes a slot, and 20 within a later cut suffice to recover it, skipping it needs 41. With twenty away, or two voters of three, nothing could be skipped directly.
+- **One lasting leader** is the chosen rule with a rota of one. It could favour its own batches for as long as it liked.
+
+We read only excerpts, mostly the abstracts, of [Bullshark](https://ar5iv.labs.arxiv.org/html/2209.05633), [Shoal](https://ar5iv.labs.arxiv.org/html/2306.03058) and [Mysticeti](https://bohrium.dp.tech/paper/arxiv/2310.14821),
+and of explanations of [Bullshark](https://scalaris-website-dev.vercel.app/docs/overview/the-bullshark-protocol), [Mysticeti's slots](https://scalaris.gitbook.io/scalaris/overview/mysticeti-enhanced-consensus-protocol-for-scalaris/consensus-protocol) and [Sailfish](https://decentralizedthoughts.github.io/2024-05-23-sailfish/). The rows are our reading of their shapes on our commits, and say nothing of those systems' own speed.
+
+**How far to trust the figures.** The script takes the scenario's round trips, and fits one wait to the [measured](../docs/benchmarks.md) p99 of commits. Its saturated median is then 333 ms, where the simulator had 351.
+It draws each block's wait independently, and real bad spells hit all three commits. Three p99s, the echo and the timers add up to about 1.5 s at half load. So 170 ms of room is little, and the flow simulator must confirm it first.
+
+**The bytes are arithmetic.** Each member receives 13.8 MB/s at the optimum. A block without batches costs it about 500 bytes: 200 of its own, and sixty votes of five. A word in a block that is sent anyway costs ten.
+A saturated stream has [twelve blocks a second](carrying-votes.md). If they come at random, 30% of the 600 words a second find none within 100 ms. With proposals and echoes that makes 106 kB/s. Lock step has under three rounds a second.
+**A lightly loaded network stores up to 15 GB a day more at each node,** since every word then needs a block. Slots of 200 ms halve that.
+
+## The rule
+
+It is Bullshark's rule for the first slot of a term. The other slots follow without waiting, as in Multi-Paxos. Of v voters with a quorum of q, v − q + 1 decide: 21 of 60.
+
+A **term** is a [generation](../src/quorum/handover.h) of the voters and a number. It has up to 8,192 **slots**. Terms and slots are compared in that order. Slot 0 is the **opening**, and its proposer is the generation's voter whose seat is the number modulo v.
+A block may carry one word and one proposal:
+
+    word     = term slots          it has left all earlier terms, and accepts so many slots of this one
+    proposal = term slot heights?  a height for each stream; without them it passes
+    opening  = a proposal for slot 0, with a parent slot and a rota
+
+The function reads only committed blocks and committed rosters:
+
+1. **Only what rises counts.** A word counts if it is above every earlier word of its stream, and so does a proposal among proposals. So a stream's state at any height is three values: the term that it has *entered*, the last slot that it has *accepted*, and the last that it has *proposed*.
+2. **An opening is valid** if all of this holds:
+   - It is its stream's first proposal for that slot or a later one, and lies beyond its own heights.
+   - Its parent is a valid slot of an earlier term, or none. Its heights are at least the parent's cut.
+   - Within its heights, a quorum has entered its term or a later one, and has accepted nothing above the parent. It takes such a quorum in each generation from the parent's to its own. A stream that the roster ends within those heights has entered every term.
+   - Its rota names at least a weak quorum of its voters. They propose the other slots in turn.
+3. **Another slot is valid** once the one before is, and its proposer has proposed for it or a later one. The first such proposal gives the slot its heights. It gives none if it is for a later slot, or lies within the cut before.
+4. **A slot's cut** has, for each stream, the greater of its height and that of the cut before. A node judges a slot only once it knows those heights to be committed. Until then it waits.
+5. **A valid slot is decided** once v − q + 1 of its voters have accepted it, or a later slot of its term. So is all that leads to it.
+6. The decided cuts that add a batch are **numbered** from 1. Each has a digest, of the one before and of its tips.
+
+A decision and a later opening share a voter. Its acceptance comes before its leaving in its stream, or else does not count. So the parent is no lower than the decided slot, and by induction leads to it.
+That voter need not be honest. **Agreement holds whenever commits do, whatever the voters write.**
+
+### What an honest voter does
+
+Only progress depends on this, and the numbers are first guesses, for a largest round trip of 300 ms.
+
+| | |
+| --- | --- |
+| propose | Slot k is due k × 100 ms after the node saw the opening. It names all that it knows to be committed, in a block at once. |
+| echo | It tells the voters directly, with its votes, the last slot that it finds valid. It goes on echoing a term that it has left. |
+| accept | Once a quorum has echoed a slot that adds a batch, or an opening. The word waits up to 100 ms for a block with batches. |
+| leave | When a batch is unordered, and no slot has come for three round trips, or the batch has waited for ten. These double with each term that fails. Also when v − q + 1 have left, the voters change, the slots run out, or nothing has come for ten seconds. |
+| choose a term | The next whose opener it has heard lately. It waits for that opener only once a quorum has entered, and a batch is unordered. So an idle network writes nothing. |
+| open | With a parent that rule 2 allows and a quorum has echoed, since another may be valid only in its own sight. It asks for echoes that it lacks. Its rota is the third of the voters whose blocks commit soonest, without those that have lately stalled a term. |
+
+## What the model found
+
+[`order.pml`](../model/order.pml) has three terms and five slots. Eight sound cases hold. Between them they have all voters lying, lost words that return, a majority for a quorum, and two changes of voters. All fourteen planted bugs are found.
+Each of these gives two orders:
+
+| the tempting reading | it takes |
+| --- | --- |
+| Count a word that is saved, but not committed | one lost disk |
+| Count an acceptance that comes after its voter has left | one liar, or one orphan that returns |
+| A third decides, whatever the quorum | a quorum of three among five |
+| Accepting a later term accepts the earlier slots too | nothing |
+| The last proposal for a slot counts | a proposer that repeats itself |
+| The new voters alone open their term; or they and the parent's | one change of voters; two |
+| A removed voter counts as having left, and its words are dropped | one removal |
+
+So does one voter less in either threshold, or a parent that nobody checks. The model showed no flaw in the rule itself: it confirms the argument above, and the next one.
+It leaves out heights, passes, the rota, timers, checkpoints, and progress but for one dead end. It tries forks only with two terms, and not together with changes of voters or lost disks.
+
+### A commit that only some can see
+
+**We had assumed that what one honest node sees committed, all come to see. That is false.** A hostile origin gives 39 honest voters one block and 20 another, and sends its own vote to only a few.
+Those commit. The rest never can, since votes are MACs that nobody can pass on, and fewer than a weak quorum say that it is committed. We read this from the rules of `src/quorum`, and did not run it.
+
+If those few accept a slot that names the block, nobody else can judge that slot, or open a term that covers their words. Among four, one liar thus stops the order for good, in four states of the model.
+After a quorum's echoes, a weak quorum of honest voters knows the slot's heights, and their word commits those anywhere. A weak quorum's echoes are too few. The echo costs 100 ms.
+Letting a whole quorum decide might do in its place. But an opening would then need each voter's acceptances term by term, which a liar can multiply without bound. We did not model that.
+
+Such a victim would also stall each slot that it proposes. So for a stream that has forked or has stalled a term, a node names and awaits only heights that a quorum says are committed.
+
+## The other hard parts
+
+| | |
+| --- | --- |
+| lost disks, orphans | A voter reads its last word from its own stream. Words are no batches, so no orphan brings one back, and it would do no harm. |
+| liars | One proposer in each turn of the rota is honest, and names all that it sees. Liars alone decide nothing, and the honest leave a term that omits a batch. **A liar can keep the delay just under the timeouts,** and costs a pause whenever a hostile opener lists it. |
+| a smaller quorum | More must accept: 30 of 60 under a majority. Nothing else changes. |
+| changes of voters | They are a change of term, of under a second. The old voters need only leave, and those whose streams have ended need do nothing. So the order goes on after a last resort, once the absent members' streams are closed. |
+| bulk data | Words and proposals skip the waiting room and the gate, but not their stream's earlier bytes. The measured commits include those queues. The fastest 21 decide, so only a proposer's large block matters. It passes its next slots in a block before that one, and proposes nothing until then. |
+| fairness in a cut | [The present turns](../docs/certificates.md#the-order), with the cut's number as the seed. They can be foreseen, and a proposer can put a block off to the next honest slot. Nothing stops a member from reacting to a batch that it has seen. |
+| newcomers | Every 128th cut has a **checkpoint**: its number, digest, slot, rota, tips, and each stream's three values there. That is all that the rule needs: a parent below it is invalid by the argument above, and rule 3 needs no proposal within it. A weak quorum signs it on request. |
+| trimming | The order is a consumer inside the node. A node releases, or erases a closed stream, only within a checkpoint that it has stored. |
+| forked streams | The order must read a forked stream's committed blocks, which subscriptions refuse. A node that has lost a committed block of its own history stops its whole order, with an alarm. |
+
+### What is open
+
+- **A full disk.** Room waits for trimming, trimming for the order, and the order for words that lie behind more data. Words must be allowed the reserve. Origins should refuse batches while their unordered bytes pass half their share of it, and a node that lags should take signed checkpoints and cuts from the voters. Model this before it is built.
+- **Batches that the governors give up,** by `floor` or `close --shorten`, may hold words, or lie within an accepted slot. The order must then wait. It needs a roster that names a checkpoint from which to begin again.
+- **A suspended member** that has missed batches needs a checkpoint and a snapshot, like a newcomer.
+
+## What the joint restart must contain
+
+Custody's rules for votes do not change. The formats do:
+
+| where | change |
+| --- | --- |
+| block | With 262,144 added to `origin`, a length and [extensions](../docs/wire-format.md#extensions) follow `epoch`, within the content's digest. Tag 2 is a word, and 4 a proposal. One that does not parse is ignored, and leaves its block valid. Bound them by 64 bytes and 8 for each member id. |
+| a block without batches | Tag 1 is the hash of the last block that has some, and every node checks it. |
+| trimming's checkpoints | One may follow such a block, whose tag 1 proves the mark. Today it may not, so a voter that saves no batches could never trim. |
+| outlines | `certificate.proto`, `clients/python/tallyrun/certificates.py` and `tests/vectors` learn the flag. An older verifier refuses such a proof, so clients upgrade before the order is turned on. |
+| votes | Entry 227, with a length, a term and a slot, is the echo, and 228 asks for one. An echo is repeated with heartbeats. Today an unknown entry spoils its whole frame. |
+| roster | `order`, off by default. It names its first generation. Where streams already have batches, the first decided cut is number 0, and ledgers begin after it. |
+| one-off messages | A request for a checkpoint, and one for its signature, with their answers. The digests' tags are `tallyrun cut v1` and `tallyrun order checkpoint v1`. |
+| disk | `order/` beside the replicas holds each cut's heights and the checkpoints. It can be fetched or computed again. A consumer's record gains a cut's number. |
+
+The first five must join the restart, or else wait for [a feature level](the-last-joint-restart.md). The rest can roll with the level that allows `order`.
+
+**Ledgers see nothing,** since a word is no batch: it has no producer and takes no sequence. A reserved producer would leave gaps in every ledger's sequences, and return as an orphan. A second stream for each voter would double the votes and the starts.
+But today only an epoch block lacks batches, and code counts on such blocks being rare. `delivering/feed.cpp` and `stream_reader.cpp` walk back over them one by one, and must use tag 1. `walk.cpp`, `guess.cpp`, `starting/replay.cpp` and the stamps in `saving/saver.cpp` need a look. Proofs get up to ten more links a second.
+
+## The API
+
+```proto
+service Order {
+  rpc Read(ReadOrderRequest) returns (stream ReadOrderResponse);
+  rpc GetCheckpoint(GetCheckpointRequest) returns (CertifiedCheckpoint);  // the last at or below a number
+}
+message ReadOrderRequest { uint64 after = 1; bytes digest = 2; string consumer = 3; }
+message ReadOrderResponse { uint64 cut = 1; repeated Run runs = 2; bytes digest = 3; Waiting waiting = 4; }
+```
+
+A large cut takes several responses, and only its last has the digest. A ledger stores the number with the cut's effects, and resumes `after` it. If it also gives the digest, another history is `FAILED_PRECONDITION`.
+A trimmed cut is `OUT_OF_RANGE`. A damaged stream makes the call wait, since no batch may be skipped. `Commit` takes a cut's number in place of a cursor. The command is `tallyrun tail --ordered --after N`.
+
+## The work
+
+First agree on `src/ledger/order_entry.h`, which belongs to 1, and on `order.proto`, which belongs to 4.
+
+| | owns | done when |
+| --- | --- | --- |
+| 1. formats | `src/ledger`, `src/schema`, `src/store`, `src/quorum`, `src/custody`; `certificate.proto`, `certificates.py`, `tests/vectors` | Blocks with words are saved, committed, proven, mended and trimmed, and no reader sees them. Custody offers: add an entry, the committed entries, echoes, and a bound on releases. This lands first. |
+| 2. the rule | a new `src/order`, without I/O: `words`, `slots`, `rule`, `checkpoint`, `voter`; `model` | Random and hostile streams, fed in any order and from any checkpoint, give the cuts of a slow, obvious version. The model's bugs fail its tests. |
+| 3. in the node | `src/engine`, `src/node`, `sim`, `lab`, `scenarios` | The flow simulator confirms the estimates. The fault simulator and the lab's judge compare all digests, also beside a forking voter. |
+| 4. for ledgers | the rest of `proto` and `clients`; `src/api`, `src/cli`, `examples/settlement` | The example runs on PostgreSQL without etcd, and balances stay equal while nodes, ledgers and databases are killed. |
