@@ -80,8 +80,7 @@ class Lab : public testing::Test {
 
 TEST_F(Lab, FindsNoViolationOnEightSaturatedSitesNorInTheirSavedHistory) {
   ASSERT_EQ(
-      start_run({"scenarios/eight.toml", "--saves-afterwards=126", "--history", folder / "history"}).wait(),
-      0)
+      start_run({"scenarios/eight.toml", "--saves-between=126", "--history", folder / "history"}).wait(), 0)
       << output();
   const nlohmann::json first = report();
   const History played = history();

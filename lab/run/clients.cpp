@@ -58,6 +58,10 @@ std::vector<std::size_t> Clients::sites_that_owe() const {
   return owing;
 }
 
+void Clients::end_load() {
+  for (Site& site : sites_) site.producer.end_load();
+}
+
 void Clients::stop() {
   busy_share_max_ = loop_->busy_share_max();
   loop_.reset();

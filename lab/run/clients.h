@@ -21,6 +21,7 @@ class Clients {
   // For any thread. Every site must save so many more of the batches that fall due after `since`.
   void owe(std::size_t batches, Moment since);
   std::vector<std::size_t> sites_that_owe() const;
+  void end_load();
   void stop();
   // After stop(): the busiest thread's work in its busiest quarter of a second.
   double busy_share_max() const { return busy_share_max_; }

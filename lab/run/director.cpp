@@ -19,9 +19,10 @@ absl::StatusOr<std::vector<Occurrence>> Director::play(Clock clock, const Interl
   const std::vector<Duration> turning_points = scenario_.turning_points();
   std::set times(turning_points.begin(), turning_points.end());
   for (const Event& event : events) times.insert(event.return_at.value_or(event.end));
+  if (interlude) times.insert({scenario_.warmup, scenario_.load_end()});
   Duration delay{};
   for (const Duration time : times) {
-    if (interlude && is_calm_before(time)) interlude();
+    if (interlude && time > 0s && is_calm_before(time)) interlude();
     if (!sleep_until(clock.zero + time + delay, stop)) return absl::CancelledError();
     if (interlude) delay = Instant::clock::now() - (clock.zero + time);
     // Whatever is to happen together does, before the slower work on the disks.

@@ -16,7 +16,8 @@ class Director {
   Director(const scenario::Scenario& scenario, wan::Emulator& emulator, std::deque<Host>& hosts)
       : scenario_{scenario}, emulator_{emulator}, hosts_{hosts} {}
 
-  // It is called in each stretch before an event begins or ends, unless a node is stopped or cut off in it.
+  // Events, and the ends of the warm-up and of the load, divide a run into stretches.
+  // It is called in each of them, unless a node is stopped or cut off in it.
   // If it outlasts the stretch, all later events come so much later.
   using Interlude = std::function<void()>;
 

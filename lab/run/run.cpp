@@ -30,11 +30,18 @@ bool is_ready(const std::future<Result>& future) {
   return future.wait_for(0s) == std::future_status::ready;
 }
 
+// The load of a run that waits for saves may have to go on for as long as its drain could.
+scenario::Scenario with_overtime(scenario::Scenario scenario, const RunOptions& options) {
+  if (options.saves_between > 0) scenario.measure += from_seconds(options.drain_s_max);
+  return scenario;
+}
+
 class Run {
  public:
   Run(const scenario::Scenario& scenario, System& system, const Workspace& workspace, Testbed& testbed,
       const RunOptions& options, History& history)
       : scenario_{scenario},
+        load_{with_overtime(scenario, options)},
         workspace_{workspace},
         on_disk_{options.on_disk},
         emulator_{*testbed.emulator},
@@ -47,7 +54,7 @@ class Run {
         saves_afterwards_{options.saves_afterwards},
         history_{history},
         observers_{scenario, system, testbed.endpoints, options.traced},
-        clients_{scenario, system, testbed.endpoints, history},
+        clients_{load_, system, testbed.endpoints, history},
         excused_until_(hosts_.size(), Instant::clock::now()) {}
 
   // Nodes that take too long get their load anyway, and are judged by what they do with it.
@@ -130,6 +137,7 @@ class Run {
     const Director::Interlude interlude = [&] { await_saves(stop); };
     auto occurrences =
         Director{scenario_, emulator_, hosts_}.play(clock_, saves_between_ > 0 ? interlude : nullptr, stop);
+    if (saves_between_ > 0) clients_.end_load();
     clients_.owe(saves_afterwards_, std::max(clock_.now(), moment_of(scenario_.load_end())));
     return occurrences;
   }
@@ -209,6 +217,7 @@ class Run {
   }
 
   const scenario::Scenario& scenario_;
+  const scenario::Scenario load_;
   const Workspace& workspace_;
   const bool on_disk_;
   wan::Emulator& emulator_;

@@ -24,7 +24,8 @@ struct RunOptions {
   double patience_s = 30;
   double drain_s_max = 600;
   // However slow the machine is, every node must save so many batches in each calm stretch between events,
-  // and so many after the load. The next event waits for that, and so does the end of the drain.
+  // and so many after the load. The next event or the end of the load waits for that, and so does the end of
+  // the drain.
   std::size_t saves_between = 0, saves_afterwards = 0;
 };
 
