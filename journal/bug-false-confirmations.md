@@ -1,6 +1,6 @@
 # False confirmations
 
-**Found by** outside tests of operating, of absences, and of the manual's admitted limits. The last two rows came from reading the code.
+**Found by** outside tests of operating, of absences, and of the manual's admitted limits. The last three rows came from reading the code.
 
 | how it showed | cause | fix | test |
 | --- | --- | --- | --- |
@@ -10,11 +10,11 @@
 | "Delivered to all" became `OUT_OF_RANGE` after a full disk and a restart. | The error of writing `given-up` was dropped. | It is written until that works. | `Confirmation.OutlastsARestartThoughTheDiskWasFullWhenAFloorCame` |
 | On a full disk, new consumers made `custody` outgrow its room, and no commit was confirmed any more. | The failure to reserve more was ignored. | New consumers then get `UNAVAILABLE`. | `NewConsumers.…` |
 | Among hundreds of members, the positions of the present consumers did the same. | The spare room was 8 kB. | It now has 56 bytes for each position that a consumer lacks, and for one more consumer. | `AConsumerAmongHundreds.…` |
+| So did several consumers that began between two writes. All commits got `UNAVAILABLE`; none was falsely confirmed. | The spare room is for one, and its refusal showed only at the next write. | Any further one needs free room, or gets `UNAVAILABLE`. | `AConsumerAmongHundreds.…` |
 | A loss of power could take `submit`'s certificate, or its file of unknown records. | Not all was synced. | It is. | none |
 
 **Cost.** None that matters.
 
 ## What is left
 
-- A node that restarts while its disk is still full has no `given-up`. `Await` then says that it cannot tell.
-- Among hundreds of members, several consumers that begin between two writes of `custody` can still outgrow its spare room.
+A node that restarts while its disk is still full has no `given-up`. `Await` then says that it cannot tell.

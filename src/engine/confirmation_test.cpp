@@ -80,7 +80,11 @@ TEST(NewConsumers, LeaveAFullDiskTheRoomForTheOthersCommits) {
   EXPECT_EQ(network.commit(0, "ledger", cursor), absl::OkStatus());
 }
 
-TEST(AConsumerAmongHundreds, HasRoomForAllItsPositionsOnAFullDisk) {
+// Whether the new consumers begin at the same moment.
+class AConsumerAmongHundreds : public testing::TestWithParam<bool> {};
+INSTANTIATE_TEST_SUITE_P(InTurnOrTogether, AConsumerAmongHundreds, testing::Bool());
+
+TEST_P(AConsumerAmongHundreds, HasRoomForAllItsPositionsOnAFullDisk) {
   TestNetwork network{4};
   ledger::Roster first = *network.roster;
   ledger::Cursor cursor;
@@ -96,8 +100,11 @@ TEST(AConsumerAmongHundreds, HasRoomForAllItsPositionsOnAFullDisk) {
   for (const char* name : {"a", "b", "c", "d"})
     ASSERT_TRUE(network.run_until([&] { return network.commit(0, name, {}).ok(); }));
   network.node(0).disk.set_capacity(1);
-  for (const char* name : {"e", "f", "g", "h", "i", "j", "k", "l"})
-    network.commit(0, name, cursor).IgnoreError();
+  for (const char* name : {"e", "f", "g", "h", "i", "j", "k", "l"}) {
+    GetParam() ? network[0].commit(
+                     name, cursor, [](const absl::Status&) {}, network.now)
+               : network.commit(0, name, cursor).IgnoreError();
+  }
   for (const char* name : {"a", "b", "c", "d"}) EXPECT_EQ(network.commit(0, name, cursor), absl::OkStatus());
 }
 

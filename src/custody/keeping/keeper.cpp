@@ -3,6 +3,8 @@
 namespace tallyrun::custody {
 namespace {
 
+constexpr std::size_t kPositionBytesMin = 40, kPositionBytesMax = 56;
+
 // On a disk that has filled up, the record must still take what another member's recovery adds to it, or a
 // vote on a roster.
 std::size_t room_for(std::size_t record_bytes) {
@@ -12,7 +14,6 @@ std::size_t room_for(std::size_t record_bytes) {
 
 // Until each consumer, and one more, has a position of full length in every stream.
 std::size_t growth_of(const ConsumerMemory& consumers, std::size_t streams) {
-  constexpr std::size_t kPositionBytesMin = 40, kPositionBytesMax = 56;
   std::size_t bytes = (consumers.named.size() + 1) * streams * kPositionBytesMax;
   for (const auto& [name, consumer] : consumers.named) {
     for (const auto& [origin, position] : consumer.cursor.positions)
@@ -35,6 +36,15 @@ absl::Status Keeper::format(store::Archive& archive) {
   if (!archive.opening().origin.empty)
     return absl::FailedPreconditionError("the directory has been used before");
   return archive.put(kRecord, encode_record(Memory{}));
+}
+
+// Each write sets room aside for one more, unless the disk refuses. Others that come before the next write
+// need free room, in both copies of the record.
+bool Keeper::has_room_for_consumer() const {
+  const std::size_t consumers = latest_.consumers.named.size();
+  return !cramped_ && (consumers <= stored_.consumers.named.size() ||
+                       context_.archive.usage(store::Store::kOrigin).room_bytes >=
+                           2 * room_for((consumers + 1) * context_.id_limit * kPositionBytesMax));
 }
 
 Duration Keeper::write_time(Instant now) const {

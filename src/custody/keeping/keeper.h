@@ -25,8 +25,7 @@ class Keeper {
 
   bool is_idle() const { return !writing_since_ && due_ == kNever; }
   bool is_failing() const { return failing_; }
-  // The disk has refused the spare room that goes with the record's size.
-  bool is_cramped() const { return cramped_; }
+  bool has_room_for_consumer() const;
   // How long the last write took or, if that is longer, the one under way has taken.
   Duration write_time(Instant now) const;
 

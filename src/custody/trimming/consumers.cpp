@@ -140,7 +140,7 @@ absl::Status Consumers::check(const std::string& name, const ledger::Cursor& cur
     return absl::ResourceExhaustedError(
         fmt::format("a node keeps at most {} consumers; an operator can remove one", kCountMax));
   }
-  if (memory_.keeper().is_cramped() && !memory_.latest().named.contains(key_of(name)))
+  if (!memory_.latest().named.contains(key_of(name)) && !memory_.keeper().has_room_for_consumer())
     return absl::UnavailableError("the origin log's disk has no room for another consumer");
   return absl::OkStatus();
 }
