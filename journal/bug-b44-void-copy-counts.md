@@ -22,7 +22,7 @@ Being intact was the wrong question. Histories part only where an origin starts.
 Meanwhile the node tells of no release, counts as no keeper, and leaves nothing to the keepers, except up to a proposal that lies on its copy. Words that were heard before an origin's start count no more either.
 A full node can always ask, so no new circle arises. If the origin is away or starting, any peer's word will do.
 
-**Test.** `ACopyOfALostHistory.ReleasesNothingOfTheTrueOne`.
+**Tests.** `ACopyOfALostHistory.ReleasesNothingOfTheTrueOne`, `TheLastCopyOfALostHistory.IsNotLeftToTheKeepersOfTheTrueOne`.
 
 **A wrong guess.** At first a start erased all words about that stream. A hostile origin that feigned starts then kept a wiped node from its floor, as `SilentKeeper.DoesNotMakeAWipedNodeSkipBeyondTheHonestKeepersFloor` showed.
 

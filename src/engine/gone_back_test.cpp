@@ -277,6 +277,33 @@ TEST_F(ACopyOfALostHistory, ReleasesNothingOfTheTrueOne) {
   EXPECT_EQ(network.status(0).streams[0].first_sequence, 1);
 }
 
+TEST(TheLastCopyOfALostHistory, IsNotLeftToTheKeepersOfTheTrueOne) {
+  TestNetwork network{6};
+  network.set_retention(10s);
+  network.start_all();
+  Members ranks;
+  for (const MemberId it : rank_keepers(*network.roster, member_at(0), 6)) ranks.push_back(index_of(it));
+  const std::size_t astray = ranks[4];
+  for (const std::size_t index : {ranks[3], ranks[5]}) network.stop(index);
+  network.save(0, 1, "lost");
+  network.run(30s);
+  const auto disk = network.node(astray).disk.snapshot();
+  for (const std::size_t index : {ranks[0], ranks[1], ranks[2], astray}) network.wipe(index);
+  network.run(1s);
+  network.start_all();
+  network.kill(ranks[5]);  // so that no floor follows
+  for (const std::uint64_t number : {2, 3}) network.save(0, number, "true");
+  ASSERT_TRUE(network.run_until_committed({ranks[3]}, 0, {"true", "true"}));
+
+  network.rewind(astray, *disk);
+  network.passes = [=](std::size_t, std::size_t to, ByteView it) {
+    return to != astray || !carries<custody::BranchReply, custody::ChainReply, custody::Fragment>(it);
+  };
+  network.start(astray);
+  network.run(40s);
+  EXPECT_EQ(network.status(astray).streams[0].first_sequence, 1);
+}
+
 TEST(ACommit, IsReadOnlyOnceItIsStored) {
   TestNetwork network{3};
   network.start_all();
