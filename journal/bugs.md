@@ -179,7 +179,7 @@ Some [outside scripts](outside-scripts.md) rest on a step that no longer exists.
 | A take-back fills the reserve. | reproduced, and fixed | [b40-keepers-lost-in-turn](bug-b40-keepers-lost-in-turn.md) | `AStandIn.ThatHasNoRoom…` |
 | A full ZFS cannot record a trim. | unexamined | [h9-full-disks](bug-h9-full-disks.md) | none |
 | A batch is saved though its key's record was not. The book of cut-offs drops an error. | refuted for the present code: both records are gone | [saved-of-another-batch](bug-saved-of-another-batch.md), [revocation-by-position](revocation-by-position.md) | none |
-| New consumers outgrow a full disk's room. | reproduced, and fixed | [false-confirmations](bug-false-confirmations.md) | `NewConsumers.…` |
+| New consumers outgrow a full disk's room. | reproduced, and fixed | [false-confirmations](bug-false-confirmations.md) | `NewConsumers.…`, `AConsumerAmongHundreds.…` |
 | `submit` does not sync its files. | true by reading, and fixed | [false-confirmations](bug-false-confirmations.md) | none |
 | A hole across the floor is never mended. | reproduced, and fixed | [b110-old-damage-starves-mending](bug-b110-old-damage-starves-mending.md) | `OldDamage.InTheSameHoleLetsTheRestBeMended` |
 | Damage at the own floor stops a start. | refuted by a test | [halts-that-were-gone](bug-halts-that-were-gone.md) | `DamageAtTheOwnFloor.StopsNoStart` |
