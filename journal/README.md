@@ -282,6 +282,7 @@ An L lost data or gave a wrong answer, an S was a crash or a security hole, and 
 | [a stale end](bug-stale-stream-end.md) | After a revocation an origin went on naming dropped blocks, and never saved again. |
 | [seeds left](bug-seeds-left.md) | Seeds that failed in long sweeps: each cause, and what is still open. |
 | [alone with a liar](bug-alone-with-a-liar.md) | A wiped node that heard only a hostile origin took its early floor. |
+| [a removed liar's word](bug-removed-liars-word.md) | It still counted towards a weak quorum that its removal had lowered. |
 | [a removed member's cut](bug-removed-members-cut.md) | It went back with that member's disk, or if that had once been full. |
 | [a block without an epoch](bug-block-without-an-epoch.md) | A hostile origin's block of epoch zero kept its stream frozen. |
 | [unseen by the simulator](bug-unseen-by-the-simulator.md) | Without their fixes, the fault simulator finds none of B83, B85, B88, B95 and B100. |

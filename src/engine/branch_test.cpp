@@ -219,6 +219,35 @@ TEST(FalseOrphan, IsNotDroppedOnTheWordOfItsOriginAndOneVoter) {
   EXPECT_EQ(network.status(1).counters.jumps, 0);
 }
 
+// Of seven voters it believes three, and of six two.
+TEST(FalseOrphan, IsNotDroppedOnTheWordOfOneVoterAndOneThatIsRemovedSince) {
+  TestNetwork network{7};
+  network.start_all();
+  network.isolate({0, 1, 5, 6});
+  std::set<std::size_t> have_lied;
+  for (const std::size_t index : {5, 6}) {
+    multicast::Multicast& liar = network.turn_liar(index);
+    network.node(index).on_liar_polled = [&, index](const multicast::Actions& actions) {
+      for (const auto& [peer, text] : actions.messages) {
+        const custody::Message message = custody::parse_message(text).value();
+        const auto* query = std::get_if<custody::BranchQuery>(&message);
+        if (query == nullptr || peer != member_at(1)) continue;
+        have_lied.insert(index);
+        liar.send_message(peer, encode(custody::BranchReply{*query, 0, true}));
+      }
+    };
+  }
+  network.save(0, 1, "a");
+  network.run(30s);
+  ASSERT_EQ(have_lied.size(), 2);
+  ledger::Roster next = *network.roster;
+  next.former_members = {next.members.back()};
+  next.members.pop_back();
+  ASSERT_EQ(network[1].set_roster(network.enact(next), network.now), absl::OkStatus());
+  network.run(30s);
+  EXPECT_EQ(network.status(1).counters.jumps, 0);
+}
+
 // Beyond the bound: two of three lose their disks, and one of them is restored later.
 auto lose_a_commit(TestNetwork& network, std::uint64_t more = 0) {
   network.run(2s);

@@ -191,7 +191,7 @@ void Branches::on_contested(MemberId voter, const BranchQuery& query, Instant no
   outbox_.warn("contested", voter,
                fmt::format("{} says that it has committed another block {} of {} than this node",
                            context_.name_of(voter), query.landmark.height, context_.name_of(query.origin)));
-  if (found->second.refuters.size() >= weak_quorum()) commits_.halt(query.origin, now);
+  if (is_weak_quorum(found->second.refuters)) commits_.halt(query.origin, now);
 }
 
 void Branches::on_reply(MemberId peer, const BranchReply& reply, Instant now) {
@@ -247,12 +247,18 @@ std::size_t Branches::weak_quorum() const {
                   configuration.voters.size() - (context_.is_voter(context_.self) ? 1 : 0));
 }
 
+// Only those who still vote count: a liar's removal may lower the number that is needed.
+bool Branches::is_weak_quorum(const std::set<MemberId>& members) const {
+  const auto votes = [&](MemberId member) { return context_.is_voter(member); };
+  return std::cmp_greater_equal(std::ranges::count_if(members, votes), weak_quorum());
+}
+
 void Branches::on_refuted(MemberId voter, const BranchQuery& query, Inquiry& inquiry, Instant now) {
   const MemberId origin = query.origin;
   const Landmark first = query.landmark;
   if (inquiry.refuters.empty()) ask_voters({origin, first});
   inquiry.refuters.insert(voter);
-  if (inquiry.refuters.size() < weak_quorum()) return;
+  if (!is_weak_quorum(inquiry.refuters)) return;
   const ledger::Tip* held = commits_.voting().find(origin, first.height);
   if (first.height <= commits_.decided(origin).height && held != nullptr && held->hash == first.hash)
     return commits_.halt(origin, now);
@@ -265,7 +271,9 @@ void Branches::on_refuted(MemberId voter, const BranchQuery& query, Inquiry& inq
 // A stream that has forked is fetched as far as it is committed, so that every member can read every cut.
 void Branches::follow_commits(MemberId origin, const Inquiry& inquiry, Instant now) {
   std::vector<Offset> points;
-  for (const auto& [voter, point] : inquiry.commit_points) points.push_back(point);
+  for (const auto& [voter, point] : inquiry.commit_points) {
+    if (context_.is_voter(voter)) points.push_back(point);
+  }
   replicator_.set_open(origin, replicator_.taken(origin).offset < quorum::reached_by(weak_quorum(), points),
                        now);
 }

@@ -71,6 +71,7 @@ class Branches {
   void on_contested(MemberId voter, const BranchQuery& query, Instant now);
   void follow_commits(MemberId origin, const Inquiry& inquiry, Instant now);
   std::size_t weak_quorum() const;
+  bool is_weak_quorum(const std::set<MemberId>& members) const;
   void truncate(MemberId origin, FindEnd find_end);
 
   const Context& context_;

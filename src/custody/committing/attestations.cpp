@@ -70,6 +70,7 @@ std::optional<quorum::Inherited> Attestations::inherited_of(MemberId member) con
 }
 
 void Attestations::heed_inherited() {
+  std::erase_if(inherited_, [&](const auto& report) { return !context_.is_voter(report.first); });
   const std::map<MemberId, quorum::Inherited> reports = std::exchange(inherited_, {});
   const std::size_t needed = context_.roster->voters().size() > 2 ? context_.roster->weak_quorum() : 1;
   if (lost_ || own_version().counter > 0 || reports.size() < needed) return;
