@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <map>
 #include <mutex>
 #include <set>
 
@@ -60,6 +61,33 @@ absl::StatusOr<std::shared_ptr<CK_FUNCTION_LIST* []>> load_modules(P11KitUri* ur
     }
   };
 }
+
+// Keeps the modules that have had a token running, until one fails. To stop one ends the sessions that the
+// program has opened on it since.
+class RunningModules {
+ public:
+  static void keep(P11KitUri* uri, std::shared_ptr<CK_FUNCTION_LIST*[]> modules) {
+    const char* const path = p11_kit_uri_get_module_path(uri);
+    const std::lock_guard lock{all().mutex_};
+    const auto [entry, is_new] = all().by_path_.try_emplace(path == nullptr ? "" : path);
+    if (entry->second == nullptr) entry->second = std::move(modules);
+    // This runs before whatever the module has left to do at the exit.
+    if (is_new) std::atexit(let_go);
+  }
+  static void let_go() {
+    const std::lock_guard lock{all().mutex_};
+    for (auto& [path, modules] : all().by_path_) modules = nullptr;
+  }
+
+ private:
+  static RunningModules& all() {
+    static RunningModules& all = *new RunningModules;  // a key may sign as the program exits
+    return all;
+  }
+
+  std::mutex mutex_;
+  std::map<std::string, std::shared_ptr<CK_FUNCTION_LIST*[]>> by_path_;
+};
 
 struct Token {
   CK_FUNCTION_LIST* module;
@@ -210,6 +238,7 @@ class Session {
       return absl::NotFoundError("it is not present; connect it, or check the URI and its module");
     // The PIN must not be spent on the wrong one.
     if (tokens.size() > 1) return trouble("several tokens match; name one with token= or serial=");
+    RunningModules::keep(uri_, modules_);
     module_ = tokens[0].module;
     slot_ = tokens[0].slot;
     return tokens[0].traits;
@@ -330,6 +359,7 @@ class Key {
       const std::lock_guard keys_lock{key->mutex_};
       key->session_.reset();
     }
+    RunningModules::let_go();
   }
 
   template <typename Work>
@@ -349,6 +379,8 @@ class Key {
     if (session_) {
       if (auto result = std::invoke(work, *session_); result.ok()) return result;
     }
+    // It has worked before, so its module may need a new start.
+    if (public_key_ != ledger::PublicKey{}) RunningModules::let_go();
     const absl::Status opened = session_.emplace(uri_.get()).open(pin_, name_, which);
     auto result = opened.ok() ? std::invoke(work, *session_) : opened;
     if (!result.ok()) session_.reset();
