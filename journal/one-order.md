@@ -108,7 +108,7 @@ It leaves out heights, passes, the rota, timers, checkpoints, and progress but f
 ### A commit that only some can see
 
 **We had assumed that what one honest node sees committed, all come to see. That is false.** A hostile origin gives 39 honest voters one block and 20 another, and sends its own vote to only a few.
-Those commit. The rest never can, since votes are MACs that nobody can pass on, and fewer than a weak quorum say that it is committed. We read this from the rules of `src/quorum`, and did not run it.
+Those commit. The rest never can, since votes are MACs that nobody can pass on, and fewer than a weak quorum say that it is committed. We read this from the rules of `src/quorum`, and [a test has since shown it](bug-withheld-vote.md).
 
 If those few accept a slot that names the block, nobody else can judge that slot, or open a term that covers their words. Among four, one liar thus stops the order for good, in four states of the model.
 After a quorum's echoes, a weak quorum of honest voters knows the slot's heights, and their word commits those anywhere. A weak quorum's echoes are too few. The echo costs 100 ms.
