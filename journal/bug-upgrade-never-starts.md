@@ -34,3 +34,13 @@ The stricter rule protects commits, and 0.2.0 made none. So an upgraded node jud
 **Tests.** `AnOldEnd.…`.
 
 **Cost.** An ordinary quorum keeps that power for the seconds of an upgrade. If the others go on by `declare-current`, the late node's roster loses unless it names the voters' own end.
+
+## Stores of 0.1.0
+
+Neither this fix nor [the one for old revocations](bug-upgrade-reopens-revocations.md) worked on real stores of 0.1.0. The upgraded network never started, and a thief's batch committed.
+Both ask which roster the disk had, and only 0.2.0 began to note that in its state. The tests had put it there by hand.
+
+A disk that has run without noting it now takes the version of its stored rosters. The roster file would not do: it may be newer than the disk.
+If the first start crashes between storing a newer file's rosters and storing its state, the next takes those for the disk's own.
+
+**Tests.** `AnOldEnd.OfTheFirstReleaseLetsItStart`, `UpgradedRevocation.OfTheFirstReleaseIsNotReopened`.

@@ -19,13 +19,14 @@ void enact_unvoted(TestNetwork& network, const std::function<void(ledger::Roster
   network.roster = ledger::share(std::move(next));
 }
 
-void as_left_by_earlier_release(TestNetwork& network, std::size_t member) {
+// Release 0.1.0 had its roster's version only in the record of the rosters.
+void as_left_by_earlier_release(TestNetwork& network, std::size_t member, bool is_first_release = false) {
   using custody::Memory;
   const store::Settings stores{.owner = {network.roster->network, member_at(member)}};
   const auto archive = store::Archive::open(network.node(member).disk, stores).value();
   Memory memory = custody::parse_record<Memory>(archive->get(Memory::kName).value()).value();
   memory.writes = 0;
-  memory.releases.roster_version = network.roster->version;
+  memory.releases.roster_version = is_first_release ? 0 : network.roster->version;
   for (const store::Store store : {store::Store::kOrigin, store::Store::kReplicas})
     ASSERT_EQ(archive->put(custody::Rosters::kRecord, encode(*network.roster), store), absl::OkStatus());
   ASSERT_EQ(archive->put(Memory::kName, custody::encode_record(memory)), absl::OkStatus());
@@ -130,7 +131,7 @@ class UpgradedRevocation : public testing::Test {
       as_left_by_earlier_release(network, member);
     }
     enact_unvoted(network, [](ledger::Roster& it) { it.members[4].producers[0].revoked_in = 2; });
-    for (const std::size_t member : informed) as_left_by_earlier_release(network, member);
+    for (const std::size_t member : informed) as_left_by_earlier_release(network, member, is_first_release);
     network.roster = network.roster->parent.roster;
     network.run(1s);
     network.heal();
@@ -155,9 +156,17 @@ class UpgradedRevocation : public testing::Test {
   }
 
   TestNetwork network{5};
+  bool is_first_release = false;
 };
 
 TEST_F(UpgradedRevocation, IsNotReopened) {
+  revoke_and_upgrade();
+  for (const std::size_t member : kAll) network.start(member);
+  expect_thaw_with({"honest"});
+}
+
+TEST_F(UpgradedRevocation, OfTheFirstReleaseIsNotReopened) {
+  is_first_release = true;
   revoke_and_upgrade();
   for (const std::size_t member : kAll) network.start(member);
   expect_thaw_with({"honest"});
@@ -318,7 +327,7 @@ class AnOldEnd : public testing::Test {
     network.found(first);
     network.start_all();
   }
-  void upgrade_the_others() {
+  void upgrade_the_others(bool is_first_release = false) {
     for (const std::size_t member : {0, 1, 2, 3, 4}) network.kill(member);
     enact_unvoted(network, [](ledger::Roster& it) {
       it.former_members = {it.members.back()};
@@ -326,7 +335,7 @@ class AnOldEnd : public testing::Test {
       it.sign(test_key(1, kGovernorKey));
     });
     for (const std::size_t member : {0, 1, 2})
-      as_left_by_earlier_release(network, member), network.start(member);
+      as_left_by_earlier_release(network, member, is_first_release), network.start(member);
   }
   void bring_end() {
     enact_unvoted(network, [](ledger::Roster& it) {
@@ -357,6 +366,13 @@ TEST_F(AnOldEnd, LetsTheUpgradedNetworkStart) {
 
 TEST_F(AnOldEnd, LetsItStartThoughTheOthersHaveConfirmedTheRosterBefore) {
   upgrade_the_others();
+  network.run(10s);
+  bring_end();
+  expect_all_to_follow_it();
+}
+
+TEST_F(AnOldEnd, OfTheFirstReleaseLetsItStart) {
+  upgrade_the_others(/*is_first_release=*/true);
   network.run(10s);
   bring_end();
   expect_all_to_follow_it();

@@ -1,6 +1,7 @@
 #include "custody/checking/freezes.h"
 
 #include "custody/delivering/stream_reader.h"
+#include "custody/talking/rosters.h"
 
 namespace tallyrun::custody {
 namespace {
@@ -54,10 +55,18 @@ void Freezes::tick(Instant now) {
   }
 }
 
-// Earlier releases did not count their writes.
+// Earlier releases did not count their writes. The first had its version only in the record of the rosters,
+// which this start has yet to replace.
 void Freezes::note_upgrade() {
-  if (const Memory& disk = memory_.keeper().stored(); disk.writes == 0)
-    memory_.change(kNever).roster_version = disk.releases.roster_version;
+  const Memory& disk = memory_.keeper().stored();
+  if (disk.writes > 0 || memory_.latest().roster_version > 0) return;
+  std::uint64_t version = disk.releases.roster_version;
+  if (version == 0 && disk.own.counter > 0) {
+    Rosters::Shared first = context_.roster;
+    while (first->parent.roster) first = first->parent.roster;
+    version = Rosters::in_force(first, context_.archive)->version;
+  }
+  memory_.change(kNever).roster_version = version;
 }
 
 bool Freezes::is_of_earlier_release(std::uint64_t version) const {
