@@ -7,6 +7,8 @@ namespace tallyrun::sim::fault {
 
 using Certified = absl::StatusOr<std::shared_ptr<const quorum::Certificate>>;
 
+constexpr Duration kCutPatience = 10s;
+
 CommittedClient::CommittedClient(World& world, Machine& machine, Dice dice)
     : world_{world}, machine_{machine}, dice_{dice} {
   machine_.on_exit([this] { subscription_.reset(); });
@@ -77,7 +79,7 @@ void CommittedClient::ask_for_cut() {
       last_error_ = cut.status();
       if (cut.ok()) on_cut(**cut);
     };
-    machine_.engine().certify_cut(now + 10s, on_answer, now);
+    machine_.engine().certify_cut(now + kCutPatience, on_answer, now);
   });
 }
 
@@ -101,11 +103,14 @@ bool CommittedClient::has_ended(MemberId origin, std::uint64_t before) {
   return end->trimmed || end->tip == cut_[origin] || (end->tip.height < before && has_trimmed_it);
 }
 
-// Its ledger must read on to make room, so it settles for the tips that the voters remember.
-bool CommittedClient::needs_room() {
-  const Record& record = world_.oracle.record(home());
-  return world_.trace.limit(record.replicas_failing_until >= machine_.started_at() &&
-                                machine_.engine().roster()->find(home()) != nullptr,
+// Its disk has refused blocks while it waited for this cut, and others have trimmed that tip. Its ledger must
+// read on to make room, so it settles for one that the voters remember.
+bool CommittedClient::needs_room(const ledger::Tip& before) {
+  const Entry* entry = world_.chronicle.find_block(before);
+  const Moment asked_at = std::max(world_.timeline.now() - kCutPatience, machine_.started_at());
+  return world_.trace.limit(world_.oracle.record(home()).replicas_failing_until >= asked_at &&
+                                machine_.engine().roster()->find(home()) != nullptr && entry != nullptr &&
+                                (entry->trimmed || !entry->left_by.empty()),
                             "a cut went back on a full disk");
 }
 
@@ -119,7 +124,7 @@ void CommittedClient::on_cut(const quorum::Certificate& cut) {
     const bool has_all = cut_[origin].height >= before.height ||
                          (was_harmed && cut_[origin].next_sequence == before.next_sequence);
     world_.trace.expect(has_all || (was_harmed && cannot_catch_up(origin)) || is_left_out ||
-                            has_ended(origin, before.height) || record.has_lied || needs_room(),
+                            has_ended(origin, before.height) || record.has_lied || needs_room(before),
                         "a cut never goes back", "that of {} had block {} of {}, and now has {}", home(),
                         before.height, origin, cut_[origin].height);
   }

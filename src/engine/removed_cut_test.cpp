@@ -90,6 +90,19 @@ TEST_F(ARemovedMember, ConfirmsNoCommitBeyondTheGovernorsEnd) {
   EXPECT_TRUE(absl::IsFailedPrecondition(await(ask(beyond)).status()));
 }
 
+TEST_F(ARemovedMember, KeepsItsStreamInCutsIfThatIsClosedJustAtItsFloor) {
+  ledger::Roster next = *network.roster;
+  next.retention = 20s;
+  ASSERT_EQ(network[0].set_roster(network.roster = network.enact(next), network.now), absl::OkStatus());
+  commit(3, {"a"});
+  const ledger::Tip end = network.status(3).streams.at(3).tip;
+  ASSERT_TRUE(network.run_until_trimmed(3, 3, 2));
+  network.save(3, 2, "b");
+  network.run(2s);
+  remove({{end}});
+  EXPECT_EQ(await(ask()).value()->tips()[member_at(3)], end);
+}
+
 TEST_F(ARemovedMember, EndsARoundOfCertificatesWhereTheGovernorsEndItsStream) {
   const ledger::Receipt within = commit(3, {"a"});
   const ledger::Tip end = network.status(3).streams.at(3).tip;

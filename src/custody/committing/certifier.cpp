@@ -151,7 +151,8 @@ SealedTips Certifier::present_cut() const {
     // Nobody reads a cut that goes beyond the governors' end, not even for its other streams.
     if (const ledger::StreamEnd* end = context_.end_of(origin); end && end->tip.height < tip.height) {
       tip = end->tip;
-      if (tip.height <= context_.archive.extent(origin).begin.height) continue;
+      if (tip.height <= context_.archive.extent(origin).begin.height && floors_.base(origin).tip != tip)
+        continue;
     }
     if (!belongs_in_cut(origin, tip)) continue;
     SealedTip& sealed = cut[origin] = {tip};
