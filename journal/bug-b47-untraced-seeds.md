@@ -1,6 +1,6 @@
 # B47, B82, B93 and B94: seeds of 0.2.0 that were never traced
 
-**Found by** an outside run of the fault simulator, in which 24 of 39,000 new seeds failed at 141f985d. **They are open.**
+**Found by** an outside run of the fault simulator, in which 24 of 39,000 new seeds failed at 141f985d.
 
 | | how it showed | seeds |
 | --- | --- | --- |
@@ -15,4 +15,14 @@
 
 **Cause.** Not known. A seed replays only on its own commit, and starts, rosters and trimming have been rewritten since.
 
-**Fix and test.** None. Later seeds with like complaints were traced, as in [a release of another history](bug-release-of-another-history.md) and [a ruined log](bug-ruined-log-hides-consumers.md). Nothing shows that these had the same causes.
+**What later sweeps show.** We ran the rules that these seeds broke over 27,000 fresh seeds of the rewritten code, and [traced all 36 failures](bug-seeds-left.md#the-36-seeds).
+
+| | in 39,000 then | in 27,000 now |
+| --- | --- | --- |
+| B47: an early trim | 3 | 3: two were a lost history beyond the bound, since mended, and one was limit 35 |
+| B47: no block at a floor, or too few copies after a removal | 2 | 0 |
+| B82 | 3 | 0 |
+| B93 | 11 | 0, where the old rate would give 7 or 8 |
+| B94 | 5 | 16 stalls, of which two are mended, and seven are one known issue |
+
+So B93 is very likely gone. For B82 and the rest of B47, the old counts are too small for a zero to prove much. The old seeds themselves remain untraced, so nothing shows what their causes were.

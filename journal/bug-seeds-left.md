@@ -60,3 +60,16 @@ Of the seeds 1000000 to 1014999 and 1100000 to 1111999 of b5f7ec21, 36 failed. A
 **Two ideas for the unfinished start, neither built.** A voter could repeat the votes that it had cast before its promise. But we read the faults of four of these seeds, and in each the voters had since rebooted or lost disks.
 Or a voter could join v − q + 1 others that vote for the tail, since every proof has one of them. But one of those may lie, and a quorum of them needs no help.
 What remains is for the voters to agree that a dead origin's prepare has lapsed, as they do when it is removed.
+
+## After those fixes
+
+Of the seeds 2000000 to 2003999 of 431882eb, three failed. Sweeps of 621a69ff and the build before it were stopped early, past 3005742 and 3000629, and four had failed.
+
+| seed | what happens | outcome |
+| --- | --- | --- |
+| 3000629 | Within the bound, a node halts a true stream after a liar's removal. | [Mended](bug-removed-liars-word.md). |
+| 3005742 | A stream is closed just at its origin's floor, and its cut leaves it out, though it has that seal. | Mended: `ARemovedMember.KeepsItsStreamInCuts…`. |
+| 2003649 | It fails with the words of 1007246. | Not traced. It came before that fix. |
+| 2000965, 3005683 | They fail with the words of an unfinished start. In the second, the origin's log is damaged for good. | Open. The first was not traced. |
+| 2001408 | Four of six voters' replicas were rewound, and the origin's log is damaged. Its stream stays frozen after a revocation. | Open, like 60471. |
+| 3005200 | Among sixteen voters, an epoch block is larger than that seed's largest block. | Like 110248: no real node can be set so. |

@@ -54,7 +54,7 @@ Tests named `KnownIssue…`, and those said to fail, are expected to fail. Not e
 | B44 | fixed | [b44-void-copy-counts](bug-b44-void-copy-counts.md) | `ACopyOfALostHistory.…` |
 | B45 | fixed | [b45-halted-copy-is-trimmed](bug-b45-halted-copy-is-trimmed.md) | `LostCommit.IsKeptByTheNodeThatKnowsOfItThoughThatIsSuspended` |
 | B46 | fixed | [b43-rival-rosters-erased](bug-b43-rival-rosters-erased.md) | `Succession.ChoosesOneOfTwoRivals…` |
-| B47 | open: "untraced seeds" | [b47-untraced-seeds](bug-b47-untraced-seeds.md) | none |
+| B47 | not traced; three like seeds of later code were B44 and limit 35 | [b47-untraced-seeds](bug-b47-untraced-seeds.md) | none |
 | B48 | fixed | [b48-producer-dropped-at-exit](bug-b48-producer-dropped-at-exit.md) | `test_one_that_does_not_close_its_producer_saves_all` |
 | B49 | fixed | [b49-worker-runs-no-atexit](bug-b49-worker-runs-no-atexit.md) | `test_so_does_a_worker` |
 | B50 | fixed | [b50-inherited-producer](bug-b50-inherited-producer.md) | `test_a_forked_child_neither_uses_nor_closes_its_parents_clients` |
@@ -89,7 +89,7 @@ Tests named `KnownIssue…`, and those said to fail, are expected to fail. Not e
 | B79 | fixed | [halts-that-were-gone](bug-halts-that-were-gone.md) | `Retirement.GivesAThiefNoWayToHaltACopyNorToAlarmItsReaders` |
 | B80 | fixed | [doubts-about-consumers](bug-doubts-about-consumers.md) | `AHaltedOriginsConsumer.…` |
 | B81 | fixed; the false "stalled" did not show | [b81-doctor-passes-without-a-key](bug-b81-doctor-passes-without-a-key.md), [doubts-about-consumers](bug-doubts-about-consumers.md), [halts-that-were-gone](bug-halts-that-were-gone.md) | `Consumer.ThatBeganAheadOfItsNodeIsNotToldOfALostDisk`, `test_the_list_tells_of_a_lost_disk`, `tests/shipping/founding_test.py` |
-| B82 | open: "untraced seeds" | [b47-untraced-seeds](bug-b47-untraced-seeds.md) | none |
+| B82 | not traced, and not seen again in 27,000 seeds of the rewritten code | [b47-untraced-seeds](bug-b47-untraced-seeds.md) | none |
 | B83 | fixed | [b83-backlog-never-committed](bug-b83-backlog-never-committed.md) | `AKeptBacklog.IsReadThoughItIsLargerThanTheDisk` |
 | B84 | fixed | [b84-no-cut-of-a-backlog](bug-b84-no-cut-of-a-backlog.md) | `AMemberWithoutRoom.GivesCutsOfItsBacklog` |
 | B85 | partly: "short copy" | [b85-reinstated-member-stays-out](bug-b85-reinstated-member-stays-out.md), [b107-short-copies](bug-b107-short-copies.md) | `AStrandedTail.…`, `AShortCopy.…` |
@@ -100,8 +100,8 @@ Tests named `KnownIssue…`, and those said to fail, are expected to fail. Not e
 | B90 | partly: "a start without a quorum" | [b90-suspension-between-two](bug-b90-suspension-between-two.md) | `ASuspension.FreesRoom…`, `SuspensionsWithoutAQuorum.…`, `KnownIssueOfAStartWithoutAQuorum.…` |
 | B91 | partly: "an old certificate" | [b91-kept-batch-never-certified](bug-b91-kept-batch-never-certified.md) | `AKeptBatch.ThatTooFewVotersRememberIsCertifiedByALaterTip` |
 | B92 | partly: "a diskful at a time" | [b92-absence-fills-disks](bug-b92-absence-fills-disks.md) | `MostlyPinned.GivesBackTheRestOnceTheDiskFills`, `KnownIssueOfASmallDisk.…` |
-| B93 | open: "untraced seeds" | [b47-untraced-seeds](bug-b47-untraced-seeds.md) | none |
-| B94 | open: "untraced seeds" | [b47-untraced-seeds](bug-b47-untraced-seeds.md) | none |
+| B93 | not traced, and not seen again in 27,000 seeds of the rewritten code | [b47-untraced-seeds](bug-b47-untraced-seeds.md) | none |
+| B94 | not traced; like seeds of later code are, and some are open: "an unfinished start", "a restart while catching up" | [b47-untraced-seeds](bug-b47-untraced-seeds.md) | none |
 | B95 | fixed | [b95-handover-forgotten](bug-b95-handover-forgotten.md) | `EightMembers.NeedNoOldVoterAfterACrashOnceTheyHaveLoggedTheEndOfTheHandover`, `AnEndThatOnlyFormerVotersKnow.IsReachedAgainAfterTheNewVotersHaveCrashed`, `FourVoters.OneOfThreeNewVotersTellsAnotherOfTheEnd` |
 | B96 | fixed | [b96-handover-overtaken](bug-b96-handover-overtaken.md) | `AnEndThatOnlyFormerVotersKnow.HoldsUpNoFurtherHandover` |
 | B97 | unavoidable; the false status is fixed | [replaced-before-quorums](bug-replaced-before-quorums.md) | `Electorate.SaysThatNothingCommitsWhileItNeedsAVoterThatHasOnlyItsLostKey` |
