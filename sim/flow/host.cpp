@@ -1,4 +1,5 @@
 #include "sim/flow/host.h"
+#include "base/experiment.h"
 
 #include <algorithm>
 
@@ -99,6 +100,7 @@ void Host::wake(Duration now) {
     if (wake_earliest_ > now) return;
   }
   has_core_ = false;
+  xp::now = 1000 * to_seconds(now);
   Node& node = *node_;
   Work work;
   port_.leave_unread(kSocketBytes, now);

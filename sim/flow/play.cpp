@@ -1,6 +1,8 @@
 #include "sim/flow/play.h"
+#include "base/experiment.h"
 
 #include <algorithm>
+#include "sim/flow/peel.h"
 
 #include "sim/flow/crew.h"
 #include "sim/flow/host.h"
@@ -37,6 +39,7 @@ bool drained(const World& world, const std::deque<Host>& hosts) {
 Record play(const scenario::Scenario& scenario, const Options& options) {
   const std::size_t sites = scenario.sites.size();
   const std::size_t workers = std::clamp<std::size_t>(options.threads, 1, sites);
+  peel::prepare(scenario);
   World world{scenario,
               options.relaying,
               scenario.turning_points(),
@@ -63,6 +66,7 @@ Record play(const scenario::Scenario& scenario, const Options& options) {
 
   Record record{scenario, world.sample_times, {}, options.reads_committed};
   for (const Host& host : hosts) record.sites.push_back(host.record());
+  peel::print(record);
   return record;
 }
 

@@ -1,12 +1,15 @@
 #include "sim/flow/votes.h"
+#include "base/experiment.h"
 
+#include <cstring>
 #include "custody/state/periods.h"
 #include "scenario/voters.h"
 
 namespace tallyrun::sim::flow {
 namespace {
 
-constexpr Duration kSyncTime = 2ms;
+const Duration kSyncTime = scaled(Duration{1ms}, KNOB("SYNC", 2));
+std::vector<Bytes> mailbox;
 
 quorum::Link link_of(std::size_t origin, quorum::Height height) {
   return {
@@ -40,7 +43,19 @@ void Votes::start(Node& node, const quorum::Voting::PairSecrets& secrets, std::s
   }
   node.multicast.write_votes_with([this](const multicast::VoteOccasion& occasion, Bytes& text) {
     if (occasion.follows_heartbeat) voting_->on_heartbeat_sent(occasion.peer);
-    return voting_->write(occasion.peer, occasion.room, text);
+    const double part = KNOB("VBYTES", 1);
+    const bool done = voting_->write(occasion.peer, occasion.room, text);
+    if (text.empty()) return done;
+    xp::votes_left[site_][index_of(occasion.peer)].push_back(done ? xp::now : -1);
+    if (!done) xp::votes_left[site_][index_of(occasion.peer)].pop_back();
+    if (part < 1) {  // the text goes by a side door, and a shorter one pays for it
+      const std::uint32_t index = mailbox.size();
+      mailbox.push_back(text);
+      text.resize(std::max<std::size_t>(4, text.size() * part));
+      std::memcpy(text.data(), &index, 4);
+    }
+    xp::vote_bytes += text.size(), xp::vote_frames += 1;
+    return done;
   });
 }
 
@@ -51,11 +66,18 @@ void Votes::on_stored(std::size_t origin, quorum::Height height) {
 
 void Votes::on_synced(std::size_t origin, quorum::Height height) {
   synced_[origin] = height;
+  xp::synced[site_][origin].resize(height, xp::now);
   voting_->on_synced(member_at(origin), link_of(origin, height).tip);
 }
 
 void Votes::on_votes(const Node& node, std::span<const multicast::PeerMessage> votes, Duration now) {
-  for (const auto& [peer, text] : votes) TALLYRUN_CHECK(voting_->on_votes(peer, text, node.at(now)));
+  for (const auto& [peer, text] : votes) {
+    if (KNOB("VBYTES", 1) < 1) {
+      std::uint32_t index;
+      std::memcpy(&index, &*text.begin(), 4);
+      TALLYRUN_CHECK(voting_->on_votes(peer, std::exchange(mailbox[index], {}), node.at(now)));
+    } else TALLYRUN_CHECK(voting_->on_votes(peer, text, node.at(now)));
+  }
 }
 
 // As custody's Syncer does.

@@ -1,4 +1,5 @@
 #include "scenario/voters.h"
+#include "base/experiment.h"
 
 #include <algorithm>
 #include <numeric>
@@ -6,7 +7,7 @@
 namespace tallyrun::scenario {
 
 std::vector<std::size_t> voters_of(const Scenario& scenario) {
-  constexpr std::size_t kAllVoteUpTo = 100, kVotersOfMany = 16;
+  const std::size_t kAllVoteUpTo = KNOB("VOTERS", 100), kVotersOfMany = KNOB("VOTERS", 16);
   std::vector<std::size_t> sites(scenario.sites.size());
   std::iota(sites.begin(), sites.end(), 0);
   if (sites.size() <= kAllVoteUpTo) return sites;

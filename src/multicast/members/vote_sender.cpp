@@ -1,4 +1,5 @@
 #include "multicast/members/vote_sender.h"
+#include "base/experiment.h"
 
 #include "multicast/members/hubs.h"
 
@@ -50,6 +51,7 @@ Bytes VoteSender::write(MemberId to, std::size_t room) {
 // its votes save on the way. But not where datagrams get lost, since any commit may then be among the
 // slowest.
 double VoteSender::leisure_with(const Peer& peer) const {
+  if (!KNOB("LEISURE", 1)) return 1;
   constexpr double kOfFarthest = 0.8, kMost = 3;
   const std::vector<MemberId>& neighbours = context_.neighbours;
   if (neighbours.empty() || peer.report.sees_loss) return 1;
@@ -59,7 +61,7 @@ double VoteSender::leisure_with(const Peer& peer) const {
 }
 
 Duration VoteSender::usual_interval(const Peer& peer) const {
-  return context_.timing.vote_interval(is_small(context_) || peer.report.is_hub());
+  return scaled(context_.timing.vote_interval(is_small(context_) || peer.report.is_hub()), KNOB("VOTES", 1));
 }
 
 // Among few members it is shorter, as far as that costs the links next to nothing.
@@ -90,6 +92,7 @@ void VoteSender::on_sent(MemberId to, std::size_t bytes, Instant now) {
   const Duration interval = interval_after(peer, bytes + context_.settings.datagram_overhead);
   const bool is_awaited = is_small(context_) || peer.report.awaits_votes;
   addressee.rides_from = now + interval - std::min(interval, usual_interval(peer)) / 2;
+  if (KNOB("RIDE", 0)) addressee.rides_from = now + scaled(Duration{1ms}, KNOB("RIDE", 0));
   addressee.due =
       now + std::max(interval, is_awaited ? 0s : context_.timing.heartbeat / kUnawaitedPerHeartbeat);
 }
@@ -120,7 +123,7 @@ void VoteSender::poll(Instant now) {
   const std::vector<Group::Member>& members = context_.group.members;
   const Timing& timing = context_.timing;
   const Duration step =
-      std::min(timing.vote_spacing() * static_cast<int>(members.size()), timing.vote_interval(true)) /
+      std::min(timing.vote_spacing() * static_cast<int>(members.size()), scaled(timing.vote_interval(true), std::min(1.0, KNOB("VOTES", 1)))) /
       kStepsPerInterval;
   const std::size_t batch = std::max(kBatchMin, members.size() / (kStepsPerInterval - 1));
   const std::size_t first = turn_;

@@ -1,4 +1,5 @@
 #include "multicast/origin/dispatcher.h"
+#include "base/experiment.h"
 
 #include "multicast/wire/parity.h"
 
@@ -76,6 +77,7 @@ void Dispatcher::publish(Offset offset, Slice block, Instant now) {
     fresh_.clear();
     bytes_fresh_ = 0;
   }
+  xp::blocks[index_of(context_.self())][offset + block.size()] = {xp::now, decltype(xp::Block::at)(xp::way.size()), {}};
   const auto size = static_cast<double>(block.size());
   double& usual = block_bytes_usual_;
   usual += (size - usual) * std::min(kStepOfUsualMax, kStepOfUsual * size / std::max(usual, 1.0));
@@ -209,6 +211,8 @@ std::optional<Train> Dispatcher::next_train(Instant now) {
       continue;
     }
     auto [relay, piece] = assign();
+    xp::hops[index_of(context_.self())][piece.offset] = {xp::now, xp::now};
+    if (auto* b = xp::block_of(index_of(context_.self()), piece.offset)) b->relays[index_of(relay)] += piece.bytes.size();
     pacer_.charge(static_cast<double>(piece.bytes.size()), now);
     if (!is_parity(piece.offset))
       audit_.on_assigned(relay, {piece.offset, piece.offset + piece.bytes.size()}, now);

@@ -1,4 +1,5 @@
 #include "multicast/origin/routes.h"
+#include "base/experiment.h"
 
 #include <cmath>
 
@@ -96,6 +97,11 @@ void Routes::hear(MemberId relay, Instant now) {
   if (!is_own && now - peer.relay_heard > round) route.state.queue -= std::min(route.state.queue, round);
   route.way = (round_trip + (is_own ? own : peer.report).round_trip_farthest) / 2 + step;
   route.detour = std::max<Duration>(route.way - timing.way_usual(), 0s);
+  if (KNOB("WAY", 0)) {
+    const auto ms = [](double x) { return scaled(Duration{1ms}, x); };
+    route.way = ms(xp::through[index_of(context_.self())][index_of(relay)]) + step;
+    route.detour = std::max<Duration>(route.way - ms(KNOB("USUAL", 180)), 0s);
+  }
   route.blind = round_trip + (round + timing.receipt_interval()) / 2;
   if (!is_own) route.blind += timing.grace(peer.report.lateness);
 }
@@ -132,12 +138,12 @@ void Routes::give_credit(Route& route, double block_bytes, Duration passed, Inst
   const Rate ours = route.used + Rate::of(block_bytes, route.blind) * (route.capacity / capacity_);
   const double load = std::max(route.state.load, std::clamp(plan_.total / capacity_, kLoadMin, 1.0));
   route.own_weight =
-      std::max(kOwnQueueWeightMin, kOwnQueueWeight * std::pow(std::min(plan_.total / capacity_, 1.0), 2));
+      std::max(kOwnQueueWeightMin, KNOB("OWN", kOwnQueueWeight) * std::pow(std::min(plan_.total / capacity_, 1.0), 2));
   route.credit = std::min(route.capacity, ours / load);
   // One train fills half of the relay's round. On a small uplink of ours it is shorter, or our probes would
   // take it for a standing queue.
   route.train_bytes = std::max(context_.datagram_payload(),
-                               std::min(route.capacity.bytes_in(timing.fan_out_round() / 2),
+                               std::min(KNOB("ROUND", 1) * route.capacity.bytes_in(timing.fan_out_round() / 2),
                                         context_.report.uplink.bytes_in(timing.link_queue_tolerated() / 2)));
   if (now - route.phase_drawn > route.blind) {
     route.phase = random_.fraction();
@@ -153,8 +159,8 @@ void Routes::predict(Route& route) {
   const double excess = route.bytes_unseen - route.used.bytes_in(route.blind) + rounding;
   const double ours = route.bytes_queued / route.capacity.bytes_per_second;
   const double queue = std::max(to_seconds(route.state.queue) + excess / route.credit.bytes_per_second, ours);
-  route.arrival = to_seconds(route.way + route.penalty + kDetourWeight * route.detour +
-                             kUsualQueueWeight * route.queue_usual) +
+  route.arrival = to_seconds(route.way + route.penalty + scaled(route.detour, KNOB("DETOUR", kDetourWeight)) +
+                             scaled(route.queue_usual, KNOB("UQ", kUsualQueueWeight))) +
                   queue + route.own_weight * ours;
 }
 
@@ -165,7 +171,7 @@ void Routes::set_hold() {
   hold_ = {};
   for (const MemberId relay : usable_) {
     const Route& route = route_to(relay);
-    const double gain = std::min(kHoldGainMax, ratio(one_way, route.blind));
+    const double gain = std::min(KNOB("HOLD", kHoldGainMax), ratio(one_way, route.blind));
     hold_ += scaled(std::min(route.state.queue, 2 * one_way), gain * (route.credit / credit));
   }
 }
@@ -183,7 +189,7 @@ void Routes::set_rate(const SendWindows& windows, Instant now) {
   const Duration steps =
       capacity_.time_for(context_.datagram_payload() * static_cast<double>(usable_.size()));
   const Duration target =
-      timing.relay_queue_least() + std::min(scaled(steps, kStepsInTarget), timing.round_trip_max);
+      scaled(timing.relay_queue_least() + std::min(scaled(steps, kStepsInTarget), timing.round_trip_max), KNOB("TARGET", 1));
   queue_common_ = std::max(queue, target);
   has_room_ = queue < target / 2;
 

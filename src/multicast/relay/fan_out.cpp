@@ -1,4 +1,5 @@
 #include "multicast/relay/fan_out.h"
+#include "base/experiment.h"
 
 namespace tallyrun::multicast {
 namespace {
@@ -25,6 +26,20 @@ void FanOut::choose_receivers(bool meets_everyone, bool losing, Instant now) {
   }
   std::for_each(context_.neighbours.rbegin(), context_.neighbours.rend(),
                 [&](MemberId id) { add(context_.peer(id)); });
+  if (KNOB("ORDER", 0)) {  // those whose votes no quorum needs go last
+    const auto& w = xp::way;
+    const int r = index_of(context_.self()), n = w.size();
+    std::vector<double> urgency(n);
+    for (int v = 0; v < n; ++v) urgency[v] = w[r][v];
+    for (int j = 0; j < n; ++j) {
+      std::vector<double> t;
+      for (int v = 0; v < n; ++v) t.push_back(w[r][v] + w[v][j]);
+      auto s = t;
+      std::ranges::sort(s);
+      for (int v = 0; v < n; ++v) if (t[v] <= s[(n + (n - 1) / 3) / 2]) urgency[v] = std::max(urgency[v], t[v]);
+    }
+    std::ranges::stable_sort(receivers_, std::greater{}, [&](MemberId id) { return urgency[index_of(id)]; });
+  }
   announcing_ = seeing_loss > 0 || losing;
   // Only while there are enough others for them to fetch it from.
   sparing_flooded_ = kFewDivisor * flooded <= receivers_.size();
@@ -45,6 +60,13 @@ void FanOut::begin_round(RelayQueue& queue, double bytes, RelayState state) {
     pack(queue, train, datagrams);
   round_.packings = {train.finish_for(context_.self())};
   round_.receivers = receivers_;
+  auto& legs = xp::rounds[this];
+  legs.clear();
+  for (const QueuedChunk& c : round_.chunks) {
+    const int o = index_of(c.origin);
+    const auto hop = xp::hop_of(o, c.offset);
+    legs.push_back({xp::block_of(o, c.offset), hop[0], hop[1], xp::now, o});
+  }
   turn_ = 0;
 }
 
@@ -111,6 +133,7 @@ bool FanOut::is_told_only(const Peer& receiver) {
 // Most receivers share a packing. An origin is spared its own bytes.
 Train FanOut::next_train() {
   const Peer& receiver = context_.peer(round_.receivers[turn_++]);
+  for (const xp::Leg& leg : xp::rounds[this]) xp::reach(leg, index_of(context_.self()), index_of(receiver.id));
   const bool told_only = is_told_only(receiver);
   const auto is_its_own = [&](const QueuedChunk& entry) { return entry.origin == receiver.id; };
   const std::size_t size = context_.datagram_bytes_to(receiver.id);

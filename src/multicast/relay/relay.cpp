@@ -1,4 +1,5 @@
 #include "multicast/relay/relay.h"
+#include "base/experiment.h"
 
 namespace tallyrun::multicast {
 namespace {
@@ -92,6 +93,12 @@ void Relay::add_own(Offset offset, Slice bytes, Instant now, bool late, Duration
 // late one has a head start. That is bounded, as is the age that one may claim, so that none can starve the
 // rest.
 void Relay::enqueue(Entry entry, Instant now) {
+  {
+    const int o = index_of(entry.origin), r = index_of(context_.self());
+    const double dispatched = xp::hop_of(o, entry.offset)[0];
+    xp::hops[o][entry.offset] = {dispatched, xp::now};
+    xp::reach({xp::block_of(o, entry.offset), dispatched, xp::now, xp::now, o}, r, r);
+  }
   queued_bytes_ += entry.bytes.size();
   taken_.add(static_cast<double>(entry.bytes.size()), now);
   policer_.on_queued(entry.origin, entry.bytes.size(), now);
@@ -109,7 +116,7 @@ void Relay::dequeue(const Entry& entry) {
 }
 
 void Relay::begin_round(Instant now) {
-  fan_out_.begin_round(queue_, capacity_.bytes_in(context_.timing.fan_out_round()), state(now));
+  fan_out_.begin_round(queue_, KNOB("ROUND", 1) * capacity_.bytes_in(context_.timing.fan_out_round()), state(now));
   stated_ = now;
   if (!fan_out_.is_in_round()) end_round(now);
 }
