@@ -5,6 +5,9 @@
 #include "base/experiment.h"
 #include "sim/flow/record.h"
 #include "sim/flow/votes.h"
+extern std::vector<double> xp_uplink;
+extern double xp_waits[3];
+extern std::vector<std::pair<double, double>> xp_arrived[256][256];
 namespace tallyrun::sim::flow::peel {
 using V = std::vector<double>;
 inline std::vector<int> voters;
@@ -26,6 +29,7 @@ inline void prepare(const scenario::Scenario& s) {
   const auto c = configuration_of(s);
   for (auto v : c.voters) voters.push_back(index_of(v));
   quorum_size = c.quorum;
+  for (auto& site : s.sites) xp_uplink.push_back(site.uplink.bytes_per_second * 8e-6);
   xp::way = xp::through = std::vector<V>(n, V(n));
   xp::blocks.resize(n), xp::hops.resize(n);
   xp::synced = xp::votes_left = std::vector(n, std::vector<V>(n));
@@ -73,6 +77,10 @@ inline void print(const Record& r) {
     }
     all.push_back({o, int(i), t0, w, stored});
     add("actual", actual - t0, w);
+    add("-uncountable", commit(o, synced, [&](int v, int j) {
+      auto& a = xp_arrived[v][j];
+      auto it = std::ranges::lower_bound(a, synced[v], {}, &std::pair<double, double>::first);
+      return it == a.end() ? synced[v] + xp::way[v][j] : it->second; }) - t0, w);
     add("-vote_links", commit(o, synced, timed(synced)) - t0, w);
     add("-vote_timers", instant(o, synced) - t0, w);
     add("-sync", instant(o, stored) - t0, w);
@@ -144,6 +152,7 @@ inline void print(const Record& r) {
     for (auto [v, w] : s) { if (seen < total * .5) p50 = v; if (seen < total * .99) p99 = v; seen += w; }
     std::fprintf(stderr, "peel %-26s mean %6.1f p50 %6.1f p99 %6.1f n %.0f\n", name.c_str(), sum / total, p50, p99, total);
   }
+  std::fprintf(stderr, "peel uplink_wait %.1f downlink_wait %.1f\n", xp_waits[0] / xp_waits[1], xp_waits[2] / xp_waits[1]);
   std::fprintf(stderr, "peel blocks/s %.0f bytes/frame %.1f frames/s %.0f\n", all.size() / to_seconds(r.scenario.measure), xp::vote_bytes / xp::vote_frames, xp::vote_frames / to_seconds(r.scenario.load_end()));
 }
 }

@@ -1,8 +1,10 @@
 #include "sim/flow/port.h"
+#include "base/experiment.h"
 
 #include <algorithm>
 #include <tuple>
 
+double xp_waits[3];
 namespace tallyrun::sim::flow {
 namespace {
 
@@ -64,6 +66,7 @@ void Port::pass_downlink(std::vector<Packet>& packets) {
     const std::optional<Duration> passed = downlink_.pass(packet.bytes(), packet.at);
     tally_.add(passed ? kDownlinkBytes : kDroppedAtDownlink, packet.bytes());
     if (!passed) continue;
+    if (scenario_.scores(packet.at)) xp_waits[2] += 1000 * to_seconds(*passed - packet.at);
     packet.at = *passed;
     on_downlink_.push_back(std::move(packet));
   }
@@ -74,6 +77,7 @@ void Port::send(std::size_t to, Packet packet, Duration now) {
   const std::optional<Duration> passed = uplink_.pass(packet.bytes(), now);
   tally_.add(passed ? kUplinkBytes : kDroppedAtUplink, packet.bytes());
   if (!passed) return;
+  if (scenario_.scores(now)) xp_waits[0] += 1000 * to_seconds(*passed - now), xp_waits[1] += 1;
   tally_.add(kUplinkPackets, 1);
   const std::optional<Duration> arrival = cross(paths_[to], packet.bytes(), *passed);
   if (!arrival) {

@@ -5,11 +5,15 @@
 #include "custody/state/periods.h"
 #include "scenario/voters.h"
 
+#include <unordered_map>
+std::vector<std::pair<double, double>> xp_arrived[256][256];
 namespace tallyrun::sim::flow {
 namespace {
 
 const Duration kSyncTime = scaled(Duration{1ms}, KNOB("SYNC", 2));
 std::vector<Bytes> mailbox;
+std::unordered_map<std::string, double> underway;
+std::string key(std::size_t from, std::size_t to, const auto& text) { return std::string(text.begin(), text.end()) + char(from) + char(to); }
 
 quorum::Link link_of(std::size_t origin, quorum::Height height) {
   return {
@@ -54,6 +58,7 @@ void Votes::start(Node& node, const quorum::Voting::PairSecrets& secrets, std::s
       text.resize(std::max<std::size_t>(4, text.size() * part));
       std::memcpy(text.data(), &index, 4);
     }
+    if (done) underway[key(site_, index_of(occasion.peer), text)] = xp::now;
     xp::vote_bytes += text.size(), xp::vote_frames += 1;
     return done;
   });
@@ -72,10 +77,11 @@ void Votes::on_synced(std::size_t origin, quorum::Height height) {
 
 void Votes::on_votes(const Node& node, std::span<const multicast::PeerMessage> votes, Duration now) {
   for (const auto& [peer, text] : votes) {
+    if (auto found = underway.extract(key(index_of(peer), site_, text))) xp_arrived[index_of(peer)][site_].push_back({found.mapped(), xp::now});
     if (KNOB("VBYTES", 1) < 1) {
       std::uint32_t index;
       std::memcpy(&index, &*text.begin(), 4);
-      TALLYRUN_CHECK(voting_->on_votes(peer, std::exchange(mailbox[index], {}), node.at(now)));
+      TALLYRUN_CHECK(voting_->on_votes(peer, mailbox[index], node.at(now)));
     } else TALLYRUN_CHECK(voting_->on_votes(peer, text, node.at(now)));
   }
 }

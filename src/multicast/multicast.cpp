@@ -1,7 +1,9 @@
 #include "multicast/multicast.h"
+#include "base/experiment.h"
 
 #include "multicast/demultiplexer.h"
 
+std::vector<double> xp_uplink;
 namespace tallyrun::multicast {
 
 Multicast::Multicast(const Settings& settings, Group group, std::uint64_t seed, Instant now)
@@ -38,7 +40,7 @@ Actions Multicast::poll(Instant now) {
   parts.dispatcher.poll(now);
   parts.requester.poll(now);
   parts.lazy_push.poll(now);
-  parts.uplink.poll(controller_->sending_rate(now), now);
+  parts.uplink.poll(std::min(controller_->sending_rate(now), KNOB("CAP", 0) ? Rate::megabits(xp_uplink[index_of(parts.context.self())] * KNOB("CAP", 0)) : kUnlimited), now);
   if (const std::optional<Read> read = parts.respread.poll()) parts.outbox.actions.reads.push_back(*read);
   parts.host.end_turn(!parts.outbox.actions.trains.empty(), now);
   Actions due = parts.coalescer.take_due(pace(), now);

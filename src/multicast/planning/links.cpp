@@ -1,4 +1,5 @@
 #include "multicast/planning/links.h"
+#include "base/experiment.h"
 namespace tallyrun::multicast {
 namespace {
 
@@ -36,7 +37,7 @@ Links::Links(const Context& context, Outbox& outbox, Conduct& conduct, Instant n
 
 // We pace the uplink ourselves, and our probe peers soon tell the effect.
 measure::Capacity::Tuning Links::uplink_tuning() const {
-  return {.queue_tolerated = context_.timing.link_queue_tolerated(),
+  return {.queue_tolerated = scaled(context_.timing.link_queue_tolerated(), KNOB("LINKQ", 1)),
           .reaction = probe_peer_round_trip_ + 2 * probe_interval_,
           .use_to_climb = kUplinkUseToClimb,
           .startup_gain = kUplinkStartupGain,
