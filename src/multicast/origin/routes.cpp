@@ -102,6 +102,7 @@ void Routes::hear(MemberId relay, Instant now) {
     route.way = ms(xp::through[index_of(context_.self())][index_of(relay)]) + step;
     route.detour = std::max<Duration>(route.way - ms(KNOB("USUAL", 180)), 0s);
   }
+  route.way += scaled(step, KNOB("STEP", 0));
   route.blind = round_trip + (round + timing.receipt_interval()) / 2;
   if (!is_own) route.blind += timing.grace(peer.report.lateness);
 }

@@ -1,4 +1,5 @@
 #include "multicast/planning/host_controller.h"
+#include "base/experiment.h"
 
 #include <utility>
 
@@ -99,7 +100,7 @@ void HostController::end_turn(bool has_sent, Instant now) {
   pace_.spare_time = std::max(std::min(few_turns, filled), leeway_.gather);
   // Where datagrams get lost, their repair needs all the time that the promise can spare.
   const Duration affordable = context_.report.sees_loss ? few_turns : context_.timing.trips(1, 14);
-  pace_.store_interval = std::min({gathering_worthwhile(context_.group.members.size()), affordable, filled});
+  pace_.store_interval = std::min({gathering_worthwhile(context_.group.members.size()), affordable, filled, scaled(Duration{1ms}, KNOB("STORE", 1000))});
 }
 
 void HostController::judge(std::uint64_t received_bytes, std::uint64_t sent_bytes, Instant now) {

@@ -14,7 +14,7 @@ void FanOut::choose_receivers(bool meets_everyone, bool losing, Instant now) {
   std::size_t seeing_loss = 0, flooded = 0;
   const auto add = [&](const Peer& peer) {
     if (!context_.is_live(peer, now) || peer.report.muted) return;
-    if (peer.is_served_first != (audience_ == Audience::kServedFirst)) return;
+    if ((KNOB("EXPRESS", 0) ? index_of(peer.id) < KNOB("EXPRESS", 0) : peer.is_served_first) != (audience_ == Audience::kServedFirst)) return;
     receivers_.push_back(peer.id);
     seeing_loss += peer.report.sees_loss ? 1 : 0;
     flooded += peer.report.flooded ? 1 : 0;
