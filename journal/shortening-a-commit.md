@@ -156,3 +156,5 @@ No two packages share a file. The last should land first, since the others are j
 | 3. Quick votes under a budget of bytes, and then combined ones | `src/quorum`; in `src/multicast`: `members/vote_sender*`, `coalescer*`, `planning/host_controller*` | 47; 43, for 0.6 points of share. Combining gives 0.8 back |
 | 4. Shorter queues, and only then relays by the time to a commit | in `src/multicast`: `origin`, `relay`, `wire/report*`, `planning/links*`, `state/timing.h` | 25; 42 on top of the third, for half a point |
 | 5. Put the floor and this split into the reports, and give the simulator all eight syncs | `sim/flow`, `lab` | none: its figures will rise by about 12 ms (*replayed*) |
+
+The experiments are the commits eca1b127 to d8547d54, which are in the history but not in the tree. Their switches are environment variables, and need `--threads 1`.
