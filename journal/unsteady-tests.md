@@ -50,3 +50,10 @@ A second reader found that the saturated test's first replacement let all its sa
 Priorities are gone, since the two kinds of test no longer meet.
 
 **What is still a window.** Drivers on several machines can only make an appointment, which their test sets 20 s ahead. The test that kills one of the lab's nodes has a minute for it.
+
+**The main job after these fixes.** `tallyrun-lab run scenarios/five-continents.toml --warmup 10 --measure 20`, in turn on a fresh 32-core machine. No run had a violation, and the lab was valid in all.
+
+| | share | p50 ms | p99 ms | cores stolen |
+| --- | --- | --- | --- | --- |
+| 02578b0a | 0.923 · 0.923 · 0.921 | 435 · 440 · 452 | 511 · 521 · 540 | 0.4 · 0.6 · 1.0 |
+| cf368581 | 0.922 · 0.914 · 0.924 | 451 · 485 · 434 | 540 · 634 · 510 | 0.3 · 1.1 · 0.0 |
