@@ -1,6 +1,7 @@
 // m3 is removed, and its stream is to be erased. The ledger at m0 has yet to read its last batch.
 #include <gmock/gmock.h>
 
+#include "base/known_issue.h"
 #include "engine/test_network.h"
 #include "ledger/keepers.h"
 
@@ -213,6 +214,21 @@ TEST_F(AnUnreadStreamToErase, IsAwaitedWhileAllItsKeepersAreAway) {
   network->run(60s);
   for (const std::size_t keeper : keepers) network->start(keeper);
   read_all_and_see_it_erased();
+}
+
+using KnownIssueOfAnErasedStream = AnUnreadStreamToErase;
+
+TEST_F(KnownIssueOfAnErasedStream, EndsAtAWipedNodeThoughAMemberIsAway) {
+  ASSERT_NO_FATAL_FAILURE(begin(6));
+  network->start(late);
+  ASSERT_NO_FATAL_FAILURE(read_all_and_see_it_erased());
+  const std::size_t away = ranks[1], wiped = ranks[2];
+  network->stop(away);
+  network->wipe(wiped);
+  network->start(wiped);
+  EXPECTED_TO_FAIL(EXPECT_TRUE(network->run_until_trimmed(wiped, origin, kBatches + 1)));
+  network->start(away);
+  EXPECT_TRUE(network->run_until_trimmed(wiped, origin, kBatches + 1));
 }
 
 }  // namespace
