@@ -57,3 +57,14 @@ Priorities are gone, since the two kinds of test no longer meet.
 | --- | --- | --- | --- | --- |
 | 02578b0a | 0.923 · 0.923 · 0.921 | 435 · 440 · 452 | 511 · 521 · 540 | 0.4 · 0.6 · 1.0 |
 | cf368581 | 0.922 · 0.914 · 0.924 | 451 · 485 · 434 | 540 · 634 · 510 | 0.3 · 1.1 · 0.0 |
+
+At full length, with seed 2:
+
+| | share | p50 ms | p99 ms | cores stolen |
+| --- | --- | --- | --- | --- |
+| 02578b0a | 0.924 · 0.924 · 0.925 | 445 · 438 · 433 | 536 · 511 · 506 | 2.0 · 0.0 · 0.1 |
+| 272eb848 | 0.923 · 0.923 · 0.923 | 458 · 449 · 459 | 544 · 536 · 544 | 0.5 · 0.0 · 0.0 |
+
+So the fixes cost about 20 ms at p50 and 30 at p99. We suspect that [each commit is now stored before it is read](bug-b33-commit-published-unstored.md), but have not timed that by itself.
+
+**CI's time.** With a warm cache on 32 cores, the builds and linters took 7 minutes, the simulated phase 8, and the plain tests, the demo and TSan 7. The real-clock tests under ASan took 9 minutes beside other work.
