@@ -7,9 +7,8 @@ namespace tallyrun {
 
 // The wire formats that this program speaks. A release keeps that of the one before, so that members can
 // upgrade one at a time. What an older peer can safely skip needs no new number: see docs/upgrades.md.
-// Format 9 is not kept: its starts do not say how much of the log they keep, and its voters may vote twice.
 using WireVersion = std::uint16_t;
-inline constexpr WireVersion kWireVersionMin = 10, kWireVersion = 10;
+inline constexpr WireVersion kWireVersionMin = 11, kWireVersion = 11;
 
 struct Release {
   std::uint16_t major = 0, minor = 0, patch = 0;
