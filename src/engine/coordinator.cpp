@@ -18,6 +18,7 @@ Coordinator::Coordinator(const Settings& settings, Host host, std::unique_ptr<st
                                  std::bind_front(&custody::Freezes::agrees_to, &parts_.freezes)});
   follow_roster(now);
   parts_.trimmer.recall_omissions();
+  for (const MemberId origin : parts_.floors.take_overtrimmed()) parts_.trimmer.take_back_trim(origin);
   for (const MemberId origin : archive.origins()) on_growth(origin, archive.extent(origin).end);
   for (const auto& [origin, fork] : parts_.keeper.latest().forks) parts_.commits.halt(fork, now);
   parts_.commits.resume_halts(now);
@@ -49,12 +50,12 @@ Parts::Events Coordinator::events() {
 void Coordinator::follow_roster(Instant now) {
   parts_.multicast.set_group(parts_.group(), now);
   service_.follow_roster();
-  parts_.keepers.follow_roster();
+  parts_.copies.follow_roster();
   parts_.spread.follow_roster();
   parts_.handover.follow_roster();
   parts_.floors.follow_roster();
-  parts_.releases.follow_roster(now);
-  parts_.floor_fetcher.follow_roster();
+  parts_.lists.follow_roster();
+  parts_.floor_tally.follow_roster();
   parts_.replicator.follow_roster(now);
   parts_.commits.follow_roster();
   parts_.sweeper.follow_roster();
@@ -170,29 +171,34 @@ void Coordinator::tick(Instant now) {
 
   parts_.attestations.tick(now);
   parts_.consumers.tick(now);
+  if (service_.has_begun()) parts_.replay_point.tick(now);
+  trim(now);
+  tell_of_absent(now);
+}
+
+// Until it is in service, a node cannot tell whether it has lost consumers or announcements.
+void Coordinator::trim(Instant now) {
+  const bool knows_consumers = service_.has_begun() && parts_.consumers.are_known();
   parts_.ages.tick(now);
-  parts_.floor_fetcher.tick(now);
-  parts_.remnants.tick(parts_.keeper.latest().own.recovering, now);
+  parts_.checkpoints.tick(parts_.replicator.is_full() || parts_.disks.is_nearly_full(), now);
+  parts_.floor_tally.tick(now);
+  if (parts_.consumers.are_known())
+    parts_.announcements.tick(health_.streams_behind().empty() && knows_consumers, now);
+  if (knows_consumers) parts_.watermark_signer.tick(parts_.startup.epoch(), now);
+  parts_.floor_signer.tick(parts_.startup.epoch(), knows_consumers, now);
+  parts_.floor_taker.tick(now);
   parts_.erasures.tick(now);
   parts_.trimmer.tick(now);
-  if (service_.has_begun()) {
-    parts_.releases.tick(now);
-    parts_.corroboration.tick(now);
-    parts_.checkpointer.tick(now);
-    parts_.releaser.set_proposal(context_.self, parts_.checkpointer.proposal());
-    parts_.releaser.tick(now);
-    if (const auto own = parts_.releaser.sign_proposal(context_.self))
-      parts_.checkpointer.on_signed(context_.self, *own, now);
-  }
-  parts_.keepers.tick(now);
-  tell_of_absent(now);
+  parts_.pins.tick(now);
+  parts_.lists.tick(now);
+  parts_.copies.tick(now);
 }
 
 // At the least, a recovery has its epoch block to write.
 std::uint64_t Coordinator::log_missing() const {
   if (!parts_.keeper.latest().own.recovering) return 0;
   const Offset had = std::max(parts_.archive->extent(context_.self).end.offset,
-                              parts_.floors.known(context_.self).checkpoint.tip.offset);
+                              parts_.floors.known(context_.self).tip.offset);
   return std::max(parts_.standings.catch_up().end_vouched(), had + 1) - had;
 }
 
@@ -262,20 +268,14 @@ void Coordinator::serve(multicast::Read read) {
 void Coordinator::on_note(MemberId peer, const custody::Note& note, Instant now) {
   // What has come of a block that the peer's last start left unfinished would spoil the next.
   const custody::Note before = std::exchange(parts_.last_notes[peer], note);
-  if (before.pulse.epoch > 0 && before.pulse.epoch < note.pulse.epoch) {
-    parts_.replicator.wake(peer, now);
-    parts_.floor_fetcher.on_start_of(peer);
-  }
+  if (before.pulse.epoch > 0 && before.pulse.epoch < note.pulse.epoch) parts_.replicator.wake(peer, now);
   parts_.standings.catch_up().on_heard(peer, now);
   parts_.rosters.on_heard_of({note.roster_version}, peer, now);
   if (note.roster_version <= context_.roster->version) parts_.agreement.on_note(peer, now);
-  parts_.floor_fetcher.on_heard_of(peer, note.floor, peer, now);
-  parts_.floor_fetcher.on_heard_of(context_.self, note.floor_held, peer, now);
-  parts_.keepers.on_note(peer, note);
-  parts_.releaser.on_note(peer, note, now);
+  parts_.lists.on_note(peer, note, now);
+  parts_.copies.on_note(peer, note);
   // A note that does not know of this start may be older than what was delivered before it.
   const bool is_fresh = note.echo.epoch == parts_.startup.epoch();
-  if (service_.has_begun() && is_fresh) parts_.releases.on_note(peer, note);
   if (note.saved && is_fresh) parts_.feed.on_announced(peer, *note.saved);
   if (is_fresh) end_inquiry_.on_note(peer, note);
   service_.on_note(peer, note, now);

@@ -31,6 +31,7 @@ class Coordinator {
   void follow_commits(Instant now);
   void offer_own_stream(Instant now);
   void tick(Instant now);
+  void trim(Instant now);
   std::uint64_t log_missing() const;
   void tell_of_absent(Instant now);
   void serve(multicast::Read read);

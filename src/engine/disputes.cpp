@@ -16,7 +16,7 @@ void Disputes::on_chain_reply(MemberId peer, const custody::ChainReply& reply, I
     return;
   // By way of a floor beyond those bytes, it may have come over from the other history since.
   const multicast::Dispute& dispute = found->second.dispute;
-  const ledger::Tip& floor = parts_.floors.known(dispute.origin).checkpoint.tip;
+  const ledger::Tip& floor = parts_.floors.known(dispute.origin).tip;
   if (reply.floor <= floor.height && floor.offset <= dispute.offset) parts_.multicast.uphold(dispute, now);
 }
 

@@ -162,7 +162,8 @@ std::shared_ptr<const custody::Inventory> Engine::inventory() const {
   std::set<MemberId> stranded, halted, unmended;
   for (const ledger::Member* member : roster()->everybody()) {
     committed[member->id] = parts_.commits.point(member->id);
-    released[member->id] = parts_.releases.released(member->id);
+    released[member->id] = std::max(parts_.announcements.confirmed(member->id),
+                                    parts_.floors.voted(member->id).tip.next_sequence);
     const auto stop = parts_.feed.stream(member->id).short_of_end;
     if (parts_.context.end_of(member->id) == nullptr && stop &&
         stop->kind == custody::StreamFault::Kind::kIncomplete)
@@ -222,9 +223,7 @@ absl::Status Engine::declare_current(Instant) {
 absl::StatusOr<ledger::Checkpoint> Engine::checkpoint(MemberId origin, bool at_end) const {
   const custody::Context& context = parts_.context;
   if (!context.roster->find_present_or_former(origin)) return absl::NotFoundError("there is no such member");
-  const ledger::Checkpoint& floor = parts_.remnants.is_longest_copy(origin)
-                                        ? parts_.floors.base(origin)
-                                        : parts_.floors.stored(origin).checkpoint;
+  const ledger::Checkpoint& floor = parts_.floors.stored(origin);
   const ledger::Tip end = parts_.archive->extent(origin).end;
   if (floor.is_sound(context.network) && (!at_end || floor.tip.next_sequence >= end.next_sequence))
     return floor;

@@ -36,12 +36,12 @@ bool is_business_of_former_member(const Message& message) {
 bool Inbox::has_time_for(MemberId peer, const Message& message) {
   constexpr std::size_t kChecksPerTick = 36, kReadsPerTickMin = 4, kReadsPerTickOfAll = 96;
   constexpr std::size_t kSignaturesPerTick = 64;   // twice as many rounds as a member begins
-  constexpr std::size_t kDocumentsPerTick = 1024;  // the floors of the largest network
+  constexpr std::size_t kDocumentsPerTick = 1024;  // the lists of the largest network
   const bool is_behind = parts_.peer_jobs.backlog(peer, purpose_of(message)) >= kBacklogMax;
   if (std::holds_alternative<FragmentRequest>(message))
     return ++handled_[peer].documents <= kDocumentsPerTick;
   if (const auto* fragment = std::get_if<Fragment>(&message))
-    return !is_behind || fragment->subject.kind != Kind::kFloor;
+    return !is_behind || fragment->subject.kind != Kind::kCheckpoint;
   // A round takes one from each voter, and checks no more than it needs.
   if (std::holds_alternative<SignatureReply>(message)) return true;
   if (std::holds_alternative<SignatureRequest>(message))
@@ -72,8 +72,6 @@ void Inbox::on_message(MemberId peer, const Message& message, Instant now) {
 }
 
 void Inbox::route(MemberId peer, const Message& message, Instant now) {
-  // Until it has settled, this node cannot vouch for its own log, nor speak for its consumers.
-  const bool in_service = service_.has_begun();
   const Overloaded handlers{
       [&](const ChainQuery& query) { on_chain_query(peer, query, now); },
       [&](const ChainReply& reply) { on_chain_reply(peer, reply, now); },
@@ -83,10 +81,8 @@ void Inbox::route(MemberId peer, const Message& message, Instant now) {
         if (const std::optional<Bytes> document = parts_.downloads.on_fragment(peer, fragment, now))
           on_fetched(peer, fragment.subject, *document, now);
       },
-      [&](const KeepingQuery& query) {
-        parts_.outbox.send(peer, parts_.releaser.answer(peer, query, parts_.startup.epoch(), in_service));
-      },
-      [&](const Keeping& keeping) { on_keeping(peer, keeping, now); },
+      [&](const KeepingQuery& query) { parts_.copies.on_query(peer, query, parts_.startup.epoch()); },
+      [&](const Keeping& keeping) { parts_.copies.on_keeping(peer, keeping); },
       [&](const RosterDigest& held) { parts_.rosters.on_digest(peer, held, now); },
       [&](const BranchQuery& query) { parts_.branches.on_query(peer, query); },
       [&](const BranchReply& reply) {
@@ -137,35 +133,25 @@ void Inbox::on_chain_reply(MemberId peer, const ChainReply& reply, Instant now) 
   parts_.fork_detector.on_chain_reply(reply);
   parts_.remote_damage.on_chain_reply(peer, reply, now);
   parts_.census.on_chain_reply(peer, reply);
-  parts_.corroboration.on_chain_reply(peer, reply, now);
   parts_.erasures.on_chain_reply(reply, now);
   parts_.shortfalls.on_chain_reply(peer, reply);
   disputes_.on_chain_reply(peer, reply, now);
-  parts_.floor_fetcher.on_heard_of(origin, reply.floor, peer, now);
-}
-
-void Inbox::on_keeping(MemberId peer, const Keeping& keeping, Instant now) {
-  parts_.keepers.on_keeping(peer, keeping);
-  if (keeping.proposal && service_.has_begun()) parts_.checkpointer.on_signed(peer, *keeping.proposal, now);
-  if (keeping.proposal) parts_.remnants.on_signed(peer, *keeping.proposal);
-  for (const auto& [origin, word] : keeping.words) {
-    if (parts_.context.roster->find_present_or_former(origin))
-      parts_.floor_fetcher.on_heard_of(origin, word.floor, peer, now);
-  }
 }
 
 void Inbox::serve(MemberId peer, const FragmentRequest& request) {
-  const ledger::Floor& floor = parts_.floors.known(request.subject.origin);
-  const ledger::Checkpoint* proposal = parts_.remnants.proposal();
-  if (proposal == nullptr) proposal = parts_.checkpointer.proposal();
-  if (request.subject.origin == peer) proposal = &parts_.floors.base(peer);
-  if (request.subject.kind == Kind::kRoster) parts_.rosters.on_fragment_request(peer, request);
-  if (request.subject.kind == Kind::kMotion) parts_.succession.on_fragment_request(peer, request);
-  if (request.subject.kind == Kind::kOrphans) parts_.orphan_holder.on_request(peer, request);
-  if (request.subject.kind == Kind::kFloor && floor.checkpoint.tip.height > 0)
-    parts_.downloads.serve(peer, request, floor.checkpoint.tip.height, encode(floor));
-  if (request.subject.kind == Kind::kProposal && proposal != nullptr)
-    parts_.downloads.serve(peer, request, proposal->tip.height, encode(*proposal));
+  switch (request.subject.kind) {
+    case Kind::kRoster:
+      return parts_.rosters.on_fragment_request(peer, request);
+    case Kind::kMotion:
+      return parts_.succession.on_fragment_request(peer, request);
+    case Kind::kCheckpoint:
+      return parts_.floor_taker.on_request(peer, request);
+    case Kind::kOrphans:
+      return parts_.orphan_holder.on_request(peer, request);
+    case Kind::kWatermarks:
+    case Kind::kFloors:
+      return parts_.lists.on_request(peer, request);
+  }
 }
 
 void Inbox::on_fetched(MemberId peer, Subject subject, ByteView document, Instant now) {
@@ -174,13 +160,13 @@ void Inbox::on_fetched(MemberId peer, Subject subject, ByteView document, Instan
       return parts_.rosters.on_fetched(peer, document, now);
     case Kind::kMotion:
       return parts_.succession.on_fetched(peer, document);
-    case Kind::kFloor:
-      return parts_.floor_fetcher.on_fetched(peer, subject.origin, document);
+    case Kind::kCheckpoint:
+      return parts_.floor_taker.on_fetched(subject.origin, document, now);
     case Kind::kOrphans:
       return parts_.rescuer.on_fetched(peer, Slice::copy_of(document), now);
-    case Kind::kProposal:
-      return subject.origin == parts_.context.self ? parts_.remnants.on_base(document)
-                                                   : parts_.releaser.on_fetched(peer, document);
+    case Kind::kWatermarks:
+    case Kind::kFloors:
+      return parts_.lists.on_fetched(subject, document);
   }
 }
 

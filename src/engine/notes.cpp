@@ -29,7 +29,7 @@ void Notes::on_note(MemberId peer, const custody::Note& note, Instant now) {
 }
 
 // A checkpoint has no time, so the members keep that of a log which is trimmed whole, in case its origin
-// loses its disk. It comes with the proposal, and so is stored no later than the release.
+// loses its disk. It comes with the announcement, and so before the watermark.
 void Notes::keep_times(MemberId peer, const custody::Note& note) {
   if (note.time_ms > time_of(times_.latest(), peer)) times_.change(kNever)[peer] = note.time_ms;
   if (note.echoed_time_ms <= parts_.saver.latest_time_ms() || service_.has_begun()) return;
@@ -81,23 +81,22 @@ custody::Note Notes::note_for(MemberId peer) const {
   const auto is_elder = [&] {
     return context_.self < peer || context_.roster->chain().front()->find(context_.self) != nullptr;
   };
-  note.is_witness = !heard.settled && (correspondents_.of(peer).was_settled ||
-                                       (is_elder() && parts_.releases.has_first_disk()));
+  note.is_witness = !heard.settled &&
+                    (correspondents_.of(peer).was_settled || (is_elder() && parts_.ages.has_first_disk()));
   const custody::Feed::Stream stream = parts_.feed.stream(peer);
   note.wants_saved = !stream.announced || stream.has_open_question();
   // After a lost disk it may go on with less than it once announced.
   const bool is_news = heard.wants_saved || heard.echo <= service_.first_pulse();
   if (service_.has_begun() && (is_news || note.final)) note.saved = parts_.saver.saved().next_sequence;
-  const ledger::Checkpoint* proposal = service_.has_begun() ? parts_.checkpointer.proposal() : nullptr;
-  if (proposal != nullptr) note.proposal = proposal->tip.height;
-  const ledger::Checkpoint& last =
-      proposal != nullptr ? *proposal : parts_.floors.known(context_.self).checkpoint;
-  if ((proposal != nullptr || note.saved) && last.tip.next_sequence == parts_.saver.saved().next_sequence)
+  const ledger::Sequence saved = parts_.saver.saved().next_sequence;
+  const ledger::Sequence trimmed = parts_.floors.known(context_.self).tip.next_sequence;
+  if (service_.has_begun() && std::max(parts_.announcements.announced(context_.self), trimmed) >= saved &&
+      (trimmed < saved || note.saved))
     note.time_ms = parts_.saver.latest_time_ms();
   if (!heard.settled) note.echoed_time_ms = time_of(times_.latest(), peer);
-  if (parts_.remnants.proposal()) note.proposal = parts_.remnants.proposal()->tip.height;
-  const ledger::Tip& floor = parts_.floors.known(peer).checkpoint.tip;
-  if (floor.height > heard.floor) note.floor_held = floor.height;
+  if (parts_.floors.is_ordered(peer) && parts_.floors.height(peer) > heard.floor)
+    note.floor_held = parts_.floors.height(peer);
+  parts_.lists.fill_in(note, peer);
   return note;
 }
 
@@ -135,8 +134,7 @@ void Notes::update_headline(Instant now) {
       .hurry = !founding && (lease_is_short || now - service_.awaited_at() < periods.background()),
       .hurries_all = !service_.was_leased() || now - service_.awaited_at() < periods.background(),
       .final = service_.has_begun() && service_.state(now) == custody::State::kLeaving &&
-               parts_.saver.idle() && parts_.releaser.has_handed_over() &&
-               parts_.handover.is_done(parts_.saver.saved().next_sequence, now)};
+               parts_.saver.idle() && parts_.handover.is_done(parts_.saver.saved().next_sequence, now)};
   if (next == headline_) return;
   headline_ = next;
   for (const MemberId peer : context_.peers) {

@@ -1,7 +1,6 @@
 #include "engine/parts.h"
 
 #include "base/codec.h"
-#include "ledger/keepers.h"
 
 namespace tallyrun::engine {
 namespace {
@@ -15,10 +14,6 @@ multicast::Group group_of(const ledger::Roster& roster, MemberId self, const cus
   for (const ledger::Member& member : roster.former_members)
     member.id == self ? group.members.push_back({self, member.weight}) : group.former.push_back(member.id);
   group.pair_key = std::bind_front(&custody::Context::pair_secret, context);
-  // With as many that may stand in for them.
-  group.keepers = [context](MemberId origin) {
-    return rank_keepers(*context->roster, origin, 2 * context->roster->keepers);
-  };
   return group;
 }
 
@@ -48,11 +43,23 @@ Parts::Parts(const Settings& settings, Host host, std::unique_ptr<store::Archive
 
 multicast::Group Parts::group() const { return group_of(*context.roster, context.self, &context); }
 
+void Parts::on_block(MemberId origin, const ledger::Tip& tip) {
+  if (checkpoints.on_block(origin, tip)) checkpoints.note(states.checkpoint_at(origin, tip).value());
+}
+
+std::optional<ledger::Checkpoint> Parts::checkpoint_at_end(MemberId origin) const {
+  const ledger::Tip end = archive->extent(origin).end;
+  if (origin != context.self) return states.checkpoint_at(origin, end);
+  if (!startup.settled() || saver.saved().next_sequence == ledger::kFirstSequence) return std::nullopt;
+  return saver.checkpoint();
+}
+
 void Parts::on_settling(custody::Startup::Disk disk, Instant now) {
   using enum custody::Startup::Disk;
-  if (disk != kKept || !standings.was_proven()) releases.doubt_all(now);
   if (disk == kOld) ages.on_recovered(now);
-  if (disk != kKept) checkpointer.on_recovered(now);
+  if (disk == kKept) return;
+  replay_point.on_recovered(now);
+  checkpoints.forget_from(context.self, archive->extent(context.self).end.height + 1);
 }
 
 }  // namespace tallyrun::engine

@@ -17,13 +17,16 @@
 #include "custody/orphans/fresh_numbers.h"
 #include "custody/orphans/holder.h"
 #include "custody/saving/drafter.h"
+#include "custody/saving/replay_point.h"
 #include "custody/starting/standings.h"
 #include "custody/starting/startup.h"
 #include "custody/talking/rosters.h"
-#include "custody/trimming/checkpointer.h"
-#include "custody/trimming/releaser.h"
-#include "custody/trimming/remnants.h"
+#include "custody/trimming/floor_signer.h"
+#include "custody/trimming/floor_taker.h"
+#include "custody/trimming/pins.h"
+#include "custody/trimming/spread.h"
 #include "custody/trimming/trimmer.h"
+#include "custody/trimming/watermark_signer.h"
 #include "engine/engine.h"
 #include "engine/peer_jobs.h"
 
@@ -64,6 +67,7 @@ struct Parts {
   custody::RetryState retries{0};
   custody::Saver saver{context, outbox, keeper, retries,
                        std::bind_front(&custody::Commits::on_saved, &commits)};
+  custody::ReplayPoint replay_point{context, keeper, saver};
   custody::Triage triage{context, outbox, random, retries, saver};
   custody::Drafter drafter{context, triage, saver};
   custody::Rescuer rescuer{context, outbox, downloads, orphan_files, retries, triage};
@@ -73,8 +77,9 @@ struct Parts {
 
   custody::Feed feed{*archive};
   custody::Syncer syncer{context, feed, events.on_offered};
-  custody::StreamStates states{context, [this](MemberId origin) { return floors.base(origin); },
-                               std::bind_front(&custody::Replicator::wake, &replicator)};
+  custody::StreamStates states{context, [this](MemberId origin) { return floors.stored(origin); },
+                               std::bind_front(&custody::Replicator::wake, &replicator),
+                               std::bind_front(&Parts::on_block, this)};
   custody::Lineages lineages{context, std::bind_front(&custody::Replicator::take_checked, &replicator)};
   custody::Revocations revocations{context, outbox, lineages,
                                    std::bind_front(&custody::Replicator::take_checked, &replicator)};
@@ -88,34 +93,45 @@ struct Parts {
                                  events.on_growth};
 
   custody::Floors floors{context, outbox};
-  custody::Keepers keepers{context, outbox};
-  custody::Spread spread{context, retries, saver, floors, keepers};
+  custody::PeerCopies copies{context, outbox, feed, floors};
+  custody::Spread spread{context, retries, saver, floors};
   custody::Ages ages{context, keeper};
-  custody::Releases releases{context, keeper, floors};
+  custody::Checkpoints checkpoints{context,
+                                   keeper,
+                                   feed,
+                                   floors,
+                                   [this](MemberId origin) { return commits.point(origin); },
+                                   std::bind_front(&Parts::checkpoint_at_end, this)};
+  custody::Lists lists{context, outbox, random, downloads, last_notes};
+  custody::FloorTally floor_tally{context, agreement, lists, floors, checkpoints};
+  custody::Announcements announcements{context, keeper, last_notes, lists, floors, floor_tally};
   custody::Consumers consumers{
-      context,    outbox,
-      keeper,     feed,
-      replicator, releases,
-      keepers,    [this](MemberId origin) -> const quorum::Chain& { return commits.voting().chain(origin); }};
-  custody::FloorFetcher floor_fetcher{
-      context,    outbox,   downloads, agreement, keeper,
-      replicator, releases, keepers,   floors,    std::bind_front(&Parts::examine, this)};
-  custody::Checkpointer checkpointer{context,   random, keeper,   saver,   spread,
-                                     consumers, ages,   releases, keepers, floors};
-  custody::Remnants remnants{context, outbox, downloads, last_notes, keepers, floors};
-  custody::Erasures erasures{context,   outbox, random,   keeper,  feed,
-                             consumers, ages,   releases, keepers, floors};
-  custody::Corroboration corroboration{
-      context, outbox, random, last_notes, floors, [this](MemberId origin) { return commits.point(origin); }};
-  custody::Releaser releaser{
       context,
       outbox,
-      {keeper, replicator, feed, consumers, ages, floor_fetcher, erasures, corroboration},
-      downloads,
-      releases,
-      keepers,
+      keeper,
+      feed,
+      replicator,
       floors,
-      std::bind_front(&Parts::examine, this)};
+      announcements,
+      copies,
+      [this](MemberId origin) -> const quorum::Chain& { return commits.voting().chain(origin); }};
+  custody::WatermarkSigner watermark_signer{context,     ages,        consumers,     floors,
+                                            floor_tally, checkpoints, announcements, lists};
+  custody::FloorSigner floor_signer{context,     outbox,        agreement,   ages, floors,
+                                    floor_tally, announcements, checkpoints, lists};
+  custody::FloorTaker floor_taker{context,
+                                  outbox,
+                                  random,
+                                  downloads,
+                                  ages,
+                                  consumers,
+                                  floor_tally,
+                                  lists,
+                                  checkpoints,
+                                  floors,
+                                  std::bind_front(&Parts::examine, this)};
+  custody::Erasures erasures{context, outbox, random, keeper, floor_tally, checkpoints, copies, floors};
+  custody::Pins pins{context, ages, consumers, floors, lists, checkpoints};
   custody::Trimmer trimmer{context,
                            outbox,
                            keeper,
@@ -123,11 +139,10 @@ struct Parts {
                            ages,
                            floors,
                            states,
-                           keepers,
+                           copies,
                            replicator,
                            feed,
                            [this](MemberId origin) { return commits.point(origin); },
-                           [this](MemberId origin) { return commits.milestones().are_noted(origin); },
                            [this](const ledger::Checkpoint& floor) { fork_detector.on_stray_floor(floor); }};
 
   custody::Commits commits{context,
@@ -143,14 +158,15 @@ struct Parts {
   custody::Holes holes{context, commits.record(), floors, feed};
   custody::Standings standings{context, outbox, random, keeper, slate, commits, holes, feed};
   custody::Attestations attestations{context, outbox, random, keeper, commits.voting(), standings.catch_up()};
-  custody::Attester attester{context, outbox, random, commits.voting(), attestations, releases, consumers};
+  custody::Attester attester{context,      outbox,        random,   commits.voting(),
+                             attestations, announcements, consumers};
   custody::Succession succession{
       context, outbox, keeper, downloads, rosters, commits.voting(), standings.catch_up()};
   custody::Signer signer{context, commits, [this](MemberId asker, const custody::SignatureReply& reply) {
                            asker == context.self ? certifier.on_reply(asker, reply)
                                                  : outbox.send(asker, reply);
                          }};
-  custody::Certifier certifier{context, outbox, random, commits, signer, floors, erasures, replicator};
+  custody::Certifier certifier{context, outbox, random, commits, signer, floors, erasures};
 
   custody::Mender mender{context, outbox, random, feed, holes};
   custody::Branches branches{context,
@@ -161,8 +177,8 @@ struct Parts {
                              commits,
                              standings.catch_up().handover(),
                              std::bind_front(&custody::Startup::yields, &startup)};
-  custody::ForkDetector fork_detector{context, outbox,   random, keeper,        replicator,
-                                      commits, branches, floors, floor_fetcher, feed};
+  custody::ForkDetector fork_detector{context, outbox,   random, keeper, replicator,
+                                      commits, branches, floors, feed};
   custody::Sweeper sweeper{context, saver, replicator, commits, branches, feed};
   custody::Freezes freezes{context,    outbox,      random,     keeper,
                            last_notes, revocations, replicator, standings.catch_up(),
@@ -183,10 +199,12 @@ struct Parts {
                            retries,
                            std::bind_front(&Parts::on_settling, this)};
   custody::Handover handover{context, outbox, keeper, last_notes, spread, commits, orphan_holder};
-  custody::Shortfalls shortfalls{context, outbox, replicator, keepers, feed};
+  custody::Shortfalls shortfalls{context, outbox, replicator, copies, feed};
 
  private:
   void examine(const ledger::Seal& seal) { fork_detector.examine(seal); }
+  void on_block(MemberId origin, const ledger::Tip& tip);
+  std::optional<ledger::Checkpoint> checkpoint_at_end(MemberId origin) const;
   void on_settling(custody::Startup::Disk disk, Instant now);
 };
 

@@ -7,10 +7,9 @@ using custody::State;
 
 // A trim proves no commit, unless the voters have signed its floor.
 ledger::Sequence next_committed(const Parts& parts, MemberId origin) {
-  const ledger::Floor& floor = parts.floors.stored(origin);
-  const ledger::Sequence proven =
-      std::max(parts.commits.point(origin).next_sequence,
-               floor.signatures.empty() ? ledger::kFirstSequence : floor.checkpoint.tip.next_sequence);
+  const ledger::Sequence proven = std::max(
+      parts.commits.point(origin).next_sequence,
+      parts.floors.is_voted(origin) ? parts.floors.stored(origin).tip.next_sequence : ledger::kFirstSequence);
   return std::max(parts.feed.stream(origin).as_committed().offered(),
                   std::min(proven, parts.archive->extent(origin).begin.next_sequence));
 }
@@ -27,6 +26,7 @@ custody::StreamStatus stream_status(const Parts& parts, const Service& service, 
   // Its own batches are here from their receipt on, but offered only once they are forwarded.
   const ledger::Sequence next =
       own && service.knows_log() ? std::max(offered, parts.saver.saved().next_sequence) : offered;
+  const std::uint64_t watermark = parts.lists.watermarks_of(parts.context.self).of(origin).height;
   custody::StreamStatus status{
       .origin = origin,
       .first_sequence = extent.begin.next_sequence,
@@ -37,10 +37,13 @@ custody::StreamStatus stream_status(const Parts& parts, const Service& service, 
       .gap_begin = extent.omitted ? extent.omitted->begin.next_sequence : 0,
       .gap_end = extent.omitted ? extent.omitted->end.next_sequence : 0,
       .tip = own ? extent.durable : extent.end,
-      .floor = parts.floors.stored(origin).checkpoint.tip,
+      .floor = parts.floors.stored(origin).tip,
+      .watermark = watermark,
+      .own_floor = parts.lists.last_floors_of(parts.context.self).of(origin).tip.height,
       .synced = extent.durable.offset,
+      .lagging = parts.floor_tally.reached(origin).height > std::max(watermark, parts.floors.height(origin)),
       .current = parts.standings.catch_up().standing(origin) == quorum::Standing::kCurrent,
-      .floor_unproven = parts.floor_fetcher.awaits_proof(origin),
+      .floor_unproven = parts.floor_taker.awaits_proof(origin),
       .forked = parts.keeper.has_forked(origin) || parts.commits.is_halted(origin),
       .frozen = parts.context.withdrawals.of(origin).frozen_by.has_value(),
       .handed_over =
@@ -49,7 +52,7 @@ custody::StreamStatus stream_status(const Parts& parts, const Service& service, 
       .invalid = stream.is_invalid(),
       .incomplete = is_told(custody::StreamFault::Kind::kIncomplete),
       .stalled = is_told(custody::StreamFault::Kind::kStalled)};
-  if (const auto found = parts.releaser.pinned_by().find(origin); found != parts.releaser.pinned_by().end()) {
+  if (const auto found = parts.pins.pinned_by().find(origin); found != parts.pins.pinned_by().end()) {
     constexpr std::size_t kNamesMax = 4;
     std::copy_n(found->second.begin(), std::min(found->second.size(), kNamesMax),
                 std::back_inserter(status.pinned_by));
@@ -91,9 +94,7 @@ std::string explain_leaving(const Parts& parts, const Notes& notes, Instant now)
   if (notes.says_final())
     return "this member is leaving, and has handed over all that it saved and held; it can be removed";
   std::string text = "this member is leaving";
-  std::vector<MemberId> heirs;
-  std::ranges::set_union(parts.handover.lacking(parts.saver.saved().next_sequence),
-                         parts.releaser.awaited_heirs(), std::back_inserter(heirs));
+  const std::vector<MemberId> heirs = parts.handover.lacking(parts.saver.saved().next_sequence);
   if (!heirs.empty()) {
     text += "; most of those who stay must hold what it saved and held, and these do not yet: " +
             parts.context.names_of(heirs);
@@ -206,7 +207,7 @@ custody::Status status_of(const Parts& parts, const Service& service, const Note
                                  health.why_readers_wait(now));
   if (!service.has_begun() && status.state <= State::kRecovering) {
     custody::Hindrance hindrance = parts.startup.hindrance(now);
-    status.detail = parts.remnants.hindrance().value_or(std::move(hindrance.text));
+    status.detail = std::move(hindrance.text);
     status.waiting_for = std::move(hindrance.members);
   }
   if (status.state == State::kStandby || (!service.has_begun() && status.state <= State::kRecovering))
@@ -214,7 +215,7 @@ custody::Status status_of(const Parts& parts, const Service& service, const Note
   parts.disks.report(status);
   status.files_set_aside = parts.orphan_holder.files_set_aside();
   std::set<MemberId> pinned_by;
-  for (const auto& [origin, members] : parts.releaser.pinned_by())
+  for (const auto& [origin, members] : parts.pins.pinned_by())
     pinned_by.insert(members.begin(), members.end());
   status.pinned_by.assign(pinned_by.begin(), pinned_by.end());
   status.replicas_unwritable = parts.disks.are_replicas_stalled(now) ||

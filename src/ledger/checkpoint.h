@@ -16,7 +16,6 @@ struct Checkpoint {
   // Of the block before `tip`: a member that holds another there can prove the fork, though all have trimmed.
   Seal seal;
 
-  // What voters sign. See floor.h.
   Digest digest(const NetworkId& network) const;
   // Whether the seal proves the tip's height, hash and mark, and `producers`. A cursor with that mark has
   // then read the very block that the stream goes on from. An honest origin saves no block without batches,

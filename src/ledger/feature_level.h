@@ -12,9 +12,10 @@ using FeatureLevel = std::uint32_t;
 inline constexpr FeatureLevel kLevelOfTaggedRosters = 1;  // quorum share, keepers, addresses, suspension
 inline constexpr FeatureLevel kLevelOfTrimNotes =
     2;  // an archive must show why it lacks a stream's beginning
+inline constexpr FeatureLevel kLevelOfLongestLag = 3;
 
 // The highest that this program has, and that of a new network.
-inline constexpr FeatureLevel kFeatureLevel = kLevelOfTrimNotes;
+inline constexpr FeatureLevel kFeatureLevel = kLevelOfLongestLag;
 
 // UNIMPLEMENTED if this program lacks it.
 absl::Status check_feature_level(std::uint64_t level);

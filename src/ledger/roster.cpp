@@ -102,13 +102,15 @@ std::optional<std::string> flaw_of(const Governance& governance) {
 
 // Format 4 has no place for these, so its signatures would not cover them.
 std::optional<RosterFlaw> flaw_of_level(const Roster& roster) {
-  if (roster.feature_level >= kLevelOfTaggedRosters) return std::nullopt;
-  const auto needs_level = [](std::string_view what) {
+  const auto needs_level = [](std::string_view what, FeatureLevel level = kLevelOfTaggedRosters) {
     return fmt::format(
         "{0} needs feature level {1}; once every member has upgraded, begin with `tallyrun roster "
         "set-feature-level {1}`",
-        what, kLevelOfTaggedRosters);
+        what, level);
   };
+  if (roster.has_longest_lag() && roster.feature_level < kLevelOfLongestLag)
+    return RosterFlaw{nullptr, needs_level("a longest lag", kLevelOfLongestLag)};
+  if (roster.feature_level >= kLevelOfTaggedRosters) return std::nullopt;
   if (roster.quorum_share != QuorumShare{}) return RosterFlaw{nullptr, needs_level("another quorum share")};
   if (roster.keepers != kKeepersMin) return RosterFlaw{nullptr, needs_level("another number of keepers")};
   for (const Member* member : roster.everybody()) {
@@ -282,6 +284,10 @@ std::optional<RosterFlaw> find_flaw(const Roster& roster) {
     return RosterFlaw{nullptr, "the retention must be whole milliseconds, up to ten years"};
   if (!roster.quorum_share.is_valid())
     return RosterFlaw{nullptr, fmt::format("the quorum share must be {}", kQuorumShareForms)};
+  if (roster.longest_lag < 0s || roster.longest_lag > kRetentionMax || roster.longest_lag % 1ms != 0s ||
+      roster.longest_lag_bytes > INT64_MAX)
+    return RosterFlaw{nullptr,
+                      "the longest lag must be whole milliseconds, up to ten years, and under 2^63 bytes"};
   if (roster.keepers < kKeepersMin || roster.keepers > kKeepersMax)
     return RosterFlaw{nullptr, fmt::format("a stream needs from {} to {} keepers", kKeepersMin, kKeepersMax)};
   if (std::optional<RosterFlaw> flaw = flaw_of_level(roster)) return flaw;

@@ -98,7 +98,7 @@ struct Member {
 // Four are the fewest of which one may be hostile. Every node checks every voter's signatures, hence a most.
 inline constexpr std::size_t kVotersMin = 4, kVotersMax = 100;
 
-// Of each stream: so many members keep what some member has not released. See keepers.h.
+// Earlier releases left backlogs to so many members. The number stays in their rosters, and means nothing.
 inline constexpr std::size_t kKeepersMin = 4, kKeepersMax = 100;
 
 inline constexpr Duration kDefaultRetention = 24h;
@@ -152,6 +152,10 @@ struct Roster {
   FeatureLevel feature_level = kFeatureLevel;  // it never falls
   QuorumShare quorum_share;
   std::size_t keepers = kKeepersMin;
+  // Beyond the retention, nothing is kept for a member for longer than this, in whole milliseconds, nor more
+  // bytes than these, of all streams together. Zero is no limit.
+  Duration longest_lag{};
+  std::uint64_t longest_lag_bytes = 0;
   bool is_in_format3 = false;  // only its digest differs for that, and its successors are not
   Signatures signatures;       // each of the digest
   // The voters' part, which the digest does not cover either. See roster_log.h.
@@ -176,6 +180,7 @@ struct Roster {
   std::size_t weak_quorum() const;
   // So many voters must have synced a block before it is committed.
   std::size_t commit_quorum() const { return quorum_share.of(voters().size()); }
+  bool has_longest_lag() const { return longest_lag > Duration{} || longest_lag_bytes > 0; }
   // Brings the number of voters within its bounds, in favour of the members that have been there longest.
   void fit_voters();
 

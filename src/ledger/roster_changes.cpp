@@ -172,8 +172,8 @@ void compare_members(Lines& lines, const Roster& before, const Roster& after) {
 
 std::vector<std::string> describe_changes(const Roster& before, const Roster& after) {
   const auto& [network, version, parent, governance, receiver_floor, retention, members, former_members,
-               lost_keys, replaces, feature_level, quorum_share, keepers, is_in_format3, signatures, commit,
-               decisions, predates_votes] = after;
+               lost_keys, replaces, feature_level, quorum_share, keepers, longest_lag, longest_lag_bytes,
+               is_in_format3, signatures, commit, decisions, predates_votes] = after;
   Lines lines;
   compare(lines, before.governance, governance);
   if (!before.members.empty() && feature_level > before.feature_level) {
@@ -189,6 +189,15 @@ std::vector<std::string> describe_changes(const Roster& before, const Roster& af
         after.commit_quorum(), voters, 2 * after.commit_quorum() - voters);
   }
   compare(lines, "the number of keepers of each stream", before.keepers, keepers);
+  const auto lag_text = [](const Roster& roster) {
+    std::string text = roster.longest_lag > Duration{} ? text_of(roster.longest_lag) : "";
+    if (roster.longest_lag_bytes > 0)
+      text += fmt::format("{}{} bytes", text.empty() ? "" : " or ", roster.longest_lag_bytes);
+    return text.empty() ? "unlimited" : text;
+  };
+  compare(lines, "the longest lag", lag_text(before), lag_text(after));
+  if (after.has_longest_lag() && lag_text(before) != lag_text(after))
+    say(lines, "WARNING: the others erase what a member has not read, once it lags by more than that");
   compare(lines, "the receiver floor", text_of(before.receiver_floor), text_of(receiver_floor));
   compare(lines, "the retention", before.members.empty() ? "" : text_of(before.retention),
           text_of(retention));

@@ -12,7 +12,8 @@
 //   producer   = id name key:32 added_in (0 | revoked_in) flags (1: ratified_tip) (2: count rival_key:32*)
 // A step leaves out the governance and the members that are as in its parent. Only format 5 has the parts in
 // brackets. Its extensions (base/extensions.h) are left out while they have their defaults:
-//   of the contents, 1: the quorum share's numerator and denominator; 2: the number of keepers
+//   of the contents, 1: the quorum share's numerator and denominator; 2: the number of keepers;
+//     3: longest_lag_ms longest_lag_bytes
 //   of a member, 1: count other_address*; 2, which is empty: it is suspended
 // A new extension needs a new feature level, since nobody may follow a roster that it understands in part.
 #include "ledger/roster_codec.h"
@@ -34,7 +35,7 @@ using Shared = std::shared_ptr<const Roster>;
 
 constexpr std::uint64_t kRatified = 1, kHasRivals = 2;
 constexpr std::uint64_t kTrimmed = 1, kHasLastRead = 2;
-constexpr std::uint64_t kQuorumShareTag = 1, kKeepersTag = 2;
+constexpr std::uint64_t kQuorumShareTag = 1, kKeepersTag = 2, kLongestLagTag = 3;
 constexpr std::uint64_t kOtherAddressesTag = 1, kSuspendedTag = 2;
 constexpr std::string_view kMagicStem = kRosterMagic.substr(0, kRosterMagic.size() - 1);
 constexpr std::string_view kVotesMagic = "TRV1";
@@ -169,14 +170,27 @@ void write_extensions_of(Writer& writer, const Roster& roster) {
     });
   if (roster.keepers != kKeepersMin)
     write_extension(writer, kKeepersTag, [&](Writer& value) { value.varint(roster.keepers); });
+  if (roster.has_longest_lag()) {
+    write_extension(writer, kLongestLagTag, [&](Writer& value) {
+      value.varint(roster.longest_lag / 1ms);
+      value.varint(roster.longest_lag_bytes);
+    });
+  }
   end_extensions(writer);
 }
 
 void read_extensions_of(Reader& reader, Roster& roster) {
   roster.quorum_share = {};
   roster.keepers = kKeepersMin;
+  roster.longest_lag = {};
+  roster.longest_lag_bytes = 0;
   read_extensions(reader, [&](std::uint64_t tag, Reader& value) {
     if (tag == kKeepersTag) return void(roster.keepers = value.varint(kKeepersMax));
+    if (tag == kLongestLagTag) {
+      roster.longest_lag = std::chrono::milliseconds{value.varint(kRetentionMax / 1ms)};
+      roster.longest_lag_bytes = value.varint(INT64_MAX);
+      return;
+    }
     if (tag != kQuorumShareTag) return value.fail();
     roster.quorum_share.numerator = value.varint(UINT32_MAX);
     roster.quorum_share.denominator = value.varint(UINT32_MAX);

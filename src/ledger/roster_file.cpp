@@ -79,6 +79,8 @@ std::string settings_to_toml(const Roster& roster) {
     text += fmt::format("receiver_floor_mbit_s = {}\n", floor / Rate::megabits(1));
   }
   text += fmt::format("retention_ms = {}\n", roster.retention / 1ms);
+  if (roster.longest_lag > Duration{}) text += fmt::format("longest_lag_ms = {}\n", roster.longest_lag / 1ms);
+  if (roster.longest_lag_bytes > 0) text += fmt::format("longest_lag_bytes = {}\n", roster.longest_lag_bytes);
   for (const auto& [name, key] : governance.governors)
     text += fmt::format("\n[[governor]]\nname = {}\nkey = \"{}\"\n", in_quotes(name), to_hex(key));
   return text;
@@ -305,9 +307,11 @@ absl::StatusOr<Roster> parse_roster_toml(std::string_view text, std::string_view
   TALLYRUN_TRY(format);
   absl::Status status;
   TomlFields fields{*file,
-                    {"format", "feature_level", "network", "version", "parent", "lost_keys", "replaces",
-                     "quorum", "recovery_quorum", "quorum_share", "keepers", "receiver_floor_mbit_s",
-                     "retention_ms", "governor", "member", "former_member", "signature", "history"},
+                    {"format",          "feature_level",  "network",           "version",
+                     "parent",          "lost_keys",      "replaces",          "quorum",
+                     "recovery_quorum", "quorum_share",   "keepers",           "receiver_floor_mbit_s",
+                     "retention_ms",    "longest_lag_ms", "longest_lag_bytes", "governor",
+                     "member",          "former_member",  "signature",         "history"},
                     status};
   Roster roster{.network = fields.hex<NetworkId>("network"),
                 .version = fields.integer("version", INT64_MAX),
@@ -329,6 +333,10 @@ absl::StatusOr<Roster> parse_roster_toml(std::string_view text, std::string_view
     const Rate floor = Rate::megabits(fields.number("receiver_floor_mbit_s"));
     roster.receiver_floor = {std::round(floor.bytes_per_second)};
   }
+  if (fields.has("longest_lag_ms"))
+    roster.longest_lag = std::chrono::milliseconds{fields.integer("longest_lag_ms", kRetentionMax / 1ms)};
+  if (fields.has("longest_lag_bytes"))
+    roster.longest_lag_bytes = fields.integer("longest_lag_bytes", INT64_MAX);
   if (fields.has("retention_ms"))
     roster.retention = std::chrono::milliseconds{fields.integer("retention_ms", kRetentionMax / 1ms)};
   for (const toml::table* table : fields.tables("member"))

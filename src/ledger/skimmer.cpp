@@ -16,8 +16,7 @@ void Skimmer::skim(Bytes& bytes, bool is_last) {
 
 void Skimmer::step(Reader& reader) {
   if (part_ == Part::kHead) {
-    if (is_in_floor_) reader.varint();  // the checkpoint's length
-    reader.varint();                    // its origin
+    reader.varint();  // its origin
     read_tip(reader);
     numbers_bytes_ = reader.varint();
     part_ = Part::kNumbers;

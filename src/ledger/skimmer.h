@@ -8,8 +8,6 @@ namespace tallyrun::ledger {
 
 class Skimmer {
  public:
-  explicit Skimmer(bool is_in_floor) : is_in_floor_{is_in_floor} {}
-
   // Takes from the front of `bytes`, and leaves less than one producer may have, or nothing if no more come.
   void skim(Bytes& bytes, bool is_last);
   // Once it has gone by, if it names those numbers. Its signature is not checked.
@@ -22,7 +20,6 @@ class Skimmer {
   // Reads the head, one producer or the seal.
   void step(Reader& reader);
 
-  bool is_in_floor_;
   Part part_ = Part::kHead;
   std::size_t numbers_bytes_ = 0, skimmed_bytes_ = 0;
   Hasher numbers_;

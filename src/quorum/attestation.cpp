@@ -35,14 +35,16 @@ std::size_t bytes_of(const std::vector<AttestedConsumer>& consumers) {
   return bytes;
 }
 
+// One that names no list is signed as before there were any.
 ledger::Digest Attestation::digest(const ledger::NetworkId& network) const {
-  return ledger::Hasher{"tallyrun attestation v2", network}
-      .fixed(static_cast<std::uint32_t>(member))
+  const bool names_list = watermarks != ledger::ListVersion{};
+  ledger::Hasher hasher{names_list ? "tallyrun attestation v3" : "tallyrun attestation v2", network};
+  hasher.fixed(static_cast<std::uint32_t>(member))
       .fixed(version.keys_retired)
       .fixed(version.epoch)
-      .fixed(version.counter)
-      .bytes(encode(consumers))
-      .finish();
+      .fixed(version.counter);
+  if (names_list) hasher.fixed(watermarks.keys_retired).fixed(watermarks.epoch).fixed(watermarks.counter);
+  return hasher.bytes(encode(consumers)).finish();
 }
 
 bool Attestation::is_valid(const ledger::Roster& roster) const {

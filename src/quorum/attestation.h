@@ -6,6 +6,7 @@
 
 #include <fmt/core.h>
 
+#include "ledger/watermarks.h"
 #include "quorum/answer.h"
 
 namespace tallyrun::quorum {
@@ -27,13 +28,7 @@ struct AttestedConsumer {
   bool operator==(const AttestedConsumer&) const = default;
 };
 
-struct AttestationVersion {
-  std::uint64_t keys_retired = 0;  // so a thief's attestations rank below those of the next key
-  Epoch epoch = 0;
-  std::uint64_t counter = 0;
-
-  auto operator<=>(const AttestationVersion&) const = default;
-};
+using AttestationVersion = ledger::ListVersion;
 
 struct Attestation {
   // Of all consumers together, as `bytes_of` counts them. The attestation then fits a message.
@@ -43,6 +38,7 @@ struct Attestation {
   AttestationVersion version;
   std::vector<AttestedConsumer> consumers;
   ledger::Signature signature{};
+  ledger::ListVersion watermarks;  // the list with the last announcements that the member must remember
 
   ledger::Digest digest(const ledger::NetworkId& network) const;
   // It is not too large, and is signed by a key that was not retired at its version.

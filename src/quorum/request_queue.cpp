@@ -53,7 +53,7 @@ RequestQueue::Ready RequestQueue::poll(const Voting& voting) {
   return ready;
 }
 
-bool RequestQueue::grant(MemberId asker, Request& request, const Voting& voting, Ready& ready) const {
+bool RequestQueue::grant(MemberId asker, Request& request, const Voting& voting, Ready& ready) {
   const std::vector<Height>& heights = request.heights;
   const auto is_committed = [&](std::size_t index) {
     return heights[index] <= voting.committed(request.origin(index)).height;
@@ -62,7 +62,6 @@ bool RequestQueue::grant(MemberId asker, Request& request, const Voting& voting,
   if (request.committed < heights.size() || request.found.size() < request.awaited) return false;
 
   Tips tips;
-  Heights offers;
   std::vector<Lookup> missing;
   for (std::size_t index = 0; index < heights.size(); ++index) {
     const MemberId origin = request.origin(index);
@@ -72,17 +71,9 @@ bool RequestQueue::grant(MemberId asker, Request& request, const Voting& voting,
       tips[origin] = *tip;
     } else if (request.found.contains(origin) && request.found[origin].height == heights[index]) {
       tips[origin] = request.found[origin];
-    } else if (const std::optional<ledger::Tip> known = stand_in_(origin, heights[index]); !known) {
+    } else {
       missing.push_back({asker, origin, heights[index]});
-    } else if (known->height == heights[index]) {
-      tips[origin] = *known;
-    } else if (offers.size() < SignatureReply::kOffersMax) {
-      offers[origin] = known->height;
     }
-  }
-  if (!offers.empty()) {
-    ready.declined.push_back({asker, {.round = request.round, .offers = std::move(offers)}});
-    return true;
   }
   request.awaited = request.found.size() + missing.size();
   ready.lookups.insert(ready.lookups.end(), missing.begin(), missing.end());

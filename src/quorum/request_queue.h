@@ -17,19 +17,10 @@ class RequestQueue {
     std::uint64_t round = 0;
     Tips tips;
   };
-  struct Declined {
-    MemberId asker{};
-    SignatureReply reply;
-  };
-  // The last tip that is known up to that height, if the block there is trimmed.
-  using StandIn = std::function<std::optional<ledger::Tip>(MemberId origin, Height height)>;
   struct Ready {
     std::vector<Granted> granted;
-    std::vector<Declined> declined;
     std::vector<Lookup> lookups;  // to be answered with on_found, or dropped
   };
-
-  explicit RequestQueue(StandIn stand_in) : stand_in_{std::move(stand_in)} {}
 
   void add(MemberId asker, const SignatureRequest& part, std::size_t id_limit, Instant now);
   void on_found(const Lookup& lookup, const Link& link);
@@ -50,9 +41,8 @@ class RequestQueue {
     void note(MemberId origin, const ledger::Tip& tip);
   };
 
-  bool grant(MemberId asker, Request& request, const Voting& voting, Ready& ready) const;
+  static bool grant(MemberId asker, Request& request, const Voting& voting, Ready& ready);
 
-  StandIn stand_in_;
   std::map<MemberId, std::vector<Request>> requests_;  // by asker, the oldest first
 };
 

@@ -19,15 +19,9 @@ struct SignatureRequest {
   bool operator==(const SignatureRequest&) const = default;
 };
 
-using Heights = std::map<MemberId, Height>;  // by origin
-
 struct SignatureReply {
-  static constexpr std::size_t kOffersMax = 48;
-
   std::uint64_t round = 0;
   ledger::Signature signature{};
-  // In place of a signature: the voter has trimmed the tips of these streams, but could sign earlier ones.
-  Heights offers;
 
   bool operator==(const SignatureReply&) const = default;
 };

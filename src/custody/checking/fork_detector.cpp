@@ -35,7 +35,6 @@ void ForkDetector::tick(Instant now) {
 
 std::optional<MemberId> ForkDetector::whom_to_ask(MemberId origin, Instant now) {
   if (memory_.latest().contains(origin)) return std::nullopt;
-  if (fetcher_.is_unproven(origin)) return context_.random_live_peer(random_, now);
   if (origin == context_.self) return std::nullopt;
   if (replicator_.is_complete(origin) && !damaged_.contains(origin)) return std::nullopt;
   const bool is_gone = !context_.is_peer(origin) || !context_.carrier.is_live(origin, now);
@@ -54,9 +53,7 @@ void ForkDetector::on_chain_query(MemberId peer, ChainReply reply) {
   reply.synced = context_.archive.extent(origin).durable.offset;
   reply.ends_below = context_.archive.extent(origin).end.height < reply.query.landmark.height;
   reply.floor = floors_.height(origin);
-  reply.trimmed = floors_.base(origin).tip.height;
-  ledger::Seal oldest = reply.query.landmark.height <= reply.floor ? floors_.known(origin).checkpoint.seal
-                                                                   : floors_.base(origin).seal;
+  ledger::Seal oldest = floors_.known(origin).seal;
   const std::map<MemberId, ledger::Seal>& ends = memory_.keeper().latest().ends;
   if (ends.contains(origin) && reply.query.landmark == Landmark{ends.at(origin).height})
     oldest = ends.at(origin);
@@ -103,13 +100,12 @@ void ForkDetector::give_up_damaged_end(MemberId origin) {
 
 void ForkDetector::examine(const ledger::Seal& other) {
   // Of blocks that it does not hold, a node may still have a seal.
-  std::vector<ledger::Seal> kept{floors_.known(other.origin).checkpoint.seal,
-                                 floors_.base(other.origin).seal};
+  std::vector<ledger::Seal> kept{floors_.known(other.origin).seal, floors_.stored(other.origin).seal};
   const auto& left_behind = memory_.keeper().latest().left_behind;
   if (left_behind.contains(other.origin)) kept.push_back(left_behind.at(other.origin));
   // The governors' floor may be an orphan.
   const ledger::Seal base =
-      floors_.is_ordered(other.origin) ? ledger::Seal{} : floors_.base(other.origin).seal;
+      floors_.is_ordered(other.origin) ? ledger::Seal{} : floors_.stored(other.origin).seal;
 
   context_.run(
       context_.reads_of(other.origin),

@@ -5,7 +5,6 @@
 
 #include "custody/checking/branches.h"
 #include "custody/committing/commits.h"
-#include "custody/trimming/floor_fetcher.h"
 
 namespace tallyrun::custody {
 
@@ -15,7 +14,7 @@ class ForkDetector {
  public:
   ForkDetector(const Context& context, Outbox& outbox, Random& random, Kept<&Memory::forks> memory,
                Replicator& replicator, Commits& commits, Branches& branches, const Floors& floors,
-               const FloorFetcher& fetcher, const Feed& feed)
+               const Feed& feed)
       : context_{context},
         outbox_{outbox},
         random_{random},
@@ -24,7 +23,6 @@ class ForkDetector {
         commits_{commits},
         branches_{branches},
         floors_{floors},
-        fetcher_{fetcher},
         feed_{feed} {}
 
   // Asks about the end of the stream, or for the peer's seal at `height`.
@@ -63,7 +61,6 @@ class ForkDetector {
   Commits& commits_;
   Branches& branches_;
   const Floors& floors_;
-  const FloorFetcher& fetcher_;
   const Feed& feed_;
   std::size_t turn_ = 0;        // among the origins
   std::set<MemberId> damaged_;  // streams, as of the last tick

@@ -60,7 +60,7 @@ void Freezes::tick(Instant now) {
 void Freezes::note_upgrade() {
   const Memory& disk = memory_.keeper().stored();
   if (disk.writes > 0 || memory_.latest().roster_version > 0) return;
-  std::uint64_t version = disk.releases.roster_version;
+  std::uint64_t version = disk.announcements.roster_version;
   if (version == 0 && disk.own.counter > 0) {
     Rosters::Shared first = context_.roster;
     while (first->parent.roster) first = first->parent.roster;

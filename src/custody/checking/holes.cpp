@@ -33,8 +33,7 @@ std::vector<MemberId> Holes::survey() {
 void Holes::add(MemberId origin, Range hole) {
   if (const Offset known = known_tip(origin).offset; divides(known, hole))
     add(origin, {std::exchange(hole.begin, known), known});
-  if (const Offset floor = floors_.known(origin).checkpoint.tip.offset; divides(floor, hole))
-    hole.begin = floor;
+  if (const Offset floor = floors_.known(origin).tip.offset; divides(floor, hole)) hole.begin = floor;
   streams_[origin].holes.push_back(hole);
 }
 

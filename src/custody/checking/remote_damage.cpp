@@ -25,8 +25,7 @@ void RemoteDamage::on_chain_reply(MemberId peer, const ChainReply& reply, Instan
   if (landmark != Landmark{gap.after.height + 1}) return;
   // For a damaged block, a peer shows the seal of its last, if that is intact.
   const bool is_shown = reply.instead && reply.instead->height <= landmark.height;
-  if (!holds_more || reply.ends_below || is_shown ||
-      std::max(reply.floor, reply.trimmed) >= landmark.height) {
+  if (!holds_more || reply.ends_below || is_shown || reply.floor >= landmark.height) {
     gap.damaged_at.erase(peer);
     // To show it costs a read, and it may be long in coming.
     if (is_shown && gap.drawn == peer && gap.damaged_at.empty())

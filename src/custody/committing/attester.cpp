@@ -33,7 +33,7 @@ void Attester::attest(Instant now) {
   if (!consumers_.are_known() || key == nullptr) return round_.reset();
   if (const std::optional<quorum::Attestation> lost = attestations_.take_lost()) {
     consumers_.on_gone_back(lost->consumers, now);
-    releases_.doubt_all(now);
+    announcements_.on_gone_back(lost->watermarks, now);
     round_.reset();
   }
   if (round_ && is_outdated(*round_)) round_.reset();
@@ -73,15 +73,20 @@ quorum::AttestationVersion Attester::version_after(const quorum::AttestationVers
 
 void Attester::begin_if_due(const ledger::SigningKey& key, Instant now) {
   const quorum::AttestationVersion last = attestations_.own_version();
-  // A node that has never had a consumer has nothing to say.
-  if (last.counter == 0 && consumers_.is_empty()) return consumers_.on_confirmed(consumers_.last_change());
-  if (consumers_.is_confirmed() && last.counter > 0 && last.keys_retired == keys_retired()) return;
+  // A node that has never had a consumer has none to attest.
+  const bool has_had_none = last.counter == 0 && consumers_.is_empty();
+  if (has_had_none) consumers_.on_confirmed(consumers_.last_change());
+  if (consumers_.is_confirmed() &&
+      (has_had_none || (last.counter > 0 && last.keys_retired == keys_retired())) &&
+      !announcements_.needs_attesting())
+    return;
   if (!is_urgent_ && now < begin_at_) {
     due_ = begin_at_;
     return;
   }
   begin_at_ = now + context_.periods.background();
   quorum::Attestation attestation{context_.self, version_after(last), consumers_.to_attest()};
+  attestation.watermarks = announcements_.to_attest();
   attestation.signature = key.sign(attestation.digest(context_.network));
   attestations_.put_own(attestation, now);
   round_ = Round{{std::move(attestation), last, voting_.configuration().digest, random_.next(),
@@ -103,6 +108,7 @@ void Attester::advance(Round& round, Instant now) {
   };
   if (std::ranges::all_of(configuration.sets, has_quorum)) {
     consumers_.on_confirmed(round.covers);
+    announcements_.on_attested(round.request.attestation.watermarks);
     round_.reset();
   } else {
     due_ = round.send_at;

@@ -1,5 +1,6 @@
-// Confirms the changes of this node's named consumers: it signs an attestation that covers them, and has a
-// quorum of voters store that. One is under way at a time, so all commits of a second share it.
+// Confirms the changes of this node's named consumers, and its announcements: it signs an attestation that
+// covers them, and has a quorum of voters store that. One is under way at a time, so all commits of a second
+// share it.
 #pragma once
 
 #include "custody/committing/attestations.h"
@@ -10,13 +11,13 @@ namespace tallyrun::custody {
 class Attester {
  public:
   Attester(const Context& context, Outbox& outbox, Random& random, const quorum::Voting& voting,
-           Attestations& attestations, Releases& releases, Consumers& consumers)
+           Attestations& attestations, Announcements& announcements, Consumers& consumers)
       : context_{context},
         outbox_{outbox},
         random_{random},
         voting_{voting},
         attestations_{attestations},
-        releases_{releases},
+        announcements_{announcements},
         consumers_{consumers} {}
 
   void on_attested(MemberId voter, const quorum::Attested& reply);
@@ -47,7 +48,7 @@ class Attester {
   Random& random_;
   const quorum::Voting& voting_;
   Attestations& attestations_;
-  Releases& releases_;
+  Announcements& announcements_;
   Consumers& consumers_;
   std::optional<Round> round_;
   std::map<MemberId, quorum::Attested> last_replies_;

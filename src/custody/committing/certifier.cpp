@@ -8,7 +8,7 @@ namespace tallyrun::custody {
 namespace {
 
 constexpr std::size_t kWaitersMax = 16384, kRoundsMax = 16, kSpareVoters = 2;
-constexpr int kAskingsMax = 16, kAskingsBeforeOffers = 2;
+constexpr int kAskingsMax = 16;
 // Each look visits every waiter, so deadlines are kept only roughly.
 constexpr Duration kBetweenLooksMin = 10ms, kBetweenLooksMax = 250ms;
 
@@ -56,18 +56,6 @@ void Certifier::poll(Instant now) {
     if (!round->collector) continue;
     if (round->collector->is_complete()) await_record(round, now);
     if (now < round->ask_at) continue;
-    if (round->askings >= kAskingsBeforeOffers && round->is_cut && !round->offers.empty() && needs_room()) {
-      take_an_offer(*round);
-      continue;
-    }
-    if (const absl::Status prospect = prospect_of(*round, now); !prospect.ok()) {
-      if (!std::exchange(round->is_extended, true)) {
-        extend_to_milestone(*round);
-        continue;
-      }
-      for (auto& [sequence, waiter] : std::exchange(round->waiters, {})) waiter.on_certificate(prospect);
-      continue;
-    }
     // A voter that had another roster gets a second try only in a new round.
     ++round->askings < kAskingsMax ? ask(*round, round->collector->silent(), now) : try_again(*round, now);
   }
@@ -82,25 +70,6 @@ void Certifier::refuse_beyond_end() {
   while (end != nullptr && !waiting_.empty() && waiting_.rbegin()->first >= end->tip.next_sequence) {
     waiting_.extract(std::prev(waiting_.end())).mapped().on_certificate(closed_before_batch());
   }
-}
-
-// Only then is a cut that may go back better than none. A removed member has nothing more to store.
-bool Certifier::needs_room() const {
-  return replicator_.is_full() && context_.roster->find(context_.self) != nullptr;
-}
-
-// From thirteen voters on, the keepers alone are too few to certify a batch.
-absl::Status Certifier::prospect_of(const Round& round, Instant now) const {
-  const quorum::Configuration& configuration = commits_.configuration();
-  if (round.is_cut || round.offers.size() < configuration.weak_quorum()) return absl::OkStatus();
-  std::vector<MemberId> able = configuration.voters;
-  std::erase_if(able, [&](MemberId voter) { return round.offers.contains(voter); });
-  if (able.size() < configuration.weak_quorum())
-    return absl::OutOfRangeError("the batch is committed, but too many voters have trimmed it to certify it");
-  std::erase_if(able, [&](MemberId it) { return it != context_.self && !context_.carrier.is_live(it, now); });
-  if (able.size() < configuration.weak_quorum())
-    return absl::UnavailableError("the batch is committed, but too many voters have trimmed it or are away");
-  return absl::OkStatus();
 }
 
 // Cuts and batches take turns.
@@ -151,7 +120,7 @@ SealedTips Certifier::present_cut() const {
     // Nobody reads a cut that goes beyond the governors' end, not even for its other streams.
     if (const ledger::StreamEnd* end = context_.end_of(origin); end && end->tip.height < tip.height) {
       tip = end->tip;
-      if (tip.height <= context_.archive.extent(origin).begin.height && floors_.base(origin).tip != tip)
+      if (tip.height <= context_.archive.extent(origin).begin.height && floors_.stored(origin).tip != tip)
         continue;
     }
     if (!belongs_in_cut(origin, tip)) continue;
@@ -162,7 +131,7 @@ SealedTips Certifier::present_cut() const {
       sealed = last_cut_->streams.at(origin);
     } else if (const ledger::Seal* last = erasures_.seal_of_end(origin)) {
       sealed.seal = *last;
-    } else if (const ledger::Checkpoint& base = floors_.base(origin); base.tip == tip) {
+    } else if (const ledger::Checkpoint& base = floors_.stored(origin); base.tip == tip) {
       sealed.seal = base.seal;
     }
   }
@@ -209,7 +178,6 @@ void Certifier::ask(Round& round, const std::set<MemberId>& voters, Instant now)
 void Certifier::on_reply(MemberId voter, const SignatureReply& reply) {
   Round* const round = find(reply.round);
   if (round == nullptr || !round->collector || !round->collector->silent().contains(voter)) return;
-  if (!reply.offers.empty()) return void(round->offers[voter] = reply.offers);
   round->collector->on_signature(voter, reply.signature);
   check(*round);
 }
@@ -219,7 +187,6 @@ SealedTips Certifier::begin_again(Round& round) {
   round.name = random_.next();
   round.ask_at = kNever;
   round.askings = 0;
-  round.offers.clear();
   return std::exchange(round.collector, std::nullopt)->certificate().streams;
 }
 
@@ -228,40 +195,9 @@ SealedTips Certifier::begin_again(Round& round) {
 void Certifier::try_again(Round& round, Instant now) {
   unsigned failed = 0;
   for (auto& [sequence, waiter] : round.waiters) failed = std::max(failed, ++waiter.failed_rounds);
-  if (!round.is_cut || !round.offers.empty() || std::popcount(failed) <= 1)
-    return waiting_.merge(round.waiters);
+  if (!round.is_cut || std::popcount(failed) <= 1) return waiting_.merge(round.waiters);
   SealedTips tips = begin_again(round);
   on_sealed(round.name, std::move(tips), now);
-}
-
-// The batch's proof leads on to that tip.
-void Certifier::extend_to_milestone(Round& round) {
-  const Offset offset = begin_again(round).at(context_.self).tip.offset;
-  ledger::Tip last = commits_.point(context_.self);
-  if (const ledger::StreamEnd* end = context_.end_of(context_.self); end && end->tip.height < last.height)
-    last = end->tip;
-  const Offset backlog_bytes = context_.archive.extent(context_.self).bytes();
-  context_.run(
-      Executor::kOriginReads,
-      [=, &context = context_, streams = context_.id_limit]() -> absl::StatusOr<SealedTips> {
-        const auto tip = next_milestone(context.archive, context.self, offset, last, backlog_bytes, streams);
-        if (!tip.ok()) return absl::UnavailableError("the stream after the batch cannot be read just now");
-        return seal_cut(context, {{context.self, {*tip}}});
-      },
-      std::bind_front(&Certifier::on_sealed, this, round.name));
-}
-
-// One voter's, drawn at random, so that a liar's do not shorten every cut. The others may then offer less.
-void Certifier::take_an_offer(Round& round) {
-  auto offers = std::exchange(round.offers, {});
-  const auto drawn = std::next(offers.begin(), static_cast<std::ptrdiff_t>(random_.below(offers.size())));
-  SealedTips cut = begin_again(round);
-  context_.run(
-      Executor::kReads,
-      [&context = context_, cut = std::move(cut), heights = std::move(drawn->second)]() mutable {
-        return seal_shorter_cut(context, std::move(cut), heights);
-      },
-      std::bind_front(&Certifier::on_sealed, this, round.name));
 }
 
 void Certifier::check(Round& round) {

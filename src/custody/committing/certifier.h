@@ -2,9 +2,6 @@
 // wait meanwhile share the next. So the voters' work does not grow with the number of clients.
 //
 // A round first asks the voters that were quickest last time and two others, and then all.
-//
-// A node whose disk is full may stand at tips that the voters have trimmed, and only its consumers can make
-// room. So its cut then ends at the voters' milestones before those.
 #pragma once
 
 #include <list>
@@ -28,15 +25,14 @@ class Certifier {
   };
 
   Certifier(const Context& context, Outbox& outbox, Random& random, Commits& commits, Signer& signer,
-            const Floors& floors, const Erasures& erasures, const Replicator& replicator)
+            const Floors& floors, const Erasures& erasures)
       : context_{context},
         outbox_{outbox},
         random_{random},
         commits_{commits},
         signer_{signer},
         floors_{floors},
-        erasures_{erasures},
-        replicator_{replicator} {}
+        erasures_{erasures} {}
 
   // For a committed batch of the node's own.
   void certify(ledger::Sequence sequence, Waiter waiter);
@@ -57,20 +53,17 @@ class Certifier {
 
   struct Round {
     std::uint64_t name = 0;
-    bool is_cut = false, is_extended = false;
+    bool is_cut = false;
     Waiters waiters;
     ledger::Sequence first = 0, last = 0;        // of those that it began with
     CommitRecord::Version record = 0;            // that must be stored
     std::optional<quorum::Collector> collector;  // once the seals are found
     Instant ask_at = kNever, signed_at = kNever;
     int askings = 0;
-    std::map<MemberId, quorum::Heights> offers;  // by voter
   };
 
   Round* find(std::uint64_t name);
   Instant next_round_at() const;
-  bool needs_room() const;
-  absl::Status prospect_of(const Round& round, Instant now) const;
   void refuse_beyond_end();
   void begin_round(Instant now);
   bool belongs_in_cut(MemberId origin, const ledger::Tip& tip) const;
@@ -79,8 +72,6 @@ class Certifier {
   void ask(Round& round, const std::set<MemberId>& voters, Instant now);
   SealedTips begin_again(Round& round);
   void try_again(Round& round, Instant now);
-  void extend_to_milestone(Round& round);
-  void take_an_offer(Round& round);
   void check(Round& round);
   void await_record(std::list<Round>::iterator round, Instant now);
   void finish(std::list<Round>::iterator round);
@@ -93,7 +84,6 @@ class Certifier {
   Signer& signer_;
   const Floors& floors_;
   const Erasures& erasures_;
-  const Replicator& replicator_;
   Waiters waiting_;
   std::list<Round> rounds_;  // the oldest first
   std::shared_ptr<const quorum::Certificate> last_, last_cut_;

@@ -81,7 +81,7 @@ void Commits::on_synced(MemberId origin, const ledger::Tip& tip) {
 void Commits::find_epoch(MemberId origin) {
   const quorum::Link tip = voting_.synced(origin);
   if (tip.epoch > 0 || tip.height() == 0) return;
-  const ledger::Checkpoint& base = floors_.known_base(origin);
+  const ledger::Checkpoint& base = floors_.known(origin);
   const std::optional<ledger::Checkpoint> known =
       base.tip == tip.tip ? base : states_.checkpoint_at(origin, tip.tip);
   const store::Extent extent = context_.archive.extent(origin);
@@ -163,11 +163,7 @@ void Commits::poll(Instant now) {
   record_.poll(now);
   if (ready.has_news_for_all) context_.carrier.hurry_votes();
   for (const MemberId peer : ready.has_news_for) context_.carrier.hurry_votes(peer);
-  for (const quorum::Lookup& lookup : ready.lookups) {
-    const std::optional<ledger::Tip> earlier = milestones_.stand_in_for(lookup.origin, lookup.height);
-    const bool stands_in = lookup.client != context_.self && earlier && earlier->height > 0;
-    stands_in ? voting_.on_found(lookup.client, lookup.origin, {*earlier}) : finder_.add(lookup);
-  }
+  for (const quorum::Lookup& lookup : ready.lookups) finder_.add(lookup);
   finder_.poll(now);
 }
 
@@ -205,7 +201,6 @@ void Commits::commit_own_end() {
 void Commits::tick(Instant now) {
   commit_own_end();
   record_.tick();
-  milestones_.tick(now);
   for (std::size_t index = 0; index < voting_.id_limit(); ++index) find_epoch(member_at(index));
   std::erase_if(unhashed_, [&](MemberId origin) {
     const ledger::Tip end = context_.archive.extent(origin).end;

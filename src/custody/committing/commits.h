@@ -7,7 +7,6 @@
 #include "custody/committing/commit_record.h"
 #include "custody/committing/halts.h"
 #include "custody/committing/link_finder.h"
-#include "custody/committing/milestones.h"
 #include "custody/delivering/replicator.h"
 #include "custody/state/sealed_tip.h"
 #include "custody/talking/outbox.h"
@@ -76,7 +75,6 @@ class Commits {
   // Of the block at the commit point or a later one, if it came lately.
   const ledger::Seal* seal_at(MemberId origin, const ledger::Tip& tip) const;
   void look_up(const quorum::Lookup& lookup) { finder_.add(lookup); }
-  const Milestones& milestones() const { return milestones_; }
   CommitRecord& record() { return record_; }
 
  private:
@@ -98,7 +96,6 @@ class Commits {
   quorum::Configuration configuration_;
   quorum::Voting voting_{context_.self};
   CommitRecord record_{context_, std::bind_front(&Commits::on_written, this)};
-  Milestones milestones_{context_, floors_, voting_};
   LinkFinder finder_{context_, [this](const quorum::Lookup& lookup, const quorum::Link& link) {
                        voting_.on_found(lookup.client, lookup.origin, link);
                        on_found_(lookup, link);

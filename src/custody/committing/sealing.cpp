@@ -34,16 +34,4 @@ absl::StatusOr<SealedTips> seal_cut(const Context& context, SealedTips cut) {
   return cut;
 }
 
-absl::StatusOr<SealedTips> seal_shorter_cut(const Context& context, SealedTips cut,
-                                            const quorum::Heights& heights) {
-  for (const auto& [origin, height] : heights) {
-    if (!cut.contains(origin) || height >= cut.at(origin).tip.height) continue;
-    cut.erase(origin);
-    if (height <= context.archive.extent(origin).begin.height) continue;
-    if (const absl::StatusOr<quorum::Link> link = read_link(context.archive, origin, height); link.ok())
-      cut[origin] = {link->tip};
-  }
-  return seal_cut(context, std::move(cut));
-}
-
 }  // namespace tallyrun::custody

@@ -14,8 +14,5 @@ using SealedTips = std::map<MemberId, SealedTip>;  // by origin
 absl::StatusOr<SealedTips> seal_batches(const Context& context, std::span<const ledger::Sequence> sequences);
 // Fills in the seals that are blank.
 absl::StatusOr<SealedTips> seal_cut(const Context& context, SealedTips cut);
-// Those streams end at these heights. One is left out if this node has trimmed that block.
-absl::StatusOr<SealedTips> seal_shorter_cut(const Context& context, SealedTips cut,
-                                            const quorum::Heights& heights);
 
 }  // namespace tallyrun::custody

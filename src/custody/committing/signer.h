@@ -23,7 +23,6 @@ class Signer {
   void poll() {
     const quorum::RequestQueue::Ready ready = queue_.poll(commits_.voting());
     for (const quorum::Lookup& lookup : ready.lookups) commits_.look_up(lookup);
-    for (const auto& [asker, reply] : ready.declined) reply_(asker, reply);
     for (const auto& [asker, round, tips] : ready.granted) {
       if (const ledger::SigningKey* key = context_.signing_key())
         reply_(asker, {round, key->sign(quorum::statement(commits_.configuration(), tips))});
@@ -34,7 +33,7 @@ class Signer {
   const Context& context_;
   Commits& commits_;
   const Reply reply_;
-  quorum::RequestQueue queue_{std::bind_front(&Milestones::stand_in_for, &commits_.milestones())};
+  quorum::RequestQueue queue_;
 };
 
 }  // namespace tallyrun::custody

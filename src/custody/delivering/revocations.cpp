@@ -2,8 +2,6 @@
 
 #include <bit>
 
-#include "ledger/keepers.h"
-
 namespace tallyrun::custody {
 
 // To which the block must be shown to lead.
@@ -88,17 +86,6 @@ void Revocations::ask(MemberId origin, Inquiry& inquiry) {
   const std::size_t size = inquiry.chain.size();
   const Landmark& block = inquiry.chain[(size >> (inquiry.questions++ % std::bit_width(size))) - 1];
   for (const MemberId voter : context_.other_voters) outbox_.send(voter, ChainQuery{origin, block});
-  for (const MemberId keeper : inquiry.trimmed.empty() ? std::vector<MemberId>{} : keepers_of(origin)) {
-    if (!context_.is_voter(keeper)) outbox_.send(keeper, ChainQuery{origin, block});
-  }
-}
-
-// While this node was away.
-std::vector<MemberId> Revocations::keepers_of(MemberId origin) const {
-  std::vector<MemberId> keepers = rank_keepers(*context_.roster, origin, context_.roster->keepers + 1);
-  if (std::erase(keepers, context_.self) == 0 && keepers.size() > context_.roster->keepers)
-    keepers.pop_back();
-  return keepers;
 }
 
 void Revocations::on_chain_reply(MemberId peer, const ChainReply& reply, Instant now) {
@@ -107,21 +94,13 @@ void Revocations::on_chain_reply(MemberId peer, const ChainReply& reply, Instant
   const auto found = inquiries_.find(origin);
   if (found == inquiries_.end()) return;
   Inquiry& inquiry = found->second;
-  if (reply.trimmed > block.height) inquiry.trimmed[peer] = reply.trimmed;
   const auto is_asked = [&](const Landmark& it) { return std::ranges::binary_search(inquiry.chain, it); };
   if (!reply.agrees || !is_asked(block)) return;
   Landmark& held = inquiry.held[peer];
   if (held < block || !is_asked(held)) held = block;
   const auto holds = [&](MemberId it) { return inquiry.held[it] >= block && is_asked(inquiry.held[it]); };
-  // A voter that has trimmed that height has taken some block there. Most keepers must say which.
-  const bool is_kept =
-      !inquiry.trimmed.empty() &&
-      std::cmp_greater(2 * std::ranges::count_if(keepers_of(origin), holds), context_.roster->keepers);
-  const auto has_taken = [&](MemberId voter) {
-    return holds(voter) || (is_kept && inquiry.trimmed[voter] > block.height);
-  };
   // Between two members, the other's word is all that there is.
-  if (std::cmp_less(std::ranges::count_if(context_.other_voters, has_taken),
+  if (std::cmp_less(std::ranges::count_if(context_.other_voters, holds),
                     std::min(context_.roster->weak_quorum(), context_.other_voters.size())))
     return;
   std::set<Landmark> proven{inquiry.chain.begin(), std::ranges::upper_bound(inquiry.chain, block)};

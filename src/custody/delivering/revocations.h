@@ -43,8 +43,7 @@ class Revocations {
  private:
   struct Inquiry {
     std::vector<Landmark> chain;
-    std::map<MemberId, Landmark> held;          // by voter: the last of the chain that it is known to have
-    std::map<MemberId, std::uint64_t> trimmed;  // by voter: a height
+    std::map<MemberId, Landmark> held;  // by voter: the last of the chain that it is known to have
     unsigned questions = 0;
     Instant ends_at = kNever;  // unless it is open
     bool has_failed = false;
@@ -52,7 +51,6 @@ class Revocations {
   };
 
   const ledger::Boundary* boundary_for(const SignedBlock& block) const;
-  std::vector<MemberId> keepers_of(MemberId origin) const;
   void ask(MemberId origin, Inquiry& inquiry);
 
   const Context& context_;

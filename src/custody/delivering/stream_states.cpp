@@ -31,8 +31,11 @@ absl::StatusOr<ledger::Checkpoint> walk_from_any(const Context& context, const C
 
 }  // namespace
 
-StreamStates::StreamStates(const Context& context, FloorOf floor_of, OnRebuilt on_rebuilt)
-    : context_{context}, floor_of_{std::move(floor_of)}, on_rebuilt_{std::move(on_rebuilt)} {
+StreamStates::StreamStates(const Context& context, FloorOf floor_of, OnRebuilt on_rebuilt, OnBlock on_block)
+    : context_{context},
+      floor_of_{std::move(floor_of)},
+      on_rebuilt_{std::move(on_rebuilt)},
+      on_block_{std::move(on_block)} {
   const auto record =
       parse_record<StatesRecord>(context.recall(StatesRecord::kName, store::Store::kReplicas));
   for (const ledger::Checkpoint& snapshot : record.value_or(StatesRecord{}).checkpoints)
@@ -57,6 +60,7 @@ ledger::BlockFlaw StreamStates::advance(const ledger::HashedBlock& block, const 
   stream.end = tip;
   stream.seal = block.seal();
   if (flaw) stream.end.reset(), stream.state.reset();
+  if (!flaw) on_block_(block.header.origin, tip);
   return flaw;
 }
 

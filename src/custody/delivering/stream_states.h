@@ -16,7 +16,10 @@ class StreamStates {
   using FloorOf = std::function<ledger::Checkpoint(MemberId origin)>;
   using OnRebuilt = std::function<void(MemberId origin, Instant now)>;
 
-  StreamStates(const Context& context, FloorOf floor_of, OnRebuilt on_rebuilt);
+  // A stream goes on with a valid block, which ends at that tip.
+  using OnBlock = std::function<void(MemberId origin, const ledger::Tip& tip)>;
+
+  StreamStates(const Context& context, FloorOf floor_of, OnRebuilt on_rebuilt, OnBlock on_block);
 
   // Whether it has the state at `end`, where the stored stream ends or is about to. If not, it begins to
   // rebuild it. Damage holds that up until it is mended.
@@ -53,6 +56,7 @@ class StreamStates {
   const Context& context_;
   FloorOf floor_of_;
   OnRebuilt on_rebuilt_;
+  OnBlock on_block_;
   MemberMap<Stream> streams_;
   Instant snapshot_at_ = kLongAgo;
   int writes_ = 0;  // in progress

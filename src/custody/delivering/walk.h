@@ -12,6 +12,7 @@ struct Goal {
   ledger::Sequence next_sequence = UINT64_MAX;
   std::uint64_t height = UINT64_MAX;
 
+  bool operator==(const Goal&) const = default;
   bool is_reached_at(const ledger::Tip& tip) const {
     return tip.offset >= offset || tip.next_sequence >= next_sequence || tip.height >= height;
   }

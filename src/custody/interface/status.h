@@ -45,11 +45,13 @@ struct StreamStatus {
   ledger::Sequence gap_begin = 0, gap_end = 0;  // the batches that it has gone on without
   ledger::Tip
       tip;  // after what is retained; of its own stream, after what is synced, since governors name it
-  ledger::Tip floor;  // the one that is stored
+  ledger::Tip floor;                           // the one that is stored
+  std::uint64_t watermark = 0, own_floor = 0;  // the heights that it has signed; the second only as a voter
   Offset synced = 0;
+  bool lagging = false;         // the voters' floors have passed its watermark
   bool current = false;         // it has caught up with the voters since its start
   bool may_jump = false;        // to a floor that the node has had no time to fetch since its start
-  bool floor_unproven = false;  // a member has shown a higher floor, which too few voters have signed
+  bool floor_unproven = false;  // a voter names a floor beyond this copy, and too few agree
   bool forked = false;
   bool frozen = false;              // until the voters have set a boundary
   bool handed_over = false;         // its origin is leaving, and this is all of it

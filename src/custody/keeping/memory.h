@@ -9,6 +9,7 @@
 #include "custody/talking/note.h"
 #include "ledger/checkpoint.h"
 #include "ledger/cursor.h"
+#include "ledger/watermarks.h"
 #include "quorum/attestation.h"
 #include "quorum/ballot_state.h"
 #include "quorum/hard_state.h"
@@ -48,14 +49,15 @@ struct ConsumerMemory {
   bool operator==(const ConsumerMemory&) const = default;
 };
 
-struct ReleaseMemory {
+struct AnnouncementMemory {
   using Sequences = std::map<MemberId, ledger::Sequence>;  // by origin
 
-  Sequences own;                     // the node has released what lies before
-  std::set<MemberId> beyond_doubt;   // the streams that have no floor but those which this disk has released
-  std::uint64_t roster_version = 0;  // up to which it has looked for its own suspension
+  Sequences own;                     // the node grants no hold on what lies before
+  std::uint64_t roster_version = 0;  // those allow for every admission and reinstatement up to this roster
+  ledger::ListVersion version;       // they cover all lists up to this one
+  ledger::ListVersion attested;      // the last list that the node has attested, on any disk
 
-  bool operator==(const ReleaseMemory&) const = default;
+  bool operator==(const AnnouncementMemory&) const = default;
 };
 
 // How far this node had synced the streams at some time.
@@ -80,8 +82,7 @@ struct AgeMemory {
 
 // Points of the node's own stream.
 struct WaypointMemory {
-  std::vector<ledger::Checkpoint> to_propose;  // the oldest first; large ones without `producers`
-  ledger::Checkpoint replay_from;              // a start need not read the log before it
+  ledger::Checkpoint replay_from;  // a start need not read the log before it
 
   bool operator==(const WaypointMemory&) const = default;
 };
@@ -121,10 +122,10 @@ struct Memory {
   OwnMemory own;                                 // Startup
   std::vector<PeerMemory> peers;                 // the migration from release 0.1
   ConsumerMemory consumers;                      // Consumers
-  ReleaseMemory releases;                        // Releases
+  AnnouncementMemory announcements;              // Announcements
   std::map<MemberId, Fork> forks;                // ForkDetector
   AgeMemory ages;                                // Ages
-  WaypointMemory waypoints;                      // Checkpointer
+  WaypointMemory waypoints;                      // ReplayPoint
   std::map<MemberId, ledger::Seal> left_behind;  // Trimmer: the last block that it held before a jump
   Offset log_end = 0;                            // Keeper: a log that ends before this has lost its tail
   std::uint64_t latest_time_ms = 0;              // Saver: of all its blocks, even trimmed ones

@@ -18,6 +18,7 @@ bool parses(std::string_view name, ByteView value) {
 }  // namespace
 
 absl::StatusOr<Bytes> migrate_record(std::string_view name, std::uint32_t disk_format, ByteView value) {
+  if (name == "milestones") return Bytes{};  // of the keepers, which are no more
   std::optional<Bytes> migrated = disk_format <= untagged::kFormat5
                                       ? untagged::migrate(name, disk_format, value)
                                       : Bytes(value.begin(), value.end());

@@ -17,7 +17,7 @@ schema::CommitsRecord schema_of(const CommitsRecord&);
 schema::HaltsRecord schema_of(const HaltsRecord&);
 schema::OmissionsRecord schema_of(const OmissionsRecord&);
 schema::LeapRecord schema_of(const LeapRecord&);
-schema::MilestonesRecord schema_of(const MilestonesRecord&);
+schema::ListsRecord schema_of(const ListsRecord&);
 schema::VolumeLabel schema_of(const VolumeLabel&);
 
 template <typename Record>
@@ -52,8 +52,8 @@ template Bytes encode_record(const OmissionsRecord&);
 template std::optional<OmissionsRecord> parse_record(ByteView);
 template Bytes encode_record(const LeapRecord&);
 template std::optional<LeapRecord> parse_record(ByteView);
-template Bytes encode_record(const MilestonesRecord&);
-template std::optional<MilestonesRecord> parse_record(ByteView);
+template Bytes encode_record(const ListsRecord&);
+template std::optional<ListsRecord> parse_record(ByteView);
 template Bytes encode_record(const VolumeLabel&);
 template std::optional<VolumeLabel> parse_record(ByteView);
 

@@ -2,16 +2,19 @@
 #pragma once
 
 #include "custody/keeping/memory.h"
-#include "ledger/floor.h"
 
 namespace tallyrun::custody {
 
 struct FloorsRecord {
   static constexpr std::string_view kName = "floors";
-  static constexpr std::size_t kBytesPerSignature = 8 + sizeof(ledger::Signature);
 
-  std::map<MemberId, ledger::Floor> floors;      // by origin
-  std::map<MemberId, ledger::Checkpoint> bases;  // of the copies that begin above their floors
+  struct Floor {
+    ledger::Checkpoint checkpoint;
+  };
+
+  std::map<MemberId, Floor> floors;  // by origin
+  // Only earlier releases wrote these: where copies begin whose earlier blocks were left to keepers.
+  std::map<MemberId, ledger::Checkpoint> bases;
 };
 
 // The governors' highest floor of the node's own stream.
@@ -57,10 +60,11 @@ struct OmissionsRecord {
   std::map<MemberId, Omission> streams;  // the last of each
 };
 
-struct MilestonesRecord {
-  static constexpr std::string_view kName = "milestones";
+// Those of some members, encoded. Its name is followed by a number: see trimming/lists.cpp.
+struct ListsRecord {
+  static constexpr std::string_view kName = "lists";
 
-  std::map<MemberId, std::vector<ledger::Tip>> streams;  // each by rising height
+  std::vector<Bytes> watermarks, floors;
 };
 
 // Where the producers' fresh numbers begin: so far above their highest at the last start on a doubtful disk.
@@ -74,7 +78,7 @@ struct LeapRecord {
 
 using TaggedRecords =
     std::tuple<Memory, CommitsRecord, FloorsRecord, GivenUpRecord, ProducersRecord, StatesRecord, LeapRecord,
-               MilestonesRecord, HaltsRecord, OmissionsRecord, VolumeLabel>;
+               ListsRecord, HaltsRecord, OmissionsRecord, VolumeLabel>;
 
 // For each of those. An empty record counts as none.
 template <typename Record>

@@ -50,9 +50,9 @@ void LostTails::look_beyond(MemberId origin, Inquiry& inquiry, Instant now) {
     claimed = std::max(claimed, word.kept);
     return word.kept > next;
   };
-  const bool is_open = keepers_.who_says(origin, claims_more).has_value();
+  const bool is_open = copies_.who_says(origin, claims_more).has_value();
   const ledger::Sequence committed =
-      inquiry.goes_on ? claimed : keepers_.committed_elsewhere(origin, UINT64_MAX);
+      inquiry.goes_on ? claimed : copies_.committed_elsewhere(origin, UINT64_MAX);
   // Readers are told only once they can have had all before.
   if (committed > next && stream.as_committed().offered() >= next)
     feed_.set(origin, &Feed::Stream::committed_elsewhere, committed);

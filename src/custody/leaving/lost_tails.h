@@ -8,14 +8,14 @@
 #include <map>
 
 #include "custody/delivering/feed.h"
-#include "custody/trimming/keepers.h"
+#include "custody/trimming/peer_copies.h"
 
 namespace tallyrun::custody {
 
 class LostTails {
  public:
-  LostTails(const Context& context, Outbox& outbox, Keepers& keepers, Feed& feed)
-      : context_{context}, outbox_{outbox}, keepers_{keepers}, feed_{feed} {}
+  LostTails(const Context& context, Outbox& outbox, PeerCopies& copies, Feed& feed)
+      : context_{context}, outbox_{outbox}, copies_{copies}, feed_{feed} {}
 
   // Before the feed learns of its ends.
   void follow_roster();
@@ -34,7 +34,7 @@ class LostTails {
 
   const Context& context_;
   Outbox& outbox_;
-  Keepers& keepers_;
+  PeerCopies& copies_;
   Feed& feed_;
   std::map<MemberId, Inquiry> inquiries_;  // by origin
 };

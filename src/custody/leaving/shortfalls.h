@@ -11,13 +11,13 @@ namespace tallyrun::custody {
 
 class Shortfalls {
  public:
-  Shortfalls(const Context& context, Outbox& outbox, const Replicator& replicator, Keepers& keepers,
+  Shortfalls(const Context& context, Outbox& outbox, const Replicator& replicator, PeerCopies& copies,
              Feed& feed)
       : context_{context},
         outbox_{outbox},
         replicator_{replicator},
         feed_{feed},
-        lost_tails_{context, outbox, keepers, feed} {}
+        lost_tails_{context, outbox, copies, feed} {}
 
   void follow_roster() { lost_tails_.follow_roster(); }
   void on_chain_reply(MemberId peer, const ChainReply& reply);

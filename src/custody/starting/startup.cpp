@@ -166,7 +166,7 @@ bool Startup::stands_on_floor() {
           if (comparison == Comparison::kDiffers) fork_detector_.on_stray_floor(floor());
         });
   }
-  return floors_.stored(context_.self).checkpoint.tip == tip && confirmed_floor_ == Landmark::at(tip) &&
+  return floors_.stored(context_.self).tip == tip && confirmed_floor_ == Landmark::at(tip) &&
          tip.height >= context_.archive.extent(context_.self).begin.height;
 }
 

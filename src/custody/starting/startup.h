@@ -70,7 +70,7 @@ class Startup {
 
  private:
   bool recovering() const { return memory_.latest().recovering; }
-  const ledger::Checkpoint& floor() const { return floors_.known(context_.self).checkpoint; }
+  const ledger::Checkpoint& floor() const { return floors_.known(context_.self); }
   ledger::Tip end() const { return context_.archive.extent(context_.self).end; }
   void unsettle(Instant now);
   void look_for_doubt(Instant now);

@@ -11,7 +11,8 @@ void Context::use(std::shared_ptr<const ledger::Roster> next) {
   }
   other_voters = roster->voters();
   quorum_peers = roster->commit_quorum() - std::erase(other_voters, self);
-  origins = stayers = peers;
+  origins = stayers = awaited = peers;
+  std::erase_if(awaited, [&](MemberId peer) { return roster->find(peer)->suspended; });
   std::erase_if(stayers, std::bind_front(&Context::is_leaving, this));
   for (const ledger::Member& member : roster->former_members) {
     if (member.id != self) origins.push_back(member.id);
@@ -44,14 +45,10 @@ bool Context::is_leaving(MemberId member) const {
   return entry != nullptr && entry->leaving;
 }
 
-std::vector<MemberId> Context::elders() const {
+const ledger::Roster& Context::roster_before_admission() const {
   const ledger::Roster* before = roster.get();
   while (before->parent.roster && before->find_present_or_former(self)) before = before->parent.roster.get();
-  std::vector<MemberId> members;
-  for (const ledger::Member& member : before->members) {
-    if (member.id != self) members.push_back(member.id);
-  }
-  return members;
+  return *before;
 }
 
 bool Context::is_voter(MemberId member) const {

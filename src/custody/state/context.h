@@ -27,6 +27,7 @@ struct Context {
   std::shared_ptr<const ledger::Roster> roster;
   std::vector<MemberId> peers;    // the roster's members, but for this one
   std::vector<MemberId> stayers;  // the peers that are not leaving
+  std::vector<MemberId> awaited;  // the peers that are not suspended
   std::vector<MemberId> origins;  // whose streams it keeps copies of: the peers, and former members
   std::vector<MemberId> other_voters;
   std::size_t quorum_peers = 0;  // so many of those make a quorum, with this node if it votes
@@ -50,8 +51,8 @@ struct Context {
   // count as damaged until its next write, which may never come.
   Bytes recall(std::string_view record, store::Store store) const;
   bool is_leaving(MemberId member) const;
-  // The other founders or, of a member that joined later, those who were there before it. Some may have left.
-  std::vector<MemberId> elders() const;
+  // The first roster, for a founder.
+  const ledger::Roster& roster_before_admission() const;
   bool is_voter(MemberId member) const;
   // The newest of this member's keys that it has the secret of. Null once it has left the roster.
   const ledger::SigningKey* signing_key() const;

@@ -9,7 +9,7 @@ namespace tallyrun::custody {
 // Every period of custody, from those that the multicast measures. The figures in the comments are for
 // a small network that spans the world.
 struct Periods {
-  // Trimming goes in steps, so it lags the retention by up to one of them.
+  // Trimming goes in steps, since a node notes the age of its blocks only so often.
   static constexpr int kStepsInRetention = 16;
 
   Duration heartbeat = 250ms;
@@ -40,14 +40,20 @@ struct Periods {
     return std::min(lease(),
                     Periods{heartbeat_vouched, std::max(round_trip_vouched, kAcrossTheWorld)}.lease());
   }
-  // Between a stream's checkpoints: 4 s or more. Each costs every node a few kilobytes and a weak quorum of
-  // signature checks. So a node gets two in a heartbeat however many members there are, unless the stream
-  // has grown by so much that the cost is nothing beside it.
-  Duration checkpoint(Duration retention, std::size_t members, std::uint64_t grown_bytes = 0) const {
-    constexpr std::uint64_t kAmpleBytes = 4 << 20;
-    constexpr int kHeartbeatsMin = 16;
+  // Between a node's lists of watermarks or of floors: 1 s or more. A list costs each voter a signature
+  // check, and some bytes for each stream. So a voter gets two in a heartbeat however many members there are,
+  // unless the streams hold so much that the cost is nothing beside it.
+  Duration round(Duration retention, std::size_t members, std::uint64_t held_bytes = 0) const {
+    constexpr std::uint64_t kAmpleBytesOfEach = 4 << 20;
+    constexpr int kHeartbeatsMin = 4;
     const Duration affordable = heartbeat * std::max(kHeartbeatsMin, static_cast<int>(members / 2));
-    return std::max(grown_bytes < kAmpleBytes ? affordable : exchange(), retention / kStepsInRetention);
+    return std::max(held_bytes < members * kAmpleBytesOfEach ? affordable : std::min(affordable, exchange()),
+                    retention / (2 * kStepsInRetention));
+  }
+  // The longest that a block stays past its retention, if nobody needs it: the clocks go in steps, and an
+  // announcement, a watermark and a floor follow each other.
+  Duration trimming_lag(Duration retention, Duration round) const {
+    return 3 * std::max(2 * round, retention / kStepsInRetention) + lease();
   }
 };
 

@@ -1,7 +1,5 @@
 #include "custody/talking/downloads.h"
 
-#include "ledger/floor.h"
-
 namespace tallyrun::custody {
 namespace {
 
@@ -11,9 +9,7 @@ constexpr std::size_t kWindowBytes = 8 * kFragmentBytes;
 constexpr std::size_t kServedBytesMax = 32 * kWindowBytes;
 constexpr int kSilencesMax = 3;
 
-bool is_checkpoint(Subject subject) {
-  return subject.kind == Subject::Kind::kFloor || subject.kind == Subject::Kind::kProposal;
-}
+bool is_checkpoint(Subject subject) { return subject.kind == Subject::Kind::kCheckpoint; }
 
 // It may be larger than the common room.
 bool has_own_room(Subject subject) {
@@ -123,8 +119,7 @@ std::optional<Bytes> Downloads::on_fragment(MemberId peer, const Fragment& fragm
     transfers_.erase(found);
     return std::nullopt;
   }
-  if (!transfer.skimmer && fragment.size > room_for(fragment.subject, transfer))
-    transfer.skimmer.emplace(/*is_in_floor=*/fragment.subject.kind == Subject::Kind::kFloor);
+  if (!transfer.skimmer && fragment.size > room_for(fragment.subject, transfer)) transfer.skimmer.emplace();
   transfer.version = fragment.version;
   transfer.received += fragment.bytes.size();
   transfer.bytes.insert(transfer.bytes.end(), fragment.bytes.begin(), fragment.bytes.end());
@@ -156,6 +151,7 @@ void Downloads::on_skimmed(Source source, const Transfer& skimmed, Instant now) 
   if (skimmed.follows_skim) return;
   begin(source,
         {.size_max = skimmed.size_max,
+         .since = skimmed.since,
          .window_filled_at = now,
          .is_drawn = skimmed.is_drawn,
          .follows_skim = true},
@@ -165,13 +161,12 @@ void Downloads::on_skimmed(Source source, const Transfer& skimmed, Instant now) 
 // A stream's numbers may have grown by a quarter meanwhile.
 std::size_t Downloads::room_for(Subject subject, const Transfer& transfer) const {
   if (!is_checkpoint(subject)) return transfer.size_max;
-  constexpr std::size_t kLeast =
-      ledger::kCheckpointOverheadMax + ledger::kVotersMax * ledger::kFloorBytesPerSignature;
+  constexpr std::size_t kLeast = 8 << 10;
   const std::size_t on_trust = std::max(kLeast, kHeldBytesMax / (2 * context_.id_limit));
   return std::min(transfer.size_max, on_trust + signed_bytes_.of(subject.origin) * 5 / 4);
 }
 
-// There is room for one floor and one proposal of each stream besides, and for one parcel of orphans.
+// There is room for one checkpoint of each stream besides, and for one parcel of orphans.
 std::size_t Downloads::held_bytes_max() const {
   std::size_t bytes = kHeldBytesMax;
   std::optional<Subject> last;

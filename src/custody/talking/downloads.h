@@ -9,14 +9,14 @@
 
 namespace tallyrun::custody {
 
-// Carries rosters, floors, proposals and orphans in messages. The one who lacks a document pulls it, a few
+// Carries rosters, lists, checkpoints and orphans in messages. The one who lacks a document pulls it, a few
 // fragments at a time.
 //
 // A checkpoint can be checked only at its end, and may be huge. So one that is larger than its origin is
 // known to have signed is pulled twice: it is first only skimmed, to see that signature.
 class Downloads {
  public:
-  // Of documents that are not whole yet, besides one of each floor, proposal and parcel, and of those one
+  // Of documents that are not whole yet, besides one of each checkpoint and parcel, and of those one
   // from each holder. Twice the longest chain of rosters.
   static constexpr std::size_t kHeldBytesMax = 8 << 20;
 

@@ -27,7 +27,6 @@ struct ChainReply {
   std::optional<ledger::Seal> instead;  // its block there if that is another or, if trimmed, its floor's
   Offset synced = 0;
   std::uint64_t floor = 0;     // its height
-  std::uint64_t trimmed = 0;   // the height up to which it has
   bool has_truncated = false;  // so what it has passed on may have been orphans
   bool ends_below = false;     // the landmark; on another branch, it may still have more bytes
 
@@ -36,9 +35,9 @@ struct ChainReply {
 
 // Names a document that may be too large for one message.
 struct Subject {
-  enum class Kind { kRoster, kFloor, kProposal, kOrphans, kMotion };
+  enum class Kind { kRoster, kCheckpoint, kWatermarks, kOrphans, kMotion, kFloors };
   Kind kind = Kind::kRoster;
-  MemberId origin{};  // of the stream
+  MemberId origin{};  // of the stream, or the signer of a list
 
   auto operator<=>(const Subject&) const = default;
 };
@@ -46,7 +45,8 @@ struct Subject {
 struct FragmentRequest {
   Subject subject;
   std::uint64_t from = 0;
-  std::uint64_t since = 0;  // of the chain of rosters, only the versions above this
+  std::uint64_t since =
+      0;  // of rosters, only the versions above this; of checkpoints, the last up to this height
 
   bool operator==(const FragmentRequest&) const = default;
 };
@@ -59,7 +59,7 @@ struct Fragment {
   bool operator==(const Fragment&) const = default;
 };
 
-// "What have you released of these streams, and what do you keep?"
+// "What do you have of these streams?"
 struct KeepingQuery {
   static constexpr std::size_t kStreamsMax = 16;
 
@@ -70,34 +70,20 @@ struct KeepingQuery {
 
 // What a member says of one stream.
 struct KeepingWord {
-  ledger::Sequence released = 0;  // nobody need keep the batches before this one for the sender
-  // Those before this one are committed and synced there. It erases none that a member has not released,
-  // unless enough members above it keep that.
-  ledger::Sequence kept = 0;
+  ledger::Sequence kept = 0;       // the batches before this one are committed and synced there
   std::uint64_t floor = 0;         // the height of the one that it has taken
-  bool is_willing = false;         // it has released all that the origin has asked of it
-  ledger::Sequence kept_from = 0;  // zero if its copy is whole from its floor on
+  ledger::Sequence kept_from = 0;  // where its copy begins, if that is sound
   // Where the floor is the governors': the first sound stretch of its copy, which may begin below that.
   Offset offered_from = 0, offered_until = 0;
-  bool may_be_astray = false;  // its copy may be of a lost history, so nobody may leave blocks to it
 
   bool operator==(const KeepingWord&) const = default;
 };
 
 struct Keeping {
   using Word = KeepingWord;
-  // A voter's signature on a checkpoint.
-  struct Signed {
-    ledger::Mark mark = 0;
-    ledger::Signature signature{};
-
-    bool operator==(const Signed&) const = default;
-  };
 
   ledger::Incarnation incarnation = 0;  // the sender's
   std::map<MemberId, Word> words;       // by origin
-  std::optional<Signed> proposal;       // the asker's
-  ledger::Mark roster = 0;              // of the digest of the one that the sender follows
 
   bool operator==(const Keeping&) const = default;
 };

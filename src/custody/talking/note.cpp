@@ -1,5 +1,5 @@
-// note = flags roster_version epoch counter floor proposal echoed_epoch echoed_counter
-//        held mark:8 (held - consumed) floor_held [saved] [extensions]
+// note = flags roster_version epoch counter floor watermarks floors echoed_epoch echoed_counter
+//        held mark:8 (held - consumed) floor_held watermarks_held [saved] [extensions]
 // Fields without a size are varints.
 // An older peer ignores unknown flags, so a new one may announce no bytes. New fields are extensions.
 #include "custody/talking/note.h"
@@ -43,9 +43,9 @@ Bytes encode(const Note& note) {
   bytes.reserve(40);
   Writer writer{bytes};
   writer.varints({flags_of(note), note.roster_version, note.pulse.epoch, note.pulse.counter, note.floor,
-                  note.proposal, note.echo.epoch, note.echo.counter, held});
+                  note.watermarks, note.floors, note.echo.epoch, note.echo.counter, held});
   writer.fixed(note.held.mark);
-  writer.varints({held - note.consumed, note.floor_held});
+  writer.varints({held - note.consumed, note.floor_held, note.watermarks_held});
   if (note.saved) writer.varint(*note.saved);
   const auto extend = [&](Extension tag, std::uint64_t value) {
     if (value > 0) write_extension(writer, tag, [value](Writer& out) { out.varint(value); });
@@ -62,7 +62,8 @@ std::optional<Note> parse_note(ByteView bytes) {
   Note note{.roster_version = reader.varint(),
             .pulse = {reader.varint(), reader.varint()},
             .floor = reader.varint(),
-            .proposal = reader.varint(),
+            .watermarks = reader.varint(),
+            .floors = reader.varint(),
             .final = has(kFinal),
             .settled = has(kSettled),
             .hurry = has(kHurry),
@@ -72,6 +73,7 @@ std::optional<Note> parse_note(ByteView bytes) {
   note.underway = has(kUnderway);
   note.has_orphans = has(kOrphans);
   note.floor_held = reader.varint();
+  note.watermarks_held = reader.varint();
   note.is_witness = has(kWitness);
   note.wants_saved = has(kWantsSaved);
   if (has(kSaved)) note.saved = reader.varint();

@@ -30,7 +30,8 @@ struct Note {
   // Of the sender.
   std::uint64_t roster_version = 0;
   Pulse pulse;
-  std::uint64_t floor = 0, proposal = 0;  // their heights, or zero
+  std::uint64_t floor = 0;                   // its height
+  std::uint64_t watermarks = 0, floors = 0;  // the counters of its last lists in this epoch, or zero
   // The first sequence that it has not saved. Only once it has settled, and if asked or with `final`.
   std::optional<ledger::Sequence> saved;
   bool final = false;    // it is leaving, and will save no more
@@ -44,12 +45,12 @@ struct Note {
   bool underway = false;          // the block after `held` is on its way to the disk, however slowly
   bool wants_saved = false;
   bool is_witness = false;  // it has been a member for as long, and has never lost its disk
-  // Its height, if that is more than the recipient has named.
+  // The height of the governors' floor, if that is more than the recipient has named.
   std::uint64_t floor_held = 0;
-  bool has_orphans = false;  // it may have blocks to hand back
+  std::uint64_t watermarks_held = 0;  // the counter of its list that the sender holds, in the echoed epoch
+  bool has_orphans = false;           // it may have blocks to hand back
 
-  // The latest time of the sender's blocks, if all are trimmed or about to be. Only with `proposal` or
-  // `saved`.
+  // The latest time of the sender's blocks, if all are trimmed or about to be.
   std::uint64_t time_ms = 0;
   std::uint64_t echoed_time_ms = 0;  // the highest that the recipient has told, until it has settled
 

@@ -6,10 +6,17 @@ void Ages::tick(Instant now) {
   AgeMemory& memory = memory_.change(kNever);
   memory.uptime += now - std::exchange(ticked_at_, now).value_or(now);
   take_snapshot(memory);
-  // Of the snapshots that are past the retention, the newest says all.
+  // Of the snapshots that are past the longest lag, the newest says all. Those within it are thinned.
   std::vector<Snapshot>& snapshots = memory.snapshots;
-  while (snapshots.size() > 1 && memory.uptime - snapshots[1].uptime >= context_.roster->retention)
-    snapshots.erase(snapshots.begin());
+  const Duration retention = context_.roster->retention, lag = context_.roster->longest_lag;
+  const auto is_past = [&](std::size_t index, Duration age) {
+    return index < snapshots.size() && memory.uptime - snapshots[index].uptime >= age;
+  };
+  while (is_past(1, retention + lag)) snapshots.erase(snapshots.begin());
+  for (std::size_t index = 1; is_past(index + 1, retention); ++index) {
+    if (snapshots[index + 1].uptime - snapshots[index - 1].uptime < lag / Periods::kStepsInRetention)
+      snapshots.erase(snapshots.begin() + static_cast<std::ptrdiff_t>(index));
+  }
 }
 
 void Ages::on_recovered(Instant now) {
@@ -38,11 +45,14 @@ void Ages::take_snapshot(AgeMemory& memory) const {
   snapshots.push_back(std::move(next));
 }
 
-std::uint64_t Ages::height_past_retention(MemberId origin) const {
+std::uint64_t Ages::height_held_for(MemberId origin, Duration age) const {
   const AgeMemory& memory = memory_.latest();
-  if (memory.snapshots.empty()) return 0;
-  const Snapshot& oldest = memory.snapshots.front();
-  return memory.uptime - oldest.uptime >= context_.roster->retention ? oldest.height_of(origin) : 0;
+  const auto young = std::ranges::upper_bound(memory.snapshots, memory.uptime - age, {}, &Snapshot::uptime);
+  return young == memory.snapshots.begin() ? 0 : std::prev(young)->height_of(origin);
+}
+
+bool Ages::has_first_disk() const {
+  return !memory_.keeper().latest().own.recovering && memory_.latest().recovered_at == Duration{};
 }
 
 bool Ages::has_short_memory() const {

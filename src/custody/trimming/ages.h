@@ -18,7 +18,13 @@ class Ages {
   void on_recovered(Instant now);
 
   // The blocks up to this height were synced here at least the roster's retention ago.
-  std::uint64_t height_past_retention(MemberId origin) const;
+  std::uint64_t height_past_retention(MemberId origin) const {
+    return height_held_for(origin, context_.roster->retention);
+  }
+  // Likewise, for up to the retention and the longest lag.
+  std::uint64_t height_held_for(MemberId origin, Duration age) const;
+  // It has never had to recover.
+  bool has_first_disk() const;
   // Whether the node is new or has recovered within the retention.
   bool has_short_memory() const;
 

@@ -96,15 +96,16 @@ std::string alias_of(const std::string& name) {
 }
 
 Consumers::Consumers(const Context& context, Outbox& outbox, Kept<&Memory::consumers> memory,
-                     const Feed& feed, const Replicator& replicator, const Releases& releases,
-                     Keepers& keepers, ChainOf chain_of)
+                     const Feed& feed, const Replicator& replicator, const Floors& floors,
+                     const Announcements& announcements, PeerCopies& copies, ChainOf chain_of)
     : context_{context},
       outbox_{outbox},
       memory_{memory},
       feed_{feed},
       replicator_{replicator},
-      releases_{releases},
-      keepers_{keepers},
+      floors_{floors},
+      announcements_{announcements},
+      copies_{copies},
       chain_of_{std::move(chain_of)} {
   for (const std::uint32_t tag : std::exchange(memory_.change(kNever).lost, {}))
     memory_.change(kLongAgo).named[quorum::alias_of(tag)].in_doubt = all_streams();
@@ -148,13 +149,13 @@ absl::Status Consumers::check(const std::string& name, const ledger::Cursor& cur
 // A stream that is trimmed already or has forked, and that the commit does not name, is no news: its reader
 // gets a fault.
 absl::Status Consumers::check_hold(const std::string& name, const ledger::Cursor& committed) const {
-  if (!releases_.can_hold())
+  if (!announcements_.can_hold())
     return absl::UnavailableError("the node has not yet heard how far the streams are trimmed already");
   const auto found = memory_.latest().named.find(name);
   if (found == memory_.latest().named.end()) return absl::OkStatus();
   for (const MemberId origin : all_streams()) {
     const std::optional<ledger::Sequence> hold = hold_of(found->second, origin);
-    const ledger::Sequence safe_from = releases_.holds_from(origin);
+    const ledger::Sequence safe_from = announcements_.holds_from(origin);
     if (!hold || *hold >= safe_from || found->second.in_doubt.contains(origin)) continue;
     const bool is_reported =
         *hold < context_.archive.extent(origin).begin.next_sequence || memory_.keeper().has_forked(origin);
@@ -171,19 +172,19 @@ absl::Status Consumers::check_hold(const std::string& name, const ledger::Cursor
 ledger::Sequence Consumers::commit_point(MemberId origin) const {
   const ledger::StreamEnd* closed = context_.end_of(origin);
   return std::max({feed_.stream(origin).committed, context_.archive.extent(origin).begin.next_sequence,
-                   releases_.floor_at(origin),
+                   floors_.known(origin).tip.next_sequence,
                    closed != nullptr ? closed->tip.next_sequence : ledger::kFirstSequence});
 }
 
 bool Consumers::is_blocked(MemberId origin) const {
   return origin != context_.self &&
          (replicator_.cannot_store(origin) ||
-          context_.archive.extent(origin).end.next_sequence < releases_.floor_at(origin));
+          context_.archive.extent(origin).end.next_sequence < floors_.known(origin).tip.next_sequence);
 }
 
 bool Consumers::is_reached(MemberId origin, ledger::Sequence next) const {
   return next <= commit_point(origin) ||
-         (is_blocked(origin) && keepers_.committed_elsewhere(origin, next) == next);
+         (is_blocked(origin) && copies_.committed_elsewhere(origin, next) == next);
 }
 
 bool Consumers::awaits_votes(const ledger::Cursor& cursor) const {
@@ -423,8 +424,8 @@ void Consumers::poll(bool has_started, Instant now) {
   has_started_ = has_started;
   for (; !unconfirmed_.empty(); unconfirmed_.pop_front()) {
     Change& change = unconfirmed_.front();
-    const bool waits =
-        change.serial > confirmed_ || (change.holds && !releases_.can_hold()) || awaits_votes(change.refused);
+    const bool waits = change.serial > confirmed_ || (change.holds && !announcements_.can_hold()) ||
+                       awaits_votes(change.refused);
     if (waits && now < change.deadline) return;
     change.on_done(
         change.serial <= confirmed_

@@ -6,8 +6,8 @@
 #include "custody/delivering/replicator.h"
 #include "custody/interface/caller.h"
 #include "custody/keeping/keeper.h"
-#include "custody/trimming/keepers.h"
-#include "custody/trimming/releases.h"
+#include "custody/trimming/announcements.h"
+#include "custody/trimming/peer_copies.h"
 #include "quorum/chain.h"
 
 namespace tallyrun::custody {
@@ -37,7 +37,8 @@ class Consumers {
   static constexpr std::size_t kCountMax = 64;
 
   Consumers(const Context& context, Outbox& outbox, Kept<&Memory::consumers> memory, const Feed& feed,
-            const Replicator& replicator, const Releases& releases, Keepers& keepers, ChainOf chain_of);
+            const Replicator& replicator, const Floors& floors, const Announcements& announcements,
+            PeerCopies& copies, ChainOf chain_of);
 
   // Engine says what these answer. An enrolment is a commit that nobody waits for.
   absl::Status enrol(const std::string& name, const ledger::Cursor& cursor, Scope scope, Instant now);
@@ -83,7 +84,7 @@ class Consumers {
  private:
   struct Change {
     Serial serial = 0;
-    bool holds = false;  // so its answer depends on what has been released
+    bool holds = false;  // so its answer depends on what has been announced
     Instant deadline;
     OnDone on_done;
     ledger::Cursor refused;  // it waits for the votes on batches that are here
@@ -126,8 +127,9 @@ class Consumers {
   Kept<&Memory::consumers> memory_;
   const Feed& feed_;
   const Replicator& replicator_;
-  const Releases& releases_;
-  Keepers& keepers_;
+  const Floors& floors_;
+  const Announcements& announcements_;
+  PeerCopies& copies_;
   ChainOf chain_of_;
   std::map<std::string, Recent> recent_;
   std::deque<Change> unconfirmed_;

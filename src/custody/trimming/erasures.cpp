@@ -6,14 +6,12 @@
 namespace tallyrun::custody {
 
 void Erasures::tick(Instant now) {
-  pinned_by_.clear();
   const bool may_find = now >= find_at_;
   if (may_find) find_at_ = now + context_.periods.exchange();
   for (const ledger::Member& former : context_.roster->former_members) {
     if (!floors_.is_to_be_erased(former.id)) continue;
     const ledger::Tip end = context_.last_tip_of(former.id);
     if (may_find && end.height > 0 && seal_of_end(former.id) == nullptr) find_seal(former.id, end);
-    release_if_due(former.id, end, now);
     if (!floors_.has_taken_order(former.id) && may_take_order(former.id, end, now))
       floors_.take_order(former.id);
   }
@@ -37,7 +35,7 @@ void Erasures::find_seal(MemberId origin, const ledger::Tip& end) {
         return seal_at(context.archive, context.network, origin, height);
       },
       [this, origin, end](const std::optional<ledger::Seal>& seal, Instant then) {
-        keep(seal.value_or(floors_.base(origin).seal), then);
+        keep(seal.value_or(floors_.voted(origin).seal), then);
         if (seal_of_end(origin) != nullptr) return;
         if (const std::optional<MemberId> peer = context_.random_live_peer(random_, then))
           outbox_.send(*peer, ChainQuery{origin, Landmark{end.height}});
@@ -52,61 +50,33 @@ void Erasures::keep(const ledger::Seal& seal, Instant now) {
   if (is_of_end(seal) && seal_of_end(seal.origin) == nullptr) memory_.change(now)[seal.origin] = seal;
 }
 
-bool Erasures::is_through(MemberId origin) const {
-  return floors_.is_to_be_erased(origin) &&
-         releases_.released(origin) >= context_.last_tip_of(origin).next_sequence;
-}
-
-// A part counts too, so that a full node can erase it and fetch the rest. One that has skipped to the end
-// will fetch nothing for its consumers, so another's release does not show that the retention is over.
-void Erasures::release_if_due(MemberId origin, const ledger::Tip& end, Instant now) {
-  const store::Extent copy = context_.archive.extent(origin);
-  if (copy.begin.next_sequence >= end.next_sequence) return releases_.release(origin, end.next_sequence, now);
-  const ledger::Sequence held = copy.durable.next_sequence;
-  const ledger::Sequence settled =
-      held >= end.next_sequence ? end.next_sequence : std::min(held, feed_.stream(origin).committed);
-  if (is_past_retention(origin, end))
-    releases_.release(origin, std::min(settled, consumers_.passed(origin)), now);
-}
-
-bool Erasures::is_past_retention(MemberId origin, const ledger::Tip& end) const {
-  return std::min(end.height, context_.archive.extent(origin).end.height) <=
-         ages_.height_past_retention(origin);
-}
-
 // Nobody fetches from a removed member, nor anything of a stream that is halted.
 bool Erasures::may_take_order(MemberId origin, const ledger::Tip& end, Instant now) {
-  if (context_.roster->find(context_.self) == nullptr || feed_.stream(origin).is_halted()) return true;
+  if (context_.roster->find(context_.self) == nullptr || checkpoints_.is_halted(origin) ||
+      std::max(tally_.reached(origin).next_sequence, floors_.known(origin).tip.next_sequence) >=
+          end.next_sequence)
+    return true;
   const store::Extent copy = context_.archive.extent(origin);
   if (const std::uint64_t missing = bytes_missing({origin, end}, copy.end, context_.archive.damage()))
-    return keepers_.have_all_taken(origin, end) || has_waited_in_vain(origin, end, missing, now);
+    return has_waited_in_vain(origin, end, missing, now);
   lacks_.erase(origin);
-  const bool is_astray = copy.end.next_sequence < end.next_sequence;
-  return is_astray || end.height <= floors_.height(origin) ||
-         (is_past_retention(origin, end) && are_all_through(origin, end));
-}
-
-bool Erasures::are_all_through(MemberId origin, const ledger::Tip& end) {
-  if (!is_through(origin)) {
-    pinned_by_[origin] = {context_.self};
-  } else if (keepers_.released_by_all(origin, end.next_sequence) < end.next_sequence) {
-    pinned_by_[origin] = keepers_.holding_back(origin, end.next_sequence);
-  }
-  return !pinned_by_.contains(origin);
+  return copy.end.next_sequence < end.next_sequence || copy.end.height < end.height ||
+         checkpoints_.place_of(origin, end.height, ledger::mark_of(end.hash)) ==
+             Checkpoints::Place::kElsewhere;
 }
 
 // A member that is away may have the rest.
 bool Erasures::has_waited_in_vain(MemberId origin, const ledger::Tip& end, std::uint64_t missing_bytes,
                                   Instant now) {
   Lack& lack = lacks_[origin];
-  if (lack.bytes != missing_bytes || keepers_.is_anybody_away()) lack = {missing_bytes, now};
+  if (lack.bytes != missing_bytes || copies_.is_anybody_away()) lack = {missing_bytes, now};
   const bool is_overdue = now - lack.since >= 2 * context_.periods.lease();
   const store::Extent copy = context_.archive.extent(origin);
-  const ledger::Sequence needed = (copy.end.offset < end.offset ? copy.end : copy.begin).next_sequence;
-  const std::optional<MemberId> holder = keepers_.who_says(origin, [&](const Keeping::Word& word) {
-    const bool may_begin_in_time =
-        word.kept_from <= needed || word.kept_from == UINT64_MAX;  // another roster
-    return word.floor < end.height && may_begin_in_time && word.kept >= end.next_sequence;
+  const ledger::Sequence needed =
+      std::max((copy.end.offset < end.offset ? copy.end : copy.begin).next_sequence,
+               tally_.reached(origin).next_sequence);
+  const std::optional<MemberId> holder = copies_.who_says(origin, [&](const Keeping::Word& word) {
+    return word.floor < end.height && word.kept_from <= needed && word.kept >= end.next_sequence;
   });
   if (is_overdue && holder) outbox_.warn("floor", origin, describe_wait(context_, origin, *holder));
   return is_overdue && !holder;

@@ -23,8 +23,8 @@ void set_room_aside(store::Archive& archive, Store store, std::size_t record_byt
   archive.reserve(kRecord, std::min(record_bytes_max, affordable), store).IgnoreError();
 }
 
-const ledger::Floor& floor_in(const Floors::Record& record, MemberId origin) {
-  static const ledger::Floor kBeginning;
+const ledger::Checkpoint& floor_in(const Floors::Record& record, MemberId origin) {
+  static const ledger::Checkpoint kBeginning;
   const auto found = record.find(origin);
   return found == record.end() ? kBeginning : found->second;
 }
@@ -35,83 +35,50 @@ Floors::Floors(const Context& context, Outbox& outbox) : context_{context}, outb
   for (const Store store : kStores) {
     const Bytes record = context.archive.get(kRecord, store).value_or(Bytes{});
     FloorsRecord found = parse_record<FloorsRecord>(record).value_or(FloorsRecord{});
-    bases_.merge(found.bases);
+    for (const auto& [origin, base] : found.bases) overtrimmed_.insert(origin);
     for (auto& [origin, floor] : found.floors) {
       const std::uint64_t height = floor.checkpoint.tip.height;
       if (origin == context.self) own_heights_[store] = height;
-      if (!stored_.contains(origin) || height > stored(origin).checkpoint.tip.height)
-        stored_[origin] = std::move(floor);
+      if (height > stored(origin).tip.height) stored_[origin] = std::move(floor.checkpoint);
     }
   }
 }
 
-const ledger::Floor& Floors::or_ordered(MemberId origin, const ledger::Floor& voted) const {
-  const ledger::Floor& ordered = floor_in(ordered_, origin);
-  const ledger::Tip &theirs = ordered.checkpoint.tip, &ours = voted.checkpoint.tip;
+const ledger::Checkpoint& Floors::or_ordered(MemberId origin, const ledger::Checkpoint& voted) const {
+  const ledger::Checkpoint& ordered = floor_in(ordered_, origin);
+  const ledger::Tip &theirs = ordered.tip, &ours = voted.tip;
   return theirs.height >= ours.height && theirs != ours ? ordered : voted;
 }
 
-const ledger::Floor& Floors::stored(MemberId origin) const {
+const ledger::Checkpoint& Floors::stored(MemberId origin) const {
   return or_ordered(origin, floor_in(stored_, origin));
 }
 
-const ledger::Floor& Floors::known(MemberId origin) const {
-  return or_ordered(origin, floor_in(unstored_.contains(origin) ? unstored_ : stored_, origin));
+const ledger::Checkpoint& Floors::known(MemberId origin) const { return or_ordered(origin, voted(origin)); }
+
+const ledger::Checkpoint& Floors::voted(MemberId origin) const {
+  return floor_in(unstored_.contains(origin) ? unstored_ : stored_, origin);
 }
 
-const ledger::Checkpoint& Floors::base(MemberId origin) const {
-  const ledger::Checkpoint& floor = stored(origin).checkpoint;
-  const auto found = bases_.find(origin);
-  return found != bases_.end() && found->second.tip.height > floor.tip.height ? found->second : floor;
-}
-
-const ledger::Checkpoint& Floors::known_base(MemberId origin) const {
-  const ledger::Checkpoint& stored = base(origin);
-  const auto found = unstored_bases_.find(origin);
-  return found != unstored_bases_.end() && found->second.tip.height > stored.tip.height ? found->second
-                                                                                        : stored;
+bool Floors::is_voted(MemberId origin) const {
+  return stored(origin).tip.height > 0 && &stored(origin) == &floor_in(stored_, origin);
 }
 
 std::size_t Floors::size_max(MemberId origin) const {
   const std::size_t producers = context_.roster->find_present_or_former(origin)->producers.size();
-  const std::size_t signatures = std::min(context_.id_limit, ledger::kVotersMax) / 3 + 4;
-  return ledger::kCheckpointOverheadMax + producers * ledger::SavedNumbers::kProducerBytesMax +
-         signatures * std::max(ledger::kFloorBytesPerSignature, FloorsRecord::kBytesPerSignature);
+  return ledger::kCheckpointOverheadMax + producers * ledger::SavedNumbers::kProducerBytesMax;
 }
 
-// So that the floor outlives the voters who made it: each holder's copy brings one signature that counts.
-void Floors::countersign(ledger::Floor& floor) const {
-  const ledger::SigningKey* key = context_.signing_key();
-  if (key != nullptr && (context_.is_voter(context_.self) || floor.checkpoint.origin == context_.self))
-    floor.signatures[context_.self] = key->sign(floor.checkpoint.digest(context_.network));
-}
-
-void Floors::add(ledger::Floor floor, Instant now) {
-  const MemberId origin = floor.checkpoint.origin;
-  const ledger::Tip& tip = floor.checkpoint.tip;
+void Floors::add(ledger::Checkpoint floor, Instant now) {
+  const MemberId origin = floor.origin;
+  const ledger::Tip& tip = floor.tip;
   const ledger::StreamEnd* end = context_.end_of(origin);
-  const bool is_renewal = floor.checkpoint == known(origin).checkpoint && !floor.signatures.empty();
-  if ((tip.height <= height(origin) && !is_renewal) || (end && tip.offset > end->tip.offset)) return;
+  if (tip.height <= height(origin) || (end && tip.offset > end->tip.offset)) return;
   hurry_for(origin, tip, now);
-  countersign(floor);
   unstored_[origin] = std::move(floor);
 }
 
-void Floors::add_base(ledger::Checkpoint base, Instant now) {
-  const MemberId origin = base.origin;
-  if (base.tip.height <= this->base(origin).tip.height || unstored_bases_.contains(origin)) return;
-  hurry_for(origin, base.tip, now);
-  unstored_bases_[origin] = std::move(base);
-}
-
-// An empty one takes its place in the record.
-void Floors::drop_base(MemberId origin, Instant now) {
-  bases_.erase(origin);
-  unstored_bases_[origin] = {origin};
-  store_at_ = std::min(store_at_, now);
-}
-
-// The others wait for its own, a stream may wait to jump, or much of the disk is at stake.
+// A start may wait for its own, a stream may wait to jump, or much of the disk is at stake.
 void Floors::hurry_for(MemberId origin, const ledger::Tip& tip, Instant now) {
   constexpr std::uint64_t kMuchBytes = 64 << 20;
   const store::Extent extent = context_.archive.extent(origin);
@@ -121,14 +88,11 @@ void Floors::hurry_for(MemberId origin, const ledger::Tip& tip, Instant now) {
 }
 
 void Floors::follow_roster() {
-  for (auto* floors : {&stored_, &unstored_}) {
-    for (auto& [origin, floor] : *floors) countersign(floor);
-  }
   take_orders();
   // After a restart, only the copy shows that the erasing has begun.
   for (const ledger::Member& former : context_.roster->former_members) {
     if (is_to_be_erased(former.id) &&
-        context_.archive.extent(former.id).begin.height > base(former.id).tip.height)
+        context_.archive.extent(former.id).begin.height > stored(former.id).tip.height)
       take_order(former.id);
   }
 }
@@ -156,13 +120,13 @@ void Floors::take_orders() {
   for (const ledger::Roster* step : context_.roster->chain()) {
     for (const ledger::Member* member : step->everybody()) {
       const std::optional<ledger::StreamEnd>& end = member->end;
-      if (end && end->trimmed && has_taken_order(member->id)) ordered_[member->id] = {{member->id, end->tip}};
+      if (end && end->trimmed && has_taken_order(member->id)) ordered_[member->id] = {member->id, end->tip};
       if (member->floor.empty()) continue;
       const absl::StatusOr<ledger::Checkpoint> decreed = ledger::parse_checkpoint(member->floor);
       if (decreed.ok() && decreed->is_sound(context_.network) &&
           (!end || decreed->tip.offset <= end->tip.offset) &&
-          decreed->tip.height > floor_in(ordered_, member->id).checkpoint.tip.height)
-        ordered_[member->id] = {*decreed};
+          decreed->tip.height > floor_in(ordered_, member->id).tip.height)
+        ordered_[member->id] = *decreed;
     }
   }
 }
@@ -188,20 +152,17 @@ void Floors::write(Store store) {
   }
   Record fresh = unstored_;
   std::erase_if(fresh, [&](const auto& it) { return context_.archive.store_of(it.first) != store; });
-  const std::uint64_t own_height = floor_in(stored_, context_.self).checkpoint.tip.height;
-  const Bases fresh_bases = store == Store::kReplicas ? unstored_bases_ : Bases{};
+  const std::uint64_t own_height = floor_in(stored_, context_.self).tip.height;
   std::optional<FloorsRecord> record;
-  if (!fresh.empty() || !fresh_bases.empty() || own_heights_[store] < own_height) {
-    record = {fresh, fresh_bases};
-    record->floors.merge(record_for(store));
-    std::erase_if(bases_, [&](const auto& it) {
-      return it.second.tip.height <= floor_in(stored_, it.first).checkpoint.tip.height;
-    });
-    if (store == Store::kReplicas) record->bases.insert(bases_.begin(), bases_.end());
+  if (!fresh.empty() || own_heights_[store] < own_height) {
+    record.emplace();
+    for (const Record& floors : {record_for(store), fresh}) {
+      for (const auto& [origin, floor] : floors) record->floors[origin] = {floor};
+    }
   }
   std::size_t record_bytes_max = size_max(context_.self);
   if (store == Store::kReplicas) {
-    for (const MemberId origin : context_.origins) record_bytes_max += 2 * size_max(origin);
+    for (const MemberId origin : context_.origins) record_bytes_max += size_max(origin);
   }
 
   context_.run(
@@ -210,21 +171,17 @@ void Floors::write(Store store) {
         set_room_aside(archive, store, record_bytes_max);
         return record ? std::optional{archive.put(kRecord, encode_record(*record), store)} : std::nullopt;
       },
-      [this, store, own_height, fresh = std::move(fresh), fresh_bases](
-          const std::optional<absl::Status>& written, Instant now) {
+      [this, store, own_height, fresh = std::move(fresh)](const std::optional<absl::Status>& written,
+                                                          Instant now) {
         writing_.erase(store);
         if (postponed_.erase(store) > 0) store_at_ = now;
         if (!written) return;
         note_outcome(store, *written);
         if (!written->ok()) return;
-        own_heights_[store] =
-            fresh.contains(context_.self) ? fresh.at(context_.self).checkpoint.tip.height : own_height;
+        own_heights_[store] = fresh.contains(context_.self) ? fresh.at(context_.self).tip.height : own_height;
         for (const auto& [origin, floor] : fresh) {
           stored_[origin] = floor;
           if (unstored_.at(origin) == floor) unstored_.erase(origin);
-        }
-        for (const auto& [origin, base] : fresh_bases) {
-          if (unstored_bases_.at(origin) == base) bases_[origin] = unstored_bases_.extract(origin).mapped();
         }
       });
 }

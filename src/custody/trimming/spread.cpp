@@ -46,8 +46,7 @@ void Spread::follow_roster() {
   // All had confirmed what lies below the voters' floor. But one that a start finds may have come later than
   // the governors', and members confirm what they have skipped.
   const bool is_confirmed = saver_.incarnation() != 0 && !floors_.is_ordered(context_.self);
-  const ledger::Sequence confirmed =
-      is_confirmed ? floors_.known(context_.self).checkpoint.tip.next_sequence : 0;
+  const ledger::Sequence confirmed = is_confirmed ? floors_.known(context_.self).tip.next_sequence : 0;
   given_up_.follow_roster({std::max(confirmed, held_by_majority()), std::max(confirmed, held_by_all())});
   uptake_.follow_roster();
   changed_ = true;
@@ -171,9 +170,7 @@ ledger::Sequence Spread::held_by_majority() const {
                   held_by(context_.majority_stayers(), context_.stayers));
 }
 
-ledger::Sequence Spread::held_by_all() const {
-  return held_by(keepers_.awaited().size(), keepers_.awaited());
-}
+ledger::Sequence Spread::held_by_all() const { return held_by(context_.awaited.size(), context_.awaited); }
 
 void Spread::release(Queue& queue, ledger::Sequence held) {
   const auto answer_for = [&](ledger::Sequence sequence, ledger::Incarnation incarnation) {

@@ -6,7 +6,6 @@
 #include "custody/talking/note.h"
 #include "custody/trimming/floors.h"
 #include "custody/trimming/given_up.h"
-#include "custody/trimming/keepers.h"
 #include "custody/trimming/uptake.h"
 
 namespace tallyrun::custody {
@@ -31,9 +30,8 @@ class Spread {
     Instant next_look(Instant now) const { return has_left ? std::min(deadline, now + 250ms) : deadline; }
   };
 
-  Spread(const Context& context, const RetryState& retries, const Saver& saver, const Floors& floors,
-         const Keepers& keepers)
-      : context_{context}, retries_{retries}, saver_{saver}, floors_{floors}, keepers_{keepers} {}
+  Spread(const Context& context, const RetryState& retries, const Saver& saver, const Floors& floors)
+      : context_{context}, retries_{retries}, saver_{saver}, floors_{floors} {}
 
   void follow_roster();
   // `settled`: on this incarnation. Until then, what the peer holds may be of another history.
@@ -88,7 +86,6 @@ class Spread {
   const RetryState& retries_;
   const Saver& saver_;
   const Floors& floors_;
-  const Keepers& keepers_;
   MemberMap<Peer> peers_;
   Uptake uptake_{context_};
   GivenUp given_up_{context_};

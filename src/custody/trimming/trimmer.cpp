@@ -39,11 +39,10 @@ void Trimmer::tick(Instant now) {
   if (jobs_ > 0) return;
   for (const ledger::Member* member : context_.roster->everybody()) {
     const MemberId origin = member->id;
-    if (states_.lacks_base(origin)) go_back_to(origin, floors_.base(origin).tip);
+    if (states_.lacks_base(origin)) go_back_to(origin, floors_.stored(origin).tip);
     if (!states_.lacks_base(origin) && cramped_.erase(origin) > 0) tell_readers(origin, std::nullopt);
     trim_past_omission(origin, now);
-    if (!is_noted_(origin)) continue;
-    const ledger::Checkpoint& floor = floors_.base(origin);
+    const ledger::Checkpoint& floor = floors_.stored(origin);
     const store::Extent extent = context_.archive.extent(origin);
     const bool is_kept =
         (memory_.keeper().has_forked(origin) || feed_.stream(origin).halted) && !is_closed_at(floor);
@@ -77,7 +76,7 @@ void Trimmer::tick(Instant now) {
 }
 
 // The node has lost the checkpoint at which its copy begins, and can judge no block without one. So it takes
-// its trim back, and the mender fetches what the keepers hold.
+// its trim back, and the mender fetches what lies above the floor that it knows.
 void Trimmer::go_back_to(MemberId origin, const ledger::Tip& floor) {
   const Offset begin = context_.archive.extent(origin).begin.offset;
   if (origin == context_.self || begin <= floor.offset) return;
@@ -89,6 +88,16 @@ void Trimmer::go_back_to(MemberId origin, const ledger::Tip& floor) {
   outbox_.warn("damage", origin, text);
   if (fits) return context_.archive.untrim(origin, floor);
   if (cramped_.insert(origin).second) tell_readers(origin, text, StreamFault::Kind::kStalled);
+}
+
+void Trimmer::take_back_trim(MemberId origin) {
+  const ledger::Tip& floor = floors_.stored(origin).tip;
+  const Offset begin = context_.archive.extent(origin).begin.offset;
+  std::uint64_t bytes = begin - std::min(begin, floor.offset);
+  if (bytes == 0 || floors_.is_to_be_erased(origin)) return;
+  for (const store::Damage& damage : context_.archive.damage()) bytes += damage.range.size();
+  if (bytes <= context_.archive.usage(store::Store::kReplicas).room_bytes)
+    context_.archive.untrim(origin, floor);
 }
 
 // By the governors' order to trim a removed member's stream.
@@ -118,15 +127,16 @@ bool Trimmer::may_erase_until(const ledger::Checkpoint& floor, const ledger::Tip
          (until == intact.offset || (hole.begin <= intact.offset && until <= hole.end));
 }
 
-// A time-out cannot tell a slow link from a block that is gone. The voters' floor proves that this node has
-// released what it lacks, or was suspended. The governors' does not, so there it goes by what the peers say.
+// A time-out cannot tell a slow link from a block that is gone. The voters' floor proves that this node no
+// longer needs what it lacks, or is not awaited. The governors' does not, so there it goes by what the peers
+// say.
 bool Trimmer::has_waited_in_vain(const ledger::Checkpoint& floor, std::uint64_t missing_bytes, Instant now) {
   const MemberId origin = floor.origin;
   const bool has_stalled = stalls_.has_stalled(floor, missing_bytes, now);
-  if (is_voted(origin) || is_closed_at(floor) || origin == context_.self) return has_stalled;
+  if (floors_.is_voted(origin) || is_closed_at(floor) || origin == context_.self) return has_stalled;
   if (is_cut_off(now)) return false;
   const Offset needed = first_hole(context_.archive, floor).begin;
-  const std::optional<MemberId> holder = keepers_.who_says(origin, [needed](const Keeping::Word& word) {
+  const std::optional<MemberId> holder = copies_.who_says(origin, [needed](const Keeping::Word& word) {
     return word.offered_from <= needed && needed < word.offered_until;
   });
   if (has_stalled && holder) outbox_.warn("floor", origin, describe_wait(context_, origin, *holder));
@@ -137,7 +147,7 @@ bool Trimmer::has_waited_in_vain(const ledger::Checkpoint& floor, std::uint64_t 
 // part.
 bool Trimmer::awaits_own_log(const ledger::Checkpoint& floor) {
   const MemberId origin = floor.origin;
-  if (origin != context_.self || is_voted(origin) || is_closed_at(floor) || keepers_.awaited().empty())
+  if (origin != context_.self || floors_.is_voted(origin) || is_closed_at(floor) || context_.awaited.empty())
     return false;
   const store::Extent log = context_.archive.extent(origin);
   if (!floor.tip.may_follow(log.end) || (log.bytes() > 0 && replicator_.grew_to(origin) != log.end.offset))
@@ -145,7 +155,7 @@ bool Trimmer::awaits_own_log(const ledger::Checkpoint& floor) {
   const auto offers_the_rest = [&](const Keeping::Word& word) {
     return word.offered_from <= log.end.offset && floor.tip.offset <= word.offered_until;
   };
-  return keepers_.who_says(origin, offers_the_rest) || keepers_.in_touch(origin).empty();
+  return copies_.who_says(origin, offers_the_rest) || !copies_.is_anybody_in_touch();
 }
 
 bool Trimmer::is_cut_off(Instant now) const {
@@ -153,9 +163,7 @@ bool Trimmer::is_cut_off(Instant now) const {
   return !context_.peers.empty() && std::ranges::none_of(context_.peers, is_live);
 }
 
-bool Trimmer::is_voted(MemberId origin) const { return !floors_.stored(origin).signatures.empty(); }
-
-// Below the voters' floor the retention is over, and every member has released all, unless it was suspended.
+// Below the voters' floor the retention is over, and no member needs anything, unless it was passed.
 // A node's own log cannot wait for consumers, which are known only after the recovery, so it is set aside.
 bool Trimmer::may_leave_copy(MemberId origin) const {
   const auto has_read_its_copy = [&] {
@@ -166,12 +174,15 @@ bool Trimmer::may_leave_copy(MemberId origin) const {
     return extent.begin == extent.end ||
            consumers_.are_beyond(origin, std::min(readable, extent.end.next_sequence));
   };
-  return origin == context_.self || (is_voted(origin) && (has_read_its_copy() || !was_ever_suspended()));
+  return origin == context_.self ||
+         (floors_.is_voted(origin) && (has_read_its_copy() || !may_have_been_passed()));
 }
 
-bool Trimmer::was_ever_suspended() const {
+// By floors that did not wait for its watermark.
+bool Trimmer::may_have_been_passed() const {
   return std::ranges::any_of(context_.roster->chain(), [&](const ledger::Roster* step) {
-    return step->find(context_.self) != nullptr && step->find(context_.self)->suspended;
+    return step->has_longest_lag() ||
+           (step->find(context_.self) != nullptr && step->find(context_.self)->suspended);
   });
 }
 
@@ -228,7 +239,7 @@ void Trimmer::give_up_first_hole(const ledger::Checkpoint& floor) {
               intact->next_sequence, context_.name_of(origin));
           outbox_.warn("floor", origin, text);
           if (is_jump) tell_readers(origin, text);
-          if (is_jump && hole.empty() && is_voted(origin)) jump(floor, *intact);
+          if (is_jump && hole.empty() && floors_.is_voted(origin)) jump(floor, *intact);
         } else if (is_jump) {
           jump(floor, *intact);
         } else if (!hole.empty()) {
@@ -256,9 +267,9 @@ void Trimmer::omit_up_to(const ledger::Checkpoint& floor, const absl::StatusOr<l
                          Instant now) {
   const MemberId origin = floor.origin;
   const std::optional<ledger::Tip> kept = end_to_keep(origin);
-  // An omission is never filled. The voters' floor proves that the peers have released these blocks. Below
+  // An omission is never filled. The voters' floor proves that the peers erase these blocks. Below
   // the governors' they keep what they have, and no time-out proves that they have nothing.
-  if (!kept || !is_voted(origin) || is_closed_at(floor)) return;
+  if (!kept || !floors_.is_voted(origin) || is_closed_at(floor)) return;
   if (!context_.archive.extent(origin).omitted) {
     if (!last.ok()) return;
     memory_.change(now)[origin] = *last;
@@ -275,7 +286,7 @@ void Trimmer::omit_up_to(const ledger::Checkpoint& floor, const absl::StatusOr<l
 
 void Trimmer::recall_omissions() {
   for (const auto& [origin, hole] : context_.archive.unreadable()) {
-    const ledger::Tip& floor = floors_.stored(origin).checkpoint.tip;
+    const ledger::Tip& floor = floors_.stored(origin).tip;
     if (origin == context_.self || !memory_.latest().contains(origin) || hole.begin >= floor.offset) continue;
     const std::uint64_t last = memory_.latest().at(origin).height;
     if (last <= context_.archive.extent(origin).begin.height) continue;
@@ -290,15 +301,17 @@ void Trimmer::recall_omissions() {
 // to be confirmed, or it would be called too late.
 void Trimmer::trim_past_omission(MemberId origin, Instant now) {
   const std::optional<store::Omission> omitted = context_.archive.extent(origin).omitted;
-  const bool may_go = omitted && !feed_.stream(origin).is_halted() &&
-                      consumers_.are_beyond(origin, omitted->begin.next_sequence) &&
-                      (is_voted(origin) || omitted->begin.height <= ages_.height_past_retention(origin));
+  const bool may_go =
+      omitted && !feed_.stream(origin).is_halted() &&
+      consumers_.are_beyond(origin, omitted->begin.next_sequence) &&
+      (floors_.is_voted(origin) || omitted->begin.height <= ages_.height_past_retention(origin));
   if (!may_go) return void(let_go_at_.erase(origin));
-  if (is_voted(origin) || now - let_go_at_.try_emplace(origin, now).first->second >= context_.periods.lease())
+  if (floors_.is_voted(origin) ||
+      now - let_go_at_.try_emplace(origin, now).first->second >= context_.periods.lease())
     context_.archive.trim(origin, omitted->end);
 }
 
-// The job only looks. While it waits for the disk, a consumer may come, or the base may be dropped.
+// The job only looks. While it waits for the disk, a consumer may come.
 void Trimmer::trim(const ledger::Checkpoint& floor, Offset until, const ledger::Tip& intact) {
   ++jobs_;
   context_.run(
@@ -309,7 +322,7 @@ void Trimmer::trim(const ledger::Checkpoint& floor, Offset until, const ledger::
       [this, floor, intact](const absl::StatusOr<ledger::Tip>& begin, Instant now) {
         --jobs_;
         const MemberId origin = floor.origin;
-        if (floors_.base(origin).tip.height < floor.tip.height) return;
+        if (floors_.stored(origin).tip.height < floor.tip.height) return;
         if (absl::IsNotFound(begin.status())) return on_other_history(floor, now);
         if (!begin.ok() || begin->offset > context_.archive.extent(origin).end.offset) return;
         if (may_erase_until(floor, intact, begin->offset)) context_.archive.trim(origin, *begin);
@@ -353,10 +366,10 @@ void Trimmer::go_on_from(const ledger::Checkpoint& floor, const ledger::Tip& int
   // only the voters' floor says that others have had it.
   const bool is_old_log = origin == context_.self && context_.archive.extent(origin).bytes() > 0 &&
                           replicator_.grew_to(origin) != end.offset;
-  if (is_old_log && !(is_voted(origin) && last.ok() && last->incarnation == floor.seal.incarnation))
+  if (is_old_log && !(floors_.is_voted(origin) && last.ok() && last->incarnation == floor.seal.incarnation))
     return replicator_.set_log_aside(floor.tip, now);
   // A suspended member has missed the epoch block that would have told it of its orphans.
-  if (origin != context_.self && was_ever_suspended() && last.ok() &&
+  if (origin != context_.self && may_have_been_passed() && last.ok() &&
       last->incarnation < floor.seal.incarnation)
     return replicator_.jump_from(origin, commit_point_(origin).height, floor.tip, now);
   replicator_.jump(origin, floor.tip, now);

@@ -8,8 +8,8 @@
 
 namespace tallyrun::custody {
 
-// Forgets what lies below the base of each copy, which it takes for its floor. Nothing else erases or skips a
-// block of a stream that goes on.
+// Forgets what lies below the floor of each copy. Nothing else erases or skips a block of a stream that goes
+// on.
 //
 //   - It trims blocks that it holds once its named consumers have passed them, and its own retention is over.
 //   - It gives up blocks that it lacks, or has damaged, once they have not come for a lease, and it may trim
@@ -21,14 +21,12 @@ namespace tallyrun::custody {
 class Trimmer {
  public:
   using CommitPoint = std::function<ledger::Tip(MemberId origin)>;
-  // The voter has kept what it must remember of the blocks before the base.
-  using IsNoted = std::function<bool(MemberId origin)>;
   // The floor does not lie on this node's chain.
   using OnMismatch = std::function<void(const ledger::Checkpoint& floor)>;
 
   Trimmer(const Context& context, Outbox& outbox, Kept<&Memory::left_behind> memory,
           const Consumers& consumers, const Ages& ages, const Floors& floors, const StreamStates& states,
-          Keepers& keepers, Replicator& replicator, Feed& feed, CommitPoint commit_point, IsNoted is_noted,
+          PeerCopies& copies, Replicator& replicator, Feed& feed, CommitPoint commit_point,
           OnMismatch on_mismatch)
       : context_{context},
         outbox_{outbox},
@@ -37,15 +35,16 @@ class Trimmer {
         ages_{ages},
         floors_{floors},
         states_{states},
-        keepers_{keepers},
+        copies_{copies},
         replicator_{replicator},
         feed_{feed},
         commit_point_{std::move(commit_point)},
-        is_noted_{std::move(is_noted)},
         on_mismatch_{std::move(on_mismatch)} {}
 
   // Once the floors are known, before anybody reads.
   void recall_omissions();
+  // Fetches again what the copy lacks above its floor, if that fits.
+  void take_back_trim(MemberId origin);
   void tick(Instant now);
   void on_growth(MemberId origin);
 
@@ -56,9 +55,8 @@ class Trimmer {
   bool may_erase(MemberId origin, const ledger::Tip& last) const;
   bool may_erase_until(const ledger::Checkpoint& floor, const ledger::Tip& intact, Offset until) const;
   bool is_cut_off(Instant now) const;
-  bool is_voted(MemberId origin) const;
   bool may_leave_copy(MemberId origin) const;
-  bool was_ever_suspended() const;
+  bool may_have_been_passed() const;
   bool awaits_own_log(const ledger::Checkpoint& floor);
   bool has_waited_in_vain(const ledger::Checkpoint& floor, std::uint64_t missing_bytes, Instant now);
   void on_other_history(const ledger::Checkpoint& floor, Instant now);
@@ -83,11 +81,10 @@ class Trimmer {
   const Ages& ages_;
   const Floors& floors_;
   const StreamStates& states_;
-  Keepers& keepers_;
+  PeerCopies& copies_;
   Replicator& replicator_;
   Feed& feed_;
   const CommitPoint commit_point_;
-  const IsNoted is_noted_;
   const OnMismatch on_mismatch_;
   std::vector<store::Damage> damage_ = context_.archive.proven_damage();  // as of the last tick
 

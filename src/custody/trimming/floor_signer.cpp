@@ -1,0 +1,146 @@
+#include "custody/trimming/floor_signer.h"
+
+namespace tallyrun::custody {
+
+std::vector<FloorSigner::Awaited> FloorSigner::awaited() const {
+  static const ledger::Watermarks kNone;
+  std::vector<Awaited> members;
+  for (const ledger::Member& member : context_.roster->members) {
+    const ledger::Watermarks& list = lists_.watermarks_of(member.id);
+    const bool counts = list.counts(*context_.roster) && list.roster_version <= context_.roster->version;
+    if (!member.suspended) members.push_back({member.id, counts ? &list : &kNone});
+  }
+  return members;
+}
+
+// The roster names the last batches of a closed stream by their mark, so those take no copy.
+std::optional<std::uint64_t> FloorSigner::count(MemberId origin, const ledger::Watermark& watermark) {
+  const ledger::StreamEnd* end = context_.end_of(origin);
+  if (end != nullptr && watermark.mark == end->tip.mark) return end->tip.height;
+  const Checkpoints::Place place = checkpoints_.place_of(origin, watermark.height, watermark.mark);
+  if (place == Checkpoints::Place::kBeingRead) return std::nullopt;
+  return place == Checkpoints::Place::kOnCopy ? watermark.height : 0;
+}
+
+// It reads nothing while somebody is known to hold the floor where it is.
+std::uint64_t FloorSigner::unneeded(MemberId origin, std::span<const Awaited> members, std::uint64_t floor) {
+  const auto holds_floor = [&](const Awaited& it) { return it.list->of(origin).height <= floor; };
+  if (context_.end_of(origin) == nullptr && std::ranges::any_of(members, holds_floor)) return 0;
+  std::uint64_t least = UINT64_MAX;
+  for (const Awaited& it : members) least = std::min(least, count(origin, it.list->of(origin)).value_or(0));
+  return least;
+}
+
+std::uint64_t FloorSigner::ripe(MemberId origin) {
+  return std::min(checkpoints_.settled(origin), ages_.height_past_retention(origin));
+}
+
+// What it keeps past the retention for want of a floor, or a little less.
+Offset FloorSigner::backlog(MemberId origin) {
+  const ledger::Checkpoint* last = checkpoints_.last_within(origin, {.height = ripe(origin)});
+  const Offset floor =
+      std::max(lists_.last_floors_of(context_.self).of(origin).tip.offset, floors_.known(origin).tip.offset);
+  return last != nullptr ? last->tip.offset - std::min(floor, last->tip.offset) : 0;
+}
+
+std::uint64_t FloorSigner::overdue(MemberId origin, double share_of_backlog) {
+  const ledger::Roster& roster = *context_.roster;
+  const std::uint64_t by_time = roster.longest_lag > Duration{}
+                                    ? ages_.height_held_for(origin, roster.retention + roster.longest_lag)
+                                    : 0;
+  if (share_of_backlog <= 0) return by_time;
+  const ledger::Checkpoint* last = checkpoints_.last_within(origin, {.height = ripe(origin)});
+  if (last == nullptr) return by_time;
+  const auto kept =
+      static_cast<Offset>(std::ceil(static_cast<double>(backlog(origin)) * (1 - share_of_backlog)));
+  const ledger::Checkpoint* by_bytes = checkpoints_.last_within(origin, {.offset = last->tip.offset - kept});
+  return std::max(by_time, by_bytes != nullptr ? by_bytes->tip.height : 0);
+}
+
+ledger::Tip FloorSigner::floor_of(MemberId origin, std::span<const Awaited> members, double share_of_backlog,
+                                  Instant now) {
+  const ledger::Tip signed_before = lists_.last_floors_of(context_.self).of(origin).tip;
+  const ledger::Tip& taken = floors_.voted(origin).tip;
+  const ledger::Tip floor = signed_before.height > taken.height ? signed_before : taken;
+  if (!agreement_.is_current(now) && !context_.peers.empty()) return floor;
+  const std::uint64_t by_members = unneeded(origin, members, floor.height);
+  const FloorTally::Reached& reached = tally_.reached(origin);
+  // Voters that have halted a stream, or have erased it, must still help the others to its end.
+  if (const ledger::Tip end = context_.last_tip_of(origin);
+      floors_.is_to_be_erased(origin) &&
+      ((by_members == end.height && !members.empty()) || reached.next_sequence >= end.next_sequence))
+    return end;
+
+  const std::uint64_t judged =
+      std::min(ripe(origin), std::max(by_members, overdue(origin, share_of_backlog)));
+  const Goal goal{.height = std::max(judged, std::min(reached.height, checkpoints_.settled(origin)))};
+  if (goal.height <= floor.height) return floor;
+  // A node skips only to a tip that a weak quorum names. If floors wait for it, they soon all name the same.
+  const bool may_pass_somebody =
+      members.size() < context_.roster->members.size() || context_.roster->has_longest_lag();
+  constexpr auto kUse = Checkpoints::Use::kVotersFloor;
+  const ledger::Checkpoint* next = may_pass_somebody
+                                       ? checkpoints_.reach_round(origin, kUse, floor.height, goal, now)
+                                       : checkpoints_.reach(origin, kUse, goal, now);
+  return next != nullptr && next->tip.height > floor.height ? next->tip : floor;
+}
+
+// Of the members whose watermarks are behind the retention: those who are away, and those who are last.
+std::vector<MemberId> FloorSigner::holders(MemberId origin, std::span<const Awaited> members, Instant now) {
+  const ledger::Checkpoint* due = checkpoints_.last_within(origin, {.height = ripe(origin)});
+  if (due == nullptr || due->tip.height <= floors_.height(origin)) return {};
+  std::vector<std::pair<std::uint64_t, MemberId>> behind;
+  for (const auto& [member, list] : members) {
+    const ledger::Watermark& watermark = list->of(origin);
+    const std::uint64_t height =
+        watermark.height > floors_.height(origin) ? count(origin, watermark).value_or(watermark.height) : 0;
+    if (height < due->tip.height) behind.emplace_back(height, member);
+  }
+  const auto is_away = [&](MemberId it) { return it != context_.self && !context_.carrier.is_live(it, now); };
+  std::ranges::sort(behind, {}, [&](const auto& it) {
+    return std::tuple{it.first, !is_away(it.second), it.second};
+  });
+  std::vector<MemberId> named;
+  for (const auto& [height, member] : behind) {
+    const bool is_last = height == behind.front().first && !is_away(behind.front().second);
+    if ((is_away(member) || is_last) && named.size() < ledger::kHoldersNamedMax) named.push_back(member);
+  }
+  std::ranges::sort(named);
+  return named;
+}
+
+void FloorSigner::tick(ledger::Incarnation epoch, bool knows_consumers, Instant now) {
+  if (context_.signing_key() == nullptr || !context_.is_voter(context_.self)) return;
+  const ledger::FloorList& last = lists_.last_floors_of(context_.self);
+  const bool vouches = knows_consumers && announcements_.is_known();
+  const bool is_outdated = last.roster_version != context_.roster->version || last.version.epoch != epoch ||
+                           vouches != (last.of(context_.self).announced > 0);
+  if (!is_outdated && now - signed_at_ < checkpoints_.round()) return;
+
+  // Over the longest lag in bytes, every stream gives up the same share, and so about the oldest blocks.
+  double share_of_backlog = 0;
+  if (const std::uint64_t allowed = context_.roster->longest_lag_bytes; allowed > 0) {
+    Offset total = 0;
+    for (const ledger::Member* member : context_.roster->everybody()) total += backlog(member->id);
+    if (total > allowed) share_of_backlog = static_cast<double>(total - allowed) / static_cast<double>(total);
+  }
+  const std::vector<Awaited> members = awaited();
+  std::vector<ledger::VoterFloor> streams(context_.id_limit);
+  bool has_risen = false, has_news = is_outdated;
+  for (const ledger::Member* member : context_.roster->everybody()) {
+    const MemberId origin = member->id;
+    const ledger::VoterFloor& before = last.of(origin);
+    const ledger::VoterFloor& floor = streams[index_of(origin)] = {
+        floor_of(origin, members, share_of_backlog, now), ages_.height_past_retention(origin),
+        vouches ? announcements_.announced(origin) : 0, holders(origin, members, now)};
+    has_risen |= floor.tip != before.tip;
+    has_news |= floor.ripe != before.ripe || floor.held_by != before.held_by;
+  }
+  // What is less than a floor must not make one wait for a whole round.
+  if (!has_risen && !is_outdated && !(has_news && now - told_at_ >= checkpoints_.round())) return;
+  told_at_ = now;
+  if (has_risen) signed_at_ = now, ++outbox_.counters.checkpoints_signed;
+  lists_.publish(std::move(streams), epoch);
+}
+
+}  // namespace tallyrun::custody

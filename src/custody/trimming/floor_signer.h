@@ -1,0 +1,61 @@
+#pragma once
+
+#include "custody/trimming/ages.h"
+#include "custody/trimming/announcements.h"
+
+namespace tallyrun::custody {
+
+// Signs a voter's floors. One is a block that it has, that is committed and past the retention, and that the
+// watermark of every member has reached, unless that member is suspended. A watermark counts only if its
+// block is on this voter's copy, and the voter has the roster that it names.
+//
+// It also signs what is past the roster's longest lag, and repeats what a weak quorum has signed: a liar may
+// have helped to that, and may fall silent.
+class FloorSigner {
+ public:
+  FloorSigner(const Context& context, Outbox& outbox, const RosterAgreement& agreement, const Ages& ages,
+              const Floors& floors, const FloorTally& tally, const Announcements& announcements,
+              Checkpoints& checkpoints, Lists& lists)
+      : context_{context},
+        outbox_{outbox},
+        agreement_{agreement},
+        ages_{ages},
+        floors_{floors},
+        tally_{tally},
+        announcements_{announcements},
+        checkpoints_{checkpoints},
+        lists_{lists} {}
+
+  // `knows_consumers`: so it knows whether it has lost announcements.
+  void tick(ledger::Incarnation epoch, bool knows_consumers, Instant now);
+
+ private:
+  struct Awaited {
+    MemberId member{};
+    const ledger::Watermarks* list = nullptr;  // blank unless it counts
+  };
+
+  std::vector<Awaited> awaited() const;
+  // The height that a member's watermark counts for. Nothing while its block is being read.
+  std::optional<std::uint64_t> count(MemberId origin, const ledger::Watermark& watermark);
+  std::uint64_t unneeded(MemberId origin, std::span<const Awaited> members, std::uint64_t floor);
+  std::uint64_t ripe(MemberId origin);
+  Offset backlog(MemberId origin);
+  std::uint64_t overdue(MemberId origin, double share_of_backlog);
+  ledger::Tip floor_of(MemberId origin, std::span<const Awaited> members, double share_of_backlog,
+                       Instant now);
+  std::vector<MemberId> holders(MemberId origin, std::span<const Awaited> members, Instant now);
+
+  const Context& context_;
+  Outbox& outbox_;
+  const RosterAgreement& agreement_;
+  const Ages& ages_;
+  const Floors& floors_;
+  const FloorTally& tally_;
+  const Announcements& announcements_;
+  Checkpoints& checkpoints_;
+  Lists& lists_;
+  Instant signed_at_ = kLongAgo, told_at_ = kLongAgo;  // a higher floor; any list
+};
+
+}  // namespace tallyrun::custody

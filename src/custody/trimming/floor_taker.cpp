@@ -1,0 +1,118 @@
+#include "custody/trimming/floor_taker.h"
+
+namespace tallyrun::custody {
+
+void FloorTaker::tick(Instant now) {
+  for (const ledger::Member* member : context_.roster->everybody()) {
+    take_own(member->id, now);
+    seek_anothers(member->id, now);
+  }
+  // Voters that have lost their disks, this one among them, may have named more before.
+  if (unproven_.empty() || now < ask_at_) return;
+  ask_at_ = now + context_.periods.exchange();
+  constexpr std::size_t kListsAtOnce = 4;
+  const std::vector<MemberId> voters = context_.roster->voters();
+  for (std::size_t asked = 0; asked < std::min(kListsAtOnce, voters.size()); ++asked)
+    lists_.fetch_copy({Subject::Kind::kFloors, voters[turn_++ % voters.size()]}, now);
+}
+
+void FloorTaker::take_own(MemberId origin, Instant now) {
+  if (tally_.reached(origin).height <= floors_.height(origin)) return;
+  const Goal goal{.next_sequence = consumers_.passed(origin),
+                  .height = std::min({tally_.reached(origin).height, checkpoints_.settled(origin),
+                                      ages_.height_past_retention(origin)})};
+  if (const ledger::Checkpoint* floor = checkpoints_.reach(origin, Checkpoints::Use::kOwnFloor, goal, now))
+    floors_.add(*floor, now);
+}
+
+void FloorTaker::seek_anothers(MemberId origin, Instant now) {
+  const auto namings = tally_.namings(origin);
+  for (const auto& [tip, voters] : namings) {
+    if (floors_.has_taken_order(origin) || !is_proven(origin, tip, voters, now)) continue;
+    unproven_.erase(origin);
+    if (!tally_.is_foreign(origin, tip)) break;
+    std::optional<MemberId> holder = voters[random_.below(voters.size())];
+    if (holder == context_.self || !context_.carrier.is_live(*holder, now))
+      holder = context_.random_live_peer(random_, now);
+    if (holder)
+      downloads_.fetch({Subject::Kind::kCheckpoint, origin}, *holder, floors_.size_max(origin), now,
+                       tip.height);
+    return;
+  }
+  if (namings.empty() || floors_.has_taken_order(origin)) return void(unproven_.erase(origin));
+  await_proof(origin, namings.front().second, now);
+}
+
+// A voter may believe what it has signed itself, on whichever disk.
+bool FloorTaker::is_proven(MemberId origin, const ledger::Tip& tip, std::span<const MemberId> voters,
+                           Instant now) const {
+  return voters.size() >= context_.roster->weak_quorum() ||
+         (std::ranges::count(voters, context_.self) > 0 && tip.height <= tally_.reached(origin).height) ||
+         is_vouched_by_elders(origin, tip, voters, now);
+}
+
+// A network that has grown may have fewer members with a floor than its weak quorum. A newcomer then goes by
+// that of the roster before its admission. Those may be hostile by now, so none who was there may name less.
+bool FloorTaker::is_vouched_by_elders(MemberId origin, const ledger::Tip& tip,
+                                      std::span<const MemberId> voters, Instant now) const {
+  const ledger::Roster& before = context_.roster_before_admission();
+  if (before.find(context_.self) != nullptr || !ages_.has_first_disk() ||
+      context_.archive.extent(origin).end.height > 0)
+    return false;
+  const auto was_voter = [&](MemberId it) { return before.find(it) != nullptr && before.find(it)->voter; };
+  const auto objects = [&](MemberId it) {
+    return was_voter(it) && context_.carrier.is_live(it, now) &&
+           lists_.last_floors_of(it).of(origin).tip.height < tip.height;
+  };
+  return std::cmp_greater_equal(std::ranges::count_if(voters, was_voter), before.weak_quorum()) &&
+         std::ranges::none_of(context_.other_voters, objects);
+}
+
+void FloorTaker::await_proof(MemberId origin, std::span<const MemberId> voters, Instant now) {
+  const ledger::Tip end = context_.archive.extent(origin).end, &shown = tally_.foreign(origin);
+  if (shown.height <= end.height && floors_.height(origin) >= context_.archive.extent(origin).begin.height)
+    return void(unproven_.erase(origin));
+  Unproven& unproven = unproven_.try_emplace(origin, Unproven{end, now}).first->second;
+  if (unproven.end != end) unproven = {end, now};
+  if (now - unproven.since < 2 * context_.periods.lease()) return;
+  unproven.since = now;
+  outbox_.warn(
+      "floor", origin,
+      fmt::format("the stream of {} is said to be trimmed before batch {} by {}, but too few voters have "
+                  "signed that; if no member has the batches that this node lacks, the governors can end "
+                  "the wait with `tallyrun roster floor`",
+                  context_.name_of(origin), shown.next_sequence, context_.names_of(voters)));
+}
+
+void FloorTaker::on_request(MemberId peer, const FragmentRequest& request) {
+  const MemberId origin = request.subject.origin;
+  if (context_.roster->find_present_or_former(origin) == nullptr) return;
+  const ledger::Checkpoint* checkpoint = checkpoints_.last_within(origin, {.height = request.since});
+  if (checkpoint == nullptr || checkpoint->seal.height == 0) checkpoint = &floors_.voted(origin);
+  if (checkpoint->tip.height > 0)
+    downloads_.serve(peer, request, checkpoint->tip.height, encode(*checkpoint));
+}
+
+// The origin's signature is checked too, so that not even a weak quorum can invent a block.
+void FloorTaker::on_fetched(MemberId origin, ByteView document, Instant now) {
+  absl::StatusOr<ledger::Checkpoint> floor = ledger::parse_checkpoint(document);
+  if (!floor.ok() || floor->origin != origin) return void(++outbox_.counters.malformed_messages);
+  const auto proves_it = [&](const auto& naming) {
+    return naming.first == floor->tip && is_proven(origin, floor->tip, naming.second, now);
+  };
+  if (std::ranges::none_of(tally_.namings(origin), proves_it)) return;
+  context_.run(
+      Executor::kBulk,
+      [roster = context_.roster, floor = *floor] {
+        return floor.is_sound(roster->network) &&
+               floor.seal.signed_by(roster->network, keys_at(*roster, floor.origin, floor.seal.height));
+      },
+      [this, roster = context_.roster, floor = *std::move(floor)](bool is_sound, Instant then) {
+        if (!is_sound) return void(++outbox_.counters.malformed_messages);
+        if (roster != context_.roster) return;
+        on_stray_(floor.seal);
+        floors_.add(floor, then);
+      });
+}
+
+}  // namespace tallyrun::custody

@@ -1,0 +1,77 @@
+#include "custody/trimming/floor_tally.h"
+
+#include "quorum/counting.h"
+
+namespace tallyrun::custody {
+
+void FloorTally::tick(Instant now) {
+  if (!agreement_.is_beyond_doubt(now)) return;
+  const std::vector<const ledger::FloorList*> lists = lists_.floors();
+  const std::vector<store::Damage> damage = context_.archive.proven_damage();
+  for (const ledger::Member* member : context_.roster->everybody())
+    count(member->id, lists, std::ranges::count(damage, member->id, &store::Damage::origin) > 0);
+  const auto is_heard = [&](MemberId voter) { return lists_.last_floors_of(voter).version.counter > 0; };
+  has_counted_ |=
+      std::cmp_greater_equal(std::ranges::count_if(context_.other_voters, is_heard), context_.quorum_peers);
+}
+
+// A voter's lists are neighbours.
+void FloorTally::count(MemberId origin, std::span<const ledger::FloorList* const> lists, bool is_damaged) {
+  constexpr std::size_t kNamingsMax = 6;
+  using enum Checkpoints::Place;
+  Stream& stream = streams_[origin];
+  const std::uint64_t floor = floors_.height(origin);
+  stream.sound = is_damaged || checkpoints_.is_stuck(origin) ? 0 : checkpoints_.settled(origin);
+  std::vector<std::uint64_t> heights, sequences, ripe;
+  stream.foreign = {};
+  for (std::optional<MemberId> last; const ledger::FloorList* list : lists) {
+    if (std::exchange(last, list->signer) != list->signer) {
+      for (auto* values : {&heights, &sequences, &ripe}) values->push_back(0);
+    }
+    const ledger::Tip& tip = list->of(origin).tip;
+    if (list->roster_version >= context_.roster->version)
+      ripe.back() = std::max(ripe.back(), list->of(origin).ripe);
+    const Checkpoints::Place place =
+        tip.height > floor ? checkpoints_.place_of(origin, tip.height, ledger::mark_of(tip.hash)) : kUnknown;
+    if (place == kOnCopy || place == kUnknown) {
+      heights.back() = std::max(heights.back(), tip.height);
+      sequences.back() = std::max(sequences.back(), tip.next_sequence);
+    }
+    if (tip.height > std::max(floor, stream.foreign.height) && is_foreign(origin, tip)) stream.foreign = tip;
+  }
+  const std::size_t enough = context_.roster->weak_quorum();
+  stream.reached = {std::max(stream.reached.height, quorum::reached_by(enough, std::move(heights))),
+                    std::max(stream.reached.next_sequence, quorum::reached_by(enough, std::move(sequences))),
+                    quorum::reached_by(enough, std::move(ripe))};
+
+  if (stream.foreign.height == 0) return stream.named.clear();
+  for (const ledger::FloorList* list : lists) {
+    std::deque<ledger::Tip>& named = stream.named[list->signer];
+    std::erase(named, list->of(origin).tip);
+    named.push_back(list->of(origin).tip);
+    if (named.size() > kNamingsMax) named.pop_front();
+  }
+}
+
+bool FloorTally::is_foreign(MemberId origin, const ledger::Tip& tip) const {
+  if (tip.height > streams_.of(origin).sound) return true;
+  const Checkpoints::Place place = checkpoints_.place_of(origin, tip.height, ledger::mark_of(tip.hash));
+  return place == Checkpoints::Place::kElsewhere || place == Checkpoints::Place::kUnknown;
+}
+
+// The highest first.
+std::vector<std::pair<ledger::Tip, std::vector<MemberId>>> FloorTally::namings(MemberId origin) const {
+  std::vector<std::pair<ledger::Tip, std::vector<MemberId>>> namings;
+  for (const auto& [voter, tips] : streams_.of(origin).named) {
+    for (const ledger::Tip& tip : tips) {
+      if (tip.height <= floors_.height(origin)) continue;
+      const auto known = std::ranges::find(namings, tip, [](const auto& it) { return it.first; });
+      (known != namings.end() ? *known : namings.emplace_back(tip, std::vector<MemberId>{}))
+          .second.push_back(voter);
+    }
+  }
+  std::ranges::stable_sort(namings, std::greater{}, [](const auto& it) { return it.first.height; });
+  return namings;
+}
+
+}  // namespace tallyrun::custody

@@ -1,0 +1,42 @@
+#include "custody/trimming/pins.h"
+
+namespace tallyrun::custody {
+
+void Pins::tick(Instant now) {
+  const Duration patience = context_.periods.trimming_lag(context_.roster->retention, checkpoints_.round());
+  pinned_by_.clear();
+  std::set<MemberId> pinned;
+  for (const ledger::Member* member : context_.roster->everybody()) {
+    const MemberId origin = member->id;
+    const std::uint64_t ripe = std::min(ages_.height_past_retention(origin), checkpoints_.settled(origin));
+    Due& due = due_[origin];
+    const std::uint64_t trimmed =
+        std::min(floors_.height(origin), context_.archive.extent(origin).begin.height);
+    if (trimmed >= due.tip.height || ripe < due.tip.height) {
+      const ledger::Checkpoint* last = checkpoints_.last_within(origin, {.height = ripe});
+      due = {last != nullptr ? last->tip : ledger::Tip{}, now};
+    }
+    if (now - due.since < patience && !checkpoints_.is_halted(origin)) continue;
+    pinned.insert(origin);
+    if (!checkpoints_.is_halted(origin)) pinned_by_[origin] = holders(origin, due.tip);
+  }
+  context_.archive.set_pinned(std::move(pinned));
+}
+
+// A voter has the watermarks. Any other node believes a weak quorum.
+std::vector<MemberId> Pins::holders(MemberId origin, const ledger::Tip& due) const {
+  std::map<MemberId, std::size_t> voters_naming;
+  for (const MemberId voter : context_.roster->voters()) {
+    const std::vector<MemberId>& named = lists_.last_floors_of(voter).of(origin).held_by;
+    for (const MemberId member : std::set(named.begin(), named.end()))
+      voters_naming[member] += voter == context_.self ? context_.roster->weak_quorum() : 1;
+  }
+  if (consumers_.passed(origin) < due.next_sequence) voters_naming[context_.self] = SIZE_MAX;
+  std::vector<MemberId> members;
+  for (const auto& [member, count] : voters_naming) {
+    if (count >= context_.roster->weak_quorum()) members.push_back(member);
+  }
+  return members;
+}
+
+}  // namespace tallyrun::custody
