@@ -1,4 +1,4 @@
-/* Trimming by lasting watermarks, for one stream. This is a design: the node does not do it yet.
+/* Trimming by lasting watermarks, for one stream.
  * model/README.md states the rules. Four properties:
  *   needed     nobody erases or skips a block that a member or its consumer needs, unless the governors
  *              have suspended or removed that member, or the block is past their longest lag

@@ -33,7 +33,7 @@ TEST(Planning, SizesTheDisksForTheRetentionAndAnAbsence) {
     return tallyrun({"plan", network.member(0).config.roster, "--uplink", "1 Gbit/s", "--downlink",
                      "1 Gbit/s", "--demand", "10 MB/s", "--absence", absence});
   };
-  EXPECT_THAT(plan("1 h").output, HasSubstr("108.0 GB  more at the median member"));
+  EXPECT_THAT(plan("1 h").output, HasSubstr("108.0 GB  more at every member"));
   EXPECT_THAT(plan("1").output, HasSubstr("--absence must be a time with its unit"));
 }
 

@@ -7,11 +7,9 @@
 #include <tuple>
 
 #include "custody/state/periods.h"
-#include "ledger/keepers.h"
 #include "multicast/members/heartbeats.h"
 #include "node/units.h"
 #include "plan/advice.h"
-#include "plan/disks.h"
 
 namespace tallyrun::cli {
 namespace {
@@ -122,19 +120,6 @@ std::string needs(const PlannedNetwork& network, const plan::Advice& advice) {
   return text;
 }
 
-std::vector<Rate> growth_in_an_absence(const PlannedNetwork& network, const plan::Advice& advice) {
-  const ledger::Roster& roster = network.roster;
-  std::vector<std::vector<std::size_t>> rankings;
-  for (const ledger::Member& origin : roster.members) {
-    std::ranges::transform(rank_keepers(roster, origin.id, roster.keepers + 1),
-                           std::back_inserter(rankings.emplace_back()), [&](MemberId id) {
-                             return std::ranges::lower_bound(roster.members, id, {}, &ledger::Member::id) -
-                                    roster.members.begin();
-                           });
-  }
-  return plan::growth_in_an_absence(advice.fair_rates, rankings, roster.keepers);
-}
-
 // A batch outstays its retention until a checkpoint has covered it, and the members have released that.
 double bytes_retained(const PlannedNetwork& network, const plan::Advice& advice) {
   // Measured among sixty members on busy cores. The records are mostly floors and milestones.
@@ -149,22 +134,28 @@ double bytes_retained(const PlannedNetwork& network, const plan::Advice& advice)
          kRecordBytesPerMember * static_cast<double>(members);
 }
 
+// Everybody keeps all that the absent member lacks, up to the longest lag.
+double bytes_for_an_absence(const PlannedNetwork& network, const plan::Advice& advice) {
+  const ledger::Roster& roster = network.roster;
+  const Duration kept = roster.longest_lag > 0s ? std::min(network.absence, roster.longest_lag) : network.absence;
+  const double bytes = advice.optimum.bytes_in(kept);
+  return roster.longest_lag_bytes > 0 ? std::min(bytes, static_cast<double>(roster.longest_lag_bytes)) : bytes;
+}
+
 std::string as_size(double bytes) {
   if (bytes < 1e9) return fmt::format("{:.0f} MB", std::ceil(bytes / 1e6));
   return bytes >= 1e12 ? fmt::format("{:.1f} TB", bytes / 1e12) : fmt::format("{:.1f} GB", bytes / 1e9);
 }
 
 std::string disks(const PlannedNetwork& network, const plan::Advice& advice) {
-  std::vector<Rate> growth = growth_in_an_absence(network, advice);
-  const std::string& busiest = network.names[std::ranges::max_element(growth) - growth.begin()];
-  std::ranges::sort(growth, std::less{});
   return fmt::format(
       "\nWhat the disks must hold:\n  {:>10}  at every member, for a retention of {}\n"
-      "  {:>10}  more at the median member, if another is away for {}\n  {:>10}  more at {}, which keeps "
-      "most\n",
+      "  {:>10}  more at every member, if another is away for {}{}\n",
       as_size(bytes_retained(network, advice)), node::format_duration(network.roster.retention),
-      as_size(growth[growth.size() / 2].bytes_in(network.absence)), node::format_duration(network.absence),
-      as_size(growth.back().bytes_in(network.absence)), busiest);
+      as_size(bytes_for_an_absence(network, advice)), node::format_duration(network.absence),
+      bytes_for_an_absence(network, advice) < advice.optimum.bytes_in(network.absence)
+          ? ", since the roster has a longest lag"
+          : "");
 }
 
 }  // namespace
@@ -211,13 +202,12 @@ std::string plan_as_json(const PlannedNetwork& network) {
                                 {"of", names_of(upgrade.links.sites)},
                                 {"gain_mb_s", megabytes(upgrade.gain)}});
   }
-  const std::vector<Rate> growth = growth_in_an_absence(network, advice);
   for (std::size_t site = 0; site < network.sites.size(); ++site) {
     json["members"].push_back({{"name", network.names[site]},
                                {"fair_mb_s", megabytes(advice.fair_rates[site])},
                                {"limited_by", limit_of(network.sites[site], advice.fair_rates[site], advice)},
                                {"retention_gb", bytes_retained(network, advice) / 1e9},
-                               {"absence_gb", growth[site].bytes_in(network.absence) / 1e9}});
+                               {"absence_gb", bytes_for_an_absence(network, advice) / 1e9}});
   }
   return json.dump(2) + "\n";
 }

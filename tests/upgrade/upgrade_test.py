@@ -14,6 +14,7 @@ from base64 import b64decode
 from pathlib import Path
 
 from faults import power
+from make_backlog_fixture import ABSENT, PRESENT
 from old_network import RECORDS, STAYERS, Network, eventually
 
 BUILD = Path(os.environ["TALLYRUN_BUILD"])
@@ -208,6 +209,33 @@ class ADiskLostInTheUpgrade(Unpacked):
 
 class ADiskOfFormat7LostInTheUpgrade(ADiskLostInTheUpgrade):
     fixture = "02578b0a"
+
+
+class ABacklogOfFormat8(Unpacked):
+    """Some copies begin above the floor, since that release left a backlog to four keepers."""
+
+    fixture = "b283505f-backlog"
+
+    def test_waits_for_the_absent_member_and_is_then_trimmed(self):
+        self.check_backlog()
+
+    def test_so_it_does_if_that_member_has_lost_its_replicas(self):
+        shutil.rmtree(self.network.folder / ABSENT / "data/replicas")
+        self.check_backlog()
+
+    def check_backlog(self):
+        network, owed = self.network, self.expected["owed"]
+        network.start(*PRESENT)
+        eventually(lambda: network.status("node0")["pinned_by"] == [len(PRESENT)], "the absent member to be named")
+        for node, before in self.expected["extents"].items():
+            for origin, (first, end) in network.extents(node).items():
+                self.assertLessEqual(first, before[origin][0])
+                self.assertEqual(end, before[origin][1])
+        network.start(ABSENT)
+        read = network.at(ABSENT, "tail", "--consumer", "books", "--count", len(owed))
+        self.assertEqual(sorted(read.splitlines(), key=lambda payload: payload.split()[0]), owed)
+        for node in (*PRESENT, ABSENT):
+            eventually(lambda: all(first == end for first, end in network.extents(node).values()), f"{node} to trim")
 
 
 class Format3WithARetiredKey(Unpacked):

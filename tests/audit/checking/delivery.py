@@ -9,7 +9,6 @@ from .spreading import ledger_ends
 BREAKS = {"OK", "UNAVAILABLE", "CANCELLED", "DEADLINE_EXCEEDED", "ABANDONED"}
 SOME_SECONDS = 3
 
-KEEPERS = 4
 
 
 @promise(2, "There is one history: no reader anywhere sees a batch that is later replaced")
@@ -148,14 +147,7 @@ def trims(record):
             yield fetch, fetch["origin"], fetch["sequence"]
 
 
-def is_left_to_keepers(trimmers, event, origin, sequence):
-    """Adds a member that has trimmed a batch which is still wanted. The origin and three others must not."""
-    trimmers[origin][event["member"]] = sequence
-    count = sum(last >= sequence for last in trimmers[origin].values())
-    return event["member"] != origin and ("first" not in event or count <= len(event["first"]) - KEEPERS)
-
-
-@promise(17, "Nothing is trimmed within its retention, nor at a consumer's node or the keepers before it has passed")
+@promise(17, "Nothing is trimmed within its retention, nor before every named consumer has passed it")
 def nothing_is_trimmed_early(record, expect):
     commits = collections.defaultdict(list)
     for commit in record.all("commit"):
@@ -164,10 +156,8 @@ def nothing_is_trimmed_early(record, expect):
         origin: [Highest((c["began"], c["cursor"].get(origin, 1)) for c in own) for own in commits.values()]
         for origin in record.origins
     }
-    trimmers = collections.defaultdict(dict)
     for event, origin, sequence in trims(record):
         time = event["ended"] + record.skew_s
         old = time - record.sent_at(origin, sequence) >= record.retention_s
-        wanted_at = {member for (member, _), consumer in zip(commits, passed[origin]) if consumer.by(time) <= sequence}
-        kept = not wanted_at or event["member"] not in wanted_at and is_left_to_keepers(trimmers, event, origin, sequence)
-        expect(old and kept, f"{origin}/{sequence} is young or unread", event)
+        read = all(consumer.by(time) > sequence for consumer in passed[origin])
+        expect(old and read, f"{origin}/{sequence} is young or unread", event)

@@ -1,9 +1,8 @@
 """What holds trimming back, and that it goes on otherwise."""
 
-import collections
 import math
 
-from .delivery import is_left_to_keepers, trims
+from .delivery import trims
 from .promise import promise
 from .reports import expect_signals, within
 
@@ -41,10 +40,6 @@ def holds_last(record, expect):
         expect(("dormant" in listing["names"]) == listing["one_is_lost"], "not so with the lost consumer", listing)
     for hold in record.ok("hold"):
         until = {origin: released_at(record, hold, origin) - record.skew_s for origin in hold["cursor"]}
-        trimmers = collections.defaultdict(dict)
         for event, origin, sequence in trims(record):
             if origin in until and hold["ended"] < event["ended"] < until[origin]:
-                kept = sequence < hold["cursor"][origin] or (
-                    event["member"] != hold["member"] and is_left_to_keepers(trimmers, event, origin, sequence)
-                )
-                expect(kept, f"{origin}/{sequence} is gone", (hold, event))
+                expect(sequence < hold["cursor"][origin], f"{origin}/{sequence} is gone", (hold, event))
