@@ -93,25 +93,15 @@ bool CommittedClient::cannot_catch_up(MemberId origin) {
 }
 
 // A closed stream may end before an earlier cut, as CommitOracle::check_boundary judges. A cut then has just
-// that end, unless the node has trimmed it.
+// that end, or leaves out a stream that is erased. A node that has lost its disk may not know the stream.
 bool CommittedClient::has_ended(MemberId origin, std::uint64_t before) {
   const ledger::Roster& roster = *machine_.engine().roster();
   const std::optional<ledger::StreamEnd> end = end_under(roster, origin);
-  if (!end) return roster.find_present_or_former(origin) == nullptr;
-  const custody::StreamStatus told = stream_in(machine_.status().custody, origin);
-  const bool has_trimmed_it = told.retained.begin >= end->tip.offset && cut_[origin].height == 0;
-  return end->trimmed || end->tip == cut_[origin] || (end->tip.height < before && has_trimmed_it);
-}
-
-// Its disk has refused blocks while it waited for this cut, and others have trimmed that tip. Its ledger must
-// read on to make room, so it settles for one that the voters remember.
-bool CommittedClient::needs_room(const ledger::Tip& before) {
-  const Entry* entry = world_.chronicle.find_block(before);
-  const Moment asked_at = std::max(world_.timeline.now() - kCutPatience, machine_.started_at());
-  return world_.trace.limit(world_.oracle.record(home()).replicas_failing_until >= asked_at &&
-                                machine_.engine().roster()->find(home()) != nullptr && entry != nullptr &&
-                                (entry->trimmed || !entry->left_by.empty()),
-                            "a cut went back on a full disk");
+  if (!end)
+    return roster.find_present_or_former(origin) == nullptr && world_.oracle.record(home()).was_ever_harmed();
+  const bool has_trimmed_it = stream_in(machine_.status().custody, origin).retained.begin >= end->tip.offset;
+  return end->tip == cut_[origin] ||
+         (cut_[origin].height == 0 && (end->trimmed || (end->tip.height < before && has_trimmed_it)));
 }
 
 void CommittedClient::on_cut(const quorum::Certificate& cut) {
@@ -124,7 +114,7 @@ void CommittedClient::on_cut(const quorum::Certificate& cut) {
     const bool has_all = cut_[origin].height >= before.height ||
                          (was_harmed && cut_[origin].next_sequence == before.next_sequence);
     world_.trace.expect(has_all || (was_harmed && cannot_catch_up(origin)) || is_left_out ||
-                            has_ended(origin, before.height) || record.has_lied || needs_room(before),
+                            has_ended(origin, before.height) || record.has_lied,
                         "a cut never goes back", "that of {} had block {} of {}, and now has {}", home(),
                         before.height, origin, cut_[origin].height);
   }

@@ -25,7 +25,6 @@ class CommittedClient {
   void ask_for_cut();
   bool cannot_catch_up(MemberId origin);
   bool has_ended(MemberId origin, std::uint64_t before);
-  bool needs_room(const ledger::Tip& before);
   void on_cut(const quorum::Certificate& cut);
   void ask_for_certificate();
 

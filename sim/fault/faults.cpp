@@ -290,9 +290,7 @@ void Faults::replace(MemberId member, Disks disks, Moment back_to) {
   harm(member, disks);
   ++replacements_[member];
   Record& record = world_.oracle.record(member);
-  if (disks != Disks::kOriginLog) record.replicas_replaced_at = world_.timeline.now();
   if (disks == Disks::kReplicas) return;
-  record.log_replaced_at = world_.timeline.now();
   record.lapses.push_back({world_.timeline.now(), back_to});
 }
 

@@ -143,6 +143,13 @@ void Registry::set_retention(Duration retention) {
   issue(std::move(roster));
 }
 
+void Registry::set_longest_lag(Duration time, std::uint64_t bytes) {
+  ledger::Roster roster = ledger::child_of(roster_);
+  roster.longest_lag = std::chrono::ceil<std::chrono::milliseconds>(time);
+  roster.longest_lag_bytes = bytes;
+  issue(std::move(roster));
+}
+
 void Registry::set_voters(const std::set<MemberId>& voters) {
   ledger::Roster roster = ledger::child_of(roster_);
   for (ledger::Member& member : roster.members) member.voter = voters.contains(member.id);

@@ -58,6 +58,7 @@ class Registry {
   void revoke(MemberId member);
   void decree(const ledger::Checkpoint& floor);
   void set_retention(Duration retention);
+  void set_longest_lag(Duration time, std::uint64_t bytes);
 
  private:
   ledger::SigningKey draw_key();

@@ -44,6 +44,7 @@ Storm::Storm(World& world, Faults& faults)
       {&Storm::remove_in_vain, kRosterChanges, 0.07},
       {&Storm::contest, kRosterChanges, 0.15},
       {&Storm::suspend, kRosterChanges, 0.1},
+      {&Storm::outrun, kRosterChanges, 0.07},
       {&Storm::change_voters, kRosterChanges, 0.1},
   });
   const Profile& profile = world.setup.profile;

@@ -52,6 +52,7 @@ class Storm {
   void change_voters(MemberId member);
   void seat(const std::set<MemberId>& voters);
   void suspend(MemberId member);
+  void outrun(MemberId member);
   void expel(MemberId member);
   ledger::StreamEnd end_at(const ledger::Tip& tip, bool trims) const;
   void close(MemberId former, Moment deadline);

@@ -191,6 +191,18 @@ void Storm::suspend(MemberId member) {
   if (dice_.chance(0.8)) faults_.later(dice_.spread(1s, 25s), std::bind_front(set, false));
 }
 
+// The governors sign a longest lag, which the member is likely to exceed.
+void Storm::outrun(MemberId member) {
+  if (dice_.chance(0.7)) faults_.kill(member, dice_.spread(5s, 25s));
+  const bool is_in_time = dice_.chance(0.7);
+  const Duration time = is_in_time ? dice_.spread(100ms, 10s) : 0s;
+  const std::uint64_t bytes = !is_in_time || dice_.chance(0.3) ? dice_.size(1000, 1 << 20) : 0;
+  world_.trace.say(Detail::kFaults, "*** the longest lag is {:.3f} s and {} bytes", to_seconds(time), bytes);
+  world_.trace.count("roster: a longest lag");
+  world_.registry.set_longest_lag(time, bytes);
+  faults_.spread_roster();
+}
+
 void Storm::revoke(MemberId member) {
   if (world_.registry.revocation_of(member)) return;
   upset_boundary(member);

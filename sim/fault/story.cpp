@@ -9,6 +9,9 @@
 namespace tallyrun::sim::fault {
 namespace {
 
+// Beyond the retention: a member has as long to sign its watermarks, and to hand them to the voters.
+constexpr int kLeasesInTurn = 5;
+
 class Story {
  public:
   Story(World& world, Dice dice) : world_{world}, faults_{world}, storm_{world, faults_}, dice_{dice} {}
@@ -38,12 +41,8 @@ class Story {
     expect_rescues();
     audit();
     take_the_last_resort();
-    if (dice_.chance(0.5) && world_.setup.retention < 1min && is_unscathed() &&
-        world_.running() == world_.members())
-      world_.expect_soon("logs are trimmed", [this, overdue_at = world_.timeline.now() + kPatience / 2] {
-        operator_.attend(world_.timeline.now() > overdue_at);
-        return lack_of_trimming(world_);
-      });
+    if (dice_.chance(0.5) && can_all_trim()) expect_trimming("logs are trimmed");
+    if (dice_.chance(0.3) && can_all_trim()) dice_.chance(0.7) ? endure_turns() : endure_lag();
   }
 
  private:
@@ -140,6 +139,56 @@ class Story {
     if (loses_power && !world_.commits.has_working_quorum(starter)) faults_.declare_current(starter);
     settle("progress with a minority absent");
     for (const MemberId member : absent) world_.machine(member).release();
+  }
+
+  bool can_all_trim() {
+    return !world_.trace.failed() && world_.setup.retention < 1min && is_unscathed() &&
+           world_.running() == world_.members();
+  }
+
+  void expect_trimming(std::string_view promise, Moment sealed_before = Moment::max()) {
+    world_.expect_soon(promise, [=, this, overdue_at = world_.timeline.now() + kPatience / 2] {
+      operator_.attend(world_.timeline.now() > overdue_at);
+      return lack_of_trimming(world_, sealed_before);
+    });
+  }
+
+  // It misses some batches of every other member.
+  void stay_away(MemberId member) {
+    world_.trace.say(Detail::kFaults, "*** {} stays away", member);
+    world_.machine(member).hold();
+    settle("progress with a minority absent");
+  }
+
+  // From the first absence on, the members are never all there. The second begins before the first ends.
+  void endure_turns() {
+    const std::vector<MemberId> members = world_.running();
+    const MemberId first = dice_.pick(members), second = dice_.pick(members);
+    if (first == second || !has_quorum_without(first) || !has_quorum_without(second)) return;
+    world_.trace.count("ordeal: absences in turn");
+    stay_away(first);
+    const Moment missed_before = world_.timeline.now();
+    world_.run_for(world_.setup.retention + kLeasesInTurn * world_.oracle.record(second).lease_max);
+    world_.trace.say(Detail::kFaults, "*** {} stays away in turn", second);
+    world_.machine(second).hold();
+    world_.run_for(dice_.spread(100ms, 8s));
+    world_.machine(first).release();
+    expect_trimming("logs are trimmed though somebody is always away", missed_before);
+    world_.machine(second).release();
+    settle("progress after absences in turn");
+  }
+
+  // Nobody waits for ever for a member that stays away. On its return it goes on after the gap.
+  void endure_lag() {
+    const std::vector<MemberId> members = world_.running();
+    const MemberId laggard = dice_.pick(members);
+    if (!has_quorum_without(laggard)) return;
+    world_.trace.count("ordeal: a member past the longest lag");
+    world_.registry.set_longest_lag(dice_.spread(100ms, 10s), 0);
+    stay_away(laggard);
+    expect_trimming("logs are trimmed after the longest lag");
+    world_.machine(laggard).release();
+    settle("progress after the longest lag");
   }
 
   // Only one member gets the end of a stream, and is away while its origin loses its disk, once or twice.

@@ -39,7 +39,7 @@ bool Subscriber::is_forgotten(const Confirmation& commit) const {
 
 ledger::Position Subscriber::position(MemberId origin) const {
   if (kind_ != Kind::kAuditor || cursor_.positions.contains(origin)) return cursor_.of(origin);
-  return {world_.chronicle.stream(origin).first_untrimmed(home())};
+  return {world_.chronicle.stream(origin).first_untrimmed()};
 }
 
 // Keeps trying for as long as the run lasts, and now and then drops a good connection.
@@ -197,8 +197,8 @@ bool Subscriber::is_damaged_elsewhere(MemberId origin) const {
   return may_say_so(origin) || 3 * std::ranges::count_if(voters, may_say_so) >= std::ranges::distance(voters);
 }
 
-// Its node lacks a block below a floor that did not wait for it: it was suspended, or the governors signed
-// that.
+// Its node lacks a block below a floor that did not wait for it: it was suspended or past the longest
+// lag, or the governors signed that.
 bool Subscriber::is_stranded(MemberId origin) const {
   const custody::StreamStatus told = told_of(origin);
   const Stream& stream = world_.chronicle.stream(origin);
@@ -206,7 +206,7 @@ bool Subscriber::is_stranded(MemberId origin) const {
   const bool is_missed = next != nullptr && next->height() <= told.floor.height && !machine_.holds(*next);
   return (is_missed || told.floor.height > told.tip.height) &&
          (std::ranges::any_of(stream.entries, &Entry::is_decreed) ||
-          world_.oracle.record(home()).left_out_until >= 0s);
+          world_.oracle.record(home()).left_out_until >= 0s || world_.oracle.record(home()).was_passed);
 }
 
 bool Subscriber::is_true(const custody::StreamFault& fault) const {
@@ -222,7 +222,7 @@ bool Subscriber::is_true(const custody::StreamFault& fault) const {
   };
   switch (fault.kind) {
     case Kind::kTrimmed:
-      return at.next < stream.first_untrimmed(home());
+      return at.next < stream.first_untrimmed();
     case Kind::kOtherHistory:
       if (std::ranges::any_of(own.retractions, [&](const Record::Retraction& it) {
             return it.origin == fault.origin && it.at >= machine_.started_at() && it.first < at.next &&
@@ -264,7 +264,7 @@ void Subscriber::on_fault(const custody::StreamFault& fault) {
                       fault.message);
   if (fault.kind != Kind::kTrimmed && fault.kind != Kind::kOtherHistory) return;
   cursor_.positions[fault.origin] = {std::max(told_of(fault.origin).first_sequence,
-                                              world_.chronicle.stream(fault.origin).first_untrimmed(home()))};
+                                              world_.chronicle.stream(fault.origin).first_untrimmed())};
   must_commit_ = true;
   subscription_.reset();
 }

@@ -43,10 +43,10 @@ const Entry* Stream::block_of(const ledger::Receipt& receipt) const {
   return found == entries.end() ? nullptr : &*found;
 }
 
-ledger::Sequence Stream::first_untrimmed(std::optional<MemberId> at) const {
+ledger::Sequence Stream::first_untrimmed() const {
   ledger::Sequence first = ledger::kFirstSequence;
   for (const Entry& entry : entries) {
-    if (entry.trimmed || (at && entry.left_by.contains(*at)))
+    if (entry.trimmed)
       first = std::max(first, entry.tip.next_sequence);
   }
   return first;

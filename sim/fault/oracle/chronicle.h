@@ -42,7 +42,6 @@ struct Entry {
   Moment sent_at = Moment::max();             // when it first got that far
   std::optional<Moment> held_by_majority_at;  // as its origin has told a client
   bool trimmed = false;                       // some member has a floor above it
-  std::set<MemberId> left_by;                 // they have erased it without one, and left it to the keepers
   bool is_decreed = false;                    // the governors have signed a floor after it
   bool is_signed = true;                      // a forged one need not be
 
@@ -80,7 +79,7 @@ struct Stream {
   const Entry* block_of(ledger::ProducerId producer, std::uint64_t number) const;
   // Of the chain, or of a branch that members may hold.
   const Entry* block_of(const ledger::Receipt& receipt) const;
-  ledger::Sequence first_untrimmed(std::optional<MemberId> at = {}) const;
+  ledger::Sequence first_untrimmed() const;
   // Whether blocks that the origin has synced, of any branch, have these bytes there.
   bool had_synced(Offset offset, ByteView bytes) const;
   // The one of those whose parity has these bytes there; null if there is none.

@@ -85,13 +85,11 @@ class Oracle {
   bool has_saved_beyond_boundary(MemberId origin);
   void check_extent(MemberId member, const custody::StreamStatus& told);
   const Entry* check_floor(MemberId member, const custody::StreamStatus& told);
-  bool may_be_misled(MemberId trimmer, const Entry& entry);
+  void check_trims(MemberId trimmer, Entry& last);
+  bool is_past_longest_lag(const Entry& entry);
   void check_trim(MemberId trimmer, const Entry& entry);
   bool was_known_to_all(MemberId member, Moment moment);
   void check_retention(MemberId trimmer, const Entry& entry);
-  bool may_rely_on(MemberId eraser, MemberId keeper, const Entry& entry);
-  void check_left_to_keepers(MemberId member, Entry& last);
-  bool is_released_by_all(const Entry& entry);
   void check_spared(MemberId member, const custody::StreamStatus& told, const Entry& floor);
   void note_erased(MemberId member, const custody::StreamStatus& told);
   void check_kept(MemberId member, const custody::StreamStatus& told, const Entry* end);

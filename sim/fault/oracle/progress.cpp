@@ -1,6 +1,5 @@
 #include "sim/fault/oracle/progress.h"
 
-#include "ledger/keepers.h"
 #include "sim/fault/oracle/boundaries.h"
 
 namespace tallyrun::sim::fault {
@@ -173,31 +172,6 @@ const Entry* first_hole_in_spared(World& world, const Statuses& statuses, Member
   return nullptr;
 }
 
-// Enough members had kept it, and each of them lies, is away, or has come to harm since.
-bool are_keepers_lost(World& world, const Statuses& statuses, const Entry& entry) {
-  const auto lies = [&](MemberId member) { return !world.oracle.record(member).is_truthful(); };
-  std::set<MemberId> keepers = entry.synced_by;
-  keepers.insert(entry.origin());
-  std::erase_if(keepers, [&](MemberId member) { return entry.left_by.contains(member) && !lies(member); });
-  return keepers.size() >= ledger::kKeepersMin && std::ranges::all_of(keepers, [&](MemberId keeper) {
-           return lies(keeper) || !statuses.contains(keeper) ||
-                  world.oracle.record(keeper).replicas_harmed_at >= entry.sealed_at;
-         });
-}
-
-// Whoever is further on has left the next block to keepers that have lost it, and has no floor to offer.
-bool is_next_block_gone(World& world, const Statuses& statuses, const custody::StreamStatus& copy) {
-  const auto is_next_and_lost = [&](const Entry& entry) {
-    return entry.range().begin == copy.tip.offset && are_keepers_lost(world, statuses, entry);
-  };
-  if (std::ranges::none_of(world.chronicle.stream(copy.origin).entries, is_next_and_lost)) return false;
-  return std::ranges::all_of(statuses, [&](const auto& other) {
-    const custody::StreamStatus its = stream_in(other.second, copy.origin);
-    return its.floor.height <= copy.tip.height &&
-           (its.tip.height <= copy.tip.height || its.retained.begin > copy.tip.offset);
-  });
-}
-
 // It may stop anywhere. But what one honest member has, each other must get, or say why not.
 std::string lack_in_stream_of_liar(World& world, const Statuses& statuses, MemberId origin) {
   const auto reports_fork = [&](const auto& told) { return stream_in(told.second, origin).forked; };
@@ -214,7 +188,6 @@ std::string lack_in_stream_of_liar(World& world, const Statuses& statuses, Membe
     if (told.tip.height >= height ||
         world.trace.limit(world.saboteur.controls(origin) || told.invalid || told.stalled,
                           "a liar held up its own stream") ||
-        world.trace.limit(is_next_block_gone(world, statuses, told), "no copy of a block is left") ||
         world.trace.unjudged(is_damaged || told.floor_unproven, "whether a liar's stream could still be had"))
       continue;
     return fmt::format("{} lacks blocks of the liar {} that others have, and does not say so", member,
@@ -331,19 +304,21 @@ std::string lack_of_alarms(World& world) {
   return "";
 }
 
-std::string lack_of_trimming(World& world) {
+std::string lack_of_trimming(World& world, Moment sealed_before) {
   const Statuses statuses = statuses_of_running(world);
   for (const auto& [member, status] : statuses) {
     for (const custody::StreamStatus& told : status.streams) {
+      const Stream& stream = world.chronicle.stream(told.origin);
       const bool has_forked =
           std::ranges::any_of(statuses,
                               [&](const auto& it) { return stream_in(it.second, told.origin).forked; }) ||
           is_split(world, told.origin);
-      if (has_forked || !world.registry.is_member(told.origin) || world.oracle.first_hole(told.origin))
-        continue;
-      if (told.first_sequence < told.next_sequence &&
-          !world.trace.limit(world.chronicle.stream(told.origin).has_lost_commit,
-                             "a stream was halted or split, beyond the bound"))
+      // A former member's last blocks may lie beyond the end of its stream.
+      const ledger::Sequence end = world.registry.is_member(told.origin) ? told.next_sequence : told.next_committed;
+      if (has_forked || told.first_sequence >= end || world.oracle.first_hole(told.origin)) continue;
+      const Entry* first = stream.block_of(told.first_sequence);
+      if ((first == nullptr || first->sealed_at < sealed_before) &&
+          !world.trace.limit(stream.has_lost_commit, "a stream was halted or split, beyond the bound"))
         return fmt::format("{} still keeps batches of {}", member, told.origin);
     }
   }

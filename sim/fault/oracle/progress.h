@@ -22,7 +22,7 @@ std::string lack_of_whole_stream(World& world, MemberId origin);
 // Every running honest member reports each liar about whose stream they differ, or that one of them reports.
 std::string lack_of_alarms(World& world);
 
-// Every running member has trimmed what all have read.
-std::string lack_of_trimming(World& world);
+// Every running member has trimmed all batches, or all that were saved before that moment.
+std::string lack_of_trimming(World& world, Moment sealed_before = Moment::max());
 
 }  // namespace tallyrun::sim::fault

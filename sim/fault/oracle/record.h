@@ -23,7 +23,6 @@ struct Record {
   std::uint64_t replicas_damaged_in_run = 0;  // likewise
   std::uint64_t replicas_touched_in_run = 0;  // if only by a flipped bit
   Moment rewound_at = kNone;                  // the last rewind of its origin log
-  Moment log_replaced_at = kNone, replicas_replaced_at = kNone;  // by an empty or an old disk
   Moment replicas_failing_until = kNone;                         // to take blocks
   std::vector<Lapse> lapses;
 
@@ -36,6 +35,7 @@ struct Record {
   std::multimap<Moment, Moment> disturbances;  // from when, and until when
   std::multimap<Moment, Duration> pauses;      // until when, and for how long
   Moment left_out_until = kNone;               // by a void roster, which some node follows
+  bool was_passed = false;  // by a floor, after the longest lag
   bool was_leaving = false;
   bool dead = false;                // for good
   bool hostile = false;             // at any time
@@ -74,7 +74,6 @@ struct Record {
     ledger::Digest end{};
     bool is_damaged = false;
     const Entry* floor = nullptr;  // the block before the floor that it has stored
-    Moment floor_since = kNone;
   };
   std::map<MemberId, Extent> extents;  // by origin, since the disk that holds it last came to harm
 
@@ -87,13 +86,6 @@ struct Record {
   Moment awake_since(Moment now, Duration length) const {
     for (auto pause = pauses.rbegin(); pause != pauses.rend() && pause->first > now - length; ++pause)
       length += pause->second;
-    return now - length;
-  }
-  // When the last stretch of that length began in which nothing disturbed it.
-  Moment last_calm(Moment now, Duration length) const {
-    for (auto span = disturbances.rbegin(); span != disturbances.rend(); ++span) {
-      if (span->second >= now - length) now = std::min(now, span->first);
-    }
     return now - length;
   }
   bool is_truthful() const { return !has_lied && !has_babbled && !has_borrowed_words; }

@@ -1,6 +1,5 @@
 // What an honest member may store, and what it may drop. The same rules hold for every branch of every
 // stream, so a hostile origin is no excuse.
-#include "ledger/keepers.h"
 #include "sim/fault/oracle/boundaries.h"
 #include "sim/fault/world.h"
 
@@ -60,9 +59,9 @@ void Oracle::check_extent(MemberId member, const custody::StreamStatus& told) {
         told.retained.begin == 0 || is_blind || (last != nullptr && last->tip.offset == told.retained.begin),
         "no early trim", "{} begins the stream of {} at byte {}, where no block ends", member, told.origin,
         told.retained.begin);
-    if (last != nullptr && !is_blind) check_left_to_keepers(member, *world_.chronicle.find_block(last->tip));
+    if (last != nullptr && !is_blind) check_trims(member, *world_.chronicle.find_block(last->tip));
     const auto closed = end_under(*world_.machine(member).engine().roster(), told.origin);
-    if (floor != nullptr && floor->is_decreed) check_spared(member, told, *floor);
+    if (floor != nullptr) check_spared(member, told, *floor);
     closed && closed->trimmed ? note_erased(member, told) : check_kept(member, told, end);
     // A jump to the floor takes it further, as a block does.
     if (told.retained.begin > known.synced && told.retained.empty())
@@ -72,12 +71,7 @@ void Oracle::check_extent(MemberId member, const custody::StreamStatus& told) {
   // A run whose files were damaged under it still knows what the next will not.
   const bool is_unsure = (member == told.origin ? own.damaged_in_run : own.replicas_touched_in_run) ==
                          world_.machine(member).run();
-  known = {told.retained.begin,
-           told.synced,
-           told.tip.hash,
-           told.damaged_bytes > 0,
-           is_unsure ? nullptr : floor,
-           floor == known.floor ? known.floor_since : world_.timeline.now()};
+  known = {told.retained.begin, told.synced, told.tip.hash, told.damaged_bytes > 0, is_unsure ? nullptr : floor};
 }
 
 // A floor must be true as soon as anybody has stored it, since it lets everybody jump.
@@ -87,9 +81,13 @@ const Entry* Oracle::check_floor(MemberId member, const custody::StreamStatus& t
   if (!world_.trace.expect(last != nullptr && last->tip == told.floor, "no early trim",
                            "{} has a floor of {} at which no block ends", member, told.origin))
     return nullptr;
-  for (Entry* entry = last; entry != nullptr && !std::exchange(entry->trimmed, true); entry = entry->parent)
-    check_trim(member, *entry);
+  check_trims(member, *last);
   return last;
+}
+
+void Oracle::check_trims(MemberId trimmer, Entry& last) {
+  for (Entry* entry = &last; entry != nullptr && !std::exchange(entry->trimmed, true); entry = entry->parent)
+    check_trim(trimmer, *entry);
 }
 
 void Oracle::on_decreed(Entry& last) {
@@ -103,17 +101,20 @@ void Oracle::check_retention(MemberId trimmer, const Entry& entry) {
                       entry.height(), entry.origin());
 }
 
-// A hostile origin has shown an early floor to a node that cannot tell what it has released, and no honest
-// member that still has the block could hand it over.
-bool Oracle::may_be_misled(MemberId trimmer, const Entry& entry) {
-  const Record& own = record(trimmer);
-  const Moment since = world_.timeline.now() - own.lease_max;
-  const auto supplies_it = [&](MemberId other) {
-    return other != trimmer && record(other).is_truthful() && record(other).disturbed_until < since &&
-           has_copy(other, entry);
-  };
-  return record(entry.origin()).has_lied && (own.was_ever_harmed() || own.joined_at >= 0s) &&
-         !has_copy(trimmer, entry) && std::ranges::none_of(world_.running(), supplies_it);
+// By some roster that a voter may have had. Only blocks past the retention count towards the bytes.
+bool Oracle::is_past_longest_lag(const Entry& entry) {
+  const Moment now = world_.timeline.now();
+  const Duration retention = scaled(world_.setup.retention, 0.99);
+  std::uint64_t bytes = 0;
+  for (const Machine& origin : world_.machines) {
+    for (const Entry& other : world_.chronicle.stream(origin.id()).entries)
+      bytes += now - other.sealed_at >= retention ? other.block.bytes.size() : 0;
+  }
+  return std::ranges::any_of(world_.registry.enacted()->chain(), [&](const ledger::Roster* roster) {
+    const Duration lag = scaled(roster->longest_lag, 0.99);
+    return (lag > 0s && now - entry.sealed_at >= retention + lag) ||
+           (roster->longest_lag_bytes > 0 && bytes > roster->longest_lag_bytes);
+  });
 }
 
 void Oracle::check_trim(MemberId trimmer, const Entry& entry) {
@@ -125,20 +126,15 @@ void Oracle::check_trim(MemberId trimmer, const Entry& entry) {
   // No voter can wait for a member of which it has not heard.
   std::vector<MemberId> audience = audience_of(entry);
   std::erase_if(audience, [&](MemberId member) { return !was_known_to_all(member, entry.sealed_at); });
-  const ledger::Roster& roster = *world_.machine(trimmer).roster();
-  const std::vector<MemberId> ranks = rank_keepers(roster, origin, roster.members.size());
-  const auto lies = [&](MemberId other) { return !record(other).is_truthful(); };
-  const bool has_only_liars_word = std::cmp_greater_equal(
-      std::count_if(ranks.begin(), std::ranges::find(ranks, trimmer), lies), roster.keepers);
-  if (trace.limit(has_only_liars_word, "every keeper lied"))
-    std::erase_if(audience, [&](MemberId it) { return it != trimmer; });
   const auto needs_it = [&](MemberId member) {
     const auto pins = [&](const Subscriber& it) { return it.home() == member && it.pins(entry); };
     return !has_held(member, entry) || std::ranges::any_of(world_.subscribers, pins);
   };
-  if (trace.limit(std::ranges::any_of(audience, needs_it) && may_be_misled(trimmer, entry),
-                  "a liar made a wiped node skip its batches"))
+  if (trace.limit(std::ranges::any_of(world_.members(), needs_it) && is_past_longest_lag(entry),
+                  "a member was passed after the longest lag")) {
+    for (const MemberId member : world_.members()) record(member).was_passed |= needs_it(member);
     return;
+  }
   for (const MemberId member : audience) {
     trace.expect(has_held(member, entry), "no early trim",
                  "{} trims block {} of {}, which {} has never synced", trimmer, entry.height(), origin,
@@ -146,70 +142,14 @@ void Oracle::check_trim(MemberId trimmer, const Entry& entry) {
   }
   for (const Subscriber& subscriber : world_.subscribers) {
     const MemberId home = subscriber.home();
-    if (!record(home).is_truthful() || std::ranges::count(audience, home) == 0) continue;
+    // A newcomer is owed no older block, until its node has granted a hold on it.
+    const bool is_heeded = std::ranges::count(audience, home) > 0 ||
+                           (world_.registry.is_member(home) && record(home).left_out_until < 0s);
+    if (!record(home).is_truthful() || !is_heeded) continue;
     trace.expect(!subscriber.pins(entry), "no early trim",
                  "{} trims block {} of {}, which the named consumer at {} has not passed", trimmer,
                  entry.height(), origin, home);
   }
-}
-
-// Its copy is there, or was lost so lately or quietly that the eraser need not know.
-bool Oracle::may_rely_on(MemberId eraser, MemberId keeper, const Entry& entry) {
-  const Record &own = record(eraser), &its = record(keeper);
-  const Moment heard_at = own.last_calm(world_.timeline.now(), 3 * own.lease_max);
-  const auto later = own.rosters.upper_bound(heard_at);
-  if (later != own.rosters.begin()) {
-    const ledger::Roster& known = *std::prev(later)->second;
-    if (known.find(keeper) == nullptr && known.find_present_or_former(keeper) != nullptr) return false;
-  }
-  if (!its.is_truthful()) return true;
-  const Moment replaced_at = keeper == entry.origin() ? its.log_replaced_at : its.replicas_replaced_at;
-  const Moment stored_at = entry.stored_at.contains(keeper) ? entry.stored_at.at(keeper) : entry.sealed_at;
-  const bool is_gone =
-      stored_at < replaced_at && its.last_harm() < heard_at && !world_.machine(keeper).has_bytes_of(entry);
-  return has_held(keeper, entry) && !is_gone;
-}
-
-// Above the floor, a member erases only what it has no more use for, and what enough members above it have
-// had. So many must have it still, or have lost it to a fault. On a full disk it may also erase what nobody
-// needs.
-void Oracle::check_left_to_keepers(MemberId member, Entry& last) {
-  for (Entry* entry = &last; entry != nullptr && !entry->trimmed && entry->left_by.insert(member).second;
-       entry = entry->parent) {
-    world_.trace.count("repair: a block left to the keepers");
-    check_retention(member, *entry);
-    const auto holds_it = [&](const Subscriber& it) { return it.home() == member && it.pins(*entry); };
-    world_.trace.expect(has_held(member, *entry) && std::ranges::none_of(world_.subscribers, holds_it),
-                        "no early trim", "{} erases or skips block {} of {}, which it has not released",
-                        member, entry->height(), entry->origin());
-    if (is_released_by_all(*entry)) continue;
-    const auto has_not_erased = [&](const Machine& it) {
-      return may_rely_on(member, it.id(), *entry) &&
-             (!entry->left_by.contains(it.id()) || !record(it.id()).is_truthful() ||
-              (it.id() != member && world_.machine(it.id()).holds(*entry)));
-    };
-    world_.trace.expect(
-        std::cmp_greater_equal(std::ranges::count_if(world_.machines, has_not_erased), ledger::kKeepersMin),
-        "no early trim", "{} erases one of the last copies of block {} of {}", member, entry->height(),
-        entry->origin());
-    const auto has_keepers = [&](const ledger::Roster* roster) {
-      const std::vector<MemberId> ranks = rank_keepers(*roster, entry->origin(), roster->members.size());
-      const auto keeps = [&](MemberId other) { return may_rely_on(member, other, *entry); };
-      return std::cmp_greater_equal(std::count_if(ranks.begin(), std::ranges::find(ranks, member), keeps),
-                                    roster->keepers);
-    };
-    world_.trace.expect(std::ranges::any_of(world_.registry.issued(), has_keepers), "no early trim",
-                        "{} erases block {} of {}, which too few members above it keep", member,
-                        entry->height(), entry->origin());
-  }
-}
-
-bool Oracle::is_released_by_all(const Entry& entry) {
-  return std::ranges::all_of(audience_of(entry), [&](MemberId member) {
-    const auto holds_it = [&](const Subscriber& it) { return it.home() == member && it.pins(entry); };
-    return !was_known_to_all(member, entry.sealed_at) || !record(member).is_truthful() ||
-           (has_held(member, entry) && std::ranges::none_of(world_.subscribers, holds_it));
-  });
 }
 
 bool Oracle::was_known_to_all(MemberId member, Moment moment) {
@@ -220,7 +160,7 @@ bool Oracle::was_known_to_all(MemberId member, Moment moment) {
   });
 }
 
-// No order of the governors takes a sound block within its retention, or from the node's own consumer.
+// No floor, not even the governors', takes a sound block within its retention, or from the node's own consumer.
 void Oracle::check_spared(MemberId member, const custody::StreamStatus& told, const Entry& floor) {
   const Record::Extent& before = record(member).extents[told.origin];
   for (const Entry& entry : world_.chronicle.stream(told.origin).entries) {
