@@ -15,6 +15,7 @@
 #include "net/address.h"
 #include "node/roster_edits.h"
 #include "node/text_file.h"
+#include "node/units.h"
 
 namespace tallyrun::cli {
 namespace {
@@ -27,7 +28,7 @@ struct Options : Naming {
   std::optional<std::uint32_t> quorum, recovery_quorum;
   ledger::FeatureLevel feature_level = 0;
   std::string quorum_share;
-  std::size_t keepers = 0;
+  std::string lag_time = "0 s", lag_size = "0 B";
   std::optional<double> weight;
   std::optional<std::string> key;
   Duration retention{};
@@ -106,8 +107,13 @@ absl::Status set_quorum_share(Roster& roster, const Options& options) {
   return absl::OkStatus();
 }
 
-absl::Status set_keepers(Roster& roster, const Options& options) {
-  roster.keepers = options.keepers;
+absl::Status set_longest_lag(Roster& roster, const Options& options) {
+  const std::optional<Duration> time = node::parse_duration(options.lag_time);
+  if (!time) return absl::InvalidArgumentError(R"(--time must be a time with its unit, such as "72 h")");
+  const std::optional<std::size_t> bytes = node::parse_size(options.lag_size);
+  if (!bytes) return absl::InvalidArgumentError(R"(--size must be a size with its unit, such as "20 TB")");
+  roster.longest_lag = std::chrono::ceil<std::chrono::milliseconds>(*time);
+  roster.longest_lag_bytes = *bytes;
   return absl::OkStatus();
 }
 
@@ -300,10 +306,10 @@ void add_roster(Commands& commands) {
   }
   {
     auto [command, options] =
-        offer("set-keepers", "Change how many members keep what an absent one lacks", edit<set_keepers>);
-    command.add_option("count", options.keepers, "For each stream")
-        ->required()
-        ->check(CLI::Range(ledger::kKeepersMin, ledger::kKeepersMax));
+        offer("set-longest-lag", "Bound what is kept beyond the retention for a member or consumer that lags",
+              edit<set_longest_lag>);
+    command.add_option("--time", options.lag_time, R"(Such as "72 h"; default: no bound)");
+    command.add_option("--size", options.lag_size, R"(Of all streams together, such as "20 TB"; default: no bound)");
   }
   {
     auto [command, options] = offer_for_member(
