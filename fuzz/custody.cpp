@@ -19,9 +19,9 @@ std::vector<Bytes> examples() {
           encode(Message{ChainQuery{member_at(1), {2, {3}}}}),
           encode(Message{ChainReply{.instead = seal}}),
           encode(Message{Fork{seal, seal}}),
-          encode(Message{FragmentRequest{{Subject::Kind::kFloor, member_at(1)}, 900}}),
+          encode(Message{FragmentRequest{{Subject::Kind::kFloors, member_at(1)}, 900}}),
           encode(Message{KeepingQuery{{member_at(1)}}}),
-          encode(Message{Keeping{7, {{member_at(1), {2, 3, 4, true}}}, Keeping::Signed{}}}),
+          encode(Message{Keeping{7, {{member_at(1), {2, 3, 4}}}}}),
           encode(Message{BranchReply{.proof = {{.promises = {{member_at(1), {}}}}}, .promises = 1}}),
           encode(Message{Fragment{.version = 2, .size = 3, .bytes = {1, 2, 3}}}),
           Bytes{0xc2, 0x3e, 0xff, 0xff, 0xff, 0x04},  // an unknown field that claims 10 MB

@@ -7,7 +7,7 @@
 #include "custody/talking/message.h"
 #include "engine/test_network.h"
 #include "fuzz/target.h"
-#include "ledger/floor.h"
+#include "ledger/watermarks.h"
 #include "ledger/roster_codec.h"
 #include "multicast/wire/frames.h"
 
@@ -137,17 +137,23 @@ std::vector<Bytes> examples() {
   const auto offer = [](const Note& note, const Bytes& document) {
     return std::vector{step(Action::kDocument, document), step(Action::kNote, encode(note))};
   };
+  const auto signed_list = [&]<typename Entry>(const Entry& entry) {
+    ledger::SignedList<Entry> list{liar, 1, {0, next, 1}, std::vector(kHonest, entry)};
+    list.signature = engine::test_key(kLiar).sign(list.digest(past().roster->network));
+    return encode(list);
+  };
   const std::vector<std::vector<Bytes>> stories{
-      {say(query), say(ChainReply{query, true, end.seal, 1000, 2, next}), say(Fork{own.seal, end.seal})},
+      {say(query), say(ChainReply{query, true, end.seal, 1000, 2}), say(Fork{own.seal, end.seal})},
       {say(crowd), say(KeepingQuery{{liar}}),
-       say(Keeping{next, {{honest, {2, 3, 2, true}}}, Keeping::Signed{}})},
+       say(Keeping{next, {{honest, {2, 3, 2}}}})},
       {say(FragmentRequest{}), say(RosterDigest{1}), say(BranchQuery{}), say(BranchReply{})},
       {say(OrphanOffer{{1}}), say(OrphanVerdict{{1}, true})},
       {frame(multicast::Chunk{multicast::Leg::kFanOut, liar, own.tip.offset, block.bytes.view()}),
        frame(multicast::Request{honest, {0, 1000}}), frame(multicast::Have{honest, 1000})},
       offer({.roster_version = 2}, encode(*past().roster)),
-      offer({.floor = 2, .floor_held = 2}, encode(ledger::Floor{end, {{liar, {}}}})),
-      offer({.proposal = 1, .held = ledger::Reach::at(end.tip)}, encode(own)),
+      offer({.floor = 2, .floor_held = 2}, encode(end)),
+      offer({.pulse = {next, 1}, .watermarks = 1}, signed_list(ledger::Watermark{end.tip.height, end.tip.mark, 3})),
+      offer({.pulse = {next, 1}, .floors = 1}, signed_list(ledger::VoterFloor{end.tip, end.tip.height, 3})),
       offer({.pulse = {next, UINT64_MAX}, .saved = 2, .hurry = true}, {}),
       {step(Action::kWipe), step(Action::kNote, encode(Note{.held = {1000}}))}};
 

@@ -1,19 +1,17 @@
-// The least that a peer must say to the node's custody: it renews the node's lease,
-// releases and signs every proposal, and proposes the floors of its own stream. Once the node has signed
-// one, it signs for all the other voters.
+// The least that a peer must say to the node's custody: it renews the node's lease, and signs the same
+// watermarks and floors as the node has.
 #pragma once
 
 #include "custody/talking/message.h"
 #include "lab/member/stream.h"
-#include "ledger/floor.h"
+#include "ledger/watermarks.h"
 
 namespace tallyrun::lab::member {
 
 class Custodian {
  public:
-  // `streams`: by member, with the keys. The node's is null.
-  Custodian(const ledger::Roster& roster, std::span<const std::unique_ptr<Stream>> streams, MemberId self)
-      : roster_{roster}, streams_{streams}, own_{*streams[index_of(self)]} {}
+  Custodian(const ledger::Roster& roster, const Stream& own, MemberId self)
+      : roster_{roster}, own_{own}, self_{self} {}
 
   // Once a heartbeat. `held`: of the node's stream.
   Bytes note(const ledger::Tip& held, Instant now);
@@ -23,32 +21,35 @@ class Custodian {
 
   // The node counts this peer's stream as begun, and has itself settled.
   bool is_ready() const { return heard_ && heard_->echo.epoch == kIncarnation && heard_->settled; }
-  Offset floor() const { return floor_.checkpoint.tip.offset; }
+  Offset floor() const { return floors_.list.of(self_).tip.offset; }
   std::uint64_t blocks_trimmed_by_node() const { return heard_ ? heard_->floor : 0; }  // of its own stream
   // Where the oldest part of the stream begins that the node must still hold for a while.
-  Offset oldest_kept() const { return waypoints_.size() < 3 ? 0 : waypoints_[2].checkpoint.tip.offset; }
+  Offset oldest_kept() const { return waypoints_.empty() ? 0 : waypoints_.front().offset; }
 
  private:
   struct Waypoint {
-    ledger::Checkpoint checkpoint;
+    Offset offset = 0;
     Instant at;
   };
+  // One of the node's lists, signed again.
+  template <typename List>
+  struct Echo {
+    List list;
+    Bytes encoded, arriving;
+    std::uint64_t arriving_version = 0;
+  };
 
-  void propose(Instant now);
-  void sign(const custody::Fragment& proposal);
-  Bytes answer(const custody::KeepingQuery& query) const;
-  void make_floor(const ledger::Signature& nodes);
+  template <typename List>
+  void take(Echo<List>& echo, const custody::Fragment& fragment);
   std::vector<Bytes> fragments_for(const custody::FragmentRequest& request) const;
 
   const ledger::Roster& roster_;
-  const ledger::Mark roster_mark_ = ledger::mark_of(roster_.digest());
-  const std::span<const std::unique_ptr<Stream>> streams_;
   const Stream& own_;
+  const MemberId self_;
   std::optional<custody::Note> heard_;
-  std::deque<Waypoint> waypoints_;
-  std::optional<ledger::Checkpoint> proposal_;
-  ledger::Floor floor_;
-  std::optional<custody::Keeping::Signed> signed_;  // the node's last proposal
+  std::deque<Waypoint> waypoints_;  // within the retention
+  Echo<ledger::Watermarks> watermarks_;
+  Echo<ledger::FloorList> floors_;
 };
 
 }  // namespace tallyrun::lab::member

@@ -120,16 +120,15 @@ std::string needs(const PlannedNetwork& network, const plan::Advice& advice) {
   return text;
 }
 
-// A batch outstays its retention until a checkpoint has covered it, and the members have released that.
+// A batch outstays its retention until the members' watermarks and the voters' floors have passed it.
 double bytes_retained(const PlannedNetwork& network, const plan::Advice& advice) {
-  // Measured among sixty members on busy cores. The records are mostly floors and milestones.
-  constexpr int kLeasesToRelease = 3;
+  // Measured among sixty members on busy cores.
   constexpr double kRecordBytes = 2e6, kRecordBytesPerMember = 32e3;
   const std::size_t members = network.sites.size();
   const Duration retention = network.roster.retention;
   const custody::Periods periods{multicast::heartbeat_period(
       members, std::ranges::min(network.sites, std::less{}, &plan::Site::uplink).uplink)};
-  const Duration lag = periods.checkpoint(retention, members) + kLeasesToRelease * periods.lease();
+  const Duration lag = periods.trimming_lag(retention, periods.round(retention, members));
   return advice.optimum.bytes_in(retention + lag) + kRecordBytes +
          kRecordBytesPerMember * static_cast<double>(members);
 }

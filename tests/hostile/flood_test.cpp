@@ -172,12 +172,13 @@ TEST_F(HostileFlood, OfFalseVotesAndQuestionsAboutCommits) {
   EXPECT_GT(committed(), before);
 }
 
-TEST_F(HostileFlood, OfFalseReleasesAndClaimsToKeep) {
+TEST_F(HostileFlood, OfFalseListsAndClaimsToKeep) {
   const custody::KeepingQuery query{{kVictim, kBystander, kRogue}};
-  std::uint64_t count = 0;
+  const ledger::Tip far{.offset = 1 << 30, .height = 1000, .next_sequence = 1000};
   endure("keeping", kManyFrames, [&] {
-    custody::Keeping keeping{.incarnation = UINT64_MAX, .proposal = custody::Keeping::Signed{++count}};
-    for (const MemberId origin : query.origins) keeping.words[origin] = {UINT64_MAX, UINT64_MAX, count, true};
+    custody::Keeping keeping{.incarnation = UINT64_MAX};
+    for (const MemberId origin : query.origins) keeping.words[origin] = {UINT64_MAX, far.height};
+    rogue->publish({far.height, far.mark, far.next_sequence}, {far, far.height, far.next_sequence});
     rogue->send(keeping);
     rogue->send(query);
   });

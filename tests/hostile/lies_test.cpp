@@ -54,10 +54,13 @@ class HostileLies : public testing::Test {
     rogue->flush();
   }
 
-  // Says that it has released and keeps all of the victim's stream, and has taken any floor.
+  // Signs that nobody needs any of the victim's stream.
   void release_everything() {
-    rogue->send(
-        custody::Keeping{.words = {{member_at(kVictim), {UINT64_MAX, UINT64_MAX, UINT64_MAX, true}}}});
+    const v1::MemberStatus stream = victims_stream();
+    ledger::Tip tip{.offset = stream.stream_bytes(), .height = stream.tip().height(), .next_sequence = stream.next_sequence()};
+    std::ranges::copy(stream.tip().hash(), tip.hash.begin());
+    tip.mark = ledger::mark_of(tip.hash);
+    rogue->publish({tip.height, tip.mark, tip.next_sequence}, {tip, tip.height, tip.next_sequence});
     rogue->flush();
   }
 
@@ -122,7 +125,7 @@ TEST_F(HostileLies, InVotesCountOnlyOnce) {
   EXPECT_TRUE(eventually([&] { return committed() == 2; }));
 }
 
-TEST_F(HostileLies, InReleasesEraseNothingThatAnotherMembersConsumerHolds) {
+TEST_F(HostileLies, InFloorsEraseNothingThatAnotherMembersConsumerHolds) {
   const auto stream = [&] { return release_everything(), victims_stream(); };
   ASSERT_EQ(network.api(kBystander).commit("books", {}), absl::OkStatus());
   ASSERT_EQ(network.edit_roster({"set-retention", "1 s"}).exit_code, 0);

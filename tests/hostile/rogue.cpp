@@ -77,6 +77,20 @@ void Rogue::hand_back(ByteView parcel) {
   flush();
 }
 
+void Rogue::publish(const ledger::Watermark& watermark, const ledger::VoterFloor& floor) {
+  note.floors = ++note.watermarks;
+  const auto offer = [&]<typename Entry>(custody::Subject::Kind kind, const Entry& entry) {
+    const ledger::Roster& roster = *identity_.roster;
+    ledger::SignedList<Entry> list{identity_.self, roster.version, {0, note.pulse.epoch, note.floors},
+                                   std::vector(roster.members.size(), entry)};
+    list.signature = identity_.keys.front().sign(list.digest(roster.network));
+    const Bytes bytes = encode(list);
+    send(custody::Fragment{{kind, identity_.self}, note.floors, bytes.size(), 0, bytes});
+  };
+  offer(custody::Subject::Kind::kWatermarks, watermark);
+  offer(custody::Subject::Kind::kFloors, floor);
+}
+
 void Rogue::flush() {
   if (!pending_.empty()) transmit(*socket_, seal(std::exchange(pending_, {})));
   keep_in_touch();

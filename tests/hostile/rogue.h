@@ -39,6 +39,8 @@ class Rogue {
   void send_bytes(multicast::Leg leg, MemberId origin, Offset offset, ByteView bytes);
   // Offers the parcel, and answers the last request for it.
   void hand_back(ByteView parcel);
+  // Signs new lists that say this of every stream, and sends them whether or not they were asked for.
+  void publish(const ledger::Watermark& watermark, const ledger::VoterFloor& floor);
   void flush();
 
   Bytes seal(ByteView plaintext);

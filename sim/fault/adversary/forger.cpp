@@ -158,32 +158,48 @@ const std::optional<ledger::Checkpoint>& Forger::checkpoint(MemberId origin, Mem
   Offer& offer = offers_[{origin, victim}];
   if (now < offer.until || index_of(origin) >= world_.machines.size()) return offer.checkpoint;
   offer = {now + dice_.spread(100ms, 15s), forge_checkpoint(origin, victim)};
-  // Voters sign only what every member has confirmed.
+  // A floor needs many voters' word.
   if (dice_.chance(0.6)) {
     for (const Machine& other : world_.machines) offers_[{origin, other.id()}] = offer;
   }
   return offer.checkpoint;
 }
 
-ledger::Floor Forger::floor(const ledger::Checkpoint& checkpoint) {
-  const ledger::Digest digest = checkpoint.digest(world_.registry.network());
-  const MemberId accomplice = dice_.pick(world_.saboteur.members());
-  ledger::Floor floor{checkpoint};
-  for (const ledger::Member* member : world_.registry.roster()->everybody()) {
-    const MemberId voter = member->id;
-    const auto fits = [&](const ledger::Signature& it) { return ledger::verify(member->keys, digest, it); };
-    const std::set<ledger::Signature>& known = collected_[voter];
-    if (world_.oracle.record(voter).has_lied) {
-      floor.signatures[voter] = sign(voter, digest);
-    } else if (const auto found = std::ranges::find_if(known, fits); found != known.end()) {
-      floor.signatures[voter] = *found;
-    } else if (const ledger::SigningKey* stolen = stolen_key_of(voter)) {
-      floor.signatures[voter] = stolen->sign(digest);
-    } else if (floor.signatures.size() < world_.registry.roster()->weak_quorum() && dice_.chance(0.5)) {
-      floor.signatures[voter] = known.empty() ? sign(accomplice, digest) : dice_.pick(known);
-    }
+// An honest signer's has a key that was retired, or the forger's.
+template <typename Entry>
+Bytes Forger::forge_list(MemberId forger, MemberId signer, std::vector<Entry> streams) {
+  const ledger::Roster& roster = *world_.registry.enacted();
+  if (roster.find(signer) == nullptr) return {};
+  const bool is_accomplice = world_.oracle.record(signer).has_lied;
+  const ledger::SigningKey* stolen = is_accomplice ? nullptr : stolen_key_of(signer);
+  const std::uint64_t keys_retired = roster.find(signer)->retired_keys.size();
+  ledger::SignedList<Entry> list{
+      signer,
+      roster.version,
+      {keys_retired - (stolen != nullptr && keys_retired > 0 && dice_.chance(0.5) ? 1 : 0),
+       world_.machine(signer).is_up() ? world_.machine(signer).status().custody.incarnation : 0, dice_.size(1, 1000)},
+      std::move(streams)};
+  const ledger::Digest digest = list.digest(roster.network);
+  list.signature = stolen != nullptr ? stolen->sign(digest) : sign(is_accomplice ? signer : forger, digest);
+  return encode(list);
+}
+
+Bytes Forger::watermarks(MemberId forger, MemberId signer, MemberId victim) {
+  std::vector<ledger::Watermark> streams;
+  for (const Machine& origin : world_.machines) {
+    const ledger::Tip tip = checkpoint(origin.id(), victim).value_or(ledger::Checkpoint{}).tip;
+    streams.push_back({tip.height, tip.mark, tip.next_sequence});
   }
-  return floor;
+  return forge_list(forger, signer, std::move(streams));
+}
+
+Bytes Forger::floors(MemberId forger, MemberId signer, MemberId victim) {
+  std::vector<ledger::VoterFloor> streams;
+  for (const Machine& origin : world_.machines) {
+    const ledger::Tip tip = checkpoint(origin.id(), victim).value_or(ledger::Checkpoint{}).tip;
+    streams.push_back({tip, tip.height, dice_.chance(0.5) ? tip.next_sequence : 1, {victim}});
+  }
+  return forge_list(forger, signer, std::move(streams));
 }
 
 std::optional<ledger::Checkpoint> Forger::forge_checkpoint(MemberId origin, MemberId victim) {

@@ -1,9 +1,10 @@
-// Makes the signed documents of hostile members: blocks, seals, floors and rosters. It has their keys
+// Makes the signed documents of hostile members: blocks, seals, checkpoints, lists and rosters. It has their keys
 // and those of their producers, and honest members' retired keys.
 #pragma once
 
-#include "ledger/floor.h"
+#include "ledger/checkpoint.h"
 #include "ledger/roster.h"
+#include "ledger/watermarks.h"
 #include "sim/fault/adversary/mutator.h"
 #include "sim/fault/oracle/chronicle.h"
 
@@ -38,11 +39,10 @@ class Forger {
   // At any block of any version of the stream, whether or not that may be trimmed. Nothing if it is empty.
   // For a while all forgers give a victim the same one, so that they can vouch for it together.
   const std::optional<ledger::Checkpoint>& checkpoint(MemberId origin, MemberId victim);
-  // With every signature that the liars have or can make, and false ones in the other voters' names.
-  ledger::Floor floor(const ledger::Checkpoint& checkpoint);
+  // Encoded lists that give up those checkpoints, in any signer's name.
+  Bytes watermarks(MemberId forger, MemberId signer, MemberId victim);
+  Bytes floors(MemberId forger, MemberId signer, MemberId victim);
   ledger::Signature sign(MemberId liar, const ledger::Digest& digest) { return key_of(liar).sign(digest); }
-  // An honest voter's, on whatever it may be.
-  void collect(MemberId voter, const ledger::Signature& signature) { collected_[voter].insert(signature); }
   // An encoded chain of rosters: a false successor of the newest, or a whole chain of its own. It is the same
   // one until the next `anew`.
   const Bytes& rosters(MemberId forger, bool anew);
@@ -79,6 +79,8 @@ class Forger {
   ledger::Roster forge_successor(MemberId forger);
   Bytes forge_bomb(MemberId forger);
   std::optional<ledger::Checkpoint> forge_checkpoint(MemberId origin, MemberId victim);
+  template <typename Entry>
+  Bytes forge_list(MemberId forger, MemberId signer, std::vector<Entry> streams);
   ledger::HashedBatch hash(MemberId origin, const ledger::Batch& batch, bool sign);
   void sign(ledger::Seal& seal);
   const ledger::SigningKey& key_of(MemberId member);
@@ -91,7 +93,6 @@ class Forger {
   std::map<MemberId, Split> splits_;
   std::map<std::pair<const Entry*, std::size_t>, Version> versions_;
   std::map<std::pair<MemberId, MemberId>, Offer> offers_;      // by origin and victim
-  std::map<MemberId, std::set<ledger::Signature>> collected_;  // by voter
   std::map<MemberId, Bytes> rosters_, bombs_;                  // by forger
 };
 

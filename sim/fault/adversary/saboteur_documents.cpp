@@ -13,7 +13,8 @@ void Saboteur::announce_forgeries(MemberId from, MemberId to, custody::Note& not
     note.echo.counter += 10;
   }
   if (!tempted(from, Vice::kForgesFloors)) return;
-  if (const auto& own = forger_.checkpoint(from, to)) note.floor = note.proposal = own->tip.height;
+  if (const auto& own = forger_.checkpoint(from, to)) note.floor = own->tip.height;
+  note.watermarks = note.floors = dice_.size(1, 1000);
   if (const auto& victims = forger_.checkpoint(to, to)) note.floor_held = victims->tip.height;
 }
 
@@ -62,14 +63,14 @@ void Saboteur::overhear(const Datagram& datagram) {
   }
 }
 
-// It has released and keeps whatever it is asked about, and has taken any floor that a forger shows, or none.
+// It keeps whatever it is asked about, and has taken any floor that a forger shows, or none.
 void Saboteur::boast_of_keeping(MemberId from, MemberId to, custody::Keeping& keeping) {
   for (auto& [origin, word] : keeping.words) {
     if (index_of(origin) >= world_.machines.size()) continue;
-    if (tempted(from, Vice::kVouches)) word = {UINT64_MAX, UINT64_MAX, 0, true};
+    if (tempted(from, Vice::kVouches)) word = {.kept = UINT64_MAX};
     if (!tempted(from, Vice::kForgesFloors)) continue;
     const auto& forged = forger_.checkpoint(origin, to);
-    word = {UINT64_MAX, UINT64_MAX, forged ? forged->tip.height : word.floor, true};
+    word = {.kept = UINT64_MAX, .floor = forged ? forged->tip.height : word.floor};
   }
 }
 
@@ -91,22 +92,11 @@ void Saboteur::disown(MemberId from, MemberId to, const custody::BranchQuery& qu
                             static_cast<std::uint32_t>(proof.promises.size())});
 }
 
-// A forger of floors signs whatever it hears of, and keeps every signature.
 void Saboteur::answer(MemberId from, MemberId to, const custody::Message& message) {
   if (const auto* request = std::get_if<custody::FragmentRequest>(&message))
     serve_forgery(from, to, *request);
   if (const auto* query = std::get_if<custody::BranchQuery>(&message); query && zeal(from, Vice::kLies) > 0)
     disown(from, to, *query);
-  if (zeal(from, Vice::kForgesFloors) == 0) return;
-  if (const auto* keeping = std::get_if<custody::Keeping>(&message); keeping && keeping->proposal)
-    forger_.collect(to, keeping->proposal->signature);
-  const auto* piece = std::get_if<custody::Fragment>(&message);
-  if (piece == nullptr || piece->subject.kind != custody::Subject::Kind::kProposal) return;
-  if (const absl::StatusOr<ledger::Checkpoint> proposal = ledger::parse_checkpoint(piece->bytes);
-      proposal.ok())
-    tell(from, to,
-         custody::Keeping{.proposal = {{proposal->tip.mark,
-                                        forger_.sign(from, proposal->digest(world_.registry.network()))}}});
 }
 
 void Saboteur::serve_forgery(MemberId from, MemberId to, const custody::FragmentRequest& request) {
@@ -116,9 +106,12 @@ void Saboteur::serve_forgery(MemberId from, MemberId to, const custody::Fragment
   Bytes document;
   if (request.subject.kind == Kind::kRoster) {
     document = forger_.rosters(from, request.from == 0);
+  } else if (request.subject.kind == Kind::kWatermarks) {
+    document = forger_.watermarks(from, request.subject.origin, to);
+  } else if (request.subject.kind == Kind::kFloors) {
+    document = forger_.floors(from, request.subject.origin, to);
   } else if (const auto& checkpoint = forger_.checkpoint(request.subject.origin, to)) {
-    document =
-        request.subject.kind == Kind::kFloor ? encode(forger_.floor(*checkpoint)) : encode(*checkpoint);
+    document = encode(*checkpoint);
   }
   const std::size_t end = std::min<std::size_t>(document.size(), request.from + kWindowBytes);
   for (std::size_t at = request.from; at < end; at += kFragmentBytes) {
