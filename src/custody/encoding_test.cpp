@@ -26,7 +26,7 @@ void expect_round_trip_and_no_prefix(const Message& message) {
 ledger::Mark fingerprint(ByteView bytes) { return ledger::mark_of(ledger::sha256(bytes)); }
 
 TEST(Note, SurvivesEncoding) {
-  const Note note{1, {5, 6}, 2, 3, 4, true, true, true, {8, 9}, {11, 12}, 10, true, true, true, 14};
+  const Note note{1, {5, 6}, 2, 3, 7, 4, true, true, true, {8, 9}, {11, 12}, 10, true, true, true, 14, 15};
   expect_round_trip_and_no_prefix(note, parse_note);
   expect_round_trip_and_no_prefix(Note{.time_ms = 1, .echoed_time_ms = 2}, parse_note);
 }
@@ -48,22 +48,21 @@ TEST(Note, IsSmallAfterAnHourOfService) {
                   .echo = {5, 3600},
                   .held = {40'000, UINT64_MAX},
                   .consumed = 39'980};
-  EXPECT_LE(encode(note).size(), 18 + sizeof(ledger::Mark));
+  EXPECT_LE(encode(note).size(), 20 + sizeof(ledger::Mark));
 }
 
 // The fields are named, so that the fingerprint changes if a struct and its schema disagree about their
 // order.
 TEST(Message, SurvivesEncoding) {
   const ChainQuery query{.origin = kOrigin, .landmark = {1, {2}}};
-  const Subject subject{.kind = Subject::Kind::kProposal, .origin = kOrigin};
+  const Subject subject{.kind = Subject::Kind::kWatermarks, .origin = kOrigin};
   Bytes all;
   for (const Message& message : std::vector<Message>{
-           query, ChainReply{.query = query, .agrees = true, .synced = 3, .floor = 4, .trimmed = 6},
+           query, ChainReply{.query = query, .agrees = true, .synced = 3, .floor = 4},
            ChainReply{.instead = kFork.one}, kFork, FragmentRequest{.from = 1, .since = 2},
            RosterDigest{3, {4}},
            Fragment{.subject = subject, .version = 1, .size = 2, .from = 3, .bytes = {4, 5}},
-           KeepingQuery{{kOrigin}},
-           Keeping{1, {{kOrigin, {.released = 2, .kept = 3, .floor = 4, .is_willing = true}}}, {{5, {6}}}},
+           KeepingQuery{{kOrigin}}, Keeping{1, {{kOrigin, {.kept = 3, .floor = 4, .kept_from = 5}}}},
            BranchQuery{kOrigin, {1, {2}}, 3}, HoldingsQuery{kOrigin}, Holdings{kOrigin, {1, 0}},
            BranchReply{
                .committed = 1, .proof = {{.epoch = 2, .nonce = 3, .parent = {4, 5}}}, .promises = 6}}) {
@@ -138,10 +137,9 @@ TEST(Message, OfHoldingsFitsWithAllItsStreams) {
 }
 
 TEST(Message, OfKeepingFitsWithAllItsStreams) {
-  Keeping keeping{.incarnation = UINT64_MAX, .proposal = {{UINT64_MAX, {1}}}};
+  Keeping keeping{.incarnation = UINT64_MAX};
   while (keeping.words.size() < KeepingQuery::kStreamsMax)
-    keeping.words[member_at(UINT16_MAX - keeping.words.size())] = {UINT64_MAX, UINT64_MAX, UINT64_MAX, true,
-                                                                   UINT64_MAX};
+    keeping.words[member_at(UINT16_MAX - keeping.words.size())] = {UINT64_MAX, UINT64_MAX, UINT64_MAX};
   expect_round_trip_and_no_prefix(Message{keeping});
   EXPECT_LE(encode(keeping).size(), streams::kMessageBytesMax);
 }
@@ -174,7 +172,7 @@ TEST(Message, IsMalformedIfAValueDoesNotFit) {
 }
 
 TEST(Message, OfAFragmentFitsWithAllItsBytes) {
-  const Message fragment = Fragment{{Subject::Kind::kFloor, member_at(UINT16_MAX)},
+  const Message fragment = Fragment{{Subject::Kind::kFloors, member_at(UINT16_MAX)},
                                     UINT64_MAX,
                                     UINT32_MAX,
                                     UINT32_MAX,

@@ -4,7 +4,6 @@
 #include "custody/delivering/inventory.h"
 #include "engine/test_damage.h"
 #include "engine/test_network.h"
-#include "ledger/keepers.h"
 
 namespace tallyrun::engine {
 namespace {
@@ -264,43 +263,6 @@ auto lose_a_commit(TestNetwork& network, std::uint64_t more = 0) {
   network.save(0, 2, "b");
   network.run(10s);
   return backup;
-}
-
-// The log of a node that has left so many batches to the keepers, and returns when one has taken their place.
-std::string log_after_keepers_lose(std::uint64_t batches) {
-  TestNetwork network{8};
-  network.set_retention(2s);
-  network.start_all();
-  Members ranked;
-  for (const MemberId member : rank_keepers(*network.roster, member_at(0), 8))
-    ranked.push_back(index_of(member));
-  network.run(2s);
-  network.isolate({ranked.back()});
-  ranked.pop_back();
-  const std::size_t trimmer = ranked.back();
-  for (std::uint64_t number = 1; number <= batches; ++number) network.save(0, number, "a");
-  EXPECT_TRUE(network.run_until_trimmed(trimmer, 0, batches + 1));
-  network.run(2s);
-  const auto backup = network.node(trimmer).disk.snapshot();
-  for (const std::size_t index : ranked) network.wipe(index);
-  network.run(1s);
-  network.heal();
-  for (const std::size_t index : ranked) network.start(index);
-  EXPECT_TRUE(network.run_until_serving(0));
-  network.save(0, batches + 1, "b");
-
-  network.rewind(trimmer, *backup);
-  network.start(trimmer);
-  network.run(30s);
-  return network.node(trimmer).log;
-}
-
-TEST(LostCommit, HaltsANodeThatHasLeftAllOfItToTheKeepers) {
-  EXPECT_THAT(log_after_keepers_lose(1), HasSubstr("were committed, but"));
-}
-
-TEST(ALongerLostHistory, HaltsANodeThatHasLeftAllOfItToTheKeepers) {
-  EXPECT_THAT(log_after_keepers_lose(20), HasSubstr("were committed, but"));
 }
 
 TEST(ALongerLostHistory, HaltsANodeThatHasOnlyItsFloor) {

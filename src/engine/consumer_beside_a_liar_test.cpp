@@ -6,30 +6,16 @@ namespace {
 
 class ConsumerBesideALiar : public HostileOrigin {
  protected:
-  // All sign a floor of the liar's stream, which it then keeps to itself.
+  // All sign watermarks of the liar's stream, but for the liar.
   void sign_hidden_floor() {
     begin(1s);
     const History history = extend({}, {"a"});
     hand(kHonest, history);
-    announce(kHonest, checkpoint_after(history));
-    for (const std::size_t member : kHonest) network.tell(4, member, {.proposal = 1});
-    network.run(20s);
-    hidden = std::exchange(announced, {});
-    for (const std::size_t member : kHonest) network.tell(4, member, {});
-  }
-  // The liar says this of every stream.
-  void claim_released(ledger::Sequence next) {
-    network.node(4).on_liar_polled = [this, next](const multicast::Actions& actions) {
-      for (const auto& [peer, text] : actions.messages) {
-        const custody::Message message = custody::parse_message(text).value();
-        const auto* query = std::get_if<custody::KeepingQuery>(&message);
-        if (query == nullptr) continue;
-        custody::Keeping keeping{.incarnation = UINT64_MAX,
-                                 .roster = ledger::mark_of(network.roster->digest())};
-        for (const MemberId origin : query->origins) keeping.words[origin] = {next, next, next - 1};
-        liar->send_message(peer, encode(keeping));
-      }
-    };
+    for (const std::size_t member : kHonest) {
+      network.tell(4, member, {});
+      ASSERT_TRUE(network.run_until([&] { return stream_at(member).watermark == 1; }));
+    }
+    network.run(5s);
   }
   // Besides, it says that it is current and holds nothing, and that it has stored each attestation.
   void pose_as_a_voter() {
@@ -69,45 +55,17 @@ class ConsumerBesideALiar : public HostileOrigin {
   absl::Status hold(std::size_t node, ledger::Sequence next) {
     return network.commit(node, "ledger", {{{kLiar, {next}}}});
   }
-  // The liar shows its floor to all, and the node loses its own copy.
-  void expect_batch_kept_for(std::size_t node) {
-    ASSERT_EQ(hold(node, 1), absl::OkStatus());
-    ASSERT_TRUE(network.run_until_read({node}, 4, {"a"}));
-    announced = hidden;
-    network.node(4).on_liar_polled = [this](const multicast::Actions& actions) { answer(actions); };
-    for (const std::size_t member : kHonest) network.tell(4, member, {.floor = 1});
-    network.run(30s);
-    expect_kept(keepers(), {"a"});
-    network.wipe_replicas(node);
-    network.start(node);
-    EXPECT_TRUE(network.run_until_read({node}, 4, {"a"}));
+  // The watermarks that were signed without the consumer still count, once the liar adds its own.
+  void expect_hold_refused_at(std::size_t node) {
+    EXPECT_TRUE(absl::IsOutOfRange(hold(node, 1)));
+    EXPECT_EQ(hold(node, 2), absl::OkStatus());
   }
-
-  std::map<MemberId, ledger::Floor> hidden;
 };
 
-// The commit must get OUT_OF_RANGE, or else hold the batch at every keeper.
-TEST_F(ConsumerBesideALiar, IsNotPassedByAFloorThatWasSignedBeforeAWipeAndShownAfterIt) {
-  begin(1s);
-  const History history = extend({}, {"a"});
-  hand(kHonest, history);
-  announce(kHonest, checkpoint_after(history));
-  for (const std::size_t member : kHonest) network.tell(4, member, {.proposal = 1});
-  network.run(20s);
-  const auto signed_floors = std::exchange(announced, {});
-  for (const std::size_t member : kHonest) network.tell(4, member, {});
-
-  network.wipe(0);
-  network.start(0);
-  network.run(10s);
-  ASSERT_TRUE(network.run_until_serving(0));
-  const absl::Status committed = network.commit(0, "ledger", {{{kLiar, {1}}}});
-  ASSERT_TRUE(committed.ok() || absl::IsOutOfRange(committed)) << committed;
-
-  announced = signed_floors;
-  for (const std::size_t member : kHonest) network.tell(4, member, {.floor = 1});
-  network.run(30s);
-  if (committed.ok()) expect_kept(keepers(), {"a"});
+TEST_F(ConsumerBesideALiar, IsRefusedAHoldBelowAWatermarkThatWasSignedBeforeAWipe) {
+  sign_hidden_floor();
+  recover({0});
+  expect_hold_refused_at(0);
 }
 
 // The liar, m1 and m2 keep m0's attestation, and m1 is wiped with m0.
@@ -158,27 +116,25 @@ TEST_F(ConsumerBesideALiar, IsNotDoubtedForANoteThatAnswersAnotherStart) {
   EXPECT_TRUE(absl::IsNotFound(network.resume(0, "another").status()));
 }
 
-TEST_F(ConsumerBesideALiar, OutlastsAHiddenFloorHoweverManyDisksAreLostInTurn) {
+TEST_F(ConsumerBesideALiar, IsRefusedThatHoldHoweverManyDisksAreLostInTurn) {
   sign_hidden_floor();
-  claim_released(1);
   for (const std::size_t member : kHonest) {
     recover({member});
     network.run(5s);
   }
   network.kill(3);
   network.start(3);
-  expect_batch_kept_for(3);
+  expect_hold_refused_at(3);
 }
 
-TEST_F(ConsumerBesideALiar, OutlastsAHiddenFloorIfOneHonestKeeperHasKeptItsDisk) {
+TEST_F(ConsumerBesideALiar, IsRefusedThatHoldIfOneHonestVoterHasKeptItsDisk) {
   sign_hidden_floor();
-  claim_released(1);
   pose_as_a_voter();
   recover({0, 1, 2});
-  expect_batch_kept_for(0);
+  expect_hold_refused_at(0);
 }
 
-TEST_F(ConsumerBesideALiar, OutlastsAFloorThatWasHiddenBeforeItsNodeJoined) {
+TEST_F(ConsumerBesideALiar, IsRefusedAHoldBelowWatermarksThatWereSignedBeforeItsNodeJoined) {
   sign_hidden_floor();
   ledger::Roster next = *network.roster;
   next.members.push_back(test_member(5));
@@ -186,20 +142,18 @@ TEST_F(ConsumerBesideALiar, OutlastsAFloorThatWasHiddenBeforeItsNodeJoined) {
   network.add_node();
   network.start(5);
   ASSERT_TRUE(network.run_until_serving(5));
-  expect_batch_kept_for(5);
+  expect_hold_refused_at(5);
 }
 
-TEST_F(ConsumerBesideALiar, IsNotRefusedBecauseTheLiarSaysThatAllIsReleased) {
+TEST_F(ConsumerBesideALiar, IsNotRefusedBecauseTheLiarSaysThatAllIsTrimmed) {
   begin(1s);
-  network.tell(4, 0, {});
-  claim_released(UINT64_MAX);
+  announce({0}, checkpoint_after(extend({}, {"never", "sent"})));
   recover({0});
   EXPECT_EQ(hold(0, 1), absl::OkStatus());
 }
 
-// The keepers have m0's word from before the wipe, and cannot tell whether m0 has gone on without it. m2
-// releases last.
-TEST_F(ConsumerBesideALiar, IsNotPassedOnTheWordOfALostDiskByAKeeperThatIsOutOfItsReach) {
+// m0 signs, loses its disk and stays away. m2 signs last.
+TEST_F(ConsumerBesideALiar, IsPassedByNobodyButTheWatermarkOfALostDiskStillCounts) {
   begin(1s);
   pose_as_a_voter();
   commit(2, 1);
@@ -209,11 +163,10 @@ TEST_F(ConsumerBesideALiar, IsNotPassedOnTheWordOfALostDiskByAKeeperThatIsOutOfI
   network.run(20s);
   network.wipe(0);
   network.run(10s);
+  expect_kept({1, 2, 3}, {"a"});
+  network.start(0);
   commit(2, 2);
-  network.run(20s);
-  Members others = keepers();
-  std::erase(others, 0);
-  expect_kept(others, {"a"});
+  for (const std::size_t member : kHonest) EXPECT_TRUE(network.run_until_trimmed(member, 4, 2)) << member;
 }
 
 }  // namespace

@@ -448,9 +448,7 @@ TEST_F(Consumer, IsConfirmedAfterAWipeOnlyOnceItsNodeHasTheFloors) {
   network->save(1, 1, "a");
   for (const std::size_t node : {0, 1, 2}) ASSERT_TRUE(network->run_until_trimmed(node, 1, 2));
   network->passes = [](std::size_t, std::size_t, ByteView datagram) {
-    return std::ranges::none_of(messages_in(datagram), [](const custody::Message& message) {
-      return std::holds_alternative<custody::Keeping>(message);
-    });
+    return !carries<custody::Fragment>(datagram);
   };
   wipe(0);
   std::optional<absl::Status> answer;

@@ -1,9 +1,7 @@
 // m3 is removed, and its stream is to be erased. The ledger at m0 has yet to read its last batch.
 #include <gmock/gmock.h>
 
-#include "base/known_issue.h"
 #include "engine/test_network.h"
-#include "ledger/keepers.h"
 
 namespace tallyrun::engine {
 namespace {
@@ -153,14 +151,13 @@ TEST_F(AnOrderToErase, StaysCarriedOutAfterARestartOrALostDisk) {
   EXPECT_TRUE(network.run_until_trimmed(0, 3, 3));
 }
 
-// The last member is removed. The last in its ranks was away while it saved.
+// The last member is removed. The first was away while it saved.
 class AnUnreadStreamToErase : public testing::Test {
  protected:
   void begin(std::size_t members) {
     network.emplace(members);
     origin = members - 1;
-    for (const MemberId it : rank_keepers(*network->roster, member_at(origin), members))
-      ranks.push_back(index_of(it));
+    for (std::size_t rank = 0; rank < members; ++rank) ranks.push_back(origin - rank);
     late = ranks.back();
     network->set_retention(1s);
     network->start_all();
@@ -205,20 +202,17 @@ TEST_F(AnUnreadStreamToErase, PassesThroughADiskThatHoldsLessThanHalfOfIt) {
   read_all_and_see_it_erased();
 }
 
-TEST_F(AnUnreadStreamToErase, IsAwaitedWhileAllItsKeepersAreAway) {
-  ASSERT_NO_FATAL_FAILURE(begin(14));
-  const std::span keepers = std::span{ranks}.subspan(1, 4);
-  ASSERT_EQ(network->status(ranks[5]).streams[origin].first_sequence, kBatches + 1);
-  for (const std::size_t keeper : keepers) network->stop(keeper);
+TEST_F(AnUnreadStreamToErase, IsAwaitedWhileAllItsHoldersAreAway) {
+  ASSERT_NO_FATAL_FAILURE(begin(6));
+  const std::span holders = std::span{ranks}.subspan(1, 4);
+  for (const std::size_t holder : holders) network->stop(holder);
   network->start(late);
   network->run(60s);
-  for (const std::size_t keeper : keepers) network->start(keeper);
+  for (const std::size_t holder : holders) network->start(holder);
   read_all_and_see_it_erased();
 }
 
-using KnownIssueOfAnErasedStream = AnUnreadStreamToErase;
-
-TEST_F(KnownIssueOfAnErasedStream, EndsAtAWipedNodeThoughAMemberIsAway) {
+TEST_F(AnUnreadStreamToErase, EndsAtAWipedNodeThoughAMemberIsAway) {
   ASSERT_NO_FATAL_FAILURE(begin(6));
   network->start(late);
   ASSERT_NO_FATAL_FAILURE(read_all_and_see_it_erased());
@@ -226,8 +220,6 @@ TEST_F(KnownIssueOfAnErasedStream, EndsAtAWipedNodeThoughAMemberIsAway) {
   network->stop(away);
   network->wipe(wiped);
   network->start(wiped);
-  EXPECTED_TO_FAIL(EXPECT_TRUE(network->run_until_trimmed(wiped, origin, kBatches + 1)));
-  network->start(away);
   EXPECT_TRUE(network->run_until_trimmed(wiped, origin, kBatches + 1));
 }
 

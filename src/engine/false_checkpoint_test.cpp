@@ -93,29 +93,52 @@ TEST_F(FalseCheckpoint, CannotHideAForkInTheLastBlockThatIsTrimmed) {
   expect_fork_reported();
 }
 
-TEST_F(FalseCheckpoint, CountsOnlyIfItMatchesItsSeal) {
+// All have named the true tip, but only the liar's checkpoints reach the node that has lost its disk.
+TEST_F(FalseCheckpoint, IsTakenOnlyIfItMatchesItsSeal) {
   begin(1s);
   const History history = extend({}, {"a"});
   hand(kHonest, history);
-  ledger::Checkpoint without_seal = checkpoint_after(history);
-  without_seal.seal = {};
-  announce(kHonest, without_seal);
-  network.run(30s);
-  expect_kept(kHonest, {"a"});
-  announce(kHonest, checkpoint_after(history));
+  std::vector<ledger::Checkpoint> checkpoints(3, checkpoint_after(history));
+  announce(kHonest, checkpoints[0]);
+  for (const std::size_t member : kHonest) ASSERT_TRUE(network.run_until_trimmed(member, 4, 2));
+  checkpoints[0].seal = {};
+  checkpoints[1].producers = {};  // a node that began there would take a repeat of that batch
+  Bytes twice = history.state.numbers.encode();
+  Writer{twice}.bytes(history.state.numbers.encode());
+  checkpoints[2].producers = twice;  // until no honest copy was small enough to be fetched
+  network.passes = [](std::size_t from, std::size_t, ByteView datagram) {
+    return from == 4 ||
+           (!carries_fragment(datagram, custody::Subject::Kind::kCheckpoint) && !carries_chunk(datagram));
+  };
+  network.wipe(0);
+  network.start(0);
+  for (const ledger::Checkpoint& checkpoint : checkpoints) {
+    announce({0}, checkpoint);
+    const std::uint64_t refused = network.status(0).counters.malformed_messages;
+    ASSERT_TRUE(network.run_until([&] { return network.status(0).counters.malformed_messages > refused; }));
+    EXPECT_EQ(stream_at(0).floor.height, 0);
+  }
+  announce({0}, checkpoint_after(history));
   EXPECT_TRUE(network.run_until_trimmed(0, 4, 2));
 }
 
-// A node that began there would take a repeat of that batch, which all others refuse.
-TEST_F(FalseCheckpoint, CannotLeaveOutANumberThatIsUsed) {
+TEST_F(HostileOrigin, WhoseWatermarksNameNoTrueBlockIsNamedForTheStreamsThatItHoldsBack) {
   begin(1s);
-  const History history = extend({}, {"a"});
-  hand(kHonest, history);
-  ledger::Checkpoint forgetful = checkpoint_after(history);
-  forgetful.producers = {};
-  announce(kHonest, forgetful);
-  network.run(30s);
-  expect_kept(kHonest, {"a"});
+  network.node(4).on_liar_polled = [&](const multicast::Actions& actions) {
+    for (const auto& [peer, text] : actions.messages) {
+      const custody::Message message = custody::parse_message(text).value();
+      if (const auto* request = std::get_if<custody::FragmentRequest>(&message))
+        answer_with(network, 4, peer, *request, {}, {{.height = 1 + index_of(peer) % 2, .mark = 7}},
+                    test_key(4));
+    }
+  };
+  for (const std::size_t member : kHonest) network.tell(4, member, {.watermarks = 1});
+  network.save(0, 1, "a");
+  network.run(40s);
+  for (const std::size_t member : kHonest) {
+    EXPECT_EQ(network.status(member).streams[0].first_sequence, 1);
+    EXPECT_THAT(network.status(member).pinned_by, ElementsAre(kLiar));
+  }
 }
 
 TEST_F(FalseCheckpoint, BeyondTheEndMovesNobody) {
@@ -130,7 +153,7 @@ TEST_F(FalseCheckpoint, BeyondTheEndMovesNobody) {
   for (const ledger::Checkpoint& checkpoint : checkpoints) {
     announce(kHonest, checkpoint);
     network.run(15s);
-    expect_kept(keepers(), {"a"});
+    expect_kept(kHonest, {"a"});
     for (const std::size_t member : kHonest) EXPECT_EQ(stream_at(member).tip, history.tip) << member;
   }
 }
@@ -166,8 +189,7 @@ TEST_F(FalseCheckpoint, DoesNotPassAnyMembersNamedConsumer) {
   hand(kHonest, history);
   announce(kHonest, checkpoint_after(history));
   network.run(20s);
-  expect_kept(keepers(), {"a"});
-  expect_kept({2}, {"a"});
+  expect_kept(kHonest, {"a"});
   commit(2, 2);
   for (const std::size_t member : kHonest) EXPECT_TRUE(network.run_until_trimmed(member, 4, 2)) << member;
 }
@@ -182,32 +204,11 @@ TEST_F(FalseCheckpoint, DoesNotDropWhatAnAbsentMemberLacks) {
   expect_kept({0, 1, 2}, {"a"});
   EXPECT_THAT(network.status(0).pinned_by, ElementsAre(member_at(3)));
 
-  // The liar falls silent, so that the others have to supply it.
+  // The liar falls silent, so that the others have to supply it. Its watermark outlasts it.
   network.kill(4);
   network.start(3);
   EXPECT_TRUE(network.run_until_read({3}, 4, {"a"}));
-  network.run(20s);
-  expect_kept(kHonest, {"a"});
-  EXPECT_THAT(network.status(0).pinned_by, ElementsAre(kLiar));
-}
-
-TEST_F(FalseCheckpoint, CannotMakeAKeeperDenyWhatItHasCommitted) {
-  begin(1s);
-  commit(3, 1);
-  const History history = extend({}, {"a", "b"});
-  hand(kHonest, history);
-  network.run(3s);
-  announce(kHonest, checkpoint_after(extend({}, {"", "", "made up"})));
-  custody::Keeping::Word word;
-  network.passes = [&](std::size_t from, std::size_t to, ByteView datagram) {
-    for (const custody::Message& message : messages_in(datagram)) {
-      const auto* keeping = std::get_if<custody::Keeping>(&message);
-      if (keeping && from == keepers().front() && to == 4) word = keeping->words.at(kLiar);
-    }
-    return true;
-  };
-  network.run(5s);
-  EXPECT_EQ(word.kept, 3) << "or it would not object to an early floor";
+  for (const std::size_t member : kHonest) EXPECT_TRUE(network.run_until_trimmed(member, 4, 2)) << member;
 }
 
 TEST_F(FalseCheckpoint, CannotKeepAMemberInDoubtOfItsDisk) {
@@ -232,7 +233,7 @@ TEST_F(FalseCheckpoint, CannotKeepAMemberInDoubtOfItsDisk) {
   EXPECT_TRUE(network.run_until_read({3}, 4, {"a"}));
 }
 
-TEST_F(FalseCheckpoint, HasNothingReleasedWithinTheRetention) {
+TEST_F(FalseCheckpoint, HasNothingAnnouncedWithinTheRetention) {
   begin(24h);
   const History history = extend({}, {"a"});
   hand(kHonest, history);
@@ -241,22 +242,6 @@ TEST_F(FalseCheckpoint, HasNothingReleasedWithinTheRetention) {
     network.run(15s);
   }
   EXPECT_EQ(network.commit(0, "books", {}), absl::OkStatus());
-}
-
-TEST_F(HostileOrigin, ThatOnlyCallsItselfWillingIsNamedForTheStreamsThatItHoldsBack) {
-  begin(1s);
-  network.node(4).on_liar_polled = [&](const multicast::Actions& actions) {
-    for (const auto& [peer, text] : actions.messages) {
-      const custody::Message message = custody::parse_message(text).value();
-      if (!std::holds_alternative<custody::KeepingQuery>(message)) continue;
-      liar->send_message(
-          peer, encode(custody::Keeping{.incarnation = UINT64_MAX,
-                                        .words = {{member_at(0), {.released = 1, .is_willing = true}}}}));
-    }
-  };
-  network.save(0, 1, "a");
-  network.run(40s);
-  EXPECT_THAT(network.status(0).pinned_by, ElementsAre(kLiar));
 }
 
 TEST_F(FalseCheckpoint, DoesNotMakeAWipedNodeSkipWhatOthersHold) {
@@ -290,7 +275,7 @@ TEST_P(AloneWithALiar, AWipedNodeTakesNoEarlyFloor) {
   network.passes = [&](std::size_t, std::size_t to, ByteView datagram) {
     for (const custody::Message& message : messages_in(datagram)) {
       const auto* fragment = std::get_if<custody::Fragment>(&message);
-      has_floor |= to == 0 && fragment && fragment->subject.kind == custody::Subject::Kind::kFloor;
+      has_floor |= to == 0 && fragment && fragment->subject.kind == custody::Subject::Kind::kFloors;
     }
     return GetParam() || to != 0 || !carries_chunk(datagram);
   };
@@ -348,10 +333,10 @@ TEST_F(FalseCheckpoint, DoesNotMakeAWipedNodeSkipWhatItHasNoRoomForYet) {
 }
 
 // It may also keep saying that it has just started.
-class SilentKeeper : public HostileOrigin, public testing::WithParamInterface<bool> {};
-INSTANTIATE_TEST_SUITE_P(FeignedStarts, SilentKeeper, testing::Bool());
+class SilentLiar : public HostileOrigin, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(FeignedStarts, SilentLiar, testing::Bool());
 
-TEST_P(SilentKeeper, DoesNotMakeAWipedNodeSkipBeyondTheHonestKeepersFloor) {
+TEST_P(SilentLiar, DoesNotMakeAWipedNodeSkipBeyondTheHonestVotersFloor) {
   begin(1s);
   commit(2, 1);
   const History first = extend({}, {"a"}), second = extend(first, {"b"});
@@ -371,7 +356,7 @@ TEST_P(SilentKeeper, DoesNotMakeAWipedNodeSkipBeyondTheHonestKeepersFloor) {
     return from != 4 || to != 0 || !carries<custody::Keeping>(datagram);
   };
   network.start(0);
-  custody::Note note{.floor = second.tip.height, .proposal = second.tip.height};
+  custody::Note note{.floor = second.tip.height, .floors = 1};
   for (const Instant end = network.now + 40s; network.now < end; network.run(100ms)) {
     note.pulse.epoch += GetParam() ? 1 : 0;
     network.tell(4, 0, note);
@@ -414,26 +399,12 @@ TEST_F(FalseCheckpoint, ErasesNothingAtMembersThatJoinedLaterWhileTheFounderIsAw
   expect_kept(kHonest, {"I owe a million"});
 }
 
-TEST_F(FalseCheckpoint, AnOriginThatProposesNoneIsNamed) {
+TEST_F(FalseCheckpoint, AnOriginThatSignsNoWatermarkIsNamed) {
   begin(1s);
   hand(kHonest, extend({}, {"a"}));
   network.run(30s);
   expect_kept(kHonest, {"a"});
   EXPECT_THAT(network.status(0).pinned_by, ElementsAre(kLiar));
-}
-
-// Once it could be, until no honest copy of the floor was small enough to be fetched.
-TEST_F(FalseCheckpoint, CannotBePaddedByRepeatingAProducer) {
-  begin(1s);
-  const History history = extend({}, {"a"});
-  hand(kHonest, history);
-  ledger::Checkpoint padded = checkpoint_after(history);
-  Bytes twice = history.state.numbers.encode();
-  Writer{twice}.bytes(padded.producers);
-  padded.producers = twice;
-  announce(kHonest, padded);
-  network.run(30s);
-  expect_kept(kHonest, {"a"});
 }
 
 TEST_F(FalseCheckpoint, GetsNoMemberBlamedFromWhichItIsKept) {
@@ -443,30 +414,26 @@ TEST_F(FalseCheckpoint, GetsNoMemberBlamedFromWhichItIsKept) {
   announce({0, 1, 2}, checkpoint_after(history));
   for (const Instant end = network.now + 30s; network.now < end; network.run(250ms))
     ASSERT_THAT(network.status(0).pinned_by, testing::Not(testing::Contains(member_at(3))));
-  EXPECT_THAT(network.status(0).pinned_by, ElementsAre(kLiar));
-  announce(kHonest, checkpoint_after(history));
-  EXPECT_TRUE(network.run_until_trimmed(0, 4, 2));
+  for (const std::size_t member : kHonest) EXPECT_EQ(stream_at(member).first_sequence, 2) << member;
 }
 
 TEST_F(FalseCheckpoint, OfAnothersStreamNeedsItsSealWhateverTheVotersSign) {
   begin(24h);
   network.save(1, 1, "a");
-  ledger::Floor floor{network[1].checkpoint(member_at(1), true).value()};
-  auto& [origin, tip, producers, seal] = floor.checkpoint;
+  ledger::Checkpoint floor = network[1].checkpoint(member_at(1), true).value();
+  auto& [origin, tip, producers, seal] = floor;
   seal.height = 1000;
   tip = {1'000'000, seal.height, 1001, seal.hash(network.roster->network)};
   tip.mark = ledger::mark_of(tip.hash);
-  for (const std::size_t voter : {0, 4})
-    floor.signatures[member_at(voter)] =
-        test_key(voter).sign(floor.checkpoint.digest(network.roster->network));
-  announced[member_at(2)] = floor;
-  for (const Instant end = network.now + 45s; network.now < end; network.run(500ms))
-    liar->send_message(member_at(2), encode(custody::ChainReply{.query = {member_at(1)}, .floor = 1000}));
+  network.turn_liar(0);
+  for (const std::size_t voter : {0, 4}) offer_floor(network, voter, 2, floor);
+  network.run(45s);
+  EXPECT_GT(network.status(2).counters.malformed_messages, 0);
+  EXPECT_EQ(network.status(2).streams[1].floor.height, 0);
   EXPECT_EQ(network.read(2, 1).value(), Payloads{"a"});
-  EXPECT_THAT(network.node(2).log, testing::Not(testing::HasSubstr("roster floor")));
 }
 
-TEST_F(FalseCheckpoint, AnOriginThatStarvesAMemberIsNamedForThatStreamAlone) {
+TEST_F(FalseCheckpoint, AnOriginThatStarvesAMemberHoldsBackThatStreamAlone) {
   begin(1s);
   network.passes = [](std::size_t, std::size_t to, ByteView datagram) {
     return to != 1 || as_text(datagram).find("withheld") == std::string_view::npos;
@@ -477,7 +444,7 @@ TEST_F(FalseCheckpoint, AnOriginThatStarvesAMemberIsNamedForThatStreamAlone) {
   announce({0, 2, 3}, checkpoint_after(history));
   network.save(2, 1, "b");
   network.run(45s);
-  EXPECT_THAT(stream_at(0).pinned_by, ElementsAre(kLiar));
+  EXPECT_THAT(stream_at(0).pinned_by, ElementsAre(member_at(1)));
   EXPECT_THAT(network.status(0).streams[2].pinned_by, testing::IsEmpty());
 }
 

@@ -94,7 +94,7 @@ TEST_F(Floor, ReachesAMemberThatLacksItWhenItsOtherSignerIsRemoved) {
     network->passes = [](std::size_t, std::size_t, ByteView datagram) {
       return std::ranges::none_of(messages_in(datagram), [](const custody::Message& message) {
         const auto* request = std::get_if<custody::FragmentRequest>(&message);
-        return request != nullptr && request->subject.kind == custody::Subject::Kind::kFloor;
+        return request != nullptr && request->subject.kind == custody::Subject::Kind::kFloors;
       });
     };
     network->save(0, 2, "b");
@@ -216,7 +216,7 @@ TEST_F(Floor, OfAForkedStreamFailsNoCommitOfAnother) {
   network->passes = [&](std::size_t from, std::size_t, ByteView datagram) {
     const auto asks_for_floor = [](const custody::Message& message) {
       const auto* request = std::get_if<custody::FragmentRequest>(&message);
-      return request != nullptr && request->subject.kind == custody::Subject::Kind::kFloor;
+      return request != nullptr && request->subject.kind == custody::Subject::Kind::kFloors;
     };
     return from != 4 || std::ranges::none_of(messages_in(datagram), asks_for_floor) ||
            network->status(4).streams[0].forked;

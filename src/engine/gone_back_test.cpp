@@ -3,7 +3,6 @@
 
 #include "engine/test_damage.h"
 #include "engine/test_network.h"
-#include "ledger/keepers.h"
 
 namespace tallyrun::engine {
 namespace {
@@ -235,14 +234,13 @@ TEST(ACommitJustBeforeACrash, HaltsTheStreamThatHasGoneOnWithoutIt) {
   EXPECT_THAT(network.node(1).log, testing::HasSubstr("halted at this node"));
 }
 
-// All four keepers lose their disks. One of those turns up again, and its node cannot find out that it is
+// All four holders lose their disks. One of those turns up again, and its node cannot find out that it is
 // astray.
 class ACopyOfALostHistory : public testing::Test {
  protected:
   void SetUp() override {
     network.set_retention(10s);
     network.start_all();
-    for (const MemberId it : rank_keepers(*network.roster, member_at(0), 6)) ranks.push_back(index_of(it));
     const std::size_t astray = ranks[1];
     for (const std::size_t index : {ranks[4], ranks[5]}) network.stop(index);
     for (const std::uint64_t number : {1, 2, 3}) network.save(0, number, "lost");
@@ -262,27 +260,26 @@ class ACopyOfALostHistory : public testing::Test {
   }
 
   TestNetwork network{6};
-  Members ranks;
+  const Members ranks{0, 1, 2, 3, 4, 5};
 };
 
-TEST_F(ACopyOfALostHistory, CountsAsNoKeeper) {
+TEST_F(ACopyOfALostHistory, CountsForNothing) {
   network.kill(ranks[5]);
   network.run(40s);
   ASSERT_EQ(network.read_committed(ranks[1], 0), Payloads(3, "lost"));
   EXPECT_EQ(network.status(ranks[4]).streams[0].first_sequence, 1);
 }
 
-TEST_F(ACopyOfALostHistory, ReleasesNothingOfTheTrueOne) {
+TEST_F(ACopyOfALostHistory, HoldsBackTheTrueOne) {
   network.run(40s);
   EXPECT_EQ(network.status(0).streams[0].first_sequence, 1);
 }
 
-TEST(TheLastCopyOfALostHistory, IsNotLeftToTheKeepersOfTheTrueOne) {
+TEST(TheLastCopyOfALostHistory, IsNotErased) {
   TestNetwork network{6};
   network.set_retention(10s);
   network.start_all();
-  Members ranks;
-  for (const MemberId it : rank_keepers(*network.roster, member_at(0), 6)) ranks.push_back(index_of(it));
+  const Members ranks{0, 1, 2, 3, 4, 5};
   const std::size_t astray = ranks[4];
   for (const std::size_t index : {ranks[3], ranks[5]}) network.stop(index);
   network.save(0, 1, "lost");

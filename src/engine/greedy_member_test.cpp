@@ -182,12 +182,12 @@ class GreedyHolder : public GreedyMember {
   GreedyHolder() { context.use(network.roster); }
 
   // That origin's checkpoints truly are so large.
-  void show_proposal(MemberId origin, std::size_t bytes) {
-    const custody::Subject subject{custody::Subject::Kind::kProposal, origin};
-    const Bytes proposal = encode(large_checkpoint(context.network, origin, bytes, origin));
-    downloads.fetch(subject, origin, proposal.size(), network.now);
-    send_document(downloads, subject, origin, proposal, network.now);
-    ASSERT_TRUE(send_document(downloads, subject, origin, proposal, {}) == proposal);
+  void show_checkpoint(MemberId origin, std::size_t bytes) {
+    const custody::Subject subject{custody::Subject::Kind::kCheckpoint, origin};
+    const Bytes checkpoint = encode(large_checkpoint(context.network, origin, bytes, origin));
+    downloads.fetch(subject, origin, checkpoint.size(), network.now);
+    send_document(downloads, subject, origin, checkpoint, network.now);
+    ASSERT_TRUE(send_document(downloads, subject, origin, checkpoint, {}) == checkpoint);
   }
 
   store::MemoryFileSystem disk;
@@ -253,9 +253,10 @@ TEST_F(GreedyHolder, IsNotMistakenForOneWhoseFloorIsAsLargeAsItsProducersMakeIt)
   constexpr std::size_t kFragmentBytes = 960, kFloorBytes = 10'000 * kFragmentBytes;
   static_assert(kFloorBytes > custody::Downloads::kHeldBytesMax);
   using Kind = custody::Subject::Kind;
-  const std::vector<custody::Subject> subjects{
-      {Kind::kFloor, member_at(1)}, {Kind::kFloor, member_at(2)}, {Kind::kProposal, member_at(3)}};
-  for (const custody::Subject subject : subjects) show_proposal(subject.origin, kFloorBytes);
+  const std::vector<custody::Subject> subjects{{Kind::kCheckpoint, member_at(1)},
+                                               {Kind::kCheckpoint, member_at(2)},
+                                               {Kind::kCheckpoint, member_at(3)}};
+  for (const custody::Subject subject : subjects) show_checkpoint(subject.origin, kFloorBytes);
   for (const custody::Subject subject : subjects)
     downloads.fetch(subject, subject.origin, kFloorBytes, network.now);
 
@@ -299,8 +300,8 @@ TEST_F(GreedyHolder, IsNotMistakenForEachOfManyWhoOfferTheSameLongRoster) {
 
 TEST_F(GreedyHolder, IsNotMistakenForEachOfManyWhoOfferTheSameLargeFloor) {
   constexpr std::size_t kStepBytes = 200'000, kSteps = 100, kFloorBytes = kSteps * kStepBytes;
-  const custody::Subject floor{custody::Subject::Kind::kFloor, member_at(1)};
-  show_proposal(floor.origin, kFloorBytes);
+  const custody::Subject floor{custody::Subject::Kind::kCheckpoint, member_at(1)};
+  show_checkpoint(floor.origin, kFloorBytes);
   custody::Fragment fragment{floor, 1, kFloorBytes, 0, Bytes(kStepBytes)};
   Instant now = network.now;
   // Backwards, so that only the step which is due is taken.
@@ -327,9 +328,9 @@ TEST_F(GreedyHolder, IsNotMistakenForEachOfManyWhoOfferTheSameLargeFloor) {
 TEST_F(GreedyHolder, CannotKeepALargeFloorOfEveryStreamOpenButMaySendThemInTurn) {
   constexpr std::size_t kStepBytes = 200'000, kFloorBytes = 50 * kStepBytes;
   const auto floor_of = [](std::size_t origin) {
-    return custody::Subject{custody::Subject::Kind::kFloor, member_at(origin)};
+    return custody::Subject{custody::Subject::Kind::kCheckpoint, member_at(origin)};
   };
-  for (std::size_t origin = 0; origin <= 4; ++origin) show_proposal(member_at(origin), kFloorBytes);
+  for (std::size_t origin = 0; origin <= 4; ++origin) show_checkpoint(member_at(origin), kFloorBytes);
   for (std::size_t origin = 0; origin <= 4; ++origin)
     downloads.fetch(floor_of(origin), kLiar, kFloorBytes, network.now);
 
@@ -351,12 +352,12 @@ class LargeFloor : public GreedyHolder {
   static constexpr std::size_t kFloorBytes = 4 << 20;
 
   LargeFloor() { context.settings.memory_bytes = kFloorBytes / 2; }
-  ledger::Floor floor_by(MemberId signer, std::size_t bytes = kFloorBytes) const {
-    return {large_checkpoint(context.network, kOrigin, bytes, signer), {{signer, {}}}};
+  ledger::Checkpoint floor_by(MemberId signer, std::size_t bytes = kFloorBytes) const {
+    return large_checkpoint(context.network, kOrigin, bytes, signer);
   }
   // As often as it takes an honest holder.
   Bytes offer(ByteView document) {
-    const custody::Subject subject{custody::Subject::Kind::kFloor, kOrigin};
+    const custody::Subject subject{custody::Subject::Kind::kCheckpoint, kOrigin};
     for (sendings = 1; sendings <= 2; ++sendings) {
       downloads.fetch(subject, kLiar, 100 * kFloorBytes, network.now);
       if (auto whole = send_document(downloads, subject, kLiar, document, network.now)) return *whole;
@@ -371,8 +372,8 @@ TEST_F(LargeFloor, IsNotHeldUnlessItsOriginHasSignedItsNumbers) {
   EXPECT_EQ(offer(Bytes(kFloorBytes)).size(), 0);
   EXPECT_EQ(offer(Bytes(kFloorBytes, 0xff)).size(), 0);
   EXPECT_EQ(offer(encode(floor_by(kLiar))).size(), 0);
-  ledger::Floor inflated = floor_by(kOrigin);
-  inflated.checkpoint.seal = floor_by(kOrigin, 1000).checkpoint.seal;
+  ledger::Checkpoint inflated = floor_by(kOrigin);
+  inflated.seal = floor_by(kOrigin, 1000).seal;
   EXPECT_EQ(offer(encode(inflated)).size(), 0);
   Bytes padded = encode(floor_by(kOrigin, 1000));
   padded.resize(kFloorBytes);
@@ -389,7 +390,7 @@ TEST_F(LargeFloor, ComesTwiceAndTheNextOnlyOnce) {
 
 // It has a true seal, but stays too large to be kept. And while one that was drawn gets on, no other is.
 TEST_F(LargeFloor, ThatIsPaddedCannotHoldOffTheTrueOneForEver) {
-  const custody::Subject subject{custody::Subject::Kind::kFloor, kOrigin};
+  const custody::Subject subject{custody::Subject::Kind::kCheckpoint, kOrigin};
   const Bytes floor = encode(floor_by(kOrigin, 1000));
   Bytes padded = floor;
   padded.resize(kFloorBytes);
@@ -421,11 +422,13 @@ TEST(ANote, OfTheLargestSizeFitsTheDatagramThatEveryPathCarries) {
   const Bytes note = encode(custody::Note{.roster_version = kAny,
                                           .pulse = {kAny, kAny},
                                           .floor = kAny,
-                                          .proposal = kAny,
+                                          .watermarks = kAny,
+                                          .floors = kAny,
                                           .saved = kAny,
                                           .echo = {kAny, kAny},
                                           .held = {kAny},
-                                          .floor_held = kAny});
+                                          .floor_held = kAny,
+                                          .watermarks_held = kAny});
   multicast::Heartbeat heartbeat{.serial = kAny, .note = note};
   heartbeat.serial_awaited = heartbeat.held_end = heartbeat.report.stream_end = kAny;
   heartbeat.report.terms.emplace();

@@ -1,30 +1,15 @@
 // Floors that were signed before the network grew, and now have too few signatures.
 #include <gmock/gmock.h>
 
-#include "engine/test_network.h"
-#include "ledger/floor.h"
+#include "engine/test_lists.h"
 
 namespace tallyrun::engine {
 namespace {
 
 // m0 turns hostile, and tells that member of this floor.
-void offer_floor(TestNetwork& network, std::size_t member, const ledger::Floor& floor) {
-  multicast::Multicast& founder = network.turn_liar(0);
-  network.node(0).on_liar_polled = [&founder, document = encode(floor)](const multicast::Actions& actions) {
-    for (const auto& [peer, text] : actions.messages) {
-      const custody::Message message = custody::parse_message(text).value();
-      if (const auto* query = std::get_if<custody::KeepingQuery>(&message)) {
-        custody::Keeping keeping{UINT64_MAX};
-        for (const MemberId origin : query->origins) keeping.words[origin].floor = 1;
-        founder.send_message(peer, encode(keeping));
-      }
-      const auto* request = std::get_if<custody::FragmentRequest>(&message);
-      if (request == nullptr || request->subject.kind != custody::Subject::Kind::kFloor) continue;
-      founder.send_message(peer,
-                           encode(custody::Fragment{request->subject, 1, document.size(), 0, document}));
-    }
-  };
-  network.tell(0, member, {.floor = floor.checkpoint.tip.height});
+void offer_floor(TestNetwork& network, std::size_t member, const ledger::Checkpoint& floor) {
+  network.turn_liar(0);
+  engine::offer_floor(network, 0, member, floor);
 }
 
 // To a network that m0 has founded alone.
@@ -99,9 +84,8 @@ TEST(Growth, DoesNotMakeAWipedNodeTakeALoneFoundersFloorOnThatOneSignature) {
   network.save(0, 1, "a");
   ASSERT_TRUE(network.run_until_read({1}, 0, {"a"}));
 
-  ledger::Floor floor{network[0].checkpoint(member_at(0), false).value()};
-  ASSERT_EQ(floor.checkpoint.tip.next_sequence, 2);
-  floor.signatures[member_at(0)] = test_key(0).sign(floor.checkpoint.digest(network.roster->network));
+  const ledger::Checkpoint floor = network[0].checkpoint(member_at(0), false).value();
+  ASSERT_EQ(floor.tip.next_sequence, 2);
   offer_floor(network, 1, floor);
   network.run(30s);
   ASSERT_EQ(network.status(1).streams[0].floor.next_sequence, 1);
@@ -111,7 +95,7 @@ TEST(Growth, DoesNotMakeAWipedNodeTakeALoneFoundersFloorOnThatOneSignature) {
   network.run(30s);
   EXPECT_EQ(network.status(1).streams[0].floor.next_sequence, 1);
 
-  network.tell(0, 1, {.floor = floor.checkpoint.tip.height, .echo = {network.status(1).incarnation}});
+  network.tell(0, 1, {.floors = 1, .echo = {network.status(1).incarnation}});
   network.run(30s);
   EXPECT_EQ(network.state(1), custody::State::kRecovering);
   EXPECT_EQ(network.status(1).streams[0].floor.next_sequence, 1) << "nor on the founder's note";
@@ -124,7 +108,7 @@ TEST(Growth, LetsNoNewcomerSignAwayWhatAnotherHolds) {
     TestNetwork network{1};
     network.start_all();
     network.save(0, 1, "a");
-    ledger::Floor floor{network[0].checkpoint(member_at(0), false).value()};
+    const ledger::Checkpoint floor = network[0].checkpoint(member_at(0), false).value();
     ledger::Roster next = *network.roster;
     while (next.members.size() < 3) next.members.push_back(test_member(next.members.size()));
     ASSERT_TRUE(network[0].set_roster(network.roster = network.enact(next), network.now).ok());
@@ -139,7 +123,6 @@ TEST(Growth, LetsNoNewcomerSignAwayWhatAnotherHolds) {
     ASSERT_EQ(network.status(1).streams[0].next_sequence, is_held ? 2 : 1);
     ASSERT_EQ(network.status(2).streams[0].next_sequence, 1);
 
-    floor.signatures[member_at(0)] = test_key(0).sign(floor.checkpoint.digest(network.roster->network));
     offer_floor(network, 2, floor);
     network.run(30s);
     EXPECT_EQ(network.status(2).streams[0].floor.next_sequence, 1);
@@ -154,47 +137,37 @@ TEST(Growth, LetsNoElderMakeANewcomerEraseItsOwnStream) {
   ASSERT_TRUE(network.run_until_serving(1));
   network.save(1, 1, "a");
 
-  ledger::Floor floor{network[1].checkpoint(member_at(1), false).value()};
-  floor.signatures[member_at(0)] = test_key(0).sign(floor.checkpoint.digest(network.roster->network));
+  const ledger::Checkpoint floor = network[1].checkpoint(member_at(1), false).value();
   offer_floor(network, 1, floor);
-  network.tell(0, 1, {.floor_held = floor.checkpoint.tip.height});
   network.run(30s);
   EXPECT_EQ(network.status(1).streams[1].floor.next_sequence, 1);
 }
 
 // m1 is expelled, and may yet hand over its batch. The only elder of the newcomers turns hostile.
 TEST(Growth, LetsNoLoneElderSignAwayWhatOnlyAnExpelledOriginHolds) {
-  for (const bool has_origin_signed : {false, true}) {
-    TestNetwork network{2};
-    network.start_all();
-    network.save(1, 1, "a");
-    ledger::Floor floor{network[1].checkpoint(member_at(1), false).value()};
-    network.kill(1);
-    network.passes = [](std::size_t, std::size_t, ByteView datagram) {
-      return !carries_chunk(datagram) && !carries<quorum::BallotWord>(datagram);  // so the stream has no end
-    };
-    ledger::Roster next = *network.roster;
-    while (next.members.size() < 4) next.members.push_back(test_member(next.members.size()));
-    next.former_members.push_back(next.members[1]);
-    next.members.erase(next.members.begin() + 1);
-    ASSERT_TRUE(network[0].set_roster(network.roster = network.enact(next), network.now).ok());
-    for (std::size_t joiner = 2; joiner < 4; ++joiner) {
-      network.add_node();
-      network.start(joiner);
-    }
-    ASSERT_TRUE(network.run_until_serving(2));
-
-    const ledger::Digest digest = floor.checkpoint.digest(network.roster->network);
-    floor.signatures[member_at(0)] = test_key(0).sign(digest);
-    floor.signatures[member_at(1)] = test_key(has_origin_signed ? 1 : 0).sign(digest);
-    offer_floor(network, 2, floor);
-    network.tell(0, 2, {});
-    network.run(2s);
-    network.node(0).liar->send_message(member_at(2),
-                                       encode(custody::ChainReply{.query = {member_at(1)}, .floor = 1}));
-    network.run(30s);
-    EXPECT_EQ(network.status(2).streams.at(1).floor.next_sequence, has_origin_signed ? 2 : 1);
+  TestNetwork network{2};
+  network.start_all();
+  network.save(1, 1, "a");
+  const ledger::Checkpoint floor = network[1].checkpoint(member_at(1), false).value();
+  network.kill(1);
+  network.passes = [](std::size_t, std::size_t, ByteView datagram) {
+    return !carries_chunk(datagram) && !carries<quorum::BallotWord>(datagram);  // so the stream has no end
+  };
+  ledger::Roster next = *network.roster;
+  while (next.members.size() < 4) next.members.push_back(test_member(next.members.size()));
+  next.former_members.push_back(next.members[1]);
+  next.members.erase(next.members.begin() + 1);
+  ASSERT_TRUE(network[0].set_roster(network.roster = network.enact(next), network.now).ok());
+  for (std::size_t joiner = 2; joiner < 4; ++joiner) {
+    network.add_node();
+    network.start(joiner);
   }
+  ASSERT_TRUE(network.run_until_serving(2));
+
+  network.run(3s);
+  offer_floor(network, 2, floor);
+  network.run(30s);
+  EXPECT_EQ(network.status(2).streams.at(1).floor.next_sequence, 1);
 }
 
 // One of four is hostile, but it is the only founder. It keeps its batch from the newcomers.
@@ -202,12 +175,11 @@ TEST(Growth, LetsNoEldersUnderAThirdHaveABatchSkipped) {
   TestNetwork network{1};
   network.start_all();
   network.save(0, 1, "a");
-  ledger::Floor floor{network[0].checkpoint(member_at(0), false).value()};
+  const ledger::Checkpoint floor = network[0].checkpoint(member_at(0), false).value();
   admit_members_who_get_no_blocks(network, 3);
   ASSERT_TRUE(network.run_until_serving(1));
   ASSERT_EQ(network.status(1).streams[0].floor.next_sequence, 1);
 
-  floor.signatures[member_at(0)] = test_key(0).sign(floor.checkpoint.digest(network.roster->network));
   offer_floor(network, 1, floor);
   network.run(30s);
   EXPECT_EQ(network.status(1).streams[0].floor.next_sequence, 1);

@@ -1,5 +1,4 @@
-// Among thirteen voters, four keepers are no weak quorum. The last member misses batches of m0 that only
-// those then hold, and has room for under half of them.
+// The last member misses batches of m0, and has room for under half of them.
 #include "engine/test_network.h"
 
 namespace tallyrun::engine {
@@ -7,7 +6,7 @@ namespace {
 
 TEST(AKeptBacklog, IsReadThoughItIsLargerThanTheDisk) {
   constexpr std::size_t kAbsent = 12;
-  constexpr ledger::Sequence kBatches = 50;  // with a step of trimming each: more than a voter remembers
+  constexpr ledger::Sequence kBatches = 50;
   TestNetwork network{kAbsent + 1};
   network.set_retention(1s);
   network.start_all();

@@ -2,8 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "custody/talking/message.h"
-#include "engine/test_network.h"
-#include "ledger/floor.h"
+#include "engine/test_lists.h"
 #include "multicast/wire/frames.h"
 #include "multicast/wire/report.h"
 
@@ -149,20 +148,10 @@ TEST_F(Liar, CanHaltAStreamWithItsRetiredKeyOnlyWhileTheRosterListsIt) {
 // It needs the keys of two voters. Once, m0 stored such a checkpoint, and then aborted at every start.
 TEST_F(Liar, CannotMakeANodeTakeAnUnreadableFloorOfItsOwn) {
   network.save(0, 1, "a");
-  const ledger::Tip tip = network.status(0).streams[0].tip;
-  ledger::Floor forged{network[0].checkpoint(member_at(0), true).value()};
-  forged.checkpoint.producers = {0xff};
-  for (const std::size_t voter : {0, 4})
-    forged.signatures[member_at(voter)] =
-        test_key(voter).sign(forged.checkpoint.digest(network.roster->network));
-  const Bytes document = encode(forged);
-  const custody::Subject subject{custody::Subject::Kind::kFloor, member_at(0)};
-  network.node(4).on_liar_polled = [&](const multicast::Actions&) {
-    tell(0, {.floor_held = tip.height});
-    write(member_at(0), custody::Fragment{subject, tip.height, document.size(), 0, document});
-  };
-  restart(0);
-  ASSERT_TRUE(network.run_until_serving(0));
+  ledger::Checkpoint forged = network[0].checkpoint(member_at(0), true).value();
+  forged.producers = {0xff};
+  ++forged.tip.height;  // so that it cannot make its own
+  offer_floor(network, 4, 0, forged, [](MemberId signer) { return test_key(index_of(signer)); });
   EXPECT_TRUE(network.run_until([&] { return network.status(0).counters.malformed_messages > 0; }));
   restart(0);
   ASSERT_TRUE(network.run_until_serving(0));

@@ -1,7 +1,6 @@
 // A member lacks more than its disk holds, and only its own consumers, or its recovery, can make room.
 #include "base/known_issue.h"
 #include "engine/test_network.h"
-#include "ledger/keepers.h"
 
 namespace tallyrun::engine {
 namespace {
@@ -28,7 +27,7 @@ struct AMemberWithoutRoom : testing::Test {
     store::MemoryFileSystem& disk = network.node(small).disk;
     disk.set_capacity(disk.used_bytes() + bytes);
   }
-  // While a stalled consumer at m0 has the keepers hold its stream.
+  // While a stalled consumer at m0 has everybody hold its stream.
   void lose_disk_behind_ledger() {
     ASSERT_EQ(network.commit(0, "audit", {}), absl::OkStatus());
     ASSERT_EQ(network.commit(small, "ledger", {}), absl::OkStatus());
@@ -50,7 +49,7 @@ struct AMemberWithoutRoom : testing::Test {
   }
 
   TestNetwork network{kMembers};
-  const std::size_t small = index_of(ledger::rank_keepers(*network.roster, member_at(0), kMembers).back());
+  const std::size_t small = kMembers - 1;
 };
 
 TEST_F(AMemberWithoutRoom, GivesCutsOfItsBacklog) {

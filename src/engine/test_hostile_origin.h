@@ -4,9 +4,7 @@
 #include <gmock/gmock.h>
 
 #include "custody/talking/message.h"
-#include "engine/test_network.h"
-#include "ledger/floor.h"
-#include "ledger/keepers.h"
+#include "engine/test_lists.h"
 #include "multicast/wire/frames.h"
 
 namespace tallyrun::engine {
@@ -67,49 +65,33 @@ class HostileOrigin : public testing::Test {
     return {kLiar, history.tip, history.state.numbers.encode(), history.blocks.back().seal()};
   }
 
-  // Proposes it, and says that it is a floor already. That has its own signature, also in every other's name.
+  // Names it as its floor, also in every other voter's name, and as its watermark.
   void announce(const Members& members, const ledger::Checkpoint& checkpoint) {
-    const std::uint64_t height = checkpoint.tip.height;
     for (const std::size_t member : members) {
-      ledger::Floor& floor = announced[member_at(member)] = {checkpoint};
-      for (const ledger::Member& voter : network.roster->members)
-        floor.signatures[voter.id] = test_key(4).sign(checkpoint.digest(network.roster->network));
-      const custody::Note note{.floor = height, .proposal = height};
-      network.tell(4, member, note);
+      announced[member_at(member)] = checkpoint;
+      network.tell(4, member, {.floor = checkpoint.tip.height, .watermarks = 1, .floors = 1});
     }
   }
 
-  // Hands out what it has announced, releases and keeps whatever it is asked about, and collects signatures.
+  // Hands out what it has announced. Of the other streams it needs nothing that the asker has, and keeps all.
   void answer(const multicast::Actions& actions) {
-    if (network.now >= ask_at) {
-      ask_at = network.now + 500ms;
-      for (const auto& [member, floor] : announced)
-        liar->send_message(member, encode(custody::KeepingQuery{{kLiar}}));
-    }
     for (const auto& [peer, text] : actions.messages) {
       custody::Message message = custody::parse_message(text).value();
-      if (!announced.contains(peer)) continue;
-      const ledger::Floor& floor = announced[peer];
+      if (!announced.contains(peer) || !network.node(index_of(peer)).engine) continue;
+      const ledger::Checkpoint& floor = announced[peer];
       if (const auto* request = std::get_if<custody::FragmentRequest>(&message)) {
-        const bool is_floor = request->subject.kind == custody::Subject::Kind::kFloor;
-        const Bytes document = is_floor ? encode(floor) : encode(floor.checkpoint);
-        liar->send_message(peer,
-                           encode(custody::Fragment{request->subject, 1, document.size(), 0, document}));
+        std::vector<ledger::Watermark> watermarks;
+        for (const custody::StreamStatus& stream : network.status(index_of(peer)).streams) {
+          const ledger::Tip& tip = stream.origin == kLiar ? floor.tip : stream.tip;
+          watermarks.push_back({tip.height, ledger::mark_of(tip.hash), UINT64_MAX});
+        }
+        answer_with(network, 4, peer, *request, floor, watermarks, test_key(4));
       }
       if (const auto* query = std::get_if<custody::KeepingQuery>(&message)) {
-        const std::uint64_t named =
-            custody::parse_note(network.node(4).notes[peer]).value_or(custody::Note{}).floor;
-        custody::Keeping keeping{.incarnation = UINT64_MAX,
-                                 .roster = ledger::mark_of(network.roster->digest())};
+        custody::Keeping keeping{.incarnation = UINT64_MAX};
         for (const MemberId origin : query->origins)
-          keeping.words[origin] = {UINT64_MAX, UINT64_MAX, origin == kLiar ? named : 0};
+          keeping.words[origin] = {UINT64_MAX, origin == kLiar ? floor.tip.height : 0};
         liar->send_message(peer, encode(keeping));
-      }
-      if (const auto* keeping = std::get_if<custody::Keeping>(&message); keeping && keeping->proposal) {
-        for (auto& [member, other] : announced) {
-          if (other.checkpoint.tip.mark == keeping->proposal->mark)
-            other.signatures[peer] = keeping->proposal->signature;
-        }
       }
     }
   }
@@ -121,14 +103,6 @@ class HostileOrigin : public testing::Test {
     ASSERT_TRUE(network.run_until([&] { return result == absl::OkStatus(); }));
   }
   custody::StreamStatus stream_at(std::size_t member) { return network.status(member).streams.at(4); }
-  // The honest ones of the liar's stream.
-  Members keepers() {
-    Members members;
-    for (const MemberId keeper : rank_keepers(*network.roster, kLiar, network.roster->keepers)) {
-      if (keeper != kLiar) members.push_back(index_of(keeper));
-    }
-    return members;
-  }
   void expect_kept(const Members& members, const Payloads& payloads) {
     for (const std::size_t member : members) {
       EXPECT_EQ(stream_at(member).first_sequence, 1) << member;
@@ -146,8 +120,7 @@ class HostileOrigin : public testing::Test {
   TestNetwork network{5};
   multicast::Multicast* liar = nullptr;
   ledger::Incarnation incarnation = 0;
-  std::map<MemberId, ledger::Floor> announced;
-  Instant ask_at;
+  std::map<MemberId, ledger::Checkpoint> announced;
 };
 
 }  // namespace tallyrun::engine

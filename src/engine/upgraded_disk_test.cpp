@@ -26,7 +26,7 @@ void as_left_by_earlier_release(TestNetwork& network, std::size_t member, bool i
   const auto archive = store::Archive::open(network.node(member).disk, stores).value();
   Memory memory = custody::parse_record<Memory>(archive->get(Memory::kName).value()).value();
   memory.writes = 0;
-  memory.releases.roster_version = is_first_release ? 0 : network.roster->version;
+  memory.announcements.roster_version = is_first_release ? 0 : network.roster->version;
   for (const store::Store store : {store::Store::kOrigin, store::Store::kReplicas})
     ASSERT_EQ(archive->put(custody::Rosters::kRecord, encode(*network.roster), store), absl::OkStatus());
   ASSERT_EQ(archive->put(Memory::kName, custody::encode_record(memory)), absl::OkStatus());

@@ -23,7 +23,7 @@ class Requests : public testing::Test {
   }
 
   Voting voting{member_at(0)};
-  RequestQueue queue{[](MemberId, Height) { return std::nullopt; }};
+  RequestQueue queue;
 };
 
 TEST_F(Requests, WaitUntilTheVoterKnowsOfTheCommitItself) {

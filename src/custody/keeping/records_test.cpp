@@ -30,15 +30,14 @@ Memory old_memory() {
   memory.consumers.named["ledger"] = {
       .cursor = {{{kOrigin, {8, {9}}}}}, .scope = Scope::kNamedStreams, .in_doubt = {kOrigin}};
   memory.consumers.lost = {10};
-  memory.releases = {.own = {{kOrigin, 20}}};
+  memory.announcements = {.own = {{kOrigin, 20}}};
   memory.forks[kOrigin].one = kSeal;
   memory.ages = {.uptime = 11h, .recovered_at = 1h, .snapshots = {{17s, {18, 19}}}};
-  memory.waypoints.to_propose = {kCheckpoint};
   memory.left_behind[kOrigin] = kSeal;
   return memory;
 }
 
-const FloorsRecord kFloors{{{kOrigin, {kCheckpoint, {{kOrigin, {1}}}}}}};
+const FloorsRecord kFloors{{{kOrigin, {kCheckpoint}}}};
 const GivenUpRecord kGivenUp{.floor = kTip, .gap_for_majority = 1, .gap_for_all = 2};
 const ProducersRecord kProducers{.keys = {{ledger::ProducerId{7}, {ledger::Digest{1}, ledger::Digest{2}}}},
                                  .was_spoiled = true};
@@ -69,8 +68,9 @@ TEST(Records, SurviveEncoding) {
   for_each_record([](const auto& record) { expect_to_parse_as(encode_record(record), record); });
   Memory memory = old_memory();
   memory.consumers.named["\xff"].owner = "treasury";
-  memory.releases.beyond_doubt = {kOrigin};
-  memory.releases.roster_version = 3;
+  memory.announcements.version = {1, 2, 3};
+  memory.announcements.attested = {4, 5, 6};
+  memory.announcements.roster_version = 3;
   expect_to_parse_as(encode_record(memory), memory);
   expect_to_parse_as(encode_record(Memory{}), Memory{});
 }

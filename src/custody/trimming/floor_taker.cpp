@@ -52,19 +52,23 @@ bool FloorTaker::is_proven(MemberId origin, const ledger::Tip& tip, std::span<co
 }
 
 // A network that has grown may have fewer members with a floor than its weak quorum. A newcomer then goes by
-// that of the roster before its admission. Those may be hostile by now, so none who was there may name less.
+// that of the roster before its admission, and no further than it was told to announce when it came. Those
+// may be hostile by now, so none who was there may name less.
 bool FloorTaker::is_vouched_by_elders(MemberId origin, const ledger::Tip& tip,
                                       std::span<const MemberId> voters, Instant now) const {
   const ledger::Roster& before = context_.roster_before_admission();
   if (before.find(context_.self) != nullptr || !ages_.has_first_disk() ||
-      context_.archive.extent(origin).end.height > 0)
+      context_.archive.extent(origin).end.height > 0 || before.find_present_or_former(origin) == nullptr ||
+      tip.next_sequence > announcements_.announced(origin))
     return false;
   const auto was_voter = [&](MemberId it) { return before.find(it) != nullptr && before.find(it)->voter; };
   const auto objects = [&](MemberId it) {
     return was_voter(it) && context_.carrier.is_live(it, now) &&
            lists_.last_floors_of(it).of(origin).tip.height < tip.height;
   };
-  return std::cmp_greater_equal(std::ranges::count_if(voters, was_voter), before.weak_quorum()) &&
+  const auto enough = std::clamp<std::ptrdiff_t>(std::ranges::count_if(context_.other_voters, was_voter), 1,
+                                                 static_cast<std::ptrdiff_t>(before.weak_quorum()));
+  return std::ranges::count_if(voters, was_voter) >= enough &&
          std::ranges::none_of(context_.other_voters, objects);
 }
 

@@ -18,14 +18,15 @@ class FloorTaker {
   using OnStray = std::function<void(const ledger::Seal& seal)>;
 
   FloorTaker(const Context& context, Outbox& outbox, Random& random, Downloads& downloads, const Ages& ages,
-             const Consumers& consumers, const FloorTally& tally, Lists& lists, Checkpoints& checkpoints,
-             Floors& floors, OnStray on_stray)
+             const Consumers& consumers, const Announcements& announcements, const FloorTally& tally,
+             Lists& lists, Checkpoints& checkpoints, Floors& floors, OnStray on_stray)
       : context_{context},
         outbox_{outbox},
         random_{random},
         downloads_{downloads},
         ages_{ages},
         consumers_{consumers},
+        announcements_{announcements},
         tally_{tally},
         lists_{lists},
         checkpoints_{checkpoints},
@@ -59,6 +60,7 @@ class FloorTaker {
   Downloads& downloads_;
   const Ages& ages_;
   const Consumers& consumers_;
+  const Announcements& announcements_;
   const FloorTally& tally_;
   Lists& lists_;
   Checkpoints& checkpoints_;
