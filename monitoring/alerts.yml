@@ -104,6 +104,15 @@ groups:
             {{ $labels.member }} or one of its consumers keeps {{ $labels.instance }} from trimming.
             Time until the disk is full: {{ $value | humanizeDuration }}.
 
+      - alert: TallyrunLeftBehind
+        expr: max without (member) (tallyrun_member_trimmed_ahead) == 1
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: >-
+            The others trim batches that {{ $labels.instance }} or one of its consumers lacks:
+            it is suspended, or past the longest lag.
+
       - alert: TallyrunMemberSilent
         expr: tallyrun_member_live == 0 unless on (job, instance) tallyrun_node_info{state="standby"}
         for: 2m

@@ -16,6 +16,20 @@ tests:
               summary: >-
                 oslo or one of its consumers keeps a from trimming. Time until the disk is full: 1d 0h 0m 0s.
 
+  - name: a node that is left behind is told so once, for however many streams
+    interval: 1m
+    input_series:
+      - {series: 'tallyrun_member_trimmed_ahead{instance="a", member="oslo"}', values: 1x10}
+      - {series: 'tallyrun_member_trimmed_ahead{instance="a", member="lima"}', values: 1x10}
+    alert_rule_test:
+      - alertname: TallyrunLeftBehind
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: a}
+            exp_annotations:
+              summary: >-
+                The others trim batches that a or one of its consumers lacks: it is suspended, or past the longest lag.
+
   - name: a disk that fills wakes somebody, though trims interrupt the forecast
     interval: 1m
     input_series:

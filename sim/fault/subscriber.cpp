@@ -309,9 +309,9 @@ void Subscriber::commit(Instant now) {
 // Some block that the cursor needs was not held already, and could have been put to the voters.
 bool Subscriber::may_come_late(const ledger::Cursor& cursor) const {
   const Record& own = world_.oracle.record(home());
-  // A node that is new, or has lost its disk, goes by the voters' word on that.
+  // A node that is new or reinstated, or has lost its disk, goes by the voters' word on that.
   const auto lies = [&](const Machine& other) { return !world_.oracle.record(other.id()).is_truthful(); };
-  const bool inherits = own.joined_at >= 0s || own.may_doubt_cursors();
+  const bool inherits = own.joined_at >= 0s || own.left_out_until >= 0s || own.may_doubt_cursors();
   if (own.has_lied || (inherits && std::ranges::any_of(world_.machines, lies))) return true;
   const Moment ripe = world_.timeline.now() - scaled(world_.setup.retention, 0.99);
   return std::ranges::any_of(world_.machines, [&](const Machine& origin) {
@@ -319,7 +319,7 @@ bool Subscriber::may_come_late(const ledger::Cursor& cursor) const {
     return std::ranges::any_of(world_.chronicle.stream(origin.id()).entries, [&](const Entry& entry) {
       const bool was_unheeded = own.may_doubt_cursors() || own.left_out_until >= entry.sealed_at;
       return entry.tip.next_sequence > cursor.of(origin.id()).next &&
-             (entry.trimmed || ((may_hurry || entry.sealed_at <= ripe) && (was_unheeded || !pins(entry))));
+             (entry.trimmed || ((may_hurry || entry.sealed_at <= ripe) && (was_unheeded || !pins(entry) || world_.oracle.is_past_longest_lag(entry))));
     });
   });
 }

@@ -63,6 +63,14 @@ Answer who_is_current(const v1::NodeStatus& status, const Groups& groups) {
         add(answer, Concern::kAlarm, fmt::format("Nobody supplies the end of the stream of {}.", it.name()));
     }
   }
+  std::vector<std::string> ahead;
+  for (const v1::MemberStatus& it : status.members()) {
+    if (it.trimmed_ahead()) ahead.push_back(it.name());
+  }
+  if (!ahead.empty()) {
+    add(answer, Concern::kWarning,
+        fmt::format("The others trim what this node or its consumers lack, of {}.", list_text(ahead)));
+  }
   name_group(answer, groups, Condition::kSilent, "Silent");
   name_group(answer, groups, Condition::kNotStoring, "Storing no more of our stream");
   name_group(answer, groups, Condition::kAbsent, "Absent, for being too slow to wait for");
@@ -123,6 +131,8 @@ Answer who_is_slow(const v1::NodeStatus& status, const Groups& groups) {
     const std::string full =
         status.has_full_in_seconds() ? "; the disk is full in " + time_text(status.full_in_seconds()) : "";
     add(answer, Concern::kWarning, fmt::format("Our log is kept for {}{}.", list_text(pinning), full));
+    if (std::ranges::count(status.pinned_by(), status.member()) > 0)
+      add(answer, Concern::kWarning, "`tallyrun consumer list` shows what this node's consumers hold.");
   }
   if (answer.text.empty()) answer.text = "Nobody.";
   return answer;

@@ -117,6 +117,16 @@ TEST_F(Diagnosis, SaysWhoPinsTheLogAndHowLongTheDiskLasts) {
   EXPECT_EQ(answer(2), "Our log is kept for lagos, lima, osaka and 2 more; the disk is full in 2.5 h.");
 }
 
+TEST_F(Diagnosis, PointsToTheConsumersIfThisNodeHoldsTheRoom) {
+  status_.add_pinned_by(status_.member());
+  EXPECT_THAT(answer(2), testing::HasSubstr("`tallyrun consumer list`"));
+}
+
+TEST_F(Diagnosis, SaysThatTheOthersNoLongerWaitForThisNode) {
+  member(1).set_trimmed_ahead(true);
+  EXPECT_EQ(answer(0), "No. The others trim what this node or its consumers lack, of lagos.");
+}
+
 TEST_F(Diagnosis, SuspectsOnlyOnProof) {
   member(1).set_altered_chunks(1);
   for (const int id : {2, 3}) {

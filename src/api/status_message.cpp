@@ -150,6 +150,7 @@ void fill(v1::MemberStatus& message, const custody::StreamStatus& stream) {
   message.set_gap_end(stream.gap_end);
   message.set_forked(stream.forked);
   for (const MemberId member : stream.pinned_by) message.add_pinned_by(index_of(member));
+  message.set_trimmed_ahead(stream.lagging);
   message.set_handed_over(stream.handed_over);
   message.set_invalid(stream.invalid);
   message.set_stalled(stream.stalled);

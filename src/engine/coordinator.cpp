@@ -1,5 +1,7 @@
 #include "engine/coordinator.h"
 
+#include "custody/trimming/consumer_bound.h"
+
 namespace tallyrun::engine {
 
 Coordinator::Coordinator(const Settings& settings, Host host, std::unique_ptr<store::Archive> opened,
@@ -181,6 +183,7 @@ void Coordinator::trim(Instant now) {
   const bool knows_consumers = service_.has_begun() && parts_.consumers.are_known();
   parts_.ages.tick(now);
   parts_.checkpoints.tick(parts_.replicator.is_full() || parts_.disks.is_nearly_full(), now);
+  bound_consumers(parts_.context, parts_.ages, parts_.checkpoints, parts_.consumers, now);
   parts_.floor_tally.tick(now);
   if (parts_.consumers.are_known())
     parts_.announcements.tick(health_.streams_behind().empty() && knows_consumers, now);

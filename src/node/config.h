@@ -48,7 +48,10 @@ struct Config {
 
   std::filesystem::path origin_log;
   std::filesystem::path replicas;
+
   // Off by default. custody/interface/settings.h says what it gains, and when to turn it on.
+  Duration consumer_lag{};
+  Names exempt_consumers;
 
   // Unset, they follow the declared links.
   std::optional<std::size_t> memory_bytes;

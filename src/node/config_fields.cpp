@@ -85,6 +85,14 @@ struct RateKind {
   static std::string format(Rate rate) { return quoted(format_rate(rate)); }
 };
 
+struct TimeKind {
+  static std::optional<Duration> parse(const toml::node& value, const Path&) {
+    const std::optional<Duration> time = parse_duration(value.value_or(std::string_view{}));
+    return time > Duration{} ? time : std::nullopt;
+  }
+  static std::string format(Duration time) { return quoted(format_duration(time)); }
+};
+
 struct MemoryKind {
   static std::optional<std::size_t> parse(const toml::node& value, const Path&) {
     const std::optional<std::size_t> bytes = parse_size(value.value_or(std::string_view{}));
@@ -146,6 +154,9 @@ std::span<const ConfigField> config_fields() {
       field<AddressKind<false>>("http", "listen", &Config::http_listen, kAddress),
       field<PathKind>("storage", "origin_log", &Config::origin_log, kDirectory),
       field<PathKind>("storage", "replicas", &Config::replicas, kDirectory),
+      field<TimeKind>("consumers", "longest_lag", &Config::consumer_lag,
+                      R"(a time above zero with its unit, such as "24 h")"),
+      field<NamesKind>("consumers", "exempt", &Config::exempt_consumers, R"(a list of consumers' names, such as ["ledger"])"),
       field<MemoryKind>("resources", "memory", &Config::memory_bytes,
                         R"(a size with its unit, from "256 MB" up)"),
       field<CountKind<0, 256>>("resources", "threads", &Config::threads, "a whole number from 0 to 256"),

@@ -86,6 +86,8 @@ absl::Status Daemon::open_engine() {
                     .version = {this_version().release, this_version().wire, ledger::kFeatureLevel},
                     .processor = measure_processor(config_)},
       .custody = {.memory_bytes = budget_.engine.custody_bytes,
+                  .consumer_lag = config_.consumer_lag,
+                  .exempt_consumers = config_.exempt_consumers,
                   .wall_clock = [] { return std::chrono::system_clock::now(); }},
       .store = {.origin_directory = config_.origin_log,
                 .replica_directory = config_.replicas,

@@ -96,7 +96,7 @@ void Oracle::on_spread(const ledger::Receipt& receipt, custody::Level level) {
   const bool all = level == custody::Level::kDeliveredToAll;
   world_.trace.count(all ? "answer: delivered to all" : "answer: held by a majority");
   world_.trace.expect(
-      all ? std::all_of(audience.begin(), audience.end(), held) : 2 * holders > audience.size(),
+      all ? std::ranges::all_of(audience, held) || is_past_longest_lag(*entry) : 2 * holders > audience.size(),
       "a receipt is true", "{} says that {} synced batch {}, but {} of {} did", receipt.origin,
       all ? "all" : "most", receipt.sequence, holders, audience.size());
 }

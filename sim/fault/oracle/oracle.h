@@ -46,6 +46,8 @@ class Oracle {
   bool do_honest_members_differ(MemberId origin);
   // The governors have signed a floor after this block.
   void on_decreed(Entry& last);
+  // So nobody need wait for a member that lacks it.
+  bool is_past_longest_lag(const Entry& entry);
 
   // answers.cpp: what clients are told.
 
@@ -86,7 +88,6 @@ class Oracle {
   void check_extent(MemberId member, const custody::StreamStatus& told);
   const Entry* check_floor(MemberId member, const custody::StreamStatus& told);
   void check_trims(MemberId trimmer, Entry& last);
-  bool is_past_longest_lag(const Entry& entry);
   void check_trim(MemberId trimmer, const Entry& entry);
   bool was_known_to_all(MemberId member, Moment moment);
   void check_retention(MemberId trimmer, const Entry& entry);

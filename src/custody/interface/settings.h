@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cstdint>
 #include <functional>
+#include <set>
+#include <string>
 
 #include "base/time.h"
 
@@ -16,6 +18,11 @@ struct Settings {
   std::uint64_t replay_bytes = 256 << 20;
   // Of each origin's orphans, on the disk: the uncommitted second of a stream of 2 Gbit/s.
   std::uint64_t orphan_bytes = 256 << 20;
+  // No named consumer of this node holds a batch for longer beyond the retention, but for the exempt ones.
+  // That keeps a forgotten consumer from filling every member's disk. It is off while zero, since a consumer
+  // loses what it has not read by then. Set it where people name consumers by hand: journal/watermarks.md.
+  Duration consumer_lag{};
+  std::set<std::string, std::less<>> exempt_consumers;
   // Only for the times that blocks carry. Without a clock, they have none.
   std::function<std::chrono::system_clock::time_point()> wall_clock = [] {
     return std::chrono::system_clock::time_point{};

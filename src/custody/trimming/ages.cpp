@@ -8,12 +8,14 @@ void Ages::tick(Instant now) {
   take_snapshot(memory);
   // Of the snapshots that are past the longest lag, the newest says all. Those within it are thinned.
   std::vector<Snapshot>& snapshots = memory.snapshots;
-  const Duration retention = context_.roster->retention, lag = context_.roster->longest_lag;
+  const Duration retention = context_.roster->retention;
+  const auto [shorter_lag, longer_lag] = std::minmax(context_.roster->longest_lag, context_.settings.consumer_lag);
   const auto is_past = [&](std::size_t index, Duration age) {
     return index < snapshots.size() && memory.uptime - snapshots[index].uptime >= age;
   };
-  while (is_past(1, retention + lag)) snapshots.erase(snapshots.begin());
+  while (is_past(1, retention + longer_lag)) snapshots.erase(snapshots.begin());
   for (std::size_t index = 1; is_past(index + 1, retention); ++index) {
+    const Duration lag = is_past(index + 1, retention + shorter_lag) ? longer_lag : shorter_lag;
     if (snapshots[index + 1].uptime - snapshots[index - 1].uptime < lag / Periods::kStepsInRetention)
       snapshots.erase(snapshots.begin() + static_cast<std::ptrdiff_t>(index));
   }

@@ -21,7 +21,7 @@ class Ages {
   std::uint64_t height_past_retention(MemberId origin) const {
     return height_held_for(origin, context_.roster->retention);
   }
-  // Likewise, for up to the retention and the longest lag.
+  // Likewise, for up to the retention and the governors' or the operator's longest lag.
   std::uint64_t height_held_for(MemberId origin, Duration age) const;
   // It has never had to recover.
   bool has_first_disk() const;

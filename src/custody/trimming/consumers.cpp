@@ -69,13 +69,6 @@ std::optional<ledger::Sequence> hold_of(const NamedCursor& consumer, MemberId or
   return consumer.cursor.of(origin).next;
 }
 
-ledger::Sequence passed_in(const ConsumerMemory& memory, MemberId origin) {
-  ledger::Sequence passed = UINT64_MAX;
-  for (const auto& [name, consumer] : memory.named)
-    passed = std::min(passed, hold_of(consumer, origin).value_or(passed));
-  return passed;
-}
-
 absl::Status not_found(const std::string& name) {
   return absl::NotFoundError(fmt::format("there is no consumer '{}'", name));
 }
@@ -523,10 +516,25 @@ ledger::Mark Consumers::mark() const {
   return ledger::mark_of(hasher.finish());
 }
 
+// A consumer whose name was lost with a disk may be an exempt one.
+ledger::Sequence Consumers::overdue_for(const std::string& name, MemberId origin) const {
+  const auto may_be = [&](const std::string& exempt) {
+    return name == exempt || name == kUnknownConsumers || (name.starts_with('~') && name == alias_of(exempt));
+  };
+  return std::ranges::any_of(context_.settings.exempt_consumers, may_be) ? 0 : overdue_.of(origin);
+}
+
+ledger::Sequence Consumers::passed_in(const ConsumerMemory& memory, MemberId origin) const {
+  ledger::Sequence passed = UINT64_MAX;
+  for (const auto& [name, consumer] : memory.named)
+    passed = std::min(passed, std::max(hold_of(consumer, origin).value_or(passed), overdue_for(name, origin)));
+  return passed;
+}
+
 bool Consumers::are_beyond(MemberId origin, ledger::Sequence next) const {
   const auto is_beyond = [&](const auto& entry) {
     const auto& [name, consumer] = entry;
-    return hold_of(consumer, origin).value_or(next) >= next ||
+    return hold_of(consumer, origin).value_or(next) >= next || overdue_for(name, origin) >= next ||
            (consumer.in_doubt.contains(origin) && recent_.contains(name) &&
             recent_.at(name).named.of(origin).next >= next);
   };

@@ -75,6 +75,8 @@ class Consumers {
   // Whether, since the last call, something has come up that a client is likely to wait for.
   [[nodiscard]] bool take_hurry() { return std::exchange(hurry_, false); }
 
+  // The operator's bound: from now on only exempt consumers hold the batches before that one.
+  void pass_over(MemberId origin, ledger::Sequence next) { overdue_[origin] = next; }
   // The first sequence that some consumer has not passed, or would not have after a crash.
   ledger::Sequence passed(MemberId origin) const;
   // Each has passed `next`, or has lost its position and now names one as far, which the node has yet to
@@ -115,6 +117,8 @@ class Consumers {
   // Takes the positions that pass the check, and returns the first objection to another.
   absl::Status move(const std::string& name, NamedCursor& consumer, const ledger::Cursor& cursor,
                     Rewind rewind);
+  ledger::Sequence passed_in(const ConsumerMemory& memory, MemberId origin) const;
+  ledger::Sequence overdue_for(const std::string& name, MemberId origin) const;
   absl::Status check_hold(const std::string& name, const ledger::Cursor& committed) const;
   // Its name, or the short form of that under which it was recovered.
   std::string key_of(const std::string& name) const;
@@ -133,6 +137,7 @@ class Consumers {
   ChainOf chain_of_;
   std::map<std::string, Recent> recent_;
   std::deque<Change> unconfirmed_;
+  MemberMap<ledger::Sequence> overdue_;  // by origin
   Serial last_change_ = 1, last_removal_ = 0, last_loss_ = 0, confirmed_ = 0;
   bool hurry_ = false, are_known_ = false, has_started_ = false;
   // Until the first poll, so that a start trims again at once what a crash has brought back.
