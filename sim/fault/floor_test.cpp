@@ -31,6 +31,20 @@ TEST(Floor, ThatIsOnItsWayWhenItsOriginIsWipedIsNotTakenForTheNewHistory) {
   }
 }
 
+// Once each voter stayed at its own floor for want of the newcomer's watermark, so no two named one tip.
+TEST(Floor, ThatVotersSignAtDifferentHeightsLetsANewcomerBegin) {
+  for (Duration delay = 3s; delay < 6s; delay += 250ms) {
+    TestWorld world{setup_that_trims(2)};
+    world.save_everywhere(40, 8s);
+    world.run_for(delay);
+    world.registry.admit(kThird);
+    world.oracle.record(kThird).joined_at = world.timeline.now();
+    world.open(kThird);
+    world.faults.spread_roster();
+    world.settle();
+  }
+}
+
 TEST(DamageAcrossAnEnd, LeavesNoLackOfProgress) {
   TestWorld world{plain_setup(4)};
   const ledger::Tip end = world.chronicle.stream(kOrigin).end()->tip;

@@ -61,10 +61,16 @@ ledger::Tip FloorSigner::floor_of(MemberId origin, std::span<const Awaited> memb
                                   Instant now) {
   const ledger::Tip signed_before = lists_.last_floors_of(context_.self).of(origin).tip;
   const ledger::Tip& taken = floors_.voted(origin).tip;
-  const ledger::Tip floor = signed_before.height > taken.height ? signed_before : taken;
+  ledger::Tip floor = signed_before.height > taken.height ? signed_before : taken;
   if (!agreement_.is_current(now) && !context_.peers.empty()) return floor;
-  const std::uint64_t by_members = unneeded(origin, members, floor.height);
   const FloorTally::Reached& reached = tally_.reached(origin);
+  // A member that is new or has lost its disk stops each voter where it is, and can begin only at a tip that a
+  // weak quorum names. So a voter that is ahead steps back to the others. What it has signed still counts.
+  const auto is_behind = [&](const Awaited& it) { return it.list->of(origin).height < floor.height; };
+  if (floor.height > std::max(reached.height, overdue(origin, share_of_backlog)) &&
+      std::ranges::any_of(members, is_behind) && !floors_.is_to_be_erased(origin))
+    floor = taken;
+  const std::uint64_t by_members = unneeded(origin, members, floor.height);
   // Voters that have halted a stream, or have erased it, must still help the others to its end.
   if (const ledger::Tip end = context_.last_tip_of(origin);
       floors_.is_to_be_erased(origin) &&
