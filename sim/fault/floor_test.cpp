@@ -141,10 +141,10 @@ bool needs_the_governors(MemberId wiped) {
   return have_acted;
 }
 
-// Only one of the two has signed the leaver's floor in the other's copy.
-TEST(Floor, ThatNoLongerCountsIsSignedByTheGovernors) {
-  const std::array outcomes{needs_the_governors(kOrigin), needs_the_governors(kThird)};
-  EXPECT_TRUE(outcomes[0] || outcomes[1]);
+// The one that is left hands the other its own floors back.
+TEST(Floor, OutlastsARemovalAndALostDiskAmongThree) {
+  EXPECT_FALSE(needs_the_governors(kOrigin));
+  EXPECT_FALSE(needs_the_governors(kThird));
 }
 
 }  // namespace
