@@ -45,6 +45,34 @@ TEST(Floor, ThatVotersSignAtDifferentHeightsLetsANewcomerBegin) {
   }
 }
 
+// Once the floors that proved where an origin's log begins were stored only with the replicas.
+TEST(Floor, OfAnOriginIsProvenThoughAllHaveLostTheirReplicas) {
+  TestWorld world{setup_that_trims(2)};
+  trim_all(world);
+  world.run_for(3s);
+  for (const MemberId member : world.members()) world.faults.wipe(member, Disks::kReplicas, 100ms);
+  world.run_for(1s);
+  world.save_everywhere(3);
+  world.settle();
+}
+
+// Once it waited for their announcements, and they for its.
+TEST(Watermarks, AreSignedByANewcomerWhoseEldersWereReinstatedMeanwhile) {
+  TestWorld world{setup_that_trims(3)};
+  constexpr MemberId kNewcomer{3};
+  world.registry.admit(kNewcomer);
+  world.oracle.record(kNewcomer).joined_at = world.timeline.now();
+  for (const bool suspended : {true, false}) {
+    for (const MemberId member : {kOrigin, kPeer, kThird}) world.registry.suspend(member, suspended);
+  }
+  world.faults.spread_roster();
+  world.run_for(3s);
+  world.open(kNewcomer);
+  world.save_everywhere(3);
+  world.settle();
+  trim_all(world);
+}
+
 TEST(DamageAcrossAnEnd, LeavesNoLackOfProgress) {
   TestWorld world{plain_setup(4)};
   const ledger::Tip end = world.chronicle.stream(kOrigin).end()->tip;

@@ -206,7 +206,7 @@ bool Subscriber::is_stranded(MemberId origin) const {
   const bool is_missed = next != nullptr && next->height() <= told.floor.height && !machine_.holds(*next);
   return (is_missed || told.floor.height > told.tip.height) &&
          (std::ranges::any_of(stream.entries, &Entry::is_decreed) ||
-          world_.oracle.record(home()).left_out_until >= 0s || world_.oracle.record(home()).was_passed);
+          world_.oracle.record(home()).left_out_until >= 0s || std::ranges::any_of(machine_.roster()->chain(), &ledger::Roster::has_longest_lag));
 }
 
 bool Subscriber::is_true(const custody::StreamFault& fault) const {

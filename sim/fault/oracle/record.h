@@ -35,7 +35,6 @@ struct Record {
   std::multimap<Moment, Moment> disturbances;  // from when, and until when
   std::multimap<Moment, Duration> pauses;      // until when, and for how long
   Moment left_out_until = kNone;               // by a void roster, which some node follows
-  bool was_passed = false;  // by a floor, after the longest lag
   bool was_leaving = false;
   bool dead = false;                // for good
   bool hostile = false;             // at any time

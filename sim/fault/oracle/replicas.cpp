@@ -131,10 +131,8 @@ void Oracle::check_trim(MemberId trimmer, const Entry& entry) {
     return !has_held(member, entry) || std::ranges::any_of(world_.subscribers, pins);
   };
   if (trace.limit(std::ranges::any_of(world_.members(), needs_it) && is_past_longest_lag(entry),
-                  "a member was passed after the longest lag")) {
-    for (const MemberId member : world_.members()) record(member).was_passed |= needs_it(member);
+                  "a member was passed after the longest lag"))
     return;
-  }
   for (const MemberId member : audience) {
     trace.expect(has_held(member, entry), "no early trim",
                  "{} trims block {} of {}, which {} has never synced", trimmer, entry.height(), origin,

@@ -14,6 +14,14 @@ bool awaits(const ledger::Roster& roster, MemberId member) {
   return roster.find(member) != nullptr && !roster.find(member)->suspended;
 }
 
+// The roster from which on it has been awaited without a break; zero if that is the first.
+std::uint64_t admission_of(const ledger::Roster& roster, MemberId member) {
+  for (const ledger::Roster* step = &roster; step->parent.roster; step = step->parent.roster.get()) {
+    if (awaits(*step, member) && !awaits(*step->parent.roster, member)) return step->version;
+  }
+  return 0;
+}
+
 }  // namespace
 
 ledger::Sequence Announcements::announced(MemberId origin) const {
@@ -54,14 +62,7 @@ void Announcements::on_gone_back(const ledger::ListVersion& attested, Instant no
   awaits_floors_ = true;
 }
 
-// The roster from which on it has been awaited without a break; zero if that is the first.
-std::uint64_t Announcements::admitted_in() const {
-  for (const ledger::Roster* step = context_.roster.get(); step->parent.roster;
-       step = step->parent.roster.get()) {
-    if (awaits(*step, context_.self) && !awaits(*step->parent.roster, context_.self)) return step->version;
-  }
-  return 0;
-}
+std::uint64_t Announcements::admitted_in() const { return admission_of(*context_.roster, context_.self); }
 
 void Announcements::tick(bool has_caught_up, Instant now) {
   waits_since_ = can_hold() ? kNever : std::min(waits_since_, now);
@@ -96,8 +97,6 @@ void Announcements::recover(bool has_caught_up, Instant now) {
 // Any honest voter's announcement will do. It takes the lowest that is sure to be one, or above one.
 void Announcements::follow_voters(Instant now) {
   const std::uint64_t admitted = admitted_in();
-  const ledger::Roster* before = context_.roster.get();
-  while (before->version >= admitted) before = before->parent.roster.get();
   std::vector<const ledger::FloorList*> lists;
   std::size_t elders = 0;
   bool are_all_heard = true;
@@ -106,7 +105,8 @@ void Announcements::follow_voters(Instant now) {
     const ledger::FloorList& list = lists_.last_floors_of(voter);
     const bool is_told = list.roster_version >= admitted && list.of(context_.self).announced > 0;
     if (is_told) lists.push_back(&list);
-    if (!awaits(*before, voter)) continue;
+    // One that was admitted or reinstated later may be waiting for this node.
+    if (admission_of(*context_.roster, voter) >= admitted) continue;
     ++elders;
     are_all_heard &= is_told || !context_.carrier.is_live(voter, now);
   }

@@ -9,6 +9,8 @@ using Kind = Subject::Kind;
 
 // The lists of so many members share a record.
 constexpr std::size_t kShelfMembers = 32;
+// A node's own stream begins at a floor too. So the floors that prove it are also kept beside its log.
+constexpr std::array kStores{store::Store::kReplicas, store::Store::kOrigin};
 
 std::string name_of_shelf(std::size_t shelf) { return fmt::format("{}-{}", ListsRecord::kName, shelf); }
 
@@ -25,21 +27,26 @@ Lists::Lists(const Context& context, Outbox& outbox, Random& random, Downloads& 
              const LastNotes& notes)
     : context_{context}, outbox_{outbox}, random_{random}, downloads_{downloads}, notes_{notes} {}
 
+void Lists::recall(std::size_t shelf, store::Store store) {
+  const auto record =
+      parse_record<ListsRecord>(context_.recall(name_of_shelf(shelf), store)).value_or(ListsRecord{});
+  for (const Bytes& bytes : record.watermarks) {
+    if (auto list = ledger::parse_list<ledger::Watermarks>(bytes)) watermarks_[list->signer] = *list;
+  }
+  for (const Bytes& bytes : record.floors) {
+    const auto list = ledger::parse_list<ledger::FloorList>(bytes);
+    if (!list) continue;
+    SharedFloors& highest = floors_[list->signer].highest;
+    if (!highest || is_nowhere_lower(*list, *highest)) highest = std::make_shared<ledger::FloorList>(*list);
+  }
+}
+
 // Only a change of its signer's keys can make a list false.
 void Lists::follow_roster() {
   const ledger::Roster& roster = *context_.roster;
   const std::shared_ptr<const ledger::Roster> before = std::exchange(checked_under_, context_.roster);
   for (std::size_t shelf = 0; !before && shelf * kShelfMembers < context_.id_limit; ++shelf) {
-    const auto record =
-        parse_record<ListsRecord>(context_.recall(name_of_shelf(shelf), store::Store::kReplicas))
-            .value_or(ListsRecord{});
-    for (const Bytes& bytes : record.watermarks) {
-      if (auto list = ledger::parse_list<ledger::Watermarks>(bytes)) watermarks_[list->signer] = *list;
-    }
-    for (const Bytes& bytes : record.floors) {
-      if (auto list = ledger::parse_list<ledger::FloorList>(bytes))
-        floors_[list->signer].highest = std::make_shared<ledger::FloorList>(*list);
-    }
+    for (const store::Store store : kStores) recall(shelf, store);
   }
   const auto stands = [&](const auto& list) {
     const ledger::Member *was = before ? before->find(list.signer) : nullptr, *is = roster.find(list.signer);
@@ -129,7 +136,7 @@ void Lists::on_fetched(Subject subject, ByteView document) {
 }
 
 void Lists::take(ledger::Watermarks list) {
-  unstored_.insert(index_of(list.signer) / kShelfMembers);
+  shelves_[store::Store::kReplicas].unstored.insert(index_of(list.signer) / kShelfMembers);
   watermarks_[list.signer] = std::move(list);
 }
 
@@ -137,8 +144,9 @@ void Lists::take(const SharedFloors& list) {
   Floors& held = floors_[list->signer];
   held.last = list;
   if (held.highest && !is_nowhere_lower(*list, *held.highest)) return;
-  if (!held.highest || !is_nowhere_lower(*held.highest, *list))
-    unstored_.insert(index_of(list->signer) / kShelfMembers);
+  if (!held.highest || !is_nowhere_lower(*held.highest, *list)) {
+    for (const store::Store store : kStores) shelves_[store].unstored.insert(index_of(list->signer) / kShelfMembers);
+  }
   held.highest = list;
 }
 
@@ -189,31 +197,33 @@ void Lists::tick(Instant now) {
       if (!is_told && !context_.roster->find(peer)->suspended) fetch_copy({Kind::kWatermarks, peer}, now);
     }
   }
-  if (now < store_at_ || is_storing_ || unstored_.empty()) return;
-  store_at_ = now + context_.periods.background();
-  store(
-      unstored_
-          .extract(std::next(unstored_.begin(), static_cast<std::ptrdiff_t>(random_.below(unstored_.size()))))
-          .value());
+  if (now < store_at_) return;
+  for (auto& [store, shelves] : shelves_) {
+    if (shelves.is_storing || shelves.unstored.empty()) continue;
+    store_at_ = now + context_.periods.background();
+    const auto skipped = static_cast<std::ptrdiff_t>(random_.below(shelves.unstored.size()));
+    write(shelves.unstored.extract(std::next(shelves.unstored.begin(), skipped)).value(), store);
+  }
 }
 
-void Lists::store(std::size_t shelf) {
+void Lists::write(std::size_t shelf, store::Store store) {
   ListsRecord record;
   for (std::size_t index = shelf * kShelfMembers; index < (shelf + 1) * kShelfMembers; ++index) {
-    if (const ledger::Watermarks& list = watermarks_of(member_at(index)); list.version.counter > 0)
-      record.watermarks.push_back(encode(list));
+    const ledger::Watermarks& watermarks = watermarks_of(member_at(index));
+    if (watermarks.version.counter > 0 && store == store::Store::kReplicas)
+      record.watermarks.push_back(encode(watermarks));
     if (const SharedFloors& list = floors_.of(member_at(index)).highest)
       record.floors.push_back(encode(*list));
   }
-  is_storing_ = true;
+  shelves_[store].is_storing = true;
   context_.run(
-      Executor::kReplicaUpkeep,
-      [&archive = context_.archive, shelf, bytes = encode_record(record)] {
-        return archive.put(name_of_shelf(shelf), bytes, store::Store::kReplicas);
+      upkeep_of(store),
+      [&archive = context_.archive, shelf, store, bytes = encode_record(record)] {
+        return archive.put(name_of_shelf(shelf), bytes, store);
       },
-      [this, shelf](const absl::Status& status, Instant) {
-        is_storing_ = false;
-        if (!status.ok()) unstored_.insert(shelf);
+      [this, shelf, store](const absl::Status& status, Instant) {
+        shelves_[store].is_storing = false;
+        if (!status.ok()) shelves_[store].unstored.insert(shelf);
       });
 }
 

@@ -42,6 +42,10 @@ class Lists {
   struct Floors {
     SharedFloors last, highest;
   };
+  struct Shelves {
+    std::set<std::size_t> unstored;
+    bool is_storing = false;
+  };
   struct Source {
     Pulse floors_held;  // the epoch and the counter of the last that has come
     Instant ask_watermarks_at = kLongAgo, ask_floors_at = kLongAgo;
@@ -55,7 +59,8 @@ class Lists {
   void take(ledger::Watermarks list);
   void take(const SharedFloors& list);
   void fetch(Subject subject, MemberId holder, Instant now);
-  void store(std::size_t shelf);
+  void recall(std::size_t shelf, store::Store store);
+  void write(std::size_t shelf, store::Store store);
 
   const Context& context_;
   Outbox& outbox_;
@@ -68,8 +73,7 @@ class Lists {
   ledger::ListVersion own_watermarks_;                               // likewise
   MemberMap<Source> sources_;
   std::shared_ptr<const ledger::Roster> checked_under_;
-  std::set<std::size_t> unstored_;  // shelves
-  bool is_storing_ = false;
+  std::map<store::Store, Shelves> shelves_;
   Instant store_at_ = kLongAgo, gossip_at_ = kLongAgo;
 };
 
