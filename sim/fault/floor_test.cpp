@@ -56,6 +56,22 @@ TEST(Floor, OfAnOriginIsProvenThoughAllHaveLostTheirReplicas) {
   world.settle();
 }
 
+// Once it took a floor before it had stored the other's list, which alone would let that one begin again.
+TEST(Floor, IsProvenThoughItsHolderLosesPowerAsItTrimsAndTheOtherIsWiped) {
+  TestWorld world{setup_that_trims(2)};
+  trim_all(world);
+  for (int rounds = 0; rounds < 8; ++rounds) {
+    const ledger::Tip before = stream_in(world.status(kOrigin), kOrigin).floor;
+    world.save(kOrigin, 10, 3s);
+    for (int ticks = 0; ticks < 3000 && stream_in(world.status(kOrigin), kOrigin).floor == before; ++ticks)
+      world.run_for(10ms);
+    world.faults.cut_power(kOrigin, 100ms);
+    world.faults.wipe(kPeer, Disks::kBoth, 1s);
+    world.run_for(2s);
+    world.settle();
+  }
+}
+
 // Once it waited for their announcements, and they for its.
 TEST(Watermarks, AreSignedByANewcomerWhoseEldersWereReinstatedMeanwhile) {
   TestWorld world{setup_that_trims(3)};

@@ -238,7 +238,8 @@ const Entry* Oracle::first_hole(MemberId origin, const std::vector<MemberId>& am
   return nullptr;
 }
 
-// Its signers are still voters, and still enough; or its holders are.
+// Its signers are still voters, and still enough, and no liar may have replaced its list; or its holders are
+// enough.
 bool Oracle::still_counts(const Entry& floor, const std::vector<MemberId>& honest) {
   const ledger::Roster &then = *floor.roster, &now = *world_.registry.roster();
   const auto holds_it = [&](MemberId member) {
@@ -248,7 +249,8 @@ bool Oracle::still_counts(const Entry& floor, const std::vector<MemberId>& hones
     const ledger::Member* before = then.find(member.id);
     return member.retired_keys.size() > (before != nullptr ? before->retired_keys.size() : 0);
   };
-  return (now.former_members.size() == then.former_members.size() &&
+  const auto has_lied = [&](const ledger::Member& member) { return record(member.id).has_lied; };
+  return (std::ranges::none_of(now.members, has_lied) && now.former_members.size() == then.former_members.size() &&
           now.weak_quorum() == then.weak_quorum() && std::ranges::none_of(now.members, has_retired_a_key)) ||
          std::cmp_greater_equal(std::ranges::count_if(honest, holds_it), now.weak_quorum());
 }

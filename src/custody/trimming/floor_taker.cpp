@@ -16,10 +16,20 @@ void FloorTaker::tick(Instant now) {
     lists_.fetch_copy({Subject::Kind::kFloors, voters[turn_++ % voters.size()]}, now);
 }
 
+// A copy that begins at a floor is of no use to a node that has lost its disk, unless the lists outlast a crash
+// too. A disk that refuses them must still be freed.
+std::uint64_t FloorTaker::reached_on_disk(MemberId origin) {
+  Storing& storing = storing_[origin];
+  if (storing.height <= storing.stored) storing = {tally_.reached(origin).height, lists_.last_change(), storing.stored};
+  if (lists_.has_written(storing.change, context_.archive.store_of(origin))) storing.stored = storing.height;
+  return std::min(storing.stored, tally_.reached(origin).height);
+}
+
 void FloorTaker::take_own(MemberId origin, Instant now) {
-  if (tally_.reached(origin).height <= floors_.height(origin)) return;
+  const std::uint64_t reached = reached_on_disk(origin);
+  if (reached <= floors_.height(origin)) return;
   const Goal goal{.next_sequence = consumers_.passed(origin),
-                  .height = std::min({tally_.reached(origin).height, checkpoints_.settled(origin),
+                  .height = std::min({reached, checkpoints_.settled(origin),
                                       ages_.height_past_retention(origin)})};
   if (const ledger::Checkpoint* floor = checkpoints_.reach(origin, Checkpoints::Use::kOwnFloor, goal, now))
     floors_.add(*floor, now);

@@ -41,11 +41,18 @@ class FloorTaker {
   bool awaits_proof(MemberId origin) const { return unproven_.contains(origin); }
 
  private:
+  // The floors had reached `height` with that change of the lists.
+  struct Storing {
+    std::uint64_t height = 0;
+    Lists::Serial change = 0;
+    std::uint64_t stored = 0;  // the last such height whose lists are written
+  };
   struct Unproven {
     ledger::Tip end;  // of the copy
     Instant since;
   };
 
+  std::uint64_t reached_on_disk(MemberId origin);
   void take_own(MemberId origin, Instant now);
   void seek_anothers(MemberId origin, Instant now);
   bool is_proven(MemberId origin, const ledger::Tip& tip, std::span<const MemberId> voters,
@@ -66,6 +73,7 @@ class FloorTaker {
   Checkpoints& checkpoints_;
   Floors& floors_;
   const OnStray on_stray_;
+  MemberMap<Storing> storing_;             // by origin
   std::map<MemberId, Unproven> unproven_;  // by origin
   std::size_t turn_ = 0;                   // among the voters
   Instant ask_at_ = kLongAgo;

@@ -136,7 +136,7 @@ void Lists::on_fetched(Subject subject, ByteView document) {
 }
 
 void Lists::take(ledger::Watermarks list) {
-  shelves_[store::Store::kReplicas].unstored.insert(index_of(list.signer) / kShelfMembers);
+  note_change(index_of(list.signer) / kShelfMembers, store::Store::kReplicas);
   watermarks_[list.signer] = std::move(list);
 }
 
@@ -145,7 +145,7 @@ void Lists::take(const SharedFloors& list) {
   held.last = list;
   if (held.highest && !is_nowhere_lower(*list, *held.highest)) return;
   if (!held.highest || !is_nowhere_lower(*held.highest, *list)) {
-    for (const store::Store store : kStores) shelves_[store].unstored.insert(index_of(list->signer) / kShelfMembers);
+    for (const store::Store store : kStores) note_change(index_of(list->signer) / kShelfMembers, store);
   }
   held.highest = list;
 }
@@ -199,11 +199,20 @@ void Lists::tick(Instant now) {
   }
   if (now < store_at_) return;
   for (auto& [store, shelves] : shelves_) {
-    if (shelves.is_storing || shelves.unstored.empty()) continue;
+    if (shelves.being_written || shelves.unstored.empty()) continue;
     store_at_ = now + context_.periods.background();
-    const auto skipped = static_cast<std::ptrdiff_t>(random_.below(shelves.unstored.size()));
-    write(shelves.unstored.extract(std::next(shelves.unstored.begin(), skipped)).value(), store);
+    const auto oldest = shelves.unstored.extract(
+        std::ranges::min_element(shelves.unstored, {}, [](const auto& it) { return it.second; }));
+    shelves.being_written = oldest.mapped();
+    write(oldest.key(), store);
   }
+}
+
+bool Lists::has_written(Serial change, store::Store store) const {
+  if (!shelves_.contains(store)) return true;
+  const auto& [unstored, being_written] = shelves_.at(store);
+  return being_written.value_or(UINT64_MAX) > change &&
+         std::ranges::all_of(unstored, [&](const auto& it) { return it.second > change; });
 }
 
 void Lists::write(std::size_t shelf, store::Store store) {
@@ -215,15 +224,14 @@ void Lists::write(std::size_t shelf, store::Store store) {
     if (const SharedFloors& list = floors_.of(member_at(index)).highest)
       record.floors.push_back(encode(*list));
   }
-  shelves_[store].is_storing = true;
   context_.run(
       upkeep_of(store),
       [&archive = context_.archive, shelf, store, bytes = encode_record(record)] {
         return archive.put(name_of_shelf(shelf), bytes, store);
       },
       [this, shelf, store](const absl::Status& status, Instant) {
-        shelves_[store].is_storing = false;
-        if (!status.ok()) shelves_[store].unstored.insert(shelf);
+        shelves_[store].being_written.reset();
+        if (!status.ok()) note_change(shelf, store);
       });
 }
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <set>
+#include <map>
 
 #include "custody/talking/downloads.h"
 #include "ledger/watermarks.h"
@@ -14,6 +14,9 @@ namespace tallyrun::custody {
 // come from other voters. The stored copies only serve progress: to lose them delays trimming, and no more.
 class Lists {
  public:
+  // Counts the changes of what is to be stored.
+  using Serial = std::uint64_t;
+
   Lists(const Context& context, Outbox& outbox, Random& random, Downloads& downloads, const LastNotes& notes);
 
   void follow_roster();
@@ -37,14 +40,18 @@ class Lists {
   // it can have several.
   std::vector<const ledger::FloorList*> floors() const;
 
+  Serial last_change() const { return last_change_; }
+  // That change and all before it are in that store, unless it has refused them.
+  bool has_written(Serial change, store::Store store) const;
+
  private:
   using SharedFloors = std::shared_ptr<const ledger::FloorList>;
   struct Floors {
     SharedFloors last, highest;
   };
   struct Shelves {
-    std::set<std::size_t> unstored;
-    bool is_storing = false;
+    std::map<std::size_t, Serial> unstored;  // each with its first change that was not written
+    std::optional<Serial> being_written;     // likewise
   };
   struct Source {
     Pulse floors_held;  // the epoch and the counter of the last that has come
@@ -59,6 +66,9 @@ class Lists {
   void take(ledger::Watermarks list);
   void take(const SharedFloors& list);
   void fetch(Subject subject, MemberId holder, Instant now);
+  void note_change(std::size_t shelf, store::Store store) {
+    shelves_[store].unstored.try_emplace(shelf, ++last_change_);
+  }
   void recall(std::size_t shelf, store::Store store);
   void write(std::size_t shelf, store::Store store);
 
@@ -74,6 +84,7 @@ class Lists {
   MemberMap<Source> sources_;
   std::shared_ptr<const ledger::Roster> checked_under_;
   std::map<store::Store, Shelves> shelves_;
+  Serial last_change_ = 0;
   Instant store_at_ = kLongAgo, gossip_at_ = kLongAgo;
 };
 
