@@ -62,6 +62,45 @@ TEST_F(ChainOfPaths, ThroughAMemberThatIsNoHubServesAStartThatNeedsEveryone) {
 
 // They carry every heartbeat, so nothing is overdue and nobody searches.
 TEST_F(ChainOfPaths, ToAnOriginThatIsNoHubServesAMemberToWhichNoHubSuppliesAnything) {
+  const std::size_t reader = others[0], origin = others[1];
+  network.passes = [&](std::size_t from, std::size_t to, ByteView datagram) {
+    return to != reader || from == origin || !carries_chunk(datagram);
+  };
+  const Payloads payloads{"a", std::string(300'000, 'b')};
+  for (std::size_t index = 0; index < payloads.size(); ++index)
+    network.save(origin, index + 1, payloads[index]);
+  EXPECT_TRUE(network.run_until_read({reader}, origin, payloads));
+  EXPECT_FALSE(is_hub(reader) || is_hub(origin));
+}
+
+TEST_F(ChainOfPaths, IsNoLongerSearchedForOnceTheCutHasHealed) {
+  const std::size_t starter = others[0];
+  const Members absent(others.begin() + 1, others.begin() + 10);
+  for (const std::size_t index : absent) network.kill(index);
+  network.wipe(starter);
+  network.start(starter);
+  ASSERT_TRUE(network.run_until([&] { return is_hub(starter); }));
+  for (const std::size_t index : absent) network.start(index);
+  EXPECT_TRUE(network.run_until([&] { return !is_hub(starter); }));
+}
+
+TEST(KnownIssueOfARing, OfNineCommits) {
+  TestNetwork network{9};
+  network.polls_only_when_due = true;
+  network.start_all();
+  network.passes = [](std::size_t from, std::size_t to, ByteView) {
+    return (from + 1) % 9 == to || (to + 1) % 9 == from;
+  };
+  network.save(0, 1, "a");
+  const bool is_committed = network.run_until_committed({0}, 0, {"a"});
+  EXPECTED_TO_FAIL(EXPECT_TRUE(is_committed));
+  EXPECT_EQ(network.state(0) == custody::State::kServing, is_committed);
+  EXPECT_EQ(network.status(0).not_committing.empty(), is_committed);
+}
+
+class KnownIssueOfEmptyHubs : public ChainOfPaths {};
+
+TEST_F(KnownIssueOfEmptyHubs, AMemberGetsADeadOriginsBatchFromAHolderThatIsNoHub) {
   const std::size_t reader = others[0], origin = others[1], holder = others[2];
   Members supplied{holder};
   network.passes = [&](std::size_t, std::size_t to, ByteView datagram) {

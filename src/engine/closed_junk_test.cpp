@@ -12,7 +12,7 @@ class ClosedJunk : public HostileOrigin {
     next.former_members.push_back(next.members.back());
     next.members.pop_back();
     next.former_members[0].end = {history.tip, trimmed, last_read};
-    next.retention = 1s;
+    if (trimmed) next.retention = 1s;
     ASSERT_TRUE(network[0].set_roster(network.enact(next), network.now).ok());
   }
 };

@@ -410,16 +410,17 @@ TEST_F(Consumer, IsToldIfItsNodeHasAgreedToTrimWhatItWouldHold) {
   EXPECT_TRUE(absl::IsOutOfRange(network->commit(2, "ledger", at({{0, 1}}), custody::Rewind::kAllowed)));
 }
 
-TEST_F(Consumer, HoldsWhatItsNodeHadAgreedToTrimOnADiskThatIsLost) {
+TEST_F(Consumer, IsRefusedWhatItsNodeHadAgreedToTrimOnADiskThatIsLost) {
   begin(3);
   commit(1, {});
   network->save(0, 1, "a");
   ASSERT_EQ(oldest_after_a_while(0, 0), 1);
   network->wipe(2);
   network->start(2);
-  commit(2, {});
+  EXPECT_TRUE(absl::IsOutOfRange(network->commit(2, "ledger", {})));
+  commit(2, at({{0, 2}}));
   commit(1, at({{0, 2}}));
-  EXPECT_EQ(oldest_after_a_while(0, 0), 1);
+  EXPECT_EQ(oldest_after_a_while(0, 0), 2);
 }
 
 // While it is down, the others release what it holds. It must not take that for older than its commit.

@@ -178,16 +178,17 @@ void Coordinator::tick(Instant now) {
   tell_of_absent(now);
 }
 
-// Until it is in service, a node cannot tell whether it has lost consumers or announcements.
+// Until a quorum has told it, a node cannot tell whether it has lost consumers or announcements.
 void Coordinator::trim(Instant now) {
-  const bool knows_consumers = service_.has_begun() && parts_.consumers.are_known();
+  const bool knows_consumers = parts_.consumers.are_known();
   parts_.ages.tick(now);
   parts_.checkpoints.tick(parts_.replicator.is_full() || parts_.disks.is_nearly_full(), now);
   bound_consumers(parts_.context, parts_.ages, parts_.checkpoints, parts_.consumers, now);
   parts_.floor_tally.tick(now);
-  if (parts_.consumers.are_known())
-    parts_.announcements.tick(health_.streams_behind().empty() && knows_consumers, now);
-  if (knows_consumers) parts_.watermark_signer.tick(parts_.startup.epoch(), now);
+  if (knows_consumers) {
+    parts_.announcements.tick(service_.has_begun() && health_.streams_behind().empty(), now);
+    parts_.watermark_signer.tick(parts_.startup.epoch(), now);
+  }
   parts_.floor_signer.tick(parts_.startup.epoch(), knows_consumers, now);
   parts_.floor_taker.tick(now);
   parts_.erasures.tick(now);

@@ -433,7 +433,7 @@ TEST_F(FalseCheckpoint, OfAnothersStreamNeedsItsSealWhateverTheVotersSign) {
   EXPECT_EQ(network.read(2, 1).value(), Payloads{"a"});
 }
 
-TEST_F(FalseCheckpoint, AnOriginThatStarvesAMemberHoldsBackThatStreamAlone) {
+TEST_F(FalseCheckpoint, AnOriginThatStarvesAMemberIsNamedForThatStreamAlone) {
   begin(1s);
   network.passes = [](std::size_t, std::size_t to, ByteView datagram) {
     return to != 1 || as_text(datagram).find("withheld") == std::string_view::npos;
@@ -444,7 +444,7 @@ TEST_F(FalseCheckpoint, AnOriginThatStarvesAMemberHoldsBackThatStreamAlone) {
   announce({0, 2, 3}, checkpoint_after(history));
   network.save(2, 1, "b");
   network.run(45s);
-  EXPECT_THAT(stream_at(0).pinned_by, ElementsAre(member_at(1)));
+  EXPECT_THAT(stream_at(0).pinned_by, ElementsAre(kLiar));
   EXPECT_THAT(network.status(0).streams[2].pinned_by, testing::IsEmpty());
 }
 

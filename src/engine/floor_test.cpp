@@ -91,11 +91,11 @@ TEST_F(Floor, IsRenewedAlsoByAnOriginThatHasRestartedSince) {
 TEST_F(Floor, ReachesAMemberThatLacksItWhenItsOtherSignerIsRemoved) {
   for (const std::size_t removed : {1, 2}) {
     begin(3);
-    network->passes = [](std::size_t, std::size_t, ByteView datagram) {
-      return std::ranges::none_of(messages_in(datagram), [](const custody::Message& message) {
-        const auto* request = std::get_if<custody::FragmentRequest>(&message);
-        return request != nullptr && request->subject.kind == custody::Subject::Kind::kFloors;
-      });
+    network->passes = [](std::size_t from, std::size_t, ByteView datagram) {
+      return from == 0 || std::ranges::none_of(messages_in(datagram), [](const custody::Message& message) {
+               const auto* request = std::get_if<custody::FragmentRequest>(&message);
+               return request != nullptr && request->subject.kind == custody::Subject::Kind::kFloors;
+             });
     };
     network->save(0, 2, "b");
     ASSERT_TRUE(network->run_until_trimmed(0, 0, 3));

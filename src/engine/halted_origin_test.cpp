@@ -71,6 +71,7 @@ TEST_F(AHaltedOrigin, DoesNotRefuseASavedBatchWhoseReceiptItHasForgotten) {
 }
 
 TEST_F(AHaltedOrigin, SaysThatItCanNeverTellOnceItsLogIsLost) {
+  network.passes = [](std::size_t, std::size_t, ByteView datagram) { return !carries_chunk(datagram); };
   network.wipe(0);
   network.start(0);
   ASSERT_TRUE(network.run_until([&] { return network.state(0) == custody::State::kHalted; }));

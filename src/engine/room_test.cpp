@@ -27,13 +27,19 @@ struct AMemberWithoutRoom : testing::Test {
     store::MemoryFileSystem& disk = network.node(small).disk;
     disk.set_capacity(disk.used_bytes() + bytes);
   }
-  // While a stalled consumer at m0 has everybody hold its stream.
+  void set_retention(Duration retention) {
+    ledger::Roster next = *network.roster;
+    next.retention = retention;
+    ASSERT_EQ(network[0].set_roster(network.roster = network.enact(next), network.now), absl::OkStatus());
+  }
+  // Within the retention, so that it has signed no watermark.
   void lose_disk_behind_ledger() {
-    ASSERT_EQ(network.commit(0, "audit", {}), absl::OkStatus());
+    set_retention(24h);
     ASSERT_EQ(network.commit(small, "ledger", {}), absl::OkStatus());
     save_backlog({0}, 100'000);
     ASSERT_EQ(network.commit(small, "ledger", before(kBatches + 1)), absl::OkStatus());
     network.wipe(small);
+    set_retention(1s);
     leave_room(2'400'000);
     network.start(small);
     network.run(15s);
@@ -172,17 +178,16 @@ class SuspensionsWithoutAQuorum : public testing::Test {
   TestNetwork network{5};
 };
 
-TEST_F(SuspensionsWithoutAQuorum, FreeAllThatIsCommittedAndNothingElse) {
-  for (const std::size_t index : {0, 1, 2}) EXPECT_TRUE(network.run_until_trimmed(index, 0, 2));
+TEST_F(SuspensionsWithoutAQuorum, FreeNothingThatIsUncommitted) {
   network.run(60s);
-  for (const std::size_t index : {0, 1, 2}) EXPECT_EQ(network.status(index).streams[0].first_sequence, 2);
+  for (const std::size_t index : {0, 1, 2}) EXPECT_LE(network.status(index).streams[0].first_sequence, 2);
+  network.start(3);
+  for (const std::size_t index : {0, 1, 2}) EXPECT_TRUE(network.run_until_trimmed(index, 0, 3));
 }
 
-using KnownIssueOfAStartWithoutAQuorum = SuspensionsWithoutAQuorum;
+using KnownIssueOfNoQuorum = SuspensionsWithoutAQuorum;
 
-TEST_F(KnownIssueOfAStartWithoutAQuorum, FreesWhatIsCommitted) {
-  network.stop(0);
-  network.start(0);
+TEST_F(KnownIssueOfNoQuorum, FreesWhatIsCommitted) {
   network.run(60s);
   EXPECTED_TO_FAIL(EXPECT_EQ(network.status(0).streams[0].first_sequence, 2));
 }

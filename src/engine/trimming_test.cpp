@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "base/known_issue.h"
-#include "engine/test_network.h"
+#include "engine/test_lists.h"
 
 namespace tallyrun::engine {
 namespace {
@@ -347,7 +347,9 @@ TEST(FullDisk, ThatTakesNoFloorSaysSo) {
 // The origin has trimmed, and m2 has not yet when m1 loses its disk. Once m1 and m2 then waited for each
 // other.
 TEST_F(Trimming, AWipedNodeThatReachesNoHolderOfItsGapGoesOnFromTheCheckpoint) {
-  network.passes = [](std::size_t from, std::size_t to, ByteView) { return from + to != 3; };
+  network.passes = [](std::size_t from, std::size_t to, ByteView datagram) {
+    return from + to != 3 && (to != 2 || !carries_fragment(datagram, custody::Subject::Kind::kFloors));
+  };
   network.save(0, 1, "a");
   ASSERT_TRUE(network.run_until_trimmed(0, 0, 2));
   network.wipe(1);
@@ -359,9 +361,13 @@ TEST_F(Trimming, AWipedNodeThatReachesNoHolderOfItsGapGoesOnFromTheCheckpoint) {
 
 // A consumer that came after the floor keeps m2 from trimming, but nobody could mend those blocks any more.
 TEST_F(Trimming, DamageBelowTheFloorIsGivenUpWhileTheOriginIsAway) {
+  network.passes = [](std::size_t, std::size_t to, ByteView datagram) {
+    return to != 2 || !carries_fragment(datagram, custody::Subject::Kind::kFloors);
+  };
   for (std::uint64_t number = 1; number <= 4; ++number) network.save(0, number, std::string(5000, 'a'));
   ASSERT_TRUE(network.run_until_trimmed(0, 0, 5));
   ASSERT_TRUE(network[2].enrol("late", {}, custody::Scope::kAllStreams, network.now).ok());
+  network.passes = [](auto...) { return true; };
   ASSERT_TRUE(network.run_until_trimmed(1, 0, 5));
   network.run(3s);
   ASSERT_LT(oldest(2), 5);
@@ -375,7 +381,7 @@ TEST_F(Trimming, DamageBelowTheFloorIsGivenUpWhileTheOriginIsAway) {
   EXPECT_EQ(network.status(2).streams[0].damaged_bytes, 0);
 }
 
-TEST_F(Trimming, AnOriginThatLosesTheOnlyFloorSaysWhatToDo) {
+TEST_F(Trimming, AnOriginThatLosesItsRecordOfFloorsGetsTheFloorBack) {
   network.save(0, 1, "a");
   ASSERT_TRUE(network.run_until([&] { return network.status(0).streams[0].floor.height > 0; }));
   network.isolate({0});
@@ -387,10 +393,7 @@ TEST_F(Trimming, AnOriginThatLosesTheOnlyFloorSaysWhatToDo) {
   }
   network.heal();
   network.start(0);
-  network.run(10s);
-  EXPECT_THAT(network.status(0).detail, testing::HasSubstr("move the origin log aside"));
-  network.wipe(0);
-  network.start(0);
+  ASSERT_TRUE(network.run_until_serving(0));
   EXPECT_EQ(network.save(0, 2, "b").sequence, 2);
 }
 

@@ -1,7 +1,8 @@
 // list      = signer roster_version keys_retired epoch counter count entry* signature:64
 // watermark = height mark:8 announced
-// floor     = tip ripe announced count member*
-// Fields without a size are varints. The entries are those of the origins 0, 1 and so on.
+// floor     = tip ripe announced count member* (0 | 1 taken_tip) epoch
+// Fields without a size are varints. A taken tip is left out if it is the floor. The entries are those of the
+// origins 0, 1 and so on.
 #include "ledger/watermarks.h"
 
 namespace tallyrun::ledger {
@@ -24,12 +25,17 @@ void write_entry(Writer& writer, const VoterFloor& floor) {
   write_tip(writer, floor.tip);
   writer.varints({floor.ripe, floor.announced, floor.held_by.size()});
   for (const MemberId member : floor.held_by) writer.varint(index_of(member));
+  writer.varint(floor.taken != floor.tip ? 1 : 0);
+  if (floor.taken != floor.tip) write_tip(writer, floor.taken);
+  writer.varint(floor.epoch);
 }
 
 void read_entry(Reader& reader, VoterFloor& floor) {
   floor = {read_tip(reader), reader.varint(), reader.varint()};
   floor.held_by.resize(reader.varint(kHoldersNamedMax));
   for (MemberId& member : floor.held_by) member = member_at(reader.varint(UINT16_MAX));
+  floor.taken = reader.varint(1) == 1 ? read_tip(reader) : floor.tip;
+  floor.epoch = reader.varint();
 }
 
 template <typename Entry>

@@ -30,6 +30,8 @@ struct VoterFloor {
   std::uint64_t ripe = 0;         // the height up to which the retention is over, by its clock
   Sequence announced = 0;         // by the voter itself; zero while it does not know
   std::vector<MemberId> held_by;  // the first few whose watermarks keep the floor from rising
+  Tip taken;                      // where its own copy is to begin, which is a floor too
+  Incarnation epoch = 0;          // of the block before `tip`; zero if that is the end of a closed stream
 
   bool operator==(const VoterFloor&) const = default;
 };
@@ -60,7 +62,7 @@ using FloorList = SignedList<VoterFloor>;
 
 inline constexpr std::size_t kHoldersNamedMax = 4;
 // Of either list, encoded.
-constexpr std::size_t list_bytes_max(std::size_t streams) { return 128 + streams * 112; }
+constexpr std::size_t list_bytes_max(std::size_t streams) { return 128 + streams * 192; }
 
 template <typename Entry>
 Bytes encode(const SignedList<Entry>& list);

@@ -31,7 +31,8 @@ TEST_F(Lists, SurviveEncodingAndNoPartOfOneParses) {
 TEST_F(Lists, FitTheirBoundAtTheirLargest) {
   constexpr std::uint64_t kMost = UINT64_MAX;
   const MemberId last = member_at(UINT16_MAX);
-  const VoterFloor floor{{kMost, kMost, kMost}, kMost, kMost, std::vector(kHoldersNamedMax, last)};
+  const VoterFloor floor{{kMost, kMost, kMost},      kMost, kMost, std::vector(kHoldersNamedMax, last),
+                         {kMost, kMost, kMost, {1}}, kMost};
   EXPECT_LE(encode(FloorList{last, kMost, {kMost, kMost, kMost}, std::vector(9, floor)}).size(),
             list_bytes_max(9));
 }

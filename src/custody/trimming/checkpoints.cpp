@@ -123,6 +123,12 @@ const ledger::Checkpoint* Checkpoints::last_within(MemberId origin, const Goal& 
   return last;
 }
 
+ledger::Tip Checkpoints::last_to_trim(MemberId origin, std::uint64_t height) const {
+  if (const ledger::StreamEnd* end = context_.end_of(origin)) height = std::min(height, end->tip.height);
+  const ledger::Checkpoint* last = last_within(origin, {.height = height});
+  return last != nullptr ? last->tip : ledger::Tip{};
+}
+
 bool Checkpoints::has_waited(const Wish& wish, Instant now) const { return now - wish.since >= patience_; }
 
 const ledger::Checkpoint* Checkpoints::reach(MemberId origin, Use use, const Goal& goal, Instant now) {

@@ -46,7 +46,9 @@ class Checkpoints {
   std::uint64_t settled(MemberId origin);
   // The last one that is at hand, from the floor on; or null.
   const ledger::Checkpoint* last_within(MemberId origin, const Goal& goal) const;
-  // The same, but it makes a better one if that is due. The goal must be settled.
+  // The tip of the last one up to that height, whether settled or not, but within a closed stream.
+  ledger::Tip last_to_trim(MemberId origin, std::uint64_t height) const;
+  // Like `last_within`, but it makes a better one if that is due. The goal must be settled.
   const ledger::Checkpoint* reach(MemberId origin, Use use, const Goal& goal, Instant now);
   // Likewise, but one that other nodes are likely to choose too: the roundest above that height.
   const ledger::Checkpoint* reach_round(MemberId origin, Use use, std::uint64_t above, const Goal& goal,

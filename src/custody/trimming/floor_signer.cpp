@@ -57,50 +57,49 @@ std::uint64_t FloorSigner::overdue(MemberId origin, double share_of_backlog) {
   return std::max(by_time, by_bytes != nullptr ? by_bytes->tip.height : 0);
 }
 
-ledger::Tip FloorSigner::floor_of(MemberId origin, std::span<const Awaited> members, double share_of_backlog,
-                                  Instant now) {
-  const ledger::Tip signed_before = lists_.last_floors_of(context_.self).of(origin).tip;
-  const ledger::Tip& taken = floors_.voted(origin).tip;
-  ledger::Tip floor = signed_before.height > taken.height ? signed_before : taken;
+ledger::VoterFloor FloorSigner::floor_of(MemberId origin, std::span<const Awaited> members,
+                                         double share_of_backlog, Instant now) {
+  const auto at = [](const ledger::Checkpoint& it) {
+    return ledger::VoterFloor{.tip = it.tip, .epoch = it.seal.incarnation};
+  };
+  const ledger::VoterFloor &before = lists_.last_floors_of(context_.self).of(origin),
+                           taken = at(floors_.voted(origin));
+  const ledger::VoterFloor& floor = before.tip.height > taken.tip.height ? before : taken;
   if (!agreement_.is_current(now) && !context_.peers.empty()) return floor;
+  const std::uint64_t by_members = unneeded(origin, members, floor.tip.height);
   const FloorTally::Reached& reached = tally_.reached(origin);
-  // A member that is new or has lost its disk stops each voter where it is, and can begin only at a tip that a
-  // weak quorum names. So a voter that is ahead steps back to the others. What it has signed still counts.
-  const auto is_behind = [&](const Awaited& it) { return it.list->of(origin).height < floor.height; };
-  if (floor.height > std::max(reached.height, overdue(origin, share_of_backlog)) &&
-      std::ranges::any_of(members, is_behind) && !floors_.is_to_be_erased(origin))
-    floor = taken;
-  const std::uint64_t by_members = unneeded(origin, members, floor.height);
   // Voters that have halted a stream, or have erased it, must still help the others to its end.
   if (const ledger::Tip end = context_.last_tip_of(origin);
       floors_.is_to_be_erased(origin) &&
       ((by_members == end.height && !members.empty()) || reached.next_sequence >= end.next_sequence))
-    return end;
+    return {end};
 
   const std::uint64_t judged =
       std::min(ripe(origin), std::max(by_members, overdue(origin, share_of_backlog)));
   const Goal goal{.height = std::max(judged, std::min(reached.height, checkpoints_.settled(origin)))};
-  if (goal.height <= floor.height) return floor;
-  // A node skips only to a tip that a weak quorum names. If floors wait for it, they soon all name the same.
+  if (goal.height <= floor.tip.height) return floor;
+  // A node skips only to a tip that a weak quorum names. If floors wait for it, they soon all take the same.
   const bool may_pass_somebody =
       members.size() < context_.roster->members.size() || context_.roster->has_longest_lag();
   constexpr auto kUse = Checkpoints::Use::kVotersFloor;
   const ledger::Checkpoint* next = may_pass_somebody
-                                       ? checkpoints_.reach_round(origin, kUse, floor.height, goal, now)
+                                       ? checkpoints_.reach_round(origin, kUse, floor.tip.height, goal, now)
                                        : checkpoints_.reach(origin, kUse, goal, now);
-  return next != nullptr && next->tip.height > floor.height ? next->tip : floor;
+  return next != nullptr && next->tip.height > floor.tip.height ? at(*next) : floor;
 }
 
-// Of the members whose watermarks are behind the retention: those who are away, and those who are last.
+// Of the members whose watermarks are behind the retention: those who are away, and those who are last. If
+// nobody is away and the blocks do not commit, that is their origin's doing.
 std::vector<MemberId> FloorSigner::holders(MemberId origin, std::span<const Awaited> members, Instant now) {
-  const ledger::Checkpoint* due = checkpoints_.last_within(origin, {.height = ripe(origin)});
-  if (due == nullptr || due->tip.height <= floors_.height(origin)) return {};
+  const ledger::Tip due = checkpoints_.last_to_trim(origin, ages_.height_past_retention(origin));
+  if (due.height <= floors_.height(origin)) return {};
+  const std::uint64_t settled = checkpoints_.last_to_trim(origin, ripe(origin)).height;
   std::vector<std::pair<std::uint64_t, MemberId>> behind;
   for (const auto& [member, list] : members) {
     const ledger::Watermark& watermark = list->of(origin);
     const std::uint64_t height =
         watermark.height > floors_.height(origin) ? count(origin, watermark).value_or(watermark.height) : 0;
-    if (height < due->tip.height) behind.emplace_back(height, member);
+    if (height < due.height) behind.emplace_back(height, member);
   }
   const auto is_away = [&](MemberId it) { return it != context_.self && !context_.carrier.is_live(it, now); };
   std::ranges::sort(behind, {}, [&](const auto& it) {
@@ -108,9 +107,11 @@ std::vector<MemberId> FloorSigner::holders(MemberId origin, std::span<const Awai
   });
   std::vector<MemberId> named;
   for (const auto& [height, member] : behind) {
-    const bool is_last = height == behind.front().first && !is_away(behind.front().second);
+    const bool is_last =
+        height == behind.front().first && height < settled && !is_away(behind.front().second);
     if ((is_away(member) || is_last) && named.size() < ledger::kHoldersNamedMax) named.push_back(member);
   }
+  if (named.empty() && settled < due.height && context_.roster->find(origin) != nullptr) named = {origin};
   std::ranges::sort(named);
   return named;
 }
@@ -136,11 +137,13 @@ void FloorSigner::tick(ledger::Incarnation epoch, bool knows_consumers, Instant 
   for (const ledger::Member* member : context_.roster->everybody()) {
     const MemberId origin = member->id;
     const ledger::VoterFloor& before = last.of(origin);
-    const ledger::VoterFloor& floor = streams[index_of(origin)] = {
-        floor_of(origin, members, share_of_backlog, now), ages_.height_past_retention(origin),
-        vouches ? announcements_.announced(origin) : 0, holders(origin, members, now)};
+    ledger::VoterFloor& floor = streams[index_of(origin)] = floor_of(origin, members, share_of_backlog, now);
+    floor.ripe = ages_.height_past_retention(origin);
+    floor.announced = vouches ? announcements_.announced(origin) : 0;
+    floor.held_by = holders(origin, members, now);
+    floor.taken = floors_.voted(origin).tip;
     has_risen |= floor.tip != before.tip;
-    has_news |= floor.ripe != before.ripe || floor.held_by != before.held_by;
+    has_news |= floor.ripe != before.ripe || floor.held_by != before.held_by || floor.taken != before.taken;
   }
   // What is less than a floor must not make one wait for a whole round.
   if (!has_risen && !is_outdated && !(has_news && now - told_at_ >= checkpoints_.round())) return;

@@ -42,8 +42,9 @@ class FloorSigner {
   std::uint64_t ripe(MemberId origin);
   Offset backlog(MemberId origin);
   std::uint64_t overdue(MemberId origin, double share_of_backlog);
-  ledger::Tip floor_of(MemberId origin, std::span<const Awaited> members, double share_of_backlog,
-                       Instant now);
+  // With its tip and its epoch.
+  ledger::VoterFloor floor_of(MemberId origin, std::span<const Awaited> members, double share_of_backlog,
+                              Instant now);
   std::vector<MemberId> holders(MemberId origin, std::span<const Awaited> members, Instant now);
 
   const Context& context_;

@@ -8,12 +8,13 @@ void FloorTaker::tick(Instant now) {
     seek_anothers(member->id, now);
   }
   // Voters that have lost their disks, this one among them, may have named more before.
+  // It asks ever less often, since a liar may name a floor for ever.
+  if (unproven_.empty()) askings_ = 0;
   if (unproven_.empty() || now < ask_at_) return;
-  ask_at_ = now + context_.periods.exchange();
-  constexpr std::size_t kListsAtOnce = 4;
-  const std::vector<MemberId> voters = context_.roster->voters();
-  for (std::size_t asked = 0; asked < std::min(kListsAtOnce, voters.size()); ++asked)
-    lists_.fetch_copy({Subject::Kind::kFloors, voters[turn_++ % voters.size()]}, now);
+  ask_at_ = now + std::min(context_.periods.heartbeat * (askings_++ / 8), context_.periods.lease());
+  if (context_.is_voter(context_.self)) lists_.fetch_copy({Subject::Kind::kFloors, context_.self}, now);
+  const std::vector<MemberId>& voters = context_.other_voters;
+  if (!voters.empty()) lists_.fetch_copy({Subject::Kind::kFloors, voters[turn_++ % voters.size()]}, now);
 }
 
 // A copy that begins at a floor is of no use to a node that has lost its disk, unless the lists outlast a crash

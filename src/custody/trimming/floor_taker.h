@@ -76,6 +76,7 @@ class FloorTaker {
   MemberMap<Storing> storing_;             // by origin
   std::map<MemberId, Unproven> unproven_;  // by origin
   std::size_t turn_ = 0;                   // among the voters
+  std::int64_t askings_ = 0;
   Instant ask_at_ = kLongAgo;
 };
 

@@ -9,15 +9,28 @@ void FloorTally::tick(Instant now) {
   const std::vector<const ledger::FloorList*> lists = lists_.floors();
   const std::vector<store::Damage> damage = context_.archive.proven_damage();
   for (const ledger::Member* member : context_.roster->everybody())
-    count(member->id, lists, std::ranges::count(damage, member->id, &store::Damage::origin) > 0);
+    count(member->id, without_lost_history(member->id, lists),
+          std::ranges::count(damage, member->id, &store::Damage::origin) > 0);
   const auto is_heard = [&](MemberId voter) { return lists_.last_floors_of(voter).version.counter > 0; };
   has_counted_ |=
       std::cmp_greater_equal(std::ranges::count_if(context_.other_voters, is_heard), context_.quorum_peers);
 }
 
+// Epochs never fall along a stream. So no committed block of this copy leads to a floor of an earlier one.
+std::vector<const ledger::FloorList*> FloorTally::without_lost_history(
+    MemberId origin, std::vector<const ledger::FloorList*> lists) {
+  const ledger::Checkpoint* last = checkpoints_.last_within(origin, {.height = checkpoints_.settled(origin)});
+  std::erase_if(lists, [&](const ledger::FloorList* list) {
+    const ledger::VoterFloor& floor = list->of(origin);
+    return last != nullptr && floor.tip.height > last->tip.height && floor.epoch > 0 &&
+           floor.epoch < last->seal.incarnation;
+  });
+  return lists;
+}
+
 // A voter's lists are neighbours.
 void FloorTally::count(MemberId origin, std::span<const ledger::FloorList* const> lists, bool is_damaged) {
-  constexpr std::size_t kNamingsMax = 6;
+  constexpr std::size_t kNamingsMax = 12;
   using enum Checkpoints::Place;
   Stream& stream = streams_[origin];
   const std::uint64_t floor = floors_.height(origin);
@@ -47,9 +60,11 @@ void FloorTally::count(MemberId origin, std::span<const ledger::FloorList* const
   if (stream.foreign.height == 0) return stream.named.clear();
   for (const ledger::FloorList* list : lists) {
     std::deque<ledger::Tip>& named = stream.named[list->signer];
-    std::erase(named, list->of(origin).tip);
-    named.push_back(list->of(origin).tip);
-    if (named.size() > kNamingsMax) named.pop_front();
+    for (const ledger::Tip& tip : {list->of(origin).taken, list->of(origin).tip}) {
+      std::erase(named, tip);
+      named.push_back(tip);
+      if (named.size() > kNamingsMax) named.pop_front();
+    }
   }
 }
 

@@ -46,6 +46,8 @@ class FloorTally {
     std::map<MemberId, std::deque<ledger::Tip>> named;  // by voter; only while there is a foreign one
   };
 
+  std::vector<const ledger::FloorList*> without_lost_history(MemberId origin,
+                                                             std::vector<const ledger::FloorList*> lists);
   void count(MemberId origin, std::span<const ledger::FloorList* const> lists, bool is_damaged);
 
   const Context& context_;

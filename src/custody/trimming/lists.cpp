@@ -102,19 +102,22 @@ void Lists::fetch_copy(Subject subject, Instant now) {
   if (!holders.empty()) fetch(subject, holders[random_.below(holders.size())], now);
 }
 
+// If it has none, a blank one lets the asker turn to another.
 void Lists::on_request(MemberId peer, const FragmentRequest& request) {
   const auto serve = [&](const auto& list) {
-    if (list.version.counter > 0) downloads_.serve(peer, request, list.version.counter, encode(list));
+    downloads_.serve(peer, request, list.version.counter, encode(list));
   };
   const MemberId signer = request.subject.origin;
   if (request.subject.kind == Kind::kWatermarks) return serve(watermarks_of(signer));
   if (signer == context_.self) return serve(*own_floors_);
-  if (const SharedFloors& highest = floors_.of(signer).highest) serve(*highest);
+  const SharedFloors& highest = floors_.of(signer).highest;
+  highest ? serve(*highest) : serve(ledger::FloorList{});
 }
 
 template <typename List>
 std::optional<List> Lists::parse(MemberId signer, ByteView document) {
   std::optional<List> list = ledger::parse_list<List>(document);
+  if (list && list->version.counter == 0) return std::nullopt;
   if (list && list->signer == signer && list->streams.size() <= 2 * context_.id_limit) return list;
   ++outbox_.counters.malformed_messages;
   return std::nullopt;

@@ -8,14 +8,12 @@ void Pins::tick(Instant now) {
   std::set<MemberId> pinned;
   for (const ledger::Member* member : context_.roster->everybody()) {
     const MemberId origin = member->id;
-    const std::uint64_t ripe = std::min(ages_.height_past_retention(origin), checkpoints_.settled(origin));
+    const std::uint64_t ripe = ages_.height_past_retention(origin);
     Due& due = due_[origin];
     const std::uint64_t trimmed =
         std::min(floors_.height(origin), context_.archive.extent(origin).begin.height);
-    if (trimmed >= due.tip.height || ripe < due.tip.height) {
-      const ledger::Checkpoint* last = checkpoints_.last_within(origin, {.height = ripe});
-      due = {last != nullptr ? last->tip : ledger::Tip{}, now};
-    }
+    const ledger::Tip last = checkpoints_.last_to_trim(origin, ripe);
+    if (trimmed >= due.tip.height || last.height < due.tip.height) due = {last, now};
     if (now - due.since < patience && !checkpoints_.is_halted(origin)) continue;
     pinned.insert(origin);
     if (!checkpoints_.is_halted(origin)) pinned_by_[origin] = holders(origin, due.tip);

@@ -17,15 +17,15 @@ ledger::Tip WatermarkSigner::or_erased_end(MemberId origin, const ledger::Checkp
 }
 
 // The rule is checked again, since the announcement may have been of a history that the stream has lost. A
-// copy that has just begun again keeps the watermark that it had.
+// copy that has yet to begin again keeps the watermark that it had.
 ledger::Watermark WatermarkSigner::watermark_of(MemberId origin) {
   Goal goal = unneeded(origin);
   goal.next_sequence = std::min(goal.next_sequence, announcements_.confirmed(origin));
   const ledger::Tip tip = or_erased_end(origin, checkpoints_.last_within(origin, goal));
   ledger::Watermark watermark = lists_.watermarks_of(context_.self).of(origin);
-  const bool is_astray =
-      tip.height > floors_.height(origin) &&
-      checkpoints_.place_of(origin, watermark.height, watermark.mark) == Checkpoints::Place::kElsewhere;
+  const Checkpoints::Place place = checkpoints_.place_of(origin, watermark.height, watermark.mark);
+  const bool is_astray = tip.height > floors_.height(origin) &&
+                         (place == Checkpoints::Place::kElsewhere || place == Checkpoints::Place::kUnknown);
   const bool is_end = context_.end_of(origin) != nullptr && tip.mark == context_.last_tip_of(origin).mark;
   if (tip.next_sequence <= announcements_.confirmed(origin) &&
       (tip.height > watermark.height || is_astray || is_end))

@@ -24,7 +24,7 @@ class WatermarkSigner {
         announcements_{announcements},
         lists_{lists} {}
 
-  // Only in service, and once the node knows its consumers.
+  // Only once the node knows its consumers.
   void tick(ledger::Incarnation epoch, Instant now);
 
  private:
