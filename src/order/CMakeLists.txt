@@ -1,0 +1,1 @@
+tallyrun_library(order USES quorum)

@@ -1,0 +1,93 @@
+// An entry is a list of extensions. All numbers are varints.
+//
+//     tag 2, word     = term slots
+//     tag 4, proposal = slot count height* opening?
+//     opening         = parent:slot count member*
+//     slot            = term index
+//     term            = generation number
+#include "order/entry.h"
+
+#include "base/extensions.h"
+
+namespace tallyrun::order {
+namespace {
+
+constexpr std::uint64_t kWordTag = 2, kProposalTag = 4;
+// So that no sum of a few overflows.
+constexpr std::uint64_t kNumberMax = std::uint64_t{1} << 60;
+
+void write_slot(Writer& out, const Slot& slot) {
+  out.varints({slot.term.generation, slot.term.number, slot.index});
+}
+
+Term read_term(Reader& in) { return {static_cast<Generation>(in.varint(UINT32_MAX)), in.varint(kNumberMax)}; }
+
+Slot read_slot(Reader& in) { return {read_term(in), static_cast<std::uint32_t>(in.varint(kSlotsMax - 1))}; }
+
+Word read_word(Reader& in) { return {read_term(in), static_cast<std::uint32_t>(in.varint(kSlotsMax))}; }
+
+void write_proposal(Writer& out, const Proposal& proposal) {
+  write_slot(out, proposal.slot);
+  out.varint(proposal.heights.size());
+  for (std::size_t index = 0; index < proposal.heights.size(); ++index)
+    out.varint(proposal.heights.of(member_at(index)));
+  if (proposal.slot.index > 0) return;
+  write_slot(out, proposal.parent);
+  out.varint(proposal.rota.size());
+  for (const MemberId proposer : proposal.rota) out.varint(index_of(proposer));
+}
+
+Proposal read_proposal(Reader& in) {
+  Proposal proposal{.slot = read_slot(in)};
+  for (std::size_t index = 0, count = in.varint(UINT16_MAX); index < count && in.ok(); ++index)
+    proposal.heights.raise(member_at(index), in.varint(kNumberMax));
+  if (proposal.slot.index > 0) return proposal;
+  proposal.parent = read_slot(in);
+  proposal.rota.resize(in.varint(ledger::kVotersMax));
+  for (MemberId& proposer : proposal.rota) proposer = member_at(in.varint(UINT16_MAX));
+  return proposal;
+}
+
+}  // namespace
+
+bool Heights::covers(const Heights& other) const {
+  return size() >= other.size() &&
+         std::equal(other.heights_.begin(), other.heights_.end(), heights_.begin(), std::less_equal{});
+}
+
+void Heights::raise(MemberId origin, Height height) {
+  if (height <= of(origin)) return;
+  heights_.resize(std::max(size(), index_of(origin) + 1));
+  heights_[index_of(origin)] = height;
+}
+
+void Heights::raise(const Heights& other) {
+  for (std::size_t index = other.size(); index-- > 0;) raise(member_at(index), other.heights_[index]);
+}
+
+Bytes encode(const Entry& entry) {
+  Bytes bytes;
+  Writer out{bytes};
+  if (const std::optional<Word>& word = entry.word) {
+    write_extension(out, kWordTag, [&](Writer& value) {
+      value.varints({word->term.generation, word->term.number, word->slots});
+    });
+  }
+  if (entry.proposal)
+    write_extension(out, kProposalTag, [&](Writer& value) { write_proposal(value, *entry.proposal); });
+  end_extensions(out);
+  return bytes;
+}
+
+std::optional<Entry> parse_entry(ByteView bytes) {
+  Reader in{bytes};
+  Entry entry;
+  read_extensions(in, [&](std::uint64_t tag, Reader& value) {
+    if (tag == kWordTag) entry.word = read_word(value);
+    if (tag == kProposalTag) entry.proposal = read_proposal(value);
+  });
+  if (!in.done()) return std::nullopt;
+  return entry;
+}
+
+}  // namespace tallyrun::order

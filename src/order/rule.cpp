@@ -1,0 +1,190 @@
+#include "order/rule.h"
+
+#include <set>
+
+#include "base/check.h"
+
+namespace tallyrun::order {
+namespace {
+
+// One of them is honest, so no batch can be kept out for a whole turn.
+bool is_sound_rota(const std::vector<MemberId>& rota, const quorum::Configuration& configuration) {
+  const std::set<MemberId> proposers{rota.begin(), rota.end()};
+  return proposers.size() == rota.size() && rota.size() >= configuration.weak_quorum() &&
+         std::ranges::includes(configuration.voters, proposers);
+}
+
+}  // namespace
+
+MemberId opener_of(const Term& term, const quorum::Configuration& configuration) {
+  return configuration.voters[term.number % configuration.voters.size()];
+}
+
+Rule::Rule(const Cut& start) : committed_{start.heights}, decided_{start.slot}, number_{start.number} {
+  for (std::size_t index = 0; index < start.heights.size(); ++index) {
+    const auto stance = start.stances.find(member_at(index));
+    testimonies_.emplace_back(start.heights.of(member_at(index)),
+                              stance != start.stances.end() ? stance->second : Stance{});
+  }
+  terms_[start.slot.term] = {
+      .rota = start.rota, .slots = start.slot.index + 1, .cuts = {{start.slot.index, start.heights}}};
+}
+
+void Rule::on_configuration(const quorum::Configuration& configuration) {
+  configurations_.push_back(configuration);
+}
+
+void Rule::on_block(MemberId origin, bool has_batches, const Entry& entry) {
+  testimonies_.resize(std::max(testimonies_.size(), index_of(origin) + 1), Testimony{});
+  Testimony& testimony = testimonies_[index_of(origin)];
+  testimony.append(has_batches, entry);
+  committed_.raise(origin, testimony.end());
+}
+
+std::vector<Cut> Rule::poll() {
+  if (decided_.term.generation >= configurations_.size()) return {};
+  for (auto& [term, opened] : terms_) extend(term, opened);
+  for (const auto& [term, opening] : new_openings()) {
+    if (!allows(*opening)) continue;
+    terms_[term] = {.parent = opening->parent, .rota = opening->rota, .cuts = {{0, opening->heights}}};
+    extend(term, terms_[term]);
+  }
+
+  Slot last = decided_;
+  for (const auto& [term, opened] : terms_) {
+    const auto accepted = [&, &term = term](MemberId voter) { return testimony_of(voter).accepted_in(term); };
+    const std::uint32_t slots =
+        std::min(opened.slots, reached_by(blocking_in(term.generation), term.generation, accepted));
+    if (slots > 0) last = std::max(last, Slot{term, slots - 1});
+  }
+  if (last == decided_) return {};
+  std::vector<Cut> cuts;
+  decide(last, cuts);
+  forget();
+  return cuts;
+}
+
+std::size_t Rule::blocking_in(Generation generation) const {
+  const quorum::Configuration& configuration = configurations_.at(generation);
+  return configuration.voters.size() - configuration.quorum + 1;
+}
+
+// One below the last decided slot leads to nothing that can be decided.
+bool Rule::is_valid(const Slot& slot) const {
+  const auto found = terms_.find(slot.term);
+  return slot >= decided_ && found != terms_.end() && slot.index < found->second.slots;
+}
+
+const Heights& Rule::cut_of(const Slot& slot) const {
+  TALLYRUN_CHECK(is_valid(slot));
+  return std::prev(terms_.at(slot.term).cuts.upper_bound(slot.index))->second;
+}
+
+std::optional<MemberId> Rule::proposer_of(const Slot& slot) const {
+  const std::vector<MemberId>& rota = terms_.at(slot.term).rota;
+  if (rota.empty() || slot.index == 0 || slot.index >= kSlotsMax) return std::nullopt;
+  return rota[(slot.index - 1) % rota.size()];
+}
+
+bool Rule::adds_a_batch(const Heights& before, const Heights& after) const {
+  for (std::size_t index = 0; index < after.size(); ++index) {
+    if (testimonies_[index].has_batches(before.of(member_at(index)), after.of(member_at(index)))) return true;
+  }
+  return false;
+}
+
+bool Rule::allows(const Proposal& opening) const {
+  const Term& term = opening.slot.term;
+  if (term <= opening.parent.term || !is_valid(opening.parent) || !committed_.covers(opening.heights) ||
+      !opening.heights.covers(cut_of(opening.parent)) ||
+      !is_sound_rota(opening.rota, configurations_.at(term.generation)))
+    return false;
+  // The voters of any generation in between may have decided something.
+  for (Generation generation = opening.parent.term.generation; generation <= term.generation; ++generation) {
+    if (!has_left_for(opening, generation)) return false;
+  }
+  return true;
+}
+
+const Testimony& Rule::testimony_of(MemberId origin) const {
+  static const Testimony kSilence;
+  return index_of(origin) < testimonies_.size() ? testimonies_[index_of(origin)] : kSilence;
+}
+
+bool Rule::has_left_for(const Proposal& opening, Generation generation) const {
+  return reached_by(configurations_[generation].quorum, generation, [&](MemberId voter) -> int {
+           const Height height = opening.heights.of(voter);
+           const Stance& stance = testimony_of(voter).stance_at(height);
+           const auto end = ends_.find(voter);
+           const bool has_ended = end != ends_.end() && end->second <= height;
+           return (has_ended || stance.entered >= opening.slot.term) && stance.accepted <= opening.parent;
+         }) != 0;
+}
+
+// A proposal within the cut before adds nothing, so a reader that begins at that cut need not know it.
+void Rule::extend(const Term& term, Opened& opened) {
+  for (; const std::optional<MemberId> proposer = proposer_of({term, opened.slots}); ++opened.slots) {
+    const Slot slot{term, opened.slots};
+    const Heights& before = opened.cuts.rbegin()->second;
+    const Testimony& testimony = testimony_of(*proposer);
+    if (testimony.stance().proposed < slot) return;
+    if (testimony.stance_at(before.of(*proposer)).proposed >= slot) continue;
+    const Proposal& proposal = testimony.first_proposal_from(slot)->proposal;
+    if (proposal.slot > slot || before.covers(proposal.heights)) continue;
+    if (!committed_.covers(proposal.heights)) return;
+    opened.cuts.emplace(slot.index, before).first->second.raise(proposal.heights);
+  }
+}
+
+// An opening lies beyond its own heights, so no cut that it builds on contains it.
+std::map<Term, const Proposal*> Rule::new_openings() const {
+  std::map<Term, const Proposal*> openings;
+  for (std::size_t index = 0; index < testimonies_.size(); ++index) {
+    for (const auto& [height, proposal] : testimonies_[index].proposals()) {
+      const Term& term = proposal.slot.term;
+      if (proposal.slot.index == 0 && !terms_.contains(term) && term.generation < configurations_.size() &&
+          opener_of(term, configurations_[term.generation]) == member_at(index) &&
+          proposal.heights.of(member_at(index)) < height)
+        openings[term] = &proposal;
+    }
+  }
+  return openings;
+}
+
+void Rule::decide(const Slot& slot, std::vector<Cut>& cuts) {
+  std::vector<Slot> ends{slot};  // of each term on the way there, the last first
+  while (ends.back().term != decided_.term) ends.push_back(terms_.at(ends.back().term).parent);
+  for (; !ends.empty(); ends.pop_back()) {
+    for (const auto& [index, heights] : terms_.at(ends.back().term).cuts) {
+      if (const Slot step{ends.back().term, index}; decided_ < step && step <= ends.back())
+        number(step, cuts);
+    }
+  }
+  decided_ = slot;
+}
+
+void Rule::number(const Slot& slot, std::vector<Cut>& cuts) {
+  const Heights& heights = cut_of(slot);
+  const bool is_numbered = adds_a_batch(cut_of(decided_), heights);
+  decided_ = slot;
+  if (!is_numbered) return;
+  Cut& cut = cuts.emplace_back(Cut{++number_, heights, slot, terms_.at(slot.term).rota});
+  for (std::size_t index = 0; index < heights.size(); ++index) {
+    const Stance& stance = testimonies_[index].stance_at(heights.of(member_at(index)));
+    if (stance != Stance{}) cut.stances[member_at(index)] = stance;
+  }
+}
+
+void Rule::forget() {
+  terms_.erase(terms_.begin(), terms_.find(decided_.term));
+  // There is none, unless the governors have ended a stream below what it had accepted.
+  for (auto later = std::next(terms_.begin()); later != terms_.end();)
+    later = is_valid(later->second.parent) ? std::next(later) : terms_.erase(later);
+  std::map<std::uint32_t, Heights>& cuts = terms_.begin()->second.cuts;
+  cuts.erase(cuts.begin(), std::prev(cuts.upper_bound(decided_.index)));
+  const Heights& heights = cut_of(decided_);
+  for (std::size_t index = 0; index < heights.size(); ++index)
+    testimonies_[index].forget_below(heights.of(member_at(index)));
+}
+
+}  // namespace tallyrun::order

@@ -1,0 +1,59 @@
+// What one committed stream says about the order, beyond the last decided cut.
+//
+// Only what rises counts: a word if it is above every earlier word of its stream, and a proposal if it is for
+// a later slot than every earlier one. So three values sum up a stream at any height, whatever it holds.
+#pragma once
+
+#include <deque>
+
+#include "order/entry.h"
+
+namespace tallyrun::order {
+
+struct Stance {
+  Term entered;
+  Slot accepted, proposed;  // the last of each
+
+  Word word() const { return {entered, accepted.term == entered ? accepted.index + 1 : 0}; }
+  bool operator==(const Stance&) const = default;
+};
+
+class Testimony {
+ public:
+  struct Made {
+    Height height = 0;
+    Proposal proposal;
+  };
+
+  explicit Testimony(Height base = 0, const Stance& stance = {}) : end_{base}, stances_{{base, stance}} {}
+
+  // The stream's next block.
+  void append(bool has_batches, const Entry& entry);
+  // Nobody will ask about less than this height.
+  void forget_below(Height height);
+
+  Height end() const { return end_; }
+  const Stance& stance() const { return stances_.back().stance; }
+  const Stance& stance_at(Height height) const;
+  // How many slots of that term it has accepted.
+  std::uint32_t accepted_in(const Term& term) const;
+  // Those that count, but for the forgotten.
+  const std::deque<Made>& proposals() const { return proposals_; }
+  // Null if it has none for that slot or a later one, but for the forgotten.
+  const Made* first_proposal_from(const Slot& slot) const;
+  // In the blocks after the first height, up to the second.
+  bool has_batches(Height after, Height through) const;
+
+ private:
+  struct Change {
+    Height height = 0;
+    Stance stance;  // from that block on
+  };
+
+  Height end_;
+  std::deque<Change> stances_;  // never empty
+  std::deque<Made> proposals_;
+  std::deque<Height> empty_blocks_;  // so blocks that have only batches take no room
+};
+
+}  // namespace tallyrun::order

@@ -1,0 +1,184 @@
+#include "order/voter.h"
+
+namespace tallyrun::order {
+namespace {
+
+// In round trips. A commit takes under two, and a batch needs two more commits and an echo to be ordered.
+constexpr int kSilenceMax = 3, kBacklogAgeMax = 10;
+// Among near members, syncs and timers count for more than distance.
+constexpr Duration kRoundTripMin = 250ms;
+constexpr int kFailuresMax = 8;
+// So long a term must go well to halve the timeouts again.
+constexpr Duration kProbation = 10s;
+// Proposals do not pile up while nothing commits.
+constexpr std::uint32_t kSlotsAheadMax = 64;
+
+bool has(const auto& members, MemberId member) { return std::ranges::find(members, member) != members.end(); }
+
+}  // namespace
+
+Voter::Ready Voter::poll(const Sight& sight, Instant now) {
+  if (rule_.last_decided().term.generation >= rule_.configurations().size()) return {};
+  word_ = std::max(word_, rule_.stance_of(self_).word());
+  proposed_ = std::max(proposed_, rule_.stance_of(self_).proposed);
+  const Word said = word_;
+  const Slot echoed = valid_;
+
+  observe(now);
+  follow_terms(sight, now);
+  accept();
+
+  Ready ready;
+  if (valid_ != echoed) ready.echo = valid_;
+  if (word_ != said) ready.entry.word = word_;
+  ready.entry.proposal = valid_.term < word_.term ? open(sight) : std::nullopt;
+  if (!ready.entry.proposal) ready.entry.proposal = propose(now);
+  if (ready.entry.proposal) proposed_ = ready.entry.proposal->slot;
+  ready.is_urgent = ready.entry.proposal || word_.term != said.term;
+  return ready;
+}
+
+bool Voter::votes_in(Generation generation) const {
+  return generation <= this->generation() &&
+         std::ranges::binary_search(rule_.configurations()[generation].voters, self_);
+}
+
+Term Voter::entered_by(std::size_t count, Generation generation) const {
+  return rule_.reached_by(count, generation, [&](MemberId voter) { return rule_.stance_of(voter).entered; });
+}
+
+// Whether the last term that has opened can still decide, as far as this node knows.
+bool Voter::is_in_session() const {
+  const Generation its = valid_.term.generation;
+  return its == generation() && rule_.proposer_of({valid_.term, valid_.index + 1}) &&
+         entered_by(rule_.blocking_in(its), its) <= valid_.term;
+}
+
+void Voter::observe(Instant now) {
+  if (const Slot valid = rule_.last_valid(); valid != valid_) {
+    // A node that comes late takes the pace from the slots that it finds.
+    opened_at_ = std::min(valid.term == valid_.term ? opened_at_ : kNever, now - valid.index * kSlotSpan);
+    valid_at_ = now;
+    echoes_[self_] = valid_ = valid;
+  }
+  const Term begun = entered_by(rule_.configurations().back().quorum, generation());
+  if (std::exchange(begun_, begun) != begun) begun_at_ = now;
+
+  const Heights& ordered = rule_.cut_of(rule_.last_decided());
+  if (backlog_) {
+    backlog_->heights.raise(ordered);
+    if (!rule_.adds_a_batch(ordered, backlog_->heights)) backlog_.reset();
+  }
+  if (!backlog_ && rule_.adds_a_batch(ordered, rule_.committed())) backlog_ = {rule_.committed(), now};
+  if (backlog_) busy_at_ = now;
+
+  if (rule_.last_decided().term == word_.term && now - std::max(begun_at_, forgiven_at_) > kProbation) {
+    failures_ = std::max(failures_ - 1, 0);
+    forgiven_at_ = now;
+  }
+}
+
+// It waits for a term only once a quorum has entered that, so no voter runs ahead of the others.
+bool Voter::has_failed(const Sight& sight, Instant now) const {
+  if (!backlog_ || begun_ < word_.term) return false;
+  const Duration round_trip = std::max(sight.round_trip_max, kRoundTripMin) * (1 << failures_);
+  const Instant since = std::max(backlog_->since, begun_at_);
+  const Instant heard_at = valid_.term == word_.term ? std::max(since, valid_at_) : since;
+  return now - heard_at > kSilenceMax * round_trip || now - since > kBacklogAgeMax * round_trip;
+}
+
+Term Voter::next_term(const Sight& sight) const {
+  const quorum::Configuration& configuration = rule_.configurations().back();
+  const Term first{generation(), word_.term.generation == generation() ? word_.term.number + 1 : 1};
+  for (Term term = first; term.number < first.number + configuration.voters.size(); ++term.number) {
+    const MemberId opener = opener_of(term, configuration);
+    if (has(sight.heard, opener) && !has(stallers_, opener)) return term;
+  }
+  return first;
+}
+
+void Voter::follow_terms(const Sight& sight, Instant now) {
+  bool is_needed = false;
+  for (Generation it = rule_.last_decided().term.generation; it <= generation(); ++it)
+    is_needed |= votes_in(it);
+  if (!is_needed) return;
+
+  // One of so many is honest.
+  const Term joined = std::max(valid_.term, entered_by(rule_.blocking_in(generation()), generation()));
+  if (joined > word_.term) word_ = {joined};
+
+  const bool is_open = valid_.term == word_.term;
+  const bool is_spent = is_open && !rule_.proposer_of({valid_.term, valid_.index + 1}) &&
+                        (rule_.last_decided() == valid_ || !backlog_);
+  const bool is_idle = is_open && now - std::max(busy_at_, opened_at_) > kIdleSpan;
+  if (word_.term.generation < generation() || is_spent || is_idle) {
+    word_ = {next_term(sight)};
+  } else if (has_failed(sight, now)) {
+    if (const auto staller = is_open ? rule_.proposer_of({valid_.term, valid_.index + 1}) : std::nullopt)
+      stallers_.push_back(*staller);
+    if (stallers_.size() >= rule_.blocking_in(generation())) stallers_.pop_front();
+    failures_ = std::min(failures_ + 1, kFailuresMax);
+    word_ = {next_term(sight)};
+  }
+}
+
+void Voter::accept() {
+  const Term& term = word_.term;
+  if (term != valid_.term || !votes_in(term.generation)) return;
+  const auto slots_echoed = [&](MemberId voter) {
+    const auto echo = echoes_.find(voter);
+    return echo != echoes_.end() && echo->second.term == term ? echo->second.index + 1 : 0;
+  };
+  const std::size_t quorum = rule_.configurations()[term.generation].quorum;
+  const std::uint32_t slots =
+      std::min(valid_.index + 1, rule_.reached_by(quorum, term.generation, slots_echoed));
+  if (slots <= word_.slots || !rule_.is_valid({term, slots - 1})) return;
+  const Slot said = word_.slots > 0 ? Slot{term, word_.slots - 1} : Slot{};
+  const Slot known = std::max(said, rule_.last_decided());
+  const bool is_last = slots == kSlotsMax;
+  if (is_last || rule_.adds_a_batch(rule_.cut_of(known), rule_.cut_of({term, slots - 1})))
+    word_.slots = slots;
+}
+
+// It takes the lowest parent that will do, since a liar may have accepted what only this node finds valid.
+std::optional<Proposal> Voter::open(const Sight& sight) const {
+  const Term& term = word_.term;
+  if (!backlog_ || term.generation != generation() || proposed_ >= Slot{term} ||
+      opener_of(term, rule_.configurations().back()) != self_)
+    return std::nullopt;
+  std::set<Slot> parents{rule_.last_decided()};
+  for (std::size_t index = 0; index < rule_.committed().size(); ++index)
+    parents.insert(rule_.stance_of(member_at(index)).accepted);
+  Proposal opening{.slot = {term}, .heights = rule_.committed(), .rota = choose_rota(sight)};
+  for (const Slot& parent : parents) {
+    opening.parent = parent;
+    if (rule_.allows(opening)) return opening;
+  }
+  return std::nullopt;
+}
+
+std::vector<MemberId> Voter::choose_rota(const Sight& sight) const {
+  const quorum::Configuration& configuration = rule_.configurations().back();
+  std::vector<MemberId> rota = configuration.voters;
+  std::ranges::stable_sort(rota, {}, [&](MemberId voter) {
+    const auto place = std::ranges::find(sight.heard, voter);
+    return std::tuple{place == sight.heard.end(), has(stallers_, voter), place};
+  });
+  rota.resize(configuration.weak_quorum());
+  return rota;
+}
+
+// A voter that has left the term still takes its turns, so that its timeout alone stalls nobody. One that is
+// late proposes only for its last turn, which passes the others.
+std::optional<Proposal> Voter::propose(Instant now) const {
+  if (!is_in_session()) return std::nullopt;
+  const auto due =
+      std::min<std::int64_t>({(now - opened_at_) / kSlotSpan, valid_.index + kSlotsAheadMax, kSlotsMax - 1});
+  for (Slot slot{valid_.term, static_cast<std::uint32_t>(due)}; slot > std::max(valid_, proposed_);
+       --slot.index) {
+    if (rule_.proposer_of(slot) == self_) return Proposal{.slot = slot, .heights = rule_.committed()};
+  }
+  return std::nullopt;
+}
+
+}  // namespace tallyrun::order

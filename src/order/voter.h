@@ -1,0 +1,76 @@
+// What an honest voter adds to its stream, so that the rule goes on deciding. Only progress depends on this.
+// It remembers nothing across a start: its stream shows what it has said.
+#pragma once
+
+#include "base/time.h"
+#include "order/rule.h"
+
+namespace tallyrun::order {
+
+class Voter {
+ public:
+  // How often a term's proposers take turns.
+  static constexpr Duration kSlotSpan = 100ms;
+  // A term in which no batch has come for so long ends, so that an idle network writes nothing.
+  static constexpr Duration kIdleSpan = 10s;
+
+  struct Sight {
+    std::vector<MemberId> heard;  // lately, and this node too; those whose blocks commit soonest are first
+    Duration round_trip_max{};
+  };
+
+  struct Ready {
+    Entry entry;
+    bool is_urgent = false;  // otherwise it may wait for a block with batches, for up to kSlotSpan
+    // The last slot that this node finds valid, for the other voters. It is to be repeated with heartbeats.
+    std::optional<Slot> echo;
+  };
+
+  Voter(MemberId self, const Rule& rule) : self_{self}, rule_{rule} {}
+
+  // A hostile origin can show a commit to only a few. A slot that names it must not be accepted, or nobody
+  // else could go on from there. After a quorum's echoes, enough honest voters know it to convince the rest.
+  void on_echo(MemberId voter, const Slot& slot) { echoes_[voter] = slot; }
+
+  // After each poll of the rule, and at least once in a quarter of kSlotSpan while it is busy.
+  [[nodiscard]] Ready poll(const Sight& sight, Instant now);
+  bool is_busy() const { return backlog_.has_value() || is_in_session(); }
+
+ private:
+  // Batches that are committed, and not ordered.
+  struct Backlog {
+    Heights heights;
+    Instant since;
+  };
+
+  Generation generation() const { return static_cast<Generation>(rule_.configurations().size() - 1); }
+  bool votes_in(Generation generation) const;
+  Term entered_by(std::size_t count, Generation generation) const;
+  bool is_in_session() const;
+
+  void observe(Instant now);
+  bool has_failed(const Sight& sight, Instant now) const;
+  Term next_term(const Sight& sight) const;
+  void follow_terms(const Sight& sight, Instant now);
+  void accept();
+  std::optional<Proposal> open(const Sight& sight) const;
+  std::vector<MemberId> choose_rota(const Sight& sight) const;
+  std::optional<Proposal> propose(Instant now) const;
+
+  const MemberId self_;
+  const Rule& rule_;
+  Word word_;
+  Slot proposed_;
+  std::map<MemberId, Slot> echoes_;
+
+  Slot valid_;
+  Term begun_;  // the last term that a quorum has entered
+  Instant begun_at_ = kLongAgo, valid_at_ = kLongAgo, busy_at_ = kLongAgo;
+  Instant opened_at_ = kNever;  // of the last valid slot's term
+  std::optional<Backlog> backlog_;
+  int failures_ = 0;  // each doubles the timeouts
+  Instant forgiven_at_ = kLongAgo;
+  std::deque<MemberId> stallers_;  // the latest last
+};
+
+}  // namespace tallyrun::order
