@@ -89,7 +89,7 @@ before any code. To begin, read the first three.
 | [Failover to a second node](failover.md) | Who chooses between two nodes of one member? |
 | [Breaking failover, committed rosters and freezes](breaking-failover-and-freezes.md) | How did second sites lose committed batches? |
 | [Why a wiped node took a minute to start](slow-starts.md) | What does a start wait for? |
-| [One order of all streams](one-order.md) | How can sixty ledgers agree on cuts within 1.2 s? A design, not yet built. |
+| [One order of all streams](one-order.md) | How can sixty ledgers agree on cuts within 1.2 s? |
 | [Trimming by lasting watermarks](watermarks.md) | How can trimming go on while somebody is always away? A design, not yet built. |
 
 ## The process
