@@ -16,8 +16,8 @@ namespace tallyrun::store {
 namespace {
 
 constexpr std::string_view kMagic = "TALY";
-constexpr std::array<std::uint32_t, 5> kFormatsRead{kFormatVersionMin, 5, 6, 7,
-                                                    kFormatVersion};  // no release wrote 4
+// No release wrote 4.
+constexpr std::array<std::uint32_t, 6> kFormatsRead{kFormatVersionMin, 5, 6, 7, 8, kFormatVersion};
 constexpr const char* kNewSuffix = ".new";
 constexpr std::size_t kEnvelopeBytes = 24;
 constexpr std::size_t kFileBytesMin = 512;

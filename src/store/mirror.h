@@ -7,7 +7,7 @@
 namespace tallyrun::store {
 
 // The disk format that is written, and the oldest that is read.
-inline constexpr std::uint32_t kFormatVersion = 8, kFormatVersionMin = 3;
+inline constexpr std::uint32_t kFormatVersion = 9, kFormatVersionMin = 3;
 
 // One small value in several files, NAME.0, NAME.1 and so on. They are overwritten in place, which is far
 // cheaper than a rename, and one at a time, so that a power loss can tear only one. One thread at a time.
