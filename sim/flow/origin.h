@@ -6,12 +6,14 @@
 
 #include "sim/flow/node.h"
 #include "sim/flow/stream.h"
+#include "sim/flow/syncs.h"
 
 namespace tallyrun::sim::flow {
 
 class Origin {
  public:
-  Origin(Stream& stream, Duration deadline) : stream_{stream}, deadline_{deadline} {}
+  Origin(Stream& stream, Duration deadline, Duration sync_time = kSyncTime)
+      : stream_{stream}, deadline_{deadline}, sync_time_{sync_time} {}
 
   void run(Node& node, Duration now);
   Duration next_deadline() const;
@@ -26,18 +28,16 @@ class Origin {
   void take_offers(Node& node, Duration now);
   void seal_while_allowed(Node& node, Duration now);
   Block seal(std::size_t block_bytes, Duration now);
-  // When a block that is written now will be durable.
-  Duration sync(Duration now);
 
   Stream& stream_;
-  Duration deadline_;
+  Duration deadline_, sync_time_;
   // The offers between these two wait.
   std::size_t first_waiting_ = 0, first_not_due_ = 0;
   std::size_t waiting_bytes_ = 0;
   Duration seal_at_ = Duration::max();
   std::deque<Block> syncing_;
   Duration sync_delay_{};
-  Duration slow_sync_begin_{}, slow_sync_end_{};  // of the latest, which may still lie ahead
+  Syncs syncs_;
   std::uint64_t saved_bytes_ = 0;
 };
 
