@@ -55,8 +55,10 @@ Rate Dispatcher::pace() const {
 
 std::size_t Dispatcher::train_bytes(MemberId relay, Offset offset) const {
   const std::size_t size = context_.datagram_bytes_to(relay) - (is_parity(offset) ? kParityOffsetBytes : 0);
-  return Context::datagrams_for(routes_.train_bytes(relay), size) *
-         (size - static_cast<std::size_t>(Context::kChunkHeaderBytes + kSequenceBytes));
+  const std::size_t datagrams = Context::datagrams_for(routes_.train_bytes(relay), size);
+  // So that the relay need not cut it. A row of parity is of use only when it is whole.
+  const std::size_t room = is_parity(offset) ? 0 : room_for_riders(datagrams);
+  return datagrams * (size - static_cast<std::size_t>(Context::kChunkHeaderBytes + kSequenceBytes)) - room;
 }
 
 double Dispatcher::burst_allowed() const {

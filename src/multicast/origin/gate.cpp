@@ -43,7 +43,7 @@ double Gate::block_bytes_for(Rate rate) const {
   const auto voters = static_cast<double>(context_.voters);
   // On links so narrow that one block is much work for all relays together, it would fill their queues.
   const double fair = std::min({kBlockBytesFair + kBlockBytesPerVoter * voters, kBlockBytesThrifty,
-                                plan_.output_each.bytes_in(timing.turn_usual())});
+                                plan_.output_each.bytes_in(timing.trips(1, 40))});
   const auto up_to = [&](double bytes, Duration span) { return std::min(bytes, rate.bytes_in(span)); };
   const double wanted =
       std::max({rate.bytes_in(timing.block_span()), up_to(kBlockBytesThrifty, timing.thrifty_block_span()),

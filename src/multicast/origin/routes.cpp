@@ -10,8 +10,8 @@ namespace {
 // has more uplinks than traffic stays partly idle (journal/time-to-commit.md).
 constexpr int kUsualQueueWeight = 6;
 // A block waits for the worst of its relays, so what we have queued at one ourselves counts this many times
-// more in a full network. In an idle one the queues hold no surprises, and a block had better stay near.
-constexpr double kOwnQueueWeight = 6, kOwnQueueWeightMin = 2;
+// on top. With more, it would be spread over so many that one of them is far or slow.
+constexpr double kOwnQueueWeight = 2;
 // A detour counts this many times on top, so that the origins that make way are those with time to spare.
 constexpr int kDetourWeight = 2;
 // If all origins put their blocks off by a millisecond, the queues are that much shorter. So this gain moves
@@ -22,7 +22,7 @@ constexpr double kHoldGainMax = 1.25;
 constexpr double kLoadMin = 0.1;
 // The queues' target grows by this many times the fan-out of one datagram at the mean relay.
 // Queues that move in such steps would otherwise often run dry.
-constexpr double kStepsInTarget = 2;
+constexpr double kStepsInTarget = 1.5;
 // However long the queues, e^-6 of the rate is left, so that the stream keeps moving.
 constexpr double kCorrectionMax = 6;
 // Until the others have planned with it, a stream may outgrow its announcement by a part of itself, and by
@@ -131,8 +131,6 @@ void Routes::give_credit(Route& route, double block_bytes, Duration passed, Inst
 
   const Rate ours = route.used + Rate::of(block_bytes, route.blind) * (route.capacity / capacity_);
   const double load = std::max(route.state.load, std::clamp(plan_.total / capacity_, kLoadMin, 1.0));
-  route.own_weight =
-      std::max(kOwnQueueWeightMin, kOwnQueueWeight * std::pow(std::min(plan_.total / capacity_, 1.0), 2));
   route.credit = std::min(route.capacity, ours / load);
   // One train fills half of the relay's round. On a small uplink of ours it is shorter, or our probes would
   // take it for a standing queue.
@@ -155,7 +153,7 @@ void Routes::predict(Route& route) {
   const double queue = std::max(to_seconds(route.state.queue) + excess / route.credit.bytes_per_second, ours);
   route.arrival = to_seconds(route.way + route.penalty + kDetourWeight * route.detour +
                              kUsualQueueWeight * route.queue_usual) +
-                  queue + route.own_weight * ours;
+                  queue + kOwnQueueWeight * ours;
 }
 
 void Routes::set_hold() {

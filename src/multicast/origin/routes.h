@@ -63,7 +63,6 @@ class Routes {
 
     Duration queue_usual{};
     Rate credit;
-    double own_weight = 0;  // of what we have queued there
     double train_bytes = 0;
     double phase = 0;  // see predict
     Instant phase_drawn = kLongAgo;

@@ -55,7 +55,9 @@ class FanOut {
     std::vector<MemberId> receivers;
   };
 
-  void pack(RelayQueue& queue, TrainBuilder& train, std::size_t datagrams);
+  std::size_t share_of(const QueuedChunk& chunk, const TrainBuilder& train, std::size_t datagrams,
+                       std::size_t size) const;
+  bool pack(RelayQueue& queue, std::size_t share, TrainBuilder& train, std::size_t datagrams);
   Train pack_again(std::size_t datagram_bytes, std::optional<MemberId> spared = {},
                    bool told_only = false) const;
   void announce(const Sent& sent);

@@ -23,6 +23,7 @@ void ReceiveWindow::see(SequenceNumber sequence, Instant now) {
   if (sequence > seen_end_) miss({seen_end_, sequence}, now);
   seen_end_ = std::max(seen_end_, sequence + 1);
   receipts_owed_ = kMentions;
+  has_news_ = true;
 }
 
 void ReceiveWindow::miss(Range sequences, Instant since) {
@@ -67,12 +68,14 @@ void ReceiveWindow::on_left() {
 void ReceiveWindow::give_back(SequenceNumber sequence) {
   miss({sequence, sequence + 1}, kLongAgo);
   receipts_owed_ = kMentions;
+  has_news_ = true;
   receipt_due_ = kLongAgo;
 }
 
 void ReceiveWindow::abandon() {
   if (std::exchange(held_, 0) == 0) return;
   miss({done_end_, seen_end_}, kLongAgo);
+  has_news_ = true;
   receipts_owed_ = kMentions;
 }
 
@@ -91,6 +94,7 @@ RelayReceipt ReceiveWindow::receipt(const Timing& timing, Instant now) {
   std::erase_if(missing_, [](const Missing& missing) { return missing.mentions >= kMentionsMax; });
   receipts_owed_ =
       std::max(receipts_owed_ - 1, !missing_.empty() && missing_.back().mentions < kMentions ? 1 : 0);
+  has_news_ = !missing_.empty() && missing_.back().mentions < kMentions;
   receipt_due_ = now + timing.receipt_interval();
   return receipt;
 }

@@ -20,6 +20,8 @@ class ReceiveWindow {
 
   // Receipts go on while work is held, since silence means a stall.
   Instant receipt_due() const { return held_ > 0 || receipts_owed_ > 0 ? receipt_due_ : kNever; }
+  // Whether the next tells of a chunk's arrival or loss for the first time.
+  bool has_news() const { return has_news_; }
   RelayReceipt receipt(const Timing& timing, Instant now);
 
  private:
@@ -37,6 +39,7 @@ class ReceiveWindow {
   std::size_t held_ = 0;
   std::vector<Missing> missing_;
   int receipts_owed_ = 0;
+  bool has_news_ = false;
   Instant receipt_due_ = kLongAgo;
 };
 

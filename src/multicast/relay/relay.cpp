@@ -143,9 +143,36 @@ std::optional<Train> Relay::next_train(Instant now) {
     }
     Train train = fan_out_.next_train();
     if (!fan_out_.is_in_round()) end_round(now);
-    if (!train.datagrams.empty()) return train;
+    if (!train.datagrams.empty()) return with_receipt(std::move(train), now);
   }
   return std::nullopt;
+}
+
+RelayReceipt Relay::receipt_for(ReceiveWindow& client, Instant now) {
+  RelayReceipt receipt = client.receipt(context_.timing, now);
+  receipt.queue = queue();
+  // A node that does not relay for others says so, or they would hand what it refuses straight back.
+  receipt.penalty = for_others_ ? penalty(now) : context_.timing.round_trip_max;
+  return receipt;
+}
+
+// In a datagram of its own, a receipt costs five times as much.
+Train Relay::with_receipt(Train train, Instant now) {
+  constexpr std::size_t kReceiptBytes = 16;
+  const auto client = clients_.find(train.to);
+  if (client == clients_.end() || client->second.receipt_due() > now ||
+      train.datagrams.size() + kReceiptBytes > train.count() * train.datagram_bytes)
+    return train;
+  TrainBuilder longer{train};
+  longer.add(receipt_for(client->second, now));
+  return longer.finish_for(train.to);
+}
+
+// One that only repeats, or tells what has left, waits for a round to ride on, but not so long that its
+// origin would suspect a stall.
+Instant Relay::receipt_due(const ReceiveWindow& client) const {
+  if (client.receipt_due() == kNever || client.has_news() || !has_train()) return client.receipt_due();
+  return client.receipt_due() + 2 * context_.timing.receipt_interval();
 }
 
 void Relay::poll(Instant now) {
@@ -156,17 +183,9 @@ void Relay::poll(Instant now) {
   }
   if (now < receipts_due_) return;
   receipts_due_ = kNever;
-  const Duration queue = this->queue();
-  // A node that does not relay for others says so, or they would hand what it refuses straight back.
-  const Duration penalty_told = for_others_ ? penalty(now) : context_.timing.round_trip_max;
   for (auto& [origin, client] : clients_) {
-    if (client.receipt_due() <= now) {
-      RelayReceipt receipt = client.receipt(context_.timing, now);
-      receipt.queue = queue;
-      receipt.penalty = penalty_told;
-      outbox_.send(origin, receipt);
-    }
-    receipts_due_ = std::min(receipts_due_, client.receipt_due());
+    if (receipt_due(client) <= now) outbox_.send(origin, receipt_for(client, now));
+    receipts_due_ = std::min(receipts_due_, receipt_due(client));
   }
 }
 

@@ -69,6 +69,9 @@ class Relay {
   bool is_slower_than_retry(MemberId origin) const;
   void dequeue(const Entry& entry);
   Policer::Queue queue_for_policer() const;
+  RelayReceipt receipt_for(ReceiveWindow& client, Instant now);
+  Train with_receipt(Train train, Instant now);
+  Instant receipt_due(const ReceiveWindow& client) const;
   void begin_round(Instant now);
   void end_round(Instant now);
   bool is_shedding(Instant now) const;

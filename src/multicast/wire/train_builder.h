@@ -8,6 +8,10 @@ namespace tallyrun::multicast {
 // The most that segmentation offload takes in one call, with room for the seals.
 inline constexpr std::size_t kTrainBytesMax = 62'000;
 
+// What a short round leaves free in its last datagram, for each receiver's votes and receipt. Unused it costs
+// four bytes of headers, and a datagram of their own would cost fifty.
+constexpr std::size_t room_for_riders(std::size_t datagrams) { return datagrams <= 8 ? 104 : 0; }
+
 // Packs frames into datagrams that lie back to back, all but the last of them full.
 //
 // Datagrams that hold one chunk each are only laid out, at a cost that does not depend on their number. The
@@ -30,6 +34,7 @@ class TrainBuilder {
 
   // Datagrams that have no room for another chunk.
   std::size_t datagrams_full() const;
+  std::size_t size() const { return start_.size() + bytes_.size() + datagrams_laid_out_ * datagram_bytes_; }
   LazyBytes finish();
   Train finish_for(MemberId to) { return {to, finish(), datagram_bytes_}; }
 
@@ -40,7 +45,6 @@ class TrainBuilder {
     ChunkRun chunks;
   };
 
-  std::size_t size() const { return start_.size() + bytes_.size() + datagrams_laid_out_ * datagram_bytes_; }
   std::size_t room() const { return datagram_bytes_ - size() % datagram_bytes_; }
   void pad() { bytes_.resize(bytes_.size() + room()); }
   bool continues(const Chunk& chunk) const;
