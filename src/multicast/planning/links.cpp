@@ -53,8 +53,6 @@ measure::Capacity::Tuning Links::uplink_tuning() const {
 double Links::pace_kept() const {
   constexpr double kLeast = 0.3;
   constexpr double kUnusedPerLost = 2;  // the pacer cannot count what waited in the socket
-  const std::optional<RelayTerms>& terms = context_.report.terms;
-  if (!terms || terms->queue == 0s) return 1;
   return std::max({kLeast, 1 - kUnusedPerLost * part_of_time_lost_,
                    1 / (1 + ratio(context_.timing.host.lateness, Timing::lateness_tolerated()))});
 }
