@@ -34,7 +34,7 @@ void Dispatcher::update_routes(Instant now) {
   for (auto& [id, window] : windows_) window.forget_done(kept_from);
   routes_.update(windows_, block_bytes_usual_, now);
   own_relay_.set_queue_common(routes_.queue_common());
-  rate_ = std::min(routes_.rate(), plan_.ceiling);
+  rate_ = std::min({routes_.rate(), routes_.surge_max(), plan_.ceiling});
   burst_bytes_ = burst_allowed();
   pacer_.set_rate(pace(), 0s, now);
 }
@@ -137,6 +137,10 @@ Instant Dispatcher::next_deadline() const {
 }
 
 Instant Dispatcher::train_due() const {
+  return std::min(chunk_due(), own_relay_.has_train() ? kNever : padder_.train_due());
+}
+
+Instant Dispatcher::chunk_due() const {
   if (!returned_.empty()) return kLongAgo;
   const bool has_bytes = has_bytes_to_send_again() || (!fresh_.empty() && plan_.turn.for_next_block);
   return has_bytes ? pacer_.clear_at(burst_bytes_) : kNever;
@@ -205,7 +209,7 @@ std::pair<MemberId, Piece> Dispatcher::assign() {
 }
 
 std::optional<Train> Dispatcher::next_train(Instant now) {
-  while (now >= train_due()) {
+  while (now >= chunk_due()) {
     if (!returned_.empty() && is_parity(returned_.front().offset)) {
       returned_.pop_front();  // it would come too late
       continue;
@@ -218,7 +222,7 @@ std::optional<Train> Dispatcher::next_train(Instant now) {
     own_relay_.add_own(piece.offset, std::move(piece.bytes), now, /*late=*/piece.relays_tried > 0,
                        piece.age(now));
   }
-  return std::nullopt;
+  return own_relay_.has_train() ? std::nullopt : padder_.next_train(now);
 }
 
 Train Dispatcher::first_hop(MemberId relay, Piece piece, Instant now) {

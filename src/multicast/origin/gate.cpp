@@ -84,7 +84,8 @@ Admission Gate::admission(std::size_t waiting_bytes, Instant now) {
                                             first_turn_}),
           .block_bytes = static_cast<std::size_t>(block_bytes),
           .linger = plan_.contended ? timing.linger() : 0s,
-          .rate = std::min(rate, plan_.allowance)};
+          // A surge is held back for less time than a batch may wait.
+          .rate = std::min(dispatcher_.routes().rate(), plan_.allowance)};
 }
 
 Rate Gate::demand(Instant now) const {

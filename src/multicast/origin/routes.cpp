@@ -28,6 +28,9 @@ constexpr double kCorrectionMax = 6;
 // Until the others have planned with it, a stream may outgrow its announcement by a part of itself, and by
 // what its own relay has free or by most of an equal share, since all origins may start in the same instant.
 constexpr double kSurge = 1.25, kEqualShares = 0.7, kEqualShareMin = 0.02;
+// Likewise by this part of what the narrowest downlink has free, or of all of it. No queue of ours would warn
+// us if several origins surged into the same room.
+constexpr double kOfFreeIntake = 1.0 / 3, kOfIntake = 0.03;
 // Slow start: each byte that is confirmed while the queues are empty earns this many more.
 constexpr double kGrowth = 4;
 
@@ -197,6 +200,11 @@ void Routes::set_rate(const SendWindows& windows, Instant now) {
   const Duration alarming = std::max<Duration>(excess - timing.relay_queue_target(), 0s);
   const double exponent = ratio(excess + 2 * alarming, timing.rate_response());
   rate_ = std::min({plan_.allowance, starting, capacity_}) * std::exp(-std::min(exponent, kCorrectionMax));
+}
+
+Rate Routes::surge_max() const {
+  return relays_.rate_announced * kSurge +
+         std::max(plan_.intake_free * kOfFreeIntake, plan_.intake_least * kOfIntake);
 }
 
 MemberId Routes::quickest(std::optional<MemberId> avoided) const {

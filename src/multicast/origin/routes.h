@@ -28,6 +28,8 @@ class Routes {
 
   // What we may admit.
   Rate rate() const { return rate_; }
+  // What the receivers have room for, until the others have planned with a surge of ours.
+  Rate surge_max() const;
   // Of the relays that can be used, together.
   Rate capacity() const { return capacity_; }
   // Their mean queue, or its target if that is longer.

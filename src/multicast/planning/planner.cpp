@@ -48,6 +48,7 @@ void Planner::solve(Instant now) {
 
   apply_floor(network, now);
   plan_.unhindered = floor_.unhindered();
+  plan_.padding = floor_.padding();
   const Rate floor = std::min(floor_.rate(), plan_.unhindered * ReceiverFloor::kPart);
   lineup_.apply(network.members, network.sites, floor, now);
   plan_.turn = lineup_.turn();
@@ -132,6 +133,9 @@ void Planner::share_out(const Network& network) {
   for (std::size_t i = 0; i < fair.size(); ++i) plan_.fair_rates[index_of(network.members[i])] = fair[i];
   plan_.total = std::accumulate(fair.begin(), fair.end(), Rate{});
   plan_.rate = fair[0];
+  plan_.intake_free = kUnlimited;
+  for (std::size_t i = 1; i < fair.size(); ++i)
+    plan_.intake_free = std::min(plan_.intake_free, network.sites[i].downlink - (plan_.total - fair[i]));
 }
 
 // A member does not download its own stream. So where several downlinks are full, the optimum gives those
