@@ -218,5 +218,74 @@ TEST_F(Voters, AFloodOfQueriesDrawsABoundedAnswer) {
   EXPECT_LT(bytes_sent, 8 * VoteWriter::kQueuedMax);
 }
 
+// Member 3 is away, so member 4 needs every other voter's votes. Those on two more streams share a MAC.
+class BundledVotes : public Voters {
+ protected:
+  static constexpr MemberId kSound = member_at(3), kStalled = member_at(4);
+
+  BundledVotes() {
+    for (const std::size_t index : {0, 1, 2}) {
+      for (const MemberId origin : {kSound, kStalled}) node(index).set_current(origin, true);
+    }
+  }
+  void give(std::size_t index, MemberId origin, Height at, std::uint64_t history = 0) {
+    const Link block = link(at, 2 * history + index_of(origin));
+    node(index).on_block(origin, block);
+    node(index).on_synced(origin, block.tip);
+  }
+  // But for the stalled stream at member 4.
+  void grow() {
+    ++height;
+    give(4, kSound, height);
+    for (const std::size_t index : {0, 1, 2}) give(index, kSound, height), give(index, kStalled, height);
+    run();
+  }
+  Height read() { return node(4).committed(kSound).height; }
+
+  Height height = 0;
+};
+
+TEST_F(BundledVotes, TakeOneMacAndCountOnceAllTheirBlocksHaveCome) {
+  grow();
+  EXPECT_EQ(bytes_sent, 3 * 4 * (2 + 5 + 2));
+  EXPECT_EQ(read(), 0);
+  give(4, kStalled, 1);
+  run();
+  EXPECT_EQ(read(), 1);
+  EXPECT_EQ(node(4).committed(kStalled).height, 1);
+}
+
+TEST_F(BundledVotes, CountForNoOtherHistoryWhichHoldsUpNoOtherStream) {
+  give(4, kStalled, 1, /*history=*/1);
+  grow();
+  EXPECT_EQ(read(), 0);
+  run();
+  EXPECT_EQ(read(), 1);
+  run(5s);
+  EXPECT_EQ(node(4).committed(kStalled).height, 0);
+}
+
+TEST_F(BundledVotes, LetAStalledStreamDelayOthersOnlyBrieflyAndEverMoreRarely) {
+  int late = 0;
+  for (int count = 0; count < 2000; ++count) {
+    grow();
+    ASSERT_LE(height - read(), 4);
+    late += read() < height ? 1 : 0;
+  }
+  EXPECT_LT(late, 30);
+}
+
+TEST_F(BundledVotes, ThatWaitAreCancelledByTheirVotersStart) {
+  store({2}, 1);
+  run(200ms);
+  grow();
+  start(2);
+  store({2}, 1);
+  run();
+  give(4, kStalled, 1);
+  run();
+  EXPECT_EQ(read(), 0);
+}
+
 }  // namespace
 }  // namespace tallyrun::quorum
