@@ -114,7 +114,8 @@ struct Scenario {
   Duration deadline = 2s;
   Duration burst_on{}, burst_off{};
   std::vector<Site> sites;
-  std::vector<Event> events;  // ordered by `begin`
+  std::vector<Event> events;           // ordered by `begin`
+  std::vector<std::size_t> committee;  // the sites that vote, unless it is empty: see voters.h
 
   Duration load_end() const { return warmup + measure; }
   bool scores(Duration time) const { return warmup <= time && time < load_end(); }
