@@ -89,7 +89,7 @@ before any code. To begin, read the first three.
 | [Failover to a second node](failover.md) | Who chooses between two nodes of one member? |
 | [Breaking failover, committed rosters and freezes](breaking-failover-and-freezes.md) | How did second sites lose committed batches? |
 | [Why a wiped node took a minute to start](slow-starts.md) | What does a start wait for? |
-| [One order of all streams](one-order.md) | How can sixty ledgers agree on cuts within 1.2 s? A design, not yet built. |
+| [One order of all streams](one-order.md) | How can sixty ledgers agree on cuts within 1.2 s? |
 | [Trimming by lasting watermarks](watermarks.md) | How can trimming go on while somebody is always away? A design, not yet built. |
 
 ## The process
@@ -458,7 +458,7 @@ An L lost data or gave a wrong answer, an S was a crash or a security hole, and 
 | [standbys across a split](bug-standbys-across-a-split.md) | Second nodes took over in both halves of a split. Both committed, or neither did after the heal. |
 | [two last resorts](bug-two-last-resorts.md) | Two sides that had removed and erased each other reported no conflict. |
 | [upgrade never starts](bug-upgrade-never-starts.md) | A roster that only one voter had kept an upgraded network from starting. |
-| [withheld vote](bug-withheld-vote.md) | A forking voter leaves ledgers at different places, until it is removed. |
+| [withheld vote](bug-withheld-vote.md) | A forking voter left ledgers at different places. Two liars still can, and no rule prevents that for nothing. |
 
 ## Finding out
 

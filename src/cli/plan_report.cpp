@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 #include <tuple>
 
+#include "cli/committee_report.h"
 #include "custody/state/periods.h"
 #include "multicast/members/heartbeats.h"
 #include "node/units.h"
@@ -136,9 +137,11 @@ double bytes_retained(const PlannedNetwork& network, const plan::Advice& advice)
 // Everybody keeps all that the absent member lacks, up to the longest lag.
 double bytes_for_an_absence(const PlannedNetwork& network, const plan::Advice& advice) {
   const ledger::Roster& roster = network.roster;
-  const Duration kept = roster.longest_lag > 0s ? std::min(network.absence, roster.longest_lag) : network.absence;
+  const Duration kept =
+      roster.longest_lag > 0s ? std::min(network.absence, roster.longest_lag) : network.absence;
   const double bytes = advice.optimum.bytes_in(kept);
-  return roster.longest_lag_bytes > 0 ? std::min(bytes, static_cast<double>(roster.longest_lag_bytes)) : bytes;
+  return roster.longest_lag_bytes > 0 ? std::min(bytes, static_cast<double>(roster.longest_lag_bytes))
+                                      : bytes;
 }
 
 std::string as_size(double bytes) {
@@ -172,7 +175,7 @@ std::string plan_as_text(const PlannedNetwork& network) {
     text += "The links can carry that.\n";
   }
   return text + "\nThese are ceilings without headers. Plan on nine tenths of them.\n" +
-         disks(network, advice);
+         disks(network, advice) + committee_as_text(network);
 }
 
 std::string plan_as_json(const PlannedNetwork& network) {
@@ -188,6 +191,7 @@ std::string plan_as_json(const PlannedNetwork& network) {
             {"all_uplinks_full", advice.all_uplinks_full},
             {"uplinks_full_of_own_stream", names_of(advice.uplinks_full_of_own_stream)},
             {"downlinks_full", names_of(advice.downlinks_full)},
+            {"committee", committee_as_json(network)},
             {"needs", nullptr},
             {"upgrades", Json::array()}};
   if (advice.needs) {

@@ -28,6 +28,8 @@ class Routes {
 
   // What we may admit.
   Rate rate() const { return rate_; }
+  // What the receivers have room for, until the others have planned with a surge of ours.
+  Rate surge_max() const;
   // Of the relays that can be used, together.
   Rate capacity() const { return capacity_; }
   // Their mean queue, or its target if that is longer.
@@ -63,7 +65,6 @@ class Routes {
 
     Duration queue_usual{};
     Rate credit;
-    double own_weight = 0;  // of what we have queued there
     double train_bytes = 0;
     double phase = 0;  // see predict
     Instant phase_drawn = kLongAgo;
