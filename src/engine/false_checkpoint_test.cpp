@@ -119,16 +119,19 @@ TEST_F(FalseCheckpoint, IsTakenOnlyIfItMatchesItsSeal) {
   Bytes twice = history.state.numbers.encode();
   Writer{twice}.bytes(history.state.numbers.encode());
   checkpoints[2].producers = twice;  // until no honest copy was small enough to be fetched
-  network.passes = [](std::size_t from, std::size_t, ByteView datagram) {
-    return from == 4 ||
-           (!carries_fragment(datagram, custody::Subject::Kind::kCheckpoint) && !carries_chunk(datagram));
-  };
+  for (const std::size_t member : {1, 2, 3}) {
+    network.kill(member);  // or its memory would still supply the block
+    network.start(member);
+  }
+  lose_fragments(network, custody::Subject::Kind::kCheckpoint,
+                 [](std::size_t from, std::size_t) { return from != 4; });
   network.wipe(0);
   network.start(0);
   for (const ledger::Checkpoint& checkpoint : checkpoints) {
     announce({0}, checkpoint);
     const std::uint64_t refused = network.status(0).counters.malformed_messages;
-    ASSERT_TRUE(network.run_until([&] { return network.status(0).counters.malformed_messages > refused; }));
+    ASSERT_TRUE(network.run_until([&] { return network.status(0).counters.malformed_messages > refused; }))
+        << &checkpoint - checkpoints.data() << stream_at(0).floor.height << stream_at(0).floor_unproven;
     EXPECT_EQ(stream_at(0).floor.height, 0);
   }
   announce({0}, checkpoint_after(history));
@@ -369,7 +372,7 @@ TEST_P(SilentLiar, DoesNotMakeAWipedNodeSkipBeyondTheHonestVotersFloor) {
     return from != 4 || to != 0 || !carries<custody::Keeping>(datagram);
   };
   network.start(0);
-  custody::Note note{.floor = second.tip.height, .floors = 1};
+  custody::Note note{.floor = second.tip.height, .floors = kUnheardOf};
   for (const Instant end = network.now + 40s; network.now < end; network.run(100ms)) {
     note.pulse.epoch += GetParam() ? 1 : 0;
     network.tell(4, 0, note);

@@ -1,7 +1,7 @@
 // Floors among honest members whose roster changes, or whose disks are lost.
 #include <gmock/gmock.h>
 
-#include "engine/test_network.h"
+#include "engine/test_lists.h"
 
 namespace tallyrun::engine {
 namespace {
@@ -91,12 +91,8 @@ TEST_F(Floor, IsRenewedAlsoByAnOriginThatHasRestartedSince) {
 TEST_F(Floor, ReachesAMemberThatLacksItWhenItsOtherSignerIsRemoved) {
   for (const std::size_t removed : {1, 2}) {
     begin(3);
-    network->passes = [](std::size_t from, std::size_t, ByteView datagram) {
-      return from == 0 || std::ranges::none_of(messages_in(datagram), [](const custody::Message& message) {
-               const auto* request = std::get_if<custody::FragmentRequest>(&message);
-               return request != nullptr && request->subject.kind == custody::Subject::Kind::kFloors;
-             });
-    };
+    lose_fragments(*network, custody::Subject::Kind::kFloors,
+                   [](std::size_t, std::size_t to) { return to != 0; });
     network->save(0, 2, "b");
     ASSERT_TRUE(network->run_until_trimmed(0, 0, 3));
     remove(removed, 0);

@@ -66,7 +66,7 @@ TEST_F(Clone, LeavesItsOriginVouchingOnlyForBatchesThatItsLogHas) {
 }
 
 // Every ledger has read the batch, and it is trimmed. That every member has lost it too makes it no orphan.
-TEST(LostFloor, ThatTurnsUpIsAFork) {
+TEST(LostFloor, ThatTurnsUpHaltsItsHolderAndMovesNobodyElse) {
   TestNetwork network{3};
   network.set_retention(1s);
   network.start_all();
@@ -83,8 +83,12 @@ TEST(LostFloor, ThatTurnsUpIsAFork) {
   network.run(1s);
   network.rewind(1, *backup);
   network.start(1);
-  for (const std::size_t index : {0, 1, 2})
-    EXPECT_TRUE(network.run_until([&] { return network.status(index).streams[0].forked; })) << index;
+  EXPECT_TRUE(network.run_until([&] { return network.status(1).streams[0].forked; }));
+  network.run(30s);
+  for (const std::size_t index : {0, 2}) {
+    EXPECT_EQ(network.status(index).streams[0].tip.next_sequence, 2) << index;
+    EXPECT_EQ(network.read_committed(index, 0), Payloads{"b"}) << index;
+  }
 }
 
 // Every copy of a long block is lost, and the stream goes on without it and is trimmed. Then a backup brings

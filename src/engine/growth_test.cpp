@@ -95,7 +95,7 @@ TEST(Growth, DoesNotMakeAWipedNodeTakeALoneFoundersFloorOnThatOneSignature) {
   network.run(30s);
   EXPECT_EQ(network.status(1).streams[0].floor.next_sequence, 1);
 
-  network.tell(0, 1, {.floors = 1, .echo = {network.status(1).incarnation}});
+  network.tell(0, 1, {.floors = kUnheardOf, .echo = {network.status(1).incarnation}});
   network.run(30s);
   EXPECT_EQ(network.state(1), custody::State::kRecovering);
   EXPECT_EQ(network.status(1).streams[0].floor.next_sequence, 1) << "nor on the founder's note";

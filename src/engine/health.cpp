@@ -10,7 +10,7 @@ void Health::tick(Instant now) {
   awaits_origins_ = now < heard_majority_at_.value_or(now) + 2 * context_.periods.lease();
   std::map<MemberId, std::uint64_t> damaged_before = std::exchange(damaged_, {});
   for (const auto& [origin, range] : parts_.archive->unreadable()) {
-    // A new keeper fetches that only for the sake of others.
+    // It has taken back a trim, and fetches that only for the sake of others.
     if (range.end <= parts_.archive->extent(origin).untrimmed && !parts_.states.lacks_base(origin)) continue;
     const ledger::StreamEnd* closed = context_.end_of(origin);
     // What no other voter has had is not committed, so no ledger waits for it.

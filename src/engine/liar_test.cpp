@@ -155,7 +155,7 @@ TEST_F(Liar, CannotMakeANodeTakeAnUnreadableFloorOfItsOwn) {
   EXPECT_TRUE(network.run_until([&] { return network.status(0).counters.malformed_messages > 0; }));
   restart(0);
   ASSERT_TRUE(network.run_until_serving(0));
-  EXPECT_EQ(network.save(0, 1, "a").sequence, 1);
+  EXPECT_EQ(network.save(0, 2, "b").sequence, 2);
 }
 
 // m0 saves a batch, and gets a new key. The liar has stolen the old one, which the operator has retired.

@@ -69,7 +69,7 @@ class HostileOrigin : public testing::Test {
   void announce(const Members& members, const ledger::Checkpoint& checkpoint) {
     for (const std::size_t member : members) {
       announced[member_at(member)] = checkpoint;
-      network.tell(4, member, {.floor = checkpoint.tip.height, .watermarks = 1, .floors = 1});
+      network.tell(4, member, {.floor = checkpoint.tip.height, .watermarks = 1, .floors = kUnheardOf});
     }
   }
 

@@ -6,6 +6,9 @@
 
 namespace tallyrun::engine {
 
+// As the counter in a note, so that the list is always fetched.
+inline constexpr std::uint64_t kUnheardOf = UINT32_MAX;
+
 // Answers a request for lists or a checkpoint. The floors are that checkpoint, and are signed with `key`
 // whoever they name. Each answer is newer than the last.
 inline void answer_with(TestNetwork& network, std::size_t liar, MemberId peer,
@@ -40,7 +43,7 @@ inline void offer_floor(TestNetwork& network, std::size_t liar, std::size_t memb
                     key_of ? key_of(request->subject.origin) : test_key(liar));
     }
   };
-  network.tell(liar, member, {.floors = 1});
+  network.tell(liar, member, {.floors = kUnheardOf});
 }
 
 inline bool carries_fragment(ByteView datagram, custody::Subject::Kind kind) {
@@ -48,6 +51,25 @@ inline bool carries_fragment(ByteView datagram, custody::Subject::Kind kind) {
     const auto* fragment = std::get_if<custody::Fragment>(&message);
     return fragment != nullptr && fragment->subject.kind == kind;
   });
+}
+
+// From now on such fragments are lost, but nothing that shares a datagram with them.
+inline void lose_fragments(TestNetwork& network, custody::Subject::Kind kind,
+                           std::function<bool(std::size_t from, std::size_t to)> is_lost) {
+  network.passes = [=, &network](std::size_t from, std::size_t to, ByteView datagram) {
+    if (!is_lost(from, to) || !network.node(to).engine) return true;
+    Bytes rest;
+    Writer writer{rest};
+    for (Reader in{datagram}; in.left() > 0;) {
+      const std::size_t begin = datagram.size() - in.left();
+      std::ignore = multicast::read_frame(in);
+      const ByteView frame = datagram.subspan(begin, datagram.size() - in.left() - begin);
+      if (!carries_fragment(frame, kind)) writer.bytes(frame);
+    }
+    if (rest.size() == datagram.size()) return true;
+    if (!rest.empty()) network[to].on_datagram({member_at(from), rest, network.now}, network.now);
+    return false;
+  };
 }
 
 }  // namespace tallyrun::engine

@@ -361,9 +361,8 @@ TEST_F(Trimming, AWipedNodeThatReachesNoHolderOfItsGapGoesOnFromTheCheckpoint) {
 
 // A consumer that came after the floor keeps m2 from trimming, but nobody could mend those blocks any more.
 TEST_F(Trimming, DamageBelowTheFloorIsGivenUpWhileTheOriginIsAway) {
-  network.passes = [](std::size_t, std::size_t to, ByteView datagram) {
-    return to != 2 || !carries_fragment(datagram, custody::Subject::Kind::kFloors);
-  };
+  lose_fragments(network, custody::Subject::Kind::kFloors,
+                 [](std::size_t, std::size_t to) { return to == 2; });
   for (std::uint64_t number = 1; number <= 4; ++number) network.save(0, number, std::string(5000, 'a'));
   ASSERT_TRUE(network.run_until_trimmed(0, 0, 5));
   ASSERT_TRUE(network[2].enrol("late", {}, custody::Scope::kAllStreams, network.now).ok());

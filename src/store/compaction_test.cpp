@@ -116,7 +116,7 @@ TEST_F(MostlyPinned, GivesBackTheRestOnceTheDiskFills) {
   expect_whole(kept);
 }
 
-// As a keeper during an absence: one small stream is kept, and a large one is trimmed after a while.
+// As beside a stopped consumer: one small stream is kept, and a large one is trimmed after a while.
 class PinnedStream : public ArchiveFixture, public testing::WithParamInterface<std::size_t> {
  protected:
   void SetUp() override {

@@ -93,8 +93,8 @@ absl::StatusOr<std::vector<MemberId>> Inventory::unreached(const quorum::Tips& t
   return origins;
 }
 
-// A new keeper fetches what it had trimmed only for the sake of other members. After a restart, only the
-// release tells such a hole from damage.
+// A node that has taken back a trim fetches that only for the sake of others. After a restart, only its
+// announcement tells such a hole from damage.
 bool Inventory::is_needed_here(const store::Damage& hole) const {
   const store::Extent extent = archive_.extent(hole.origin);
   const ledger::Sequence released = released_.of(hole.origin);
