@@ -1,11 +1,12 @@
 """What the members keep for one that is away or lags, and for how long."""
 
+import re
 import shutil
 import subprocess
 import unittest
 
 import tallyrun
-from network import PROGRAM, eventually, lay_out, run, start
+from network import PROGRAM, Process, eventually, lay_out, run, start
 
 OWED = 2
 
@@ -46,8 +47,9 @@ class Network(unittest.TestCase):
         self.present += start([member])
 
     def expect_a_gap(self, member):
-        reading = run(PROGRAM, "tail", "--config", member.config, "--consumer", "books", "--count", 1, expect=4)
-        self.assertIn("trimmed", reading)
+        tail = Process(self, member.home / "tail.log", PROGRAM, "tail", "--config", member.config, "--consumer", "books")
+        tail.start()
+        eventually(lambda: re.search(f"batch {OWED} of .* is trimmed", tail.log.read_text()), "the reader to be told")
 
 
 class AnAbsentMembersBatch(Network):

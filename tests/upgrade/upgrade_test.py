@@ -233,7 +233,13 @@ class ABacklogOfFormat8(Unpacked):
 
     def check_backlog(self):
         network, owed = self.network, self.expected["owed"]
-        network.start(*PRESENT)
+        for node in PRESENT:
+            network.launch(node)
+        # All have rebooted, so they would wait for the absent member.
+        for node in PRESENT:
+            ways = (("declare-current",), ("status", "--wait", 1))
+            config = "--config", f"{node}/node.toml"
+            eventually(lambda: any(network.attempt(*words, *config).returncode == 0 for words in ways), node)
         eventually(lambda: network.status("node0")["pinned_by"] == [len(PRESENT)], "the absent member to be named")
         for node, before in self.expected["extents"].items():
             for origin, (first, end) in network.extents(node).items():

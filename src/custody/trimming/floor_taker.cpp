@@ -36,22 +36,22 @@ void FloorTaker::take_own(MemberId origin, Instant now) {
     floors_.add(*floor, now);
 }
 
+// The highest tip that is proven, at first. Perhaps nobody has that one any more, so after a lease it tries all.
 void FloorTaker::seek_anothers(MemberId origin, Instant now) {
-  const auto namings = tally_.namings(origin);
-  for (const auto& [tip, voters] : namings) {
-    if (floors_.has_taken_order(origin) || !is_proven(origin, tip, voters, now)) continue;
-    unproven_.erase(origin);
-    if (!tally_.is_foreign(origin, tip)) break;
-    std::optional<MemberId> holder = voters[random_.below(voters.size())];
-    if (holder == context_.self || !context_.carrier.is_live(*holder, now))
-      holder = context_.random_live_peer(random_, now);
-    if (holder)
-      downloads_.fetch({Subject::Kind::kCheckpoint, origin}, *holder, floors_.size_max(origin), now,
-                       tip.height);
-    return;
-  }
+  auto namings = tally_.namings(origin);
   if (namings.empty() || floors_.has_taken_order(origin)) return void(unproven_.erase(origin));
+  const std::vector<MemberId> claimants = namings.front().second;
+  std::erase_if(namings, [&](const auto& it) { return !is_proven(origin, it.first, it.second, now); });
+  if (namings.empty()) return await_proof(origin, claimants, now);
+  if (!tally_.is_foreign(origin, namings.front().first)) return void(unproven_.erase(origin));
   await_proof(origin, namings.front().second, now);
+  const bool is_overdue = awaits_proof(origin) && now - unproven_.at(origin).since >= context_.periods.lease();
+  const auto& [tip, voters] = namings[is_overdue ? random_.below(namings.size()) : 0];
+  std::optional<MemberId> holder = voters[random_.below(voters.size())];
+  if (holder == context_.self || !context_.carrier.is_live(*holder, now))
+    holder = context_.random_live_peer(random_, now);
+  if (holder)
+    downloads_.fetch({Subject::Kind::kCheckpoint, origin}, *holder, floors_.size_max(origin), now, tip.height);
 }
 
 // A voter may believe what it has signed itself, on whichever disk.
