@@ -76,7 +76,7 @@ void Inbox::route(MemberId peer, const Message& message, Instant now) {
       [&](const ChainQuery& query) { on_chain_query(peer, query, now); },
       [&](const ChainReply& reply) { on_chain_reply(peer, reply, now); },
       [&](const Fork& fork) { on_fork(fork, now); },
-      [&](const FragmentRequest& wanted) { serve(peer, wanted); },
+      [&](const FragmentRequest& wanted) { serve(peer, wanted, now); },
       [&](const Fragment& fragment) {
         if (const std::optional<Bytes> document = parts_.downloads.on_fragment(peer, fragment, now))
           on_fetched(peer, fragment.subject, *document, now);
@@ -138,14 +138,14 @@ void Inbox::on_chain_reply(MemberId peer, const ChainReply& reply, Instant now) 
   disputes_.on_chain_reply(peer, reply, now);
 }
 
-void Inbox::serve(MemberId peer, const FragmentRequest& request) {
+void Inbox::serve(MemberId peer, const FragmentRequest& request, Instant now) {
   switch (request.subject.kind) {
     case Kind::kRoster:
       return parts_.rosters.on_fragment_request(peer, request);
     case Kind::kMotion:
       return parts_.succession.on_fragment_request(peer, request);
     case Kind::kCheckpoint:
-      return parts_.floor_taker.on_request(peer, request);
+      return parts_.floor_taker.on_request(peer, request, now);
     case Kind::kOrphans:
       return parts_.orphan_holder.on_request(peer, request);
     case Kind::kWatermarks:

@@ -30,7 +30,7 @@ class Inbox {
   void on_fork(const custody::Fork& fork, Instant now);
   void on_chain_query(MemberId peer, const custody::ChainQuery& query, Instant now);
   void on_chain_reply(MemberId peer, const custody::ChainReply& reply, Instant now);
-  void serve(MemberId peer, const custody::FragmentRequest& request);
+  void serve(MemberId peer, const custody::FragmentRequest& request, Instant now);
   void on_fetched(MemberId peer, custody::Subject subject, ByteView document, Instant now);
 
   Parts& parts_;

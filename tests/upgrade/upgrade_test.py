@@ -246,8 +246,8 @@ class ABacklogOfFormat8(Unpacked):
                 self.assertLessEqual(first, before[origin][0])
                 self.assertEqual(end, before[origin][1])
         network.start(ABSENT)
-        read = network.at(ABSENT, "tail", "--consumer", "books", "--count", len(owed))
-        self.assertEqual(sorted(read.splitlines(), key=lambda payload: payload.split()[0]), owed)
+        read = network.ask(ABSENT, "tail", "--consumer", "books", "--count", len(owed))
+        self.assertEqual([b64decode(batch[-1]).decode() for batch in in_order(read)], owed)
         for node in (*PRESENT, ABSENT):
             eventually(lambda: all(first == end for first, end in network.extents(node).values()), f"{node} to trim")
 

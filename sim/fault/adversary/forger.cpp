@@ -197,7 +197,8 @@ Bytes Forger::floors(MemberId forger, MemberId signer, MemberId victim) {
   std::vector<ledger::VoterFloor> streams;
   for (const Machine& origin : world_.machines) {
     const ledger::Tip tip = checkpoint(origin.id(), victim).value_or(ledger::Checkpoint{}).tip;
-    streams.push_back({tip, tip.height, dice_.chance(0.5) ? tip.next_sequence : 1, {victim}});
+    streams.push_back({tip, tip.height, dice_.chance(0.5) ? tip.next_sequence : 1, {victim}, tip,
+ static_cast<ledger::Incarnation>(dice_.below(4))});
   }
   return forge_list(forger, signer, std::move(streams));
 }

@@ -20,7 +20,7 @@ class Checkpoints {
   // Null unless it is at hand. It may be costly.
   using AtEnd = std::function<std::optional<ledger::Checkpoint>(MemberId origin)>;
   // The last checkpoint that each has been given is kept for it.
-  enum class Use { kWatermark, kVotersFloor, kOwnFloor, kOverdue, kEnd };
+  enum class Use { kWatermark, kVotersFloor, kOwnFloor, kOverdue, kAsked, kEnd };
   enum class Place { kOnCopy, kElsewhere, kBeingRead, kUnknown };
 
   Checkpoints(const Context& context, const Keeper& keeper, const Feed& feed, const Floors& floors,
@@ -67,7 +67,7 @@ class Checkpoints {
   };
   struct Stream {
     std::map<std::uint64_t, ledger::Checkpoint> noted;           // by height
-    std::array<Wish, 5> wishes;                                  // by use
+    std::array<Wish, 6> wishes;                                  // by use
     std::map<std::uint64_t, std::optional<ledger::Mark>> marks;  // by height, as read
     std::set<std::uint64_t> to_read;
     std::uint64_t floor = 0, top = 0;  // heights; nothing above the second is known

@@ -7,14 +7,30 @@ void FloorTaker::tick(Instant now) {
     take_own(member->id, now);
     seek_anothers(member->id, now);
   }
-  // Voters that have lost their disks, this one among them, may have named more before.
+  // Voters that have lost their disks, this one among them, may have named more before. And a liar may have
+  // shown its list to only one voter, which then stands at a floor that no other names.
   // It asks ever less often, since a liar may name a floor for ever.
-  if (unproven_.empty()) askings_ = 0;
-  if (unproven_.empty() || now < ask_at_) return;
+  outdone_since_ = is_outdone() ? std::min(outdone_since_, now) : kNever;
+  const bool lacks_lists = !unproven_.empty() || outdone_since_ < now - context_.periods.lease();
+  if (!lacks_lists) askings_ = 0;
+  if (!lacks_lists || now < ask_at_) return;
   ask_at_ = now + std::min(context_.periods.heartbeat * (askings_++ / 8), context_.periods.lease());
   if (context_.is_voter(context_.self)) lists_.fetch_copy({Subject::Kind::kFloors, context_.self}, now);
   const std::vector<MemberId>& voters = context_.other_voters;
   if (!voters.empty()) lists_.fetch_copy({Subject::Kind::kFloors, voters[turn_++ % voters.size()]}, now);
+}
+
+// Another voter has taken a floor for which this one has no proof.
+bool FloorTaker::is_outdone() const {
+  if (!context_.is_voter(context_.self)) return false;
+  return std::ranges::any_of(context_.other_voters, [&](MemberId voter) {
+    const std::vector<ledger::VoterFloor>& streams = lists_.last_floors_of(voter).streams;
+    for (std::size_t index = 0; index < std::min(streams.size(), context_.id_limit); ++index) {
+      const MemberId origin = member_at(index);
+      if (streams[index].taken.height > std::max(tally_.reached(origin).height, floors_.height(origin))) return true;
+    }
+    return false;
+  });
 }
 
 // A copy that begins at a floor is of no use to a node that has lost its disk, unless the lists outlast a crash
@@ -99,10 +115,13 @@ void FloorTaker::await_proof(MemberId origin, std::span<const MemberId> voters, 
                   context_.name_of(origin), shown.next_sequence, context_.names_of(voters)));
 }
 
-void FloorTaker::on_request(MemberId peer, const FragmentRequest& request) {
+// One that is not at hand is made, if the peer goes on asking.
+void FloorTaker::on_request(MemberId peer, const FragmentRequest& request, Instant now) {
   const MemberId origin = request.subject.origin;
   if (context_.roster->find_present_or_former(origin) == nullptr) return;
   const ledger::Checkpoint* checkpoint = checkpoints_.last_within(origin, {.height = request.since});
+  if (checkpoint != nullptr && checkpoint->tip.height < request.since && request.since <= checkpoints_.settled(origin))
+    checkpoint = checkpoints_.reach(origin, Checkpoints::Use::kAsked, {.height = request.since}, now);
   if (checkpoint == nullptr || checkpoint->seal.height == 0) checkpoint = &floors_.voted(origin);
   if (checkpoint->tip.height > 0)
     downloads_.serve(peer, request, checkpoint->tip.height, encode(*checkpoint));

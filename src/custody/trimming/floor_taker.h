@@ -33,7 +33,7 @@ class FloorTaker {
         floors_{floors},
         on_stray_{std::move(on_stray)} {}
 
-  void on_request(MemberId peer, const FragmentRequest& request);
+  void on_request(MemberId peer, const FragmentRequest& request, Instant now);
   void on_fetched(MemberId origin, ByteView document, Instant now);
   void tick(Instant now);
 
@@ -52,6 +52,7 @@ class FloorTaker {
     Instant since;
   };
 
+  bool is_outdone() const;
   std::uint64_t reached_on_disk(MemberId origin);
   void take_own(MemberId origin, Instant now);
   void seek_anothers(MemberId origin, Instant now);
@@ -77,7 +78,7 @@ class FloorTaker {
   std::map<MemberId, Unproven> unproven_;  // by origin
   std::size_t turn_ = 0;                   // among the voters
   std::int64_t askings_ = 0;
-  Instant ask_at_ = kLongAgo;
+  Instant ask_at_ = kLongAgo, outdone_since_ = kNever;
 };
 
 }  // namespace tallyrun::custody
