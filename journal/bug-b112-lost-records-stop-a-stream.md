@@ -8,7 +8,7 @@
 
 **Fix.** A node that finds no checkpoint on its copy takes its trim back, as a new keeper does. It fetches the blocks from the floor on, rebuilds the state, and trims them again.
 
-**Test.** `Keepers.SupplyANodeThatHasLostEveryCheckpointOnItsCopy`.
+**Test.** `Watermarks.LetANodeGoOnThatHasLostEveryCheckpoint…`.
 
 **Cost.** It needs room for those blocks. Without that, it goes on if the origin's proposal lies on its copy. Otherwise it waits, since without a state it could take a batch twice.
-Its readers then get `STALLED`, and status shows it. At first only the log did: `ANodeWithoutCheckpointsOrRoom.TellsItsReadersUntilItHasRoom`.
+Its readers then get `STALLED`, and status shows it. At first only the log did: ANodeWithoutCheckpointsOrRoom.TellsItsReadersUntilItHasRoom (gone with [the keepers](watermarks.md)).

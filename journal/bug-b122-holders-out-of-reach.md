@@ -4,5 +4,5 @@
 
 | how it shows | cause | what was tried | test |
 | --- | --- | --- | --- |
-| Under lasting cuts, a member gets nothing from keepers that are three hops away. | Old batches cross at most one forwarder. | Nothing. | `KnownIssueOfFarKeepers.…` |
+| Under lasting cuts, a member gets nothing from keepers that are three hops away. | Old batches cross at most one forwarder. | Nothing. | `Watermarks.KeepABacklogAtTheOnlyNeighbour…` |
 | Above 96 members, a member lacks a dead origin's batches that none of its hubs has. | Holders that are no hubs are not asked. | Asking them in turn. The test still failed, so that was taken back. | `KnownIssueOfEmptyHubs.…` |

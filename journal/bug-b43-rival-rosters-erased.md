@@ -8,6 +8,6 @@
 
 **Fix.** [The voters commit each roster](committed-rosters.md), so a node that is cut off tells the governors that theirs has not taken effect. And a copy counts only under a roster with the same digest.
 
-**Tests.** `Succession.ChoosesOneOfTwoRivalsThatSplitTheVotersAndTellsTheLoser`, `Succession.LetsNeitherSideOfAPartitionRemoveTheOther` and `KeepersAnswer.…`.
+**Tests.** `Succession.ChoosesOneOfTwoRivalsThatSplitTheVotersAndTellsTheLoser`, `Succession.LetsNeitherSideOfAPartitionRemoveTheOther` and KeepersAnswer.… (gone with [the keepers](watermarks.md)).
 
 **What is left.** A withdrawn proposal can win until its replacement is committed. After a last resort has split the network, each side trims by its own retention.

@@ -11,7 +11,7 @@
 **A second fix.** A copy still counted until its holder found that out. But a voter on a lost history has come back on an old disk, and can never become current on that stream.
 So a node that is not intact claims to keep nothing, unless the origin's proposal lies on its copy. After a reboot, others may therefore keep their copies a moment longer.
 
-**Test.** `ACopyOfALostHistory.CountsAsNoKeeper`.
+**Test.** `ACopyOfALostHistory.CountsForNothing`.
 
 ## One rule for releases and copies
 
@@ -22,9 +22,9 @@ Being intact was the wrong question. Histories part only where an origin starts.
 Meanwhile the node tells of no release, counts as no keeper, and leaves nothing to the keepers, except up to a proposal that lies on its copy. Words that were heard before an origin's start count no more either.
 A full node can always ask, so no new circle arises. If the origin is away or starting, any peer's word will do.
 
-**Tests.** `ACopyOfALostHistory.ReleasesNothingOfTheTrueOne`, `TheLastCopyOfALostHistory.IsNotLeftToTheKeepersOfTheTrueOne`.
+**Tests.** `ACopyOfALostHistory.HoldsBackTheTrueOne`, `TheLastCopyOfALostHistory.IsNotErased`.
 
-**A wrong guess.** At first a start erased all words about that stream. A hostile origin that feigned starts then kept a wiped node from its floor, as `SilentKeeper.DoesNotMakeAWipedNodeSkipBeyondTheHonestKeepersFloor` showed.
+**A wrong guess.** At first a start erased all words about that stream. A hostile origin that feigned starts then kept a wiped node from its floor, as `SilentLiar.…` showed.
 
 **Cost.** After a start, one question for each idle stream that is not trimmed whole.
 

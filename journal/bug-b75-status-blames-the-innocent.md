@@ -8,6 +8,6 @@
 
 **Fix.** It asks again all whom it would name.
 
-**Test.** `Keepers.CeaseToNameAMemberThatHasReleasedMoreThanTheirOwnConsumer`.
+**Test.** `Watermarks.CeaseToNameAMemberWhoseConsumerHasGoneOn`.
 
 **Cost.** A keeper whose own consumer lags goes on asking those whose consumers lag too.

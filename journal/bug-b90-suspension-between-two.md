@@ -20,10 +20,10 @@
 
 **Fix.** It also steps back to its commit point. At a node that is not ready, status adds what trimming waits for.
 
-**Test.** `SuspensionsWithoutAQuorum.FreeAllThatIsCommittedAndNothingElse`.
+**Test.** `SuspensionsWithoutAQuorum.FreeNothingThatIsUncommitted`.
 
 ## What is left
 
 - What is not committed is never trimmed, whoever is suspended.
-- A node that restarts while no quorum is up trims nothing, and releases nothing for the others. It has not yet learnt whether its disk or its roster is old, so its consumers' positions and its retention may be wrong. Nothing is saved meanwhile, so no disk grows. To trim by them could erase what a consumer has since rewound to, or what a longer retention holds. So the wait stays, and status names it. The test is `KnownIssueOfAStartWithoutAQuorum.…`.
+- A node that restarts while no quorum is up trims nothing, and releases nothing for the others. It has not yet learnt whether its disk or its roster is old, so its consumers' positions and its retention may be wrong. Nothing is saved meanwhile, so no disk grows. To trim by them could erase what a consumer has since rewound to, or what a longer retention holds. So the wait stays, and status names it. The test is `KnownIssueOfNoQuorum.…`.
 - A last resort that only suspends the absent and lowers the quorum's share frees what is committed. Saving resumes too, but nothing commits, since the handover needs the old quorum. Status says `not_committing`.

@@ -10,6 +10,6 @@
 
 **A second fix.** Before it gives up, the node asks for the next milestone after the batch, which every voter remembers. The proof leads from the batch to there.
 
-**Test.** `AKeptBatch.ThatTooFewVotersRememberIsCertifiedByALaterTip`.
+**Test.** `Watermarks.LeaveABatchCertifiable…`.
 
 **What is left.** Such a proof spans up to a 32nd of the origin's log. If that exceeds the limits of a proof, the call still ends with `OUT_OF_RANGE`. If it turns on a voter that is in touch and stays silent, the call still waits for its deadline.

@@ -11,6 +11,6 @@
 
 **Fix.** The node counts its own turns of questions, which no peer can reset. And the lease begins anew with the fetching.
 
-**Test.** `SilentKeeper.DoesNotMakeAWipedNodeSkipBeyondTheHonestKeepersFloor`.
+**Test.** `SilentLiar.…`.
 
 **Cost.** Such an origin holds up its own stream at that node for as long as it likes, which limit 19 allows.

@@ -19,6 +19,6 @@ In seed 379 of 72f10425 the node had room. The honest keepers had a floor at blo
 Nothing came for a lease, since the node asked for block 1. It then took the higher floor, as only that may pass over a keeper.
 
 A floor that a weak quorum of keepers has taken is true, so a keeper that has been asked four times no longer holds it up.
-The test is `SilentKeeper.DoesNotMakeAWipedNodeSkipBeyondTheHonestKeepersFloor`. Without the fix it shows the true floor held up, but not the skip. Where the honest keepers are fewer than a weak quorum, as in large networks, this is still open.
+The test is `SilentLiar.…`. Without the fix it shows the true floor held up, but not the skip. Where the honest keepers are fewer than a weak quorum, as in large networks, this is still open.
 
 We first guessed that the liar had held up the blocks, and stopped the lease while a weak quorum said that it kept the next one. The seed still failed.

@@ -8,6 +8,6 @@
 
 **Fix.** Nobody is named until the first batch after the base is past the retention.
 
-**Test.** `Keepers.NameNoOriginForTheEpochBlockOfItsRestart`.
+**Test.** `Watermarks.NameNoOrigin…`.
 
 **Cost.** One read of a block before anybody is named.

@@ -5,7 +5,7 @@
 | how it showed | cause | fix | test |
 | --- | --- | --- | --- |
 | Resumed with `--from new`, it skipped a newcomer's batches. | `start` placed every stream without a position, each time. | It counts only at creation. | `Delivery.AConsumerSkipsNoStreamThatItHasNotCommittedYet` |
-| A commit was confirmed, and what it held was trimmed. | The node had confirmed a floor before, and voters remember that. | The node stores what it releases before it says so, and a commit below that gets `OUT_OF_RANGE`. Voters ask again after a member's start, since a lost disk takes that record with it. | `Consumer.IsToldIfItsNodeHasAgreedToTrimWhatItWouldHold`, `Consumer.HoldsWhatItsNodeHadAgreedToTrimOnADiskThatIsLost` |
+| A commit was confirmed, and what it held was trimmed. | The node had confirmed a floor before, and voters remember that. | The node stores what it releases before it says so, and a commit below that gets `OUT_OF_RANGE`. Voters ask again after a member's start, since a lost disk takes that record with it. | `Consumer.IsToldIfItsNodeHasAgreedToTrimWhatItWouldHold`, `Consumer.IsRefusedWhatItsNodeHadAgreedToTrimOnADiskThatIsLost` |
 | Resuming gave a cursor that a kill took back. | It gave the latest in memory. So did `ListConsumers`. | It answers once that commit is confirmed. The list shows what is stored. | `Consumer.IsNotHandedACursorThatAKillTakesBack` |
 | `tail --consumer`, piped to `head -1`, committed 112 batches. | A write to a pipe succeeds whether or not anybody reads it. | It writes one batch at a time, and counts it once the pipe is empty. | `Command.TailCommitsOnlyWhatItsPipeHasTaken` |
 | A machine that was put back with its memory recovered, and then resumed a consumer at an old commit. | What was committed in the same run was never doubted, and a resume that waited kept its answer. | A node that starts again forgets what it knew of this run, and fails the calls that wait. | `Reverted.ResumesNoConsumerAtACommitThatItsRunWentPast` |
@@ -33,7 +33,7 @@ Asking what the voters have *signed* would be more exact, but the only honest si
 At first the others went on releasing while the node was away. It inherited all that, and told a ledger that had been current that it was late. Now nobody releases anything while a member is away or
 starting, when no floor can be signed anyway, and status names that member: `Consumer.ThatWasCurrentIsNotLateBecauseItsNodeWasAwayForLong`.
 
-**The tests.** The suite `ConsumerBesideALiar`, first `ConsumerBesideALiar.IsNotPassedByAFloorThatWasSignedBeforeAWipeAndShownAfterIt`.
+**The tests.** The suite `ConsumerBesideALiar`, first `ConsumerBesideALiar.IsRefusedAHoldBelowAWatermarkThatWasSignedBeforeAWipe`.
 
 **The cost.** Trimming pauses for half a lease after any start, and for as long as two members cannot hear each other, even through a third. Two messages, and a section of the `custody` record. After a recovery or a first start, commits wait for one exchange with the voters, and get `UNAVAILABLE` while fewer than f + 1 know and one is silent.
 A consumer that is a whole retention behind when its disk is lost may get `OUT_OF_RANGE` although its hold was kept, until it has passed the proposal that the others had agreed to.

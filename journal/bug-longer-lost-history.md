@@ -12,7 +12,7 @@
 
 **What is left.** A node whose floor rests on the governors alone does not ask, since that floor may itself be an orphan.
 
-**Tests.** `ALongerLostHistory.HaltsANodeThatHasLeftAllOfItToTheKeepers` and `ALongerLostHistory.HaltsANodeThatHasOnlyItsFloor`.
+**Tests.** `ALongerLostHistory.HaltsANodeThatHasOnlyItsFloor` and `ALongerLostHistory.HaltsANodeThatHasOnlyItsFloor`.
 
 ## A flaw of that fix
 

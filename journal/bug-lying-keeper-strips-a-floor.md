@@ -15,6 +15,6 @@ No copy may have one that counts, as after a key's retirement. So a weak quorum 
 
 We did not let that weak quorum overrule a keeper at once. An honest voter among them may itself have been wiped and misled, so the keeper still gets its lease to supply the batches.
 
-**Tests.** `LyingKeeper.…`.
+**Tests.** LyingKeeper.… (gone with [the keepers](watermarks.md)).
 
 **Cost.** While a node in doubt waits on such a floor, it asks every voter about that stream. A liar can still delay it by a lease.

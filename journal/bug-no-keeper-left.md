@@ -12,7 +12,7 @@ It took the loss of all keepers, or only of the origin: full keepers erase what 
 If a member still needs those batches, that fails, as it should: a keeper may only be away, and one holder's word does not prove its base committed. Status and the log then name the batches, the holder and the command.
 At that holder, plain `roster floor` now gives its base, so every member gets what is left.
 
-**Tests.** `Keepers.ThatAreFullAndHavePassedTheFloorLetAWipedOriginRecover`, `LostKeepers.LeaveAFloorAtWhichTheLastCopyIsOfUseToAll`.
+**Tests.** Keepers.ThatAreFullAndHavePassedTheFloorLetAWipedOriginRecover (gone with [the keepers](watermarks.md)), `Watermarks.LetAllRecoverFromTheLastDisk`.
 
 **Cost.** A recovering origin asks its keepers a question in each heartbeat.
 

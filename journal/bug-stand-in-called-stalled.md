@@ -8,6 +8,6 @@
 
 **Fix.** Health leaves out what is fetched only for others, and a shrinking hole counts as progress. `Seek` probes on either side of a hole.
 
-**Test.** `AStandIn.IsNotStalledAndSeeksWhileItFetchesTheBacklog`.
+**Test.** AStandIn.IsNotStalledAndSeeksWhileItFetchesTheBacklog (gone with [the keepers](watermarks.md)).
 
 `Seek` still says `UNAVAILABLE` if the time may lie in the hole. After a restart the node counts as catching up until the hole is filled, since the store no longer knows why it is there.

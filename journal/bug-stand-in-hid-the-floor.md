@@ -8,4 +8,4 @@
 
 **Fix.** Such a copy gives no floor, so holders leave it aside. The origin counts on it only while its recovery has advanced within two leases. It raises the floor by itself only if all have released the gap, as before.
 
-**Test.** `AStandIn.ThatTheLastKeepersLeaveUnfinishedHidesNoFloor`.
+**Test.** AStandIn.ThatTheLastKeepersLeaveUnfinishedHidesNoFloor (gone with [the keepers](watermarks.md)).

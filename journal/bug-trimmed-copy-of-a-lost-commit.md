@@ -9,6 +9,6 @@ raised no alarm. It stored no more of the stream, or later jumped to the other h
 
 **Fix.** It also asks about the end of an empty copy, if that is its commit point and the next block does not fit.
 
-**Test.** `LostCommit.HaltsANodeThatHasLeftAllOfItToTheKeepers`.
+**Test.** LostCommit.HaltsANodeThatHasLeftAllOfItToTheKeepers (gone with [the keepers](watermarks.md)).
 
 **Cost.** A few questions a second, while such a stream is stuck.

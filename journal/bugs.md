@@ -47,10 +47,10 @@ Tests named `KnownIssue…`, and those said to fail, are expected to fail. Not e
 | B37 | fixed | [replaced-before-quorums](bug-replaced-before-quorums.md) | `SecondNode.NeverSavesWhileTheFirstStillDoes` |
 | B38 | fixed | [replaced-before-quorums](bug-replaced-before-quorums.md), [two-last-resorts](bug-two-last-resorts.md) | `Succession.LetsNeitherSideOfAPartitionRemoveTheOther`, `TwoLastResorts.…` |
 | B39 | unavoidable; our clients send such batches again | [replaced-before-quorums](bug-replaced-before-quorums.md), [orphans](orphans.md) | `tests/shipping/orphans_test.py` |
-| B40 | fixed | [b40-keepers-lost-in-turn](bug-b40-keepers-lost-in-turn.md) | `AStandIn.…` |
-| B41 | fixed | [b40-keepers-lost-in-turn](bug-b40-keepers-lost-in-turn.md) | `Keepers.OfAFormerMembersStreamAreSucceeded…` |
-| B42 | fixed | [b42-erased-without-a-floor](bug-b42-erased-without-a-floor.md) | `Keepers.ThatAreFullKeepAFormerMembersStreamFromItsFloor` |
-| B43 | fixed | [b43-rival-rosters-erased](bug-b43-rival-rosters-erased.md) | `KeepersAnswer.UnderARivalRosterCostsNoCopy` |
+| B40 | fixed | [b40-keepers-lost-in-turn](bug-b40-keepers-lost-in-turn.md) | AStandIn.… (gone with [the keepers](watermarks.md)) |
+| B41 | fixed | [b40-keepers-lost-in-turn](bug-b40-keepers-lost-in-turn.md) | `Watermarks.KeepAFormerMembersStreamForAConsumerAndThenTrimIt` |
+| B42 | fixed | [b42-erased-without-a-floor](bug-b42-erased-without-a-floor.md) | `Watermarks.KeepAFormerMembersStreamForAConsumerAndThenTrimIt` |
+| B43 | fixed | [b43-rival-rosters-erased](bug-b43-rival-rosters-erased.md) | KeepersAnswer.UnderARivalRosterCostsNoCopy (gone with [the keepers](watermarks.md)) |
 | B44 | fixed | [b44-void-copy-counts](bug-b44-void-copy-counts.md) | `ACopyOfALostHistory.…` |
 | B45 | fixed | [b45-halted-copy-is-trimmed](bug-b45-halted-copy-is-trimmed.md) | `LostCommit.IsKeptByTheNodeThatKnowsOfItThoughThatIsSuspended` |
 | B46 | fixed | [b43-rival-rosters-erased](bug-b43-rival-rosters-erased.md) | `Succession.ChoosesOneOfTwoRivals…` |
@@ -82,7 +82,7 @@ Tests named `KnownIssue…`, and those said to fail, are expected to fail. Not e
 | B72 | fixed | [b72-zstd-releases-differ](bug-b72-zstd-releases-differ.md) | `test_no_flipped_bit_of_a_compressed_one_gives_other_records`; `test_a_damaged_frame_without_a_checksum_is_malformed` |
 | B73 | fixed | [b73-slow-start-reorders](bug-b73-slow-start-reorders.md) | `test_after_a_break_no_batch_overtakes_one_that_the_starting_node_turns_away` |
 | B74 | fixed | [b74-lines-from-windows](bug-b74-lines-from-windows.md) | `test_a_line_may_end_as_on_windows` |
-| B75 | fixed | [b75-status-blames-the-innocent](bug-b75-status-blames-the-innocent.md) | `Keepers.CeaseToNameAMemberThatHasReleasedMoreThanTheirOwnConsumer` |
+| B75 | fixed | [b75-status-blames-the-innocent](bug-b75-status-blames-the-innocent.md) | `Watermarks.CeaseToNameAMemberWhoseConsumerHasGoneOn` |
 | B76 | fixed | [b76-healthy-without-inodes](bug-b76-healthy-without-inodes.md) | `test_a_disk_without_inodes_is_full`, `ADisk.HasNoRoomWhileItsUsersQuotaIsUsedUp` |
 | B77 | fixed | [b77-ready-with-an-expired-certificate](bug-b77-ready-with-an-expired-certificate.md) | `test_a_node_whose_certificate_has_expired_is_unready_until_it_is_renewed`, `Validity.EndsWithTheFirstIssuerThatExpires` |
 | B78 | fixed | [doubts-about-consumers](bug-doubts-about-consumers.md) | `Consumer.OutlastsACrashOfTheLastMember` |
@@ -97,8 +97,8 @@ Tests named `KnownIssue…`, and those said to fail, are expected to fail. Not e
 | B87 | fixed | [b87-ledger-ahead-of-its-node](bug-b87-ledger-ahead-of-its-node.md) | `AMemberWithoutRoom.CatchesUpWithALedgerThatCommits`, `AMemberWithoutRoom.CatchesUpWithALedgerThatOnlyWaits` |
 | B88 | fixed | [b88-votes-need-room](bug-b88-votes-need-room.md) | `TwoVotersWithoutRoom.VoteForWhatTheyHoldOfTheirBacklog` |
 | B89 | open: "filled disks" | [b89-filled-disks](bug-b89-filled-disks.md) | `KnownIssueOfFilledDisks.…` |
-| B90 | partly: "a start without a quorum" | [b90-suspension-between-two](bug-b90-suspension-between-two.md) | `ASuspension.FreesRoom…`, `SuspensionsWithoutAQuorum.…`, `KnownIssueOfAStartWithoutAQuorum.…` |
-| B91 | partly: "an old certificate" | [b91-kept-batch-never-certified](bug-b91-kept-batch-never-certified.md) | `AKeptBatch.ThatTooFewVotersRememberIsCertifiedByALaterTip` |
+| B90 | partly: "trimming without a quorum" | [b90-suspension-between-two](bug-b90-suspension-between-two.md) | `ASuspension.FreesRoom…`, `SuspensionsWithoutAQuorum.…`, `KnownIssueOfNoQuorum.…` |
+| B91 | fixed by [watermarks](watermarks.md) | [b91-kept-batch-never-certified](bug-b91-kept-batch-never-certified.md) | `Watermarks.LeaveABatchCertifiable…` |
 | B92 | partly: "a diskful at a time" | [b92-absence-fills-disks](bug-b92-absence-fills-disks.md) | `MostlyPinned.GivesBackTheRestOnceTheDiskFills`, `KnownIssueOfASmallDisk.…` |
 | B93 | not traced, and not seen again in 27,000 seeds of the rewritten code | [b47-untraced-seeds](bug-b47-untraced-seeds.md) | none |
 | B94 | not traced; like seeds of later code are, and some are open: "an unfinished start", "a restart while catching up" | [b47-untraced-seeds](bug-b47-untraced-seeds.md) | none |
@@ -107,7 +107,7 @@ Tests named `KnownIssue…`, and those said to fail, are expected to fail. Not e
 | B97 | unavoidable; the false status is fixed | [replaced-before-quorums](bug-replaced-before-quorums.md) | `Electorate.SaysThatNothingCommitsWhileItNeedsAVoterThatHasOnlyItsLostKey` |
 | B98 | unavoidable; a single node no longer waits | [replaced-before-quorums](bug-replaced-before-quorums.md) | `Electorate.NeedsEveryVoterOrTheOperatorsWord…`, `MinorityAbsent.…` |
 | B99 | open: "a ring" | [standstill-unreported](bug-standstill-unreported.md) | `KnownIssueOfARing.OfNineCommits` |
-| B100 | fixed | [b100-leave-never-ends](bug-b100-leave-never-ends.md) | `Keepers.LeaveWithoutSuccessorsForWhatAllHaveReleased`, `Keepers.LetAMemberLeaveWhileTwoOfThemAreAway` |
+| B100 | fixed | [b100-leave-never-ends](bug-b100-leave-never-ends.md) | Keepers.LeaveWithoutSuccessorsForWhatAllHaveReleased (gone with [the keepers](watermarks.md)), `Watermarks.LetAMemberLeaveWhileTwoOthersAreAway` |
 | B101 | fixed | [b101-halted-node-gives-no-cuts](bug-b101-halted-node-gives-no-cuts.md) | `HaltedAtALostCommit.…` |
 | B102 | fixed | [b102-halted-leaver](bug-b102-halted-leaver.md) | `LostCommit.OfALongerHistoryHaltsItsNodeWhichCanThenLeave` |
 | B103 | fixed | [halts-that-were-gone](bug-halts-that-were-gone.md) | `LostBlock.IsDroppedThoughAKeyThatPromisedIsRetired` |
@@ -119,7 +119,7 @@ Tests named `KnownIssue…`, and those said to fail, are expected to fail. Not e
 | B109 | fixed | [halts-that-were-gone](bug-halts-that-were-gone.md) | `AHaltedOrigin.SaysThatItCanNeverTellOnceItsLogIsLost` |
 | B110 | fixed | [b110-old-damage-starves-mending](bug-b110-old-damage-starves-mending.md) | `OldDamage.…` |
 | B111 | fixed | [b111-scrub-chases-an-end](bug-b111-scrub-chases-an-end.md) | `Damaged.IsFoundBehindAStreamThatGrowsFasterThanItIsScrubbed` |
-| B112 | partly: "lost records" | [b112-lost-records-stop-a-stream](bug-b112-lost-records-stop-a-stream.md) | `Keepers.SupplyANodeThatHasLostEveryCheckpointOnItsCopy`, `ANodeWithoutCheckpointsOrRoom.…` |
+| B112 | fixed by [watermarks](watermarks.md) | [b112-lost-records-stop-a-stream](bug-b112-lost-records-stop-a-stream.md) | `Watermarks.LetANodeGoOnThatHasLostEveryCheckpoint…`, ANodeWithoutCheckpointsOrRoom.… (gone with [the keepers](watermarks.md)) |
 | B113 | fixed | [b113-dead-and-damaged](bug-b113-dead-and-damaged.md) | `DeadMember.APeersDamagedEndLetsASoundNodeGetHealthy`, `DeadMember.APeerWithADamagedEndVouchesForNoWipedNode` |
 | B114 | partly: "a dead member's damage" | [b114-damage-beside-a-lone-block](bug-b114-damage-beside-a-lone-block.md) | `DeadMember.…`, `DamageAcrossAnEnd.…`, `KnownIssueOfADeadMember.…` |
 | B115 | fixed, though the first run was not repeated | [starved-repair](bug-starved-repair.md) | `Requester.MendsALargeBlock…` |
@@ -129,7 +129,7 @@ Tests named `KnownIssue…`, and those said to fail, are expected to fail. Not e
 | B119 | fixed | [b119-start-without-a-resolver](bug-b119-start-without-a-resolver.md) | `TransportTest.AnswersAMemberWhoseNameHasNeverResolvedWhereItCalledFrom` |
 | B120 | fixed | [b120-loss-outlasts-itself](bug-b120-loss-outlasts-itself.md) | `Capacity.IsBackSoonAfterAHeavyLossThatYieldingDidNotEnd` |
 | B121 | fixed, though the first stall was not repeated | [b121-flooded-and-starved](bug-b121-flooded-and-starved.md) | `StarvedRequester.…` |
-| B122 | open: "keepers out of reach", "empty hubs" | [b122-holders-out-of-reach](bug-b122-holders-out-of-reach.md) | `KnownIssueOfFarKeepers.…`, `KnownIssueOfEmptyHubs.…` |
+| B122 | partly: "empty hubs" | [b122-holders-out-of-reach](bug-b122-holders-out-of-reach.md) | `Watermarks.KeepABacklogAtTheOnlyNeighbour…`, `KnownIssueOfEmptyHubs.…` |
 | B123 | fixed | [b123-child-exit-stalls-parent](bug-b123-child-exit-stalls-parent.md) | `test_a_forked_child_neither_uses_nor_closes_its_parents_clients` |
 | B124 | fixed | [b124-renewed-certificate-unread](bug-b124-renewed-certificate-unread.md) | `test_readers_use_renewed_certificates` |
 | B125 | fixed | [b125-reset-by-a-proxy](bug-b125-reset-by-a-proxy.md) | `test_a_cut_is_read_on` |
@@ -173,10 +173,10 @@ Some [outside scripts](outside-scripts.md) rest on a step that no longer exists.
 | After the governors' floor, nodes vote for a block that they never held. | refuted by reading, unless the origin is removed | [replaced-before-quorums](bug-replaced-before-quorums.md) | none |
 | A lagging `GetCut` over large tips never completes. | reproduced, and fixed | [suspicions-about-commits](bug-suspicions-about-commits.md) | `Requests.ACutIsSigned…` |
 | While commits stand still, the floor stops short of them. | reproduced, and fixed | [b90-suspension-between-two](bug-b90-suspension-between-two.md) | `SuspensionsWithoutAQuorum.…` |
-| A leaver goes before its successor has a copy. | reproduced, and fixed | [b40-keepers-lost-in-turn](bug-b40-keepers-lost-in-turn.md) | `Keepers.DoNotLeaveBeforeTheirSuccessors…` |
-| A keeper's answer is delayed across a change of roster. | refuted for the present code, by a test | [b43-rival-rosters-erased](bug-b43-rival-rosters-erased.md) | `KeepersAnswer.ThatIsDelayed…` |
-| A wiped origin cannot fetch its log from full keepers. | reproduced, and fixed | [no-keeper-left](bug-no-keeper-left.md) | `Keepers.ThatAreFullAndHavePassedTheFloor…` |
-| A take-back fills the reserve. | reproduced, and fixed | [b40-keepers-lost-in-turn](bug-b40-keepers-lost-in-turn.md) | `AStandIn.ThatHasNoRoom…` |
+| A leaver goes before its successor has a copy. | reproduced, and fixed | [b40-keepers-lost-in-turn](bug-b40-keepers-lost-in-turn.md) | Keepers.DoNotLeaveBeforeTheirSuccessors… (gone with [the keepers](watermarks.md)) |
+| A keeper's answer is delayed across a change of roster. | refuted for the present code, by a test | [b43-rival-rosters-erased](bug-b43-rival-rosters-erased.md) | KeepersAnswer.ThatIsDelayed… (gone with [the keepers](watermarks.md)) |
+| A wiped origin cannot fetch its log from full keepers. | reproduced, and fixed | [no-keeper-left](bug-no-keeper-left.md) | Keepers.ThatAreFullAndHavePassedTheFloor… (gone with [the keepers](watermarks.md)) |
+| A take-back fills the reserve. | reproduced, and fixed | [b40-keepers-lost-in-turn](bug-b40-keepers-lost-in-turn.md) | AStandIn.ThatHasNoRoom… (gone with [the keepers](watermarks.md)) |
 | A full ZFS cannot record a trim. | unexamined | [h9-full-disks](bug-h9-full-disks.md) | none |
 | A batch is saved though its key's record was not. The book of cut-offs drops an error. | refuted for the present code: both records are gone | [saved-of-another-batch](bug-saved-of-another-batch.md), [revocation-by-position](revocation-by-position.md) | none |
 | New consumers outgrow a full disk's room. | reproduced, and fixed | [false-confirmations](bug-false-confirmations.md) | `NewConsumers.…`, `AConsumerAmongHundreds.…` |
@@ -195,8 +195,8 @@ Some [outside scripts](outside-scripts.md) rest on a step that no longer exists.
 | A healthy node ends calls with "Socket closed". | a likely cause was reproduced, and fixed | [socket-closed](bug-socket-closed.md) | `Protocol.OutlastsTheReset…` |
 | Resuming a consumer throws. A cut's check outlives its backend. Jobs read a `Context` that changes. | refuted by reading | [halts-that-were-gone](bug-halts-that-were-gone.md) | none |
 | Look-ups in the roster are unchecked. | one was reproduced, and fixed; the rest are refuted by reading | [b81-doctor-passes-without-a-key](bug-b81-doctor-passes-without-a-key.md) | `TransportTest.RefusesToProbe…` |
-| Keepers lie. | reproduced, and fixed | [lying-keeper-strips-a-floor](bug-lying-keeper-strips-a-floor.md) | `LyingKeeper.…` |
-| A hostile origin makes a node skip batches. | reproduced, and fixed but for limit 35 | [alone-with-a-liar](bug-alone-with-a-liar.md), [proposals-believed](bug-proposals-believed.md), [feigned-starts](bug-feigned-starts.md), [full-node-blames-the-keepers](bug-full-node-blames-the-keepers.md) | `FalseCheckpoint.…`, `SilentKeeper.…` |
+| Keepers lie. | reproduced, and fixed | [lying-keeper-strips-a-floor](bug-lying-keeper-strips-a-floor.md) | LyingKeeper.… (gone with [the keepers](watermarks.md)) |
+| A hostile origin makes a node skip batches. | reproduced, and fixed | [alone-with-a-liar](bug-alone-with-a-liar.md), [proposals-believed](bug-proposals-believed.md), [feigned-starts](bug-feigned-starts.md), [full-node-blames-the-keepers](bug-full-node-blames-the-keepers.md) | `FalseCheckpoint.…`, `SilentLiar.…` |
 | A liar claims copies, gives a wiped node another history, causes `STALLED`, or falsely acknowledges an address. A stranger takes all turns for briefings. | unexamined; limits 19 and 20 admit the first two | none | none |
 | Six old seeds failed. | unexamined; a seed does not replay on later code | [fault-simulator](fault-simulator.md), [stalls](stalls.md) | none |
 | A batch spreads before its client has read the receipt. | true, and unavoidable | [contradictions](contradictions.md) | none |
@@ -232,7 +232,7 @@ The checks that excused too much have their verdicts in [one entry for the simul
 | operations | `verify` passed an archive without a stream's first batches. | fixed | [gap-before-the-first-batch](bug-gap-before-the-first-batch.md) | `test_an_archive_reports_a_streams_first_batches…` |
 | operations | A reinstated member with an archive stayed stalled. | fixed | [archive-waits-for-a-certificate](bug-archive-waits-for-a-certificate.md) | `test_an_archive_takes_what_no_voter_can_certify…` |
 | operations | A restart ended the alarm for batches that were set aside. | fixed | [set-aside-forgotten](bug-set-aside-forgotten.md) | `Orphans.ThatAreSetAsideRaise…` |
-| operations | An idle member was blamed for pinning the log. | fixed | [idle-origin-blamed](bug-idle-origin-blamed.md) | `Keepers.NameNoOrigin…` |
+| operations | An idle member was blamed for pinning the log. | fixed | [idle-origin-blamed](bug-idle-origin-blamed.md) | `Watermarks.NameNoOrigin…` |
 | operations | A new archive took a consumer whose name was abbreviated. | fixed | [archives-and-their-consumers](bug-archives-and-their-consumers.md) | `test_nor_if_the_voters_have_abbreviated_its_name` |
 | operations | The upgrade left nodes with two addresses standing by. | fix undone, as it lost data; the upgrade has a step for it | [upgrade-stands-by](bug-upgrade-stands-by.md) | `UpgradedDisks.GoOnOnceAQuorumIsDeclaredCurrent` |
 | operations | A finished archive spoiled itself and its successor. | fixed | [archives-and-their-consumers](bug-archives-and-their-consumers.md) | `test_a_finished_archive_does_not_move…` |
@@ -277,16 +277,16 @@ The checks that excused too much have their verdicts in [one entry for the simul
 | the core | An expelled node never saw its last commit. | fixed | [expelled-node-sees-no-commit](bug-expelled-node-sees-no-commit.md), [await-at-a-removed-member](bug-await-at-a-removed-member.md) | `Removal.ShowsTheMember…`, `AwaitAtARemovedMember.…` |
 | the core | After a restart on a full disk, a tail did not commit. | partly: "an unfinished start" | [tail-waits-for-a-start](bug-tail-waits-for-a-start.md) | `Leeway.…`, `KnownIssueOfAnUnfinishedStart.…` |
 | the core | A restart beside full disks stopped a stream for good. | partly: "an unfinished start" | [tail-waits-for-a-start](bug-tail-waits-for-a-start.md) | `AnOriginThatRestarts.…` |
-| the core | One lying keeper kept a wiped member from recovering. | fixed | [lying-keeper-strips-a-floor](bug-lying-keeper-strips-a-floor.md) | `LyingKeeper.…` |
-| the core | A liar stopped trimming, and status blamed the honest. | fixed | [proposals-believed](bug-proposals-believed.md) | `HostileOrigin.ThatOnlyCallsItselfWilling…` |
-| the core | A hostile origin made a returning member skip batches. | fixed | [proposals-believed](bug-proposals-believed.md) | `FalseCheckpoint.CannotMakeAKeeperDeny…` |
-| the core | A made-up proposal had batches released at once. | fixed | [proposals-believed](bug-proposals-believed.md) | `FalseCheckpoint.HasNothingReleasedWithinTheRetention` |
+| the core | One lying keeper kept a wiped member from recovering. | fixed | [lying-keeper-strips-a-floor](bug-lying-keeper-strips-a-floor.md) | LyingKeeper.… (gone with [the keepers](watermarks.md)) |
+| the core | A liar stopped trimming, and status blamed the honest. | fixed | [proposals-believed](bug-proposals-believed.md) | `HostileOrigin.WhoseWatermarksNameNoTrueBlock…` |
+| the core | A hostile origin made a returning member skip batches. | fixed | [proposals-believed](bug-proposals-believed.md) | FalseCheckpoint.CannotMakeAKeeperDeny… (gone with [the keepers](watermarks.md)) |
+| the core | A made-up proposal had batches released at once. | fixed | [proposals-believed](bug-proposals-believed.md) | `FalseCheckpoint.HasNothingAnnouncedWithinTheRetention` |
 | the core | After `roster floor`, a consumer's commits were refused. | fixed | [ordered-floor-signed](bug-ordered-floor-signed.md) | `TheGovernorsFloor.IsNobodysRelease` |
 | the core | A slow link made a node skip batches below the governors' floor. | fixed | [empty-copy-skipped-below-a-floor](bug-empty-copy-skipped-below-a-floor.md) | `AnEmptyCopyThatGetsOnlySmallPackets.…`, `AWipedOrigin.…` |
 | the core | A slow link had a closed stream erased unread. | fixed | [slow-link-gave-up-a-closed-stream](bug-slow-link-gave-up-a-closed-stream.md) | `AnOrderToErase.WaitsForAConsumerWhoseNodeFetchesSlowly` |
 | the core | Keepers erased a closed stream that a confirmed commit held. | fixed | [hold-after-an-order-to-erase](bug-hold-after-an-order-to-erase.md) | `AnOrderToErase.RefusesAHold…`, `AnEarlyOrderToErase.…` |
-| the core | A stand-in called itself stalled, and refused `Seek`. | fixed | [stand-in-called-stalled](bug-stand-in-called-stalled.md) | `AStandIn.IsNotStalled…` |
-| the core | An unfinished stand-in kept `roster floor` from working. | fixed | [stand-in-hid-the-floor](bug-stand-in-hid-the-floor.md) | `AStandIn.ThatTheLastKeepers…` |
+| the core | A stand-in called itself stalled, and refused `Seek`. | fixed | [stand-in-called-stalled](bug-stand-in-called-stalled.md) | AStandIn.IsNotStalled… (gone with [the keepers](watermarks.md)) |
+| the core | An unfinished stand-in kept `roster floor` from working. | fixed | [stand-in-hid-the-floor](bug-stand-in-hid-the-floor.md) | AStandIn.ThatTheLastKeepers… (gone with [the keepers](watermarks.md)) |
 | operations | Status briefly blamed members that kept up. | fixed | [blamed-for-an-old-word](bug-blamed-for-an-old-word.md) | `AStoppedLedger.…` |
 | a fix | After a failover, `archive` stayed at the replaced node. | fixed | [archive-stays-at-a-replaced-node](bug-archive-stays-at-a-replaced-node.md) | `test_running_clients_leave_the_replaced_node` |
 | a fix | A worker lost its records, or forgot a SIGTERM, if it had just changed its handler. | fixed | [terminated-workers](bug-terminated-workers.md#the-design-that-stays) | `test_or_on_another_thread`, `test_a_handler_that_is_set_after_the_signal_does_not_undo_it` |

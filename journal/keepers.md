@@ -63,7 +63,7 @@ Either it must also run, and keep pace, while a node has left blocks to the keep
   Once it is reinstated, the fourth of them relies on it in turn. One simulated seed in 2,000 went down to three copies just after a reinstatement. That rule is gone. Reading for the cause showed three more ways to such a circle, closed without a test:
   a base that was not yet stored, a walk that ended under a later roster, and a word from a node with an older one.
 - **"A peer's last note says under which roster it has answered."** An answer can be overtaken by a note, and a rival roster has the same version. Either way the fourth and fifth rank counted on each other, and the copies went from four to three.
-  `KeepersAnswer.…` showed both. Now an answer names its roster's digest, and a copy counts only under the same. A version would have mended the first case alone.
+  KeepersAnswer.… (gone with [the keepers](watermarks.md)) showed both. Now an answer names its roster's digest, and a copy counts only under the same. A version would have mended the first case alone.
 - **"Whoever lacks blocks can reach a keeper."** Repairs took only direct paths, and the members between had trimmed. Under lasting cuts, between one seed in 300 and one in 2,000 stalled. Those members could keep what a live peer lacks,
   but that does nothing for one that returns behind a cut, and a slow one would fill every disk. So after 24 attempts a request goes through a forwarder, as a control message.
 - **"That `too_old` comes from skipping a signature."** It was [the stated answer](bug-h16-junk-stays.md#a-void-producers-numbers) of a wiped newcomer after a replaced roster. The oracle had never been told of it.
