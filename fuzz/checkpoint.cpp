@@ -1,6 +1,6 @@
+#include "ledger/checkpoint.h"
 #include "fuzz/samples.h"
 #include "fuzz/target.h"
-#include "ledger/checkpoint.h"
 #include "ledger/saved_numbers.h"
 #include "ledger/watermarks.h"
 
@@ -11,7 +11,7 @@ std::vector<Bytes> examples() {
   for (const std::uint64_t sequence : {1, 2, 7}) numbers.add({ledger::ProducerId{3}, sequence});
   ledger::Checkpoint checkpoint{member_at(0), sample_blocks(1).front().tip_after({}), numbers.encode()};
   return {encode(checkpoint), numbers.encode(), encode(ledger::Watermarks{.streams = {{2, 3, 4}}}),
- encode(ledger::FloorList{.streams = {{checkpoint.tip, 1, 2, {member_at(1)}}}})};
+          encode(ledger::FloorList{.streams = {{checkpoint.tip, 1, 2, {member_at(1)}}}})};
 }
 
 void check(ByteView input) {

@@ -7,8 +7,8 @@
 #include "custody/talking/message.h"
 #include "engine/test_network.h"
 #include "fuzz/target.h"
-#include "ledger/watermarks.h"
 #include "ledger/roster_codec.h"
+#include "ledger/watermarks.h"
 #include "multicast/wire/frames.h"
 
 namespace tallyrun::fuzz {
@@ -144,15 +144,15 @@ std::vector<Bytes> examples() {
   };
   const std::vector<std::vector<Bytes>> stories{
       {say(query), say(ChainReply{query, true, end.seal, 1000, 2}), say(Fork{own.seal, end.seal})},
-      {say(crowd), say(KeepingQuery{{liar}}),
-       say(Keeping{next, {{honest, {2, 3, 2}}}})},
+      {say(crowd), say(KeepingQuery{{liar}}), say(Keeping{next, {{honest, {2, 3, 2}}}})},
       {say(FragmentRequest{}), say(RosterDigest{1}), say(BranchQuery{}), say(BranchReply{})},
       {say(OrphanOffer{{1}}), say(OrphanVerdict{{1}, true})},
       {frame(multicast::Chunk{multicast::Leg::kFanOut, liar, own.tip.offset, block.bytes.view()}),
        frame(multicast::Request{honest, {0, 1000}}), frame(multicast::Have{honest, 1000})},
       offer({.roster_version = 2}, encode(*past().roster)),
       offer({.floor = 2, .floor_held = 2}, encode(end)),
-      offer({.pulse = {next, 1}, .watermarks = 1}, signed_list(ledger::Watermark{end.tip.height, end.tip.mark, 3})),
+      offer({.pulse = {next, 1}, .watermarks = 1},
+            signed_list(ledger::Watermark{end.tip.height, end.tip.mark, 3})),
       offer({.pulse = {next, 1}, .floors = 1}, signed_list(ledger::VoterFloor{end.tip, end.tip.height, 3})),
       offer({.pulse = {next, UINT64_MAX}, .saved = 2, .hurry = true}, {}),
       {step(Action::kWipe), step(Action::kNote, encode(Note{.held = {1000}}))}};

@@ -67,7 +67,8 @@ std::vector<Bytes> Custodian::fragments_for(const custody::FragmentRequest& requ
   const auto [kind, signer] = request.subject;
   if (signer != self_ || (kind != Kind::kFloors && kind != Kind::kWatermarks)) return {};
   const Bytes& document = kind == Kind::kFloors ? floors_.encoded : watermarks_.encoded;
-  const std::uint64_t version = (kind == Kind::kFloors ? floors_.list.version : watermarks_.list.version).counter;
+  const std::uint64_t version =
+      (kind == Kind::kFloors ? floors_.list.version : watermarks_.list.version).counter;
   std::vector<Bytes> fragments;
   for (std::size_t from = request.from; from < document.size(); from += kFragmentBytes) {
     const ByteView part = ByteView{document}.subspan(from, std::min(kFragmentBytes, document.size() - from));

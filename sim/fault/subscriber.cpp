@@ -206,7 +206,8 @@ bool Subscriber::is_stranded(MemberId origin) const {
   const bool is_missed = next != nullptr && next->height() <= told.floor.height && !machine_.holds(*next);
   return (is_missed || told.floor.height > told.tip.height) &&
          (std::ranges::any_of(stream.entries, &Entry::is_decreed) ||
-          world_.oracle.record(home()).left_out_until >= 0s || std::ranges::any_of(machine_.roster()->chain(), &ledger::Roster::has_longest_lag));
+          world_.oracle.record(home()).left_out_until >= 0s ||
+          std::ranges::any_of(machine_.roster()->chain(), &ledger::Roster::has_longest_lag));
 }
 
 bool Subscriber::is_true(const custody::StreamFault& fault) const {
@@ -313,13 +314,16 @@ bool Subscriber::may_come_late(const ledger::Cursor& cursor) const {
   const auto lies = [&](const Machine& other) { return !world_.oracle.record(other.id()).is_truthful(); };
   const bool inherits = own.joined_at >= 0s || own.left_out_until >= 0s || own.may_doubt_cursors();
   if (own.has_lied || (inherits && std::ranges::any_of(world_.machines, lies))) return true;
+  // A disk that was falsely declared current may have brought back any earlier position.
+  const ledger::Cursor held = own.vouched_for_at >= 0s ? ledger::Cursor{} : cursor;
   const Moment ripe = world_.timeline.now() - scaled(world_.setup.retention, 0.99);
   return std::ranges::any_of(world_.machines, [&](const Machine& origin) {
     const bool may_hurry = world_.oracle.record(origin.id()).hostile;
     return std::ranges::any_of(world_.chronicle.stream(origin.id()).entries, [&](const Entry& entry) {
       const bool was_unheeded = own.may_doubt_cursors() || own.left_out_until >= entry.sealed_at;
-      return entry.tip.next_sequence > cursor.of(origin.id()).next &&
-             (entry.trimmed || ((may_hurry || entry.sealed_at <= ripe) && (was_unheeded || !pins(entry) || world_.oracle.is_past_longest_lag(entry))));
+      return entry.tip.next_sequence > held.of(origin.id()).next &&
+             (entry.trimmed || ((may_hurry || entry.sealed_at <= ripe) &&
+                                (was_unheeded || !pins(entry) || world_.oracle.is_past_longest_lag(entry))));
     });
   });
 }

@@ -21,8 +21,10 @@ void tell_of_streams(World& world) {
                       !stream.current ? ", not current" : "", stream.forked ? ", forked" : "",
                       stream.invalid || stream.stalled ? ", invalid or stalled" : "",
                       stream.floor.height > 0 ? fmt::format(", floor at byte {}", stream.floor.offset) : "");
-      world.trace.say(Detail::kFaults, "  of {} blocks, {} are below its watermark and {} below the floor that it signs; held by [{}]",
-                      stream.tip.height, stream.watermark, stream.own_floor, fmt::join(stream.pinned_by, ", "));
+      world.trace.say(
+          Detail::kFaults,
+          "  of {} blocks, {} are below its watermark and {} below the floor that it signs; held by [{}]",
+          stream.tip.height, stream.watermark, stream.own_floor, fmt::join(stream.pinned_by, ", "));
     }
   }
 }

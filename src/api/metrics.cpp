@@ -119,7 +119,8 @@ void add_stream(Metrics& metrics, const v1::MemberStatus& member, const std::str
   add("invalid", "Whether its stream stops at a block that breaks the rules.", member.invalid());
   add("stalled", "Whether readers are told that its stream stands still.", member.stalled());
   add("incomplete", "Whether its stream goes further, and nobody supplies the rest.", member.incomplete());
-  add("trimmed_ahead", "Whether the others trim what this node or its consumers lack of its stream.", member.trimmed_ahead());
+  add("trimmed_ahead", "Whether the others trim what this node or its consumers lack of its stream.",
+      member.trimmed_ahead());
   add("damaged_bytes", "What is being fetched again of its stream.", member.damaged_bytes());
   add("next_sequence", "The first batch of its stream that is not here.", member.next_sequence());
   add("next_committed", "The first batch of its stream that is not known here to be committed.",

@@ -309,7 +309,8 @@ void add_roster(Commands& commands) {
         offer("set-longest-lag", "Bound what is kept beyond the retention for a member or consumer that lags",
               edit<set_longest_lag>);
     command.add_option("--time", options.lag_time, R"(Such as "72 h"; default: no bound)");
-    command.add_option("--size", options.lag_size, R"(Of all streams together, such as "20 TB"; default: no bound)");
+    command.add_option("--size", options.lag_size,
+                       R"(Of all streams together, such as "20 TB"; default: no bound)");
   }
   {
     auto [command, options] = offer_for_member(

@@ -57,7 +57,9 @@ class HostileLies : public testing::Test {
   // Signs that nobody needs any of the victim's stream.
   void release_everything() {
     const v1::MemberStatus stream = victims_stream();
-    ledger::Tip tip{.offset = stream.stream_bytes(), .height = stream.tip().height(), .next_sequence = stream.next_sequence()};
+    ledger::Tip tip{.offset = stream.stream_bytes(),
+                    .height = stream.tip().height(),
+                    .next_sequence = stream.next_sequence()};
     std::ranges::copy(stream.tip().hash(), tip.hash.begin());
     tip.mark = ledger::mark_of(tip.hash);
     rogue->publish({tip.height, tip.mark, tip.next_sequence}, {tip, tip.height, tip.next_sequence});

@@ -81,7 +81,9 @@ void Rogue::publish(const ledger::Watermark& watermark, const ledger::VoterFloor
   note.floors = ++note.watermarks;
   const auto offer = [&]<typename Entry>(custody::Subject::Kind kind, const Entry& entry) {
     const ledger::Roster& roster = *identity_.roster;
-    ledger::SignedList<Entry> list{identity_.self, roster.version, {0, note.pulse.epoch, note.floors},
+    ledger::SignedList<Entry> list{identity_.self,
+                                   roster.version,
+                                   {0, note.pulse.epoch, note.floors},
                                    std::vector(roster.members.size(), entry)};
     list.signature = identity_.keys.front().sign(list.digest(roster.network));
     const Bytes bytes = encode(list);

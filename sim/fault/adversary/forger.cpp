@@ -177,7 +177,8 @@ Bytes Forger::forge_list(MemberId forger, MemberId signer, std::vector<Entry> st
       signer,
       roster.version,
       {keys_retired - (stolen != nullptr && keys_retired > 0 && dice_.chance(0.5) ? 1 : 0),
-       world_.machine(signer).is_up() ? world_.machine(signer).status().custody.incarnation : 0, dice_.size(1, 1000)},
+       world_.machine(signer).is_up() ? world_.machine(signer).status().custody.incarnation : 0,
+       dice_.size(1, 1000)},
       std::move(streams)};
   const ledger::Digest digest = list.digest(roster.network);
   list.signature = stolen != nullptr ? stolen->sign(digest) : sign(is_accomplice ? signer : forger, digest);
@@ -197,8 +198,12 @@ Bytes Forger::floors(MemberId forger, MemberId signer, MemberId victim) {
   std::vector<ledger::VoterFloor> streams;
   for (const Machine& origin : world_.machines) {
     const ledger::Tip tip = checkpoint(origin.id(), victim).value_or(ledger::Checkpoint{}).tip;
-    streams.push_back({tip, tip.height, dice_.chance(0.5) ? tip.next_sequence : 1, {victim}, tip,
- static_cast<ledger::Incarnation>(dice_.below(4))});
+    streams.push_back({tip,
+                       tip.height,
+                       dice_.chance(0.5) ? tip.next_sequence : 1,
+                       {victim},
+                       tip,
+                       static_cast<ledger::Incarnation>(dice_.below(4))});
   }
   return forge_list(forger, signer, std::move(streams));
 }

@@ -1,5 +1,5 @@
-// Makes the signed documents of hostile members: blocks, seals, checkpoints, lists and rosters. It has their keys
-// and those of their producers, and honest members' retired keys.
+// Makes the signed documents of hostile members: blocks, seals, checkpoints, lists and rosters. It has their
+// keys and those of their producers, and honest members' retired keys.
 #pragma once
 
 #include "ledger/checkpoint.h"
@@ -92,8 +92,8 @@ class Forger {
   Dice dice_;
   std::map<MemberId, Split> splits_;
   std::map<std::pair<const Entry*, std::size_t>, Version> versions_;
-  std::map<std::pair<MemberId, MemberId>, Offer> offers_;      // by origin and victim
-  std::map<MemberId, Bytes> rosters_, bombs_;                  // by forger
+  std::map<std::pair<MemberId, MemberId>, Offer> offers_;  // by origin and victim
+  std::map<MemberId, Bytes> rosters_, bombs_;              // by forger
 };
 
 }  // namespace tallyrun::sim::fault

@@ -250,7 +250,8 @@ bool Oracle::still_counts(const Entry& floor, const std::vector<MemberId>& hones
     return member.retired_keys.size() > (before != nullptr ? before->retired_keys.size() : 0);
   };
   const auto has_lied = [&](const ledger::Member& member) { return record(member.id).has_lied; };
-  return (std::ranges::none_of(now.members, has_lied) && now.former_members.size() == then.former_members.size() &&
+  return (std::ranges::none_of(now.members, has_lied) &&
+          now.former_members.size() == then.former_members.size() &&
           now.weak_quorum() == then.weak_quorum() && std::ranges::none_of(now.members, has_retired_a_key)) ||
          std::cmp_greater_equal(std::ranges::count_if(honest, holds_it), now.weak_quorum());
 }

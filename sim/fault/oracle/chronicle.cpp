@@ -46,8 +46,7 @@ const Entry* Stream::block_of(const ledger::Receipt& receipt) const {
 ledger::Sequence Stream::first_untrimmed() const {
   ledger::Sequence first = ledger::kFirstSequence;
   for (const Entry& entry : entries) {
-    if (entry.trimmed)
-      first = std::max(first, entry.tip.next_sequence);
+    if (entry.trimmed) first = std::max(first, entry.tip.next_sequence);
   }
   return first;
 }

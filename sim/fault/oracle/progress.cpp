@@ -314,7 +314,8 @@ std::string lack_of_trimming(World& world, Moment sealed_before) {
                               [&](const auto& it) { return stream_in(it.second, told.origin).forked; }) ||
           is_split(world, told.origin);
       // A former member's last blocks may lie beyond the end of its stream.
-      const ledger::Sequence end = world.registry.is_member(told.origin) ? told.next_sequence : told.next_committed;
+      const ledger::Sequence end =
+          world.registry.is_member(told.origin) ? told.next_sequence : told.next_committed;
       if (has_forked || told.first_sequence >= end || world.oracle.first_hole(told.origin)) continue;
       const Entry* first = stream.block_of(told.first_sequence);
       if ((first == nullptr || first->sealed_at < sealed_before) &&

@@ -23,7 +23,7 @@ struct Record {
   std::uint64_t replicas_damaged_in_run = 0;  // likewise
   std::uint64_t replicas_touched_in_run = 0;  // if only by a flipped bit
   Moment rewound_at = kNone;                  // the last rewind of its origin log
-  Moment replicas_failing_until = kNone;                         // to take blocks
+  Moment replicas_failing_until = kNone;      // to take blocks
   std::vector<Lapse> lapses;
 
   std::map<MemberId, Moment> synced_at;  // by origin: the last time that it synced a block

@@ -71,7 +71,8 @@ void Oracle::check_extent(MemberId member, const custody::StreamStatus& told) {
   // A run whose files were damaged under it still knows what the next will not.
   const bool is_unsure = (member == told.origin ? own.damaged_in_run : own.replicas_touched_in_run) ==
                          world_.machine(member).run();
-  known = {told.retained.begin, told.synced, told.tip.hash, told.damaged_bytes > 0, is_unsure ? nullptr : floor};
+  known = {told.retained.begin, told.synced, told.tip.hash, told.damaged_bytes > 0,
+           is_unsure ? nullptr : floor};
 }
 
 // A floor must be true as soon as anybody has stored it, since it lets everybody jump.
@@ -158,7 +159,8 @@ bool Oracle::was_known_to_all(MemberId member, Moment moment) {
   });
 }
 
-// No floor, not even the governors', takes a sound block within its retention, or from the node's own consumer.
+// No floor, not even the governors', takes a sound block within its retention, or from the node's own
+// consumer.
 void Oracle::check_spared(MemberId member, const custody::StreamStatus& told, const Entry& floor) {
   const Record::Extent& before = record(member).extents[told.origin];
   for (const Entry& entry : world_.chronicle.stream(told.origin).entries) {

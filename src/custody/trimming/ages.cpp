@@ -9,7 +9,8 @@ void Ages::tick(Instant now) {
   // Of the snapshots that are past the longest lag, the newest says all. Those within it are thinned.
   std::vector<Snapshot>& snapshots = memory.snapshots;
   const Duration retention = context_.roster->retention;
-  const auto [shorter_lag, longer_lag] = std::minmax(context_.roster->longest_lag, context_.settings.consumer_lag);
+  const auto [shorter_lag, longer_lag] =
+      std::minmax(context_.roster->longest_lag, context_.settings.consumer_lag);
   const auto is_past = [&](std::size_t index, Duration age) {
     return index < snapshots.size() && memory.uptime - snapshots[index].uptime >= age;
   };

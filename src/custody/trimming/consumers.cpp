@@ -527,7 +527,8 @@ ledger::Sequence Consumers::overdue_for(const std::string& name, MemberId origin
 ledger::Sequence Consumers::passed_in(const ConsumerMemory& memory, MemberId origin) const {
   ledger::Sequence passed = UINT64_MAX;
   for (const auto& [name, consumer] : memory.named)
-    passed = std::min(passed, std::max(hold_of(consumer, origin).value_or(passed), overdue_for(name, origin)));
+    passed =
+        std::min(passed, std::max(hold_of(consumer, origin).value_or(passed), overdue_for(name, origin)));
   return passed;
 }
 

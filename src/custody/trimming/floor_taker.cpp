@@ -27,17 +27,19 @@ bool FloorTaker::is_outdone() const {
     const std::vector<ledger::VoterFloor>& streams = lists_.last_floors_of(voter).streams;
     for (std::size_t index = 0; index < std::min(streams.size(), context_.id_limit); ++index) {
       const MemberId origin = member_at(index);
-      if (streams[index].taken.height > std::max(tally_.reached(origin).height, floors_.height(origin))) return true;
+      if (streams[index].taken.height > std::max(tally_.reached(origin).height, floors_.height(origin)))
+        return true;
     }
     return false;
   });
 }
 
-// A copy that begins at a floor is of no use to a node that has lost its disk, unless the lists outlast a crash
-// too. A disk that refuses them must still be freed.
+// A copy that begins at a floor is of no use to a node that has lost its disk, unless the lists outlast a
+// crash too. A disk that refuses them must still be freed.
 std::uint64_t FloorTaker::reached_on_disk(MemberId origin) {
   Storing& storing = storing_[origin];
-  if (storing.height <= storing.stored) storing = {tally_.reached(origin).height, lists_.last_change(), storing.stored};
+  if (storing.height <= storing.stored)
+    storing = {tally_.reached(origin).height, lists_.last_change(), storing.stored};
   if (lists_.has_written(storing.change, context_.archive.store_of(origin))) storing.stored = storing.height;
   return std::min(storing.stored, tally_.reached(origin).height);
 }
@@ -45,14 +47,15 @@ std::uint64_t FloorTaker::reached_on_disk(MemberId origin) {
 void FloorTaker::take_own(MemberId origin, Instant now) {
   const std::uint64_t reached = reached_on_disk(origin);
   if (reached <= floors_.height(origin)) return;
-  const Goal goal{.next_sequence = consumers_.passed(origin),
-                  .height = std::min({reached, checkpoints_.settled(origin),
-                                      ages_.height_past_retention(origin)})};
+  const Goal goal{
+      .next_sequence = consumers_.passed(origin),
+      .height = std::min({reached, checkpoints_.settled(origin), ages_.height_past_retention(origin)})};
   if (const ledger::Checkpoint* floor = checkpoints_.reach(origin, Checkpoints::Use::kOwnFloor, goal, now))
     floors_.add(*floor, now);
 }
 
-// The highest tip that is proven, at first. Perhaps nobody has that one any more, so after a lease it tries all.
+// The highest tip that is proven, at first. Perhaps nobody has that one any more, so after a lease it tries
+// all.
 void FloorTaker::seek_anothers(MemberId origin, Instant now) {
   auto namings = tally_.namings(origin);
   if (namings.empty() || floors_.has_taken_order(origin)) return void(unproven_.erase(origin));
@@ -61,13 +64,15 @@ void FloorTaker::seek_anothers(MemberId origin, Instant now) {
   if (namings.empty()) return await_proof(origin, claimants, now);
   if (!tally_.is_foreign(origin, namings.front().first)) return void(unproven_.erase(origin));
   await_proof(origin, namings.front().second, now);
-  const bool is_overdue = awaits_proof(origin) && now - unproven_.at(origin).since >= context_.periods.lease();
+  const bool is_overdue =
+      awaits_proof(origin) && now - unproven_.at(origin).since >= context_.periods.lease();
   const auto& [tip, voters] = namings[is_overdue ? random_.below(namings.size()) : 0];
   std::optional<MemberId> holder = voters[random_.below(voters.size())];
   if (holder == context_.self || !context_.carrier.is_live(*holder, now))
     holder = context_.random_live_peer(random_, now);
   if (holder)
-    downloads_.fetch({Subject::Kind::kCheckpoint, origin}, *holder, floors_.size_max(origin), now, tip.height);
+    downloads_.fetch({Subject::Kind::kCheckpoint, origin}, *holder, floors_.size_max(origin), now,
+                     tip.height);
 }
 
 // A voter may believe what it has signed itself, on whichever disk.
@@ -120,7 +125,8 @@ void FloorTaker::on_request(MemberId peer, const FragmentRequest& request, Insta
   const MemberId origin = request.subject.origin;
   if (context_.roster->find_present_or_former(origin) == nullptr) return;
   const ledger::Checkpoint* checkpoint = checkpoints_.last_within(origin, {.height = request.since});
-  if (checkpoint != nullptr && checkpoint->tip.height < request.since && request.since <= checkpoints_.settled(origin))
+  if (checkpoint != nullptr && checkpoint->tip.height < request.since &&
+      request.since <= checkpoints_.settled(origin))
     checkpoint = checkpoints_.reach(origin, Checkpoints::Use::kAsked, {.height = request.since}, now);
   if (checkpoint == nullptr || checkpoint->seal.height == 0) checkpoint = &floors_.voted(origin);
   if (checkpoint->tip.height > 0)
