@@ -47,7 +47,8 @@ class Network(unittest.TestCase):
         self.present += start([member])
 
     def expect_a_gap(self, member):
-        tail = Process(self, member.home / "tail.log", PROGRAM, "tail", "--config", member.config, "--consumer", "books")
+        options = "--config", member.config, "--consumer", "books"
+        tail = Process(self, member.home / "tail.log", PROGRAM, "tail", *options)
         tail.start()
         eventually(lambda: re.search(f"batch {OWED} of .* is trimmed", tail.log.read_text()), "the reader to be told")
 
