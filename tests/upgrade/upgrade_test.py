@@ -233,15 +233,21 @@ class ABacklogOfFormat8(Unpacked):
 
     def check_backlog(self):
         network, owed = self.network, self.expected["owed"]
-        network.start(*PRESENT)
+        for node in PRESENT:
+            network.launch(node)
+        # All have rebooted, so they would wait for the absent member.
+        for node in PRESENT:
+            ways = (("declare-current",), ("status", "--wait", 1))
+            config = "--config", f"{node}/node.toml"
+            eventually(lambda: any(network.attempt(*words, *config).returncode == 0 for words in ways), node)
         eventually(lambda: network.status("node0")["pinned_by"] == [len(PRESENT)], "the absent member to be named")
         for node, before in self.expected["extents"].items():
             for origin, (first, end) in network.extents(node).items():
                 self.assertLessEqual(first, before[origin][0])
                 self.assertEqual(end, before[origin][1])
         network.start(ABSENT)
-        read = network.at(ABSENT, "tail", "--consumer", "books", "--count", len(owed))
-        self.assertEqual(sorted(read.splitlines(), key=lambda payload: payload.split()[0]), owed)
+        read = network.ask(ABSENT, "tail", "--consumer", "books", "--count", len(owed))
+        self.assertEqual([b64decode(batch[-1]).decode() for batch in in_order(read)], owed)
         for node in (*PRESENT, ABSENT):
             eventually(lambda: all(first == end for first, end in network.extents(node).values()), f"{node} to trim")
 
