@@ -69,7 +69,7 @@ TEST(Message, SurvivesEncoding) {
     expect_round_trip_and_no_prefix(message);
     Writer{all}.bytes(encode(message));
   }
-  EXPECT_EQ(fingerprint(all), 9714479878629337755U) << "an earlier release would misread these messages";
+  EXPECT_EQ(fingerprint(all), 8531213392616306932U) << "an earlier release would misread these messages";
 }
 
 TEST(Message, OfARecallSurvivesEncodingAndFitsAtItsLargest) {

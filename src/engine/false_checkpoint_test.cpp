@@ -119,10 +119,12 @@ TEST_F(FalseCheckpoint, IsTakenOnlyIfItMatchesItsSeal) {
   Bytes twice = history.state.numbers.encode();
   Writer{twice}.bytes(history.state.numbers.encode());
   checkpoints[2].producers = twice;  // until no honest copy was small enough to be fetched
+  network.run(3s);
   for (const std::size_t member : {1, 2, 3}) {
     network.kill(member);  // or its memory would still supply the block
     network.start(member);
   }
+  network.run(3s);
   lose_fragments(network, custody::Subject::Kind::kCheckpoint,
                  [](std::size_t from, std::size_t) { return from != 4; });
   network.wipe(0);
@@ -130,8 +132,7 @@ TEST_F(FalseCheckpoint, IsTakenOnlyIfItMatchesItsSeal) {
   for (const ledger::Checkpoint& checkpoint : checkpoints) {
     announce({0}, checkpoint);
     const std::uint64_t refused = network.status(0).counters.malformed_messages;
-    ASSERT_TRUE(network.run_until([&] { return network.status(0).counters.malformed_messages > refused; }))
-        << &checkpoint - checkpoints.data() << stream_at(0).floor.height << stream_at(0).floor_unproven;
+    ASSERT_TRUE(network.run_until([&] { return network.status(0).counters.malformed_messages > refused; }));
     EXPECT_EQ(stream_at(0).floor.height, 0);
   }
   announce({0}, checkpoint_after(history));
