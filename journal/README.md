@@ -90,7 +90,7 @@ before any code. To begin, read the first three.
 | [Breaking failover, committed rosters and freezes](breaking-failover-and-freezes.md) | How did second sites lose committed batches? |
 | [Why a wiped node took a minute to start](slow-starts.md) | What does a start wait for? |
 | [One order of all streams](one-order.md) | How can sixty ledgers agree on cuts within 1.2 s? |
-| [Trimming by lasting watermarks](watermarks.md) | How can trimming go on while somebody is always away? A design, not yet built. |
+| [Trimming by lasting watermarks](watermarks.md) | How can trimming go on while somebody is always away? |
 
 ## The process
 
@@ -123,7 +123,7 @@ before any code. To begin, read the first three.
 | [Fewer threads, and a cheaper byte](threads-follow-the-load.md) | Why did hosts throttle themselves at the true rates? |
 | [Real rates on an older processor](the-cut-at-the-opening.md) | What held the fastest member back, and what does a byte cost? |
 | [Testing an upgrade to a release that does not exist](rolling-upgrades.md) | How do two builds come to differ on the wire? |
-| [What the last joint restart must contain](the-last-joint-restart.md) | Who reads the feature level, and when does a disk migrate? A design, not yet built. |
+| [What the last joint restart must contain](the-last-joint-restart.md) | Who reads the feature level, and when does a disk migrate? |
 
 ## Bugs
 

@@ -1,12 +1,13 @@
 # Trimming by lasting watermarks
 
-**None of this is built.** The rules are [modelled](../model/README.md#watermarks) for one stream. All sizes are counted from the fields, unless a line says "measured". The rest is argued.
+Built in 0.5.0, but for the copy of two stretches. [docs/custody.md](../docs/custody.md#trimming) has the rules as they are. This entry has the design, and [what changed in building it](#what-changed-in-building-it).
+The rules are [modelled](../model/README.md#watermarks) for one stream. All sizes are counted from the fields of the design, unless a line says "measured".
 
 ## The problem
 
-A floor needs its origin, and every member's release at one moment, since a release lapses when its member goes away. So when two of seven take turns away, the origin never trims, though each catches up.
-A release is also unsigned, and names a sequence. That gave [early](bug-release-of-another-history.md) [trims](bug-b44-void-copy-counts.md), and four ways for a node to take a floor that it cannot check.
-[Keepers](keepers.md) added a ranking, stand-ins, bases, heirs, milestones and remnants. `custody/trimming` has 4,100 lines.
+A floor needed its origin, and every member's release at one moment, since a release lapsed when its member went away. So when two of seven took turns away, the origin never trimmed, though each caught up.
+A release was also unsigned, and named a sequence. That gave [early](bug-release-of-another-history.md) [trims](bug-b44-void-copy-counts.md), and four ways for a node to take a floor that it cannot check.
+[Keepers](keepers.md) added a ranking, stand-ins, bases, heirs, milestones and remnants. `custody/trimming` had 4,100 lines.
 
 ## The rule
 
@@ -100,74 +101,48 @@ the governors' floor; and a stream that is closed before a watermark, which shou
 **What stays.** Without a longest lag, one member or consumer still holds every disk, and a liar can sign nothing. Announcing needs a quorum, so without one trimming soon stops.
 A suspended or lagging node whose copy ends below the floor cannot tell whether that was a lost history. A hash of eight bytes can be ground, but two committed blocks of one height already take more faults than the bound.
 
-## The wire
+## What changed in building it
 
-It takes the next wire version, and a joint restart. Both lists are packed, since they are signed. A field without a size is a varint, and streams go by rising origin.
+[The wire](../docs/wire-format.md#watermarks-and-floors) and [the disk](../docs/disk-format.md#migration) have the formats.
 
-    watermarks = member version roster_version count (origin_gap height hash:8 announced)* signature:64
-    floors     = voter version roster_version count (origin_gap height tip_digest:16 ripe held_by)* signature:64
-    version    = keys_retired epoch counter
-
-The tags are `tallyrun watermarks v1` and `tallyrun floors v1`. `announced` and `ripe` are sequences: the first that may still be held, and the first within the voter's retention. `tip_digest` is of the whole tip, under `tallyrun tip v1`.
-`held_by` is a member's id plus one, or zero. The sizes above allow four bytes for a height and five for a sequence, and leave out `origin_gap` and `held_by`, which add one to three bytes to an entry.
-The highest version of a signer counts, under its unretired keys. Only present voters' floors count, and a node goes by floors only under its peers' newest roster, as today.
-
-| where | change |
+| the design | what was built, and why |
 | --- | --- |
-| the note | `proposal` goes. It gains the counters of the sender's two lists and, from a voter, that of the addressee's watermarks which it has synced. `floor` and `floor_held` stay, for the governors' floor. |
-| the kinds of `Subject` | `FLOOR` and `PROPOSAL` go. `WATERMARKS` and `FLOORS` name a signer, and any voter serves them. `CHECKPOINT` names a stream, and gives the holder's last one up to the height `since`. |
-| `ConsumerAttestation` | It gains the version of the watermarks that a quorum has synced, under `tallyrun attestation v3`. When that attestation is confirmed, their announcement is stored. |
-| `AttestationQuery` | Unchanged, but a voter also puts it to one other in each round. It then fetches the watermarks that it lacks. No vote waits for those. |
-| `Keeping` | Only `kept`, `offered_from` and `offered_until` stay, for a blocked consumer and the governors' floor. |
-| `SignatureReply.offers` | It goes with the milestones. |
-| the roster | `longest_lag_ms` and `longest_lag_bytes`, from feature level 3; zero is none. `keepers` stays in old digests, and is ignored. |
+| Members note checkpoints by the stream's time. | By height, at multiples of a power of two. Blocks need not carry a time, and such grids nest, so members with different steps still share points. |
+| The notes are a record. | They are not stored. After a start a node reads each older block once more, as its retention ends. To store them would spare that. |
+| A voter stores its floors, and never signs less. | Its floors may fall after a start. Holders keep each voter's highest list and pass it on, so the voter needs no care of its own. |
+| The attestation confirms that a quorum has the list. | It only names the list, which is enough for safety: a node that cannot get that back announces all that there is. It waits for a quorum's notes all the same, so that this stays rare. |
+| Voters compare attestations to find watermarks that they lack. | A voter fetches the list of each member that it does not hear from some other voter, twice in a lease. |
+| A newcomer announces the voters' `ripe`. | It announces what the voters have announced themselves. That is lower, is a sequence already, and bounds the same floors. It need not be stored at a quorum first, since a node that loses it asks again. |
+| A floor names a digest of its tip. | It names the tip, the epoch of that block, and the floor that the voter has taken. An entry has 60 to 110 bytes instead of 25, so the table above understates a list of floors by that much. |
+| Over the lag in bytes, the oldest blocks go first. | Each stream gives up the same share of its backlog. The ages of blocks are kept by height, and not in bytes. |
 
-A node whose disk has gone back fetches the list that its attestation names, and its own last floors, and signs nothing lower. If no voter has the list, it takes its commit points as announced, which is safe.
-A newcomer takes for rule 6 the `ripe` of a quorum's floors that name its roster, leaving out suspended voters: the lowest that a weak quorum does not exceed.
+These guesses were wrong. The model could not show them, since it has two blocks, and lets everybody read what is signed.
 
-## The disk, and the migration
+| guess | what happened | now |
+| --- | --- | --- |
+| Floors need no signatures, since a weak quorum is always in touch. | When all disks but one are lost, the last must prove the floor to the others. | They are signed, stored and passed on. |
+| While floors wait for a wiped node, they all come to one tip. | Those ahead never come back. Among three voters, no two named the same, and the node never began: 4 of the first 600 seeds. | A voter also names the floor that it has taken. |
+| Floors that pass a suspended member meet often enough by chance. | Argued: the least of sixty watermarks moves sixty times in a round. | Voters then choose the roundest height in each step, which all of them pass. |
+| The stored lists only serve progress. | A node trimmed, crashed before it had stored the lists, and its peer lost its disk. Nobody could prove the floor. | It takes a floor only once the lists are written, or the disk has refused them. |
+| A floor ahead of the copy can always count. | Beyond the bound, a backup brought back the lists of a lost history, and the others skipped to it. | A floor of an earlier epoch than a committed block is contradicted. |
+| Only a node in service may sign. | A halted origin never is, and held every other stream for good. | It is enough that a quorum has told it its attestation. |
 
-It takes the next disk format. No block, segment or manifest changes.
+**What it cost.**
 
-| record | becomes |
-| --- | --- |
-| `custody` | `releases` and `waypoints.to_propose` go. It gains the own watermarks and the own floors, each stored before it is sent. |
-| `floors` | For each stream, the checkpoint at which the copy begins, without signatures or bases. Stored before anything is erased, as now. |
-| `checkpoints`, new, with the replicas | The noted checkpoints. If it is lost, a walk makes them again. |
-| `lists-K`, new, in a voter's origin log | Both lists of the members 32 K to 32 K + 31, so that a write is at most 1.4 MB. At most one write of each in a second. |
-| `milestones` | It is deleted. |
-
-1. `releases.own` becomes the first announcement. There is no watermark yet, so every stream stays at its floor until each member has run once, or is suspended.
-2. A stored floor of the voters becomes that voter's own floor. **A base must not, nor the governors' floor:** somebody still needs what lies below those.
-3. A node whose copy begins at a base takes its trim back, as a stand-in does today, if it has room. Until enough voters have, a member that was away can certify little of its backlog.
-   So the upgrade guide should ask that every member be up or suspended until `pinned_by` is empty. Then there are no bases.
-
-## What goes
-
-- `keepers`, `releaser`, `releases`, `floor_fetcher`, `checkpointer`, `remnants` and `erasures` in `custody/trimming`, `committing/milestones`, and `ledger/keepers`: 2,200 lines. We guess that 900 replace them.
-  `Checkpointer::shorten_replay` must move, and so must whatever else rides on a proposal. `stalls` stays for the governors' floor.
-- Whatever checks that a sequence is of the history that stands, the keepers' cases in `revocations` and `repair/holders`, a leaver's heirs, `roster set-keepers`, and the models `keepers` and `floors`.
-- The known issues *a copy of a lost history* and *a skipped closed stream*, by the model. *Keepers out of reach*, *no keeper left*, *an old certificate* and *lost records*, and limits 34 and 35, since no copy begins above the floor. Some may be mended before then.
-- Not *a start without a quorum*, *filled disks* or *a diskful at a time*.
+- Without a quorum nothing new is announced, so trimming stops even if the absent are suspended. Before, it stopped only after a restart.
+- A closed stream is trimmed after the retention without `--trim`.
+- A wiped node still refuses holds below what it had announced. Before, its releases lapsed with the disk.
+- A full node can no longer leave to keepers what another member's consumer holds back.
+- A floor of a lost history that turns up halts only the node that holds it, like any replaced commit. It used to be reported as a fork everywhere.
+- We guessed that 900 lines would replace 2,200. It took about 1,900, of which the checkpoints are a fifth. `custody/trimming` is as long as it was, with the longest lag and the bound on consumers in it.
 
 ## Catching up, and a wiped node
 
 **Catching up on spare capacity.** A returning member can fetch from any neighbour that has room, and not from four. Nobody copies a backlog to a stand-in, or compacts around a kept stream.
 It may also take its time, since its watermark frees the others' disks step by step. The sharing of links is a separate change.
 
-**A recovery that does not grow with history.** `CHECKPOINT` serves any height. A checkpoint is certified if a weak quorum's floors name its tip, the node's own do, or an ordinary certificate does; its seal proves the rest.
+**A recovery that does not grow with history.** This is not built. `CHECKPOINT` serves any height. A checkpoint is certified if a weak quorum's floors name its tip, the node's own do, or an ordinary certificate does; its seal proves the rest.
 So a wiped node takes two. It verifies, votes and saves from one near the end. It serves its ledger from one at or below its cursor, and fills the stretch between forwards, and then what is left down to the floor.
 Beginning near the end skips nothing, since the node's watermark passes only what it has without a gap, and its old one still holds the rest at every other member.
 That needs a copy of two stretches whose first one grows, which would also end *a long log*, *short copy* and *short majority*. It needs no further change of the wire.
 **It is not modelled.** A vote would no longer say that the voter has all earlier blocks, so settle first that such a voter counts as a lost disk until its gap is closed.
-
-## Four packages
-
-They share no files. The first lands its headers first, and all are released together.
-
-| package | files | done when |
-| --- | --- | --- |
-| formats | `src/ledger`, `src/quorum`, `src/schema`, `custody/talking`, `custody/keeping`, `tests/upgrade`, `fuzz`, the pages on the two formats and on upgrades | Both lists are signed, carried and stored. A store with bases migrates. |
-| the rule | `custody/trimming`, `custody/committing`, `custody/leaving`, `custody/state`, `src/engine`, `docs/custody.md` | Rules 1, 3 and 4 are pure functions, with a test for each planted bug. Two of seven take turns away, and the origin trims. |
-| beginning anywhere | `src/store`, `custody/delivering`, `custody/checking`, `custody/starting`, `custody/saving`, `multicast/repair`, `model`; its engine tests in a new file | Checkpoints are noted and served. A copy has two stretches, and a wiped node saves within 5 s. |
-| judging and operating | `sim`, `lab`, `scenarios`, the other `tests`, `proto`, `custody/interface`, `src/api`, `src/cli`, `src/node`, `src/plan`, `monitoring`, the other documents | The simulator checks the model's four properties under overlapping absences, and its planted bugs follow. Status and an alert name who holds the room, and until when. |

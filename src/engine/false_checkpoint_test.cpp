@@ -119,14 +119,13 @@ TEST_F(FalseCheckpoint, IsTakenOnlyIfItMatchesItsSeal) {
   Bytes twice = history.state.numbers.encode();
   Writer{twice}.bytes(history.state.numbers.encode());
   checkpoints[2].producers = twice;  // until no honest copy was small enough to be fetched
-  network.run(3s);
-  for (const std::size_t member : {1, 2, 3}) {
-    network.kill(member);  // or its memory would still supply the block
-    network.start(member);
-  }
-  network.run(3s);
   lose_fragments(network, custody::Subject::Kind::kCheckpoint,
                  [](std::size_t from, std::size_t) { return from != 4; });
+  // Or somebody's memory would still supply the block.
+  const std::string_view block = as_text(history.blocks.front().batches.front().signature);
+  network.passes = [block, before = network.passes](std::size_t from, std::size_t to, ByteView datagram) {
+    return as_text(datagram).find(block) == std::string_view::npos && before(from, to, datagram);
+  };
   network.wipe(0);
   network.start(0);
   for (const ledger::Checkpoint& checkpoint : checkpoints) {
