@@ -116,6 +116,8 @@ before any code. To begin, read the first three.
 | [From a verified block to the disk and the subscriber](direct-writes.md) | `O_DIRECT`, more writers, or `sendfile`? |
 | [Catching up from a disk](reading-old-blocks.md) | Why is a backlog that no cache holds slow to fetch? |
 | [Small batches: signatures eight at a time](eight-at-a-time.md) | What does a small batch cost? |
+| [Wide combs, and four lanes](wide-combs.md) | How do busy keys' signatures get cheaper, also without IFMA? |
+| [One fast reader](one-fast-reader.md) | How does one ledger read gigabytes a second? |
 | [A node's surroundings](a-nodes-surroundings.md) | What do a blocked log, a proxy or a container do to a node? |
 | [Founding with TLS, and keys on tokens](keys-and-founding.md) | How do members get their keys and certificates? |
 | [The tarball](the-tarball.md) | How does the program run in an empty root? |
