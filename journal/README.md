@@ -38,6 +38,8 @@ before any code. To begin, read the first three.
 | [A slow replica disk becomes backpressure](slow-replica-disk.md) | How is a disk noticed that hides behind the page cache? |
 | [What is sent must be acknowledged](validating-paths.md) | How does a pair find an address that works? |
 | [Carrying votes](carrying-votes.md) | How do votes reach everybody cheaply? |
+| [Quick votes](quick-votes.md) | How can votes leave sooner, and yet take fewer bytes? |
+| [Planning a committee](planning-a-committee.md) | Who should vote, if not all do? |
 | [Queues in place of prices, shares and grants](queues-as-prices.md) | How are two hundred uplinks filled? |
 | [A lost region, and the last tenth of load](a-lost-region.md) | Why did the survivors halve, and where do batches wait near saturation? |
 | [Rare heartbeats, and what a thousand members still cost](rare-heartbeats.md) | Must every member talk to every other? |

@@ -12,7 +12,7 @@ constexpr std::size_t kFrameHeadBytes = 4, kForwardedHeadBytes = 28;
 // Less is not worth a frame's head.
 constexpr std::size_t kRoomMin = 40;
 // Of a link, as divisors. Votes are as rare as it takes to stay within the largest. To stay within the usual,
-// they wait no longer than the promise can spare. See journal/carrying-votes.md.
+// they wait no longer than the promise can spare. See journal/quick-votes.md.
 constexpr int kLargestPart = 8, kUsualPart = 32, kTriflingPart = 400;
 // At most, since each frame costs both hosts a little.
 constexpr int kRidesPerInterval = 4;
