@@ -89,6 +89,7 @@ before any code. To begin, read the first three.
 | [Revocation by position](revocation-by-position.md) | What replaces vouching, ratifying and disputes? |
 | [Rosters that the voters commit](committed-rosters.md) | What keeps two rival rosters from both taking effect? |
 | [Failover to a second node](failover.md) | Who chooses between two nodes of one member? |
+| [Giving way to a standby](giving-way.md) | When should a live node lose its place, and when should a stopped one keep it? |
 | [Breaking failover, committed rosters and freezes](breaking-failover-and-freezes.md) | How did second sites lose committed batches? |
 | [Why a wiped node took a minute to start](slow-starts.md) | What does a start wait for? |
 | [One order of all streams](one-order.md) | How can sixty ledgers agree on cuts within 1.2 s? |
