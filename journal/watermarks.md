@@ -120,7 +120,7 @@ These guesses were wrong. The model could not show them, since it has two blocks
 
 | guess | what happened | now |
 | --- | --- | --- |
-| Floors need no signatures, since a weak quorum is always in touch. | When all disks but one are lost, the last must prove the floor to the others. | They are signed, stored and passed on. |
+| Floors need no signatures, since a weak quorum is always in touch. | Argued: when all disks but one are lost, the last must prove the floor to the others. | They are signed, stored and passed on. |
 | While floors wait for a wiped node, they all come to one tip. | Those ahead never come back. Among three voters, no two named the same, and the node never began: 4 of the first 600 seeds. | A voter also names the floor that it has taken. |
 | Floors that pass a suspended member meet often enough by chance. | Argued: the least of sixty watermarks moves sixty times in a round. | Voters then choose the roundest height in each step, which all of them pass. |
 | The stored lists only serve progress. | A node trimmed, crashed before it had stored the lists, and its peer lost its disk. Nobody could prove the floor. | It takes a floor only once the lists are written, or the disk has refused them. |
@@ -134,7 +134,7 @@ These guesses were wrong. The model could not show them, since it has two blocks
 - A wiped node still refuses holds below what it had announced. Before, its releases lapsed with the disk.
 - A full node can no longer leave to keepers what another member's consumer holds back.
 - A floor of a lost history that turns up halts only the node that holds it, like any replaced commit. It used to be reported as a fork everywhere.
-- We guessed that 900 lines would replace 2,200. It took about 1,900, of which the checkpoints are a fifth. `custody/trimming` is as long as it was, with the longest lag and the bound on consumers in it.
+- We guessed that 900 lines would replace 2,200. It took about 2,000, of which the checkpoints are a sixth. `custody/trimming` is as long as it was, with the longest lag and the bound on consumers in it.
 
 ## Catching up, and a wiped node
 
