@@ -133,6 +133,9 @@ void FloorSigner::tick(ledger::Incarnation epoch, bool knows_consumers, Instant 
   }
   const std::vector<Awaited> members = awaited();
   std::vector<ledger::VoterFloor> streams(context_.id_limit);
+  // That takes a look at every watermark of every stream.
+  const bool names_anew = is_outdated || now - named_at_ >= checkpoints_.round();
+  if (names_anew) named_at_ = now;
   bool has_risen = false, has_news = is_outdated;
   for (const ledger::Member* member : context_.roster->everybody()) {
     const MemberId origin = member->id;
@@ -140,14 +143,13 @@ void FloorSigner::tick(ledger::Incarnation epoch, bool knows_consumers, Instant 
     ledger::VoterFloor& floor = streams[index_of(origin)] = floor_of(origin, members, share_of_backlog, now);
     floor.ripe = ages_.height_past_retention(origin);
     floor.announced = vouches ? announcements_.announced(origin) : 0;
-    floor.held_by = holders(origin, members, now);
+    floor.held_by = names_anew ? holders(origin, members, now) : before.held_by;
     floor.taken = floors_.voted(origin).tip;
     has_risen |= floor.tip != before.tip;
     has_news |= floor.ripe != before.ripe || floor.held_by != before.held_by || floor.taken != before.taken;
   }
   // What is less than a floor must not make one wait for a whole round.
-  if (!has_risen && !is_outdated && !(has_news && now - told_at_ >= checkpoints_.round())) return;
-  told_at_ = now;
+  if (!has_risen && !(has_news && names_anew)) return;
   if (has_risen) signed_at_ = now, ++outbox_.counters.checkpoints_signed;
   lists_.publish(std::move(streams), epoch);
 }

@@ -56,7 +56,7 @@ class FloorSigner {
   const Announcements& announcements_;
   Checkpoints& checkpoints_;
   Lists& lists_;
-  Instant signed_at_ = kLongAgo, told_at_ = kLongAgo;  // a higher floor; any list
+  Instant signed_at_ = kLongAgo, named_at_ = kLongAgo;  // a higher floor; those who hold it back
 };
 
 }  // namespace tallyrun::custody
