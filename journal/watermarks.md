@@ -136,6 +136,27 @@ These guesses were wrong. The model could not show them, since it has two blocks
 - A floor of a lost history that turns up halts only the node that holds it, like any replaced commit. It used to be reported as a fork everywhere.
 - We guessed that 900 lines would replace 2,200. It took about 2,000, of which the checkpoints are a sixth. `custody/trimming` is as long as it was, with the longest lag and the bound on consumers in it.
 
+## What the simulator found
+
+The oracle lets no node erase what any member or consumer needs, unless that one is suspended or past the longest lag. Its excuses for keepers are gone. The first 2,000 seeds broke no rule of safety, but twelve hung. Besides those above:
+
+| cause | now |
+| --- | --- |
+| The lists were only with the replicas, but an origin's floor is also with its log. | The voters' floors are in both stores. |
+| A newcomer awaited the announcements of voters that had been reinstated since, and they awaited its. | It awaits only those admitted before it. |
+| A liar showed its list to one voter, which then took a floor that no other named. | A voter that sees another take more than it can prove fetches the lists of all. |
+| A tip was proven, but its holders had lost it, or had not noted its checkpoint. | A node tries every proven tip, and a holder walks to one that it is asked for. |
+
+We first had a voter that was ahead step back to the others' floor. That needed no field, but never happened under a longest lag. Naming the floor that it has taken does both.
+
+**What is left.** A holder keeps only each voter's last and highest list. If a quorum then loses its disks, the one that is left may stand at a tip that no other list names any more. That was 2 of 2,500 fresh seeds, both among two or three members.
+Keeping the lists by which each floor was taken would end it, as the signatures on a floor did.
+
+Of the two excuses for a cut that goes back, that of a full disk went with the milestones. That of a closed stream now allows only its end or its absence, where an order to trim allowed any tip.
+Two excuses grew. Beside a liar, a reinstated member may refuse a hold too early, as a newcomer could. And a floor is sure to count after lost disks only if no member has lied, since a liar can replace its list.
+
+**An operator's bound** is one time for all consumers of a node, with a list of exempt ones. A bound by name would miss the case that it is for: a consumer that somebody has forgotten. It has no size, since the governors' lag has one.
+
 ## Catching up, and a wiped node
 
 **Catching up on spare capacity.** A returning member can fetch from any neighbour that has room, and not from four. Nobody copies a backlog to a stand-in, or compacts around a kept stream.

@@ -62,7 +62,7 @@ TEST(Planning, AllowsForTheLagOfTrimmingAndForTheRecords) {
   ASSERT_EQ(tallyrun({"init", folder.path(), "--nodes", "60", "--retention", "20 s"}).exit_code, 0);
   const Ran ran = tallyrun({"plan", folder.path() / "roster.toml", "--uplink", "100 Mbit/s", "--downlink",
                             "100 Mbit/s", "--demand", "6 kB/s"});
-  EXPECT_THAT(ran.output, testing::ContainsRegex(" 2[0-9] MB  at every member")) << "such nodes hold 18";
+  EXPECT_THAT(ran.output, HasSubstr(" 30 MB  at every member")) << "7 are within the retention";
 }
 
 }  // namespace
