@@ -149,7 +149,7 @@ The oracle lets no node erase what any member or consumer needs, unless that one
 
 We first had a voter that was ahead step back to the others' floor. That needed no field, but never happened under a longest lag. Naming the floor that it has taken does both.
 
-**What is left.** A holder keeps only each voter's last and highest list. If a quorum then loses its disks, the one that is left may stand at a tip that no other list names any more. That was 2 of 2,500 fresh seeds, both among two or three members.
+**What is left.** A holder keeps only each voter's last and highest list. If a quorum then loses its disks, the one that is left may stand at a tip that no other list names any more. That was 2 of 3,000 fresh seeds, both among two or three members.
 Keeping the lists by which each floor was taken would end it, as the signatures on a floor did.
 
 Of the two excuses for a cut that goes back, that of a full disk went with the milestones. That of a closed stream now allows only its end or its absence, where an order to trim allowed any tip.
