@@ -26,7 +26,7 @@ void expect_round_trip_and_no_prefix(const Message& message) {
 ledger::Mark fingerprint(ByteView bytes) { return ledger::mark_of(ledger::sha256(bytes)); }
 
 TEST(Note, SurvivesEncoding) {
-  const Note note{1, {5, 6}, 2, 3, 7, 4, true, true, true, {8, 9}, {11, 12}, 10, true, true, true, 14, 15};
+  const Note note{1, {5, 6}, 2, 3, 7, 4, true, true, true, true, {8, 9}, {11, 12}, 10, true, true, true, 14, 15};
   expect_round_trip_and_no_prefix(note, parse_note);
   expect_round_trip_and_no_prefix(Note{.time_ms = 1, .echoed_time_ms = 2}, parse_note);
 }
