@@ -60,7 +60,7 @@ TEST(Floor, OfAnOriginIsProvenThoughAllHaveLostTheirReplicas) {
 TEST(Floor, IsProvenThoughItsHolderLosesPowerAsItTrimsAndTheOtherIsWiped) {
   TestWorld world{setup_that_trims(2)};
   trim_all(world);
-  for (int rounds = 0; rounds < 8; ++rounds) {
+  for (int rounds = 0; rounds < 8 && !world.trace.failed(); ++rounds) {
     const ledger::Tip before = stream_in(world.status(kOrigin), kOrigin).floor;
     world.save(kOrigin, 10, 3s);
     for (int ticks = 0; ticks < 3000 && stream_in(world.status(kOrigin), kOrigin).floor == before; ++ticks)

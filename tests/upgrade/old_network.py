@@ -52,7 +52,14 @@ class Network:
         return [json.loads(line) for line in self.at(node, *words, "--json").splitlines()]
 
     def status(self, node: str) -> Any:
-        return self.ask(node, "status")[0]
+        """The command gives up after three seconds, which a busy host can exceed."""
+        deadline = time.monotonic() + PATIENCE
+        while True:
+            try:
+                return self.ask(node, "status")[0]
+            except RuntimeError as error:
+                if "Deadline Exceeded" not in str(error) or time.monotonic() > deadline:
+                    raise
 
     def extents(self, node: str) -> dict[str, list[int]]:
         """The first sequence that it holds of each stream, and the next."""
