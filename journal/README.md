@@ -53,6 +53,7 @@ before any code. To begin, read the first three.
 
 | entry | the question |
 | --- | --- |
+| [One sync in each step](one-sync.md) | How can a save take one sync, and damage still not pass for a tear? |
 | [A save takes two syncs](torn-or-damaged.md) | Was a bad last record torn, or damaged? |
 | [Shared segments](segments-and-index.md) | How are a thousand streams stored and found? |
 | [Retries, when most numbers are never saved](retries-with-gaps.md) | How is a repeat known, in bounded space? |
