@@ -172,11 +172,7 @@ void Archive::set_cache_bytes(std::size_t bytes) {
   for (Log* log : {&parts_->origin, &parts_->replicas}) log->cache.set_bytes_max(bytes / 2);
 }
 
-void Archive::plan(Store store) {
-  settle(store).IgnoreError();  // a failure stays in the latch
-  parts_->log(store).plan();
-}
-
+void Archive::plan(Store store) { parts_->log(store).plan(); }
 absl::StatusOr<bool> Archive::tidy(Store store) { return parts_->log(store).tidy(); }
 
 absl::StatusOr<Slice> Archive::read_bytes(MemberId origin, Range range) {

@@ -32,6 +32,7 @@ class Disks {
     bool failed = false;
     Instant rounded_at = kLongAgo;
     Instant tidy_at = kNever;
+    std::size_t scrub_bytes_max = 0;  // in the next round
     bool working = false, tidying = false;
     bool is_at_rest = false;  // it has room, its last round found it unchanged, and no read is to be repeated
   };
