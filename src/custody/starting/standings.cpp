@@ -95,7 +95,10 @@ void Standings::begin(Instant now) {
   VotingMemory& memory = memory_.change(kNever);
   memory.volume = is_old ? VolumeLabel{random_.next()} : volume_.label();
   const bool is_newcomer = state.version == 0 && !context_.roster->chain().front()->find(context_.self);
-  has_gone_back_ = memory.has_gone_back |= is_old || is_newcomer || (mark && mark->has_gone_back);
+  // It has forgotten no vote then, but may have given a cut beyond those that it remembers.
+  const bool has_lost_commits = mark && commits_.record().stored_in_all() < mark->committed;
+  has_gone_back_ = memory.has_gone_back |=
+      is_old || is_newcomer || has_lost_commits || (mark && mark->has_gone_back);
   const Standing proven = mark ? std::min(mark->most, Standing::kIntact) : Standing::kUnproven;
   // A removed member never catches up, so its own stream and its consumers must not fall with its replicas.
   const bool spares_log = is_old && !was_recovering_ && context_.roster->find(context_.self) == nullptr;
@@ -199,6 +202,7 @@ void Standings::store(Instant now) {
                   memory_.keeper().stored().writes,
                   context_.archive.extent(context_.self).durable.offset,
                   memory.synced,
+                  commits_.record().stored_in_all(),
                   lowest_unstored(memory.state, memory_.stored().state),
                   memory.volume,
                   memory.has_gone_back,
