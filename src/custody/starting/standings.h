@@ -61,6 +61,7 @@ class Standings {
     quorum::Standing most{};       // no stream stands higher, whatever the disk says
     VolumeLabel volume;
     bool has_gone_back = false, is_alone_and_unproven = false;
+    bool is_recovering = false;  // and `most` allows for that
 
     bool operator==(const Mark&) const = default;
   };
