@@ -85,9 +85,11 @@ TEST(AVoterThatRestartsWhileRecovering, StillCountsIfItHadCaughtUp) {
   ASSERT_TRUE(network.run_until_committed({1, 2, 3}, 0, {"a"}));
   ASSERT_EQ(network.commit(0, "books", {{{MemberId{0}, {2}}}}), absl::OkStatus());
   network.kill(3);
+  network.run(1s);
   network.wipe(0);
   network.start(0);
-  network.run(900ms);  // it waits a second for the member that is away
+  ASSERT_TRUE(network.run_until([&] { return network.status(0).catching_up_on.empty(); }));
+  network.run(100ms);  // it waits a second for the member that is away
   ASSERT_EQ(network.state(0), custody::State::kRecovering);
   network.kill(0);
   network.wipe(2);
