@@ -158,6 +158,8 @@ An L lost data or gave a wrong answer, an S was a crash or a security hole, and 
 | [a tail waits for a start](bug-tail-waits-for-a-start.md) | A tail waited for an epoch block that could not commit. |
 | [an expelled node's commit](bug-expelled-node-sees-no-commit.md) | An expelled node never saw its last batches commit. |
 | [B32](bug-b32-rewind-hidden.md) | Old replicas passed for intact. |
+| [a backup without the last commit](bug-backup-without-the-last-commit.md) | A cut went back. |
+| [a restart while recovering](bug-restart-while-recovering.md) | A voter that had caught up counted as lost again. |
 | [L2](bug-l2-read-errors.md) | One passing read error lost saved batches. |
 | [L3](bug-l3-planned-removal.md) | A planned removal took away the second copy of a batch that a majority held. |
 | [L4](bug-l4-receipts-without-replicas.md) | Receipts went on while no peer could store the stream. |

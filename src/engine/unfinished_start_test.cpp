@@ -88,7 +88,8 @@ TEST(AVoterThatRestartsWhileRecovering, StillCountsIfItHadCaughtUp) {
   network.run(1s);
   network.wipe(0);
   network.start(0);
-  ASSERT_TRUE(network.run_until([&] { return network.status(0).catching_up_on.empty(); }));
+  ASSERT_TRUE(network.run_until(
+      [&] { return std::ranges::all_of(network.status(0).streams, &custody::StreamStatus::current); }));
   network.run(100ms);  // it waits a second for the member that is away
   ASSERT_EQ(network.state(0), custody::State::kRecovering);
   network.kill(0);
