@@ -193,8 +193,9 @@ TEST_F(Flood, OfIdleProducersLeavesBusyOnesTheirWideWindows) {
     sender.call(kSubmitStream);
     std::size_t window = 16 << 10;
     for (int frames = 0; window <= 128 << 10; ++frames) {
-      ASSERT_LT(frames, 10'000) << busy;
-      for (; window >= request.size(); window -= request.size()) sender.data(request);
+      ASSERT_LT(frames, 1'000) << "producer " << busy << " may send only " << window;
+      for (; window >= request.size(); window -= request.size())
+        sender.send(Frame{Frame::kData, Frame::kNone, 1, request}.bytes());
       const Frame frame = sender.next_frame_of(1).value();
       std::size_t more = 0;
       for (const std::uint8_t byte : as_bytes(frame.body)) more = more << 8 | byte;
