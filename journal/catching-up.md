@@ -69,6 +69,14 @@ Simulated. Each cell is the bystanders' share, their p99 in ms, and the seconds 
 | at 84%, one after another without power for 2 s in every 5 | 0.73; 1,789 | **0.61; 1,207** |
 | `region-lost`, seed 1, an earlier build | 0.946; 637; 21 | 0.997; 606; **44** |
 
+On real nodes in the lab, with 45 s scored, old and new side by side on a busy machine, one run each:
+
+| | 0.4.0 | now |
+| --- | --- | --- |
+| half load | 0.729; 434; 18.7 | 0.997; 348; 21.8 |
+| 84% | 0.646; 371 | 0.995; 430 |
+| 84%, syncs of a second at one node | 0.949; 564 | 0.939; 516 |
+
 On 24 drawn networks of 4 to 22 members, an earlier build raised the mean share from 0.91 to 0.97, and those under 0.95 fell from eleven to five. Catching up took 12 s on average, and not 7.
 Two p99 fell from 2 s to under 550 ms. One rose from 323 to 803 ms, where every link was full, and one from 275 to 500.
 
@@ -90,6 +98,7 @@ Two p99 fell from 2 s to under 550 ms. One rose from 323 to 803 ms, where every 
 
 - Restarts every 5 s at 84% are at the roofline: each member must be level in 7 s, and has the spare capacity for 9. We chose commits over the rate, and keep neither bound.
 - After a lost region the holders' 40% is the limit, while a sixth of the uplinks is idle. The p99 is set by the first four seconds of the return.
+- `two-hundred-full` with a tenth without power for 5 s is as it was: 0.71 and 1,462 ms, against 0.70 and 1,451. That is simulated, after a warm-up of only 12 s.
 - Among four to seven voters, any second absence makes a laggard hurry.
 
 ## A small uplink that its own stream fills
