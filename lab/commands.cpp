@@ -244,6 +244,7 @@ void add_member_options(CLI::App& command, Arguments& arguments, member::Options
   add("--subscriptions", options.subscriptions, "Between which the ledger divides the streams")
       ->check(CLI::Range(1, 16));
   command.add_flag("--tentative", options.tentative, "Read without waiting for the votes");
+  command.add_flag("--library", options.library, "Read through the C++ library, not the lab's own client");
   add("--warmup", options.warmup_s, "Seconds")->check(CLI::NonNegativeNumber);
   add("--measure", options.measure_s, "Seconds")->check(CLI::PositiveNumber);
   command.add_flag("--until-sampled", options.until_sampled,
