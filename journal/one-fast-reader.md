@@ -45,6 +45,20 @@ Both libraries now free one block of 16 MiB when a subscriber is made. glibc the
 
 In shares, a reader that is behind holds about 200 MB, most of it in gRPC's windows.
 
+## One member
+
+`member --library --warmup 3 --measure 4`, in turn on a quiet machine of 32 cores without IFMA, with up to 0.8 cores stolen. No run had a violation. The lab's allocator is tuned in both, so this is the gain of shares and of one more thread.
+
+| | | MB/s read | Gbit/s out | the node's cores | its senders' | p99, ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| `--link 25000 --in 2500 --out 20000` | before | 2,368 · 2,311 · 2,157 | 13.9 · 20.3 · 11.0 | 8.0 · 8.6 · 8.3 | 0.9 | 2,031 · 2,589 · 3,325 |
+| | after | 2,504 · 2,513 · 2,466 | 19.6 · 18.5 · 14.9 | 9.4 · 9.6 · 9.1 | 1.3 | 75 · 108 · 137 |
+| `--link 40000 --in 3500 --out 2000` | before | 1,780 · 1,851 · 1,675 | | 10.2 · 10.1 · 10.9 | 0.85 | 5,734 · 5,516 · 5,435 |
+| | after | 3,729 · 3,686 · 3,496 | | 11.8 · 11.6 · 11.7 | 2.1 | 2,078 · 2,547 · 1,983 |
+
+At 3,500 it was still catching up when the run ended, so the peak is about 3.7 GB/s.
+**Missed:** six cores and 50 ms at 2,500 MB/s. Nor did we save a copy: the senders take 0.53 core-seconds a GB in shares, and took 0.39 in one call. A subscriber that keeps up, as at 690 MB/s, is served as before.
+
 ## A fifth producer's window
 
 The first four `SubmitStream` calls got wide windows, even idle ones, and all others 64 KiB for each round trip. HTTP/2 cannot take a window back.

@@ -37,6 +37,17 @@ Each figure is µs of one thread's time for a check, the best of many passes, on
 
 **Cost.** Up to 10 MB more. A wide comb takes about half a millisecond to make.
 
+## One member
+
+`member --in 288 --own 1 --batch-least 512 --batch-most 512 --block-batches 256 --library --warmup 3 --measure 4`, in turn on a quiet machine of 32 cores **without IFMA**. Both also differ in [the reader's changes](one-fast-reader.md). No run had a violation.
+
+| | MB/s in, of 288 | Gbit/s out, of 10 | the node's cores | those that verify | p99, ms |
+| --- | --- | --- | --- | --- | --- |
+| before | 277 · 276 · 279 | 5.7 · 6.5 · 5.3 | 9.63 · 9.78 · 9.71 | 8.0, which is all they may take | 374 · 341 · 274 |
+| after | 288 each | 10.0 each | 6.00 · 6.26 · 6.44 | 3.9 · 4.0 · 4.2 | 63 · 60 · 62 |
+
+The aim of four cores is for a processor with IFMA. We had no quiet one, so it is **not shown**.
+
 ## What is left
 
 SHA-256 of the payload, the batch and the block takes 0.6 µs for a batch of 512 bytes, about twice its roofline. A block is parsed again for each subscriber.
