@@ -261,6 +261,12 @@ TEST_F(Lab, ReadsEveryStreamOfOneRealMemberOnceThroughSeveralSubscriptions) {
   EXPECT_GT(report().at("delivery_p99_ms"), 0);
 }
 
+TEST_F(Lab, ReadsEveryStreamOfOneRealMemberOnceThroughTheLibrary) {
+  const Words words{"member",      "--members=8", "--library",   "--in=20",         "--out=80",    "--own=1",
+                    "--link=1000", "--warmup=1",  "--measure=3", "--until-sampled", "--directory", disk()};
+  ASSERT_EQ(start("tallyrun-lab", words).wait(), 0) << output();
+}
+
 int first_of_free_ports(int count) {
   while (true) {
     const std::vector<std::uint16_t> ports = net::find_free_ports(count).value();
