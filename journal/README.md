@@ -47,6 +47,7 @@ before any code. To begin, read the first three.
 | [Parity across a block's relays](parity.md) | Does it beat hedges and second requests on a lossy network? |
 | [Long blocks, and the last tenth of load](long-blocks.md) | Which chunk does a relay send first? |
 | [The time to a commit](time-to-commit.md) | Where does a committed reader's time go, on networks that nobody tuned for? |
+| [Why half of all full networks missed the promise](riders-and-surges.md) | What do narrow links, full downlinks and shallow buffers cost, and what mends it? |
 | [What would shorten a commit](shortening-a-commit.md) | Which waits lie between a commit and its floor, and what would each lever gain? |
 
 ## Keeping batches

@@ -1,6 +1,6 @@
 # What would shorten a commit
 
-Nothing here is built yet. Figures are **simulated** at `621a69ff` with throwaway switches, unless they are marked as *replayed*, *read* from the code, or *estimated*. The lab was not run.
+This was written before any of it was built; [what became of the queues](riders-and-surges.md) has its own entry. Figures are **simulated** at `621a69ff` with throwaway switches, unless they are marked as *replayed*, *read* from the code, or *estimated*. The lab was not run.
 A run is `five-continents` cut to 6 s of warm-up and 6 s scored, with seed 1. Seeds 1 to 3 give a share of 0.926 to 0.930, a p50 of 409 to 410 ms and a p99 of 486 to 500. So 0.005 of share and 15 ms of p99 are noise.
 
 ## The problem
