@@ -26,16 +26,17 @@ void expect_round_trip_and_no_prefix(const Message& message) {
 ledger::Mark fingerprint(ByteView bytes) { return ledger::mark_of(ledger::sha256(bytes)); }
 
 TEST(Note, SurvivesEncoding) {
-  const Note note{1, {5, 6}, 2, 3, 7, 4, true, true, true, true, {8, 9}, {11, 12}, 10, true, true, true, 14, 15};
+  const Note note{1,    {5, 6}, 2,        3,  7,    4,    true, true, true,
+                  true, {8, 9}, {11, 12}, 10, true, true, true, 14,   15};
   expect_round_trip_and_no_prefix(note, parse_note);
   expect_round_trip_and_no_prefix(Note{.time_ms = 1, .echoed_time_ms = 2}, parse_note);
 }
 
 TEST(Note, OfALaterReleaseIsReadWithoutItsFlagsAndExtensions) {
   Bytes bytes = encode(Note{.roster_version = 3});
-  const Bytes flags_512_and_8192{0x80, 0x44}, extension_5{5, 2, 0xff, 0xff, 0};
+  const Bytes flags_512_and_2_to_20{0x80, 0x84, 0x40}, extension_5{5, 2, 0xff, 0xff, 0};
   bytes.erase(bytes.begin());
-  bytes.insert(bytes.begin(), flags_512_and_8192.begin(), flags_512_and_8192.end());
+  bytes.insert(bytes.begin(), flags_512_and_2_to_20.begin(), flags_512_and_2_to_20.end());
   Writer{bytes}.bytes(extension_5);
   EXPECT_EQ(parse_note(bytes), (Note{.roster_version = 3}));
 }
