@@ -67,7 +67,7 @@ Simulated. Each cell is the bystanders' share, their p99 in ms, and the seconds 
 | at 84% | 0.65; 458; 42 | 0.965; 542; the load ends first |
 | at 84%, cut off for 4 s in every 8 | 0.62; 479 | 0.956; 602 |
 | at 84%, one after another without power for 2 s in every 5 | 0.73; 1,789 | **0.61; 1,207** |
-| `region-lost`, seed 1, an earlier build | 0.946; 637; 21 | 0.997; 606; **44** |
+| `region-lost`, seed 1 | 0.946; 637; 21 | 0.998; 637; **44** |
 
 On real nodes in the lab, with 45 s scored, old and new side by side on a busy machine, one run each:
 
@@ -79,6 +79,7 @@ On real nodes in the lab, with 45 s scored, old and new side by side on a busy m
 
 On 24 drawn networks of 4 to 22 members, an earlier build raised the mean share from 0.91 to 0.97, and those under 0.95 fell from eleven to five. Catching up took 12 s on average, and not 7.
 Two p99 fell from 2 s to under 550 ms. One rose from 323 to 803 ms, where every link was full, and one from 275 to 500.
+Sixteen more, which we drew after the last change, went from 0.93 to 0.97 and from 7 to 13 s. Their mean p99 rose from 531 to 548 ms, and three were over 600 ms, not two.
 
 | what we saw on the way | why | now |
 | --- | --- | --- |
@@ -92,7 +93,7 @@ Two p99 fell from 2 s to under 550 ms. One rose from 323 to 803 ms, where every 
 
 - Muting only while the live chunks would not fit saves two changes of mode. But memory is freed only when a whole stream is level, so the room ran out: 0.72 in two of three seeds at half load.
 - Staying patient whatever else happens stopped the commits in the fourth case, with a p99 of 6.7 s. So with others out and no voter to spare, a laggard takes half. With kills in place of power losses, 30% gave a p99 of 2.2 to 2.6 s, and 45% 1.5 s. Counting a voter as out after 2.5 heartbeats, and asking for gaps at once while muted, made that 0.7 to 1.1 s.
-- Holders that give the muted members' live copies on top of their 40% brought `region-lost` back to 29 s, but its p99 to 751 ms (branch `catchup-repair-share`).
+- Holders that give the muted members' live copies on top of their 40% brought `region-lost` back to 29 s, but its p99 from 606 to 751 ms (branch `catchup-repair-share`).
 
 ### What is left
 
