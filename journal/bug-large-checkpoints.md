@@ -77,3 +77,14 @@ No cheaper way closes it:
 | Keep only the state on the disk | The records `floors` and `states` hold all streams' numbers, and are read and written whole. So the disk format must change too. |
 
 No call of the API adds a producer. That takes the governors, so they can bound it.
+
+### A design that would close it
+
+It is not built. Charging the numbers to the limit only shrinks the queues, and bounds nothing. So a stream needs a budget that every member applies alike.
+
+1. The roster states how many runs all producers of one member may have together, and how many producers it may have. `roster propose` checks that their worst case fits the least memory limit.
+2. When a batch passes that budget, the producer with the most runs forgets its lowest, as one does today at its 257th. Ties go to the lowest id. `numbers_digest` already covers the result.
+3. A checkpoint is then no larger than the budget allows, so a larger one is refused before it is fetched.
+
+A block names its roster, so each member knows from which block on the rule holds. It therefore needs a feature level, but no joint restart, and no change of the wire or the disk now.
+The price is that a retry of an old number is answered as forgotten sooner, where thousands of a member's producers leave gaps.

@@ -67,6 +67,22 @@ One thread sends 2 GiB to a reader on loopback. Two runs on a busy machine, in c
 TLS records now go to the kernel 256 KiB at a time. Replays of 105 MB on a very busy machine took the sending thread 0.94 to 1.53 core-seconds a GB before, and 0.64 to 0.99 after, in six runs each.
 Those also had the next change. A subscriber that is behind gets up to eight responses read in a row, since its sending thread was idle for 18% of the time. That is not timed by itself.
 
+## Beside trimming, a member that catches up, and the scrub
+
+`member-on-disk --warmup 6 --measure 8 --retention 5` takes in 690 MB/s while a peer fetches 250. Three rounds in turn on a quiet 32-core machine, whose disk writes 6 GB/s.
+Its store is small, so a throwaway switch made it scrub as one with a day of streams would: 690 MB in each second.
+
+| the scrub | delivery adds at p99, ms | a save at p99 | longest pause |
+| --- | --- | --- | --- |
+| of the small store | 50, 56 | 12, 19 | 17, 19 |
+| of a day's store | 185, 437, 301 | 76, 179, 135 | 107, 136, 144 |
+| the same, for an eighth of the time | 53, 49 | 21, 15 | 17, 24 |
+
+The first round's last run was cut off. In the second, the run with the small store found the disk at 800 MB/s by itself, fell seconds behind, and is left out.
+So the scrub was the worst gap. A round now reads what fitted into an eighth of a second the last time: 130 to 240 MB here, which reads a day's store in three to five days. It never reads less than a thirtieth of its daily part.
+
+Its place is now kept in the file `scrub`, without a sync. A place derived from the clock would need no file, but a node that runs at the same hours each day would never read the rest.
+
 ## What is left
 
 - **One subscription ends at about 2.5 GB/s.** With all 32 cores in use its thread took 0.36 to 0.40 core-seconds a GB: 92% in the kernel, 31% for the copy, 9% for clearing pages.

@@ -40,6 +40,9 @@ Two rules, the same for both stores. No file is added.
 
 A confirmed block is still taken for torn only after three faults. They were three damages. Now one of them may be a power loss in the seconds before the second copy is synced.
 
+**A fault in the first version.** After a power loss, one copy of the manifest may be the only one to tell of the last round. If a start could read neither that copy nor the segment, it went by the older copies and voided confirmed blocks.
+The model test's 600 seeds passed, and seed 1,227 did not. Such a start is now refused, and no start writes an older manifest over a copy that it could not read. 12,000 seeds then passed.
+
 ## What it gains
 
 `eight` at a tenth of its load, with `slow_disk` at every site, on a busy machine. Three runs each, in turn, in ms.
@@ -70,9 +73,9 @@ A new segment then still took three syncs in a row. Now those run side by side t
 - On a slow disk, light traffic is written twice, and the manifest's three files grow to 4 MiB each at most. A write of all copies wipes what they have carried.
 - A round of more than 200 kB for each millisecond of a sync takes two syncs. So does a voter at real rates.
 - A round that gives up a segment takes four.
-- If a carried block must be appended and the disk has no room for it at all, the node does not start.
+- If a carried block must be appended and the disk has no room for it at all, the node does not start. Nor does it if a copy of the manifest is bad and the last segment's end stays unreadable.
 
 ## How we know
 
 `InHaste.…` cuts the power at every step, damages any one file, and cuts it again within the next start. `ArchiveModel.AgreesWhileSyncsAreInHaste` mixes both ways with full disks and refused reads.
-Half of the fault simulator's disks are slow enough to carry.
+Each of seven safeguards was removed in turn, and a test noticed. Half of the fault simulator's disks are slow enough to carry.

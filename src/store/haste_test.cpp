@@ -101,6 +101,32 @@ TEST_P(InHaste, TheLastBlockIsMissedThoughACopyOfTheManifestIsLostToo) {
   }
 }
 
+// In the first start the segments can be read, but it dies. In the second they cannot.
+TEST_P(InHaste, NoStartGoesOnWithoutTheLastBlockWhileTheOnlyCopyThatTellsOfItIsAway) {
+  for (std::uint64_t trial = 0; trial < 153; ++trial) {
+    begin_anew();
+    ASSERT_OK(save_in_haste());
+    archive.reset();
+    disk.lose_power(MemoryFileSystem::Loss::kAllUnsynced);
+    const std::string copy = directory + "/manifest." + std::to_string(trial % 3);
+    const bool is_lost = trial >= 150;
+    if (is_lost) disk.lose_file(copy);
+    for (const bool refuses_segments : {false, true}) {
+      disk.set_trouble([&](MemoryFileSystem::Attempt attempt, const std::string& path) {
+        const bool is_refused = path == copy || (refuses_segments && path.ends_with(".segment"));
+        return is_refused && attempt == MemoryFileSystem::Attempt::kRead ? absl::UnavailableError(path)
+                                                                         : absl::OkStatus();
+      });
+      if (!refuses_segments) disk.die_after(is_lost ? 0 : trial / 3);
+      Archive::open(disk, settings).IgnoreError();
+      disk.revive();
+    }
+    disk.set_trouble({});
+    reopen();
+    ASSERT_EQ(archive->extent(stream.origin).end, stream.tips.back()) << trial;
+  }
+}
+
 TEST_P(InHaste, ASyncWithoutHasteLeavesATrimInTwoCopies) {
   for (int copy = 0; copy < 3; ++copy) {
     begin_anew();

@@ -188,7 +188,9 @@ class Trial {
 
   void put() {
     const Bytes value(random_.below(1500), static_cast<std::uint8_t>(random_.next()));
-    if (archive_->put("state", value, Store::kOrigin, haste_).ok()) states_.clear();
+    // A record that is put in haste may go back if the power fails and its first copy is then refused.
+    const Haste haste = chore_ == Chore::kRefuse ? Haste::kNone : haste_;
+    if (archive_->put("state", value, Store::kOrigin, haste).ok()) states_.clear();
     states_.push_back(value);
   }
 

@@ -127,6 +127,10 @@ class Opener {
   // Each sync writes two copies of the manifest. If those may both be missing here, so may its promises.
   bool may_manifest_be_old() const { return copies_.unread.size() + copies_.spoiled.size() > 1; }
 
+  // After a power loss, only one copy may tell of the last sync. Its blocks must then be found past the
+  // manifest.
+  bool may_last_sync_be_untold() const { return !copies_.unread.empty() || !copies_.spoiled.empty(); }
+
   // Other blocks will take the places of those that were never synced, and the segment may come back.
   void note_absent_segments() {
     std::map<std::uint64_t, std::uint64_t> unfinished = manifest_.untouched;
@@ -192,7 +196,7 @@ class Opener {
   // So that a store without index files fits the memory too. The last run may have died before it synced the
   // manifest.
   absl::Status fold() {
-    if (!writable() || may_manifest_be_old()) return absl::OkStatus();
+    if (!writable() || may_last_sync_be_untold()) return absl::OkStatus();
     absl::Status renewed;
     while (log_.indexer.fold([&] { return renewed = renew_manifest(); }).value_or(false)) continue;
     return absl::IsResourceExhausted(renewed) ? absl::OkStatus() : renewed;
@@ -234,6 +238,7 @@ class Opener {
     segment.suspect = true;
     if (synced > 0) segment.unread.add({0, synced});
     if (synced != UINT64_MAX) segment.size = synced;
+    is_end_unread_ |= segment.number >= manifest_.open_segment;
     leave_untouched(segment);
   }
 
@@ -255,6 +260,7 @@ class Opener {
     segment->suspect = true;
     if (bytes_of_records(head->records) < std::min(synced, records_end)) segment->rounds_since_damage = 0;
     for (const Range unread : head->unread) segment->unread.add(unread);
+    is_end_unread_ |= !tail->unread.empty();
     // A power loss can leave a sector unreadable, so the tail ends at the first that is.
     const std::uint64_t tail_end = tail->unread.empty() ? records_end : tail->unread.front().begin;
     std::ranges::copy_if(tail->records, std::back_inserter(head->records),
@@ -283,7 +289,9 @@ class Opener {
 
   absl::Status check_tail() const {
     const bool may_learn_more = is_tail_unread_ || (findings_.torn_bytes > 0 && !copies_.unread.empty());
-    if (!may_manifest_be_old() || !may_learn_more) return absl::OkStatus();
+    const bool may_cut_confirmed =
+        may_manifest_be_old() ? may_learn_more : is_end_unread_ && may_last_sync_be_untold();
+    if (!may_cut_confirmed) return absl::OkStatus();
     return absl::UnavailableError(
         fmt::format("cannot read enough of {} to tell whether its last bytes were confirmed; nothing was "
                     "changed, so start again once the disk works",
@@ -293,9 +301,6 @@ class Opener {
   absl::Status put_right() {
     for (const std::string& spare : inventory_.spares)
       TALLYRUN_TRY(files_.remove(log_.directory.path_of(spare)));
-    // Or such a copy might be read again later, and promise what is cut off below. But an old manifest must
-    // not be made to look current, and nothing is cut off beside one.
-    if (!copies_.unread.empty() && !may_manifest_be_old()) TALLYRUN_TRY(renew_manifest());
     for (const auto& [segment, unsynced, is_read] : std::exchange(unfinished_, {})) {
       if (is_read) TALLYRUN_TRY(segment->file->file().truncate(unsynced.end));
       TALLYRUN_TRY(write_again(segment->file->file(), unsynced));
@@ -371,7 +376,8 @@ class Opener {
   Manifest manifest_;
   std::vector<Unfinished> unfinished_;
   bool is_manifest_renewed_ = false;
-  bool is_tail_unread_ = false;
+  bool is_tail_unread_ = false;  // any part of the segments from the open one on
+  bool is_end_unread_ = false;   // any that lies past the manifest
   std::set<MemberId> orphaned_;  // streams with blocks behind a torn one, which must never count again
 };
 
