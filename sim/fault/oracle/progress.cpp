@@ -94,7 +94,8 @@ std::string lack_of_saving(World& world, const custody::Status& status, MemberId
 // Beyond all blocks, if it is open.
 ledger::Tip closed_at(World& world, MemberId origin) {
   const std::optional<ledger::StreamEnd> end = end_under(*world.registry.file(), origin);
-  return end ? end->tip : ledger::Tip{UINT64_MAX, UINT64_MAX};
+  return end ? end->tip
+             : ledger::Tip{.offset = UINT64_MAX, .height = UINT64_MAX, .next_sequence = UINT64_MAX};
 }
 
 // Of the chain, unless the governors have closed the stream.
@@ -315,7 +316,9 @@ std::string lack_of_trimming(World& world, Moment sealed_before) {
           is_split(world, told.origin);
       // A former member's last blocks may lie beyond the end of its stream.
       const ledger::Sequence end =
-          world.registry.is_member(told.origin) ? told.next_sequence : told.next_committed;
+          world.registry.is_member(told.origin)
+              ? told.next_sequence
+              : std::min(told.next_committed, closed_at(world, told.origin).next_sequence);
       if (has_forked || told.first_sequence >= end || world.oracle.first_hole(told.origin)) continue;
       const Entry* first = stream.block_of(told.first_sequence);
       if ((first == nullptr || first->sealed_at < sealed_before) &&
