@@ -63,10 +63,11 @@ The model test's 600 seeds passed, and seed 1,227 did not. Such a start is now r
 | publishing without a record, as 0.3.0 did | 435, 429, 427 | 509, 502, 495 | 14.3, 15.3, 15.7 |
 | now, with syncs of 10 ms | 493, 497, 504 | 589, 590, 602 | 16.3, 16.4, 16.7 |
 
-So the record had cost about 16 ms of p99, and about half of that is won back. The runs of one row differ by as much.
+So the record had cost about 16 ms of p99, and about half of that is won back. The runs of one row differ by as much. The switches are the commit ffa2763e.
 
 **The last row misses the aim**, by 25 to 55 ms. It alone also ran on the lab's disk that forgets, which copies every write, so how much is the lab's is not known.
 A new segment then still took three syncs in a row. Now those run side by side too.
+The flow simulator, on seeds 1 and 2 with 8 s and 6 s, adds 25 and 27 ms at p50 for syncs of 10 ms, and 21 and 23 at p99. It leaves out new and trimmed segments. Its option `--sync-ms` is the commit b872d9ae.
 
 ## Costs, and what is left
 
@@ -78,4 +79,4 @@ A new segment then still took three syncs in a row. Now those run side by side t
 ## How we know
 
 `InHaste.…` cuts the power at every step, damages any one file, and cuts it again within the next start. `ArchiveModel.AgreesWhileSyncsAreInHaste` mixes both ways with full disks and refused reads.
-Each of seven safeguards was removed in turn, and a test noticed. Half of the fault simulator's disks are slow enough to carry.
+Each of seven safeguards was removed in turn, and a test noticed. In the lab, `eight` with syncs of 10 ms outlived five power losses of one site and one of all, on two seeds. Half of the fault simulator's disks are slow enough to carry.
