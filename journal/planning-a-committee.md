@@ -22,7 +22,7 @@ Simulated, `five-continents` for 6 + 6 s with seed 1. The simulator changed betw
 | sixty, with [quick votes](quick-votes.md) | 0.935 | 371; 462 |
 | **thirteen, likewise** | **0.942** | **300; 370** |
 
-The aim of 280 and 360 ms is missed. The data alone reaches the last member after 347 ms at p99.
+In [the lab](quick-votes.md#in-the-lab-the-delays-gain-did-not-show) it takes about 90 ms off the p50, and 110 off the p99. The aim of 280 and 360 ms is missed. The data alone reaches the last member after 347 ms at p99.
 
 ## A wrong guess
 

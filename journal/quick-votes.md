@@ -4,7 +4,7 @@
 
 [A replay](shortening-a-commit.md) found 56 ms of a commit in the votes' timers and the reader's gathering. But votes already took 1.4% of the uplinks of `five-continents`, and far more on narrow links, so quicker ones had to get cheaper first.
 
-Figures are **simulated**, with 6 s of warm-up and 6 s scored, or 12 and 8 for random networks. 0.005 of share and 15 ms of p99 are noise; the p50 and the control's percent are steady.
+Figures are **simulated** unless they are [the lab's](#in-the-lab-the-delays-gain-did-not-show), with 6 s of warm-up and 6 s scored, or 12 and 8 for random networks. 0.005 of share and 15 ms of p99 are noise; the p50 and the control's percent are steady.
 The simulator gained the missing syncs and the relays changed meanwhile, so compare only within a table. The switches are in the commits d3549763 and 69429a8a, which are not in the tree.
 
 ## The roofline
@@ -25,7 +25,7 @@ A bundle has up to 17 votes and the XOR of their MACs. The receiver can check it
 | only votes that have waited 20 ms are bundled | 0.932 | 401; 482 | 1.63 |
 | **all but the vote on the voter's own stream** | **0.937** | **391; 474** | **1.22** |
 
-So the 17 ms come from counting at once, and bundles cost no time. Only 0.6% of them wait for a block, for 13 ms.
+So the 17 ms come from counting at once, and bundles cost no simulated time. Only 0.6% of them wait for a block, for 13 ms.
 
 **One stream must not hold up others.** A node asks a voter for single votes once a bundle does not fit, or has waited a tenth of the largest round trip. The voter repeats its votes, and bundles nothing for 32 frames. That doubles each time that it is soon asked again, up to 2,048.
 A stalled stream, or a hostile origin, thus brings back the old cost, and delays a few other blocks by about a round trip each time.
@@ -65,7 +65,21 @@ On fourteen new random networks, 991001 to 991014, the p50 changed by −15 to +
 The last, 991005, swings between 0.82 and 0.90 with its seed, under both rules. So the gain is mostly for large networks of many regions.
 
 **The aims are missed:** 330 and 420 ms, and 210 and 280 for `small-payments`, which went from 239 and 287 to about 234 and 285. Votes now add some 27 ms to the p99 of instant ones, with the syncs. The rest is the data's way.
-Narrow networks stay far below 0.90. In 880005 the control stays at an eighth of the uplinks, and we did not find out why.
+Narrow networks stay far below 0.90. In 880005 the control stays at an eighth of the uplinks, since nine frames in ten have single votes. It loses packets, and its blocks are small, so a voter that relays one probably has it long before the others.
+
+## In the lab: the delay's gain did not show
+
+`tallyrun-lab run scenarios/five-continents.toml --warmup 8 --measure 8`, on a fresh 32-core machine, with seeds 1 to 3 in turn. `ddda01d9` is before, and `6be57f7a` adds only this entry's changes. All runs were valid, with no violation.
+
+| | share | p50, ms | p99, ms | core-seconds a GB |
+| --- | --- | --- | --- | --- |
+| before | 0.926 · 0.928 · 0.925 | 427 · 431 · 454 | 499 · 506 · 537 | 22.0 · 21.3 · 18.6 |
+| after | 0.932 · 0.927 · 0.930 | **440 · 438 · 442** | **535 · 533 · 536** | 21.0 · 20.7 · 20.2 |
+| after, with [a committee](planning-a-committee.md) of thirteen | 0.933 · 0.929 · 0.930 | 353 · 346 · 342 | 425 · 423 · 412 | 20.7 · 20.7 · 19.0 |
+
+The share gains about 0.004, and the CPU stays. **But commits are no sooner, and the p99 is about 30 ms later in two seeds of three.** The simulator had promised 40 ms less.
+We have not found the cause. We suspect the bundles: a real node knows a block only once it has checked and appended it, which the simulator does at once, and a bundle waits for the latest of its blocks.
+The next run should make `VoteWriter::write` bundle nothing. That is the sender's choice, and needs no change of the wire.
 
 ## Wrong guesses
 
