@@ -135,7 +135,7 @@ void FloorTaker::on_request(MemberId peer, const FragmentRequest& request, Insta
 
 // The origin's signature is checked too, so that not even a weak quorum can invent a block.
 void FloorTaker::on_fetched(MemberId origin, ByteView document, Instant now) {
-  absl::StatusOr<ledger::Checkpoint> floor = ledger::parse_checkpoint(document);
+  const absl::StatusOr<ledger::Checkpoint> floor = ledger::parse_checkpoint(document);
   if (!floor.ok() || floor->origin != origin) return void(++outbox_.counters.malformed_messages);
   const auto proves_it = [&](const auto& naming) {
     return naming.first == floor->tip && is_proven(origin, floor->tip, naming.second, now);
@@ -147,7 +147,7 @@ void FloorTaker::on_fetched(MemberId origin, ByteView document, Instant now) {
         return floor.is_sound(roster->network) &&
                floor.seal.signed_by(roster->network, keys_at(*roster, floor.origin, floor.seal.height));
       },
-      [this, roster = context_.roster, floor = *std::move(floor)](bool is_sound, Instant then) {
+      [this, roster = context_.roster, floor = *floor](bool is_sound, Instant then) {
         if (!is_sound) return void(++outbox_.counters.malformed_messages);
         if (roster != context_.roster) return;
         on_stray_(floor.seal);
