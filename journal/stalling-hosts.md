@@ -29,8 +29,6 @@ Only longer rounds would halve it, and they cost delay. We left it.
 
 ## Four causes
 
-**These changes are commit a0a17c9c, which was too late for the main line.** Only `--stalls` and the last section's changes are in it.
-
 | cause | change |
 | --- | --- |
 | The pacer made up for 13 ms at most. Time in which a link has stood idle is lost, so only a queue in its buffer can bridge a stall. | The slack follows the time that the link loses, up to 27 ms with the turn. A host that loses under 1.5% has none, however late it is. |
