@@ -59,6 +59,18 @@ All of it together (29771625), against `e1dd8a5f`, simulated:
 
 The drawn networks 7301 to 7310 were not tuned for; their base is `665c0357`. With punctual hosts, a nearly final build was within 0.005 of it. With `--crowded 5`, five of the seven full ones gained 0.01 to 0.15, and **two lost 0.03 and 0.04**.
 
+## On real nodes
+
+`true-rates` in turn on one fresh machine: share; worst origin; p99 in ms. The lab was valid, and nothing was dropped or violated. The later build also takes turns of up to 1 MiB, not 256 KiB, which was not timed by itself.
+
+| | `e1dd8a5f` | with these changes | target |
+| --- | --- | --- | --- |
+| `--stalls 20`, one run | 0.341; 0.320; 517 | 0.752; 0.703; 506 | 0.90; 0.85; 600: **missed** |
+| undisturbed, two runs | 0.928 · 0.857; 0.899 · 0.828; 459 · 518 | 0.936 · 0.881; 0.909 · 0.846; 481 · 497 | 0.93; 0.90; 450: **missed** |
+
+Undisturbed, the difference is within the noise. With stalls twelve cores were still idle. We suspect the host's limit, since real waits beside a stall hide that it stands alone, but have not traced it.
+A tick of 2 ms in the shards gave 0.889. One earlier trial (0d5f9de4) with that tick, turns of 2 MiB and an emulator's beat of 1 ms gave 0.933, with half the waits for a core. It was not repeated.
+
 ## What failed, and wrong guesses
 
 - **An engine that never waits for a shard** (ea504ccb). The pacer was charged for what the shards still held, so that no burst passed one credit. Shares were 0.80 · 0.86 against 0.89, with a p99 of 964 · 660 against 623 ms, and thousands of drops.
