@@ -204,10 +204,11 @@ bool Subscriber::is_stranded(MemberId origin) const {
   const Stream& stream = world_.chronicle.stream(origin);
   const Entry* next = stream.block_of(cursor_.of(origin).next);
   const bool is_missed = next != nullptr && next->height() <= told.floor.height && !machine_.holds(*next);
+  const Entry* lacked = is_missed ? next : stream.block_of(told.tip.next_sequence);
   return (is_missed || told.floor.height > told.tip.height) &&
          (std::ranges::any_of(stream.entries, &Entry::is_decreed) ||
           world_.oracle.record(home()).left_out_until >= 0s ||
-          std::ranges::any_of(machine_.roster()->chain(), &ledger::Roster::has_longest_lag));
+          (lacked != nullptr && world_.oracle.is_past_longest_lag(*lacked)));
 }
 
 bool Subscriber::is_true(const custody::StreamFault& fault) const {

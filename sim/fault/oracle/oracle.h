@@ -106,6 +106,7 @@ class Oracle {
   void check_accusations(MemberId accuser, const multicast::MemberStatus& accused);
 
   World& world_;
+  std::map<const Entry*, Moment> last_trimmed_at_;
   std::map<MemberId, Record> records_;
 };
 

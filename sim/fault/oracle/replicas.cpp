@@ -102,14 +102,21 @@ void Oracle::check_retention(MemberId trimmer, const Entry& entry) {
                       entry.height(), entry.origin());
 }
 
-// By some roster that a voter may have had. Only blocks past the retention count towards the bytes.
+// By some roster that a voter may have had. The bytes are those past the retention that some member still had
+// when this block passed it.
 bool Oracle::is_past_longest_lag(const Entry& entry) {
   const Moment now = world_.timeline.now();
   const Duration retention = scaled(world_.setup.retention, 0.99);
+  if (now - entry.sealed_at < retention) return false;
+  const auto was_kept = [&](const Entry& other) {
+    const auto trimmed = last_trimmed_at_.find(&other);
+    return now - other.sealed_at >= retention &&
+           (trimmed == last_trimmed_at_.end() || trimmed->second >= entry.sealed_at + retention);
+  };
   std::uint64_t bytes = 0;
   for (const Machine& origin : world_.machines) {
     for (const Entry& other : world_.chronicle.stream(origin.id()).entries)
-      bytes += now - other.sealed_at >= retention ? other.block.bytes.size() : 0;
+      bytes += was_kept(other) ? other.block.bytes.size() : 0;
   }
   return std::ranges::any_of(world_.registry.enacted()->chain(), [&](const ledger::Roster* roster) {
     const Duration lag = scaled(roster->longest_lag, 0.99);
@@ -124,6 +131,7 @@ void Oracle::check_trim(MemberId trimmer, const Entry& entry) {
   trace.count("repair: a block trimmed");
   trace.say(Detail::kBatches, "{} has trimmed block {} of {}", trimmer, entry.height(), origin);
   check_retention(trimmer, entry);
+  last_trimmed_at_[&entry] = world_.timeline.now();
   // No voter can wait for a member of which it has not heard.
   std::vector<MemberId> audience = audience_of(entry);
   std::erase_if(audience, [&](MemberId member) { return !was_known_to_all(member, entry.sealed_at); });
