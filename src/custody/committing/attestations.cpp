@@ -162,7 +162,9 @@ Attestations::Fetch Attestations::plan_fetch(const quorum::Answer& answer) {
   Fetch fetch{answer};
   for (std::size_t place = 0; place < answer.standings.size(); ++place) {
     const MemberId member = member_at(index_of(answer.first) + place);
-    const bool is_own = member == context_.self, is_behind = catch_up_.standing(member) < Standing::kIntact;
+    const bool is_own = member == context_.self;
+    const bool is_behind = catch_up_.standing(member) < Standing::kIntact ||
+                           (is_own && catch_up_.resumes_recovery() && !has_heard_quorum());
     const bool may_lack =
         answer.hashes.empty() ? is_own && is_behind : is_behind || catch_up_.handover().is_underway();
     fetch.holds_answer |= may_lack;

@@ -102,6 +102,7 @@ void CommitRecord::store_beside_log(bool ends_if_refused) {
       },
       [this, ends_if_refused](const absl::Status& status, Instant) {
         is_storing_beside_log_ = false;
+        if (status.ok()) stored_in_all_ = std::max(stored_in_all_, heights_in_all({storing_beside_log_}));
         if (status.ok() || ends_if_refused) on_write_ended(storing_beside_log_);
       });
 }
