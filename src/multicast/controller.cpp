@@ -1,6 +1,7 @@
 #include "multicast/controller.h"
 
 #include "multicast/planning/survey.h"
+#include "multicast/repair/laggards.h"
 
 namespace tallyrun::multicast {
 
@@ -35,6 +36,7 @@ void Controller::renew_report(Instant now) {
       .demand = demand_,
       .checks = context_.settings.processor.checks_at(links.downlink),
       .stream_end = parts_.own_end(),
+      .progress = progress_,
       .round_trip_farthest = round_trip_farthest_,
       .lateness = host.lateness + (relaying.is_hub ? 0s : host.gather),
       .terms = relaying.is_hub ? std::optional{terms} : std::nullopt,
@@ -210,8 +212,10 @@ void Controller::follow_downlink(Instant now) {
   const Instant collapsed = links.downlink().last_collapse().noticed;
   if (std::exchange(downlink_collapsed_, collapsed) != collapsed)
     parts_.reassembler.revise_patience(timing.collapse_patience(), now);
-  if (now >= budget.backlog_due(timing))
+  if (now >= budget.backlog_due(timing)) {
+    progress_ = progress_of(context_, parts_.reassembler, parts_.own_end());
     budget.judge_backlog(backlog(now), std::min(links.intake(), parts_.host.intake()), timing, now);
+  }
 
   const Duration nearest =
       context_.neighbours.empty() ? 0s : context_.peer(context_.neighbours.front()).path.round_trip();
@@ -231,9 +235,12 @@ void Controller::follow_downlink(Instant now) {
 
 DownlinkBudget::Backlog Controller::backlog(Instant now) const {
   const Counters& counters = parts_.outbox.counters;
-  return {.bytes = parts_.requester.backlog_bytes(),
+  const std::uint64_t bytes = parts_.requester.backlog_bytes();
+  return {.bytes = bytes,
+          .lag = lag_of(context_, now),
+          .has_just_returned = now - parts_.planner.plan().isolated_at < context_.timing.settling(),
           .room_bytes = parts_.reassembler.room_for_live(),
-          .outgrows_memory = parts_.reassembler.is_outgrown_by(parts_.requester.backlog_bytes(), now),
+          .outgrows_memory = parts_.reassembler.is_outgrown_by(bytes, now),
           .below_floor = parts_.planner.floor().is_absent(context_.self()),
           .reaches_few = context_.reaches_few,
           .received_bytes = counters.chunk_bytes_received - counters.duplicate_bytes,

@@ -9,8 +9,8 @@ namespace {
 constexpr double kUse = 0.95;
 constexpr double kUseSearching = 1.5;
 constexpr double kLiveMin = 0.35;  // however short of memory this node is
-// A node that is far behind may take this many times as long to catch up as it was away. It slows the origins
-// only as far as that needs.
+// A node that is far behind, and that commits wait for, may take this many times as long to catch up as it
+// was away. It slows the origins only as far as that needs.
 constexpr double kCatchUpPerAbsence = 4.0 / 3;
 constexpr double kLiveCatchingUp = kUse * kCatchUpPerAbsence / (1 + kCatchUpPerAbsence);
 constexpr double kRepairsMin = 0.1;  // or a lost datagram would wait for a lull
@@ -30,13 +30,18 @@ void DownlinkBudget::judge_backlog(const Backlog& backlog, Rate intake, const Ti
   // Live chunks that we could not keep would only take the downlink from the repairs.
   const bool overflows = backlog.dropped_bytes != std::exchange(backlog_, backlog).dropped_bytes;
   const bool will_overflow = fitting_part(static_cast<double>(backlog.room_bytes), backlog.bytes) < kLiveMin;
-  muted_ = backlog.below_floor || (backlog.outgrows_memory && (muted_ || overflows || will_overflow));
+  // A shorter lag is made up for at once, since the origins' waiting batches can make up for that in turn.
+  constexpr Duration kLagBrief = 500ms;
+  is_laggard_ = (behind_ || backlog.has_just_returned) && static_cast<double>(backlog.lag.bytes) > (is_laggard_ ? 0 : intake.bytes_in(kLagBrief));
+  muted_ = backlog.below_floor || is_laggard_ || (backlog.outgrows_memory && (muted_ || overflows || will_overflow));
 
   if (!fetches_all()) supply_limit_ = kUnlimited;
   const double tolerated = std::min(intake, supply_limit_).bytes_in(timing.backlog_tolerated(behind_));
   judge_holders(intake, std::exchange(behind_, static_cast<double>(backlog.bytes) > tolerated), timing, now);
   judged_at_ = now;
 }
+
+double DownlinkBudget::live_part_catching_up() const { return is_laggard_ ? 1 - backlog_.lag.part : kLiveCatchingUp; }
 
 // A node that must fetch everything gets no more than it can ask for and its holders can spare, whatever its
 // link. If its backlog hardly shrinks, the origins must slow down to below what it has really been
@@ -57,8 +62,9 @@ void DownlinkBudget::judge_holders(Rate intake, bool was_behind, const Timing& t
     if (span < timing.backlog_trend()) return;
     const Rate received = Rate::of(static_cast<double>(backlog_.received_bytes - mark_.received_bytes), span);
     const Rate gain = Rate::of(static_cast<double>(mark_.bytes) - static_cast<double>(backlog_.bytes), span);
-    const Rate affordable = std::max(received * (kLiveCatchingUp / kUse), intake * kSupplyMin);
-    supply_limit_ = gain < received * kGainMin ? affordable : std::max(supply_limit_, affordable);
+    const double part = is_laggard_ ? 1 - backlog_.lag.part : kLiveCatchingUp / kUse;
+    const Rate affordable = std::max(received * part, intake * kSupplyMin);
+    supply_limit_ = gain < received * (is_laggard_ ? backlog_.lag.part / 2 : kGainMin) ? affordable : std::max(supply_limit_, affordable);
   }
   mark_ = backlog_;
   marked_at_ = now;
@@ -111,7 +117,7 @@ const DownlinkBudget::Decision& DownlinkBudget::decide(const Inputs& inputs, con
                  felt_age = age - timing.one_way();  // once the others have heard
   const bool clearing = age < timing.clearing(behind_);
   // A muted node relieves its host by asking for less. If that lasts, the supply limit shows it.
-  const Rate beside_backlog = muted_ ? std::min(supply_limit_, inputs.link * kLiveCatchingUp)
+  const Rate beside_backlog = muted_ ? std::min(supply_limit_, inputs.link * live_part_catching_up())
                                      : live_beside_backlog(intake, inputs.asking, timing);
   const Rate wanted = clearing ? std::min(beside_backlog, intake * kLiveMin) : beside_backlog;
   // Repairs give way before we report less than the floor.
@@ -135,8 +141,9 @@ const DownlinkBudget::Decision& DownlinkBudget::decide(const Inputs& inputs, con
   const double freed = !is_freed ? 0 : felt_age < timing.withholding() ? kUse : kUse - kLiveMin;
   // Nothing comes unasked to a muted node, so it needs no room for bursts.
   const double use = searches ? kUseSearching : muted_ && !backlog_.below_floor ? 1 : kUse;
+  const Rate usable = is_laggard_ ? std::min(intake * use, backlog_.lag.supply) : intake * use;
   decision_.repairs =
-      std::max(intake * use - live_expected(inputs, timing, now), intake * std::max(freed, kRepairsMin));
+      std::max(usable - live_expected(inputs, timing, now), (is_laggard_ ? usable : intake) * std::max(freed, kRepairsMin));
 
   // When the live rate falls below the plan, the link's buffer cannot wait for the next heartbeats.
   const bool falls = live * kNoise < live_told_ && live < inputs.planned;

@@ -7,12 +7,14 @@
 //   collapse  a sudden fall of the link, after which a round trip of data is still coming at the old rate
 //
 // Repairs get what the live streams will leave. A node that cannot keep even those mutes the relays, and
-// fetches everything. See journal/sharing-a-downlink.md.
+// fetches everything. So does a laggard (laggards.h), which leaves the origins nearly all of its link.
+// See journal/sharing-a-downlink.md.
 #pragma once
 
 #include <deque>
 
 #include "measure/meter.h"
+#include "multicast/repair/laggards.h"
 #include "multicast/state/timing.h"
 #include "multicast/wire/report.h"
 
@@ -31,6 +33,8 @@ class DownlinkBudget {
   };
   struct Backlog {
     std::uint64_t bytes = 0;       // missing and overdue
+    Lag lag;
+    bool has_just_returned = false;  // and may not know yet what is missing
     std::uint64_t room_bytes = 0;  // for live chunks, which must be kept until those are in
     bool outgrows_memory = false;
     bool below_floor = false;
@@ -62,6 +66,7 @@ class DownlinkBudget {
   };
 
   bool fetches_all() const { return muted_ || backlog_.reaches_few; }
+  double live_part_catching_up() const;
   void judge_holders(Rate intake, bool was_behind, const Timing& timing, Instant now);
   Rate live_beside_backlog(Rate intake, Rate asking, const Timing& timing) const;
   Rate live_expected(const Inputs& inputs, const Timing& timing, Instant now);
@@ -70,7 +75,7 @@ class DownlinkBudget {
 
   Backlog backlog_;
   Instant judged_at_ = kLongAgo;
-  bool behind_ = false, muted_ = false;
+  bool behind_ = false, muted_ = false, is_laggard_ = false;
   // What it really gets while it fetches all, as measured since the mark.
   Rate supply_limit_ = kUnlimited;
   Backlog mark_;

@@ -36,6 +36,9 @@ struct Report {
   Rate output, intake, demand;
   Rate checks = kUnlimited;  // of signatures: how many it can afford
   Offset stream_end = 0;     // the end of its last block that is wholly on its way
+  // The ends of all streams that it holds, added up, in units of so many bytes.
+  static constexpr std::uint64_t kProgressBytes = 4096;
+  std::uint64_t progress = 0;
   Duration round_trip_farthest{};
   Duration lateness{};              // how long a datagram may wait in its host
   std::optional<RelayTerms> terms;  // only from hubs
