@@ -85,7 +85,9 @@ void Controller::replan(Instant now) {
     neighbours_planned_for_ = context_.neighbours.size();
   }
   rates_due_ = kNever;
-  if (!parts_.budget.decision().losing) parts_.reassembler.set_patience(chunk_patience(context_, now), now);
+  const DownlinkBudget::Decision& downlink = parts_.budget.decision();
+  if (!downlink.losing)
+    parts_.reassembler.set_patience(downlink.left_out ? context_.timing.collapse_patience() : chunk_patience(context_, now), now);
   const RelayPlan& relaying = parts_.relay_planner.plan();
   parts_.relay.on_plan(parts_.planner.plan().relay_capacity, /*meets_everyone=*/relaying.is_hub,
                        /*for_others=*/relaying.is_hub && !relaying.meeting, now);

@@ -115,10 +115,15 @@ const DownlinkBudget::Decision& DownlinkBudget::decide(const Inputs& inputs, con
   const Rate intake = std::min(inputs.link, inputs.host);
   const Duration age = now - inputs.collapsed,
                  felt_age = age - timing.one_way();  // once the others have heard
-  const bool clearing = age < timing.clearing(behind_);
+  // Nothing comes unasked to a laggard, so it has only to ask for less.
+  const bool clearing = !is_laggard_ && age < timing.clearing(behind_);
+  // What a laggard was asking for was mostly the live streams, which now come by themselves again.
+  if (is_laggard_) lagged_at_ = now;
+  const bool has_lagged = now - lagged_at_ < timing.metering_delay();
+  const Rate asking = has_lagged ? std::min(inputs.asking, intake * kRepairsMin) : inputs.asking;
   // A muted node relieves its host by asking for less. If that lasts, the supply limit shows it.
   const Rate beside_backlog = muted_ ? std::min(supply_limit_, inputs.link * live_part_catching_up())
-                                     : live_beside_backlog(intake, inputs.asking, timing);
+                                     : live_beside_backlog(intake, asking, timing);
   const Rate wanted = clearing ? std::min(beside_backlog, intake * kLiveMin) : beside_backlog;
   // Repairs give way before we report less than the floor.
   const Rate live = std::max(wanted, std::min({inputs.floor * kFloorMargin, intake, wanted / kLiveMin}));
@@ -132,7 +137,8 @@ const DownlinkBudget::Decision& DownlinkBudget::decide(const Inputs& inputs, con
                                                     .behind = behind_,
                                                     .muted = muted_,
                                                     .flooded = age < timing.withholding(),
-                                                    .losing = felt_age < timing.clearing(false)});
+                                                    .losing = felt_age < timing.clearing(false),
+ .left_out = now - lagged_at_ < timing.slowing()});
 
   // Below the floor no origin fills the link, so only more repairs can show that it has grown again.
   const bool searches =

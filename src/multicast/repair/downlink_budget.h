@@ -47,6 +47,7 @@ class DownlinkBudget {
     bool behind = false, muted = false;
     bool flooded = false;  // the relays should only announce what they would have sent
     bool losing = false;   // a gap is a loss, and not a chunk on a slower way
+    bool left_out = false;  // likewise, since the relays are not sending to this node yet
     bool urgent = false;   // this differs so much from the last that it cannot wait for a heartbeat
   };
 
@@ -74,7 +75,7 @@ class DownlinkBudget {
   Decision decision_;
 
   Backlog backlog_;
-  Instant judged_at_ = kLongAgo;
+  Instant judged_at_ = kLongAgo, lagged_at_ = kLongAgo;
   bool behind_ = false, muted_ = false, is_laggard_ = false;
   // What it really gets while it fetches all, as measured since the mark.
   Rate supply_limit_ = kUnlimited;

@@ -6,6 +6,11 @@ namespace tallyrun::multicast {
 
 namespace {
 
+// Even where nothing is spare, laggards get a part of each link, or they would never be back.
+constexpr double kPart = 0.05, kPartAtRisk = 0.5;
+// Beyond this part of the uplinks, the live streams' bursts queue at the relays.
+constexpr double kUseWithoutQueues = 0.93;
+
 std::size_t quorum_of(const Context& context) { return context.voters - context.voters / 3; }
 
 std::uint64_t lag_behind_quorum(const Context& context, Instant now) {
@@ -21,17 +26,19 @@ std::uint64_t lag_behind_quorum(const Context& context, Instant now) {
   return std::min(*last, kOffsetMax / Report::kProgressBytes) * Report::kProgressBytes;
 }
 
-// Others are out as well, and one more would stop all commits.
+// Others are out as well, and one more would stop all commits. A false alarm costs little, so a voter is out
+// well before it counts as absent.
 bool is_quorum_at_risk(const Context& context, Instant now) {
-  const auto level = static_cast<std::size_t>(std::ranges::count_if(context.peers, [&](const Peer& peer) {
-    return peer.votes && context.is_live(peer, now) && !peer.report.muted;
-  }));
+  const auto keeps_up = [&](const Peer& peer) {
+    const bool is_silent = !peer.in_lull && now - peer.reported > context.timing.heartbeat * 5 / 2;
+    return peer.votes && context.is_live(peer, now) && !peer.report.muted && !is_silent;
+  };
+  const auto level = static_cast<std::size_t>(std::ranges::count_if(context.peers, keeps_up));
   return context.peer(context.self()).votes && level <= quorum_of(context) && level + 1 < context.voters;
 }
 
 // It goes by the whole uplinks. The plan has only what repairs leave of them, so any split would fit it.
 Rate supply_for(double part, const Context& context, Instant now) {
-  constexpr double kUseWithoutQueues = 0.93;
   std::vector<plan::Site> sites;
   Rate uplinks;
   double laggards = 1;
@@ -64,8 +71,6 @@ std::uint64_t progress_of(const Context& context, const Reassembler& reassembler
 }
 
 Lag lag_of(const Context& context, Instant now) {
-  constexpr double kPart = 0.05;
-  static const double kPartAtRisk = getenv("RISK") ? atof(getenv("RISK")) : 0.3;
   const std::uint64_t bytes = lag_behind_quorum(context, now);
   if (bytes == 0) return {};
   const double part = is_quorum_at_risk(context, now) ? kPartAtRisk : kPart;
