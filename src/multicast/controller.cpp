@@ -99,6 +99,9 @@ void Controller::survey(Instant now) {
   Context& context = parts_.context;
   const bool was_alone = std::exchange(context.neighbours, std::move(found.neighbours)).empty();
   context.reaches_few = found.reaches_few;
+  const auto is_muted = [&](const Peer& peer) { return context.is_live(peer, now) && peer.report.muted; };
+  context.muted_part = static_cast<double>(std::ranges::count_if(context.peers, is_muted)) /
+                       static_cast<double>(context.group.members.size());
   context.datagram_bytes = found.datagram_bytes;
   context.timing.round_trip_max = found.round_trip_max;
   context.timing.heartbeat = found.heartbeat;

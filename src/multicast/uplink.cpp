@@ -15,7 +15,7 @@ void Uplink::poll(Rate rate, Instant now) {
   if (has_backlog_)
     outbox_.counters.uplink_time_lost += std::max<Duration>(now - credit - pacer_.clear_at(), 0s);
   pacer_.set_rate(rate, credit, now);
-  repair_share_.set_rate(rate * kRepairShare, credit, now);
+  repair_share_.set_rate(rate * repair_share(context_), credit, now);
   control_share_.set_rate(rate / 2, context_.timing.heartbeat, now);
   send_control(now);
   while (pacer_.debt(now) <= 0 && send_data(now)) continue;

@@ -32,7 +32,8 @@ void DownlinkBudget::judge_backlog(const Backlog& backlog, Rate intake, const Ti
   const bool will_overflow = fitting_part(static_cast<double>(backlog.room_bytes), backlog.bytes) < kLiveMin;
   // A shorter lag is made up for at once, since the origins' waiting batches can make up for that in turn.
   constexpr Duration kLagBrief = 500ms;
-  is_laggard_ = (behind_ || backlog.has_just_returned) && static_cast<double>(backlog.lag.bytes) > (is_laggard_ ? 0 : intake.bytes_in(kLagBrief));
+  const bool lags_far = static_cast<double>(backlog.lag.bytes) > intake.bytes_in(kLagBrief);
+  is_laggard_ = lags_far ? behind_ || backlog.has_just_returned : is_laggard_ && behind_ && backlog.lag.bytes > 0;
   muted_ = backlog.below_floor || is_laggard_ || (backlog.outgrows_memory && (muted_ || overflows || will_overflow));
 
   if (!fetches_all()) supply_limit_ = kUnlimited;

@@ -13,6 +13,11 @@ namespace tallyrun::multicast {
 
 // The part of its uplink that a member gives to repairs when live chunks are waiting too.
 inline constexpr double kRepairShare = 0.4;
+// And more for the muted, whose copies of the live streams are repairs too.
+inline double repair_share(const Context& context) {
+  constexpr double kMost = 0.75;
+  return std::min(kRepairShare + context.muted_part, kMost);
+}
 
 // A gap of up to so many datagrams is a loss, and urgent. A larger one is part of a backlog.
 inline constexpr std::size_t kSmallDatagrams = 8;

@@ -25,7 +25,7 @@ void RepairServer::account(MemberId client, std::ptrdiff_t bytes) {
 // We promise no more than we can send soon, and no member more than is then left for the others. One that
 // has nothing waiting always gets a little, so that others' floods cannot shut it out.
 std::size_t RepairServer::room_for(MemberId client) {
-  const double soon = (context_.report.uplink * kRepairShare).bytes_in(context_.timing.answer_queue_max());
+  const double soon = (context_.report.uplink * repair_share(context_)).bytes_in(context_.timing.answer_queue_max());
   const std::size_t limit = std::min(static_cast<std::size_t>(soon), context_.memory_for_repairs());
   const std::size_t waiting = clients_[client].bytes;
   const std::size_t little = std::min(kSmallDatagrams * context_.datagram_bytes, context_.answer_bytes_max());

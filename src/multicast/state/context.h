@@ -25,6 +25,7 @@ struct Context {
   std::vector<MemberId> neighbours;
   // Some, but under half, of the live members with which this node should have a direct path.
   bool reaches_few = false;
+  double muted_part = 0;  // of the members, as of the last plan
   // Plaintext in a datagram: what every path carries, and what most neighbours' do, as of the last plan.
   const std::size_t datagram_bytes_safe = datagram_bytes_within(measure::PathMtu::kBase);
   std::size_t datagram_bytes = datagram_bytes_safe;
