@@ -9,7 +9,7 @@ enable_testing()
 
 # From the inside out: a folder may use only those before it.
 foreach(folder
-    src/base src/ed25519 src/ledger src/quorum src/order src/plan src/scenario src/measure src/streams src/multicast src/store src/schema src/custody
+    src/base src/ed25519 src/ledger src/quorum src/plan src/scenario src/measure src/streams src/multicast src/store src/schema src/custody
     src/engine src/net proto src/rpc src/api src/node src/archiving clients/cpp clients/python src/cli
     lab sim fuzz packaging tests)
   add_subdirectory(${folder})

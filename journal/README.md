@@ -38,8 +38,6 @@ before any code. To begin, read the first three.
 | [A slow replica disk becomes backpressure](slow-replica-disk.md) | How is a disk noticed that hides behind the page cache? |
 | [What is sent must be acknowledged](validating-paths.md) | How does a pair find an address that works? |
 | [Carrying votes](carrying-votes.md) | How do votes reach everybody cheaply? |
-| [Quick votes](quick-votes.md) | How can votes leave sooner, and yet take fewer bytes? |
-| [Planning a committee](planning-a-committee.md) | Who should vote, if not all do? |
 | [Queues in place of prices, shares and grants](queues-as-prices.md) | How are two hundred uplinks filled? |
 | [A lost region, and the last tenth of load](a-lost-region.md) | Why did the survivors halve, and where do batches wait near saturation? |
 | [Rare heartbeats, and what a thousand members still cost](rare-heartbeats.md) | Must every member talk to every other? |
@@ -53,7 +51,6 @@ before any code. To begin, read the first three.
 
 | entry | the question |
 | --- | --- |
-| [One sync in each step](one-sync.md) | How can a save take one sync, and damage still not pass for a tear? |
 | [A save takes two syncs](torn-or-damaged.md) | Was a bad last record torn, or damaged? |
 | [Shared segments](segments-and-index.md) | How are a thousand streams stored and found? |
 | [Retries, when most numbers are never saved](retries-with-gaps.md) | How is a repeat known, in bounded space? |
@@ -90,10 +87,9 @@ before any code. To begin, read the first three.
 | [Revocation by position](revocation-by-position.md) | What replaces vouching, ratifying and disputes? |
 | [Rosters that the voters commit](committed-rosters.md) | What keeps two rival rosters from both taking effect? |
 | [Failover to a second node](failover.md) | Who chooses between two nodes of one member? |
-| [Giving way to a standby](giving-way.md) | When should a live node lose its place, and when should a stopped one keep it? |
 | [Breaking failover, committed rosters and freezes](breaking-failover-and-freezes.md) | How did second sites lose committed batches? |
 | [Why a wiped node took a minute to start](slow-starts.md) | What does a start wait for? |
-| [One order of all streams](one-order.md) | How can sixty ledgers agree on cuts within 1.2 s? |
+| [One order of all streams](one-order.md) | How can sixty ledgers agree on cuts within 1.2 s? A design, not yet built. |
 | [Trimming by lasting watermarks](watermarks.md) | How can trimming go on while somebody is always away? A design, not yet built. |
 
 ## The process
@@ -120,8 +116,6 @@ before any code. To begin, read the first three.
 | [From a verified block to the disk and the subscriber](direct-writes.md) | `O_DIRECT`, more writers, or `sendfile`? |
 | [Catching up from a disk](reading-old-blocks.md) | Why is a backlog that no cache holds slow to fetch? |
 | [Small batches: signatures eight at a time](eight-at-a-time.md) | What does a small batch cost? |
-| [Wide combs, and four lanes](wide-combs.md) | How do busy keys' signatures get cheaper, also without IFMA? |
-| [One fast reader](one-fast-reader.md) | How does one ledger read gigabytes a second? |
 | [A node's surroundings](a-nodes-surroundings.md) | What do a blocked log, a proxy or a container do to a node? |
 | [Founding with TLS, and keys on tokens](keys-and-founding.md) | How do members get their keys and certificates? |
 | [The tarball](the-tarball.md) | How does the program run in an empty root? |
@@ -464,7 +458,7 @@ An L lost data or gave a wrong answer, an S was a crash or a security hole, and 
 | [standbys across a split](bug-standbys-across-a-split.md) | Second nodes took over in both halves of a split. Both committed, or neither did after the heal. |
 | [two last resorts](bug-two-last-resorts.md) | Two sides that had removed and erased each other reported no conflict. |
 | [upgrade never starts](bug-upgrade-never-starts.md) | A roster that only one voter had kept an upgraded network from starting. |
-| [withheld vote](bug-withheld-vote.md) | A forking voter left ledgers at different places. Two liars still can, and no rule prevents that for nothing. |
+| [withheld vote](bug-withheld-vote.md) | A forking voter leaves ledgers at different places, until it is removed. |
 
 ## Finding out
 

@@ -4,8 +4,8 @@
 
 **Cause.** Some modules look for tokens only as they start. Both libraries counted on their own `C_Finalize` to stop the module, but p11-kit counts its users.
 
-**Fix.** Python has [a process for each key](bug-b133-python-ended-sessions.md). In C++, a key that does not find its token looks once more [in a child process](bug-b133-python-ended-sessions.md#the-same-in-c).
+**Fix.** Python has [a process for each key](bug-b133-python-ended-sessions.md). In C++, a key that does not find its token ends the sessions of all the library's keys, and looks once more.
 
-**Cost.** While a token is away, each attempt on it starts a process.
+**Cost, and what is left.** While one token is away, each attempt on it makes the other C++ keys log in again. If a C++ program holds the module itself, it does not restart, since that would end the program's sessions.
 
 **Test.** `Token.IsFoundAgainBesideAnIdleSigner`, and `test_python_finds_it_again_under_every_name_and_leaves_the_programs_sessions_alone`. Both failed before.

@@ -14,18 +14,9 @@
 
 p11-kit never stops a module that the program had started first. But if the library came first, merely destroying its last signer stopped the module, and ended the sessions that the program had opened since.
 
-A first fix kept a module running until a token failed or was missing. It was then still stopped, since SoftHSM finds a token again in no other way ([B130](bug-b130-token-never-returns.md)), and PKCS#11 does not say who else uses a module.
+**Fix.** A module that has had a token keeps running until a token fails or is missing, or the program ends.
 
-**Fix.** No module is stopped before the program exits. If a key cannot work in this process, it tries once in a child, where the module starts anew, and stays there while that works. A wrong or missing PIN is not tried again there.
-The child is the program itself: a constructor of the library sees a mark in the environment, and serves the session before anything else of the program runs.
+**What is left.** At such a failure it is still stopped, unless the program had started it, or uses it through p11-kit. SoftHSM finds a token again in no other way ([B130](bug-b130-token-never-returns.md)), and PKCS#11 does not say who else uses a module.
+A child process would mend it, as in Python, but the library would have to ship a program. That was not built.
 
-| option | why not |
-| --- | --- |
-| A second program | A ledger that links the static library would have to ship it, and find it. |
-| `fork` without `exec` | It inherits other threads' locks and the module's state, and keeps a copy of the ledger's memory. |
-| `dlmopen`, or a copy of the module's file | Two C libraries share one array of thread-specific data. A copy shares whatever the module keeps in other libraries. |
-| Always a child, as in Python | A plug-in or a set-user-ID program can start none, and a healthy token needs none. |
-
-None of those was built. In such a program, a module like SoftHSM finds a returned token only after the program's restart.
-
-**Tests.** `Token.LeavesTheProgramsLaterSessionOpenWhileItLooksForAnother` and `Token.IsFoundAgainThoughTheProgramHoldsItsModule`, which failed before.
+**Tests.** `Token.LeavesTheProgramsLaterSessionOpenWhenItsLastSignerGoes`, which failed before, and `KnownIssueOfASharedModule.…`.

@@ -9,6 +9,3 @@
 **Test.** `test_a_uri_that_names_another_device_finds_none`, which failed before in all four cases.
 
 A later test named two devices in one URI, by repeating an attribute or by both `module-name` and `module-path`. The last one won. Such a URI is now refused: `test_a_uri_that_names_two_devices_is_refused`.
-
-p11-kit also takes `slot-id=18446744073709551615` for any slot, lets a larger number wrap around, and takes a text that begins with `%00` for any text. It drops line breaks, which hid a repeated attribute.
-C++ now refuses all these, and a PIN in the path beside one in the query: `Token.GetsNoPinThatIsMeantForAnotherDevice`, which failed before.

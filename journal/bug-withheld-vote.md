@@ -1,54 +1,29 @@
-# Withheld votes leave ledgers at different places
+# A forking voter leaves ledgers at different places
 
-**Fixed for one liar, and open for two.** It breaks guarantee 1, that every member reads every committed batch. Nothing is taken back, and no two ledgers read different batches at one place.
+**Open.** It breaks guarantee 1, that every member reads every committed batch. Nothing is taken back, and no two ledgers read different batches at one place.
 
 ## The problem
 
-[The design of one order](one-order.md#a-commit-that-only-some-can-see) read it from the rules, and a test showed it among four members and among seven.
+[The design of one order](one-order.md#a-commit-that-only-some-can-see) read it from the rules. `KnownIssueOfAWithheldVote` shows it among four members and among seven.
 
 1. An origin that votes gives one block to q − 1 honest voters, and another history to the rest.
 2. It sends its own vote to one node. That node counts a quorum, and its ledger reads the batch.
 3. The others count q − 1 votes. Those with the other history cannot add theirs. A vote is a MAC, so nobody can prove the origin's, and one node's word is no weak quorum.
 
-All reported the fork. One ledger got `FORKED` after the batch and the others before it, until the origin was removed. We had expected it to last for good.
+All report the fork. One ledger gets `FORKED` after the batch and the others before it, and a minute later that is still so.
 
-## The fix
+We had expected it to last for good. **Removing the origin mends it:** the voters end the stream after that batch, and all read it, even where the other history is longer.
 
-A node that holds proof of a fork counts the origin as voting for every block of that stream (`Tracker::presume_votes_of`). The origin is faulty, and could have sent those votes anyway, so this is safe within the bound.
-The q − 1 honest voters then see the commit, and their word takes it to the rest. It is off in a set of voters of whom none may be faulty, or two of three would commit both histories.
+Among ten members the same script did not show it: five honest nodes committed at once, and the rest followed. Its origin is an honest engine behind a filter, so its vote was probably forwarded. A hostile one would not ask for that.
 
-**Tests.** `WithheldVotes.…`, `Tracker.AForkedOriginCountsOnceForEveryBlockAlsoAfterItsCopyWasCut`. **Cost.** None while no stream forks.
+## How to mend it
 
-## Why a second liar cannot be had for nothing
+None of these has been tried.
 
-Let a node commit on q votes that it cannot pass on, and let f = 2q − v − 1 voters be faulty, as today. The origin signs A and B, and falls silent. Take sixty voters, with the origin among them, and two runs:
-
-| | the first run | the second run |
+| | it mends | it costs |
 | --- | --- | --- |
-| 20 voters that hold A | honest | honest |
-| R, a voter that says that it has committed A | honest | a liar |
-| 20 voters that hold B | honest | honest |
-| 18 voters that say that they hold B, one of which, S, says that it has committed B | liars | honest |
-| the fortieth vote | the origin and those 18 vote for A, but only to R | the origin and R vote for B, but only to S |
-| liars | 19 | **2** |
+| A node that holds proof of a fork counts the origin as voting for every block of that stream. | One liar. That vote is what the liar could have sent anyway, so it is safe within the bound. | Nothing while no stream forks. It must be off where no voter may be faulty, or two of three would commit both histories. |
+| A ledger reads only once a quorum has said that the block is committed. That is the second phase of Bracha's broadcast. | Any liars within the bound, since a weak quorum of honest voters then knows, and their word is enough anywhere. | Half a round trip for every batch, and more votes. |
+| Voters sign their votes, so that a node can pass its quorum on. | The same. | A signature for each vote, and a new wire. |
 
-The 40 voters that are honest in both runs receive the same messages in both, for ever. In the first they must never read B, since R has read A. In the second they must, since S has.
-So no rule among them can do it, however many rounds it takes after the fork. The same holds wherever two may be faulty: put q − f − 1, 1, v − q and f − 1 voters into the four rows.
-If the origin does not vote, the fourth row has one more, and the origin and a single voter suffice.
-
-So one of the premises must go, and each is paid for by every healthy batch:
-
-| give up | it costs |
-| --- | --- |
-| committing on q votes | A node would need 49 of 60, so that the honest among them outnumber all others, and Bracha's second round where fewer answer. With a threshold of 49, the simulated `five-continents` has a p50 of 431 ms and a p99 of 517, against 408 and 499. With twelve away, every commit takes half a round trip more. The second round is not built |
-| one round | Half a round trip for every batch, and twice the votes (*estimated*) |
-| votes that cannot be passed on | A signature for each frame: 64 bytes where a frame has about 55 of text, and at each of sixty nodes some 900 more checks a second (*arithmetic*). A liar's bad signature must be found before the commit, so they cannot wait for a dispute |
-| the bound | With a sixth of the voters faulty, and not a third, the honest votes for a committed block are a majority of all. No default may bear fewer faults |
-
-## What is left
-
-An origin and a second liar can still do it: `KnownIssueOfWithheldVotes.…`. We had expected that removing the origin mends that too, or closing its stream after the batch. With both liars silent, neither does: no quorum holds either history.
-The governors' end of a forked stream could count as a commit. That is not built, since it would let them certify a block that no quorum has.
-An origin that does not fork, but begins a start that it never ends, leaves [an unfinished start](bug-tail-waits-for-a-start.md#what-is-left). We did not presume its vote there: it may be honest, and have agreed to a boundary before that block.
-
-So the one order still needs its echo.
+Begin with the first, in `quorum::Tracker`. It does not help if a second liar withholds its vote too, or if a voter does so for an origin that is none. Those need one of the others.

@@ -140,7 +140,7 @@ Tests named `KnownIssue…`, and those said to fail, are expected to fail. Not e
 | B130 | fixed | [b130-token-never-returns](bug-b130-token-never-returns.md) | `Token.IsFoundAgainBesideAnIdleSigner`, `test_python_finds_it_again_under_every_name_and_leaves_the_programs_sessions_alone` |
 | B131 | fixed | [b131-non-blocking-output](bug-b131-non-blocking-output.md) | `test_it_and_submit_wait_for_room_in_a_pipe_that_does_not_block` |
 | B132 | fixed | [b132-borrowed-port](bug-b132-borrowed-port.md) | `test_is_only_for_the_node` |
-| B133 | fixed | [b133-python-ended-sessions](bug-b133-python-ended-sessions.md) | `test_python_finds_it_again_under_every_name_and_leaves_the_programs_sessions_alone` |
+| B133 | fixed in Python; in C++, partly: "a shared module" | [b133-python-ended-sessions](bug-b133-python-ended-sessions.md) | `test_python_finds_it_again_under_every_name_and_leaves_the_programs_sessions_alone` |
 | B134 | fixed | [b134-uri-named-another-device](bug-b134-uri-named-another-device.md) | `test_a_uri_that_names_another_device_finds_none` |
 | B135 | fixed | [b135-uri-became-a-file](bug-b135-uri-became-a-file.md) | `test_no_spelling_of_a_uri_becomes_a_file` |
 | B136 | partly: "a secret for a public key", which only a break could stop | [b136-secret-key-in-a-proposal](bug-b136-secret-key-in-a-proposal.md) | `NewKey.IsNotTheSecretOfAListedOneThoughThatLooksPublic`, `NewKey.IsNotOneWhoseSecretAnyRosterHasShown`, `NewKey.IsNeverASecretOneNorOneThatCannotSign`, `NewAddress.IsNoOtherMembersThoughTwoMaySwap` |
@@ -291,6 +291,5 @@ The checks that excused too much have their verdicts in [one entry for the simul
 | a fix | After a failover, `archive` stayed at the replaced node. | fixed | [archive-stays-at-a-replaced-node](bug-archive-stays-at-a-replaced-node.md) | `test_running_clients_leave_the_replaced_node` |
 | a fix | A worker lost its records, or forgot a SIGTERM, if it had just changed its handler. | fixed | [terminated-workers](bug-terminated-workers.md#the-design-that-stays) | `test_or_on_another_thread`, `test_a_handler_that_is_set_after_the_signal_does_not_undo_it` |
 | a fix | Python read compressed records at 5 MB/s. | fixed | [b72-zstd-releases-differ](bug-b72-zstd-releases-differ.md#one-walk-for-both) | none; measured |
-| a design | A forking voter left ledgers at different places. | fixed for one liar | [withheld-vote](bug-withheld-vote.md) | `WithheldVotes.…` |
 
 What the fault simulator, the model and CI found meanwhile is in [the index](README.md#bugs), as are the finds of earlier outside tests.

@@ -1,6 +1,6 @@
-# One order of all streams
+# One order of all streams, modelled before it is built
 
-**The rule and the voter are built, in `src/order`, but no node runs them.** The rule's safety is *modelled* among up to five members. Latencies and bytes are *estimated*. Everything else is only *argued*.
+**None of this is built.** The rule's safety is *modelled* among up to five members. Latencies and bytes are *estimated*. Everything else is only *argued*.
 
 ## The problem
 
@@ -116,23 +116,6 @@ Letting a whole quorum decide might do in its place. But an opening would then n
 
 Such a victim would also stall each slot that it proposes. So for a stream that has forked or has stalled a term, a node names and awaits only heights that a quorum says are committed.
 
-## What building it changed
-
-`src/order` has no I/O. Its tests give the rule a thousand random stories in which every voter writes what it likes. A slow version of the rule, which shares no code with it, finds all decisions of a story on one chain.
-The real one gives that chain in any interleaving of streams and rosters, and goes on along it from any cut. We planted ten bugs in the rule and the voter, by hand, and a test failed for each.
-The voters are tested over commits that take 300 to 480 ms at random. That is a stand-in, and no measurement of a network.
-
-| the design said | now | why |
-| --- | --- | --- |
-| Every 128th cut is a checkpoint. | The rule can begin at any cut. | A network with few batches would hardly ever trim. |
-| An opener asks for echoes of its parent. | It takes the lowest parent that a quorum allows. A voter echoes only its last valid slot. | One message less. If a liar still misleads the opener, that term times out, and at most a third of the openers can be misled. |
-| A term's opener need only have been heard. | It must not have stalled a term lately, either. | In a test, a proposer that named heights which never commit also opened the next term. One batch waited 5.0 s. |
-| A voter that has left a term is done with it. | It goes on proposing until v − q + 1 have left. | One voter's timeout would stall all. This is argued. |
-| Timeouts double with each term that fails. | They also halve after each ten seconds that go well. | If one decision reset them, a network with slow disks would fail every other term. This is argued. |
-
-A reader that begins at a cut may decide later than one that has read everything, since a cut keeps only a stream's last acceptance. It never decides otherwise.
-A liar's entries stay in memory until a cut covers them, and an idle network makes no cuts. That needs a bound before a node runs this.
-
 ## The other hard parts
 
 | | |
@@ -153,7 +136,7 @@ A liar's entries stay in memory until a cut covers them, and an idle network mak
 - **Batches that the governors give up,** by `floor` or `close --shorten`, may hold words, or lie within an accepted slot. The order must then wait. It needs a roster that names a checkpoint from which to begin again.
 - **A suspended member** that has missed batches needs a checkpoint and a snapshot, like a newcomer.
 
-## What changes in the formats
+## What the joint restart must contain
 
 Custody's rules for votes do not change. The formats do:
 
@@ -168,7 +151,7 @@ Custody's rules for votes do not change. The formats do:
 | one-off messages | A request for a checkpoint, and one for its signature, with their answers. The digests' tags are `tallyrun cut v1` and `tallyrun order checkpoint v1`. |
 | disk | `order/` beside the replicas holds each cut's heights and the checkpoints. It can be fetched or computed again. A consumer's record gains a cut's number. |
 
-None of this needs a joint restart. No block has an entry until a roster turns the order on, and that takes [a feature level](the-last-joint-restart.md).
+The first five must join the restart, or else wait for [a feature level](the-last-joint-restart.md). The rest can roll with the level that allows `order`.
 
 **Ledgers see nothing,** since a word is no batch: it has no producer and takes no sequence. A reserved producer would leave gaps in every ledger's sequences, and return as an orphan. A second stream for each voter would double the votes and the starts.
 But today only an epoch block lacks batches, and code counts on such blocks being rare. `delivering/feed.cpp` and `stream_reader.cpp` walk back over them one by one, and must use tag 1. `walk.cpp`, `guess.cpp`, `starting/replay.cpp` and the stamps in `saving/saver.cpp` need a look. Proofs get up to ten more links a second.

@@ -13,7 +13,7 @@ What the *earlier* program must tolerate has to be in it beforehand. What the *l
 
 | | today | needed |
 | --- | --- | --- |
-| blocks | An unknown flag makes a block unreadable. | [Extensions](one-order.md#what-changes-in-the-formats), which the digest covers and verifiers skip. A tag that bears on validity counts by the level of the roster that its *block* names, so all nodes judge alike at any time. A node that lacks that level waits, and accuses nobody. |
+| blocks | An unknown flag makes a block unreadable. | [Extensions](one-order.md#what-the-joint-restart-must-contain), which the digest covers and verifiers skip. A tag that bears on validity counts by the level of the roster that its *block* names, so all nodes judge alike at any time. A node that lacks that level waits, and accuses nobody. |
 | votes | An unknown entry spoils its frame (`parse_votes`). | Entries from 227 on have a length, and are skipped. |
 | readiness | Heartbeats give a node's highest level, but a standby sends none. | The greeting carries it too, so that a member is ready only if all its nodes are. |
 | the roster | Nothing checks that the members have a level before it is raised. | A roster that raises the level lists the members that it leaves behind. A voter prevotes for it only if every other member has said that it is ready. |

@@ -1,4 +1,4 @@
-/* One order of cuts, as a function of committed streams. src/order/rule.h states the rule.
+/* One order of cuts, as a function of committed streams. It is a design, and not built: journal/one-order.md states it.
  *
  * Three terms have five slots. The first of each term is its opening, which names an earlier slot as its parent:
  *

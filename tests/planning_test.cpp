@@ -27,26 +27,6 @@ TEST(Planning, AsksForTheRatesThatARosterLacksAndThenNamesTheNarrowLink) {
   EXPECT_THAT(with.output, AllOf(HasSubstr("optimum is 30 MB/s"), HasSubstr("the downlink of node1, since")));
 }
 
-TEST(Planning, ProposesACommitteeAndSaysWhatItCosts) {
-  const Ran ran = tallyrun({"plan", "scenarios/five-continents.toml"});
-  EXPECT_THAT(ran.output, AllOf(HasSubstr("survives the loss of any region:\n  site-0, "),
-                                testing::ContainsRegex("may be faulty +19 +4\n")));
-}
-
-TEST(Planning, ProposesARostersCommitteeFromTheRegionsThatItIsTold) {
-  const node::TemporaryDirectory folder;
-  ASSERT_EQ(tallyrun({"init", folder.path(), "--nodes", "8"}).exit_code, 0);
-  const auto plan = [&](const std::string& last) {
-    return tallyrun({"plan", folder.path() / "roster.toml", "--uplink=1 Gbit/s", "--downlink=1 Gbit/s",
-                     "--demand=1 MB/s", "--seats=4", "--region=a", "--region=node5=b", "--region=node6=c",
-                     "--region=" + last})
-        .output;
-  };
-  EXPECT_THAT(plan("node7=d"), HasSubstr("  node0, node5, node6, node7\n"));
-  EXPECT_THAT(plan("node7=c"), HasSubstr("No committee of up to 4 seats"));
-  EXPECT_THAT(plan("node8=d"), HasSubstr("there is no such member"));
-}
-
 TEST(Planning, SizesTheDisksForTheRetentionAndAnAbsence) {
   const Network network{3};
   const auto plan = [&](const std::string& absence) {

@@ -62,7 +62,7 @@ Connection::Connection(const Endpoint& endpoint, std::optional<grpc::SslCredenti
   if (tls_)
     endpoint_ = {endpoint.address, absolute(endpoint.tls_ca), absolute(endpoint.tls_certificate),
                  absolute(endpoint.tls_key)};
-  channel_ = open();
+  open();
 }
 
 std::shared_ptr<grpc::Channel> Connection::channel() {
@@ -74,20 +74,14 @@ std::shared_ptr<grpc::Channel> Connection::channel() {
   has_changed |= read_again(endpoint_.tls_key, renewed.pem_private_key);
   if (has_changed && fit_together(renewed)) {
     tls_ = std::move(renewed);
-    channel_ = open();
+    open();
   }
   return channel_;
 }
 
-std::shared_ptr<grpc::Channel> Connection::another_channel() {
-  channel();
-  const std::lock_guard lock{mutex_};
-  return open();
-}
-
-std::shared_ptr<grpc::Channel> Connection::open() const {
+void Connection::open() {
   const auto credentials = tls_ ? grpc::SslCredentials(*tls_) : grpc::InsecureChannelCredentials();
-  return grpc::CreateCustomChannel(endpoint_.address, credentials, channel_arguments());
+  channel_ = grpc::CreateCustomChannel(endpoint_.address, credentials, channel_arguments());
 }
 
 }  // namespace tallyrun::client

@@ -15,11 +15,9 @@ class Connection {
 
   // With the last files that were whole and fitted together.
   std::shared_ptr<grpc::Channel> channel();
-  // The same, but with a socket of its own.
-  std::shared_ptr<grpc::Channel> another_channel();
 
  private:
-  std::shared_ptr<grpc::Channel> open() const;
+  void open();
 
   std::mutex mutex_;
   Endpoint endpoint_;

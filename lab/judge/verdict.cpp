@@ -13,8 +13,6 @@ std::string verdict(const Report& report) {
   text += fmt::format(
       "  latency   p50 {:.0f}, p99 {:.0f}, max {:.0f} ms; worst origin's p99 {:.0f}, from offer {:.0f}\n",
       report.p50_ms, report.p99_ms, report.max_ms, report.worst_origin_p99_ms, report.submit_p99_ms);
-  text += fmt::format("            the distances allow p50 {:.0f}, p99 {:.0f} ms\n", report.floor_p50_ms,
-                      report.floor_p99_ms);
   if (report.setup.tentative)
     text += fmt::format("            read tentatively, p99 {:.0f} ms\n", report.tentative_p99_ms);
   if (report.setup.certificates) {

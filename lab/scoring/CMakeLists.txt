@@ -1,2 +1,2 @@
 find_package(nlohmann_json REQUIRED)
-tallyrun_library(scoring USES ledger scenario nlohmann_json::nlohmann_json)
+tallyrun_library(scoring USES scenario nlohmann_json::nlohmann_json)

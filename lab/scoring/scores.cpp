@@ -3,7 +3,6 @@
 #include <nlohmann/json.hpp>
 
 #include "lab/scoring/bystanders.h"
-#include "lab/scoring/distance_floor.h"
 #include "lab/scoring/phases.h"
 #include "lab/scoring/resumption.h"
 #include "lab/scoring/windows.h"
@@ -137,9 +136,6 @@ Scores score(const Run& run) {
   score_latency(run, scores);
   score_faults(run, scores);
   score_changes(run, scores);
-  const DistanceFloor floor = distance_floor(run.scenario);
-  scores.floor_p50_ms = milliseconds_between(0s, floor.p50);
-  scores.floor_p99_ms = milliseconds_between(0s, floor.p99);
   return scores;
 }
 
@@ -152,8 +148,6 @@ nlohmann::ordered_json keys_of(const Scores& scores) {
       {"p50_ms", scores.p50_ms},
       {"p99_ms", scores.p99_ms},
       {"max_ms", scores.max_ms},
-      {"floor_p50_ms", scores.floor_p50_ms},
-      {"floor_p99_ms", scores.floor_p99_ms},
       {"worst_origin_p99_ms", scores.worst_origin_p99_ms},
       {"submit_p99_ms", scores.submit_p99_ms},
       {"bystander_p99_ms", scores.bystander_p99_ms},

@@ -19,7 +19,6 @@ struct OriginScore {
 struct Scores {
   double optimum_mb_s = 0, goodput_mb_s = 0, share_of_optimum = 0, worst_origin_share = 0;
   double p50_ms = 0, p99_ms = 0, max_ms = 0, worst_origin_p99_ms = 0, submit_p99_ms = 0;
-  double floor_p50_ms = 0, floor_p99_ms = 0;
   double bystander_p99_ms = 0, bystander_max_ms = 0;
   std::optional<double> catch_up_s, recovery_s, ramp_s, resume_s;
   std::optional<double> saved_share, worst_origin_saved_share;

@@ -56,15 +56,6 @@ class Scoring : public testing::Test {
   std::array<std::vector<Duration>, 4> arrivals;
 };
 
-// A block goes 50 ms to the voters, and their votes go as far. Through a relay, it goes 50 ms more.
-TEST_F(Scoring, TheFloorOfDistanceHasADetourOnlyForWhatAnOriginCannotSendItself) {
-  scenario.sites[0].offered = Rate::megabytes(0.3);
-  EXPECT_NEAR(scores().floor_p99_ms, 100, kExact);
-  scenario.sites[0].offered = Rate::megabytes(0.5);
-  EXPECT_NEAR(scores().floor_p50_ms, 100, kExact);
-  EXPECT_NEAR(scores().floor_p99_ms, 150, kExact);
-}
-
 TEST_F(Scoring, LeavesOutTheKeysThatDoNotApply) {
   const nlohmann::ordered_json calm = keys_of(scores());
   for (const char* key : {"worst_window_share", "bystander_share", "saved_size_ratio"})

@@ -5,6 +5,7 @@ namespace {
 
 constexpr std::size_t kBlockOverhead = 120;
 constexpr std::size_t kBatchOverhead = 8;
+constexpr Duration kSyncTime = 2ms;
 
 }  // namespace
 
@@ -34,7 +35,7 @@ void Origin::crash() {
   first_not_due_ = first_waiting_;
   waiting_bytes_ = 0;
   syncing_.clear();
-  syncs_ = {};
+  slow_sync_begin_ = slow_sync_end_ = {};
 }
 
 void Origin::take_offers(Node& node, Duration now) {
@@ -64,9 +65,20 @@ void Origin::seal_while_allowed(Node& node, Duration now) {
   seal_at_ = Duration::max();
 }
 
+// The log runs one sync at a time, which matters only on a slow disk: what is written meanwhile shares the
+// next.
+Duration Origin::sync(Duration now) {
+  if (sync_delay_ == 0s) return std::max(now, slow_sync_end_) + kSyncTime;
+  if (now > slow_sync_begin_ || now >= slow_sync_end_) {
+    slow_sync_begin_ = std::max(now, slow_sync_end_);
+    slow_sync_end_ = slow_sync_begin_ + kSyncTime + sync_delay_;
+  }
+  return slow_sync_end_;
+}
+
 Block Origin::seal(std::size_t block_bytes, Duration now) {
   const Offset begin = syncing_.empty() ? stream_.end_of(stream_.blocks().size()) : syncing_.back().range.end;
-  Block block{.range = {begin, begin + kBlockOverhead}, .first_offer = first_waiting_};
+  Block block{.range = {begin, begin + kBlockOverhead}, .first_offer = first_waiting_, .saved_at = sync(now)};
   do {
     const std::size_t bytes = stream_.offers()[first_waiting_++].bytes();
     block.range.end += bytes + kBatchOverhead;
@@ -74,7 +86,6 @@ Block Origin::seal(std::size_t block_bytes, Duration now) {
     ++block.batches;
   } while (first_waiting_ < first_not_due_ && block.range.size() < block_bytes);
   waiting_bytes_ -= block.batch_bytes;
-  block.saved_at = syncs_.join(now, time_to_sync(block.range.size(), sync_time_) + sync_delay_);
   return block;
 }
 

@@ -6,14 +6,12 @@
 
 #include "sim/flow/node.h"
 #include "sim/flow/stream.h"
-#include "sim/flow/syncs.h"
 
 namespace tallyrun::sim::flow {
 
 class Origin {
  public:
-  Origin(Stream& stream, Duration deadline, Duration sync_time = kSyncTime)
-      : stream_{stream}, deadline_{deadline}, sync_time_{sync_time} {}
+  Origin(Stream& stream, Duration deadline) : stream_{stream}, deadline_{deadline} {}
 
   void run(Node& node, Duration now);
   Duration next_deadline() const;
@@ -28,16 +26,18 @@ class Origin {
   void take_offers(Node& node, Duration now);
   void seal_while_allowed(Node& node, Duration now);
   Block seal(std::size_t block_bytes, Duration now);
+  // When a block that is written now will be durable.
+  Duration sync(Duration now);
 
   Stream& stream_;
-  Duration deadline_, sync_time_;
+  Duration deadline_;
   // The offers between these two wait.
   std::size_t first_waiting_ = 0, first_not_due_ = 0;
   std::size_t waiting_bytes_ = 0;
   Duration seal_at_ = Duration::max();
   std::deque<Block> syncing_;
   Duration sync_delay_{};
-  Syncs syncs_;
+  Duration slow_sync_begin_{}, slow_sync_end_{};  // of the latest, which may still lie ahead
   std::uint64_t saved_bytes_ = 0;
 };
 

@@ -6,7 +6,7 @@
 namespace tallyrun::sim::flow {
 namespace {
 
-custody::Periods periods_of(const Node& node) { return {.round_trip = node.multicast.round_trip_max()}; }
+constexpr Duration kSyncTime = 2ms;
 
 quorum::Link link_of(std::size_t origin, quorum::Height height) {
   return {
@@ -31,7 +31,6 @@ void Votes::start(Node& node, const quorum::Voting::PairSecrets& secrets, std::s
   voting_->set_epoch(++starts_);
   unsynced_ = syncing_ = {};
   synced_.assign(held.size(), 0);
-  recorded_at_.assign(held.size(), {});
   for (std::size_t origin = 0; origin < held.size(); ++origin) {
     voting_->set_current(member_at(origin), true);
     if (held[origin] == 0) continue;
@@ -45,8 +44,7 @@ void Votes::start(Node& node, const quorum::Voting::PairSecrets& secrets, std::s
   });
 }
 
-void Votes::on_stored(std::size_t origin, quorum::Height height, std::size_t bytes) {
-  unsynced_bytes_ += bytes;
+void Votes::on_stored(std::size_t origin, quorum::Height height) {
   voting_->on_block(member_at(origin), link_of(origin, height));
   origin == site_ ? on_synced(origin, height) : void(unsynced_.emplace_back(origin, height));
 }
@@ -69,8 +67,8 @@ void Votes::sync(const Node& node, Duration now) {
   }
   if (unsynced_.empty() || now < sync_due_) return;
   syncing_ = std::exchange(unsynced_, {});
-  synced_at_ = now + time_to_sync(std::exchange(unsynced_bytes_, 0), sync_time_);
-  sync_due_ = now + periods_of(node).between_replica_syncs();
+  synced_at_ = now + kSyncTime;
+  sync_due_ = now + custody::Periods{.round_trip = node.multicast.round_trip_max()}.between_replica_syncs();
 }
 
 void Votes::run(Node& node, Duration now) {
@@ -79,8 +77,7 @@ void Votes::run(Node& node, Duration now) {
   sync(node, now);
   const quorum::Voting::Ready ready =
       voting_->poll(quorum::patience(carrier.round_trip_max(), carrier.heartbeat_period()), node.at(now));
-  for (const MemberId origin : ready.committed)
-    record(index_of(origin), periods_of(node).between_commit_records(), now);
+  for (const MemberId origin : ready.committed) deliver(index_of(origin), now);
   if (ready.has_news_for_all) carrier.hurry_votes();
   for (const MemberId peer : ready.has_news_for) carrier.hurry_votes(peer);
   for (const auto& [client, origin, height] : ready.lookups)
@@ -91,21 +88,12 @@ void Votes::run(Node& node, Duration now) {
     deadline_ = std::min(deadline_, syncing_.empty() ? sync_due_ : synced_at_);
 }
 
-// As custody's CommitRecord does.
-void Votes::record(std::size_t origin, Duration pause, Duration now) {
-  const std::size_t committed = voting_->committed(member_at(origin)).height;
-  while (committed_at_[origin].size() + recorded_at_[origin].size() < committed)
-    recorded_at_[origin].push_back(record_.join(now, sync_time_, pause));
-  deliver(origin, now);
-}
-
 void Votes::deliver(std::size_t origin, Duration now) {
   std::vector<Duration>& times = committed_at_[origin];
-  for (auto& waiting = recorded_at_[origin]; !waiting.empty() && times.size() < synced_[origin];
-       waiting.pop_front()) {
-    times.push_back(std::max(now, waiting.front()));
-    ++blocks_committed_;
-  }
+  const std::size_t readable = std::min(synced_[origin], voting_->committed(member_at(origin)).height);
+  if (readable <= times.size()) return;
+  blocks_committed_ += readable - times.size();
+  times.resize(readable, now);
 }
 
 }  // namespace tallyrun::sim::flow

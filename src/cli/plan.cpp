@@ -8,7 +8,6 @@
 #include "ledger/roster_file.h"
 #include "node/units.h"
 #include "scenario/parse.h"
-#include "scenario/voters.h"
 
 namespace tallyrun::cli {
 namespace {
@@ -16,8 +15,7 @@ namespace {
 // For each quantity: "RATE" for all members, or "NAME=RATE" for one. Later ones win.
 struct PlanOptions {
   std::string file;
-  std::vector<std::string> uplinks, downlinks, demands, regions;
-  std::size_t seats = 13;
+  std::vector<std::string> uplinks, downlinks, demands;
   double scale = 1;
   std::string absence = "72 h";
   bool json = false;
@@ -35,12 +33,9 @@ absl::StatusOr<PlannedNetwork> read_scenario(const std::string& file, double sca
   // Before any event.
   PlannedNetwork network{.sites = scenario::scale(*read, scale).plan_at(-1ns)};
   network.roster.retention = read->retention;
-  network.geography = scenario::geography_of(*read);
-  const std::vector<std::size_t> voters = scenario::voters_of(*read);
   for (std::size_t site = 0; site < network.sites.size(); ++site) {
     network.names.push_back(fmt::format("site-{}", site));
-    network.roster.members.push_back(
-        {.id = member_at(site), .voter = std::ranges::binary_search(voters, site)});
+    network.roster.members.push_back({member_at(site)});
   }
   return network;
 }
@@ -91,33 +86,6 @@ absl::Status fill_in(std::string_view option, const std::vector<std::string>& te
                   option, network.names[unknown - network.sites.begin()]));
 }
 
-// A roster tells no distances, so its regions only decide what a committee must survive.
-absl::Status place(const std::vector<std::string>& texts, PlannedNetwork& network) {
-  if (texts.empty()) return absl::OkStatus();
-  if (!network.geography.region_of.empty())
-    return absl::InvalidArgumentError("--region is for a roster: a scenario has its own");
-  std::vector<std::string> regions(network.sites.size());
-  for (const std::string& text : texts) {
-    const std::size_t equals = text.find('=');
-    const auto member = std::ranges::find(network.names, text.substr(0, equals));
-    if (equals == std::string::npos) {
-      std::ranges::fill(regions, text);
-    } else if (member != network.names.end()) {
-      regions[member - network.names.begin()] = text.substr(equals + 1);
-    } else {
-      return absl::InvalidArgumentError(fmt::format("'{}': there is no such member", text));
-    }
-  }
-  std::map<std::string, std::size_t> ids;
-  for (std::size_t site = 0; site < regions.size(); ++site) {
-    if (regions[site].empty())
-      return absl::InvalidArgumentError(fmt::format("add --region {}=REGION", network.names[site]));
-    network.geography.region_of.push_back(ids.try_emplace(regions[site], ids.size()).first->second);
-  }
-  network.geography.round_trips.assign(ids.size(), std::vector<Duration>(ids.size()));
-  return absl::OkStatus();
-}
-
 absl::Status run_plan(const PlanOptions& options) {
   absl::StatusOr<PlannedNetwork> network =
       is_scenario(options.file) ? read_scenario(options.file, options.scale) : read_roster(options.file);
@@ -125,8 +93,6 @@ absl::Status run_plan(const PlanOptions& options) {
   TALLYRUN_TRY(fill_in("uplink", options.uplinks, &plan::Site::uplink, *network));
   TALLYRUN_TRY(fill_in("downlink", options.downlinks, &plan::Site::downlink, *network));
   TALLYRUN_TRY(fill_in("demand", options.demands, &plan::Site::demand, *network));
-  TALLYRUN_TRY(place(options.regions, *network));
-  network->seats = options.seats;
   const std::optional<Duration> absence = node::parse_duration(options.absence);
   if (!absence)
     return absl::InvalidArgumentError(R"(--absence must be a time with its unit, such as "72 h")");
@@ -146,12 +112,6 @@ void add_plan(Commands& commands) {
   command.add_option("--downlink", options.downlinks, "Likewise")->allow_extra_args(false);
   command.add_option("--demand", options.demands, "Likewise: what a member wants to send")
       ->allow_extra_args(false);
-  command
-      .add_option("--region", options.regions, "REGION for all members or NAME=REGION for one; repeatable")
-      ->allow_extra_args(false);
-  command.add_option("--seats", options.seats, "The most voters of the committee that it proposes")
-      ->check(CLI::Range(ledger::kVotersMin, ledger::kVotersMax))
-      ->capture_default_str();
   command.add_option("--scale", options.scale, "Multiplies a scenario's rates")->check(CLI::PositiveNumber);
   command.add_option("--absence", options.absence, "How long one member may be away")->capture_default_str();
   command.add_flag("--json", options.json, "Prints JSON");

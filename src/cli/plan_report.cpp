@@ -6,7 +6,6 @@
 #include <nlohmann/json.hpp>
 #include <tuple>
 
-#include "cli/committee_report.h"
 #include "custody/state/periods.h"
 #include "ledger/keepers.h"
 #include "multicast/members/heartbeats.h"
@@ -183,7 +182,7 @@ std::string plan_as_text(const PlannedNetwork& network) {
     text += "The links can carry that.\n";
   }
   return text + "\nThese are ceilings without headers. Plan on nine tenths of them.\n" +
-         disks(network, advice) + committee_as_text(network);
+         disks(network, advice);
 }
 
 std::string plan_as_json(const PlannedNetwork& network) {
@@ -199,7 +198,6 @@ std::string plan_as_json(const PlannedNetwork& network) {
             {"all_uplinks_full", advice.all_uplinks_full},
             {"uplinks_full_of_own_stream", names_of(advice.uplinks_full_of_own_stream)},
             {"downlinks_full", names_of(advice.downlinks_full)},
-            {"committee", committee_as_json(network)},
             {"needs", nullptr},
             {"upgrades", Json::array()}};
   if (advice.needs) {

@@ -5,17 +5,15 @@
 #include <vector>
 
 #include "ledger/roster.h"
-#include "plan/committee.h"
+#include "plan/fair_rates.h"
 
 namespace tallyrun::cli {
 
 struct PlannedNetwork {
   std::vector<std::string> names;
   std::vector<plan::Site> sites;
-  ledger::Roster roster;      // with a member for each site
-  Duration absence{};         // of one member, which the disks are to bear
-  plan::Geography geography;  // empty if unknown
-  std::size_t seats = 0;      // of a committee, at most
+  ledger::Roster roster;  // with a member for each site
+  Duration absence{};     // of one member, which the disks are to bear
 };
 
 std::string plan_as_text(const PlannedNetwork& network);

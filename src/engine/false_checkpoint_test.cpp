@@ -11,8 +11,8 @@ using FalseCheckpoint = HostileOrigin;
 TEST_F(FalseCheckpoint, CannotJoinADeliveredHistoryToAnother) {
   begin(24h);
   const History one = extend({}, {"pay m0"}), other = extend({}, {"pay m1", ""});
-  hand({0, 3}, one);
-  hand({1, 2}, other);
+  hand({0}, one);
+  hand({1, 2, 3}, other);
   ledger::Checkpoint bridge = checkpoint_after(other);
   bridge.tip.mark = one.tip.mark;
   announce({0}, bridge);
@@ -55,26 +55,13 @@ TEST_F(FalseCheckpoint, MovesNobodyWhileEveryMemberDoubtsItsDisk) {
 TEST_F(FalseCheckpoint, CannotHideAForkByAJumpOverIt) {
   begin(24h);
   const History other = extend({}, {"pay m1", "next"});
-  hand({0, 3}, extend({}, {"pay m0"}));
-  hand({1, 2}, other);
-  announce({0}, checkpoint_after(other));
-
-  expect_fork_reported();
-  network.run(20s);
-  expect_kept({0}, {"pay m0"});
-}
-
-// Three voters and the origin are a quorum.
-TEST_F(FalseCheckpoint, CannotMakeAMemberSkipTheHistoryThatCommitsAfterAFork) {
-  begin(24h);
-  const History other = extend({}, {"pay m1", "next"});
   hand({0}, extend({}, {"pay m0"}));
   hand({1, 2, 3}, other);
   announce({0}, checkpoint_after(other));
 
   expect_fork_reported();
-  EXPECT_TRUE(network.run_until_committed(kHonest, 4, {"pay m1", "next"}));
-  EXPECT_EQ(stream_at(0).first_sequence, 1);
+  network.run(20s);
+  expect_kept({0}, {"pay m0"});
 }
 
 // Were each side trimmed at its own end, no two signatures of one height would be left.

@@ -1,4 +1,5 @@
 #include "measure/capacity.h"
+#include "base/experiment.h"
 
 #include <cmath>
 #include <utility>
@@ -66,8 +67,8 @@ Rate arrived(const Overload& overload, const LinkTuning& tuning) {
 }  // namespace
 
 Capacity::Capacity(Rate hint)
-    : rate_{hint > Rate{} ? std::max(hint * kRestart, kRateMin) : kFirstGuess},
-      measured_{hint > Rate{} ? hint : kFirstGuess},
+    : rate_{hint > Rate{} ? std::max(hint * kRestart, kRateMin) : Rate::megabits(KNOB("GUESS", 20))},
+      measured_{hint > Rate{} ? hint : Rate::megabits(KNOB("GUESS", 20))},
       starting_{hint == Rate{}} {}
 
 Rate Capacity::steady() const { return rate_ > measured_ * kRipple ? rate_ : measured_; }
@@ -145,7 +146,7 @@ void Capacity::back_off(const Overload& overload, const Tuning& tuning, Instant 
   if (measured_ < drain_->capacity_before * kFallSuspect) note_fall(now);
   if (overload.loss > kLossHeavy) {
     loss_spell_.on_fall(drain_->was_starting ? kFirstGuess : drain_->capacity_before,
-                        arrived(overload, tuning), overload.stretch.queue > tuning.queue_tolerated / 2, now);
+                        arrived(overload, tuning), overload.stretch.queue >= 2 * tuning.queue_tolerated, now);
   }
   watch_for_collapse(overload, now);
   cross_traffic_.on_overload(overload, is_first);
@@ -199,9 +200,7 @@ Rate Capacity::read_off(const Overload& overload, const Tuning& tuning, Instant 
   const Rate from =
       drain_->was_starting || (choked && was_well_used()) ? std::min(rate_, detector_.use()) : rate_;
   const Rate before = stall_watch_.rate_a_reaction_ago(from, tuning, now);
-  // Bursts that overflow a link with much idle time between them say little of how far it has fallen.
-  const bool is_swamped = loss > kLossHeavy && detector_.use() > rate_ * kUseOfIdle;
-  return std::max({carried, before / (is_swamped ? kFallMaxWithLoss : kFallMax), kRateMin});
+  return std::max({carried, before / (loss > kLossHeavy ? kFallMaxWithLoss : kFallMax), kRateMin});
 }
 
 void Capacity::Drain::follow(const LinkSample& sample) {
@@ -247,9 +246,8 @@ void Capacity::end_drain(const Tuning& tuning) {
   doubt_ = drain_->was_starting ? kDoubtMax : std::abs(std::log(measured_ / drain_->reading_before)) / 2;
   const bool dropped =
       overflowed && (!drain_->is_collapse || drain_->since_peak.queue < 2 * tuning.queue_tolerated);
-  // One such reading proves little: a downlink also misses what its senders' uplinks drop. Nor do two
-  // just after a fall, which have the same cause.
-  drops_ = dropped && doubt_ < kDoubtMax && drain_->since - fell_at_ > kRestMin;
+  // One such reading proves little: a downlink also misses what its senders' uplinks drop.
+  drops_ = dropped && doubt_ < kDoubtMax;
   // A downlink is still busy with what the collapse dropped, and a second overflow would drop that again.
   if (drain_->is_collapse && !tuning.bytes_include_lost) doubt_ = 0;
   rate_ = measured_ * (dropped ? kRestartAfterLoss : kRestart);

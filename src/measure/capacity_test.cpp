@@ -137,23 +137,6 @@ TEST(Capacity, IsBackSoonAfterAHeavyLossThatYieldingDidNotEnd) {
   EXPECT_GT(link.estimate.steady(), kLink * 0.9);
 }
 
-TEST(Capacity, DoesNotGoBackToItsFirstGuessBehindAShallowBuffer) {
-  Bottleneck link{Rate{}};
-  link.capacity = Rate::megabits(9);
-  link.buffer = 11ms;
-  link.run(1s);
-  EXPECT_LT(link.run(5s).loss_worst, kLossHeavy);
-}
-
-TEST(Capacity, OfANearlyIdleLinkFallsOnlyByHalfWhenItsBurstsOverflow) {
-  Bottleneck link{kLink};
-  link.demand = kLink / 10;
-  link.run(2s);
-  link.loss = 0.4;
-  while (link.estimate.steady() == kLink) link.run(kStep);
-  EXPECT_GT(link.estimate.steady(), kLink * 0.45);
-}
-
 TEST(Capacity, TakesASuppositionOnlyUntilItHasSeenAQueue) {
   Bottleneck link{Rate{}};
   link.estimate.suppose(kLink);

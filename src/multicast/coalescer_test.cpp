@@ -41,10 +41,25 @@ TEST_F(ACoalescer, HandsOverAnIntervalsBlocksTogetherAndSaysWhen) {
   EXPECT_EQ(take_at(20ms), std::pair(2, 0));
 }
 
-TEST_F(ACoalescer, NeverHoldsBackVotes) {
+TEST_F(ACoalescer, HandsOverVotesWhenASyncEndsOrElseInTime) {
+  receive(1, 1);
+  take_at(0ms);
+  receive(0, 2);
+  EXPECT_EQ(take_at(1ms), std::pair(0, 0));
+  ASSERT_EQ(coalescer.next_deadline(), start + 25ms);
+  EXPECT_EQ(take_at(25ms), std::pair(0, 2));
+
+  coalescer.on_sync_ended();
+  for (const Duration time : {26ms, 27ms}) {
+    receive(0, 3);
+    EXPECT_EQ(take_at(time), std::pair(0, 3));
+  }
+}
+
+TEST_F(ACoalescer, KeepsNoFloodOfVotes) {
   for (const Duration time : {0ms, 1ms, 2ms}) {
-    receive(1, 2);
-    EXPECT_EQ(take_at(time).second, 2);
+    receive(1, 1000);
+    EXPECT_EQ(take_at(time).second, 1000);
   }
 }
 

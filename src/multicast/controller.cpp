@@ -1,7 +1,7 @@
 #include "multicast/controller.h"
+#include "base/experiment.h"
 
 #include "multicast/planning/survey.h"
-#include "multicast/repair/laggards.h"
 
 namespace tallyrun::multicast {
 
@@ -40,7 +40,6 @@ void Controller::renew_report(Instant now) {
       .lateness = host.lateness + (relaying.is_hub ? 0s : host.gather),
       .terms = relaying.is_hub ? std::optional{terms} : std::nullopt,
       .place = parts_.planner.lineup().own_place(),
-      .progress = progress_,
       .intake_limit = downlink.reason,
       .catching_up = downlink.behind,
       .muted = downlink.muted,
@@ -84,11 +83,10 @@ void Controller::replan(Instant now) {
     replan_due_ = now + context_.timing.heartbeat;
     neighbours_planned_for_ = context_.neighbours.size();
   }
+  if (KNOB("LOG", -1) == index_of(context_.self())) { static Instant t0 = now; const auto& p = parts_.planner.plan(); const auto& d = parts_.links.downlink();
+    fprintf(stderr, "%.2f down %.2f/%.2f q%.0f cong%.2f coll%.2f intake %.3f demand %.3f total %.3f rate %.3f least %.3f floor %.3f abs%d behind%d muted%d up %.2f/%.2f\n", to_seconds(now - t0), d.rate().bytes_per_second*8e-6, d.steady().bytes_per_second*8e-6, to_seconds(parts_.links.downlink_queue())*1e3, std::min(99.,to_seconds(now - d.congested_at())), std::min(99.,to_seconds(now - d.last_collapse().noticed)), context_.report.intake.bytes_per_second*1e-6, context_.report.demand.bytes_per_second*1e-6, p.total.bytes_per_second*1e-6, p.rate.bytes_per_second*1e-6, p.intake_least.bytes_per_second*1e-6, parts_.planner.floor().rate().bytes_per_second*1e-6, parts_.planner.floor().is_absent(context_.self()), context_.report.catching_up, context_.report.muted, parts_.links.uplink().rate().bytes_per_second*8e-6, parts_.links.uplink().steady().bytes_per_second*8e-6); }
   rates_due_ = kNever;
-  const DownlinkBudget::Decision& downlink = parts_.budget.decision();
-  const Duration patience =
-      downlink.left_out ? context_.timing.collapse_patience() : chunk_patience(context_, now);
-  if (!downlink.losing) parts_.reassembler.set_patience(patience, now);
+  if (!parts_.budget.decision().losing) parts_.reassembler.set_patience(chunk_patience(context_, now), now);
   const RelayPlan& relaying = parts_.relay_planner.plan();
   parts_.relay.on_plan(parts_.planner.plan().relay_capacity, /*meets_everyone=*/relaying.is_hub,
                        /*for_others=*/relaying.is_hub && !relaying.meeting, now);
@@ -215,10 +213,8 @@ void Controller::follow_downlink(Instant now) {
   const Instant collapsed = links.downlink().last_collapse().noticed;
   if (std::exchange(downlink_collapsed_, collapsed) != collapsed)
     parts_.reassembler.revise_patience(timing.collapse_patience(), now);
-  if (now >= budget.backlog_due(timing)) {
-    progress_ = progress_of(context_, parts_.reassembler, parts_.own_end());
+  if (now >= budget.backlog_due(timing))
     budget.judge_backlog(backlog(now), std::min(links.intake(), parts_.host.intake()), timing, now);
-  }
 
   const Duration nearest =
       context_.neighbours.empty() ? 0s : context_.peer(context_.neighbours.front()).path.round_trip();
@@ -239,8 +235,6 @@ void Controller::follow_downlink(Instant now) {
 DownlinkBudget::Backlog Controller::backlog(Instant now) const {
   const Counters& counters = parts_.outbox.counters;
   return {.bytes = parts_.requester.backlog_bytes(),
-          .lag = lag_of(context_, now),
-          .has_just_returned = now - parts_.planner.plan().isolated_at < context_.timing.settling(),
           .room_bytes = parts_.reassembler.room_for_live(),
           .outgrows_memory = parts_.reassembler.is_outgrown_by(parts_.requester.backlog_bytes(), now),
           .below_floor = parts_.planner.floor().is_absent(context_.self()),

@@ -82,7 +82,10 @@ void Multicast::accept(MemberId origin, Offset end, Instant now) {
 }
 
 void Multicast::on_sync_begun(Instant now) { parts_->host.on_sync_begun(now); }
-void Multicast::on_sync_ended(Instant now) { parts_->host.on_sync_ended(now); }
+void Multicast::on_sync_ended(Instant now) {
+  parts_->host.on_sync_ended(now);
+  parts_->coalescer.on_sync_ended();
+}
 
 void Multicast::reject(MemberId origin, Instant now) {
   if (parts_->reassembler.has_stream(origin)) parts_->reassembler.reject(origin, now);

@@ -1,6 +1,7 @@
 #include "multicast/uplink.h"
 
 #include "multicast/repair/holders.h"
+#include "base/experiment.h"
 
 namespace tallyrun::multicast {
 namespace {
@@ -80,6 +81,24 @@ void Uplink::send(Train train, Instant now) {
   pacer_.charge(static_cast<double>(cost_of(train)), now);
   if (!context_.knows(train.to)) return;
   mtus_.on_sent(train, now);
+  static const Instant t0 = now;
+  if (xp::on && now - t0 > from_seconds(KNOB("XP", 0)) && now - t0 < from_seconds(KNOB("XP", 0) + 4)) {
+    auto all = train.datagrams.view();
+    for (std::size_t at = 0; at < all.size(); at += train.datagram_bytes) {
+      Reader in{all.subspan(at, std::min(train.datagram_bytes, all.size() - at))};
+      std::string first; bool data = false;
+      while (in.left()) {
+        auto l = in.left(); auto f = read_frame(in); if (!f) break;
+        const char* N[] = {"pad","chunk","sent","receipt","request","lack","probe","msg","hq","holdings","have","state","x","y"};
+        std::string k = N[f->index()]; double n = l - in.left();
+        if (auto* m = std::get_if<ControlMessage>(&*f)) k = m->kind == ControlMessage::Kind::kVotes ? "votes" : "hb";
+        if (auto* c = std::get_if<Chunk>(&*f)) { n -= c->bytes.size(); k = c->leg == Leg::kFirstHop ? "first" : c->leg == Leg::kFanOut ? "fan" : "repair"; xp::c.m["payload_" + k] += c->bytes.size(); if (!data) first = k; data = true; }
+        if (first.empty()) first = k;
+        xp::c.m["f_" + k] += n;
+      }
+      xp::c.m["d_" + first] += context_.settings.datagram_overhead;
+    }
+  }
   outbox_.actions.trains.push_back(std::move(train));
 }
 

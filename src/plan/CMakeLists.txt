@@ -1,1 +1,1 @@
-tallyrun_library(plan USES base ledger quorum TEST_USES glpk)
+tallyrun_library(plan USES base TEST_USES glpk)

@@ -40,26 +40,6 @@ TEST(Tracker, AVoterCountsOnceHoweverOftenItSpeaks) {
   EXPECT_EQ(tracker.committed(), 0);
 }
 
-TEST(Tracker, AForkedOriginCountsOnceForEveryBlockAlsoAfterItsCopyWasCut) {
-  Tracker tracker{kOfFour};
-  tracker.count(0, kVote, block(9));
-  tracker.count(1, kVote, block(7));
-  tracker.presume_votes_of(member_at(0));
-  EXPECT_EQ(tracker.committed(), 0);
-  tracker.clear();
-  tracker.count(1, kVote, block(7));
-  tracker.count(2, kVote, block(5));
-  EXPECT_EQ(tracker.committed(), 5);
-}
-
-TEST(Tracker, AForkedOriginDoesNotCountWhereNoVoterMayBeFaulty) {
-  const JointConfiguration of_three = JointConfiguration::of(voters_from(0, 3, 2));
-  Tracker tracker{of_three};
-  tracker.presume_votes_of(member_at(0));
-  tracker.count(1, kVote, block(7));
-  EXPECT_EQ(tracker.committed(), 0);
-}
-
 TEST(Tracker, VotesOfDifferentEpochsDoNotAddUp) {
   Tracker tracker{kOfFour};
   tracker.count(0, kVote, block(4, 1));

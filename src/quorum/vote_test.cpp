@@ -4,8 +4,6 @@
 
 #include <set>
 
-#include "base/random.h"
-
 namespace tallyrun::quorum {
 namespace {
 
@@ -30,50 +28,8 @@ TEST(VoteFrame, HasTheDocumentedLayout) {
   EXPECT_EQ(parse_votes(text), frame);
 }
 
-TEST(VoteFrame, HasTheDocumentedLayoutOfABundle) {
-  VoteFrame frame{7,
-                  {{kVote, true, member_at(14), 0x0300, 1},
-                   {kVote, true, member_at(0), 0x0101, 5},
-                   {.kind = kUnbundle},
-                   {kVote, true, member_at(1), 9, 2}}};
-  pack(frame.entries, 2);
-  const Bytes text{7, 0, 208, 1, 2, 0, 0, 5, 193, 33, 34, 9, 0, 0, 0, 227, 0};
-
-  EXPECT_EQ(encode(frame), text);
-  EXPECT_EQ(parse_votes(text), frame);
-}
-
-TEST(VoteFrame, AnyPackedVotesSurviveAndTakeNoMoreRoomThanWholeOnes) {
-  Random random{1};
-  for (int round = 0; round < 1000; ++round) {
-    VoteFrame frame{1};
-    std::size_t bytes = frame.head_bytes();
-    Mac all = 0;
-    const std::size_t spread = 1 + random.below(120);
-    for (std::size_t origin = random.below(spread); origin < 300; origin += 1 + random.below(spread)) {
-      frame.entries.push_back(
-          {kVote, random.chance(0.9), member_at(origin), static_cast<Mac>(random.next()), origin % 32});
-      bytes += frame.entries.back().bytes();
-      all ^= frame.entries.back().mac;
-    }
-    pack(frame.entries, random.below(frame.entries.size() + 1));
-    const Bytes text = encode(frame);
-    ASSERT_LE(text.size(), bytes);
-    const std::vector<Entry> read = parse_votes(text).value().entries;
-    const auto meaning = [](const Entry& it) { return std::tie(it.origin, it.height, it.mac, it.bundle); };
-    ASSERT_TRUE(std::ranges::equal(read, frame.entries, {}, meaning, meaning));
-    for (const Entry& entry : read) all ^= entry.mac;
-    ASSERT_EQ(all, 0);
-  }
-}
-
-TEST(VoteFrame, AnEntryOfALaterReleaseIsSkipped) {
-  EXPECT_EQ(parse_votes(Bytes{1, 0, 33, 1, 0, 0, 0, 228, 2, 9, 9, 255, 0, 2, 1, 0, 0, 0}),
-            (VoteFrame{1, {{kVote, true, member_at(1), 1, 1}, {kVote, true, member_at(2), 1, 2}}}));
-}
-
 TEST(VoteFrame, AVoteThatSkipsManyOriginsIsNotAbridged) {
-  const auto frame = parse_votes(encode({1, {{kVote, true, member_at(102), 1, 1000}}}));
+  const auto frame = parse_votes(encode({1, {{kVote, true, member_at(7), 1, 1000}}}));
   EXPECT_EQ(frame.value().entries.at(0).height_near(0), 1000);
 }
 
@@ -87,10 +43,8 @@ TEST(VoteFrame, AnAbridgedHeightIsRightWithinFifteenBlocksOfTheGuess) {
 }
 
 TEST(VoteFrame, WhatIsMalformedIsRefused) {
-  for (const Bytes& text :
-       {Bytes{}, Bytes{1}, Bytes{1, 1}, Bytes{1, 2, 0, 0, 0, 1}, Bytes{1, 0, 0, 0}, Bytes{1, 0, 228, 2, 0},
-        Bytes{1, 0, 226, 128, 128, 4, 1}, Bytes{1, 0, 192, 192, 0, 0, 0, 0, 0},
-        Bytes{1, 0, 209, 0, 0, 0, 0, 1, 1}, Bytes{1, 0, 208, 0, 0, 0, 0, 1, 208, 1}})
+  for (const Bytes& text : {Bytes{}, Bytes{1}, Bytes{1, 1}, Bytes{1, 2, 0, 0, 0, 1}, Bytes{1, 0, 0, 0},
+                            Bytes{1, 0, 227, 0, 0, 0, 0, 0, 0}, Bytes{1, 0, 226, 128, 128, 4, 1}})
     EXPECT_EQ(parse_votes(text), std::nullopt);
 }
 

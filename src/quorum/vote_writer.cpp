@@ -5,8 +5,6 @@ namespace {
 
 // Where heartbeats are so rare that more votes lie between two, a query is quicker than a repetition.
 constexpr ChangeLog::Serial kRepeatedMax = 32;
-// In frames: about a second, and a minute.
-constexpr std::uint64_t kUnbundledMin = 32, kUnbundledMax = 2048;
 
 }  // namespace
 
@@ -21,18 +19,8 @@ void VoteWriter::retract(MemberId origin) {
 }
 
 bool VoteWriter::enqueue(MemberId peer, const Entry& entry) {
-  std::vector<Entry>& queued = peers_[peer].queued;
-  if (has_room(peer) && (queued.empty() || queued.back() != entry)) queued.push_back(entry);
-  return queued.size() == 1;
-}
-
-void VoteWriter::unbundle(MemberId peer) {
-  Peer& state = peers_[peer];
-  if (state.frames < state.bundles_from) return;
-  const bool is_soon = state.frames - state.bundles_from < std::max(state.unbundled_span, kUnbundledMin);
-  state.unbundled_span = std::clamp(is_soon ? 2 * state.unbundled_span : 0, kUnbundledMin, kUnbundledMax);
-  state.bundles_from = state.frames + state.unbundled_span;
-  state.told = 0;
+  if (has_room(peer)) peers_[peer].queued.push_back(entry);
+  return peers_[peer].queued.size() == 1;
 }
 
 void VoteWriter::on_heartbeat(MemberId peer) {
@@ -66,11 +54,7 @@ void VoteWriter::write(MemberId peer, const MacKey& key, VoteFrame frame, std::s
   state.told = changes_.visit(state.told, changes_.last(), add_vote);
   state.repeated = changes_.visit(state.repeated, state.repeat_until, add_vote);
   if (frame.entries.empty() && !frame.starts && !frame.acknowledged) return;
-  const bool bundles = state.frames++ >= state.bundles_from;
-  // This node votes for its own blocks long before the peer has them.
-  const auto may_bundle = [&](const Entry& it) { return bundles && it.origin != self_; };
-  const auto singles = std::partition(frame.entries.begin(), frame.entries.end(), may_bundle);
-  pack(frame.entries, singles - frame.entries.begin());
+  std::ranges::sort(frame.entries, {}, &Entry::origin);
   text.reserve(bytes);
   Writer out{text};
   write_votes(out, frame);

@@ -21,8 +21,6 @@ class VoteWriter {
   bool has_room(MemberId peer) const { return peers_.of(peer).queued.size() < kQueuedMax; }
   // True if it is the first that waits.
   bool enqueue(MemberId peer, const Entry& entry);
-  // It is told all votes again, and each has its own MAC for a while: the longer, the sooner it asks again.
-  void unbundle(MemberId peer);
   // The last votes that it was told before its previous heartbeat are told once more, if they still stand.
   void on_heartbeat(MemberId peer);
 
@@ -40,7 +38,6 @@ class VoteWriter {
     ChangeLog::Serial told = 0, told_at_heartbeat = 0;
     ChangeLog::Serial repeated = 0, repeat_until = 0;
     std::vector<Entry> queued;
-    std::uint64_t frames = 0, bundles_from = 0, unbundled_span = 0;  // the last two count frames too
   };
 
   MemberId self_;

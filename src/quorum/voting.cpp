@@ -54,11 +54,6 @@ void Voting::set_removed(MemberId origin, bool is_removed) {
   if (std::exchange(at(origin).is_removed, is_removed) != is_removed) vote(origin);
 }
 
-void Voting::on_forked(MemberId origin) {
-  at(origin).tracker.presume_votes_of(origin);
-  advance(origin);
-}
-
 void Voting::set_frozen(MemberId origin, bool is_frozen) {
   if (std::exchange(at(origin).is_frozen, is_frozen) != is_frozen) vote(origin);
 }
@@ -94,7 +89,6 @@ void Voting::on_promised(MemberId member, Epoch before) {
 
 void Voting::cancel_votes(MemberId voter) {
   crash_vector_.on_epoch(voter);
-  bundles_.forget(voter);
   if (const std::optional<Seat> seat = peers_.at(index_of(voter)).seat) {
     for (Stream& stream : streams_) stream.tracker.forget(*seat);
   }
@@ -127,7 +121,6 @@ void Voting::on_block(MemberId origin, const Link& link) {
     stream.synced.epoch = link.epoch;
     vote(origin);
   }
-  bundles_.on_block();
   for (const auto& [seat, entry] : stream.tracker.take_kept(link.height())) check(seat, entry, link);
   advance(origin);
 }
@@ -149,8 +142,7 @@ void Voting::reset(MemberId origin, const Link& end) {
   Stream& stream = at(origin);
   synced_in_all_ -= stream.synced.height();
   if (stream.synced.height() >= std::max<Height>(end.height(), 1)) ++cuts_;
-  stream.tracker.clear();
-  stream = {.tracker = stream.tracker,
+  stream = {.tracker = Tracker{configuration_},
             .chain = Chain{end},
             .is_current = stream.is_current,
             .is_removed = stream.is_removed,
@@ -227,7 +219,7 @@ void Voting::share_starts(MemberId peer) {
 }
 
 bool Voting::on_votes(MemberId peer, ByteView text, Instant now) {
-  std::optional<VoteFrame> frame = parse_votes(text);
+  const std::optional<VoteFrame> frame = parse_votes(text);
   if (!frame) return false;
   const Peer& sender = peers_.at(index_of(peer));
   const bool had_news = crash_vector_.has_news(peer);
@@ -240,15 +232,9 @@ bool Voting::on_votes(MemberId peer, ByteView text, Instant now) {
     __builtin_prefetch(&at(entry.origin).chain.end());
   }
   std::size_t queries = 0;
-  for (Entry& entry : frame->entries) {
-    if (entry.bundle != 1) {
-      if (is_counted && entry.bundle > 0) hear_bundle(peer, {&entry, entry.bundle}, now);
-    } else if (index_of(entry.origin) >= streams_.size()) {
-      continue;  // of a newer roster
-    } else if (entry.kind == Kind::kUnbundle) {
-      writer_.unbundle(peer);
-      ready_.has_news_for.push_back(peer);
-    } else if (entry.kind != Kind::kQuery) {
+  for (const Entry& entry : frame->entries) {
+    if (index_of(entry.origin) >= streams_.size()) continue;  // of a newer roster
+    if (entry.kind != Kind::kQuery) {
       if (is_counted) hear(*sender.seat, entry);
     } else if (own_seat() && ++queries <= kQueriesMax && writer_.has_room(peer)) {
       on_query(peer, entry);
@@ -295,32 +281,6 @@ void Voting::hear(Seat seat, Entry entry) {
   if (check(seat, entry, *link)) advance(entry.origin);
 }
 
-void Voting::hear_bundle(MemberId voter, std::span<Entry> bundle, Instant now) {
-  if (index_of(bundle.back().origin) >= streams_.size()) return tell(voter, {.kind = Kind::kUnbundle});
-  for (Entry& vote : bundle) vote.height = vote.height_near(chain(vote.origin).end().height());
-  bundles_.add(voter, bundle, now);
-}
-
-Bundles::Outcome Voting::count_bundle(MemberId voter, std::span<const Entry> bundle) {
-  const Peer& peer = peers_[index_of(voter)];
-  const auto is_needed = [&](const Entry& vote) { return vote.height > committed(vote.origin).height; };
-  if (!peer.seat || std::ranges::none_of(bundle, is_needed)) return Bundles::Outcome::kSettled;
-  std::array<const Link*, Entry::kBundleMax> links{};
-  for (std::size_t index = 0; index < bundle.size(); ++index) {
-    links[index] = chain(bundle[index].origin).find(bundle[index].height);
-    if (links[index] == nullptr) return Bundles::Outcome::kLacksBlock;
-  }
-  Mac mac = 0;
-  for (const Link* link : std::span{links}.first(bundle.size()))
-    mac ^= mac_with(voter, voter, peer.epoch, link->tip.hash);
-  if (mac != bundle.front().mac) return Bundles::Outcome::kMisfit;
-  for (std::size_t index = 0; index < bundle.size(); ++index) {
-    at(bundle[index].origin).tracker.count(*peer.seat, Kind::kVote, *links[index]);
-    advance(bundle[index].origin);
-  }
-  return Bundles::Outcome::kSettled;
-}
-
 bool Voting::check(Seat seat, const Entry& entry, const Link& link) {
   const MemberId voter = configuration_.voters[seat];
   const bool fits =
@@ -350,7 +310,6 @@ void Voting::advance(MemberId origin) {
 }
 
 Voting::Ready Voting::poll(Duration patience, Instant now) {
-  for (const MemberId voter : bundles_.poll(patience, now)) tell(voter, {.kind = Kind::kUnbundle});
   if (now >= examine_at_) {
     examine_at_ = kNever;
     examine();

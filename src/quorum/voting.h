@@ -8,7 +8,6 @@
 #include <functional>
 
 #include "base/time.h"
-#include "quorum/bundles.h"
 #include "quorum/crash_vector.h"
 #include "quorum/leeway.h"
 #include "quorum/tracker.h"
@@ -66,8 +65,6 @@ class Voting {
   void set_intact(MemberId origin, bool is_intact) { at(origin).is_intact = is_intact; }
   // That member will open no further epoch, so the promise to it holds its last blocks up no longer.
   void set_removed(MemberId origin, bool is_removed);
-  // That member has signed two histories.
-  void on_forked(MemberId origin);
   // It casts no vote there meanwhile: see ledger/boundary.h.
   void set_frozen(MemberId origin, bool is_frozen);
   // Drops the promises that these members' keys no longer stand for.
@@ -115,7 +112,7 @@ class Voting {
 
   // It asks about blocks that have stayed uncommitted for `patience`.
   [[nodiscard]] Ready poll(Duration patience, Instant now);
-  Instant next_deadline() const { return std::min(examine_at_, bundles_.next_deadline()); }
+  Instant next_deadline() const { return examine_at_; }
 
   std::size_t id_limit() const { return streams_.size(); }
   const Chain& chain(MemberId origin) const { return at(origin).chain; }
@@ -164,8 +161,6 @@ class Voting {
   [[nodiscard]] bool counts(MemberId voter, const VoteFrame& frame, Instant now);
   [[nodiscard]] bool follow_epoch(MemberId voter, Epoch epoch, Instant now);
   void hear(Seat seat, Entry entry);
-  void hear_bundle(MemberId voter, std::span<Entry> bundle, Instant now);
-  Bundles::Outcome count_bundle(MemberId voter, std::span<const Entry> bundle);
   bool check(Seat seat, const Entry& entry, const Link& link);
   bool takes_one_word() const;
   void advance(MemberId origin);
@@ -190,7 +185,6 @@ class Voting {
   Height synced_in_all_ = 0;
   std::uint64_t cuts_ = 0;
   VoteWriter writer_;
-  Bundles bundles_{std::bind_front(&Voting::count_bundle, this)};
   Ready ready_;
   bool awaits_commit_ = false;
   Instant examine_at_ = kNever;

@@ -1,3 +1,3 @@
 find_package(nlohmann_json REQUIRED)
 find_package(tomlplusplus REQUIRED)
-tallyrun_library(scenario USES base ledger plan tomlplusplus::tomlplusplus TEST_USES nlohmann_json::nlohmann_json)
+tallyrun_library(scenario USES base plan tomlplusplus::tomlplusplus TEST_USES nlohmann_json::nlohmann_json)

@@ -8,9 +8,7 @@
 #include "base/read.h"
 #include "base/toml_cost.h"
 #include "base/try.h"
-#include "ledger/roster.h"
 #include "scenario/fields.h"
-#include "scenario/voters.h"
 
 namespace tallyrun::scenario {
 namespace {
@@ -164,15 +162,6 @@ Event parse_event(Fields fields, const Scenario& scenario) {
   return event;
 }
 
-void parse_committee(Fields& fields, const absl::Status& verdict, Scenario& scenario) {
-  if (!fields.has("committee")) return;
-  const auto seats =
-      static_cast<std::size_t>(fields.number("committee", {ledger::kVotersMin, ledger::kVotersMax, true}));
-  if (!verdict.ok()) return;
-  scenario.committee = plan::propose_committee(seats, scenario.plan_at(-1ns), geography_of(scenario), {});
-  if (scenario.committee.empty()) fields.complain("committee", "cannot survive the loss of any region");
-}
-
 Scenario parse_scenario(const toml::table& root, absl::Status& verdict) {
   Fields fields{root, verdict};
   Scenario scenario{
@@ -196,7 +185,6 @@ Scenario parse_scenario(const toml::table& root, absl::Status& verdict) {
     scenario.events.push_back(parse_event({*event, verdict}, scenario));
   }
   std::ranges::stable_sort(scenario.events, {}, &Event::begin);
-  parse_committee(fields, verdict, scenario);
   fields.finish();
   return scenario;
 }

@@ -114,8 +114,7 @@ struct Scenario {
   Duration deadline = 2s;
   Duration burst_on{}, burst_off{};
   std::vector<Site> sites;
-  std::vector<Event> events;           // ordered by `begin`
-  std::vector<std::size_t> committee;  // the sites that vote, unless it is empty: see voters.h
+  std::vector<Event> events;  // ordered by `begin`
 
   Duration load_end() const { return warmup + measure; }
   bool scores(Duration time) const { return warmup <= time && time < load_end(); }

@@ -3,11 +3,9 @@
 #include <cstdio>
 #include <nlohmann/json.hpp>
 
-#include "base/read.h"
 #include "scenario/load.h"
 #include "scenario/loss.h"
 #include "scenario/parse.h"
-#include "scenario/voters.h"
 
 namespace tallyrun::scenario {
 namespace {
@@ -48,13 +46,6 @@ std::string complaint(std::string_view from, std::string_view to) {
 
 std::string event_complaint(std::string_view keys) {
   return complaint("[7, 7]", std::string{"[7, 7]\n[[events]]\nat_s = 1\n"}.append(keys));
-}
-
-TEST(Scenario, LeavesVotingToAPlannedCommitteeOnlyIfItAsksForOne) {
-  const std::string text = read_file("scenarios/five-continents.toml").value();
-  EXPECT_EQ(voters_of(parse(text).value()).size(), 60);
-  EXPECT_EQ(voters_of(parse("committee = 13\n" + text).value()).size(), 13);
-  EXPECT_THAT(complaint("warmup_s", "committee = 4\nwarmup_s"), HasSubstr("cannot survive the loss"));
 }
 
 std::vector<Offer> offers_of(const Scenario& scenario, std::size_t site) {

@@ -5,14 +5,7 @@
 
 namespace tallyrun::scenario {
 
-plan::Geography geography_of(const Scenario& scenario) {
-  plan::Geography geography{.round_trips = scenario.network.round_trips};
-  std::ranges::transform(scenario.sites, std::back_inserter(geography.region_of), &Site::region);
-  return geography;
-}
-
 std::vector<std::size_t> voters_of(const Scenario& scenario) {
-  if (!scenario.committee.empty()) return scenario.committee;
   constexpr std::size_t kAllVoteUpTo = 100, kVotersOfMany = 16;
   std::vector<std::size_t> sites(scenario.sites.size());
   std::iota(sites.begin(), sites.end(), 0);

@@ -133,13 +133,7 @@ std::vector<absl::Status> Archive::append_replicas(std::span<const std::vector<C
   return parts_->replicas.appender.append_together(appends);
 }
 
-absl::Status Archive::sync(Store store, Haste haste) { return parts_->log(store).committer.sync(haste); }
-
-absl::Status Archive::settle(Store store) {
-  Log& log = parts_->log(store);
-  TALLYRUN_TRY(log.committer.settle());
-  return log.directory.latch.note(parts_->records(store).settle());
-}
+absl::Status Archive::sync(Store store) { return parts_->log(store).committer.sync(); }
 
 absl::Status Archive::cut(MemberId origin, const ledger::Tip& tip) {
   return parts_->log(origin).committer.cut(origin, tip, Keep::kBefore);
@@ -172,11 +166,7 @@ void Archive::set_cache_bytes(std::size_t bytes) {
   for (Log* log : {&parts_->origin, &parts_->replicas}) log->cache.set_bytes_max(bytes / 2);
 }
 
-void Archive::plan(Store store) {
-  settle(store).IgnoreError();  // a failure stays in the latch
-  parts_->log(store).plan();
-}
-
+void Archive::plan(Store store) { parts_->log(store).plan(); }
 absl::StatusOr<bool> Archive::tidy(Store store) { return parts_->log(store).tidy(); }
 
 absl::StatusOr<Slice> Archive::read_bytes(MemberId origin, Range range) {
@@ -215,10 +205,10 @@ void Archive::scrub(Store store, std::size_t bytes) {
   log.reader.scrub(bytes);
 }
 
-absl::Status Archive::put(std::string_view name, ByteView value, Store store, Haste haste) {
+absl::Status Archive::put(std::string_view name, ByteView value, Store store) {
   TALLYRUN_TRY(check_record(name, value));
   TALLYRUN_TRY(failure(store));
-  return parts_->log(store).directory.latch.note(parts_->records(store).put(name, value, haste));
+  return parts_->log(store).directory.latch.note(parts_->records(store).put(name, value));
 }
 
 absl::Status Archive::reserve(std::string_view name, std::size_t value_bytes, Store store) {

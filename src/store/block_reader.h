@@ -4,7 +4,6 @@
 #include "store/block_cache.h"
 #include "store/indexer.h"
 #include "store/piece_checksums.h"
-#include "store/scrub_place.h"
 
 namespace tallyrun::store {
 
@@ -39,7 +38,6 @@ class BlockReader {
   // Returns the end of the last block that the disk was asked for.
   Offset prefetch(Lookup& lookup, Range range) const;
   void retry();
-  ScrubPlace scrub_from(ScrubPlace place, std::size_t bytes);
   // Returns how many of `bytes` it has spent.
   std::size_t scrub(MemberId origin, Range& left, std::size_t bytes);
   const ledger::Tip& readable_end(const Extent& extent) const;
@@ -61,7 +59,9 @@ class BlockReader {
   BlockCache& cache_;
   PieceChecksums checksums_;
   std::mutex scrub_mutex_;
-  std::optional<ScrubPlace> scrub_place_;  // once it is loaded
+  MemberId scrubbed_{};
+  // Of that stream, once its turn has begun. What it gains meanwhile waits for the next.
+  std::optional<Range> unscrubbed_;
 };
 
 }  // namespace tallyrun::store

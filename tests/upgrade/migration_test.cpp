@@ -104,8 +104,7 @@ TEST_P(Migration, NeedsNoFreeSpace) {
   for (int start = 0; start < 2; ++start) EXPECT_EQ(open(disk).value(), whole);
 }
 
-INSTANTIATE_TEST_SUITE_P(Of, Migration,
-                         testing::Values("b283505f", "02578b0a", "141f985d", "a2d779ac", "88358b7"));
+INSTANTIATE_TEST_SUITE_P(Of, Migration, testing::Values("02578b0a", "141f985d", "a2d779ac", "88358b7"));
 
 }  // namespace
 }  // namespace tallyrun::tests

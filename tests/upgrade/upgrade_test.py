@@ -17,7 +17,7 @@ from faults import power
 from old_network import RECORDS, STAYERS, Network, eventually
 
 BUILD = Path(os.environ["TALLYRUN_BUILD"])
-DISK_FORMAT = 9
+DISK_FORMAT = 8
 TORN = "torn"
 
 
@@ -170,10 +170,6 @@ class Format7(Format6):
     fixture = "02578b0a"
 
 
-class Format8(Format6):
-    fixture, feature_level = "b283505f", 2
-
-
 class Format5(OpensWhole, Unpacked):
     fixture = "a2d779ac"
 
@@ -212,10 +208,6 @@ class ADiskLostInTheUpgrade(Unpacked):
 
 class ADiskOfFormat7LostInTheUpgrade(ADiskLostInTheUpgrade):
     fixture = "02578b0a"
-
-
-class ADiskOfFormat8LostInTheUpgrade(ADiskLostInTheUpgrade):
-    fixture = "b283505f"
 
 
 class Format3WithARetiredKey(Unpacked):

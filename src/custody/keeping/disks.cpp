@@ -86,7 +86,6 @@ void Disks::read_gauge(Store store, const store::Usage& usage, Duration span) {
   gauge.is_at_rest =
       usage.used_bytes == gauge.usage.used_bytes && !usage.is_full && context_.archive.unreadable().empty();
   gauge.usage = usage;
-  space_most_ = std::max(space_most_, space());
   const absl::Status failure = context_.archive.failure(store);
   if (failure.ok() || std::exchange(gauge.failed, true)) return;
   outbox_.alarm("disk",
@@ -97,15 +96,6 @@ void Disks::read_gauge(Store store, const store::Usage& usage, Duration span) {
 bool Disks::is_nearly_full() const {
   const store::Usage& usage = origin_.usage;
   return usage.is_full || usage.free_bytes < std::min<std::uint64_t>(usage.used_bytes / 16, 64 << 20);
-}
-
-// It stays the same while the stores grow, also if they share a disk.
-std::uint64_t Disks::space() const {
-  return origin_.usage.free_bytes + origin_.usage.used_bytes + replicas_.usage.used_bytes;
-}
-
-bool Disks::is_crowded_out() const {
-  return space_most_ - space() > (space_most_ - replicas_.usage.used_bytes) / 8;
 }
 
 void Disks::report(Status& status) const {

@@ -19,8 +19,6 @@ class Disks {
 
   // The last of the origin log's disk is kept for records and mending, without which nothing is trimmed.
   bool is_nearly_full() const;
-  // Since the start, other programs have taken much of the origin log's disk.
-  bool is_crowded_out() const;
   bool origin_failed() const { return origin_.failed; }
   bool are_replicas_stalled(Instant now) const;
   void report(Status& status) const;
@@ -41,13 +39,11 @@ class Disks {
   Instant due(const Gauge& gauge) const;
   void make_round(store::Store store, Instant now);
   void go_on_tidying(store::Store store, Instant now);
-  std::uint64_t space() const;
   void read_gauge(store::Store store, const store::Usage& usage, Duration span);
 
   const Context& context_;
   Outbox& outbox_;
   Gauge origin_, replicas_;
-  std::uint64_t space_most_ = 0;
 };
 
 }  // namespace tallyrun::custody

@@ -1,4 +1,5 @@
 #include "multicast/origin/dispatcher.h"
+#include "base/experiment.h"
 
 #include "multicast/wire/parity.h"
 
@@ -34,7 +35,7 @@ void Dispatcher::update_routes(Instant now) {
   for (auto& [id, window] : windows_) window.forget_done(kept_from);
   routes_.update(windows_, block_bytes_usual_, now);
   own_relay_.set_queue_common(routes_.queue_common());
-  rate_ = std::min({routes_.rate(), routes_.surge_max(), plan_.ceiling});
+  rate_ = std::min(routes_.rate(), plan_.ceiling);
   burst_bytes_ = burst_allowed();
   pacer_.set_rate(pace(), 0s, now);
 }
@@ -55,10 +56,8 @@ Rate Dispatcher::pace() const {
 
 std::size_t Dispatcher::train_bytes(MemberId relay, Offset offset) const {
   const std::size_t size = context_.datagram_bytes_to(relay) - (is_parity(offset) ? kParityOffsetBytes : 0);
-  const std::size_t datagrams = Context::datagrams_for(routes_.train_bytes(relay), size);
-  // So that the relay need not cut it. A row of parity is of use only when it is whole.
-  const std::size_t room = is_parity(offset) ? 0 : room_for_riders(datagrams);
-  return datagrams * (size - static_cast<std::size_t>(Context::kChunkHeaderBytes + kSequenceBytes)) - room;
+  return Context::datagrams_for(routes_.train_bytes(relay), size) *
+         (size - static_cast<std::size_t>(Context::kChunkHeaderBytes + kSequenceBytes)) - (is_parity(offset) ? 0 : std::size_t(KNOB("HOP", 0)));
 }
 
 double Dispatcher::burst_allowed() const {
@@ -137,10 +136,6 @@ Instant Dispatcher::next_deadline() const {
 }
 
 Instant Dispatcher::train_due() const {
-  return std::min(chunk_due(), own_relay_.has_train() ? kNever : padder_.train_due());
-}
-
-Instant Dispatcher::chunk_due() const {
   if (!returned_.empty()) return kLongAgo;
   const bool has_bytes = has_bytes_to_send_again() || (!fresh_.empty() && plan_.turn.for_next_block);
   return has_bytes ? pacer_.clear_at(burst_bytes_) : kNever;
@@ -209,7 +204,7 @@ std::pair<MemberId, Piece> Dispatcher::assign() {
 }
 
 std::optional<Train> Dispatcher::next_train(Instant now) {
-  while (now >= chunk_due()) {
+  while (now >= train_due()) {
     if (!returned_.empty() && is_parity(returned_.front().offset)) {
       returned_.pop_front();  // it would come too late
       continue;
@@ -222,7 +217,7 @@ std::optional<Train> Dispatcher::next_train(Instant now) {
     own_relay_.add_own(piece.offset, std::move(piece.bytes), now, /*late=*/piece.relays_tried > 0,
                        piece.age(now));
   }
-  return own_relay_.has_train() ? std::nullopt : padder_.next_train(now);
+  return std::nullopt;
 }
 
 Train Dispatcher::first_hop(MemberId relay, Piece piece, Instant now) {

@@ -2,7 +2,6 @@
 // peer soonest.
 #pragma once
 
-#include "multicast/origin/padder.h"
 #include "multicast/origin/redundancy.h"
 #include "multicast/origin/relay_audit.h"
 #include "multicast/origin/routes.h"
@@ -37,7 +36,7 @@ class Dispatcher {
   // Notices silent relays, and follows the others' queues.
   void poll(Instant now);
   Instant next_deadline() const;
-  // The next first hop, or else padding. On the way, it gives our own relay its part.
+  // The next first hop. On the way, it gives our own relay its part.
   std::optional<Train> next_train(Instant now);
   Instant train_due() const;
 
@@ -67,7 +66,6 @@ class Dispatcher {
     return !is_awaiting_ && bytes_waiting() == 0 && returned_.empty() && !own_relay_.has_train();
   }
   bool has_bytes_to_send_again() const { return !again_.empty() && may_send_again(); }
-  Instant chunk_due() const;
   void update_routes(Instant now);
   double burst_allowed() const;
   Rate pace() const;
@@ -85,7 +83,6 @@ class Dispatcher {
   Routes routes_;
   Range withheld_;
   RelayAudit audit_;
-  Padder padder_{context_, plan_};
   Redundancy redundancy_{context_, plan_, outbox_.retries};
 
   std::deque<Piece> fresh_, again_;  // a fresh block may be followed by its parity

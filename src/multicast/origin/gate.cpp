@@ -1,4 +1,5 @@
 #include "multicast/origin/gate.h"
+#include "base/experiment.h"
 
 namespace tallyrun::multicast {
 namespace {
@@ -42,12 +43,12 @@ double Gate::block_bytes_for(Rate rate) const {
   const Timing& timing = context_.timing;
   const auto voters = static_cast<double>(context_.voters);
   // On links so narrow that one block is much work for all relays together, it would fill their queues.
-  const double fair = std::min({kBlockBytesFair + kBlockBytesPerVoter * voters, kBlockBytesThrifty,
-                                plan_.output_each.bytes_in(timing.trips(1, 40))});
+  const double fair = std::min({KNOB("BF", 1) * (kBlockBytesFair + kBlockBytesPerVoter * voters), KNOB("BF", 1) * kBlockBytesThrifty,
+                                plan_.output_each.bytes_in(timing.turn_usual()) * KNOB("BCAP", 2.5)});
   const auto up_to = [&](double bytes, Duration span) { return std::min(bytes, rate.bytes_in(span)); };
   const double wanted =
       std::max({rate.bytes_in(timing.block_span()), up_to(kBlockBytesThrifty, timing.thrifty_block_span()),
-                plan_.contended ? up_to(fair, timing.block_span_max()) : 0});
+                plan_.contended ? up_to(fair, scaled(timing.block_span_max(), KNOB("BSPAN", 1))) : 0});
   const double most =
       std::min(kBlockBytesAmple, static_cast<double>(context_.settings.block_bytes_max) / kBlockMaxDivisor);
   return std::max(std::min(wanted, most), kBlockBytesLeast);
@@ -84,8 +85,7 @@ Admission Gate::admission(std::size_t waiting_bytes, Instant now) {
                                             first_turn_}),
           .block_bytes = static_cast<std::size_t>(block_bytes),
           .linger = plan_.contended ? timing.linger() : 0s,
-          // A surge is held back for less time than a batch may wait.
-          .rate = std::min(dispatcher_.routes().rate(), plan_.allowance)};
+          .rate = std::min(rate, plan_.allowance)};
 }
 
 Rate Gate::demand(Instant now) const {

@@ -1,4 +1,5 @@
 #include "multicast/origin/routes.h"
+#include "base/experiment.h"
 
 #include <cmath>
 
@@ -10,11 +11,8 @@ namespace {
 // has more uplinks than traffic stays partly idle (journal/time-to-commit.md).
 constexpr int kUsualQueueWeight = 6;
 // A block waits for the worst of its relays, so what we have queued at one ourselves counts this many times
-// on top. With more, it would be spread over so many that one of them is far or slow.
-constexpr double kOwnQueueWeight = 2;
-// A relay that serves only us counts as this many datagrams' fan-out quicker. So a small one finds a single
-// client, who knows its queue. Among many, chunks meet there by chance, and it runs dry in between.
-constexpr double kStepsOfLoyalty = 4;
+// more in a full network. In an idle one the queues hold no surprises, and a block had better stay near.
+constexpr double kOwnQueueWeight = 6, kOwnQueueWeightMin = 2;
 // A detour counts this many times on top, so that the origins that make way are those with time to spare.
 constexpr int kDetourWeight = 2;
 // If all origins put their blocks off by a millisecond, the queues are that much shorter. So this gain moves
@@ -25,15 +23,12 @@ constexpr double kHoldGainMax = 1.25;
 constexpr double kLoadMin = 0.1;
 // The queues' target grows by this many times the fan-out of one datagram at the mean relay.
 // Queues that move in such steps would otherwise often run dry.
-constexpr double kStepsInTarget = 1.5;
+constexpr double kStepsInTarget = 2;
 // However long the queues, e^-6 of the rate is left, so that the stream keeps moving.
 constexpr double kCorrectionMax = 6;
 // Until the others have planned with it, a stream may outgrow its announcement by a part of itself, and by
 // what its own relay has free or by most of an equal share, since all origins may start in the same instant.
 constexpr double kSurge = 1.25, kEqualShares = 0.7, kEqualShareMin = 0.02;
-// Likewise by this part of what the narrowest downlink has free, or of all of it. No queue of ours would warn
-// us if several origins surged into the same room.
-constexpr double kOfFreeIntake = 1.0 / 3, kOfIntake = 0.03;
 // Slow start: each byte that is confirmed while the queues are empty earns this many more.
 constexpr double kGrowth = 4;
 
@@ -95,12 +90,12 @@ void Routes::hear(MemberId relay, Instant now) {
   route.state = is_own ? own_relay_.state(now) : RelayState{peer.relay_queue, peer.relay_load};
   route.penalty = is_own ? own_relay_.penalty(now) : peer.relay_penalty;
 
-  route.step = route.capacity.time_for(context_.datagram_payload());
-  const Duration round = std::max(route.step, timing.fan_out_round());
+  const Duration step = route.capacity.time_for(context_.datagram_payload());
+  const Duration round = std::max(step, timing.fan_out_round());
   const Duration round_trip = is_own ? 0s : peer.path.round_trip();
   // A relay that has run dry sends no round to say so.
   if (!is_own && now - peer.relay_heard > round) route.state.queue -= std::min(route.state.queue, round);
-  route.way = (round_trip + (is_own ? own : peer.report).round_trip_farthest) / 2 + route.step;
+  route.way = (round_trip + (is_own ? own : peer.report).round_trip_farthest) / 2 + step;
   route.detour = std::max<Duration>(route.way - timing.way_usual(), 0s);
   route.blind = round_trip + (round + timing.receipt_interval()) / 2;
   if (!is_own) route.blind += timing.grace(peer.report.lateness);
@@ -132,11 +127,13 @@ void Routes::give_credit(Route& route, double block_bytes, Duration passed, Inst
   const Timing& timing = context_.timing;
   route.bytes_unseen *= kept_after(passed, route.blind);
   route.bytes_queued = std::max(0.0, route.bytes_queued - route.capacity.bytes_in(passed));
-  const Duration memory = timing.relay_queue_memory(route.step);
+  const Duration memory = timing.relay_queue_memory(route.capacity.time_for(context_.datagram_payload()));
   route.queue_usual += scaled(route.state.queue - route.queue_usual, 1 - kept_after(passed, memory));
 
   const Rate ours = route.used + Rate::of(block_bytes, route.blind) * (route.capacity / capacity_);
   const double load = std::max(route.state.load, std::clamp(plan_.total / capacity_, kLoadMin, 1.0));
+  route.own_weight =
+      std::max(KNOB("OWNMIN", 2), KNOB("OWN", 0) * std::pow(std::min(plan_.total / capacity_, 1.0), 2));
   route.credit = std::min(route.capacity, ours / load);
   // One train fills half of the relay's round. On a small uplink of ours it is shorter, or our probes would
   // take it for a standing queue.
@@ -157,10 +154,9 @@ void Routes::predict(Route& route) {
   const double excess = route.bytes_unseen - route.used.bytes_in(route.blind) + rounding;
   const double ours = route.bytes_queued / route.capacity.bytes_per_second;
   const double queue = std::max(to_seconds(route.state.queue) + excess / route.credit.bytes_per_second, ours);
-  const Duration loyalty = scaled(route.step, kStepsOfLoyalty * std::min(1.0, route.used / route.capacity));
-  route.arrival = to_seconds(route.way + route.penalty + kDetourWeight * route.detour +
-                             kUsualQueueWeight * route.queue_usual - loyalty) +
-                  queue + kOwnQueueWeight * ours;
+  route.arrival = to_seconds(route.way + route.penalty + scaled(route.detour, KNOB("DET", 2)) +
+                             scaled(route.queue_usual, KNOB("UQ", 6))) +
+                  queue + route.own_weight * ours;
 }
 
 void Routes::set_hold() {
@@ -188,7 +184,7 @@ void Routes::set_rate(const SendWindows& windows, Instant now) {
   const Duration steps =
       capacity_.time_for(context_.datagram_payload() * static_cast<double>(usable_.size()));
   const Duration target =
-      timing.relay_queue_least() + std::min(scaled(steps, kStepsInTarget), timing.round_trip_max);
+      scaled(timing.relay_queue_least(), KNOB("TGT", 1)) + std::min(scaled(steps, KNOB("STEPS", 2)), timing.round_trip_max);
   queue_common_ = std::max(queue, target);
   has_room_ = queue < target / 2;
 
@@ -204,11 +200,6 @@ void Routes::set_rate(const SendWindows& windows, Instant now) {
   const Duration alarming = std::max<Duration>(excess - timing.relay_queue_target(), 0s);
   const double exponent = ratio(excess + 2 * alarming, timing.rate_response());
   rate_ = std::min({plan_.allowance, starting, capacity_}) * std::exp(-std::min(exponent, kCorrectionMax));
-}
-
-Rate Routes::surge_max() const {
-  return relays_.rate_announced * kSurge +
-         std::max(plan_.intake_free * kOfFreeIntake, plan_.intake_least * kOfIntake);
 }
 
 MemberId Routes::quickest(std::optional<MemberId> avoided) const {

@@ -28,8 +28,6 @@ class Routes {
 
   // What we may admit.
   Rate rate() const { return rate_; }
-  // What the receivers have room for, until the others have planned with a surge of ours.
-  Rate surge_max() const;
   // Of the relays that can be used, together.
   Rate capacity() const { return capacity_; }
   // Their mean queue, or its target if that is longer.
@@ -55,7 +53,6 @@ class Routes {
     Rate capacity;
     RelayState state;
     Duration penalty{};
-    Duration step{};    // to fan out one datagram
     Duration way{};     // to the last peer, if its queue is empty
     Duration detour{};  // as much of that as is unusually long
     Duration blind{};   // for which what we send is missing from its news
@@ -66,6 +63,7 @@ class Routes {
 
     Duration queue_usual{};
     Rate credit;
+    double own_weight = 0;  // of what we have queued there
     double train_bytes = 0;
     double phase = 0;  // see predict
     Instant phase_drawn = kLongAgo;

@@ -1,4 +1,5 @@
 #include "multicast/planning/links.h"
+#include "base/experiment.h"
 namespace tallyrun::multicast {
 namespace {
 
@@ -31,12 +32,12 @@ Links::Links(const Context& context, Outbox& outbox, Conduct& conduct, Instant n
       downlink_{context.settings.downlink_hint},
       probe_due_{now} {
   // All that arrives has left an uplink, and those begin with the same guess.
-  downlink_.suppose(downlink_.rate() * kDownlinkStartupGain);
+  downlink_.suppose(Rate::megabits(60));
 }
 
 // We pace the uplink ourselves, and our probe peers soon tell the effect.
 measure::Capacity::Tuning Links::uplink_tuning() const {
-  return {.queue_tolerated = context_.timing.link_queue_tolerated(),
+  return {.queue_tolerated = scaled(context_.timing.link_queue_tolerated(), KNOB("LINKQ", 1)),
           .reaction = probe_peer_round_trip_ + 2 * probe_interval_,
           .use_to_climb = kUplinkUseToClimb,
           .startup_gain = kUplinkStartupGain,
@@ -53,6 +54,8 @@ measure::Capacity::Tuning Links::uplink_tuning() const {
 double Links::pace_kept() const {
   constexpr double kLeast = 0.3;
   constexpr double kUnusedPerLost = 2;  // the pacer cannot count what waited in the socket
+  const std::optional<RelayTerms>& terms = context_.report.terms;
+  if (!terms || terms->queue == 0s) return 1;
   return std::max({kLeast, 1 - kUnusedPerLost * part_of_time_lost_,
                    1 / (1 + ratio(context_.timing.host.lateness, Timing::lateness_tolerated()))});
 }
@@ -176,7 +179,7 @@ void Links::send_probes(Instant now) {
 
   const Report& own = context_.report;
   const Rate watched = std::min(own.uplink, std::max(own.uplink_used, own.downlink_used));
-  probe_interval_ = std::clamp((watched / kTrafficPerProbe).time_for(kProbeRoundBytes),
+  probe_interval_ = std::clamp((watched / KNOB("PROBE", 150)).time_for(kProbeRoundBytes),
                                context_.timing.probe_interval(), context_.timing.heartbeat);
   probe_due_ = now + probe_interval_;
 }

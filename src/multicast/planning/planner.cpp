@@ -1,4 +1,5 @@
 #include "multicast/planning/planner.h"
+#include "base/experiment.h"
 
 #include <numeric>
 
@@ -48,7 +49,6 @@ void Planner::solve(Instant now) {
 
   apply_floor(network, now);
   plan_.unhindered = floor_.unhindered();
-  plan_.padding = floor_.padding();
   const Rate floor = std::min(floor_.rate(), plan_.unhindered * ReceiverFloor::kPart);
   lineup_.apply(network.members, network.sites, floor, now);
   plan_.turn = lineup_.turn();
@@ -133,9 +133,6 @@ void Planner::share_out(const Network& network) {
   for (std::size_t i = 0; i < fair.size(); ++i) plan_.fair_rates[index_of(network.members[i])] = fair[i];
   plan_.total = std::accumulate(fair.begin(), fair.end(), Rate{});
   plan_.rate = fair[0];
-  plan_.intake_free = kUnlimited;
-  for (std::size_t i = 1; i < fair.size(); ++i)
-    plan_.intake_free = std::min(plan_.intake_free, network.sites[i].downlink - (plan_.total - fair[i]));
 }
 
 // A member does not download its own stream. So where several downlinks are full, the optimum gives those
@@ -203,7 +200,7 @@ void Planner::name_limit() {
   const Report& own = context_.report;
   const bool uplinks_full = plan_.total > plan_.output_each * kUplinkFull;
   const bool downlink_tight = plan_.total > plan_.intake_least * kDownlinkTight;
-  plan_.downlink_overflows = downlink_tight && context_.peer(plan_.limiting_member).report.sees_loss;
+  plan_.downlink_overflows = (downlink_tight || (KNOB("OVF", 0) && context_.peer(plan_.limiting_member).report.downlink_congested)) && context_.peer(plan_.limiting_member).report.sees_loss;
   plan_.contended = uplinks_full || downlink_tight;
   if (plan_.allowance >= own.demand) {
     plan_.limit = Limit::kDemand;

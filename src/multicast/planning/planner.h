@@ -12,11 +12,9 @@ namespace tallyrun::multicast {
 struct Plan {
   Rate total;                      // of all origins
   Rate rate;                       // this origin's fair rate at its present demand
-  Rate intake_free = kUnlimited;   // the least that the fair rates leave of another's downlink
   Rate allowance;                  // its fair rate if it wanted more
   Rate ceiling;                    // what its own uplink and the downlinks allow, even if relays have room
   Rate unhindered;                 // what the origins would carry without the slowest receivers
-  Rate padding;                    // see origin/padder.h
   std::vector<Rate> fair_rates;    // indexed by member
   Rate relay_capacity;             // the stream bytes that this node can rebroadcast
   std::size_t copies = 1;          // of each byte; a muted member is sent none

@@ -68,19 +68,16 @@ void ReceiverFloor::update(const Members& members, bool held_back, const Group& 
   }
 }
 
-// The floor if the untried links have no limit. Letting the origins go would cost an honest receiver a
-// backlog, so padding first gets some time to show their limits.
+// The floor if the untried links have no limit. Only letting the origins go can show whether they have, and
+// that costs an honest receiver a backlog. So the links first get some time to show their limits by
+// themselves.
 Rate ReceiverFloor::trial_floor(const Members& members, Rate known, const Group& group, const Timing& timing,
                                 Instant now) {
   const Rate possible = std::min(offered_, capacity_of(members.at_best, group));
-  const Rate usual = usual_intake(members.reported, group);
-  const Rate floor = std::min(possible * kPart, usual * kOfUsualIntake);
+  const Rate floor = std::min(possible * kPart, usual_intake(members.reported, group) * kOfUsualIntake);
   const Duration passed = std::min(now - std::exchange(updated_at_, now), timing.heartbeat);
-  padding_ = {};
-  if (floor <= std::max(known, std::ranges::min(members.reported, {}, &plan::Site::downlink).downlink))
-    return {};
+  if (floor <= known) return {};
   untried_for_ += passed;
-  if (untried_for_ > timing.standing_queue() && untried_for_ <= timing.sanction()) padding_ = usual;
   return untried_for_ > timing.sanction() ? floor : Rate{};
 }
 

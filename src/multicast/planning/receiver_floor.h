@@ -36,8 +36,6 @@ class ReceiverFloor {
   Rate rate() const { return rate_; }
   // What the origins would carry without the slowest receivers.
   Rate unhindered() const { return unhindered_; }
-  // What each member should send of it, to try the links. None, unless a slow receiver keeps them untried.
-  Rate padding() const { return padding_; }
   // The largest demand that this member's stream bears out.
   Rate demand_shown(MemberId origin) const;
   bool is_absent(MemberId member) const;
@@ -57,7 +55,7 @@ class ReceiverFloor {
                     Instant now);
 
   MemberMap<Member> members_;
-  Rate offered_, unhindered_, padding_, rate_ = kTrickle;
+  Rate offered_, unhindered_, rate_ = kTrickle;
   Duration untried_for_{};
   Instant updated_at_ = kLongAgo;
 };

@@ -1,6 +1,5 @@
 #include "multicast/relay/fan_out.h"
-
-#include "multicast/wire/parity.h"
+#include "base/experiment.h"
 
 namespace tallyrun::multicast {
 namespace {
@@ -43,9 +42,16 @@ void FanOut::begin_round(RelayQueue& queue, double bytes, RelayState state) {
   round_.bytes = 0;
   train.add(state);
   for (const Sent& sent : round_.announced) train.add(sent);
-  while (!queue.empty() && (round_.chunks.empty() || train.datagrams_full() < datagrams)) {
-    const std::size_t share = share_of(queue.front(), train, datagrams, size);
-    if (share == 0 || !pack(queue, share, train, datagrams)) break;
+  const std::size_t room = KNOB("ROOM", 0);
+  while (!queue.empty()) {
+    // What is left of the round, beside the head of a chunk in each datagram.
+    const std::size_t heads = (datagrams - std::min(datagrams, train.size() / size)) *
+                              chunk_header_size({Leg::kFanOut, queue.front().origin, queue.front().offset});
+    const std::size_t left = datagrams * size - std::min(datagrams * size, train.size() + heads + room);
+    const bool ends = queue.front().bytes.size() <= left + room * KNOB("SOFT", 0);
+    if (!round_.chunks.empty() && (train.datagrams_full() >= datagrams || (!ends && left < KNOB("SPLIT", 20)))) break;
+    pack(queue, train, datagrams, ends ? SIZE_MAX : std::max<std::size_t>(left, 1));
+    if (!ends) break;
   }
   round_.packings = {train.finish_for(context_.self())};
   round_.receivers = receivers_;
@@ -63,40 +69,24 @@ double FanOut::bytes_done() const {
              : 0;
 }
 
-// How much of the chunk belongs into the round, which leaves some room for riders. Each cut costs a head, and
-// makes the rest a round late. So a chunk may end in half of that room, and is not begun for a sliver.
-std::size_t FanOut::share_of(const QueuedChunk& chunk, const TrainBuilder& train, std::size_t datagrams,
-                             std::size_t size) const {
-  const std::size_t room = room_for_riders(datagrams);
-  if (room == 0 || is_parity(chunk.offset)) return chunk.bytes.size();
-  const std::size_t heads = (datagrams - std::min(datagrams, train.size() / size)) *
-                            chunk_header_size({Leg::kFanOut, chunk.origin, chunk.offset});
-  const std::size_t left = datagrams * size - std::min(datagrams * size, train.size() + heads + room);
-  if (chunk.bytes.size() <= left + room / 2) return chunk.bytes.size();
-  if (round_.chunks.empty()) return std::max(left, room / 2);
-  return left < 2 * room ? 0 : left;
-}
-
-// Moves up to `share` bytes of the queue's head into the round, as far as they fit a train of this many
-// datagrams. True if that was all of it.
-bool FanOut::pack(RelayQueue& queue, std::size_t share, TrainBuilder& train, std::size_t datagrams) {
+// Moves as much of the queue's head into the round as fits a train of this many datagrams.
+void FanOut::pack(RelayQueue& queue, TrainBuilder& train, std::size_t datagrams, std::size_t bytes_max) {
+  const Slice bytes = queue.front().bytes.part(0, std::min(bytes_max, queue.front().bytes.size()));
   QueuedChunk& head = queue.front();
   std::size_t added = 0;
   do {
-    const ChunkRun rest{Leg::kFanOut, head.origin, head.offset + added,
-                        head.bytes.part(added, share - added)};
+    const ChunkRun rest{Leg::kFanOut, head.origin, head.offset + added, bytes.after(added)};
     added += train.add_some(rest, datagrams).bytes.size();
-  } while (added < share && train.datagrams_full() < datagrams);
+  } while (added < bytes.size() && train.datagrams_full() < datagrams);
   round_.bytes += added;
   if (added == head.bytes.size()) {
     round_.chunks.push_back(std::move(head));
     queue.pop_front();
-    return true;
+  } else {
+    round_.chunks.push_back({head.origin, head.offset, head.bytes.part(0, added), head.at});
+    head.offset += added;
+    head.bytes = head.bytes.after(added);
   }
-  round_.chunks.push_back({head.origin, head.offset, head.bytes.part(0, added), head.at});
-  head.offset += added;
-  head.bytes = head.bytes.after(added);
-  return false;
 }
 
 std::vector<QueuedChunk> FanOut::abandon_round() {

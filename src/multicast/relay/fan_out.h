@@ -55,9 +55,7 @@ class FanOut {
     std::vector<MemberId> receivers;
   };
 
-  std::size_t share_of(const QueuedChunk& chunk, const TrainBuilder& train, std::size_t datagrams,
-                       std::size_t size) const;
-  bool pack(RelayQueue& queue, std::size_t share, TrainBuilder& train, std::size_t datagrams);
+  void pack(RelayQueue& queue, TrainBuilder& train, std::size_t datagrams, std::size_t bytes_max);
   Train pack_again(std::size_t datagram_bytes, std::optional<MemberId> spared = {},
                    bool told_only = false) const;
   void announce(const Sent& sent);

@@ -1,4 +1,5 @@
 #include "multicast/relay/relay.h"
+#include "base/experiment.h"
 
 namespace tallyrun::multicast {
 namespace {
@@ -160,7 +161,7 @@ RelayReceipt Relay::receipt_for(ReceiveWindow& client, Instant now) {
 Train Relay::with_receipt(Train train, Instant now) {
   constexpr std::size_t kReceiptBytes = 16;
   const auto client = clients_.find(train.to);
-  if (client == clients_.end() || client->second.receipt_due() > now ||
+  if (!KNOB("RIDE", 0) || client == clients_.end() || client->second.receipt_due() > now ||
       train.datagrams.size() + kReceiptBytes > train.count() * train.datagram_bytes)
     return train;
   TrainBuilder longer{train};
@@ -168,11 +169,10 @@ Train Relay::with_receipt(Train train, Instant now) {
   return longer.finish_for(train.to);
 }
 
-// One that only repeats, or tells what has left, waits for a round to ride on, but not so long that its
-// origin would suspect a stall.
+// One that only repeats, or tells what has left, waits a while for a round to ride on.
 Instant Relay::receipt_due(const ReceiveWindow& client) const {
-  if (client.receipt_due() == kNever || client.has_news() || !has_train()) return client.receipt_due();
-  return client.receipt_due() + 2 * context_.timing.receipt_interval();
+  if (!KNOB("RIDE", 0) || client.receipt_due() == kNever || client.has_news() || !has_train()) return client.receipt_due();
+  return client.receipt_due() + scaled(context_.timing.receipt_interval(), KNOB("RIDE", 0));
 }
 
 void Relay::poll(Instant now) {

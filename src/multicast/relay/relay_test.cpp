@@ -127,39 +127,6 @@ TEST(Relay, LetsAnOldBlockOvertakeButNoClaimedAgeStarvesTheOthers) {
   EXPECT_EQ(origins, (std::vector{kBob, kCarol, kBob}));
 }
 
-// Its rounds hold one datagram each.
-struct NarrowRelay : testing::Test {
-  NarrowRelay() {
-    for (const MemberId peer : {kBob, kCarol}) context.meet(peer, kStart);
-    relay.on_plan(Rate::megabytes(0.05), false, /*for_others=*/true, kStart);
-    relay.add_own(0, Slice::adopt(Bytes(5000)), kStart);
-  }
-
-  TestContext context{3, kAnn};
-  Relay relay{context, context.outbox, context.random};
-};
-
-TEST_F(NarrowRelay, LeavesRoomForVotesInEveryRound) {
-  while (const std::optional<Train> train = relay.next_train(kStart))
-    EXPECT_LE(train->datagrams.size() + room_for_riders(1) / 2, train->datagram_bytes);
-}
-
-TEST_F(NarrowRelay, TellsOfAnArrivalAtOnceAndLetsTheNextReceiptRideOnARound) {
-  const Bytes bytes(100);
-  relay.on_first_hop({Leg::kFirstHop, kBob, 0, bytes, 0}, kStart + 1ms, kStart + 1ms);
-  relay.poll(kStart + 1ms);
-  EXPECT_EQ(context.take<RelayReceipt>(kBob).size(), 1);
-
-  const Instant later = kStart + 1ms + context.timing.receipt_interval();
-  relay.poll(later);
-  EXPECT_TRUE(context.take<RelayReceipt>(kBob).empty());
-  for (int turn = 0; turn < 2; ++turn) {
-    const Train train = relay.next_train(later).value();
-    EXPECT_EQ(train.count(), 1);
-    EXPECT_EQ(frames_in<RelayReceipt>(train).size(), train.to == kBob ? 1 : 0);
-  }
-}
-
 TEST(Relay, KeepsToItsNeighboursUnlessItMeetsEveryone) {
   EXPECT_EQ(receivers(true), (std::vector{member_at(2), kBob}));
   EXPECT_EQ(receivers(false), std::vector{kBob});

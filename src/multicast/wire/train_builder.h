@@ -8,10 +8,6 @@ namespace tallyrun::multicast {
 // The most that segmentation offload takes in one call, with room for the seals.
 inline constexpr std::size_t kTrainBytesMax = 62'000;
 
-// What a short round leaves free in its last datagram, for each receiver's votes and receipt. Unused it costs
-// four bytes of headers, and a datagram of their own would cost fifty.
-constexpr std::size_t room_for_riders(std::size_t datagrams) { return datagrams <= 8 ? 104 : 0; }
-
 // Packs frames into datagrams that lie back to back, all but the last of them full.
 //
 // Datagrams that hold one chunk each are only laid out, at a cost that does not depend on their number. The

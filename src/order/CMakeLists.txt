@@ -1,1 +1,0 @@
-tallyrun_library(order USES quorum)
