@@ -22,6 +22,8 @@ class LossWatch {
   // Begins afresh after each overload.
   std::optional<Overload> on_sample(const LinkSample& sample, Use use, std::size_t paths_to_convince);
 
+  double ambient() const { return ambient_.loss(); }
+
  private:
   // What the paths lose anyway, as fading sums.
   struct Ambient {
@@ -33,6 +35,7 @@ class LossWatch {
 
   Ambient ambient_, ambient_unsuspected_;
   double loss_off_limit_ = 0;
+  double loss_before_ = 1;  // at the last overload
   // Since the sum was last zero.
   struct Suspicion {
     double excess = 0;

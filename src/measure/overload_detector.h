@@ -16,7 +16,7 @@ class OverloadDetector {
   std::optional<Overload> standing_queue(Duration queue_least) const;
 
   // Takes the newest sample's loss for the link's nature, unless it had a queue.
-  void learn_ambient_loss();
+  void learn_ambient_loss(double most);
   // The same for all the recent samples, at once.
   void take_loss_for_ambient();
   double loss_ambient() const { return loss_ambient_; }

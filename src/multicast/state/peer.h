@@ -24,9 +24,11 @@ struct Reported {
   Duration relay_queue{}, relay_penalty{};
   double relay_load = 0;
   Instant relay_heard = kLongAgo;
+  Instant uplink_fell = kLongAgo;  // when it last reported a far narrower one than before
 
   void on_heartbeat(const Heartbeat& heartbeat, bool echoes_us, Instant now) {
     const RelayTerms terms = heartbeat.report.terms.value_or(RelayTerms{});
+    const bool has_fallen = heartbeat.report.uplink < report.uplink * 0.75;
     *this = {heartbeat.report,
              heartbeat.uplink_recalled,
              heartbeat.held_end,
@@ -37,7 +39,8 @@ struct Reported {
              terms.queue,
              terms.penalty,
              terms.load,
-             now};
+             now,
+             has_fallen ? now : uplink_fell};
   }
   void on_receipt(const RelayReceipt& receipt, Instant now) {
     relay_queue = receipt.queue;
