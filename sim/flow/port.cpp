@@ -1,4 +1,5 @@
 #include "sim/flow/port.h"
+#include "base/experiment.h"
 
 #include <algorithm>
 #include <tuple>
@@ -75,7 +76,8 @@ void Port::send(std::size_t to, Packet packet, Duration now) {
   tally_.add(passed ? kUplinkBytes : kDroppedAtUplink, packet.bytes());
   if (!passed) return;
   tally_.add(kUplinkPackets, 1);
-  const std::optional<Duration> arrival = cross(paths_[to], packet.bytes(), *passed);
+  std::optional<Duration> arrival = cross(paths_[to], packet.bytes(), *passed);
+  if (!arrival && KNOB("IMM", 0) && packet.datagram.size() > 0 && (KNOB("IMM", 0) == 1 ? packet.datagram.view()[0] == 2 : KNOB("IMM", 0) == 2 ? packet.datagram.view()[0] == 3 || packet.datagram.view()[0] == 7 : packet.datagram.view()[0] == 10)) arrival = *passed + paths_[to].delay;
   if (!arrival) {
     tally_.add(kDroppedInCore, packet.bytes());
     return;

@@ -1,4 +1,5 @@
 #include "multicast/planning/links.h"
+#include "base/experiment.h"
 namespace tallyrun::multicast {
 namespace {
 
@@ -161,6 +162,7 @@ void Links::poll(Instant now) {
     if (sample->queue <= context_.timing.link_queue_tolerated() + uplink_.jitter())
       uplink_clear_until_ = uplink_gauge_.sampled_until();
     if (now >= blind_until_) uplink_.on_sample(*sample, uplink_tuning(), now);
+    if (KNOB("ULOG", -1) == index_of(context_.self())) { static Instant t0 = now; fprintf(stderr, "%.2f q%.1f sent %.2f probe %.0f/%.0f all %.0f/%.0f rate %.2f steady %.2f jit %.1f cong %.2f\n", to_seconds(now - t0), to_seconds(sample->queue)*1e3, sample->rate().bytes_per_second*8e-6, sample->datagrams_lost, sample->datagrams_received, sample->all_paths.lost, sample->all_paths.received, uplink_.rate().bytes_per_second*8e-6, uplink_.steady().bytes_per_second*8e-6, to_seconds(uplink_.jitter())*1e3, std::min(99., to_seconds(now - uplink_.congested_at()))); }
   }
   if (now >= probe_due_) send_probes(now);
 }
@@ -225,7 +227,20 @@ void Links::meter_loss(Instant now) {
   loss_ambient_ = lost_.rate(now) / (datagrams_.rate(now) + lost_.rate(now) + Rate{1});
 }
 
+// When many uplinks overflow at once, as after too high a first guess, every downlink sees a queue and losses
+// on most paths. Their members' reports tell of that only afterwards, so the reading is then taken back.
+void Links::review_downlink(Instant now) {
+  const Duration until_told = 2 * context_.timing.news_delay();
+  const auto has_fallen = [&](const Peer& peer) { return now - peer.uplink_fell < until_told ? 1 : 0; };
+  if (now - downlink_.congested_at() > until_told) {
+    downlink_when_calm_ = downlink_;
+  } else if (KNOB("REVIEW", 0) && context_.vouched(has_fallen, now) == 1) {
+    downlink_ = downlink_when_calm_;
+  }
+}
+
 void Links::take_figures(Instant now) {
+  review_downlink(now);
   meter_traffic(now);
   meter_loss(now);
   lossy_senders_.judge(context_.group.hostile_max());

@@ -65,6 +65,7 @@ class Links {
   double pace_kept() const;
   void count_uplink_losses(MemberId to, const measure::EchoedProbe& result, Instant since);
   void judge_buffer(const measure::LinkSample& sample, Instant now);
+  void review_downlink(Instant now);
   void meter_traffic(Instant now);
   void meter_loss(Instant now);
   void send_probes(Instant now);
@@ -73,6 +74,7 @@ class Links {
   Outbox& outbox_;
   Conduct& conduct_;
   measure::Capacity uplink_, downlink_;
+  measure::Capacity downlink_when_calm_{downlink_};
   measure::UplinkGauge uplink_gauge_;
   measure::DownlinkGauge downlink_gauge_;
   measure::LossySenders lossy_senders_, lossy_receivers_;

@@ -1,4 +1,5 @@
 #include "multicast/planning/planner.h"
+#include "base/experiment.h"
 
 #include <numeric>
 
@@ -203,7 +204,7 @@ void Planner::name_limit() {
   const Report& own = context_.report;
   const bool uplinks_full = plan_.total > plan_.output_each * kUplinkFull;
   const bool downlink_tight = plan_.total > plan_.intake_least * kDownlinkTight;
-  plan_.downlink_overflows = downlink_tight && context_.peer(plan_.limiting_member).report.sees_loss;
+  plan_.downlink_overflows = (downlink_tight || (KNOB("OVF", 0) && context_.peer(plan_.limiting_member).report.downlink_congested)) && context_.peer(plan_.limiting_member).report.sees_loss;
   plan_.contended = uplinks_full || downlink_tight;
   if (plan_.allowance >= own.demand) {
     plan_.limit = Limit::kDemand;
