@@ -54,13 +54,15 @@ bool OverloadDetector::is_choked(const LinkSample& sample) const {
   return sample.queue > queue_of_choking_ && sample.rate() < use_ * kUseOfChoking;
 }
 
-void OverloadDetector::learn_ambient_loss() {
+void OverloadDetector::learn_ambient_loss(double most) {
   if (is_busy()) return;
   const LinkSample& last = samples_.back();
+  const double before = loss_ambient_;
   const double datagrams = last.datagrams_received + last.datagrams_lost;
   ambient_datagrams_ = ambient_datagrams_ * (1 - kAmbientStep) + datagrams;
   loss_ambient_ +=
       datagrams / std::max(1.0, ambient_datagrams_) * (std::min(last.loss(), kLossHeavy) - loss_ambient_);
+  loss_ambient_ = std::min(loss_ambient_, std::max(before, most));
 }
 
 void OverloadDetector::take_loss_for_ambient() {

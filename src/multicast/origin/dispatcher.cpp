@@ -1,4 +1,5 @@
 #include "multicast/origin/dispatcher.h"
+#include "base/experiment.h"
 
 #include "multicast/wire/parity.h"
 
@@ -34,7 +35,7 @@ void Dispatcher::update_routes(Instant now) {
   for (auto& [id, window] : windows_) window.forget_done(kept_from);
   routes_.update(windows_, block_bytes_usual_, now);
   own_relay_.set_queue_common(routes_.queue_common());
-  rate_ = std::min({routes_.rate(), routes_.surge_max(), plan_.ceiling});
+  rate_ = std::min(routes_.rate(), plan_.ceiling);
   burst_bytes_ = burst_allowed();
   pacer_.set_rate(pace(), 0s, now);
 }
@@ -68,6 +69,7 @@ double Dispatcher::burst_allowed() const {
   const Timing& timing = context_.timing;
   const double soaked_up = std::min(routes_.capacity().bytes_in(timing.relay_burst()),
                                     plan_.intake_least.bytes_in(timing.downlink_burst()));
+  if (KNOB("BURST", 0)) return std::min(std::max(rate_.bytes_in(timing.stream_burst()), soaked_up), scaled(timing.downlink_burst(), KNOB("BURST", 0)).count() * 1e-9 * plan_.intake_least.bytes_per_second);
   return std::max(rate_.bytes_in(timing.stream_burst()), soaked_up);
 }
 

@@ -19,8 +19,7 @@ class Padder {
     const Duration span = context_.timing.turn_usual();
     pacer_.set_rate(plan_.padding, span, now);
     const double wanted = std::min(plan_.padding, context_.report.uplink).bytes_in(span);
-    const std::size_t size = context_.datagram_bytes_safe,
-                      bytes = Context::datagrams_for(wanted, size) * size;
+    const std::size_t size = context_.datagram_bytes_safe, bytes = Context::datagrams_for(wanted, size) * size;
     pacer_.charge(static_cast<double>(bytes), now);
     for (std::size_t tried = 0; tried < context_.neighbours.size(); ++tried) {
       const Peer& peer = context_.peer(context_.neighbours[++turn_ % context_.neighbours.size()]);

@@ -1,4 +1,5 @@
 #include "multicast/origin/send_window.h"
+#include "base/experiment.h"
 
 #include <cmath>
 
@@ -93,7 +94,7 @@ void SendWindow::forget_done(Instant before) {
 Instant SendWindow::unseen_due(const Peer& relay, const Timing& timing) const {
   const SequenceNumber unseen = std::max(seen_end_, first_open());
   if (unseen == next_) return kNever;
-  return open_[unseen - first_open()].at + answer_time(relay, timing) + timing.stall() +
+  return open_[unseen - first_open()].at + answer_time(relay, timing) + scaled(timing.stall(), KNOB("UNSEEN", 1)) +
          timing.grace(relay.report.lateness);
 }
 
