@@ -1,4 +1,5 @@
 #include "multicast/relay/fan_out.h"
+#include "base/experiment.h"
 
 #include "multicast/wire/parity.h"
 
@@ -27,6 +28,7 @@ void FanOut::choose_receivers(bool meets_everyone, bool losing, Instant now) {
   }
   std::for_each(context_.neighbours.rbegin(), context_.neighbours.rend(),
                 [&](MemberId id) { add(context_.peer(id)); });
+  losing_ = losing;
   announcing_ = seeing_loss > 0 || losing;
   // Only while there are enough others for them to fetch it from.
   sparing_flooded_ = kFewDivisor * flooded <= receivers_.size();
@@ -132,6 +134,9 @@ bool FanOut::is_told_only(const Peer& receiver) {
 // Most receivers share a packing. An origin is spared its own bytes.
 Train FanOut::next_train() {
   const Peer& receiver = context_.peer(round_.receivers[turn_++]);
+  // An announcement alone costs a datagram, which only adds to the losses of a full downlink.
+  const Report& report = receiver.report;
+  if (KNOB("ANN", 0) && round_.chunks.empty() && !(losing_ || (report.sees_loss && (KNOB("ANN", 0) == 2 || report.downlink_used < report.downlink * 0.85)))) return {};
   const bool told_only = is_told_only(receiver);
   const auto is_its_own = [&](const QueuedChunk& entry) { return entry.origin == receiver.id; };
   const std::size_t size = context_.datagram_bytes_to(receiver.id);

@@ -67,7 +67,7 @@ class FanOut {
   Random& random_;
   const Audience audience_;
   std::vector<MemberId> receivers_;
-  bool announcing_ = false, sparing_flooded_ = false;
+  bool losing_ = false, announcing_ = false, sparing_flooded_ = false;
   Round round_;
   std::size_t turn_ = 0;
   std::vector<Sent> to_announce_;
