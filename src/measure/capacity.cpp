@@ -1,4 +1,5 @@
 #include "measure/capacity.h"
+#include "base/experiment.h"
 
 #include <cmath>
 #include <utility>
@@ -157,7 +158,7 @@ void Capacity::back_off(const Overload& overload, const Tuning& tuning, Instant 
   } else {
     const double drain =
         ratio(overload.stretch.queue, std::max(kDrainReactions * tuning.reaction, kDrainTimeMin));
-    rate_ = measured_ * (kRestart - std::min(drain, kDrainMax));
+    rate_ = measured_ * (kRestart - std::min(drain + (tuning.bytes_include_lost ? KNOB("ULD", 0) : KNOB("LD", 0)) * overload.loss + (!tuning.bytes_include_lost && overflowed_at_ >= drain_->since ? KNOB("LF", 0) : 0), kDrainMax));
     if (!is_first && overload.loss < kLossHeavy)
       cross_traffic_.on_yielded(scaled(now - congested_at_, 1 - rate_ / measured_));
   }
@@ -168,7 +169,7 @@ void Capacity::watch_for_collapse(const Overload& overload, Instant now) {
   const bool overflows = overload.loss > kLossHeavy;
   const bool has_shrunk = measured_ <= drain_->capacity_before * kShrunk;
   const bool is_abrupt = has_shrunk ? was_well_used() && (overload.choked || overflows)
-                                    : overflows && detector_.use() < measured_ * kUseOfQuiet;
+                                    : !KNOB("NOQ", 0) && overflows && detector_.use() < measured_ * kUseOfQuiet;
   if (!is_abrupt) return;
   if (!std::exchange(drain_->is_collapse, true)) collapse_.noticed = now;
   if (overflows && collapse_.overflowed < collapse_.noticed) collapse_.overflowed = now;
