@@ -1,4 +1,5 @@
 #include "multicast/relay/relay.h"
+#include "base/experiment.h"
 
 namespace tallyrun::multicast {
 namespace {
@@ -25,7 +26,7 @@ RelayState Relay::state(Instant now) const { return {queue(), taken_.rate(now) /
 // round trip, and the network one copy.
 bool Relay::is_slower_than_retry(MemberId origin) const {
   const Timing& timing = context_.timing;
-  const Duration retry = context_.peer(origin).path.round_trip() + queue_common_ + timing.one_way();
+  const Duration retry = context_.peer(origin).path.round_trip() + queue_common_ + scaled(timing.one_way(), KNOB("BACK", 1));
   return step() > timing.fan_out_round() && queue() > step() && queue() + step() > retry;
 }
 
