@@ -38,6 +38,8 @@ before any code. To begin, read the first three.
 | [A slow replica disk becomes backpressure](slow-replica-disk.md) | How is a disk noticed that hides behind the page cache? |
 | [What is sent must be acknowledged](validating-paths.md) | How does a pair find an address that works? |
 | [Carrying votes](carrying-votes.md) | How do votes reach everybody cheaply? |
+| [Quick votes](quick-votes.md) | How can votes leave sooner, and yet take fewer bytes? |
+| [Planning a committee](planning-a-committee.md) | Who should vote, if not all do? |
 | [Queues in place of prices, shares and grants](queues-as-prices.md) | How are two hundred uplinks filled? |
 | [A lost region, and the last tenth of load](a-lost-region.md) | Why did the survivors halve, and where do batches wait near saturation? |
 | [Rare heartbeats, and what a thousand members still cost](rare-heartbeats.md) | Must every member talk to every other? |
@@ -51,6 +53,7 @@ before any code. To begin, read the first three.
 
 | entry | the question |
 | --- | --- |
+| [One sync in each step](one-sync.md) | How can a save take one sync, and damage still not pass for a tear? |
 | [A save takes two syncs](torn-or-damaged.md) | Was a bad last record torn, or damaged? |
 | [Shared segments](segments-and-index.md) | How are a thousand streams stored and found? |
 | [Retries, when most numbers are never saved](retries-with-gaps.md) | How is a repeat known, in bounded space? |
@@ -87,6 +90,7 @@ before any code. To begin, read the first three.
 | [Revocation by position](revocation-by-position.md) | What replaces vouching, ratifying and disputes? |
 | [Rosters that the voters commit](committed-rosters.md) | What keeps two rival rosters from both taking effect? |
 | [Failover to a second node](failover.md) | Who chooses between two nodes of one member? |
+| [Giving way to a standby](giving-way.md) | When should a live node lose its place, and when should a stopped one keep it? |
 | [Breaking failover, committed rosters and freezes](breaking-failover-and-freezes.md) | How did second sites lose committed batches? |
 | [Why a wiped node took a minute to start](slow-starts.md) | What does a start wait for? |
 | [One order of all streams](one-order.md) | How can sixty ledgers agree on cuts within 1.2 s? |
@@ -116,6 +120,8 @@ before any code. To begin, read the first three.
 | [From a verified block to the disk and the subscriber](direct-writes.md) | `O_DIRECT`, more writers, or `sendfile`? |
 | [Catching up from a disk](reading-old-blocks.md) | Why is a backlog that no cache holds slow to fetch? |
 | [Small batches: signatures eight at a time](eight-at-a-time.md) | What does a small batch cost? |
+| [Wide combs, and four lanes](wide-combs.md) | How do busy keys' signatures get cheaper, also without IFMA? |
+| [One fast reader](one-fast-reader.md) | How does one ledger read gigabytes a second? |
 | [A node's surroundings](a-nodes-surroundings.md) | What do a blocked log, a proxy or a container do to a node? |
 | [Founding with TLS, and keys on tokens](keys-and-founding.md) | How do members get their keys and certificates? |
 | [The tarball](the-tarball.md) | How does the program run in an empty root? |
@@ -152,6 +158,8 @@ An L lost data or gave a wrong answer, an S was a crash or a security hole, and 
 | [a tail waits for a start](bug-tail-waits-for-a-start.md) | A tail waited for an epoch block that could not commit. |
 | [an expelled node's commit](bug-expelled-node-sees-no-commit.md) | An expelled node never saw its last batches commit. |
 | [B32](bug-b32-rewind-hidden.md) | Old replicas passed for intact. |
+| [a backup without the last commit](bug-backup-without-the-last-commit.md) | A cut went back. |
+| [a restart while recovering](bug-restart-while-recovering.md) | A voter that had caught up counted as lost again. |
 | [L2](bug-l2-read-errors.md) | One passing read error lost saved batches. |
 | [L3](bug-l3-planned-removal.md) | A planned removal took away the second copy of a batch that a majority held. |
 | [L4](bug-l4-receipts-without-replicas.md) | Receipts went on while no peer could store the stream. |

@@ -22,7 +22,7 @@ The write has its own thread, since the upkeep's also scrubs and compacts, and t
 **Tests.** `ACommitJustBeforeACrash.…`, `ACommit.…`, `AllPeersDown.ANodeOffersItsLedgerWhatThatHadReadJustBeforeItCrashed`.
 Two tests of cuts now stall the new thread in place of the upkeep's, and one of consumers waits for the commit that it took for granted.
 
-**Cost.** Every committed delivery waits for two small synced writes, and for up to 1/32 of a round trip between writes. That was not measured on real disks. A node has one more thread.
+**Cost.** Every committed delivery waited for two small synced writes, and for up to 1/32 of a round trip between writes. It is [one write and 1/128 now](one-sync.md). A node has one more thread.
 A batch with a block of its own costs a node 4.1 wake-ups and 2.6 hand-overs, so three bounds of `tests/costs` rose by about a quarter.
 
 ## A disk that refuses the record

@@ -32,3 +32,16 @@ The rest is the price of decoding the entropy codes twice. Of 48,000 sound and d
 We also thought of compressing the body again, and skipping the walk if that gives the same frame. That needs no compiler, but helps only while producer and reader have releases of zstd that compress alike.
 
 **Cost.** `pip install` needs a C++ compiler, and the Debian package is for one architecture.
+
+## A faster walk
+
+Each code of a stream of literals waits for the one before, so the four streams now take turns, and five codes share a load. The sequences' states stay in registers, and repeated offsets take no branch.
+These are MB/s of `unpack_records`, the best of 150 in a thread's own time, on a busy host.
+
+| | short records | text | ISO 20022 | hexadecimal |
+| --- | --- | --- | --- | --- |
+| 02578b0a, without a walk | 191 | 868 | 1,522 | 887 |
+| 0.4.0 | 101 | 185 | 376 | 147 |
+| now | 155 | 357 | 736 | 453 |
+
+The walk now takes about one and a half times as long as zstd, so most of the rest cannot be won back while both decode. On 150,000 damaged frames, the old walk and the new agreed.

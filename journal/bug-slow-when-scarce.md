@@ -27,5 +27,7 @@ With the least memory that a real node may have, that is 84 MB/s at a round trip
 29055101 still runs out of time, now beside a liar. Its links of half a megabit lose 19%, and carry about 10 kB/s of the streams. That is more than the tenth that is promised, but too little for that seed's load in 120 s.
 Part of the rest goes to [blocks that are fetched in vain](bug-h5-large-batches.md#what-is-left).
 
-A seed replays only with the build that ran it, so `KnownIssueOfNarrowLossyLinks.…` plays such links without the liar. Four members carry 29% of what gets through, for a burst of 200 kB each.
+A seed replays only with the build that ran it, so `NarrowLossyLinks.…` plays such links without the liar. Four members carry 29% of what gets through, for a burst of 200 kB each.
 Without any loss they carry 35% of the link, so most of this is [what H17 left](bug-h17-idle-cores.md#what-is-left) on narrow links. It costs only time, and no fix was built.
+
+Since riders and bundled votes, they carry 0.37 to 0.70, in seventy runs with links up to 6% apart. The test now asserts a third.

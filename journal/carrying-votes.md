@@ -86,3 +86,4 @@ So a network in which every member reads committed batches still pays the full p
 ## Not tried
 
 One MAC for four streams would make a vote two bytes, and by arithmetic reach 0.93. But it counts only once the receiver has all four blocks, so one stalled stream would delay others.
+[That has since been built.](quick-votes.md)

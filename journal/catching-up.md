@@ -49,6 +49,58 @@ We then went from 3/2 to 4/3, since a real restart takes a second or two that th
 The price is that the absent member is behind for longer. Three members with every link full now take 2.0 s to make up for a pause of 0.7 s,
 instead of 1.4 (`full-rate` at a twentieth, four seeds; mean share 0.881 against 0.885). `crashes` catches up in 11.3 s.
 
+## Catching up on spare capacity
+
+The 54% above is right only if somebody waits for the member. Since commits need a quorum, as a rule nobody does. Yet among eight, one that was away for 20 s cut the others to 0.73 of their rate at *half* load.
+The cause was not the link but the memory: the member slowed the origins until the live chunks fitted beside its backlog, and muted the relays only if even 35% would not fit.
+
+**The rule.** Each heartbeat has the sum of the ends that its author holds. A member that two thirds of the voters are ahead of, by half a second of its downlink, is a *laggard*.
+It mutes the relays, invites 15/16 of its link, and asks for no more than the live streams and its share of the spare uplinks. No liar can make it one, and whoever the commits wait for is none.
+
+**The roofline.** At 84% of 50 Mbit/s, 1.1 MB/s are spare, so 20 s take 90 s to make up for. The others need lose nothing.
+
+Simulated. Each cell is the bystanders' share, their p99 in ms, and the seconds to catch up. Before is 0.4.0 with seed 1. Now is the worst of seeds 1 to 3, on which we also chose, and has that day's other changes too.
+
+| | before | now |
+| --- | --- | --- |
+| eight at half load, one away for 20 s | 0.73; 406; 18 | 0.996; 344; 21 |
+| at 84% | 0.65; 458; 42 | 0.965; 542; the load ends first |
+| at 84%, cut off for 4 s in every 8 | 0.62; 479 | 0.956; 602 |
+| at 84%, one after another without power for 2 s in every 5 | 0.73; 1,789 | **0.61; 1,207** |
+| `region-lost`, seed 1, an earlier build | 0.946; 637; 21 | 0.997; 606; **44** |
+
+On real nodes in the lab, with 45 s scored, old and new side by side on a busy machine, one run each:
+
+| | 0.4.0 | now |
+| --- | --- | --- |
+| half load | 0.729; 434; 18.7 | 0.997; 348; 21.8 |
+| 84% | 0.646; 371 | 0.995; 430 |
+| 84%, syncs of a second at one node | 0.949; 564 | 0.939; 516 |
+
+On 24 drawn networks of 4 to 22 members, an earlier build raised the mean share from 0.91 to 0.97, and those under 0.95 fell from eleven to five. Catching up took 12 s on average, and not 7.
+Two p99 fell from 2 s to under 550 ms. One rose from 323 to 803 ms, where every link was full, and one from 275 to 500.
+
+| what we saw on the way | why | now |
+| --- | --- | --- |
+| After a cut, the others fell to a third for 2 s. | Its estimate of its idle downlink was too high, and the correction counted as a collapse. | A laggard only asks for less. |
+| The *bystanders* invited only 70% for 3 s. | They lacked the tail that the member had saved while it was cut off, and fetched it from its one uplink. The first news of what they held had passed for progress, so the tail did not go through the relays. | It does, and it is no backlog of theirs. With the row above, the share in the third case went from 0.81 to 0.97. |
+| The origins dipped when it was level again. | It still counted the live streams that it had been asking for. | It does not, for three round trips. |
+| On full links it gained nothing. | It relays, keeps none of its first hops, and counted them as received. And what the relays left out while it unmuted made it a laggard again. | A lag of 3 s is gone after 66 to 76 s, at a twentieth. |
+| With a twentieth, a late member missed a flood's end by a second. | An existing test allows 30 s of a flood 64 s. | A sixteenth. |
+
+**What failed.**
+
+- Muting only while the live chunks would not fit saves two changes of mode. But memory is freed only when a whole stream is level, so the room ran out: 0.72 in two of three seeds at half load.
+- Staying patient whatever else happens stopped the commits in the fourth case, with a p99 of 6.7 s. So with others out and no voter to spare, a laggard takes half. With kills in place of power losses, 30% gave a p99 of 2.2 to 2.6 s, and 45% 1.5 s. Counting a voter as out after 2.5 heartbeats, and asking for gaps at once while muted, made that 0.7 to 1.1 s.
+- Holders that give the muted members' live copies on top of their 40% brought `region-lost` back to 29 s, but its p99 to 751 ms (branch `catchup-repair-share`).
+
+### What is left
+
+- Restarts every 5 s at 84% are at the roofline: each member must be level in 7 s, and has the spare capacity for 9. We chose commits over the rate, and keep neither bound.
+- After a lost region the holders' 40% is the limit, while a sixth of the uplinks is idle. The p99 is set by the first four seconds of the return.
+- `two-hundred-full` with a tenth without power for 5 s is as it was: 0.71 and 1,462 ms, against 0.70 and 1,451. That is simulated, after a warm-up of only 12 s.
+- Among four to seven voters, any second absence makes a laggard hurry.
+
 ## A small uplink that its own stream fills
 
 In `one-narrow-of-eight` the slow batches were not those *to* the narrow member, as we had assumed, but its own. The optimum gives it all that it

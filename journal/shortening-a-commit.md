@@ -107,21 +107,7 @@ The clock of our figures starts after the first step. **The simulator has one sy
 
 These rows leave out the votes' links and gathering. So syncs of 10 ms add over 80 ms today, and would add 28, where the aim is 35. A save would fall from 30 to 60 ms to 10 to 20 (*estimated*).
 
-### Telling torn from damaged with one sync
-
-This is a design, and no test has tried it. A power loss may keep any part of what one sync covers. So no marker in that sync can prove that the sync ended: a whole marker beside a bad block fits [both histories](torn-or-damaged.md).
-Either the block has a second copy, or the difference must not matter.
-
-- **Four copies of the manifest, in two pairs.** Round n overwrites one pair, and syncs both copies and the segments side by side. Nothing is confirmed until all have returned. The other pair stays whole, so a tear and one damage still leave a copy.
-- **A manifest has two ends.** *Promised* is round n − 1, whose syncs had returned before this was written. *Intended* is round n. A gap before the promised end is damage, and all beyond the intended end is torn, as today.
-- **In the origin log, both copies also carry round n's records.** Opening takes each from wherever it is whole. The round is cut only where all three are bad. A confirmed batch is thus mistaken for torn only after three damages, as today.
-  That triples the writes of the node's own stream. A round too large for the copies syncs its segment first, and is promised at once.
-- **In the replica store, a gap between the two ends is fetched again,** like damage, since its origin had saved those blocks. Until then the node must answer as one that may have voted for them. It raises no alarm for them.
-- **An idle store writes one more round,** which promises the last. So the doubt lasts only a moment.
-- **The record `commits` gets four copies too,** and writes a pair side by side. Other records stay as they are.
-
-Truncations, new segments and removals keep today's order. Two things are open. Three syncs side by side may take longer than one on a real volume, so measure that first.
-And after a power loss of all, a gap in doubt may have no holder left. It must then end as [a damaged block of a dead member](bug-b113-dead-and-damaged.md) does, and the oracle must learn the two ends.
+What was built, and why not the four copies that were first designed, is in [one sync in each step](one-sync.md).
 
 ## What changes on the wire and the disk
 
@@ -129,7 +115,7 @@ By [the rules for formats](../docs/upgrades.md#changing-a-format), **none of it 
 
 | change | format |
 | --- | --- |
-| one sync | Disk format 9: `manifest.3`, the intended end and its records, and two more copies of `commits`. Blocks and segments stay. It rules out a rollback, so it waits for a feature level |
+| one sync | Disk format 9: the manifest carries blocks |
 | combined votes | Wire format 11, for each pair: an entry with one MAC over the hashes of several votes. Four to a MAC make a vote two bytes, not five (*estimated*). It counts only once the reader has all those blocks, [which we did not simulate](carrying-votes.md#not-tried) |
 | relays by the time to a commit | A heartbeat extension, which older nodes skip: the relay's time to a commit at its last reader. A relay knows only its own round trips, so this needs the voters' too |
 | quick votes, queues, gathering, a committee | None |

@@ -1,6 +1,6 @@
 # What the last joint restart must contain
 
-**None of this is built, modelled or measured.** It is argued from the code as it stands, at wire format 10 and disk format 8.
+**Little of this is built, and nothing is modelled or measured.** It is argued from the code at wire format 11 and disk format 9.
 
 ## The problem
 
@@ -11,14 +11,16 @@ What the *earlier* program must tolerate has to be in it beforehand. What the *l
 
 ## What must be in the restart
 
-| | today | needed |
+We first listed six things. On a second look only one is the earlier program's to know, and it is in wire format 11.
+
+| | we thought | but |
 | --- | --- | --- |
-| blocks | An unknown flag makes a block unreadable. | [Extensions](one-order.md#what-changes-in-the-formats), which the digest covers and verifiers skip. A tag that bears on validity counts by the level of the roster that its *block* names, so all nodes judge alike at any time. A node that lacks that level waits, and accuses nobody. |
-| votes | An unknown entry spoils its frame (`parse_votes`). | Entries from 227 on have a length, and are skipped. |
-| readiness | Heartbeats give a node's highest level, but a standby sends none. | The greeting carries it too, so that a member is ready only if all its nodes are. |
-| the roster | Nothing checks that the members have a level before it is raised. | A roster that raises the level lists the members that it leaves behind. A voter prevotes for it only if every other member has said that it is ready. |
-| records | An earlier program drops an unknown field, but leaves an unknown record, which then goes stale. | Each start notes its program's level in the hard state. A later program then knows that an earlier one has run, and discards what only it maintains. |
-| the mark | It outlives a change of program, and has no tags. | Tags, so that both programs read it. Otherwise each upgrade would count as a reboot. |
+| votes | Unknown entries need a length, so that they can be skipped. | That holds, and is built. |
+| blocks | They need extensions that verifiers skip. | No honest block has a new part before the level allows it, and by then no earlier program runs. |
+| readiness | The greeting must carry the level, since a standby sends no heartbeats. | The key exchange already shows a node's highest wire format. A level can come with one. |
+| the roster | Its voters must check that the members are ready. | Only a program that has the level votes on such a roster. |
+| records | Each start must note its program's level. | An earlier program drops a field that it does not know. So a later one sees by that gap that it has run. |
+| the mark | It needs tags. | A later program can go on writing this layout, and keep what it adds in a second file. |
 
 ## Who reads the level
 

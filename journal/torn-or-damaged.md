@@ -31,6 +31,8 @@ The options are the defaults; `--batch-bytes 512 --block-batches 200`; and `--no
 Two syncs. They cost under a millisecond at the median, against a promise of 600, and 1 to 5% of the rate with large blocks.
 This disk syncs quickly; on a slow one a save takes nearly twice as long, and group commit makes the blocks larger.
 
+[Slow disks now take one](one-sync.md).
+
 ## What the first sketch had wrong
 
 - It had two alternating copies of the manifest. A power loss tears one as a matter of course, so one flipped bit in the

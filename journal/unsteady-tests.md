@@ -38,7 +38,8 @@ CI refused the same body of fixes three times. The last run lost 18.7 of 32 core
 **Counting only after the faults** had been tried, and taken back: a node that stalls between two faults would pass. So the events now wait too (`--saves-between`). In each of six calm stretches every site must save 17 batches, or the run fails.
 That asks more than 100 in all did. But the waits keep recoveries from overlapping, so the same scenario is still played on its own times, with the amount afterwards.
 
-A second reader found that the saturated test's first replacement let all its saves come after the load. So the load now goes on while anything waits. The test of `drive` still counts its 50 saves after the load, at the node that was killed.
+A second reader found that the saturated test's first replacement let all its saves come after the load. So the load now goes on while anything waits. A third found two more. The test of `drive` had asked for 50 saves under the load, and counted them only after it. Its kill now waits for them, and 101 must follow the load.
+Two tests of `HostileFlood` looked at the status only once the flood was over. They now wait for it to show a commit in the midst of it.
 
 | not taken | why |
 | --- | --- |

@@ -192,6 +192,11 @@ void add_run_options(CLI::App& command, Arguments& arguments) {
           "--confine", confine, "CORES,AT_S,FOR_S: leaves all nodes only so many cores for a while")
       ->delimiter(',');
   command
+      .add_option_function<double>(
+          "--stalls", [&options](double ms) { options.stalls.length = from_seconds(ms / 1000); },
+          "Stops each node for so many milliseconds in every 100, at random")
+      ->check(CLI::Range(0, 99));
+  command
       .add_option("--nats-link-use", arguments.nats_link_use,
                   "The part of its links that NATS is paced to; 0: unpaced")
       ->check(CLI::NonNegativeNumber);
@@ -239,6 +244,7 @@ void add_member_options(CLI::App& command, Arguments& arguments, member::Options
   add("--subscriptions", options.subscriptions, "Between which the ledger divides the streams")
       ->check(CLI::Range(1, 16));
   command.add_flag("--tentative", options.tentative, "Read without waiting for the votes");
+  command.add_flag("--library", options.library, "Read through the C++ library, not the lab's own client");
   add("--warmup", options.warmup_s, "Seconds")->check(CLI::NonNegativeNumber);
   add("--measure", options.measure_s, "Seconds")->check(CLI::PositiveNumber);
   command.add_flag("--until-sampled", options.until_sampled,

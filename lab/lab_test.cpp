@@ -50,8 +50,11 @@ class Lab : public testing::Test {
   History history() const { return read_history(folder / "history").value(); }
 
   wan::Process start(const char* program, Words words) const {
+    return start(program, std::move(words), folder / "output");
+  }
+  static wan::Process start(const char* program, Words words, const fs::path& output) {
     words.insert(words.begin(), fs::read_symlink("/proc/self/exe").parent_path() / "../bin" / program);
-    return *wan::Process::spawn({.arguments = words, .output = folder / "output"});
+    return *wan::Process::spawn({.arguments = words, .output = output});
   }
   wan::Process start_run(Words words) const {
     words.insert(words.begin(), {"run", "--directory", disk(), "--json", folder / "report.json"});
@@ -258,6 +261,12 @@ TEST_F(Lab, ReadsEveryStreamOfOneRealMemberOnceThroughSeveralSubscriptions) {
   EXPECT_GT(report().at("delivery_p99_ms"), 0);
 }
 
+TEST_F(Lab, ReadsEveryStreamOfOneRealMemberOnceThroughTheLibrary) {
+  const Words words{"member",      "--members=8", "--library",   "--in=20",         "--out=80",    "--own=1",
+                    "--link=1000", "--warmup=1",  "--measure=3", "--until-sampled", "--directory", disk()};
+  ASSERT_EQ(start("tallyrun-lab", words).wait(), 0) << output();
+}
+
 int first_of_free_ports(int count) {
   while (true) {
     const std::vector<std::uint16_t> ports = net::find_free_ports(count).value();
@@ -286,10 +295,13 @@ TEST_F(Lab, DrivesNodesThatItDidNotStartAndJoinsTheirHistories) {
   const auto drive = [&](const char* sites) {
     return start("tallyrun-lab", {"drive", scenario, "--network", network, "--sites", sites, "--history",
                                   folder / sites, "--start", std::to_string(begin.time_since_epoch().count()),
-                                  "--patience=30", "--saves-afterwards=51", "--clock", clock});
+                                  "--patience=30", "--saves-afterwards=102", "--clock", clock});
   };
   std::array drivers{drive("0,1"), drive("2")};
   std::this_thread::sleep_until(begin + 3s);
+  // It dies only once it has saved so many under the load, or with the first half of what is owed afterwards.
+  const Words tail{"tail", "--config", network + "/site2/node.toml", "--origin=site2", "--count=51"};
+  ASSERT_EQ(start("tallyrun", tail, folder / "tail").wait(), 0) << text_of(folder / "tail");
   running[2].kill();
   running[2] = start_node(2);
   std::ofstream{folder / "faults"} << "[[events]]\ndo = 'kill'\nsites = [2]\nat_s = 1.9\nfor_s = "
@@ -300,7 +312,7 @@ TEST_F(Lab, DrivesNodesThatItDidNotStartAndJoinsTheirHistories) {
   const Words check{"check",           folder / "0,1", folder / "2",          "--faults",
                     folder / "faults", "--json",       folder / "report.json"};
   ASSERT_EQ(start("tallyrun-lab", check).wait(), 0) << output();
-  EXPECT_GT(saved_between(read_history(folder / "2")->sites[2], 7s), 50);
+  EXPECT_GT(saved_between(read_history(folder / "2")->sites[2], 7s), 101);
   EXPECT_GT(report()["clock_error_ms"], 0);
   EXPECT_EQ(report()["events"].size(), 1);
 }

@@ -1,5 +1,6 @@
 // A member may have a node on each of two hosts, of which one stands by. A peer talks with only one of them,
-// the incumbent, and turns the other away until that one has been silent for a lease.
+// the incumbent, and turns the other away until that one has been silent for a lease. One that has
+// said that it is restarting keeps its place for longer.
 #pragma once
 
 #include <algorithm>
@@ -32,15 +33,23 @@ struct Verdict {
 
 class Incumbent {
  public:
+  // Enough to install a release. A member that stays down saves nothing for so long.
+  static constexpr Duration kRestartTime = 30s;
+
   std::optional<HostId> host() const { return host_; }
   // How much longer the incumbent must be silent. Zero if that host is welcome.
   Duration wait_for(HostId host, Duration lease, Instant now) const {
-    return host == host_ || is_deposed_ || heard_at_ + lease <= now ? Duration{} : heard_at_ + lease - now;
+    const Instant vacant_at = std::max(heard_at_ + lease, reserved_until_);
+    return host == host_ || is_deposed_ || vacant_at <= now ? Duration{} : vacant_at - now;
   }
+  bool is_reserved(Instant now) const { return now < reserved_until_; }
+  void reserve(Instant now) { reserved_until_ = now + kRestartTime; }
+  void end_reservation() { reserved_until_ = kLongAgo; }
 
   // True if it was another, or none. A host holds the place only by being heard.
   bool appoint(HostId host) {
     is_deposed_ = false;
+    end_reservation();
     if (host == host_) return false;
     host_ = host;
     heard_at_ = kLongAgo;
@@ -54,7 +63,7 @@ class Incumbent {
 
  private:
   std::optional<HostId> host_;
-  Instant heard_at_ = kLongAgo;
+  Instant heard_at_ = kLongAgo, reserved_until_ = kLongAgo;
   bool is_deposed_ = false;
 };
 

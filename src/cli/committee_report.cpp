@@ -52,7 +52,9 @@ std::string table(const Comparison& comparison) {
   add("ms of distance from a relay to the last commit, mean",
       [](const Appraisal& it) { return milliseconds(it.commit_mean); });
   add("the same from the worst relay", [](const Appraisal& it) { return milliseconds(it.commit_max); });
-  return text;
+  return text +
+         "If at most a quarter of the members vote, relays also serve them ahead of their queues.\n"
+         "To see what that gains on full links, simulate the scenario with `committee` at its top.\n";
 }
 
 nlohmann::ordered_json as_json(const plan::Appraisal& appraisal) {

@@ -62,6 +62,7 @@ Output Engine::poll(Instant now) {
   }
   parts_.feed.wake_subscribers();
   output.notices = take_notices();
+  output.restarting = coordinator_->service().failover().take_restarting();
   if (announced_roster_ != parts_.context.roster) {
     output.roster = announced_roster_ = parts_.context.roster;
   }
@@ -78,6 +79,10 @@ const multicast::Pace& Engine::pace() const { return parts_.multicast.pace(); }
 
 void Engine::on_verdict(MemberId peer, const Verdict& verdict, Instant now) {
   coordinator_->service().failover().on_verdict(peer, verdict, now);
+}
+
+void Engine::on_turned_away(MemberId peer, Instant now) {
+  coordinator_->service().failover().on_turned_away(peer, now);
 }
 
 Posture Engine::posture() const { return coordinator_->service().failover().posture(); }
@@ -274,7 +279,8 @@ void Engine::set_memory(const Memory& memory) {
   parts_.archive->set_cache_bytes(memory.cache_bytes);
 }
 
-void Engine::retire(Instant now) {
+void Engine::retire(Instant now, Farewell farewell) {
+  if (farewell == Farewell::kRestarting) coordinator_->service().failover().announce_restart(now);
   coordinator_->service().retire();
   parts_.multicast.retire(now);
   parts_.keeper.flush(now);

@@ -49,7 +49,12 @@ struct Output {
   std::vector<custody::Notice> notices;
   // Set when another roster has come into force: the transport should follow it.
   std::shared_ptr<const ledger::Roster> roster;
+  // The peers that have just said so: the transport should reserve their places.
+  std::vector<MemberId> restarting;
 };
+
+// What a node that stops means to its member's standby.
+enum class Farewell { kHandingOver, kRestarting };
 
 struct Status {
   custody::Status custody;
@@ -82,6 +87,8 @@ class Engine {
   // Failover: the transport talks with one node of each member, as in base/incumbent.h.
 
   void on_verdict(MemberId peer, const Verdict& verdict, Instant now);
+  // The transport has made a second node of that peer wait.
+  void on_turned_away(MemberId peer, Instant now);
   Posture posture() const;
   // UNAVAILABLE while this member's other node may have done more than this one knows.
   absl::Status check_not_replaced(Instant now) const;
@@ -172,7 +179,7 @@ class Engine {
   void set_memory(const Memory& memory);
   // Before a planned stop: admits no more, and hands over relay duty. True once
   // nothing is left to do.
-  void retire(Instant now);
+  void retire(Instant now, Farewell farewell = Farewell::kHandingOver);
   bool retired(Instant now) const;
 
   custody::State state(Instant now) const;

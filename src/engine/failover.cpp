@@ -7,6 +7,8 @@ namespace tallyrun::engine {
 using custody::State;
 using quorum::Standing;
 
+constexpr int kLeasesBetweenTriesMax = 100;
+
 void Failover::on_verdict(MemberId peer, const Verdict& verdict, Instant now) {
   if (verdict.refuses_key) return void(refusing_key_.insert(peer));
   refusing_key_.erase(peer);
@@ -14,8 +16,49 @@ void Failover::on_verdict(MemberId peer, const Verdict& verdict, Instant now) {
   if (verdict.rival || state_) count_at_ = now;
 }
 
+void Failover::on_note(MemberId peer, const custody::Note& note, Instant now) {
+  refusing_key_.erase(peer);
+  verdicts_.on_note(peer, now);
+  told_of_standby_at_[peer] = note.has_standby ? std::optional{now} : std::nullopt;
+  if (note.restarts) restarting_.push_back(peer);
+}
+
+// A node that is turned away asks again within a lease.
+bool Failover::has_standby(MemberId peer, Instant now) const {
+  return turned_away_at_.of(peer) > now - 2 * context_.periods.lease();
+}
+
+// A standby must hold the same log. So where that has filled the disk, it would only be stuck, and not even
+// vote.
+bool Failover::is_disk_unfit(Instant now) const {
+  const Duration patience = context_.periods.own_lease() * 2 / 3;
+  return parts_.saver.failed() || parts_.disks.origin_failed() || parts_.keeper.write_time(now) > patience ||
+         (now - had_room_at_ > patience && parts_.disks.is_crowded_out());
+}
+
+// Of so many voters that they could commit with it, and no liar can make it up.
+bool Failover::is_standby_within_reach(Instant now) const {
+  const auto has_told = [&](MemberId voter) {
+    return told_of_standby_at_.of(voter) > now - context_.periods.own_lease() / 2;
+  };
+  const std::size_t needed = std::min(context_.roster->commit_quorum(), context_.other_voters.size());
+  return needed > 0 && std::cmp_greater_equal(std::ranges::count_if(context_.other_voters, has_told), needed);
+}
+
+// It only falls silent, so the takeover is as safe as after a crash.
+void Failover::consider_giving_way(Instant now) {
+  if (!parts_.saver.disk_full(now) && !parts_.disks.is_nearly_full()) had_room_at_ = now;
+  if (state_ || now < give_way_at_ || !is_disk_unfit(now) || !is_standby_within_reach(now)) return;
+  aside_until_ = now + 2 * context_.periods.lease();
+  give_way_at_ = aside_until_ + leases_between_tries_ * context_.periods.lease();
+  leases_between_tries_ = std::min(2 * leases_between_tries_, kLeasesBetweenTriesMax);
+  gave_way_ = true;
+  count_at_ = now;
+}
+
 void Failover::poll(bool was_leased, Instant now) {
   has_served_ |= was_leased;
+  consider_giving_way(now);
   // It begins anew when it hears of a later start, lest it outbid a node that is only out of its reach.
   if (parts_.standings.catch_up().has_forgotten_start() && !std::exchange(knows_later_start_, true)) {
     has_begun_ = false;
@@ -34,8 +77,10 @@ void Failover::poll(bool was_leased, Instant now) {
   const bool must_wait =
       (tally.refusing > 0 && tally.refusing >= tally.welcoming) || (may_be_spare_ && !could_catch_up(tally));
   may_be_spare_ &= must_wait;
-  count_at_ = must_wait || tally.refusing > 0 ? now + context_.periods.heartbeat : kNever;
-  if (!must_wait) return enter(std::nullopt, {});
+  const bool is_silent = must_wait || now < aside_until_;
+  gave_way_ &= is_silent;
+  count_at_ = is_silent || tally.refusing > 0 ? now + context_.periods.heartbeat : kNever;
+  if (!is_silent) return enter(std::nullopt, {});
   enter(is_certain && has_served_ ? State::kReplaced : State::kStandby, tally.rival);
 }
 
@@ -52,6 +97,7 @@ void Failover::enter(std::optional<State> state, std::string rival) {
   if (!is_news) return;
   if (state == State::kReplaced) return parts_.outbox.alarm("replaced", explain());
   if (has_rival()) return parts_.outbox.warn("standby", explain());
+  if (has_given_way()) return parts_.outbox.alarm("giving_way", explain());
   if (state) return parts_.outbox.inform("spare", explain());
   parts_.outbox.inform("failover", "the voters hear no other node of this member, so this one goes on");
 }
@@ -107,6 +153,9 @@ bool Failover::could_catch_up(const custody::Verdicts::Tally& tally) const {
 }
 
 std::string Failover::explain() const {
+  if (rival_.empty() && gave_way_)
+    return "the origin log's disk has failed, hangs or is full, so this node keeps silent for its standby to "
+           "take over";
   if (rival_.empty()) {
     return fmt::format(
         "this member may have a newer disk at another address, so the node waits until {} voters can vouch "

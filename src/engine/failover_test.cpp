@@ -76,11 +76,13 @@ class SecondNode : public testing::Test {
         network[node].on_datagram({member_at(peer), datagram, network.now}, network.now);
       return false;
     }
+    if (network.node(peer).restarting.erase(member_at(0)) > 0) incumbent.reserve(network.now);
     const bool must_wait = incumbent.wait_for(HostId{node}, network[peer].lease(), network.now) > 0s;
     const std::string rival = node == kFirst ? "second:7400" : "first:7400";
     network[node].on_verdict(member_at(peer),
                              {must_wait ? std::optional{rival} : std::nullopt, network[peer].posture()},
                              network.now);
+    if (must_wait) network[peer].on_turned_away(member_at(0), network.now);
     if (must_wait || stands_by(network.state(node))) return false;
     incumbent.appoint(HostId{node});
     incumbent.on_heard(HostId{node}, network.now);
@@ -120,6 +122,102 @@ TEST_F(SecondNode, OnACopiedDiskDisturbsNoLiveFirstAndSaysWhyItWaits) {
   ASSERT_TRUE(network.run_until_serving(kSecond));
   save(kSecond, "three");
   EXPECT_TRUE(all_read({"one", "two", "three"}));
+}
+
+TEST_F(SecondNode, WaitsForAFirstThatRestarts) {
+  start_second();
+  ASSERT_TRUE(becomes(kSecond, State::kStandby));
+  network.stop_with(kFirst, Farewell::kRestarting);
+  network.run(20s);
+  network.start(kFirst);
+  ASSERT_TRUE(network.run_until_serving(kFirst));
+  EXPECT_EQ(network.state(kSecond), State::kStandby);
+
+  network.kill(kFirst);
+  const Instant killed_at = network.now;
+  ASSERT_TRUE(network.run_until_serving(kSecond));
+  EXPECT_LT(network.now - killed_at, 10s) << "a later crash is no restart";
+}
+
+TEST_F(SecondNode, TakesOverFromAFirstThatDoesNotComeBackFromItsRestart) {
+  start_second();
+  ASSERT_TRUE(becomes(kSecond, State::kStandby));
+  network.stop_with(kFirst, Farewell::kRestarting);
+  network.run(Incumbent::kRestartTime + 4s);
+  EXPECT_EQ(network.state(kSecond), State::kServing);
+}
+
+class BesideADisk : public SecondNode, public testing::WithParamInterface<std::string_view> {
+ protected:
+  void spoil_disk() {
+    TestNetwork::Node& first = network.node(kFirst);
+    if (GetParam() == "failed") first.disk.fail_syncs(true);
+    if (GetParam() == "hung") first.busy_executor = custody::Executor::kSync;
+    if (GetParam() == "filled") first.disk.set_capacity(0);
+  }
+  bool stays_in_place(Duration span) {
+    for (const Instant end = network.now + span; network.now < end; network.run(10ms)) {
+      if (stands_by(network.state(kFirst))) return false;
+    }
+    return true;
+  }
+};
+INSTANTIATE_TEST_SUITE_P(That, BesideADisk, testing::Values("failed", "hung", "filled"),
+                         [](const auto& test) { return std::string{test.param}; });
+
+TEST_P(BesideADisk, TheStandbyTakesOverWithinFifteenSecondsAndAfterTheFirstHasStopped) {
+  start_second();
+  network.run(3s);
+  spoil_disk();
+  const Instant spoiled_at = network.now;
+  ASSERT_TRUE(network.run_until([&] { return network.state(kSecond) != State::kStandby; }));
+  EXPECT_TRUE(stands_by(network.state(kFirst)));
+  EXPECT_FALSE(network[kFirst].check_not_replaced(network.now).ok());
+  ASSERT_TRUE(network.run_until_serving(kSecond));
+  EXPECT_LT(network.now - spoiled_at, 15s);
+  save(kSecond, "two");
+  EXPECT_TRUE(all_read({"one", "two"}));
+  EXPECT_TRUE(keeps_serving(kSecond));
+  EXPECT_EQ(network.state(kFirst), State::kReplaced);
+}
+
+TEST_P(BesideADisk, TheFirstKeepsItsPlaceUntilAStandbyRuns) {
+  spoil_disk();
+  EXPECT_TRUE(stays_in_place(30s));
+  fail_over();
+}
+
+TEST_P(BesideADisk, TheFirstKeepsItsPlaceFromAStandbyThatReachesTooFewVoters) {
+  cuts = {{kSecond, 2}, {kSecond, 3}};
+  start_second();
+  spoil_disk();
+  EXPECT_TRUE(stays_in_place(30s));
+}
+
+TEST_F(SecondNode, ThatDiesWhileTheFirstGivesWayLeavesItThePlace) {
+  start_second();
+  network.node(kFirst).disk.set_capacity(0);
+  ASSERT_TRUE(becomes(kFirst, State::kStandby));
+  network.kill(kSecond);
+  network.node(kFirst).disk.set_capacity(1 << 30);
+  ASSERT_TRUE(network.run_until_serving(kFirst));
+  save(kFirst, "two");
+  EXPECT_TRUE(all_read({"one", "two"}));
+}
+
+TEST_F(SecondNode, LeavesThePlaceToAFirstWhoseOwnLogHasFilledItsDisk) {
+  network.stop(kFirst);
+  network.node(kFirst).disk.set_capacity(8 << 20);
+  network.start(kFirst);
+  ASSERT_TRUE(network.run_until_serving(kFirst));
+  start_second();
+  const auto refusal = [&] {
+    return network.refusal(kFirst, network.batch(0, ++number, std::string(100'000, 'x')));
+  };
+  while (!refusal()) continue;
+  for (const Instant end = network.now + 20s; network.now < end; network.run(50ms))
+    ASSERT_EQ(refusal(), Reason::kDiskFull);
+  EXPECT_EQ(network.state(kSecond), State::kStandby);
 }
 
 TEST_F(SecondNode, NeverSavesWhileTheFirstStillDoes) {

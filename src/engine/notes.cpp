@@ -106,6 +106,8 @@ Bytes Notes::write(MemberId peer) {
   // No reason to write before the next heartbeat.
   note.underway = !parts_.syncer.is_waiting(peer) && parts_.replicator.is_underway(peer, polled_at_);
   note.has_orphans = parts_.orphan_holder.may_hold_any_of(peer);
+  note.restarts = service_.failover().restarts();
+  note.has_standby = service_.failover().has_standby(peer, polled_at_);
   return encode(note);
 }
 

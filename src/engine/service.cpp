@@ -50,7 +50,7 @@ bool Service::knows_roster(Instant now) const {
 }
 
 void Service::on_note(MemberId peer, const custody::Note& note, Instant now) {
-  failover_.on_note(peer, now);
+  failover_.on_note(peer, note, now);
   if (rests_) parts_.spread.on_note(peer, note, /*settled=*/true, now);
   if (!has_begun()) return;
   const bool is_fresh = note.echo.epoch == parts_.startup.epoch();
@@ -74,6 +74,7 @@ State Service::state(Instant now) const {
   const ledger::Member* self = context_.roster->find(context_.self);
   if (self == nullptr) return State::kRemoved;
   if (is_halted()) return State::kHalted;
+  if (failover_.has_given_way()) return *failover_.state();
   if (parts_.saver.failed() || parts_.disks.origin_failed()) return State::kDiskFailed;
   if (retiring_) return State::kStopping;
   if (const std::optional<State> aside = failover_.state()) return *aside;

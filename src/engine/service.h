@@ -27,8 +27,9 @@ class Service {
   bool was_leased() const { return term_ && term_->was_leased; }
   custody::Lease::Rise renewal() const { return lease_.renewal(context_.quorum_peers); }
   bool may_be_replaced(Instant now) const {
-    return failover_.has_rival() || (was_leased() && failover_.has_other_address() &&
-                                     now - renewal().at > context_.periods.own_lease());
+    return failover_.has_rival() || failover_.has_given_way() ||
+           (was_leased() && failover_.has_other_address() &&
+            now - renewal().at > context_.periods.own_lease());
   }
   custody::Pulse first_pulse() const { return {parts_.startup.epoch(), term_ ? term_->first_counter : 0}; }
   // When a client last waited for the peers' syncs.

@@ -94,6 +94,7 @@ class TestNetwork {
     std::deque<custody::Completion> completions;
     int polls = 0, jobs = 0, bulk_jobs = 0;
     bool has_news = false;
+    std::set<MemberId> restarting;  // what it has told its transport
     // As a slow disk: its jobs take effect, but the node is not told until the test moves them to
     // `completions`.
     std::optional<custody::Executor> slow_executor;
@@ -196,9 +197,10 @@ class TestNetwork {
     node(index).engine.reset();
     node(index).liar.reset();
   }
-  // As on SIGTERM.
-  void stop(std::size_t index) {
-    (*this)[index].retire(now);
+  // As on a signal.
+  void stop(std::size_t index) { stop_with(index, Farewell::kHandingOver); }
+  void stop_with(std::size_t index, Farewell farewell) {
+    (*this)[index].retire(now, farewell);
     node(index).has_news = true;
     const Instant deadline = now + 5s;
     while (now < deadline && !(*this)[index].retired(now)) step();
@@ -460,6 +462,7 @@ class TestNetwork {
     for (custody::Completion& completion : std::exchange(node(index).completions, {})) completion(now);
     const Output output = (*this)[index].poll(now);
     for (const custody::Notice& notice : output.notices) node(index).log += notice.text + "\n";
+    node(index).restarting.insert(output.restarting.begin(), output.restarting.end());
     send(index, output.trains);
   }
 

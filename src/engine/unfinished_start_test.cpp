@@ -78,6 +78,29 @@ TEST(AnOriginAmongThree, ThatDiesWhileStartingLeavesItsCommitsReadableAtAVoterTh
 }
 
 // m1 alone remembers the commit, and m2 cannot know what it has promised.
+TEST(AVoterThatRestartsWhileRecovering, StillCountsIfItHadCaughtUp) {
+  TestNetwork network{4};
+  network.start_all();
+  network.save(0, 1, "a");
+  ASSERT_TRUE(network.run_until_committed({1, 2, 3}, 0, {"a"}));
+  ASSERT_EQ(network.commit(0, "books", {{{MemberId{0}, {2}}}}), absl::OkStatus());
+  network.kill(3);
+  network.run(1s);
+  network.wipe(0);
+  network.start(0);
+  ASSERT_TRUE(network.run_until(
+      [&] { return std::ranges::all_of(network.status(0).streams, &custody::StreamStatus::current); }));
+  network.run(100ms);  // it waits a second for the member that is away
+  ASSERT_EQ(network.state(0), custody::State::kRecovering);
+  network.kill(0);
+  network.wipe(2);
+  for (const std::size_t index : {0, 2}) network.start(index);
+  ASSERT_TRUE(network.run_until_serving(0));
+  network.save(0, 2, "b");
+  EXPECT_TRUE(network.run_until_committed({0, 1, 2}, 0, {"a", "b"}));
+  EXPECT_TRUE(absl::IsFailedPrecondition(network.resume(0, "books").status()));
+}
+
 TEST(KnownIssueOfAnUnfinishedStart, WithholdsACommitThatOnlyOneVoterRemembers) {
   TestNetwork network{4};
   network.start_all();

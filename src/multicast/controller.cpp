@@ -1,6 +1,7 @@
 #include "multicast/controller.h"
 
 #include "multicast/planning/survey.h"
+#include "multicast/repair/laggards.h"
 
 namespace tallyrun::multicast {
 
@@ -39,6 +40,7 @@ void Controller::renew_report(Instant now) {
       .lateness = host.lateness + (relaying.is_hub ? 0s : host.gather),
       .terms = relaying.is_hub ? std::optional{terms} : std::nullopt,
       .place = parts_.planner.lineup().own_place(),
+      .progress = progress_,
       .intake_limit = downlink.reason,
       .catching_up = downlink.behind,
       .muted = downlink.muted,
@@ -83,7 +85,10 @@ void Controller::replan(Instant now) {
     neighbours_planned_for_ = context_.neighbours.size();
   }
   rates_due_ = kNever;
-  if (!parts_.budget.decision().losing) parts_.reassembler.set_patience(chunk_patience(context_, now), now);
+  const DownlinkBudget::Decision& downlink = parts_.budget.decision();
+  const Duration patience =
+      downlink.left_out ? context_.timing.collapse_patience() : chunk_patience(context_, now);
+  if (!downlink.losing) parts_.reassembler.set_patience(patience, now);
   const RelayPlan& relaying = parts_.relay_planner.plan();
   parts_.relay.on_plan(parts_.planner.plan().relay_capacity, /*meets_everyone=*/relaying.is_hub,
                        /*for_others=*/relaying.is_hub && !relaying.meeting, now);
@@ -210,8 +215,10 @@ void Controller::follow_downlink(Instant now) {
   const Instant collapsed = links.downlink().last_collapse().noticed;
   if (std::exchange(downlink_collapsed_, collapsed) != collapsed)
     parts_.reassembler.revise_patience(timing.collapse_patience(), now);
-  if (now >= budget.backlog_due(timing))
+  if (now >= budget.backlog_due(timing)) {
+    progress_ = progress_of(context_, parts_.reassembler, parts_.own_end());
     budget.judge_backlog(backlog(now), std::min(links.intake(), parts_.host.intake()), timing, now);
+  }
 
   const Duration nearest =
       context_.neighbours.empty() ? 0s : context_.peer(context_.neighbours.front()).path.round_trip();
@@ -232,6 +239,8 @@ void Controller::follow_downlink(Instant now) {
 DownlinkBudget::Backlog Controller::backlog(Instant now) const {
   const Counters& counters = parts_.outbox.counters;
   return {.bytes = parts_.requester.backlog_bytes(),
+          .lag = lag_of(context_, now),
+          .has_just_returned = now - parts_.planner.plan().isolated_at < context_.timing.settling(),
           .room_bytes = parts_.reassembler.room_for_live(),
           .outgrows_memory = parts_.reassembler.is_outgrown_by(parts_.requester.backlog_bytes(), now),
           .below_floor = parts_.planner.floor().is_absent(context_.self()),

@@ -54,6 +54,7 @@ class Controller {
   // For the report.
   Duration round_trip_farthest_{};
   Rate demand_;
+  std::uint64_t progress_ = 0;
   bool respreading_ = false;
 };
 

@@ -113,6 +113,7 @@ void Handshake::accept_keys() {
   } else if (greeting.roster_version < context_->roster().version) {
     observer_.on_outdated(session->peer, session->endpoint);
   }
+  if (reply.rival && greeting.key_number != kProbeKeyNumber) observer_.on_turned_away(session->peer);
   say(encode(reply), [this] { end(absl::OkStatus()); });
 }
 

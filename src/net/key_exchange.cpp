@@ -56,7 +56,7 @@ std::shared_ptr<const ledger::Roster> with_former_members(const ledger::Roster& 
 
 KeyExchange::KeyExchange(MemberId self, Keyring& keyring, Paths& paths, Counters& counters, Complain complain,
                          HeldKeys held_keys, OnBriefed on_briefed, OnVerdict on_verdict,
-                         Names::Resolve resolver)
+                         OnTurnedAway on_turned_away, Names::Resolve resolver)
     : self_{self},
       keyring_{keyring},
       paths_{paths},
@@ -65,6 +65,7 @@ KeyExchange::KeyExchange(MemberId self, Keyring& keyring, Paths& paths, Counters
       held_keys_{std::move(held_keys)},
       on_briefed_{std::move(on_briefed)},
       on_verdict_{std::move(on_verdict)},
+      on_turned_away_{std::move(on_turned_away)},
       addresses_{loop_, std::move(resolver), std::bind_front(&KeyExchange::on_addresses, this)} {}
 
 KeyExchange::~KeyExchange() { loop_.stop(); }
@@ -369,7 +370,9 @@ std::optional<Rival> KeyExchange::rival_of(const Session& session) {
   const std::vector<Listed> listed = addresses_.listed(session.peer);
   if (listed.size() == 1 && listed.front().endpoint == session.endpoint) return std::nullopt;
   // One that is heard, but can be reached at no address, is of no more use than one that is silent.
-  if (paths_.unanswered_for(session.peer, now()) > keyring_.lease()) return std::nullopt;
+  if (paths_.unanswered_for(session.peer, now()) > keyring_.lease() &&
+      !keyring_.is_place_reserved(session.peer, now()))
+    return std::nullopt;
   return keyring_.rival_of(session, now());
 }
 
@@ -390,6 +393,10 @@ Handshake::Observer KeyExchange::observer(std::shared_ptr<const TlsContext> cont
       .on_void = std::bind_front(&Keyring::remove, &keyring_),
       .find_rival = std::bind_front(&KeyExchange::rival_of, this),
       .on_verdict = std::bind_front(&KeyExchange::on_verdict, this),
+      .on_turned_away =
+          [this](MemberId peer) {
+            if (on_turned_away_) on_turned_away_(peer);
+          },
       .on_key_refused =
           [this](MemberId peer) {
             if (on_verdict_) on_verdict_(peer, {.refuses_key = true});

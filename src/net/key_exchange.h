@@ -26,9 +26,10 @@ class KeyExchange {
   using HeldKeys = std::function<std::vector<ledger::SigningKey>()>;
   using OnBriefed = std::function<void(std::shared_ptr<const ledger::Roster> newer)>;
   using OnVerdict = std::function<void(MemberId peer, Verdict)>;
+  using OnTurnedAway = std::function<void(MemberId peer)>;
 
   KeyExchange(MemberId self, Keyring& keyring, Paths& paths, Counters& counters, Complain complain,
-              HeldKeys held_keys, OnBriefed on_briefed, OnVerdict on_verdict,
+              HeldKeys held_keys, OnBriefed on_briefed, OnVerdict on_verdict, OnTurnedAway on_turned_away,
               Names::Resolve resolver = resolve);
   ~KeyExchange();
 
@@ -79,6 +80,7 @@ class KeyExchange {
   const HeldKeys held_keys_;
   const OnBriefed on_briefed_;
   const OnVerdict on_verdict_;
+  const OnTurnedAway on_turned_away_;
 
   asio::io_context loop_{1};
   asio::ip::tcp::acceptor acceptor_{loop_};

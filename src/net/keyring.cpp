@@ -57,6 +57,16 @@ Duration Keyring::lease() {
   return lease_;
 }
 
+void Keyring::reserve_place(MemberId peer, Instant now) {
+  const std::lock_guard lock{mutex_};
+  entry(peer).incumbent.reserve(now);
+}
+
+bool Keyring::is_place_reserved(MemberId peer, Instant now) {
+  const std::lock_guard lock{mutex_};
+  return entry(peer).incumbent.is_reserved(now);
+}
+
 void Keyring::set_posture(Posture posture) {
   const std::lock_guard lock{mutex_};
   if ((std::exchange(posture_, posture) == Posture::kStandingBy) == (posture == Posture::kStandingBy)) return;
@@ -147,7 +157,10 @@ void Keyring::add(std::shared_ptr<Session> session, Instant now) {
 std::optional<Rival> Keyring::rival_of(const Session& session, Instant now) {
   const std::lock_guard lock{mutex_};
   const Peer& peer = entry(session.peer);
-  const Duration wait = peer.incumbent.wait_for(session.host, lease_, now);
+  // A reboot makes it another host, but the place is reserved for that very node.
+  Incumbent incumbent = peer.incumbent;
+  if (session.endpoint == peer.incumbent_at) incumbent.end_reservation();
+  const Duration wait = incumbent.wait_for(session.host, lease_, now);
   return wait > 0s ? std::optional{Rival{peer.incumbent_at, wait}} : std::nullopt;
 }
 

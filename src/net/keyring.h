@@ -47,6 +47,9 @@ class Keyring {
   // For so long a peer's incumbent must be silent before another of its nodes gets keys.
   void set_lease(Duration lease);
   Duration lease();
+  // That incumbent is restarting.
+  void reserve_place(MemberId peer, Instant now);
+  bool is_place_reserved(MemberId peer, Instant now);
   // A node that stands by has no sessions. So it dials whenever it has something to send.
   void set_posture(Posture posture);
   Posture posture();

@@ -44,6 +44,7 @@ struct Transport::Parts {
                  settings.held_keys,
                  settings.on_briefed,
                  settings.on_verdict,
+                 settings.on_turned_away,
                  settings.resolver},
         shards{settings.wake,
                sockets,
@@ -155,6 +156,8 @@ void Transport::set_dial_share(double share) {
 void Transport::set_lease(Duration lease) {
   if (std::exchange(parts_->lease, lease) != lease) parts_->keyring.set_lease(lease);
 }
+
+void Transport::reserve_place(MemberId peer, Instant now) { parts_->keyring.reserve_place(peer, now); }
 
 void Transport::set_posture(Posture posture) {
   if (std::exchange(parts_->posture, posture) != posture) parts_->keyring.set_posture(posture);

@@ -32,6 +32,8 @@ class Transport {
     std::function<void(std::shared_ptr<const ledger::Roster>)> on_briefed;
     // And this after each dial that a peer has answered.
     std::function<void(MemberId peer, Verdict)> on_verdict;
+    // And this when it has made a peer's second node wait.
+    std::function<void(MemberId peer)> on_turned_away;
     Names::Resolve resolver = resolve;  // of the peers' names
   };
 
@@ -56,6 +58,8 @@ class Transport {
   void set_dial_share(double share);
   // For so long a peer's node must be silent before another node of the same member is heard.
   void set_lease(Duration lease);
+  // That peer's node is restarting, so another must wait for longer.
+  void reserve_place(MemberId peer, Instant now);
   // While it stands by, nothing is sent or received. A train only causes a dial, for the peer's verdict.
   void set_posture(Posture posture);
 

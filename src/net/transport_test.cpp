@@ -66,6 +66,7 @@ class TransportTest : public testing::TestWithParam<std::size_t> {
                                   complain("",
                                            verdict.rival ? "turned away for " + *verdict.rival : "welcome");
                                 },
+                            .on_turned_away = [complain](MemberId) { complain("", "a standby waits"); },
                             .resolver = resolver_},
                            roster(), keys_[member]);
   }
@@ -368,6 +369,18 @@ TEST_P(TransportTest, WelcomesASecondNodeOnceTheFirstHasAnsweredNothingForALease
     send(0, 1, "hello"), send(1, 0, "hello"), turn(1);
     return nodes_[0]->counters().handshakes_completed > 0;
   }));
+}
+
+TEST_P(TransportTest, TurnsASecondNodeAwayWhileTheFirstRestartsAndSaysThatItWaits) {
+  roster_.members[0].other_addresses = {to_string(endpoint(3))};
+  start(0), start(1);
+  ASSERT_TRUE(reaches(0, 1));
+  nodes_[1]->set_lease(1ms);
+  nodes_[1]->reserve_place(MemberId{0}, now() + 1h);
+  listen_[0] = to_string(endpoint(3));
+  start(0);
+  EXPECT_TRUE(complains_of(0, 1, "turned away for " + to_string(endpoint(0))));
+  EXPECT_TRUE(complains_of(0, 1, "a standby waits"));
 }
 
 TEST_P(TransportTest, TellsItsNodeThatAPeerRefusesItsKey) {

@@ -132,6 +132,10 @@ absl::Status Daemon::open_transport() {
              mailbox_.post([this, peer, verdict = std::move(verdict)](Instant now) {
                engine_->on_verdict(peer, verdict, now);
              });
+           },
+       .on_turned_away =
+           [this](MemberId peer) {
+             mailbox_.post([this, peer](Instant now) { engine_->on_turned_away(peer, now); });
            }},
       roster, *key);
   TALLYRUN_TRY(transport);
@@ -203,8 +207,8 @@ void Daemon::add_keys(const std::vector<ledger::SigningKey>& keys, Instant now) 
   }
 }
 
-void Daemon::retire() {
-  mailbox_.post([this](Instant now) { engine_->retire(now); });
+void Daemon::retire(engine::Farewell farewell) {
+  mailbox_.post([this, farewell](Instant now) { engine_->retire(now, farewell); });
   const bool in_time = await([this](Instant now) { return engine_->retired(now); }, kRetireTimeMax);
   log_.write(LogLevel::kInfo, "stopping",
              in_time ? "relay duty is handed over" : "gave up handing over relay duty");
@@ -224,6 +228,7 @@ void Daemon::after_poll(const engine::Output& output, Instant now) {
   if (output.roster) follow_roster(now);
   transport_->set_lease(engine_->lease());
   transport_->set_posture(engine_->posture());
+  for (const MemberId peer : output.restarting) transport_->reserve_place(peer, now);
   follow_traffic(now);
   purger_.watch(budget_.total_bytes, now);
   if (awaited_ && awaited_->holds(now)) std::exchange(awaited_, std::nullopt)->promise.set_value();

@@ -24,7 +24,7 @@ class Daemon {
   // Takes new keys and a newer roster. The log has the outcome.
   void reload(Identity identity);
   // Admits no more batches and hands relay duty over. Returns when that is done, or takes too long.
-  void retire();
+  void retire(engine::Farewell farewell);
 
  private:
   struct Awaited {

@@ -36,7 +36,7 @@ absl::Status reload(Daemon& daemon, const std::filesystem::path& config_file) {
 absl::Status run(const std::filesystem::path& config_file) {
   const absl::StatusOr<Config> config = load_config(config_file);
   TALLYRUN_TRY(config);
-  const Signals signals{SIGTERM, SIGINT, SIGHUP};
+  const Signals signals{SIGTERM, SIGINT, SIGHUP, SIGUSR1};
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGXFSZ, SIG_IGN);  // a limit on file size is then an error, like a full disk
   allow_many_open_files();
@@ -49,11 +49,12 @@ absl::Status run(const std::filesystem::path& config_file) {
     log.write(LogLevel::kWarning, "memory_short", std::string{fits.message()});
   const absl::StatusOr<std::unique_ptr<Daemon>> daemon = Daemon::start(*config, log);
   TALLYRUN_TRY(daemon);
-  while (signals.wait() == SIGHUP) {
+  int received = signals.wait();
+  for (; received == SIGHUP; received = signals.wait()) {
     const absl::Status reloaded = reload(**daemon, config_file);
     if (!reloaded.ok()) log.write(LogLevel::kError, "reload_failed", std::string{reloaded.message()});
   }
-  (*daemon)->retire();
+  (*daemon)->retire(received == SIGUSR1 ? engine::Farewell::kHandingOver : engine::Farewell::kRestarting);
   return absl::OkStatus();
 }
 

@@ -91,6 +91,9 @@ class CatchUp {
   Epoch epoch() const { return prepare_.epoch; }
   // By its mark, its formatting or its operator, the disk has not gone back.
   bool trusts_disk() const { return trusts_disk_; }
+  // After `start`. The disk holds all its votes since it last caught up, but is still getting the rest back.
+  void resume_recovery() { trusts_disk_ = false, resumes_recovery_ = true; }
+  bool resumes_recovery() const { return resumes_recovery_; }
   // It has been shown a start of its own that its disk did not know.
   bool has_forgotten_start() const { return has_forgotten_start_; }
   // The most bytes that any voter says it holds.
@@ -202,6 +205,7 @@ class CatchUp {
   Ready ready_;
   std::uint64_t changes_ = 0, needed_ = 0, stored_ = 0, starts_seen_ = 0;
   Height synced_seen_ = 0;
+  bool resumes_recovery_ = false;
   bool is_announced_ = false, is_ready_ = false, trusts_disk_ = false, has_forgotten_start_ = false;
 };
 

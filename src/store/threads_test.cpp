@@ -1,5 +1,6 @@
 #include <atomic>
 #include <filesystem>
+#include <latch>
 #include <thread>
 
 #include "store/test_streams.h"
@@ -95,6 +96,17 @@ TEST_P(OnARealDisk, AppendsSyncsReadsTrimsAndScrubsRunTogether) {
   archive = Archive::open(posix_file_system(), settings).value();
   EXPECT_TRUE(archive->damage().empty());
   for (const TestStream& stream : streams) EXPECT_EQ(archive->extent(stream.origin).end, stream.tips.back());
+}
+
+TEST(ARealDisk, RunsTasksSideBySide) {
+  std::latch both{2};
+  std::atomic<int> ended = 0;
+  const auto meet = [&] {
+    both.arrive_and_wait();
+    ++ended;
+  };
+  posix_file_system().run_side_by_side(std::array<std::function<void()>, 2>{meet, meet});
+  EXPECT_EQ(ended, 2);
 }
 
 }  // namespace

@@ -91,6 +91,15 @@ class HostileFlood : public testing::Test {
     });
   }
 
+  // For `done`: the victim's status shows a commit since it was first asked, so in the midst of the flood.
+  std::function<bool()> commits_more() const {
+    return [this, first = std::optional<std::uint64_t>{}]() mutable {
+      const std::uint64_t next = status().members(index_of(kBystander)).next_committed();
+      if (!first) first = next;
+      return next > *first;
+    };
+  }
+
   bool keeps_to_its_memory() { return peak_memory() < kMemoryBytes || !kJudgesMemory; }
   v1::NodeStatus status() const { return network.api(index_of(kVictim)).status().value(); }
 
@@ -151,25 +160,25 @@ TEST_F(HostileFlood, OfHeartbeatsAndNotes) {
 
 // The three honest members are just a quorum, so the victim needs every one of their votes.
 TEST_F(HostileFlood, OfFalseVotesAndQuestionsAboutCommits) {
-  const auto committed = [&] { return status().members(index_of(kBystander)).next_committed(); };
   Random random{1};
   const auto height = [&] { return random.next() >> (random.chance(0.8) ? 56 : random.below(64)); };
-  const std::uint64_t before = committed();
-  endure("votes", kManyFrames, [&] {
-    quorum::VoteFrame frame{.epoch = random.below(2)};
-    while (frame.entries.size() < 50) {
-      frame.entries.push_back({static_cast<quorum::Entry::Kind>(random.below(3)), random.chance(0.5),
-                               member_at(random.below(5)), static_cast<quorum::Mac>(random.next()),
-                               height()});
-    }
-    Bytes text;
-    Writer out{text};
-    write_votes(out, frame);
-    rogue->send(multicast::ControlMessage{.kind = multicast::ControlMessage::Kind::kVotes, .body = text});
-    rogue->send(
-        custody::Message{custody::SignatureRequest{random.next(), kVictim, 2, 0, {height(), height()}}});
-  });
-  EXPECT_GT(committed(), before);
+  endure(
+      "votes", kManyFrames,
+      [&] {
+        quorum::VoteFrame frame{.epoch = random.below(2)};
+        while (frame.entries.size() < 50) {
+          frame.entries.push_back({static_cast<quorum::Entry::Kind>(random.below(3)), random.chance(0.5),
+                                   member_at(random.below(5)), static_cast<quorum::Mac>(random.next()),
+                                   height()});
+        }
+        Bytes text;
+        Writer out{text};
+        write_votes(out, frame);
+        rogue->send(multicast::ControlMessage{.kind = multicast::ControlMessage::Kind::kVotes, .body = text});
+        rogue->send(
+            custody::Message{custody::SignatureRequest{random.next(), kVictim, 2, 0, {height(), height()}}});
+      },
+      commits_more());
 }
 
 TEST_F(HostileFlood, OfFalseReleasesAndClaimsToKeep) {
@@ -188,35 +197,35 @@ TEST_F(HostileFlood, OfFalseReleasesAndClaimsToKeep) {
 
 // All are truly signed: ever higher epochs, and promises with tips and epochs that nobody has.
 TEST_F(HostileFlood, OfStartsAndFalseAnswers) {
-  const auto committed = [&] { return status().members(index_of(kBystander)).next_committed(); };
   ASSERT_TRUE(eventually([&] { return rogue->flush(), rogue->heard().question.streams > 0; }));
   const ledger::SigningKey& key = rogue->identity().keys.front();
   const ledger::NetworkId& id = rogue->identity().roster->network;
   quorum::Prepare start{kRogue};
-  const std::uint64_t before = committed();
-  endure("starts", kManyFrames, [&] {
-    quorum::Question question = rogue->heard().question;
-    const std::vector<std::uint64_t> boasts(question.streams, UINT64_MAX - ++start.epoch);
-    quorum::Promise promise{{boasts.front(), boasts.front()}};
-    promise.signature = key.sign(promise.digest(id, question.prepare, question.configuration));
-    rogue->send(
-        custody::Message{quorum::Answer{question.round,
-                                        start.epoch,
-                                        0,
-                                        {UINT32_MAX, true},
-                                        promise,
-                                        ledger::Tip{.offset = boasts.front(), .height = boasts.front()},
-                                        {},
-                                        boasts,
-                                        std::vector(boasts.size(), quorum::Standing::kCurrent),
-                                        std::vector<quorum::Mac>(boasts.size()),
-                                        boasts}});
-    start.signature = key.sign(start.digest(id));
-    question.prepare = start;
-    question.wants_promise = question.wants_hashes = true;
-    rogue->send(custody::Message{question});
-  });
-  EXPECT_GT(committed(), before);
+  endure(
+      "starts", kManyFrames,
+      [&] {
+        quorum::Question question = rogue->heard().question;
+        const std::vector<std::uint64_t> boasts(question.streams, UINT64_MAX - ++start.epoch);
+        quorum::Promise promise{{boasts.front(), boasts.front()}};
+        promise.signature = key.sign(promise.digest(id, question.prepare, question.configuration));
+        rogue->send(
+            custody::Message{quorum::Answer{question.round,
+                                            start.epoch,
+                                            0,
+                                            {UINT32_MAX, true},
+                                            promise,
+                                            ledger::Tip{.offset = boasts.front(), .height = boasts.front()},
+                                            {},
+                                            boasts,
+                                            std::vector(boasts.size(), quorum::Standing::kCurrent),
+                                            std::vector<quorum::Mac>(boasts.size()),
+                                            boasts}});
+        start.signature = key.sign(start.digest(id));
+        question.prepare = start;
+        question.wants_promise = question.wants_hashes = true;
+        rogue->send(custody::Message{question});
+      },
+      commits_more());
   EXPECT_TRUE(eventually([&] { return status().state() == "serving"; }));
 }
 

@@ -229,7 +229,7 @@ void Attestations::poll() {
       std::ranges::count(context_.archive.damage(), context_.self, &store::Damage::origin) == 0)
     return;
   if (const std::optional<quorum::Seat> seat = voting_.configuration().seat_of(context_.self))
-    tally_.set_own(*seat, standing >= Standing::kIntact);
+    tally_.set_own(*seat, standing >= Standing::kIntact && !catch_up_.resumes_recovery());
   if (tally_.judge(voting_.configuration(), [](auto&&...) { return true; }) ==
       quorum::Tally::Verdict::kTooFew)
     return;

@@ -39,7 +39,9 @@ class Attestations {
 
   // A quorum has said, in this epoch, which it has.
   bool has_heard_quorum() const { return heard_in_ > 0 && heard_in_ == epoch(); }
-  bool is_disk_intact() const { return catch_up_.standing(context_.self) == quorum::Standing::kIntact; }
+  bool is_disk_intact() const {
+    return catch_up_.standing(context_.self) == quorum::Standing::kIntact && !catch_up_.resumes_recovery();
+  }
   // It is, or it was until the node became current, and no voter has shown otherwise.
   bool was_disk_intact() const {
     return !lost_ && (is_disk_intact() || (catch_up_.trusts_disk() &&

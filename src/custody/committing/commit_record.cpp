@@ -11,6 +11,12 @@ CommitsRecord recall(const Context& context, Store store) {
   return parse_record<CommitsRecord>(context.recall(CommitsRecord::kName, store)).value_or(CommitsRecord{});
 }
 
+std::uint64_t heights_in_all(const CommitsRecord& record) {
+  std::uint64_t sum = 0;
+  for (const auto& [origin, tip] : record.points) sum += tip.height;
+  return sum;
+}
+
 absl::Status reserve_for(std::size_t streams, store::Archive& archive) {
   constexpr std::size_t kBytesOfEach = 96;
   if (absl::IsNotFound(archive.get(CommitsRecord::kName, Store::kReplicas).status()))
@@ -26,6 +32,7 @@ CommitRecord::CommitRecord(const Context& context, OnWritten on_written)
     if (tip.height <= context.archive.extent(origin).durable.height) raise(origin, tip);
   }
   for (const auto& [origin, tip] : record_.points) written_[origin] = tip.height;
+  stored_in_all_ = heights_in_all(record_);
 }
 
 ledger::Tip CommitRecord::of(MemberId origin) const {
@@ -43,6 +50,7 @@ void CommitRecord::forget(MemberId origin) {
   latest_ += record_.points.erase(origin);
   for (Points* points : {&raised_, &storing_, &storing_beside_log_}) points->erase(origin);
   written_[origin] = 0;
+  stored_in_all_ = std::min(stored_in_all_, heights_in_all(record_));
 }
 
 void CommitRecord::reserve() {
@@ -57,16 +65,17 @@ void CommitRecord::poll(Instant now) {
   if (now < next_deadline()) return;
   is_storing_ = true;
   storing_ = std::exchange(raised_, {});
-  store_at_ = now + context_.periods.between_replica_syncs();
+  store_at_ = now + context_.periods.between_commit_records();
   context_.run(
       Executor::kCommits,
       [&archive = context_.archive, record = encode_record(record_)] {
-        return archive.put(CommitsRecord::kName, record, Store::kReplicas);
+        return archive.put(CommitsRecord::kName, record, Store::kReplicas, store::Haste::kQuick);
       },
-      [this, version = latest_](const absl::Status& status, Instant then) {
+      [this, version = latest_, in_all = heights_in_all(record_)](const absl::Status& status, Instant then) {
         is_storing_ = false;
         if (status.ok()) {
           stored_ = version;
+          stored_in_all_ = std::min(in_all, heights_in_all(record_));
           return on_write_ended(storing_);
         }
         store_at_ = then + context_.periods.heartbeat;

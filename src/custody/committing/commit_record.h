@@ -27,6 +27,8 @@ class CommitRecord {
   void reserve();
 
   bool is_written(MemberId origin, const ledger::Tip& tip) const { return tip.height <= written_.of(origin); }
+  // The sum of the heights that a start would find, at the least.
+  std::uint64_t stored_in_all() const { return stored_in_all_; }
   Version version() const { return latest_; }
   bool is_stored(Version version) const { return version <= stored_; }
 
@@ -46,6 +48,7 @@ class CommitRecord {
   MemberMap<std::uint64_t> written_;  // heights
   Points raised_, storing_, storing_beside_log_;
   Version latest_ = 0, stored_ = 0;
+  std::uint64_t stored_in_all_ = 0;
   ledger::Tip own_at_last_tick_;
   bool is_storing_ = false, is_storing_beside_log_ = false;
   Instant store_at_ = kLongAgo;

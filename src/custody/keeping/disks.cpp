@@ -38,22 +38,27 @@ void Disks::make_round(Store store, Instant now) {
   Gauge& gauge = gauge_of(store);
   gauge.working = true;
   const Duration span = now - std::exchange(gauge.rounded_at, now);
-  // Every byte is read about once a day.
+  // Every byte is read about once a day, if the disk has the time, and in any case once a month.
+  const std::size_t daily = gauge.usage.used_bytes / (24h / period_of(gauge));
   const auto scrub_bytes =
-      std::max<std::size_t>(256 << 10, gauge.usage.used_bytes / (24h / period_of(gauge)));
+      std::max<std::size_t>(256 << 10, std::clamp(gauge.scrub_bytes_max, daily / 30, daily));
 
   context_.run(
       upkeep_of(store),
       [&archive = context_.archive, store, scrub_bytes] {
-        archive.sync(store).IgnoreError();  // a failure shows in the gauge
+        archive.settle(store).IgnoreError();  // a failure shows in the gauge
+        archive.sync(store, store::Haste::kQuick).IgnoreError();
         archive.plan(store);
         const bool is_untidy = tidy(archive, store).has_value();
         archive.scrub(store, scrub_bytes);
         return std::pair{archive.usage(store), is_untidy};
       },
-      [this, store, span](const std::pair<store::Usage, bool>& outcome, Instant then) {
+      [this, store, span, now, scrub_bytes](const std::pair<store::Usage, bool>& outcome, Instant then) {
         const auto& [usage, is_untidy] = outcome;
         gauge_of(store).working = false;
+        // Syncs are late while the scrub reads, so a round should take an eighth of the time at most.
+        const double spare = ratio(context_.periods.background() / 8, std::max<Duration>(then - now, 1ms));
+        gauge_of(store).scrub_bytes_max = static_cast<std::size_t>(spare * static_cast<double>(scrub_bytes));
         read_gauge(store, usage, span);
         if (is_untidy && !std::exchange(gauge_of(store).tidying, true)) go_on_tidying(store, then);
       });
@@ -86,6 +91,7 @@ void Disks::read_gauge(Store store, const store::Usage& usage, Duration span) {
   gauge.is_at_rest =
       usage.used_bytes == gauge.usage.used_bytes && !usage.is_full && context_.archive.unreadable().empty();
   gauge.usage = usage;
+  space_most_ = std::max(space_most_, space());
   const absl::Status failure = context_.archive.failure(store);
   if (failure.ok() || std::exchange(gauge.failed, true)) return;
   outbox_.alarm("disk",
@@ -96,6 +102,15 @@ void Disks::read_gauge(Store store, const store::Usage& usage, Duration span) {
 bool Disks::is_nearly_full() const {
   const store::Usage& usage = origin_.usage;
   return usage.is_full || usage.free_bytes < std::min<std::uint64_t>(usage.used_bytes / 16, 64 << 20);
+}
+
+// It stays the same while the stores grow, also if they share a disk.
+std::uint64_t Disks::space() const {
+  return origin_.usage.free_bytes + origin_.usage.used_bytes + replicas_.usage.used_bytes;
+}
+
+bool Disks::is_crowded_out() const {
+  return space_most_ - space() > (space_most_ - replicas_.usage.used_bytes) / 8;
 }
 
 void Disks::report(Status& status) const {

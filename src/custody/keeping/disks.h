@@ -19,6 +19,8 @@ class Disks {
 
   // The last of the origin log's disk is kept for records and mending, without which nothing is trimmed.
   bool is_nearly_full() const;
+  // Since the start, other programs have taken much of the origin log's disk.
+  bool is_crowded_out() const;
   bool origin_failed() const { return origin_.failed; }
   bool are_replicas_stalled(Instant now) const;
   void report(Status& status) const;
@@ -30,6 +32,7 @@ class Disks {
     bool failed = false;
     Instant rounded_at = kLongAgo;
     Instant tidy_at = kNever;
+    std::size_t scrub_bytes_max = 0;  // in the next round
     bool working = false, tidying = false;
     bool is_at_rest = false;  // it has room, its last round found it unchanged, and no read is to be repeated
   };
@@ -39,11 +42,13 @@ class Disks {
   Instant due(const Gauge& gauge) const;
   void make_round(store::Store store, Instant now);
   void go_on_tidying(store::Store store, Instant now);
+  std::uint64_t space() const;
   void read_gauge(store::Store store, const store::Usage& usage, Duration span);
 
   const Context& context_;
   Outbox& outbox_;
   Gauge origin_, replicas_;
+  std::uint64_t space_most_ = 0;
 };
 
 }  // namespace tallyrun::custody

@@ -89,17 +89,23 @@ void Standings::begin(Instant now) {
   is_alone_and_unproven_ =
       context_.other_voters.empty() && (mark ? mark->is_alone_and_unproven : disk.own.epoch > 0);
   const bool is_emptied = disk.own.epoch > 0 && context_.archive.opening().replicas.empty;
-  const bool is_old = was_recovering_ || is_emptied ||
+  const bool resumes_recovery = disk.own.recovering && !is_behind_mark_ && mark && mark->is_recovering &&
+                                context_.roster->find(context_.self) != nullptr;
+  const bool is_old = (was_recovering_ && !resumes_recovery) || is_emptied ||
                       !volume_.bears(mark ? mark->volume : disk.voting.volume) ||
                       replicated_in_all() < (mark ? mark->synced : disk.voting.synced);
   VotingMemory& memory = memory_.change(kNever);
   memory.volume = is_old ? VolumeLabel{random_.next()} : volume_.label();
   const bool is_newcomer = state.version == 0 && !context_.roster->chain().front()->find(context_.self);
-  has_gone_back_ = memory.has_gone_back |= is_old || is_newcomer || (mark && mark->has_gone_back);
+  // It has forgotten no vote then, but may have given a cut beyond those that it remembers.
+  const bool has_lost_commits = mark && commits_.record().stored_in_all() < mark->committed;
+  has_gone_back_ = memory.has_gone_back |=
+      is_old || was_recovering_ || is_newcomer || has_lost_commits || (mark && mark->has_gone_back);
   const Standing proven = mark ? std::min(mark->most, Standing::kIntact) : Standing::kUnproven;
   // A removed member never catches up, so its own stream and its consumers must not fall with its replicas.
   const bool spares_log = is_old && !was_recovering_ && context_.roster->find(context_.self) == nullptr;
   catch_up_.start(state, is_old && !spares_log ? Standing::kBehind : proven, disk.own.epoch);
+  if (resumes_recovery) catch_up_.resume_recovery();
   for (const MemberId origin : context_.origins) {
     if (spares_log) catch_up_.forget_votes(origin);
   }
@@ -199,10 +205,12 @@ void Standings::store(Instant now) {
                   memory_.keeper().stored().writes,
                   context_.archive.extent(context_.self).durable.offset,
                   memory.synced,
+                  commits_.record().stored_in_all(),
                   lowest_unstored(memory.state, memory_.stored().state),
                   memory.volume,
                   memory.has_gone_back,
-                  is_alone_and_unproven_};
+                  is_alone_and_unproven_,
+                  was_recovering_};
   if (std::exchange(mark_, mark) != mark) slate_.write(encode_struct(mark));
 }
 

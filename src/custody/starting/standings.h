@@ -56,10 +56,12 @@ class Standings {
     quorum::Epoch epoch = 0, next_epoch = 0;  // either
     std::uint64_t writes = 0;                 // of the Memory
     Offset log_end = 0;
-    quorum::Height synced = 0;  // of all replicas together
-    quorum::Standing most{};    // no stream stands higher, whatever the disk says
+    quorum::Height synced = 0;     // of all replicas together
+    quorum::Height committed = 0;  // likewise
+    quorum::Standing most{};       // no stream stands higher, whatever the disk says
     VolumeLabel volume;
     bool has_gone_back = false, is_alone_and_unproven = false;
+    bool is_recovering = false;  // and `most` allows for that
 
     bool operator==(const Mark&) const = default;
   };

@@ -19,7 +19,9 @@ enum Flag : std::uint16_t {
   kSaved = 32,
   kWantsSaved = 64,
   kOrphans = 128,
-  kExtensions = 512
+  kExtensions = 512,
+  kRestarts = 4096,
+  kStandby = 8192
 };
 
 enum Extension : std::uint8_t { kTime = 1, kEchoedTime = 2 };
@@ -31,7 +33,8 @@ std::uint64_t flags_of(const Note& note) {
   return flag(note.hurry, kHurry) | flag(note.settled, kSettled) | flag(note.final, kFinal) |
          flag(note.saved.has_value(), kSaved) | flag(note.wants_saved, kWantsSaved) |
          flag(note.is_witness, kWitness) | flag(note.underway, kUnderway) | flag(note.has_orphans, kOrphans) |
-         flag(has_extensions(note), kExtensions);
+         flag(has_extensions(note), kExtensions) | flag(note.restarts, kRestarts) |
+         flag(note.has_standby, kStandby);
 }
 
 }  // namespace
@@ -71,6 +74,8 @@ std::optional<Note> parse_note(ByteView bytes) {
   note.consumed = note.held.next - reader.varint(note.held.next);
   note.underway = has(kUnderway);
   note.has_orphans = has(kOrphans);
+  note.restarts = has(kRestarts);
+  note.has_standby = has(kStandby);
   note.floor_held = reader.varint();
   note.is_witness = has(kWitness);
   note.wants_saved = has(kWantsSaved);

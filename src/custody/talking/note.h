@@ -33,9 +33,10 @@ struct Note {
   std::uint64_t floor = 0, proposal = 0;  // their heights, or zero
   // The first sequence that it has not saved. Only once it has settled, and if asked or with `final`.
   std::optional<ledger::Sequence> saved;
-  bool final = false;    // it is leaving, and will save no more
-  bool settled = false;  // its start has: it knows where its stream goes on
-  bool hurry = false;    // somebody waits: reply at once
+  bool final = false;     // it is leaving, and will save no more
+  bool settled = false;   // its start has: it knows where its stream goes on
+  bool hurry = false;     // somebody waits: reply at once
+  bool restarts = false;  // it is stopping, and its standby should wait for it
 
   // Of the recipient and its stream.
   Pulse echo;                     // the highest in the recipient's present epoch
@@ -46,6 +47,7 @@ struct Note {
   bool is_witness = false;  // it has been a member for as long, and has never lost its disk
   // Its height, if that is more than the recipient has named.
   std::uint64_t floor_held = 0;
+  bool has_standby = false;  // another of its nodes has lately asked for its place
   bool has_orphans = false;  // it may have blocks to hand back
 
   // The latest time of the sender's blocks, if all are trimmed or about to be. Only with `proposal` or

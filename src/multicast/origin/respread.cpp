@@ -13,9 +13,11 @@ constexpr std::size_t kPeersMin = 3;         // among fewer, relays save nothing
 
 void Respread::on_plan(Offset own_end, Instant now) {
   const Offset end = std::min(context_.vouched(&Peer::held_end, now), own_end);
+  if (!context_.hears_majority(now)) cut_off_at_ = now;
   if (end > held_end_) {
     held_end_ = end;
-    held_grew_ = now;
+    // The first news after a cut is of what they got before it.
+    if (now - cut_off_at_ > context_.timing.news_delay()) held_grew_ = now;
     first_asker_.reset();
   }
   if (held_end_ >= own_end || context_.neighbours.empty()) all_held_at_ = now;

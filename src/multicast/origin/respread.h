@@ -36,7 +36,7 @@ class Respread {
   const Context& context_;
   Dispatcher& dispatcher_;
   Offset held_end_ = 0;  // as far as that is vouched for
-  Instant held_grew_ = kLongAgo, all_held_at_ = kLongAgo;
+  Instant held_grew_ = kLongAgo, all_held_at_ = kLongAgo, cut_off_at_ = kLongAgo;
   Range stuck_tail_;
   std::map<MemberId, Range> asked_;  // by each member's last requests, without a gap
   std::optional<MemberId> first_asker_;

@@ -56,6 +56,18 @@ TEST_F(Respreading, BeginsAlsoIfMembersAskForOneDatagramAfterAnotherButNotForSca
   EXPECT_TRUE(respread.running());
 }
 
+TEST_F(Respreading, BeginsAtOnceAfterACutThoughTheFirstNewsIsOfMoreThatIsHeld) {
+  const Instant back = kStart + 5s;
+  respread.on_plan(kOwnEnd, back - context.timing.heartbeat);
+  for (const MemberId peer : {kBob, kCarol, kDave}) {
+    context.peer(peer).reported = back;
+    context.peer(peer).held_end = 1000;
+  }
+  respread.on_plan(kOwnEnd, back);
+  for (const MemberId from : {kBob, kCarol}) respread.on_request(from, {1000, 21'000}, kOwnEnd, back);
+  EXPECT_TRUE(respread.running());
+}
+
 TEST_F(Respreading, IsNotPreventedByOneMembersWordThatItHoldsAll) {
   context.peer(kDave).held_end = kOwnEnd;
   respread.on_plan(kOwnEnd, kStart);

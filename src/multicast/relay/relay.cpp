@@ -1,5 +1,4 @@
 #include "multicast/relay/relay.h"
-#include "base/experiment.h"
 
 namespace tallyrun::multicast {
 namespace {
@@ -26,7 +25,7 @@ RelayState Relay::state(Instant now) const { return {queue(), taken_.rate(now) /
 // round trip, and the network one copy.
 bool Relay::is_slower_than_retry(MemberId origin) const {
   const Timing& timing = context_.timing;
-  const Duration retry = context_.peer(origin).path.round_trip() + queue_common_ + scaled(timing.one_way(), KNOB("BACK", 1));
+  const Duration retry = context_.peer(origin).path.round_trip() + queue_common_ + timing.one_way();
   return step() > timing.fan_out_round() && queue() > step() && queue() + step() > retry;
 }
 

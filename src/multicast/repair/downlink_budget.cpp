@@ -9,8 +9,8 @@ namespace {
 constexpr double kUse = 0.95;
 constexpr double kUseSearching = 1.5;
 constexpr double kLiveMin = 0.35;  // however short of memory this node is
-// A node that is far behind may take this many times as long to catch up as it was away. It slows the origins
-// only as far as that needs.
+// A node that is far behind, and that commits wait for, may take this many times as long to catch up as it
+// was away. It slows the origins only as far as that needs.
 constexpr double kCatchUpPerAbsence = 4.0 / 3;
 constexpr double kLiveCatchingUp = kUse * kCatchUpPerAbsence / (1 + kCatchUpPerAbsence);
 constexpr double kRepairsMin = 0.1;  // or a lost datagram would wait for a lull
@@ -30,12 +30,23 @@ void DownlinkBudget::judge_backlog(const Backlog& backlog, Rate intake, const Ti
   // Live chunks that we could not keep would only take the downlink from the repairs.
   const bool overflows = backlog.dropped_bytes != std::exchange(backlog_, backlog).dropped_bytes;
   const bool will_overflow = fitting_part(static_cast<double>(backlog.room_bytes), backlog.bytes) < kLiveMin;
-  muted_ = backlog.below_floor || (backlog.outgrows_memory && (muted_ || overflows || will_overflow));
+  // A shorter lag is made up for at once, since the origins' waiting batches can make up for that in turn.
+  // So is what the relays leave out until they hear that a laggard is level, or it would become one again.
+  const Duration brief = !is_laggard_ && now - lagged_at_ < timing.settling() ? 2s : 500ms;
+  const bool lags_far = static_cast<double>(backlog.lag.bytes) > intake.bytes_in(brief);
+  is_laggard_ =
+      lags_far ? behind_ || backlog.has_just_returned : is_laggard_ && behind_ && backlog.lag.bytes > 0;
+  muted_ = backlog.below_floor || is_laggard_ ||
+           (backlog.outgrows_memory && (muted_ || overflows || will_overflow));
 
   if (!fetches_all()) supply_limit_ = kUnlimited;
   const double tolerated = std::min(intake, supply_limit_).bytes_in(timing.backlog_tolerated(behind_));
   judge_holders(intake, std::exchange(behind_, static_cast<double>(backlog.bytes) > tolerated), timing, now);
   judged_at_ = now;
+}
+
+double DownlinkBudget::live_part_catching_up() const {
+  return is_laggard_ ? 1 - backlog_.lag.part : kLiveCatchingUp;
 }
 
 // A node that must fetch everything gets no more than it can ask for and its holders can spare, whatever its
@@ -55,10 +66,17 @@ void DownlinkBudget::judge_holders(Rate intake, bool was_behind, const Timing& t
   if (mark_.bytes > 0) {
     const Duration span = now - marked_at_;
     if (span < timing.backlog_trend()) return;
-    const Rate received = Rate::of(static_cast<double>(backlog_.received_bytes - mark_.received_bytes), span);
+    // A muted relay keeps none of its first hops.
+    const auto kept = [](const Backlog& it) {
+      return static_cast<double>(it.received_bytes) - static_cast<double>(it.dropped_bytes);
+    };
+    const Rate received = Rate::of(kept(backlog_) - kept(mark_), span);
     const Rate gain = Rate::of(static_cast<double>(mark_.bytes) - static_cast<double>(backlog_.bytes), span);
-    const Rate affordable = std::max(received * (kLiveCatchingUp / kUse), intake * kSupplyMin);
-    supply_limit_ = gain < received * kGainMin ? affordable : std::max(supply_limit_, affordable);
+    const double part = is_laggard_ ? 1 - backlog_.lag.part : kLiveCatchingUp / kUse;
+    const Rate affordable = std::max(received * part, intake * kSupplyMin);
+    supply_limit_ = gain < received * (is_laggard_ ? backlog_.lag.part / 2 : kGainMin)
+                        ? affordable
+                        : std::max(supply_limit_, affordable);
   }
   mark_ = backlog_;
   marked_at_ = now;
@@ -109,14 +127,20 @@ const DownlinkBudget::Decision& DownlinkBudget::decide(const Inputs& inputs, con
   const Rate intake = std::min(inputs.link, inputs.host);
   const Duration age = now - inputs.collapsed,
                  felt_age = age - timing.one_way();  // once the others have heard
-  const bool clearing = age < timing.clearing(behind_);
+  // Nothing comes unasked to a laggard, so it has only to ask for less.
+  const bool clearing = !is_laggard_ && age < timing.clearing(behind_);
+  // What a laggard was asking for was mostly the live streams, which now come by themselves again.
+  if (is_laggard_) lagged_at_ = now;
+  const bool has_lagged = now - lagged_at_ < timing.metering_delay();
+  const Rate asking = has_lagged ? std::min(inputs.asking, intake * kRepairsMin) : inputs.asking;
   // A muted node relieves its host by asking for less. If that lasts, the supply limit shows it.
-  const Rate beside_backlog = muted_ ? std::min(supply_limit_, inputs.link * kLiveCatchingUp)
-                                     : live_beside_backlog(intake, inputs.asking, timing);
+  const Rate beside_backlog = muted_ ? std::min(supply_limit_, inputs.link * live_part_catching_up())
+                                     : live_beside_backlog(intake, asking, timing);
   const Rate wanted = clearing ? std::min(beside_backlog, intake * kLiveMin) : beside_backlog;
   // Repairs give way before we report less than the floor.
   const Rate live = std::max(wanted, std::min({inputs.floor * kFloorMargin, intake, wanted / kLiveMin}));
-  const IntakeLimit reason = live >= inputs.link * kEveryday        ? IntakeLimit::kLink
+  const bool is_everyday = live >= inputs.link * kEveryday && !is_laggard_;
+  const IntakeLimit reason = is_everyday                            ? IntakeLimit::kLink
                              : clearing                             ? IntakeLimit::kCollapse
                              : intake - live < inputs.link - intake ? IntakeLimit::kHost
                                                                     : IntakeLimit::kBacklog;
@@ -126,7 +150,8 @@ const DownlinkBudget::Decision& DownlinkBudget::decide(const Inputs& inputs, con
                                                     .behind = behind_,
                                                     .muted = muted_,
                                                     .flooded = age < timing.withholding(),
-                                                    .losing = felt_age < timing.clearing(false)});
+                                                    .losing = felt_age < timing.clearing(false),
+                                                    .left_out = now - lagged_at_ < timing.slowing()});
 
   // Below the floor no origin fills the link, so only more repairs can show that it has grown again.
   const bool searches =
@@ -135,8 +160,9 @@ const DownlinkBudget::Decision& DownlinkBudget::decide(const Inputs& inputs, con
   const double freed = !is_freed ? 0 : felt_age < timing.withholding() ? kUse : kUse - kLiveMin;
   // Nothing comes unasked to a muted node, so it needs no room for bursts.
   const double use = searches ? kUseSearching : muted_ && !backlog_.below_floor ? 1 : kUse;
-  decision_.repairs =
-      std::max(intake * use - live_expected(inputs, timing, now), intake * std::max(freed, kRepairsMin));
+  const Rate usable = is_laggard_ ? std::min(intake * use, backlog_.lag.supply) : intake * use;
+  decision_.repairs = std::max(usable - live_expected(inputs, timing, now),
+                               (is_laggard_ ? usable : intake) * std::max(freed, kRepairsMin));
 
   // When the live rate falls below the plan, the link's buffer cannot wait for the next heartbeats.
   const bool falls = live * kNoise < live_told_ && live < inputs.planned;

@@ -7,12 +7,14 @@
 //   collapse  a sudden fall of the link, after which a round trip of data is still coming at the old rate
 //
 // Repairs get what the live streams will leave. A node that cannot keep even those mutes the relays, and
-// fetches everything. See journal/sharing-a-downlink.md.
+// fetches everything. So does a laggard (laggards.h), which leaves the origins nearly all of its link.
+// See journal/sharing-a-downlink.md.
 #pragma once
 
 #include <deque>
 
 #include "measure/meter.h"
+#include "multicast/repair/laggards.h"
 #include "multicast/state/timing.h"
 #include "multicast/wire/report.h"
 
@@ -30,8 +32,10 @@ class DownlinkBudget {
     Duration answer_time{};  // of the nearest holder
   };
   struct Backlog {
-    std::uint64_t bytes = 0;       // missing and overdue
-    std::uint64_t room_bytes = 0;  // for live chunks, which must be kept until those are in
+    std::uint64_t bytes = 0;  // missing and overdue
+    Lag lag;
+    bool has_just_returned = false;  // and may not know yet what is missing
+    std::uint64_t room_bytes = 0;    // for live chunks, which must be kept until those are in
     bool outgrows_memory = false;
     bool below_floor = false;
     bool reaches_few = false;                             // some members, but under half
@@ -41,9 +45,10 @@ class DownlinkBudget {
     Rate live, repairs;
     IntakeLimit reason = IntakeLimit::kLink;  // for the live rate
     bool behind = false, muted = false;
-    bool flooded = false;  // the relays should only announce what they would have sent
-    bool losing = false;   // a gap is a loss, and not a chunk on a slower way
-    bool urgent = false;   // this differs so much from the last that it cannot wait for a heartbeat
+    bool flooded = false;   // the relays should only announce what they would have sent
+    bool losing = false;    // a gap is a loss, and not a chunk on a slower way
+    bool left_out = false;  // likewise, since the relays are not sending to this node yet
+    bool urgent = false;    // this differs so much from the last that it cannot wait for a heartbeat
   };
 
   void on_live_bytes(std::size_t bytes) { live_bytes_ += bytes; }
@@ -62,6 +67,7 @@ class DownlinkBudget {
   };
 
   bool fetches_all() const { return muted_ || backlog_.reaches_few; }
+  double live_part_catching_up() const;
   void judge_holders(Rate intake, bool was_behind, const Timing& timing, Instant now);
   Rate live_beside_backlog(Rate intake, Rate asking, const Timing& timing) const;
   Rate live_expected(const Inputs& inputs, const Timing& timing, Instant now);
@@ -69,8 +75,8 @@ class DownlinkBudget {
   Decision decision_;
 
   Backlog backlog_;
-  Instant judged_at_ = kLongAgo;
-  bool behind_ = false, muted_ = false;
+  Instant judged_at_ = kLongAgo, lagged_at_ = kLongAgo;
+  bool behind_ = false, muted_ = false, is_laggard_ = false;
   // What it really gets while it fetches all, as measured since the mark.
   Rate supply_limit_ = kUnlimited;
   Backlog mark_;

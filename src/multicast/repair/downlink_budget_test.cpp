@@ -105,6 +105,46 @@ TEST_F(Budget, FarBehindItMutesAtOnceAndLeavesTheOriginsOverHalfOfItsLink) {
   EXPECT_EQ(budget.decision().live, decision.live) << "its own repairs must not push the live streams down";
 }
 
+TEST_F(Budget, LeftBehindByAQuorumItFetchesAllAndLeavesTheOriginsNearlyItsWholeLink) {
+  backlog.bytes = bytes_in(2s);
+  backlog.lag = {.bytes = backlog.bytes, .part = 0.05};
+  inputs.asking = kLink;
+  const auto decision = pass(2s);
+  EXPECT_TRUE(decision.muted && decision.left_out);
+  EXPECT_EQ(decision.live, kLink * 0.95);
+  EXPECT_EQ(decision.repairs, kLink);
+
+  backlog.lag.supply = kLink / 3;
+  inputs.collapsed = now;
+  EXPECT_EQ(pass(100ms).repairs, kLink / 3);
+  EXPECT_EQ(budget.decision().live, decision.live);
+}
+
+TEST_F(Budget, DoesNotSlowTheOriginsForWhatItWasAskingAsALaggard) {
+  backlog.bytes = bytes_in(2s);
+  backlog.lag = {.bytes = backlog.bytes, .part = 0.05};
+  inputs.asking = kLink;
+  pass(2s);
+  backlog.bytes = backlog.lag.bytes = 0;
+  EXPECT_FALSE(pass(100ms).muted);
+  EXPECT_GT(budget.decision().live / kLink, 0.89);
+  backlog.bytes = backlog.lag.bytes = bytes_in(1s);
+  EXPECT_FALSE(pass(1s).muted) << "the relays have left that out meanwhile";
+}
+
+// As when one of its streams is halted.
+TEST_F(Budget, IsNoLaggardForALagThatItCannotFetch) {
+  backlog.lag = {.bytes = bytes_in(60s), .part = 0.05};
+  EXPECT_FALSE(pass(1s).muted);
+}
+
+TEST_F(Budget, AsALaggardThatGainsNothingReportsALittleLessThanItFetches) {
+  backlog.bytes = bytes_in(10s);
+  backlog.lag = {.bytes = backlog.bytes, .part = 0.05};
+  for (int step = 0; step < 60; ++step, pass(100ms)) backlog.received_bytes += bytes_in(100ms) / 2;
+  EXPECT_NEAR(budget.decision().live / kLink, 0.475, 0.02);
+}
+
 TEST_F(Budget, MutesFromTheFirstOverflowUntilTheBacklogFitsTheMemory) {
   backlog = {.bytes = bytes_in(10s), .room_bytes = bytes_in(10s), .outgrows_memory = true};
   EXPECT_FALSE(pass(1s).muted);

@@ -197,9 +197,10 @@ void Requester::ask_large(std::vector<Want>& wants, Instant now) {
 bool Requester::survey(Want& want, std::size_t visits_max, Instant now) {
   const double debt_for_small = pacer_.rate().bytes_in(context_.timing.small_request_credit());
   // A tail that its origin is sending again is no backlog. Counting it would slow the stream that we wait
-  // for.
+  // for. Nor should the other streams pay for the tail of an origin that has been away.
   const Peer& origin = context_.peer(want.need.origin);
-  const bool is_coming = origin.report.respreading && context_.is_live(origin, now) && !context_.report.muted;
+  const bool is_coming = (origin.report.respreading || origin.report.muted) &&
+                         context_.is_live(origin, now) && !context_.report.muted;
   bool large_due = false;
   for (const Gap* next = want.gaps->after(0); next != nullptr;) {
     const Gap gap = *next;

@@ -106,6 +106,7 @@ TEST(Heartbeat, KeepsItsFieldsApart) {
   sent.report.terms = RelayTerms{{8e3}, 20ms, 40ms, 0.75};
   sent.report.intake_limit = IntakeLimit::kBacklog;
   sent.report.place = Place{3, 16'000'000, true};
+  sent.report.progress = 1234;
   const Bytes bytes = encode(sent);
   const Heartbeat heard = decode_heartbeat(bytes).value();
   const Report& report = heard.report;
@@ -118,6 +119,7 @@ TEST(Heartbeat, KeepsItsFieldsApart) {
                           report.output, report.intake, report.demand, terms.capacity, report.checks})
     EXPECT_NEAR(rate.bytes_per_second, expected += 1e3, 5);
   EXPECT_EQ(report.intake_limit, IntakeLimit::kBacklog);
+  EXPECT_EQ(report.progress, 1234U);
   EXPECT_EQ(report.place, sent.report.place);
   EXPECT_NEAR(terms.load, 0.75, 1e-3);
   EXPECT_NEAR(ratio(report.round_trip_farthest, 300ms), 1, 1e-3);

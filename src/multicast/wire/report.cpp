@@ -95,6 +95,7 @@ Bytes encode(const Heartbeat& heartbeat) {
   if (heartbeat.serial_awaited > 0) out.varint(heartbeat.serial_awaited);
   for (const auto rate : kRates) write(out, report.*rate);
   out.varint(report.stream_end);
+  out.varint(report.progress);
   write(out, report.round_trip_farthest);
   write(out, report.lateness);
   if (report.is_hub()) write(out, *report.terms);
@@ -125,6 +126,7 @@ std::optional<Heartbeat> decode_heartbeat(ByteView bytes) {
   report.intake_limit = static_cast<IntakeLimit>(flags >> kIntakeLimitShift & kIntakeLimitMask);
   for (const auto rate : kRates) report.*rate = std::min(read_rate(in), kUnlimited);
   report.stream_end = in.varint(kOffsetMax);
+  report.progress = in.varint();
   report.round_trip_farthest = read_duration(in);
   report.lateness = read_duration(in);
   if ((flags & 1) != 0) report.terms = read_terms(in);

@@ -40,6 +40,9 @@ struct Report {
   Duration lateness{};              // how long a datagram may wait in its host
   std::optional<RelayTerms> terms;  // only from hubs
   std::optional<Place> place;
+  // The ends of all streams that it holds, added up, in units of so many bytes.
+  static constexpr std::uint64_t kProgressBytes = 4096;
+  std::uint64_t progress = 0;
 
   IntakeLimit intake_limit = IntakeLimit::kLink;
   bool catching_up = false;
