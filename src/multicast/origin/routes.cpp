@@ -12,6 +12,9 @@ constexpr int kUsualQueueWeight = 6;
 // A block waits for the worst of its relays, so what we have queued at one ourselves counts this many times
 // on top. With more, it would be spread over so many that one of them is far or slow.
 constexpr double kOwnQueueWeight = 2;
+// A relay that serves only us counts as this many datagrams' fan-out quicker. So a small one finds a single
+// client, who knows its queue. Among many, chunks meet there by chance, and it runs dry in between.
+constexpr double kStepsOfLoyalty = 4;
 // A detour counts this many times on top, so that the origins that make way are those with time to spare.
 constexpr int kDetourWeight = 2;
 // If all origins put their blocks off by a millisecond, the queues are that much shorter. So this gain moves
@@ -22,7 +25,7 @@ constexpr double kHoldGainMax = 1.25;
 constexpr double kLoadMin = 0.1;
 // The queues' target grows by this many times the fan-out of one datagram at the mean relay.
 // Queues that move in such steps would otherwise often run dry.
-constexpr double kStepsInTarget = 1.5;
+constexpr double kStepsInTarget = 1.75;
 // However long the queues, e^-6 of the rate is left, so that the stream keeps moving.
 constexpr double kCorrectionMax = 6;
 // Until the others have planned with it, a stream may outgrow its announcement by a part of itself, and by
@@ -92,12 +95,12 @@ void Routes::hear(MemberId relay, Instant now) {
   route.state = is_own ? own_relay_.state(now) : RelayState{peer.relay_queue, peer.relay_load};
   route.penalty = is_own ? own_relay_.penalty(now) : peer.relay_penalty;
 
-  const Duration step = route.capacity.time_for(context_.datagram_payload());
-  const Duration round = std::max(step, timing.fan_out_round());
+  route.step = route.capacity.time_for(context_.datagram_payload());
+  const Duration round = std::max(route.step, timing.fan_out_round());
   const Duration round_trip = is_own ? 0s : peer.path.round_trip();
   // A relay that has run dry sends no round to say so.
   if (!is_own && now - peer.relay_heard > round) route.state.queue -= std::min(route.state.queue, round);
-  route.way = (round_trip + (is_own ? own : peer.report).round_trip_farthest) / 2 + step;
+  route.way = (round_trip + (is_own ? own : peer.report).round_trip_farthest) / 2 + route.step;
   route.detour = std::max<Duration>(route.way - timing.way_usual(), 0s);
   route.blind = round_trip + (round + timing.receipt_interval()) / 2;
   if (!is_own) route.blind += timing.grace(peer.report.lateness);
@@ -129,7 +132,7 @@ void Routes::give_credit(Route& route, double block_bytes, Duration passed, Inst
   const Timing& timing = context_.timing;
   route.bytes_unseen *= kept_after(passed, route.blind);
   route.bytes_queued = std::max(0.0, route.bytes_queued - route.capacity.bytes_in(passed));
-  const Duration memory = timing.relay_queue_memory(route.capacity.time_for(context_.datagram_payload()));
+  const Duration memory = timing.relay_queue_memory(route.step);
   route.queue_usual += scaled(route.state.queue - route.queue_usual, 1 - kept_after(passed, memory));
 
   const Rate ours = route.used + Rate::of(block_bytes, route.blind) * (route.capacity / capacity_);
@@ -154,8 +157,9 @@ void Routes::predict(Route& route) {
   const double excess = route.bytes_unseen - route.used.bytes_in(route.blind) + rounding;
   const double ours = route.bytes_queued / route.capacity.bytes_per_second;
   const double queue = std::max(to_seconds(route.state.queue) + excess / route.credit.bytes_per_second, ours);
+  const Duration loyalty = scaled(route.step, kStepsOfLoyalty * std::min(1.0, route.used / route.capacity));
   route.arrival = to_seconds(route.way + route.penalty + kDetourWeight * route.detour +
-                             kUsualQueueWeight * route.queue_usual) +
+                             kUsualQueueWeight * route.queue_usual - loyalty) +
                   queue + kOwnQueueWeight * ours;
 }
 

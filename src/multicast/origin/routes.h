@@ -55,6 +55,7 @@ class Routes {
     Rate capacity;
     RelayState state;
     Duration penalty{};
+    Duration step{};    // to fan out one datagram
     Duration way{};     // to the last peer, if its queue is empty
     Duration detour{};  // as much of that as is unusually long
     Duration blind{};   // for which what we send is missing from its news

@@ -102,6 +102,23 @@ TEST_F(TwoRelays, LongerQueuesPutABlockOffForLongerButNoLiarsDoesForLong) {
   EXPECT_LT(routes.hold(), 2 * context.timing.round_trip_max);
 }
 
+TEST_F(TwoRelays, ASmallOneThatWeHaveKeptBusyIsPreferredToANearerOne) {
+  constexpr Rate kSmall = Rate::megabytes(0.012);
+  Instant now = kStart;
+  for (int step = 0; step < 40; ++step, now += 100ms) {
+    context.neighbours.clear();
+    context.meet(kBob, now, 20ms);
+    context.meet(kCarol, now, 60ms);
+    for (Peer* relay : {&bob, &carol}) {
+      relay->report.terms->capacity = kSmall;
+      relay->on_relay_state({target + (relay == &carol ? 40ms : 0ms), 1}, now);
+    }
+    routes.update(windows, 0, now);
+    if (step < 37) routes.charge(kCarol, kSmall.bytes_in(100ms));
+  }
+  EXPECT_EQ(routes.quickest(), kCarol);
+}
+
 TEST_F(TwoRelays, APenaltyRepelsLikeAQueue) {
   bob.relay_penalty = 550ms;
   EXPECT_EQ(send_block(100'000), 0);
