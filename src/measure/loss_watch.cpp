@@ -7,14 +7,15 @@ namespace tallyrun::measure {
 namespace {
 
 constexpr Duration kMemory = 6s;
-// Near its limit, a link may lose this part beyond twice the paths' own loss.
+// Near its limit, a link may lose this part beyond the paths' own loss and a step of it.
 constexpr double kLossLight = 0.003;
 // In datagrams. A handful taken for a policer would pin an idle link's estimate to the heartbeats' rate.
 constexpr double kExcessNearLimit = 5, kExcessElsewhere = 15;
 // On top, for paths that lose datagrams in runs: so many times the losses' variance over their mean.
 constexpr double kDispersions = 4, kDispersionMax = 16;
-// So much more loss below the limit is taken for the paths' at once, or each verdict would lower the
-// estimate.
+// The paths' loss may double, but by no more than this, since a link that was overrun at its start takes its
+// own for theirs. So much more loss below the limit is taken for the paths' at once, or each verdict would
+// lower the estimate.
 constexpr double kAmbientStepMax = 0.03;
 constexpr int kSamplesToConvince = 3;
 
@@ -25,7 +26,7 @@ std::optional<Overload> LossWatch::on_sample(const LinkSample& sample, Use use,
   const Losses& losses = sample.all_paths;
   const double ambient = ambient_.loss();
   const bool is_near = use != Use::kUnknownOrLow;
-  const double tolerated = is_near ? 2 * ambient + kLossLight : ambient + kLossHeavy;
+  const double tolerated = ambient + (is_near ? std::min(ambient, kAmbientStepMax) + kLossLight : kLossHeavy);
   const double by_chance = is_near
                                ? kExcessNearLimit + kDispersions * ambient_.squares /
                                                         (ambient_.lost + ambient_.datagrams * kLossLight + 1)

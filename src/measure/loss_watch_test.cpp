@@ -37,6 +37,11 @@ TEST_F(Watching, NeverGetsUsedToALossAtTheLimitButToOneThatOutlastsYielding) {
   EXPECT_EQ(overloads_in(1000, 2, kAtLimit), 0);
 }
 
+TEST_F(Watching, DoesNotTolerateTwiceAHeavyLossThatItGotUsedToAtTheStart) {
+  overloads_in(100, 14, kUnknownOrLow);
+  EXPECT_GT(overloads_in(10, 25, kAtLimit), 0);
+}
+
 TEST_F(Watching, IgnoresWhatOnePathLoses) { EXPECT_EQ(overloads_in(100, 50, kAtLimit, 0b1), 0); }
 
 TEST_F(Watching, SeldomMistakesRunsOfRandomLoss) {
