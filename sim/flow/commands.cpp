@@ -24,6 +24,7 @@ struct Request {
   double cores = Options{}.cores;
   std::pair<double, double> halved_s;
   double crowded_ms = 0, stalls_ms = 0;
+  double sync_ms = to_milliseconds(Options{}.sync_time);
   std::size_t threads = std::max(1U, std::thread::hardware_concurrency() / 2);
   bool direct = false, tentative = false, json = false, trace = false, sites = false, print = false;
   bool wide = false, policed = false;
@@ -46,6 +47,7 @@ Options options_of(const Request& request, std::size_t threads) {
           .halved_until = from_seconds(request.halved_s.second),
           .crowded = from_seconds(request.crowded_ms / 1000),
           .stalls = {from_seconds(request.stalls_ms / 1000)},
+          .sync_time = from_seconds(request.sync_ms / 1000),
           .reads_committed = !request.tentative};
 }
 
@@ -133,6 +135,8 @@ void add_common_options(CLI::App& command, Request& request) {
       .add_option("--stalls", request.stalls_ms,
                   "Stop each node for so many milliseconds in every 100, at random")
       ->check(CLI::Range(0, 99));
+  command.add_option("--sync-ms", request.sync_ms, "How long each sync of a disk takes")
+      ->check(CLI::NonNegativeNumber);
   command.add_option("--threads", request.threads, "Changes the speed, never the result")
       ->check(CLI::PositiveNumber);
   // Gains only a baseline. Off, since in the lab's `five-continents` the worst origin then had 0.16 of its

@@ -60,8 +60,8 @@ Host::Host(World& world, std::size_t site, std::uint64_t seed)
       random_{seed},
       port_{world.scenario, site, world.core, random_.next()},
       seals_{world.scenario, site},
-      origin_{world.streams[site], world.scenario.deadline},
-      votes_{world.configuration, site, world.streams.size()},
+      origin_{world.streams[site], world.scenario.deadline, world.sync_time},
+      votes_{world.configuration, site, world.streams.size(), world.sync_time},
       replica_{world.streams, site, votes_},
       observer_{site, world.streams.size()} {
   start(0s);

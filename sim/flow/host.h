@@ -19,6 +19,7 @@ struct World {
   Core core;
   Machine machine;
   bool awaits_commits;
+  Duration sync_time;
   std::deque<Stream> streams;
   quorum::Configuration configuration = configuration_of(scenario);
 };

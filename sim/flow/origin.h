@@ -12,7 +12,7 @@ namespace tallyrun::sim::flow {
 
 class Origin {
  public:
-  Origin(Stream& stream, Duration deadline, Duration sync_time = kSyncTime)
+  Origin(Stream& stream, Duration deadline, Duration sync_time)
       : stream_{stream}, deadline_{deadline}, sync_time_{sync_time} {}
 
   void run(Node& node, Duration now);

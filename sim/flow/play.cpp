@@ -43,7 +43,8 @@ Record play(const scenario::Scenario& scenario, const Options& options) {
               sample_times_of(scenario),
               Core{sites, workers, std::clamp(scenario.round_trip_min() / 2, kWindowMin, kWindowMax)},
               Machine{options.crowded, options.stalls, scenario.seed},
-              options.reads_committed};
+              options.reads_committed,
+              options.sync_time};
   for (std::size_t site = 0; site < sites; ++site) world.streams.emplace_back(scenario, site);
   Random seeds{~scenario.seed};
   std::deque<Host> hosts;

@@ -15,6 +15,7 @@ struct Options {
   Duration halved_from{}, halved_until{};                  // when they get only half of those
   Duration crowded{};  // the mean wait for a core that other programs cause
   scenario::Stalls stalls;
+  Duration sync_time = 1ms;
   Duration drain_max = 30s;
   bool reads_committed = false;  // otherwise a block counts once it is stored, and only voters await votes
 };

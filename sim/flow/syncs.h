@@ -5,8 +5,6 @@
 
 namespace tallyrun::sim::flow {
 
-inline constexpr Duration kSyncTime = 1ms;
-
 // How long a store takes to sync so much. The disk's rate is not simulated.
 inline Duration time_to_sync(std::size_t bytes, Duration sync_time) {
   return bytes <= store::carried_bytes_max(sync_time) ? sync_time : 2 * sync_time;

@@ -14,8 +14,7 @@ quorum::Configuration configuration_of(const scenario::Scenario& scenario);
 
 class Votes {
  public:
-  Votes(const quorum::Configuration& configuration, std::size_t site, std::size_t sites,
-        Duration sync_time = kSyncTime)
+  Votes(const quorum::Configuration& configuration, std::size_t site, std::size_t sites, Duration sync_time)
       : configuration_{configuration}, site_{site}, sync_time_{sync_time}, committed_at_(sites) {}
 
   // `held`: how many blocks of each stream the disk has.
