@@ -38,6 +38,8 @@ class Disk::WatchedFile final : public store::File {
 
 Disk::Disk(std::uint64_t seed, Watchers watchers)
     : files_{seed}, watchers_{std::move(watchers)}, dice_{~seed} {
+  // On half of the disks, the manifest carries the blocks.
+  files_.set_sync_time(Random{seed}.chance(0.5) ? 10ms : 0ms);
   files_.set_trouble(std::bind_front(&Disk::allow, this));
 }
 

@@ -97,6 +97,7 @@ class Mounts final : public store::FileSystem {
   absl::StatusOr<std::uint64_t> free_bytes(const std::string& path) override {
     return of(path).free_bytes(path);
   }
+  Duration sync_time(const std::string& path) override { return of(path).sync_time(path); }
   bool are_on_one_disk(const std::string& path, const std::string& other) override {
     return &disk_of(path) == &disk_of(other);
   }

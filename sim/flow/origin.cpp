@@ -74,7 +74,7 @@ Block Origin::seal(std::size_t block_bytes, Duration now) {
     ++block.batches;
   } while (first_waiting_ < first_not_due_ && block.range.size() < block_bytes);
   waiting_bytes_ -= block.batch_bytes;
-  block.saved_at = syncs_.join(now, kSyncsOfBlocks * sync_time_ + sync_delay_);
+  block.saved_at = syncs_.join(now, time_to_sync(block.range.size(), sync_time_) + sync_delay_);
   return block;
 }
 

@@ -63,7 +63,7 @@ void Replica::accept(Node& node, std::size_t origin, Duration now) {
   Copy& copy = copies_[origin];
   const Block& block = streams_[origin].blocks()[copy.held++];
   node.multicast.accept(member_at(origin), block.range.end, node.at(now));
-  votes_.on_stored(origin, copy.held);
+  votes_.on_stored(origin, copy.held, block.range.size());
   tally_.add(kAcceptedBlockBytes, block.range.size());
   tally_.add(kAcceptedBatchBytes, block.batch_bytes);
   if (copy.held <= copy.accepted_at.size()) return;

@@ -1,13 +1,16 @@
 // A writer that syncs in rounds, one at a time. What comes during a round shares the next.
 #pragma once
 
-#include "base/time.h"
+#include "store/carrying.h"
 
 namespace tallyrun::sim::flow {
 
 inline constexpr Duration kSyncTime = 1ms;
-// The syncs that lie in a row in a round of a store, and of the reader's record of commits.
-inline constexpr int kSyncsOfBlocks = 3, kSyncsOfCommits = 2;
+
+// How long a store takes to sync so much. The disk's rate is not simulated.
+inline Duration time_to_sync(std::size_t bytes, Duration sync_time) {
+  return bytes <= store::carried_bytes_max(sync_time) ? sync_time : 2 * sync_time;
+}
 
 class Syncs {
  public:

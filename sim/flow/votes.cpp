@@ -45,7 +45,8 @@ void Votes::start(Node& node, const quorum::Voting::PairSecrets& secrets, std::s
   });
 }
 
-void Votes::on_stored(std::size_t origin, quorum::Height height) {
+void Votes::on_stored(std::size_t origin, quorum::Height height, std::size_t bytes) {
+  unsynced_bytes_ += bytes;
   voting_->on_block(member_at(origin), link_of(origin, height));
   origin == site_ ? on_synced(origin, height) : void(unsynced_.emplace_back(origin, height));
 }
@@ -68,7 +69,7 @@ void Votes::sync(const Node& node, Duration now) {
   }
   if (unsynced_.empty() || now < sync_due_) return;
   syncing_ = std::exchange(unsynced_, {});
-  synced_at_ = now + kSyncsOfBlocks * sync_time_;
+  synced_at_ = now + time_to_sync(std::exchange(unsynced_bytes_, 0), sync_time_);
   sync_due_ = now + periods_of(node).between_replica_syncs();
 }
 
@@ -79,7 +80,7 @@ void Votes::run(Node& node, Duration now) {
   const quorum::Voting::Ready ready =
       voting_->poll(quorum::patience(carrier.round_trip_max(), carrier.heartbeat_period()), node.at(now));
   for (const MemberId origin : ready.committed)
-    record(index_of(origin), periods_of(node).between_replica_syncs(), now);
+    record(index_of(origin), periods_of(node).between_commit_records(), now);
   if (ready.has_news_for_all) carrier.hurry_votes();
   for (const MemberId peer : ready.has_news_for) carrier.hurry_votes(peer);
   for (const auto& [client, origin, height] : ready.lookups)
@@ -94,7 +95,7 @@ void Votes::run(Node& node, Duration now) {
 void Votes::record(std::size_t origin, Duration pause, Duration now) {
   const std::size_t committed = voting_->committed(member_at(origin)).height;
   while (committed_at_[origin].size() + recorded_at_[origin].size() < committed)
-    recorded_at_[origin].push_back(record_.join(now, kSyncsOfCommits * sync_time_, pause));
+    recorded_at_[origin].push_back(record_.join(now, sync_time_, pause));
   deliver(origin, now);
 }
 

@@ -21,7 +21,7 @@ class Votes {
   // `held`: how many blocks of each stream the disk has.
   void start(Node& node, const quorum::Voting::PairSecrets& secrets, std::span<const std::size_t> held);
   // The site's own blocks are synced already.
-  void on_stored(std::size_t origin, quorum::Height height);
+  void on_stored(std::size_t origin, quorum::Height height, std::size_t bytes = 0);
   void on_votes(const Node& node, std::span<const multicast::PeerMessage> votes, Duration now);
   void run(Node& node, Duration now);
   Duration next_deadline() const { return deadline_; }
@@ -44,6 +44,7 @@ class Votes {
   std::optional<quorum::Voting> voting_;
   quorum::Epoch starts_ = 0;
   Ends unsynced_, syncing_;
+  std::size_t unsynced_bytes_ = 0;
   std::vector<quorum::Height> synced_;
   Syncs record_;
   // Of the committed blocks that are not yet delivered.

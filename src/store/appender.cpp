@@ -4,6 +4,7 @@
 #include <bit>
 
 #include "store/archive.h"
+#include "store/carrying.h"
 #include "store/checksum.h"
 
 namespace tallyrun::store {
@@ -105,6 +106,13 @@ absl::Status Appender::restore(Offset offset, std::span<const ledger::HashedBloc
   return directory_.latch.note(write(copies, room));
 }
 
+absl::Status Appender::reinstate(const ledger::HashedBlock& block) {
+  std::array blocks{prepare(block)};
+  const std::lock_guard appending{mutex_};
+  TALLYRUN_TRY(chain_to(catalog_.extent(block.header.origin).end, blocks));
+  return directory_.latch.note(write(blocks, measure_room()));
+}
+
 absl::Status Appender::write(std::span<Outgoing> blocks, const Room& room) {
   TALLYRUN_TRY(make_room(room));
   const std::shared_ptr<const Segment> active = catalog_.active();
@@ -122,7 +130,8 @@ absl::Status Appender::write(std::span<Outgoing> blocks, const Room& room) {
   active_records_ += blocks.size();
   for (const Outgoing& outgoing : blocks)
     cache_.put({active->number, outgoing.position}, {outgoing.block->bytes, outgoing.block->hash});
-  catalog_.on_written(blocks, *size);
+  catalog_.on_written(blocks, *size,
+                      carried_bytes_max(directory_.files.sync_time(directory_.options.directory)));
   return absl::OkStatus();
 }
 

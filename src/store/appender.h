@@ -30,6 +30,10 @@ class Appender {
   // `history`.
   absl::Status restore(Offset offset, std::span<const ledger::HashedBlock> blocks, std::uint64_t history);
 
+  // A block that the manifest has carried. It takes whatever room the disk has, as it may have been
+  // acknowledged.
+  absl::Status reinstate(const ledger::HashedBlock& block);
+
   // So much was written since the last call. Without any, all goes through the page cache.
   void plan(std::uint64_t bytes) { policy_.plan(bytes); }
 

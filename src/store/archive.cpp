@@ -133,7 +133,13 @@ std::vector<absl::Status> Archive::append_replicas(std::span<const std::vector<C
   return parts_->replicas.appender.append_together(appends);
 }
 
-absl::Status Archive::sync(Store store) { return parts_->log(store).committer.sync(); }
+absl::Status Archive::sync(Store store, Haste haste) { return parts_->log(store).committer.sync(haste); }
+
+absl::Status Archive::settle(Store store) {
+  Log& log = parts_->log(store);
+  TALLYRUN_TRY(log.committer.settle());
+  return log.directory.latch.note(parts_->records(store).settle());
+}
 
 absl::Status Archive::cut(MemberId origin, const ledger::Tip& tip) {
   return parts_->log(origin).committer.cut(origin, tip, Keep::kBefore);
@@ -205,10 +211,10 @@ void Archive::scrub(Store store, std::size_t bytes) {
   log.reader.scrub(bytes);
 }
 
-absl::Status Archive::put(std::string_view name, ByteView value, Store store) {
+absl::Status Archive::put(std::string_view name, ByteView value, Store store, Haste haste) {
   TALLYRUN_TRY(check_record(name, value));
   TALLYRUN_TRY(failure(store));
-  return parts_->log(store).directory.latch.note(parts_->records(store).put(name, value));
+  return parts_->log(store).directory.latch.note(parts_->records(store).put(name, value, haste));
 }
 
 absl::Status Archive::reserve(std::string_view name, std::size_t value_bytes, Store store) {

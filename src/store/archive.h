@@ -1,6 +1,6 @@
 // All that a node keeps on disk: the origin log, the replica store, and small named records.
 //
-// Every call may come from any thread, and there are no threads inside. Syncing blocks neither readers
+// Every call may come from any thread, and no thread outlives its call. Syncing blocks neither readers
 // nor appends, and the two stores never wait for each other. Destroying an Archive writes nothing.
 // Nothing damaged is ever returned: it is noted in damage() instead. Failures:
 //
@@ -73,7 +73,11 @@ class Archive {
   // Each as by a call of its own, in this order, but with one write for several.
   std::vector<absl::Status> append_replicas(std::span<const std::vector<ChecksummedBlock>> appends);
   // Makes all earlier changes durable, and gives up segments that nothing needs. Free if there are none.
-  absl::Status sync(Store store);
+  // In haste it takes the time of one sync if the disk is slow, and otherwise of two. Only blocks are then
+  // sure to be durable: a trim may wait for the next call, or for settle.
+  absl::Status sync(Store store, Haste haste = Haste::kNone);
+  // To be called about once a second. Syncs the second copies that haste has left since before the last call.
+  absl::Status settle(Store store);
   // Forgets all after `tip`, which is a tip_at of this stream. Syncs its store.
   absl::Status cut(MemberId origin, const ledger::Tip& tip);
   // Forgets the whole stream, which then begins and ends at `tip`, wherever that lies. Syncs its store.
@@ -134,15 +138,17 @@ class Archive {
   // OK also if that range needs no mending any more.
   // The bytes may also end at `known`, a tip that this very copy has had.
   absl::Status mend(MemberId origin, Offset offset, const Slice& bytes, const ledger::Tip& known = {});
-  // Reads about this much from the disk, in search of damage. Goes round and round.
+  // Reads about this much from the disk, in search of damage. Goes round and round, also across restarts.
   // To be called about once a second: each call also tries again what the disk has refused.
   void scrub(Store store, std::size_t bytes);
 
   // Named records. A name is any 1 to 80 bytes. Each is kept twice, so that damage to one file cannot bring
   // back an older value. Each store has its own, whose failures count as that store's.
 
-  // Atomic, and durable when it returns: two small writes in place, each synced.
-  absl::Status put(std::string_view name, ByteView value, Store store = Store::kOrigin);
+  // Atomic, and durable when it returns: two small writes in place. Until the second is synced, it takes a
+  // power loss and damage to the first to bring back an older value.
+  absl::Status put(std::string_view name, ByteView value, Store store = Store::kOrigin,
+                   Haste haste = Haste::kNone);
   // Afterwards, putting a value of up to this size, or 16 MiB, needs no more of the disk.
   absl::Status reserve(std::string_view name, std::size_t value_bytes, Store store);
   // From memory. NOT_FOUND if it was never put, and DATA_LOSS if both copies were damaged.

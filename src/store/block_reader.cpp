@@ -275,18 +275,23 @@ std::size_t BlockReader::scrub(MemberId origin, Range& left, std::size_t bytes) 
   return size;
 }
 
+ScrubPlace BlockReader::scrub_from(ScrubPlace place, std::size_t bytes) {
+  for (const MemberId origin : catalog_.origins()) {
+    if (origin < place.origin) continue;
+    if (origin != place.origin || !place.left)
+      place = {origin, Range{0, catalog_.extent(origin).durable.offset}};
+    bytes -= scrub(origin, *place.left, bytes);
+    if (bytes == 0) return place;
+  }
+  return {};
+}
+
 void BlockReader::scrub(std::size_t bytes) {
   const std::lock_guard scrubbing{scrub_mutex_};
   retry();
-  for (const MemberId origin : catalog_.origins()) {
-    if (origin < scrubbed_) continue;
-    if (std::exchange(scrubbed_, origin) != origin || !unscrubbed_)
-      unscrubbed_ = Range{0, catalog_.extent(origin).durable.offset};
-    bytes -= scrub(origin, *unscrubbed_, bytes);
-    if (bytes == 0) return;
-  }
-  scrubbed_ = {};
-  unscrubbed_.reset();
+  if (!scrub_place_) scrub_place_ = ScrubPlace::load(directory_);
+  const ScrubPlace next = scrub_from(*scrub_place_, bytes);
+  if (std::exchange(*scrub_place_, next) != next && directory_.latch.status().ok()) next.store(directory_);
 }
 
 }  // namespace tallyrun::store

@@ -4,6 +4,7 @@
 #include "store/block_cache.h"
 #include "store/indexer.h"
 #include "store/piece_checksums.h"
+#include "store/scrub_place.h"
 
 namespace tallyrun::store {
 
@@ -38,6 +39,7 @@ class BlockReader {
   // Returns the end of the last block that the disk was asked for.
   Offset prefetch(Lookup& lookup, Range range) const;
   void retry();
+  ScrubPlace scrub_from(ScrubPlace place, std::size_t bytes);
   // Returns how many of `bytes` it has spent.
   std::size_t scrub(MemberId origin, Range& left, std::size_t bytes);
   const ledger::Tip& readable_end(const Extent& extent) const;
@@ -59,9 +61,7 @@ class BlockReader {
   BlockCache& cache_;
   PieceChecksums checksums_;
   std::mutex scrub_mutex_;
-  MemberId scrubbed_{};
-  // Of that stream, once its turn has begun. What it gains meanwhile waits for the next.
-  std::optional<Range> unscrubbed_;
+  std::optional<ScrubPlace> scrub_place_;  // once it is loaded
 };
 
 }  // namespace tallyrun::store

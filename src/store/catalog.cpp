@@ -301,7 +301,8 @@ bool Catalog::end_segment_if_unused(std::uint64_t bytes_min) {
   return true;
 }
 
-void Catalog::on_written(std::span<const Outgoing> blocks, std::uint64_t size) {
+void Catalog::on_written(std::span<const Outgoing> blocks, std::uint64_t size,
+                         std::size_t carried_bytes_max) {
   const std::lock_guard guard{mutex_};
   for (const Outgoing& outgoing : blocks) {
     StreamIndex& stream = streams_[outgoing.block->header.origin];
@@ -311,6 +312,9 @@ void Catalog::on_written(std::span<const Outgoing> blocks, std::uint64_t size) {
     changed_ |= !outgoing.end;
     // The stream may have jumped past these blocks meanwhile.
     if (outgoing.end && outgoing.end->offset > stream.extent.end.offset) stream.extent.end = *outgoing.end;
+    if (!outgoing.end) continue;
+    can_carry_ &= (appended_bytes_ += outgoing.block->bytes.size()) <= carried_bytes_max;
+    can_carry_ ? appended_.push_back(outgoing.block->bytes) : appended_.clear();
   }
   usage_.used_bytes += size - std::exchange(active_->size, size);
   active_->unsynced = true;
@@ -496,7 +500,10 @@ void Catalog::on_scanned(const std::shared_ptr<Segment>& segment, Range position
 std::optional<Catalog::Commit> Catalog::prepare_commit(std::size_t room_bytes) {
   const std::lock_guard guard{mutex_};
   if (!changed_ && moved_.empty()) return std::nullopt;
-  Commit commit{.names_changed = std::exchange(names_changed_, false)};
+  Commit commit{.names_changed = std::exchange(names_changed_, false),
+                .appended = std::exchange(appended_, {})};
+  appended_bytes_ = 0;
+  can_carry_ = true;
   if (changed_ || needs_survey_ || !active_) {
     survey_segments(commit);
   } else if (std::exchange(active_->unsynced, false)) {

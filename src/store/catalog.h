@@ -41,6 +41,7 @@ class Catalog {
     Manifest manifest;          // without what only the Directory knows
     bool is_amendment = false;  // it has only the open segment, and the streams that have moved
     bool needs_all_copies = false;
+    std::vector<Slice> appended;  // since the last commit, unless they are too large to be carried
     std::vector<SizedSegment> unused_segments;
     // Unused too. No later manifest tells where they end, so they must be gone by then.
     std::vector<std::uint64_t> untouched;
@@ -106,7 +107,7 @@ class Catalog {
   // Ends the active segment if it has this size and all its blocks are trimmed.
   bool end_segment_if_unused(std::uint64_t bytes_min);
   // They were written to the active segment, which now has this size.
-  void on_written(std::span<const Outgoing> blocks, std::uint64_t size);
+  void on_written(std::span<const Outgoing> blocks, std::uint64_t size, std::size_t carried_bytes_max);
   Table table_of(const std::shared_ptr<Segment>& segment) const;
   // Whether its table might leave out a block that the store lacks, and that a later opening could find.
   bool may_hide_blocks(const Segment& segment) const;
@@ -181,6 +182,9 @@ class Catalog {
   std::uint64_t bytes_written_ = 0;
   // Since the last commit. One that follows mere appends visits only their streams and the active segment.
   std::set<MemberId> moved_;
+  std::vector<Slice> appended_;
+  std::size_t appended_bytes_ = 0;
+  bool can_carry_ = true;
   bool changed_ = false;       // in any other way
   bool needs_survey_ = false;  // a reader may have let go of a segment
   bool can_amend_ = false;

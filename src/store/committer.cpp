@@ -23,11 +23,17 @@ Committer::Committer(Directory& directory, Catalog& catalog, Appender& appender,
       spares_{spares},
       manifest_file_{manifest_file(directory.files, directory.options.directory)} {}
 
-absl::Status Committer::sync() {
+absl::Status Committer::sync(Haste haste) {
   const std::lock_guard syncing{mutex_};
   // Or a full disk could stay full, although everything on it is trimmed.
   appender_.end_segment_if_unused();
-  return commit();
+  return commit(haste);
+}
+
+absl::Status Committer::settle() {
+  const std::lock_guard syncing{mutex_};
+  TALLYRUN_TRY(directory_.latch.status());
+  return directory_.latch.note(manifest_file_.settle());
 }
 
 absl::Status Committer::cut(MemberId origin, const ledger::Tip& tip, Keep keep) {
@@ -57,12 +63,17 @@ Bytes Committer::encode(Manifest manifest) const {
   return store::encode(manifest);
 }
 
-absl::Status Committer::commit() {
+absl::Status Committer::commit(Haste haste) {
   TALLYRUN_TRY(directory_.latch.status());
-  const std::optional<Catalog::Commit> commit = catalog_.prepare_commit(manifest_file_.room());
-  if (!commit) return absl::OkStatus();
-  const absl::Status status = directory_.latch.note(carry_out(*commit));
-  catalog_.on_commit_ended(*commit, status.ok());
+  const std::size_t room = amended_bytes_max_ - std::min(amended_bytes_max_, encoded_.size());
+  const std::optional<Catalog::Commit> commit =
+      catalog_.prepare_commit(std::min(room, manifest_file_.room()));
+  if (!commit && (haste == Haste::kQuick || !was_hasty_)) return absl::OkStatus();
+  if (commit && commit->needs_all_copies) haste = Haste::kNone;
+  const absl::Status status = directory_.latch.note(
+      commit ? carry_out(*commit, haste) : manifest_file_.write(encoded_, {kManifestCopiesInEachSync}));
+  if (commit) catalog_.on_commit_ended(*commit, status.ok());
+  if (status.ok()) was_hasty_ = haste == Haste::kQuick;
   return status;
 }
 
@@ -74,10 +85,17 @@ absl::Status Committer::commit_and_make_room() {
 
 // The order is the whole argument: the manifest promises only what is durable, and a segment goes only
 // when no copy of the manifest needs it.
-absl::Status Committer::carry_out(const Catalog::Commit& commit) {
-  for (const auto& segment : commit.unsynced) TALLYRUN_TRY(segment->file().sync());
-  if (commit.names_changed) TALLYRUN_TRY(directory_.files.sync_directory(directory_.options.directory));
-  TALLYRUN_TRY(write_manifest(commit));
+absl::Status Committer::carry_out(const Catalog::Commit& commit, Haste haste) {
+  if (haste == Haste::kQuick) {
+    const Bytes carried = commit.appended.empty() ? Bytes{} : encode_carried(commit.appended);
+    const bool carries = !carried.empty() && find_room_for(carried.size());
+    TALLYRUN_TRY(directory_.latch.status());
+    TALLYRUN_TRY(carries ? sync_segments_beside_copy(commit, carried) : sync_segments(commit));
+    return write_manifest(commit, {.synced = carries ? 0U : 1U, .and_one_unsynced = true});
+  }
+  TALLYRUN_TRY(sync_segments(commit));
+  TALLYRUN_TRY(
+      write_manifest(commit, {commit.needs_all_copies ? kManifestCopies : kManifestCopiesInEachSync}));
   TALLYRUN_TRY(make_orphans(directory_.files, directory_.options.directory, commit.orphans, kAsideSuffix));
   for (const std::uint64_t number : commit.untouched)
     TALLYRUN_TRY(remove_if_there(directory_.files, directory_.path_of(number)));
@@ -85,19 +103,48 @@ absl::Status Committer::carry_out(const Catalog::Commit& commit) {
   return absl::OkStatus();
 }
 
+absl::Status Committer::sync_segments(const Catalog::Commit& commit) {
+  for (const auto& segment : commit.unsynced) TALLYRUN_TRY(segment->file().sync());
+  return commit.names_changed ? directory_.files.sync_directory(directory_.options.directory)
+                              : absl::OkStatus();
+}
+
+// That copy promises no more than the last commit did. Whatever becomes of it, the segments are synced, since
+// no later commit would do that.
+absl::Status Committer::sync_segments_beside_copy(const Catalog::Commit& commit, ByteView carried) {
+  absl::Status copied, synced;
+  const std::array<std::function<void()>, 2> tasks{
+      [&] { copied = directory_.latch.note(manifest_file_.extend(encoded_, {1}, carried)); },
+      [&] { synced = directory_.latch.note(sync_segments(commit)); }};
+  directory_.files.run_side_by_side(tasks);
+  TALLYRUN_TRY(directory_.latch.status());
+  return synced.ok() ? copied : synced;
+}
+
 // A large manifest gets room for amendments of half its size, so that writing it anew costs at most twice
-// what they do (journal/amending-the-manifest.md). A disk that is nearly full has better uses for that room.
-absl::Status Committer::write_manifest(const Catalog::Commit& commit) {
-  constexpr std::size_t kAmpleRoom = 64;  // in manifests
-  const unsigned copies = commit.needs_all_copies ? kManifestCopies : kManifestCopiesInEachSync;
+// what they do (journal/amending-the-manifest.md).
+absl::Status Committer::write_manifest(const Catalog::Commit& commit, Mirror::Copies copies) {
   if (commit.is_amendment) {
     amend(encoded_, commit.manifest);
     return manifest_file_.extend(encoded_, copies);
   }
   encoded_ = encode(commit.manifest);
-  if (encoded_.size() > kPageBytes && directory_.free_bytes() > kAmpleRoom * encoded_.size())
+  amended_bytes_max_ = std::max(3 * encoded_.size(), kPageBytes);
+  if (encoded_.size() > kPageBytes && has_ample_room_for(encoded_.size()))
     TALLYRUN_TRY(manifest_file_.reserve(encoded_.size() * 3 / 2));
   return manifest_file_.write(encoded_, copies);
+}
+
+bool Committer::find_room_for(std::size_t carried_bytes) {
+  if (carried_bytes <= manifest_file_.room()) return true;
+  const std::size_t bytes = encoded_.size() + carried_bytes;
+  return has_ample_room_for(bytes) && directory_.latch.note(manifest_file_.reserve(bytes)).ok();
+}
+
+// A disk that is nearly full has better uses for its room.
+bool Committer::has_ample_room_for(std::size_t manifest_bytes) const {
+  constexpr std::size_t kAmpleRoom = 64;  // in manifests
+  return directory_.free_bytes() > kAmpleRoom * manifest_bytes;
 }
 
 }  // namespace tallyrun::store

@@ -17,15 +17,20 @@ class Committer {
   absl::Status renew_manifest(ByteView value) { return manifest_file_.write_all(value); }
   // If not, a refused read is no sign of a bad sector.
   bool is_disk_in_order() const { return directory_.latch.status().ok() && manifest_file_.can_be_read(); }
-  absl::Status sync();
+  absl::Status sync(Haste haste = Haste::kNone);
+  absl::Status settle();
   absl::Status cut(MemberId origin, const ledger::Tip& tip, Keep keep);
 
  private:
   Bytes encode(Manifest manifest) const;
-  absl::Status commit();
+  absl::Status commit(Haste haste = Haste::kNone);
   absl::Status commit_and_make_room();
-  absl::Status carry_out(const Catalog::Commit& commit);
-  absl::Status write_manifest(const Catalog::Commit& commit);
+  absl::Status carry_out(const Catalog::Commit& commit, Haste haste);
+  absl::Status sync_segments(const Catalog::Commit& commit);
+  absl::Status sync_segments_beside_copy(const Catalog::Commit& commit, ByteView carried);
+  absl::Status write_manifest(const Catalog::Commit& commit, Mirror::Copies copies);
+  bool find_room_for(std::size_t carried_bytes);
+  bool has_ample_room_for(std::size_t manifest_bytes) const;
 
   Directory& directory_;
   Catalog& catalog_;
@@ -34,6 +39,8 @@ class Committer {
   std::mutex mutex_;  // taken before the appender's
   Mirror manifest_file_;
   Bytes encoded_;  // the last commit's manifest, with its amendments
+  std::size_t amended_bytes_max_ = 0;
+  bool was_hasty_ = false;  // so two copies may not have that yet
 };
 
 }  // namespace tallyrun::store

@@ -262,6 +262,17 @@ TEST_F(Damaged, ScrubbingFindsWhatNobodyReads) {
   expect_whole(peer);
 }
 
+TEST_F(Damaged, ScrubbingGoesOnWhereItWasBeforeARestart) {
+  settings.check_at_open_bytes = 0;
+  save(peer, 30);
+  disk.flip_bit(segments("replicas")[2].path, 8 * 800);
+  for (int step = 0; step < 20 && archive->damage().empty(); ++step) {
+    reopen();
+    archive->scrub(Store::kReplicas, 1000);
+  }
+  EXPECT_EQ(archive->damage().size(), 1);
+}
+
 TEST_F(Damaged, ScrubbingFindsItAnywhereInALargeBlock) {
   constexpr std::size_t kBytes = 5 << 19;
   own.grow(1, kBytes);

@@ -8,6 +8,7 @@
 #pragma once
 
 #include <algorithm>
+#include <functional>
 #include <memory>
 #include <string>
 #include <vector>
@@ -15,6 +16,7 @@
 #include "absl/functional/function_ref.h"
 #include "absl/status/statusor.h"
 #include "base/bytes.h"
+#include "base/time.h"
 #include "base/try.h"
 
 namespace tallyrun::store {
@@ -89,6 +91,13 @@ class FileSystem {
     if (!listed.ok()) return listed;
     std::ranges::sort(names);
     return names;
+  }
+
+  // Of a small write, as it has lately been. Zero if it is not known.
+  virtual Duration sync_time(const std::string& /*directory*/) { return {}; }
+  // Returns once all have run. A simulated disk runs them in turn.
+  virtual void run_side_by_side(std::span<const std::function<void()>> tasks) {
+    for (const std::function<void()>& task : tasks) task();
   }
 
   virtual absl::StatusOr<std::uint64_t> free_bytes(const std::string& directory) = 0;

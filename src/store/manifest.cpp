@@ -1,11 +1,14 @@
 // manifest = network:16 member store salt:u32 progress
-//            count (origin offset next_segment)* count (segment size)* progress*
+//            count (origin offset next_segment)* count (segment size)* progress* (0 block*)?
 // progress = open_segment synced_bytes count (origin begin:tip end:tip)*
 // Fields without a size are varints.
 #include "store/manifest.h"
 
 namespace tallyrun::store {
 namespace {
+
+// No segment has this number.
+constexpr std::uint8_t kCarriedTag = 0;
 
 void read_progress(Reader& reader, Manifest& manifest, std::map<MemberId, Extent>& streams) {
   manifest.open_segment = reader.varint();
@@ -53,6 +56,13 @@ Bytes encode(const Manifest& manifest) {
     writer.varint(segment);
     writer.varint(size);
   }
+  if (!manifest.carried.empty()) writer.bytes(encode_carried(std::array{Slice::copy_of(manifest.carried)}));
+  return bytes;
+}
+
+Bytes encode_carried(std::span<const Slice> blocks) {
+  Bytes bytes{kCarriedTag};
+  for (const Slice& block : blocks) Writer{bytes}.bytes(block.view());
   return bytes;
 }
 
@@ -73,7 +83,9 @@ absl::StatusOr<Manifest> parse_manifest(ByteView bytes) {
     if (manifest.untouched.lower_bound(segment) != manifest.untouched.end()) reader.fail();
     manifest.untouched[segment] = reader.varint();
   }
-  while (reader.ok() && !reader.done()) read_progress(reader, manifest, streams);
+  while (reader.ok() && !reader.done() && bytes.last(reader.left()).front() != kCarriedTag)
+    read_progress(reader, manifest, streams);
+  if (reader.ok() && !reader.done()) Writer{manifest.carried}.bytes(reader.bytes(reader.left()).subspan(1));
   if (!reader.done()) return absl::DataLossError("the manifest is malformed");
   manifest.streams.assign(streams.begin(), streams.end());
   return manifest;

@@ -42,6 +42,9 @@ struct Manifest {
   // Unfinished segments that a start has left as they were, because they were absent or it could not read all
   // of them, and their sizes. What lies beyond was never acknowledged, and is void.
   std::map<std::uint64_t, std::uint64_t> untouched;
+  // Blocks beyond the streams' ends, back to back, whose segments were synced beside this copy. They may have
+  // been acknowledged.
+  Bytes carried;
 
   // The most that one more stream and one more cut can add to the encoding.
   static constexpr std::size_t kGrowthMax = 192;
@@ -50,6 +53,8 @@ struct Manifest {
 Bytes encode(const Manifest& manifest);
 // Appends to an encoded manifest the open segment of `changes`, and its streams. The other streams stay.
 void amend(Bytes& encoded, const Manifest& changes);
+// What follows an encoded manifest that carries these.
+Bytes encode_carried(std::span<const Slice> blocks);
 absl::StatusOr<Manifest> parse_manifest(ByteView bytes);
 
 }  // namespace tallyrun::store

@@ -44,7 +44,8 @@ struct MemoryFileSystem::Disk {
   std::map<std::string, std::vector<NameChange>> unsynced;  // by directory
   std::set<const MemoryFile*> locked;
   std::uint64_t capacity = std::uint64_t{1} << 40;
-  std::uint64_t bytes_written = 0;
+  std::uint64_t bytes_written = 0, syncs_in_a_row = 0;
+  Duration sync_time{};
   bool syncs_fail = false;
   bool copies_on_write = false;
   bool writes_directly = false;
@@ -130,6 +131,7 @@ class MemoryFileSystem::OpenFile final : public File {
       return absl::InternalError("cannot sync " + path_);
     }
     file_->sync();
+    ++disk_->syncs_in_a_row;
     return absl::OkStatus();
   }
 
@@ -233,6 +235,23 @@ std::uint64_t MemoryFileSystem::bytes_written() const {
   return disk_->bytes_written;
 }
 
+std::uint64_t MemoryFileSystem::syncs_in_a_row() const {
+  const std::lock_guard guard{disk_->mutex};
+  return disk_->syncs_in_a_row;
+}
+
+void MemoryFileSystem::run_side_by_side(std::span<const std::function<void()>> tasks) {
+  const std::uint64_t before = syncs_in_a_row();
+  std::uint64_t longest = before;
+  for (const std::function<void()>& task : tasks) {
+    task();
+    const std::lock_guard guard{disk_->mutex};
+    longest = std::max(longest, std::exchange(disk_->syncs_in_a_row, before));
+  }
+  const std::lock_guard guard{disk_->mutex};
+  disk_->syncs_in_a_row = longest;
+}
+
 std::uint64_t MemoryFileSystem::used_bytes() const {
   const std::lock_guard guard{disk_->mutex};
   return disk_->used_bytes();
@@ -241,6 +260,16 @@ std::uint64_t MemoryFileSystem::used_bytes() const {
 void MemoryFileSystem::allow_direct_writes() {
   const std::lock_guard guard{disk_->mutex};
   disk_->writes_directly = true;
+}
+
+void MemoryFileSystem::set_sync_time(Duration time) {
+  const std::lock_guard guard{disk_->mutex};
+  disk_->sync_time = time;
+}
+
+Duration MemoryFileSystem::sync_time(const std::string&) {
+  const std::lock_guard guard{disk_->mutex};
+  return disk_->sync_time;
 }
 
 void MemoryFileSystem::copy_on_write() {
@@ -312,6 +341,7 @@ absl::Status MemoryFileSystem::sync_directory(const std::string& directory) {
   if (disk_->syncs_fail) return absl::InternalError("cannot sync " + directory);
   for (const NameChange& change : disk_->unsynced[directory]) change.apply(disk_->durable_names);
   disk_->unsynced.erase(directory);
+  ++disk_->syncs_in_a_row;
   return absl::OkStatus();
 }
 

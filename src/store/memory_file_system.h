@@ -14,8 +14,12 @@ class MemoryFileSystem final : public FileSystem {
 
   // Where a block then lies in its file depends on its address, so a run repeats only if those do.
   void allow_direct_writes();
+  // It only says so.
+  void set_sync_time(Duration time);
   // Ever, for tests that count costs.
   std::uint64_t bytes_written() const;
+  // The same. Of tasks that run side by side, only the longest counts.
+  std::uint64_t syncs_in_a_row() const;
 
   // Killing a process is just destroying its Archive, which writes nothing. For these, destroy it first.
 
@@ -67,6 +71,8 @@ class MemoryFileSystem final : public FileSystem {
   absl::Status make_directory(const std::string& directory) override;
   absl::Status sync_directory(const std::string& directory) override;
   absl::Status for_each_name(const std::string& directory, NameVisitor visit) override;
+  Duration sync_time(const std::string& directory) override;
+  void run_side_by_side(std::span<const std::function<void()>> tasks) override;
   absl::StatusOr<std::uint64_t> free_bytes(const std::string& directory) override;
   bool are_on_one_disk(const std::string&, const std::string&) override { return true; }
   std::uint32_t entropy() override;

@@ -91,7 +91,8 @@ absl::StatusOr<Mirror::Found> Mirror::read() {
       continue;
     }
     if (!bytes.ok() && !is_damage(bytes.status())) return bytes.status();
-    const bool is_blank = bytes.ok() && std::count(bytes->begin(), bytes->end(), 0) == std::ssize(*bytes);
+    used_[index] = bytes.ok() ? as_text(*bytes).find_last_not_of('\0') + 1 : 0;
+    const bool is_blank = bytes.ok() && used_[index] == 0;
     has_bytes |= !is_blank;
     is_unfinished = is_blank && !(bytes->empty() && has_bytes);
     const std::optional<Copy> copy = bytes.ok() ? parse_copy(*bytes) : std::nullopt;
@@ -165,6 +166,7 @@ absl::StatusOr<std::unique_ptr<File>> Mirror::open(unsigned copy, std::size_t si
   if (!absl::IsFailedPrecondition(kept)) TALLYRUN_TRY(kept);
   if (*found < size) {
     held_[copy] = 0;
+    used_[copy] = std::min<std::size_t>(used_[copy], *found);
     TALLYRUN_TRY((*file)->write(*found, Bytes(size - *found)));
   }
   // The last run may have died before it synced this copy, and the other is about to be overwritten.
@@ -173,7 +175,7 @@ absl::StatusOr<std::unique_ptr<File>> Mirror::open(unsigned copy, std::size_t si
   return file;
 }
 
-absl::Status Mirror::write(ByteView value, unsigned copies) {
+absl::Status Mirror::write(ByteView value, Copies copies) {
   TALLYRUN_TRY(prepare(value.size()));
   value_bytes_ = value_checksum_ = 0;
   std::ranges::fill(held_, 0);
@@ -182,19 +184,40 @@ absl::Status Mirror::write(ByteView value, unsigned copies) {
   return written;
 }
 
-absl::Status Mirror::extend(ByteView value, unsigned copies) {
-  TALLYRUN_CHECK(value.size() - value_bytes_ <= room());
-  if (open_.empty()) {
-    TALLYRUN_TRY(prepare(value.size()));
-    open_.swap(prepared_);
-  }
-  value_checksum_ = checksum(value.subspan(std::exchange(value_bytes_, value.size())), value_checksum_);
-  const Bytes header = encode_header(++generation_, value.size());
-  Bytes trailer;
-  Writer{trailer}.fixed(combine_checksums(checksum(header), value_checksum_, value.size()));
-  for (; copies > 0; --copies, oldest_ = (oldest_ + 1) % copies_)
-    TALLYRUN_TRY(write_oldest(header, value, trailer));
+absl::Status Mirror::open_all(std::size_t value_bytes) {
+  if (!open_.empty()) return absl::OkStatus();
+  TALLYRUN_TRY(prepare(value_bytes));
+  open_.swap(prepared_);
   return absl::OkStatus();
+}
+
+absl::Status Mirror::extend(ByteView value, Copies copies, ByteView rider) {
+  const std::size_t size = value.size() + rider.size();
+  TALLYRUN_CHECK(size - value_bytes_ <= room());
+  TALLYRUN_TRY(open_all(size));
+  value_checksum_ = checksum(value.subspan(std::exchange(value_bytes_, value.size())), value_checksum_);
+  const Bytes header = encode_header(++generation_, size);
+  Bytes trailer;
+  Writer{trailer}.fixed(combine_checksums(checksum(header), checksum(rider, value_checksum_), size));
+  const bool wipes = copies.synced == copies_;
+  for (; copies.synced > 0; --copies.synced) {
+    TALLYRUN_TRY(write_oldest(header, value, rider, trailer, wipes));
+    TALLYRUN_TRY(sync_oldest());
+  }
+  if (!copies.and_one_unsynced) return absl::OkStatus();
+  TALLYRUN_TRY(write_oldest(header, value, rider, trailer, wipes));
+  return to_replace_.contains(oldest_) ? sync_oldest() : absl::OkStatus();
+}
+
+absl::Status Mirror::settle() {
+  if (oldest_is_ != Oldest::kUnsynced) {
+    if (oldest_is_ == Oldest::kJustWritten) oldest_is_ = Oldest::kUnsynced;
+    return absl::OkStatus();
+  }
+  TALLYRUN_TRY(open_all(value_bytes_));
+  absl::Status synced = sync_oldest();
+  open_.clear();
+  return synced;
 }
 
 std::size_t Mirror::room() const {
@@ -202,24 +225,41 @@ std::size_t Mirror::room() const {
 }
 
 // The checksum covers the header, so a copy that gets only one of the two writes is torn like any other.
-absl::Status Mirror::write_oldest(ByteView header, ByteView value, ByteView trailer) {
+absl::Status Mirror::write_oldest(ByteView header, ByteView value, ByteView rider, ByteView trailer,
+                                  bool wipes) {
   File& file = *open_[oldest_];
+  oldest_is_ = Oldest::kSynced;  // should this fail, there is nothing to settle
+  const std::size_t size = kEnvelopeBytes + value.size() + rider.size();
+  std::size_t& used = used_[oldest_] = std::max(used_[oldest_], size);
+  const Bytes zeros(wipes ? used - size : 0);
   if (const std::size_t held = std::exchange(held_[oldest_], value.size()); held < kPageBytes) {
-    TALLYRUN_TRY(file.write(0, std::array{header, value, trailer}));
+    TALLYRUN_TRY(file.write(0, std::array{header, value, rider, trailer, ByteView{zeros}}));
   } else {
-    TALLYRUN_TRY(file.write(header.size() + held, std::array{value.subspan(held), trailer}));
+    TALLYRUN_TRY(
+        file.write(header.size() + held, std::array{value.subspan(held), rider, trailer, ByteView{zeros}}));
     TALLYRUN_TRY(file.write(0, header));
   }
+  used -= zeros.size();
+  oldest_is_ = Oldest::kJustWritten;
+  return absl::OkStatus();
+}
+
+absl::Status Mirror::sync_oldest() {
+  File& file = *open_[oldest_];
+  oldest_is_ = Oldest::kSynced;
   if (absl::Status synced = file.sync(); !synced.ok()) {
     // No later sync would write it, so the next run must not take it for a good copy.
     file.write(0, Bytes(kMagic.size())).IgnoreError();
     return synced;
   }
-  if (!to_replace_.contains(oldest_)) return absl::OkStatus();
-  TALLYRUN_TRY(files_.rename(path(oldest_) + kNewSuffix, path(oldest_)));
-  to_replace_.erase(oldest_);
-  names_changed_ = true;
-  return sync_names();
+  if (to_replace_.contains(oldest_)) {
+    TALLYRUN_TRY(files_.rename(path(oldest_) + kNewSuffix, path(oldest_)));
+    to_replace_.erase(oldest_);
+    names_changed_ = true;
+    TALLYRUN_TRY(sync_names());
+  }
+  oldest_ = (oldest_ + 1) % copies_;
+  return absl::OkStatus();
 }
 
 absl::Status Mirror::sync_names() {

@@ -18,7 +18,8 @@ class Mirror {
         directory_{std::move(directory)},
         name_{std::move(name)},
         copies_{copies},
-        held_(copies) {}
+        held_(copies),
+        used_(copies) {}
 
   struct Found {
     Bytes value;                            // the newest
@@ -37,19 +38,31 @@ class Mirror {
   absl::Status reserve(std::size_t value_bytes);
   // Besides, the next write then needs no file to be opened.
   absl::Status prepare(std::size_t value_bytes);
-  // Replaces the oldest copies. Should all of those be damaged later, the value before comes back.
-  absl::Status write(ByteView value, unsigned copies);
-  absl::Status write_all(ByteView value) { return write(value, copies_); }
+  // The oldest copies, which a write replaces. One that is left unsynced stays the oldest, so there is never
+  // more than one that a power loss can tear.
+  struct Copies {
+    unsigned synced = 0;
+    bool and_one_unsynced = false;
+  };
+  // Should all of those be damaged later, the value before comes back.
+  absl::Status write(ByteView value, Copies copies);
+  // This also wipes what longer values have left behind.
+  absl::Status write_all(ByteView value) { return write(value, {copies_}); }
   // As write, for a value that begins with the last one, whose write succeeded. It writes only what each copy
-  // lacks, and leaves the files open.
-  absl::Status extend(ByteView value, unsigned copies);
+  // lacks, and leaves the files open. These copies also get `rider`, with which the next value need not
+  // begin.
+  absl::Status extend(ByteView value, Copies copies, ByteView rider = {});
+  // Syncs a copy that has been left unsynced since before the last call. One that is in use needs none.
+  absl::Status settle();
   // By how much the last value can be extended.
   std::size_t room() const;
 
  private:
   std::string path(unsigned copy) const { return directory_ + '/' + name_ + '.' + std::to_string(copy); }
   absl::StatusOr<std::unique_ptr<File>> open(unsigned copy, std::size_t size);
-  absl::Status write_oldest(ByteView header, ByteView value, ByteView trailer);
+  absl::Status open_all(std::size_t value_bytes);
+  absl::Status write_oldest(ByteView header, ByteView value, ByteView rider, ByteView trailer, bool wipes);
+  absl::Status sync_oldest();
   absl::Status sync_names();
 
   FileSystem& files_;
@@ -58,6 +71,7 @@ class Mirror {
   unsigned copies_;
   std::uint64_t generation_ = 0;
   unsigned oldest_ = 0;
+  enum class Oldest { kSynced, kJustWritten, kUnsynced } oldest_is_ = Oldest::kSynced;
   std::size_t reserved_bytes_ = 0;
   // These copies get new files. To write into a bad page the kernel would have to read it, and a file that
   // was copied here may need room for every write.
@@ -67,6 +81,7 @@ class Mirror {
   std::uint32_t value_checksum_ = 0;
   // These by copy.
   std::vector<std::size_t> held_;  // of the last value
+  std::vector<std::size_t> used_;  // beyond which its file has only zeros
   std::vector<std::unique_ptr<File>> prepared_, open_;
 };
 

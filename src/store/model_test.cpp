@@ -35,6 +35,12 @@ class Trial {
     run();
   }
 
+  // Most syncs and records are in haste, on a disk that is slow at times.
+  void run_in_haste() {
+    is_hasty_ = true;
+    run();
+  }
+
   void run(int steps = 150) {
     restart();
     for (int step = 0; step < steps && !testing::Test::HasFailure(); ++step) {
@@ -42,6 +48,7 @@ class Trial {
       if (random_.chance(0.05)) disk_.set_capacity(random_.chance(0.3) ? disk_.used_bytes() + 300 : 1 << 30);
       disk_.fail_syncs(random_.chance(0.01));
       if (chore_ == Chore::kRefuse) refuse_some();
+      if (is_hasty_) change_pace();
       act(streams_[random_.below(streams_.size())]);
       for (const Store store : {Store::kOrigin, Store::kReplicas}) archive_->tidy(store).IgnoreError();
       if (chore_ == Chore::kCompact) compact();
@@ -81,6 +88,12 @@ class Trial {
     spoil_segment();
   }
 
+  void change_pace() {
+    haste_ = random_.chance(0.9) ? Haste::kQuick : Haste::kNone;
+    if (random_.chance(0.2)) disk_.set_sync_time(random_.chance(0.8) ? 10ms : 0ms);
+    if (random_.chance(0.2)) archive_->settle(static_cast<Store>(random_.below(2))).IgnoreError();
+  }
+
   void append(Stream& stream) {
     const std::size_t height = archive_->extent(stream.origin).end.height;
     for (std::size_t left = 1 + random_.below(3); left > 0; --left)
@@ -110,7 +123,7 @@ class Trial {
   }
 
   void sync(Stream& stream) {
-    if (!archive_->sync(archive_->store_of(stream.origin)).ok()) return;
+    if (!archive_->sync(archive_->store_of(stream.origin), haste_).ok()) return;
     stream.promised = archive_->extent(stream.origin).durable.height;
     EXPECT_EQ(stream.promised, stream.blocks.size());
   }
@@ -175,7 +188,7 @@ class Trial {
 
   void put() {
     const Bytes value(random_.below(1500), static_cast<std::uint8_t>(random_.next()));
-    if (archive_->put("state", value).ok()) states_.clear();
+    if (archive_->put("state", value, Store::kOrigin, haste_).ok()) states_.clear();
     states_.push_back(value);
   }
 
@@ -247,6 +260,8 @@ class Trial {
   std::vector<std::optional<Bytes>> states_{std::nullopt};  // what the record may be
   bool is_long_ = false;  // then little is trimmed or cut, and one replica dwarfs the other
   bool appends_together_ = false;
+  bool is_hasty_ = false;
+  Haste haste_ = Haste::kNone;
   bool spoiled_ = false;
   double refused_share_ = 0;
 };
@@ -276,6 +291,13 @@ TEST(ArchiveModel, AgreesWhileReplicasAreWrittenTogetherAndDirectly) {
   for (std::uint64_t seed = 0; seed < seeds() / 3 && !HasFailure(); ++seed) {
     SCOPED_TRACE("seed " + std::to_string(seed));
     Trial{seed, static_cast<Chore>(seed % 4), 1 + seed % 31}.run_with_direct_writes();
+  }
+}
+
+TEST(ArchiveModel, AgreesWhileSyncsAreInHaste) {
+  for (std::uint64_t seed = 0; seed < 2 * seeds() && !HasFailure(); ++seed) {
+    SCOPED_TRACE("seed " + std::to_string(seed));
+    Trial{seed, static_cast<Chore>(seed % 4), 1 + seed % 31}.run_in_haste();
   }
 }
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "ledger/hex.h"
+#include "store/blocks.h"
 #include "store/inventory.h"
 #include "store/orphans.h"
 
@@ -55,6 +56,7 @@ class Opener {
     if (writable()) TALLYRUN_TRY(put_right());
     log_.catalog.finish_opening(orphaned_);
     check_newest_segments();
+    if (writable()) TALLYRUN_TRY(reinstate_carried());
     if (writable()) TALLYRUN_TRY(sync());
     return std::move(findings_);
   }
@@ -300,6 +302,20 @@ class Opener {
       segment->size = unsynced.end;
       segment->unsynced = true;
       if (is_read) TALLYRUN_TRY(log_.appender.seal(segment));
+    }
+    return absl::OkStatus();
+  }
+
+  // Where the segments lack one, it was either torn or damaged. With a whole copy at hand, that does not
+  // matter.
+  absl::Status reinstate_carried() {
+    Slice rest = Slice::adopt(std::move(manifest_.carried));
+    for (const std::size_t size : sizes_of_blocks(rest.view())) {
+      absl::StatusOr<ledger::Block> block =
+          ledger::parse_block(std::exchange(rest, rest.after(size)).part(0, size));
+      TALLYRUN_TRY(block);
+      if (block->header.follows(log_.catalog.extent(block->header.origin).end))
+        TALLYRUN_TRY(log_.appender.reinstate(ledger::hash_block(options_.owner.network, *std::move(block))));
     }
     return absl::OkStatus();
   }

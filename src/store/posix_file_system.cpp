@@ -13,6 +13,7 @@
 #include <atomic>
 #include <climits>
 #include <filesystem>
+#include <future>
 #include <random>
 
 #include "base/check.h"
@@ -95,9 +96,23 @@ bool exceeds_quota(const std::string& directory) {
   return error == EDQUOT;
 }
 
+// Follows the quicker syncs, since a slow one may only have waited for other writes.
+class SyncTimer {
+ public:
+  Duration usual() const { return usual_; }
+  void note(Duration taken) {
+    const Duration usual = usual_;
+    usual_ = taken < usual ? (usual + taken) / 2 : usual + std::min(taken - usual, usual + 1ms) / 16;
+  }
+
+ private:
+  std::atomic<Duration> usual_{};
+};
+
 class PosixFile : public File {
  public:
-  PosixFile(int descriptor, std::string path) : descriptor_{descriptor}, path_{std::move(path)} {}
+  PosixFile(int descriptor, std::string path, std::shared_ptr<SyncTimer> timer = nullptr)
+      : descriptor_{descriptor}, path_{std::move(path)}, timer_{std::move(timer)} {}
   PosixFile(const PosixFile&) = delete;
   ~PosixFile() override { ::close(descriptor_); }
 
@@ -130,6 +145,7 @@ class PosixFile : public File {
       if (count < 0 && errno == EINTR) continue;
       if (count < 0) return failure("write", path_);
       left = left_after(left, count);
+      unsynced_bytes_ += count;
       position += count;
     }
     return absl::OkStatus();
@@ -140,7 +156,11 @@ class PosixFile : public File {
   }
 
   absl::Status sync() override {
+    constexpr std::uint64_t kSmallBytes = 64 << 10;
+    const std::uint64_t bytes = unsynced_bytes_.exchange(0);
+    const Instant begun = std::chrono::steady_clock::now();
     TALLYRUN_TRY(fatal(outcome(::fdatasync(descriptor_), "sync", path_)));
+    if (timer_ && bytes > 0 && bytes <= kSmallBytes) timer_->note(std::chrono::steady_clock::now() - begun);
     return check_place(descriptor_, path_);
   }
 
@@ -177,6 +197,8 @@ class PosixFile : public File {
  private:
   int descriptor_;
   std::string path_;
+  std::shared_ptr<SyncTimer> timer_;
+  std::atomic<std::uint64_t> unsynced_bytes_ = 0;
 };
 
 class DirectFile final : public PosixFile {
@@ -214,7 +236,7 @@ class PosixFileSystem final : public FileSystem {
     const int flags = access == Access::kRead ? O_RDONLY : O_RDWR | O_CREAT;
     const int descriptor = ::openat(held_, name_of(path), flags | O_CLOEXEC, 0640);
     if (descriptor < 0) return refusal("open", path);
-    return std::make_unique<PosixFile>(descriptor, path);
+    return std::make_unique<PosixFile>(descriptor, path, timer_);
   }
 
   absl::Status rename(const std::string& from, const std::string& to) override {
@@ -260,6 +282,17 @@ class PosixFileSystem final : public FileSystem {
     }
     if (error) return refusal("list", directory, error.value());
     return held_ == AT_FDCWD ? absl::OkStatus() : check_place(held_, held_path_);
+  }
+
+  Duration sync_time(const std::string&) override { return timer_->usual(); }
+
+  // Only slow syncs come here, beside which a new thread costs nothing. If none can be had, they take turns.
+  void run_side_by_side(std::span<const std::function<void()>> tasks) override {
+    std::vector<std::future<void>> others;
+    for (const std::function<void()>& task : tasks.subspan(1))
+      others.push_back(std::async(std::launch::async | std::launch::deferred, std::cref(task)));
+    tasks.front()();
+    for (std::future<void>& other : others) other.get();
   }
 
   absl::StatusOr<std::uint64_t> free_bytes(const std::string& directory) override {
@@ -308,6 +341,7 @@ class PosixFileSystem final : public FileSystem {
   const int held_ = AT_FDCWD;
   const std::string held_path_;  // without a slash at its end
   std::atomic<std::uint64_t> refusals_outlived_ = 0;
+  const std::shared_ptr<SyncTimer> timer_ = std::make_shared<SyncTimer>();
 };
 
 }  // namespace

@@ -36,9 +36,12 @@ std::string name_of(std::string_view file_name) {
 
 }  // namespace
 
-Mirror& Records::mirror(std::string_view name) {
-  return mirrors_.try_emplace(std::string{name}, files_, directory_, file_name_of(name), kCopies)
-      .first->second;
+Records::Stored::Stored(FileSystem& files, const std::string& directory, std::string_view name)
+    : mirror{files, directory, file_name_of(name), kCopies} {}
+
+Records::Stored& Records::stored(std::string_view name) {
+  const std::lock_guard guard{mutex_};
+  return stored_.try_emplace(std::string{name}, files_, directory_, name).first->second;
 }
 
 absl::Status Records::load(Access access, std::vector<std::string>& warnings, Migration migrate) {
@@ -47,7 +50,7 @@ absl::Status Records::load(Access access, std::vector<std::string>& warnings, Mi
   names.erase("");
 
   for (const std::string& name : names) {
-    const absl::StatusOr<Mirror::Found> found = mirror(name).read();
+    const absl::StatusOr<Mirror::Found> found = stored(name).mirror.read();
     if (absl::IsNotFound(found.status())) continue;
     if (absl::IsDataLoss(found.status())) {
       warnings.emplace_back(found.status().message());
@@ -66,7 +69,7 @@ absl::Status Records::load(Access access, std::vector<std::string>& warnings, Mi
     }
     // Also when the copies agree: the last run may have died, or failed, before the second was durable.
     if (access == Access::kRead) continue;
-    const absl::Status renewed = mirror(name).write_all(*value);
+    const absl::Status renewed = stored(name).mirror.write_all(*value);
     // A run acts on this value, so no twin may be left that could give the next start another.
     const bool may_differ = found->has_older || !found->unread.empty();
     if (may_differ || !absl::IsResourceExhausted(renewed)) TALLYRUN_TRY(renewed);
@@ -74,28 +77,39 @@ absl::Status Records::load(Access access, std::vector<std::string>& warnings, Mi
   return absl::OkStatus();
 }
 
-absl::Status Records::put(std::string_view name, ByteView value) {
-  const std::lock_guard writing{write_mutex_};
-  TALLYRUN_TRY(mirror(name).write_all(value));
-  const std::lock_guard guard{values_mutex_};
+absl::Status Records::put(std::string_view name, ByteView value, Haste haste) {
+  auto& [mutex, mirror] = stored(name);
+  const std::lock_guard writing{mutex};
+  TALLYRUN_TRY(haste == Haste::kQuick ? mirror.write(value, {.synced = 1, .and_one_unsynced = true})
+                                      : mirror.write_all(value));
+  const std::lock_guard guard{mutex_};
   values_[std::string{name}] = Bytes{value.begin(), value.end()};
   return absl::OkStatus();
 }
 
+absl::Status Records::settle() {
+  for (const std::string& name : names()) {
+    auto& [mutex, mirror] = stored(name);
+    if (const std::unique_lock writing{mutex, std::try_to_lock}) TALLYRUN_TRY(mirror.settle());
+  }
+  return absl::OkStatus();
+}
+
 absl::Status Records::reserve(std::string_view name, std::size_t value_bytes) {
-  const std::lock_guard writing{write_mutex_};
-  return mirror(name).reserve(value_bytes);
+  auto& [mutex, mirror] = stored(name);
+  const std::lock_guard writing{mutex};
+  return mirror.reserve(value_bytes);
 }
 
 absl::StatusOr<Bytes> Records::get(std::string_view name) const {
-  const std::lock_guard guard{values_mutex_};
+  const std::lock_guard guard{mutex_};
   const auto found = values_.find(name);
   if (found == values_.end()) return absl::NotFoundError(fmt::format("there is no record \"{}\"", name));
   return found->second;
 }
 
 std::vector<std::string> Records::names() const {
-  const std::lock_guard guard{values_mutex_};
+  const std::lock_guard guard{mutex_};
   std::vector<std::string> names;
   for (const auto& [name, value] : values_) names.push_back(name);
   return names;

@@ -5,6 +5,7 @@
 #include "store/failure.h"
 #include "store/migration.h"
 #include "store/mirror.h"
+#include "store/stream.h"
 
 namespace tallyrun::store {
 
@@ -17,21 +18,28 @@ class Records {
   // migrated.
   absl::Status load(Access access, std::vector<std::string>& warnings, Migration migrate = unchanged);
 
-  absl::Status put(std::string_view name, ByteView value);
+  absl::Status put(std::string_view name, ByteView value, Haste haste);
+  absl::Status settle();
   absl::Status reserve(std::string_view name, std::size_t value_bytes);
   absl::StatusOr<Bytes> get(std::string_view name) const;
   std::vector<std::string> names() const;
 
  private:
-  Mirror& mirror(std::string_view name);
+  // No record waits for another.
+  struct Stored {
+    Stored(FileSystem& files, const std::string& directory, std::string_view name);
+
+    std::mutex mutex;
+    Mirror mirror;
+  };
+
+  Stored& stored(std::string_view name);
 
   FileSystem& files_;
   const std::string directory_;
 
-  std::mutex write_mutex_;
-  std::map<std::string, Mirror, std::less<>> mirrors_;
-
-  mutable std::mutex values_mutex_;  // never held while the disk works
+  mutable std::mutex mutex_;  // for both maps; never held while the disk works
+  std::map<std::string, Stored, std::less<>> stored_;
   std::map<std::string, absl::StatusOr<Bytes>, std::less<>> values_;
 };
 

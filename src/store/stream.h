@@ -8,6 +8,12 @@ namespace tallyrun::store {
 // The origin log has the node's own stream, and the replica store all others.
 enum class Store { kOrigin, kReplicas };
 
+// How a call ends. What it has written survives a power loss either way, and is in two copies.
+enum class Haste {
+  kNone,   // both copies are synced
+  kQuick,  // the second is written, and is synced with the next such call, or by Archive::settle
+};
+
 struct Owner {
   ledger::NetworkId network{};
   MemberId member{};

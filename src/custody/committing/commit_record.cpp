@@ -57,11 +57,11 @@ void CommitRecord::poll(Instant now) {
   if (now < next_deadline()) return;
   is_storing_ = true;
   storing_ = std::exchange(raised_, {});
-  store_at_ = now + context_.periods.between_replica_syncs();
+  store_at_ = now + context_.periods.between_commit_records();
   context_.run(
       Executor::kCommits,
       [&archive = context_.archive, record = encode_record(record_)] {
-        return archive.put(CommitsRecord::kName, record, Store::kReplicas);
+        return archive.put(CommitsRecord::kName, record, Store::kReplicas, store::Haste::kQuick);
       },
       [this, version = latest_](const absl::Status& status, Instant then) {
         is_storing_ = false;

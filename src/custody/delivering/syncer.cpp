@@ -29,7 +29,8 @@ void Syncer::poll(Instant now) {
   due_at_if_ample_ = now + pause / kTimesSooner;
   context_.carrier.on_sync_begun(now);
   context_.run(
-      Executor::kReplicaSync, [&archive = context_.archive] { return archive.sync(store::Store::kReplicas); },
+      Executor::kReplicaSync,
+      [&archive = context_.archive] { return archive.sync(store::Store::kReplicas, store::Haste::kQuick); },
       [this](const absl::Status& status, Instant then) {
         syncing_ = false;
         context_.carrier.on_sync_ended(then);

@@ -118,7 +118,7 @@ void Saver::write() {
                     .tip_after(tip);
         }
         written.appended = archive.append(written.blocks);
-        if (written.appended.ok()) written.synced = archive.sync(store::Store::kOrigin);
+        if (written.appended.ok()) written.synced = archive.sync(store::Store::kOrigin, store::Haste::kQuick);
         return written;
       },
       [this](Written written, Instant now) { on_written(std::move(written), now); });

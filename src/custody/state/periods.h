@@ -24,6 +24,8 @@ struct Periods {
   Duration hurried() const { return heartbeat / 8; }
   // Every delivery waits for one, and may take two round trips in all: 9 ms.
   Duration between_replica_syncs() const { return round_trip / 32; }
+  // Every delivery waits for one of these too. The pause only spares a quick disk's node some wake-ups: 2 ms.
+  Duration between_commit_records() const { return round_trip / 128; }
   // Between rounds of signatures for clients: 75 ms, or 8 ms if the voters are idle or clients pile up.
   Duration between_certificates(bool is_urgent) const {
     return std::max(heartbeat / 32, is_urgent ? 0s : round_trip / 4);
