@@ -133,7 +133,10 @@ std::vector<absl::Status> Archive::append_replicas(std::span<const std::vector<C
   return parts_->replicas.appender.append_together(appends);
 }
 
-absl::Status Archive::sync(Store store, Haste haste) { return parts_->log(store).committer.sync(haste); }
+absl::Status Archive::sync(Store store, Haste haste) {
+  static const bool old = std::getenv("X_OLD");
+  if (old) haste = Haste::kNone;
+ return parts_->log(store).committer.sync(haste); }
 
 absl::Status Archive::settle(Store store) {
   Log& log = parts_->log(store);
@@ -212,6 +215,8 @@ void Archive::scrub(Store store, std::size_t bytes) {
 }
 
 absl::Status Archive::put(std::string_view name, ByteView value, Store store, Haste haste) {
+  static const bool old = std::getenv("X_OLD");
+  if (old) haste = Haste::kNone;
   TALLYRUN_TRY(check_record(name, value));
   TALLYRUN_TRY(failure(store));
   return parts_->log(store).directory.latch.note(parts_->records(store).put(name, value, haste));

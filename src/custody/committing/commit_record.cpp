@@ -6,6 +6,7 @@ namespace tallyrun::custody {
 namespace {
 
 using store::Store;
+const bool old = std::getenv("X_OLD"), unstored = std::getenv("X_UNSTORED");
 
 CommitsRecord recall(const Context& context, Store store) {
   return parse_record<CommitsRecord>(context.recall(CommitsRecord::kName, store)).value_or(CommitsRecord{});
@@ -36,6 +37,7 @@ ledger::Tip CommitRecord::of(MemberId origin) const {
 void CommitRecord::raise(MemberId origin, const ledger::Tip& tip) {
   if (tip.height <= of(origin).height) return;
   record_.points[origin] = raised_[origin] = tip;
+  if (unstored) written_[origin] = tip.height;
   ++latest_;
 }
 
@@ -57,7 +59,7 @@ void CommitRecord::poll(Instant now) {
   if (now < next_deadline()) return;
   is_storing_ = true;
   storing_ = std::exchange(raised_, {});
-  store_at_ = now + context_.periods.between_commit_records();
+  store_at_ = now + (unstored ? Duration{1s} : old ? context_.periods.between_replica_syncs() : context_.periods.between_commit_records());
   context_.run(
       Executor::kCommits,
       [&archive = context_.archive, record = encode_record(record_)] {

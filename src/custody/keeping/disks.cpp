@@ -45,7 +45,8 @@ void Disks::make_round(Store store, Instant now) {
   context_.run(
       upkeep_of(store),
       [&archive = context_.archive, store, scrub_bytes] {
-        archive.sync(store).IgnoreError();  // a failure shows in the gauge
+        archive.settle(store).IgnoreError();
+        archive.sync(store, store::Haste::kQuick).IgnoreError();  // a failure shows in the gauge
         archive.plan(store);
         const bool is_untidy = tidy(archive, store).has_value();
         archive.scrub(store, scrub_bytes);
