@@ -39,8 +39,9 @@ void Disks::make_round(Store store, Instant now) {
   gauge.working = true;
   const Duration span = now - std::exchange(gauge.rounded_at, now);
   // Every byte is read about once a day.
-  const auto scrub_bytes =
-      std::max<std::size_t>(256 << 10, gauge.usage.used_bytes / (24h / period_of(gauge)));
+  static const int mode = std::getenv("X_SCRUB") ? std::atoi(std::getenv("X_SCRUB")) : 0;
+  const std::size_t daily = mode > 0 && store == Store::kReplicas ? 690'000'000 : gauge.usage.used_bytes / (24h / period_of(gauge));
+  const auto scrub_bytes = std::max<std::size_t>(256 << 10, mode == 2 ? std::clamp(gauge.scrub_bytes_max, daily / 30, daily) : daily);
 
   context_.run(
       upkeep_of(store),
@@ -52,9 +53,11 @@ void Disks::make_round(Store store, Instant now) {
         archive.scrub(store, scrub_bytes);
         return std::pair{archive.usage(store), is_untidy};
       },
-      [this, store, span](const std::pair<store::Usage, bool>& outcome, Instant then) {
+      [this, store, span, now, scrub_bytes](const std::pair<store::Usage, bool>& outcome, Instant then) {
         const auto& [usage, is_untidy] = outcome;
         gauge_of(store).working = false;
+        gauge_of(store).scrub_bytes_max = scrub_bytes * ratio(context_.periods.background() / 8, std::max<Duration>(then - now, 1ms));
+        if (mode > 0 && store == Store::kReplicas) fmt::print(stderr, "XS {} {}\n", scrub_bytes / 1000000, (then - now) / 1ms);
         read_gauge(store, usage, span);
         if (is_untidy && !std::exchange(gauge_of(store).tidying, true)) go_on_tidying(store, then);
       });

@@ -25,6 +25,7 @@ class Disks {
 
  private:
   struct Gauge {
+    std::size_t scrub_bytes_max = 0;
     store::Usage usage;
     Forecast forecast;
     bool failed = false;
