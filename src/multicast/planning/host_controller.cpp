@@ -62,8 +62,8 @@ Duration HostController::slack_wanted(Instant now) {
 Leeway HostController::leeway_for(bool shallow, Duration slack) const {
   constexpr double kTurnStretchMax = 4, kGatherStretchAtHub = 2, kPunctualDivisor = 3;
   constexpr int kGatherStretchElsewhere = 4;
-  constexpr double kMembersPerStretch = 15;    // among few members, a long round is a few long bursts
-  constexpr double kTurnBytesMax = 256 << 10;  // so that a turn's datagrams fit the socket and the cache
+  constexpr double kMembersPerStretch = 15;  // among few members, a long round is a few long bursts
+  constexpr double kTurnBytesMax = 1 << 20;  // a quarter of the smallest socket
   // The trickle of a large network grows with its members. Others wait for a hub, but the rest are last
   // stops.
   constexpr Duration kGatherEachAtHub = 10us, kGatherEachElsewhere = 80us;
