@@ -31,7 +31,7 @@ Only longer rounds would halve it, and they cost delay. We left it.
 
 | cause | change |
 | --- | --- |
-| The pacer made up for 13 ms at most. Time in which a link has stood idle is lost, so only a queue in its buffer can bridge a stall. | The slack follows the time that the link loses, up to 27 ms with the turn. A host that loses under 1.5% has none, however late it is. The gate admits as much more. |
+| The pacer made up for 13 ms at most. Time in which a link has stood idle is lost, so only a queue in its buffer can bridge a stall. | The slack follows the time that the link loses, up to 27 ms with the turn. A host that loses under 1.5% has none, however late it is. |
 | The estimate took all of the slack off every probe's queue, even if nothing had been sent ahead. So the buffer could fill twice. | It takes off only what the pacer had spent of its credit when the probe left. |
 | The host's limit went by the longest wait in each 100 ms, and took stalls for a shortage of its own making. | Where that wait often stands alone, it counts only as far as a second one bears it out. |
 | A limit that cured nothing was lifted only at a quarter of the traffic. And just short of the tolerated lateness it climbed by 2% a second. | A mild, unchanged lateness is found out at 0.65. The limit on relaying climbs faster after 1.5 s without lateness. |
@@ -45,7 +45,7 @@ The changes one after the other, in the simulator with one seed: share; p99 in m
 | stalls are no shortage | 0.89; 644 | 0.88; 452 | | |
 | the estimate stays near a full link | 0.90; 652 | 0.94; 537 | 0.50; 802 | 0.61; 537 |
 | a mild lateness is found out sooner | | | 0.88; 705 | 0.61; 537 |
-| a bolder climb (after 0.5 s), and the gate | | 0.91; 622 | | 0.86; 576 |
+| a bolder climb (after 0.5 s), and slack at the gate, which we took back | | 0.91; 622 | | 0.86; 576 |
 
 ## What failed, and wrong guesses
 
@@ -53,8 +53,10 @@ The changes one after the other, in the simulator with one seed: share; p99 in m
   Probes then wait in the shards, which the estimate takes for jitter or a collapse, and threads were started and stopped about every second. The wait of 5 ms is cheap backpressure, so it stays.
   We did not build pacing in the shards: a stall stops them too. Nor do votes overtake, since the queue that matters is in the link's buffer.
 - **More slack alone let the estimate run away.** Behind the excused queue it climbed to 1.5 times the link, and its bursts overflowed the buffer. So on a link where slack stands, it passes its reading only with 95% of use.
+  Our first rule went by the mean of that queue, and still let it through between bursts: `eight` on half a core had a p99 of 531 to 1,344 ms over 14 seeds. With the longest of the last seconds it has 431 to 516, against 449 to 756 before this work.
 - **The mean wait as the signal.** It ignores stalls, but also a full machine, where most waits are short: 0.84, with a p99 of 1,020 ms.
-- **The second longest wait, always.** Among six turns it is often short by chance. `eight` on half a core then had a median p99 of 580 ms over 14 seeds, against 500. It is 500 with the rule that we kept.
+- **The second longest wait, always.** Among six turns it is often short by chance. `eight` on half a core then had a median p99 of 580 ms over 14 seeds, against 500.
+- **Slack at the gate too.** Hosts that wait 40 ms for a core then carried over 0.9 of a light load, and not 0.77. But late origins then use all of their allowance, and a returning member was 14 s behind where a test wants 5.
 - **A bold climb for every limit** let a slow disk fall 2.5 s behind.
 - **That sleeping virtual cores are passed over.** Idle-priority loops on every core left the waits as they were.
 - **Real-time priority for the engine and the shards:** 0.68 and 1,893 ms, since all other threads starve. One session for all nodes, or fewer and un-niced verifiers, gained nothing.
