@@ -47,6 +47,18 @@ The changes one after the other, in the simulator with one seed: share; p99 in m
 | a mild lateness is found out sooner | | | 0.88; 705 | 0.61; 537 |
 | a bolder climb (after 0.5 s), and slack at the gate, which we took back | | 0.91; 622 | | 0.86; 576 |
 
+All of it together (29771625), against `e1dd8a5f`, simulated:
+
+| | before | after |
+| --- | --- | --- |
+| `five-continents --stalls 20` | 0.53; 620 | 0.90; 618 |
+| `true-rates` at 1/50, with stalls | 0.81; 477 | 0.93; 492 |
+| `full-rate` at 1/100, with stalls | 0.78; 569 | 0.90; **770** |
+| `five-continents --crowded 6` | 0.61; 798 | 0.88; 696 |
+| `eight` on half a core, 14 seeds | 0.60; 453 to 742 | 0.61; 453 to 629 |
+
+The drawn networks 7301 to 7310 were not tuned for; their base is `665c0357`. With punctual hosts, a nearly final build was within 0.005 of it. With `--crowded 5`, five of the seven full ones gained 0.01 to 0.15, and **two lost 0.03 and 0.04**.
+
 ## What failed, and wrong guesses
 
 - **An engine that never waits for a shard** (ea504ccb). The pacer was charged for what the shards still held, so that no burst passed one credit. Shares were 0.80 · 0.86 against 0.89, with a p99 of 964 · 660 against 623 ms, and thousands of drops.
