@@ -73,6 +73,7 @@ std::vector<char*> pointers_to(const std::vector<std::string>& texts) {
   return pointers;
 }
 
+const bool one_session = std::getenv("T_SESSION");
 struct Launch {
   char* const* arguments;
   char* const* environment;
@@ -89,7 +90,7 @@ struct Launch {
   ::sigemptyset(&none);
   ::signal(SIGPIPE, SIG_DFL);
   const bool ready =
-      ::prctl(PR_SET_PDEATHSIG, SIGKILL) == 0 && ::getppid() == launch.parent && ::setsid() > 0 &&
+      ::prctl(PR_SET_PDEATHSIG, SIGKILL) == 0 && ::getppid() == launch.parent && (one_session ? ::setpgid(0, 0) == 0 : ::setsid() > 0) &&
       (launch.network_namespace < 0 || ::setns(launch.network_namespace, CLONE_NEWNET) == 0) &&
       ::dup2(launch.input, STDIN_FILENO) >= 0 && ::dup2(launch.output, STDOUT_FILENO) >= 0 &&
       ::dup2(launch.output, STDERR_FILENO) >= 0 && ::sigprocmask(SIG_SETMASK, &none, nullptr) == 0;

@@ -70,6 +70,8 @@ Output Engine::poll(Instant now) {
 
 std::vector<custody::Notice> Engine::take_notices() { return parts_.outbox.take_notices(); }
 
+void Engine::on_unsent(std::size_t bytes, Instant now) { parts_.multicast.on_unsent(bytes, now); }
+
 void Engine::on_sent(Instant now) { parts_.multicast.on_sent(now); }
 
 Instant Engine::next_deadline() const { return coordinator_->next_deadline(); }

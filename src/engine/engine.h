@@ -76,6 +76,7 @@ class Engine {
   std::vector<custody::Notice> take_notices();
   // The last poll's trains have left. For a caller that may be kept waiting for a core.
   void on_sent(Instant now);
+  void on_unsent(std::size_t bytes, Instant now);
   Instant next_deadline() const;
   const multicast::Pace& pace() const;
 

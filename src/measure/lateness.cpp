@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <utility>
+#include "base/trial.h"
 
 namespace tallyrun::measure {
 namespace {
@@ -17,8 +18,14 @@ constexpr Duration kStoringMemory = 2s;  // a slow disk stores nothing in most s
 
 }  // namespace
 
+Duration Lateness::Span::recurring() const {
+  if (TRIAL("T_MEAN", 0) == 0) return longest;
+  return std::min(longest, scaled(sum / std::max(count, 1), TRIAL("T_MEAN", 0)));
+}
+
 void Lateness::on_read(Duration waited) {
   span_.longest = std::max(span_.longest, waited);
+  span_.sum += std::max<Duration>(waited, 0s), ++span_.count;
   reading_least_ = std::clamp<Duration>(waited, 0s, reading_least_.value_or(Duration::max()));
 }
 
@@ -37,7 +44,7 @@ bool Lateness::poll(Instant now) {
   if (span.storing) storing_ = std::min(*span.storing, before_.storing.value_or(0s));
   if (!span.storing && now - stored_at_ < kStoringMemory) span.storing = before_.storing;
   if (!span.storing) storing_ = 0s;
-  usual_ += (std::min(span.longest, before_.longest) + storing_ - usual_) / kSpansToFollow;
+  usual_ += (std::min(span.recurring(), before_.recurring()) + storing_ - usual_) / kSpansToFollow;
   standing_ = std::min(standing_.value_or(usual_), usual_);
   storing_least_ = std::min(storing_least_.value_or(storing_), storing_);
 

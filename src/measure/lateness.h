@@ -34,6 +34,9 @@ class Lateness {
  private:
   struct Span {
     Duration longest{};  // not the mean, since a block is as late as its last chunk
+    Duration sum{};
+    int count = 0;
+    Duration recurring() const;
     // The least, since a large block takes long even on an idle host.
     std::optional<Duration> storing;
     bool is_prolonged = false;

@@ -8,7 +8,7 @@ void Controller::poll(Instant now) {
   follow_host(now);
   if (now >= next_deadline()) replan(now);
   follow_lineup(now);
-  parts_.links.poll(now);
+  parts_.links.poll(parts_.uplink.ahead(now), now);
   follow_uplink(now);
   follow_downlink(now);
   renew_report(now);

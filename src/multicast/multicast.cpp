@@ -50,6 +50,8 @@ void Multicast::set_memory(std::size_t bytes) { parts_->context.settings.memory_
 
 void Multicast::on_sent(Instant now) { parts_->links.on_sent(now); }
 
+void Multicast::on_unsent(std::size_t bytes, Instant now) { parts_->uplink.on_unsent(bytes, now); }
+
 Instant Multicast::next_deadline() const {
   const Parts& parts = *parts_;
   // Chores can wait for the turn that the gathered datagrams will bring anyway.

@@ -34,6 +34,7 @@ class Multicast final : public streams::Carrier {
   [[nodiscard]] Actions poll(Instant now);
   // The last poll's trains have left. For a caller that may be kept waiting for a core.
   void on_sent(Instant now);
+  void on_unsent(std::size_t bytes, Instant now);
   Instant next_deadline() const;
   const Pace& pace() const;
 

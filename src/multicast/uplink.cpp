@@ -1,5 +1,6 @@
 #include "multicast/uplink.h"
 
+#include "base/trial.h"
 #include "multicast/repair/holders.h"
 
 namespace tallyrun::multicast {
@@ -11,15 +12,36 @@ constexpr Duration kCredit = 3ms;
 }  // namespace
 
 void Uplink::poll(Rate rate, Instant now) {
-  const Duration credit = context_.timing.host.turn + kCredit + context_.timing.host.uplink_slack;
-  if (has_backlog_)
-    outbox_.counters.uplink_time_lost += std::max<Duration>(now - credit - pacer_.clear_at(), 0s);
+  const Leeway& host = context_.timing.host;
+  if (TRIAL("T_MODE", 0) == 0) slack_ = host.uplink_slack;
+  const Duration credit = credit_ = host.turn + kCredit + slack_;
+  const Duration held_up = std::exchange(held_up_, 0s);
+  const Duration lost = has_backlog_ ? std::max<Duration>(now - credit - pacer_.clear_at(), 0s) + held_up : 0s;
+  outbox_.counters.uplink_time_lost += lost;
+  if (TRIAL("T_MODE", 0) == 1) {
+    const Duration most = host.shallow ? 0s : from_seconds(TRIAL("T_MAX", 30) / 1000) - host.turn - kCredit;
+    const Duration elapsed = std::min<Duration>(now - std::exchange(polled_at_, now), 1s);
+    slack_ += scaled(std::min(lost, most) - scaled(elapsed, TRIAL("T_LOST", 0.015)), TRIAL("T_GAIN", 0.125));
+    slack_ = std::clamp<Duration>(slack_, 0s, std::max<Duration>(most, 0s));
+  }
   pacer_.set_rate(rate, credit, now);
   repair_share_.set_rate(rate * kRepairShare, credit, now);
   control_share_.set_rate(rate / 2, context_.timing.heartbeat, now);
   send_control(now);
   while (pacer_.debt(now) <= 0 && send_data(now)) continue;
   has_backlog_ = relay_.has_train() || repairs_.has_train() || dispatcher_.train_due() <= now;
+}
+
+void Uplink::on_unsent(std::size_t bytes, Instant now) {
+  const double excess = static_cast<double>(bytes) - pacer_.rate().bytes_in(credit_) - pacer_.debt(now);
+  if (bytes == 0 || excess <= 0) return;
+  held_up_ += std::max<Duration>(now - credit_ - pacer_.clear_at(), 0s) + pacer_.rate().time_for(excess);
+  pacer_.charge(excess, now);
+}
+
+Duration Uplink::ahead(Instant now) const {
+  if (TRIAL("T_MODE", 0) == 0) return context_.timing.host.uplink_slack;
+  return std::clamp<Duration>(pacer_.clear_at() + credit_ - now, 0s, slack_);
 }
 
 void Uplink::send_control(Instant now) {

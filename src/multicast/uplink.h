@@ -22,6 +22,10 @@ class Uplink {
         votes_{votes} {}
 
   void poll(Rate rate, Instant now);
+  // So much of what has been sent still waits in this host.
+  void on_unsent(std::size_t bytes, Instant now);
+  // So long a queue may stand on the link because of the slack.
+  Duration ahead(Instant now) const;
   Instant next_deadline() const;
 
  private:
@@ -40,6 +44,8 @@ class Uplink {
   MtuDiscovery& mtus_;
   VoteSender& votes_;
   Pacer pacer_;
+  Duration slack_{}, credit_{}, held_up_{};
+  Instant polled_at_ = kLongAgo;
   Pacer repair_share_;
   Pacer control_share_;
   bool has_backlog_ = false;    // the last poll left data waiting for the pacer

@@ -1,6 +1,7 @@
 #include "net/sealer.h"
 
 #include <bit>
+#include "base/trial.h"
 
 namespace tallyrun::net {
 namespace {
@@ -49,7 +50,7 @@ void Sealer::flush() {
   std::unique_lock lock{mutex_};
   job_taken_.wait(lock, [&] {
     return queue_.empty() || (queued_bytes_ <= settings_.queue_bytes &&
-                              filling_.queued_at - queue_.front().queued_at <= kQueueSpanMax);
+                              (TRIAL("T_NOWAIT", 0) || filling_.queued_at - queue_.front().queued_at <= kQueueSpanMax));
   });
   queued_bytes_ += filling_.sealed_bytes;
   queue_.push_back(std::exchange(filling_, {}));

@@ -28,6 +28,7 @@ class Sealer {
 
   // False if nothing was queued.
   bool send_some();
+  std::size_t queued_bytes() const { return queued_bytes_; }
   bool has_queued() const { return queued_bytes_ > 0; }
 
  private:

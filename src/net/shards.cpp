@@ -3,6 +3,7 @@
 #include <poll.h>
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
+#include "base/trial.h"
 
 namespace tallyrun::net {
 namespace {
@@ -48,7 +49,7 @@ class Shards::Worker {
       : all_{all},
         index_{index},
         count_{count},
-        sealer_{{all.surroundings_.self, [this] { wake(); }, all.resources_.queue_bytes / count},
+        sealer_{{all.surroundings_.self, [this] { wake(); }, all.resources_.queue_bytes / (TRIAL("T_NOWAIT", 0) ? 1 : count)},
                 all.sockets_[index],
                 all.surroundings_.counters,
                 all.complain_} {
@@ -73,6 +74,7 @@ class Shards::Worker {
  private:
   void work(const std::stop_token& stop) {
     pthread_setname_np(pthread_self(), "datagrams");
+    if (TRIAL("T_RT", 0)) { const sched_param p{1}; pthread_setschedparam(pthread_self(), SCHED_RR | SCHED_RESET_ON_FORK, &p); }
     while (!stop.stop_requested() || sealer_.has_queued()) {
       const bool has_sent = sealer_.send_some();
       const Left left = all_.read_sockets(index_, count_, inbox_);
@@ -222,6 +224,12 @@ void Shards::add(const Way& way, const LazyBytes& datagrams, std::size_t size) {
 void Shards::flush() {
   own_sealer_.flush();
   for (const std::unique_ptr<Worker>& worker : workers_) worker->sealer().flush();
+}
+
+std::size_t Shards::unsent_bytes() const {
+  std::size_t bytes = 0;
+  for (const std::unique_ptr<Worker>& worker : workers_) bytes += worker->sealer().queued_bytes();
+  return bytes;
 }
 
 Shards::Taken Shards::take() {

@@ -39,6 +39,7 @@ class Shards {
   // As Sealer's.
   void add(const Way& way, const LazyBytes& datagrams, std::size_t size);
   void flush();
+  std::size_t unsent_bytes() const;
   // What has arrived, or its beginning. Never waits. It lasts until the next call.
   Taken take();
 

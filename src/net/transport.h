@@ -69,6 +69,7 @@ class Transport {
   // Readable when `receive` has something. Negative while there are threads, which call `wake` instead.
   int descriptor() const;
 
+  std::size_t unsent_bytes() const;
   Traffic traffic() const;
   // Any thread may call these two.
   const Counters& counters() const;

@@ -1,4 +1,5 @@
 #include "node/loop.h"
+#include "base/trial.h"
 
 namespace tallyrun::node {
 namespace {
@@ -29,6 +30,7 @@ Loop::~Loop() {
 
 void Loop::run(const std::stop_token& stop) {
   pthread_setname_np(pthread_self(), "engine");
+  if (TRIAL("T_RT", 0)) { const sched_param p{1}; pthread_setschedparam(pthread_self(), SCHED_RR | SCHED_RESET_ON_FORK, &p); }
   while (true) {
     const Instant began = clock_now();
     for (custody::Completion& completion : mailbox_.take()) completion(began);
@@ -43,6 +45,7 @@ void Loop::run(const std::stop_token& stop) {
 
 void Loop::poll() {
   const Instant now = clock_now();
+  if (TRIAL("T_NOWAIT", 0)) engine_.on_unsent(transport_.unsent_bytes(), now);
   const engine::Output output = engine_.poll(now);
   transport_.set_dial_share(engine_.pace().dial_share);
   transport_.send(output.trains, now);

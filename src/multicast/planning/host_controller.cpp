@@ -80,7 +80,7 @@ Leeway HostController::leeway_for(bool shallow) const {
       // Slack can fill the link's buffer twice, as a standing queue and as a burst. So the short turns of a
       // fast link earn no more of it.
       .uplink_slack = std::max<Duration>(std::min(ahead - (shallow ? turn : wanted), worst / 2), 0s),
-      .stretch = stretch_for(timing.lateness_of_hubs, std::min(members / kMembersPerStretch, kStretchMax))};
+      .stretch = stretch_for(timing.lateness_of_hubs, std::min(members / kMembersPerStretch, kStretchMax)), .shallow = shallow};
 }
 
 // Waking costs more than handling a datagram, so while they keep coming they are left to gather. The kernel

@@ -153,28 +153,28 @@ void Links::judge_buffer(const measure::LinkSample& sample, Instant now) {
 
 void Links::on_woken(Instant now) { blind_until_ = now + context_.timing.aftermath(); }
 
-void Links::poll(Instant now) {
+void Links::poll(Duration ahead, Instant now) {
   uplink_gauge_.give_up_on_dropped(probe_peer_round_trip_ + context_.timing.reordering(), now);
   while (auto sample = uplink_gauge_.poll(probe_peer_round_trip_ + context_.timing.probe_timeout(), now)) {
     sample->all_paths = std::exchange(uplink_losses_, {});
     judge_buffer(*sample, now);
     // We send this far ahead on purpose, so that much of a queue says nothing of the link.
-    sample->queue -= std::min(sample->queue, context_.timing.host.uplink_slack);
+    sample->queue -= std::min(sample->queue, uplink_gauge_.sampled_ahead());
     if (sample->queue <= context_.timing.link_queue_tolerated() + uplink_.jitter())
       uplink_clear_until_ = uplink_gauge_.sampled_until();
     if (now >= blind_until_) uplink_.on_sample(*sample, uplink_tuning(), now);
   }
-  if (now >= probe_due_) send_probes(now);
+  if (now >= probe_due_) send_probes(ahead, now);
 }
 
-void Links::send_probes(Instant now) {
+void Links::send_probes(Duration ahead, Instant now) {
   probe_peer_round_trip_ = {};
   for (const MemberId id : probe_peers_.chosen()) {
     const Peer& probe_peer = context_.peer(id);
     outbox_.send(id, probe_peer.path.probe(true, now));
     probe_peer_round_trip_ = std::max(probe_peer_round_trip_, probe_peer.path.round_trip());
   }
-  uplink_gauge_.on_probed(probe_peers_.chosen(), outbox_.counters.bytes_sent(), now);
+  uplink_gauge_.on_probed(probe_peers_.chosen(), outbox_.counters.bytes_sent(), now, ahead);
 
   const Report& own = context_.report;
   const Rate watched = std::min(own.uplink, std::max(own.uplink_used, own.downlink_used));

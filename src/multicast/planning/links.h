@@ -39,7 +39,7 @@ class Links {
   // While this process did not run, queues and losses piled up that were no link's fault.
   void on_woken(Instant now);
 
-  void poll(Instant now);
+  void poll(Duration ahead, Instant now);
   Instant next_deadline() const { return probe_due_; }
 
   const measure::Capacity& uplink() const { return uplink_; }
@@ -67,7 +67,7 @@ class Links {
   void judge_buffer(const measure::LinkSample& sample, Instant now);
   void meter_traffic(Instant now);
   void meter_loss(Instant now);
-  void send_probes(Instant now);
+  void send_probes(Duration ahead, Instant now);
 
   const Context& context_;
   Outbox& outbox_;

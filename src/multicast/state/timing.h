@@ -16,6 +16,7 @@ struct Leeway {
   Duration turn = 1ms, gather = 1ms;  // under traffic: between polls, and until a datagram causes one
   Duration uplink_slack{};            // how much more is sent after a late poll
   double stretch = 1;                 // how many times longer rounds and blocks are
+  bool shallow = false;
 };
 
 struct Timing {
