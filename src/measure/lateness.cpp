@@ -19,12 +19,14 @@ constexpr Duration kStoringMemory = 2s;  // a slow disk stores nothing in most s
 }  // namespace
 
 Duration Lateness::Span::recurring() const {
+  if (TRIAL("T_SECOND", 0) > 0) return std::max(longest - 30ms, std::min(longest, scaled(second, TRIAL("T_SECOND", 0))));
   if (TRIAL("T_MEAN", 0) == 0) return longest;
   return std::min(longest, scaled(sum / std::max(count, 1), TRIAL("T_MEAN", 0)));
 }
 
-void Lateness::on_read(Duration waited) {
-  span_.longest = std::max(span_.longest, waited);
+void Lateness::on_read(Duration waited, Instant now) {
+  if (now - waited >= longest_ended_) span_.second = std::max(span_.second, std::min(span_.longest, waited));
+  if (waited > span_.longest) span_.longest = waited, longest_ended_ = now;
   span_.sum += std::max<Duration>(waited, 0s), ++span_.count;
   reading_least_ = std::clamp<Duration>(waited, 0s, reading_least_.value_or(Duration::max()));
 }
@@ -40,6 +42,7 @@ bool Lateness::poll(Instant now) {
   const bool was_paused = now - std::exchange(span_ends_, now + kSpan) > kSpan;
   if (was_paused && !std::exchange(span_.is_prolonged, true)) return false;
   Span span = std::exchange(span_, {});
+  if (TRIAL("T_TRACE", 0)) fprintf(stderr, "L %.2f longest %.1f second %.1f mean %.2f storing %.0f\n", to_seconds(now.time_since_epoch()), to_seconds(span.longest) * 1e3, to_seconds(span.second) * 1e3, to_seconds(span.sum / std::max(span.count, 1)) * 1e3, to_seconds(span.storing.value_or(0s)) * 1e3);
 
   if (span.storing) storing_ = std::min(*span.storing, before_.storing.value_or(0s));
   if (!span.storing && now - stored_at_ < kStoringMemory) span.storing = before_.storing;

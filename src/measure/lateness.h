@@ -11,7 +11,7 @@ namespace tallyrun::measure {
 
 class Lateness {
  public:
-  void on_read(Duration waited);
+  void on_read(Duration waited, Instant now = {});
   // No datagram was left to read.
   void on_caught_up() { reading_least_ = 0s; }
   void on_stored(Duration waited, Instant now);
@@ -34,6 +34,7 @@ class Lateness {
  private:
   struct Span {
     Duration longest{};  // not the mean, since a block is as late as its last chunk
+    Duration second{};
     Duration sum{};
     int count = 0;
     Duration recurring() const;
@@ -42,6 +43,7 @@ class Lateness {
     bool is_prolonged = false;
   };
 
+  Instant longest_ended_ = kLongAgo;
   Span span_, before_;
   Instant span_ends_ = kLongAgo, stored_at_ = kLongAgo;
   Duration storing_{};

@@ -1,6 +1,8 @@
 #include "measure/uplink_gauge.h"
 
 #include <utility>
+#include <cstdio>
+#include "base/trial.h"
 
 namespace tallyrun::measure {
 namespace {
@@ -62,6 +64,7 @@ std::optional<LinkSample> UplinkGauge::poll(Duration patience, Instant now) {
     if (round.answered > 1) spread_ += (round.queue_next - round.queue - spread_) / kSpreadMemory;
     const std::optional<Round> before = std::exchange(last_, round);
     if (!before) continue;
+    if (TRIAL("T_TRACE", 0)) fprintf(stderr, "Q %.2f queue %.1f next %.1f ahead %.1f lost %.0f\n", to_seconds(round.sent.time_since_epoch()), to_seconds(round.queue) * 1e3, std::min(999., to_seconds(round.queue_next) * 1e3), to_seconds(round.ahead) * 1e3, round.lost);
     return LinkSample{(round.sent + round.queue) - (before->sent + before->queue), round.queue,
                       static_cast<double>(round.bytes_sent - before->bytes_sent), round.received,
                       round.shared_loss()};

@@ -1,6 +1,7 @@
 #include "multicast/controller.h"
 
 #include "multicast/planning/survey.h"
+#include "base/trial.h"
 
 namespace tallyrun::multicast {
 
@@ -8,7 +9,11 @@ void Controller::poll(Instant now) {
   follow_host(now);
   if (now >= next_deadline()) replan(now);
   follow_lineup(now);
-  parts_.links.poll(parts_.uplink.ahead(now), now);
+  const Instant before = parts_.links.next_deadline();
+  const Duration ahead = parts_.uplink.ahead(now);
+  parts_.links.poll(std::max<Duration>(ahead - scaled(parts_.links.uplink().jitter(), TRIAL("T_JIT", 0)), 0s), now);
+  if (TRIAL("T_TRACE", 0) && before != parts_.links.next_deadline())
+    fprintf(stderr, "U %.2f rate %.0f steady %.0f limit %.0f used %.0f ahead %.1f jitter %.1f shallow %d relayq %.0f\n", to_seconds(now.time_since_epoch()), parts_.links.uplink().rate() / Rate::megabits(1), parts_.links.uplink().steady() / Rate::megabits(1), std::min(99999., parts_.host.output() / Rate::megabits(1)), context_.report.uplink_used / Rate::megabits(1), to_seconds(ahead) * 1e3, to_seconds(parts_.links.uplink().jitter()) * 1e3, parts_.links.may_be_shallow(now), to_seconds(parts_.relay.state(now).queue) * 1e3);
   follow_uplink(now);
   follow_downlink(now);
   renew_report(now);

@@ -17,7 +17,7 @@ Duration gathering_worthwhile(std::size_t members) {
 
 void HostController::on_datagram(Instant arrived, Instant now) {
   // A backlog is older than the last turn, and no rest excuses that.
-  lateness_.on_read(now - std::clamp(pace_.gather_until, arrived, arrived + leeway_.gather));
+  lateness_.on_read(now - std::clamp(pace_.gather_until, arrived, arrived + leeway_.gather), now);
   if (arrived >= std::exchange(read_at_, now)) lateness_.on_caught_up();
   has_received_ = true;
 }
