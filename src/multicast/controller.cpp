@@ -10,7 +10,8 @@ void Controller::poll(Instant now) {
   if (now >= next_deadline()) replan(now);
   follow_lineup(now);
   const Instant before = parts_.links.next_deadline();
-  const Duration ahead = parts_.uplink.ahead(now);
+  const bool over = TRIAL("T_CAP", 0) && parts_.links.uplink().rate() > context_.settings.uplink_hint * 1.02;
+  const Duration ahead = over ? Duration{} : parts_.uplink.ahead(now);
   parts_.links.poll(std::max<Duration>(ahead - scaled(parts_.links.uplink().jitter(), TRIAL("T_JIT", 0)), 0s), now);
   if (TRIAL("T_TRACE", 0) && before != parts_.links.next_deadline())
     fprintf(stderr, "U %.2f rate %.0f steady %.0f limit %.0f used %.0f ahead %.1f jitter %.1f shallow %d relayq %.0f\n", to_seconds(now.time_since_epoch()), parts_.links.uplink().rate() / Rate::megabits(1), parts_.links.uplink().steady() / Rate::megabits(1), std::min(99999., parts_.host.output() / Rate::megabits(1)), context_.report.uplink_used / Rate::megabits(1), to_seconds(ahead) * 1e3, to_seconds(parts_.links.uplink().jitter()) * 1e3, parts_.links.may_be_shallow(now), to_seconds(parts_.relay.state(now).queue) * 1e3);
