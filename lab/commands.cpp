@@ -192,6 +192,11 @@ void add_run_options(CLI::App& command, Arguments& arguments) {
           "--confine", confine, "CORES,AT_S,FOR_S: leaves all nodes only so many cores for a while")
       ->delimiter(',');
   command
+      .add_option_function<double>(
+          "--stalls", [&options](double ms) { options.stalls.length = from_seconds(ms / 1000); },
+          "Stops each node for so many milliseconds in every 100, at random")
+      ->check(CLI::Range(0, 99));
+  command
       .add_option("--nats-link-use", arguments.nats_link_use,
                   "The part of its links that NATS is paced to; 0: unpaced")
       ->check(CLI::NonNegativeNumber);

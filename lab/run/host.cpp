@@ -4,6 +4,7 @@
 
 #include <csignal>
 #include <fstream>
+#include <thread>
 
 #include "lab/run/disk_usage.h"
 #include "lab/run/proc.h"
@@ -70,6 +71,12 @@ void Host::pause() {
 void Host::resume() {
   const std::lock_guard lock{mutex_};
   if (--pauses_ == 0 && process_) process_->signal(SIGCONT);
+}
+
+void Host::stall_until(Instant end) {
+  if (const std::lock_guard lock{mutex_}; process_) process_->signal(SIGSTOP);
+  std::this_thread::sleep_until(end);
+  if (const std::lock_guard lock{mutex_}; process_ && pauses_ == 0) process_->signal(SIGCONT);
 }
 
 void Host::kill() {

@@ -30,6 +30,8 @@ class Host {
   absl::Status start();
   void pause();
   void resume();
+  // A pause that is no fault, and so excuses nothing. It returns at the end.
+  void stall_until(Instant end);
   // Strikes at once, without waiting for the process to go.
   void kill();
   // After kill().

@@ -13,6 +13,7 @@
 #include "lab/run/overhead.h"
 #include "lab/run/progress.h"
 #include "lab/run/sleep.h"
+#include "lab/run/stalls.h"
 #include "lab/run/testbed.h"
 #include "lab/run/yardstick.h"
 #include "lab/wan/privileges.h"
@@ -50,6 +51,7 @@ class Run {
         drain_max_{from_seconds(options.drain_s_max)},
         interference_{options.interference},
         confinement_{options.confinement},
+        stalls_{options.stalls},
         saves_between_{options.saves_between},
         saves_afterwards_{options.saves_afterwards},
         history_{history},
@@ -93,6 +95,9 @@ class Run {
     const auto confining = std::async(std::launch::async, [&] {
       if (confinement_)
         cores_had_ = confinement_->play(hosts_, clock_.zero + scenario_.warmup, stop.get_token());
+    });
+    const auto stalling = std::async(std::launch::async, [&] {
+      play_stalls(stalls_, scenario_.seed, hosts_, clock_.zero, stop.get_token());
     });
     const absl::Cleanup stopper = [&] { stop.request_stop(); };
 
@@ -225,6 +230,7 @@ class Run {
   const Duration patience_, drain_max_;
   const Interference& interference_;
   const std::optional<Confinement> confinement_;
+  const scenario::Stalls stalls_;
   const std::size_t saves_between_, saves_afterwards_;
   std::vector<std::size_t> overdue_;  // sites that an event has waited for in vain
   Confinement::Cores cores_had_;

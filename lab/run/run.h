@@ -9,6 +9,7 @@
 #include "lab/load/system.h"
 #include "lab/run/confinement.h"
 #include "lab/run/interference.h"
+#include "scenario/stalls.h"
 
 namespace tallyrun::lab {
 
@@ -20,6 +21,7 @@ struct RunOptions {
   bool ignore_syncs = false;
   Interference interference;
   std::optional<Confinement> confinement;
+  scenario::Stalls stalls;
   // The drain ends when nothing has moved for this long, and a node that is silent as long has hung.
   double patience_s = 30;
   double drain_s_max = 600;

@@ -23,7 +23,7 @@ struct Request {
   double load = 1;
   double cores = Options{}.cores;
   std::pair<double, double> halved_s;
-  double crowded_ms = 0;
+  double crowded_ms = 0, stalls_ms = 0;
   std::size_t threads = std::max(1U, std::thread::hardware_concurrency() / 2);
   bool direct = false, tentative = false, json = false, trace = false, sites = false, print = false;
   bool wide = false, policed = false;
@@ -45,6 +45,7 @@ Options options_of(const Request& request, std::size_t threads) {
           .halved_from = from_seconds(request.halved_s.first),
           .halved_until = from_seconds(request.halved_s.second),
           .crowded = from_seconds(request.crowded_ms / 1000),
+          .stalls = {from_seconds(request.stalls_ms / 1000)},
           .reads_committed = !request.tentative};
 }
 
@@ -128,6 +129,10 @@ void add_common_options(CLI::App& command, Request& request) {
   command
       .add_option("--crowded", request.crowded_ms, "The mean wait for a core, in ms, due to other programs")
       ->check(CLI::NonNegativeNumber);
+  command
+      .add_option("--stalls", request.stalls_ms,
+                  "Stop each node for so many milliseconds in every 100, at random")
+      ->check(CLI::Range(0, 99));
   command.add_option("--threads", request.threads, "Changes the speed, never the result")
       ->check(CLI::PositiveNumber);
   // Gains only a baseline. Off, since in the lab's `five-continents` the worst origin then had 0.16 of its

@@ -95,7 +95,7 @@ Duration Host::next_wake() const {
 
 void Host::wake(Duration now) {
   if (!std::exchange(has_core_, true)) {
-    wake_earliest_ = now + world_.machine.wait_for_core(random_);
+    wake_earliest_ = world_.machine.runs_at(site_, now, random_);
     if (wake_earliest_ > now) return;
   }
   has_core_ = false;

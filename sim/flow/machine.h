@@ -6,6 +6,7 @@
 
 #include "base/random.h"
 #include "base/time.h"
+#include "scenario/stalls.h"
 
 namespace tallyrun::sim::flow {
 
@@ -28,19 +29,25 @@ struct Work {
 class Machine {
  public:
   // `crowded`: what other programs add to the queue, whatever the nodes do.
-  explicit Machine(Duration crowded) : crowded_{crowded} {}
+  Machine(Duration crowded, scenario::Stalls stalls, std::uint64_t seed)
+      : crowded_{crowded}, stalls_{stalls}, seed_{seed} {}
 
   // Between windows. `used`: by all nodes, in the one that has ended.
   void end_window(Duration window, Duration used, double cores) {
     queue_ = std::max<Duration>(queue_ + scaled(used, 1 / cores) - window, 0s);
   }
-  Duration wait_for_core(Random& random) const {
-    const Duration mean = queue_ + crowded_;
-    return mean == 0s ? 0s : scaled(mean, -std::log1p(-random.fraction()));
+  // When a node that wakes now gets a core.
+  Duration runs_at(std::size_t site, Duration now, Random& random) const {
+    if (const Duration mean = queue_ + crowded_; mean > 0s)
+      now += scaled(mean, -std::log1p(-random.fraction()));
+    const Duration stall = stalls_.happen() ? stalls_.begin(seed_, site, now) : Duration::max();
+    return stall <= now ? stall + stalls_.length : now;
   }
 
  private:
   Duration crowded_, queue_{};
+  scenario::Stalls stalls_;
+  std::uint64_t seed_;
 };
 
 }  // namespace tallyrun::sim::flow

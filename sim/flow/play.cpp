@@ -42,7 +42,7 @@ Record play(const scenario::Scenario& scenario, const Options& options) {
               scenario.turning_points(),
               sample_times_of(scenario),
               Core{sites, workers, std::clamp(scenario.round_trip_min() / 2, kWindowMin, kWindowMax)},
-              Machine{options.crowded},
+              Machine{options.crowded, options.stalls, scenario.seed},
               options.reads_committed};
   for (std::size_t site = 0; site < sites; ++site) world.streams.emplace_back(scenario, site);
   Random seeds{~scenario.seed};

@@ -3,6 +3,7 @@
 
 #include <limits>
 
+#include "scenario/stalls.h"
 #include "sim/flow/record.h"
 
 namespace tallyrun::sim::flow {
@@ -13,6 +14,7 @@ struct Options {
   double cores = std::numeric_limits<double>::infinity();  // that all nodes share
   Duration halved_from{}, halved_until{};                  // when they get only half of those
   Duration crowded{};  // the mean wait for a core that other programs cause
+  scenario::Stalls stalls;
   Duration drain_max = 30s;
   bool reads_committed = false;  // otherwise a block counts once it is stored, and only voters await votes
 };
