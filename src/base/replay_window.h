@@ -1,17 +1,20 @@
 #pragma once
 
 #include <algorithm>
-#include <bitset>
+#include <bit>
 #include <cstdint>
 #include <optional>
+#include <vector>
 
 namespace tallyrun {
 
-// Lets each counter through once, in any order, unless it is far behind the newest.
+// Lets each counter through once, in any order, unless it is far behind the newest. Its memory grows with the
+// counters, so a peer that sends little costs little.
 template <std::uint64_t Size>
 class ReplayWindow {
  public:
   static constexpr std::uint64_t kSize = Size;
+  static_assert(std::has_single_bit(kSize));
 
   // Nothing for a repeat. Otherwise the change in how many counters are missing: k after a gap of k,
   // and -1 for one that fills a gap.
@@ -24,17 +27,22 @@ class ReplayWindow {
 
  private:
   int advance_to(std::uint64_t counter) {
+    if (seen_.size() <= std::min(counter, kSize - 1))
+      seen_.resize(std::min(std::bit_ceil(counter + 64), kSize));
     const std::uint64_t gap = counter - end_;
-    for (std::uint64_t skipped = counter - std::min(gap, kSize); skipped < counter; ++skipped) {
-      seen_[skipped % kSize] = false;
-    }
+    if (gap > 0) forget(end_ % kSize, std::min(gap, kSize));
     seen_[counter % kSize] = true;
     end_ = counter + 1;
     return static_cast<int>(std::min<std::uint64_t>(gap, 1 << 30));
   }
+  void forget(std::uint64_t first, std::uint64_t count) {
+    const std::uint64_t before_wrap = std::min(count, kSize - first);
+    std::fill_n(seen_.begin() + static_cast<std::ptrdiff_t>(first), before_wrap, false);
+    std::fill_n(seen_.begin(), count - before_wrap, false);
+  }
 
   std::uint64_t end_ = 0;
-  std::bitset<kSize> seen_;
+  std::vector<bool> seen_;
 };
 
 }  // namespace tallyrun

@@ -32,7 +32,7 @@ struct Session {
   std::uint32_t path_messages_sealed = 0;
 
   // Only the peer's Opener touches these.
-  alignas(64) ReplayWindow<8192> window;  // ten milliseconds of reordering at 10 Gbit/s
+  alignas(64) ReplayWindow<1 << 17> window;  // 150 ms of reordering at 10 Gbit/s, in 16 KiB
   ReplayWindow<256> path_window;
   [[nodiscard]] std::optional<int> admit(std::uint32_t counter) {
     return counter & kPathMessage ? path_window.admit(counter & kCountMax)
