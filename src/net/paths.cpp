@@ -17,7 +17,9 @@ constexpr double kRoundsPerPollMax = 100, kRoundsPerPollMin = 10;
 constexpr int kRoundsBeforeDialling = 3;
 // All peers that are sought at about the same time share the ports.
 constexpr Duration kPortFreshFor = 1s;
-constexpr std::size_t kSparePortBufferBytes = 4 << 20;
+// A peer's trains may all leave by one port, in the pacer's longest burst. This is a limit, and costs
+// nothing.
+constexpr std::size_t kSparePortBufferBytes = 256 << 20;
 // Heartbeats are usually smaller than the first. Every path must carry an IP packet of the second.
 constexpr std::size_t kIdleBytesMax = 256, kPacketBytes = 1200;
 
