@@ -213,6 +213,7 @@ void add_counters(v1::NodeStatus& message, const net::Counters& counters) {
   named["datagrams_replayed"] = counters.datagrams_replayed;
   named["trains_without_keys"] = counters.trains_without_keys;
   named["messages_unsent"] = counters.messages_unsent;
+  named["messages_unread"] = counters.messages_unread;
   named["path_messages_sent"] = counters.path_messages_sent;
   named["paths_changed"] = counters.paths_changed;
   named["trains_unsegmented"] = counters.trains_unsegmented;

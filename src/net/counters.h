@@ -11,7 +11,7 @@ namespace tallyrun::net {
 struct Counters {
   using Count = std::atomic<std::uint64_t>;
   Count handshakes_completed, dials_failed, handshakes_refused;
-  Count datagrams_unreadable, datagrams_replayed;
+  Count datagrams_unreadable, datagrams_replayed, messages_unread;
   Count trains_without_keys, trains_unsegmented, messages_unsent;
   Count path_messages_sent, paths_changed;
 };

@@ -192,11 +192,16 @@ void Shards::drain() {
   }
 }
 
+void Shards::receive(UdpSocket& socket, Inbox& inbox, Opener& opener) {
+  socket.receive(inbox);
+  if (inbox.dropped() > 0) surroundings_.counters.messages_unread += inbox.dropped();
+  for (const Message& message : inbox.messages()) opener.open(message);
+}
+
 Shards::Left Shards::read(UdpSocket& socket, Inbox& inbox, Opener& opener) {
   for (int reads = 0; reads < kReadsMax && opener.bytes() < kHandOverBytes; ++reads) {
-    socket.receive(inbox);
+    receive(socket, inbox, opener);
     if (reads == 0 && inbox.messages().empty()) return Left::kNothingCame;
-    for (const Message& message : inbox.messages()) opener.open(message);
     if (!inbox.full()) return Left::kNothing;
   }
   return Left::kMore;
@@ -226,8 +231,7 @@ void Shards::flush() {
 
 Shards::Taken Shards::take() {
   if (openers_.empty()) {
-    sockets_[0].receive(own_inbox_);
-    for (const Message& message : own_inbox_.messages()) own_opener_.open(message);
+    receive(sockets_[0], own_inbox_, own_opener_);
     return {own_opener_.take(), own_inbox_.full()};
   }
   if (workers_.empty() && queued_bytes_ == 0) {

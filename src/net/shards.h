@@ -51,7 +51,8 @@ class Shards {
   void stop_threads();
   void start_threads(std::size_t count);
   void drain();
-  static Left read(UdpSocket& socket, Inbox& inbox, Opener& opener);
+  void receive(UdpSocket& socket, Inbox& inbox, Opener& opener);
+  Left read(UdpSocket& socket, Inbox& inbox, Opener& opener);
   Left read_sockets(std::size_t first, std::size_t step, Inbox& inbox);
   void hand_over(Opened opened);
 

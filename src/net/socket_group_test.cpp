@@ -5,6 +5,7 @@
 
 #include "base/codec.h"
 #include "net/free_ports.h"
+#include "net/session.h"
 
 namespace tallyrun::net {
 namespace {
@@ -48,6 +49,33 @@ TEST_F(Sockets, SegmentAgainAfterAMessageThatCouldNotBe) {
     EXPECT_EQ(losses.messages, 0U);
     EXPECT_EQ(losses.unsegmented, std::vector(without_checksums, local_));
   }
+}
+
+TEST_F(Sockets, TellOnceOfEachMessageThatTheyHadNoRoomFor) {
+  const Bytes bytes(1000);
+  const std::vector one{Message{local_, bytes, bytes.size()}};
+  std::size_t sent = 0, read = 0, dropped = 0;
+  for (int floods = 0; floods < 2; ++floods) {
+    for (std::size_t count = 0; count < 4 * kBufferBytes / bytes.size(); ++count, ++sent) peer_->send(one);
+    // Only a message that comes afterwards brings the news.
+    for (const Instant end = Instant::clock::now() + 2min; read + dropped < sent;) {
+      ASSERT_LT(Instant::clock::now(), end);
+      group_[0].receive(inbox_);
+      read += inbox_.messages().size();
+      dropped += inbox_.dropped();
+      if (inbox_.messages().empty()) peer_->send(one), ++sent;
+    }
+    EXPECT_EQ(read + dropped, sent);
+  }
+  EXPECT_GT(dropped, 0U);
+}
+
+TEST(ASession, AdmitsWhatIsOvertakenForATenthOfASecondAtTenGigabits) {
+  constexpr std::uint32_t kDatagrams = 10'000'000'000 / 8 / 1500 / 10;
+  Session session;
+  ASSERT_TRUE(session.admit(1'000'000 + kDatagrams));
+  EXPECT_EQ(session.admit(1'000'000), -1);
+  EXPECT_EQ(session.admit(1'000'000), std::nullopt);
 }
 
 }  // namespace

@@ -10,7 +10,7 @@ namespace {
 constexpr std::size_t kSendMessagesMax = 64;
 
 struct alignas(cmsghdr) Control {
-  char bytes[CMSG_SPACE(sizeof(timespec)) + CMSG_SPACE(sizeof(int))];
+  char bytes[CMSG_SPACE(sizeof(timespec)) + 2 * CMSG_SPACE(sizeof(int))];
 };
 
 bool set_option(int descriptor, int level, int name, int value) {
@@ -98,6 +98,7 @@ absl::StatusOr<std::unique_ptr<UdpSocket>> UdpSocket::bind(const Endpoint& local
   set_option(descriptor, IPPROTO_IPV6, IPV6_MTU_DISCOVER, IPV6_PMTUDISC_PROBE);
   set_option(descriptor, IPPROTO_IPV6, IPV6_DONTFRAG, 1);
   set_option(descriptor, SOL_SOCKET, SO_TIMESTAMPNS, 1);
+  set_option(descriptor, SOL_SOCKET, SO_RXQ_OVFL, 1);
   set_option(descriptor, SOL_UDP, UDP_GRO, 1);
   made->segmenting_ = set_option(descriptor, SOL_UDP, UDP_SEGMENT, 0);
   made->set_buffers(buffer_bytes);
@@ -206,6 +207,7 @@ void UdpSocket::receive(Inbox& inbox) {
   const auto [now, wall_now] = read_both_clocks();
   clock_.on_read(now, wall_now, !inbox.full());
 
+  const std::uint32_t dropped_before = dropped_;
   for (std::size_t i = 0; i < inbox.messages_.size(); ++i) {
     msghdr& header = headers[i].msg_hdr;
     Message& message = inbox.messages_[i];
@@ -214,7 +216,9 @@ void UdpSocket::receive(Inbox& inbox) {
     message.segment_bytes = find_option<int>(header, SOL_UDP, UDP_GRO).value_or(headers[i].msg_len);
     const auto stamp = find_option<timespec>(header, SOL_SOCKET, SCM_TIMESTAMPNS);
     message.arrived_at = stamp ? clock_.arrival(stamp->tv_sec * 1s + stamp->tv_nsec * 1ns) : now;
+    dropped_ = find_option<std::uint32_t>(header, SOL_SOCKET, SO_RXQ_OVFL).value_or(dropped_);
   }
+  inbox.dropped_ = dropped_ - dropped_before;
 }
 
 }  // namespace tallyrun::net

@@ -35,6 +35,8 @@ class Inbox {
 
   std::span<const Message> messages() const { return messages_; }
   bool full() const { return messages_.size() == slots_offered_; }
+  // Messages that the socket had no room for, before these and since those of the last read.
+  std::uint32_t dropped() const { return dropped_; }
 
  private:
   friend class UdpSocket;
@@ -47,6 +49,7 @@ class Inbox {
       std::make_unique_for_overwrite<std::uint8_t[]>(kMessagesMax * kSlotBytes);
   std::vector<Message> messages_;
   std::size_t slots_offered_ = kMessagesMax;
+  std::uint32_t dropped_ = 0;
 };
 
 // Never blocks, and never lets IP fragment. Any threads may send while one receives.
@@ -88,6 +91,7 @@ class UdpSocket {
   const int descriptor_;
   bool segmenting_ = false;  // whether the kernel can
   ArrivalClock clock_;
+  std::uint32_t dropped_ = 0;  // in all, as the kernel last told
 };
 
 // Says what to do about it, for the errors that operators meet.
