@@ -13,12 +13,20 @@ constexpr Duration kLong = 50ms;
 constexpr int kSpansToFadeIfLong = 8;
 // A lone long wait raises the worst by half and this much, so that the next stall is found as soon as ever.
 constexpr Duration kFirstStep = 2ms;
+// Sending ahead makes up for a stall of this length. From twice as much on, a lone one counts in full.
+constexpr Duration kStallShort = 30ms;
 constexpr Duration kStoringMemory = 2s;  // a slow disk stores nothing in most spans
 
 }  // namespace
 
-void Lateness::on_read(Duration waited) {
-  span_.longest = std::max(span_.longest, waited);
+// The longest wait, as far as a second one bears it out.
+Duration Lateness::Span::recurring() const {
+  return std::min(longest, std::max(second * 3 / 2, 2 * (longest - kStallShort)));
+}
+
+void Lateness::on_read(Duration waited, Instant now) {
+  if (now - waited >= longest_ended_) span_.second = std::max(span_.second, std::min(span_.longest, waited));
+  if (waited > span_.longest) span_.longest = waited, longest_ended_ = now;
   reading_least_ = std::clamp<Duration>(waited, 0s, reading_least_.value_or(Duration::max()));
 }
 
@@ -37,7 +45,7 @@ bool Lateness::poll(Instant now) {
   if (span.storing) storing_ = std::min(*span.storing, before_.storing.value_or(0s));
   if (!span.storing && now - stored_at_ < kStoringMemory) span.storing = before_.storing;
   if (!span.storing) storing_ = 0s;
-  usual_ += (std::min(span.longest, before_.longest) + storing_ - usual_) / kSpansToFollow;
+  usual_ += (std::min(span.recurring(), before_.recurring()) + storing_ - usual_) / kSpansToFollow;
   standing_ = std::min(standing_.value_or(usual_), usual_);
   storing_least_ = std::min(storing_least_.value_or(storing_), storing_);
 

@@ -17,7 +17,7 @@ Duration gathering_worthwhile(std::size_t members) {
 
 void HostController::on_datagram(Instant arrived, Instant now) {
   // A backlog is older than the last turn, and no rest excuses that.
-  lateness_.on_read(now - std::clamp(pace_.gather_until, arrived, arrived + leeway_.gather));
+  lateness_.on_read(now - std::clamp(pace_.gather_until, arrived, arrived + leeway_.gather), now);
   if (arrived >= std::exchange(read_at_, now)) lateness_.on_caught_up();
   has_received_ = true;
 }
@@ -32,7 +32,7 @@ bool HostController::poll(bool shallow, Instant now) {
   constexpr double kRetriesPerDatagram = 0.1;  // when the lateness is just tolerated
   constexpr Rate kRetriesMin{2};               // so that a host that is late for good still gets everything
   if (!lateness_.poll(now)) return false;
-  leeway_ = leeway_for(shallow);
+  leeway_ = leeway_for(shallow, slack_wanted(now));
   const Timing& timing = context_.timing;
   const double load =
       ratio(std::max(lateness_.worst(), timing.lateness_of_hubs), Timing::lateness_tolerated());
@@ -47,7 +47,19 @@ double HostController::stretch_for(Duration lateness, double most) {
   return std::clamp(excess * excess, 1.0, std::max(most, 1.0));
 }
 
-Leeway HostController::leeway_for(bool shallow) const {
+// What is sent ahead waits in the link's buffer, and keeps the link busy while the host is late. But it delays
+// everything by as much. So it grows with the time that the link loses, and shrinks while that is very little.
+// See journal/a-late-host.md.
+Duration HostController::slack_wanted(Instant now) {
+  constexpr double kLossAccepted = 0.015;
+  constexpr int kSpansToFollow = 8;
+  const Duration lost = std::min(time_lost_ - std::exchange(time_lost_heeded_, time_lost_),
+                                 context_.timing.sending_ahead_max(/*shallow=*/false));
+  const Duration accepted = scaled(now - std::exchange(heeded_at_, now), kLossAccepted);
+  return leeway_.uplink_slack + (lost - accepted) / kSpansToFollow;
+}
+
+Leeway HostController::leeway_for(bool shallow, Duration slack) const {
   constexpr double kTurnStretchMax = 4, kGatherStretchAtHub = 2, kPunctualDivisor = 3;
   constexpr int kGatherStretchElsewhere = 4;
   constexpr double kMembersPerStretch = 15;    // among few members, a long round is a few long bursts
@@ -77,9 +89,7 @@ Leeway HostController::leeway_for(bool shallow) const {
       .lateness = worst,
       .turn = turn,
       .gather = std::max(turn, std::min(gather, filled)),
-      // Slack can fill the link's buffer twice, as a standing queue and as a burst. So the short turns of a
-      // fast link earn no more of it.
-      .uplink_slack = std::max<Duration>(std::min(ahead - (shallow ? turn : wanted), worst / 2), 0s),
+      .uplink_slack = std::clamp<Duration>(slack, 0s, ahead - turn),
       .stretch = stretch_for(timing.lateness_of_hubs, std::min(members / kMembersPerStretch, kStretchMax))};
 }
 
