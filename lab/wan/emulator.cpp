@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/try.h"
+#include "base/trial.h"
 #include "lab/wan/egress.h"
 #include "lab/wan/ingress.h"
 #include "lab/wan/network.h"
@@ -19,7 +20,7 @@ namespace {
 
 // A packet waits half a beat to be read, and as long to be written. With a longer beat, a round trip under
 // load would be wrong by over 2 ms.
-constexpr Duration kBeat = 400us;
+const Duration kBeat = from_seconds(TRIAL("T_BEAT", 400) / 1e6);
 // With 0.9, its threads stood still for over 100 ms at a time on a full machine.
 constexpr double kBusyShareHigh = 0.75;
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/trial.h"
 #include "lab/wan/site.h"
 #include "scenario/scenario.h"
 
@@ -10,7 +11,7 @@ namespace {
 
 // Segments travel together only while they take at most this long on the slowest link of their way. It
 // bounds how much later than its own time a segment arrives: once for each link.
-constexpr Duration kGrain = 250us;
+const Duration kGrain = from_seconds(TRIAL("T_GRAIN", 250) / 1e6);
 
 }  // namespace
 

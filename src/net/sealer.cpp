@@ -1,6 +1,7 @@
 #include "net/sealer.h"
 
 #include <bit>
+#include "base/trial.h"
 
 namespace tallyrun::net {
 namespace {
@@ -11,7 +12,7 @@ constexpr std::size_t kJobBytes = 384 << 10;
 constexpr std::size_t kSendBytes = 32 << 10;
 // Of the caller's sending, in the queue. It was paced, but a thread that is late sends all of it in one
 // burst, which the link's buffer must hold.
-constexpr Duration kQueueSpanMax = 5ms;
+const Duration kQueueSpanMax = from_seconds(TRIAL("T_SPAN", 5) / 1e3);
 
 }  // namespace
 

@@ -3,6 +3,7 @@
 #include <poll.h>
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
+#include "base/trial.h"
 
 namespace tallyrun::net {
 namespace {
@@ -10,7 +11,7 @@ namespace {
 // Waking a thread costs as much as sealing 200 kB. So while there is traffic, a thread lets its work gather
 // until the next multiple of this, and nobody has to wake it. All threads then hand over at about the same
 // moment, and one wake-up of the caller serves several.
-constexpr Duration kTick = 1ms;
+const Duration kTick = from_seconds(TRIAL("T_TICK", 1) / 1e3);
 // Large enough to repay a hand-over, and small enough that a backlog keeps the caller busy from its
 // beginning.
 constexpr std::size_t kHandOverBytes = 1 << 20;

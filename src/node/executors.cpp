@@ -1,10 +1,11 @@
 #include "node/executors.h"
+#include "base/trial.h"
 
 namespace tallyrun::node {
 namespace {
 
 // Any of several threads can hash, but each other step of a batch has only one. So those go first.
-constexpr int kComputeNiceness = 5;
+const int kComputeNiceness = TRIAL("T_NICE", 5);
 
 }  // namespace
 
@@ -29,7 +30,7 @@ void Executors::set_threads(std::size_t threads) {
   pool_of(custody::Executor::kReads).set_threads(1 + threads / 4);
   pool_of(custody::Executor::kOriginReads).set_threads(1 + threads / 4);
   pool_of(custody::Executor::kCompute)
-      .set_threads(std::max<std::size_t>(2 * threads, 2), works_in_place_ ? 0 : kComputeNiceness);
+      .set_threads(std::max<std::size_t>(TRIAL("T_COMPUTE", 2) * threads, 2), works_in_place_ ? 0 : kComputeNiceness);
   pool_of(custody::Executor::kBulk).set_threads(std::max<std::size_t>(2 * threads, 2), kComputeNiceness);
 }
 

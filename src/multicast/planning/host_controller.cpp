@@ -1,6 +1,7 @@
 #include "multicast/planning/host_controller.h"
 
 #include <utility>
+#include "base/trial.h"
 
 namespace tallyrun::multicast {
 namespace {
@@ -72,7 +73,7 @@ Leeway HostController::leeway_for(bool shallow, Duration slack) const {
   const auto members = static_cast<double>(context_.group.members.size());
   const Duration worst = lateness_.worst();
 
-  const Duration filled = std::max(own.uplink_used, own.downlink_used).time_for(kTurnBytesMax);
+  const Duration filled = std::max(own.uplink_used, own.downlink_used).time_for(kTurnBytesMax * TRIAL("T_TURN", 1));
   const Duration ahead = timing.sending_ahead_max(shallow);
   const Duration wanted = scaled(timing.turn_usual(), stretch_for(worst, kTurnStretchMax));
   const Duration turn = std::max(Timing::kTurnMin, std::min({wanted, filled, ahead}));
