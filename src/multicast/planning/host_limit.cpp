@@ -28,6 +28,7 @@ void HostLimit::fall(const Reading& reading, const Tuning& tuning, double load) 
   const Rate from = std::max(reading.passed, std::min(rate_, reading.offered) * kOfOffered);
   rate_ = std::max(from * (1 - std::clamp(kFallPerLoad * (load - 1), least, kFallMax)), tuning.least);
   passed_most_ = std::max(passed_most_, std::min(reading.passed, reading.offered));
+  standing_most_ = std::max(standing_most_, reading.standing);
 }
 
 // The faster, the less is left of the queue.
@@ -40,8 +41,12 @@ void HostLimit::climb(Duration span, double load, Rate link) {
 // A queue that this traffic had made would be gone soon after the limit was deep. A slow disk or a short CPU
 // never gets it so deep, since it goes on passing what it did.
 void HostLimit::check_guess(const Reading& reading, const Tuning& tuning, double load) {
-  constexpr double kDeep = 0.25, kStillDeep = 2;
-  const Rate deep = std::max(passed_most_ * kDeep, tuning.least) * (deep_for_ > 0s ? kStillDeep : 1);
+  constexpr double kDeep = 0.25, kDeepIfMild = 0.65, kStillDeep = 2;
+  constexpr Duration kMild = 20ms;
+  // A shortage of our own making shows in a lateness that is long, or has been much longer. A mild one that
+  // stays as it was is not worth so deep a trial.
+  const double part = 2 * reading.standing < standing_most_ ? kDeep : std::clamp(ratio(kMild, std::max(standing_most_, kMild)), kDeep, kDeepIfMild);
+  const Rate deep = std::max(passed_most_ * part, tuning.least) * (deep_for_ > 0s ? kStillDeep : 1);
   deep_for_ = rate_ <= deep ? deep_for_ + reading.span : 0s;
   // The first span was before the limit.
   if (load <= 1 || deep_for_ - reading.span < 2 * (reading.standing + tuning.reaction)) return;
@@ -52,7 +57,7 @@ void HostLimit::check_guess(const Reading& reading, const Tuning& tuning, double
 void HostLimit::lift() {
   rate_ = kUnlimited;
   passed_most_ = {};
-  deep_for_ = {};
+  standing_most_ = deep_for_ = {};
 }
 
 }  // namespace tallyrun::multicast

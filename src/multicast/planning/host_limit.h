@@ -35,7 +35,8 @@ class HostLimit {
   Rate rate_ = kUnlimited;
   Duration standing_{}, late_for_{};
   Rate passed_most_;     // while the host was late, since the limit came into force
-  Duration deep_for_{};  // far below that
+  Duration standing_most_{};  // likewise
+  Duration deep_for_{};  // far below that rate
   Duration ambient_{};   // the lateness that this limit has failed to cure
 };
 
