@@ -9,6 +9,7 @@ void HostLimit::follow(const Reading& reading, const Tuning& tuning) {
   const double load = ratio(reading.standing - ambient_, tuning.tolerated + ambient_);
   late_for_ = load > 1 ? late_for_ + reading.span : 0s;
   load > 1 ? fall(reading, tuning, load) : climb(reading.span, load, tuning.link);
+  punctual_for_ = load > 1 ? 0s : punctual_for_ + reading.span;
   check_guess(reading, tuning, load);
   standing_ = reading.standing;
 
@@ -31,10 +32,13 @@ void HostLimit::fall(const Reading& reading, const Tuning& tuning, double load) 
   standing_most_ = std::max(standing_most_, reading.standing);
 }
 
-// The faster, the less is left of the queue.
+// The faster, the less is left of the queue, and the longer that has lasted. Other programs may keep it just
+// short of what is tolerated.
 void HostLimit::climb(Duration span, double load, Rate link) {
-  constexpr double kClimbPerSecond = 0.12, kLoadMin = 0.05;
-  rate_ = rate_ * std::exp(kClimbPerSecond * (1 / std::max(load, kLoadMin) - 1) * to_seconds(span));
+  constexpr double kClimbPerSecond = 0.12, kLoadMin = 0.05, kRoomMax = 4;
+  constexpr Duration kPatience = 500ms;
+  const double room = std::max(1 / std::max(load, kLoadMin) - 1, std::min(to_seconds(punctual_for_ - kPatience), kRoomMax));
+  rate_ = rate_ * std::exp(kClimbPerSecond * room * to_seconds(span));
   if (rate_ >= link) lift();
 }
 

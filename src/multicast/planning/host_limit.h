@@ -33,7 +33,7 @@ class HostLimit {
   void lift();
 
   Rate rate_ = kUnlimited;
-  Duration standing_{}, late_for_{};
+  Duration standing_{}, late_for_{}, punctual_for_{};
   Rate passed_most_;     // while the host was late, since the limit came into force
   Duration standing_most_{};  // likewise
   Duration deep_for_{};  // far below that rate

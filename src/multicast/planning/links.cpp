@@ -58,7 +58,9 @@ measure::Capacity::Tuning Links::uplink_tuning() const {
 double Links::pace_kept() const {
   constexpr double kLeast = 0.3;
   constexpr double kUnusedPerLost = 2;  // the pacer cannot count what waited in the socket
-  return std::max({kLeast, 1 - kUnusedPerLost * part_of_time_lost_,
+  // Slack keeps the link busy, but not the gate and the relays, whose traffic a start must go by.
+  const double hidden = uplink_.is_starting() ? ratio(context_.timing.host.uplink_slack, Timing::lateness_tolerated()) : 0;
+  return std::max({kLeast, 1 - kUnusedPerLost * part_of_time_lost_ - hidden,
                    1 / (1 + ratio(context_.timing.host.lateness, Timing::lateness_tolerated()))});
 }
 

@@ -72,8 +72,10 @@ struct Timing {
   Duration thrifty_block_span() const { return trips(1, 6); }
   Duration block_span_max() const { return trips(1); }
   Duration linger() const { return trips(1, 5); }  // of a batch, waiting for others to share a block
-  Duration admission_credit() const { return trips(1, 6); }   // the unused time that may be made up for
-  Duration dispatch_backlog() const { return trips(1, 30); }  // beyond one block; more closes the gate
+  // The unused time that may be made up for.
+  Duration admission_credit() const { return trips(1, 6) + host.uplink_slack; }
+  // Beyond one block; more closes the gate. What is sent ahead must be at hand.
+  Duration dispatch_backlog() const { return trips(1, 30) + host.uplink_slack; }
 
   // Dispatch. A burst may be this long for the stream, for all relays, or for the narrowest
   // downlink.
