@@ -136,7 +136,7 @@ void HostController::judge(std::uint64_t received_bytes, std::uint64_t sent_byte
   // risen.
   const Rate sent = std::max(rate(sent_bytes - std::exchange(sent_bytes_, sent_bytes)), own.uplink_used);
   output_.follow({span, standing, sent, std::min(output_.rate(), sent * kAboveUse)},
-                 {tolerated, timing.news_delay(), own.uplink * kOutputMin, own.uplink});
+                 {tolerated, timing.news_delay(), own.uplink * kOutputMin, own.uplink, /*is_bold=*/true});
   // Taking in less shortens only a queue of what we took in, and nobody can make up for it. So a wait
   // for a core counts only when most hubs of a large network are late, and there is no more work to save.
   const Duration curable = leeway_.stretch < kStretchMax ? backlog : standing;

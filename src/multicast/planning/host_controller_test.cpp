@@ -181,6 +181,21 @@ TEST_F(AHost, DoesNotKeepThrottlingItselfForAnotherProgramsWork) {
   EXPECT_GE(std::min(host.output(), host.intake()), load);
 }
 
+TEST_F(AHost, ThatStaysMildlyLateWhateverItSendsFindsThatOutBeforeItHasHalvedItsOutput) {
+  context.set_group(group_of(12, kAnn));
+  run(20s, timing.lateness_tolerated());
+  EXPECT_GT(output_least, load / 2);
+  EXPECT_EQ(host.output(), kUnlimited);
+}
+
+TEST_F(AHost, ThatIsKeptJustShortOfLateRecoversInSeconds) {
+  context.set_group(group_of(12, kAnn));
+  run(1500ms, timing.lateness_harmful());
+  ASSERT_LT(host.output(), load / 2);
+  run(10s, 13ms);
+  EXPECT_GT(host.output(), load);
+}
+
 TEST_F(AHost, BesideAProgramThatComesInFitsCarriesNearlyEverything) {
   for (const Duration usual : {10ms, 40ms, 100ms, 400ms}) {
     Random random{1};

@@ -8,7 +8,7 @@ void HostLimit::follow(const Reading& reading, const Tuning& tuning) {
   // The lateness, as a multiple of what is tolerated. The ambient one varies by about as much as it is.
   const double load = ratio(reading.standing - ambient_, tuning.tolerated + ambient_);
   late_for_ = load > 1 ? late_for_ + reading.span : 0s;
-  load > 1 ? fall(reading, tuning, load) : climb(reading.span, load, tuning.link);
+  load > 1 ? fall(reading, tuning, load) : climb(reading.span, load, tuning);
   punctual_for_ = load > 1 ? 0s : punctual_for_ + reading.span;
   check_guess(reading, tuning, load);
   standing_ = reading.standing;
@@ -32,14 +32,15 @@ void HostLimit::fall(const Reading& reading, const Tuning& tuning, double load) 
   standing_most_ = std::max(standing_most_, reading.standing);
 }
 
-// The faster, the less is left of the queue, and the longer that has lasted. Other programs may keep it just
-// short of what is tolerated.
-void HostLimit::climb(Duration span, double load, Rate link) {
+// The faster, the less is left of the queue. But other programs may keep the lateness just short of what is
+// tolerated, so a bold limit also gains speed for as long as it is not late.
+void HostLimit::climb(Duration span, double load, const Tuning& tuning) {
   constexpr double kClimbPerSecond = 0.12, kLoadMin = 0.05, kRoomMax = 4;
   constexpr Duration kPatience = 500ms;
-  const double room = std::max(1 / std::max(load, kLoadMin) - 1, std::min(to_seconds(punctual_for_ - kPatience), kRoomMax));
+  double room = 1 / std::max(load, kLoadMin) - 1;
+  if (tuning.is_bold) room = std::max(room, std::min(to_seconds(punctual_for_ - kPatience), kRoomMax));
   rate_ = rate_ * std::exp(kClimbPerSecond * room * to_seconds(span));
-  if (rate_ >= link) lift();
+  if (rate_ >= tuning.link) lift();
 }
 
 // A queue that this traffic had made would be gone soon after the limit was deep. A slow disk or a short CPU

@@ -21,6 +21,7 @@ class HostLimit {
     Duration tolerated;
     Duration reaction;  // until the others have followed a limit
     Rate least, link;   // between which a limit lies
+    bool is_bold = false;  // too high a limit shows at once, and costs little
   };
   void follow(const Reading& reading, const Tuning& tuning);
 
@@ -28,7 +29,7 @@ class HostLimit {
 
  private:
   void fall(const Reading& reading, const Tuning& tuning, double load);
-  void climb(Duration span, double load, Rate link);
+  void climb(Duration span, double load, const Tuning& tuning);
   void check_guess(const Reading& reading, const Tuning& tuning, double load);
   void lift();
 
