@@ -43,9 +43,11 @@ void check(ByteView input) {
   for (Reader reader{input}; reader.left() >= sizeof(Recipe) && claims.size() < ed25519::kEquationsMax;)
     claims.push_back(follow(std::bit_cast<Recipe>(reader.array<sizeof(Recipe)>())));
   const ed25519::Verdicts verdicts = library_verdicts(claims);
-  TALLYRUN_CHECK(table_verdicts(ed25519::evaluate_in_one_lane, claims) == verdicts);
-  TALLYRUN_CHECK(!ed25519::has_eight_lanes() ||
-                 table_verdicts(ed25519::evaluate_in_eight_lanes, claims) == verdicts);
+  for (const ed25519::Width width : {ed25519::Width::kNarrow, ed25519::Width::kWide}) {
+    TALLYRUN_CHECK(table_verdicts(ed25519::evaluate_in_one_lane, width, claims) == verdicts);
+    TALLYRUN_CHECK(!ed25519::has_eight_lanes() ||
+                   table_verdicts(ed25519::evaluate_in_eight_lanes, width, claims) == verdicts);
+  }
 }
 
 }  // namespace tallyrun::fuzz

@@ -38,25 +38,25 @@ void to_addends(std::span<Point<OneLane>> points, std::span<Addend> addends) {
 
 }  // namespace
 
-template <unsigned kTeeth>
-Comb<kTeeth>::Comb(const Words& encoding) {
+template <Shape kShape>
+Comb<kShape>::Comb(const Words& encoding) {
   std::vector<Point<OneLane>> powers;  // for each row, its first term and twice that
-  for (Point<OneLane> power = decode(encoding); powers.size() < 2 * kRows;) {
-    for (unsigned column = 0; column < kColumns; ++column, power.redouble()) {
+  for (Point<OneLane> power = decode(encoding); powers.size() < 2 * kShape.rows();) {
+    for (unsigned column = 0; column < kShape.columns; ++column, power.redouble()) {
       if (column < 2) powers.push_back(power);
     }
   }
-  std::array<Addend, 2 * kRows> terms;
+  std::array<Addend, 2 * kShape.rows()> terms;
   to_addends(powers, terms);
   excess[0] = terms[0];
 
   std::vector<Point<OneLane>> sums;
-  for (unsigned first = 0; first < kRows; first += kTeeth) {
+  for (unsigned first = 0; first < kShape.rows(); first += kShape.teeth) {
     const std::size_t table = sums.size();
     sums.emplace_back();
-    for (unsigned tooth = 0; tooth < kTeeth; ++tooth)
-      sums.back().add({&terms[2 * (first + tooth)]}, tooth + 1 < kTeeth ? 1 : 0);
-    for (unsigned signs = 1; signs < kEntries; ++signs) {
+    for (unsigned tooth = 0; tooth < kShape.teeth; ++tooth)
+      sums.back().add({&terms[2 * (first + tooth)]}, tooth + 1 < kShape.teeth ? 1 : 0);
+    for (unsigned signs = 1; signs < kShape.entries(); ++signs) {
       const unsigned last_turned = std::countr_zero(signs);
       sums.push_back(sums[table + (signs & (signs - 1))]);
       sums.back().add({&terms[2 * (first + last_turned) + 1]}, 0);
@@ -65,12 +65,16 @@ Comb<kTeeth>::Comb(const Words& encoding) {
   to_addends(sums, entries);
 }
 
-template struct Comb<kKeyTeeth>;
-
 // The base point has y = 4/5 and an even x.
-const BaseComb& base_comb() {
-  static const BaseComb multiples{(Number{5}.inverse() * 4).words()};
+template <Shape kShape>
+const Comb<kShape>& base_comb() {
+  static const Comb<kShape> multiples{(Number{5}.inverse() * 4).words()};
   return multiples;
 }
+
+template struct Comb<kKeyShape>;
+template struct Comb<kWideKeyShape>;
+template const Comb<kBaseShape>& base_comb();
+template const Comb<kWideBaseShape>& base_comb();
 
 }  // namespace tallyrun::ed25519

@@ -11,16 +11,18 @@
 
 #include <algorithm>
 
+#include "ed25519/challenge.h"
 #include "ed25519/equation.h"
 
 #ifdef __clang__
-#pragma clang attribute push(__attribute__((target("avx512f,avx512ifma"))), apply_to = function)
+#pragma clang attribute push(__attribute__((target("avx512f,avx512dq,avx512ifma"))), apply_to = function)
 #else
 #pragma GCC push_options
-#pragma GCC target("avx512f,avx512ifma")
+#pragma GCC target("avx512f,avx512dq,avx512ifma")
 #endif
 
 #include "ed25519/evaluate.h"
+#include "ed25519/sha512.h"
 
 namespace tallyrun::ed25519 {
 
@@ -47,12 +49,32 @@ class EightLanes {
   }
 
   // The multiplier ignores all above 52 bits.
-  [[gnu::always_inline]] static Limbs factor(const Limbs& limbs) { return carried(limbs); }
+  [[gnu::always_inline]] static Limbs factor(const Limbs& limbs) {
+    Limbs factor = carried(limbs);
+    factor[0] =
+        multiply_add<Half::kLow>(limbs[0] & kLimbMask, limbs[4] >> 51, Word{} + 19);  // the same, sooner
+    return factor;
+  }
 
   [[gnu::always_inline]] static Limbs product(const Limbs& a, const Limbs& b) {
     return multiply<false>(a, b);
   }
   [[gnu::always_inline]] static Limbs square(const Limbs& a) { return multiply<true>(a, a); }
+
+  static std::array<Hash, kCount> hash(const std::array<Preimage, kCount>& preimages) {
+    std::array<Word, std::tuple_size_v<Preimage>> message;
+    for (std::size_t index = 0; index < message.size(); ++index) {
+      for (std::size_t lane = 0; lane < kCount; ++lane)
+        message[index][lane] = __builtin_bswap64(preimages[lane][index]);
+    }
+    const auto state = sha512(message);
+    std::array<Hash, kCount> hashes;
+    for (std::size_t index = 0; index < state.size(); ++index) {
+      for (std::size_t lane = 0; lane < kCount; ++lane)
+        hashes[lane][index] = __builtin_bswap64(state[index][lane]);
+    }
+    return hashes;
+  }
 
  private:
   enum class Half { kLow, kHigh };
@@ -61,6 +83,13 @@ class EightLanes {
     using Four [[gnu::vector_size(32)]] = std::uint64_t;
     return __builtin_shufflevector(__builtin_bit_cast(Four, front), __builtin_bit_cast(Four, back), 0, 1, 2,
                                    3, 4, 5, 6, 7);
+  }
+
+  // `times_19` in one instruction. The compiler would turn a plain product back into four.
+  [[gnu::always_inline]] static Word wrapped(Word word) {
+    Word nineteen = Word{} + 19;
+    asm("" : "+v"(nineteen));
+    return word * nineteen;
   }
 
   template <Half kHalf>
@@ -93,7 +122,7 @@ class EightLanes {
 
   template <bool kIsSquare, int kPlace>
   [[gnu::always_inline]] static Word limb(const Limbs& a, const Limbs& b) {
-    return place<kIsSquare, kPlace>(a, b) + times_19(place<kIsSquare, kPlace + 5>(a, b));
+    return place<kIsSquare, kPlace>(a, b) + wrapped(place<kIsSquare, kPlace + 5>(a, b));
   }
 
   template <bool kIsSquare>

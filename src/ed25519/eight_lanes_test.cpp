@@ -45,13 +45,13 @@ bool is_product(const Number& number, int times, const Table& a, const Table& b)
   return true;
 }
 
-[[gnu::target("avx512f,avx512ifma")]] bool multiplies(const Table& a, const Table& b) {
+[[gnu::target("avx512f,avx512dq,avx512ifma")]] bool multiplies(const Table& a, const Table& b) {
   const Number x{__builtin_bit_cast(Number::Limbs, a)}, y{__builtin_bit_cast(Number::Limbs, b)};
   return is_product(x * y, 1, a, b) && is_product(x.squared(), 1, a, a) &&
          is_product(x.times(y.words()), 1, a, b);
 }
 
-[[gnu::target("avx512f,avx512ifma")]] bool has_room_for_three_products(const Table& a, const Table& b) {
+[[gnu::target("avx512f,avx512dq,avx512ifma")]] bool has_room_for_three_products(const Table& a, const Table& b) {
   const auto x = __builtin_bit_cast(Number::Limbs, a), y = __builtin_bit_cast(Number::Limbs, b);
   const Number product{EightLanes::product(x, y)}, three = product + product + product;
   return is_product(three - 0, 3, a, b) && is_product(Number{0} - three, -3, a, b) &&

@@ -16,10 +16,12 @@ struct Equation {
   const KeyComb* minus_a = nullptr;
   Words s{}, k{};  // below 2^255
   Words r{};       // compared as bytes, so only the canonical encoding passes
+  // Used if its neighbours have one too.
+  const WideKeyComb* wide_minus_a = nullptr;
 };
 
 // So many share one inversion, which is then a twentieth of their work.
-inline constexpr std::size_t kEquationsMax = 64;
+inline constexpr std::size_t kEquationsMax = 128;
 using Verdicts = std::bitset<kEquationsMax>;
 
 // Which of them hold.

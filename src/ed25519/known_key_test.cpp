@@ -4,6 +4,7 @@
 
 #include <random>
 
+#include "ed25519/known_keys.h"
 #include "ed25519/one_lane.h"
 #include "ed25519/test_signer.h"
 
@@ -27,24 +28,35 @@ class Verifying : public testing::Test {
   std::mt19937_64 random_{8032};
 };
 
-class AKnownKey : public Verifying, public testing::WithParamInterface<int> {
+class AKnownKey : public Verifying, public testing::WithParamInterface<std::tuple<int, Width>> {
  protected:
   void SetUp() override {
-    if (GetParam() == 8 && !has_eight_lanes()) GTEST_SKIP() << "this processor has no AVX-512 IFMA";
+    if (std::get<int>(GetParam()) == 8 && !has_eight_lanes())
+      GTEST_SKIP() << "this processor has no AVX-512 IFMA";
   }
-  bool confirms(const Claim& claim) const { return table_verdicts(evaluate_, {&claim, 1})[0]; }
+  bool confirms(const Claim& claim) const { return table_verdicts(evaluate_, width_, {&claim, 1})[0]; }
+  const WideKeyComb* if_wide(const WideKeyComb& comb) const {
+    return width_ == Width::kWide ? &comb : nullptr;
+  }
 
-  const Evaluate evaluate_ = GetParam() == 8 ? evaluate_in_eight_lanes : evaluate_in_one_lane;
+  const Evaluate evaluate_ = std::get<int>(GetParam()) == 8 ? evaluate_in_eight_lanes : evaluate_in_one_lane;
+  const Width width_ = std::get<Width>(GetParam());
 };
 
-INSTANTIATE_TEST_SUITE_P(Lanes, AKnownKey, testing::Values(1, 8), testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(Lanes, AKnownKey,
+                         testing::Combine(testing::Values(1, 8),
+                                          testing::Values(Width::kNarrow, Width::kWide)),
+                         [](const auto& test) {
+                           return std::to_string(std::get<int>(test.param)) +
+                                  (std::get<Width>(test.param) == Width::kWide ? "Wide" : "Narrow");
+                         });
 
 TEST_P(AKnownKey, ConfirmsEveryHonestSignature) {
   for (int keys = 0; keys < 200; ++keys) {
     const Encoded secret = draw();
     std::vector<Claim> claims(20);
     for (Claim& claim : claims) claim = sign_honestly(secret);
-    ASSERT_EQ(table_verdicts(evaluate_, claims).count(), claims.size());
+    ASSERT_EQ(table_verdicts(evaluate_, width_, claims).count(), claims.size());
   }
 }
 
@@ -54,7 +66,7 @@ TEST_P(AKnownKey, GivesEachOfAnyNumberOfSignaturesItsOwnVerdict) {
     claims.push_back(sign_honestly(draw()));
     claims.back().message[0] ^= claims.size() % 3 == 0 ? 1 : 0;
     std::ranges::shuffle(claims, random_);
-    ASSERT_EQ(table_verdicts(evaluate_, claims), library_verdicts(claims));
+    ASSERT_EQ(table_verdicts(evaluate_, width_, claims), library_verdicts(claims));
   }
 }
 
@@ -94,7 +106,7 @@ TEST_P(AKnownKey, AgreesWithTheLibraryOnPointsOutsideTheGroup) {
       claims.push_back(sign(secret, key, nonce, with_torsion(times_base(nonce), torsion % 8), draw()));
     }
     const Verdicts verdicts = library_verdicts(claims);
-    ASSERT_EQ(table_verdicts(evaluate_, claims), verdicts) << torsion;
+    ASSERT_EQ(table_verdicts(evaluate_, width_, claims), verdicts) << torsion;
     accepted += verdicts.count();
   }
   EXPECT_GT(accepted, 100U);
@@ -104,6 +116,7 @@ TEST_P(AKnownKey, AgreesWithTheLibraryOnPointsOutsideTheGroup) {
 TEST_P(AKnownKey, MultipliesByScalarsWithLongRunsOfEqualBits) {
   const Encoded secret = draw();
   const KeyComb comb{std::bit_cast<Words>(times_base(secret))};
+  const WideKeyComb wide{std::bit_cast<Words>(times_base(secret))};
   std::vector<Encoded> scalars;
   Encoded ones{};
   for (unsigned bit = 0; bit < 253; ++bit) {
@@ -116,7 +129,7 @@ TEST_P(AKnownKey, MultipliesByScalarsWithLongRunsOfEqualBits) {
       crypto_core_ed25519_scalar_mul(sum.data(), k.data(), secret.data());
       crypto_core_ed25519_scalar_add(sum.data(), sum.data(), s.data());
       const std::array equation{Equation{&comb, std::bit_cast<Words>(s), std::bit_cast<Words>(k),
-                                         std::bit_cast<Words>(times_base(sum))}};
+                                         std::bit_cast<Words>(times_base(sum)), if_wide(wide)}};
       ASSERT_TRUE(evaluate_(equation)[0]);
     }
   }
@@ -130,8 +143,11 @@ TEST_P(AKnownKey, TakesOnlyTheCanonicalEncodingOfR) {
     if (crypto_core_ed25519_add(point.data(), point.data(), kNeutral.data()) != 0) continue;
     ++points;
     const KeyComb comb{Words{y}};
+    const WideKeyComb wide{Words{y}};
     const Words beyond{UINT64_MAX - 18 + y, UINT64_MAX, UINT64_MAX, UINT64_MAX / 2};
-    EXPECT_EQ(evaluate_(std::array{Equation{&comb, {}, {1}, {y}}, Equation{&comb, {}, {1}, beyond}}), 0b01);
+    EXPECT_EQ(evaluate_(std::array{Equation{&comb, {}, {1}, {y}, if_wide(wide)},
+                                   Equation{&comb, {}, {1}, beyond, if_wide(wide)}}),
+              0b01);
   }
   EXPECT_GT(points, 0);
 }
@@ -187,6 +203,34 @@ TEST_F(Verifying, KeepsKeysApartWhenThereAreMoreThanItCanKnow) {
       ASSERT_FALSE(verify(claim));
     }
   }
+}
+
+TEST_F(Verifying, KeepsTheVerdictsOfBusyAndQuietKeysApart) {
+  const Encoded busy = draw();
+  const Claim again = sign_honestly(busy);
+  for (int count = 0; count < 2'000; ++count) ASSERT_TRUE(verify(again));
+  const std::array quiet{draw(), draw()};
+  std::vector<Claim> claims;
+  for (std::size_t index = 0; index < 300; ++index) {
+    claims.push_back(sign_honestly(random_() % 3 == 0 ? quiet[index % 2] : busy));
+    claims.back().message[0] ^= index % 7 == 0 ? 1 : 0;
+  }
+  Verifier verifier{claims};
+  for (std::size_t index = 0; index < claims.size(); ++index)
+    ASSERT_EQ(verifier.is_valid(index), index % 7 != 0) << index;
+}
+
+TEST_F(Verifying, GivesTheWideTablesToKeysThatAreBusyNow) {
+  KnownKeys known;
+  std::vector<Key> keys(KnownKeys::kWideKeysMax + 1);
+  for (Key& key : keys) known.learn(key = times_base(draw()));
+  for (const Key& key : keys) {
+    EXPECT_FALSE(known.use(key, 1)->is_wide());
+    EXPECT_EQ(known.use(key, 1'000)->is_wide(), key != keys.back());
+  }
+  for (int round = 0; round < 1'000; ++round) known.use(keys.back(), 1'000);
+  EXPECT_TRUE(known.use(keys.back(), 1)->is_wide());
+  EXPECT_FALSE(known.use(keys.front(), 1)->is_wide());
 }
 
 TEST(Field, GivesTheLeastResidueAroundTheModulus) {

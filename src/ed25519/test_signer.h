@@ -61,13 +61,16 @@ inline Verdicts library_verdicts(std::span<const Claim> claims) {
 using Evaluate = decltype(&evaluate_in_one_lane);
 
 // The keys must be points, and not of small order.
-inline Verdicts table_verdicts(Evaluate evaluate, std::span<const Claim> claims) {
+inline Verdicts table_verdicts(Evaluate evaluate, Width width, std::span<const Claim> claims) {
+  std::vector<Words> challenges(claims.size());
+  find_challenges(claims, challenges);
   std::map<Key, KnownKey> keys;
   std::vector<Equation> equations;
   std::vector<std::size_t> places;
   for (std::size_t index = 0; index < claims.size(); ++index) {
     const auto& [key, message, signature] = claims[index];
-    if (const auto equation = keys.try_emplace(key, key).first->second.equation(message, signature))
+    if (const auto equation =
+            keys.try_emplace(key, key, width).first->second.equation(challenges[index], signature))
       equations.push_back(*equation), places.push_back(index);
   }
   const Verdicts hold = evaluate(equations);

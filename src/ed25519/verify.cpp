@@ -2,51 +2,15 @@
 
 #include <sodium.h>
 
+#include <algorithm>
 #include <cstdlib>
-#include <memory>
-#include <mutex>
 #include <utility>
 
-#include "absl/container/flat_hash_map.h"
 #include "absl/container/inlined_vector.h"
+#include "ed25519/known_keys.h"
 
 namespace tallyrun::ed25519 {
 namespace {
-
-class KnownKeys {
- public:
-  std::shared_ptr<const KnownKey> find(const Key& key) {
-    const std::lock_guard lock{mutex_};
-    const auto found = keys_.find(key);
-    return found != keys_.end() ? found->second : nullptr;
-  }
-
-  void learn(const Key& key) {
-    if (!make_room()) return;
-    auto known = std::make_shared<const KnownKey>(key);
-    const std::lock_guard lock{mutex_};
-    keys_.emplace(key, std::move(known));
-  }
-
- private:
-  static constexpr std::size_t kKeysMax = 2'500;  // 9 MB
-  // A table costs as much as a check. If more keys are in use than fit, they must not keep pushing each other
-  // out.
-  static constexpr std::size_t kMissesPerEviction = 16;
-
-  bool make_room() {
-    const std::lock_guard lock{mutex_};
-    if (keys_.size() < kKeysMax) return true;
-    if (++misses_ % kMissesPerEviction != 0) return false;
-    keys_.erase(
-        std::next(keys_.begin(), static_cast<std::ptrdiff_t>(misses_ / kMissesPerEviction % kKeysMax)));
-    return true;
-  }
-
-  std::mutex mutex_;
-  absl::flat_hash_map<Key, std::shared_ptr<const KnownKey>> keys_;
-  std::size_t misses_ = 0;
-};
 
 KnownKeys& known_keys() {
   static KnownKeys& keys = *new KnownKeys;  // threads may outlive `main`
@@ -57,19 +21,36 @@ struct Confirmation {
   Verdicts known, confirmed;
 };
 
+using Keys = absl::InlinedVector<std::shared_ptr<const KnownKey>, kEquationsMax>;
+
+// For each claim; null if its key is not known. `held` keeps them from being evicted meanwhile.
+std::array<const KnownKey*, kEquationsMax> keys_of(std::span<const Claim> claims, Keys& held) {
+  std::array<const KnownKey*, kEquationsMax> keys;
+  for (std::size_t first = 0, end = 0; first < claims.size(); first = end) {
+    while (end < claims.size() && claims[end].key == claims[first].key) ++end;
+    held.push_back(known_keys().use(claims[first].key, end - first));
+    std::fill_n(&keys[first], end - first, held.back().get());
+  }
+  return keys;
+}
+
 Confirmation confirm(std::span<const Claim> claims) {
   Confirmation result;
-  absl::InlinedVector<std::shared_ptr<const KnownKey>, kEquationsMax> keys;  // lest they be evicted meanwhile
+  Keys held;
+  const std::array<const KnownKey*, kEquationsMax> keys = keys_of(claims, held);
+  std::array<Words, kEquationsMax> challenges;
+  find_challenges(claims, challenges);
   absl::InlinedVector<Equation, kEquationsMax> equations;
   absl::InlinedVector<std::size_t, kEquationsMax> places;
-  for (std::size_t index = 0; index < claims.size(); ++index) {
-    const Claim& claim = claims[index];
-    if (index == 0 || claim.key != claims[index - 1].key) keys.push_back(known_keys().find(claim.key));
-    if (keys.back() == nullptr) continue;
-    result.known[index] = true;
-    if (const std::optional<Equation> equation = keys.back()->equation(claim.message, claim.signature)) {
-      equations.push_back(*equation);
-      places.push_back(index);
+  for (const bool is_wide : {true, false}) {  // so that lanes are alike
+    for (std::size_t index = 0; index < claims.size(); ++index) {
+      if (keys[index] == nullptr || keys[index]->is_wide() != is_wide) continue;
+      result.known[index] = true;
+      if (const std::optional<Equation> equation =
+              keys[index]->equation(challenges[index], claims[index].signature)) {
+        equations.push_back(*equation);
+        places.push_back(index);
+      }
     }
   }
   if (equations.empty()) return result;

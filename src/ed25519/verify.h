@@ -14,12 +14,6 @@
 
 namespace tallyrun::ed25519 {
 
-struct Claim {
-  Key key;
-  Message message;
-  Signature signature;
-};
-
 [[nodiscard]] bool verify(const Claim& claim);
 
 // Gives the same verdicts as `verify`, at a fraction of the cost. It works only a little ahead of its reader,
