@@ -47,32 +47,53 @@ const Code& match_lengths() {
   return code;
 }
 
-std::size_t shortest_match(std::size_t symbol) {
-  constexpr std::size_t kExactSymbols = 32;
-  if (symbol <= kExactSymbols) return symbol + 3;
-  return shortest_match(symbol - 1) + (kOne << match_lengths().extra_bits[symbol - 1]);
+constexpr std::size_t kMatchSymbols = 53;
+
+const std::array<std::uint32_t, kMatchSymbols>& shortest_matches() {
+  static const auto lengths = [] {
+    std::array<std::uint32_t, kMatchSymbols> shortest{3};
+    for (std::size_t symbol = 1; symbol < shortest.size(); ++symbol)
+      shortest[symbol] = shortest[symbol - 1] + (1U << match_lengths().extra_bits[symbol - 1]);
+    return shortest;
+  }();
+  return lengths;
 }
 
-// One of the three values of a sequence.
+// The table for one of the three values of a sequence.
 class Lane {
  public:
   explicit Lane(const Code& code) : code_{code} {}
 
   bool read_table(Forward& block, std::size_t kind) {
     if (kind == kRaw) table_ = code_.predefined;
-    if (kind == kRun) table_ = {FseState{block.bits(8)}};
+    if (kind == kRun) table_ = {FseState{static_cast<std::uint8_t>(block.bits(8))}};
     if (kind == kCompressed) table_ = read_fse_table(block, code_.accuracy_max, code_.extra_bits.size());
     return !table_.empty() && table_[0].symbol < code_.extra_bits.size();
   }
-  void begin(Backward& stream) { state_ = table_[stream.bits(std::countr_zero(table_.size()))]; }
-  void step(Backward& stream) { state_ = table_[state_.base + stream.bits(state_.bits)]; }
-  std::size_t symbol() const { return state_.symbol; }
-  std::size_t extra_bits() const { return code_.extra_bits[state_.symbol]; }
+  FseState first(Backward& stream) const { return table_[stream.bits(std::countr_zero(table_.size()))]; }
+  FseState after(FseState state, Backward& stream) const {
+    return table_[state.base + stream.bits(state.bits)];
+  }
+  std::size_t extra_bits(FseState state) const { return code_.extra_bits[state.symbol]; }
 
  private:
   const Code& code_;
   FseTable table_;
-  FseState state_;
+};
+
+// The last three offsets.
+struct Recent {
+  std::size_t first = 1, second = 4, third = 8;
+
+  // False for an offset of zero. Branches would be guessed wrong too often.
+  bool follow(std::size_t value, bool has_literals) {
+    const std::size_t index = value - (has_literals ? 1 : 0);
+    const std::array choices{first, second, third, first - 1, value - 3};
+    third = choices[index >= 2 ? 1 : 2];
+    second = choices[index >= 1 ? 0 : 1];
+    first = choices[value > 3 ? 4 : index];
+    return first > 0;
+  }
 };
 
 // What one compressed block leaves to the next.
@@ -94,20 +115,40 @@ class Blocks {
     bytes_ = block.bits(width);
     Forward section{block.take(block.bits(width))};
     if (kind == kCompressed) huffman_ = read_huffman_table(section);
-    if (huffman_.empty() || bytes_ < (layout == 0 ? 1 : 6)) return false;
-    if (layout == 0) return has_literals(section.rest(), bytes_);
-    const std::size_t quarter = (bytes_ + 3) / 4;
-    for (const std::size_t size : {section.bits(16), section.bits(16), section.bits(16)}) {
-      if (!has_literals(section.take(size), quarter)) return false;
-    }
-    return has_literals(section.rest(), bytes_ - 3 * quarter);
+    if (!huffman_ || bytes_ < (layout == 0 ? 1 : 6)) return false;
+    if (layout == 0) return has_literals(Backward{section.rest()}, bytes_);
+    const std::array sizes{section.bits(16), section.bits(16), section.bits(16)};
+    return has_literals({Backward{section.take(sizes[0])}, Backward{section.take(sizes[1])},
+                         Backward{section.take(sizes[2])}, Backward{section.rest()}});
   }
 
-  bool has_literals(ByteView content, std::size_t count) const {
-    Backward stream{content};
-    for (const std::size_t longest = std::countr_zero(huffman_.size()); count > 0; --count)
-      stream.skip(huffman_[stream.peek(longest)]);
+  // Each code depends on the one before, so the four streams take turns.
+  bool has_literals(std::array<Backward, 4> streams) const {
+    constexpr std::size_t kAtOnce = Backward::kPeekBits / kHuffmanBitsMax;
+    const std::size_t quarter = (bytes_ + 3) / 4, last = bytes_ - 3 * quarter;
+    std::size_t done = 0;
+    for (; done + kAtOnce <= last; done += kAtOnce) {
+#pragma GCC unroll 4
+      for (Backward& stream : streams) skip_literals<kAtOnce>(stream);
+    }
+    return has_literals(streams[0], quarter - done) && has_literals(streams[1], quarter - done) &&
+           has_literals(streams[2], quarter - done) && has_literals(streams[3], last - done);
+  }
+
+  bool has_literals(Backward stream, std::size_t count) const {
+    for (; count > 0; --count) skip_literals<1>(stream);
     return stream.left() == 0;
+  }
+
+  template <std::size_t kCount>
+  [[gnu::always_inline]] void skip_literals(Backward& stream) const {
+    std::uint64_t next = stream.peek();
+#pragma GCC unroll 5
+    for (std::size_t literal = 0; literal < kCount; ++literal) {
+      const std::size_t length = (*huffman_)[next >> (64 - kHuffmanBitsMax)];
+      next <<= length;
+      stream.skip(length);
+    }
   }
 
   bool read_sequences(Forward& block) {
@@ -121,28 +162,27 @@ class Blocks {
   }
 
   bool has_sequences(Backward stream, std::size_t count) {
-    for (Lane* lane : {&literal_, &offset_, &match_}) lane->begin(stream);
-    while (follow_offset((kOne << offset_.symbol()) + stream.bits(offset_.extra_bits()))) {
-      bytes_ += shortest_match(match_.symbol()) + stream.bits(match_.extra_bits());
-      stream.skip(literal_.extra_bits());
-      if (--count == 0) return stream.left() == 0;
-      for (Lane* lane : {&literal_, &match_, &offset_}) lane->step(stream);
+    const auto& shortest = shortest_matches();
+    FseState literal = literal_.first(stream), offset = offset_.first(stream), match = match_.first(stream);
+    Recent recent = recent_;
+    std::size_t bytes = 0;
+    while (recent.follow((kOne << offset.symbol) + stream.bits(offset.symbol), literal.symbol > 0)) {
+      bytes += shortest[match.symbol] + stream.bits(match_.extra_bits(match));
+      stream.skip(literal_.extra_bits(literal));
+      if (--count == 0) break;
+      literal = literal_.after(literal, stream);
+      match = match_.after(match, stream);
+      offset = offset_.after(offset, stream);
     }
-    return false;
+    recent_ = recent;
+    bytes_ += bytes;
+    return count == 0 && stream.left() == 0;
   }
 
-  bool follow_offset(std::size_t value) {
-    const std::size_t index = literal_.symbol() > 0 ? value - 1 : value;
-    if (index >= 3) recent_[2] = value > 3 ? value - 3 : recent_[0] - 1;
-    if (index >= 2) std::swap(recent_[1], recent_[2]);
-    if (index >= 1) std::swap(recent_[0], recent_[1]);
-    return recent_[0] > 0;
-  }
-
-  HuffmanTable huffman_;
+  std::optional<HuffmanTable> huffman_;
   Lane literal_{literal_lengths()}, offset_{offsets()}, match_{match_lengths()};
-  std::array<std::size_t, 3> recent_{1, 4, 8};  // offsets
-  std::size_t bytes_ = 0;                       // that the block has given so far
+  Recent recent_;
+  std::size_t bytes_ = 0;  // that the block has given so far
 };
 
 }  // namespace

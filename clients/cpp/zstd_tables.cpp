@@ -7,7 +7,7 @@
 namespace tallyrun::client::zstd {
 namespace {
 
-constexpr std::size_t kOne = 1, kHuffmanBitsMax = 11, kWeightsMax = 255;
+constexpr std::size_t kOne = 1, kWeightsMax = 255;
 
 using Weights = std::vector<std::size_t>;
 
@@ -56,14 +56,10 @@ ByteView Forward::take(std::size_t size) {
   return ok() ? content_.subspan(first, size) : ByteView{};
 }
 
-Backward::Backward(ByteView content) : content_{content} {
-  if (!content.empty() && content.back() != 0)
-    left_ = 8 * std::ssize(content) - std::countl_zero(content.back()) - 1;
-}
-
-std::size_t Backward::peek_bytewise(std::size_t count) const {
-  const std::size_t left = std::max<std::int64_t>(left_, 0), there = std::min(count, left);
-  return bits_at(content_, left - there, there) << (count - there);
+std::uint64_t Backward::peek_bytewise(ByteView content, std::int64_t left) {
+  if (left <= 0) return 0;
+  const std::size_t there = std::min<std::size_t>(kPeekBits, left);
+  return bits_at(content, left - there, there) << (64 - there);
 }
 
 FseTable fse_table(const std::vector<int>& counts) {
@@ -110,7 +106,7 @@ FseTable read_fse_table(Forward& source, std::size_t accuracy_max, std::size_t s
   return fse_table(counts);
 }
 
-HuffmanTable read_huffman_table(Forward& source) {
+std::optional<HuffmanTable> read_huffman_table(Forward& source) {
   const std::size_t header = source.bits(8);
   Weights weights = header < 128 ? read_compressed_weights(Forward{source.take(header)})
                                  : read_plain_weights(source, header - 127);
@@ -121,9 +117,9 @@ HuffmanTable read_huffman_table(Forward& source) {
     return {};
   weights.push_back(std::bit_width(last));
   std::ranges::sort(weights);
-  HuffmanTable table;
-  for (const std::size_t weight : weights)
-    table.insert(table.end(), kOne << weight >> 1, static_cast<std::uint8_t>(longest + 1 - weight));
+  HuffmanTable table{};
+  for (auto* next = table.begin(); const std::size_t weight : weights)
+    next = std::fill_n(next, kOne << weight >> 1 << (kHuffmanBitsMax - longest), longest + 1 - weight);
   return table;
 }
 

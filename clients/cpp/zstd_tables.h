@@ -1,8 +1,11 @@
-// The bit streams and tables of zstd, by chapter 4 of RFC 8878. A table that breaks its rules is empty.
+// The bit streams and tables of zstd, by chapter 4 of RFC 8878. A table that breaks its rules is empty or
+// missing.
 #pragma once
 
+#include <array>
 #include <bit>
 #include <cstring>
+#include <optional>
 #include <vector>
 
 #include "base/bytes.h"
@@ -28,40 +31,50 @@ class Forward {
 // Reads down from the highest bit of the last byte that is set. Past the end it gives zeros.
 class Backward {
  public:
-  explicit Backward(ByteView content);
+  explicit Backward(ByteView content) : content_{content} {
+    if (!content.empty() && content.back() != 0)
+      left_ = 8 * std::ssize(content) - std::countl_zero(content.back()) - 1;
+  }
 
-  // Up to 32 bits. Most of a frame's walk is spent here, so the usual case is one load.
-  std::size_t peek(std::size_t count) const {
+  static constexpr std::size_t kPeekBits = 56;
+
+  // At least so many of the next bits, from the top down. A frame's walk is spent here, so the usual case
+  // is one load.
+  std::uint64_t peek() const {
     std::uint64_t word = 0;
-    if (std::endian::native != std::endian::little || left_ < 64) return peek_bytewise(count);
+    if (std::endian::native != std::endian::little || left_ < 64) [[unlikely]]
+      return peek_bytewise(content_, left_);
     const std::size_t end = (left_ + 7) / 8;
     std::memcpy(&word, content_.data() + end - sizeof word, sizeof word);
-    return word << (8 * end - left_) >> 1 >> (63 - count);
+    return word << (8 * end - left_);
   }
   void skip(std::size_t count) { left_ -= static_cast<std::int64_t>(count); }
   std::size_t bits(std::size_t count) {
-    const std::size_t value = peek(count);
+    const std::size_t value = peek() >> 1 >> (63 - count);
     skip(count);
     return value;
   }
   std::int64_t left() const { return left_; }
 
  private:
-  std::size_t peek_bytewise(std::size_t count) const;
+  static std::uint64_t peek_bytewise(ByteView content, std::int64_t left);
 
   ByteView content_;
   std::int64_t left_ = -1;
 };
 
+inline constexpr std::size_t kHuffmanBitsMax = 11;
+
 struct FseState {
-  std::size_t symbol = 0, bits = 0, base = 0;  // so many bits, added to `base`, are the next state
+  std::uint8_t symbol = 0, bits = 0;  // so many bits, added to `base`, are the next state
+  std::uint16_t base = 0;
 };
 using FseTable = std::vector<FseState>;
 // The length of the code with which a stream's next bits begin.
-using HuffmanTable = std::vector<std::uint8_t>;
+using HuffmanTable = std::array<std::uint8_t, 1 << kHuffmanBitsMax>;
 
 FseTable fse_table(const std::vector<int>& counts);
 FseTable read_fse_table(Forward& source, std::size_t accuracy_max, std::size_t symbols_max);
-HuffmanTable read_huffman_table(Forward& source);
+std::optional<HuffmanTable> read_huffman_table(Forward& source);
 
 }  // namespace tallyrun::client::zstd

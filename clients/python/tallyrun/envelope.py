@@ -66,13 +66,14 @@ def _decompress(frame: bytes, size: int) -> bytes:
 
 
 def _split(body: bytes, count: int) -> list[bytes]:
-    records, end = [], 0
-    for _ in range(count):
-        start = end + RECORD_HEADER_BYTES
-        if start > len(body):
-            break
-        end = start + _SIZE.unpack_from(body, end)[0]
-        records.append(body[start:end])
+    records, end, size_at = [], 0, _SIZE.unpack_from
+    try:
+        for _ in range(count):
+            start = end + RECORD_HEADER_BYTES
+            end = start + size_at(body, end)[0]
+            records.append(body[start:end])
+    except struct.error:
+        pass
     if len(records) != count or end != len(body):
         raise BadEnvelope("malformed", "the envelope's records do not add up to its size")
     return records
