@@ -10,7 +10,6 @@ namespace tallyrun::api {
 namespace {
 
 constexpr Duration kAwaitMax = 10min;
-constexpr std::size_t kWideWindows = 4;
 
 absl::StatusOr<v1::Identity> describe(const engine::Engine& engine, const Options& options, Turns& turns,
                                       const v1::DescribeRequest& request, Instant now) {
@@ -169,7 +168,8 @@ void add_submission(Router& router, Backend& backend, Dismissal& dismissal) {
 
   router.add(
       {service, "SubmitStream", Role::kSubmitter, ThreadGroup::kCalls, 64, request_bytes_max, arrivals},
-      [&backend, &dismissal, budgets = SubmitStream::Budgets{inbox, Budget{kWideWindows}}](Call& call) {
+      [&backend, &dismissal,
+       budgets = SubmitStream::Budgets{inbox, Budget{options.memory_bytes / 4}}](Call& call) {
         const auto stream = std::make_shared<SubmitStream>(call, backend, budgets);
         call.keep(stream);
         dismissal.watch(call);

@@ -89,6 +89,14 @@ class SubmitStream::Answerer {
   std::weak_ptr<Row> posted_;
 };
 
+SubmitStream::SubmitStream(Call& call, Backend& backend, Budgets budgets)
+    : call_{call.shared_from_this()},
+      backend_{backend},
+      budgets_{std::move(budgets)},
+      window_bytes_{kNarrowWindowBytes} {
+  call_->widen_window(window_bytes_);
+}
+
 void SubmitStream::read() {
   const bool piles_up =
       unwritten_.outcomes >= kUnwrittenMax || (unwritten_.outcomes > 0 && call_->route().outbox.spent());
@@ -100,18 +108,23 @@ void SubmitStream::read() {
       stream.read();
     });
   }
-  if (!wide_window_) widen_window();
   call_->read([this](std::optional<Request> request) {
     reading_ = false;
     on_request(std::move(request));
   });
 }
 
-void SubmitStream::widen_window() {
-  if (budgets_.wide_windows.spent()) return call_->widen_window(kNarrowWindowBytes);
-  wide_window_ = budgets_.wide_windows.charge(1);
-  const std::size_t share = backend_.options().memory_bytes / 4 / budgets_.wide_windows.bytes();
-  call_->widen_window(std::clamp(share, kNarrowWindowBytes, kWideWindowBytesMax));
+// A window cannot be taken back. So only a stream that fills its own within a second gets a wider one, and
+// leaves most of the memory to those that come later.
+void SubmitStream::widen_window_after(std::size_t bytes) {
+  if ((recent_bytes_ += bytes) < window_bytes_) return;
+  const Instant now = Instant::clock::now();
+  const bool is_busy = now - recent_since_ < 1s;
+  recent_bytes_ = 0, recent_since_ = now;
+  const std::size_t wider = std::min((budgets_.wide_windows.left() + window_bytes_) / 4, kWideWindowBytesMax);
+  if (!is_busy || wider <= window_bytes_) return;
+  wide_window_ = budgets_.wide_windows.charge(window_bytes_ = wider);
+  call_->widen_window(window_bytes_);
 }
 
 void SubmitStream::on_request(std::optional<Request> request) {
@@ -121,6 +134,7 @@ void SubmitStream::on_request(std::optional<Request> request) {
   }
   absl::StatusOr<SubmitRequest> parsed = parse_submit_request(request->bytes);
   if (!parsed.ok()) return call_->finish(parsed.status());
+  widen_window_after(request->bytes.size());
   ++unanswered_;
   gathered_bytes_ += cost_of(*parsed);
   gathered_.push_back(*std::move(parsed));

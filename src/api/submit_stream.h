@@ -25,11 +25,10 @@ class SubmitStream : public std::enable_shared_from_this<SubmitStream> {
  public:
   struct Budgets {
     Budget inbox;
-    Budget wide_windows;  // in number; the other streams make do with narrow ones
+    Budget wide_windows;
   };
 
-  SubmitStream(Call& call, Backend& backend, Budgets budgets)
-      : call_{call.shared_from_this()}, backend_{backend}, budgets_{std::move(budgets)} {}
+  SubmitStream(Call& call, Backend& backend, Budgets budgets);
 
   void read();
 
@@ -37,7 +36,7 @@ class SubmitStream : public std::enable_shared_from_this<SubmitStream> {
   class Answerer;
 
   Handle<SubmitStream> handle() { return {call_->loop(), weak_from_this()}; }
-  void widen_window();
+  void widen_window_after(std::size_t bytes);
   void on_request(std::optional<Request> request);
   void hand_over(Budget::Charge arrival);
   void on_outcome(SubmitAnswer answer);
@@ -46,7 +45,10 @@ class SubmitStream : public std::enable_shared_from_this<SubmitStream> {
   std::shared_ptr<Call> call_;
   Backend& backend_;
   const Budgets budgets_;
+  std::size_t window_bytes_;
   Budget::Charge wide_window_;
+  std::size_t recent_bytes_ = 0;
+  Instant recent_since_ = Instant::clock::now();
 
   bool reading_ = false, writing_ = false, requests_ended_ = false;
   std::size_t unanswered_ = 0;

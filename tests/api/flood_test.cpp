@@ -19,6 +19,7 @@ using testing::HasSubstr;
 
 constexpr std::string_view kSubscribe = "/tallyrun.v1.Delivery/Subscribe";
 constexpr std::string_view kSubmit = "/tallyrun.v1.Submission/Submit";
+constexpr std::string_view kSubmitStream = "/tallyrun.v1.Submission/SubmitStream";
 constexpr std::string_view kFetch = "/tallyrun.v1.Delivery/Fetch";
 constexpr std::string_view kReadCut = "/tallyrun.v1.Cuts/ReadCut";
 constexpr std::string_view kCheck = "/grpc.health.v1.Health/Check";
@@ -175,6 +176,31 @@ TEST_F(Flood, OfHeadersWithoutEndIsCutOff) {
   while (sent < 64'000'000 && connection.send(more)) sent += more.size();
   EXPECT_LT(sent, 64'000'000U);
   expect_serving();
+}
+
+TEST_F(Flood, OfIdleProducersLeavesBusyOnesTheirWideWindows) {
+  start_network(1);
+  v1::SubmitRequest unsigned_batch;
+  unsigned_batch.mutable_batch()->set_payload(std::string(8'000, 'x'));
+  const std::string request = prefixed(unsigned_batch.SerializeAsString());
+  std::deque<RawConnection> senders;
+  for (int idle = 0; idle < 10; ++idle) {
+    senders.emplace_back(api()).call(kSubmitStream);
+    senders.back().next_frame_of(1);
+  }
+  for (int busy = 0; busy < 6; ++busy) {
+    const RawConnection& sender = senders.emplace_back(api());
+    sender.call(kSubmitStream);
+    std::size_t window = 16 << 10;
+    for (int frames = 0; window <= 128 << 10; ++frames) {
+      ASSERT_LT(frames, 10'000) << busy;
+      for (; window >= request.size(); window -= request.size()) sender.data(request);
+      const Frame frame = sender.next_frame_of(1).value();
+      std::size_t more = 0;
+      for (const std::uint8_t byte : as_bytes(frame.body)) more = more << 8 | byte;
+      if (frame.type == Frame::kWindow) window += more;
+    }
+  }
 }
 
 TEST_F(Flood, OfFramesBeyondTheirWindowsIsCutOff) {

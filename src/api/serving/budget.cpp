@@ -23,6 +23,10 @@ Budget::Budget(std::size_t bytes) : account_{std::make_shared<Account>()} { acco
 
 std::size_t Budget::bytes() const { return account_->bytes; }
 
+std::size_t Budget::left() const {
+  return account_->bytes - std::min<std::size_t>(account_->charged, account_->bytes);
+}
+
 bool Budget::outlasts(std::size_t bytes) const { return account_->charged + bytes < account_->bytes; }
 
 Budget::Charge Budget::charge(std::size_t bytes) const {

@@ -15,6 +15,7 @@ class Budget {
   explicit Budget(std::size_t bytes);
 
   std::size_t bytes() const;
+  std::size_t left() const;
   bool spent() const { return !outlasts(0); }
   // Whether something would be left after such a charge.
   bool outlasts(std::size_t bytes) const;
