@@ -62,7 +62,7 @@ Connection::Connection(const Endpoint& endpoint, std::optional<grpc::SslCredenti
   if (tls_)
     endpoint_ = {endpoint.address, absolute(endpoint.tls_ca), absolute(endpoint.tls_certificate),
                  absolute(endpoint.tls_key)};
-  open();
+  channel_ = open();
 }
 
 std::shared_ptr<grpc::Channel> Connection::channel() {
@@ -74,14 +74,20 @@ std::shared_ptr<grpc::Channel> Connection::channel() {
   has_changed |= read_again(endpoint_.tls_key, renewed.pem_private_key);
   if (has_changed && fit_together(renewed)) {
     tls_ = std::move(renewed);
-    open();
+    channel_ = open();
   }
   return channel_;
 }
 
-void Connection::open() {
+std::shared_ptr<grpc::Channel> Connection::another_channel() {
+  channel();
+  const std::lock_guard lock{mutex_};
+  return open();
+}
+
+std::shared_ptr<grpc::Channel> Connection::open() const {
   const auto credentials = tls_ ? grpc::SslCredentials(*tls_) : grpc::InsecureChannelCredentials();
-  channel_ = grpc::CreateCustomChannel(endpoint_.address, credentials, channel_arguments());
+  return grpc::CreateCustomChannel(endpoint_.address, credentials, channel_arguments());
 }
 
 }  // namespace tallyrun::client

@@ -15,9 +15,11 @@ class Connection {
 
   // With the last files that were whole and fitted together.
   std::shared_ptr<grpc::Channel> channel();
+  // The same, but with a socket of its own.
+  std::shared_ptr<grpc::Channel> another_channel();
 
  private:
-  void open();
+  std::shared_ptr<grpc::Channel> open() const;
 
   std::mutex mutex_;
   Endpoint endpoint_;

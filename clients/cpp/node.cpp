@@ -78,6 +78,7 @@ absl::StatusOr<Node> Node::at(const Endpoint& endpoint, Duration timeout) {
 }
 
 std::shared_ptr<grpc::Channel> Node::channel() const { return connection_->channel(); }
+std::shared_ptr<grpc::Channel> Node::another_channel() const { return connection_->another_channel(); }
 
 absl::StatusOr<v1::Identity> Node::describe(std::optional<ledger::ProducerId> producer) const {
   v1::DescribeRequest request;

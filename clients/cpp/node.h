@@ -85,6 +85,8 @@ class Node {
   // For the generated stubs. It takes the largest batches, and reconnects within a quarter of a second.
   // Ask for it anew to use renewed TLS files.
   std::shared_ptr<grpc::Channel> channel() const;
+  // A new one, with a connection of its own.
+  std::shared_ptr<grpc::Channel> another_channel() const;
 
  private:
   Node(std::shared_ptr<Connection> connection, Duration timeout)

@@ -9,6 +9,10 @@
 namespace tallyrun::client {
 namespace {
 
+constexpr std::size_t kSharesMax = 16;
+// The node or a proxy may have no room for more calls.
+constexpr Duration kUndividedAfterABreak = 2s;
+
 // The node's own verdicts. Whatever else ends a call is an accident of the connection.
 bool is_final(const absl::Status& status) {
   return absl::IsOutOfRange(status) || absl::IsFailedPrecondition(status) || absl::IsDataLoss(status) ||
@@ -50,12 +54,19 @@ absl::StatusOr<v1::SubscribeResponse> Subscriber::next() {
         first_response_.valid() ? first_response_.get() : receive();
     TALLYRUN_TRY(response);
     failure_ = advance(*response);
+    if (failure_.ok() && response->share_count() > 1) divide(response->share_count());
     if (failure_.ok() && (!response->runs().empty() || !response->committed().empty())) return response;
   }
   return failure_;
 }
 
 absl::StatusOr<v1::SubscribeResponse> Subscriber::receive() {
+  if (shares_) {
+    if (std::optional<v1::SubscribeResponse> response = shares_->next()) return *std::move(response);
+    const std::lock_guard lock{mutex_};
+    shares_ = nullptr;
+    may_divide_at_ = Instant::clock::now() + kUndividedAfterABreak;
+  }
   while (reader_ || subscribe()) {
     v1::SubscribeResponse response;
     if (reader_->Read(&response)) return response;
@@ -74,16 +85,29 @@ void Subscriber::cancel() {
   const std::lock_guard lock{mutex_};
   cancelled_ = true;
   if (context_) context_->TryCancel();
+  if (shares_) shares_->cancel();
+}
+
+void Subscriber::resume_from_cursor() {
+  *request_.mutable_cursor() = rpc::to_message(cursor_);
+  request_.set_start(v1::SubscribeRequest::START_BEGINNING);
+  // The cursor says it all. With the name, a node that has lost the consumer would take it for a commit.
+  request_.clear_consumer();
+}
+
+void Subscriber::divide(std::size_t share_count) {
+  const std::lock_guard lock{mutex_};
+  if (cancelled_ || !reader_ || Instant::clock::now() < may_divide_at_) return;
+  context_->TryCancel();
+  for (v1::SubscribeResponse dropped; reader_->Read(&dropped);) continue;
+  static_cast<void>(std::exchange(reader_, nullptr)->Finish());
+  resume_from_cursor();
+  shares_ = std::make_unique<Shares>(node_, request_, std::min(share_count, kSharesMax));
 }
 
 bool Subscriber::subscribe() {
   finish_reconnecting(*node_.channel());
-  if (started_) {
-    *request_.mutable_cursor() = rpc::to_message(cursor_);
-    request_.set_start(v1::SubscribeRequest::START_BEGINNING);
-    // The cursor says it all. With the name, a node that has lost the consumer would take it for a commit.
-    request_.clear_consumer();
-  }
+  if (started_) resume_from_cursor();
   {
     const std::lock_guard lock{mutex_};
     if (cancelled_) return false;

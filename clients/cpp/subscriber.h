@@ -6,7 +6,7 @@
 #include <mutex>
 #include <set>
 
-#include "clients/cpp/node.h"
+#include "clients/cpp/shares.h"
 
 namespace tallyrun::client {
 
@@ -36,6 +36,8 @@ class Subscriber {
  private:
   absl::StatusOr<v1::SubscribeResponse> receive();
   bool subscribe();
+  void resume_from_cursor();
+  void divide(std::size_t share_count);
   absl::Status report(const v1::StreamFault& fault);
   absl::Status advance(const v1::SubscribeResponse& response);
 
@@ -49,10 +51,12 @@ class Subscriber {
   std::set<std::pair<std::uint32_t, v1::StreamFault::Kind>> reported_;
   absl::Status failure_;
   bool started_ = false;  // the node has said where the subscription begins
-  std::mutex mutex_;      // for cancelled_ and context_
+  std::mutex mutex_;      // for cancelled_, context_ and shares_
   bool cancelled_ = false;
   std::unique_ptr<grpc::ClientContext> context_;
   std::unique_ptr<grpc::ClientReader<v1::SubscribeResponse>> reader_;
+  std::unique_ptr<Shares> shares_;  // in place of `reader_`, if the node has advised it
+  Instant may_divide_at_ = kLongAgo;
   std::future<absl::StatusOr<v1::SubscribeResponse>> first_response_;  // last, since its thread uses the rest
 };
 

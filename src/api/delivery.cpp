@@ -77,8 +77,10 @@ void subscribe(Backend& backend, const Budget& cursors, const Budget& tables, Ca
     const std::size_t extra_bytes = bytes_for_strangers(interest, roster);
     if (extra_bytes > 0 && cursors.spent())
       return call.finish(absl::UnavailableError("too many cursors name unknown members; try again"));
-    const auto feed = std::make_shared<Feed>(call, linger, backend.readers(), backend.replayers(),
-                                             backend.calls_loop().get());
+    const bool has_all = interest.origins.empty() && interest.share_count == 1;
+    const auto feed =
+        std::make_shared<Feed>(call, linger, backend.readers(), backend.replayers(),
+                               backend.calls_loop().get(), has_all ? backend.options().delivery_threads : 1);
     call.keep(feed);
     call.keep(cursors.charge(extra_bytes));
     call.keep(tables.charge(bytes_for_members(interest, roster)));

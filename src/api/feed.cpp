@@ -114,7 +114,13 @@ void Feed::send(const Reading& reading) {
   idle_ = reading.content->empty();
   if (idle_) return;
   read_ahead();
-  write(encode_subscribe_response(*reading.content));
+  Encoded response = encode_subscribe_response(*reading.content);
+  if (const std::size_t count = advice_.on_response(reading.full, Instant::clock::now()); count > 1) {
+    v1::SubscribeResponse advice;
+    advice.set_share_count(count);
+    response.pieces.push_back(serialize(advice).pieces.front());
+  }
+  write(response);
 }
 
 void Feed::write(const Encoded& response) {

@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "api/reading_turns.h"
+#include "api/share_advice.h"
 #include "custody/interface/delivery.h"
 
 namespace tallyrun::api {
@@ -16,13 +17,14 @@ class Feed : public std::enable_shared_from_this<Feed> {
   // subscriber that has fallen behind ever to catch up. `replayers` do all the reading while it is
   // not live (journal/bug-replays-starve-the-ledger.md).
   Feed(Call& call, Duration linger, asio::thread_pool& readers, asio::thread_pool& replayers,
-       const Loop* calls_loop)
+       const Loop* calls_loop, std::size_t share_count)
       : call_{call.shared_from_this()},
         outbox_{call.route().outbox},
         linger_{linger},
         readers_{readers},
         replayers_{replayers},
-        turns_{call, readers, calls_loop} {}
+        turns_{call, readers, calls_loop},
+        advice_{share_count} {}
 
   void start(custody::Delivery& delivery, custody::Interest interest, const std::string& waiting);
 
@@ -53,6 +55,7 @@ class Feed : public std::enable_shared_from_this<Feed> {
   asio::thread_pool& readers_;
   asio::thread_pool& replayers_;
   const ReadingTurns turns_;
+  ShareAdvice advice_;
   std::shared_ptr<custody::Subscription> subscription_;
 
   bool idle_ = false;   // waits for the engine's call, or for a reader

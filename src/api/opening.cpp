@@ -33,6 +33,10 @@ absl::StatusOr<Opening> Opening::of(const v1::SubscribeRequest& request, custody
   if (!v1::SubscribeRequest::Start_IsValid(request.start()))
     return absl::InvalidArgumentError("unknown start");
   if (!v1::SubscribeRequest::Mode_IsValid(request.mode())) return absl::InvalidArgumentError("unknown mode");
+  const std::size_t share_count = std::max(request.share_count(), 1U);
+  if (request.share() >= share_count ||
+      (share_count > 1 && !(request.origins().empty() && request.consumer().empty())))
+    return absl::InvalidArgumentError("a share is below share_count, and has no origins or consumer");
   absl::StatusOr<ledger::Cursor> cursor = rpc::from_message(request.cursor());
   TALLYRUN_TRY(cursor);
   std::set<MemberId> origins;
@@ -46,6 +50,8 @@ absl::StatusOr<Opening> Opening::of(const v1::SubscribeRequest& request, custody
   opening.interest_ = {{origins.begin(), origins.end()}, *std::move(cursor)};
   opening.interest_.committed = request.mode() != v1::SubscribeRequest::MODE_TENTATIVE;
   opening.interest_.hears_of_commits = request.mode() == v1::SubscribeRequest::MODE_TENTATIVE;
+  opening.interest_.share = request.share();
+  opening.interest_.share_count = share_count;
   opening.consumer_ = request.consumer();
   opening.caller_ = std::move(caller);
   opening.brings_cursor_ = request.has_cursor();

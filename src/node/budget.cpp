@@ -61,7 +61,7 @@ Budget budget_for(const Config& config, Rate uplink, Rate downlink, const Machin
           // Where most of the limit is for the largest batches, each that is freed must go at once.
           .keeps_freed_memory = threads > 0 && shared >= kUnsharedBytes,
           .threads = threads,
-          .delivery_threads = std::max<std::size_t>((threads + 3) / 4, 1)};
+          .delivery_threads = std::max<std::size_t>((threads + 2) / 3, 1)};
 }
 
 Rate undeclared_link_max() {

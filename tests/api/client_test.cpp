@@ -250,6 +250,36 @@ TEST_F(Client, TakesForNewWhatComesAfterItsSubscriberIsMade) {
   EXPECT_THAT(read_payloads(subscriber, 1), testing::ElementsAre("new"));
 }
 
+TEST_F(Client, GetsEachStreamInOnlyOneOfItsShares) {
+  start_network(3);
+  client::Shares shares{client(0), {}, 2};
+  for (const std::string payload : {"first", "second"}) {
+    for (std::size_t origin = 0; origin < 3; ++origin) must(producer(origin)->save(payload));
+    std::multiset<std::uint32_t> origins;
+    while (origins.size() < 3) {
+      const v1::SubscribeResponse response = shares.next().value();
+      for (const v1::Run& run : response.runs()) {
+        origins.insert(run.origin());
+        EXPECT_EQ(run.batches(0).payload(), payload);
+      }
+    }
+    EXPECT_THAT(origins, testing::ElementsAre(0, 1, 2));
+  }
+  kill(0);
+  while (shares.next()) continue;
+}
+
+TEST_F(Client, IsRefusedAShareThatMakesNoSense) {
+  start_network(1);
+  std::array<v1::SubscribeRequest, 3> requests;
+  for (v1::SubscribeRequest& request : requests) request.set_share_count(2);
+  requests[0].set_share(2);
+  requests[1].add_origins(0);
+  requests[2].set_consumer("books");
+  for (const v1::SubscribeRequest& request : requests)
+    EXPECT_TRUE(absl::IsInvalidArgument(client::Subscriber(client(0), request).next().status()));
+}
+
 TEST_F(Client, FlushesWhileLaterBatchesKeepComing) {
   start_network(1);
   const auto sender = producer(0);

@@ -63,6 +63,8 @@ class Feed::Subscriber final : public Subscription {
         follows_all_{interest.origins.empty()},
         is_committed_{interest.committed},
         hears_of_commits_{interest.hears_of_commits},
+        share_{interest.share},
+        share_count_{interest.share_count},
         start_{interest.start},
         wake_{std::move(wake)} {
     for (const auto& [origin, position] : interest.cursor.positions)
@@ -113,7 +115,7 @@ class Feed::Subscriber final : public Subscription {
   // Needs the feed's lock.
   void enqueue(MemberId origin) {
     Flags& flags = flags_[origin];
-    if (flags.queued || !(follows_all_ || flags.named)) return;
+    if (flags.queued || !(follows_all_ ? index_of(origin) % share_count_ == share_ : flags.named)) return;
     flags.queued = true;
     changed_.push_back(origin);
   }
@@ -317,6 +319,7 @@ class Feed::Subscriber final : public Subscription {
 
   Feed& feed_;
   const bool follows_all_, is_committed_, hears_of_commits_;
+  const std::size_t share_, share_count_;
   const Start start_;
   const std::function<void()> wake_;
   MemberMap<StreamReader> readers_;

@@ -53,8 +53,9 @@ struct Interest {
   std::vector<MemberId> origins;  // empty: all, also those who join later
   ledger::Cursor cursor;
   Start start = Start::kBeginning;
-  bool committed = false;         // only what a quorum of the voters has synced
-  bool hears_of_commits = false;  // for a reader of more than that
+  bool committed = false;                  // only what a quorum of the voters has synced
+  bool hears_of_commits = false;           // for a reader of more than that
+  std::size_t share = 0, share_count = 1;  // of all streams, only those whose origin leaves this remainder
 
   // Of a named consumer that is created with it.
   Scope scope() const { return origins.empty() ? Scope::kAllStreams : Scope::kNamedStreams; }
