@@ -13,6 +13,14 @@ constexpr std::size_t kSharesMax = 16;
 // The node or a proxy may have no room for more calls.
 constexpr Duration kUndividedAfterABreak = 2s;
 
+// glibc gives freed memory back to the kernel, and then most pages of each response cost a fault: more than
+// all else together. It keeps twice the largest block that was ever freed, unless the program has set a
+// limit.
+void have_freed_memory_kept() {
+  void* volatile const as_the_largest_batch = std::malloc(16 << 20);
+  std::free(as_the_largest_batch);
+}
+
 // The node's own verdicts. Whatever else ends a call is an accident of the connection.
 bool is_final(const absl::Status& status) {
   return absl::IsOutOfRange(status) || absl::IsFailedPrecondition(status) || absl::IsDataLoss(status) ||
@@ -37,6 +45,7 @@ Subscriber::Subscriber(Node node, v1::SubscribeRequest request, OnFault on_fault
       on_fault_{std::move(on_fault)},
       on_wait_{std::move(on_wait)},
       cursor_{rpc::from_message(request_.cursor()).value_or(ledger::Cursor{})} {
+  have_freed_memory_kept();
   if (request_.start() != v1::SubscribeRequest::START_NEW) return;
   first_response_ = std::async(std::launch::async, [this] {
     absl::StatusOr<v1::SubscribeResponse> response = receive();

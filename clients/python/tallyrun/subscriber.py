@@ -100,6 +100,8 @@ class Subscriber:
         self._call = None
         self._started = False
         self._failure = None
+        # Once it has freed so large a block, glibc keeps the memory of one response for the next.
+        bytes(16 << 20)
         own(self)
         self._responses = self._follow()
         self._opening: futures.Future[list[Any]] = futures.Future()  # what was read before the first `next`
