@@ -45,6 +45,8 @@ void check(ByteView input) {
   const ed25519::Verdicts verdicts = library_verdicts(claims);
   for (const ed25519::Width width : {ed25519::Width::kNarrow, ed25519::Width::kWide}) {
     TALLYRUN_CHECK(table_verdicts(ed25519::evaluate_in_one_lane, width, claims) == verdicts);
+    TALLYRUN_CHECK(!ed25519::has_four_lanes() ||
+                   table_verdicts(ed25519::evaluate_in_four_lanes, width, claims) == verdicts);
     TALLYRUN_CHECK(!ed25519::has_eight_lanes() ||
                    table_verdicts(ed25519::evaluate_in_eight_lanes, width, claims) == verdicts);
   }

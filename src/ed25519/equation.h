@@ -26,8 +26,10 @@ using Verdicts = std::bitset<kEquationsMax>;
 
 // Which of them hold.
 Verdicts evaluate_in_one_lane(std::span<const Equation> equations);
+Verdicts evaluate_in_four_lanes(std::span<const Equation> equations);
 Verdicts evaluate_in_eight_lanes(std::span<const Equation> equations);
-// Whether this processor may run the second.
+// Whether this processor may run those.
+bool has_four_lanes();
 bool has_eight_lanes();
 
 }  // namespace tallyrun::ed25519

@@ -31,20 +31,22 @@ class Verifying : public testing::Test {
 class AKnownKey : public Verifying, public testing::WithParamInterface<std::tuple<int, Width>> {
  protected:
   void SetUp() override {
-    if (std::get<int>(GetParam()) == 8 && !has_eight_lanes())
-      GTEST_SKIP() << "this processor has no AVX-512 IFMA";
+    if (lanes_ == 4 && !has_four_lanes()) GTEST_SKIP() << "this processor has no AVX2";
+    if (lanes_ == 8 && !has_eight_lanes()) GTEST_SKIP() << "this processor has no AVX-512 IFMA";
   }
   bool confirms(const Claim& claim) const { return table_verdicts(evaluate_, width_, {&claim, 1})[0]; }
   const WideKeyComb* if_wide(const WideKeyComb& comb) const {
     return width_ == Width::kWide ? &comb : nullptr;
   }
 
-  const Evaluate evaluate_ = std::get<int>(GetParam()) == 8 ? evaluate_in_eight_lanes : evaluate_in_one_lane;
+  const int lanes_ = std::get<int>(GetParam());
+  const Evaluate evaluate_ =
+      std::array{evaluate_in_one_lane, evaluate_in_four_lanes, evaluate_in_eight_lanes}[lanes_ / 4];
   const Width width_ = std::get<Width>(GetParam());
 };
 
 INSTANTIATE_TEST_SUITE_P(Lanes, AKnownKey,
-                         testing::Combine(testing::Values(1, 8),
+                         testing::Combine(testing::Values(1, 4, 8),
                                           testing::Values(Width::kNarrow, Width::kWide)),
                          [](const auto& test) {
                            return std::to_string(std::get<int>(test.param)) +

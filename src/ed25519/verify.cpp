@@ -17,6 +17,13 @@ KnownKeys& known_keys() {
   return keys;
 }
 
+// Eight lanes take little longer than one, and four take about as long as three times one.
+Verdicts evaluate_soonest(std::span<const Equation> equations) {
+  if (equations.size() > 1 && has_eight_lanes()) return evaluate_in_eight_lanes(equations);
+  if (equations.size() > 3 && has_four_lanes()) return evaluate_in_four_lanes(equations);
+  return evaluate_in_one_lane(equations);
+}
+
 struct Confirmation {
   Verdicts known, confirmed;
 };
@@ -54,9 +61,7 @@ Confirmation confirm(std::span<const Claim> claims) {
     }
   }
   if (equations.empty()) return result;
-  // Eight lanes take little longer than one.
-  const Verdicts hold = equations.size() > 1 && has_eight_lanes() ? evaluate_in_eight_lanes(equations)
-                                                                  : evaluate_in_one_lane(equations);
+  const Verdicts hold = evaluate_soonest(equations);
   for (std::size_t index = 0; index < places.size(); ++index) result.confirmed[places[index]] = hold[index];
   return result;
 }
