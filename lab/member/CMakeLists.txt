@@ -1,1 +1,1 @@
-tallyrun_library(lab_member USES lab_run)
+tallyrun_library(lab_member USES client lab_run)

@@ -77,7 +77,8 @@ class Trial {
         node_{node},
         on_disk_{options.on_disk},
         is_serving_{options.catching_up_mb_s > 0},
-        readers_{load, options.subscriptions, options.tentative ? ReadMode::kTentative : ReadMode::kDefault},
+        readers_{load, options.subscriptions, options.tentative ? ReadMode::kTentative : ReadMode::kDefault,
+                 options.library},
         producer_{load, index_of(kNode), history_} {
     scenario_.measure = from_seconds(options.measure_s);
   }

@@ -16,7 +16,7 @@ namespace tallyrun::lab::member {
 
 struct Options {
   std::filesystem::path directory = "/var/tmp", log = "/dev/null";
-  bool on_disk = false, tentative = false, until_sampled = false;
+  bool on_disk = false, tentative = false, library = false, until_sampled = false;
   std::size_t members = 60, subscriptions = 1;
   double link_mbit = 10'000, in_mb_s = 690, own_mb_s = 12, out_mbit = 10'000, catching_up_mb_s = 0;
   std::size_t block_batches = 1, coalesced_max = scenario::kCoalescedMax;
