@@ -11,8 +11,11 @@ constexpr std::size_t kBatchMin = 16;
 constexpr std::size_t kFrameHeadBytes = 4, kForwardedHeadBytes = 28;
 // Less is not worth a frame's head.
 constexpr std::size_t kRoomMin = 40;
-// Of a link, as divisors. On a narrow one, votes are as rare as it takes to stay within the larger.
-constexpr int kLargestPart = 8, kTriflingPart = 400;
+// Of a link, as divisors. Votes are as rare as it takes to stay within the largest. To stay within the usual,
+// they wait no longer than the promise can spare. See journal/carrying-votes.md.
+constexpr int kLargestPart = 8, kUsualPart = 32, kTriflingPart = 400;
+// At most, since each frame costs both hosts a little.
+constexpr int kRidesPerInterval = 4;
 // Often enough that nobody asks for them.
 constexpr int kUnawaitedPerHeartbeat = 4;
 
@@ -46,52 +49,48 @@ Bytes VoteSender::write(MemberId to, std::size_t room) {
   return text;
 }
 
-// The slowest commits wait for far voters, so a near one has time to fill its frames. It takes the time that
-// its votes save on the way. But not where datagrams get lost, since any commit may then be among the
-// slowest.
-double VoteSender::leisure_with(const Peer& peer) const {
-  constexpr double kOfFarthest = 0.8, kMost = 3;
-  const std::vector<MemberId>& neighbours = context_.neighbours;
-  if (neighbours.empty() || peer.report.sees_loss) return 1;
-  const Duration far = context_.peer(neighbours[neighbours.size() * 9 / 10]).path.round_trip();
-  const Duration saved = std::max<Duration>(far - peer.path.round_trip(), 0s) / 2;
-  return std::min(kOfFarthest + ratio(saved, usual_interval(peer)), kMost);
+// The relays share out the data, so what a narrow uplink spends on votes is missing from all of them
+// together.
+void VoteSender::average_uplinks(Instant now) {
+  if (now - averaged_at_ < context_.timing.heartbeat) return;
+  averaged_at_ = now;
+  Rate sum = context_.report.uplink;
+  for (const MemberId peer : context_.neighbours) sum += context_.peer(peer).report.uplink;
+  uplink_mean_ = sum / static_cast<double>(context_.neighbours.size() + 1);
 }
 
-Duration VoteSender::usual_interval(const Peer& peer) const {
-  return context_.timing.vote_interval(is_small(context_) || peer.report.is_hub());
-}
-
-// Among few members it is shorter, as far as that costs the links next to nothing.
-Duration VoteSender::interval_after(const Peer& peer, std::size_t bytes) const {
+VoteSender::Cost VoteSender::cost_of(const Peer& peer, std::size_t bytes) const {
   const auto time_on = [&](Rate link, std::size_t copies) {
     return link > Rate{} ? link.time_for(static_cast<double>(bytes * copies)) : 0s;
   };
-  const Timing& timing = context_.timing;
-  const std::size_t members = context_.group.members.size();
-  // Queries go only to the voters.
+  // Queries go only to the voters, and are too rare to take much of all uplinks.
   const bool is_query = peer.votes && !context_.peer(context_.self()).votes;
-  const std::size_t addressees = is_query ? context_.voters : members;
-  const Duration up = time_on(context_.report.uplink, addressees),
-                 down = time_on(peer.report.downlink, context_.voters);
-  const double leisure = leisure_with(peer);
-  const Duration longest = scaled(usual_interval(peer), leisure);
-  const Duration cheap =
-      std::max(scaled(timing.vote_spacing(), static_cast<double>(members) * std::max(leisure, 1.0)),
-               kTriflingPart * std::max(up, down));
-  // One false word about its downlink must not silence us for long.
-  return std::max(
-      {std::min(cheap, longest), kLargestPart * up, std::min(kLargestPart * down, timing.heartbeat)});
+  return {time_on(context_.report.uplink, is_query ? context_.voters : context_.group.members.size()),
+          time_on(uplink_mean_, is_query ? 0 : context_.voters),
+          time_on(peer.report.downlink, context_.voters)};
 }
 
 void VoteSender::on_sent(MemberId to, std::size_t bytes, Instant now) {
-  Addressee& addressee = addressees_[index_of(to)];
+  average_uplinks(now);
+  const Timing& timing = context_.timing;
   const Peer& peer = context_.peer(to);
-  const Duration interval = interval_after(peer, bytes + context_.settings.datagram_overhead);
+  const Cost cost = cost_of(peer, bytes + context_.settings.datagram_overhead);
+  // One false word about its downlink must not silence us for long.
+  const Duration affordable =
+      std::max({kLargestPart * cost.own_uplink, std::min(kLargestPart * cost.downlink, timing.heartbeat),
+                std::min(kUsualPart * std::max(cost.mean_uplink, cost.downlink), timing.trips(1, 3))});
+  // Among few members it is shorter, as far as that costs the links next to nothing.
+  const Duration unhurried =
+      std::min(timing.vote_interval(is_small(context_) || peer.report.is_hub()),
+               std::max(timing.vote_spacing() * static_cast<int>(context_.group.members.size()),
+                        kTriflingPart * std::max(cost.own_uplink, cost.downlink)));
+  const Duration interval = std::max(affordable, unhurried);
   const bool is_awaited = is_small(context_) || peer.report.awaits_votes;
-  addressee.rides_from = now + interval - std::min(interval, usual_interval(peer)) / 2;
-  addressee.due =
-      now + std::max(interval, is_awaited ? 0s : context_.timing.heartbeat / kUnawaitedPerHeartbeat);
+  Addressee& addressee = addressees_[index_of(to)];
+  // There must be time left to find a train.
+  addressee.rides_from =
+      now + std::clamp(affordable, unhurried / kRidesPerInterval, interval - unhurried / 2);
+  addressee.due = now + std::max(interval, is_awaited ? 0s : timing.heartbeat / kUnawaitedPerHeartbeat);
 }
 
 // They fill the last datagram, and the rest get one more.

@@ -1,8 +1,8 @@
 // Decides when this node's votes leave for each peer. What they say is custody's, and is written only as they
 // leave, so they are never stale and nothing queues up.
 //
-// The first after a pause goes at once. Later ones wait for the rest of an interval, and in its second half
-// they take any train that leaves for that peer: a datagram of their own would cost more than they do.
+// The first after a pause goes at once. Later ones take any train that leaves for that peer, as often as the
+// links can afford. A datagram of their own costs the hosts more than they do, so that waits for an interval.
 // In a large network they wait far longer for a train to a member where nobody awaits them.
 #pragma once
 
@@ -38,10 +38,12 @@ class VoteSender {
   }
   std::size_t text_bytes_max() const;
   Bytes write(MemberId to, std::size_t room);
-  Duration usual_interval(const Peer& peer) const;
-  // How many times longer than that it may be.
-  double leisure_with(const Peer& peer) const;
-  Duration interval_after(const Peer& peer, std::size_t bytes) const;
+  void average_uplinks(Instant now);
+  // For which a frame of that size would take all of these links, if every pair sent one.
+  struct Cost {
+    Duration own_uplink, mean_uplink, downlink;
+  };
+  Cost cost_of(const Peer& peer, std::size_t bytes) const;
   void on_sent(MemberId to, std::size_t bytes, Instant now);
 
   const Context& context_;
@@ -50,7 +52,8 @@ class VoteSender {
   std::vector<Addressee> addressees_;
   std::uint64_t news_ = 0;  // counts the calls of hurry_all
   std::size_t turn_ = 0;
-  Instant due_ = kNever, next_step_ = kLongAgo;
+  Rate uplink_mean_;
+  Instant due_ = kNever, next_step_ = kLongAgo, averaged_at_ = kLongAgo;
 };
 
 }  // namespace tallyrun::multicast

@@ -64,9 +64,9 @@ TEST_F(VoteSending, TheFirstGoAtOnceAndLaterOnesTogetherWithinTheInterval) {
   EXPECT_EQ(sender.next_deadline(), kNever);
 }
 
-TEST_F(VoteSending, ANearPeersWaitAsLongAsTheySaveOnTheWayUnlessItSeesLoss) {
-  context.meet(kCarol, kStart, 220ms);
-  const auto wait_from = [&](Instant now) {
+TEST_F(VoteSending, OnNarrowLinksTheyWaitLongerButOnlyForAPartOfTheRoundTrip) {
+  const auto wait_at = [&](double megabits, Instant now) {
+    context.peer(kBob).report.downlink = Rate::megabits(megabits);
     vote(1);
     EXPECT_EQ(poll(now), 1);
     vote(1);
@@ -74,21 +74,31 @@ TEST_F(VoteSending, ANearPeersWaitAsLongAsTheySaveOnTheWayUnlessItSeesLoss) {
     while (poll(now + waited) == 0 && waited < 1s) waited += 1ms;
     return waited;
   };
-  const Duration usual = wait_from(kStart);
-  EXPECT_GT(usual, 100ms);
-  EXPECT_LE(usual + 20ms / 2, 50ms + 220ms / 2);
-  context.peer(kBob).report.sees_loss = true;
-  EXPECT_LE(wait_from(kStart + 400ms), 50ms);
+  EXPECT_LE(wait_at(100, kStart), 50ms);
+  const Duration narrow = wait_at(3, kStart + 400ms);
+  EXPECT_GT(narrow, 80ms);
+  EXPECT_LE(narrow, context.timing.trips(1, 3));
+}
+
+TEST_F(VoteSending, ANarrowUplinkAmongWideOnesDoesNotDelayThem) {
+  context.report.uplink = Rate::megabits(10);
+  context.peer(kBob).report.uplink = Rate::megabits(1000);
+  context.neighbours = {kBob};
+  vote(1);
+  ASSERT_EQ(poll(kStart), 1);
+  vote(1);
+  EXPECT_EQ(poll(kStart + 50ms), 1);
 }
 
 TEST_F(VoteSending, TheyRideInADatagramThatHasRoom) {
+  context.report.uplink = context.peer(kBob).report.downlink = Rate::megabits(200);
   vote(1);
   ASSERT_EQ(poll(kStart), 1);
   vote(100);
   Train train = train_of(500);
 
   EXPECT_EQ(ride(train, kStart + 5ms), 0);
-  EXPECT_EQ(ride(train, kStart + 40ms), 100);
+  EXPECT_EQ(ride(train, kStart + 15ms), 100);
   EXPECT_EQ(train.count(), 1);
   EXPECT_EQ(poll(kStart + 1s), 0);
 }
