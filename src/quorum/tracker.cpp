@@ -15,6 +15,15 @@ void Tracker::on_reconfigured(const JointConfiguration& before) {
   };
   reseat(progress_);
   reseat(kept_);
+  recount();
+}
+
+void Tracker::presume_votes_of(MemberId origin) {
+  presumed_ = origin;
+  recount();
+}
+
+void Tracker::recount() {
   Height decided = 0;
   for (const Progress& progress : progress_) decided = std::max(decided, height_of_quorum(progress));
   commit(decided);
@@ -23,6 +32,12 @@ void Tracker::on_reconfigured(const JointConfiguration& before) {
 void Tracker::forget(Seat seat) {
   if (!progress_.empty()) progress_[seat] = {};
   if (!kept_.empty()) kept_[seat] = {};
+}
+
+void Tracker::clear() {
+  const std::optional<MemberId> presumed = presumed_;
+  *this = Tracker{*configuration_};
+  presumed_ = presumed;
 }
 
 void Tracker::count(Seat seat, Entry::Kind kind, const Link& link) {
@@ -35,7 +50,7 @@ void Tracker::count(Seat seat, Entry::Kind kind, const Link& link) {
   if (link.height() > progress.synced) {
     if (std::exchange(progress.synced, link.height()) <= committed_) ++ahead_;
     progress.epoch = link.epoch;
-    if (ahead_ >= configuration_->sets.back().quorum) decided = height_of_quorum(progress);
+    if (presumed_ || ahead_ >= configuration_->sets.back().quorum) decided = height_of_quorum(progress);
   }
   if (kind == Entry::Kind::kCommitted && link.height() > progress.committed) {
     progress.committed = link.height();
@@ -52,8 +67,13 @@ Height Tracker::height_of_quorum(const Progress& vote) const {
   for (const VoterSet& set : configuration_->sets) {
     std::vector<Height> heights;
     heights.reserve(set.seats.size());
+    const bool bears_a_fault = set.quorum > set.blocking;
     for (const Seat seat : set.seats) {
-      if (is_of_its_epoch(progress_[seat])) heights.push_back(progress_[seat].synced);
+      if (bears_a_fault && configuration_->voters[seat] == presumed_) {
+        heights.push_back(named_);
+      } else if (is_of_its_epoch(progress_[seat])) {
+        heights.push_back(progress_[seat].synced);
+      }
     }
     lowest = std::min(lowest, reached_by(set.quorum, std::move(heights)));
   }

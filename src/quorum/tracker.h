@@ -5,6 +5,9 @@
 //
 // During a handover the first takes a quorum of each set of voters, and only the newest counts for the
 // second. Votes of different epochs never add up, for the reason of Raft's figure 8.
+//
+// An origin that has forked could complete a quorum for some nodes only. So it counts as voting for every
+// block, wherever a voter may be faulty: it could have sent those votes anyway. See journal/bug-withheld-vote.md.
 #pragma once
 
 #include "quorum/joint.h"
@@ -25,8 +28,12 @@ class Tracker {
   // The configuration was this until now. Its votes stand only if the digest is the same, as when a handover
   // ends. The commit point stays.
   void on_reconfigured(const JointConfiguration& before);
+  // Its stream has forked.
+  void presume_votes_of(MemberId origin);
   // That voter has started again.
   void forget(Seat seat);
+  // All that was known of the blocks is void.
+  void clear();
 
   // A frame touches one voter in many streams, and each would be a miss in the cache.
   void prefetch(Seat seat) const {
@@ -57,6 +64,7 @@ class Tracker {
   };
   using Kept = std::array<Entry, kKeptMax>;  // one at or below the commit point is a free place
 
+  void recount();
   Height height_of_quorum(const Progress& vote) const;
   Height height_of_weak_quorum() const;
 
@@ -68,6 +76,7 @@ class Tracker {
   Height named_ = 0;       // nothing in those is higher
   std::size_t ahead_ = 0;  // at most so many have voted beyond the commit point
   Seat turn_ = 0;
+  std::optional<MemberId> presumed_;
 };
 
 }  // namespace tallyrun::quorum

@@ -54,6 +54,11 @@ void Voting::set_removed(MemberId origin, bool is_removed) {
   if (std::exchange(at(origin).is_removed, is_removed) != is_removed) vote(origin);
 }
 
+void Voting::on_forked(MemberId origin) {
+  at(origin).tracker.presume_votes_of(origin);
+  advance(origin);
+}
+
 void Voting::set_frozen(MemberId origin, bool is_frozen) {
   if (std::exchange(at(origin).is_frozen, is_frozen) != is_frozen) vote(origin);
 }
@@ -142,7 +147,8 @@ void Voting::reset(MemberId origin, const Link& end) {
   Stream& stream = at(origin);
   synced_in_all_ -= stream.synced.height();
   if (stream.synced.height() >= std::max<Height>(end.height(), 1)) ++cuts_;
-  stream = {.tracker = Tracker{configuration_},
+  stream.tracker.clear();
+  stream = {.tracker = stream.tracker,
             .chain = Chain{end},
             .is_current = stream.is_current,
             .is_removed = stream.is_removed,

@@ -65,6 +65,8 @@ class Voting {
   void set_intact(MemberId origin, bool is_intact) { at(origin).is_intact = is_intact; }
   // That member will open no further epoch, so the promise to it holds its last blocks up no longer.
   void set_removed(MemberId origin, bool is_removed);
+  // That member has signed two histories.
+  void on_forked(MemberId origin);
   // It casts no vote there meanwhile: see ledger/boundary.h.
   void set_frozen(MemberId origin, bool is_frozen);
   // Drops the promises that these members' keys no longer stand for.

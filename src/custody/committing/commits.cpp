@@ -144,6 +144,7 @@ void Commits::halt(const Fork& fork, Instant now) {
                   context_.name_of(origin), fork.one.height, fork.one.incarnation, fork.other.height,
                   fork.other.incarnation));
   feed_.set(origin, &Feed::Stream::forked, true);
+  if (knows(origin)) voting_.on_forked(origin);
   if (context_.roster->find_present_or_former(origin) != nullptr) replicator_.set_open(origin, false, now);
 }
 
