@@ -2,6 +2,7 @@
 
 #include "custody/state/periods.h"
 #include "scenario/voters.h"
+#include "base/experiment.h"
 
 namespace tallyrun::sim::flow {
 namespace {
@@ -73,6 +74,7 @@ void Votes::sync(const Node& node, Duration now) {
 
 void Votes::run(Node& node, Duration now) {
   multicast::Multicast& carrier = node.multicast;
+  xp::on = now > 6s && now < 12s;
   if (!syncing_.empty() && now >= synced_at_) carrier.on_sync_ended(node.at(now));
   sync(node, now);
   const quorum::Voting::Ready ready =

@@ -1,4 +1,5 @@
 #include "multicast/coalescer.h"
+#include "base/experiment.h"
 
 namespace tallyrun::multicast {
 namespace {
@@ -17,7 +18,7 @@ Actions Coalescer::take_due(const Pace& pace, Instant now) {
   } else if (!due.candidates.empty()) {
     blocks_due_ = next;
   }
-  if (awaits_sync_ && now < votes_due_ && due.votes.size() < kVoteFramesMax) {
+  if (KNOB("HOLD", 1) && awaits_sync_ && now < votes_due_ && due.votes.size() < kVoteFramesMax) {
     pending_.votes.swap(due.votes);
   } else if (!due.votes.empty()) {
     votes_due_ = next + pace.store_interval / 4;  // so that the next sync usually ends first

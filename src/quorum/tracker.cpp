@@ -1,6 +1,7 @@
 #include "quorum/tracker.h"
 
 #include "quorum/counting.h"
+#include "base/experiment.h"
 
 namespace tallyrun::quorum {
 
@@ -75,7 +76,7 @@ Height Tracker::height_of_quorum(const Progress& vote) const {
         heights.push_back(progress_[seat].synced);
       }
     }
-    lowest = std::min(lowest, reached_by(set.quorum, std::move(heights)));
+    lowest = std::min(lowest, reached_by(set.quorum + KNOB("MORE", 0), std::move(heights)));
   }
   return lowest;
 }

@@ -1,5 +1,5 @@
 // What members say to each other about how far the streams have got. Every voter sends every member a vote
-// for most blocks, so one takes only five bytes. docs/wire-format.md has the layout.
+// for most blocks, so one takes only a byte and its part of a MAC. docs/wire-format.md has the layout.
 #pragma once
 
 #include <optional>
@@ -18,16 +18,20 @@ struct Entry {
     kVote,       // "I have synced this block, and my tip is in its epoch."
     kCommitted,  // "I know this block to be committed."
     kQuery,      // "I have synced this far, and have not seen it commit. What can you tell me, up to there?"
+    kUnbundle,   // "I cannot check your bundles. Give each vote its own MAC for a while."
   };
   // An abridged height is known only modulo this.
   static constexpr Height kHeightCycle = 32;
   static constexpr std::size_t kBytesMax = 18;
+  static constexpr std::size_t kBundleMax = 17;
 
   Kind kind = Kind::kVote;
   bool is_abridged = false;  // for the writer: it may be
   MemberId origin{};
   Mac mac = 0;  // a query has none
   Height height = 0;
+  // So many abridged votes from this one on share its MAC, which is the XOR of theirs. The others have zero.
+  std::uint8_t bundle = 1;
 
   // Of the heights that it may mean, the one nearest to `guess`.
   Height height_near(Height guess) const;
@@ -49,7 +53,7 @@ struct Starts {
 
 struct VoteFrame {
   Epoch epoch = 0;                   // the sender's
-  std::vector<Entry> entries;        // shortest by rising origin
+  std::vector<Entry> entries;
   ChangeLog::Serial last_start = 0;  // the votes count only where the sender's starts are known this far
   std::optional<Starts> starts;
   std::optional<ChangeLog::Serial> acknowledged;  // of the receiver's starts
@@ -59,6 +63,8 @@ struct VoteFrame {
   bool operator==(const VoteFrame&) const = default;
 };
 
+// Puts the entries in the order that is shortest, and bundles those of the first `ripe` that can be.
+void pack(std::vector<Entry>& entries, std::size_t ripe);
 void write_votes(Writer& out, const VoteFrame& frame);
 std::optional<VoteFrame> parse_votes(ByteView text);
 

@@ -1,10 +1,13 @@
 #include "quorum/vote_writer.h"
+#include "base/experiment.h"
 
 namespace tallyrun::quorum {
 namespace {
 
 // Where heartbeats are so rare that more votes lie between two, a query is quicker than a repetition.
 constexpr ChangeLog::Serial kRepeatedMax = 32;
+// In frames: about a second, and a minute.
+constexpr std::uint64_t kUnbundledMin = 32, kUnbundledMax = 2048;
 
 }  // namespace
 
@@ -19,8 +22,25 @@ void VoteWriter::retract(MemberId origin) {
 }
 
 bool VoteWriter::enqueue(MemberId peer, const Entry& entry) {
-  if (has_room(peer)) peers_[peer].queued.push_back(entry);
-  return peers_[peer].queued.size() == 1;
+  std::vector<Entry>& queued = peers_[peer].queued;
+  if (has_room(peer) && (queued.empty() || queued.back() != entry)) queued.push_back(entry);
+  return queued.size() == 1;
+}
+
+void VoteWriter::ripen(Duration age, Instant now) {
+  for (; !ripening_.empty() && now - ripening_.front().first >= age; ripening_.pop_front())
+    ripe_ = ripening_.front().second;
+  if (changes_.last() > (ripening_.empty() ? ripe_ : ripening_.back().second))
+    ripening_.emplace_back(now, changes_.last());
+}
+
+void VoteWriter::unbundle(MemberId peer) {
+  Peer& state = peers_[peer];
+  if (state.frames < state.bundles_from) return;
+  const bool is_soon = state.frames - state.bundles_from < std::max(state.unbundled_span, kUnbundledMin);
+  state.unbundled_span = std::clamp(is_soon ? 2 * state.unbundled_span : 0, kUnbundledMin, kUnbundledMax);
+  state.bundles_from = state.frames + state.unbundled_span;
+  state.told = 0;
 }
 
 void VoteWriter::on_heartbeat(MemberId peer) {
@@ -51,13 +71,23 @@ void VoteWriter::write(MemberId peer, const MacKey& key, VoteFrame frame, std::s
                 mac_of(key, self_, frame.epoch, Entry::Kind::kVote, hash), height});
   };
   state.queued = std::vector(std::ranges::find_if_not(state.queued, add), state.queued.end());
+  if (state.frames >= state.bundles_from && state.told < ripe_)
+    state.told = changes_.visit(state.told, ripe_, add_vote);
+  // This node votes for its own blocks long before the peer has them.
+  const auto may_bundle = [&](const Entry& it) { return it.is_abridged && it.origin != self_; };
+  const std::size_t ripe = std::ranges::partition(frame.entries, may_bundle).begin() - frame.entries.begin();
   state.told = changes_.visit(state.told, changes_.last(), add_vote);
+  const double before = frame.entries.size();
   state.repeated = changes_.visit(state.repeated, state.repeat_until, add_vote);
+  STAT("repeats", frame.entries.size() - before);
   if (frame.entries.empty() && !frame.starts && !frame.acknowledged) return;
-  std::ranges::sort(frame.entries, {}, &Entry::origin);
+  ++state.frames;
+  pack(frame.entries, ripe);
   text.reserve(bytes);
   Writer out{text};
   write_votes(out, frame);
+  STAT("frames", 1); STAT("bytes", text.size()); STAT("apart", state.frames <= state.bundles_from);
+  for (auto& e : frame.entries) { STAT("entries", 1); STAT("whole", !e.is_abridged); STAT("query", e.kind == Entry::Kind::kQuery); STAT("followers", e.bundle == 0); STAT("unbundle", e.kind == Entry::Kind::kUnbundle); }
 }
 
 }  // namespace tallyrun::quorum

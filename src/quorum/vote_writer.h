@@ -2,7 +2,10 @@
 // alone. Nothing is encoded until a frame leaves, so a vote that is overtaken meanwhile costs nothing.
 #pragma once
 
+#include <deque>
+
 #include "base/member_map.h"
+#include "base/time.h"
 #include "quorum/change_log.h"
 #include "quorum/vote.h"
 
@@ -21,6 +24,10 @@ class VoteWriter {
   bool has_room(MemberId peer) const { return peers_.of(peer).queued.size() < kQueuedMax; }
   // True if it is the first that waits.
   bool enqueue(MemberId peer, const Entry& entry);
+  // Only votes that have waited this long are bundled, since the peer must have all their blocks.
+  void ripen(Duration age, Instant now);
+  // It is told all votes again, and each has its own MAC for a while: the longer, the sooner it asks again.
+  void unbundle(MemberId peer);
   // The last votes that it was told before its previous heartbeat are told once more, if they still stand.
   void on_heartbeat(MemberId peer);
 
@@ -38,11 +45,14 @@ class VoteWriter {
     ChangeLog::Serial told = 0, told_at_heartbeat = 0;
     ChangeLog::Serial repeated = 0, repeat_until = 0;
     std::vector<Entry> queued;
+    std::uint64_t frames = 0, bundles_from = 0, unbundled_span = 0;  // the last two count frames too
   };
 
   MemberId self_;
   std::vector<Vote> votes_;  // by origin
   ChangeLog changes_;
+  ChangeLog::Serial ripe_ = 0;
+  std::deque<std::pair<Instant, ChangeLog::Serial>> ripening_;
   MemberMap<Peer> peers_;
 };
 

@@ -1,4 +1,5 @@
 #include "quorum/voting.h"
+#include "base/experiment.h"
 
 namespace tallyrun::quorum {
 namespace {
@@ -94,6 +95,7 @@ void Voting::on_promised(MemberId member, Epoch before) {
 
 void Voting::cancel_votes(MemberId voter) {
   crash_vector_.on_epoch(voter);
+  bundles_.forget(voter);
   if (const std::optional<Seat> seat = peers_.at(index_of(voter)).seat) {
     for (Stream& stream : streams_) stream.tracker.forget(*seat);
   }
@@ -126,6 +128,7 @@ void Voting::on_block(MemberId origin, const Link& link) {
     stream.synced.epoch = link.epoch;
     vote(origin);
   }
+  bundles_.on_block();
   for (const auto& [seat, entry] : stream.tracker.take_kept(link.height())) check(seat, entry, link);
   advance(origin);
 }
@@ -225,7 +228,7 @@ void Voting::share_starts(MemberId peer) {
 }
 
 bool Voting::on_votes(MemberId peer, ByteView text, Instant now) {
-  const std::optional<VoteFrame> frame = parse_votes(text);
+  std::optional<VoteFrame> frame = parse_votes(text);
   if (!frame) return false;
   const Peer& sender = peers_.at(index_of(peer));
   const bool had_news = crash_vector_.has_news(peer);
@@ -238,9 +241,15 @@ bool Voting::on_votes(MemberId peer, ByteView text, Instant now) {
     __builtin_prefetch(&at(entry.origin).chain.end());
   }
   std::size_t queries = 0;
-  for (const Entry& entry : frame->entries) {
-    if (index_of(entry.origin) >= streams_.size()) continue;  // of a newer roster
-    if (entry.kind != Kind::kQuery) {
+  for (Entry& entry : frame->entries) {
+    if (entry.bundle != 1) {
+      if (is_counted && entry.bundle > 0) hear_bundle(peer, {&entry, entry.bundle}, now);
+    } else if (index_of(entry.origin) >= streams_.size()) {
+      continue;  // of a newer roster
+    } else if (entry.kind == Kind::kUnbundle) {
+      writer_.unbundle(peer);
+      ready_.has_news_for.push_back(peer);
+    } else if (entry.kind != Kind::kQuery) {
       if (is_counted) hear(*sender.seat, entry);
     } else if (own_seat() && ++queries <= kQueriesMax && writer_.has_room(peer)) {
       on_query(peer, entry);
@@ -287,6 +296,32 @@ void Voting::hear(Seat seat, Entry entry) {
   if (check(seat, entry, *link)) advance(entry.origin);
 }
 
+void Voting::hear_bundle(MemberId voter, std::span<Entry> bundle, Instant now) {
+  if (index_of(bundle.back().origin) >= streams_.size()) return tell(voter, {.kind = Kind::kUnbundle});
+  for (Entry& vote : bundle) vote.height = vote.height_near(chain(vote.origin).end().height());
+  bundles_.add(voter, bundle, now);
+}
+
+Bundles::Outcome Voting::count_bundle(MemberId voter, std::span<const Entry> bundle) {
+  const Peer& peer = peers_[index_of(voter)];
+  const auto is_needed = [&](const Entry& vote) { return vote.height > committed(vote.origin).height; };
+  if (!peer.seat || std::ranges::none_of(bundle, is_needed)) return Bundles::Outcome::kSettled;
+  std::array<const Link*, Entry::kBundleMax> links{};
+  for (std::size_t index = 0; index < bundle.size(); ++index) {
+    links[index] = chain(bundle[index].origin).find(bundle[index].height);
+    if (links[index] == nullptr) return Bundles::Outcome::kLacksBlock;
+  }
+  Mac mac = 0;
+  for (const Link* link : std::span{links}.first(bundle.size()))
+    mac ^= mac_with(voter, voter, peer.epoch, link->tip.hash);
+  if (mac != bundle.front().mac) return Bundles::Outcome::kMisfit;
+  for (std::size_t index = 0; index < bundle.size(); ++index) {
+    at(bundle[index].origin).tracker.count(*peer.seat, Kind::kVote, *links[index]);
+    advance(bundle[index].origin);
+  }
+  return Bundles::Outcome::kSettled;
+}
+
 bool Voting::check(Seat seat, const Entry& entry, const Link& link) {
   const MemberId voter = configuration_.voters[seat];
   const bool fits =
@@ -316,6 +351,8 @@ void Voting::advance(MemberId origin) {
 }
 
 Voting::Ready Voting::poll(Duration patience, Instant now) {
+  for (const MemberId voter : bundles_.poll(patience, now)) tell(voter, {.kind = Kind::kUnbundle});
+  writer_.ripen(scaled(patience, KNOB("RIPE", 20) / 600), now);
   if (now >= examine_at_) {
     examine_at_ = kNever;
     examine();

@@ -8,6 +8,7 @@
 #include <functional>
 
 #include "base/time.h"
+#include "quorum/bundles.h"
 #include "quorum/crash_vector.h"
 #include "quorum/leeway.h"
 #include "quorum/tracker.h"
@@ -114,7 +115,7 @@ class Voting {
 
   // It asks about blocks that have stayed uncommitted for `patience`.
   [[nodiscard]] Ready poll(Duration patience, Instant now);
-  Instant next_deadline() const { return examine_at_; }
+  Instant next_deadline() const { return std::min(examine_at_, bundles_.next_deadline()); }
 
   std::size_t id_limit() const { return streams_.size(); }
   const Chain& chain(MemberId origin) const { return at(origin).chain; }
@@ -163,6 +164,8 @@ class Voting {
   [[nodiscard]] bool counts(MemberId voter, const VoteFrame& frame, Instant now);
   [[nodiscard]] bool follow_epoch(MemberId voter, Epoch epoch, Instant now);
   void hear(Seat seat, Entry entry);
+  void hear_bundle(MemberId voter, std::span<Entry> bundle, Instant now);
+  Bundles::Outcome count_bundle(MemberId voter, std::span<const Entry> bundle);
   bool check(Seat seat, const Entry& entry, const Link& link);
   bool takes_one_word() const;
   void advance(MemberId origin);
@@ -187,6 +190,7 @@ class Voting {
   Height synced_in_all_ = 0;
   std::uint64_t cuts_ = 0;
   VoteWriter writer_;
+  Bundles bundles_{std::bind_front(&Voting::count_bundle, this)};
   Ready ready_;
   bool awaits_commit_ = false;
   Instant examine_at_ = kNever;
