@@ -1,6 +1,7 @@
 #include "multicast/members/vote_sender.h"
 
 #include "multicast/members/hubs.h"
+#include "base/experiment.h"
 
 namespace tallyrun::multicast {
 namespace {
@@ -50,16 +51,17 @@ Bytes VoteSender::write(MemberId to, std::size_t room) {
 // its votes save on the way. But not where datagrams get lost, since any commit may then be among the
 // slowest.
 double VoteSender::leisure_with(const Peer& peer) const {
-  constexpr double kOfFarthest = 0.8, kMost = 3;
+  if (!KNOB("LEISURE", 1)) return 1;
+  const double kOfFarthest = KNOB("FAR", 0.8), kMost = KNOB("MOST", 3);
   const std::vector<MemberId>& neighbours = context_.neighbours;
   if (neighbours.empty() || peer.report.sees_loss) return 1;
-  const Duration far = context_.peer(neighbours[neighbours.size() * 9 / 10]).path.round_trip();
+  const Duration far = context_.peer(neighbours[std::size_t(neighbours.size() * KNOB("Q", 0.9))]).path.round_trip();
   const Duration saved = std::max<Duration>(far - peer.path.round_trip(), 0s) / 2;
-  return std::min(kOfFarthest + ratio(saved, usual_interval(peer)), kMost);
+  return std::min(kOfFarthest + KNOB("SAVED", 1) * ratio(saved, usual_interval(peer)), kMost);
 }
 
 Duration VoteSender::usual_interval(const Peer& peer) const {
-  return context_.timing.vote_interval(is_small(context_) || peer.report.is_hub());
+  return scaled(context_.timing.vote_interval(is_small(context_) || peer.report.is_hub()), KNOB("VOTES", 1));
 }
 
 // Among few members it is shorter, as far as that costs the links next to nothing.
@@ -81,7 +83,7 @@ Duration VoteSender::interval_after(const Peer& peer, std::size_t bytes) const {
                kTriflingPart * std::max(up, down));
   // One false word about its downlink must not silence us for long.
   return std::max(
-      {std::min(cheap, longest), kLargestPart * up, std::min(kLargestPart * down, timing.heartbeat)});
+      {std::min(cheap, longest), scaled(up, KNOB("PART", 8)), std::min(scaled(down, KNOB("PART", 8)), timing.heartbeat), std::min(scaled(up, KNOB("SOFT", 0)), scaled(Duration{1ms}, KNOB("SOFTMAX", 100)))});
 }
 
 void VoteSender::on_sent(MemberId to, std::size_t bytes, Instant now) {
@@ -90,6 +92,7 @@ void VoteSender::on_sent(MemberId to, std::size_t bytes, Instant now) {
   const Duration interval = interval_after(peer, bytes + context_.settings.datagram_overhead);
   const bool is_awaited = is_small(context_) || peer.report.awaits_votes;
   addressee.rides_from = now + interval - std::min(interval, usual_interval(peer)) / 2;
+  if (KNOB("RIDE", 0)) addressee.rides_from = now + std::min(interval, scaled(std::max(context_.report.uplink > Rate{} ? context_.report.uplink.time_for(double(bytes + context_.settings.datagram_overhead) * context_.group.members.size()) : 0s, Duration{10us}), KNOB("RIDE", 0)));
   addressee.due =
       now + std::max(interval, is_awaited ? 0s : context_.timing.heartbeat / kUnawaitedPerHeartbeat);
 }
@@ -120,7 +123,7 @@ void VoteSender::poll(Instant now) {
   const std::vector<Group::Member>& members = context_.group.members;
   const Timing& timing = context_.timing;
   const Duration step =
-      std::min(timing.vote_spacing() * static_cast<int>(members.size()), timing.vote_interval(true)) /
+      std::min(timing.vote_spacing() * static_cast<int>(members.size()), scaled(timing.vote_interval(true), std::min(1.0, KNOB("VOTES", 1)))) /
       kStepsPerInterval;
   const std::size_t batch = std::max(kBatchMin, members.size() / (kStepsPerInterval - 1));
   const std::size_t first = turn_;
