@@ -187,6 +187,7 @@ const Member* Roster::find_present_or_former(std::string_view name) const {
 
 std::vector<const Member*> Roster::everybody() const {
   std::vector<const Member*> all;
+  all.reserve(members.size() + former_members.size());
   for (const auto* list : {&members, &former_members}) {
     for (const Member& member : *list) all.push_back(&member);
   }

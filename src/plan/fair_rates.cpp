@@ -25,7 +25,9 @@ double weight_of(const Site& site) { return std::max(site.weight, kWeightMin); }
 
 // Raises one level for all origins until their rates add up to `total`.
 std::vector<Rate> fill(std::span<const Bounds> origins, Rate total) {
-  std::vector<Rate> levels{Rate{}};
+  std::vector<Rate> levels;
+  levels.reserve(2 * origins.size() + 1);
+  levels.emplace_back();
   for (const Bounds& origin : origins) {
     if (origin.least > Rate{}) levels.push_back(origin.least / origin.weight);
     levels.push_back(origin.most / origin.weight);

@@ -5,6 +5,7 @@ namespace tallyrun::custody {
 std::vector<FloorSigner::Awaited> FloorSigner::awaited() const {
   static const ledger::Watermarks kNone;
   std::vector<Awaited> members;
+  members.reserve(context_.roster->members.size());
   for (const ledger::Member& member : context_.roster->members) {
     const ledger::Watermarks& list = lists_.watermarks_of(member.id);
     const bool counts = list.counts(*context_.roster) && list.roster_version <= context_.roster->version;

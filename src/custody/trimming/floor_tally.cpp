@@ -36,6 +36,7 @@ void FloorTally::count(MemberId origin, std::span<const ledger::FloorList* const
   const std::uint64_t floor = floors_.height(origin);
   stream.sound = is_damaged || checkpoints_.is_stuck(origin) ? 0 : checkpoints_.settled(origin);
   std::vector<std::uint64_t> heights, sequences, ripe;
+  for (auto* values : {&heights, &sequences, &ripe}) values->reserve(lists.size());
   stream.foreign = {};
   for (std::optional<MemberId> last; const ledger::FloorList* list : lists) {
     if (std::exchange(last, list->signer) != list->signer) {

@@ -184,6 +184,7 @@ const ledger::FloorList& Lists::last_floors_of(MemberId voter) const {
 
 std::vector<const ledger::FloorList*> Lists::floors() const {
   std::vector<const ledger::FloorList*> lists;
+  lists.reserve(2 * floors_.size());
   for (const auto& [voter, floors] : floors_) {
     if (!context_.is_voter(voter)) continue;
     if (floors.last) lists.push_back(floors.last.get());

@@ -43,7 +43,9 @@ Rate usual_intake(std::span<const plan::Site> sites, const Group& group) {
 void ReceiverFloor::update(const Members& members, bool held_back, const Group& group, const Timing& timing,
                            Instant now) {
   const auto& [ids, sites, at_best] = members;
-  std::vector<Rate> demands{at_best[0].demand};
+  std::vector<Rate> demands;
+  demands.reserve(sites.size());
+  demands.push_back(at_best[0].demand);
   for (std::size_t i = 1; i < sites.size(); ++i) {
     Member& origin = members_[ids[i]];
     origin.stream.add_since_last(static_cast<double>(std::exchange(origin.bytes, 0)), now);

@@ -8,12 +8,14 @@ namespace {
 // Among peers that are about as near, each node prefers different ones, so that none gets all the asking.
 void find_neighbours(const Context& context, NetworkSurvey& survey, Instant now) {
   std::vector<std::pair<Duration, MemberId>> ranked;
+  ranked.reserve(context.group.members.size());
   for (const Peer& peer : context.peers) {
     if (!context.is_direct(peer, now)) continue;
     ranked.emplace_back(
         peer.path.round_trip() + tie_break(context.self(), peer.id, context.timing.equally_near()), peer.id);
   }
   std::sort(ranked.begin(), ranked.end());
+  survey.neighbours.reserve(ranked.size());
   for (const auto& [rank, id] : ranked) {
     survey.neighbours.push_back(id);
     // One slow echo would stretch every member's timers for a minute.
@@ -43,7 +45,9 @@ bool reaches_few(const Context& context, const std::vector<MemberId>& neighbours
 }
 
 std::size_t median_datagram_bytes(const Context& context, const std::vector<MemberId>& neighbours) {
-  std::vector<std::size_t> sizes{context.datagram_bytes_safe};
+  std::vector<std::size_t> sizes;
+  sizes.reserve(neighbours.size() + 1);
+  sizes.push_back(context.datagram_bytes_safe);
   for (const MemberId id : neighbours) sizes.push_back(context.datagram_bytes_to(id));
   std::ranges::nth_element(sizes, sizes.begin() + std::ssize(sizes) / 2);
   return sizes[sizes.size() / 2];
@@ -51,7 +55,9 @@ std::size_t median_datagram_bytes(const Context& context, const std::vector<Memb
 
 template <typename Figure>
 Duration median_of_hubs(const Context& context, Instant now, Duration own, Figure figure) {
-  std::vector<Duration> figures{own};
+  std::vector<Duration> figures;
+  figures.reserve(context.group.members.size());
+  figures.push_back(own);
   for (const Peer& peer : context.peers) {
     if (peer.report.is_hub() && context.is_live(peer, now))
       figures.push_back(std::invoke(figure, peer.report));

@@ -7,6 +7,8 @@ namespace {
 constexpr std::size_t kRoomMin = 28;
 // Fewer datagrams are written sooner than they are laid out.
 constexpr std::size_t kLaidOutMin = 3;
+// Enough for a probe or a heartbeat, whose buffer would otherwise grow field by field.
+constexpr std::size_t kFirstBytes = 128;
 
 // Copies of a datagram's size are too short for the processor to see that they go on.
 void prefetch(ByteView bytes) {
@@ -28,6 +30,7 @@ TrainBuilder::TrainBuilder(const Train& train) : datagram_bytes_{train.datagram_
 void TrainBuilder::add(const Frame& frame) {
   const std::size_t start = bytes_.size();
   const std::size_t room_before = room();
+  bytes_.reserve(kFirstBytes);
   Writer out{bytes_};
   write_frame(out, frame);
   const std::size_t size = bytes_.size() - start;
