@@ -1,10 +1,12 @@
 #include "ledger/block.h"
+#include "fuzz/key_tables.h"
 #include "fuzz/samples.h"
 #include "fuzz/target.h"
 
 namespace tallyrun::fuzz {
 
 std::vector<Bytes> examples() {
+  allow_for_key_tables(1);
   std::vector<Bytes> blocks;
   for (const ledger::HashedBlock& block : sample_blocks(3))
     blocks.push_back(bytes_of(as_text(block.bytes.view())));

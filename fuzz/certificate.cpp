@@ -1,3 +1,4 @@
+#include "fuzz/key_tables.h"
 #include "fuzz/samples.h"
 #include "fuzz/target.h"
 #include "rpc/certificates.h"
@@ -6,6 +7,7 @@
 namespace tallyrun::fuzz {
 
 std::vector<Bytes> examples() {
+  allow_for_key_tables(2);  // the voters
   const quorum::Configuration configuration = quorum::Configuration::of(sample_roster());
   quorum::CertifiedReceipt certified{.certificate = {kNetwork, configuration.digest()}};
   quorum::SealedTip& last = certified.certificate.streams[member_at(0)];

@@ -2,6 +2,7 @@
 // signer who breaks rules. What it makes is valid, or nearly so.
 #include "base/codec.h"
 #include "ed25519/test_signer.h"
+#include "fuzz/key_tables.h"
 #include "fuzz/target.h"
 
 namespace tallyrun::fuzz {
@@ -33,6 +34,7 @@ Claim follow(Recipe recipe) {
 }  // namespace
 
 std::vector<Bytes> examples() {
+  allow_for_key_tables(ed25519::kEquationsMax);
   Bytes recipes(9 * sizeof(Recipe));
   randombytes_buf_deterministic(recipes.data(), recipes.size(), Encoded{}.data());
   return {Bytes(sizeof(Recipe)), Bytes(sizeof(Recipe), 8), recipes};

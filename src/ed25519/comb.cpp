@@ -41,6 +41,7 @@ void to_addends(std::span<Point<OneLane>> points, std::span<Addend> addends) {
 template <Shape kShape>
 Comb<kShape>::Comb(const Words& encoding) {
   std::vector<Point<OneLane>> powers;  // for each row, its first term and twice that
+  powers.reserve(2 * kShape.rows());
   for (Point<OneLane> power = decode(encoding); powers.size() < 2 * kShape.rows();) {
     for (unsigned column = 0; column < kShape.columns; ++column, power.redouble()) {
       if (column < 2) powers.push_back(power);
@@ -51,6 +52,7 @@ Comb<kShape>::Comb(const Words& encoding) {
   excess[0] = terms[0];
 
   std::vector<Point<OneLane>> sums;
+  sums.reserve(entries.size());
   for (unsigned first = 0; first < kShape.rows(); first += kShape.teeth) {
     const std::size_t table = sums.size();
     sums.emplace_back();
