@@ -46,7 +46,7 @@ install(DIRECTORY ../src/base ../src/ledger ${PROJECT_BINARY_DIR}/proto/tallyrun
   FILES_MATCHING PATTERN *.h)
 install(FILES ../clients/cpp/certificates.h ../clients/cpp/cut_reader.h
   ../clients/cpp/node.h ../clients/cpp/producer.h ../clients/cpp/signer.h ../clients/cpp/subscriber.h
-  ../clients/cpp/envelope.h ../clients/cpp/record_producer.h ../clients/cpp/record_reader.h
+  ../clients/cpp/envelope.h ../clients/cpp/record_producer.h ../clients/cpp/record_reader.h ../clients/cpp/shares.h
   DESTINATION include/tallyrun/clients/cpp)
 install(FILES ${CMAKE_CURRENT_BINARY_DIR}/tallyrun.pc DESTINATION lib/pkgconfig)
 install(FILES ../LICENSE DESTINATION share/doc/libtallyrun-dev RENAME copyright)
