@@ -7,28 +7,18 @@ namespace tallyrun::measure {
 namespace {
 
 constexpr Duration kSpan = 100ms;
-constexpr int kSpansToFollow = 2, kSpansToTellStalls = 16, kSpansToFade = 64;
+constexpr int kSpansToFollow = 2, kSpansToFade = 64;
 // A wait beyond this is a shortage and no habit of the scheduler, so it is soon forgotten once it is over.
 constexpr Duration kLong = 50ms;
 constexpr int kSpansToFadeIfLong = 8;
 // A lone long wait raises the worst by half and this much, so that the next stall is found as soon as ever.
 constexpr Duration kFirstStep = 2ms;
-// Sending ahead makes up for a stall of this length. From twice as much on, a lone one counts in full.
-constexpr Duration kStallShort = 30ms;
 constexpr Duration kStoringMemory = 2s;  // a slow disk stores nothing in most spans
 
 }  // namespace
 
-// The longest wait. Where that often stands alone, it counts only as far as a second one bears it out.
-Duration Lateness::recurring(const Span& span) const {
-  constexpr double kOften = 0.4;  // twice as often as among a few waits for a core
-  if (part_with_stall_ < kOften) return span.longest;
-  return std::min(span.longest, std::max(span.second * 3 / 2, 2 * (span.longest - kStallShort)));
-}
-
-void Lateness::on_read(Duration waited, Instant now) {
-  if (now - waited >= longest_ended_) span_.second = std::max(span_.second, std::min(span_.longest, waited));
-  if (waited > span_.longest) span_.longest = waited, longest_ended_ = now;
+void Lateness::on_read(Duration waited) {
+  span_.longest = std::max(span_.longest, waited);
   reading_least_ = std::clamp<Duration>(waited, 0s, reading_least_.value_or(Duration::max()));
 }
 
@@ -47,8 +37,7 @@ bool Lateness::poll(Instant now) {
   if (span.storing) storing_ = std::min(*span.storing, before_.storing.value_or(0s));
   if (!span.storing && now - stored_at_ < kStoringMemory) span.storing = before_.storing;
   if (!span.storing) storing_ = 0s;
-  part_with_stall_ += ((span.longest > 3 * span.second ? 1 : 0) - part_with_stall_) / kSpansToTellStalls;
-  usual_ += (std::min(recurring(span), recurring(before_)) + storing_ - usual_) / kSpansToFollow;
+  usual_ += (std::min(span.longest, before_.longest) + storing_ - usual_) / kSpansToFollow;
   standing_ = std::min(standing_.value_or(usual_), usual_);
   storing_least_ = std::min(storing_least_.value_or(storing_), storing_);
 

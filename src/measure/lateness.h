@@ -11,7 +11,7 @@ namespace tallyrun::measure {
 
 class Lateness {
  public:
-  void on_read(Duration waited, Instant now);
+  void on_read(Duration waited);
   // No datagram was left to read.
   void on_caught_up() { reading_least_ = 0s; }
   void on_stored(Duration waited, Instant now);
@@ -23,7 +23,6 @@ class Lateness {
 
   struct Standing {
     // What has recurred in every span, as in CoDel. A pause shows in only one span, and does not count.
-    // Nor does a short stall in each: a host that is short of CPU is late many times in a span.
     Duration wait;
     // The part of it that is spent behind our own work. A host that only waits for a core then catches up
     // with everything.
@@ -35,19 +34,15 @@ class Lateness {
  private:
   struct Span {
     Duration longest{};  // not the mean, since a block is as late as its last chunk
-    Duration second{};   // of the waits that did not overlap with it
     // The least, since a large block takes long even on an idle host.
     std::optional<Duration> storing;
     bool is_prolonged = false;
   };
 
-  Duration recurring(const Span& span) const;
-
   Span span_, before_;
-  Instant span_ends_ = kLongAgo, stored_at_ = kLongAgo, longest_ended_ = kLongAgo;
+  Instant span_ends_ = kLongAgo, stored_at_ = kLongAgo;
   Duration storing_{};
   Duration usual_{}, worst_{};
-  double part_with_stall_ = 0;  // of the last spans
   std::optional<Duration> standing_, reading_least_, storing_least_;
 };
 

@@ -10,12 +10,8 @@ constexpr Duration kCredit = 3ms;
 
 }  // namespace
 
-Duration Uplink::credit() const {
-  return context_.timing.host.turn + kCredit + context_.timing.host.uplink_slack;
-}
-
 void Uplink::poll(Rate rate, Instant now) {
-  const Duration credit = this->credit();
+  const Duration credit = context_.timing.host.turn + kCredit + context_.timing.host.uplink_slack;
   if (has_backlog_)
     outbox_.counters.uplink_time_lost += std::max<Duration>(now - credit - pacer_.clear_at(), 0s);
   pacer_.set_rate(rate, credit, now);
@@ -24,10 +20,6 @@ void Uplink::poll(Rate rate, Instant now) {
   send_control(now);
   while (pacer_.debt(now) <= 0 && send_data(now)) continue;
   has_backlog_ = relay_.has_train() || repairs_.has_train() || dispatcher_.train_due() <= now;
-}
-
-Duration Uplink::ahead(Instant now) const {
-  return std::clamp<Duration>(pacer_.clear_at() + credit() - now, 0s, context_.timing.host.uplink_slack);
 }
 
 void Uplink::send_control(Instant now) {

@@ -22,12 +22,9 @@ class Uplink {
         votes_{votes} {}
 
   void poll(Rate rate, Instant now);
-  // The queue that the slack may have left on the link by now.
-  Duration ahead(Instant now) const;
   Instant next_deadline() const;
 
  private:
-  Duration credit() const;
   void send_control(Instant now);
   bool send_data(Instant now);
   // Returns what the train costs on the link, without the votes that ride on it.
