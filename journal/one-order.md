@@ -133,6 +133,30 @@ The voters are tested over commits that take 300 to 480 ms at random. That is a 
 A reader that begins at a cut may decide later than one that has read everything, since a cut keeps only a stream's last acceptance. It never decides otherwise.
 A liar's entries stay in memory until a cut covers them, and an idle network makes no cuts. That needs a bound before a node runs this.
 
+## In a node: commit aaf86bc2
+
+That commit is in the history, but not in the tree, since it lacks what is listed below. It builds on 5d614737.
+It has entries in blocks, the log of cuts, `Order.Read`, both libraries, `tail --ordered`, `roster begin-order`, the lab's `--ordered`, and the settlement example on PostgreSQL.
+
+Before its last merge, eleven engine tests passed: power losses, wiped disks, a change of voters, a damaged page, and a wiped member whose beginning is trimmed. So did the example, with each of its twelve processes killed once.
+One short lab run of `eight`, saturated, on a busy machine, had a p99 of 1,442 ms from saved to ordered at the last member, and equal orders.
+
+| the design said | there | why |
+| --- | --- | --- |
+| A cut is heights. | Readers get counts of batches. | Blocks without batches may then be trimmed under a ledger's position, and a cut is a cursor for `Commit`. |
+| A block without batches names the last that has some. | It does not. | Nothing needs that until a floor may stand there. |
+| A weak quorum signs checkpoints. | It gives one digest for a recent page of cuts. Earlier pages are proven by the next. | No signature is needed between members. |
+| The first decided cut is number 0. | The roster names where each stream's order begins. | The rule would otherwise read streams that are trimmed. |
+| Echoes ride with the votes. | They are one-off messages. | It was quicker to build. Their cost is not measured. |
+
+**What it lacks:**
+
+- **A voter that saves no batches is never trimmed,** since no floor stands after a block without batches. That touches `Checkpoint::is_sound`, `follows_batches`, `walk`, the marks of watermarks, a reader's check at a copy's beginning, the replay point, and a removal's `last_read`.
+- A feature level. Its blocks and its roster are new to 0.5.0, so it is the real change that a rolling upgrade can be tested with.
+- The fault simulator does not play it. Nothing is done about full disks, forked streams, a liar's entries in an idle network, or governors who move a stream's end.
+- The rota goes by id, and not by distance. Status says nothing of the order, and a waiting reader is not told why.
+- A client for a member's several nodes, and a command that sets a consumer's position.
+
 ## The other hard parts
 
 | | |

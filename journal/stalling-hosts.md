@@ -29,6 +29,8 @@ Only longer rounds would halve it, and they cost delay. We left it.
 
 ## Four causes
 
+**These changes are commit e6bfc939, which we [took back](figures-of-0.5.0.md):** among sixty real nodes that do not stall, it cost 1.5 points of share. Only `--stalls` and the last section's changes are in the product.
+
 | cause | change |
 | --- | --- |
 | The pacer made up for 13 ms at most. Time in which a link has stood idle is lost, so only a queue in its buffer can bridge a stall. | The slack follows the time that the link loses, up to 27 ms with the turn. A host that loses under 1.5% has none, however late it is. |
