@@ -44,12 +44,13 @@ struct Periods {
   }
   // Between a node's lists of watermarks or of floors: 1 s or more. A list costs each voter a signature
   // check, and some bytes for each stream. So a voter gets two in a heartbeat however many members there are,
-  // unless the streams hold so much that the cost is nothing beside it.
+  // unless the streams hold so much that the cost is nothing beside it. That grows with the members squared.
   Duration round(Duration retention, std::size_t members, std::uint64_t held_bytes = 0) const {
-    constexpr std::uint64_t kAmpleBytesOfEach = 4 << 20;
+    constexpr std::uint64_t kAmpleBytesOfEach = 4 << 20, kAmpleBytesOfEachPair = 512 << 10;
     constexpr int kHeartbeatsMin = 4;
+    const std::uint64_t ample_bytes = members * std::max(kAmpleBytesOfEach, members * kAmpleBytesOfEachPair);
     const Duration affordable = heartbeat * std::max(kHeartbeatsMin, static_cast<int>(members / 2));
-    return std::max(held_bytes < members * kAmpleBytesOfEach ? affordable : std::min(affordable, exchange()),
+    return std::max(held_bytes < ample_bytes ? affordable : std::min(affordable, exchange()),
                     retention / (2 * kStepsInRetention));
   }
   // The longest that a block stays past its retention, if nobody needs it: the clocks go in steps, and an
