@@ -136,7 +136,7 @@ A liar's entries stay in memory until a cut covers them, and an idle network mak
 ## In a node: commit aaf86bc2
 
 That commit is in the history, but not in the tree, since it lacks what is listed below. It builds on 5d614737.
-It has entries in blocks, the log of cuts, `Order.Read`, both libraries, `tail --ordered`, `roster begin-order`, the lab's `--ordered`, and the settlement example on PostgreSQL.
+It has entries in blocks, the log of cuts, the service `Order`, both libraries, `tail --ordered`, `roster begin-order`, the lab's `--ordered`, and the settlement example on PostgreSQL.
 
 Before its last merge, eleven engine tests passed: power losses, wiped disks, a change of voters, a damaged page, and a wiped member whose beginning is trimmed. So did the example, with each of its twelve processes killed once.
 One short lab run of `eight`, saturated, on a busy machine, had a p99 of 1,442 ms from saved to ordered at the last member, and equal orders.
