@@ -26,6 +26,18 @@ These runs were on another machine, and scored 15 s. The patches are in 1e22663f
 2. **[Sending ahead](stalling-hosts.md).** It doubles the goodput of hosts that stall, and the simulator showed no cost with punctual ones. Sixty real nodes on one machine are neither. We took it back, and have not traced the cost.
 3. **[Bundles of votes](quick-votes.md)** cost about 25 ms at p50 and 35 at p99, and gain no share here. **They are still in.** They save control traffic on narrow links, so try bundling only where the votes' budget binds. That needs no change of the wire.
 
+## After the first two were mended
+
+At full length again, on a third machine:
+
+| | share | p50; p99, ms | core-seconds a GB | all disks, GB |
+| --- | --- | --- | --- | --- |
+| 0.3.0 | 0.925 · 0.924 · 0.923 | 438 · 432 · 443; 516 · 502 · 524 | 19.0 · 18.3 · 18.4 | 25 to 27 |
+| 8150deb5 | 0.926 · 0.929 · 0.929 | 434 · 423 · 418; 536 · 525 · 513 | 23.8 · 21.5 · 21.3 | 41 |
+
+So the share and the median are a little better, the p99 is not, and **a node takes a sixth more CPU,** which we have not traced. In the first run one origin had a p99 of 923 ms.
+With rounds of 7.5 s, trimming lags so far that the disks still held about all of the run's 50 s. So these runs include little or no erasing, where those of 0.3.0 do.
+
 ## What we should have done
 
 Each of the three was judged by a run in which its cost could not show. A change to the main job needs one full run in the lab, against its parent, before it lands.

@@ -139,7 +139,16 @@ That commit is in the history, but not in the tree, since it lacks what is liste
 It has entries in blocks, the log of cuts, the service `Order`, both libraries, `tail --ordered`, `roster begin-order`, the lab's `--ordered`, and the settlement example on PostgreSQL.
 
 Before its last merge, eleven engine tests passed: power losses, wiped disks, a change of voters, a damaged page, and a wiped member whose beginning is trimmed. So did the example, with each of its twelve processes killed once.
-One short lab run of `eight`, saturated, on a busy machine, had a p99 of 1,442 ms from saved to ordered at the last member, and equal orders.
+
+Applied to 8150deb5, it ran `five-continents` on sixty real nodes: seed 2, 8 s of warm-up and 10 s scored, twice each in turn, on a quiet machine. All sites read equal orders, and there was no violation. No pause was measured.
+
+| | share | from saved to read at the last member: p50; p99, ms | target |
+| --- | --- | --- | --- |
+| saturated, without the order | 0.925 · 0.927 | 425 · 431; 520 · 533 | |
+| saturated | 0.915 · 0.926 | 1,359 · 1,372; 1,564 · 1,569 | 1,800, for two points of share |
+| half load | | 970 · 950; 1,096 · 1,085 | 1,200 |
+
+The estimates above were 60 and 300 ms too low.
 
 | the design said | there | why |
 | --- | --- | --- |
