@@ -167,3 +167,14 @@ So a wiped node takes two. It verifies, votes and saves from one near the end. I
 Beginning near the end skips nothing, since the node's watermark passes only what it has without a gap, and its old one still holds the rest at every other member.
 That needs a copy of two stretches whose first one grows, which would also end *a long log*, *short copy* and *short majority*. It needs no further change of the wire.
 **It is not modelled.** A vote would no longer say that the voter has all earlier blocks, so settle first that such a voter counts as a lost disk until its gap is closed.
+
+## What the audit found
+
+Seed 911 of `tests/audit` ran on the code of 8150deb5, in eight parts at once, on a machine with a load above 200. It was stopped after eight minutes: two parts had ended, and six were judged as far as they had come. **Nothing below is traced.**
+
+| promise | parts | what it showed | our guess |
+| --- | --- | --- | --- |
+| 33, 34 | 4, 3 | A removed member's oldest batches were gone without `close --trim`, and a reader of them was told of the end "too soon". | Such streams are now trimmed like others, and these two checks still ask for the old rule. |
+| 32 | 2 | A removed member's stream was still open to a reader somewhere after two minutes. | None. |
+| 10, 46 | 1 | After all but one of eight were wiped, one origin saved nothing for two minutes. A node's status gave that stream as empty, though it had delivered it. | An unproven floor. |
+| 14, 19 | 5 | The clients had not finished. | The runs were cut off. |
