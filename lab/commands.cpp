@@ -38,6 +38,7 @@ struct Arguments {
   std::vector<std::string> histories, hosts;
   double nats_link_use = kNatsLinkUse;
   std::optional<ledger::FeatureLevel> feature_level;
+  bool ordered = false;
   int port = 7400;
   bool emulated = false, open_apis = false;
   std::string name;
@@ -76,8 +77,9 @@ fs::path node_program(const Arguments& arguments) {
 
 std::unique_ptr<System> system_for(const Arguments& arguments) {
   if (arguments.setup.system == "nats") return make_nats(arguments.nats_link_use);
-  return std::make_unique<TallyrunSystem>(TallyrunSystem::Options{
-      node_program(arguments), arguments.setup.system != "direct", arguments.feature_level});
+  return std::make_unique<TallyrunSystem>(
+      TallyrunSystem::Options{node_program(arguments), arguments.setup.system != "direct",
+                              arguments.feature_level, arguments.ordered});
 }
 
 template <member::Options Arguments::*Chosen>
@@ -207,6 +209,8 @@ void add_run_options(CLI::App& command, Arguments& arguments) {
       .add_option("--feature-level", arguments.feature_level,
                   "That of --program, if it is an earlier release")
       ->check(CLI::Range(ledger::kFeatureLevel));
+  command.add_flag("--ordered", arguments.ordered,
+                   "Turns the one order on, and has the subscribers read that");
   command.add_option("--directory", options.directory, "A real disk for the origin logs")
       ->check(CLI::ExistingDirectory);
   command.add_flag("--on-disk", options.on_disk, "The replicas go there too, and soon leave the page cache");

@@ -179,6 +179,14 @@ absl::Status Node::rewind(const std::string& consumer, const ledger::Cursor& cur
   return send_commit(std::move(request));
 }
 
+absl::Status Node::commit_cut(const std::string& consumer, std::uint64_t cut, bool rewind) const {
+  v1::CommitRequest request = commit_request(consumer, {}, false);
+  request.clear_cursor();
+  request.set_cut(cut);
+  request.set_rewind(rewind);
+  return send_commit(std::move(request));
+}
+
 absl::Status Node::send_commit(v1::CommitRequest request) const {
   for (request.set_fence(0);;) {
     const auto response = call(*connection_, timeout_, &v1::Delivery::Stub::Commit, request);

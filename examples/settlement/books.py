@@ -1,71 +1,75 @@
-"""One member's books: every account's balance, and every transfer that was refused.
+"""One member's books in PostgreSQL: see schema.sql.
 
-A batch is lines of "PAYER MEMBER/PAYEE AMOUNT", where PAYER is an account at the member that submits it.
-No account may go more than DEBIT_CAP below zero. So which transfers are refused depends on their order.
+A batch is a line of some member's outbox, after its id. No balance may go below zero, so which payments are
+refused depends on their order.
 """
 
+import hashlib
 import re
-import sqlite3
-from typing import Iterable, Optional
+from typing import Any, Iterable
 
-from tallyrun import Batch, Cursor, Position
-from tallyrun.v1.certificate_pb2 import Certificate
+import psycopg
+from tallyrun import Batch, CutPart
 
-DEBIT_CAP = 100
-TRANSFER = re.compile(rb"(\w+) (\d+/\w+) (\d{1,9})")
-SCHEMA = """
-    PRAGMA journal_mode = WAL;
-    PRAGMA synchronous = FULL;
-    CREATE TABLE IF NOT EXISTS balances (account TEXT PRIMARY KEY, amount INTEGER NOT NULL);
-    CREATE TABLE IF NOT EXISTS refused (origin INTEGER, sequence INTEGER, line INTEGER, reason TEXT);
-    CREATE TABLE IF NOT EXISTS cursor (origin INTEGER PRIMARY KEY, next_sequence INTEGER NOT NULL, hash BLOB NOT NULL);
-    CREATE TABLE IF NOT EXISTS settled (height INTEGER PRIMARY KEY);
-    CREATE TABLE IF NOT EXISTS last_cut (cut BLOB NOT NULL);
-"""
-CREDIT = "INSERT INTO balances VALUES (?, ?) ON CONFLICT (account) DO UPDATE SET amount = amount + excluded.amount"
+CUTS_BETWEEN_HASHES = 100
+PAYMENT = re.compile(rb"pay (\d{1,5}) (\d{1,15})")
+CLAIM = re.compile(rb"books (\d{1,18}) ([0-9a-f]{64})")
+LINE = re.compile(rb"(\d{1,18}) (.*)", re.DOTALL)
 
 
 class Books:
-    def __init__(self, path: str):
-        self._database = sqlite3.connect(path, timeout=60)
-        self._database.executescript(SCHEMA)
+    """For one thread. Raises psycopg.OperationalError once the database is gone."""
 
-    def height(self) -> int:
-        """Of the last cut that was settled."""
-        return self._database.execute("SELECT coalesce(max(height), 0) FROM settled").fetchone()[0]
+    def __init__(self, database: str):
+        self.connection = psycopg.connect(database, autocommit=True)
 
-    def last_cut(self) -> Optional[Certificate]:
-        row = self._database.execute("SELECT cut FROM last_cut").fetchone()
-        return Certificate.FromString(row[0]) if row else None
+    def query(self, statement: str, *values: Any) -> list[Any]:
+        cursor = self.connection.execute(statement, values or None)
+        return cursor.fetchall() if cursor.description else []
 
-    def cursor(self) -> Cursor:
-        return {origin: Position(*rest) for origin, *rest in self._database.execute("SELECT * FROM cursor")}
+    def position(self) -> tuple[int, bytes]:
+        """The number and the digest of the last cut that is settled."""
+        ((cut, digest),) = self.query("SELECT cut, digest FROM settled")
+        return cut, digest
 
-    def balances(self) -> dict[str, int]:
-        return dict(self._database.execute("SELECT * FROM balances ORDER BY account"))
+    def hash(self) -> str:
+        """Another member's snapshot is true if this is what most members have claimed for its cut."""
+        state = [self.query(f"SELECT * FROM {table} ORDER BY 1, 2") for table in ("settled", "balances", "payments")]
+        return hashlib.sha256(repr(state).encode()).hexdigest()
 
-    def refused(self) -> list[tuple[int, int, int, str]]:
-        return self._database.execute("SELECT * FROM refused ORDER BY rowid").fetchall()
+    def settle(self, member: int, parts: Iterable[CutPart]) -> None:
+        """Takes the parts of the next cut. They are one transaction, so a crash leaves the books at the cut before."""
+        with self.connection.transaction():
+            for cut, batches, digest in parts:
+                for batch in batches:
+                    self._apply(member, batch)
+                if digest:
+                    return self._close(cut, digest)
 
-    def settle(self, height: int, cut: Certificate, batches: Iterable[Batch]) -> None:
-        """A whole cut is one transaction, so a crash leaves the books at the cut before."""
-        with self._database:
-            self._database.execute("INSERT INTO settled VALUES (?)", (height,))
-            self._database.execute("REPLACE INTO last_cut (rowid, cut) VALUES (1, ?)", (cut.SerializeToString(),))
-            for batch in batches:
-                for number, line in enumerate(batch.payload.splitlines(), 1):
-                    if reason := self._transfer(batch.origin, line):
-                        refusal = batch.origin, batch.sequence, number, reason
-                        self._database.execute("INSERT INTO refused VALUES (?, ?, ?, ?)", refusal)
-                self._database.execute("REPLACE INTO cursor VALUES (?, ?, ?)", (batch.origin, *batch.position))
+    def _close(self, cut: int, digest: bytes) -> None:
+        if not self.query("UPDATE settled SET cut = %s, digest = %s WHERE cut = %s RETURNING 1", cut, digest, cut - 1):
+            raise RuntimeError("another ledger settles these books")
+        if cut % CUTS_BETWEEN_HASHES == 0:
+            self.query("INSERT INTO hashes VALUES (%s, %s)", cut, state := self.hash())
+            self.query("INSERT INTO outbox (line) VALUES (%s)", f"books {cut} {state}")
 
-    def _transfer(self, origin: int, line: bytes) -> str:
-        """Returns why it is refused, if it is."""
-        if not (transfer := TRANSFER.fullmatch(b" ".join(line.split()))):
-            return "malformed"
-        payer, payee, amount = f"{origin}/{transfer[1].decode()}", transfer[2].decode(), int(transfer[3])
-        row = self._database.execute("SELECT amount FROM balances WHERE account = ?", (payer,)).fetchone()
-        if (row[0] if row else 0) - amount < -DEBIT_CAP:
-            return "overdraft"
-        self._database.executemany(CREDIT, [(payer, -amount), (payee, amount)])
-        return ""
+    def _apply(self, member: int, batch: Batch) -> None:
+        """Every member ignores a malformed batch alike."""
+        if not (numbered := LINE.fullmatch(batch.payload)):
+            return
+        number, line = int(numbered[1]), b" ".join(numbered[2].split())
+        if payment := PAYMENT.fullmatch(line):
+            self._pay(batch.origin, number, int(payment[1]), int(payment[2]))
+        elif claim := CLAIM.fullmatch(line):
+            values = batch.origin, int(claim[1]), claim[2].decode()
+            self.query("INSERT INTO claims VALUES (%s, %s, %s) ON CONFLICT DO NOTHING", *values)
+        if batch.origin == member:
+            self.query("DELETE FROM outbox WHERE id = %s", number)
+
+    def _pay(self, payer: int, number: int, payee: int, amount: int) -> None:
+        balances = dict(self.query("SELECT * FROM balances WHERE member IN (%s, %s)", payer, payee))
+        is_refused = payee not in balances or balances.get(payer, -1) < amount
+        note = "INSERT INTO payments VALUES (%s, %s, %s, %s, %s) ON CONFLICT DO NOTHING RETURNING 1"
+        if self.query(note, payer, number, payee, amount, is_refused) and not is_refused:
+            for account, change in (payer, -amount), (payee, amount):
+                self.query("UPDATE balances SET amount = amount + %s WHERE member = %s", change, account)

@@ -1,124 +1,116 @@
 #!/usr/bin/python3
-"""Runs a node, an etcd and a ledger for each member, kills them at random under load, and compares the books."""
+"""Runs a node, a database and a ledger for each member, kills them at random under load, and compares the books."""
 
 import argparse
-import hashlib
 import json
 import random
 import shutil
 import signal
-import socket
 import subprocess
 import sys
 import tempfile
 import time
-from concurrent.futures import Future
-from contextlib import ExitStack
+from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 from typing import Any, Callable
 
-import tallyrun
-from books import DEBIT_CAP, Books
+import psycopg
+from books import Books
+from processes import Database, Process
 
-ACCOUNTS = ["alice", "bob", "carol"]
-PATIENCE_SECONDS = 120
+OPENING_BALANCE = 200
+PATIENCE_SECONDS = 300
 TICK_SECONDS, TICKS_DOWN, TICKS_UP = 0.02, 40, 20
 
 
-class Process:
-    def __init__(self, log: Path, *command: Any):
-        self.log, self._command = log, command
-        self.start()
-
-    def start(self) -> None:
-        with self.log.open("a") as log:
-            self._process = subprocess.Popen(self._command, stdout=log, stderr=log)
-
-    def kill(self) -> None:
-        self._process.kill()
-        self._process.wait()
-
-    def check(self) -> None:
-        if self._process.poll() is not None:
-            sys.exit(f"{self.log.stem} has ended by itself:\n{self.log.read_text(errors='replace')[-2000:]}")
-
-
-def free_addresses(count: int) -> list[str]:
-    with ExitStack() as stack:
-        listeners = [stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(count)]
-        ports = [listener.getsockname()[1] for listener in listeners]
-    return [f"127.0.0.1:{port}" for port in ports]
-
-
-def start_all(stack: ExitStack, home: Path, members: list[dict[str, str]]) -> list[Process]:
-    addresses = free_addresses(2 * len(members))
-    clients, peers = addresses[::2], addresses[1::2]
-    cluster = ",".join(f"etcd{index}=http://{peer}" for index, peer in enumerate(peers))
-    settle = Path(__file__).with_name("settle.py")
-    processes = []
-    for index, (member, client, peer) in enumerate(zip(members, clients, peers)):
-        commands: dict[str, list[Any]] = {
-            "node": ["tallyrun", "node", "--config", member["config"]],
-            "etcd": [
-                *("etcd", "--name", f"etcd{index}", "--data-dir", home / f"etcd{index}", "--initial-cluster", cluster),
-                *("--listen-client-urls", f"http://{client}", "--advertise-client-urls", f"http://{client}"),
-                *("--listen-peer-urls", f"http://{peer}", "--initial-advertise-peer-urls", f"http://{peer}"),
-            ],
-            "ledger": [sys.executable, settle, home / f"books{index}.db", "--node", member["api"], "--etcd", client],
-        }
-        for kind, command in commands.items():
-            processes.append(Process(home / f"{kind}{index}.log", *command))
-            stack.callback(processes[-1].kill)
-    return processes
-
-
-def pay(producers: list[tallyrun.Producer], ticks: int) -> list[Future[Any]]:
-    def transfer() -> str:
-        payee = f"{random.randrange(len(producers))}/{random.choice(ACCOUNTS)}"
-        return f"{random.choice(ACCOUNTS)} {payee} {random.randint(1, DEBIT_CAP)}"
-
-    futures = []
-    for _ in range(ticks):
-        futures += [producer.submit(transfer().encode()) for producer in producers]
-        time.sleep(TICK_SECONDS)
-    return futures
-
-
-def pay_and_kill(producers: list[tallyrun.Producer], processes: list[Process], rounds: int) -> list[Future[Any]]:
-    futures = pay(producers, TICKS_UP)
-    for victim in [each for _ in range(rounds) for each in random.sample(processes, len(processes))]:
-        print(f"killing {victim.log.stem}", flush=True)
-        victim.check()
-        victim.kill()
-        futures += pay(producers, TICKS_DOWN)
-        victim.start()
-        futures += pay(producers, TICKS_UP)
-    return futures
+def ask(database: Database, statement: str, *values: Any) -> list[Any]:
+    with closing((books := Books(database.address)).connection):
+        return books.query(statement, *values)
 
 
 def wait_until(holds: Callable[[], bool], what: str, processes: list[Process]) -> None:
     deadline = time.monotonic() + PATIENCE_SECONDS
-    while not holds():
+    while time.monotonic() < deadline:
+        with suppress(psycopg.OperationalError):
+            if holds():
+                return
         for process in processes:
             process.check()
-        if time.monotonic() > deadline:
-            sys.exit(f"gave up waiting until {what}")
         time.sleep(0.1)
+    sys.exit(f"gave up waiting until {what}")
 
 
-def settled(books: Books) -> int:
-    return sum(position.next_sequence - 1 for position in books.cursor().values())
+def start_all(stack: ExitStack, home: Path, members: list[dict[str, str]]) -> tuple[list[Process], list[Database]]:
+    here = Path(__file__).parent
+    processes: list[Process] = []
+    databases = []
+
+    def keep(process: Process) -> None:
+        processes.append(process)
+        stack.callback(process.kill)
+
+    for index, member in enumerate(members):
+        keep(Process(home / f"node{index}.log", "tallyrun", "node", "--config", member["config"]))
+        keep(database := Database(home / f"database{index}"))
+        wait_until(lambda: bool(ask(database, "SELECT 1")), "a database has started", processes)
+        ask(database, (here / "schema.sql").read_text())
+        for account in range(len(members)):
+            ask(database, "INSERT INTO balances VALUES (%s, %s)", account, OPENING_BALANCE)
+        ledger = [sys.executable, here / "settle.py", database.address, member["producer_key"], "--node", member["api"]]
+        keep(Process(home / f"ledger{index}.log", *ledger))
+        databases.append(database)
+    return processes, databases
 
 
-def compare(all_books: list[Books]) -> None:
-    outcomes = [(books.balances(), books.refused()) for books in all_books]
-    for index, (books, outcome) in enumerate(zip(all_books, outcomes)):
-        digest = hashlib.sha256(repr(outcome).encode()).hexdigest()[:12]
-        counts = f"{settled(books)} transfers in {books.height()} cuts, {len(outcome[1])} overdrafts refused"
-        print(f"member {index}: {counts}, books {digest}")
-    balances = outcomes[0][0].values()
-    if outcomes.count(outcomes[0]) < len(outcomes) or sum(balances) != 0 or min(balances) < -DEBIT_CAP:
-        sys.exit("THE BOOKS ARE WRONG")
+def pay(databases: list[Database], ticks: int) -> set[tuple[int, int]]:
+    """Returns the payments that an outbox has taken, by payer and id."""
+    taken = set()
+    for _ in range(ticks):
+        payer, payee = random.sample(range(len(databases)), 2)
+        line = f"pay {payee} {random.randint(1, 100)}"
+        with suppress(psycopg.OperationalError):
+            ((number,),) = ask(databases[payer], "INSERT INTO outbox (line) VALUES (%s) RETURNING id", line)
+            taken.add((payer, number))
+        time.sleep(TICK_SECONDS)
+    return taken
+
+
+def pay_and_kill(databases: list[Database], processes: list[Process], rounds: int) -> set[tuple[int, int]]:
+    taken = pay(databases, TICKS_UP)
+    for victim in [each for _ in range(rounds) for each in random.sample(processes, len(processes))]:
+        print(f"killing {victim.log.stem}", flush=True)
+        victim.check()
+        victim.kill()
+        taken |= pay(databases, TICKS_DOWN)
+        victim.start()
+        taken |= pay(databases, TICKS_UP)
+    return taken
+
+
+def is_settled(databases: list[Database], taken: set[tuple[int, int]]) -> bool:
+    return all(
+        not ask(database, "SELECT * FROM outbox") and taken <= set(ask(database, "SELECT payer, id FROM payments"))
+        for database in databases
+    )
+
+
+def compare(databases: list[Database], taken: set[tuple[int, int]]) -> None:
+    outcomes = []
+    for index, database in enumerate(databases):
+        balances = dict(ask(database, "SELECT * FROM balances"))
+        payments = ask(database, "SELECT * FROM payments ORDER BY payer, id")
+        expected = dict.fromkeys(balances, OPENING_BALANCE)
+        for payer, _, payee, amount, is_refused in payments:
+            expected[payer] -= 0 if is_refused else amount
+            expected[payee] += 0 if is_refused else amount
+        ((claims,),), disputes = ask(database, "SELECT count(*) FROM claims"), ask(database, "SELECT * FROM disputes")
+        refused = sum(payment[-1] for payment in payments)
+        print(f"member {index}: {len(payments)} payments, {refused} refused, {claims} hashes compared, {balances}")
+        if balances != expected or disputes or {payment[:2] for payment in payments} != taken:
+            sys.exit("THE BOOKS ARE WRONG")
+        outcomes.append((balances, payments))
+    if outcomes.count(outcomes[0]) < len(outcomes):
+        sys.exit("THE BOOKS DIFFER")
     print("every member has the same balances, and has refused the same overdrafts")
 
 
@@ -127,27 +119,19 @@ def main() -> None:
     parser.add_argument("--members", type=int, choices=range(3, 10), default=4)
     parser.add_argument("--rounds", type=int, default=1, help="how often to kill every process")
     arguments = parser.parse_args()
-    for program, package in ("tallyrun", "tallyrun"), ("etcd", "etcd-server"):
-        if not shutil.which(program):
-            sys.exit(f"{program} is not on PATH; install the package {package}")
+    if not shutil.which("tallyrun"):
+        sys.exit("tallyrun is not on PATH")
     signal.signal(signal.SIGTERM, signal.default_int_handler)
 
     with ExitStack() as stack:
         home = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="settlement-")))
-        init = ["tallyrun", "init", str(home), "--nodes", str(arguments.members), "--port", "0", "--json"]
-        members = json.loads(subprocess.check_output(init))["members"]
-        all_books = [Books(str(home / f"books{index}.db")) for index in range(len(members))]
-        processes = start_all(stack, home, members)
-        producers = []
-        for member in members:
-            node = stack.enter_context(tallyrun.Node(member["api"], timeout=PATIENCE_SECONDS))
-            key = tallyrun.read_key(member["producer_key"])
-            producers.append(tallyrun.Producer(node, key, patience=PATIENCE_SECONDS))
-            stack.callback(producers[-1].close)
-
-        receipts = [future.result(PATIENCE_SECONDS) for future in pay_and_kill(producers, processes, arguments.rounds)]
-        wait_until(lambda: all(settled(books) == len(receipts) for books in all_books), "all is settled", processes)
-        compare(all_books)
+        home.chmod(0o711)
+        init = ["tallyrun", "init", str(home / "network"), "--nodes", str(arguments.members), "--ordered"]
+        members = json.loads(subprocess.check_output([*init, "--port", "0", "--json"]))["members"]
+        processes, databases = start_all(stack, home, members)
+        taken = pay_and_kill(databases, processes, arguments.rounds)
+        wait_until(lambda: is_settled(databases, taken), "all is settled", processes)
+        compare(databases, taken)
 
 
 if __name__ == "__main__":

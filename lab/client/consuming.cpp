@@ -2,7 +2,7 @@
 #include "lab/client/conversations.h"
 #include "lab/client/helper.h"
 #include "lab/client/wire.h"
-#include "tallyrun/v1/delivery.pb.h"
+#include "tallyrun/v1/order.pb.h"
 
 namespace tallyrun::lab {
 namespace {
@@ -22,6 +22,7 @@ struct Memory {
   std::vector<Place> places;  // by origin
   // Of a tentative subscriber: its latest places before those, oldest first.
   std::map<std::uint64_t, std::vector<Place>> trails;
+  std::uint64_t cut = 0;            // the last whole one
   std::vector<std::string> faults;  // of streams, not yet complained of
   absl::StatusCode complained_of = absl::StatusCode::kOk;
 };
@@ -41,14 +42,29 @@ bool read_batch(ByteView message, Subscriber::Batch& batch) {
 
 class Consuming final : public Channel {
  public:
-  Consuming(Subscriber& subscriber, CommitSchedule schedule, Partition partition, Memory& memory)
+  Consuming(Subscriber& subscriber, CommitSchedule schedule, Partition partition, Memory& memory,
+            Orders* orders)
       : subscriber_{subscriber},
         schedule_{schedule},
         consumer_{partition.count == 1 ? "lab" : "lab-" + std::to_string(partition.first)},
-        memory_{memory} {
+        memory_{memory},
+        orders_{is_tentative() ? nullptr : orders} {
+    orders_ != nullptr ? read_order() : subscribe(partition);
+  }
+
+ private:
+  void read_order() {
+    v1::ReadOrderRequest request;
+    request.set_after(memory_.cut);
+    for (const Memory::Place& place : memory_.places) resumed_at_.push_back(place.next_sequence);
+    forget_commits();
+    follow("Order/Read", request);
+  }
+
+  void subscribe(Partition partition) {
     v1::SubscribeRequest request;
     request.set_linger_ms(2);
-    for (std::size_t origin = partition.first; partition.count > 1 && origin < subscriber.origins();
+    for (std::size_t origin = partition.first; partition.count > 1 && origin < subscriber_.origins();
          origin += partition.count)
       request.add_origins(origin);
     if (is_tentative()) request.set_mode(v1::SubscribeRequest::MODE_TENTATIVE);
@@ -57,12 +73,15 @@ class Consuming final : public Channel {
     forget_commits();
     // Once it has read something, its own cursor is all that counts, and its commits keep the consumer.
     if (request.cursor().positions().empty() && !is_tentative()) request.set_consumer(consumer_);
-    call("Delivery/Subscribe", request,
+    follow("Delivery/Subscribe", request);
+  }
+
+  void follow(const std::string& method, const google::protobuf::Message& request) {
+    call(method, request,
          {[this](const Slice& bytes) { return take(bytes); },
           [this](const absl::Status& status) { end(status); }});
   }
 
- private:
   bool is_tentative() const { return subscriber_.mode() == ReadMode::kTentative; }
 
   // The node may have lost them with its disk.
@@ -98,9 +117,19 @@ class Consuming final : public Channel {
   void read(ByteView response, Sighting seen) {
     must_reconnect_ =
         must_reconnect_ || !for_each_field(response, [&](const Field& field) {
+          if (orders_ != nullptr) return read_ordered(field, seen);
           if (field.number == v1::SubscribeResponse::kFaultsFieldNumber) return read_fault(field.bytes);
           return field.number != v1::SubscribeResponse::kRunsFieldNumber || read_run(field.bytes, seen);
         });
+  }
+
+  bool read_ordered(const Field& field, Sighting seen) {
+    if (field.number == v1::ReadOrderResponse::kRunsFieldNumber) return read_run(field.bytes, seen);
+    if (field.number != v1::ReadOrderResponse::kDigestFieldNumber) return true;
+    const std::lock_guard lock{memory_.mutex};
+    if (!orders_->agree(++memory_.cut, std::exchange(runs_, {}).bytes(field.bytes).finish()))
+      memory_.faults.push_back("cut " + std::to_string(memory_.cut) + " differs from another site's");
+    return true;
   }
 
   bool read_fault(ByteView message) {
@@ -147,7 +176,13 @@ class Consuming final : public Channel {
       subscriber_.delivered(batch, seen);
       return true;
     };
-    if (!for_each_field(run, read_head) || !for_each_field(run, read_batches)) return false;
+    if (!for_each_field(run, read_head)) return false;
+    if (orders_ != nullptr) {
+      runs_.fixed(origin).fixed(sequence).bytes(as_bytes(hash));
+      // A new call begins at the beginning of the cut.
+      if (origin < subscriber_.origins() && sequence < resumed_at_[origin]) return true;
+    }
+    if (!for_each_field(run, read_batches)) return false;
     if (origin < subscriber_.origins()) move_on(origin, {sequence, std::string{hash}, true});
     return true;
   }
@@ -193,7 +228,10 @@ class Consuming final : public Channel {
   CommitSchedule schedule_;
   std::string consumer_;
   Memory& memory_;
-  std::int64_t round_ = 0;  // of the schedule, at the last commit
+  Orders* orders_;
+  ledger::Hasher runs_;                    // of the cut that is being read
+  std::vector<std::uint64_t> resumed_at_;  // by origin
+  std::int64_t round_ = 0;                 // of the schedule, at the last commit
   bool committing_ = false;
   std::atomic<bool> must_reconnect_ = false;  // after a malformed message, or a step back
   Helper helper_{Helper::Awaited::kYes};
@@ -201,11 +239,11 @@ class Consuming final : public Channel {
 
 }  // namespace
 
-Opener consuming(Subscriber& subscriber, CommitSchedule schedule, Partition partition) {
+Opener consuming(Subscriber& subscriber, CommitSchedule schedule, Partition partition, Orders* orders) {
   auto memory = std::make_shared<Memory>();
   memory->places.resize(subscriber.origins());
-  return [&subscriber, schedule, partition, memory] {
-    return std::make_unique<Consuming>(subscriber, schedule, partition, *memory);
+  return [&subscriber, schedule, partition, memory, orders] {
+    return std::make_unique<Consuming>(subscriber, schedule, partition, *memory, orders);
   };
 }
 

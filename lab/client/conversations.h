@@ -1,6 +1,7 @@
 // The lab's clients of a Tallyrun node. They use only the public API.
 #pragma once
 
+#include "lab/client/orders.h"
 #include "lab/load/system.h"
 #include "ledger/keys.h"
 
@@ -18,7 +19,9 @@ struct Partition {
   std::size_t first = 0, count = 1;
 };
 // As a named consumer that keeps its own cursor. A tentative subscriber has no name, and commits nothing.
-Opener consuming(Subscriber& subscriber, CommitSchedule schedule, Partition partition = {});
+// With `orders`, any other reads the one order, and complains if it differs from another site's.
+Opener consuming(Subscriber& subscriber, CommitSchedule schedule, Partition partition = {},
+                 Orders* orders = nullptr);
 Opener certifying(Auditor& auditor);
 Opener observing(Inquiry& inquiry);
 

@@ -81,8 +81,9 @@ absl::StatusOr<std::vector<Installation>> TallyrunSystem::install(const scenario
     plan.config.relaying = options_.relaying;
     if (!options_.relaying) plan.config.stream_rate_max = direct_rate(scenario, site);
   }
-  const auto layout = node::lay_out_network(grounds.disk / "network", plans, scenario.retention,
-                                            options_.feature_level.value_or(ledger::kFeatureLevel));
+  const auto layout =
+      node::lay_out_network(grounds.disk / "network", plans, scenario.retention,
+                            options_.feature_level.value_or(ledger::kFeatureLevel), options_.ordered);
   if (!layout.ok()) return layout.status();
   if (options_.feature_level) TALLYRUN_TRY(format_with(options_.program, *layout));
   keys_are_throwaway_ = true;
@@ -120,7 +121,8 @@ Opener TallyrunSystem::produce(std::size_t site, Producer& producer) {
 
 Opener TallyrunSystem::subscribe(std::size_t site, Subscriber& subscriber) {
   // Real ledgers do not all commit at the same instant.
-  return consuming(subscriber, {commit_period_, commit_period_ * site / subscriber.origins()});
+  return consuming(subscriber, {commit_period_, commit_period_ * site / subscriber.origins()}, {},
+                   options_.ordered ? &orders_ : nullptr);
 }
 
 Opener TallyrunSystem::observe(std::size_t, Inquiry& inquiry) { return observing(inquiry); }

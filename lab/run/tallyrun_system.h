@@ -2,6 +2,7 @@
 #pragma once
 
 #include "lab/client/conversations.h"
+#include "lab/client/orders.h"
 #include "node/layout.h"
 
 namespace tallyrun::lab {
@@ -16,6 +17,7 @@ class TallyrunSystem final : public System {
     bool relaying = true;  // without, it is the baseline that sends every byte to every peer itself
     // Given for the program of an earlier release, which then also formats its own stores.
     std::optional<ledger::FeatureLevel> feature_level;
+    bool ordered = false;
   };
   explicit TallyrunSystem(Options options) : options_{std::move(options)} {}
 
@@ -33,6 +35,7 @@ class TallyrunSystem final : public System {
   std::string roster() const override { return roster_; }
 
  private:
+  Orders orders_;
   Options options_;
   bool keys_are_throwaway_ = false;
   std::string storage_, roster_;

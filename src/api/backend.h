@@ -25,6 +25,9 @@ class Backend : public std::enable_shared_from_this<Backend> {
   const Options& options() const { return options_; }
   custody::Delivery& delivery() const { return engine_.delivery(); }
 
+  // Only for its calls that any thread may make.
+  engine::Engine& engine() const { return engine_; }
+
   // Serves all calls but those of readers.
   const std::shared_ptr<Loop>& calls_loop() const { return calls_loop_; }
   // Threads that read from the stores.

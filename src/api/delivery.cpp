@@ -4,6 +4,7 @@
 #include "api/dismissal.h"
 #include "api/feed.h"
 #include "api/opening.h"
+#include "api/respond.h"
 #include "api/rewinds.h"
 #include "api/run_encoding.h"
 #include "api/services.h"
@@ -168,6 +169,22 @@ void commit(Backend& backend, const Budget& cursors, const std::shared_ptr<Rewin
   });
 }
 
+void commit_cut(Backend& backend, const Budget& cursors, const std::shared_ptr<Rewinds>& rewinds, Call& call,
+                const v1::CommitRequest& request) {
+  if (request.has_cursor() || request.only_these_streams())
+    return call.finish(
+        absl::InvalidArgumentError("a cut is of all streams, and takes the place of a cursor"));
+  asio::post(backend.readers(), [&backend, cursors, rewinds, request = request, slot = call.slot(),
+                                 reply = Reply{call}]() mutable {
+    const absl::StatusOr<ledger::Cursor> cursor = backend.engine().cursor_after_cut(request.cut());
+    if (!cursor.ok()) return reply(for_client(cursor.status()));
+    *request.mutable_cursor() = rpc::to_message(*cursor);
+    reply.post([&backend, cursors, rewinds, request](Call& call) {
+      commit(backend, cursors, rewinds, call, request);
+    });
+  });
+}
+
 v1::ListConsumersResponse list_consumers(const engine::Engine& engine) {
   v1::ListConsumersResponse response;
   for (const custody::Consumer& consumer : engine.consumers()) {
@@ -192,6 +209,7 @@ void add_delivery(Router& router, Backend& backend, Dismissal& dismissal) {
 
   add_cuts(router, backend, readers, cursors);
   add_audit(router, backend, readers);
+  add_order(router, backend, dismissal, readers);
   router.add<v1::SubscribeRequest>({service, "Subscribe", Role::kReader, ThreadGroup::kDelivery, 256,
                                     kCursorBytesMax, Budget{1 << 20}, readers},
                                    [&, cursors, tables](Call& call, const auto& request) {
@@ -206,7 +224,8 @@ void add_delivery(Router& router, Backend& backend, Dismissal& dismissal) {
                                [&](Call& call, const auto& request) { fetch(backend, call, request); });
   router.add<v1::CommitRequest>({service, "Commit", Role::kReader, ThreadGroup::kCalls, 64, kCursorBytesMax},
                                 [&, cursors, rewinds](Call& call, const auto& request) {
-                                  commit(backend, cursors, rewinds, call, request);
+                                  (request.has_cut() ? commit_cut : commit)(backend, cursors, rewinds, call,
+                                                                            request);
                                 });
   router.add<v1::ListConsumersRequest>(
       {service, "ListConsumers", Role::kReaderOrOperator}, [&](Call& call, const auto&) {

@@ -2,7 +2,7 @@
 
 #include "base/codec.h"
 #include "rpc/certificates.h"
-#include "tallyrun/v1/delivery.pb.h"
+#include "tallyrun/v1/order.pb.h"
 
 namespace tallyrun::api {
 namespace {
@@ -161,6 +161,17 @@ Encoded encode_subscribe_response(const custody::Reading& reading) {
     encoder.nested(v1::SubscribeResponse::kWaitingFieldNumber, waiting.ByteSizeLong());
     if (!waiting.reason().empty()) encoder.copy(v1::Waiting::kReasonFieldNumber, as_bytes(waiting.reason()));
   }
+  return encoder.finish();
+}
+
+Encoded encode_ordered(const custody::OrderedReading& reading) {
+  Encoder encoder;
+  encoder.number(v1::ReadOrderResponse::kCutFieldNumber, reading.cut);
+  for (const custody::Run& run : reading.runs) {
+    encoder.nested(v1::ReadOrderResponse::kRunsFieldNumber, size_of(run));
+    write(encoder, run);
+  }
+  if (reading.digest) encoder.copy(v1::ReadOrderResponse::kDigestFieldNumber, *reading.digest);
   return encoder.finish();
 }
 

@@ -3,13 +3,14 @@
 #pragma once
 
 #include "api/serving/encoded.h"
-#include "custody/interface/delivery.h"
+#include "custody/interface/order.h"
 #include "quorum/proof.h"
 
 namespace tallyrun::api {
 
 Encoded encode_run(const custody::Run& run);
 Encoded encode_subscribe_response(const custody::Reading& reading);
+Encoded encode_ordered(const custody::OrderedReading& reading);
 // `message`, with `blocks` as its repeated `field`.
 Encoded encode_with_blocks(const google::protobuf::MessageLite& message, int field,
                            std::span<const Slice> blocks);

@@ -32,6 +32,9 @@ void add_flags(CLI::App& command, LocalNetworkOptions& options) {
       ->capture_default_str();
   add_retention(command, "--retention", options.retention)
       ->default_str(node::format_duration(options.retention));
+  // Gives ledgers one order of all streams. Off, since each voter then writes up to ten more blocks a second.
+  // For ledgers whose results depend on the order: journal/one-order.md.
+  command.add_flag("--ordered", options.ordered, "Put all streams into one order");
   command.add_flag("--json", options.json, "Describe the members as one line of JSON");
 }
 
@@ -41,7 +44,8 @@ absl::StatusOr<node::Layout> lay_out(const LocalNetworkOptions& options) {
   TALLYRUN_TRY(plans);
   const auto warning = ledger::warning_of_retention(ledger::kDefaultRetention, options.retention);
   if (warning && !options.json) put(stderr, "{}.\n", *warning);
-  return node::lay_out_network(options.directory, *plans, options.retention);
+  return node::lay_out_network(options.directory, *plans, options.retention, ledger::kFeatureLevel,
+                               options.ordered);
 }
 
 void print(const node::Layout& layout, const std::vector<int>& process_ids, bool json) {

@@ -12,7 +12,7 @@ struct LocalNetworkOptions {
   std::string directory;
   std::uint16_t port = 7400;
   Duration retention = ledger::kDefaultRetention;
-  bool json = false;
+  bool ordered = false, json = false;
 };
 
 // An option, or without dashes an argument, such as "24 h".

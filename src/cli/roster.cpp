@@ -16,6 +16,7 @@
 #include "node/roster_edits.h"
 #include "node/text_file.h"
 #include "node/units.h"
+#include "rpc/certificates.h"
 
 namespace tallyrun::cli {
 namespace {
@@ -119,6 +120,29 @@ absl::Status set_longest_lag(Roster& roster, const Options& options) {
 
 absl::Status set_retention(Roster& roster, const Options& options) {
   roster.retention = options.retention;
+  return absl::OkStatus();
+}
+
+absl::Status begin_order(Roster& roster, const Options& options) {
+  if (roster.order_from) return absl::FailedPreconditionError("the order has begun already");
+  const absl::StatusOr<client::Node> node = options.target.connect();
+  TALLYRUN_TRY(node);
+  const absl::StatusOr<v1::Certificate> message = node->cut();
+  if (!message.ok()) return options.target.explain(message.status());
+  const absl::StatusOr<quorum::Certificate> cut = rpc::from_message(*message);
+  TALLYRUN_TRY(cut);
+  if (cut->network != roster.network) return absl::InvalidArgumentError("that node is of another network");
+  roster.order_from.emplace(index_of(roster.next_member_id()));
+  // A cut leaves out a stream that is erased.
+  for (const ledger::Member& former : roster.former_members) {
+    if (former.end)
+      (*roster.order_from)[index_of(former.id)] = {former.end->tip.height, former.end->tip.next_sequence};
+  }
+  for (const auto& [origin, tip] : cut->tips()) {
+    if (origin >= roster.next_member_id())
+      return absl::FailedPreconditionError("that node has a newer roster; fetch it first");
+    (*roster.order_from)[index_of(origin)] = {tip.height, tip.next_sequence};
+  }
   return absl::OkStatus();
 }
 
@@ -311,6 +335,12 @@ void add_roster(Commands& commands) {
     command.add_option("--time", options.lag_time, R"(Such as "72 h"; default: no bound)");
     command.add_option("--size", options.lag_size,
                        R"(Of all streams together, such as "20 TB"; default: no bound)");
+  }
+  {
+    auto [command, options] = offer(
+        "begin-order", "Put all batches into one order, from those that a node has yet to see committed",
+        edit<begin_order>);
+    options.target.add_flags(command);
   }
   {
     auto [command, options] = offer_for_member(

@@ -15,7 +15,9 @@
 #include "cli/stop.h"
 #include "cli/target.h"
 #include "cli/verify_archive.h"
+#include "clients/cpp/order_reader.h"
 #include "clients/cpp/subscriber.h"
+#include "ledger/hex.h"
 #include "rpc/convert.h"
 
 namespace tallyrun::cli {
@@ -29,7 +31,8 @@ struct Options {
   std::optional<std::string> since;
   std::filesystem::path archive, roster;
   std::uint64_t count = UINT64_MAX;
-  bool tentative = false;
+  bool tentative = false, ordered = false;
+  std::uint64_t after = 0;
   BatchFormat format;
 };
 
@@ -119,6 +122,30 @@ absl::Status follow(const Options& options, const v1::NodeStatus& status, client
     TALLYRUN_TRY(print(options, status, *response, left, committer, outcome));
   }
   return absl::OkStatus();
+}
+
+absl::Status follow_order(const Options& options, const v1::NodeStatus& status, const client::Node& node) {
+  client::OrderReader reader{node, {options.after}};
+  absl::Status outcome;
+  for (std::uint64_t left = options.count; left > 0;) {
+    const absl::StatusOr<v1::ReadOrderResponse> response = reader.next();
+    TALLYRUN_TRY(response);
+    std::string unwritten;
+    bool is_whole = !response->digest().empty();
+    for (const v1::Run& run : response->runs()) {
+      for (int index = 0; index < run.batches_size(); ++index) {
+        is_whole &= left > 0;
+        TALLYRUN_TRY(print_batch(options, status, run, index, left, unwritten, outcome));
+      }
+    }
+    if (is_whole && options.format.json)
+      unwritten +=
+          nlohmann::json{{"cut", response->cut()}, {"digest", ledger::to_hex(as_bytes(response->digest()))}}
+              .dump() +
+          '\n';
+    TALLYRUN_TRY(write_lines(stdout, unwritten));
+  }
+  return outcome;
 }
 
 // A node that recovers may have an old roster, in which a name is still that of a former member.
@@ -241,6 +268,7 @@ absl::Status run_tail(const Options& options) {
   TALLYRUN_TRY(node);
   const absl::StatusOr<v1::NodeStatus> status = await_names(options, *node);
   TALLYRUN_TRY(status);
+  if (options.ordered) return follow_order(options, *status, *node);
   absl::StatusOr<v1::SubscribeRequest> request = request_for(options, *status);
   TALLYRUN_TRY(request);
   if (options.since) {
@@ -311,6 +339,12 @@ void add_tail(Commands& commands) {
   command.add_flag("--committed")
       ->description("Print batches once they commit, as is the default")
       ->excludes("--tentative");
+  CLI::Option* ordered =
+      command.add_flag("--ordered", options.ordered,
+                       "Print all streams in the network's one order; with --json, a line ends each cut");
+  for (const char* other : {"--origin", "--from", "--consumer", "--since", "--archive", "--tentative"})
+    ordered->excludes(other);
+  command.add_option("--after", options.after, "Begin after the cut of this number")->needs(ordered);
   options.format.add_flags(command);
   options.target.add_flags(command);
   command.footer(

@@ -66,6 +66,7 @@ void Coordinator::follow_roster(Instant now) {
   parts_.certifier.follow_roster();
   parts_.freezes.follow_roster(now);
   parts_.shortfalls.follow_roster();
+  parts_.orderer.follow_roster();
   for (const ledger::Member* member : context_.roster->everybody()) follow_end(*member, now);
 }
 
@@ -103,6 +104,7 @@ void Coordinator::advance(Instant now) {
   parts_.saver.poll(now);
   offer_own_stream(now);  // before anybody is told that all hold a batch
   follow_commits(now);
+  parts_.orderer.poll(!parts_.triage.door().closed, now);
   gate_.poll(now);
   parts_.keeper.poll(now);
   parts_.floors.poll(now);
@@ -113,6 +115,7 @@ void Coordinator::advance(Instant now) {
 
 void Coordinator::follow_commits(Instant now) {
   parts_.commits.poll(now);
+  if (!parts_.commits.moved().empty()) parts_.orderer.wake();
   hindsight_.poll(now);
   parts_.spread.on_committed(parts_.commits.point(context_.self).next_sequence);
   parts_.triage.on_committed(parts_.commits.point(context_.self).next_sequence);
@@ -163,6 +166,7 @@ void Coordinator::tick(Instant now) {
   parts_.rescuer.tick(now);
   parts_.orphan_holder.tick(now);
   parts_.follower.tick(now);
+  parts_.orderer.tick(now);
   disputes_.tick(now);
   parts_.standings.tick(now);
   health_.tick(now);
@@ -224,13 +228,13 @@ void Coordinator::tell_of_absent(Instant now) {
 }
 
 Instant Coordinator::next_deadline() const {
-  return std::min({tick_at_, notes_.next_deadline(), service_.next_deadline(),
-                   parts_.multicast.next_deadline(), parts_.startup.next_deadline(),
-                   parts_.drafter.next_deadline(), parts_.saver.next_deadline(),
-                   parts_.spread.next_deadline(), parts_.keeper.next_deadline(),
-                   parts_.floors.next_deadline(), parts_.syncer.next_deadline(), parts_.disks.next_deadline(),
-                   parts_.commits.next_deadline(), parts_.standings.next_deadline(),
-                   parts_.succession.next_deadline(), parts_.certifier.next_deadline()});
+  return std::min(
+      {tick_at_, notes_.next_deadline(), service_.next_deadline(), parts_.multicast.next_deadline(),
+       parts_.startup.next_deadline(), parts_.drafter.next_deadline(), parts_.saver.next_deadline(),
+       parts_.spread.next_deadline(), parts_.keeper.next_deadline(), parts_.floors.next_deadline(),
+       parts_.syncer.next_deadline(), parts_.disks.next_deadline(), parts_.commits.next_deadline(),
+       parts_.standings.next_deadline(), parts_.succession.next_deadline(), parts_.certifier.next_deadline(),
+       parts_.orderer.next_deadline()});
 }
 
 // Candidates come first, because a note may void them.
@@ -288,6 +292,7 @@ void Coordinator::on_note(MemberId peer, const custody::Note& note, Instant now)
 
 void Coordinator::on_growth(MemberId origin, const ledger::Tip& end) {
   parts_.commits.on_growth(origin, end);
+  parts_.orderer.on_growth(origin, end);
   parts_.ages.on_end(origin, end.height);
   parts_.shortfalls.on_growth(origin, end);
   parts_.trimmer.on_growth(origin);

@@ -3,6 +3,7 @@
 #include "custody/delivering/inventory.h"
 #include "custody/delivering/walk.h"
 #include "custody/keeping/migration.h"
+#include "custody/ordering/order_reader.h"
 #include "engine/coordinator.h"
 
 namespace tallyrun::engine {
@@ -160,6 +161,22 @@ std::uint64_t Engine::fresh_number(ledger::ProducerId producer) const {
 }
 
 custody::Delivery& Engine::delivery() { return parts_.feed; }
+
+std::unique_ptr<custody::OrderedSubscription> Engine::subscribe_in_order(const custody::OrderPosition& after,
+                                                                         std::function<void()> wake) {
+  return std::make_unique<custody::OrderReader>(*parts_.archive, parts_.cuts, after, std::move(wake));
+}
+
+absl::StatusOr<ledger::Cursor> Engine::cursor_after_cut(std::uint64_t number) const {
+  const absl::StatusOr<std::vector<order::Milestone>> cuts = parts_.cuts.read(number);
+  TALLYRUN_TRY(cuts);
+  if (cuts->empty()) return absl::UnavailableError(fmt::format("this node has yet to reach cut {}", number));
+  ledger::Cursor cursor;
+  for (std::size_t index = 0; index < cuts->front().batches.size(); ++index)
+    cursor.positions[member_at(index)] = {ledger::kFirstSequence +
+                                          cuts->front().batches.of(member_at(index))};
+  return cursor;
+}
 
 std::shared_ptr<const custody::Inventory> Engine::inventory() const {
   MemberMap<ledger::Tip> committed;

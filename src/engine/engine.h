@@ -10,6 +10,7 @@
 #include "custody/interface/certificates.h"
 #include "custody/interface/copies.h"
 #include "custody/interface/delivery.h"
+#include "custody/interface/order.h"
 #include "custody/interface/settings.h"
 #include "custody/interface/slate.h"
 #include "custody/interface/status.h"
@@ -126,6 +127,12 @@ class Engine {
   // Reading.
 
   custody::Delivery& delivery();
+  // All streams in one order, from the cut after that one. It may be called from any thread.
+  std::unique_ptr<custody::OrderedSubscription> subscribe_in_order(const custody::OrderPosition& after,
+                                                                   std::function<void()> wake);
+  // Where a reader of the order stands after that cut. From any thread, and it may read the disk.
+  // UNAVAILABLE: the node has yet to get there. OUT_OF_RANGE: trimmed.
+  absl::StatusOr<ledger::Cursor> cursor_after_cut(std::uint64_t number) const;
   // For checking certificates and reading up to them, by the roster and the commit points of this moment.
   std::shared_ptr<const custody::Inventory> inventory() const;
 

@@ -108,6 +108,9 @@ void Inbox::route(MemberId peer, const Message& message, Instant now) {
       [&](const Holdings& holdings) { parts_.handover.on_holdings(peer, holdings); },
       [&](const RecallQuery& query) { hindsight_.on_query(peer, query, now); },
       [&](const RecallReply& reply) { hindsight_.on_reply(peer, reply, now); },
+      [&](const Echo& echo) { parts_.orderer.on_echo(peer, echo); },
+      [&](const CutQuery& query) { parts_.orderer.fetcher().on_query(peer, query); },
+      [&](const CutReply& reply) { parts_.orderer.fetcher().on_reply(peer, reply, now); },
       [&](const OrphanOffer& offer) { parts_.rescuer.on_offer(peer, offer, now); },
       [&](const OrphanVerdict& verdict) { parts_.orphan_holder.on_verdict(peer, verdict); }};
   std::visit(handlers, message);
@@ -151,6 +154,8 @@ void Inbox::serve(MemberId peer, const FragmentRequest& request, Instant now) {
     case Kind::kWatermarks:
     case Kind::kFloors:
       return parts_.lists.on_request(peer, request);
+    case Kind::kCuts:
+      return parts_.orderer.fetcher().on_request(peer, request);
   }
 }
 
@@ -167,6 +172,8 @@ void Inbox::on_fetched(MemberId peer, Subject subject, ByteView document, Instan
     case Kind::kWatermarks:
     case Kind::kFloors:
       return parts_.lists.on_fetched(subject, document);
+    case Kind::kCuts:
+      return parts_.orderer.fetcher().on_fetched(document);
   }
 }
 

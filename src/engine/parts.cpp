@@ -24,6 +24,7 @@ Parts::Parts(const Settings& settings, Host host, std::unique_ptr<store::Archive
     : events{std::move(listener)},
       archive{std::move(opened)},
       orphan_files{host.files, *archive, settings.store, settings.custody.orphan_bytes},
+      cuts{host.files, *archive, settings.store, host.roster->network},
       multicast{settings.multicast, group_of(*host.roster, settings.multicast.self, &context), host.seed,
                 now},
       peer_jobs{host.workers},
@@ -42,6 +43,16 @@ Parts::Parts(const Settings& settings, Host host, std::unique_ptr<store::Archive
 }
 
 multicast::Group Parts::group() const { return group_of(*context.roster, context.self, &context); }
+
+void Parts::on_saved(const custody::Stored& stored) {
+  orderer.on_stored(stored);
+  commits.on_saved(stored.blocks);
+}
+
+void Parts::on_stored(const custody::Stored& stored) {
+  orderer.on_stored(stored);
+  commits.on_stored(stored.blocks);
+}
 
 void Parts::on_block(MemberId origin, const ledger::Tip& tip) {
   if (checkpoints.on_block(origin, tip)) checkpoints.note(states.checkpoint_at(origin, tip).value());

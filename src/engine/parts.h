@@ -13,6 +13,7 @@
 #include "custody/keeping/disks.h"
 #include "custody/leaving/handover.h"
 #include "custody/leaving/shortfalls.h"
+#include "custody/ordering/orderer.h"
 #include "custody/orphans/follower.h"
 #include "custody/orphans/fresh_numbers.h"
 #include "custody/orphans/holder.h"
@@ -50,6 +51,7 @@ struct Parts {
   const Events events;
   std::unique_ptr<store::Archive> archive;
   custody::OrphanFiles orphan_files;
+  custody::CutLog cuts;
   multicast::Multicast multicast;
   PeerJobs peer_jobs;
   custody::Context context;
@@ -65,8 +67,12 @@ struct Parts {
   custody::RosterAgreement agreement{context};
 
   custody::RetryState retries{0};
-  custody::Saver saver{context, outbox, keeper, retries,
-                       std::bind_front(&custody::Commits::on_saved, &commits)};
+  custody::Saver saver{context,
+                       outbox,
+                       keeper,
+                       retries,
+                       std::bind_front(&Parts::on_saved, this),
+                       std::bind_front(&custody::Orderer::take_entry, &orderer)};
   custody::ReplayPoint replay_point{context, keeper, saver};
   custody::Triage triage{context, outbox, random, retries, saver};
   custody::Drafter drafter{context, triage, saver};
@@ -89,7 +95,7 @@ struct Parts {
                                  states,
                                  revocations,
                                  feed,
-                                 std::bind_front(&custody::Commits::on_stored, &commits),
+                                 std::bind_front(&Parts::on_stored, this),
                                  events.on_growth};
 
   custody::Floors floors{context, outbox};
@@ -114,7 +120,8 @@ struct Parts {
       floors,
       announcements,
       copies,
-      [this](MemberId origin) -> const quorum::Chain& { return commits.voting().chain(origin); }};
+      [this](MemberId origin) -> const quorum::Chain& { return commits.voting().chain(origin); },
+      std::bind_front(&custody::CutLog::stored, &cuts)};
   custody::WatermarkSigner watermark_signer{context,     ages,        consumers,     floors,
                                             floor_tally, checkpoints, announcements, lists};
   custody::FloorSigner floor_signer{context,     outbox,        agreement,   ages, floors,
@@ -192,8 +199,11 @@ struct Parts {
                            std::bind_front(&Parts::on_settling, this)};
   custody::Handover handover{context, outbox, keeper, last_notes, spread, commits, orphan_holder};
   custody::Shortfalls shortfalls{context, outbox, replicator, copies, feed};
+  custody::Orderer orderer{context, outbox, random, downloads, saver, commits, cuts};
 
  private:
+  void on_saved(const custody::Stored& stored);
+  void on_stored(const custody::Stored& stored);
   void examine(const ledger::Seal& seal) { fork_detector.examine(seal); }
   void on_block(MemberId origin, const ledger::Tip& tip);
   std::optional<ledger::Checkpoint> checkpoint_at_end(MemberId origin) const;

@@ -1,8 +1,9 @@
 //     block = length:u32 origin incarnation height first_sequence batch_count previous:32 terms stamp?
-//             epoch? batch* signature:64
+//             epoch? entry? batch* signature:64
 //     terms = roster_version numbers:32
 //     stamp = time (latest - time)
 //     epoch = proof_length proof
+//     entry = length bytes
 //     batch = producer producer_sequence signature:64 payload_length payload
 //
 // Fields without a size are varints. `length` counts the whole block. Above its sixteen bits, `origin` has a
@@ -17,13 +18,13 @@ namespace {
 
 constexpr std::size_t kBatchBytesMin = 3 + sizeof(Signature);
 constexpr std::string_view kContentDomain = "tallyrun block v1";
-constexpr std::uint32_t kHasStamp = 1 << 16, kOpensEpoch = 1 << 17;
+constexpr std::uint32_t kHasStamp = 1 << 16, kOpensEpoch = 1 << 17, kHasEntry = 1 << 18;
 constexpr std::uint64_t kMillisecondsMax = (std::uint64_t{1} << 49) - 1;  // seven bytes
 
 void write_header(Writer& writer, const BlockHeader& header) {
   const bool has_stamp = header.stamp != Stamp{};
   writer.varint(index_of(header.origin) | (has_stamp ? kHasStamp : 0) |
-                (header.opens_epoch ? kOpensEpoch : 0));
+                (header.opens_epoch ? kOpensEpoch : 0) | (header.has_entry ? kHasEntry : 0));
   writer.varint(header.incarnation);
   writer.varint(header.height);
   writer.varint(header.first_sequence);
@@ -42,7 +43,7 @@ Stamp read_stamp(Reader& reader) {
 }
 
 BlockHeader read_header(Reader& reader) {
-  const std::uint64_t flagged_origin = reader.varint(UINT16_MAX | kHasStamp | kOpensEpoch);
+  const std::uint64_t flagged_origin = reader.varint(UINT16_MAX | kHasStamp | kOpensEpoch | kHasEntry);
   return {.origin = member_at(flagged_origin & UINT16_MAX),
           .incarnation = reader.varint(),
           .height = reader.varint(INT64_MAX),
@@ -51,7 +52,8 @@ BlockHeader read_header(Reader& reader) {
           .previous = reader.array<sizeof(Digest)>(),
           .terms = {reader.varint(INT64_MAX), reader.array<sizeof(Digest)>()},
           .stamp = (flagged_origin & kHasStamp) != 0 ? read_stamp(reader) : Stamp{},
-          .opens_epoch = (flagged_origin & kOpensEpoch) != 0};
+          .opens_epoch = (flagged_origin & kOpensEpoch) != 0,
+          .has_entry = (flagged_origin & kHasEntry) != 0};
 }
 
 void write_batch(Writer& writer, const Batch& batch) {
@@ -97,8 +99,9 @@ Digest content_digest(const HashedBlock& block) {
 }
 
 // With zeros for the signature.
-Bytes encode(const BlockHeader& header, ByteView epoch_proof, std::span<const HashedBatch> batches) {
-  std::size_t size_max = kBlockOverheadMax + epoch_proof.size();
+Bytes encode(const BlockHeader& header, ByteView epoch_proof, ByteView entry,
+             std::span<const HashedBatch> batches) {
+  std::size_t size_max = kBlockOverheadMax + epoch_proof.size() + entry.size();
   for (const HashedBatch& hashed : batches) size_max += encoded_size(hashed.batch);
   TALLYRUN_CHECK(size_max <= UINT32_MAX);
   Bytes bytes;
@@ -107,6 +110,7 @@ Bytes encode(const BlockHeader& header, ByteView epoch_proof, std::span<const Ha
   writer.fixed(std::uint32_t{0});
   write_header(writer, header);
   if (header.opens_epoch) writer.sized_bytes(epoch_proof);
+  if (header.has_entry) writer.sized_bytes(entry);
   for (const HashedBatch& hashed : batches) write_batch(writer, hashed.batch);
   writer.bytes(Signature{});
   const auto length = static_cast<std::uint32_t>(bytes.size());
@@ -140,6 +144,7 @@ absl::StatusOr<Block> parse_block(Slice bytes) {
   if (reader.fixed<std::uint32_t>() != block.bytes.size()) reader.fail();
   block.header = read_header(reader);
   if (block.header.opens_epoch) block.epoch_proof = read_part(reader, block.bytes);
+  if (block.header.has_entry) block.entry = read_part(reader, block.bytes);
   if (block.header.batch_count > reader.left() / kBatchBytesMin) reader.fail();
   if (reader.ok()) block.batches.reserve(block.header.batch_count);
   while (reader.ok() && block.batches.size() < block.header.batch_count) {
@@ -174,7 +179,7 @@ HashedBlock hash_block(const NetworkId& network, Block block) {
 }
 
 HashedBlock seal_block(const Author& author, const Tip& tip, std::span<const HashedBatch> batches,
-                       const SigningKey& key, const Terms& terms, ByteView epoch_proof) {
+                       const SigningKey& key, const Terms& terms, ByteView epoch_proof, ByteView entry) {
   const auto bytes = std::make_shared<Bytes>(encode({.origin = author.origin,
                                                      .incarnation = author.incarnation,
                                                      .height = tip.height + 1,
@@ -183,8 +188,9 @@ HashedBlock seal_block(const Author& author, const Tip& tip, std::span<const Has
                                                      .previous = tip.hash,
                                                      .terms = terms,
                                                      .stamp = author.stamp,
-                                                     .opens_epoch = !epoch_proof.empty()},
-                                                    epoch_proof, batches));
+                                                     .opens_epoch = !epoch_proof.empty(),
+                                                     .has_entry = !entry.empty()},
+                                                    epoch_proof, entry, batches));
   absl::StatusOr<Block> parsed = parse_block({bytes, *bytes});
   TALLYRUN_CHECK(parsed.ok());
   HashedBlock block{*std::move(parsed), author.network};
@@ -223,6 +229,7 @@ std::optional<OutlinedBlock> parse_outline(const NetworkId& network, const Outli
   reader.fixed<std::uint32_t>();
   const BlockHeader header = read_header(reader);
   if (header.opens_epoch) reader.sized_bytes();
+  if (header.has_entry) reader.sized_bytes();
   std::vector<HashedBatch> batches;
   while (reader.ok() && batches.size() < header.batch_count) {
     Batch batch = read_up_to_payload(reader);

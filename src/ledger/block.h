@@ -13,7 +13,7 @@
 
 namespace tallyrun::ledger {
 
-// The most that a block adds to its batches and its proof. Usually it is 152.
+// The most that a block adds to its batches, its proof and its entry. Usually it is 152.
 inline constexpr std::size_t kBlockOverheadMax = 192;
 // A batch takes more memory parsed than stored, and a node parses a block for every reader and question. An
 // honest origin closes a block at a megabyte, which holds fewer.
@@ -49,6 +49,7 @@ struct BlockHeader {
   Terms terms;
   Stamp stamp;
   bool opens_epoch = false;
+  bool has_entry = false;
 
   Sequence next_sequence() const { return first_sequence + batch_count; }
   bool follows(const Tip& tip) const {
@@ -60,6 +61,7 @@ struct Block {
   Slice bytes;  // the whole encoding, of which the payloads are parts
   BlockHeader header;
   Slice epoch_proof;  // of an epoch block: see quorum/epoch_proof.h
+  Slice entry;        // its origin's part in the order of all streams: see order/entry.h
   std::vector<Batch> batches;
   Signature signature{};
 };
@@ -96,6 +98,7 @@ struct Author {
 
 // The block that follows `tip`. Copies each payload once, and hashes none.
 HashedBlock seal_block(const Author& author, const Tip& tip, std::span<const HashedBatch> batches,
-                       const SigningKey& key, const Terms& terms = {}, ByteView epoch_proof = {});
+                       const SigningKey& key, const Terms& terms = {}, ByteView epoch_proof = {},
+                       ByteView entry = {});
 
 }  // namespace tallyrun::ledger

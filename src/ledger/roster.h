@@ -125,6 +125,14 @@ struct Governance {
 
 using Signatures = std::map<PublicKey, Signature>;
 
+// A committed place between two blocks of a stream.
+struct OrderStart {
+  std::uint64_t height = 0;
+  Sequence next_sequence = kFirstSequence;
+
+  bool operator==(const OrderStart&) const = default;
+};
+
 struct Roster {
   // The roster before, and through it the whole chain. The first has none, and a digest of zeros.
   struct Parent {
@@ -156,6 +164,8 @@ struct Roster {
   // bytes than these, of all streams together. Zero is no limit.
   Duration longest_lag{};
   std::uint64_t longest_lag_bytes = 0;
+  // By origin, where the one order of all streams begins. Nothing if the network has none.
+  std::optional<std::vector<OrderStart>> order_from;
   bool is_in_format3 = false;  // only its digest differs for that, and its successors are not
   Signatures signatures;       // each of the digest
   // The voters' part, which the digest does not cover either. See roster_log.h.

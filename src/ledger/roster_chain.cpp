@@ -73,6 +73,8 @@ absl::Status check_link(const Roster& roster) {
   if (parent && roster.feature_level < parent->feature_level)
     return absl::InvalidArgumentError(
         fmt::format("the feature level cannot fall below {}", parent->feature_level));
+  if (parent && parent->order_from && roster.order_from != parent->order_from)
+    return absl::InvalidArgumentError("the order has begun, and cannot end or begin again");
   if (parent && roster.is_in_format3 && !parent->is_in_format3)
     return absl::InvalidArgumentError("the roster must name its \"format\", as its parent does");
   if (!roster.replaces.empty() && !roster.skips_versions())

@@ -173,7 +173,7 @@ void compare_members(Lines& lines, const Roster& before, const Roster& after) {
 std::vector<std::string> describe_changes(const Roster& before, const Roster& after) {
   const auto& [network, version, parent, governance, receiver_floor, retention, members, former_members,
                lost_keys, replaces, feature_level, quorum_share, keepers, longest_lag, longest_lag_bytes,
-               is_in_format3, signatures, commit, decisions, predates_votes] = after;
+               order_from, is_in_format3, signatures, commit, decisions, predates_votes] = after;
   Lines lines;
   compare(lines, before.governance, governance);
   if (!before.members.empty() && feature_level > before.feature_level) {
@@ -198,6 +198,7 @@ std::vector<std::string> describe_changes(const Roster& before, const Roster& af
   compare(lines, "the longest lag", lag_text(before), lag_text(after));
   if (after.has_longest_lag() && lag_text(before) != lag_text(after))
     say(lines, "WARNING: the others erase what a member has not read, once it lags by more than that");
+  if (order_from && !before.order_from) say(lines, "all streams are put into one order, for good");
   compare(lines, "the receiver floor", text_of(before.receiver_floor), text_of(receiver_floor));
   compare(lines, "the retention", before.members.empty() ? "" : text_of(before.retention),
           text_of(retention));

@@ -35,7 +35,7 @@ using Shared = std::shared_ptr<const Roster>;
 
 constexpr std::uint64_t kRatified = 1, kHasRivals = 2;
 constexpr std::uint64_t kTrimmed = 1, kHasLastRead = 2;
-constexpr std::uint64_t kQuorumShareTag = 1, kKeepersTag = 2, kLongestLagTag = 3;
+constexpr std::uint64_t kQuorumShareTag = 1, kKeepersTag = 2, kLongestLagTag = 3, kOrderTag = 4;
 constexpr std::uint64_t kOtherAddressesTag = 1, kSuspendedTag = 2;
 constexpr std::string_view kMagicStem = kRosterMagic.substr(0, kRosterMagic.size() - 1);
 constexpr std::string_view kVotesMagic = "TRV1";
@@ -176,6 +176,11 @@ void write_extensions_of(Writer& writer, const Roster& roster) {
       value.varint(roster.longest_lag_bytes);
     });
   }
+  if (roster.order_from) {
+    write_extension(writer, kOrderTag, [&](Writer& value) {
+      for (const auto& [height, next] : *roster.order_from) value.varints({height, next - kFirstSequence});
+    });
+  }
   end_extensions(writer);
 }
 
@@ -184,7 +189,13 @@ void read_extensions_of(Reader& reader, Roster& roster) {
   roster.keepers = kKeepersMin;
   roster.longest_lag = {};
   roster.longest_lag_bytes = 0;
+  roster.order_from.reset();
   read_extensions(reader, [&](std::uint64_t tag, Reader& value) {
+    if (tag == kOrderTag) {
+      for (roster.order_from.emplace(); value.left() > 0;)
+        roster.order_from->push_back({value.varint(kOffsetMax), kFirstSequence + value.varint(kOffsetMax)});
+      return;
+    }
     if (tag == kKeepersTag) return void(roster.keepers = value.varint(kKeepersMax));
     if (tag == kLongestLagTag) {
       roster.longest_lag = std::chrono::milliseconds{value.varint(kRetentionMax / 1ms)};

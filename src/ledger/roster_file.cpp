@@ -74,6 +74,12 @@ std::string settings_to_toml(const Roster& roster) {
   if (roster.quorum_share != QuorumShare{})
     text += fmt::format("quorum_share = \"{}\"\n", to_string(roster.quorum_share));
   if (roster.keepers != kKeepersMin) text += fmt::format("keepers = {}\n", roster.keepers);
+  if (roster.order_from) {
+    std::vector<std::string> starts;
+    for (const auto& [height, next] : *roster.order_from)
+      starts.push_back(fmt::format("{{ height = {}, next_sequence = {} }}", height, next));
+    text += fmt::format("order_from = [{}]\n", fmt::join(starts, ", "));
+  }
   if (roster.receiver_floor > Rate{}) {
     const Rate floor{std::round(roster.receiver_floor.bytes_per_second)};
     text += fmt::format("receiver_floor_mbit_s = {}\n", floor / Rate::megabits(1));
@@ -311,7 +317,8 @@ absl::StatusOr<Roster> parse_roster_toml(std::string_view text, std::string_view
                      "parent",          "lost_keys",      "replaces",          "quorum",
                      "recovery_quorum", "quorum_share",   "keepers",           "receiver_floor_mbit_s",
                      "retention_ms",    "longest_lag_ms", "longest_lag_bytes", "governor",
-                     "member",          "former_member",  "signature",         "history"},
+                     "member",          "former_member",  "signature",         "history",
+                     "order_from"},
                     status};
   Roster roster{.network = fields.hex<NetworkId>("network"),
                 .version = fields.integer("version", INT64_MAX),
@@ -321,6 +328,12 @@ absl::StatusOr<Roster> parse_roster_toml(std::string_view text, std::string_view
                 .quorum_share = read_quorum_share(file->get("quorum_share"), status),
                 .keepers = fields.has("keepers") ? fields.integer("keepers", kKeepersMax) : kKeepersMin,
                 .is_in_format3 = format->number == kRosterFormatMin};
+  if (fields.has("order_from")) roster.order_from.emplace();
+  for (const toml::table* table : fields.tables("order_from")) {
+    TomlFields start{*table, {"height", "next_sequence"}, status};
+    roster.order_from->push_back({start.integer("height", kOffsetMax),
+                                  std::max(start.integer("next_sequence", kOffsetMax), kFirstSequence)});
+  }
   for (const toml::node* id : fields.list("lost_keys"))
     roster.lost_keys.insert(member_at(id->value_or<std::uint16_t>(UINT16_MAX)));
   for (const toml::node* digest : fields.list("replaces"))

@@ -76,7 +76,8 @@ absl::Status format_stores(const Config& config, const ledger::NetworkId& networ
 }
 
 absl::StatusOr<Layout> lay_out_network(const Path& directory, const std::vector<MemberPlan>& members,
-                                       Duration retention, ledger::FeatureLevel feature_level) {
+                                       Duration retention, ledger::FeatureLevel feature_level,
+                                       bool is_ordered) {
   const Path root = std::filesystem::absolute(directory);
   Layout layout = layout_in(root);
   layout.members.resize(members.size());
@@ -90,6 +91,7 @@ absl::StatusOr<Layout> lay_out_network(const Path& directory, const std::vector<
                         .retention = retention,
                         .members = std::vector<ledger::Member>(members.size())};
   roster.feature_level = feature_level;
+  if (is_ordered) roster.order_from.emplace();
   const auto lay_out = [&](std::size_t i) -> absl::Status {
     MemberPlan plan = members[i];
     plan.config.roster = "../roster.toml";

@@ -40,7 +40,8 @@ struct Layout {
 absl::StatusOr<Layout> lay_out_network(const std::filesystem::path& directory,
                                        const std::vector<MemberPlan>& members,
                                        Duration retention = ledger::kDefaultRetention,
-                                       ledger::FeatureLevel feature_level = ledger::kFeatureLevel);
+                                       ledger::FeatureLevel feature_level = ledger::kFeatureLevel,
+                                       bool is_ordered = false);
 absl::StatusOr<Layout> read_layout(const std::filesystem::path& directory);
 
 // Outside the member's home, since whoever steals a node must not get its producer too.

@@ -16,35 +16,23 @@ constexpr std::uint64_t kWordTag = 2, kProposalTag = 4;
 // So that no sum of a few overflows.
 constexpr std::uint64_t kNumberMax = std::uint64_t{1} << 60;
 
-void write_slot(Writer& out, const Slot& slot) {
-  out.varints({slot.term.generation, slot.term.number, slot.index});
-}
-
 Term read_term(Reader& in) { return {static_cast<Generation>(in.varint(UINT32_MAX)), in.varint(kNumberMax)}; }
-
-Slot read_slot(Reader& in) { return {read_term(in), static_cast<std::uint32_t>(in.varint(kSlotsMax - 1))}; }
 
 Word read_word(Reader& in) { return {read_term(in), static_cast<std::uint32_t>(in.varint(kSlotsMax))}; }
 
 void write_proposal(Writer& out, const Proposal& proposal) {
   write_slot(out, proposal.slot);
-  out.varint(proposal.heights.size());
-  for (std::size_t index = 0; index < proposal.heights.size(); ++index)
-    out.varint(proposal.heights.of(member_at(index)));
+  write_heights(out, proposal.heights);
   if (proposal.slot.index > 0) return;
   write_slot(out, proposal.parent);
-  out.varint(proposal.rota.size());
-  for (const MemberId proposer : proposal.rota) out.varint(index_of(proposer));
+  write_rota(out, proposal.rota);
 }
 
 Proposal read_proposal(Reader& in) {
-  Proposal proposal{.slot = read_slot(in)};
-  for (std::size_t index = 0, count = in.varint(UINT16_MAX); index < count && in.ok(); ++index)
-    proposal.heights.raise(member_at(index), in.varint(kNumberMax));
+  Proposal proposal{read_slot(in), read_heights(in)};
   if (proposal.slot.index > 0) return proposal;
   proposal.parent = read_slot(in);
-  proposal.rota.resize(in.varint(ledger::kVotersMax));
-  for (MemberId& proposer : proposal.rota) proposer = member_at(in.varint(UINT16_MAX));
+  proposal.rota = read_rota(in);
   return proposal;
 }
 
@@ -63,6 +51,36 @@ void Heights::raise(MemberId origin, Height height) {
 
 void Heights::raise(const Heights& other) {
   for (std::size_t index = other.size(); index-- > 0;) raise(member_at(index), other.heights_[index]);
+}
+
+void write_slot(Writer& out, const Slot& slot) {
+  out.varints({slot.term.generation, slot.term.number, slot.index});
+}
+
+Slot read_slot(Reader& in) { return {read_term(in), static_cast<std::uint32_t>(in.varint(kSlotsMax - 1))}; }
+
+void write_rota(Writer& out, const std::vector<MemberId>& rota) {
+  out.varint(rota.size());
+  for (const MemberId proposer : rota) out.varint(index_of(proposer));
+}
+
+std::vector<MemberId> read_rota(Reader& in) {
+  std::vector<MemberId> rota(in.varint(ledger::kVotersMax));
+  for (MemberId& proposer : rota) proposer = member_at(in.varint(UINT16_MAX));
+  return rota;
+}
+
+void write_heights(Writer& out, const Heights& heights, const Heights& base) {
+  out.varint(heights.size());
+  for (std::size_t index = 0; index < heights.size(); ++index)
+    out.varint(heights.of(member_at(index)) - base.of(member_at(index)));
+}
+
+Heights read_heights(Reader& in, const Heights& base) {
+  Heights heights = base;
+  for (std::size_t index = 0, count = in.varint(UINT16_MAX); index < count && in.ok(); ++index)
+    heights.raise(member_at(index), base.of(member_at(index)) + in.varint(kNumberMax));
+  return heights;
 }
 
 Bytes encode(const Entry& entry) {

@@ -47,6 +47,9 @@ class Heights {
   std::vector<Height> heights_;  // the last is not zero
 };
 
+// How many batches each stream has.
+using Counts = Heights;
+
 // "I have left all earlier terms, and accept so many slots of this one."
 struct Word {
   Term term;
@@ -71,6 +74,14 @@ struct Entry {
 
   bool operator==(const Entry&) const = default;
 };
+
+void write_slot(Writer& out, const Slot& slot);
+Slot read_slot(Reader& in);
+void write_rota(Writer& out, const std::vector<MemberId>& rota);
+std::vector<MemberId> read_rota(Reader& in);
+// As what they add to `base`, which they must cover.
+void write_heights(Writer& out, const Heights& heights, const Heights& base = {});
+Heights read_heights(Reader& in, const Heights& base = {});
 
 Bytes encode(const Entry& entry);
 std::optional<Entry> parse_entry(ByteView bytes);

@@ -23,7 +23,7 @@ MemberId opener_of(const Term& term, const quorum::Configuration& configuration)
 Rule::Rule(const Cut& start) : committed_{start.heights}, decided_{start.slot}, number_{start.number} {
   for (std::size_t index = 0; index < start.heights.size(); ++index) {
     const auto stance = start.stances.find(member_at(index));
-    testimonies_.emplace_back(start.heights.of(member_at(index)),
+    testimonies_.emplace_back(start.heights.of(member_at(index)), start.batches.of(member_at(index)),
                               stance != start.stances.end() ? stance->second : Stance{});
   }
   terms_[start.slot.term] = {
@@ -34,10 +34,10 @@ void Rule::on_configuration(const quorum::Configuration& configuration) {
   configurations_.push_back(configuration);
 }
 
-void Rule::on_block(MemberId origin, bool has_batches, const Entry& entry) {
+void Rule::on_block(MemberId origin, std::uint64_t batches, const Entry& entry) {
   testimonies_.resize(std::max(testimonies_.size(), index_of(origin) + 1), Testimony{});
   Testimony& testimony = testimonies_[index_of(origin)];
-  testimony.append(has_batches, entry);
+  testimony.append(batches, entry);
   committed_.raise(origin, testimony.end());
 }
 
@@ -75,20 +75,25 @@ bool Rule::is_valid(const Slot& slot) const {
   return slot >= decided_ && found != terms_.end() && slot.index < found->second.slots;
 }
 
-const Heights& Rule::cut_of(const Slot& slot) const {
-  TALLYRUN_CHECK(is_valid(slot));
-  return std::prev(terms_.at(slot.term).cuts.upper_bound(slot.index))->second;
+const Heights& Rule::cut_of(const Slot& valid) const {
+  TALLYRUN_CHECK(is_valid(valid));
+  return std::prev(terms_.at(valid.term).cuts.upper_bound(valid.index))->second;
 }
 
 std::optional<MemberId> Rule::proposer_of(const Slot& slot) const {
-  const std::vector<MemberId>& rota = terms_.at(slot.term).rota;
-  if (rota.empty() || slot.index == 0 || slot.index >= kSlotsMax) return std::nullopt;
+  const auto found = terms_.find(slot.term);
+  if (found == terms_.end() || found->second.rota.empty() || slot.index == 0 || slot.index >= kSlotsMax)
+    return std::nullopt;
+  const std::vector<MemberId>& rota = found->second.rota;
   return rota[(slot.index - 1) % rota.size()];
 }
 
 bool Rule::adds_a_batch(const Heights& before, const Heights& after) const {
   for (std::size_t index = 0; index < after.size(); ++index) {
-    if (testimonies_[index].has_batches(before.of(member_at(index)), after.of(member_at(index)))) return true;
+    const Testimony& testimony = testimonies_[index];
+    if (testimony.batches_through(after.of(member_at(index))) >
+        testimony.batches_through(before.of(member_at(index))))
+      return true;
   }
   return false;
 }
@@ -168,10 +173,11 @@ void Rule::number(const Slot& slot, std::vector<Cut>& cuts) {
   const bool is_numbered = adds_a_batch(cut_of(decided_), heights);
   decided_ = slot;
   if (!is_numbered) return;
-  Cut& cut = cuts.emplace_back(Cut{++number_, heights, slot, terms_.at(slot.term).rota});
+  Cut& cut = cuts.emplace_back(Cut{++number_, heights, {}, slot, terms_.at(slot.term).rota});
   for (std::size_t index = 0; index < heights.size(); ++index) {
     const Stance& stance = testimonies_[index].stance_at(heights.of(member_at(index)));
     if (stance != Stance{}) cut.stances[member_at(index)] = stance;
+    cut.batches.raise(member_at(index), testimonies_[index].batches_through(heights.of(member_at(index))));
   }
 }
 

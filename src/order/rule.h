@@ -23,6 +23,7 @@ namespace tallyrun::order {
 struct Cut {
   std::uint64_t number = 0;
   Heights heights;
+  Counts batches;
   Slot slot;
   std::vector<MemberId> rota;
   std::map<MemberId, Stance> stances;  // at those heights, of the streams that have said anything
@@ -43,7 +44,7 @@ class Rule {
   // That of the next generation, from the first of the network on.
   void on_configuration(const quorum::Configuration& configuration);
   // The block after `committed().of(origin)`.
-  void on_block(MemberId origin, bool has_batches, const Entry& entry);
+  void on_block(MemberId origin, std::uint64_t batches, const Entry& entry);
   // A former member's stream ends there, and so has left every term.
   void on_stream_end(MemberId origin, Height last) { ends_.emplace(origin, last); }
 
@@ -67,8 +68,8 @@ class Rule {
   const Slot& last_decided() const { return decided_; }
   Slot last_valid() const { return {terms_.rbegin()->first, terms_.rbegin()->second.slots - 1}; }
   bool is_valid(const Slot& slot) const;
-  // These two take a valid slot, and one of its term.
-  const Heights& cut_of(const Slot& slot) const;
+  const Heights& cut_of(const Slot& valid) const;
+  // Nothing for an opening, or in a term that is not open.
   std::optional<MemberId> proposer_of(const Slot& slot) const;
   // Both must cover the last decided cut, and be committed.
   bool adds_a_batch(const Heights& before, const Heights& after) const;

@@ -25,17 +25,16 @@ class Scene : public testing::Test {
 
   Scene() { rule_.on_configuration({.voters = members(0, 4), .quorum = 3}); }
 
-  void save() { rule_.on_block(kSaver, true, {}); }
+  void save() { rule_.on_block(kSaver, 1, {}); }
   void say(std::initializer_list<std::size_t> voters, Term term, std::uint32_t slots = 0) {
-    for (const std::size_t voter : voters)
-      rule_.on_block(member_at(voter), false, {.word = Word{term, slots}});
+    for (const std::size_t voter : voters) rule_.on_block(member_at(voter), 0, {.word = Word{term, slots}});
   }
   void open(Term term, Slot parent, std::vector<MemberId> rota = members(2, 2)) {
-    rule_.on_block(opener_of(term, rule_.configurations().at(term.generation)), false,
+    rule_.on_block(opener_of(term, rule_.configurations().at(term.generation)), 0,
                    {.proposal = Proposal{{term}, rule_.committed(), parent, std::move(rota)}});
   }
   void propose(std::size_t voter, Slot slot) {
-    rule_.on_block(member_at(voter), false, {.proposal = Proposal{slot, rule_.committed()}});
+    rule_.on_block(member_at(voter), 0, {.proposal = Proposal{slot, rule_.committed()}});
   }
   // The first term has opened, with one batch, and nobody has accepted that.
   void begin() {
@@ -121,7 +120,7 @@ TEST_F(Scene, ASlotWaitsUntilWhatItNamesIsCommitted) {
   begin();
   Heights ahead;
   ahead.raise(kSaver, 2);
-  rule_.on_block(member_at(2), false, {.proposal = Proposal{{{0, 1}, 1}, ahead}});
+  rule_.on_block(member_at(2), 0, {.proposal = Proposal{{{0, 1}, 1}, ahead}});
   say({0, 1}, {0, 1}, 2);
   EXPECT_THAT(decided(), ElementsAre(1));
   save();
@@ -209,7 +208,7 @@ struct Story {
       if (ends.contains(origin)) continue;
       const Block& block =
           streams[index_of(origin)].emplace_back(Block{random.chance(0.4), invent(random, seen, term)});
-      seen.on_block(origin, block.has_batches, block.entry);
+      seen.on_block(origin, block.has_batches ? 1 : 0, block.entry);
       if (random.chance(0.3)) std::ignore = seen.poll();
     }
   }
@@ -372,7 +371,7 @@ std::vector<Cut> read(const Story& story, const Cut& start, Random& random) {
   const auto feed = [&](std::size_t origin, Height blocks) {
     for (Height at = rule.committed().of(member_at(origin));
          blocks-- > 0 && at < story.streams[origin].size(); ++at)
-      rule.on_block(member_at(origin), story.streams[origin][at].has_batches,
+      rule.on_block(member_at(origin), story.streams[origin][at].has_batches ? 1 : 0,
                     story.streams[origin][at].entry);
   };
   for (int step = 0; step < 100; ++step) {

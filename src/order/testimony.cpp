@@ -4,9 +4,9 @@
 
 namespace tallyrun::order {
 
-void Testimony::append(bool has_batches, const Entry& entry) {
+void Testimony::append(std::uint64_t batches, const Entry& entry) {
   ++end_;
-  if (!has_batches) empty_blocks_.push_back(end_);
+  batches_.push_back(batches_.back() + batches);
   Stance next = stance();
   if (entry.word && *entry.word > next.word()) {
     next.entered = entry.word->term;
@@ -22,7 +22,7 @@ void Testimony::append(bool has_batches, const Entry& entry) {
 void Testimony::forget_below(Height height) {
   while (stances_.size() > 1 && stances_[1].height <= height) stances_.pop_front();
   while (!proposals_.empty() && proposals_.front().height <= height) proposals_.pop_front();
-  while (!empty_blocks_.empty() && empty_blocks_.front() <= height) empty_blocks_.pop_front();
+  while (batches_.size() > end_ - height + 1) batches_.pop_front();
 }
 
 const Stance& Testimony::stance_at(Height height) const {
@@ -42,12 +42,6 @@ const Testimony::Made* Testimony::first_proposal_from(const Slot& slot) const {
   const auto found =
       std::ranges::lower_bound(proposals_, slot, {}, [](const Made& it) { return it.proposal.slot; });
   return found != proposals_.end() ? &*found : nullptr;
-}
-
-bool Testimony::has_batches(Height after, Height through) const {
-  const auto empty =
-      std::ranges::upper_bound(empty_blocks_, through) - std::ranges::upper_bound(empty_blocks_, after);
-  return through > after && through - after > static_cast<Height>(empty);
 }
 
 }  // namespace tallyrun::order

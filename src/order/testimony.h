@@ -25,10 +25,11 @@ class Testimony {
     Proposal proposal;
   };
 
-  explicit Testimony(Height base = 0, const Stance& stance = {}) : end_{base}, stances_{{base, stance}} {}
+  explicit Testimony(Height base = 0, std::uint64_t batches = 0, const Stance& stance = {})
+      : end_{base}, stances_{{base, stance}}, batches_{batches} {}
 
   // The stream's next block.
-  void append(bool has_batches, const Entry& entry);
+  void append(std::uint64_t batches, const Entry& entry);
   // Nobody will ask about less than this height.
   void forget_below(Height height);
 
@@ -41,8 +42,9 @@ class Testimony {
   const std::deque<Made>& proposals() const { return proposals_; }
   // Null if it has none for that slot or a later one, but for the forgotten.
   const Made* first_proposal_from(const Slot& slot) const;
-  // In the blocks after the first height, up to the second.
-  bool has_batches(Height after, Height through) const;
+  std::uint64_t batches_through(Height height) const {
+    return batches_.at(batches_.size() - 1 - (end_ - height));
+  }
 
  private:
   struct Change {
@@ -53,7 +55,7 @@ class Testimony {
   Height end_;
   std::deque<Change> stances_;  // never empty
   std::deque<Made> proposals_;
-  std::deque<Height> empty_blocks_;  // so blocks that have only batches take no room
+  std::deque<std::uint64_t> batches_;  // through each height up to the end
 };
 
 }  // namespace tallyrun::order

@@ -34,6 +34,8 @@ class Voter {
 
   // After each poll of the rule, and at least once in a quarter of kSlotSpan while it is busy.
   [[nodiscard]] Ready poll(const Sight& sight, Instant now);
+  const Word& word() const { return word_; }
+  const Slot& echo() const { return valid_; }
   bool is_busy() const { return backlog_.has_value() || is_in_session(); }
 
  private:

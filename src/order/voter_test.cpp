@@ -104,7 +104,7 @@ class Network {
       const std::vector<Block>& stream = streams_[origin];
       for (Height at = rule.committed().of(member_at(origin));
            at < stream.size() && stream[at].committed_at[self] <= now_; ++at)
-        rule.on_block(member_at(origin), stream[at].has_batches, stream[at].entry);
+        rule.on_block(member_at(origin), stream[at].has_batches ? 1 : 0, stream[at].entry);
     }
     for (const Cut& cut : rule.poll()) {
       EXPECT_EQ(cut.number, last_cuts_[self].number + 1);

@@ -123,6 +123,7 @@ class EveryMethod(unittest.TestCase):
             ("Await", {"receipt": self.receipt, "level": "LEVEL_COMMITTED"}, lambda it: not it.HasField("moved")),
             ("Subscribe", books, lambda it: places(it.start)[PEER] == 2),
             ("Subscribe", {"origins": [STRANGER]}, never),
+            ("Read", {}, never),
             ("Fetch", {"origin": OWN, "sequence": 1}, lambda it: it.batches[0] == self.batch),
             ("Commit", {"consumer": "books", "cursor": {"positions": [{"origin": PEER, "next_sequence": 3}]}}, never),
             ("Commit", {"consumer": "books", "cursor": {"positions": AT_A_STRANGER}}, never),

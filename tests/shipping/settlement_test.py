@@ -1,38 +1,19 @@
-"""The settlement example, with a table in etcd's place."""
+"""The settlement example, on real nodes and databases."""
 
+import os
 import sys
 import unittest
 
-from network import PROGRAM, REPOSITORY, lay_out, run, start
-
-sys.path.append(str(REPOSITORY / "examples/settlement"))
-from settle import Books, settle_next_cut  # noqa: E402
-
-
-class Log(dict):
-    propose = dict.setdefault
+from network import PROGRAM, REPOSITORY, run
 
 
 class Settlement(unittest.TestCase):
-    def test_a_ledger_stops_if_the_agreement_has_lost_a_cut_that_it_has_settled(self):
-        (member,) = start(lay_out(self, 1))
-        run(PROGRAM, "submit", "--config", member.config, "--wait", "committed", "alice 0/bob 5")
-        log, books = Log(), Books(":memory:")
-        while books.height() == 0:
-            settle_next_cut(member.node, log, books)
-        settle_next_cut(member.node, log, books)
-        self.assertRaisesRegex(SystemExit, "lost cut 1", settle_next_cut, member.node, Log(), books)
-
-    @unittest.expectedFailure
-    def test_a_slower_ledger_settles_the_same_cut_though_the_agreement_has_lost_it(self):
-        (member,) = start(lay_out(self, 1))
-        quicker, slower = Books(":memory:"), Books(":memory:")
-        for count, books, log in (1, quicker, Log()), (2, slower, Log()):
-            run(PROGRAM, "submit", "--config", member.config, "--wait", "committed", "alice 0/bob 5")
-            run(PROGRAM, "tail", "--config", member.config, "--count", count)
-            while books.height() == 0:
-                settle_next_cut(member.node, log, books)
-        self.assertEqual(slower.cursor(), quicker.cursor())
+    def test_all_books_stay_equal_while_nodes_ledgers_and_databases_are_killed(self):
+        environment = {**os.environ, "PATH": f"{PROGRAM.parent}:{os.environ['PATH']}"}
+        output = run(sys.executable, "-B", REPOSITORY / "examples/settlement/demo.py", env=environment)
+        self.assertEqual(output.count("killing "), 12)
+        self.assertIn("every member has the same balances", output)
+        self.assertNotIn(" 0 refused", output)
 
 
 if __name__ == "__main__":

@@ -5,6 +5,7 @@ from .cuts import cursor_after, read_cut
 from .envelope import BadEnvelope, pack_records, unpack_records
 from .errors import AlreadySaved, CursorError, Error, OutcomeUnknown, Refused, StreamFault
 from .node import Cursor, Node, Position
+from .order import CutPart, read_order
 from .producer import Producer
 from .record_answers import RecordFuture, RecordReceipt, RecordsUnknown
 from .record_producer import RecordProducer
@@ -19,6 +20,7 @@ __all__ = [
     "CertificateError",
     "Cursor",
     "CursorError",
+    "CutPart",
     "Error",
     "Node",
     "OutcomeUnknown",
@@ -38,5 +40,6 @@ __all__ = [
     "pack_records",
     "read_cut",
     "read_key",
+    "read_order",
     "unpack_records",
 ]

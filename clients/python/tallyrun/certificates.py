@@ -69,6 +69,7 @@ def _check_form(certificate: Certificate) -> None:
 
 _HAS_STAMP = 1 << 16
 _OPENS_EPOCH = 1 << 17
+_HAS_ENTRY = 1 << 18
 
 
 class _Entry(NamedTuple):
@@ -94,8 +95,9 @@ class _Outline:
         if flags & _HAS_STAMP:
             self._varint()
             self._varint()
-        if flags & _OPENS_EPOCH:
-            self._rest.read(min(self._varint(), len(block.outline)))
+        for part in (_OPENS_EPOCH, _HAS_ENTRY):
+            if flags & part:
+                self._rest.read(min(self._varint(), len(block.outline)))
         _, self.hash = _seal_digest_and_hash(network, origin, height, seal)
 
     def next_entry(self) -> _Entry:

@@ -14,6 +14,7 @@ from .v1.audit_pb2_grpc import AuditStub
 from .v1.cuts_pb2_grpc import CutsStub
 from .v1.delivery_pb2_grpc import DeliveryStub
 from .v1.monitoring_pb2_grpc import MonitoringStub
+from .v1.order_pb2_grpc import OrderStub
 from .v1.submission_pb2_grpc import SubmissionStub
 
 _CHANNEL_OPTIONS = [
@@ -58,6 +59,7 @@ class Channel:
     def __init__(self, use: _Use) -> None:
         services: list[Any] = [SubmissionStub, DeliveryStub, CutsStub, AuditStub, MonitoringStub]
         self.submission, self.delivery, self.cuts, self.audit, self.monitoring = (each(use) for each in services)
+        self.order = OrderStub(use)
 
 
 class Connection:

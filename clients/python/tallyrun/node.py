@@ -73,6 +73,10 @@ class Node:
         return self._connection.channel().cuts
 
     @property
+    def order(self) -> Any:
+        return self._connection.channel().order
+
+    @property
     def audit(self) -> Any:
         return self._connection.channel().audit
 
@@ -149,6 +153,13 @@ class Node:
         request = delivery_pb2.CommitRequest(
             consumer=consumer, cursor=cursor_to_message(cursor), only_these_streams=only_these_streams, rewind=rewind
         )
+        self._commit(request)
+
+    def commit_cut(self, consumer: str, cut: int, *, rewind: bool = False) -> None:
+        """As `commit`, for a reader of the order that has stored this cut."""
+        self._commit(delivery_pb2.CommitRequest(consumer=consumer, cut=cut, rewind=rewind))
+
+    def _commit(self, request: delivery_pb2.CommitRequest) -> None:
         request.fence = 0
         while (response := self._call(self.delivery.Commit, request)).HasField("fence"):
             request.fence = response.fence

@@ -211,7 +211,7 @@ void Replicator::append(MemberId origin, const ledger::Tip& before, Blocks block
   const std::uint64_t batches = end.next_sequence - blocks.front().header.first_sequence;
   std::uint64_t bytes = 0;
   for (const ledger::HashedBlock& block : blocks) bytes += block.bytes.size();
-  auto finish = [this, origin, end, batches, bytes, charge, tips = sealed_tips(before, blocks)](
+  auto finish = [this, origin, end, batches, bytes, charge, stored = Stored{before, blocks}](
                     const absl::Status& status, Instant now) {
     if (status.ok()) {
       at(origin).pauses = 0;
@@ -220,7 +220,7 @@ void Replicator::append(MemberId origin, const ledger::Tip& before, Blocks block
       outbox_.counters.batches_received += batches;
       outbox_.counters.bytes_received += bytes;
       context_.carrier.accept(origin, end.offset, now);
-      on_stored_(tips);
+      on_stored_(stored);
       on_growth_(origin, end);
     }
     on_written(origin, status, now);

@@ -19,6 +19,12 @@ absl::StatusOr<std::uint64_t> size_of(store::FileSystem& files, const std::strin
   return file.ok() ? (*file)->size() : file.status();
 }
 
+std::string checksum_of(ByteView parcel) {
+  return fmt::format("{:016x}", ledger::mark_of(ledger::sha256(parcel)));
+}
+
+}  // namespace
+
 absl::Status write_synced(store::FileSystem& files, const std::string& path, ByteView bytes) {
   const auto file = files.open(path, store::Access::kWrite);
   TALLYRUN_TRY(file);
@@ -26,12 +32,6 @@ absl::Status write_synced(store::FileSystem& files, const std::string& path, Byt
   TALLYRUN_TRY((*file)->write(0, bytes));
   return (*file)->sync();
 }
-
-std::string checksum_of(ByteView parcel) {
-  return fmt::format("{:016x}", ledger::mark_of(ledger::sha256(parcel)));
-}
-
-}  // namespace
 
 bool matches_its_name(std::string_view path, ByteView parcel) {
   return path.find(checksum_of(parcel)) != std::string_view::npos;

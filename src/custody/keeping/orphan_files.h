@@ -14,6 +14,7 @@
 namespace tallyrun::custody {
 
 absl::StatusOr<Slice> read_parcel(store::FileSystem& files, const std::string& path);
+absl::Status write_synced(store::FileSystem& files, const std::string& path, ByteView bytes);
 // False if the file is damaged, or was renamed.
 bool matches_its_name(std::string_view path, ByteView parcel);
 // The blocks of a parcel, up to the first that does not parse or fit.

@@ -45,12 +45,13 @@ void Saver::add(Submission submission) {
 }
 
 std::size_t Saver::close_block() {
-  if (open_block_.empty()) return 0;
-  std::size_t bytes = kBlockOverheadUsual;
+  Bytes entry = take_entry_();
+  if (open_block_.empty() && entry.empty()) return 0;
+  std::size_t bytes = kBlockOverheadUsual + entry.size();
   for (const ledger::HashedBatch& hashed : open_block_) bytes += ledger::encoded_size(hashed.batch);
   drafted_.roster_version =
       std::max(drafted_.roster_version, version_to_name(*context_.roster, context_.self));
-  next_commit_.drafts.push_back({std::exchange(open_block_, {}), drafted_.terms()});
+  next_commit_.drafts.push_back({std::exchange(open_block_, {}), drafted_.terms(), {}, std::move(entry)});
   next_commit_.bytes += bytes;
   backlog_bytes_ += bytes;
   return bytes;
@@ -111,11 +112,12 @@ void Saver::write() {
        commit = std::move(commit)]() mutable {
         author.stamp = stamp ? *stamp : stamp_before(tip, archive, author.origin, remembered);
         Written written{.bytes = commit.bytes};
-        for (const auto& [batches, terms, proof] : commit.drafts) {
+        for (const auto& [batches, terms, proof, entry] : commit.drafts) {
           // A start takes no time from a clock that may not be set yet.
           if (!batches.empty()) author.stamp = author.stamp.next(remembered).next(time);
-          tip = written.blocks.emplace_back(ledger::seal_block(author, tip, batches, key, terms, proof))
-                    .tip_after(tip);
+          tip =
+              written.blocks.emplace_back(ledger::seal_block(author, tip, batches, key, terms, proof, entry))
+                  .tip_after(tip);
         }
         written.appended = archive.append(written.blocks);
         if (written.appended.ok()) written.synced = archive.sync(store::Store::kOrigin, store::Haste::kQuick);
@@ -142,7 +144,7 @@ void Saver::on_written(Written written, Instant now) {
   }
   syncing_ = false;
   if (written.appended.ok() && written.synced.ok()) {
-    on_saved_(sealed_tips(saved_, written.blocks));
+    on_saved_(Stored{saved_, written.blocks});
     return acknowledge(written.blocks, written.bytes);
   }
   backlog_bytes_ -= written.bytes + std::exchange(next_commit_, {}).bytes;

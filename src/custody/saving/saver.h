@@ -18,12 +18,17 @@ namespace tallyrun::custody {
 // Blocks that are drafted during one sync share the next.
 class Saver {
  public:
-  Saver(const Context& context, Outbox& outbox, Keeper& keeper, RetryState& retries, OnStored on_saved)
+  // What the next block is to say about the order of all streams, if anything.
+  using TakeEntry = std::function<Bytes()>;
+
+  Saver(const Context& context, Outbox& outbox, Keeper& keeper, RetryState& retries, OnStored on_saved,
+        TakeEntry take_entry)
       : context_{context},
         outbox_{outbox},
         latest_time_ms_{keeper},
         retries_{retries},
-        on_saved_{std::move(on_saved)} {}
+        on_saved_{std::move(on_saved)},
+        take_entry_{std::move(take_entry)} {}
 
   // The log ends there, and the retry state has caught up with it.
   void begin(ledger::Incarnation incarnation, const SealedTip& end, const SealedTip& last_with_batches);
@@ -37,7 +42,7 @@ class Saver {
   std::uint64_t roster_version() const { return drafted_.roster_version; }
   // Takes a checked batch for the next block. Its number must be free, and its producer in force.
   void add(Submission submission);
-  // Ends that block, and returns about how large it will be.
+  // Ends that block, and returns about how large it will be: zero if it has neither batches nor an entry.
   std::size_t close_block();
   void poll(Instant now);
   Instant next_deadline() const;
@@ -78,7 +83,7 @@ class Saver {
   struct Draft {
     std::vector<ledger::HashedBatch> batches;
     ledger::Terms terms;
-    Bytes epoch_proof;
+    Bytes epoch_proof, entry;
   };
   struct Commit {
     std::vector<Draft> drafts;
@@ -109,6 +114,7 @@ class Saver {
   Kept<&Memory::latest_time_ms> latest_time_ms_;
   RetryState& retries_;
   const OnStored on_saved_;
+  const TakeEntry take_entry_;
   ledger::Incarnation incarnation_ = 0;
   ledger::Tip saved_;
   ledger::Seal seal_;

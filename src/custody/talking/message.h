@@ -7,6 +7,7 @@
 
 #include "custody/talking/fork.h"
 #include "custody/talking/note.h"
+#include "order/entry.h"
 #include "quorum/attestation.h"
 #include "quorum/epoch_proof.h"
 #include "quorum/signing.h"
@@ -35,7 +36,7 @@ struct ChainReply {
 
 // Names a document that may be too large for one message.
 struct Subject {
-  enum class Kind { kRoster, kCheckpoint, kWatermarks, kOrphans, kMotion, kFloors };
+  enum class Kind { kRoster, kCheckpoint, kWatermarks, kOrphans, kMotion, kFloors, kCuts };
   Kind kind = Kind::kRoster;
   MemberId origin{};  // of the stream, or the signer of a list
 
@@ -173,15 +174,37 @@ struct RecallReply {
   bool operator==(const RecallReply&) const = default;
 };
 
+// "This is the last slot of the order that I find valid."
+struct Echo {
+  order::Slot slot;
+
+  bool operator==(const Echo&) const = default;
+};
+
+// "Which is your last cut of the order, and what was your page when that one was?"
+struct CutQuery {
+  std::uint64_t number = 0;
+
+  bool operator==(const CutQuery&) const = default;
+};
+
+struct CutReply {
+  CutQuery query;
+  std::uint64_t last = 0;
+  ledger::Digest page{};  // its SHA-256, or zeros
+
+  bool operator==(const CutReply&) const = default;
+};
+
 using quorum::SignatureReply;
 using quorum::SignatureRequest;
 
-using Message =
-    std::variant<ChainQuery, ChainReply, Fork, FragmentRequest, Fragment, KeepingQuery, Keeping, RosterDigest,
-                 BranchQuery, BranchReply, HoldingsQuery, Holdings, OrphanOffer, OrphanVerdict,
-                 SignatureRequest, SignatureReply, quorum::Question, quorum::Answer, quorum::PreparesQuery,
-                 quorum::Prepares, quorum::Attest, quorum::Attested, quorum::AttestationQuery,
-                 quorum::AttestationReply, quorum::BallotWord, RecallQuery, RecallReply>;
+using Message = std::variant<ChainQuery, ChainReply, Fork, FragmentRequest, Fragment, KeepingQuery, Keeping,
+                             RosterDigest, BranchQuery, BranchReply, HoldingsQuery, Holdings, OrphanOffer,
+                             OrphanVerdict, SignatureRequest, SignatureReply, quorum::Question,
+                             quorum::Answer, quorum::PreparesQuery, quorum::Prepares, quorum::Attest,
+                             quorum::Attested, quorum::AttestationQuery, quorum::AttestationReply,
+                             quorum::BallotWord, RecallQuery, RecallReply, Echo, CutQuery, CutReply>;
 
 Bytes encode(const Message& message);
 // UNIMPLEMENTED for a kind that only a later release knows, which is no fault of the sender.

@@ -90,7 +90,8 @@ std::string alias_of(const std::string& name) {
 
 Consumers::Consumers(const Context& context, Outbox& outbox, Kept<&Memory::consumers> memory,
                      const Feed& feed, const Replicator& replicator, const Floors& floors,
-                     const Announcements& announcements, PeerCopies& copies, ChainOf chain_of)
+                     const Announcements& announcements, PeerCopies& copies, ChainOf chain_of,
+                     HeightOf ordered)
     : context_{context},
       outbox_{outbox},
       memory_{memory},
@@ -99,7 +100,8 @@ Consumers::Consumers(const Context& context, Outbox& outbox, Kept<&Memory::consu
       floors_{floors},
       announcements_{announcements},
       copies_{copies},
-      chain_of_{std::move(chain_of)} {
+      chain_of_{std::move(chain_of)},
+      ordered_{std::move(ordered)} {
   for (const std::uint32_t tag : std::exchange(memory_.change(kNever).lost, {}))
     memory_.change(kLongAgo).named[quorum::alias_of(tag)].in_doubt = all_streams();
 }

@@ -33,12 +33,13 @@ class Consumers {
   // Counts the changes. The first is what the disk held at the start.
   using Serial = std::uint64_t;
   using ChainOf = std::function<const quorum::Chain&(MemberId)>;
+  using HeightOf = std::function<std::uint64_t(MemberId)>;
 
   static constexpr std::size_t kCountMax = 64;
 
   Consumers(const Context& context, Outbox& outbox, Kept<&Memory::consumers> memory, const Feed& feed,
             const Replicator& replicator, const Floors& floors, const Announcements& announcements,
-            PeerCopies& copies, ChainOf chain_of);
+            PeerCopies& copies, ChainOf chain_of, HeightOf ordered);
 
   // Engine says what these answer. An enrolment is a commit that nobody waits for.
   absl::Status enrol(const std::string& name, const ledger::Cursor& cursor, Scope scope, Instant now);
@@ -79,6 +80,8 @@ class Consumers {
   void pass_over(MemberId origin, ledger::Sequence next) { overdue_[origin] = next; }
   // The first sequence that some consumer has not passed, or would not have after a crash.
   ledger::Sequence passed(MemberId origin) const;
+  // The one order reads every block, like a consumer inside the node. It needs those above this height.
+  std::uint64_t ordered(MemberId origin) const { return ordered_(origin); }
   // Each has passed `next`, or has lost its position and now names one as far, which the node has yet to
   // reach.
   bool are_beyond(MemberId origin, ledger::Sequence next) const;
@@ -135,6 +138,7 @@ class Consumers {
   const Announcements& announcements_;
   PeerCopies& copies_;
   ChainOf chain_of_;
+  HeightOf ordered_;
   std::map<std::string, Recent> recent_;
   std::deque<Change> unconfirmed_;
   MemberMap<ledger::Sequence> overdue_;  // by origin

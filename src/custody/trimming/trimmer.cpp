@@ -116,7 +116,7 @@ bool Trimmer::have_consumers_passed(MemberId origin, ledger::Sequence next) cons
 bool Trimmer::may_erase(MemberId origin, const ledger::Tip& last) const {
   return last.offset <= context_.archive.extent(origin).begin.offset ||
          (have_consumers_passed(origin, last.next_sequence) &&
-          last.height <= ages_.height_past_retention(origin));
+          last.height <= std::min(ages_.height_past_retention(origin), consumers_.ordered(origin)));
 }
 
 // All between `intact` and `until` must be damage.

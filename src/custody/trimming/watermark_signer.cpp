@@ -4,7 +4,8 @@ namespace tallyrun::custody {
 
 Goal WatermarkSigner::unneeded(MemberId origin) {
   const std::uint64_t ripe = std::max(ages_.height_past_retention(origin), tally_.reached(origin).ripe);
-  return {.next_sequence = consumers_.passed(origin), .height = std::min(checkpoints_.settled(origin), ripe)};
+  return {.next_sequence = consumers_.passed(origin),
+          .height = std::min({checkpoints_.settled(origin), ripe, consumers_.ordered(origin)})};
 }
 
 // A node that has erased a closed stream will fetch nothing of it, whichever history it has had.

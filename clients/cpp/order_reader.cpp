@@ -1,0 +1,42 @@
+#include "clients/cpp/order_reader.h"
+
+#include <thread>
+
+namespace tallyrun::client {
+
+OrderReader::~OrderReader() {
+  if (context_) context_->TryCancel();
+}
+
+absl::StatusOr<v1::ReadOrderResponse> OrderReader::next() {
+  for (v1::ReadOrderResponse response;;) {
+    if (!reader_) {
+      v1::ReadOrderRequest request;
+      request.set_after(after_.cut);
+      request.set_digest(after_.digest);
+      finish_reconnecting(*node_.channel());
+      context_ = std::make_unique<grpc::ClientContext>();
+      reader_ = v1::Order::Stub{node_.channel()}.Read(context_.get(), request);
+      runs_received_ = 0;
+    }
+    if (!reader_->Read(&response)) {
+      if (absl::Status end = ending_of(std::exchange(reader_, nullptr)->Finish());
+          !end.ok() && !is_passing(end))
+        return end;
+      std::this_thread::sleep_for(50ms);
+      continue;
+    }
+    // A new call begins at the beginning of the cut.
+    const int repeated = std::min(runs_returned_ - runs_received_, response.runs_size());
+    runs_received_ += response.runs_size();
+    runs_returned_ = std::max(runs_returned_, runs_received_);
+    response.mutable_runs()->DeleteSubrange(0, repeated);
+    if (!response.digest().empty()) {
+      after_ = {response.cut(), response.digest()};
+      runs_returned_ = runs_received_ = 0;
+    }
+    if (!response.runs().empty() || !response.digest().empty()) return response;
+  }
+}
+
+}  // namespace tallyrun::client

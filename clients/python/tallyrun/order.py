@@ -1,0 +1,51 @@
+"""Reads all streams in the network's one order. See order.proto."""
+
+import time
+from typing import Iterator, NamedTuple
+
+import grpc
+
+from .errors import CursorError, reason_of
+from .node import PASSING, RECONNECT_SECONDS, Cursor, Node, Position
+from .process import check_own, is_inherited, own
+from .subscriber import Batch, take_runs
+from .v1.order_pb2 import ReadOrderRequest
+
+
+class CutPart(NamedTuple):
+    cut: int
+    batches: list[Batch]
+    digest: bytes  # empty unless the cut ends with these batches
+
+
+def read_order(node: Node, after: int = 0, digest: bytes = b"") -> Iterator[CutPart]:
+    """Iterates for ever over the cuts after that one, across restarts of the node. A large cut has several parts.
+
+    Store a cut's number and digest with its effects, and go on from those. Raises CursorError if the network has no
+    order, the digest is of another history, or the next cut is trimmed.
+    """
+    runs_yielded = 0  # of the next cut, which a new call sends again
+    cursor: Cursor = {}
+    while True:
+        runs_received = 0
+        call = own(node.order.Read(ReadOrderRequest(after=after, digest=digest)))
+        try:
+            for response in call:
+                runs = response.runs[runs_yielded - runs_received:]
+                runs_received += len(response.runs)
+                runs_yielded = max(runs_yielded, runs_received)
+                if response.digest:
+                    after, digest, runs_yielded, runs_received = response.cut, response.digest, 0, 0
+                for run in runs:
+                    cursor.setdefault(run.origin, Position(run.first_sequence))
+                if runs or response.digest:
+                    yield CutPart(response.cut, take_runs(runs, cursor), response.digest)
+                check_own(call)
+        except grpc.RpcError as failure:
+            if (reason := reason_of(failure)) not in PASSING:
+                raise CursorError(reason, failure.details()) from None
+        finally:
+            if not is_inherited(call):
+                call.cancel()
+        time.sleep(RECONNECT_SECONDS)
+        node.reconnect()

@@ -1,0 +1,73 @@
+#include "custody/ordering/cut_fetcher.h"
+
+namespace tallyrun::custody {
+namespace {
+
+constexpr Subject kCuts{Subject::Kind::kCuts};
+constexpr std::size_t kPageBytesMax = 1 << 20;
+
+}  // namespace
+
+std::size_t CutFetcher::enough() const {
+  return std::min(context_.roster->weak_quorum(), context_.other_voters.size());
+}
+
+void CutFetcher::seek_recent_cut(Instant now) {
+  if (now < ask_at_) return;
+  ask_at_ = now + context_.periods.exchange() / 2;
+  if (now >= choose_at_ || query_.number <= log_.last()) {
+    std::vector<std::uint64_t> lasts;
+    for (const auto& [voter, reply] : std::exchange(replies_, {})) lasts.push_back(reply.last);
+    query_ = {quorum::reached_by(enough(), std::move(lasts))};
+    choose_at_ = now + 2 * context_.periods.exchange();
+  }
+  for (const MemberId voter : context_.other_voters) outbox_.send(voter, query_);
+}
+
+void CutFetcher::seek_page(const order::Milestone& end, Instant now) {
+  gap_end_ = end;
+  if (const std::optional<MemberId> peer = context_.random_live_peer(random_, now))
+    downloads_.fetch(kCuts, *peer, kPageBytesMax, now, end.number);
+}
+
+void CutFetcher::on_reply(MemberId voter, const CutReply& reply, Instant now) {
+  if (ask_at_ == kLongAgo || !context_.is_voter(voter) || reply.query != query_) return;
+  replies_[voter] = reply;
+  if (query_.number <= log_.last() || reply.page == ledger::Digest{}) return;
+  const auto agrees = [&](const auto& other) { return other.second.page == reply.page; };
+  if (std::cmp_less(std::ranges::count_if(replies_, agrees), enough())) return;
+  vouched_ = reply.page;
+  downloads_.fetch(kCuts, voter, kPageBytesMax, now, query_.number);
+}
+
+void CutFetcher::on_fetched(ByteView document) {
+  std::optional<order::Page> page = order::parse_page(context_.network, document);
+  if (page && ledger::sha256(document) == vouched_ && page->last.number > log_.last()) {
+    log_.skip_to(*page);
+    on_skipped_(page->last);
+  } else if (page && page->is_full() && page->milestones.back() == gap_end_) {
+    gap_end_.reset();
+    context_.run(
+        Executor::kReplicaUpkeep, [&log = log_, page = *std::move(page)] { return log.fill_gap(page); },
+        [this](const absl::Status& filed, Instant) {
+          if (filed.ok()) on_filled_();
+        });
+  }
+}
+
+void CutFetcher::on_query(MemberId peer, const CutQuery& query) {
+  const std::optional<order::Page> page = log_.page_at(query.number);
+  outbox_.send(peer, CutReply{query, log_.last(), page ? ledger::sha256(encode(*page)) : ledger::Digest{}});
+}
+
+void CutFetcher::on_request(MemberId peer, const FragmentRequest& request) {
+  if (!serving_.insert(peer).second) return;
+  context_.run(
+      Executor::kReads, [&log = log_, last = request.since] { return log.encoded_page(last); },
+      [this, peer, request](const Slice& page, Instant) {
+        serving_.erase(peer);
+        downloads_.serve(peer, request, request.since, page.view());
+      });
+}
+
+}  // namespace tallyrun::custody

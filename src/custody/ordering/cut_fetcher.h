@@ -1,0 +1,52 @@
+// Gets from peers the cuts that this node cannot work out, since it lacks their blocks.
+//
+// It goes on from a recent cut, for whose page a weak quorum of the voters gives one digest. Each earlier
+// page is proven by the one after it, so any member may supply that.
+#pragma once
+
+#include "custody/ordering/cut_log.h"
+#include "custody/talking/downloads.h"
+
+namespace tallyrun::custody {
+
+class CutFetcher {
+ public:
+  using OnSkipped = std::function<void(const order::Cut& cut)>;
+
+  CutFetcher(const Context& context, Outbox& outbox, Random& random, Downloads& downloads, CutLog& log,
+             OnSkipped on_skipped, std::function<void()> on_filled)
+      : context_{context},
+        outbox_{outbox},
+        random_{random},
+        downloads_{downloads},
+        log_{log},
+        on_skipped_{std::move(on_skipped)},
+        on_filled_{std::move(on_filled)} {}
+
+  void seek_recent_cut(Instant now);
+  void seek_page(const order::Milestone& end, Instant now);
+  void on_reply(MemberId voter, const CutReply& reply, Instant now);
+  void on_fetched(ByteView document);
+
+  void on_query(MemberId peer, const CutQuery& query);
+  void on_request(MemberId peer, const FragmentRequest& request);
+
+ private:
+  std::size_t enough() const;
+
+  const Context& context_;
+  Outbox& outbox_;
+  Random& random_;
+  Downloads& downloads_;
+  CutLog& log_;
+  const OnSkipped on_skipped_;
+  const std::function<void()> on_filled_;
+  std::map<MemberId, CutReply> replies_;
+  CutQuery query_;
+  Instant ask_at_ = kLongAgo, choose_at_ = kLongAgo;
+  std::optional<ledger::Digest> vouched_;
+  std::optional<order::Milestone> gap_end_;
+  std::set<MemberId> serving_;
+};
+
+}  // namespace tallyrun::custody

@@ -1,0 +1,233 @@
+// A file is called FIRST-LAST.cuts, by the numbers of its cuts.
+#include "custody/ordering/cut_log.h"
+
+#include <fmt/format.h>
+
+#include <cinttypes>
+
+#include "custody/keeping/orphan_files.h"
+
+namespace tallyrun::custody {
+namespace {
+
+constexpr std::string_view kRecord = "order";
+// Those of some seconds, so that voters can name the same one to a node that asks.
+constexpr std::size_t kLatestMax = 64;
+
+std::uint64_t first_of(const order::Page& page) { return page.milestones.front().number; }
+
+std::vector<order::Milestone> from(const order::Page& page, std::uint64_t number) {
+  return {page.milestones.begin() + static_cast<std::ptrdiff_t>(number - first_of(page)),
+          page.milestones.end()};
+}
+
+}  // namespace
+
+CutLog::CutLog(store::FileSystem& files, store::Archive& archive, const store::Settings& settings,
+               const ledger::NetworkId& network)
+    : files_{files},
+      archive_{archive},
+      directory_{settings.replica_directory + "/order"},
+      network_{network} {}
+
+order::Cut CutLog::open(const order::Cut& start) {
+  const std::optional<order::Page> page =
+      order::parse_page(network_, archive_.get(kRecord, store::Store::kReplicas).value_or(Bytes{}));
+  const std::lock_guard lock{mutex_};
+  const order::Page& open = unfiled_.emplace_back(page.value_or(order::Page::first(network_, start)));
+  for (const std::string& name : files_.list(directory_).value_or(std::vector<std::string>{})) {
+    std::uint64_t first = 0, last = 0;
+    // One that is newer than the record may be torn, and will be written again.
+    if (std::sscanf(name.c_str(), "%" SCNu64 "-%" SCNu64, &first, &last) == 2 && last <= first_of(open))
+      filed_[first] = last;
+  }
+  return stored_ = latest_.emplace_back(open.last);
+}
+
+void CutLog::append(const order::Cut& cut) {
+  {
+    const std::lock_guard lock{mutex_};
+    if (unfiled_.back().is_full()) unfiled_.push_back(unfiled_.back().next());
+    unfiled_.back().append(network_, cut);
+    latest_.push_back(cut);
+    if (latest_.size() > kLatestMax) latest_.pop_front();
+  }
+  wake_all();
+}
+
+void CutLog::skip_to(order::Page page) {
+  const std::lock_guard lock{mutex_};
+  if (first_of(page) == first_of(unfiled_.back()) || unfiled_.back().milestones.size() == 1)
+    unfiled_.pop_back();
+  latest_ = {page.last};
+  unfiled_.push_back(std::move(page));
+}
+
+std::uint64_t CutLog::last() const {
+  const std::lock_guard lock{mutex_};
+  return latest_.empty() ? 0 : latest_.back().number;
+}
+
+std::optional<order::Page> CutLog::page_at(std::uint64_t number) const {
+  const std::lock_guard lock{mutex_};
+  const auto cut = std::ranges::find(latest_, number, &order::Cut::number);
+  if (cut == latest_.end() || number <= first_of(unfiled_.back())) return std::nullopt;
+  order::Page page{unfiled_.back().milestones, *cut};
+  page.milestones.resize(number - first_of(page) + 1);
+  return page;
+}
+
+order::Height CutLog::stored(MemberId origin) const {
+  const std::lock_guard lock{mutex_};
+  return unfiled_.empty() ? UINT64_MAX : stored_.heights.of(origin);
+}
+
+absl::StatusOr<std::optional<order::Milestone>> CutLog::write() {
+  std::unique_lock lock{mutex_};
+  while (unfiled_.size() > 1) {
+    const order::Page closed = unfiled_.front();
+    lock.unlock();
+    TALLYRUN_TRY(file(closed));
+    lock.lock();
+    unfiled_.pop_front();
+  }
+  const order::Cut last = unfiled_.back().last;
+  const Bytes open = last != stored_ ? encode(unfiled_.back()) : Bytes{};
+  lock.unlock();
+  if (!open.empty()) TALLYRUN_TRY(archive_.put(kRecord, open, store::Store::kReplicas));
+  lock.lock();
+  stored_ = last;
+  lock.unlock();
+
+  TALLYRUN_TRY(remove_trimmed());
+  const std::optional<std::uint64_t> gap = last_gap();
+  const absl::StatusOr<order::Milestone> end = gap ? first_after(*gap) : absl::NotFoundError("no gap");
+  return end.ok() && !is_trimmed(end->batches) ? std::optional{*end} : std::nullopt;
+}
+
+absl::StatusOr<std::vector<order::Milestone>> CutLog::read(std::uint64_t number) {
+  std::unique_lock lock{mutex_};
+  if (unfiled_.empty() || number > unfiled_.back().last.number) return std::vector<order::Milestone>{};
+  for (const order::Page& page : unfiled_) {
+    if (first_of(page) <= number && (number < page.last.number || &page == &unfiled_.back()))
+      return from(page, number);
+  }
+  const auto later = filed_.upper_bound(number);
+  if (later != filed_.begin() && number < std::prev(later)->second) {
+    const Span span = *std::prev(later);
+    lock.unlock();
+    const absl::StatusOr<order::Page> page = read_page(span);
+    TALLYRUN_TRY(page);
+    return from(*page, number);
+  }
+  lock.unlock();
+  const absl::StatusOr<order::Milestone> next = first_after(number);
+  TALLYRUN_TRY(next);
+  if (is_trimmed(next->batches))
+    return absl::OutOfRangeError(fmt::format("the cuts before {} are trimmed", next->number));
+  return absl::UnavailableError(fmt::format("this node is fetching cut {}", number));
+}
+
+Slice CutLog::encoded_page(std::uint64_t last) const {
+  if (const std::optional<order::Page> page = page_at(last)) return Slice::adopt(encode(*page));
+  std::unique_lock lock{mutex_};
+  const auto later = filed_.lower_bound(last);
+  if (later == filed_.begin() || std::prev(later)->second != last) return {};
+  const std::string path = path_of(*std::prev(later));
+  lock.unlock();
+  return read_parcel(files_, path).value_or(Slice{});
+}
+
+void CutLog::wait(const Wake& wake, std::uint64_t after) {
+  const std::lock_guard lock{mutex_};
+  !latest_.empty() && latest_.back().number > after ? wake() : void(waiting_.insert(&wake));
+}
+
+void CutLog::cancel(const Wake& wake) {
+  const std::lock_guard lock{mutex_};
+  waiting_.erase(&wake);
+}
+
+void CutLog::wake_all() {
+  const std::lock_guard lock{mutex_};
+  for (const Wake* wake : std::exchange(waiting_, {})) (*wake)();
+}
+
+std::string CutLog::path_of(const Span& span) const {
+  return fmt::format("{}/{:020}-{:020}.cuts", directory_, span.first, span.second);
+}
+
+absl::StatusOr<order::Page> CutLog::read_page(const Span& span) {
+  const absl::StatusOr<Slice> bytes = read_parcel(files_, path_of(span));
+  if (!bytes.ok() && !absl::IsNotFound(bytes.status()))
+    return absl::UnavailableError(bytes.status().message());
+  std::optional<order::Page> page = order::parse_page(network_, bytes.value_or(Slice{}).view());
+  if (page && Span{first_of(*page), page->last.number} == span) return *std::move(page);
+  store::remove_if_there(files_, path_of(span)).IgnoreError();
+  const std::lock_guard lock{mutex_};
+  filed_.erase(span.first);
+  return absl::UnavailableError(path_of(span) + " is damaged");
+}
+
+// It takes the place of a shorter one, which was open when the log skipped.
+absl::Status CutLog::file(const order::Page& page) {
+  const Span span{first_of(page), page.last.number};
+  TALLYRUN_TRY(files_.make_directory(directory_));
+  TALLYRUN_TRY(write_synced(files_, path_of(span), encode(page)));
+  TALLYRUN_TRY(files_.sync_directory(directory_));
+  std::unique_lock lock{mutex_};
+  const Span replaced{span.first, std::exchange(filed_[span.first], span.second)};
+  lock.unlock();
+  oldest_end_.reset();
+  return replaced.second == 0 || replaced == span ? absl::OkStatus()
+                                                  : store::remove_if_there(files_, path_of(replaced));
+}
+
+absl::Status CutLog::remove_trimmed() {
+  while (!oldest_end_ || is_trimmed(*oldest_end_)) {
+    std::unique_lock lock{mutex_};
+    if (filed_.size() < 2) break;
+    const Span oldest = *filed_.begin(), second = *std::next(filed_.begin());
+    lock.unlock();
+    const absl::StatusOr<order::Page> next = read_page(second);
+    if (!next.ok() || !is_trimmed(oldest_end_.emplace(next->milestones.front().batches))) break;
+    lock.lock();
+    filed_.erase(oldest.first);
+    lock.unlock();
+    TALLYRUN_TRY(store::remove_if_there(files_, path_of(oldest)));
+  }
+  return absl::OkStatus();
+}
+
+// Where the first page after that cut begins.
+absl::StatusOr<order::Milestone> CutLog::first_after(std::uint64_t number) {
+  std::unique_lock lock{mutex_};
+  const auto later = filed_.upper_bound(number);
+  if (later == filed_.end()) {
+    const auto page = std::ranges::upper_bound(unfiled_, number, {}, first_of);
+    return (page != unfiled_.end() ? *page : unfiled_.back()).milestones.front();
+  }
+  const Span span = *later;
+  lock.unlock();
+  const absl::StatusOr<order::Page> page = read_page(span);
+  TALLYRUN_TRY(page);
+  return page->milestones.front();
+}
+
+// The last cut after which a reader could not go on.
+std::optional<std::uint64_t> CutLog::last_gap() const {
+  const std::lock_guard lock{mutex_};
+  std::uint64_t first = first_of(unfiled_.front());
+  for (auto span = filed_.rbegin(); span != filed_.rend() && span->second == first; ++span)
+    first = span->first;
+  return first > 0 ? std::optional{first - 1} : std::nullopt;
+}
+
+// Nobody can go on from such a cut.
+bool CutLog::is_trimmed(const order::Counts& batches) const {
+  return std::ranges::any_of(archive_.origins(), [&](MemberId origin) {
+    return archive_.extent(origin).begin.next_sequence > ledger::kFirstSequence + batches.of(origin);
+  });
+}
+
+}  // namespace tallyrun::custody

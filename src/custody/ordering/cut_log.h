@@ -1,0 +1,77 @@
+// The cuts that this node has found decided. Full pages are files in the replicas' folder `order`, and the
+// open one is the record of that name. The streams give the same cuts again, so no reader waits for a sync.
+//
+// A page that is missing or damaged is a gap, which a peer's page can fill: the page after it has the digest.
+// Every call may come from any thread.
+#pragma once
+
+#include <mutex>
+
+#include "order/page.h"
+#include "store/archive.h"
+
+namespace tallyrun::custody {
+
+class CutLog {
+ public:
+  using Wake = std::function<void()>;
+
+  CutLog(store::FileSystem& files, store::Archive& archive, const store::Settings& settings,
+         const ledger::NetworkId& network);
+
+  const ledger::NetworkId& network() const { return network_; }
+
+  // Once, on the engine's thread. It returns where the rule goes on: at the last stored cut, or else at
+  // `start`.
+  order::Cut open(const order::Cut& start);
+  void append(const order::Cut& cut);
+  // It goes on with the voters' open page, which ends at a later cut.
+  void skip_to(order::Page page);
+  std::uint64_t last() const;
+  // The page as it was when one of the latest cuts was its last.
+  std::optional<order::Page> page_at(std::uint64_t number) const;
+  // Of the last cut that would outlast a loss of power. Nothing above it may be trimmed.
+  order::Height stored(MemberId origin) const;
+
+  // These touch the disk. The first two take turns.
+
+  // Stores what is new, and removes the pages of trimmed cuts. It returns where the last gap ends.
+  absl::StatusOr<std::optional<order::Milestone>> write();
+  absl::Status fill_gap(const order::Page& page) { return file(page); }
+  // That cut and some after it, or none if it has yet to be decided or fetched. OUT_OF_RANGE: it is trimmed.
+  absl::StatusOr<std::vector<order::Milestone>> read(std::uint64_t number);
+  // The page that ends at that cut, for a peer. Empty if there is none.
+  Slice encoded_page(std::uint64_t last) const;
+
+  // It is called once, under a lock: with the next cut after that one, or else when readers are to try again.
+  void wait(const Wake& wake, std::uint64_t after);
+  void cancel(const Wake& wake);
+  void wake_all();
+
+ private:
+  // A page's first cut, and its last.
+  using Span = std::pair<const std::uint64_t, std::uint64_t>;
+
+  std::string path_of(const Span& span) const;
+  absl::StatusOr<order::Page> read_page(const Span& span);
+  absl::Status file(const order::Page& page);
+  absl::Status remove_trimmed();
+  absl::StatusOr<order::Milestone> first_after(std::uint64_t number);
+  std::optional<std::uint64_t> last_gap() const;
+  bool is_trimmed(const order::Counts& batches) const;
+
+  store::FileSystem& files_;
+  store::Archive& archive_;
+  const std::string directory_;
+  const ledger::NetworkId network_;
+  std::optional<order::Counts> oldest_end_;  // of the first file, for the writer alone
+
+  mutable std::mutex mutex_;
+  std::map<std::uint64_t, std::uint64_t> filed_;  // their spans
+  std::deque<order::Page> unfiled_;               // the last is open
+  std::deque<order::Cut> latest_;
+  order::Cut stored_;
+  std::set<const Wake*> waiting_;
+};
+
+}  // namespace tallyrun::custody

@@ -1,0 +1,67 @@
+#include "custody/ordering/order_reader.h"
+
+#include <fmt/format.h>
+
+#include "custody/delivering/cut_reader.h"
+
+namespace tallyrun::custody {
+
+absl::StatusOr<OrderedReading> OrderReader::read(std::size_t bytes) {
+  OrderedReading reading{.cut = after_.cut + 1};
+  absl::Status status = turns_.empty() ? begin_cut() : absl::OkStatus();
+  if (status.ok() && ahead_.empty()) {
+    log_.wait(wake_, after_.cut);
+    return reading;
+  }
+  if (status.ok()) status = read_turns(bytes, reading.runs);
+  if (status.ok() && turns_.empty()) {
+    after_ = {reading.cut, reading.digest.emplace(ahead_.front().digest)};
+    ahead_.pop_front();
+  }
+  if (!reading.empty()) return reading;
+  if (absl::IsOutOfRange(status) || absl::IsFailedPrecondition(status)) return status;
+  log_.wait(wake_, UINT64_MAX);  // no batch may be skipped
+  return reading;
+}
+
+absl::Status OrderReader::begin_cut() {
+  if (ahead_.empty()) {
+    const absl::StatusOr<std::vector<order::Milestone>> cuts = log_.read(after_.cut);
+    if (!cuts.ok() || cuts->empty()) return cuts.status();
+    if (after_.digest != ledger::Digest{} && after_.digest != cuts->front().digest)
+      return absl::FailedPreconditionError(fmt::format("cut {} comes from another history", after_.cut));
+    read_ = cuts->front().batches;
+    ahead_.assign(cuts->begin() + 1, cuts->end());
+    if (ahead_.empty()) return absl::OkStatus();
+  }
+  const order::Milestone& cut = ahead_.front();
+  const std::string seed = std::to_string(cut.number);
+  const CutRange range{.network = log_.network(), .seed = {seed.begin(), seed.end()}};
+  std::map<ledger::Digest, MemberId> ranking;
+  for (std::size_t index = 0; index < cut.batches.size(); ++index) {
+    const MemberId origin = member_at(index);
+    if (read_.of(origin) < cut.batches.of(origin)) ranking.emplace(range.rank_of(origin), origin);
+  }
+  for (const auto& [rank, origin] : ranking) turns_.push_back(origin);
+  return absl::OkStatus();
+}
+
+absl::Status OrderReader::read_turns(std::size_t bytes, std::vector<Run>& runs) {
+  for (std::size_t total = 0; !turns_.empty() && (runs.empty() || total < bytes);) {
+    const MemberId origin = turns_.front();
+    const ledger::Sequence next = ledger::kFirstSequence + read_.of(origin);
+    absl::StatusOr<std::vector<store::StoredBlock>> blocks = archive_.read_batches(origin, next, 1);
+    TALLYRUN_TRY(blocks);
+    if (blocks->empty()) return absl::UnavailableError("the copy does not reach that far");
+    const std::uint64_t through = ahead_.front().batches.of(origin);
+    const Run& run =
+        runs.emplace_back(run_of(std::move(blocks->front()), next, ledger::kFirstSequence + through));
+    read_.raise(origin, read_.of(origin) + run.batches.size());
+    total += run.block->bytes.size();
+    turns_.pop_front();
+    if (read_.of(origin) < through) turns_.push_back(origin);
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace tallyrun::custody

@@ -1,0 +1,76 @@
+// Runs the rule of `order` over this node's committed streams, logs its cuts, and saves what a voter has to
+// say. It does nothing until a roster turns the order on.
+#pragma once
+
+#include "custody/committing/commits.h"
+#include "custody/ordering/cut_fetcher.h"
+#include "custody/ordering/transcript.h"
+#include "custody/saving/saver.h"
+#include "order/voter.h"
+
+namespace tallyrun::custody {
+
+class Orderer {
+ public:
+  Orderer(const Context& context, Outbox& outbox, Random& random, Downloads& downloads, Saver& saver,
+          const Commits& commits, CutLog& log)
+      : context_{context},
+        outbox_{outbox},
+        saver_{saver},
+        commits_{commits},
+        log_{log},
+        fetcher_{
+            context, outbox, random, downloads, log, std::bind_front(&Orderer::on_skipped, this), [this] {
+              is_store_due_ = true;
+            }} {}
+
+  CutFetcher& fetcher() { return fetcher_; }
+
+  void follow_roster();
+  void on_stored(const Stored& stored);
+  void on_growth(MemberId origin, const ledger::Tip& end);
+  void on_echo(MemberId voter, const Echo& echo);
+  // A commit point has moved.
+  void wake() { has_news_ = true; }
+  // For the block that is being closed.
+  Bytes take_entry();
+
+  void poll(bool may_save, Instant now);
+  void tick(Instant now);
+  Instant next_deadline() const;
+
+ private:
+  struct Running {
+    Running(const Context& context, const order::Cut& start, std::function<void()> on_read)
+        : rule{start},
+          voter{std::in_place, context.self, rule},
+          transcript{context, rule, std::move(on_read)} {}
+
+    order::Rule rule;
+    std::optional<order::Voter> voter;  // made anew with the rule
+    Transcript transcript;
+  };
+
+  void on_skipped(const order::Cut& cut);
+  bool lacks_blocks() const;
+  void decide();
+  void vote(Instant now);
+  void send_echo();
+  void store_cuts(Instant now);
+
+  const Context& context_;
+  Outbox& outbox_;
+  Saver& saver_;
+  const Commits& commits_;
+  CutLog& log_;
+  CutFetcher fetcher_;
+  std::optional<Running> running_;
+  bool has_news_ = false;
+  Instant polled_at_ = kLongAgo;
+  order::Entry unsaved_;
+  Instant save_at_ = kNever;
+  bool may_save_ = false, is_store_due_ = false;
+  Instant store_at_ = kLongAgo;  // kNever while a write is under way
+};
+
+}  // namespace tallyrun::custody

@@ -1,0 +1,68 @@
+#include "custody/ordering/transcript.h"
+
+namespace tallyrun::custody {
+namespace {
+
+constexpr std::size_t kNotesMax = 16 << 10, kNotesOfEachMin = 32;
+constexpr std::size_t kReadsMax = 4, kReadBytes = 1 << 20;
+// Only a liar's is larger, and the rule ignores it everywhere.
+constexpr std::size_t kEntryBytesMax = 48 << 10;
+
+}  // namespace
+
+void Transcript::on_stored(const Stored& stored) {
+  const MemberId origin = stored.blocks.front().seal.origin;
+  std::deque<Note>& notes = notes_[origin];
+  if (!notes.empty() && notes.back().height + 1 != stored.blocks.front().tip.height) notes.clear();
+  for (ledger::Sequence next = stored.first_sequence; const auto& [tip, seal] : stored.blocks) {
+    const auto entry = stored.entries.find(tip.height);
+    notes.push_back({tip.height, tip.next_sequence - std::exchange(next, tip.next_sequence),
+                     entry != stored.entries.end() ? entry->second : Bytes{}});
+  }
+  while (notes.size() > std::max(kNotesOfEachMin, kNotesMax / context_.id_limit)) notes.pop_front();
+}
+
+void Transcript::on_growth(MemberId origin, const ledger::Tip& end) {
+  std::erase_if(notes_[origin], [&](const Note& note) { return note.height > end.height; });
+}
+
+void Transcript::follow(MemberId origin, const ledger::Tip& committed) {
+  std::deque<Note>& notes = notes_[origin];
+  const auto next = [&] { return rule_.committed().of(origin) + 1; };
+  for (; !notes.empty() && notes.front().height <= std::min(next(), committed.height); notes.pop_front())
+    give(origin, notes.front());
+  if (next() <= committed.height && reading_.size() < kReadsMax && !unreadable_.contains(origin) &&
+      reading_.insert(origin).second)
+    read(origin, committed.height);
+}
+
+void Transcript::give(MemberId origin, const Note& note) {
+  if (note.height != rule_.committed().of(origin) + 1) return;
+  const std::optional<order::Entry> entry =
+      note.entry.size() <= kEntryBytesMax ? order::parse_entry(note.entry) : std::nullopt;
+  rule_.on_block(origin, note.batches, entry.value_or(order::Entry{}));
+}
+
+void Transcript::read(MemberId origin, order::Height through) {
+  context_.run(
+      context_.reads_of(origin),
+      [&archive = context_.archive, origin, height = rule_.committed().of(origin) + 1, through]() mutable {
+        std::vector<Note> notes;
+        for (std::size_t bytes = 0; bytes < kReadBytes && height <= through; ++height) {
+          const absl::StatusOr<store::StoredBlock> block = archive.read_block(origin, height);
+          if (!block.ok()) break;
+          const ByteView entry = block->entry.view();
+          notes.push_back({height, block->batches.size(), {entry.begin(), entry.end()}});
+          bytes += block->bytes.size();
+        }
+        return notes;
+      },
+      [this, origin](const std::vector<Note>& notes, Instant) {
+        reading_.erase(origin);
+        if (notes.empty()) unreadable_.insert(origin);
+        for (const Note& note : notes) give(origin, note);
+        on_read_();
+      });
+}
+
+}  // namespace tallyrun::custody

@@ -1,0 +1,38 @@
+// Gives the rule each committed block of every stream, in its order. It notes the blocks as they are stored,
+// so the disk is read only after a start, or where very much has stayed uncommitted.
+#pragma once
+
+#include "custody/state/context.h"
+#include "custody/state/sealed_tip.h"
+#include "order/rule.h"
+
+namespace tallyrun::custody {
+
+class Transcript {
+ public:
+  Transcript(const Context& context, order::Rule& rule, std::function<void()> on_read)
+      : context_{context}, rule_{rule}, on_read_{std::move(on_read)} {}
+
+  void on_stored(const Stored& stored);
+  void on_growth(MemberId origin, const ledger::Tip& end);
+  void follow(MemberId origin, const ledger::Tip& committed);
+  void tick() { unreadable_.clear(); }
+
+ private:
+  struct Note {
+    order::Height height = 0;
+    std::uint64_t batches = 0;
+    Bytes entry;
+  };
+
+  void give(MemberId origin, const Note& note);
+  void read(MemberId origin, order::Height through);
+
+  const Context& context_;
+  order::Rule& rule_;
+  const std::function<void()> on_read_;
+  MemberMap<std::deque<Note>> notes_;  // of blocks in a row, up to the copy's end
+  std::set<MemberId> reading_, unreadable_;
+};
+
+}  // namespace tallyrun::custody

@@ -1,0 +1,80 @@
+//     page   = number batches digest:32 count batches* heights slot rota count stance* checksum:32
+//     stance = member entered:slot accepted:slot proposed:slot
+//
+// Later counts of batches are what they add to those before. The checksum is the SHA-256 of the rest.
+#include "order/page.h"
+
+#include "base/check.h"
+
+namespace tallyrun::order {
+namespace {
+
+// The open page is written whole every second, at about a byte for each count.
+constexpr std::size_t kCountsMax = 32 << 10, kMilestonesMax = 1024;
+
+}  // namespace
+
+Milestone Milestone::next(const ledger::NetworkId& network, const Counts& later) const {
+  Bytes bytes;
+  Writer out{bytes};
+  write_heights(out, later);
+  return {number + 1, later, ledger::Hasher{"tallyrun cut v1", network}.bytes(digest).bytes(bytes).finish()};
+}
+
+Page Page::first(const ledger::NetworkId& network, const Cut& start) {
+  return {{{start.number, start.batches, Milestone{}.next(network, start.batches).digest}}, start};
+}
+
+void Page::append(const ledger::NetworkId& network, const Cut& cut) {
+  TALLYRUN_CHECK(cut.number == last.number + 1);
+  milestones.push_back(milestones.back().next(network, cut.batches));
+  last = cut;
+}
+
+bool Page::is_full() const {
+  return milestones.size() > kMilestonesMax ||
+         (milestones.size() - 1) * milestones.back().batches.size() >= kCountsMax;
+}
+
+Bytes encode(const Page& page) {
+  Bytes bytes;
+  Writer out{bytes};
+  out.varint(page.milestones.front().number);
+  write_heights(out, page.milestones.front().batches);
+  out.bytes(page.milestones.front().digest);
+  out.varint(page.milestones.size() - 1);
+  for (std::size_t index = 1; index < page.milestones.size(); ++index)
+    write_heights(out, page.milestones[index].batches, page.milestones[index - 1].batches);
+  write_heights(out, page.last.heights);
+  write_slot(out, page.last.slot);
+  write_rota(out, page.last.rota);
+  out.varint(page.last.stances.size());
+  for (const auto& [member, stance] : page.last.stances) {
+    out.varint(index_of(member));
+    for (const Slot& slot : {Slot{stance.entered}, stance.accepted, stance.proposed}) write_slot(out, slot);
+  }
+  out.bytes(ledger::sha256(bytes));
+  return bytes;
+}
+
+std::optional<Page> parse_page(const ledger::NetworkId& network, ByteView bytes) {
+  if (bytes.size() < sizeof(ledger::Digest)) return std::nullopt;
+  const ByteView body = bytes.first(bytes.size() - sizeof(ledger::Digest));
+  if (!std::ranges::equal(ledger::sha256(body), bytes.subspan(body.size()))) return std::nullopt;
+  Reader in{body};
+  Page page{{{in.varint(INT64_MAX), read_heights(in), in.array<sizeof(ledger::Digest)>()}}};
+  for (auto left = in.varint(kMilestonesMax); left > 0 && in.ok(); --left) {
+    const Milestone& before = page.milestones.back();
+    page.milestones.push_back(before.next(network, read_heights(in, before.batches)));
+  }
+  page.last = {page.milestones.back().number, read_heights(in), page.milestones.back().batches, read_slot(in),
+               read_rota(in)};
+  for (auto left = in.varint(UINT16_MAX); left > 0 && in.ok(); --left) {
+    const MemberId member = member_at(in.varint(UINT16_MAX));
+    page.last.stances[member] = {read_slot(in).term, read_slot(in), read_slot(in)};
+  }
+  if (!in.done()) return std::nullopt;
+  return page;
+}
+
+}  // namespace tallyrun::order

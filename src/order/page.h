@@ -1,0 +1,34 @@
+// A stretch of the order as a node stores it: some cuts in a row, and all that the rule needs to go on after
+// the last. Every member ends its pages at the same cuts.
+#pragma once
+
+#include "order/rule.h"
+
+namespace tallyrun::order {
+
+// All that a reader needs of a cut.
+struct Milestone {
+  std::uint64_t number = 0;
+  Counts batches;
+  ledger::Digest digest{};  // of those, and of the digest before
+
+  Milestone next(const ledger::NetworkId& network, const Counts& later) const;
+  bool operator==(const Milestone&) const = default;
+};
+
+struct Page {
+  std::vector<Milestone> milestones;  // the first is the last of the page before
+  Cut last;
+
+  static Page first(const ledger::NetworkId& network, const Cut& start);
+  Page next() const { return {{milestones.back()}, last}; }
+  void append(const ledger::NetworkId& network, const Cut& cut);
+  bool is_full() const;
+  bool operator==(const Page&) const = default;
+};
+
+Bytes encode(const Page& page);
+// Nothing if it is damaged.
+std::optional<Page> parse_page(const ledger::NetworkId& network, ByteView bytes);
+
+}  // namespace tallyrun::order
