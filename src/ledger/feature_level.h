@@ -13,9 +13,10 @@ inline constexpr FeatureLevel kLevelOfTaggedRosters = 1;  // quorum share, keepe
 inline constexpr FeatureLevel kLevelOfTrimNotes =
     2;  // an archive must show why it lacks a stream's beginning
 inline constexpr FeatureLevel kLevelOfLongestLag = 3;
+inline constexpr FeatureLevel kLevelOfOrder = 4;  // entries in blocks, and the log of cuts
 
 // The highest that this program has, and that of a new network.
-inline constexpr FeatureLevel kFeatureLevel = kLevelOfLongestLag;
+inline constexpr FeatureLevel kFeatureLevel = kLevelOfOrder;
 
 // UNIMPLEMENTED if this program lacks it.
 absl::Status check_feature_level(std::uint64_t level);

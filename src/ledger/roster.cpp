@@ -110,6 +110,8 @@ std::optional<RosterFlaw> flaw_of_level(const Roster& roster) {
   };
   if (roster.has_longest_lag() && roster.feature_level < kLevelOfLongestLag)
     return RosterFlaw{nullptr, needs_level("a longest lag", kLevelOfLongestLag)};
+  if (roster.order_from && roster.feature_level < kLevelOfOrder)
+    return RosterFlaw{nullptr, needs_level("the order", kLevelOfOrder)};
   if (roster.feature_level >= kLevelOfTaggedRosters) return std::nullopt;
   if (roster.quorum_share != QuorumShare{}) return RosterFlaw{nullptr, needs_level("another quorum share")};
   if (roster.keepers != kKeepersMin) return RosterFlaw{nullptr, needs_level("another number of keepers")};
