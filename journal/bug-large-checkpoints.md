@@ -62,12 +62,12 @@ A state kept a producer's runs as pairs of 64 bits, in a vector that doubled at 
 
 **Cost.** A number that does not follow the producer's highest has up to 256 runs decoded and encoded again.
 
-## What is left
+## True numbers lay outside the limit
 
-True numbers still lie outside the limit, in a stream's state and in its floors, and a hostile origin can sign as many as its own producers could have. `KnownIssueOfManyProducers.…` shows it.
+They are in a stream's state and in its floors, and a hostile origin could sign as many as its own producers could have.
 To refuse them would stop a valid stream. They would have to be kept on the disk, where every block's check would look them up. That was not built.
 
-No cheaper way closes it:
+No cheaper way than [a budget](#a-budget-of-gaps) closes it:
 
 | option | |
 | --- | --- |
@@ -78,13 +78,25 @@ No cheaper way closes it:
 
 No call of the API adds a producer. That takes the governors, so they can bound it.
 
-### A design that would close it
+## A budget of gaps
 
-It is not built. Charging the numbers to the limit only shrinks the queues, and bounds nothing. So a stream needs a budget that every member applies alike.
+Built in 0.6.0, under feature level 4. Charging the numbers to the limit only shrinks the queues, and bounds nothing. So a stream has a budget that every member applies alike.
 
-1. The roster states how many runs all producers of one member may have together, and how many producers it may have. `roster propose` checks that their worst case fits the least memory limit.
-2. When a batch passes that budget, the producer with the most runs forgets its lowest, as one does today at its 257th. Ties go to the lowest id. `numbers_digest` already covers the result.
-3. A checkpoint is then no larger than the budget allows, so a larger one is refused before it is fetched.
+1. The roster says how many gaps all producers of one member may have together. By default the members share 2^18, but each has at least 512.
+2. An origin whose block would pass that says in the block how many runs each producer keeps: the most that fit. A producer with few gaps loses none.
+3. A block that leaves more is not valid. So a checkpoint has a bound too, and a larger one is refused before it is fetched.
 
-A block names its roster, so each member knows from which block on the rule holds. It therefore needs a feature level, but no joint restart, and no change of the wire or the disk now.
-The price is that a retry of an old number is answered as forgotten sooner, where thousands of a member's producers leave gaps.
+The first design had every member drop runs by the roster's rule, with no change of the block. But a node also goes through blocks long after it has checked them, and perhaps with an older roster, as after a lost disk.
+An origin that did so would sign a wrong digest next, and stop its own stream. With one byte in the block, the numbers follow from the blocks alone. A block within the budget is as it was.
+
+**Sizes,** counted and not measured. A gap takes at most 20 bytes, usually two, and a node holds about twelve copies of a stream's numbers besides the noted checkpoints, which have their own bound.
+With 5,000 producers among sixty members, one checkpoint could have 25.7 MB, and now 0.28 MB. The gaps of a hostile third take some 20 MB in all, up to 512 members.
+
+**Tests.** `GapBudget.…`, `Validity.GapsThatWereLeft…` and `LargeFloor.BeyondTheBudget…`.
+
+**Cost.** Among sixty, where more than sixteen producers of one member each leave 256 gaps, their late batches are `overtaken` sooner, and their orphans set aside sooner. The governors can raise the budget.
+
+## What is left
+
+Each producer still has its highest run, and its entry in the roster: by the same count up to 0.8 kB. The first design also limited the producers. Revoked ones stay in the roster, so a network would reach that limit for good.
+A member that is hostile when the level rises can go on naming an older roster, and keep the old bound for the producers that it had then.

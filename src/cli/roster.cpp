@@ -30,6 +30,7 @@ struct Options : Naming {
   ledger::FeatureLevel feature_level = 0;
   std::string quorum_share;
   std::string lag_time = "0 s", lag_size = "0 B";
+  std::uint32_t gaps = 0;
   std::optional<double> weight;
   std::optional<std::string> key;
   Duration retention{};
@@ -115,6 +116,11 @@ absl::Status set_longest_lag(Roster& roster, const Options& options) {
   if (!bytes) return absl::InvalidArgumentError(R"(--size must be a size with its unit, such as "20 TB")");
   roster.longest_lag = std::chrono::ceil<std::chrono::milliseconds>(*time);
   roster.longest_lag_bytes = *bytes;
+  return absl::OkStatus();
+}
+
+absl::Status set_gaps(Roster& roster, const Options& options) {
+  roster.gaps_max = options.gaps;
   return absl::OkStatus();
 }
 
@@ -335,6 +341,12 @@ void add_roster(Commands& commands) {
     command.add_option("--time", options.lag_time, R"(Such as "72 h"; default: no bound)");
     command.add_option("--size", options.lag_size,
                        R"(Of all streams together, such as "20 TB"; default: no bound)");
+  }
+  {
+    auto [command, options] =
+        offer("set-gaps", "Bound the gaps that are remembered in the numbers of each member's producers",
+              edit<set_gaps>);
+    command.add_option("COUNT", options.gaps, "Of all its producers together; 0 for the default")->required();
   }
   {
     auto [command, options] = offer(

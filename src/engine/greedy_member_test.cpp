@@ -1,9 +1,9 @@
 // Whatever a member makes a node hold or do is charged to it, until it is freed or done. Here m4 sends each
 // kind as fast as it likes, while the workers of m0 stand still.
-#include "base/known_issue.h"
 #include "custody/delivering/checks.h"
 #include "custody/talking/downloads.h"
 #include "engine/test_hostile_origin.h"
+#include "ledger/gap_budget.h"
 #include "multicast/wire/report.h"
 
 namespace tallyrun::engine {
@@ -356,10 +356,10 @@ class LargeFloor : public GreedyHolder {
     return large_checkpoint(context.network, kOrigin, bytes, signer);
   }
   // As often as it takes an honest holder.
-  Bytes offer(ByteView document) {
+  Bytes offer(ByteView document, std::size_t size_max = 100 * kFloorBytes) {
     const custody::Subject subject{custody::Subject::Kind::kCheckpoint, kOrigin};
     for (sendings = 1; sendings <= 2; ++sendings) {
-      downloads.fetch(subject, kLiar, 100 * kFloorBytes, network.now);
+      downloads.fetch(subject, kLiar, size_max, network.now);
       if (auto whole = send_document(downloads, subject, kLiar, document, network.now)) return *whole;
     }
     return {};
@@ -409,11 +409,17 @@ TEST_F(LargeFloor, ThatIsPaddedCannotHoldOffTheTrueOneForEver) {
   EXPECT_TRUE(is_whole);
 }
 
-using KnownIssueOfManyProducers = LargeFloor;
-
-TEST_F(KnownIssueOfManyProducers, TheirNumbersStayWithinTheMemoryLimit) {
-  const Bytes held = offer(encode(floor_by(kOrigin)));
-  EXPECTED_TO_FAIL(EXPECT_LE(held.size(), context.settings.memory_bytes));
+TEST_F(LargeFloor, BeyondTheBudgetOfGapsIsNotHeldThoughItsOriginHasSignedIt) {
+  ledger::Roster roster = *network.roster;
+  for (std::uint32_t id = 1; id < 5000; ++id)
+    roster.members[index_of(kOrigin)].producers.push_back({.id = ledger::ProducerId{id}});
+  const auto held_under = [&](ledger::FeatureLevel level) {
+    roster.feature_level = level;
+    return offer(encode(floor_by(kOrigin)), numbers_bytes_max(roster, kOrigin, 0)).size();
+  };
+  EXPECT_GT(held_under(ledger::kLevelOfGapBudget - 1), context.settings.memory_bytes);
+  EXPECT_EQ(held_under(ledger::kLevelOfGapBudget), 0);
+  EXPECT_LE(numbers_bytes_max(roster, kOrigin, 0), context.settings.memory_bytes);
 }
 
 // Much of a note repeats what its recipient has chosen, and one that fitted no datagram would end its writer.

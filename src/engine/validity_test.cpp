@@ -314,5 +314,63 @@ TEST_F(Validity, AnOriginFillsOnlyGapsThatEveryMemberRemembers) {
   EXPECT_TRUE(network.run_until_read(kHonest, kStolen, {"just in time"}, {last}));
 }
 
+class GapBudget : public Validity {
+ protected:
+  GapBudget() {
+    next.gaps_max = 4;
+    next.retention = 1s;
+    network.found(next);
+    network.start_all();
+  }
+};
+
+TEST_F(GapBudget, CannotBePassedByAThief) {
+  save_with_gaps(1, 5);
+  forge({batch(11, "one too many")});
+  expect_refused("keeps 5 gaps");
+}
+
+// m0 runs on, m1 restarts, m2 begins from a checkpoint, and the origin reads its log again.
+TEST_F(GapBudget, IsAppliedAlikeByAllWhoHaveComeToAStreamInAnyWay) {
+  for (std::size_t member = 0; member <= kStolen; ++member)
+    apply(member, member == 0 ? add_second_producer() : network[0].roster());
+  ASSERT_TRUE(network.run_until_serving(kStolen));
+  for (const std::uint64_t number : {1, 3}) save(second_producers(number, "few"));
+  save_with_gaps(1, 10);
+  ASSERT_TRUE(network.run_until_trimmed(0, kStolen, 13));
+  save_with_gaps(21, 2);
+  restart(1);
+  network.wipe(2);
+  network.start(2);
+  restart(kStolen);
+  ASSERT_TRUE(network.run_until_serving(kStolen));
+
+  EXPECT_EQ(network.save(kStolen, 23, "gap").sequence, 14) << "a retry still gets its receipt";
+  EXPECT_NE(network.refusal(kStolen, batch(14, "late")), std::nullopt);
+  save(second_producers(2, "kept for the one with few"));
+  save(batch(18, "kept"));
+  save_with_gaps(25, 3);
+  for (const std::size_t member : kHonest) {
+    ASSERT_TRUE(network.run_until_trimmed(member, kStolen, 20)) << member;
+    const ledger::Checkpoint end = network[member].checkpoint(kOrigin, true).value();
+    EXPECT_EQ(ledger::SavedNumbers::parse(end.producers).value().gaps(), 4) << member;
+  }
+}
+
+TEST_F(Validity, GapsThatWereLeftBeforeTheLevelRoseAreForgottenWithTheNextBlock) {
+  next.feature_level = ledger::kLevelOfGapBudget - 1;
+  network.found(next);
+  network.start_all();
+  save_with_gaps(1, 10);
+  next.feature_level = ledger::kLevelOfGapBudget;
+  next.gaps_max = 4;
+  apply(kStolen, network.enact(next));
+  ASSERT_TRUE(network.run_until_serving(kStolen));
+  save(batch(20, "next"));
+  EXPECT_EQ(network.refusal(kStolen, batch(2, "late")), Reason::kOvertaken);
+  save(batch(12, "in time"));
+  EXPECT_TRUE(network.run_until_read(kHonest, kStolen, {"next", "in time"}, {11}));
+}
+
 }  // namespace
 }  // namespace tallyrun::engine

@@ -1,5 +1,5 @@
 //     block = length:u32 origin incarnation height first_sequence batch_count previous:32 terms stamp?
-//             epoch? entry? batch* signature:64
+//             runs_kept:u8? epoch? entry? batch* signature:64
 //     terms = roster_version numbers:32
 //     stamp = time (latest - time)
 //     epoch = proof_length proof
@@ -18,13 +18,14 @@ namespace {
 
 constexpr std::size_t kBatchBytesMin = 3 + sizeof(Signature);
 constexpr std::string_view kContentDomain = "tallyrun block v1";
-constexpr std::uint32_t kHasStamp = 1 << 16, kOpensEpoch = 1 << 17, kHasEntry = 1 << 18;
+constexpr std::uint32_t kHasStamp = 1 << 16, kOpensEpoch = 1 << 17, kHasEntry = 1 << 18, kForgets = 1 << 19;
 constexpr std::uint64_t kMillisecondsMax = (std::uint64_t{1} << 49) - 1;  // seven bytes
 
 void write_header(Writer& writer, const BlockHeader& header) {
   const bool has_stamp = header.stamp != Stamp{};
   writer.varint(index_of(header.origin) | (has_stamp ? kHasStamp : 0) |
-                (header.opens_epoch ? kOpensEpoch : 0) | (header.has_entry ? kHasEntry : 0));
+                (header.opens_epoch ? kOpensEpoch : 0) | (header.has_entry ? kHasEntry : 0) |
+                (header.runs_kept > 0 ? kForgets : 0));
   writer.varint(header.incarnation);
   writer.varint(header.height);
   writer.varint(header.first_sequence);
@@ -32,9 +33,11 @@ void write_header(Writer& writer, const BlockHeader& header) {
   writer.bytes(header.previous);
   writer.varint(header.terms.roster_version);
   writer.bytes(header.terms.numbers);
-  if (!has_stamp) return;
-  writer.varint(milliseconds_of(header.stamp.time));
-  writer.varint((header.stamp.latest - header.stamp.time).count());
+  if (has_stamp) {
+    writer.varint(milliseconds_of(header.stamp.time));
+    writer.varint((header.stamp.latest - header.stamp.time).count());
+  }
+  if (header.runs_kept > 0) writer.fixed(header.runs_kept);
 }
 
 Stamp read_stamp(Reader& reader) {
@@ -42,8 +45,16 @@ Stamp read_stamp(Reader& reader) {
   return {wall_time(time), wall_time(time + reader.varint(kMillisecondsMax - time))};
 }
 
+// An earlier release cannot read the flag, so it must never stand for nothing.
+std::uint8_t read_runs_kept(Reader& reader) {
+  const auto count = reader.fixed<std::uint8_t>();
+  if (count == 0) reader.fail();
+  return count;
+}
+
 BlockHeader read_header(Reader& reader) {
-  const std::uint64_t flagged_origin = reader.varint(UINT16_MAX | kHasStamp | kOpensEpoch | kHasEntry);
+  const std::uint64_t flagged_origin =
+      reader.varint(UINT16_MAX | kHasStamp | kOpensEpoch | kHasEntry | kForgets);
   return {.origin = member_at(flagged_origin & UINT16_MAX),
           .incarnation = reader.varint(),
           .height = reader.varint(INT64_MAX),
@@ -53,7 +64,8 @@ BlockHeader read_header(Reader& reader) {
           .terms = {reader.varint(INT64_MAX), reader.array<sizeof(Digest)>()},
           .stamp = (flagged_origin & kHasStamp) != 0 ? read_stamp(reader) : Stamp{},
           .opens_epoch = (flagged_origin & kOpensEpoch) != 0,
-          .has_entry = (flagged_origin & kHasEntry) != 0};
+          .has_entry = (flagged_origin & kHasEntry) != 0,
+          .runs_kept = (flagged_origin & kForgets) != 0 ? read_runs_kept(reader) : std::uint8_t{0}};
 }
 
 void write_batch(Writer& writer, const Batch& batch) {
@@ -179,7 +191,8 @@ HashedBlock hash_block(const NetworkId& network, Block block) {
 }
 
 HashedBlock seal_block(const Author& author, const Tip& tip, std::span<const HashedBatch> batches,
-                       const SigningKey& key, const Terms& terms, ByteView epoch_proof, ByteView entry) {
+                       const SigningKey& key, const Terms& terms, ByteView epoch_proof, ByteView entry,
+                       std::uint8_t runs_kept) {
   const auto bytes = std::make_shared<Bytes>(encode({.origin = author.origin,
                                                      .incarnation = author.incarnation,
                                                      .height = tip.height + 1,
@@ -189,7 +202,8 @@ HashedBlock seal_block(const Author& author, const Tip& tip, std::span<const Has
                                                      .terms = terms,
                                                      .stamp = author.stamp,
                                                      .opens_epoch = !epoch_proof.empty(),
-                                                     .has_entry = !entry.empty()},
+                                                     .has_entry = !entry.empty(),
+                                                     .runs_kept = runs_kept},
                                                     epoch_proof, entry, batches));
   absl::StatusOr<Block> parsed = parse_block({bytes, *bytes});
   TALLYRUN_CHECK(parsed.ok());

@@ -50,6 +50,7 @@ struct BlockHeader {
   Stamp stamp;
   bool opens_epoch = false;
   bool has_entry = false;
+  std::uint8_t runs_kept = 0;  // by each producer after this block, unless zero: see gap_budget.h
 
   Sequence next_sequence() const { return first_sequence + batch_count; }
   bool follows(const Tip& tip) const {
@@ -99,6 +100,6 @@ struct Author {
 // The block that follows `tip`. Copies each payload once, and hashes none.
 HashedBlock seal_block(const Author& author, const Tip& tip, std::span<const HashedBatch> batches,
                        const SigningKey& key, const Terms& terms = {}, ByteView epoch_proof = {},
-                       ByteView entry = {});
+                       ByteView entry = {}, std::uint8_t runs_kept = 0);
 
 }  // namespace tallyrun::ledger

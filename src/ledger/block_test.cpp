@@ -54,6 +54,12 @@ TEST(Block, ChangesItsHashWithAnyBitEvenOfItsSignature) {
   }
 }
 
+TEST(Block, ThatForgetsNumbersSaysSoAlsoInItsOutline) {
+  const HashedBlock sealed = seal_block(kAuthor, {}, std::array{batch_of("pay")}, kKey, {}, {}, {}, 200);
+  EXPECT_EQ(parse_block(sealed.bytes).value().header.runs_kept, 200);
+  EXPECT_EQ(parse_outline(kAuthor.network, outline_of(sealed)).value().hash, sealed.hash);
+}
+
 TEST(Block, IsNotValidInAnotherNetwork) { EXPECT_FALSE(hash_block({9}, block_after({})).signed_by(kKeys)); }
 
 TEST(Block, WithoutBatchesKeepsTheSequenceAndTheMark) {

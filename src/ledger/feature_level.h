@@ -14,6 +14,7 @@ inline constexpr FeatureLevel kLevelOfTrimNotes =
     2;  // an archive must show why it lacks a stream's beginning
 inline constexpr FeatureLevel kLevelOfLongestLag = 3;
 inline constexpr FeatureLevel kLevelOfOrder = 4;  // entries in blocks, and the log of cuts
+inline constexpr FeatureLevel kLevelOfGapBudget = 4;
 
 // The highest that this program has, and that of a new network.
 inline constexpr FeatureLevel kFeatureLevel = kLevelOfOrder;

@@ -112,6 +112,8 @@ std::optional<RosterFlaw> flaw_of_level(const Roster& roster) {
     return RosterFlaw{nullptr, needs_level("a longest lag", kLevelOfLongestLag)};
   if (roster.order_from && roster.feature_level < kLevelOfOrder)
     return RosterFlaw{nullptr, needs_level("the order", kLevelOfOrder)};
+  if (roster.gaps_max > 0 && roster.feature_level < kLevelOfGapBudget)
+    return RosterFlaw{nullptr, needs_level("a bound on gaps", kLevelOfGapBudget)};
   if (roster.feature_level >= kLevelOfTaggedRosters) return std::nullopt;
   if (roster.quorum_share != QuorumShare{}) return RosterFlaw{nullptr, needs_level("another quorum share")};
   if (roster.keepers != kKeepersMin) return RosterFlaw{nullptr, needs_level("another number of keepers")};

@@ -164,6 +164,8 @@ struct Roster {
   // bytes than these, of all streams together. Zero is no limit.
   Duration longest_lag{};
   std::uint64_t longest_lag_bytes = 0;
+  // Of each member's producers together. Zero is the default: see gap_budget.h.
+  std::uint32_t gaps_max = 0;
   // By origin, where the one order of all streams begins. Nothing if the network has none.
   std::optional<std::vector<OrderStart>> order_from;
   bool is_in_format3 = false;  // only its digest differs for that, and its successors are not

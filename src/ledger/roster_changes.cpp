@@ -173,7 +173,7 @@ void compare_members(Lines& lines, const Roster& before, const Roster& after) {
 std::vector<std::string> describe_changes(const Roster& before, const Roster& after) {
   const auto& [network, version, parent, governance, receiver_floor, retention, members, former_members,
                lost_keys, replaces, feature_level, quorum_share, keepers, longest_lag, longest_lag_bytes,
-               order_from, is_in_format3, signatures, commit, decisions, predates_votes] = after;
+               gaps_max, order_from, is_in_format3, signatures, commit, decisions, predates_votes] = after;
   Lines lines;
   compare(lines, before.governance, governance);
   if (!before.members.empty() && feature_level > before.feature_level) {
@@ -198,6 +198,11 @@ std::vector<std::string> describe_changes(const Roster& before, const Roster& af
   compare(lines, "the longest lag", lag_text(before), lag_text(after));
   if (after.has_longest_lag() && lag_text(before) != lag_text(after))
     say(lines, "WARNING: the others erase what a member has not read, once it lags by more than that");
+  const auto gaps_text = [](std::uint32_t gaps) { return gaps > 0 ? std::to_string(gaps) : "the default"; };
+  compare(lines, "the bound on the gaps in each member's numbers", gaps_text(before.gaps_max),
+          gaps_text(gaps_max));
+  if (gaps_max > before.gaps_max)
+    say(lines, "WARNING: each member's gaps can then take about {} kB at every node", gaps_max / 4 + 1);
   if (order_from && !before.order_from) say(lines, "all streams are put into one order, for good");
   compare(lines, "the receiver floor", text_of(before.receiver_floor), text_of(receiver_floor));
   compare(lines, "the retention", before.members.empty() ? "" : text_of(before.retention),

@@ -87,6 +87,7 @@ std::string settings_to_toml(const Roster& roster) {
   text += fmt::format("retention_ms = {}\n", roster.retention / 1ms);
   if (roster.longest_lag > Duration{}) text += fmt::format("longest_lag_ms = {}\n", roster.longest_lag / 1ms);
   if (roster.longest_lag_bytes > 0) text += fmt::format("longest_lag_bytes = {}\n", roster.longest_lag_bytes);
+  if (roster.gaps_max > 0) text += fmt::format("gaps_max = {}\n", roster.gaps_max);
   for (const auto& [name, key] : governance.governors)
     text += fmt::format("\n[[governor]]\nname = {}\nkey = \"{}\"\n", in_quotes(name), to_hex(key));
   return text;
@@ -318,7 +319,7 @@ absl::StatusOr<Roster> parse_roster_toml(std::string_view text, std::string_view
                      "recovery_quorum", "quorum_share",   "keepers",           "receiver_floor_mbit_s",
                      "retention_ms",    "longest_lag_ms", "longest_lag_bytes", "governor",
                      "member",          "former_member",  "signature",         "history",
-                     "order_from"},
+                     "order_from",      "gaps_max"},
                     status};
   Roster roster{.network = fields.hex<NetworkId>("network"),
                 .version = fields.integer("version", INT64_MAX),
@@ -350,6 +351,7 @@ absl::StatusOr<Roster> parse_roster_toml(std::string_view text, std::string_view
     roster.longest_lag = std::chrono::milliseconds{fields.integer("longest_lag_ms", kRetentionMax / 1ms)};
   if (fields.has("longest_lag_bytes"))
     roster.longest_lag_bytes = fields.integer("longest_lag_bytes", INT64_MAX);
+  if (fields.has("gaps_max")) roster.gaps_max = fields.integer("gaps_max", UINT32_MAX);
   if (fields.has("retention_ms"))
     roster.retention = std::chrono::milliseconds{fields.integer("retention_ms", kRetentionMax / 1ms)};
   for (const toml::table* table : fields.tables("member"))

@@ -23,11 +23,15 @@ bool SavedNumbers::Runs::add(std::uint64_t sequence) {
     (run - 1)->last = run->last;
     list.erase(run);
   }
-  if (list.size() > kRunsMax) {
-    forgotten_below = list.front().last + 1;
-    list.erase(list.begin());
-  }
+  keep(kRunsMax);
   return true;
+}
+
+void SavedNumbers::Runs::keep(std::size_t count) {
+  if (list.size() <= count) return;
+  const Run* const first_kept = list.end() - count;
+  forgotten_below = (first_kept - 1)->last + 1;
+  list.erase(list.begin(), first_kept);
 }
 
 Known SavedNumbers::Runs::find(std::uint64_t sequence) const {
@@ -77,10 +81,46 @@ bool SavedNumbers::add(Number number) {
   } else {
     Runs runs = producer.unpack();
     if (!runs.add(sequence)) return false;
-    producer.pack(runs);
+    repack(producer, runs);
   }
   producer.digest.reset();
   return true;
+}
+
+void SavedNumbers::repack(Producer& producer, const Runs& runs) {
+  gaps_ -= producer.lower_count;
+  producer.pack(runs);
+  producer.digest.reset();
+  gaps_ += producer.lower_count;
+}
+
+std::uint8_t SavedNumbers::runs_to_keep(std::uint64_t gaps_max) const {
+  if (gaps_ <= gaps_max) return 0;
+  std::array<std::size_t, kRunsMax + 1> having{};  // by their count of runs
+  for (const auto& [id, producer] : producers_) ++having.at(producer.lower_count + 1);
+  std::size_t count = kRunsMax;
+  for (std::uint64_t left = gaps_, cut = 0; left > gaps_max; --count) {
+    cut += having.at(count);
+    left -= cut;
+  }
+  return count;
+}
+
+void SavedNumbers::keep_runs(std::uint8_t count) {
+  if (count == 0) return;
+  for (auto& [id, producer] : producers_) {
+    if (producer.lower_count < count) continue;
+    Runs runs = producer.unpack();
+    runs.keep(count);
+    repack(producer, runs);
+    producer.lower.shrink_to_fit();
+  }
+}
+
+// What precedes a producer's runs takes less than one of them.
+std::size_t SavedNumbers::bytes_max(std::size_t producers, std::uint64_t gaps_max) {
+  constexpr std::size_t kRunBytesMax = kProducerBytesMax / (kRunsMax + 1);
+  return kRunBytesMax * (2 * producers + std::min<std::uint64_t>(gaps_max, producers * (kRunsMax - 1)));
 }
 
 Known SavedNumbers::find(Number number) const {
@@ -139,7 +179,7 @@ std::optional<SavedNumbers> SavedNumbers::parse(ByteView bytes) {
     Runs runs{reader.varint()};
     runs.read(reader, reader.varint(kRunsMax));
     if (runs.list.empty()) return std::nullopt;
-    producer.pack(runs);
+    numbers.repack(producer, runs);
   }
   if (!reader.done()) return std::nullopt;
   return numbers;

@@ -31,6 +31,15 @@ class SavedNumbers {
   Known find(Number number) const;
   std::optional<std::uint64_t> highest(ProducerId producer) const;
 
+  // Between the runs of all producers together. See gap_budget.h.
+  std::uint64_t gaps() const { return gaps_; }
+  // The most runs that each producer can keep, for at most so many gaps to be left. Zero if all fit.
+  std::uint8_t runs_to_keep(std::uint64_t gaps_max) const;
+  // Each producer forgets all but so many of its highest runs. Zero changes nothing.
+  void keep_runs(std::uint8_t count);
+  // Of an encoding.
+  static std::size_t bytes_max(std::size_t producers, std::uint64_t gaps_max);
+
   Bytes encode() const;
   static std::optional<SavedNumbers> parse(ByteView bytes);
   // The bytes of the next producer in an encoding. The digest is that of their digests.
@@ -49,6 +58,7 @@ class SavedNumbers {
     absl::InlinedVector<Run, kRunsMax + 1> list;  // rising and apart
 
     bool add(std::uint64_t sequence);
+    void keep(std::size_t count);
     Known find(std::uint64_t sequence) const;
     void read(Reader& reader, std::size_t count);
   };
@@ -69,7 +79,10 @@ class SavedNumbers {
     }
   };
 
+  void repack(Producer& producer, const Runs& runs);
+
   std::map<ProducerId, Producer> producers_;
+  std::uint64_t gaps_ = 0;
 };
 
 }  // namespace tallyrun::ledger

@@ -47,6 +47,7 @@ BlockFlaw StreamState::advance(const Block& block) {
     return fmt::format("batch {} has its producer's number {}, which is used already or too old to tell",
                        header.first_sequence + index, block.batches[index].producer_sequence);
   }
+  numbers.keep_runs(header.runs_kept);
   if (numbers.digest() == header.terms.numbers) return std::nullopt;
   return fmt::format("block {} misstates which numbers are used", header.height);
 }

@@ -2,7 +2,8 @@
 //
 //   - names a roster version that is not below that of the block before;
 //   - has only batches that are signed by a producer who may sign under that version;
-//   - uses no number that its stream has used before, or that is too old to tell; and
+//   - uses no number that its stream has used before, or that is too old to tell;
+//   - keeps no more gaps in those numbers than that version allows (gap_budget.h); and
 //   - gives the digest of the numbers that are used, its own included.
 //
 // That depends on nothing but the stream and the named version, so all members judge alike, whenever they do.

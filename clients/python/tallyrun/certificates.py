@@ -70,6 +70,7 @@ def _check_form(certificate: Certificate) -> None:
 _HAS_STAMP = 1 << 16
 _OPENS_EPOCH = 1 << 17
 _HAS_ENTRY = 1 << 18
+_FORGETS = 1 << 19
 
 
 class _Entry(NamedTuple):
@@ -95,6 +96,8 @@ class _Outline:
         if flags & _HAS_STAMP:
             self._varint()
             self._varint()
+        if flags & _FORGETS:
+            self._rest.read(1)
         for part in (_OPENS_EPOCH, _HAS_ENTRY):
             if flags & part:
                 self._rest.read(min(self._varint(), len(block.outline)))

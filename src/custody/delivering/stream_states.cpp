@@ -5,6 +5,7 @@
 #include "custody/delivering/guess.h"
 #include "custody/delivering/walk.h"
 #include "custody/keeping/records.h"
+#include "ledger/gap_budget.h"
 
 namespace tallyrun::custody {
 namespace {
@@ -55,6 +56,7 @@ bool StreamStates::prepare(MemberId origin, const ledger::Tip& end) {
 ledger::BlockFlaw StreamStates::advance(const ledger::HashedBlock& block, const ledger::Tip& tip) {
   Stream& stream = streams_.at(block.header.origin);
   ledger::BlockFlaw flaw = stream.state.value().advance(block);
+  if (!flaw) flaw = check_gap_budget(block.header, stream.state.value().numbers, *context_.roster);
   if (block.header.incarnation < stream.seal.incarnation)
     flaw = fmt::format("block {} goes back to an earlier epoch", block.header.height);
   stream.end = tip;

@@ -8,6 +8,7 @@ std::vector<RetryState::Entry> RetryState::entries_of(const ledger::HashedBlock&
   for (std::size_t index = 0; index < block.batches.size(); ++index) {
     entries.push_back({ledger::number_of(block.batches[index]), block.receipt(index)});
   }
+  if (!entries.empty()) entries.back().runs_kept = block.header.runs_kept;
   return entries;
 }
 
@@ -19,8 +20,10 @@ void RetryState::add(const Entry& entry) {
   latest_.push_back(entry);
   index_[entry.number] = entry.receipt.sequence;
   all_.add(entry.number);
+  all_.keep_runs(entry.runs_kept);
   if (latest_.size() <= receipts_max_) return;
   earlier_.add(latest_.front().number);
+  earlier_.keep_runs(latest_.front().runs_kept);
   index_.erase(latest_.front().number);
   latest_.pop_front();
 }

@@ -15,6 +15,7 @@ class RetryState {
   struct Entry {
     ledger::Number number;
     ledger::Receipt receipt;
+    std::uint8_t runs_kept = 0;  // its block's, if it is the last of that
   };
   // An entry, and its place in the index.
   static constexpr std::size_t kBytesPerReceipt = 128;

@@ -1,5 +1,7 @@
 #include "custody/saving/saver.h"
 
+#include "ledger/gap_budget.h"
+
 namespace tallyrun::custody {
 namespace {
 
@@ -49,9 +51,13 @@ std::size_t Saver::close_block() {
   if (open_block_.empty() && entry.empty()) return 0;
   std::size_t bytes = kBlockOverheadUsual + entry.size();
   for (const ledger::HashedBatch& hashed : open_block_) bytes += ledger::encoded_size(hashed.batch);
-  drafted_.roster_version =
-      std::max(drafted_.roster_version, version_to_name(*context_.roster, context_.self));
-  next_commit_.drafts.push_back({std::exchange(open_block_, {}), drafted_.terms(), {}, std::move(entry)});
+  const ledger::Roster& roster = *context_.roster;
+  drafted_.roster_version = std::max(
+      {drafted_.roster_version, version_to_name(roster, context_.self), version_of_gap_budget(roster)});
+  const std::uint8_t runs_kept = open_block_.empty() ? 0 : drafted_.numbers.runs_to_keep(gap_budget(roster));
+  drafted_.numbers.keep_runs(runs_kept);
+  next_commit_.drafts.push_back(
+      {std::exchange(open_block_, {}), drafted_.terms(), {}, std::move(entry), runs_kept});
   next_commit_.bytes += bytes;
   backlog_bytes_ += bytes;
   return bytes;
@@ -112,11 +118,12 @@ void Saver::write() {
        commit = std::move(commit)]() mutable {
         author.stamp = stamp ? *stamp : stamp_before(tip, archive, author.origin, remembered);
         Written written{.bytes = commit.bytes};
-        for (const auto& [batches, terms, proof, entry] : commit.drafts) {
+        for (const auto& [batches, terms, proof, entry, runs_kept] : commit.drafts) {
           // A start takes no time from a clock that may not be set yet.
           if (!batches.empty()) author.stamp = author.stamp.next(remembered).next(time);
           tip =
-              written.blocks.emplace_back(ledger::seal_block(author, tip, batches, key, terms, proof, entry))
+              written.blocks
+                  .emplace_back(ledger::seal_block(author, tip, batches, key, terms, proof, entry, runs_kept))
                   .tip_after(tip);
         }
         written.appended = archive.append(written.blocks);

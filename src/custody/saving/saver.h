@@ -84,6 +84,7 @@ class Saver {
     std::vector<ledger::HashedBatch> batches;
     ledger::Terms terms;
     Bytes epoch_proof, entry;
+    std::uint8_t runs_kept = 0;
   };
   struct Commit {
     std::vector<Draft> drafts;

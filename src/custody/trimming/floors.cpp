@@ -3,6 +3,7 @@
 #include "custody/trimming/floors.h"
 
 #include "custody/keeping/records.h"
+#include "ledger/gap_budget.h"
 
 namespace tallyrun::custody {
 namespace {
@@ -65,8 +66,10 @@ bool Floors::is_voted(MemberId origin) const {
 }
 
 std::size_t Floors::size_max(MemberId origin) const {
-  const std::size_t producers = context_.roster->find_present_or_former(origin)->producers.size();
-  return ledger::kCheckpointOverheadMax + producers * ledger::SavedNumbers::kProducerBytesMax;
+  const ledger::Checkpoint& floor = voted(origin);
+  return ledger::kCheckpointOverheadMax +
+         std::max(floor.producers.size(),
+                  numbers_bytes_max(*context_.roster, origin, floor.seal.terms.roster_version));
 }
 
 void Floors::add(ledger::Checkpoint floor, Instant now) {
