@@ -52,10 +52,12 @@ struct ConsumerMemory {
 struct AnnouncementMemory {
   using Sequences = std::map<MemberId, ledger::Sequence>;  // by origin
 
-  Sequences own;                     // the node grants no hold on what lies before
-  std::uint64_t roster_version = 0;  // those allow for every admission and reinstatement up to this roster
-  ledger::ListVersion version;       // they cover all lists up to this one
-  ledger::ListVersion attested;      // the last list that the node has attested, on any disk
+  Sequences own;                      // the node grants no hold on what lies before
+  std::uint64_t roster_version = 0;   // those allow for every admission and reinstatement up to this roster
+  ledger::ListVersion version;        // they cover all lists up to this one
+  ledger::ListVersion attested;       // the last list that the node has attested, on any disk
+  Sequences at_admission;             // `own`, as it was when the node had heard of the last admission
+  std::uint64_t admissions_seen = 0;  // in the rosters up to this one; zero if none
 
   bool operator==(const AnnouncementMemory&) const = default;
 };

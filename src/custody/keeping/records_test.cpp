@@ -71,6 +71,8 @@ TEST(Records, SurviveEncoding) {
   memory.announcements.version = {1, 2, 3};
   memory.announcements.attested = {4, 5, 6};
   memory.announcements.roster_version = 3;
+  memory.announcements.at_admission = {{kOrigin, 17}};
+  memory.announcements.admissions_seen = 2;
   expect_to_parse_as(encode_record(memory), memory);
   expect_to_parse_as(encode_record(Memory{}), Memory{});
 }

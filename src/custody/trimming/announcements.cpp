@@ -28,6 +28,12 @@ ledger::Sequence Announcements::announced(MemberId origin) const {
   return sequence_in(memory_.latest().own, origin);
 }
 
+ledger::Sequence Announcements::announced_at_admission(MemberId origin) const {
+  const AnnouncementMemory& memory = memory_.latest();
+  return sequence_in(memory.admissions_seen == context_.roster->version ? memory.at_admission : memory.own,
+                     origin);
+}
+
 ledger::Sequence Announcements::confirmed(MemberId origin) const { return sequence_in(confirmed_, origin); }
 
 // The governors' floor takes from a consumer only what this node no longer has.
@@ -57,6 +63,7 @@ void Announcements::on_attested(const ledger::ListVersion& version) {
 
 void Announcements::on_gone_back(const ledger::ListVersion& attested, Instant now) {
   memory_.change(now).attested = std::max(to_attest(), attested);
+  memory_.change(now).admissions_seen = 0;
   pending_.reset();
   waits_since_ = kNever;
   awaits_floors_ = true;
@@ -67,8 +74,9 @@ std::uint64_t Announcements::admitted_in() const { return admission_of(*context_
 void Announcements::tick(bool has_caught_up, Instant now) {
   waits_since_ = can_hold() ? kNever : std::min(waits_since_, now);
   if (tally_.has_counted() || waits_since_ < now - context_.periods.lease() / 2) awaits_floors_ = false;
-  if (is_lost()) return recover(has_caught_up, now);
-  if (!is_known()) return follow_voters(now);
+  if (!is_known()) is_lost() ? recover(has_caught_up, now) : follow_voters(now);
+  if (!is_known()) return;
+  note_admissions();
   if (!pending_ || needs_attesting()) return;
   // A list that few voters hold could be lost with this disk. That would be safe, but would cost holds.
   const auto holds_it = [&](MemberId voter) {
@@ -77,6 +85,18 @@ void Announcements::tick(bool has_caught_up, Instant now) {
   };
   if (std::cmp_greater_equal(std::ranges::count_if(context_.other_voters, holds_it), context_.quorum_peers))
     memory_.change(kNever).attested = *pending_;
+}
+
+// Its later watermarks name that roster, so they count only where the newcomer is awaited.
+void Announcements::note_admissions() {
+  const ledger::Roster& roster = *context_.roster;
+  const std::uint64_t seen = memory_.latest().admissions_seen;
+  if (seen == roster.version) return;
+  const auto is_new = [&](const ledger::Member& member) { return admission_of(roster, member.id) > seen; };
+  AnnouncementMemory& memory = memory_.change(kNever);
+  if (seen == 0 || seen > roster.version || std::ranges::any_of(roster.members, is_new))
+    memory.at_admission = memory.own;
+  memory.admissions_seen = roster.version;
 }
 
 // If nobody has the list, it cannot have announced more than the streams have now.

@@ -12,7 +12,8 @@ namespace tallyrun::custody {
 // has lost its disk thereby learns which list it must fetch back.
 //
 // Voters that have not heard of a newcomer, or of a member's reinstatement, may sign floors without it. They
-// can use only watermarks from before that roster, so it announces as much as a voter that has the roster.
+// can use only watermarks from before that roster, so it announces as much as a voter had when it got the
+// roster.
 class Announcements {
  public:
   Announcements(const Context& context, Kept<&Memory::announcements> memory, const LastNotes& notes,
@@ -30,6 +31,8 @@ class Announcements {
   }
   bool is_known() const { return !is_lost() && memory_.latest().roster_version >= admitted_in(); }
   ledger::Sequence announced(MemberId origin) const;
+  // As much as a newcomer must announce, as far as this node's watermarks are concerned.
+  ledger::Sequence announced_at_admission(MemberId origin) const;
 
   void announce(MemberId origin, ledger::Sequence next);
   // All so far is in that list.
@@ -52,6 +55,7 @@ class Announcements {
   std::uint64_t admitted_in() const;
   void recover(bool has_caught_up, Instant now);
   void follow_voters(Instant now);
+  void note_admissions();
 
   const Context& context_;
   Kept<&Memory::announcements> memory_;

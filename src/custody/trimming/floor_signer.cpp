@@ -143,7 +143,7 @@ void FloorSigner::tick(ledger::Incarnation epoch, bool knows_consumers, Instant 
     const ledger::VoterFloor& before = last.of(origin);
     ledger::VoterFloor& floor = streams[index_of(origin)] = floor_of(origin, members, share_of_backlog, now);
     floor.ripe = ages_.height_past_retention(origin);
-    floor.announced = vouches ? announcements_.announced(origin) : 0;
+    floor.announced = vouches ? announcements_.announced_at_admission(origin) : 0;
     floor.held_by = names_anew ? holders(origin, members, now) : before.held_by;
     floor.taken = floors_.voted(origin).tip;
     has_risen |= floor.tip != before.tip;
