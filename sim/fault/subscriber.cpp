@@ -295,7 +295,7 @@ void Subscriber::commit(Instant now) {
     world_.trace.say(Detail::kBatches, "{} says of the commit: {}", home(), status.ToString());
     const bool is_late = absl::IsOutOfRange(status), is_stored = status.ok() || is_late;
     world_.trace.expect(
-        !is_late || world_.trace.limit(may_come_late(read), "a hold came too late, and was told so"),
+        !is_late || world_.trace.limit(may_come_late(read, cursor), "a hold came too late, and was told so"),
         "an error is true", "{} says {}", home(), status.ToString());
     commit_due_ = !is_stored || cursor_ != read;
     if (commit_due_) machine_.enter(500ms, [this](Instant later) { commit(later); });
@@ -308,15 +308,27 @@ void Subscriber::commit(Instant now) {
                            must_commit_ ? custody::Rewind::kAllowed : custody::Rewind::kRefused);
 }
 
+// The node's disk has lost the last position that it confirmed, and was then falsely declared current.
+bool Subscriber::may_have_gone_back_unseen(MemberId origin) const {
+  const Record& own = world_.oracle.record(home());
+  const auto confirmed = confirmations_.find(origin);
+  return confirmed != confirmations_.end() &&
+         std::ranges::any_of(own.lapses, [&](const Record::Lapse& lapse) {
+           return lapse.at >= confirmed->second.began && lapse.back_to <= confirmed->second.ended &&
+                  own.vouched_for_at >= lapse.at;
+         });
+}
+
 // Some block that the cursor needs was not held already, and could have been put to the voters.
-bool Subscriber::may_come_late(const ledger::Cursor& cursor) const {
+bool Subscriber::may_come_late(ledger::Cursor held, const ledger::Cursor& sent) const {
   const Record& own = world_.oracle.record(home());
   // A node that is new or reinstated, or has lost its disk, goes by the voters' word on that.
   const auto lies = [&](const Machine& other) { return !world_.oracle.record(other.id()).is_truthful(); };
   const bool inherits = own.joined_at >= 0s || own.left_out_until >= 0s || own.may_doubt_cursors();
   if (own.has_lied || (inherits && std::ranges::any_of(world_.machines, lies))) return true;
-  // A disk that was falsely declared current may have brought back any earlier position.
-  const ledger::Cursor held = own.vouched_for_at >= 0s ? ledger::Cursor{} : cursor;
+  std::erase_if(held.positions, [&](const auto& it) {
+    return !sent.positions.contains(it.first) && may_have_gone_back_unseen(it.first);
+  });
   const Moment ripe = world_.timeline.now() - scaled(world_.setup.retention, 0.99);
   return std::ranges::any_of(world_.machines, [&](const Machine& origin) {
     const bool may_hurry = world_.oracle.record(origin.id()).hostile;

@@ -53,7 +53,8 @@ class Subscriber {
   void take(const custody::Run& run);
   void on_fault(const custody::StreamFault& fault);
   void commit(Instant now);
-  bool may_come_late(const ledger::Cursor& cursor) const;
+  bool may_have_gone_back_unseen(MemberId origin) const;
+  bool may_come_late(ledger::Cursor held, const ledger::Cursor& sent) const;
   void on_held(const ledger::Cursor& cursor);
   void on_confirmed(const ledger::Cursor& cursor, Moment began);
 

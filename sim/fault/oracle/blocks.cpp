@@ -238,19 +238,17 @@ const Entry* Oracle::first_hole(MemberId origin, const std::vector<MemberId>& am
   return nullptr;
 }
 
-// Its signers are still voters, and still enough, and no liar may have replaced its list; or its holders are
-// enough.
+// Its signers are still voters, and still enough, and none is a liar, who may have replaced its list; or
+// enough others have kept it or a later one.
 bool Oracle::still_counts(const Entry& floor, const std::vector<MemberId>& honest) {
   const ledger::Roster &then = *floor.roster, &now = *world_.registry.roster();
-  const auto holds_it = [&](MemberId member) {
-    return record(member).extents[floor.origin()].floor == &floor;
-  };
+  const auto holds_it = [&](MemberId member) { return stands_on(member, floor); };
   const auto has_retired_a_key = [&](const ledger::Member& member) {
     const ledger::Member* before = then.find(member.id);
     return member.retired_keys.size() > (before != nullptr ? before->retired_keys.size() : 0);
   };
-  const auto has_lied = [&](const ledger::Member& member) { return record(member.id).has_lied; };
-  return (std::ranges::none_of(now.members, has_lied) &&
+  const auto has_lied = [&](MemberId voter) { return record(voter).has_lied; };
+  return (std::ranges::none_of(now.voters(), has_lied) &&
           now.former_members.size() == then.former_members.size() &&
           now.weak_quorum() == then.weak_quorum() && std::ranges::none_of(now.members, has_retired_a_key)) ||
          std::cmp_greater_equal(std::ranges::count_if(honest, holds_it), now.weak_quorum());

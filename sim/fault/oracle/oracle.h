@@ -89,6 +89,7 @@ class Oracle {
   const Entry* check_floor(MemberId member, const custody::StreamStatus& told);
   void check_trims(MemberId trimmer, Entry& last);
   void check_trim(MemberId trimmer, const Entry& entry);
+  bool was_past_lag_of(const ledger::Roster& roster, const Entry& entry, Moment then);
   bool was_known_to_all(MemberId member, Moment moment);
   void check_retention(MemberId trimmer, const Entry& entry);
   void check_spared(MemberId member, const custody::StreamStatus& told, const Entry& floor);

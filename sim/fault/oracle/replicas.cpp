@@ -102,15 +102,32 @@ void Oracle::check_retention(MemberId trimmer, const Entry& entry) {
                       entry.height(), entry.origin());
 }
 
-// By some roster that a voter may have had. The bytes are those past the retention that some member still had
-// when this block passed it.
+// A floor lasts, so it is enough that a voter has had that roster at some time when the block was past its
+// lag.
 bool Oracle::is_past_longest_lag(const Entry& entry) {
-  const Moment now = world_.timeline.now();
-  const Duration retention = scaled(world_.setup.retention, 0.99);
-  if (now - entry.sealed_at < retention) return false;
+  std::map<std::uint64_t, std::pair<const ledger::Roster*, Moment>> last_held;  // by version
+  for (const auto& [member, record] : records_) {
+    for (auto held = record.rosters.begin(); held != record.rosters.end(); ++held) {
+      const ledger::Roster& roster = *held->second;
+      if (!roster.has_longest_lag() || roster.find(member) == nullptr || !roster.find(member)->voter)
+        continue;
+      const Moment until =
+          std::next(held) == record.rosters.end() ? world_.timeline.now() : std::next(held)->first;
+      last_held[roster.version] = {&roster, std::max(last_held[roster.version].second, until)};
+    }
+  }
+  return std::ranges::any_of(
+      last_held, [&](const auto& it) { return was_past_lag_of(*it.second.first, entry, it.second.second); });
+}
+
+// The bytes are those past the retention that some member still had when this block passed it.
+bool Oracle::was_past_lag_of(const ledger::Roster& roster, const Entry& entry, Moment then) {
+  const Duration retention = scaled(world_.setup.retention, 0.99), lag = scaled(roster.longest_lag, 0.99);
+  if (then - entry.sealed_at < retention) return false;
+  if (lag > 0s && then - entry.sealed_at >= retention + lag) return true;
   const auto was_kept = [&](const Entry& other) {
     const auto trimmed = last_trimmed_at_.find(&other);
-    return now - other.sealed_at >= retention &&
+    return then - other.sealed_at >= retention &&
            (trimmed == last_trimmed_at_.end() || trimmed->second >= entry.sealed_at + retention);
   };
   std::uint64_t bytes = 0;
@@ -118,11 +135,7 @@ bool Oracle::is_past_longest_lag(const Entry& entry) {
     for (const Entry& other : world_.chronicle.stream(origin.id()).entries)
       bytes += was_kept(other) ? other.block.bytes.size() : 0;
   }
-  return std::ranges::any_of(world_.registry.enacted()->chain(), [&](const ledger::Roster* roster) {
-    const Duration lag = scaled(roster->longest_lag, 0.99);
-    return (lag > 0s && now - entry.sealed_at >= retention + lag) ||
-           (roster->longest_lag_bytes > 0 && bytes > roster->longest_lag_bytes);
-  });
+  return roster.longest_lag_bytes > 0 && bytes > roster.longest_lag_bytes;
 }
 
 void Oracle::check_trim(MemberId trimmer, const Entry& entry) {
