@@ -147,7 +147,9 @@ TEST(RosterFile, OfAnotherFormatIsRefusedAsSuch) {
 
 TEST(Roster, OfAFeatureLevelThatThisProgramLacksIsRefusedAsSuch) {
   const auto is_clear = HasSubstr("needs feature level 99, but this program has only level");
-  EXPECT_THAT(complaint_about("feature_level = 3", "feature_level = 99\nnews = 1"), is_clear);
+  EXPECT_THAT(
+      complaint_about(fmt::format("feature_level = {}", kFeatureLevel), "feature_level = 99\nnews = 1"),
+      is_clear);
   const auto first = std::make_shared<const Roster>(roster_of(2));
   Roster next = child_of(first);
   next.feature_level = 99;
