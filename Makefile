@@ -8,7 +8,7 @@ CTEST = ctest --output-on-failure --no-tests=error -j $(JOBS)
 SOURCES = $(shell git ls-files --cached --others --exclude-standard '*.h' '*.cpp')
 
 .PHONY: all packages test-packages configure everything demo test package sim audit-tools audit planted-bugs bench nats plots
-.PHONY: release check unit-tests starved soak calibrate model clean
+.PHONY: earlier release check unit-tests starved soak calibrate model clean
 
 all: configure
 	@cmake --build $(BUILD) -j $(JOBS) --target programs
@@ -35,7 +35,16 @@ only.simulated = -LE real-clock
 only.real-clock = -L real-clock
 suite = status=0; $(foreach kind,$(KINDS),$(CTEST) $(only.$(kind)) --test-dir $(1) || status=1;) exit $$status
 
-test: test-packages everything
+# The release that this one must run beside, built from its commit. See tests/upgrade/README.md.
+EARLIER = 09618f2c
+export TALLYRUN_EARLIER ?= $(abspath $(BUILD))/commits/$(EARLIER)/build/bin/tallyrun
+
+earlier: $(TALLYRUN_EARLIER)
+
+$(TALLYRUN_EARLIER): | packages
+	@tools/build-commit $(EARLIER) $(BUILD)/commits/$(EARLIER) tallyrun $(JOBS)
+
+test: test-packages everything earlier
 	@$(call suite,$(BUILD))
 
 # The tests on a real clock, as a slow and noisy host would run them. For fewer: make starved TESTS=^lab
@@ -43,7 +52,7 @@ STARVED_CORES ?= 8
 SEED ?= 1
 TESTS ?= .
 
-starved: test-packages everything
+starved: test-packages everything earlier
 	@tools/starve $(STARVED_CORES) $(SEED) $(CTEST) -j $(STARVED_CORES) -L real-clock -R '$(TESTS)' --test-dir $(BUILD)
 
 # For a small change: the style of the files that differ from BASE, and the tests that start no process.
@@ -145,7 +154,7 @@ tsan:
 	@cmake --build $(BUILD)/tsan -j $(JOBS) --target tallyrun $(THREADED:=_test)
 
 test-asan: export LSAN_OPTIONS = suppressions=$(CURDIR)/.ci/lsan-suppressions.txt:print_suppressions=0
-test-asan: test-packages asan
+test-asan: test-packages asan earlier
 	@$(call suite,$(BUILD)/asan)
 
 test-tsan: tsan

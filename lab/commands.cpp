@@ -38,6 +38,7 @@ struct Arguments {
   std::vector<std::string> histories, hosts;
   double nats_link_use = kNatsLinkUse;
   std::optional<ledger::FeatureLevel> feature_level;
+  std::optional<fs::path> upgrade;
   bool ordered = false;
   int port = 7400;
   bool emulated = false, open_apis = false;
@@ -79,7 +80,7 @@ std::unique_ptr<System> system_for(const Arguments& arguments) {
   if (arguments.setup.system == "nats") return make_nats(arguments.nats_link_use);
   return std::make_unique<TallyrunSystem>(
       TallyrunSystem::Options{node_program(arguments), arguments.setup.system != "direct",
-                              arguments.feature_level, arguments.ordered});
+                              arguments.feature_level, arguments.ordered, arguments.upgrade});
 }
 
 template <member::Options Arguments::*Chosen>
@@ -209,6 +210,8 @@ void add_run_options(CLI::App& command, Arguments& arguments) {
       .add_option("--feature-level", arguments.feature_level,
                   "That of --program, if it is an earlier release")
       ->check(CLI::Range(ledger::kFeatureLevel));
+  command.add_option("--upgrade-to", arguments.upgrade, "The program of a node that has been restarted")
+      ->check(CLI::ExistingFile);
   command.add_flag("--ordered", arguments.ordered,
                    "Turns the one order on, and has the subscribers read that");
   command.add_option("--directory", options.directory, "A real disk for the origin logs")

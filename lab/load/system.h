@@ -20,6 +20,7 @@ struct Grounds {
 
 struct Installation {
   std::vector<std::string> command;
+  std::optional<std::filesystem::path> upgrade;  // the program for every start after the first
   // What `power_loss`, `wipe` and `rollback` act on. The first holds the site's own saved batches.
   std::vector<std::filesystem::path> data;
   std::filesystem::path in_memory;  // a file that a `power_loss` takes with it

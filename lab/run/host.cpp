@@ -54,6 +54,8 @@ absl::Status Host::spawn() {
   wan::Command command{
       .arguments = has_failed_over_ ? installation_.failover->second_command : installation_.command,
       .output = log_};
+  if (std::exchange(has_run_, true) && installation_.upgrade)
+    command.arguments.front() = *installation_.upgrade;
   if (disk_) command.environment = disk_->environment();
   auto process = site_.spawn(command);
   if (!process.ok()) return process.status();

@@ -65,7 +65,7 @@ class Host {
 
   std::mutex mutex_;
   std::optional<wan::Process> process_, first_;
-  bool has_failed_over_ = false;
+  bool has_run_ = false, has_failed_over_ = false;
   std::optional<std::string> death_;
   std::optional<cpu_set_t> cores_;
   int pauses_ = 0, kills_ = 0;

@@ -93,6 +93,7 @@ absl::StatusOr<std::vector<Installation>> TallyrunSystem::install(const scenario
   for (const node::LaidOutMember& member : layout->members) {
     if (auto status = adopt(scenario, index_of(member.id), member.producer_key); !status.ok()) return status;
     installations.push_back({.command = {options_.program, "node", "--config", member.config_file},
+                             .upgrade = options_.upgrade,
                              .data = {member.config.origin_log, member.config.replicas},
                              .in_memory = node::slate_file(layout->network, member.id),
                              .client_address = member.config.api_listen});

@@ -18,6 +18,7 @@ class TallyrunSystem final : public System {
     // Given for the program of an earlier release, which then also formats its own stores.
     std::optional<ledger::FeatureLevel> feature_level;
     bool ordered = false;
+    std::optional<std::filesystem::path> upgrade;  // what a node runs once it has been restarted
   };
   explicit TallyrunSystem(Options options) : options_{std::move(options)} {}
 

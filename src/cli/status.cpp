@@ -87,6 +87,18 @@ std::string paths_text(const v1::NodeStatus& status) {
   return count > kLinesMax ? text + fmt::format("and so have {} more\n", count - kLinesMax) : text;
 }
 
+// Only while this node's release has a higher level than the roster.
+std::string feature_level_text(const v1::NodeStatus& status) {
+  const auto self = std::ranges::find(status.members(), status.member(), &v1::MemberStatus::id);
+  if (self == status.members().end() || self->feature_level() <= status.roster_feature_level()) return "";
+  std::vector<std::string> awaited;
+  for (const v1::MemberStatus& member : status.members()) {
+    if (member.feature_level() < self->feature_level()) awaited.push_back(member.name());
+  }
+  return fmt::format("The feature level is {}. Level {} awaits {}.\n", status.roster_feature_level(),
+                     self->feature_level(), awaited.empty() ? "only the governors" : api::list_text(awaited));
+}
+
 std::string status_text(const v1::NodeStatus& before, const v1::NodeStatus& status, std::size_t rows_max) {
   const auto [goodput, backlog] = api::throughput_between(before, status);
   const api::Concern concern = api::is_healthy(status) ? api::Concern::kNone
@@ -100,7 +112,8 @@ std::string status_text(const v1::NodeStatus& before, const v1::NodeStatus& stat
   for (const api::Answer& answer : api::diagnose(status)) {
     text += fmt::format("{:<26} {}\n", answer.question, tinted(answer.text, answer.concern));
   }
-  return text + paths_text(status) + former_members_text(status) + "\n" + members_text(status, rows_max);
+  return text + paths_text(status) + former_members_text(status) + feature_level_text(status) + "\n" +
+         members_text(status, rows_max);
 }
 
 // Goes on while the node is away, since that is when one watches.

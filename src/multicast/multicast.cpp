@@ -205,6 +205,10 @@ WireVersion Multicast::wire_version_with(MemberId peer) const {
   return parts_->heartbeats.wire_version_with(peer);
 }
 
+std::optional<Version> Multicast::version_of(MemberId member) const {
+  return parts_->heartbeats.version_of(member);
+}
+
 bool Multicast::is_live(MemberId peer, Instant now) const {
   const Context& context = parts_->context;
   return context.knows(peer) && context.is_live(context.peer(peer), now);

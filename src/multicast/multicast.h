@@ -56,6 +56,7 @@ class Multicast final : public streams::Carrier {
   void send_message(MemberId peer, Bytes text) override;
   bool is_live(MemberId peer, Instant now) const override;
   WireVersion wire_version_with(MemberId peer) const override;
+  std::optional<Version> version_of(MemberId member) const override;
   void hurry_votes() override;
   void hurry_votes(MemberId peer) override;
   Rate receiver_floor() const override;

@@ -83,6 +83,8 @@ class Carrier {
   virtual bool is_live(MemberId peer, Instant now) const = 0;
   // Ask this before sending what an older release would not understand.
   virtual WireVersion wire_version_with(MemberId peer) const = 0;
+  // By its own word, in the last run that was heard.
+  virtual std::optional<Version> version_of(MemberId member) const = 0;
 
   // There is news for the writer of votes to tell every peer, or one. It is asked within 50 ms, or 100 ms
   // among a thousand members, unless a link or the host cannot afford that.

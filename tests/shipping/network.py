@@ -107,11 +107,11 @@ class Process:
 
 
 class Member(Process):
-    def __init__(self, test: unittest.TestCase, description: dict):
+    def __init__(self, test: unittest.TestCase, description: dict, program=PROGRAM):
         self.config, self.address = Path(description["config"]), description["api"]
         self.home, self.key_file = self.config.parent, description["producer_key"]
         self.key = tallyrun.read_key(self.key_file)
-        super().__init__(test, self.home / "node.log", PROGRAM, "node", "--config", self.config)
+        super().__init__(test, self.home / "node.log", program, "node", "--config", self.config)
         self.node = test.enterContext(tallyrun.Node(self.address, timeout=PATIENCE))
 
     def configure(self, section: str, lines: str):
@@ -142,13 +142,13 @@ def reserve(test: unittest.TestCase, address: str) -> None:
     holder.bind(("127.0.0.1", int(address.rpartition(":")[2])))
 
 
-def lay_out(test: unittest.TestCase, size: int, *options) -> list[Member]:
-    network = json.loads(run(PROGRAM, "init", scratch(test), "--nodes", size, "--port", 0, "--json", *options))
+def lay_out(test: unittest.TestCase, size: int, *options, program=PROGRAM) -> list[Member]:
+    network = json.loads(run(program, "init", scratch(test), "--nodes", size, "--port", 0, "--json", *options))
     roster = tomllib.loads(Path(network["roster"]).read_text())
     for description, entry in zip(network["members"], roster["member"]):
         for address in description["api"], description["http"], entry["address"]:
             reserve(test, address)
-    return [Member(test, description) for description in network["members"]]
+    return [Member(test, description, program) for description in network["members"]]
 
 
 def start_with_a_slow_clock(test: unittest.TestCase, size: int) -> list[Member]:

@@ -175,6 +175,10 @@ class Format8(Format6):
     fixture, feature_level = "b283505f", 2
 
 
+class Format9(Format6):
+    fixture, feature_level = "09618f2c", 3
+
+
 class Format5(OpensWhole, Unpacked):
     fixture = "a2d779ac"
 

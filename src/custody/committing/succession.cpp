@@ -108,7 +108,7 @@ void Succession::poll(Instant now) {
 void Succession::propose(bool is_current) {
   const std::optional<Motion>& held = ballot_->state().motion;
   if (held && (held->is_roster || held->lock)) return;
-  if (const ledger::Roster* next = rosters_.proposal()) {
+  if (const ledger::Roster* next = rosters_.proposal(); next && rosters_.check_readiness(*next).ok()) {
     ballot_->take(context_.self, {next->digest(), true, encode_step(*next)}, is_current);
   } else if (!held && is_current && context_.is_voter(context_.self)) {
     if (const std::optional<Bytes> text = decider_.propose())

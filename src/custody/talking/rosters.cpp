@@ -18,6 +18,8 @@ constexpr std::array kStores{store::Store::kOrigin, store::Store::kReplicas};
 constexpr std::size_t kSpareBytes = 16 << 10;
 // For an operator's answer, while a quorum is in touch.
 constexpr Duration kPatience = 2min;
+// Every release that speaks this one's wire formats has it.
+constexpr ledger::FeatureLevel kLevelOfAnyPeer = ledger::kLevelOfLongestLag;
 
 std::vector<Bytes> records_in(const store::Archive& archive) {
   std::vector<Bytes> records;
@@ -133,6 +135,26 @@ const ledger::Roster* Rosters::proposal() const {
   return step;
 }
 
+absl::Status Rosters::check_readiness(const ledger::Roster& roster) const {
+  if (roster.commit || roster.parent.digest != digest_ ||
+      roster.feature_level <= std::max(context_.roster->feature_level, kLevelOfAnyPeer))
+    return absl::OkStatus();
+  std::vector<MemberId> older, unheard;
+  for (const MemberId peer : context_.peers) {
+    const ledger::Member* const member = roster.find(peer);
+    if (member == nullptr || member->suspended) continue;
+    const std::optional<Version> version = context_.carrier.version_of(peer);
+    if (!version) unheard.push_back(peer);
+    if (version && version->feature_level < roster.feature_level) older.push_back(peer);
+  }
+  if (older.empty() && unheard.empty()) return absl::OkStatus();
+  return absl::FailedPreconditionError(fmt::format(
+      "not all members are ready for feature level {}. {}{}Apply it again once they run this release, or "
+      "replace it with a proposal that also suspends them",
+      roster.feature_level, older.empty() ? "" : "On an earlier release: " + context_.names_of(older) + ". ",
+      unheard.empty() ? "" : "Not heard since this node started: " + context_.names_of(unheard) + ". "));
+}
+
 void Rosters::put_in_force(Shared roster, Instant now) {
   const std::uint64_t before = position_.version;
   on_change_(std::move(roster), now);
@@ -155,7 +177,10 @@ void Rosters::log_changes(std::uint64_t since) {
 }
 
 void Rosters::apply(Shared roster, OnDone on_done, Instant now) {
-  if (const absl::Status status = adopt(roster, Source::kOperator, now); !status.ok()) return on_done(status);
+  absl::Status status = ledger::check_chain(*roster, *context_.roster);
+  if (status.ok()) status = check_readiness(*roster);
+  if (status.ok()) status = adopt(roster, Source::kOperator, now);
+  if (!status.ok()) return on_done(status);
   applicants_.push_back({std::move(roster), std::move(on_done), now});
   answer_applicants(now);
 }

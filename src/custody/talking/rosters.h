@@ -56,6 +56,8 @@ class Rosters {
   const ledger::LogPosition& stored_position() const { return stored_position_; }
   // The successor that this node has been given. Null if there is none.
   const ledger::Roster* proposal() const;
+  // FAILED_PRECONDITION: it raises the feature level, and a member that it does not suspend may lack that.
+  absl::Status check_readiness(const ledger::Roster& roster) const;
   // The peers that follow a successor which needed no vote, since an earlier release put it in force.
   const std::set<MemberId>& ahead_unvoted() const { return ahead_unvoted_; }
   // Some node follows a roster that contradicts this one's. That takes a last resort, or too many liars.
