@@ -9,6 +9,9 @@
 namespace tallyrun::client {
 namespace {
 
+// A connection that takes longer is still made, and counts the next time.
+constexpr Duration kAnswerTime = 1s, kBetweenChoices = 1s;
+
 grpc::ChannelArguments channel_arguments() {
   grpc::ChannelArguments arguments;
   arguments.SetMaxReceiveMessageSize(64 << 20);
@@ -54,40 +57,77 @@ bool fit_together(const grpc::SslCredentialsOptions& tls) {
   return fit;
 }
 
+enum class Fitness { kSilent, kStandingBy, kInService, kReady };
+
+Fitness fitness_of(const std::shared_ptr<grpc::Channel>& channel) {
+  finish_reconnecting(*channel);
+  grpc::ClientContext context;
+  context.set_deadline(gpr_time_from_nanos(kAnswerTime.count(), GPR_TIMESPAN));
+  v1::GetStatusRequest request;
+  request.set_brief(true);
+  v1::NodeStatus status;
+  if (!v1::Monitoring::Stub{channel}.GetStatus(&context, request, &status).ok()) return Fitness::kSilent;
+  if (status.ready()) return Fitness::kReady;
+  return status.state() == "standby" || status.state() == "replaced" ? Fitness::kStandingBy
+                                                                     : Fitness::kInService;
+}
+
 }  // namespace
 
 Connection::Connection(const Endpoint& endpoint, std::optional<grpc::SslCredentialsOptions> tls)
-    : endpoint_{endpoint.address}, tls_{std::move(tls)} {
+    : tls_{std::move(tls)}, addresses_{endpoint.other_addresses} {
   using std::filesystem::absolute;
+  addresses_.insert(addresses_.begin(), endpoint.address);
   if (tls_)
     endpoint_ = {endpoint.address, absolute(endpoint.tls_ca), absolute(endpoint.tls_certificate),
                  absolute(endpoint.tls_key)};
-  channel_ = open();
+  open_all();
 }
 
 std::shared_ptr<grpc::Channel> Connection::channel() {
   const std::lock_guard lock{mutex_};
-  if (!tls_) return channel_;
-  grpc::SslCredentialsOptions renewed = *tls_;
-  bool has_changed = read_again(endpoint_.tls_ca, renewed.pem_root_certs);
-  has_changed |= read_again(endpoint_.tls_certificate, renewed.pem_cert_chain);
-  has_changed |= read_again(endpoint_.tls_key, renewed.pem_private_key);
-  if (has_changed && fit_together(renewed)) {
-    tls_ = std::move(renewed);
-    channel_ = open();
-  }
-  return channel_;
+  renew();
+  choose();
+  return channels_[chosen_];
 }
 
 std::shared_ptr<grpc::Channel> Connection::another_channel() {
   channel();
   const std::lock_guard lock{mutex_};
-  return open();
+  return open(addresses_[chosen_]);
 }
 
-std::shared_ptr<grpc::Channel> Connection::open() const {
+std::shared_ptr<grpc::Channel> Connection::open(const std::string& address) const {
   const auto credentials = tls_ ? grpc::SslCredentials(*tls_) : grpc::InsecureChannelCredentials();
-  return grpc::CreateCustomChannel(endpoint_.address, credentials, channel_arguments());
+  return grpc::CreateCustomChannel(address, credentials, channel_arguments());
+}
+
+void Connection::open_all() {
+  channels_.clear();
+  for (const std::string& address : addresses_) channels_.push_back(open(address));
+}
+
+void Connection::renew() {
+  if (!tls_) return;
+  grpc::SslCredentialsOptions renewed = *tls_;
+  bool has_changed = read_again(endpoint_.tls_ca, renewed.pem_root_certs);
+  has_changed |= read_again(endpoint_.tls_certificate, renewed.pem_cert_chain);
+  has_changed |= read_again(endpoint_.tls_key, renewed.pem_private_key);
+  if (!has_changed || !fit_together(renewed)) return;
+  tls_ = std::move(renewed);
+  open_all();
+}
+
+// The chosen node is asked first, and stays unless another is fitter.
+void Connection::choose() {
+  if (channels_.size() == 1 || Instant::clock::now() - chosen_at_ < kBetweenChoices) return;
+  Fitness best = Fitness::kSilent;
+  for (std::size_t first = chosen_, turn = 0; turn < channels_.size() && best != Fitness::kReady; ++turn) {
+    const std::size_t index = (first + turn) % channels_.size();
+    if (const Fitness fitness = fitness_of(channels_[index]); fitness > best)
+      std::tie(best, chosen_) = std::pair{fitness, index};
+  }
+  chosen_at_ = Instant::clock::now();
 }
 
 }  // namespace tallyrun::client

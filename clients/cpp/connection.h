@@ -1,4 +1,5 @@
-// gRPC's channel to a node. It keeps the credentials that it was made with, so renewed files need another.
+// gRPC's channels to a member's nodes. Each keeps the credentials that it was made with, so renewed files
+// need new ones.
 #pragma once
 
 #include <mutex>
@@ -13,18 +14,24 @@ class Connection {
  public:
   Connection(const Endpoint& endpoint, std::optional<grpc::SslCredentialsOptions> tls);
 
-  // With the last files that were whole and fitted together.
+  // To the fittest node, with the last files that were whole and fitted together.
   std::shared_ptr<grpc::Channel> channel();
   // The same, but with a socket of its own.
   std::shared_ptr<grpc::Channel> another_channel();
 
  private:
-  std::shared_ptr<grpc::Channel> open() const;
+  std::shared_ptr<grpc::Channel> open(const std::string& address) const;
+  void open_all();
+  void renew();
+  void choose();
 
   std::mutex mutex_;
   Endpoint endpoint_;
   std::optional<grpc::SslCredentialsOptions> tls_;
-  std::shared_ptr<grpc::Channel> channel_;
+  std::vector<std::string> addresses_;
+  std::vector<std::shared_ptr<grpc::Channel>> channels_;  // one for each
+  std::size_t chosen_ = 0;
+  Instant chosen_at_ = kLongAgo;
 };
 
 }  // namespace tallyrun::client

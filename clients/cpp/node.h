@@ -24,6 +24,8 @@ struct Endpoint {
   std::string address = "127.0.0.1:7401";  // or "unix:PATH"
   // PEM files: all three, or none for a node on loopback. Renewed ones are used for the next connection.
   std::filesystem::path tls_ca, tls_certificate, tls_key;
+  // The member's other nodes. Each new call goes to the one that is in service.
+  std::vector<std::string> other_addresses;
 };
 
 struct ConsumerCursor : ledger::Cursor {

@@ -3,9 +3,12 @@
 
 #include <nlohmann/json.hpp>
 
+#include "absl/strings/numbers.h"
 #include "base/try.h"
 #include "cli/put.h"
+#include "cli/since.h"
 #include "cli/target.h"
+#include "rpc/convert.h"
 
 namespace tallyrun::cli {
 namespace {
@@ -13,7 +16,10 @@ namespace {
 struct Options {
   Target target;
   std::string consumer;
-  bool json = false;
+  std::optional<std::uint64_t> cut;
+  std::optional<std::string> since;
+  std::vector<std::string> next;
+  bool json = false, rewind = false;
 };
 
 absl::Status run_declare_current(const Options& options) {
@@ -57,6 +63,60 @@ absl::Status run_remove(const Options& options) {
   return node.ok() ? options.target.explain(node->remove_consumer(options.consumer)) : node.status();
 }
 
+absl::StatusOr<ledger::Cursor> cursor_before(const client::Node& node,
+                                             const std::vector<std::string>& batches) {
+  const absl::StatusOr<v1::NodeStatus> status = node.status();
+  TALLYRUN_TRY(status);
+  ledger::Cursor cursor;
+  for (const std::string& text : batches) {
+    const std::size_t equals = text.rfind('=');
+    ledger::Sequence next = 0;
+    if (equals == text.npos || !absl::SimpleAtoi(text.substr(equals + 1), &next) ||
+        next < ledger::kFirstSequence)
+      return absl::InvalidArgumentError("--next takes MEMBER=SEQUENCE, such as east=1, and not " + text);
+    const absl::StatusOr<const v1::MemberStatus*> member = find_member(*status, text.substr(0, equals));
+    TALLYRUN_TRY(member);
+    if (!cursor.positions.try_emplace(member_at((*member)->id()), ledger::Position{next}).second)
+      return absl::InvalidArgumentError("--next names " + (*member)->name() + " twice");
+  }
+  return cursor;
+}
+
+absl::StatusOr<ledger::Cursor> cursor_at(const client::Node& node, const std::string& since) {
+  const absl::StatusOr<ledger::WallTime> time = parse_time(since);
+  TALLYRUN_TRY(time);
+  const absl::StatusOr<v1::Cursor> found = node.seek(*time);
+  TALLYRUN_TRY(found);
+  absl::StatusOr<ledger::Cursor> cursor = rpc::from_message(*found);
+  TALLYRUN_TRY(cursor);
+  const absl::StatusOr<v1::NodeStatus> status = node.status();
+  TALLYRUN_TRY(status);
+  // A stream that has nothing older is not named.
+  for (const auto* members : {&status->members(), &status->former_members()}) {
+    for (const v1::MemberStatus& member : *members) {
+      const ledger::Position oldest{std::max(member.first_sequence(), ledger::kFirstSequence)};
+      if (!cursor->positions.try_emplace(member_at(member.id()), oldest).second) continue;
+      if (oldest.next > ledger::kFirstSequence)
+        put(stderr, "tallyrun: the batches of {} before {} are trimmed, and may be of that time\n",
+            member.name(), oldest.next);
+    }
+  }
+  return cursor;
+}
+
+absl::Status set_position(const client::Node& node, const Options& options) {
+  if (options.cut) return node.commit_cut(options.consumer, *options.cut, options.rewind);
+  const absl::StatusOr<ledger::Cursor> cursor =
+      options.since ? cursor_at(node, *options.since) : cursor_before(node, options.next);
+  TALLYRUN_TRY(cursor);
+  return options.rewind ? node.rewind(options.consumer, *cursor) : node.commit(options.consumer, *cursor);
+}
+
+absl::Status run_set(const Options& options) {
+  const absl::StatusOr<client::Node> node = options.target.connect();
+  return node.ok() ? options.target.explain(set_position(*node, options)) : node.status();
+}
+
 }  // namespace
 
 void add_declare_current(Commands& commands) {
@@ -67,10 +127,24 @@ void add_declare_current(Commands& commands) {
 }
 
 void add_consumer(Commands& commands) {
-  CLI::App& group = commands.add_group("consumer", "List or remove a node's named consumers");
+  CLI::App& group = commands.add_group("consumer", "List, move or remove a node's named consumers");
   const auto list = commands.add(group, "list", "Show how far behind each is", run_list);
   list.command.add_flag("--json", list.options.json, "One JSON object for each consumer");
   list.options.target.add_flags(list.command);
+
+  const auto set = commands.add(group, "set", "Create one at a position, or move it there", run_set);
+  set.command.add_option("name", set.options.consumer, "The consumer")->required();
+  CLI::App& place = *set.command.add_option_group("position")->require_option(1);
+  place.add_option("--cut", set.options.cut, "After the cut of this number, in the one order");
+  place.add_option("--since", set.options.since,
+                   "At what was saved at this time, such as 2027-01-08T09:30 (UTC)");
+  place
+      .add_option("--next", set.options.next,
+                  "MEMBER=SEQUENCE, the next batch to read; once for each stream to move")
+      ->allow_extra_args(false);
+  set.command.add_flag("--rewind", set.options.rewind,
+                       "Allow it to move back, so that batches are read again");
+  set.options.target.add_flags(set.command);
 
   const auto remove =
       commands.add(group, "remove", "Forget one, so that it holds back trimming no more", run_remove);

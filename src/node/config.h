@@ -61,7 +61,8 @@ struct Config {
 
   // How commands call the node, which itself ignores these.
   std::string client_node;  // empty: api_listen
-  std::string client_key;   // a producer's: a file, or a PKCS#11 URI
+  std::vector<std::string> client_other_nodes;
+  std::string client_key;  // a producer's: a file, or a PKCS#11 URI
   std::filesystem::path client_tls_ca, client_tls_certificate, client_tls_key;
 
   bool operator==(const Config&) const = default;

@@ -39,6 +39,12 @@ struct KeyKind {
   static std::string format(const std::string& name) { return quoted(name); }
 };
 
+std::string list_of(const auto& words) {
+  std::string text;
+  for (const std::string& word : words) text += (text.empty() ? "" : ", ") + quoted(word);
+  return "[" + text + "]";
+}
+
 template <bool kUnixAllowed>
 struct AddressKind {
   static std::optional<std::string> parse(const toml::node& value, const Path& directory) {
@@ -47,6 +53,17 @@ struct AddressKind {
     return net::parse_address(text).ok() ? std::optional{text} : std::nullopt;
   }
   static std::string format(const std::string& address) { return quoted(address); }
+};
+
+struct AddressesKind {
+  static std::optional<std::vector<std::string>> parse(const toml::node& value, const Path& directory) {
+    if (!value.is_array()) return std::nullopt;
+    std::vector<std::string> addresses;
+    for (const toml::node& each : *value.as_array())
+      addresses.push_back(AddressKind<true>::parse(each, directory).value_or(""));
+    return std::ranges::count(addresses, "") > 0 ? std::nullopt : std::optional{addresses};
+  }
+  static std::string format(const std::vector<std::string>& addresses) { return list_of(addresses); }
 };
 
 template <std::int64_t kLeast, std::int64_t kMost>
@@ -65,11 +82,7 @@ struct NamesKind {
     for (const toml::node& name : *value.as_array()) names.insert(name.value_or(std::string{}));
     return names.contains("") ? std::nullopt : std::optional{names};
   }
-  static std::string format(const Names& names) {
-    std::string text;
-    for (const std::string& name : names) text += (text.empty() ? "" : ", ") + quoted(name);
-    return "[" + text + "]";
-  }
+  static std::string format(const Names& names) { return list_of(names); }
 };
 
 struct FlagKind {
@@ -167,6 +180,8 @@ std::span<const ConfigField> config_fields() {
        [](const Config&) { return std::string{}; }},
       field<LevelKind>("log", "level", &Config::log_level, R"("debug", "info", "warning" or "error")"),
       field<AddressKind<true>>("client", "node", &Config::client_node, kAddress),
+      field<AddressesKind>("client", "other_nodes", &Config::client_other_nodes,
+                           R"(a list of addresses, such as ["standby.east.example:7401"])"),
       field<KeyKind>("client", "key", &Config::client_key, "a file's path or a PKCS#11 URI, in quotes"),
       field<PathKind>("client", "tls_ca", &Config::client_tls_ca, kFile),
       field<PathKind>("client", "tls_certificate", &Config::client_tls_certificate, kFile),

@@ -32,6 +32,23 @@ class Consumers(unittest.TestCase):
         self.assertEqual(self.position(), 2)
         eventually(lambda: self.commit_as_old_ledger(3) == grpc.StatusCode.OK, "a living client to connect again")
 
+    def test_the_command_sets_a_position_and_goes_back_only_when_told_to(self):
+        def move(*position, expect=0):
+            return run(PROGRAM, "consumer", "set", "--config", self.member.config, "books", *position, expect=expect)
+
+        move("--next", "node0=5")
+        self.assertEqual(self.position(), 5)
+        self.assertIn("rewind", move("--next", "node0=2", expect=1))
+        self.assertIn("MEMBER=SEQUENCE", move("--next", "node0", expect=1))
+        self.assertIn("no member", move("--next", "lima=2", expect=1))
+        move("--next", "node0=9", expect=1)
+        self.assertEqual(self.position(), 5)
+        move("--next", "node0=2", "--rewind")
+        tail = PROGRAM, "tail", "--config", self.member.config, "--consumer", "books", "--raw", "--count", 1
+        self.assertEqual(run(*tail), "2\n")
+        move("--since", "2020-01-01", "--rewind")
+        self.assertEqual(run(*tail), "1\n")
+
     def test_nor_a_removal(self):
         run(PROGRAM, "consumer", "remove", "--config", self.member.config, "books")
         self.node.commit("books", {0: tallyrun.Position(2)})

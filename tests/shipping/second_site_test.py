@@ -56,7 +56,8 @@ def has_archived(member, end):
 
 
 class AfterAFailover(unittest.TestCase):
-    def test_running_clients_leave_the_replaced_node(self):
+    def lay_out_two_sites(self):
+        """The second is not started."""
         first, *_ = members = start(lay_out(self, 4))
         (second,) = lay_out(self, 1)
         network, version = first.home.parent, first.node.status().roster_version
@@ -68,7 +69,40 @@ class AfterAFailover(unittest.TestCase):
         shutil.copy(network / "roster.toml", second.home.parent)
         shutil.copy(first.home / "member.key", second.home)
         shutil.rmtree(second.home / "data")
+        return first, second
 
+    def test_clients_that_know_both_nodes_follow_it_there_and_back(self):
+        first, second = self.lay_out_two_sites()
+        second.start()
+        eventually(lambda: second.node.status().state == "standby", "a standby")
+        node = self.enterContext(tallyrun.Node([second.address, first.address], timeout=PATIENCE))
+        self.addCleanup((producer := tallyrun.Producer(node, first.key, patience=PATIENCE)).close)
+        subscriber = self.enterContext(tallyrun.Subscriber(node))
+        config = scratch(self) / "client.toml"
+        config.write_text(f'[client]\nnode = "{second.address}"\nother_nodes = ["{first.address}"]\n')
+        command = PROGRAM, "tail", "--raw", "--config", config
+        tail = self.enterContext(subprocess.Popen(command, stdout=subprocess.PIPE))
+        self.addCleanup(tail.kill)
+
+        def pay(payload):
+            producer.submit(payload)
+            producer.wait_for("all")
+            self.assertEqual([batch.payload for batch in next(subscriber)], [payload])
+            self.assertEqual(tail.stdout.readline(), payload + b"\n")
+
+        pay(b"at the first")
+        first.stop()
+        pay(b"at the second")
+        first.start()
+        eventually(lambda: first.node.status().state == "standby", "the first to stand by")
+        second.stop(signal.SIGUSR1)
+        both = "--node", second.address, "--other-node", first.address
+        run(PROGRAM, "submit", *both, "--key", first.key_file, "--timeout", PATIENCE, "back again")
+        self.assertEqual(next(subscriber)[0].payload, b"back again")
+        self.assertEqual(tail.stdout.readline(), b"back again\n")
+
+    def test_running_clients_leave_the_replaced_node(self):
+        first, second = self.lay_out_two_sites()
         relay = Relay(self, first.address)
         node = self.enterContext(tallyrun.Node(relay.address, timeout=PATIENCE))
         self.addCleanup((producer := tallyrun.Producer(node, first.key, patience=PATIENCE)).close)

@@ -104,7 +104,7 @@ class ThereAndBack(Upgrade):
         file.write_text(self.first_roster)
         refusal = run(EARLIER, "node", "--config", member.config, expect=1)
         file.write_text(newest)
-        self.assertRegex(refusal, "data directory.*feature level")
+        self.assertRegex(refusal, "data/origin: the roster needs feature level")
 
 
 class LeftBehind(Upgrade):

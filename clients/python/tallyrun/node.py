@@ -1,11 +1,13 @@
+import itertools
 import time
 from contextlib import suppress
 from datetime import datetime, timezone
+from operator import attrgetter
 from typing import Any, Iterable, NamedTuple, Optional, Union
 
 import grpc
 
-from .connection import Connection
+from .connection import Connections
 from .errors import Error, reason_of
 from .v1 import audit_pb2, certificate_pb2, cuts_pb2, delivery_pb2, monitoring_pb2, submission_pb2, types_pb2
 
@@ -47,6 +49,7 @@ def cursor_from_message(cursor: types_pb2.Cursor) -> Cursor:
 class Node:
     """A connection to a node, for any number of threads. It connects when needed, and again after a break.
 
+    Given a list of a member's several nodes, each new call goes to the one that is in service.
     `tls_*` are PEM files: all three, or none for a node on loopback. Each call waits for `timeout` seconds
     at most, also for a node that is not listening yet, and then raises Error. Renewed files count from the next call.
     """
@@ -55,7 +58,9 @@ class Node:
         tls = [file for file in (tls_ca, tls_key, tls_certificate) if file]
         if len(tls) not in (0, 3):
             raise ValueError("give tls_ca, tls_certificate and tls_key together")
-        self._connection = Connection(address, tls)
+        if not address:
+            raise ValueError("give at least one address")
+        self._connection = Connections([address] if isinstance(address, str) else list(address), tls)
         self.timeout = timeout
         # Where this node's Producers have seen batches committed that had lost their place, by their first digests.
         self.moved: dict[bytes, types_pb2.Receipt] = {}
@@ -91,10 +96,10 @@ class Node:
 
     def describe(self, producer: Optional[int] = None, *, begins_turn: bool = False) -> submission_pb2.Identity:
         request = submission_pb2.DescribeRequest(producer=producer, begins_turn=begins_turn)
-        return self._call(self.submission.Describe, request)
+        return self._call("submission.Describe", request)
 
     def status(self) -> monitoring_pb2.NodeStatus:
-        return self._call(self.monitoring.GetStatus, monitoring_pb2.GetStatusRequest())
+        return self._call("monitoring.GetStatus", monitoring_pb2.GetStatusRequest())
 
     def wait_for(self, receipts: Union[types_pb2.Receipt, Iterable[types_pb2.Receipt]], level: str):
         """Returns once these batches are "committed", or held by a "majority" or by "all". It outlasts a restart.
@@ -126,22 +131,22 @@ class Node:
 
     def cut(self) -> certificate_pb2.Certificate:
         """Every stream as far as this node knows it to be committed, for read_cut and Roster.verify."""
-        return self._persist(self.cuts.GetCut, cuts_pb2.GetCutRequest(), "no cut was certified")
+        return self._persist("cuts.GetCut", cuts_pb2.GetCutRequest(), "no cut was certified")
 
     def holds(self, cut: certificate_pb2.Certificate) -> bool:
         """Whether this node has all of the cut now. A false, foreign or trimmed one is an Error."""
-        return self._persist(self.cuts.HoldsCut, cuts_pb2.HoldsCutRequest(cut=cut), "the node cannot say").held
+        return self._persist("cuts.HoldsCut", cuts_pb2.HoldsCutRequest(cut=cut), "the node cannot say").held
 
     def prove(self, cut: certificate_pb2.Certificate, origin: int, sequence: int) -> certificate_pb2.CertifiedReceipt:
         """The proof that any member's batch lies under a certificate, for Roster.verify_receipt."""
         request = cuts_pb2.ProveRequest(certificate=cut, origin=origin, sequence=sequence)
-        return self._persist(self.cuts.Prove, request, f"batch {sequence} was not proven")
+        return self._persist("cuts.Prove", request, f"batch {sequence} was not proven")
 
     def seek(self, since: datetime, origins: Iterable[int] = ()) -> Cursor:
         """Where a Subscriber must begin, to get all that was saved at or after that time; without a zone, UTC."""
         since = since.replace(tzinfo=since.tzinfo or timezone.utc)
         request = audit_pb2.SeekRequest(time_ms=max(0, int(since.timestamp() * 1000)), origins=origins)
-        return cursor_from_message(self._persist(self.audit.Seek, request, "the node cannot say"))
+        return cursor_from_message(self._persist("audit.Seek", request, "the node cannot say"))
 
     def commit(self, consumer: str, cursor: Cursor, *, only_these_streams=False, rewind: bool = False):
         """Tells the network that it may trim what `consumer` has passed. Other streams stay as they are.
@@ -161,11 +166,11 @@ class Node:
 
     def _commit(self, request: delivery_pb2.CommitRequest) -> None:
         request.fence = 0
-        while (response := self._call(self.delivery.Commit, request)).HasField("fence"):
+        while (response := self._call("delivery.Commit", request)).HasField("fence"):
             request.fence = response.fence
 
     def consumers(self) -> "list[delivery_pb2.ListConsumersResponse.Consumer]":
-        return list(self._call(self.delivery.ListConsumers, delivery_pb2.ListConsumersRequest()).consumers)
+        return list(self._call("delivery.ListConsumers", delivery_pb2.ListConsumersRequest()).consumers)
 
     def close(self):
         """After its producers and subscribers are closed."""
@@ -179,9 +184,9 @@ class Node:
 
     def _await(self, request, deadline: Optional[float] = None):
         failure = f"batch {request.receipt.sequence} is not known to have spread so far"
-        return self._persist(self.submission.Await, request, failure, deadline)
+        return self._persist("submission.Await", request, failure, deadline)
 
-    def _persist(self, method: Any, request: Any, failure: str, deadline: Optional[float] = None) -> Any:
+    def _persist(self, method: str, request: Any, failure: str, deadline: Optional[float] = None) -> Any:
         """Calls again while the trouble is one that passes."""
         deadline, cause = deadline or time.monotonic() + self.timeout, ""
         while (left := deadline - time.monotonic()) > 0:
@@ -195,12 +200,17 @@ class Node:
             time.sleep(RECONNECT_SECONDS)
         raise Error("deadline_exceeded", failure + cause)
 
-    def _call(self, method, request, timeout: Optional[float] = None):
+    def _call(self, method: str, request, timeout: Optional[float] = None):
         """An idle channel learns only from a call that its connection is gone. All these calls may be repeated."""
         deadline = time.monotonic() + (timeout or self.timeout)
-        for is_repeat in (False, True):
+        waits = not self._connection.has_choice  # or else the node that it waited for might never return
+        for attempt in itertools.count():
             try:
-                return method(request, timeout=deadline - time.monotonic(), wait_for_ready=True)
+                return attrgetter(method)(self)(request, timeout=deadline - time.monotonic(), wait_for_ready=waits)
             except grpc.RpcError as failure:
-                if is_repeat or failure.code() != grpc.StatusCode.UNAVAILABLE:
+                is_last = attempt > 0 if waits else time.monotonic() + RECONNECT_SECONDS >= deadline
+                if is_last or failure.code() != grpc.StatusCode.UNAVAILABLE:
                     raise Error(reason_of(failure), failure.details()) from None
+            if not waits:
+                self.reconnect()
+                time.sleep(RECONNECT_SECONDS)
