@@ -469,7 +469,7 @@ An L lost data or gave a wrong answer, an S was a crash or a security hole, and 
 | [standbys across a split](bug-standbys-across-a-split.md) | Second nodes took over in both halves of a split. Both committed, or neither did after the heal. |
 | [two last resorts](bug-two-last-resorts.md) | Two sides that had removed and erased each other reported no conflict. |
 | [upgrade never starts](bug-upgrade-never-starts.md) | A roster that only one voter had kept an upgraded network from starting. |
-| [withheld vote](bug-withheld-vote.md) | A forking voter left ledgers at different places. Two liars still can, and no rule prevents that for nothing. |
+| [withheld vote](bug-withheld-vote.md) | A forking voter left ledgers at different places. Two liars still can, until the governors close the stream. |
 
 ## Finding out
 

@@ -1,6 +1,6 @@
 # Withheld votes leave ledgers at different places
 
-**Fixed for one liar, and open for two.** It breaks guarantee 1, that every member reads every committed batch. Nothing is taken back, and no two ledgers read different batches at one place.
+**Fixed for one liar. With two it lasts until the governors close the stream.** It breaks guarantee 1, that every member reads every committed batch. Nothing is taken back, and no two ledgers read different batches at one place.
 
 ## The problem
 
@@ -47,8 +47,19 @@ So one of the premises must go, and each is paid for by every healthy batch:
 
 ## What is left
 
-An origin and a second liar can still do it: `KnownIssueOfWithheldVotes.…`. We had expected that removing the origin mends that too, or closing its stream after the batch. With both liars silent, neither does: no quorum holds either history.
-The governors' end of a forked stream could count as a commit. That is not built, since it would let them certify a block that no quorum has.
+An origin and a second liar can still do it: `KnownIssueOfWithheldVotes.…`. We had expected that removing the origin mends that too, or closing its stream after the batch. With both liars silent, neither did: no quorum holds either history, so the voters find no boundary.
+
+The two runs above differ only in who lies, so somebody outside must choose. Now **one voter's word that a block is committed counts, if the stream has forked and the governors have ended it on that history** (`Voting::takes_one_word`).
+Those who hold it commit, and their word takes it to the rest. Tests: `WithheldVotesOfTwo.…`.
+
+| option | why not |
+| --- | --- |
+| Presume the votes of removed voters. | They may be honest, and have voted for the other history. |
+| The governors' end is a commit by itself. | Closed at the node with the most, as the manual advised, all others would read B where one ledger has read A. |
+
+Two ledgers can now read different batches at one place only if the recovery quorum chooses against a ledger's commit, and a liar that is still a voter backs it.
+If the only node that has committed does not vote, nobody takes its word, and the ledgers stay apart.
+
 An origin that does not fork, but begins a start that it never ends, leaves [an unfinished start](bug-tail-waits-for-a-start.md#what-is-left). We did not presume its vote there: it may be honest, and have agreed to a boundary before that block.
 
 So the one order still needs its echo.

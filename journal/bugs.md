@@ -291,6 +291,6 @@ The checks that excused too much have their verdicts in [one entry for the simul
 | a fix | After a failover, `archive` stayed at the replaced node. | fixed | [archive-stays-at-a-replaced-node](bug-archive-stays-at-a-replaced-node.md) | `test_running_clients_leave_the_replaced_node` |
 | a fix | A worker lost its records, or forgot a SIGTERM, if it had just changed its handler. | fixed | [terminated-workers](bug-terminated-workers.md#the-design-that-stays) | `test_or_on_another_thread`, `test_a_handler_that_is_set_after_the_signal_does_not_undo_it` |
 | a fix | Python read compressed records at 5 MB/s. | fixed | [b72-zstd-releases-differ](bug-b72-zstd-releases-differ.md#one-walk-for-both) | none; measured |
-| a design | A forking voter left ledgers at different places. | fixed for one liar | [withheld-vote](bug-withheld-vote.md) | `WithheldVotes.…` |
+| a design | A forking voter left ledgers at different places. | fixed for one liar; for two, by the governors | [withheld-vote](bug-withheld-vote.md) | `WithheldVotes.…` |
 
 What the fault simulator, the model and CI found meanwhile is in [the index](README.md#bugs), as are the finds of earlier outside tests.

@@ -60,7 +60,7 @@ Bytes Voter::votes(const ledger::Tip& held) {
   }
   Bytes text;
   writer_.write(kNode, key_, {.epoch = kIncarnation, .acknowledged = std::exchange(to_acknowledge_, {})},
-                kFrameBytesMax, text);
+                kFrameBytesMax, /*may_bundle=*/true, text);
   return text;
 }
 

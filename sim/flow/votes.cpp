@@ -41,7 +41,7 @@ void Votes::start(Node& node, const quorum::Voting::PairSecrets& secrets, std::s
   }
   node.multicast.write_votes_with([this](const multicast::VoteOccasion& occasion, Bytes& text) {
     if (occasion.follows_heartbeat) voting_->on_heartbeat_sent(occasion.peer);
-    return voting_->write(occasion.peer, occasion.room, text);
+    return voting_->write(occasion.peer, occasion.room, text, occasion.is_thrifty);
   });
 }
 

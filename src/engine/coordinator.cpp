@@ -14,7 +14,8 @@ Coordinator::Coordinator(const Settings& settings, Host host, std::unique_ptr<st
     for (const std::string& warning : findings.warnings) outbox_.warn("damage", warning);
   }
   parts_.multicast.write_votes_with([this](const multicast::VoteOccasion& occasion, Bytes& text) {
-    return parts_.commits.write_votes(occasion.peer, occasion.room, occasion.follows_heartbeat, text);
+    return parts_.commits.write_votes(occasion.peer, occasion.room, occasion.follows_heartbeat,
+                                      occasion.is_thrifty, text);
   });
   parts_.succession.decide_with({std::bind_front(&custody::Freezes::propose, &parts_.freezes),
                                  std::bind_front(&custody::Freezes::agrees_to, &parts_.freezes)});

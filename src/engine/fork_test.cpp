@@ -157,6 +157,36 @@ TEST_P(WithheldVotes, OfTheOriginAloneAreMadeUpForAlsoAfterALossOfPower) {
 
 INSTANTIATE_TEST_SUITE_P(OfSoManyMembers, WithheldVotes, testing::Values(4, 7));
 
+class WithheldVotesOfTwo : public WithheldVotes {
+ protected:
+  void remove_liars_and_close_at(std::size_t chosen) {
+    ledger::Roster next = *network.roster;
+    next.former_members = {next.members[0], next.members[1]};
+    next.members.erase(next.members.begin(), next.members.begin() + 2);
+    ASSERT_EQ(network[2].set_roster(network.enact(next), network.now), absl::OkStatus());
+    network.run(30s);
+    next = *network[2].roster();
+    next.former_members[0].end = {network.status(chosen).streams[0].tip};
+    ASSERT_EQ(network[2].set_roster(network.enact(next), network.now), absl::OkStatus());
+  }
+};
+
+TEST_P(WithheldVotesOfTwo, AreMadeUpForOnceTheGovernorsHaveClosedTheStreamWhereALedgerHasRead) {
+  ASSERT_NO_FATAL_FAILURE(let_lie(2));
+  ASSERT_NO_FATAL_FAILURE(remove_liars_and_close_at(2));
+  EXPECT_TRUE(network.run_until_committed(honest, 0, {"a"}));
+}
+
+TEST_P(WithheldVotesOfTwo, LetNoLedgerReadAHistoryThatOnlyTheGovernorsHaveChosen) {
+  ASSERT_NO_FATAL_FAILURE(let_lie(2));
+  ASSERT_NO_FATAL_FAILURE(remove_liars_and_close_at(size - 1));
+  network.run(30s);
+  for (std::size_t index = 3; index < size; ++index)
+    EXPECT_EQ(network.status(index).streams[0].next_committed, 1) << index;
+}
+
+INSTANTIATE_TEST_SUITE_P(OfSoManyMembers, WithheldVotesOfTwo, testing::Values(7));
+
 using KnownIssueOfWithheldVotes = WithheldVotes;
 
 TEST_P(KnownIssueOfWithheldVotes, OfTwoLiarsLeaveLedgersAtDifferentPlaces) {

@@ -31,6 +31,7 @@ class Tracker {
   void on_reconfigured(const JointConfiguration& before);
   // Its stream has forked.
   void presume_votes_of(MemberId origin);
+  bool is_forked() const { return presumed_.has_value(); }
   // That voter has started again.
   void forget(Seat seat);
   // All that was known of the blocks is void.

@@ -46,7 +46,8 @@ bool VoteWriter::has_news(MemberId peer) const {
   return state.told < changes_.last() || state.repeated < state.repeat_until || !state.queued.empty();
 }
 
-void VoteWriter::write(MemberId peer, const MacKey& key, VoteFrame frame, std::size_t room, Bytes& text) {
+void VoteWriter::write(MemberId peer, const MacKey& key, VoteFrame frame, std::size_t room, bool may_bundle,
+                       Bytes& text) {
   Peer& state = peers_[peer];
   frame.entries.reserve(std::min<std::size_t>(changes_.last() - state.told, votes_.size()));
   std::size_t bytes = frame.head_bytes();
@@ -66,10 +67,10 @@ void VoteWriter::write(MemberId peer, const MacKey& key, VoteFrame frame, std::s
   state.told = changes_.visit(state.told, changes_.last(), add_vote);
   state.repeated = changes_.visit(state.repeated, state.repeat_until, add_vote);
   if (frame.entries.empty() && !frame.starts && !frame.acknowledged) return;
-  const bool bundles = state.frames++ >= state.bundles_from;
+  const bool bundles = state.frames++ >= state.bundles_from && may_bundle;
   // This node votes for its own blocks long before the peer has them.
-  const auto may_bundle = [&](const Entry& it) { return bundles && it.origin != self_; };
-  const auto singles = std::partition(frame.entries.begin(), frame.entries.end(), may_bundle);
+  const auto is_bundled = [&](const Entry& it) { return bundles && it.origin != self_; };
+  const auto singles = std::partition(frame.entries.begin(), frame.entries.end(), is_bundled);
   pack(frame.entries, singles - frame.entries.begin());
   text.reserve(bytes);
   Writer out{text};

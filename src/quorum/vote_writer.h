@@ -28,7 +28,8 @@ class VoteWriter {
 
   bool has_news(MemberId peer) const;
   // Adds entries to that frame, as far as there is room.
-  void write(MemberId peer, const MacKey& key, VoteFrame frame, std::size_t room, Bytes& text);
+  void write(MemberId peer, const MacKey& key, VoteFrame frame, std::size_t room, bool may_bundle,
+             Bytes& text);
 
  private:
   struct Vote {

@@ -152,6 +152,7 @@ void Voting::reset(MemberId origin, const Link& end) {
   stream.tracker.clear();
   stream = {.tracker = stream.tracker,
             .chain = Chain{end},
+            .end = stream.end,
             .is_current = stream.is_current,
             .is_removed = stream.is_removed,
             .is_frozen = stream.is_frozen,
@@ -211,13 +212,13 @@ void Voting::vote_again() {
   }
 }
 
-bool Voting::write(MemberId peer, std::size_t room, Bytes& text) {
+bool Voting::write(MemberId peer, std::size_t room, Bytes& text, bool may_bundle) {
   const auto has_news = [&] { return writer_.has_news(peer) || crash_vector_.has_news(peer); };
   if (!has_news()) return true;
   const bool has_votes = own_seat() && writer_.has_news(peer);
   if (std::optional<VoteFrame> frame =
           crash_vector_.begin_frame(peer, key_for(peer), epoch_, has_votes, room))
-    writer_.write(peer, key_for(peer), *std::move(frame), room, text);
+    writer_.write(peer, key_for(peer), *std::move(frame), room, may_bundle, text);
   return !has_news();
 }
 
@@ -328,12 +329,15 @@ bool Voting::check(Seat seat, const Entry& entry, const Link& link) {
   if (!fits) return false;
   Tracker& tracker = at(entry.origin).tracker;
   tracker.count(seat, entry.kind, link);
-  if (entry.kind == Kind::kCommitted && takes_one_word()) tracker.commit(link.height());
+  if (entry.kind == Kind::kCommitted && takes_one_word(at(entry.origin))) tracker.commit(link.height());
   return true;
 }
 
 // With a quorum of two among three, a voter may hear only one other, and none may be faulty.
-bool Voting::takes_one_word() const {
+// Of a forked stream, liars may have let a single node commit. No other node can tell that word from a lie,
+// so it counts only for the history that the governors have chosen. See journal/bug-withheld-vote.md.
+bool Voting::takes_one_word(const Stream& stream) const {
+  if (stream.tracker.is_forked() && stream.end == stream.synced.tip.hash) return true;
   return own_seat() && configuration_.sets.size() == 1 && configuration_.voters.size() == 3 &&
          configuration_.sets.back().quorum == 2;
 }

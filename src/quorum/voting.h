@@ -68,6 +68,8 @@ class Voting {
   void set_removed(MemberId origin, bool is_removed);
   // That member has signed two histories.
   void on_forked(MemberId origin);
+  // The governors have ended that member's stream at this block.
+  void set_end(MemberId origin, const ledger::Digest& block) { at(origin).end = block; }
   // It casts no vote there meanwhile: see ledger/boundary.h.
   void set_frozen(MemberId origin, bool is_frozen);
   // Drops the promises that these members' keys no longer stand for.
@@ -110,8 +112,8 @@ class Voting {
   // False if it is malformed.
   [[nodiscard]] bool on_votes(MemberId peer, ByteView text, Instant now);
   void on_heartbeat_sent(MemberId peer) { writer_.on_heartbeat(peer); }
-  // False if there was no room for all.
-  bool write(MemberId peer, std::size_t room, Bytes& text);
+  // False if there was no room for all. Bundles save bytes, but wait for the last of their blocks.
+  bool write(MemberId peer, std::size_t room, Bytes& text, bool may_bundle = true);
 
   // It asks about blocks that have stayed uncommitted for `patience`.
   [[nodiscard]] Ready poll(Duration patience, Instant now);
@@ -137,6 +139,7 @@ class Voting {
     Chain chain;
     Link synced;
     ledger::Tip committed;
+    std::optional<ledger::Digest> end;
     bool is_current = false, is_removed = false, is_frozen = false, is_intact = false;
     bool is_asked_about = false;  // since the last examination, and its commit point has not moved
     Height current_until = 0;
@@ -167,7 +170,7 @@ class Voting {
   void hear_bundle(MemberId voter, std::span<Entry> bundle, Instant now);
   Bundles::Outcome count_bundle(MemberId voter, std::span<const Entry> bundle);
   bool check(Seat seat, const Entry& entry, const Link& link);
-  bool takes_one_word() const;
+  bool takes_one_word(const Stream& stream) const;
   void advance(MemberId origin);
 
   void examine();

@@ -52,7 +52,7 @@ class Voters : public testing::Test {
     }
     for (std::size_t to = 0; to < nodes.size(); ++to) {
       Bytes text;
-      if (to != from) node(from).write(member_at(to), 1000, text);
+      if (to != from) node(from).write(member_at(to), 1000, text, may_bundle);
       bytes_sent += text.size();
       if (text.empty() || !passes(from, to)) continue;
       EXPECT_TRUE(node(to).on_votes(member_at(from), text, now));
@@ -72,6 +72,7 @@ class Voters : public testing::Test {
   Instant now{1h};
   Epoch starts = 0;
   std::size_t bytes_sent = 0, lookups = 0;
+  bool may_bundle = true;
 };
 
 TEST_F(Voters, ABlockCommitsOnlyOnceAQuorumOfVotersHasSyncedIt) {
@@ -253,6 +254,12 @@ TEST_F(BundledVotes, TakeOneMacAndCountOnceAllTheirBlocksHaveCome) {
   run();
   EXPECT_EQ(read(), 1);
   EXPECT_EQ(node(4).committed(kStalled).height, 1);
+}
+
+TEST_F(BundledVotes, AreSentSinglyWhereTheLinksAllowAndThenWaitForNoOtherStream) {
+  may_bundle = false;
+  grow();
+  EXPECT_EQ(read(), 1);
 }
 
 TEST_F(BundledVotes, CountForNoOtherHistoryWhichHoldsUpNoOtherStream) {

@@ -14,6 +14,9 @@ void Commits::follow_roster() {
   voting_.add_streams(context_.id_limit);
   for (std::size_t index = known; index < voting_.id_limit(); ++index) take_up(member_at(index));
   if (known < voting_.id_limit()) record_.reserve();
+  for (const ledger::Member& former : context_.roster->former_members) {
+    if (former.end) voting_.set_end(former.id, former.end->tip.hash);
+  }
 }
 
 void Commits::take_up(MemberId origin) {
@@ -152,9 +155,10 @@ void Commits::on_votes(MemberId peer, ByteView text, Instant now) {
   if (context_.is_peer(peer) && !voting_.on_votes(peer, text, now)) ++outbox_.counters.malformed_messages;
 }
 
-bool Commits::write_votes(MemberId peer, std::size_t room, bool follows_heartbeat, Bytes& text) {
+bool Commits::write_votes(MemberId peer, std::size_t room, bool follows_heartbeat, bool may_bundle,
+                          Bytes& text) {
   if (follows_heartbeat) voting_.on_heartbeat_sent(peer);
-  return voting_.write(peer, room, text);
+  return voting_.write(peer, room, text, may_bundle);
 }
 
 void Commits::poll(Instant now) {

@@ -48,7 +48,7 @@ class Commits {
   void halt(const Fork& fork, Instant now);
 
   void on_votes(MemberId peer, ByteView text, Instant now);
-  bool write_votes(MemberId peer, std::size_t room, bool follows_heartbeat, Bytes& text);
+  bool write_votes(MemberId peer, std::size_t room, bool follows_heartbeat, bool may_bundle, Bytes& text);
 
   void poll(Instant now);
   void tick(Instant now);

@@ -44,6 +44,7 @@ struct VoteOccasion {
   MemberId peer{};
   std::size_t room = 0;
   bool follows_heartbeat = false;
+  bool is_thrifty = false;  // the links can afford so few votes that bytes count for more than time
 };
 // Fills an empty text, if there is anything to say. False if it has more than there was room for.
 using VoteWriter = std::function<bool(const VoteOccasion& occasion, Bytes& text)>;

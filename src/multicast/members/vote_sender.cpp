@@ -43,7 +43,8 @@ std::size_t VoteSender::text_bytes_max() const { return context_.datagram_bytes_
 Bytes VoteSender::write(MemberId to, std::size_t room) {
   Addressee& addressee = addressees_[index_of(to)];
   Bytes text;
-  addressee.is_hurried = !write_({to, room, std::exchange(addressee.repeats, false)}, text);
+  addressee.is_hurried =
+      !write_({to, room, std::exchange(addressee.repeats, false), addressee.is_thrifty}, text);
   addressee.news_told = news_;
   TALLYRUN_CHECK(text.size() <= room);
   return text;
@@ -87,6 +88,8 @@ void VoteSender::on_sent(MemberId to, std::size_t bytes, Instant now) {
   const Duration interval = std::max(affordable, unhurried);
   const bool is_awaited = is_small(context_) || peer.report.awaits_votes;
   Addressee& addressee = addressees_[index_of(to)];
+  // A bundle waits for all its blocks, and the votes of one who is served first come long before them.
+  addressee.is_thrifty = !context_.peer(context_.self()).is_served_first;
   // There must be time left to find a train.
   addressee.rides_from =
       now + std::clamp(affordable, unhurried / kRidesPerInterval, interval - unhurried / 2);

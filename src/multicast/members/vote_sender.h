@@ -29,7 +29,7 @@ class VoteSender {
  private:
   struct Addressee {
     std::uint64_t news_told = 0;
-    bool is_hurried = false, repeats = false;
+    bool is_hurried = false, repeats = false, is_thrifty = true;
     Instant rides_from = kLongAgo, due = kLongAgo;
   };
 

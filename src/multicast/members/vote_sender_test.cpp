@@ -14,6 +14,7 @@ class VoteSending : public testing::Test {
     sender.on_group();
     sender.write_with([this](const VoteOccasion& occasion, Bytes& text) {
       if (occasion.peer != kBob) return true;
+      is_thrifty = occasion.is_thrifty;
       text.resize(std::min(untold, occasion.room));
       untold -= text.size();
       return untold == 0;
@@ -49,7 +50,18 @@ class VoteSending : public testing::Test {
   ControlRouter router{context, context.outbox, context.conduct, context.random};
   VoteSender sender{context, router};
   std::size_t untold = 0;
+  bool is_thrifty = false;
 };
+
+TEST_F(VoteSending, ThoseOfACommitteeAreNeverBundled) {
+  context.peer(kBob).report.downlink = Rate::megabits(2);
+  Instant now = kStart;
+  for (const bool is_served_first : {false, true}) {
+    context.peer(kAnn).is_served_first = is_served_first;
+    for (int frame = 0; frame < 2; ++frame) vote(1), poll(now += 1s);
+    EXPECT_NE(is_thrifty, is_served_first);
+  }
+}
 
 TEST_F(VoteSending, TheFirstGoAtOnceAndLaterOnesTogetherWithinTheInterval) {
   vote(1);
