@@ -133,6 +133,7 @@ before any code. To begin, read the first three.
 | [Real rates on an older processor](the-cut-at-the-opening.md) | What held the fastest member back, and what does a byte cost? |
 | [Testing an upgrade to a release that does not exist](rolling-upgrades.md) | How do two builds come to differ on the wire? |
 | [What the last joint restart must contain](the-last-joint-restart.md) | Who reads the feature level, and when does a disk migrate? |
+| [Upgrading one member at a time](rolling-upgrades.md) | Who checks that all are ready, and how is a member left behind? |
 
 ## Bugs
 

@@ -1,6 +1,6 @@
 # What the last joint restart must contain
 
-**Little of this is built, and nothing is modelled or measured.** It is argued from the code at wire format 11 and disk format 9.
+This was argued from the code at wire format 11 and disk format 9. [What was then built](rolling-upgrades.md) needed less.
 
 ## The problem
 

@@ -69,3 +69,9 @@ At full length, with seed 2:
 So the fixes cost about 20 ms at p50 and 30 at p99. We suspect that [each commit is now stored before it is read](bug-b33-commit-published-unstored.md), but have not timed that by itself.
 
 **CI's time.** With a warm cache on 32 cores, the builds and linters took 7 minutes, the simulated phase 8, and the plain tests, the demo and TSan 7. The real-clock tests under ASan took 9 minutes beside other work.
+
+## The operator's drill under ASan
+
+`shipping.guides` failed once, with no output kept. Under ASan, beside a load of 120, it failed four times in four at its last command, and on a quiet machine it passed four times in four.
+The fault was the product's: 0.5.0 trimmed a removed member's stream after the retention, which the drill has made a second. The manual promises that it stays readable, and [that rule is back](watermarks.md#what-the-audit-found).
+Two other steps also raced with that second, though neither was seen to fail. The drill now holds those two streams by consumers. One is at the removed member, so it stops counting with the removal.

@@ -19,7 +19,7 @@ struct Options {
   std::optional<std::uint64_t> cut;
   std::optional<std::string> since;
   std::vector<std::string> next;
-  bool json = false, rewind = false;
+  bool json = false, rewind = false, only_these_streams = false;
 };
 
 absl::Status run_declare_current(const Options& options) {
@@ -109,7 +109,8 @@ absl::Status set_position(const client::Node& node, const Options& options) {
   const absl::StatusOr<ledger::Cursor> cursor =
       options.since ? cursor_at(node, *options.since) : cursor_before(node, options.next);
   TALLYRUN_TRY(cursor);
-  return options.rewind ? node.rewind(options.consumer, *cursor) : node.commit(options.consumer, *cursor);
+  const auto send = options.rewind ? &client::Node::rewind : &client::Node::commit;
+  return (node.*send)(options.consumer, *cursor, options.only_these_streams);
 }
 
 absl::Status run_set(const Options& options) {
@@ -138,12 +139,16 @@ void add_consumer(Commands& commands) {
   place.add_option("--cut", set.options.cut, "After the cut of this number, in the one order");
   place.add_option("--since", set.options.since,
                    "At what was saved at this time, such as 2027-01-08T09:30 (UTC)");
-  place
-      .add_option("--next", set.options.next,
-                  "MEMBER=SEQUENCE, the next batch to read; once for each stream to move")
-      ->allow_extra_args(false);
+  CLI::Option* next = place
+                          .add_option("--next", set.options.next,
+                                      "MEMBER=SEQUENCE, the next batch to read; once for each stream to move")
+                          ->allow_extra_args(false);
   set.command.add_flag("--rewind", set.options.rewind,
                        "Allow it to move back, so that batches are read again");
+  set.command
+      .add_flag("--only-these-streams", set.options.only_these_streams,
+                "A new one holds back no stream but those named")
+      ->needs(next);
   set.options.target.add_flags(set.command);
 
   const auto remove =
