@@ -10,14 +10,14 @@ import tempfile
 
 import local_run
 from checking.verdict import check_folder
-from faults import changes, disks, episodes, floors, holders, offices, outsiders, starts, surroundings, users, wires
+from faults import changes, disks, episodes, floors, holders, offices, orders, outsiders, standbys, starts, surroundings, users, wires
 from founding import found, invite, sign
 from journal import Journal
 
 SKIPPED = 77
 IN_ORDER = (
     *(episodes.LAST + starts.ALL + changes.ALL + floors.ALL + holders.ALL + disks.ALL + users.ALL),
-    *(offices.ALL + surroundings.ALL + outsiders.ALL + floors.LAST),
+    *(offices.ALL + surroundings.ALL + outsiders.ALL + standbys.ALL + floors.LAST),
 )
 
 
@@ -30,16 +30,17 @@ def run(options):
         print(f"Skipped: the audit needs user and network namespaces, tc and nft. ({reason})")
         return SKIPPED
     shuffled, last = (episodes.SHORT, ()) if options.short else (episodes.LONG, IN_ORDER)
+    shuffled += orders.ALL * (options.ordered and not options.short)
     part, parts = options.part
     shuffled, last = shuffled[part - 1 :: parts], last[part - 1 :: parts]
     if options.only:
-        by_name = {episode.__name__: episode for episode in episodes.LONG + IN_ORDER}
+        by_name = {episode.__name__: episode for episode in episodes.LONG + IN_ORDER + orders.ALL}
         shuffled, last = [by_name[name] for name in options.only], ()
     scratch = path(tempfile.mkdtemp(prefix="tallyrun-audit-"))
     folder = options.keep or scratch / "run"
     members = options.members or 5 + options.seed % 4
     print(f"Seed {options.seed}, {members} members, recorded in {folder}", flush=True)
-    kept = local_run.run(options.build, folder, members, shuffled, last, options.seed, options.starve)
+    kept = local_run.run(options.build, folder, members, shuffled, last, options.seed, options.starve, options.previous, options.ordered)
     if kept or options.keep:
         shutil.rmtree(scratch, ignore_errors=True)
     return 0 if kept else 1
@@ -101,6 +102,8 @@ def parse():
     add("--short", action="store_true", help="play four episodes only")
     add("--part", type=int, nargs=2, default=(1, 1), metavar=("I", "N"), help="play the I-th of N shares of the episodes")
     add("--only", nargs="+", metavar="EPISODE", help="play these, by their functions' names in faults/")
+    add("--ordered", action="store_true", help="the governors turn the one order on, as soon as all have it")
+    add("--previous", type=path, metavar="PROGRAM", help="the release before founds the network, and members go to and fro")
     add("--starve", type=int, metavar="CORE", help="the nodes share that one core with twelve busy loops")
     add("--keep", type=path, metavar="FOLDER", help="record there; by default only failures stay")
 

@@ -6,6 +6,7 @@ import subprocess
 PEER_PORT = 7400
 API_PORT = 7401
 HTTP_PORT = 7402
+SECOND_SITE = 10  # A second node has ports that are so much higher.
 API_NAME = "audit"  # This certificate serves every node, and has every role.
 ROLES = ("submitter", "reader", "operator", "nobody")  # Each has a certificate of that name.
 GUESTS = 10  # Members that join and leave during a run.

@@ -11,6 +11,7 @@ from checking.changes import has_spread, is_recalled
 from checking.floors import has_trimmed
 from checking.forks import was_told_of_fork
 from checking.governance import has_late_receipt
+from checking.order import has_ordered
 from checking.record import Events
 from checking.removal import knows_its_end
 from checking.reports import is_signalled, was_told_in_band
@@ -21,6 +22,7 @@ from checking.verdict import check_folder
 from clients import Clients
 from faults.host import Host
 from faults.operator import Operator
+from faults.releases import begin_the_order, finish_the_upgrade, switch_a_release
 from faults.stage import Stage
 from faults.wires import Wires
 from founding import GUESTS, found
@@ -34,6 +36,7 @@ def watcher(folder):
     events = Events(**json.loads((folder / "network.json").read_text()))
     judges = {
         "demand": lambda events, demand: all(holds for _, holds, _ in progress(events, demand)),
+        "ordering": has_ordered,
         "roster": has_spread,
         "departure": is_recalled,
         "fork": was_told_of_fork,
@@ -68,14 +71,25 @@ def crowd_onto(core):
     return confined
 
 
-def run(build, folder, members, shuffled, last, seed, starved_core):
+def among_releases(episodes):
+    """A member changes its release before each of the first two thirds. Then all upgrade."""
+    count = len(episodes) - len(episodes) // 3
+    mixed = [each for episode in episodes[:count] for each in (switch_a_release, episode)]
+    return [*mixed, finish_the_upgrade], episodes[count:]
+
+
+def run(build, folder, members, shuffled, last, seed, starved_core, previous=None, ordered=False):
     confined = [] if starved_core is None else crowd_onto(starved_core)
-    program, wires = build / "bin/tallyrun", Wires(members + GUESTS)
+    releases = [*[previous] * bool(previous), build / "bin/tallyrun"]
+    program, wires = releases[0], Wires(members + GUESTS)
     found(program, folder, wires.hosts[:members])
     journal, clients = Journal(folder / "faults.jsonl"), Clients(build, folder, wires.hosts, seed)
 
+    def release_of(member):
+        return releases[member % len(releases)] if member < members else stage.hosts[0].program
+
     def start_host(member):
-        host = Host(member, folder, build, journal, confined)
+        host = Host(member, folder, build, release_of(member), journal, confined)
         host.start()
         return host
 
@@ -86,7 +100,9 @@ def run(build, folder, members, shuffled, last, seed, starved_core):
     recorders = [clients.record(member) for member in range(members)]
     stage = Stage(hosts, recorders, wires, random.Random(seed), journal, watcher(folder))
     stage.operator = Operator(stage, program, folder, start_host, clients)
-    play(stage, [*stage.random.sample(shuffled, len(shuffled)), *last], seed)
+    stage.releases, episodes = releases, [*stage.random.sample(shuffled, len(shuffled)), *last]
+    first, rest = among_releases(episodes) if previous else ([], episodes)
+    play(stage, [*first, *[begin_the_order] * ordered, *rest], seed)
     for recorder in recorders:
         recorder.terminate()
     for recorder in recorders:

@@ -32,7 +32,7 @@ def streams_come_in_order(record, expect):
         for origin in set(record.members) - set(start["origins"] or record.members):
             positions[start["member"], start["reader"], start["call"]][origin] = None
     for run in record.all("run"):
-        if run["reader"] != "fetch":
+        if run["reader"] not in ("fetch", "ordered"):  # For the order, 78 and 79 say this.
             # A ledger is held to one sequence over all its calls.
             call = None if run["reader"] == "ledger" else run["call"]
             position = positions.setdefault((run["member"], run["reader"], call), {})

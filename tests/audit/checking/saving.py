@@ -120,7 +120,8 @@ def nothing_is_dropped_silently(record, expect):
     for attempt in record.all("submit"):
         code, reason = attempt["code"], attempt.get("reason")
         if reason:
-            expect(reason in REASONS.get(code, ()), "an answer without cause", attempt)
+            stands_by = (code, reason) == ("UNAVAILABLE", "standby") and record.all("site", attempt["member"])
+            expect(reason in REASONS.get(code, ()) or stands_by, "an answer without cause", attempt)
             expect(code != "RESOURCE_EXHAUSTED" or attempt["hint_ms"], "no hint", attempt)
             wrongly = reason in ("bad_size", *REASONS["PERMISSION_DENIED"]) and "flaw" not in attempt
             revoked = reason == "unknown_producer" and may_be_revoked(record, attempt)

@@ -5,8 +5,8 @@ import gc
 import json
 
 # They register their checks.
-from . import changes, delivery, floors, forks, governance, numbers, orphans, removal, reports  # noqa: F401
-from . import retention, saving, secrecy, sharing, shipped, soundness, spreading, storing  # noqa: F401
+from . import changes, delivery, floors, forks, governance, numbers, order, orphans, removal, reports  # noqa: F401
+from . import retention, saving, secrecy, sharing, shipped, soundness, spreading, standbys, storing  # noqa: F401
 from .promise import CHECKS, Outcome
 from .record import Record
 

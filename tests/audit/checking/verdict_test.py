@@ -199,7 +199,32 @@ FLOOR = {**demand(40, 40, []), "event": "floor", "origin": 0, "first": 3}
 SIGNED = roster("floor", 25, origin=0)
 SPREAD = {"code": "OUT_OF_RANGE", "message": "the batch has spread, but earlier ones are below the governors' floor"}
 DAMAGE = fault("damage", 1, 40, 41), demand(41, 55, [1])
+def cut(time, member, number, runs=None, reader="ledger", **fields):
+    """Each has the batches of that number."""
+    runs = [[origin, number, 1] for origin in MEMBERS] if runs is None else runs
+    usual = {"number": number, "runs": runs, "digest": f"cut{number}", "reader": reader, "call": 0, "after": 0}
+    return event("cut", time, member, **{**usual, **fields})
+
+
+def read_order(time, code, reader="ledger", after=2):
+    return event("read_order", time, 1, code=code, reader=reader, call=1, after=after)
+
+
+ORDER = (roster("order", 2), *(cut(10 * number + 2, 0, number) for number in (1, 2, 3)))
 PLANTED = {
+    "no standby takes over": (76, event("site", 50, 0, met=False)),
+    "two members' cuts have different digests": (77, *ORDER, cut(13, 1, 1, digest="other")),
+    "the streams take other turns": (77, *ORDER, cut(13, 1, 1, [[2, 1, 1], [1, 1, 1], [0, 1, 1]])),
+    "a batch is in two cuts": (78, *ORDER, cut(42, 0, 4, [[0, 3, 1]])),
+    "the order skips a batch": (78, *ORDER[:2], cut(32, 0, 2, [[origin, 3, 1] for origin in MEMBERS])),
+    "the order lacks the first batch": (78, ORDER[0], *ORDER[2:]),
+    "the order lacks the last batch": (78, *ORDER[:-1]),
+    "a reader misses a cut": (79, *ORDER, cut(23, 1, 2)),
+    "a false digest is taken": (79, *ORDER, cut(13, 1, 1, reader="foreign")),
+    "a true digest is refused": (79, *ORDER, read_order(40, "FAILED_PRECONDITION")),
+    "a ledger's next cut is trimmed": (79, *ORDER, read_order(80, "OUT_OF_RANGE")),
+    "a young cut is trimmed": (79, *ORDER, read_order(40, "OUT_OF_RANGE", "replay")),
+    "the order stands still": (80, *ORDER, {**demand(5, 15, [0, 1]), "event": "ordering"}),
     "a saved batch vanishes": (1, LOST),
     "it vanishes with the power": (1, LOST, fault("power_loss", 0, 41, 42)),
     "it vanishes with another's disk": (1, LOST, fault("wipe", 1, 41, 42)),
@@ -420,6 +445,10 @@ PLANTED = {
 class VerdictTest(unittest.TestCase):
     def test_a_true_record_passes(self):
         self.assertEqual(broken(), set())
+
+    def test_a_true_order_passes(self):
+        went_on = {**demand(5, 15, [0]), "event": "ordering"}
+        self.assertFalse(broken(*ORDER, cut(13, 1, 1), went_on, read_order(80, "OUT_OF_RANGE", "replay")))
 
     def test_an_unforwarded_tail_may_go_with_its_disk(self):
         self.assertEqual(broken(LOST, fault("wipe", 0, 41, 42)), set())

@@ -13,7 +13,7 @@ import struct
 import subprocess
 import time
 
-from founding import API_PORT
+from founding import API_PORT, HTTP_PORT, PEER_PORT, SECOND_SITE
 
 from . import power
 from .wires import Wires, shell
@@ -22,12 +22,13 @@ DISK_BYTES = 3 << 30
 
 
 class Host:
-    def __init__(self, member, folder, build, journal, confined):
-        self.member, self.build, self.program, self._journal = member, build, build / "bin/tallyrun", journal
-        self._network, self.home = folder, folder / f"member{member}"
+    def __init__(self, member, folder, build, program, journal, confined, shift=0):
+        self.member, self.build, self.program, self._journal = member, build, program, journal
+        self._network, self.home = folder, folder / (f"member{member}" + "-second" * bool(shift))
+        self._api_port = API_PORT + shift
         self._disk, self._undo_log = self.home / "disk", self.home / "undo.log"
         self.data, self._confined = self._disk / "data", confined
-        self._until_reboot = pathlib.Path(f"/run/member{member}")
+        self._until_reboot = pathlib.Path("/run", self.home.name)
         self._environment = {
             "LD_PRELOAD": " ".join(str(build / f"audit/libaudit_{name}.so") for name in ("undo_log", "clock")),
             "AUDIT_CLOCK": self.home / "clock",
@@ -42,8 +43,24 @@ class Host:
         self.set_clock(0)
         self._until_reboot.mkdir()
         shell(f"mount -t tmpfs -o size={DISK_BYTES} disk '{self._disk}'")
-        self._tallyrun("member", "format", "--config", self.home / "node.toml").check_returncode()
+        if not shift:
+            self._tallyrun("member", "format", "--config", self.home / "node.toml").check_returncode()
         self.sync()
+
+    def second_site(self):
+        """With an empty disk, and other ports."""
+        home, text = self.home.with_name(f"{self.home.name}-second"), (self.home / "node.toml").read_text()
+        home.mkdir(exist_ok=True)
+        shutil.copy(self.home / "member.key", home)
+        text = text.replace("[network]\n", f'[network]\nlisten = "0.0.0.0:{PEER_PORT}"\n')
+        for port in (PEER_PORT, API_PORT, HTTP_PORT):
+            text = text.replace(f":{port}", f":{port + SECOND_SITE}")
+        (home / "node.toml").write_text(text)
+        return Host(self.member, self._network, self.build, self.program, self._journal, self._confined, SECOND_SITE)
+
+    def remove(self):
+        """Its log stays."""
+        shell(f"umount '{self._disk}' && rm -r '{self._disk}' '{self._until_reboot}'")
 
     def _tallyrun(self, *arguments):
         command = [*Wires.inside(self.member), self.program, *arguments]
@@ -118,7 +135,7 @@ class Host:
 
     def api_options(self):
         certificate, key = self.credentials
-        return "--node", f"127.0.0.1:{API_PORT}", "--tls-ca", certificate, "--tls-certificate", certificate, "--tls-key", key
+        return "--node", f"127.0.0.1:{self._api_port}", "--tls-ca", certificate, "--tls-certificate", certificate, "--tls-key", key
 
     def log(self):
         return (self.home / "node.log").read_text()

@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import re
 import signal
 import subprocess
 import time
@@ -98,6 +99,16 @@ class Operator:
         self._run("roster", "set-retention", f"{seconds} s")
         self.apply("retention", None, seconds=seconds)
 
+    def begin_order(self):
+        self._insist(self._stage.random.choice(self._stage.hosts), "begin-order")
+        self.apply("order", None)
+
+    def raise_feature_level(self, program):
+        """To that program's, which the governors use from now on."""
+        self._program = program
+        self._run("roster", "set-feature-level", re.search(r"feature level (\d+)", self._run("--version"))[1])
+        self.apply("level", None)
+
     def id_of(self, member, producer):
         entry = tomllib.loads((self._folder / "roster.toml").read_text())["member"][member]
         (number,) = (listed["id"] for listed in entry["producer"] if listed["name"] == producer)
@@ -133,6 +144,10 @@ class Operator:
     def set(self, member, option, value, *absent, **how):
         self._run("roster", "set", f"member{member}", f"--{option}", str(value))
         self.apply(option, member, *absent, **how)
+
+    def set_addresses(self, member, *addresses):
+        self._run("roster", "set", f"member{member}", *(f"--address={address}" for address in addresses))
+        self.apply("address", member)
 
     def set_governors(self, names, signers):
         """Whoever has no key yet makes one."""

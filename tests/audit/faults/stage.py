@@ -13,6 +13,8 @@ class Stage:
         self.members = list(range(len(hosts)))
         self.copied_at = {}
         self.operator = None
+        self.releases = ()  # Their programs, the newest last.
+        self.is_ordered = False
         self.note, self.shows = journal.note, shows
 
     def pick(self, count):
@@ -49,7 +51,8 @@ class Stage:
 
     def expect_progress(self, *absent):
         """Keeps things as they are until the others have saved and delivered, or patience ends."""
-        return self.expect("demand", present=self.others(*absent))
+        present = self.others(*absent)
+        return self.expect("demand", present=present) and (not self.is_ordered or self.expect("ordering", present=present))
 
     def expect_signal(self, word, present, shown=True):
         """Likewise, until the status of each member named says this, or no longer does."""

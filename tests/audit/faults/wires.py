@@ -90,6 +90,11 @@ class Wires:
     def let_in_clients(self, member):
         self._nft(member, "flush chain cuts clients")
 
+    def redirect_clients(self, member, shift):
+        """Their new connections go to a port that is so much higher."""
+        self._nft(member, "add table sites; add chain sites in { type nat hook prerouting priority -100; }; flush table sites")
+        self._nft(member, f"add rule sites in tcp dport {API_PORT} redirect to {API_PORT + shift}")
+
     def deafen(self, member):
         """It can still exchange keys, and be heard."""
         self._nft(member, "add rule cuts in ip protocol udp drop")

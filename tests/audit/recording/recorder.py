@@ -7,6 +7,7 @@ import signal
 from tallyrun.v1 import operation_pb2, operation_pb2_grpc
 
 from .node import CALL_TIMEOUT_S, Node
+from .ordered import OrderedLedger
 from .probes import Probes
 from .producers import Careful, Hasty, Skipping
 from .readers import Browser, Historian, Ledger, Named, Sweeper
@@ -78,6 +79,7 @@ async def record(folder, member, address, journal, seed):
         "producers": produce_and_close(),
         "ledger": read_and_sweep(),
         "named consumer": named.run(),
+        "ordered ledger": make(OrderedLedger).run(),
         "browser": make(Browser).run(),
         "historian": make(Historian).run(),
         "trespasser": make(Trespasser).run(),
