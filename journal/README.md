@@ -97,6 +97,8 @@ before any code. To begin, read the first three.
 | [The figures of 0.5.0](figures-of-0.5.0.md) | Why were the gains together a loss? |
 | [One order of all streams](one-order.md) | How can sixty ledgers agree on cuts within 1.2 s? |
 | [Trimming by lasting watermarks](watermarks.md) | How can trimming go on while somebody is always away? |
+| [An unproven floor](bug-unproven-floor.md) | Why could wiped nodes not begin a stream from the last disk? |
+| [A former member's stream was trimmed](bug-former-stream-trimmed.md) | Why did it go without the governors' word, and not end for some readers? |
 
 ## The process
 

@@ -15,7 +15,7 @@ A leaver awaits heirs for all that was committed when it began to leave.
 
 Letting keepers raise a former member's floor would also free that room. But a floor needs a weak quorum's signatures, and from thirteen voters on too few still hold those blocks.
 
-**Tests.** AStandIn.… (gone with [the keepers](watermarks.md)), `Watermarks.KeepAFormerMembersStreamForAConsumerAndThenTrimIt` and Keepers.DoNotLeaveBeforeTheirSuccessorsHaveWhatTheirOwnConsumersHoldBack (gone with [the keepers](watermarks.md)).
+**Tests.** AStandIn.… (gone with [the keepers](watermarks.md)), `Watermarks.KeepAFormerMembersStreamForTheGovernorsAndThenForAConsumer` and Keepers.DoNotLeaveBeforeTheirSuccessorsHaveWhatTheirOwnConsumersHoldBack (gone with [the keepers](watermarks.md)).
 
 **Cost.** If a keeper is away for some twenty seconds while another member lags beyond the retention, that backlog is copied once more. Until then the stand-in's status counts it as damaged.
 

@@ -10,4 +10,4 @@
 
 **Cost.** Such a stream takes its room at the keepers until the governors close it with `--trim`.
 
-**Test.** `Watermarks.KeepAFormerMembersStreamForAConsumerAndThenTrimIt`.
+**Test.** `Watermarks.KeepAFormerMembersStreamForTheGovernorsAndThenForAConsumer`.

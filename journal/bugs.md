@@ -48,8 +48,8 @@ Tests named `KnownIssue…`, and those said to fail, are expected to fail. Not e
 | B38 | fixed | [replaced-before-quorums](bug-replaced-before-quorums.md), [two-last-resorts](bug-two-last-resorts.md) | `Succession.LetsNeitherSideOfAPartitionRemoveTheOther`, `TwoLastResorts.…` |
 | B39 | unavoidable; our clients send such batches again | [replaced-before-quorums](bug-replaced-before-quorums.md), [orphans](orphans.md) | `tests/shipping/orphans_test.py` |
 | B40 | fixed | [b40-keepers-lost-in-turn](bug-b40-keepers-lost-in-turn.md) | AStandIn.… (gone with [the keepers](watermarks.md)) |
-| B41 | fixed | [b40-keepers-lost-in-turn](bug-b40-keepers-lost-in-turn.md) | `Watermarks.KeepAFormerMembersStreamForAConsumerAndThenTrimIt` |
-| B42 | fixed | [b42-erased-without-a-floor](bug-b42-erased-without-a-floor.md) | `Watermarks.KeepAFormerMembersStreamForAConsumerAndThenTrimIt` |
+| B41 | fixed | [b40-keepers-lost-in-turn](bug-b40-keepers-lost-in-turn.md) | `Watermarks.KeepAFormerMembersStreamForTheGovernorsAndThenForAConsumer` |
+| B42 | fixed | [b42-erased-without-a-floor](bug-b42-erased-without-a-floor.md) | `Watermarks.KeepAFormerMembersStreamForTheGovernorsAndThenForAConsumer` |
 | B43 | fixed | [b43-rival-rosters-erased](bug-b43-rival-rosters-erased.md) | KeepersAnswer.UnderARivalRosterCostsNoCopy (gone with [the keepers](watermarks.md)) |
 | B44 | fixed | [b44-void-copy-counts](bug-b44-void-copy-counts.md) | `ACopyOfALostHistory.…` |
 | B45 | fixed | [b45-halted-copy-is-trimmed](bug-b45-halted-copy-is-trimmed.md) | `LostCommit.IsKeptByTheNodeThatKnowsOfItThoughThatIsSuspended` |

@@ -130,7 +130,7 @@ These guesses were wrong. The model could not show them, since it has two blocks
 **What it cost.**
 
 - Without a quorum nothing new is announced, so trimming stops even if the absent are suspended. Before, it stopped only after a restart.
-- A closed stream is trimmed after the retention without `--trim`.
+- A closed stream was trimmed after the retention without `--trim`. [That is taken back](bug-former-stream-trimmed.md).
 - A wiped node still refuses holds below what it had announced. Before, its releases lapsed with the disk.
 - A full node can no longer leave to keepers what another member's consumer holds back.
 - A floor of a lost history that turns up halts only the node that holds it, like any replaced commit. It used to be reported as a fork everywhere.
@@ -149,8 +149,8 @@ The oracle lets no node erase what any member or consumer needs, unless that one
 
 We first had a voter that was ahead step back to the others' floor. That needed no field, but never happened under a longest lag. Naming the floor that it has taken does both.
 
-**What is left.** A holder keeps only each voter's last and highest list. If a quorum then loses its disks, the one that is left may stand at a tip that no other list names any more. That was 2 of 3,000 fresh seeds, both among two or three members.
-Keeping the lists by which each floor was taken would end it, as the signatures on a floor did.
+**What was left,** until [0.6.0](bug-unproven-floor.md). A holder keeps only each voter's last and highest list. If a quorum then loses its disks, the one that is left may stand at a tip that no other list names any more. That was 2 of 3,000 fresh seeds, both among two or three members.
+We guessed that keeping the lists by which each floor was taken would end it. It would not.
 
 Of the two excuses for a cut that goes back, that of a full disk went with the milestones. That of a closed stream now allows only its end or its absence, where an order to trim allowed any tip.
 Two excuses grew. Beside a liar, a reinstated member may refuse a hold too early, as a newcomer could. And a floor is sure to count after lost disks only if no member has lied, since a liar can replace its list.
@@ -170,7 +170,7 @@ That needs a copy of two stretches whose first one grows, which would also end *
 
 ## What the audit found
 
-Seed 911 of `tests/audit` ran on the code of 8150deb5, in eight parts at once, on a machine with a load above 200. It was stopped after eight minutes: two parts had ended, and six were judged as far as they had come. **Nothing below is traced.**
+Seed 911 of `tests/audit` ran on the code of 8150deb5, in eight parts at once, on a machine with a load above 200. It was stopped after eight minutes: two parts had ended, and six were judged as far as they had come. The first three rows have since been traced: [a former member's stream](bug-former-stream-trimmed.md), and [the unproven floor](bug-unproven-floor.md).
 
 | promise | parts | what it showed | our guess |
 | --- | --- | --- | --- |

@@ -232,11 +232,43 @@ TEST_F(Watermarks, LetAllRecoverFromTheLastDisk) {
   EXPECT_TRUE(network.run_until_serving(0));
 }
 
-TEST_F(Watermarks, KeepAFormerMembersStreamForAConsumerAndThenTrimIt) {
-  ASSERT_EQ(hold(1, 1), absl::OkStatus());
+// Of so many steps of load.
+class TheLastDisk : public Watermarks, public testing::WithParamInterface<std::uint64_t> {};
+
+// The voters sign at different moments, so hardly two of their floors are the same.
+TEST_P(TheLastDisk, LetsAllRecoverThoughTheFloorsWereMoving) {
+  for (const std::size_t member : everybody) {
+    restart(member);
+    network.run(130ms);
+  }
+  for (const std::size_t member : everybody) ASSERT_TRUE(network.run_until_serving(member));
+  for (std::uint64_t number = 1; number <= GetParam(); ++number) {
+    for (const std::size_t origin : everybody) network.save(origin, number, "a");
+    network.run(50ms);
+  }
+  network.run(200ms);
+  ASSERT_GT(copy(kLast).first_sequence, 1);
+  for (const std::size_t member : but_the_last) network.wipe(member);
+  network.run(5s);
+  for (const std::size_t member : but_the_last) network.start(member);
+  for (const std::size_t origin : everybody) {
+    ASSERT_TRUE(network.run_until_serving(origin)) << origin;
+    network.save(origin, GetParam() + 1, "b");
+  }
+  const auto has_all = [&](std::size_t member) {
+    return std::ranges::all_of(network.status(member).streams,
+                               [](const auto& it) { return it.next_committed == GetParam() + 2; });
+  };
+  EXPECT_TRUE(network.run_until([&] { return std::ranges::all_of(everybody, has_all); }));
+}
+
+INSTANTIATE_TEST_SUITE_P(After, TheLastDisk, testing::Values(163, 175, 184));
+
+TEST_F(Watermarks, KeepAFormerMembersStreamForTheGovernorsAndThenForAConsumer) {
   save(1);
   governed = kLast;
   enact([](ledger::Roster& roster) {
+    roster.longest_lag = 1s;
     roster.former_members = {roster.members.front()};
     roster.members.erase(roster.members.begin());
   });
@@ -245,6 +277,13 @@ TEST_F(Watermarks, KeepAFormerMembersStreamForAConsumerAndThenTrimIt) {
   network.roster = network[governed].roster();
   network.wipe(5);
   network.start(5);
+  EXPECT_THAT(holders_of(1), ElementsAre(1, 2, 3, 4, 5, 6, kLast));
+  EXPECT_THAT(copy(1).pinned_by, IsEmpty());
+  ASSERT_EQ(hold(1, 1), absl::OkStatus());
+  enact([&](ledger::Roster& roster) {
+    roster.longest_lag = {};
+    roster.former_members[0].end = {.tip = copy(1).tip, .trimmed = true};
+  });
   EXPECT_THAT(holders_of(1), ElementsAre(1, 2, 3, 4, 5, 6, kLast));
   ASSERT_EQ(hold(1, 2), absl::OkStatus());
   EXPECT_THAT(holders_of(1), IsEmpty());

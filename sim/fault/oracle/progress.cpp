@@ -314,6 +314,8 @@ std::string lack_of_trimming(World& world, Moment sealed_before) {
           std::ranges::any_of(statuses,
                               [&](const auto& it) { return stream_in(it.second, told.origin).forked; }) ||
           is_split(world, told.origin);
+      const std::optional<ledger::StreamEnd> order = end_under(*world.registry.file(), told.origin);
+      if (!world.registry.is_member(told.origin) && !(order && order->trimmed)) continue;
       // A former member's last blocks may lie beyond the end of its stream.
       const ledger::Sequence end =
           world.registry.is_member(told.origin)

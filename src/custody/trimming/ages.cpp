@@ -54,6 +54,11 @@ std::uint64_t Ages::height_held_for(MemberId origin, Duration age) const {
   return young == memory.snapshots.begin() ? 0 : std::prev(young)->height_of(origin);
 }
 
+bool Ages::awaits_governors(MemberId origin) const {
+  const ledger::StreamEnd* end = context_.end_of(origin);
+  return context_.roster->find(origin) == nullptr && (end == nullptr || !end->trimmed);
+}
+
 bool Ages::has_first_disk() const {
   return !memory_.keeper().latest().own.recovering && memory_.latest().recovered_at == Duration{};
 }

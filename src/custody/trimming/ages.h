@@ -23,6 +23,12 @@ class Ages {
   }
   // Likewise, for up to the retention and the governors' or the operator's longest lag.
   std::uint64_t height_held_for(MemberId origin, Duration age) const;
+  // Likewise, but what a node may let others erase. Of a former member's stream that is nothing, until the
+  // governors order it erased.
+  std::uint64_t height_ripe(MemberId origin, Duration lag = {}) const {
+    return awaits_governors(origin) ? 0 : height_held_for(origin, context_.roster->retention + lag);
+  }
+  bool awaits_governors(MemberId origin) const;
   // It has never had to recover.
   bool has_first_disk() const;
   // Whether the node is new or has recovered within the retention.

@@ -33,7 +33,7 @@ std::uint64_t FloorSigner::unneeded(MemberId origin, std::span<const Awaited> me
 }
 
 std::uint64_t FloorSigner::ripe(MemberId origin) {
-  return std::min(checkpoints_.settled(origin), ages_.height_past_retention(origin));
+  return std::min(checkpoints_.settled(origin), ages_.height_ripe(origin));
 }
 
 // What it keeps past the retention for want of a floor, or a little less.
@@ -46,9 +46,8 @@ Offset FloorSigner::backlog(MemberId origin) {
 
 std::uint64_t FloorSigner::overdue(MemberId origin, double share_of_backlog) {
   const ledger::Roster& roster = *context_.roster;
-  const std::uint64_t by_time = roster.longest_lag > Duration{}
-                                    ? ages_.height_held_for(origin, roster.retention + roster.longest_lag)
-                                    : 0;
+  const std::uint64_t by_time =
+      roster.longest_lag > Duration{} ? ages_.height_ripe(origin, roster.longest_lag) : 0;
   if (share_of_backlog <= 0) return by_time;
   const ledger::Checkpoint* last = checkpoints_.last_within(origin, {.height = ripe(origin)});
   if (last == nullptr) return by_time;
@@ -77,7 +76,9 @@ ledger::VoterFloor FloorSigner::floor_of(MemberId origin, std::span<const Awaite
 
   const std::uint64_t judged =
       std::min(ripe(origin), std::max(by_members, overdue(origin, share_of_backlog)));
-  const Goal goal{.height = std::max(judged, std::min(reached.height, checkpoints_.settled(origin)))};
+  const bool is_open = !checkpoints_.is_halted(origin) && context_.end_of(origin) == nullptr;
+  const std::uint64_t committed = std::max(checkpoints_.settled(origin), is_open ? reached.on_copy : 0);
+  const Goal goal{.height = std::max(judged, std::min(reached.height, committed))};
   if (goal.height <= floor.tip.height) return floor;
   // A node skips only to a tip that a weak quorum names. If floors wait for it, they soon all take the same.
   const bool may_pass_somebody =
@@ -92,7 +93,7 @@ ledger::VoterFloor FloorSigner::floor_of(MemberId origin, std::span<const Awaite
 // Of the members whose watermarks are behind the retention: those who are away, and those who are last. If
 // nobody is away and the blocks do not commit, that is their origin's doing.
 std::vector<MemberId> FloorSigner::holders(MemberId origin, std::span<const Awaited> members, Instant now) {
-  const ledger::Tip due = checkpoints_.last_to_trim(origin, ages_.height_past_retention(origin));
+  const ledger::Tip due = checkpoints_.last_to_trim(origin, ages_.height_ripe(origin));
   if (due.height <= floors_.height(origin)) return {};
   const std::uint64_t settled = checkpoints_.last_to_trim(origin, ripe(origin)).height;
   std::vector<std::pair<std::uint64_t, MemberId>> behind;
@@ -142,7 +143,7 @@ void FloorSigner::tick(ledger::Incarnation epoch, bool knows_consumers, Instant 
     const MemberId origin = member->id;
     const ledger::VoterFloor& before = last.of(origin);
     ledger::VoterFloor& floor = streams[index_of(origin)] = floor_of(origin, members, share_of_backlog, now);
-    floor.ripe = ages_.height_past_retention(origin);
+    floor.ripe = ages_.height_ripe(origin);
     floor.announced = vouches ? announcements_.announced_at_admission(origin) : 0;
     floor.held_by = names_anew ? holders(origin, members, now) : before.held_by;
     floor.taken = floors_.voted(origin).tip;

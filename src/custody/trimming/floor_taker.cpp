@@ -15,9 +15,23 @@ void FloorTaker::tick(Instant now) {
   if (!lacks_lists) askings_ = 0;
   if (!lacks_lists || now < ask_at_) return;
   ask_at_ = now + std::min(context_.periods.heartbeat * (askings_++ / 8), context_.periods.lease());
-  if (context_.is_voter(context_.self)) lists_.fetch_copy({Subject::Kind::kFloors, context_.self}, now);
+  if (context_.is_voter(context_.self)) fetch_floors_of(context_.self, now);
   const std::vector<MemberId>& voters = context_.other_voters;
-  if (!voters.empty()) lists_.fetch_copy({Subject::Kind::kFloors, voters[turn_++ % voters.size()]}, now);
+  if (!voters.empty()) fetch_floors_of(voters[turn_++ % voters.size()], now);
+}
+
+// Whoever names a floor that this node lacks may be the only one with the lists, but may also be lying.
+void FloorTaker::fetch_floors_of(MemberId voter, Instant now) {
+  const Subject subject{Subject::Kind::kFloors, voter};
+  std::vector<MemberId> claimants = context_.other_voters;
+  std::erase_if(claimants, [&](MemberId it) {
+    const auto is_claimed = [&](const auto& lack) {
+      return lists_.last_floors_of(it).of(lack.first).taken.height > lack.second.end.height;
+    };
+    return it == voter || !context_.carrier.is_live(it, now) || std::ranges::none_of(unproven_, is_claimed);
+  });
+  if (claimants.empty() || random_.below(4) == 0) return lists_.fetch_copy(subject, now);
+  lists_.fetch(subject, claimants[random_.below(claimants.size())], now);
 }
 
 // Another voter has taken a floor for which this one has no proof.
@@ -27,7 +41,7 @@ bool FloorTaker::is_outdone() const {
     const std::vector<ledger::VoterFloor>& streams = lists_.last_floors_of(voter).streams;
     for (std::size_t index = 0; index < std::min(streams.size(), context_.id_limit); ++index) {
       const MemberId origin = member_at(index);
-      if (streams[index].taken.height > std::max(tally_.reached(origin).height, floors_.height(origin)))
+      if (streams[index].taken.height > std::max(tally_.reached(origin).provable, floors_.height(origin)))
         return true;
     }
     return false;
@@ -39,9 +53,9 @@ bool FloorTaker::is_outdone() const {
 std::uint64_t FloorTaker::reached_on_disk(MemberId origin) {
   Storing& storing = storing_[origin];
   if (storing.height <= storing.stored)
-    storing = {tally_.reached(origin).height, lists_.last_change(), storing.stored};
+    storing = {tally_.reached(origin).provable, lists_.last_change(), storing.stored};
   if (lists_.has_written(storing.change, context_.archive.store_of(origin))) storing.stored = storing.height;
-  return std::min(storing.stored, tally_.reached(origin).height);
+  return std::min(storing.stored, tally_.reached(origin).provable);
 }
 
 void FloorTaker::take_own(MemberId origin, Instant now) {

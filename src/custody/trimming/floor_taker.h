@@ -53,6 +53,7 @@ class FloorTaker {
   };
 
   bool is_outdone() const;
+  void fetch_floors_of(MemberId voter, Instant now);
   std::uint64_t reached_on_disk(MemberId origin);
   void take_own(MemberId origin, Instant now);
   void seek_anothers(MemberId origin, Instant now);

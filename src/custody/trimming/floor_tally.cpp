@@ -3,6 +3,20 @@
 #include "quorum/counting.h"
 
 namespace tallyrun::custody {
+namespace {
+
+// A node without a copy believes a tip that a weak quorum names, and a voter also the one that it has signed.
+// So either the former must be left, or enough of the latter to agree on one.
+std::uint64_t provable(const ledger::Roster& roster, std::vector<std::uint64_t> heights) {
+  std::ranges::sort(heights, std::greater{});
+  const std::size_t weak = roster.weak_quorum(), quorum = std::max(weak, roster.commit_quorum());
+  for (std::size_t count = weak; count <= heights.size(); ++count) {
+    if (count == quorum || heights[count - weak] == heights[count - 1]) return heights[count - 1];
+  }
+  return 0;
+}
+
+}  // namespace
 
 void FloorTally::tick(Instant now) {
   if (!agreement_.is_beyond_doubt(now)) return;
@@ -35,12 +49,12 @@ void FloorTally::count(MemberId origin, std::span<const ledger::FloorList* const
   Stream& stream = streams_[origin];
   const std::uint64_t floor = floors_.height(origin);
   stream.sound = is_damaged || checkpoints_.is_stuck(origin) ? 0 : checkpoints_.settled(origin);
-  std::vector<std::uint64_t> heights, sequences, ripe;
-  for (auto* values : {&heights, &sequences, &ripe}) values->reserve(lists.size());
+  std::vector<std::uint64_t> heights, sequences, ripe, on_copy;
+  for (auto* values : {&heights, &sequences, &ripe, &on_copy}) values->reserve(lists.size());
   stream.foreign = {};
   for (std::optional<MemberId> last; const ledger::FloorList* list : lists) {
     if (std::exchange(last, list->signer) != list->signer) {
-      for (auto* values : {&heights, &sequences, &ripe}) values->push_back(0);
+      for (auto* values : {&heights, &sequences, &ripe, &on_copy}) values->push_back(0);
     }
     const ledger::Tip& tip = list->of(origin).tip;
     if (list->roster_version >= context_.roster->version)
@@ -51,12 +65,17 @@ void FloorTally::count(MemberId origin, std::span<const ledger::FloorList* const
       heights.back() = std::max(heights.back(), tip.height);
       sequences.back() = std::max(sequences.back(), tip.next_sequence);
     }
+    if (place == kOnCopy) on_copy.back() = std::max(on_copy.back(), tip.height);
     if (tip.height > std::max(floor, stream.foreign.height) && is_foreign(origin, tip)) stream.foreign = tip;
   }
   const std::size_t enough = context_.roster->weak_quorum();
-  stream.reached = {std::max(stream.reached.height, quorum::reached_by(enough, std::move(heights))),
+  stream.reached = {std::max(stream.reached.height, quorum::reached_by(enough, heights)),
                     std::max(stream.reached.next_sequence, quorum::reached_by(enough, std::move(sequences))),
-                    quorum::reached_by(enough, std::move(ripe))};
+                    quorum::reached_by(enough, std::move(ripe)), stream.reached.provable,
+                    quorum::reached_by(enough, std::move(on_copy))};
+  if (stream.reached.provable < stream.reached.height)
+    stream.reached.provable =
+        std::max(stream.reached.provable, provable(*context_.roster, std::move(heights)));
 
   if (stream.foreign.height == 0) return stream.named.clear();
   for (const ledger::FloorList* list : lists) {

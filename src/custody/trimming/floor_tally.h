@@ -20,6 +20,10 @@ class FloorTally {
     std::uint64_t height = 0;
     ledger::Sequence next_sequence = 0;
     std::uint64_t ripe = 0;
+    // A copy that begins no higher can start all others again, should they lose their disks.
+    std::uint64_t provable = 0;
+    // By floors that lie on this node's copy, which is thereby committed so far, though nobody votes.
+    std::uint64_t on_copy = 0;
   };
 
   FloorTally(const Context& context, const RosterAgreement& agreement, const Lists& lists,

@@ -23,6 +23,7 @@ class Lists {
   void on_note(MemberId peer, const Note& note, Instant now);
   void on_request(MemberId peer, const FragmentRequest& request);
   void on_fetched(Subject subject, ByteView document);
+  void fetch(Subject subject, MemberId holder, Instant now);
   // From some peer that may hold it, in case that is another than this node has.
   void fetch_copy(Subject subject, Instant now);
   void tick(Instant now);
@@ -65,7 +66,6 @@ class Lists {
   std::optional<List> parse(MemberId signer, ByteView document);
   void take(ledger::Watermarks list);
   void take(const SharedFloors& list);
-  void fetch(Subject subject, MemberId holder, Instant now);
   void note_change(std::size_t shelf, store::Store store) {
     shelves_[store].unstored.try_emplace(shelf, ++last_change_);
   }

@@ -8,7 +8,7 @@ void Pins::tick(Instant now) {
   std::set<MemberId> pinned;
   for (const ledger::Member* member : context_.roster->everybody()) {
     const MemberId origin = member->id;
-    const std::uint64_t ripe = ages_.height_past_retention(origin);
+    const std::uint64_t ripe = ages_.height_ripe(origin);
     Due& due = due_[origin];
     const std::uint64_t trimmed =
         std::min(floors_.height(origin), context_.archive.extent(origin).begin.height);
