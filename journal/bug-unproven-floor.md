@@ -42,6 +42,12 @@ Two more things were needed.
 
 The episode then wipes the last disk too. All voters now had the same empty copy, so each was current, and `serving`. A node whose copy ends below a weak quorum's floors now says that it is behind.
 
+## Floors of a lost history went on counting
+
+The fault simulator's seed 1555 then showed an early trim, beyond the bound. Every copy of a stream was lost, and its origin was declared to begin again.
+The old floors had counted while the copies were empty, and what they had reached never fell. So the new blocks of those heights went before an absent member had them.
+A node now counts afresh once its copy contradicts the floors of a weak quorum. Only that seed tests it.
+
 ## What is left
 
 Voters repeat once in a round, which is 45 minutes by default. A node whose own floor is of no use can wait for a few. A last disk that 0.5.0 has trimmed is as before.

@@ -31,14 +31,19 @@ void FloorTally::tick(Instant now) {
 }
 
 // Epochs never fall along a stream. So no committed block of this copy leads to a floor of an earlier one.
+// Such floors may have counted while the copy was empty. That is taken back, though not at a liar's word.
 std::vector<const ledger::FloorList*> FloorTally::without_lost_history(
     MemberId origin, std::vector<const ledger::FloorList*> lists) {
   const ledger::Checkpoint* last = checkpoints_.last_within(origin, {.height = checkpoints_.settled(origin)});
+  std::set<MemberId> astray;
   std::erase_if(lists, [&](const ledger::FloorList* list) {
     const ledger::VoterFloor& floor = list->of(origin);
-    return last != nullptr && floor.tip.height > last->tip.height && floor.epoch > 0 &&
-           floor.epoch < last->seal.incarnation;
+    const bool is_lost = last != nullptr && floor.tip.height > last->tip.height && floor.epoch > 0 &&
+                         floor.epoch < last->seal.incarnation;
+    if (is_lost) astray.insert(list->signer);
+    return is_lost;
   });
+  if (astray.size() >= context_.roster->weak_quorum()) streams_[origin].reached = {};
   return lists;
 }
 
