@@ -2,6 +2,8 @@
 // multicast implements it, and neither includes the other.
 #pragma once
 
+#include <optional>
+
 #include "base/ids.h"
 #include "base/lazy_bytes.h"
 #include "base/rate.h"
