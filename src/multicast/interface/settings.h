@@ -62,10 +62,6 @@ struct Group {
   std::uint64_t lot = 0;
   // Called at most once for each peer and group, and only when needed.
   std::function<PairKey(MemberId peer)> pair_key;
-  // Those who still have a stream's old blocks when all others have trimmed them. Called only when needed.
-  std::function<std::vector<MemberId>(MemberId origin)> keepers = [](MemberId origin) {
-    return std::vector{origin};
-  };
 
   // The largest number that is fewer than a third of the members. Among any more, one is taken to be honest.
   std::size_t hostile_max() const { return members.empty() ? 0 : (members.size() - 1) / 3; }

@@ -9,9 +9,8 @@ constexpr std::array kTurns{Turn::kNearest, Turn::kNearest, Turn::kOrigin, Turn:
 Turn turn_of(int attempts) { return kTurns[static_cast<std::size_t>(attempts) % kTurns.size()]; }
 
 // Chance has a part in each choice, or a member that lies or is always busy could be asked for ever.
-constexpr double kOriginAsSole = 0.6, kScarceSourceFirst = 0.85, kBusyExcused = 0.75, kKeeperFirst = 0.6;
+constexpr double kOriginAsSole = 0.6, kScarceSourceFirst = 0.85, kBusyExcused = 0.75, kOutOfReachFirst = 0.6;
 constexpr int kDrawsForTrusted = 4;
-constexpr std::size_t kKeepersAtOnce = 3;  // every stream has so many besides its origin
 constexpr int kExcusesMax =
     16;  // for one gap. An honest holder that is busy so often is no better than a liar
 constexpr double kUseWithRoom = 0.7;  // of our downlink
@@ -28,7 +27,7 @@ std::optional<MemberId> Holders::choose(const Need& need, const Gap& gap, Instan
 
 // Forwarders carry control messages ahead of all data, and only so many. So this is a last resort, and takes
 // a small part of the narrowest uplink that may be on the way.
-std::optional<MemberId> Holders::keeper_out_of_reach(const Need& need, const Gap& gap, Instant now) {
+std::optional<MemberId> Holders::out_of_reach(const Need& need, const Gap& gap, Instant now) {
   constexpr int kAttemptsFirst = 24, kAttemptsOnceSupplied = 2;
   constexpr double kUplinkShare = 0.025;
   if (gap.attempts < kAttemptsOnceSupplied || now < forward_at_) return std::nullopt;
@@ -36,23 +35,19 @@ std::optional<MemberId> Holders::keeper_out_of_reach(const Need& need, const Gap
     return it != context_.self() && context_.is_live(context_.peer(it), now) && !if_direct(it, now) &&
            !is_distrusted(it, need, now);
   };
-  std::optional<MemberId> keeper = need.suppliers->latest();
-  if (keeper && !is_fit(*keeper)) keeper.reset();
-  const bool is_due = gap.attempts >= kAttemptsFirst || (keeper && !need.verified_only);
-  if (!is_due) return std::nullopt;
+  std::optional<MemberId> holder = need.suppliers->latest();
+  if (holder && !is_fit(*holder)) holder.reset();
+  const bool is_due = gap.attempts >= kAttemptsFirst || (holder && !need.verified_only);
+  if (!is_due || !is_fit(need.origin) || !random_.chance(kOutOfReachFirst)) return std::nullopt;
+  if (!holder || !random_.chance(kScarceSourceFirst)) holder = need.origin;
 
-  std::vector<MemberId> keepers = context_.group.keepers(need.origin);
-  std::erase_if(keepers, std::not_fn(is_fit));
-  if (keepers.empty() || !random_.chance(kKeeperFirst)) return std::nullopt;
-  if (!keeper || !random_.chance(kScarceSourceFirst)) keeper = keepers[random_.below(keepers.size())];
-
-  Rate narrowest = context_.peer(*keeper).report.uplink;
+  Rate narrowest = context_.peer(*holder).report.uplink;
   for (const MemberId id : context_.neighbours)
     narrowest = std::min(narrowest, context_.peer(id).report.uplink);
   const Rate least = Rate::of(kForwardedRequestBytes, context_.timing.heartbeat);
-  const Rate rate = keeper == need.suppliers->latest() ? std::max(least, narrowest * kUplinkShare) : least;
+  const Rate rate = holder == need.suppliers->latest() ? std::max(least, narrowest * kUplinkShare) : least;
   forward_at_ = now + rate.time_for(kForwardedRequestBytes);
-  return keeper;
+  return holder;
 }
 
 std::optional<MemberId> Holders::sole_supplier(const Need& need, Instant now) {
@@ -60,7 +55,7 @@ std::optional<MemberId> Holders::sole_supplier(const Need& need, Instant now) {
   SoleSupplier& sole = need.suppliers->sole();
   if (const std::optional<MemberId> present = if_askable(sole.member(timing, now), need, now)) return present;
   sole.end_turn(timing, now);
-  std::optional<MemberId> next = surest(need, {}, now);
+  std::optional<MemberId> next = surest(need, now);
   if (!next || !random_.chance(kOriginAsSole)) next = anyone();
   const auto is_unfit = [&](MemberId it) {
     return is_distrusted(it, need, now) || sole.is_resting(it, timing, now);
@@ -103,24 +98,19 @@ std::optional<MemberId> Holders::if_direct(std::optional<MemberId> member, Insta
 }
 
 // In a large network the neighbours are the hubs. If they supply only false blocks, or none, it is worth
-// exchanging keys with the origin or a keeper, which is then asked until they supply some again. A liar
+// exchanging keys with the origin, which is then asked until they supply some again. A liar
 // gains nothing by that but callers of its own.
 std::optional<MemberId> Holders::if_askable(std::optional<MemberId> member, const Need& need,
                                             Instant now) const {
   if (!member || *member == context_.self()) return std::nullopt;
   const bool is_starved =
       !context_.report.is_hub() && (need.is_hopeless || need.suppliers->latest() == member);
-  const bool is_last_hope = member == need.origin
-                                ? is_starved || need.suppliers->sole().is_beset()
-                                : is_starved && !if_direct(member, now) &&
-                                      std::ranges::count(context_.group.keepers(need.origin), *member) > 0;
+  const bool is_last_hope = member == need.origin && (is_starved || need.suppliers->sole().is_beset());
   return is_last_hope && context_.is_live(context_.peer(*member), now) ? member : if_direct(member, now);
 }
 
-std::optional<MemberId> Holders::surest(const Need& need, const Gap& gap, Instant now) {
-  if (if_askable(need.origin, need, now)) return need.origin;
-  const std::optional<MemberId> keeper = quickest_keeper(need, gap, now);
-  return keeper ? keeper : if_direct(need.suppliers->claimant(), now);
+std::optional<MemberId> Holders::surest(const Need& need, Instant now) const {
+  return if_askable(need.origin, need, now) ? need.origin : if_direct(need.suppliers->claimant(), now);
 }
 
 std::optional<MemberId> Holders::propose(const Need& need, const Gap& gap, Instant now) {
@@ -128,10 +118,6 @@ std::optional<MemberId> Holders::propose(const Need& need, const Gap& gap, Insta
     return gap.holder;
   // Asking the neighbours first for every part of a stream that few have would get hardly any.
   const bool is_scarce = need.suppliers->is_scarce(now - context_.timing.liveness());
-  if (is_scarce && !gap.asked && (context_.report.catching_up || !if_askable(need.origin, need, now))) {
-    const std::optional<MemberId> keeper = quickest_keeper(need, gap, now);
-    if (keeper && random_.chance(kScarceSourceFirst)) return keeper;
-  }
   const auto source = is_scarce ? if_askable(need.suppliers->latest(), need, now) : std::nullopt;
   if (source && source != gap.asked &&
       (gap.attempts == 1 || (gap.attempts == 0 && random_.chance(kScarceSourceFirst))))
@@ -141,12 +127,7 @@ std::optional<MemberId> Holders::propose(const Need& need, const Gap& gap, Insta
   constexpr Offset kBacklogOnDiskBytes = 128 << 20;
   if (gap.attempts == 0 && gap.range.size() > kBacklogOnDiskBytes) return for_backlog(need, gap, now);
   if (turn == Turn::kNearest) return nearest(need, gap, now);
-  // Nearly all claim to have more of a stream, also those who have trimmed the part that is wanted.
-  const bool may_be_trimmed = turn == Turn::kClaimant && std::cmp_greater(gap.attempts, kTurns.size());
-  if (const auto keeper =
-          may_be_trimmed && random_.chance(kKeeperFirst) ? any_keeper(need, now) : std::nullopt)
-    return keeper;
-  const std::optional<MemberId> named = turn == Turn::kOrigin     ? surest(need, gap, now)
+  const std::optional<MemberId> named = turn == Turn::kOrigin     ? surest(need, now)
                                         : turn == Turn::kClaimant ? if_direct(need.suppliers->claimant(), now)
                                                                   : std::nullopt;
   return named ? named : anyone();
@@ -183,60 +164,6 @@ std::optional<MemberId> Holders::nearest(const Need& need, const Gap& gap, Insta
     best = id;
   }
   return best;
-}
-
-std::vector<Holders::Keeper>& Holders::keepers_of(MemberId origin) {
-  std::vector<Keeper>& keepers = keepers_[origin];
-  if (!keepers.empty()) return keepers;
-  for (const MemberId id : context_.group.keepers(origin)) {
-    if (id != origin) keepers.push_back({id});
-  }
-  return keepers;
-}
-
-// While a member is away, only they have a stream's old blocks. The lower ranks have those only if they stand
-// in, and come last. The origin joins in once another has shown that the bytes are old: it could not supply
-// everybody with new ones.
-std::optional<MemberId> Holders::quickest_keeper(const Need& need, const Gap& gap, Instant now) {
-  std::vector<MemberId> fit;
-  for (const auto& [id, lacked_at, supplied_at] : keepers_of(need.origin)) {
-    if (fit.size() < kKeepersAtOnce && now - lacked_at > context_.timing.settling() &&
-        if_askable(id, need, now))
-      fit.push_back(id);
-  }
-  if (fit.empty()) return std::nullopt;
-  if (does_a_keeper_supply(need.origin, now) && if_direct(need.origin, now)) fit.push_back(need.origin);
-  return std::ranges::min(fit, {}, [&](MemberId id) { return answer_time(id, need, gap, now); });
-}
-
-// Null also if no keeper of that stream was ever needed.
-Holders::Keeper* Holders::find_keeper(MemberId origin, MemberId member) {
-  const auto keepers = keepers_.find(origin);
-  if (keepers == keepers_.end()) return nullptr;
-  const auto keeper = std::ranges::find(keepers->second, member, &Keeper::id);
-  return keeper != keepers->second.end() ? &*keeper : nullptr;
-}
-
-// A forwarder carries too little for more requests to help.
-void Holders::on_supplied(MemberId holder, MemberId origin, Instant now) {
-  if (Keeper* keeper = find_keeper(origin, holder); keeper && if_direct(holder, now))
-    keeper->supplied_at = now;
-}
-
-void Holders::on_lack(MemberId holder, MemberId origin, Instant now) {
-  if (Keeper* keeper = find_keeper(origin, holder)) *keeper = {.id = holder, .lacked_at = now};
-}
-
-bool Holders::does_a_keeper_supply(MemberId origin, Instant now) const {
-  const auto supplies = [&](const Keeper& it) { return now - it.supplied_at < context_.timing.liveness(); };
-  return keepers_.contains(origin) && std::ranges::any_of(keepers_.at(origin), supplies);
-}
-
-std::optional<MemberId> Holders::any_keeper(const Need& need, Instant now) {
-  std::vector<MemberId> keepers = context_.group.keepers(need.origin);
-  std::erase_if(keepers, [&](MemberId it) { return it == need.origin || !if_askable(it, need, now); });
-  if (keepers.empty()) return std::nullopt;
-  return keepers[random_.below(keepers.size())];
 }
 
 std::optional<MemberId> Holders::anyone() {

@@ -31,14 +31,13 @@ class Holders {
 
   Holders(const Context& context, Random& random) : context_{context}, random_{random} {}
   void on_group() {
-    keepers_.clear();
     busy_until_.resize(context_.peers.size(), kLongAgo);
     answered_until_.resize(context_.peers.size(), kLongAgo);
   }
 
   std::optional<MemberId> choose(const Need& need, const Gap& gap, Instant now);
   // Whom to ask through a forwarder instead, since all who are in reach may have trimmed the bytes.
-  std::optional<MemberId> keeper_out_of_reach(const Need& need, const Gap& gap, Instant now);
+  std::optional<MemberId> out_of_reach(const Need& need, const Gap& gap, Instant now);
   // Whom to ask at the same time, if one more lost datagram would make the block late: it comes from afar, or
   // was asked for before, or all holders are remote.
   std::optional<MemberId> second_to(MemberId first, const Need& need, const Gap& gap, Instant now) const;
@@ -52,36 +51,22 @@ class Holders {
   // Makes it look this much farther away, fading with time.
   void burden(MemberId holder, Duration span, Instant now);
 
-  // The holder had, or had not, what it was asked for of that stream.
-  void on_supplied(MemberId holder, MemberId origin, Instant now);
-  void on_lack(MemberId holder, MemberId origin, Instant now);
   // The holder has begun to answer what it was asked at that time.
   void on_answer(MemberId holder, Instant asked_at);
-  // It then means nothing that the others lack those bytes.
-  bool does_a_keeper_supply(MemberId origin, Instant now) const;
   // A holder answers roughly in order. So if it has answered later requests, and some of its datagrams went
   // missing, this answer was lost.
   bool has_passed_over(const Gap& gap) const;
 
  private:
-  struct Keeper {
-    MemberId id{};
-    Instant lacked_at = kLongAgo, supplied_at = kLongAgo;
-  };
-
   std::optional<MemberId> sole_supplier(const Need& need, Instant now);
   std::optional<MemberId> if_direct(std::optional<MemberId> member, Instant now) const;
   std::optional<MemberId> if_askable(std::optional<MemberId> member, const Need& need, Instant now) const;
-  // The origin, or else a keeper, or else who says that it has the bytes.
-  std::optional<MemberId> surest(const Need& need, const Gap& gap, Instant now);
+  // The origin, or else who says that it has the bytes.
+  std::optional<MemberId> surest(const Need& need, Instant now) const;
   std::optional<MemberId> propose(const Need& need, const Gap& gap, Instant now);
   std::optional<MemberId> for_backlog(const Need& need, const Gap& gap, Instant now);
   Duration answer_time(MemberId holder, const Need& need, const Gap& gap, Instant now) const;
   std::optional<MemberId> nearest(const Need& need, const Gap& gap, Instant now) const;
-  std::vector<Keeper>& keepers_of(MemberId origin);
-  Keeper* find_keeper(MemberId origin, MemberId member);
-  std::optional<MemberId> quickest_keeper(const Need& need, const Gap& gap, Instant now);
-  std::optional<MemberId> any_keeper(const Need& need, Instant now);
   std::optional<MemberId> anyone();
   bool is_distrusted(MemberId holder, const Need& need, Instant now) const;
 
@@ -89,7 +74,6 @@ class Holders {
   Random& random_;
   Instant forward_at_ = kLongAgo;  // the next request through a forwarder, at the earliest
   MemberMap<std::optional<MemberId>> backlog_holders_;  // by origin: who was last asked
-  std::map<MemberId, std::vector<Keeper>> keepers_;     // of each origin, besides itself, by rank
   std::vector<Instant> busy_until_;
   std::vector<Instant> answered_until_;  // when we sent the newest request that it has come to
 };

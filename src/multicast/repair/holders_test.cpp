@@ -48,32 +48,6 @@ TEST(Holders, ShareABacklogInLongStretches) {
   EXPECT_LT(std::unique(asked.begin(), asked.end()) - asked.begin(), 10);
 }
 
-TEST(Holders, OfATrimmedBacklogAreItsKeepersAndThenItsOriginToo) {
-  TestContext context{4, kAnn};
-  context.meet(kBob, kStart);
-  context.meet(kDave, kStart, 100ms);
-  context.meet(kCarol, kStart, 200ms);
-  context.group.keepers = [](MemberId origin) { return std::vector{origin, kCarol}; };
-  Holders holders{context, context.random};
-  holders.on_group();
-  Suppliers suppliers;
-  suppliers.on_lack(kBob, /*is_first=*/true, /*is_large=*/true, kStart);
-  const auto percent_asked_of = [&](MemberId holder) {
-    int count = 0;
-    for (int request = 0; request < 100; ++request)
-      count += holders.choose({kDave, &suppliers}, {.range = {0, 1 << 20}}, kStart) == holder ? 1 : 0;
-    return count;
-  };
-
-  EXPECT_EQ(percent_asked_of(kCarol), 0) << "a member that is not behind lacks only new bytes";
-  context.report.catching_up = true;
-  EXPECT_GT(percent_asked_of(kCarol), 70);
-  holders.on_supplied(kCarol, kDave, kStart);
-  EXPECT_GT(percent_asked_of(kDave), 70);
-  holders.on_lack(kCarol, kDave, kStart);
-  EXPECT_EQ(percent_asked_of(kBob), 100);
-}
-
 TEST(Holders, IncludeAnOriginThatIsNoNeighbourOnceTheNeighboursKeepSupplyingFalseBlocks) {
   TestContext context{4, kAnn};
   for (const MemberId hub : {kBob, kCarol}) context.meet(hub, kStart);

@@ -63,7 +63,6 @@ void Requester::on_answer(MemberId from, const ChunkRun& chunk, Instant now) {
       now - gap->asked_at < holder.path.round_trip())
     return;
   holders_.on_answer(from, gap->asked_at);
-  holders_.on_supplied(from, chunk.origin, now);
   earn_requests(chunk.origin, now);
   if (now - holder.missed < context_.timing.round_trip_max)
     due_ = std::min(due_, scanned_ + context_.timing.rescan());
@@ -110,7 +109,6 @@ void Requester::on_lack(MemberId from, const Lack& lack, Instant now) {
   }
   if (bytes == 0) return;
   take_from(bytes_owed_[from], lack.range.size());
-  if (!lack.busy) holders_.on_lack(from, lack.origin, now);
   if (bytes >= context_.datagram_payload()) pacer_.charge(-bytes, now);
   asked_.add(-bytes, now);
   // We had counted on it being busy with these bytes.
@@ -224,8 +222,7 @@ bool Requester::survey(Want& want, std::size_t visits_max, Instant now) {
     } else {
       ask(want, gap, now);
     }
-    if (gap.attempts >= kAttemptsInVain && !want.in_vain &&
-        !holders_.does_a_keeper_supply(want.need.origin, now)) {
+    if (gap.attempts >= kAttemptsInVain && !want.in_vain) {
       want.in_vain = true;
       want.room_end = std::min(want.room_end, gap.range.end + kDatagramsBeyondVain * context_.datagram_bytes);
     }
@@ -250,7 +247,7 @@ bool Requester::ask(const Want& want, Gap gap, Instant now) {
   Holders::Need need = want.need;
   need.verified_only = gap.range.begin < want.wary_end;
   need.is_hopeless = gap.attempts >= kAttemptsHopeless;
-  const std::optional<MemberId> out_of_reach = holders_.keeper_out_of_reach(need, gap, now);
+  const std::optional<MemberId> out_of_reach = holders_.out_of_reach(need, gap, now);
   const std::optional<MemberId> holder = out_of_reach ? out_of_reach : holders_.choose(need, gap, now);
   // Asking a holder that keeps refusing would only fill its uplink with refusals.
   // Nor may what nobody supplies keep a holder so busy that a backlog is never asked of it.
