@@ -32,14 +32,18 @@ void Oracle::abandon(Entry& entry, const Entry& successor) {
                             lost.back()->block.header.incarnation >= successor.block.header.incarnation;
 }
 
-// Some other branch is of a later epoch, or may be committed.
+// Some other branch is of a later epoch, or may be committed, or is the one that the governors have closed.
 bool Oracle::may_be_orphan(const Entry& entry) {
   if (is_beyond_boundary(entry, *world_.registry.enacted())) return true;
+  const std::optional<ledger::StreamEnd> end =
+      ledger::Withdrawals::of(*world_.registry.enacted(), entry.origin()).end;
   return std::ranges::any_of(world_.chronicle.stream(entry.origin()).entries, [&](const Entry& other) {
     return !other.descends_from(entry) && !entry.descends_from(other) &&
            ((other.block.header.opens_epoch &&
              other.block.header.incarnation > entry.block.header.incarnation) ||
-            world_.commits.may_be_committed(other));
+            world_.commits.may_be_committed(other) ||
+            (end && end->tip.hash == other.tip.hash && entry.height() <= other.height() &&
+             !world_.commits.may_be_committed(entry)));
   });
 }
 
