@@ -206,6 +206,14 @@ TEST_F(SyncsInARow, AreOneForARecord) {
   EXPECT_EQ(disk.syncs_in_a_row() - before, 1);
 }
 
+TEST_F(SyncsInARow, OfARecordOpenItsFilesOnlyOnce) {
+  ASSERT_OK(archive->put("state", Bytes{1}));
+  ASSERT_OK(archive->put("state", Bytes{2}, Store::kOrigin, Haste::kQuick));
+  disk.set_trouble([](auto...) { return absl::UnavailableError("no descriptors"); });
+  EXPECT_TRUE(archive->put("state", Bytes{3}, Store::kOrigin, Haste::kQuick).ok());
+  disk.set_trouble(nullptr);
+}
+
 TEST_F(SyncsInARow, AreTwoWhereTheDiskHasNoRoomToSpareForACopy) {
   disk.set_sync_time(10ms);
   save(own, 1);

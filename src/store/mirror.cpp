@@ -176,11 +176,12 @@ absl::StatusOr<std::unique_ptr<File>> Mirror::open(unsigned copy, std::size_t si
 }
 
 absl::Status Mirror::write(ByteView value, Copies copies) {
-  TALLYRUN_TRY(prepare(value.size()));
+  if (open_.empty() || file_bytes_for(value.size()) > reserved_bytes_) TALLYRUN_TRY(prepare(value.size()));
+  const bool stays_open = copies.and_one_unsynced && to_replace_.empty();
   value_bytes_ = value_checksum_ = 0;
   std::ranges::fill(held_, 0);
   absl::Status written = extend(value, copies);
-  open_.clear();
+  if (!written.ok() || !stays_open) open_.clear();
   return written;
 }
 

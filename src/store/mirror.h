@@ -44,7 +44,8 @@ class Mirror {
     unsigned synced = 0;
     bool and_one_unsynced = false;
   };
-  // Should all of those be damaged later, the value before comes back.
+  // Should all of those be damaged later, the value before comes back. While one is unsynced the files
+  // stay open, since the next write or `settle` is soon to come.
   absl::Status write(ByteView value, Copies copies);
   // This also wipes what longer values have left behind.
   absl::Status write_all(ByteView value) { return write(value, {copies_}); }

@@ -17,11 +17,10 @@ std::uint64_t heights_in_all(const CommitsRecord& record) {
   return sum;
 }
 
-absl::Status reserve_for(std::size_t streams, store::Archive& archive) {
-  constexpr std::size_t kBytesOfEach = 96;
+absl::Status reserve_for(std::size_t bytes, store::Archive& archive) {
   if (absl::IsNotFound(archive.get(CommitsRecord::kName, Store::kReplicas).status()))
     TALLYRUN_TRY(archive.put(CommitsRecord::kName, {}, Store::kReplicas));
-  return archive.reserve(CommitsRecord::kName, streams * kBytesOfEach, Store::kReplicas);
+  return archive.reserve(CommitsRecord::kName, bytes, Store::kReplicas);
 }
 
 }  // namespace
@@ -32,7 +31,8 @@ CommitRecord::CommitRecord(const Context& context, OnWritten on_written)
     if (tip.height <= context.archive.extent(origin).durable.height) raise(origin, tip);
   }
   for (const auto& [origin, tip] : record_.points) written_[origin] = tip.height;
-  stored_in_all_ = heights_in_all(record_);
+  stored_in_all_ = heights_in_all_ = heights_in_all(record_);
+  encode(record_.points);
 }
 
 ledger::Tip CommitRecord::of(MemberId origin) const {
@@ -41,23 +41,45 @@ ledger::Tip CommitRecord::of(MemberId origin) const {
 }
 
 void CommitRecord::raise(MemberId origin, const ledger::Tip& tip) {
-  if (tip.height <= of(origin).height) return;
+  const std::uint64_t before = of(origin).height;
+  if (tip.height <= before) return;
+  heights_in_all_ += tip.height - before;
   record_.points[origin] = raised_[origin] = tip;
   ++latest_;
 }
 
 void CommitRecord::forget(MemberId origin) {
+  heights_in_all_ -= of(origin).height;
+  if (index_of(origin) < entries_.size()) entries_[index_of(origin)].clear();
   latest_ += record_.points.erase(origin);
   for (Points* points : {&raised_, &storing_, &storing_beside_log_}) points->erase(origin);
   written_[origin] = 0;
-  stored_in_all_ = std::min(stored_in_all_, heights_in_all(record_));
+  stored_in_all_ = std::min(stored_in_all_, heights_in_all_);
 }
 
 void CommitRecord::reserve() {
   context_.run(
       Executor::kCommits,
-      [&archive = context_.archive, streams = context_.id_limit] { return reserve_for(streams, archive); },
+      [&archive = context_.archive, bytes = context_.id_limit * kEntryBytesMax] {
+        return reserve_for(bytes, archive);
+      },
       [](const absl::Status&, Instant) {});
+}
+
+// A record is written for every few commits, and the other points are as they were.
+void CommitRecord::encode(const Points& points) {
+  for (const auto& point : points) {
+    const Bytes entry = encode_record(CommitsRecord{{point}});
+    entries_.resize(std::max<std::size_t>(entries_.size(), index_of(point.first) + 1));
+    entries_[index_of(point.first)].assign(entry.begin(), entry.end());
+  }
+}
+
+Bytes CommitRecord::encoded() const {
+  Bytes record;
+  record.reserve(entries_.size() * kEntryBytesMax);
+  for (const auto& entry : entries_) record.insert(record.end(), entry.begin(), entry.end());
+  return record;
 }
 
 // Commits that come during one write share the next.
@@ -65,17 +87,18 @@ void CommitRecord::poll(Instant now) {
   if (now < next_deadline()) return;
   is_storing_ = true;
   storing_ = std::exchange(raised_, {});
+  encode(storing_);
   store_at_ = now + context_.periods.between_commit_records();
   context_.run(
       Executor::kCommits,
-      [&archive = context_.archive, record = encode_record(record_)] {
+      [&archive = context_.archive, record = encoded()] {
         return archive.put(CommitsRecord::kName, record, Store::kReplicas, store::Haste::kQuick);
       },
-      [this, version = latest_, in_all = heights_in_all(record_)](const absl::Status& status, Instant then) {
+      [this, version = latest_, in_all = heights_in_all_](const absl::Status& status, Instant then) {
         is_storing_ = false;
         if (status.ok()) {
           stored_ = version;
-          stored_in_all_ = std::min(in_all, heights_in_all(record_));
+          stored_in_all_ = std::min(in_all, heights_in_all_);
           return on_write_ended(storing_);
         }
         store_at_ = then + context_.periods.heartbeat;

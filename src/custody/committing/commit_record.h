@@ -3,6 +3,7 @@
 // it must not give up.
 #pragma once
 
+#include "absl/container/inlined_vector.h"
 #include "custody/keeping/records.h"
 #include "custody/state/context.h"
 
@@ -38,13 +39,19 @@ class CommitRecord {
 
  private:
   using Points = std::map<MemberId, ledger::Tip>;
+  static constexpr std::size_t kEntryBytesMax = 96;
 
+  void encode(const Points& points);
+  Bytes encoded() const;
   void store_beside_log(bool ends_if_refused);
   void on_write_ended(Points& points);
 
   const Context& context_;
   const OnWritten on_written_;
   CommitsRecord record_;
+  std::uint64_t heights_in_all_ = 0;  // of the record
+  // By origin; empty without a point. Each is a record by itself, and in a row they are the whole one.
+  std::vector<absl::InlinedVector<std::uint8_t, kEntryBytesMax>> entries_;
   MemberMap<std::uint64_t> written_;  // heights
   Points raised_, storing_, storing_beside_log_;
   Version latest_ = 0, stored_ = 0;
