@@ -1,4 +1,4 @@
-// Copies a plain struct to its protobuf message and back, field by field. README.md has the rules.
+// Encodes a plain struct as its protobuf message, and reads it back, field by field. README.md has the rules.
 #pragma once
 
 #include <google/protobuf/arena.h>
@@ -32,8 +32,7 @@ inline const FieldDescriptor* in_order(const Descriptor& schema, std::size_t ind
 
 // Calls `visit` with each member of `value` and its field. A list is the only member of its message.
 template <Matching kMatch, typename Value>
-void for_each_member(const Proto& message, Value& value, const auto& visit) {
-  const Descriptor& schema = *message.GetDescriptor();
+void for_each_member(const Descriptor& schema, Value& value, const auto& visit) {
   const auto match = [&](auto& member, std::size_t index, std::size_t count) {
     if (const FieldDescriptor* const field = kMatch(schema, index, count)) visit(*field, member);
   };
@@ -53,7 +52,14 @@ void for_each_member(const Proto& message, Value& value, const auto& visit) {
 }
 
 template <Matching kMatch, typename Value>
-void write_message(Proto& message, const Value& value);
+void write_message(Bytes& out, const Descriptor& schema, const Value& value);
+
+template <Matching kMatch>
+void write_nested(const FieldWriter& to, const auto& value) {
+  const std::size_t begin = to.open();
+  write_message<kMatch>(to.out, *to.field.message_type(), value);
+  to.close(begin);
+}
 
 template <Matching kMatch, typename Value>
 void write_field(const FieldWriter& to, const Value& value) {
@@ -67,18 +73,22 @@ void write_field(const FieldWriter& to, const Value& value) {
     TALLYRUN_CHECK(to.field.has_presence());
     if (value) write_field<kMatch>(to, *value);
   } else if constexpr (List<Value>) {
-    if (!to.field.is_repeated()) return write_message<kMatch>(to.nested(), value);
+    if (!to.field.is_repeated()) return write_nested<kMatch>(to, value);
+    const bool is_packed = to.field.is_packable() && !value.empty();
+    const std::size_t begin = is_packed ? to.open() : 0;
     for (const auto& element : value) write_field<kMatch>(to, element);
+    if (is_packed) to.close(begin);
   } else {
-    write_message<kMatch>(to.nested(), value);
+    write_nested<kMatch>(to, value);
   }
 }
 
 template <Matching kMatch, typename Value>
-void write_message(Proto& message, const Value& value) {
-  const Reflection& reflection = *message.GetReflection();
-  for_each_member<kMatch>(message, value, [&](const FieldDescriptor& field, const auto& member) {
-    write_field<kMatch>({message, reflection, field}, member);
+void write_message(Bytes& out, const Descriptor& schema, const Value& value) {
+  FieldOrder order{out};
+  for_each_member<kMatch>(schema, value, [&](const FieldDescriptor& field, const auto& member) {
+    write_field<kMatch>({out, field}, member);
+    order.place(field);
   });
 }
 
@@ -148,7 +158,7 @@ bool read_message(const Proto& message, Value& value) {
   bool fits = true;
   if constexpr (Variant<Value>) fits = choose_kind(message, value);
   const Reflection& reflection = *message.GetReflection();
-  for_each_member<in_order>(message, value, [&](const FieldDescriptor& field, auto& member) {
+  for_each_member<in_order>(*message.GetDescriptor(), value, [&](const FieldDescriptor& field, auto& member) {
     fits = fits && read_field({message, reflection, field}, member);
   });
   return fits;
@@ -174,10 +184,11 @@ class Scratch {
 
 template <typename Schema, Matching kMatch = in_order>
 Bytes encode(const auto& value) {
-  Scratch<Schema> message;
-  write_message<kMatch>(*message, value);
-  Bytes bytes(message->ByteSizeLong());
-  message->SerializeWithCachedSizesToArray(bytes.data());
+  constexpr std::size_t kUsualBytes = 128;
+  static const Descriptor& schema = *Schema::descriptor();
+  Bytes bytes;
+  bytes.reserve(kUsualBytes);
+  write_message<kMatch>(bytes, schema, value);
   return bytes;
 }
 

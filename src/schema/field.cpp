@@ -1,12 +1,19 @@
 #include "schema/field.h"
 
+#include <algorithm>
+
+#include "base/codec.h"
+
 namespace tallyrun::schema {
 namespace {
 
-template <typename Value>
-void write(const FieldWriter& to, auto set, auto add, Value value) {
-  (to.reflection.*(to.field.is_repeated() ? add : set))(&to.message, &to.field, std::move(value));
+enum WireType : std::uint8_t { kVarint = 0, kFixed64 = 1, kSized = 2, kFixed32 = 5 };
+
+void write_tag(const FieldWriter& to, WireType type) {
+  Writer{to.out}.varint(static_cast<std::uint64_t>(to.field.number()) << 3 | type);
 }
+
+bool omits_zero(const FieldDescriptor& field) { return !field.is_repeated() && !field.has_presence(); }
 
 decltype(auto) read(const FieldReader& from, auto get, auto get_element, auto... more) {
   return from.field.is_repeated()
@@ -17,26 +24,42 @@ decltype(auto) read(const FieldReader& from, auto get, auto get_element, auto...
 }  // namespace
 
 void FieldWriter::number(std::uint64_t value) const {
-  switch (field.cpp_type()) {
-    case FieldDescriptor::CPPTYPE_BOOL:
-      return write(*this, &Reflection::SetBool, &Reflection::AddBool, value != 0);
-    case FieldDescriptor::CPPTYPE_ENUM:
-      return write(*this, &Reflection::SetEnumValue, &Reflection::AddEnumValue, static_cast<int>(value));
-    case FieldDescriptor::CPPTYPE_UINT32:
-      TALLYRUN_CHECK(value <= UINT32_MAX);
-      return write(*this, &Reflection::SetUInt32, &Reflection::AddUInt32, static_cast<std::uint32_t>(value));
-    default:
-      return write(*this, &Reflection::SetUInt64, &Reflection::AddUInt64, value);
-  }
+  if (value == 0 && omits_zero(field)) return;
+  TALLYRUN_CHECK(field.cpp_type() == FieldDescriptor::CPPTYPE_UINT64 || value <= UINT32_MAX);
+  const WireType type = field.type() == FieldDescriptor::TYPE_FIXED64   ? kFixed64
+                        : field.type() == FieldDescriptor::TYPE_FIXED32 ? kFixed32
+                                                                        : kVarint;
+  if (!field.is_repeated()) write_tag(*this, type);
+  Writer writer{out};
+  if (type == kVarint) return writer.varint(value);
+  type == kFixed64 ? writer.fixed(value) : writer.fixed(static_cast<std::uint32_t>(value));
 }
 
 void FieldWriter::bytes(ByteView value) const {
-  write(*this, &Reflection::SetString, &Reflection::AddString, std::string{as_text(value)});
+  if (value.empty() && omits_zero(field)) return;
+  write_tag(*this, kSized);
+  Writer{out}.sized_bytes(value);
 }
 
-Proto& FieldWriter::nested() const {
-  return field.is_repeated() ? *reflection.AddMessage(&message, &field)
-                             : *reflection.MutableMessage(&message, &field);
+// Most lengths take one byte.
+std::size_t FieldWriter::open() const {
+  write_tag(*this, kSized);
+  out.push_back(0);
+  return out.size();
+}
+
+void FieldWriter::close(std::size_t begin) const {
+  const std::size_t size = out.size() - begin;
+  out.insert(out.begin() + static_cast<std::ptrdiff_t>(begin), varint_size(size) - 1, 0);
+  write_varint(size, &out[begin - 1]);
+}
+
+void FieldOrder::place(const FieldDescriptor& field) {
+  const std::size_t begin = std::exchange(end_, out_.size());
+  std::size_t later_bytes = 0;
+  for (const auto& [tag, size] : sizes_) later_bytes += tag > field.number() ? size : 0;
+  std::rotate(out_.data() + begin - later_bytes, out_.data() + begin, out_.data() + end_);
+  sizes_.emplace_back(field.number(), end_ - begin);
 }
 
 int FieldReader::count() const {

@@ -3,6 +3,7 @@
 
 #include <google/protobuf/message.h>
 
+#include "absl/container/inlined_vector.h"
 #include "base/bytes.h"
 
 namespace tallyrun::schema {
@@ -12,15 +13,31 @@ using google::protobuf::Descriptor;
 using google::protobuf::FieldDescriptor;
 using google::protobuf::Reflection;
 
-// Each call sets the field or, if it is repeated, adds an element.
+// Each call appends the field's encoding, as protobuf would. Setting it in a message by reflection took
+// several times as long.
 struct FieldWriter {
-  Proto& message;
-  const Reflection& reflection;  // the message's
+  Bytes& out;
   const FieldDescriptor& field;
 
+  // Of a repeated field, these go between `open` and `close`.
   void number(std::uint64_t value) const;
   void bytes(ByteView value) const;
-  Proto& nested() const;
+  // What is appended between the two is the field's content. The second takes what the first returned.
+  std::size_t open() const;
+  void close(std::size_t begin) const;
+};
+
+// Keeps one message's fields in the order of their tags, which need not be that of their declarations.
+class FieldOrder {
+ public:
+  explicit FieldOrder(Bytes& out) : out_{out}, end_{out.size()} {}
+  // All that was appended since the last call is of this field.
+  void place(const FieldDescriptor& field);
+
+ private:
+  Bytes& out_;
+  std::size_t end_;
+  absl::InlinedVector<std::pair<int, std::size_t>, 16> sizes_;  // by tag
 };
 
 struct FieldReader {
