@@ -45,7 +45,12 @@ void Feed::note(const Reading& reading) {
 
 void Feed::wake() {
   woken_ = true;
-  if (std::exchange(idle_, false)) read();
+  if (std::exchange(idle_, false)) read_after_linger();
+}
+
+void Feed::read_after_linger() {
+  const Instant now = Instant::clock::now();
+  now >= linger_until_ ? read() : handle().after(linger_until_ - now, &Feed::read);
 }
 
 Feed::Reading Feed::Reading::of(custody::Subscription& subscription, const Budget& outbox) {
@@ -125,9 +130,11 @@ void Feed::send(const Reading& reading) {
 
 void Feed::write(const Encoded& response) {
   const bool full = response.size() >= kResponseBytes / 2;
-  call_->write(response, [this, full, began = Instant::clock::now()] {
-    const Duration rest = began + linger_ - Instant::clock::now();
-    full || rest <= 0s ? read() : handle().after(rest, &Feed::read);
+  linger_until_ = full ? kLongAgo : Instant::clock::now() + linger_;
+  // Usually nothing has come meanwhile, and the thread need not wake to find that out.
+  call_->write(response, [this] {
+    idle_ = !has_backlog_ && !reading_ahead_ && ahead_.empty() && subscription_->try_sleep();
+    if (!idle_) read_after_linger();
   });
 }
 

@@ -42,6 +42,7 @@ class Feed : public std::enable_shared_from_this<Feed> {
   bool is_live() const;
   void note(const Reading& reading);
   void wake();
+  void read_after_linger();
   void read();
   void on_read(const Reading& reading);
   void read_ahead();
@@ -63,6 +64,7 @@ class Feed : public std::enable_shared_from_this<Feed> {
   bool reading_ahead_ = false;
   bool has_backlog_ = false;         // the latest reading was full
   Instant behind_since_ = kLongAgo;  // all readings since then were full, or awaited a backlog
+  Instant linger_until_ = kLongAgo;
   std::deque<Reading> ahead_;
 };
 

@@ -26,10 +26,8 @@ void block_broken_pipes() {
 
 Loop::Loop(const char* thread_name)
     : epoll_{epoll_create1(EPOLL_CLOEXEC)}, bell_{eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC)} {
-  TALLYRUN_CHECK(watch(bell_, [this] {
-    eventfd_t rings = 0;
-    eventfd_read(bell_, &rings);
-  }));
+  epoll_event rung{EPOLLIN | EPOLLET, {.fd = bell_}};  // each ring is an edge, so it is never read
+  TALLYRUN_CHECK(epoll_ctl(epoll_, EPOLL_CTL_ADD, bell_, &rung) == 0);
   thread_ = std::thread{[this, thread_name] {
     pthread_setname_np(pthread_self(), thread_name);
     block_broken_pipes();
@@ -91,6 +89,7 @@ void Loop::run() {
     run_watchers();
     run_tasks();
     run_timers();
+    if (!stopping_) run_tasks();  // mostly the flush of what those have written
   }
 
   std::vector<Task> dropped;

@@ -5,6 +5,7 @@
 #include <deque>
 #include <set>
 
+#include "absl/container/inlined_vector.h"
 #include "base/try.h"
 #include "custody/delivering/history.h"
 #include "custody/delivering/stream_reader.h"
@@ -85,6 +86,7 @@ class Feed::Subscriber final : public Subscription {
   }
 
   ~Subscriber() override {
+    const std::lock_guard waking{feed_.waking_};
     const std::lock_guard lock{feed_.mutex_};
     std::erase(feed_.subscribers_, this);
     if (is_in(Audience::kCommitted)) --feed_.readers_of_commits_;
@@ -108,6 +110,12 @@ class Feed::Subscriber final : public Subscription {
     return reading;
   }
 
+  bool try_sleep() override {
+    if (!failure_.ok() || (!follows_all_ && unended_.empty())) return false;
+    const std::lock_guard lock{feed_.mutex_};
+    return asleep_ = changed_.empty() && !has_waiting_changed();
+  }
+
   bool is_in(Audience audience) const {
     return hears_of_commits_ || audience != (is_committed_ ? Audience::kTentative : Audience::kCommitted);
   }
@@ -121,9 +129,8 @@ class Feed::Subscriber final : public Subscription {
   }
 
   // Needs the feed's lock.
-  void wake_if_changed() {
-    if ((!changed_.empty() || has_waiting_changed()) && std::exchange(asleep_, false)) wake_();
-  }
+  bool ends_sleep() { return (!changed_.empty() || has_waiting_changed()) && std::exchange(asleep_, false); }
+  void wake() const { wake_(); }
 
  private:
   struct Flags {
@@ -464,9 +471,16 @@ void Feed::retry_reads() {
   for (const MemberId origin : std::exchange(to_retry_, {})) tell_subscribers(origin);
 }
 
+// A reader's thread may take this one's core at once, and must not find the streams locked.
 void Feed::wake_subscribers() {
-  const std::lock_guard lock{mutex_};
-  for (Subscriber* subscriber : subscribers_) subscriber->wake_if_changed();
+  const std::lock_guard waking{waking_};
+  absl::InlinedVector<const Subscriber*, 4> woken;
+  std::unique_lock lock{mutex_};
+  for (Subscriber* subscriber : subscribers_) {
+    if (subscriber->ends_sleep()) woken.push_back(subscriber);
+  }
+  lock.unlock();
+  for (const Subscriber* subscriber : woken) subscriber->wake();
 }
 
 Feed::Stream Feed::stream(MemberId origin) const {

@@ -115,6 +115,7 @@ class Feed final : public Delivery {
   store::Archive& archive_;
   std::atomic<bool> recovered_ = false, trusts_ends_ = false;
   std::atomic<int> readers_of_commits_ = 0;
+  std::mutex waking_;  // keeps the subscribers alive. It is taken before the other
   mutable std::mutex mutex_;
   MemberMap<Stream> streams_;
   std::vector<Subscriber*> subscribers_;

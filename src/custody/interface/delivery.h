@@ -78,6 +78,8 @@ class Subscription {
   //   DATA_LOSS             forked
   //   NOT_FOUND             no fault: all have left, and are read to their ends
   virtual absl::StatusOr<Reading> read(std::size_t bytes) = 0;
+  // True only if `read` would return nothing. It is then as if it had.
+  virtual bool try_sleep() { return false; }
 };
 
 class Delivery {
