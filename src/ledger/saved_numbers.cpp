@@ -10,6 +10,24 @@ auto run_reaching(auto& runs, std::uint64_t sequence) {
   return std::partition_point(runs.begin(), runs.end(), [&](const auto& run) { return run.last < sequence; });
 }
 
+// Each refusal leaves a gap, so a busy origin begins a run with most batches. The others stay encoded.
+void begin_run(auto& producer, std::uint64_t sequence) {
+  std::array<std::uint8_t, SavedNumbers::kProducerBytesMax> bytes;
+  std::uint8_t* end = bytes.data();
+  Reader kept{producer.lower};
+  if (producer.lower_count + 1U == SavedNumbers::kRunsMax) {
+    const std::uint64_t gap = kept.varint(), length = kept.varint();
+    producer.forgotten_below += gap + length + 1;
+    end = write_varint(kept.varint() - 1, end);
+  } else {
+    ++producer.lower_count;
+  }
+  end = std::ranges::copy(kept.bytes(kept.left()), end).out;
+  const auto [first, last] = std::exchange(producer.highest, {sequence, sequence});
+  end = write_varint(last - first, write_varint(first - std::exchange(producer.lower_end, last), end));
+  producer.lower.assign(bytes.data(), end);
+}
+
 }  // namespace
 
 bool SavedNumbers::Runs::add(std::uint64_t sequence) {
@@ -78,6 +96,10 @@ bool SavedNumbers::add(Number number) {
     producer.highest = {sequence, sequence};
   } else if (sequence > 0 && sequence - 1 == producer.highest.last) {
     producer.highest.last = sequence;
+  } else if (sequence > producer.highest.last) {
+    gaps_ -= producer.lower_count;
+    begin_run(producer, sequence);
+    gaps_ += producer.lower_count;
   } else {
     Runs runs = producer.unpack();
     if (!runs.add(sequence)) return false;

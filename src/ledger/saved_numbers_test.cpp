@@ -25,6 +25,18 @@ TEST(SavedNumbers, OfAProducerThatLeavesGapsTakeLittleMemoryInAStateAndAllItsChe
   EXPECT_LE(heap_bytes(), before + kProducers * 1500);
 }
 
+TEST(SavedNumbers, ForgetAlikeWhetherTheyComeRisingOrNot) {
+  SavedNumbers rising, swapped;
+  for (std::uint64_t step = 1; step < 2 * SavedNumbers::kRunsMax; ++step) {
+    const std::uint64_t low = 3 * step * step, high = low + 2 + step % 3;
+    for (const std::uint64_t it : {low, high, high + 1}) ASSERT_TRUE(rising.add({ProducerId{1}, it}));
+    for (const std::uint64_t it : {high + 1, low, high}) ASSERT_TRUE(swapped.add({ProducerId{1}, it}));
+    ASSERT_EQ(rising.encode(), swapped.encode());
+    ASSERT_EQ(rising.gaps(), SavedNumbers::parse(rising.encode()).value().gaps());
+  }
+  EXPECT_EQ(rising.find({ProducerId{1}, 3}), Known::kForgotten);
+}
+
 TEST(SavedNumbers, AreThoseThatWereAddedInAnyOrderAlsoOnceParsed) {
   std::mt19937_64 random{1};
   SavedNumbers numbers;
