@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <cstdlib>
 
@@ -13,6 +14,7 @@ namespace {
 
 // A largest batch takes about as long to come in.
 constexpr Duration kPeriod = 10ms;
+constexpr std::size_t kBatchBytesMax = 16 << 20;
 
 }  // namespace
 
@@ -24,9 +26,11 @@ Purger::~Purger() {
 
 void Purger::watch(std::size_t limit_bytes, Instant now) {
   if (now < watch_at_) return;
-  watch_at_ = now + kPeriod;
   // What is set aside must be free for the largest batches, which may all come before the next look.
-  if (resident_bytes() + kUnsharedBytes > limit_bytes) give_back_freed_memory();
+  const std::size_t needed = resident_bytes() + kUnsharedBytes;
+  if (needed > limit_bytes) give_back_freed_memory();
+  const std::size_t spare = limit_bytes - std::min(limit_bytes, needed);
+  watch_at_ = now + kPeriod * static_cast<Duration::rep>(1 + spare / kBatchBytesMax);
 }
 
 // The file counts pages: first all that are mapped, and then those that are resident.
