@@ -113,6 +113,7 @@ before any code. To begin, read the first three.
 | [Turning a shortage of CPU into backpressure](host-backpressure.md) | Why did a full machine queue, instead of admitting less? |
 | [One host controller, and a budget for retries](one-host-controller.md) | Why did a thousand nodes collapse a second time, and what does a node cost? |
 | [A cheaper node](a-cheaper-node.md) | Which fixed costs could go, and which stalls were the lab's own? |
+| [Why 0.5.0 took more CPU](costs-of-commits.md) | What does a node pay for each byte, train, vote and commit? |
 | [Checking signatures against known keys](known-keys.md) | Is it worth writing curve arithmetic? |
 | [What a client can cost a node](api-memory.md) | What bounds slow and hostile clients? |
 | [Ten gigabits a node](full-rate.md) | What holds a node back on fast links? |
