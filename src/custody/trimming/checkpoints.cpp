@@ -116,10 +116,21 @@ void Checkpoints::visit(MemberId origin, Visit visitor) const {
 }
 
 const ledger::Checkpoint* Checkpoints::last_within(MemberId origin, const Goal& goal) const {
-  const ledger::Checkpoint* last = nullptr;
-  visit(origin, [&](const ledger::Checkpoint& it) {
-    if (is_within(it.tip, goal) && (last == nullptr || it.tip.height > last->tip.height)) last = &it;
-  });
+  const ledger::Checkpoint& floor = floors_.known(origin);
+  const Stream& stream = streams_.of(origin);
+  const ledger::Checkpoint* last = is_within(floor.tip, goal) ? &floor : nullptr;
+  const auto takes = [&](const ledger::Checkpoint& it) {
+    const bool is_later = it.tip.height > (last != nullptr ? last : &floor)->tip.height;
+    if (is_later && is_within(it.tip, goal)) last = &it;
+    return last == &it;
+  };
+  // It is asked for several times in each tick, for every stream.
+  for (std::reverse_iterator it{stream.noted.upper_bound(goal.height)}; it != stream.noted.rend(); ++it) {
+    if (takes(it->second)) break;
+  }
+  for (const Wish& wish : stream.wishes) {
+    if (wish.given) takes(*wish.given);
+  }
   return last;
 }
 

@@ -20,6 +20,7 @@ std::uint64_t provable(const ledger::Roster& roster, std::vector<std::uint64_t> 
 
 void FloorTally::tick(Instant now) {
   if (!agreement_.is_beyond_doubt(now)) return;
+  weak_quorum_ = context_.roster->weak_quorum();
   const std::vector<const ledger::FloorList*> lists = lists_.floors();
   const std::vector<store::Damage> damage = context_.archive.proven_damage();
   for (const ledger::Member* member : context_.roster->everybody())
@@ -43,7 +44,7 @@ std::vector<const ledger::FloorList*> FloorTally::without_lost_history(
     if (is_lost) astray.insert(list->signer);
     return is_lost;
   });
-  if (astray.size() >= context_.roster->weak_quorum()) streams_[origin].reached = {};
+  if (astray.size() >= weak_quorum_) streams_[origin].reached = {};
   return lists;
 }
 
@@ -71,9 +72,11 @@ void FloorTally::count(MemberId origin, std::span<const ledger::FloorList* const
       sequences.back() = std::max(sequences.back(), tip.next_sequence);
     }
     if (place == kOnCopy) on_copy.back() = std::max(on_copy.back(), tip.height);
-    if (tip.height > std::max(floor, stream.foreign.height) && is_foreign(origin, tip)) stream.foreign = tip;
+    const bool is_settled = place == kOnCopy && tip.height <= stream.sound;
+    if (!is_settled && tip.height > std::max(floor, stream.foreign.height) && is_foreign(origin, tip))
+      stream.foreign = tip;
   }
-  const std::size_t enough = context_.roster->weak_quorum();
+  const std::size_t enough = weak_quorum_;
   stream.reached = {std::max(stream.reached.height, quorum::reached_by(enough, heights)),
                     std::max(stream.reached.next_sequence, quorum::reached_by(enough, std::move(sequences))),
                     quorum::reached_by(enough, std::move(ripe)), stream.reached.provable,

@@ -60,6 +60,7 @@ class FloorTally {
   const Floors& floors_;
   Checkpoints& checkpoints_;
   MemberMap<Stream> streams_;
+  std::size_t weak_quorum_ = 0;  // the roster counts all members for it
   bool has_counted_ = false;
 };
 
