@@ -57,7 +57,7 @@ std::size_t Dispatcher::train_bytes(MemberId relay, Offset offset) const {
   const std::size_t size = context_.datagram_bytes_to(relay) - (is_parity(offset) ? kParityOffsetBytes : 0);
   const std::size_t datagrams = Context::datagrams_for(routes_.train_bytes(relay), size);
   // So that the relay need not cut it. A row of parity is of use only when it is whole.
-  const std::size_t room = is_parity(offset) ? 0 : room_for_riders(datagrams);
+  const std::size_t room = is_parity(offset) ? 0 : room_for_riders(datagrams, context_.peer(relay).votes);
   return datagrams * (size - static_cast<std::size_t>(Context::kChunkHeaderBytes + kSequenceBytes)) - room;
 }
 
@@ -98,7 +98,8 @@ void Dispatcher::send_again(Piece piece) {
 }
 
 void Dispatcher::take_back(Relay::OwnChunks chunks) {
-  for (auto& [offset, bytes] : chunks) returned_.push_back({offset, std::move(bytes), /*relays_tried=*/1});
+  for (auto& [offset, bytes] : chunks)
+    returned_.push_back({offset, std::move(bytes), /*relays_tried=*/1, kLongAgo});
 }
 
 bool Dispatcher::on_receipt(MemberId from, const RelayReceipt& receipt, Instant now) {
@@ -184,8 +185,11 @@ void Dispatcher::book() {
       is_parity(block.offset) ? std::optional{first_choice_} : std::nullopt;
   if (!avoided) first_choice_ = routes_.quickest();
   for (std::size_t bytes = 0; bytes < block.bytes.size() && static_cast<double>(bytes) <= soon;) {
-    const MemberId relay = routes_.quickest(avoided);
-    booked_.push_back({relay, std::min(train_bytes(relay, block.offset), block.bytes.size() - bytes)});
+    const std::size_t rest = block.bytes.size() - bytes;
+    MemberId relay = routes_.quickest(avoided);
+    // A slow relay would fill that datagram from its next chunk, and all that follow would take two rounds.
+    if (!avoided && routes_.is_slow(relay) && rest < train_bytes(relay)) relay = routes_.surest();
+    booked_.push_back({relay, std::min(train_bytes(relay, block.offset), rest)});
     bytes += booked_.back().bytes;
     routes_.charge(relay, static_cast<double>(booked_.back().bytes));
   }
@@ -202,7 +206,9 @@ std::pair<MemberId, Piece> Dispatcher::assign() {
   }
   // Returned chunks go first, so one that every relay keeps handing back would hold up the whole stream.
   const bool is_shunned = !returned_.empty() && returned_.front().relays_tried >= kRelaysTriedMax;
-  const MemberId relay = is_shunned ? context_.self() : routes_.quickest();
+  const MemberId relay = is_shunned          ? context_.self()
+                         : returned_.empty() ? routes_.quickest()
+                                             : routes_.surest();
   Piece piece = take(train_bytes(relay));
   routes_.charge(relay, static_cast<double>(piece.bytes.size()));
   return {relay, std::move(piece)};
@@ -241,9 +247,10 @@ Train Dispatcher::first_hop(MemberId relay, Piece piece, Instant now) {
         {Leg::kFirstHop, context_.self(), piece.offset, piece.bytes, window.next_sequence(), 0, age},
         SIZE_MAX);
     for (std::size_t at = 0; at < added.bytes.size(); at += added.chunk_bytes)
-      window.on_handed({piece.offset + at, piece.bytes.part(at, added.chunk_bytes), piece.relays_tried + 1},
-                       now);
-    piece = {added.range().end, piece.bytes.after(added.bytes.size()), piece.relays_tried};
+      window.on_handed(
+          {piece.offset + at, piece.bytes.part(at, added.chunk_bytes), piece.relays_tried + 1, piece.saved},
+          now);
+    piece = {added.range().end, piece.bytes.after(added.bytes.size()), piece.relays_tried, piece.saved};
   }
   return train.finish_for(relay);
 }

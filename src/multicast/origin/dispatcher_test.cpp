@@ -70,6 +70,47 @@ TEST_F(OneRelay, AFirstHopTellsHowLongAgoItsBlockWasSaved) {
   EXPECT_EQ(frames_in<Chunk>(train).at(0).age, 40ms);
 }
 
+TEST_F(OneRelay, AChunkKeepsItsAgeOnItsSecondWay) {
+  dispatcher.publish(0, Slice::adopt(block_of(100)), kStart);
+  hand_back(dispatcher.next_train(kStart).value());
+  EXPECT_EQ(frames_in<Chunk>(dispatcher.next_train(kStart + 40ms).value()).at(0).age, 40ms);
+}
+
+// Bob is idle, but takes a tenth of a second to fan out a datagram. Carol is fast, and usually has a queue.
+class SlowAndFastRelay : public OneRelay {
+ protected:
+  SlowAndFastRelay() {
+    context.report.uplink = TestNode::kLink;
+    for (int second = 0; second < 30; ++second) {
+      now += 1s;
+      context.neighbours.clear();
+      for (const MemberId relay : {kBob, kCarol}) context.meet(relay, now);
+      context.peer(kBob).report.terms = RelayTerms{Rate::of(context.datagram_payload(), 100ms)};
+      context.peer(kCarol).report.terms = RelayTerms{Rate::of(context.datagram_payload(), 10ms)};
+      context.peer(kCarol).on_relay_state({200ms, 1}, now);
+      dispatcher.on_plan(now);
+    }
+  }
+
+  Train first_hop_of(std::size_t bytes) {
+    dispatcher.publish(0, Slice::adopt(block_of(bytes)), now);
+    return dispatcher.next_train(now).value();
+  }
+
+  Instant now = kStart;
+};
+
+TEST_F(SlowAndFastRelay, TheSlowOneGetsWholeDatagramsAndWhatItHandsBackGoesToTheFastOne) {
+  const Train first = first_hop_of(2000);
+  ASSERT_EQ(first.to, kBob);
+  hand_back(first);
+  const Train second = dispatcher.next_train(now).value();
+  EXPECT_EQ(second.to, kCarol);
+  EXPECT_EQ(frames_in<Chunk>(second).at(0).offset, 0);
+}
+
+TEST_F(SlowAndFastRelay, TheFastOneGetsABlocksShortEnd) { EXPECT_EQ(first_hop_of(500).to, kCarol); }
+
 TEST_F(OneRelay, IsJoinedByAFartherOneWhosePartOfABlockLeavesFirst) {
   context.meet(kCarol, kStart, 60ms);
   for (const MemberId relay : {kBob, kCarol})

@@ -12,8 +12,9 @@ constexpr int kUsualQueueWeight = 6;
 // A block waits for the worst of its relays, so what we have queued at one ourselves counts this many times
 // on top. With more, it would be spread over so many that one of them is far or slow.
 constexpr double kOwnQueueWeight = 2;
-// A relay that serves only us counts as this many datagrams' fan-out quicker. So a small one finds a single
-// client, who knows its queue. Among many, chunks meet there by chance, and it runs dry in between.
+// A relay that serves only us counts as this many datagrams' fan-out quicker, and half as many once a quarter
+// of its work is ours. So a small one finds a single client, who knows its queue. Among many, chunks meet
+// there by chance, and it runs dry in between.
 constexpr double kStepsOfLoyalty = 4;
 // A detour counts this many times on top, so that the origins that make way are those with time to spare.
 constexpr int kDetourWeight = 2;
@@ -21,6 +22,9 @@ constexpr int kDetourWeight = 2;
 // over half of a swell from the queues to the gates. On news that is a round trip old it is a half, or it
 // would ring.
 constexpr double kHoldGainMax = 1.25;
+// The part of a train that chance decides on (see predict). With all of it, an origin that sends little
+// hardly heeds the queues. With none, all origins rush to the same relay.
+constexpr double kChance = 0.6;
 // Even in an idle network, others may be about to use this part of a relay.
 constexpr double kLoadMin = 0.1;
 // The queues' target grows by this many times the fan-out of one datagram at the mean relay.
@@ -97,6 +101,13 @@ void Routes::hear(MemberId relay, Instant now) {
 
   route.step = route.capacity.time_for(context_.datagram_payload());
   const Duration round = std::max(route.step, timing.fan_out_round());
+  // By its whole uplink. Where its own stream leaves little of that, a queue would only take from the stream.
+  const Rate whole = (is_own ? own : peer.report).output / static_cast<double>(plan_.copies);
+  route.queue_needed =
+      std::max<Duration>(
+          std::max(whole, route.capacity).time_for(context_.datagram_payload()) - timing.fan_out_round(),
+          0s) *
+      3 / 5;
   const Duration round_trip = is_own ? 0s : peer.path.round_trip();
   // A relay that has run dry sends no round to say so.
   if (!is_own && now - peer.relay_heard > round) route.state.queue -= std::min(route.state.queue, round);
@@ -132,8 +143,8 @@ void Routes::give_credit(Route& route, double block_bytes, Duration passed, Inst
   const Timing& timing = context_.timing;
   route.bytes_unseen *= kept_after(passed, route.blind);
   route.bytes_queued = std::max(0.0, route.bytes_queued - route.capacity.bytes_in(passed));
-  const Duration memory = timing.relay_queue_memory(route.step);
-  route.queue_usual += scaled(route.state.queue - route.queue_usual, 1 - kept_after(passed, memory));
+  route.queue_usual += scaled(route.state.queue - route.queue_needed - route.queue_usual,
+                              1 - kept_after(passed, timing.relay_queue_memory()));
 
   const Rate ours = route.used + Rate::of(block_bytes, route.blind) * (route.capacity / capacity_);
   const double load = std::max(route.state.load, std::clamp(plan_.total / capacity_, kLoadMin, 1.0));
@@ -144,7 +155,7 @@ void Routes::give_credit(Route& route, double block_bytes, Duration passed, Inst
                                std::min(route.capacity.bytes_in(timing.fan_out_round() / 2),
                                         context_.report.uplink.bytes_in(timing.link_queue_tolerated() / 2)));
   if (now - route.phase_drawn > route.blind) {
-    route.phase = random_.fraction();
+    route.phase = kChance * random_.fraction();
     route.phase_drawn = now;
   }
   predict(route);
@@ -157,10 +168,13 @@ void Routes::predict(Route& route) {
   const double excess = route.bytes_unseen - route.used.bytes_in(route.blind) + rounding;
   const double ours = route.bytes_queued / route.capacity.bytes_per_second;
   const double queue = std::max(to_seconds(route.state.queue) + excess / route.credit.bytes_per_second, ours);
-  const Duration loyalty = scaled(route.step, kStepsOfLoyalty * std::min(1.0, route.used / route.capacity));
+  const Duration loyalty =
+      scaled(route.step, kStepsOfLoyalty * std::sqrt(std::min(1.0, route.used / route.capacity)));
   route.arrival = to_seconds(route.way + route.penalty + kDetourWeight * route.detour +
                              kUsualQueueWeight * route.queue_usual - loyalty) +
                   queue + kOwnQueueWeight * ours;
+  // Since its news, a datagram or two of others may have come.
+  route.arrival_latest = to_seconds(route.way + route.penalty + 2 * route.step) + queue;
 }
 
 void Routes::set_hold() {
@@ -214,6 +228,10 @@ Rate Routes::surge_max() const {
 MemberId Routes::quickest(std::optional<MemberId> avoided) const {
   return std::ranges::min(
       usable_, {}, [&](MemberId relay) { return relay == avoided ? HUGE_VAL : route_to(relay).arrival; });
+}
+
+MemberId Routes::surest() const {
+  return std::ranges::min(usable_, {}, [&](MemberId relay) { return route_to(relay).arrival_latest; });
 }
 
 void Routes::charge(MemberId relay, double bytes) {

@@ -41,6 +41,10 @@ class Routes {
 
   // It may be this node, and is `avoided` only if there is no other.
   MemberId quickest(std::optional<MemberId> avoided = {}) const;
+  // The same with no regard for the others, or for keeping relays busy: for a chunk that has no time to lose.
+  MemberId surest() const;
+  // Its rounds hold one datagram each.
+  bool is_slow(MemberId relay) const { return route_to(relay).step > context_.timing.fan_out_round(); }
   bool is_usable(MemberId relay) const { return std::ranges::find(usable_, relay) != usable_.end(); }
   Duration way_through(MemberId relay) const { return route_to(relay).way; }
   // One first hop to that relay should hold about so many.
@@ -64,12 +68,13 @@ class Routes {
     double bytes_unseen = 0, bytes_queued = 0, bytes_lately = 0;
     Rate used;
 
-    Duration queue_usual{};
+    Duration queue_needed{};  // by a slow relay beyond the others', or it would often run dry
+    Duration queue_usual{};   // beyond that
     Rate credit;
     double train_bytes = 0;
     double phase = 0;  // see predict
     Instant phase_drawn = kLongAgo;
-    double arrival = 0;  // of one more chunk, in seconds; only for comparing
+    double arrival = 0, arrival_latest = 0;  // of one more chunk, in seconds; only for comparing
   };
 
   Route& route_to(MemberId relay) { return routes_[index_of(relay)]; }

@@ -12,7 +12,7 @@ struct Piece {
   Offset offset = 0;
   Slice bytes;
   int relays_tried = 0;
-  Instant saved = kNever;  // of its block, until it has left
+  Instant saved = kNever;  // of its block
 
   Duration age(Instant now) const { return now - std::min(now, saved); }
 };

@@ -67,7 +67,7 @@ double FanOut::bytes_done() const {
 // makes the rest a round late. So a chunk may end in half of that room, and is not begun for a sliver.
 std::size_t FanOut::share_of(const QueuedChunk& chunk, const TrainBuilder& train, std::size_t datagrams,
                              std::size_t size) const {
-  const std::size_t room = room_for_riders(datagrams);
+  const std::size_t room = room_for_riders(datagrams, context_.peer(context_.self()).votes);
   if (room == 0 || is_parity(chunk.offset)) return chunk.bytes.size();
   const std::size_t heads = (datagrams - std::min(datagrams, train.size() / size)) *
                             chunk_header_size({Leg::kFanOut, chunk.origin, chunk.offset});

@@ -25,7 +25,7 @@ RelayState Relay::state(Instant now) const { return {queue(), taken_.rate(now) /
 // round trip, and the network one copy.
 bool Relay::is_slower_than_retry(MemberId origin) const {
   const Timing& timing = context_.timing;
-  const Duration retry = context_.peer(origin).path.round_trip() + queue_common_ + timing.one_way();
+  const Duration retry = context_.peer(origin).path.round_trip() + queue_common_ + timing.trips(2, 5);
   return step() > timing.fan_out_round() && queue() > step() && queue() + step() > retry;
 }
 
@@ -88,9 +88,8 @@ void Relay::add_own(Offset offset, Slice bytes, Instant now, bool late, Duration
   enqueue({context_.self(), offset, std::move(bytes), now - age, {}, late}, now);
 }
 
-// The chunk that was saved first goes first, so one from afar or from a slow uplink makes up for that here. A
-// late one has a head start. That is bounded, as is the age that one may claim, so that none can starve the
-// rest.
+// The chunk that was saved first goes first, so one from afar, from a slow uplink or on its second way makes
+// up for that here. The age that one may claim is bounded, so that none can starve the rest.
 void Relay::enqueue(Entry entry, Instant now) {
   queued_bytes_ += entry.bytes.size();
   taken_.add(static_cast<double>(entry.bytes.size()), now);
@@ -98,7 +97,6 @@ void Relay::enqueue(Entry entry, Instant now) {
   entry.at = std::max(entry.at, now - context_.timing.head_start());
   if (entry.origin != context_.self())
     entry.at -= std::min(context_.peer(entry.origin).path.round_trip() / 2, context_.timing.one_way());
-  if (entry.late) entry.at -= context_.timing.head_start();
   express_.add(entry);
   queue_.add(std::move(entry));
 }

@@ -25,7 +25,7 @@ class Relay {
   void on_plan(Rate capacity, bool meets_everyone, bool for_others, Instant now);
   // What a chunk would find at the other relays.
   void set_queue_common(Duration queue) { queue_common_ = queue; }
-  // A `late` chunk holds up all that has overtaken it, so it goes first.
+  // A `late` chunk holds up all that has overtaken it, so it is not handed back for a long queue.
   void on_first_hops(const ChunkRun& run, Instant arrived, Instant now, bool late = false);
   // Takes or refuses them together, as one chunk.
   void on_first_hop(const ChunkRun& chunk, Instant arrived, Instant now, bool late = false);

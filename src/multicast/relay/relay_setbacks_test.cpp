@@ -16,8 +16,9 @@ class Setbacks : public testing::Test {
   }
 
   void plan() { relay.on_plan(Rate{50'000}, true, true, now); }
-  void hand(SequenceNumber sequence, bool late = false) {
-    relay.on_first_hop({Leg::kFirstHop, kBob, sequence * kChunkBytes, bytes, sequence}, now, now, late);
+  void hand(SequenceNumber sequence, bool late = false, Duration age = {}) {
+    relay.on_first_hop(Chunk{Leg::kFirstHop, kBob, sequence * kChunkBytes, bytes, sequence, age}, now, now,
+                       late);
   }
   // Fans out the whole queue, and returns the frames that one receiver gets.
   template <typename Kind>
@@ -69,7 +70,7 @@ TEST_F(Setbacks, ALateChunkOvertakesFreshOnesButNotThoseThatHaveWaitedLong) {
   hand(0);
   now += context.timing.round_trip_max;
   hand(1);
-  hand(2, /*late=*/true);
+  hand(2, /*late=*/true, /*age=*/500ms);
   std::vector<Offset> order;
   for (const Chunk& chunk : fan_out<Chunk>()) {
     if (chunk.offset % kChunkBytes == 0) order.push_back(chunk.offset / kChunkBytes);
@@ -94,6 +95,7 @@ TEST_F(Setbacks, AnOverflowGivesBackWhatWasSentSinceTheUplinkWasLastClear) {
 }
 
 TEST_F(Setbacks, ACollapseWithoutLossGivesBackOnlyWhatWouldWaitTooLong) {
+  relay.set_queue_common(1s);  // so that it takes all at first
   for (SequenceNumber sequence = 0; sequence < 10; ++sequence) hand(sequence);
   relay.on_collapse(std::nullopt, now);
   const RelayReceipt told = receipt();

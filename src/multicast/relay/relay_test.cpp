@@ -141,7 +141,7 @@ struct NarrowRelay : testing::Test {
 
 TEST_F(NarrowRelay, LeavesRoomForVotesInEveryRound) {
   while (const std::optional<Train> train = relay.next_train(kStart))
-    EXPECT_LE(train->datagrams.size() + room_for_riders(1) / 2, train->datagram_bytes);
+    EXPECT_LE(train->datagrams.size() + room_for_riders(1, /*votes=*/true) / 2, train->datagram_bytes);
 }
 
 TEST_F(NarrowRelay, TellsOfAnArrivalAtOnceAndLetsTheNextReceiptRideOnARound) {

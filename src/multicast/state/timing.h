@@ -80,9 +80,9 @@ struct Timing {
   Duration receipt_interval() const { return trips(1, 15); }
   Duration way_usual() const { return trips(3, 5); }      // through a near relay to the last peer
   Duration rate_response() const { return trips(3, 2); }  // the excess queue that cuts the rate to 1/e
-  // Of a relay's load and of its usual queue. `step`: its time to send one datagram to everybody.
+  // Of a relay's load. `step`: its time to send one datagram to everybody.
   Duration relay_load_memory(Duration step = {}) const { return std::max(trips(6), 16 * step); }
-  Duration relay_queue_memory(Duration step) const { return trips(16) + 60 * step; }
+  Duration relay_queue_memory() const { return trips(16); }  // of its usual queue
 
   // An origin's patience with a relay, beyond the round trip to it: three lost receipts.
   Duration stall() const { return 3 * receipt_interval() + 20ms; }
@@ -110,7 +110,7 @@ struct Timing {
   Duration queue_spread() const { return trips(2); }     // how much longer one honest queue may be than most
   // Longer rounds cost fewer system calls.
   Duration fan_out_round() const { return scaled(trips(1, 16), host.stretch); }
-  Duration head_start() const { return trips(2, 3); }  // of a chunk that is on its second way
+  Duration head_start() const { return trips(2, 3); }  // the most that a chunk gains by its age
   Duration shedding_queue() const { return relay_queue_target() * 6 / 5; }  // the most, just after a collapse
   Duration collapse_penalty() const { return trips(6, 5); }  // outlasts the round trip to the farthest origin
   Duration collapse_losses() const { return trips(4); }      // until receivers' reports would tell of them

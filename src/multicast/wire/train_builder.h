@@ -8,9 +8,11 @@ namespace tallyrun::multicast {
 // The most that segmentation offload takes in one call, with room for the seals.
 inline constexpr std::size_t kTrainBytesMax = 62'000;
 
-// What a short round leaves free in its last datagram, for each receiver's votes and receipt. Unused it costs
-// four bytes of headers, and a datagram of their own would cost fifty.
-constexpr std::size_t room_for_riders(std::size_t datagrams) { return datagrams <= 8 ? 104 : 0; }
+// What a short round leaves free in its last datagram, for each receiver's receipt, and its votes if the
+// relay has any. Unused it costs up to four bytes of headers, and a datagram of their own would cost fifty.
+constexpr std::size_t room_for_riders(std::size_t datagrams, bool votes) {
+  return datagrams > 8 ? 0 : votes ? 104 : 40;
+}
 
 // Packs frames into datagrams that lie back to back, all but the last of them full.
 //
