@@ -90,9 +90,8 @@ void Capacity::on_sample(LinkSample sample, Tuning tuning, Instant now) {
   detector_.add(sample, tuning);
   if (const auto before = loss_spell_.on_sample(sample.all_paths, now)) restore(*before);
   // What is lost within a reaction of our yielding was sent before it.
-  const auto dropping = now - overflowed_at() < tuning.reaction
-                            ? std::nullopt
-                            : loss_watch_.on_sample(sample, use(), tuning.paths_to_convince);
+  const auto dropping =
+      now - overflowed_at() < tuning.reaction ? std::nullopt : loss_watch_.on_sample(sample, use(), tuning);
   const auto queueing = detector_.standing_queue(drain_ ? 0s : queue_least);
   // The probe peers' news of a collapse is fresher than that of all paths.
   const bool is_abrupt = queueing && (queueing->loss > 0 || queueing->choked);

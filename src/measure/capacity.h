@@ -37,6 +37,8 @@ class Capacity {
   Rate steady() const;
   // How much of a delay may be no queue.
   Duration jitter() const { return jitter_.most(); }
+  // The part of the datagrams that has lately been lost, on the link or beyond.
+  double loss() const { return loss_watch_.loss(); }
   Instant congested_at() const { return congested_at_; }
   Instant overflowed_at() const { return std::max(overflowed_at_, collapse_.overflowed); }
 

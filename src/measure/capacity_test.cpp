@@ -221,6 +221,18 @@ TEST(Capacity, IgnoresRandomLoss) {
   }
 }
 
+TEST(Capacity, YieldsOnlyForAWhileToRandomLossThatTheOtherWayLacks) {
+  for (const double loss : {0.01, 0.03, 0.1}) {
+    SCOPED_TRACE(loss);
+    Bottleneck link{kLink};
+    link.tuning.bytes_include_lost = true;
+    link.tuning.loss_other_way = 0;
+    link.loss = loss;
+    EXPECT_GT(link.run(20s).share, 0.8);
+    expect_settled(link);
+  }
+}
+
 TEST(Capacity, DoesNotYieldToJitterThatBeginsUnderLoad) {
   for (const auto& [delay, jitter] : {std::pair{0ms, 15ms}, {10ms, 10ms}, {19ms, 1ms}}) {
     for (const double use : {0.5, 2.0}) {

@@ -62,6 +62,7 @@ struct LinkTuning {
   Duration jitter_max = Duration::max();  // on a busy link; more is the queueing of bursts
   Duration queue_elsewhere{};             // so long a one may stand on all the senders' uplinks at once
   std::size_t paths_to_convince = 0;      // loss on fewer may be their fault, or their members' pretence
+  double loss_other_way = 1;              // of all that goes the opposite way over the same paths
   double pace_kept = 1;  // the part of its rate that a late host sends, though it has more to send
 };
 

@@ -18,14 +18,32 @@ constexpr double kDispersions = 4, kDispersionMax = 16;
 // lower the estimate.
 constexpr double kAmbientStepMax = 0.03;
 constexpr int kSamplesToConvince = 3;
+constexpr double kOfOtherWay = 1.5;  // both figures are noisy
+// A link carries at least what has passed it. If it still loses at this part of that, it is not full.
+constexpr double kYieldedInVain = 0.85;
 
 }  // namespace
 
-std::optional<Overload> LossWatch::on_sample(const LinkSample& sample, Use use,
-                                             std::size_t paths_to_convince) {
+// Of the ambient loss. One if all of it is believed.
+double LossWatch::credible_max(const LinkTuning& tuning) {
+  const double borne_out = kOfOtherWay * tuning.loss_other_way;
+  if (ambient_.loss() > borne_out + kLossLight) return doubt_.is_refuted ? 1 : borne_out;
+  doubt_ = {};
+  return 1;
+}
+
+void LossWatch::judge_yielding(const LinkSample& stretch, const LinkTuning& tuning) {
+  doubt_.is_refuted = stretch.rate() < doubt_.passed * kYieldedInVain;
+  doubt_.passed =
+      std::max(doubt_.passed, stretch.rate() * (tuning.bytes_include_lost ? 1 - stretch.loss() : 1));
+}
+
+std::optional<Overload> LossWatch::on_sample(const LinkSample& sample, Use use, const LinkTuning& tuning) {
   const Losses& losses = sample.all_paths;
-  const double ambient = ambient_.loss();
+  seen_.add(losses, sample.span, kLossHeavy);
   const bool is_near = use != Use::kUnknownOrLow;
+  const double credible = std::max(credible_max(tuning), is_near ? 0.0 : 1.0);
+  const double ambient = std::min(ambient_.loss(), credible);
   const double tolerated = ambient + (is_near ? std::min(ambient, kAmbientStepMax) + kLossLight : kLossHeavy);
   const double by_chance = is_near
                                ? kExcessNearLimit + kDispersions * ambient_.squares /
@@ -48,13 +66,15 @@ std::optional<Overload> LossWatch::on_sample(const LinkSample& sample, Use use,
     ++suspicion_.lossy_samples;
     suspicion_.paths |= losses.paths;
   }
-  if (suspicion_.paths.count() < paths_to_convince || suspicion_.lossy_samples < kSamplesToConvince ||
+  if (suspicion_.paths.count() < tuning.paths_to_convince || suspicion_.lossy_samples < kSamplesToConvince ||
       suspicion_.excess < by_chance) {
     suspicion_.excess = std::min(suspicion_.excess, by_chance);
     return std::nullopt;
   }
   const LinkSample stretch = std::exchange(suspicion_, {}).stretch;
-  const Overload overload{stretch, std::max(stretch.loss() - ambient_unsuspected_.loss(), kLossLight)};
+  const Overload overload{
+      stretch, std::max(stretch.loss() - std::min(ambient_unsuspected_.loss(), credible), kLossLight)};
+  if (credible < 1) judge_yielding(stretch, tuning);
   if (use == Use::kBelow && overload.loss < kAmbientStepMax) {
     ambient_.lost = ambient_.datagrams * stretch.loss();
     ambient_unsuspected_ = ambient_;

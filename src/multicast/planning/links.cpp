@@ -45,6 +45,7 @@ measure::Capacity::Tuning Links::uplink_tuning() const {
           .jitter_max =
               probe_peers_.chosen().size() > 1 ? kJitterPerSpread * uplink_gauge_.spread() : Duration::max(),
           .paths_to_convince = std::min(context_.neighbours.size(), kUplinkPathsToConvince),
+          .loss_other_way = downlink_.loss(),
           .pace_kept = pace_kept()};
 }
 
@@ -71,7 +72,8 @@ measure::Capacity::Tuning Links::downlink_tuning() const {
           .bytes_include_lost = false,
           .jitter_max = uplink_.jitter() * 3 / 2,
           .queue_elsewhere = context_.timing.senders_queue(),
-          .paths_to_convince = std::min(context_.neighbours.size() / 2 + 1, kDownlinkPathsToConvince)};
+          .paths_to_convince = std::min(context_.neighbours.size() / 2 + 1, kDownlinkPathsToConvince),
+          .loss_other_way = uplink_.loss()};
 }
 
 void Links::on_datagrams(Measured& peer, const Arrivals& arrivals) {
