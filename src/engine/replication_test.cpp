@@ -269,11 +269,11 @@ TEST(AnOrigin, GivesNoReceiptsBehindABlockThatIsUnderwayForOverALease) {
 
 // Every member is in touch, and has room. The streams should get on, if slowly, and no origin should say that
 // its peers have ceased to store.
-TEST(AnOrigin, GoesOnServingOnOverloadedLinksThatDropWithoutQueueing) {
+void expect_to_go_on_serving(Rate link) {
   const Members members{0, 1, 2, 3, 4};
   TestNetwork network{members.size()};
   network.polls_only_when_due = true;
-  narrow_links(network, Rate::megabits(1));
+  narrow_links(network, link);
   network.start_all();
   std::vector<Reply> replies;
   for (const std::size_t origin : members)
@@ -289,6 +289,13 @@ TEST(AnOrigin, GoesOnServingOnOverloadedLinksThatDropWithoutQueueing) {
   EXPECT_FALSE(network.run_until([&] { return std::ranges::any_of(members, is_not_replicated); }));
   for (const std::size_t origin : members)
     EXPECT_TRUE(network[0].delivery().fetch(member_at(origin), 1).ok());
+}
+
+TEST(AnOrigin, GoesOnServingOnOverloadedLinksThatDropWithoutQueueing) {
+  for (const double megabits : {0.6, 0.62, 0.655, 1.0}) {
+    SCOPED_TRACE(megabits);
+    expect_to_go_on_serving(Rate::megabits(megabits));
+  }
 }
 
 // The receivers' memory holds one of the blocks at a time, and each takes longer than a lease.

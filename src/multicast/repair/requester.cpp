@@ -212,8 +212,9 @@ bool Requester::survey(Want& want, std::size_t visits_max, Instant now) {
     } else if (gap.range.begin >= want.room_end || (want.in_vain && gap.attempts == 0)) {
       due_ = std::min(due_, now + context_.timing.receipt_interval());
       if (!want.in_vain && !is_coming) backlog_bytes_ += gap.range.size();
-    } else if (!want.is_urgent || !is_small(gap) || gap.attempts >= kBackOffSteps || are_requests_scarce_ ||
-               !has_credit_for(debt_for_small, now)) {
+    } else if (!want.is_urgent ||
+               ((!is_small(gap) || gap.attempts >= kBackOffSteps) && !is_starved(want, gap, now)) ||
+               are_requests_scarce_ || !has_credit_for(debt_for_small, now)) {
       // A small gap that nobody fills takes its turn too. A few would otherwise use up a narrow downlink's
       // budget.
       if (!large_due) want.next = gap.range.begin;
@@ -229,6 +230,12 @@ bool Requester::survey(Want& want, std::size_t visits_max, Instant now) {
     next = want.gaps->after(gap.range.end);
   }
   return large_due;
+}
+
+// Under heavy loss the small gaps never end, and would go first for ever. But all of a stream waits for this
+// one.
+bool Requester::is_starved(const Want& want, const Gap& gap, Instant now) const {
+  return gap.range.begin == want.gaps->first_missing() && gap.due < now - context_.timing.patience_usual();
 }
 
 bool Requester::ask_next_large(Want& want, Instant now) {
@@ -252,7 +259,8 @@ bool Requester::ask(const Want& want, Gap gap, Instant now) {
   // Asking a holder that keeps refusing would only fill its uplink with refusals.
   // Nor may what nobody supplies keep a holder so busy that a backlog is never asked of it.
   const bool can_wait =
-      gap.attempts >= kBackOffSteps || (!is_small(gap) && (gap.attempts == 0 || gap.excuses > 0));
+      !is_starved(want, gap, now) &&
+      (gap.attempts >= kBackOffSteps || (!is_small(gap) && (gap.attempts == 0 || gap.excuses > 0)));
   const Duration backlog_max = timing.holder_backlog_tolerated(can_wait);
   if (!holder || (!gap.asked && holders_.backlog(*holder, now) > backlog_max)) {
     due_ = std::min(due_, now + (holder ? timing.receipt_interval() : timing.heartbeat));

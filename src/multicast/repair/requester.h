@@ -66,6 +66,7 @@ class Requester {
   Instant credit_due() const;
   // The streams take turns. Leaves those that are still waiting when the pacer's credit ends.
   void ask_large(std::vector<Want>& wants, Instant now);
+  bool is_starved(const Want& want, const Gap& gap, Instant now) const;
   bool ask_next_large(Want& want, Instant now);
   bool ask(const Want& want, Gap gap, Instant now);
   Range with_adjoining(const Gaps& gaps, Range gap, Instant now) const;
