@@ -20,10 +20,11 @@ std::optional<LinkSample> DownlinkGauge::on_probe(MemberId from, Duration queue,
 
   LinkSample sample = sample_;
   sample.span = arrived - opened_.value_or(arrived);
-  sample.all_paths.lost = std::max(sample.all_paths.lost, 0.0);
+  sample.all_paths.lost = new_losses_.of(sample.all_paths.lost);
   sample.datagrams_received = sample.all_paths.received;
   sample.datagrams_lost = sample.all_paths.lost;
-  *this = {};
+  sample_ = {0s, Duration::max()};
+  heard_.clear();
   opened_ = arrived;
   return sample;
 }

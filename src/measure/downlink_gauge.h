@@ -5,6 +5,7 @@
 #include <set>
 
 #include "measure/link_sample.h"
+#include "measure/reordering.h"
 
 namespace tallyrun::measure {
 
@@ -19,6 +20,7 @@ class DownlinkGauge {
   std::optional<Instant> opened_;
   LinkSample sample_{0s, Duration::max()};
   std::set<MemberId> heard_;
+  NewLosses new_losses_;
 };
 
 }  // namespace tallyrun::measure

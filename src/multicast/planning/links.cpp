@@ -92,6 +92,7 @@ void Links::on_datagrams(Measured& peer, const Arrivals& arrivals) {
   outbox_.counters.bytes_received += bytes;
   datagrams_received_ += count;
   datagrams_overtaken_ += missed < 0 ? 1 : 0;
+  if (missed < 0) reordering_.on_overtaken(arrivals.from);
   datagrams_lost_ += missed;
 }
 
@@ -120,6 +121,7 @@ void Links::on_probe(Measured& sender, MemberId from, const Probe& probe, Instan
                                                context_.neighbours.size());
   if (sample) downlink_queue_ = sample->queue;
   if (now < blind_until_) return;
+  reordering_.on_probe(from, std::min(news.queue_inbound - downlink_queue_, timing.trips(1, 4)), now);
   if (sample) downlink_.on_sample(*sample, downlink_tuning(), now);
 
   if (!news.outbound) return;
@@ -191,7 +193,7 @@ Rate Links::sending_rate(Instant now) const {
 }
 
 Duration Links::overtaking(Instant now) const {
-  return overtaken_.rate(now) > datagrams_.rate(now) * kOvertakenNoticeable ? uplink_.jitter() : 0s;
+  return overtaken_.rate(now) > datagrams_.rate(now) * kOvertakenNoticeable ? reordering_.value(now) : 0s;
 }
 
 Rate Links::intake() const {
@@ -220,8 +222,8 @@ void Links::meter_traffic(Instant now) {
 void Links::meter_loss(Instant now) {
   datagrams_.add_since_last(static_cast<double>(std::exchange(datagrams_received_, 0)), now);
   overtaken_.add_since_last(static_cast<double>(std::exchange(datagrams_overtaken_, 0)), now);
-  const std::int64_t lost = std::max<std::int64_t>(0, datagrams_lost_);
-  datagrams_lost_ = 0;
+  const std::int64_t lost =
+      std::llround(new_losses_.of(static_cast<double>(std::exchange(datagrams_lost_, 0))));
   lost_.add_since_last(static_cast<double>(lost), now);
   outbox_.counters.datagrams_lost += lost;
   loss_ambient_ = lost_.rate(now) / (datagrams_.rate(now) + lost_.rate(now) + Rate{1});

@@ -96,6 +96,8 @@ class Links {
   Rate overhead_in_;  // control, and the headers of datagrams that are not full
   std::uint64_t datagrams_received_ = 0, datagrams_overtaken_ = 0;
   std::int64_t datagrams_lost_ = 0;
+  measure::NewLosses new_losses_;
+  measure::ReorderingDepth reordering_;
   double loss_ambient_ = 0;
 };
 
