@@ -48,6 +48,7 @@ before any code. To begin, read the first three.
 | [Long blocks, and the last tenth of load](long-blocks.md) | Which chunk does a relay send first? |
 | [The time to a commit](time-to-commit.md) | Where does a committed reader's time go, on networks that nobody tuned for? |
 | [Why half of all full networks missed the promise](riders-and-surges.md) | What do narrow links, full downlinks and shallow buffers cost, and what mends it? |
+| [Slow relays, and loss that is not what it seems](slow-relays.md) | What keeps small relays busy among two hundred members, and when is a loss the link's own? |
 | [What would shorten a commit](shortening-a-commit.md) | Which waits lie between a commit and its floor, and what would each lever gain? |
 
 ## Keeping batches

@@ -95,6 +95,8 @@ That follows from max-min fairness, since the others want less than their share.
 
 ## What is left
 
+Reordering and the starved gap [have since been mended](slow-relays.md).
+
 - **Narrowed paths** are now the worst kind (9034; 9095, with 18 round trips; 7113). Repairs take up to a fifth of the uplinks meanwhile. We did not trace them.
 - **Reordering passes for loss.** It starts announcements and parity, and where one member's paths reorder by 30 ms, 5.6% of the uplinks carry second copies and the share is 0.85. The others take the depth from their own uplinks' jitter, and so do not see it. A class that takes it from the probes of the paths that reorder is written, but not wired in.
 - **Under heavy loss, one gap that fails often stops the fetching of its stream** for seconds, which an origin reports as `NOT_REPLICATED`. So the test above fails at about one rate of the links in ten, with or without these changes. We read this cause from the code.
