@@ -96,6 +96,8 @@ bool Health::is_behind(MemberId origin) const {
   // What the others hold is then no measure. Its readers are told.
   if (stream.is_halted() || (closed != nullptr && closed->trimmed)) return false;
   if (damaged_.contains(origin)) return true;
+  // If every copy is lost, no voter is ahead. Only the floors still show that there was more.
+  if (parts_.floor_tally.reached(origin).height > parts_.archive->extent(origin).end.height) return true;
   if (stream.end) return std::max(stream.next, ledger::kFirstSequence) < stream.end->next;
   return parts_.standings.catch_up().is_behind(origin) ||
          (awaits_origins_ && stream.announced && stream.is_behind());

@@ -232,6 +232,27 @@ TEST_F(Watermarks, LetAllRecoverFromTheLastDisk) {
   EXPECT_TRUE(network.run_until_serving(0));
 }
 
+TEST_F(Watermarks, ShowThatANodeIsBehindThoughEveryCopyIsLost) {
+  save(2);
+  ASSERT_THAT(holders_of(2), IsEmpty());
+  network.passes = [](std::size_t from, std::size_t, ByteView datagram) {
+    return from != kLast || std::ranges::none_of(messages_in(datagram), [](const custody::Message& message) {
+             const auto* fragment = std::get_if<custody::Fragment>(&message);
+             return fragment &&
+                    fragment->subject == custody::Subject{custody::Subject::Kind::kCheckpoint, member_at(0)};
+           });
+  };
+  for (const std::size_t member : but_the_last) network.wipe(member);
+  for (const std::size_t member : but_the_last) network.start(member);
+  ASSERT_TRUE(network.run_until_serving(1));
+  network.run(30s);
+  network.wipe(kLast);
+  network.start(kLast);
+  network.run(45s);
+  ASSERT_EQ(copy(1).next_sequence, 1);
+  EXPECT_THAT(network.status(1).catching_up_on, ElementsAre(member_at(0)));
+}
+
 // Of so many steps of load.
 class TheLastDisk : public Watermarks, public testing::WithParamInterface<std::uint64_t> {};
 
