@@ -51,12 +51,15 @@ At full length, one run each on the same busy machine, with a quicker way to add
 
 Three pairs on a machine of its own, from which 5 to 15 cores were stolen, gave 36.8 · 22.5 · 20.3 and 23.4 · 21.5 · 18.7. Five of those runs were not valid, and their p99 ran from 634 to 6,897 ms, the worst with these changes.
 
+Last, trimming was made to look at fewer checkpoints and to count the voters once a tick. Side by side, 92be697e took 237 thousandths, the second bold row 209, and all changes 207.
+So the last three show **no gain that we can measure** among sixty, though other work on trimming had come in between. Counting the voters grew with the members squared.
+
 ## Wrong guesses
 
 - We expected wake-ups to lead. Sleeping and waking are about 5%. What a wake-up really costs is cold caches, and that is spread over every function.
-- Sparing the subscriber's timer raised the engine's switches from 490 to 675 a second. The engine woke that thread while it held the lock that the thread needs first. It now lets go before.
+- Sparing the subscriber's timer raised the engine's switches from 490 to 675 a second. The engine woke that thread while it held the lock that the thread needs first. It now lets go before. In a later run the engine had 364 switches before all this, 486 with the lock held, and 438 without.
 - Fields written in the order of their declarations are valid protobuf, but other bytes than before. A test's fingerprint caught that, so they are sorted by tag.
 
 ## What is left
 
-**The target is missed.** Bytes and signatures alone are a fifth, and trains a quarter. Fewer trains need longer rounds, which cost latency.
+**The target is missed.** Bytes and signatures alone are a fifth, and trains a quarter. Fewer trains need longer rounds, which cost latency. `thousand` and `--scale 5` were not run.
