@@ -361,7 +361,7 @@ TEST_F(Access, ReflectionDescribesEveryServiceThatItLists) {
   reflection::ServerReflectionResponse list, files;
   request.set_list_services("");
   ASSERT_TRUE(stream->Write(request) && stream->Read(&list));
-  EXPECT_EQ(list.list_services_response().service_size(), 8);
+  EXPECT_EQ(list.list_services_response().service_size(), 9);
 
   for (const reflection::ServiceResponse& service : list.list_services_response().service()) {
     request.set_file_containing_symbol(service.name());

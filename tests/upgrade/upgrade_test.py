@@ -177,6 +177,7 @@ class Format8(Format6):
 
 class Format9(Format6):
     fixture, feature_level = "09618f2c", 3
+    test_outlives_a_loss_of_power_at_each_step = None  # of a migration, and this format has none
 
 
 class Format5(OpensWhole, Unpacked):
