@@ -36,8 +36,8 @@ A short end matters because a slow relay fills that datagram from its next chunk
 
 The rows also differ a little in the queues' target, which in the end stayed as it was. `five-continents`, 10 + 8 s, went from 0.934 and 448 ms to 0.939 and 444.
 
-With the hubs elected as usual, 40 + 15 s gave 0.912 and 539 ms, just before the last correction below. **So the p99 of 550 is met, and the share of 0.92 is not.** A whole run, which the worst origin's figure needs, was not made.
-The lab's `five-continents` had 0.928 and 529 ms, and its parent 0.917 and 623 on a host that lost a core. That is one pair, with other changes beside these, and without the rule on reordering.
+The whole scenario, with seed 1, has a share of 0.911, a worst origin of 0.75 and a p99 of 534 ms. **So the aim of 550 ms is met, and those of 0.92 and 0.80 are not.** The uplinks still idle for 2.1%.
+In the lab, whole runs of `five-continents` had 0.927 · 0.931 · 0.927, and 543 · 518 · 534 ms. The only pair with the parent had other changes beside these, and a host that lost a core to the parent's run: 0.917 and 623 ms, then 0.928 and 529.
 
 **Wrong guesses.**
 
@@ -50,7 +50,7 @@ The lab's `five-continents` had 0.928 and 529 ms, and its parent 0.917 and 623 o
 `thousand-busy` had a p99 of 1,587 ms after 30 s of warm-up, though the tentative one was 437. Relays serve the voters first, so their bundles of votes came before the blocks, and readers asked for single ones.
 A voter then repeated its votes on all thousand streams, at 400 ms for each full frame, and fresh votes waited behind them. A committee's votes are no longer bundled.
 
-That cause was read from the code, and the scenario has not been run since.
+The same 30 + 15 s then had a p99 of 483 ms, with none refused. That run has this entry's other changes too. The cause was read from the code.
 
 ## Loss that a link causes itself
 
@@ -85,7 +85,8 @@ It now counts as small once it is three round trips overdue. Lifting only the li
 ## What is left
 
 **No more random networks keep the promise than before.** Of the 46 cheapest to simulate among the seeds 11001 to 11110, it was 10 of 19 saturated and 24 of 27 light ones, and is 9 and 23. Three were over four round trips, and five are.
-The new ones, 11046, 11088 and 11104, swing as widely with other seeds before the changes as after. We had looked at these networks, and played no others.
+The new ones, 11046, 11088 and 11104, swing as widely with other seeds before the changes as after. We had looked at these networks.
+On the twelve cheapest of the seeds 11111 to 11160, which we had not, none of four saturated ones keeps it and all eight light ones do, before and after. Their mean p99 went from 1.60 to 1.57.
 
 | kind, among 71 networks that lose at most 1% | examples | what we saw |
 | --- | --- | --- |
