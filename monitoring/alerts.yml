@@ -23,6 +23,13 @@ groups:
         annotations:
           summary: "Commits stand still at {{ $labels.instance }}, so its ledgers wait; `tallyrun status` says why."
 
+      - alert: TallyrunOrderWaiting
+        expr: tallyrun_order_waiting == 1 unless on (job, instance) tallyrun_node_info{state="standby"}
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The order stands still at {{ $labels.instance }}, so its ledgers wait; `tallyrun status` says why."
+
       - alert: TallyrunStreamForked
         expr: tallyrun_member_forked == 1
         labels: {severity: critical}

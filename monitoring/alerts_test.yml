@@ -83,6 +83,19 @@ tests:
             exp_annotations:
               summary: "Commits stand still at stuck, so its ledgers wait; `tallyrun status` says why."
 
+  - name: an order that stands still wakes somebody, and a pause does not
+    interval: 1m
+    input_series:
+      - {series: 'tallyrun_order_waiting{instance="paused"}', values: 0 0 1 0}
+      - {series: 'tallyrun_order_waiting{instance="stuck"}', values: 0 1 1 1}
+    alert_rule_test:
+      - alertname: TallyrunOrderWaiting
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: stuck}
+            exp_annotations:
+              summary: "The order stands still at stuck, so its ledgers wait; `tallyrun status` says why."
+
   - name: a member that stays below the receiver floor is named
     interval: 1m
     input_series:

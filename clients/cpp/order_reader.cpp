@@ -26,6 +26,8 @@ absl::StatusOr<v1::ReadOrderResponse> OrderReader::next() {
       std::this_thread::sleep_for(50ms);
       continue;
     }
+    const std::string& reason = response.waiting().reason();
+    if (std::exchange(waiting_, reason) != reason && on_wait_) on_wait_(reason);
     // A new call begins at the beginning of the cut.
     const int repeated = std::min(runs_returned_ - runs_received_, response.runs_size());
     runs_received_ += response.runs_size();

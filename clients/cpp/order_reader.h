@@ -14,11 +14,15 @@ struct OrderPosition {
 
 class OrderReader {
  public:
-  explicit OrderReader(Node node, OrderPosition after = {})
-      : node_{std::move(node)}, after_{std::move(after)} {}
+  // It is told why the node keeps the reader waiting, and an empty reason once that is over.
+  using OnWait = std::function<void(const std::string& reason)>;
+
+  explicit OrderReader(Node node, OrderPosition after = {}, OnWait on_wait = {})
+      : node_{std::move(node)}, after_{std::move(after)}, on_wait_{std::move(on_wait)} {}
   ~OrderReader();
 
-  // The next part of a cut. The last has a digest. It waits for as long as it takes, and an error is final.
+  // The next part of a cut. The last has a digest, and may have no runs. It waits for as long as it takes,
+  // and an error is final.
   absl::StatusOr<v1::ReadOrderResponse> next();
   // After the last whole cut: what to store with that cut's effects.
   const OrderPosition& position() const { return after_; }
@@ -26,6 +30,8 @@ class OrderReader {
  private:
   Node node_;
   OrderPosition after_;
+  OnWait on_wait_;
+  std::string waiting_;
   // Of the next cut: so many runs were returned, and so many have come in this call.
   int runs_returned_ = 0, runs_received_ = 0;
   std::unique_ptr<grpc::ClientContext> context_;

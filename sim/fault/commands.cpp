@@ -15,7 +15,7 @@ struct Options {
   std::string seeds, profile;
   Campaign campaign{.processes = std::max(1U, std::thread::hardware_concurrency())};
   int detail = 0;
-  bool coverage = false;
+  bool coverage = false, is_ordered = false;
 };
 
 bool parse_seeds(std::string_view text, Campaign& campaign) {
@@ -34,15 +34,17 @@ int run(Options options) {
   if (detail != Detail::kSilent) options.campaign.processes = 1;
   const auto* named = std::ranges::find(kProfiles, options.profile, &Profile::name);
   const Profile* forced = named == kProfiles.end() ? nullptr : named;
-  const Summary summary =
-      conduct(options.campaign, [=](std::uint64_t seed) { return simulate(seed, detail, forced); });
+  const Summary summary = conduct(options.campaign, [=](std::uint64_t seed) {
+    return simulate(seed, detail, forced, options.is_ordered);
+  });
 
   if (options.coverage) {
     for (const auto& [what, seeds] : summary.seeds_reaching) fmt::print("{:8}  {}\n", seeds, what);
   }
   if (!summary.failures.empty() && detail == Detail::kSilent) {
-    fmt::print("To see what happened: tallyrun-sim --seeds {}{}{} --trace\n", summary.failures.begin()->first,
-               forced != nullptr ? " --profile " : "", options.profile);
+    fmt::print("To see what happened: tallyrun-sim --seeds {}{}{}{} --trace\n",
+               summary.failures.begin()->first, forced != nullptr ? " --profile " : "", options.profile,
+               options.is_ordered ? " --ordered" : "");
   }
   const auto seeds = static_cast<double>(summary.passed + summary.failures.size());
   const auto percent = [&](std::string_view what) {
@@ -67,6 +69,8 @@ void add_options(CLI::App& app, int& exit_code) {
   app.add_option("--profile", options->profile,
                  "Draw every seed from this profile, instead of from all by lot")
       ->check(CLI::IsMember(profiles));
+  app.add_flag("--ordered", options->is_ordered,
+               "Play the one order in every seed, instead of in three of ten");
   app.add_option("-j,--jobs", options->campaign.processes, "Seeds to run at a time")
       ->check(CLI::PositiveNumber);
   app.add_option("--stop-after", options->campaign.failures_max, "Begin no more seeds after so many failures")

@@ -14,6 +14,7 @@ class CommittedClient {
   ledger::Sequence next(MemberId origin) const { return cursor_.of(origin).next; }
   // Whether its last cut has reached these. If not, it asks again.
   bool has_cut(const quorum::Tips& tips);
+  const quorum::Tips& last_cut() const { return cut_; }
   const absl::Status& last_error() const { return last_error_; }
 
  private:

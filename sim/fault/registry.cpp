@@ -8,10 +8,11 @@
 
 namespace tallyrun::sim::fault {
 
-Registry::Registry(Dice dice, std::size_t founders, Duration retention)
+Registry::Registry(Dice dice, std::size_t founders, Duration retention, bool is_ordered)
     : dice_{dice}, governor_key_{draw_key()} {
   for (std::size_t index = 0; index < kProducersOfMember; ++index) producer_keys_.push_back(draw_key());
   ledger::Roster roster{.network = Reader{dice_.bytes(16)}.array<16>(), .retention = retention};
+  if (is_ordered) roster.order_from.emplace();
   roster.governance = ledger::with_default_quorums({{"governor", governor_key_.public_key()}});
   for (std::size_t index = 0; index < founders; ++index) roster.members.push_back(enrol(member_at(index)));
   issue(std::move(roster));
@@ -135,6 +136,16 @@ void Registry::revoke(MemberId member) {
 
 void Registry::decree(const ledger::Checkpoint& floor) {
   amend(floor.origin, [&](ledger::Member& entry) { entry.floor = encode(floor); });
+}
+
+void Registry::begin_order(const quorum::Tips& from) {
+  ledger::Roster roster = ledger::child_of(roster_);
+  std::vector<ledger::OrderStart>& starts = roster.order_from.emplace();
+  for (const auto& [origin, tip] : from) {
+    starts.resize(index_of(origin));
+    starts.push_back({tip.height, tip.next_sequence});
+  }
+  issue(std::move(roster));
 }
 
 void Registry::set_retention(Duration retention) {

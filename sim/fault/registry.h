@@ -7,6 +7,7 @@
 
 #include "ledger/checkpoint.h"
 #include "ledger/roster_log.h"
+#include "quorum/certificate.h"
 #include "sim/fault/dice.h"
 
 namespace tallyrun::sim::fault {
@@ -17,7 +18,7 @@ class Registry {
   // The one that may be revoked.
   static constexpr ledger::ProducerId kSecondProducer{1};
 
-  Registry(Dice dice, std::size_t founders, Duration retention);
+  Registry(Dice dice, std::size_t founders, Duration retention, bool is_ordered = false);
 
   const std::shared_ptr<const ledger::Roster>& roster() const { return roster_; }
   const ledger::NetworkId& network() const { return roster_->network; }
@@ -57,6 +58,7 @@ class Registry {
   void retire_key(MemberId member);
   void revoke(MemberId member);
   void decree(const ledger::Checkpoint& floor);
+  void begin_order(const quorum::Tips& from);
   void set_retention(Duration retention);
   void set_longest_lag(Duration time, std::uint64_t bytes);
 

@@ -93,6 +93,12 @@ Setup draw_setup(const Profile& profile, Dice& dice) {
   return setup;
 }
 
+// A roster names where the order begins, so it must be in force within the retention.
+Order draw_order(const Setup& setup, bool is_forced, Dice dice) {
+  if (!dice.chance(0.3) && !is_forced) return Order::kNever;
+  return setup.retention > 1min && dice.chance(0.6) ? Order::kInTheStorm : Order::kAtFirst;
+}
+
 Setup plain_setup(std::size_t founders) {
   Setup setup{.founders = founders, .load = {.payload_bytes_max = 2000, .window = 4, .patience = 1s}};
   const Rate rate = Rate::megabits(20);
@@ -117,6 +123,7 @@ std::string describe(const Setup& setup) {
       settings.store.segment_bytes, settings.multicast.block_bytes_max, to_seconds(setup.retention),
       settings.multicast.relaying ? "" : ", no relaying",
       setup.founders > settings.multicast.all_hubs_up_to ? ", hubs are elected" : "");
+  if (setup.order != Order::kNever) text += ", one order";
   for (std::size_t index = 0; index < setup.sites.size(); ++index) {
     const Site& site = setup.sites[index];
     text += fmt::format("\n  m{}: up {:.1f} and down {:.1f} Mbit/s, {:.3f} s out, disk {:.4f} s", index,

@@ -15,6 +15,9 @@ struct Load {
   Duration patience{};     // until a submission's deadline
 };
 
+// When the governors turn the one order on.
+enum class Order { kNever, kAtFirst, kInTheStorm };
+
 struct Setup {
   Profile profile;
   std::size_t founders = 0;
@@ -26,10 +29,13 @@ struct Setup {
   Weather weather;
   Load load;
   Duration storm{};  // how long faults keep coming
+  Order order = Order::kNever;
 };
 
 const Profile& draw_profile(Dice& dice);
 Setup draw_setup(const Profile& profile, Dice& dice);
+// With dice of its own, so that the other seeds keep their stories.
+Order draw_order(const Setup& setup, bool is_forced, Dice dice);
 // A small, fast network in good weather, for tests that bring their own faults.
 Setup plain_setup(std::size_t founders);
 std::string describe(const Setup& setup);

@@ -50,9 +50,21 @@ class Story {
     world_.network.set_weather(world_.setup.weather);
     for (Producer& producer : world_.producers)
       producer.produce(dice_.below(2 * world_.setup.load.batches), world_.setup.storm);
+    if (world_.setup.order == Order::kInTheStorm)
+      faults_.later(dice_.up_to(world_.setup.storm), [this] { begin_order(); });
     world_.run_for(world_.setup.storm);
     while (!faults_.are_over() && !world_.trace.failed()) world_.run_for(200ms);
     if (dice_.chance(0.7) && !world_.setup.profile.is_scarce) world_.network.set_weather({});
+  }
+
+  // As `roster begin-order` does, at the last cut that an honest node has given.
+  void begin_order() {
+    const CommittedClient& asked = dice_.pick(world_.committed_clients);
+    if (world_.oracle.record(asked.home()).hostile) return;
+    world_.trace.say(Detail::kFaults, "*** the order begins at the last cut of {}", asked.home());
+    world_.trace.count("roster: the order begins");
+    world_.registry.begin_order(asked.last_cut());
+    faults_.spread_roster();
   }
 
   // Adds a little load, and plays the operator until all is delivered.
@@ -72,6 +84,8 @@ class Story {
     if (!world_.trace.failed() && !world_.commits.lack_of_commits().empty())
       world_.expect_soon("commits go on while a quorum does",
                          [this] { return world_.commits.lack_of_commits(); });
+    if (!world_.trace.failed() && !world_.order.lack_of_order().empty())
+      world_.expect_soon("the order goes on", [this] { return world_.order.lack_of_order(); });
   }
 
   // Its own requests wait behind its flood. In a network of two, its peer can do nothing without it.
@@ -143,7 +157,7 @@ class Story {
 
   bool can_all_trim() {
     return !world_.trace.failed() && world_.setup.retention < 1min && is_unscathed() &&
-           world_.running() == world_.members();
+           world_.running() == world_.members() && !world_.order.stands_still();
   }
 
   void expect_trimming(std::string_view promise, Moment sealed_before = Moment::max()) {
@@ -371,10 +385,11 @@ class Story {
 
 }  // namespace
 
-Verdict simulate(std::uint64_t seed, Detail detail, const Profile* forced) {
+Verdict simulate(std::uint64_t seed, Detail detail, const Profile* forced, bool is_ordered) {
   Dice dice{Dice{seed}.next()};
   const Profile& drawn = draw_profile(dice);
   Setup setup = draw_setup(forced != nullptr ? *forced : drawn, dice);
+  setup.order = draw_order(setup, is_ordered, Dice{Dice{~seed}.next()});
   World world{std::move(setup), dice.split(), detail};
   world.trace.count(fmt::format("profile: {}", world.setup.profile.name));
   Story story{world, dice};

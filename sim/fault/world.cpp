@@ -35,7 +35,7 @@ World::World(Setup drawn, Dice seeded, Detail detail)
     : setup{std::move(drawn)},
       dice{seeded},
       trace{timeline, detail},
-      registry{dice.split(), setup.founders, setup.retention},
+      registry{dice.split(), setup.founders, setup.retention, setup.order == Order::kAtFirst},
       network{timeline, dice.split(), setup.sites, [this](const Datagram& datagram) { deliver(datagram); }},
       chronicle{setup.sites.size()},
       saboteur{*this} {
@@ -56,6 +56,7 @@ void World::open(MemberId member) {
   subscribers.emplace_back(*this, machine(member), Subscriber::Kind::kOwnCursor);
   if (dice.chance(0.5)) subscribers.emplace_back(*this, machine(member), Subscriber::Kind::kNamed);
   committed_clients.emplace_back(*this, machine(member), Dice{~Dice{dice}.next()});
+  if (setup.order != Order::kNever) ordered_clients.emplace_back(*this, machine(member), dice.split());
   machine(member).release();
 }
 

@@ -7,6 +7,7 @@
 #include "sim/fault/oracle/commits.h"
 #include "sim/fault/oracle/oracle.h"
 #include "sim/fault/oracle/rescues.h"
+#include "sim/fault/ordered_client.h"
 #include "sim/fault/producer.h"
 #include "sim/fault/registry.h"
 #include "sim/fault/setup.h"
@@ -51,6 +52,7 @@ struct World {
   Oracle oracle{*this};
   CommitOracle commits{*this};
   RescueOracle rescues{*this};
+  OrderOracle order{*this};
   Saboteur saboteur;
   // For a check that listens in for a while.
   struct {
@@ -60,6 +62,7 @@ struct World {
   std::deque<Producer> producers;
   std::deque<Subscriber> subscribers;
   std::deque<CommittedClient> committed_clients;
+  std::deque<OrderedClient> ordered_clients;
 };
 
 }  // namespace tallyrun::sim::fault

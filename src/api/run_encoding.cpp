@@ -133,6 +133,12 @@ std::string serialize(const custody::StreamFault& fault) {
   return message.SerializeAsString();
 }
 
+void write_waiting(Encoder& encoder, int field, const std::optional<std::string>& reason) {
+  if (!reason) return;
+  encoder.nested(field, reason->empty() ? 0 : Encoder::nested_size(reason->size()));
+  if (!reason->empty()) encoder.copy(v1::Waiting::kReasonFieldNumber, as_bytes(*reason));
+}
+
 }  // namespace
 
 Encoded encode_run(const custody::Run& run) {
@@ -155,12 +161,7 @@ Encoded encode_subscribe_response(const custody::Reading& reading) {
     encoder.number(v1::Position::kOriginFieldNumber, index_of(origin));
     encoder.number(v1::Position::kNextSequenceFieldNumber, next);
   }
-  if (reading.waiting) {
-    v1::Waiting waiting;
-    waiting.set_reason(*reading.waiting);
-    encoder.nested(v1::SubscribeResponse::kWaitingFieldNumber, waiting.ByteSizeLong());
-    if (!waiting.reason().empty()) encoder.copy(v1::Waiting::kReasonFieldNumber, as_bytes(waiting.reason()));
-  }
+  write_waiting(encoder, v1::SubscribeResponse::kWaitingFieldNumber, reading.waiting);
   return encoder.finish();
 }
 
@@ -172,6 +173,7 @@ Encoded encode_ordered(const custody::OrderedReading& reading) {
     write(encoder, run);
   }
   if (reading.digest) encoder.copy(v1::ReadOrderResponse::kDigestFieldNumber, *reading.digest);
+  write_waiting(encoder, v1::ReadOrderResponse::kWaitingFieldNumber, reading.waiting);
   return encoder.finish();
 }
 

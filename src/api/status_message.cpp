@@ -93,6 +93,12 @@ void fill(v1::NodeStatus& message, const custody::Status& status) {
   if (status.last_refusal) message.set_last_refusal(std::string{custody::describe(*status.last_refusal)});
   message.set_replicas_unwritable(status.replicas_unwritable);
   if (status.full_in) message.set_full_in_seconds(to_seconds(*status.full_in));
+  if (const std::optional<custody::OrderStatus>& order = status.order) {
+    message.mutable_order()->set_cut(order->cut);
+    message.mutable_order()->set_unordered_batches(order->unordered_batches);
+    message.mutable_order()->set_behind_seconds(to_seconds(order->behind));
+    message.mutable_order()->set_waiting(order->waiting);
+  }
   for (const MemberId member : status.waiting_for) message.add_waiting_for(index_of(member));
   for (const MemberId member : status.pinned_by) message.add_pinned_by(index_of(member));
   for (const MemberId member : status.catching_up_on) message.add_catching_up_on(index_of(member));

@@ -125,7 +125,7 @@ absl::Status follow(const Options& options, const v1::NodeStatus& status, client
 }
 
 absl::Status follow_order(const Options& options, const v1::NodeStatus& status, const client::Node& node) {
-  client::OrderReader reader{node, {options.after}};
+  client::OrderReader reader{node, {options.after}, print_wait};
   absl::Status outcome;
   for (std::uint64_t left = options.count; left > 0;) {
     const absl::StatusOr<v1::ReadOrderResponse> response = reader.next();

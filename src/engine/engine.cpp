@@ -164,7 +164,8 @@ custody::Delivery& Engine::delivery() { return parts_.feed; }
 
 std::unique_ptr<custody::OrderedSubscription> Engine::subscribe_in_order(const custody::OrderPosition& after,
                                                                          std::function<void()> wake) {
-  return std::make_unique<custody::OrderReader>(*parts_.archive, parts_.cuts, after, std::move(wake));
+  return std::make_unique<custody::OrderReader>(*parts_.archive, parts_.feed, parts_.cuts, after,
+                                                std::move(wake));
 }
 
 absl::StatusOr<ledger::Cursor> Engine::cursor_after_cut(std::uint64_t number) const {
@@ -247,8 +248,12 @@ absl::StatusOr<ledger::Checkpoint> Engine::checkpoint(MemberId origin, bool at_e
   if (!context.roster->find_present_or_former(origin)) return absl::NotFoundError("there is no such member");
   const ledger::Checkpoint& floor = parts_.floors.stored(origin);
   const ledger::Tip end = parts_.archive->extent(origin).end;
-  if (floor.is_sound(context.network) && (!at_end || floor.tip.next_sequence >= end.next_sequence))
-    return floor;
+  const bool is_floor_sound = floor.is_sound(context.network);
+  if (is_floor_sound && !at_end) return floor;
+  if (const auto last = parts_.checkpoint_at_end(origin);
+      last && last->last_read && last->is_sound(context.network))
+    return *last;
+  if (is_floor_sound && floor.tip.next_sequence >= end.next_sequence) return floor;
   if (end.next_sequence == ledger::kFirstSequence)
     return absl::FailedPreconditionError("this node holds nothing of that stream");
   if (origin == context.self && coordinator_->service().has_begun()) return parts_.saver.checkpoint();
@@ -267,12 +272,14 @@ void Engine::compare_copies(MemberId origin, custody::OnCopies on_copies, Instan
 }
 
 absl::Status Engine::set_roster(const std::shared_ptr<const ledger::Roster>& roster, Instant now) {
+  TALLYRUN_TRY(parts_.check_start_of_order(*roster));
   parts_.succession.wake();
   return parts_.rosters.adopt(roster, ledger::Source::kOperator, now);
 }
 
 void Engine::apply_roster(std::shared_ptr<const ledger::Roster> roster, custody::OnDone on_done,
                           Instant now) {
+  if (const absl::Status start = parts_.check_start_of_order(*roster); !start.ok()) return on_done(start);
   parts_.succession.wake();
   parts_.rosters.apply(std::move(roster), std::move(on_done), now);
 }

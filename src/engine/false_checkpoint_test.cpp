@@ -437,7 +437,7 @@ TEST_F(FalseCheckpoint, OfAnothersStreamNeedsItsSealWhateverTheVotersSign) {
   begin(24h);
   network.save(1, 1, "a");
   ledger::Checkpoint floor = network[1].checkpoint(member_at(1), true).value();
-  auto& [origin, tip, producers, seal] = floor;
+  auto& [origin, tip, producers, seal, last_read] = floor;
   seal.height = 1000;
   tip = {1'000'000, seal.height, 1001, seal.hash(network.roster->network)};
   tip.mark = ledger::mark_of(tip.hash);

@@ -192,6 +192,51 @@ TEST_F(OneOrder, GoesOnAtAWipedMemberAfterItsBeginningIsTrimmed) {
   pay_and_read({1, 2, 3}, 10);
 }
 
+TEST_F(OneOrder, TrimsTheStreamsOfVotersThatSaveNoBatches) {
+  network_.set_retention(5s);
+  network_.start_all();
+  pay({0, 1}, 1);
+  const ledger::Position after_its_batch = network_[2].delivery().position_before(member_at(1), 2).value();
+  const auto are_trimmed_beyond = [&](std::uint64_t height) {
+    return std::ranges::all_of(Members{1, 3}, [&](std::size_t idle) {
+      const custody::StreamStatus stream = network_.status(2).streams.at(idle);
+      return stream.floor.height > height && stream.retained.begin == stream.floor.offset;
+    });
+  };
+  for (int rounds = 0; rounds < 100 && !are_trimmed_beyond(100); ++rounds) {
+    pay({0}, 20);
+    expect_one_order({0, 1, 2, 3});
+  }
+  ASSERT_TRUE(are_trimmed_beyond(100));
+
+  network_.wipe(2);
+  network_.lose_power(1);
+  for (const std::size_t node : {1, 2}) network_.start(node);
+  for (const std::size_t node : {1, 2}) ASSERT_TRUE(network_.run_until_serving(node));
+  ASSERT_TRUE(network_.run_until([&] { return are_trimmed_beyond(100); }));
+  EXPECT_EQ(network_[2].delivery().position_before(member_at(1), 2).value(), after_its_batch);
+  pay({1, 3}, 2);
+  expect_one_order({0, 1, 3});
+}
+
+TEST_F(OneOrder, SaysWhyItStands) {
+  network_.start_all();
+  network_.passes = [](auto, auto, ByteView datagram) { return !carries<custody::Echo>(datagram); };
+  const auto subscription = network_[1].subscribe_in_order({}, [] {});
+  pay({0}, 3);
+  network_.run(20s);
+  const custody::OrderStatus stuck = network_.status(1).order.value();
+  EXPECT_EQ(stuck.unordered_batches, 3);
+  EXPECT_GT(stuck.behind, 15s);
+  EXPECT_THAT(network_.status(1).detail, testing::HasSubstr("the order waits: the voters have not agreed"));
+  EXPECT_EQ(subscription->read(1000).value().waiting, stuck.waiting);
+
+  network_.passes = [](auto...) { return true; };
+  expect_one_order({0, 1});
+  EXPECT_EQ(subscription->read(1000).value().waiting, "");
+  EXPECT_EQ(network_.status(1).order.value().behind, 0s);
+}
+
 TEST_F(OneOrder, HoldsBackTrimmingWhileItStands) {
   network_.set_retention(5s);
   network_.start_all();
@@ -222,6 +267,19 @@ TEST_F(OneOrder, WakesAReaderThatWaits) {
     ASSERT_TRUE(network_.run_until([&] { return is_awake; }));
     is_awake = false;
   } while (subscription->read(1000).value().empty());
+}
+
+TEST(OrderOfANetworkThatRuns, DoesNotBeginAtBatchesThatAreTrimmed) {
+  TestNetwork network{4};
+  network.set_retention(5s);
+  network.start_all();
+  network.save(0, 1, "old");
+  ASSERT_TRUE(network.run_until([&] { return network.status(1).streams.at(0).floor.height > 0; }));
+  ledger::Roster late = *network.roster;
+  late.order_from.emplace();
+  network.enact(late);
+  late.commit.reset();
+  EXPECT_TRUE(absl::IsFailedPrecondition(network[1].set_roster(std::make_shared<ledger::Roster>(late), network.now)));
 }
 
 }  // namespace

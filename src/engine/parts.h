@@ -121,11 +121,11 @@ struct Parts {
       announcements,
       copies,
       [this](MemberId origin) -> const quorum::Chain& { return commits.voting().chain(origin); },
-      std::bind_front(&custody::CutLog::stored, &cuts)};
+      std::bind_front(&custody::Orderer::needs_above, &orderer)};
   custody::WatermarkSigner watermark_signer{context,     ages,        consumers,     floors,
                                             floor_tally, checkpoints, announcements, lists};
-  custody::FloorSigner floor_signer{context,     outbox,        agreement,   ages, floors,
-                                    floor_tally, announcements, checkpoints, lists};
+  custody::FloorSigner floor_signer{context,     outbox,        agreement, ages,        floors,
+                                    floor_tally, announcements, consumers, checkpoints, lists};
   custody::FloorTaker floor_taker{
       context,       outbox,      random, downloads,   ages,   consumers,
       announcements, floor_tally, lists,  checkpoints, floors, std::bind_front(&Parts::examine, this)};
@@ -199,14 +199,17 @@ struct Parts {
                            std::bind_front(&Parts::on_settling, this)};
   custody::Handover handover{context, outbox, keeper, last_notes, spread, commits, orphan_holder};
   custody::Shortfalls shortfalls{context, outbox, replicator, copies, feed};
-  custody::Orderer orderer{context, outbox, random, downloads, saver, commits, cuts};
+  custody::Orderer orderer{context, outbox, random, downloads, saver, commits, rosters, cuts};
+
+  std::optional<ledger::Checkpoint> checkpoint_at_end(MemberId origin) const;
+  // Of a roster that an operator offers: no block at which it would begin the order may be trimmed.
+  absl::Status check_start_of_order(const ledger::Roster& offered) const;
 
  private:
   void on_saved(const custody::Stored& stored);
   void on_stored(const custody::Stored& stored);
   void examine(const ledger::Seal& seal) { fork_detector.examine(seal); }
   void on_block(MemberId origin, const ledger::Tip& tip);
-  std::optional<ledger::Checkpoint> checkpoint_at_end(MemberId origin) const;
   void on_settling(custody::Startup::Disk disk, Instant now);
 };
 

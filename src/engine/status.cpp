@@ -198,13 +198,17 @@ custody::Status status_of(const Parts& parts, const Service& service, const Note
                          .waiting_batches = parts.triage.room().size(),
                          .waiting_bytes = parts.triage.room().bytes(),
                          .last_refusal = parts.triage.last_refusal(),
-                         .counters = parts.outbox.counters};
+                         .counters = parts.outbox.counters,
+                         .order = parts.orderer.status(now)};
   std::ranges::copy_if(status.catching_up_on, std::back_inserter(status.stalled_on),
                        [&](MemberId origin) { return health.is_stalled(origin, now); });
   status.detail = explain(parts, service, notes, status, now);
   if (status.state == State::kServing && !status.not_committing.empty())
     status.detail += fmt::format("{}commits stand still: {}", status.detail.empty() ? "" : "; ",
                                  health.why_readers_wait(now));
+  if (status.state == State::kServing && status.order && !status.order->waiting.empty())
+    status.detail +=
+        fmt::format("{}the order waits: {}", status.detail.empty() ? "" : "; ", status.order->waiting);
   if (!service.has_begun() && status.state <= State::kRecovering) {
     custody::Hindrance hindrance = parts.startup.hindrance(now);
     status.detail = std::move(hindrance.text);

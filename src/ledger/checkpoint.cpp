@@ -1,4 +1,4 @@
-// checkpoint = origin tip producers_length producers seal. Fields without a size are varints.
+// checkpoint = origin tip producers_length producers seal last_read:32?. Fields without a size are varints.
 #include "ledger/checkpoint.h"
 
 namespace tallyrun::ledger {
@@ -10,6 +10,7 @@ Bytes encode(const Checkpoint& checkpoint) {
   write_tip(writer, checkpoint.tip);
   writer.sized_bytes(checkpoint.producers);
   write_seal(writer, checkpoint.seal);
+  if (checkpoint.last_read) writer.bytes(*checkpoint.last_read);
   return bytes;
 }
 
@@ -18,17 +19,37 @@ Digest Checkpoint::digest(const NetworkId& network) const {
 }
 
 bool Checkpoint::is_sound(const NetworkId& network) const {
-  return tip.height > 0 && seal.origin == origin && seal.height == tip.height &&
-         tip.mark == mark_of(tip.hash) && state(network).has_value();
+  if (tip.height == 0 || seal.origin != origin || seal.height != tip.height ||
+      tip.mark != mark_of(hash_read()))
+    return false;
+  const std::optional<StreamState> found = state(network);
+  return found && (!last_read || found->numbers.digest() != seal.terms.numbers);
+}
+
+void Checkpoint::pass(const HashedBlock& block, Offset end) {
+  if (block.batches.empty() && !block.header.has_entry) return;
+  last_read = block.batches.empty() ? std::optional{hash_read()} : std::nullopt;
+  tip = {end, block.header.height, block.header.next_sequence(), block.hash,
+         mark_of(last_read.value_or(block.hash))};
+  seal = block.seal();
 }
 
 std::optional<StreamState> Checkpoint::state(const NetworkId& network) const {
   if (tip == Tip{}) return StreamState{};
   std::optional<SavedNumbers> numbers = SavedNumbers::parse(producers);
   if (!numbers || !std::ranges::equal(numbers->encode(), producers) || seal.hash(network) != tip.hash ||
-      numbers->digest() != seal.terms.numbers)
+      tip.mark != mark_of(hash_read()))
     return std::nullopt;
-  return StreamState{seal.terms.roster_version, *std::move(numbers)};
+  const Digest digest = numbers->digest();
+  if (seal.terms.numbers != digest &&
+      !(last_read && seal.terms.numbers == with_last_read(digest, *last_read)))
+    return std::nullopt;
+  return StreamState{seal.terms.roster_version, *std::move(numbers), hash_read()};
+}
+
+Checkpoint checkpoint_of(MemberId origin, const Tip& tip, const StreamState& state, const Seal& seal) {
+  return {origin, tip, state.numbers.encode(), seal,
+          state.last_read != tip.hash ? std::optional{state.last_read} : std::nullopt};
 }
 
 absl::StatusOr<Checkpoint> parse_checkpoint(ByteView bytes) {
@@ -40,6 +61,7 @@ absl::StatusOr<Checkpoint> parse_checkpoint(ByteView bytes) {
   const ByteView producers = reader.sized_bytes();
   checkpoint.producers.assign(producers.begin(), producers.end());
   checkpoint.seal = read_seal(reader);
+  if (reader.left() > 0) checkpoint.last_read = Digest{reader.array<sizeof(Digest)>()};
   if (!reader.done()) return absl::InvalidArgumentError("malformed checkpoint");
   return checkpoint;
 }

@@ -26,7 +26,9 @@ void Skimmer::step(Reader& reader) {
     numbers_.bytes(sha256(producer));
   } else {
     const Seal seal = read_seal(reader);
-    if (reader.ok() && seal.terms.numbers == numbers_.finish()) seal_ = seal;
+    Digest numbers = numbers_.finish();
+    if (reader.left() > 0) numbers = with_last_read(numbers, Digest{reader.array<sizeof(Digest)>()});
+    if (reader.ok() && seal.terms.numbers == numbers) seal_ = seal;
     part_ = Part::kRest;
   }
 }

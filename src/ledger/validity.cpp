@@ -35,7 +35,24 @@ std::uint64_t version_to_name(const Roster& roster, MemberId origin) {
   return version;
 }
 
-BlockFlaw StreamState::advance(const Block& block) {
+std::uint64_t version_of_order(const Roster& roster) {
+  const Roster* first = &roster;
+  while (first->parent.roster && first->parent.roster->order_from) first = first->parent.roster.get();
+  return first->version;
+}
+
+BlockFlaw check_entry(const BlockHeader& header, const Roster& roster) {
+  if (!header.has_entry || (roster.order_from && header.terms.roster_version >= version_of_order(roster)))
+    return std::nullopt;
+  return fmt::format("block {} has an entry, but roster {} has no order", header.height,
+                     header.terms.roster_version);
+}
+
+Digest with_last_read(const Digest& numbers, const Digest& last_read) {
+  return Hasher{"tallyrun last read v1", NetworkId{}}.bytes(numbers).bytes(last_read).finish();
+}
+
+BlockFlaw StreamState::advance(const Block& block, const Digest& hash) {
   const BlockHeader& header = block.header;
   if (header.terms.roster_version < roster_version) {
     return fmt::format("block {} goes back from roster {} to {}", header.height, roster_version,
@@ -48,7 +65,11 @@ BlockFlaw StreamState::advance(const Block& block) {
                        header.first_sequence + index, block.batches[index].producer_sequence);
   }
   numbers.keep_runs(header.runs_kept);
-  if (numbers.digest() == header.terms.numbers) return std::nullopt;
+  if (!block.batches.empty()) last_read = hash;
+  const bool names_last_read = header.has_entry && block.batches.empty();
+  if (header.terms.numbers ==
+      (names_last_read ? with_last_read(numbers.digest(), last_read) : numbers.digest()))
+    return std::nullopt;
   return fmt::format("block {} misstates which numbers are used", header.height);
 }
 

@@ -2,6 +2,7 @@
 //
 //     tag 2, word     = term slots
 //     tag 4, proposal = slot count height* opening?
+//     tag 6, request for a cut, which has no value
 //     opening         = parent:slot count member*
 //     slot            = term index
 //     term            = generation number
@@ -12,7 +13,7 @@
 namespace tallyrun::order {
 namespace {
 
-constexpr std::uint64_t kWordTag = 2, kProposalTag = 4;
+constexpr std::uint64_t kWordTag = 2, kProposalTag = 4, kRequestTag = 6;
 // So that no sum of a few overflows.
 constexpr std::uint64_t kNumberMax = std::uint64_t{1} << 60;
 
@@ -78,7 +79,9 @@ void write_heights(Writer& out, const Heights& heights, const Heights& base) {
 
 Heights read_heights(Reader& in, const Heights& base) {
   Heights heights = base;
-  for (std::size_t index = 0, count = in.varint(UINT16_MAX); index < count && in.ok(); ++index)
+  const std::size_t count = in.varint(UINT16_MAX);
+  if (count < base.size()) in.fail();
+  for (std::size_t index = 0; index < count && in.ok(); ++index)
     heights.raise(member_at(index), base.of(member_at(index)) + in.varint(kNumberMax));
   return heights;
 }
@@ -93,6 +96,7 @@ Bytes encode(const Entry& entry) {
   }
   if (entry.proposal)
     write_extension(out, kProposalTag, [&](Writer& value) { write_proposal(value, *entry.proposal); });
+  if (entry.asks_for_cut) write_extension(out, kRequestTag, [](Writer&) {});
   end_extensions(out);
   return bytes;
 }
@@ -103,6 +107,7 @@ std::optional<Entry> parse_entry(ByteView bytes) {
   read_extensions(in, [&](std::uint64_t tag, Reader& value) {
     if (tag == kWordTag) entry.word = read_word(value);
     if (tag == kProposalTag) entry.proposal = read_proposal(value);
+    if (tag == kRequestTag) entry.asks_for_cut = true;
   });
   if (!in.done()) return std::nullopt;
   return entry;

@@ -71,6 +71,7 @@ struct Proposal {
 struct Entry {
   std::optional<Word> word;
   std::optional<Proposal> proposal;
+  bool asks_for_cut = false;  // as a batch does
 
   bool operator==(const Entry&) const = default;
 };

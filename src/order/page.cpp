@@ -17,6 +17,7 @@ constexpr std::size_t kCountsMax = 32 << 10, kMilestonesMax = 1024;
 Milestone Milestone::next(const ledger::NetworkId& network, const Counts& later) const {
   Bytes bytes;
   Writer out{bytes};
+  write_heights(out, batches);  // so a page's last digest proves where the page begins
   write_heights(out, later);
   return {number + 1, later, ledger::Hasher{"tallyrun cut v1", network}.bytes(digest).bytes(bytes).finish()};
 }
@@ -64,6 +65,7 @@ std::optional<Page> parse_page(const ledger::NetworkId& network, ByteView bytes)
   Reader in{body};
   Page page{{{in.varint(INT64_MAX), read_heights(in), in.array<sizeof(ledger::Digest)>()}}};
   for (auto left = in.varint(kMilestonesMax); left > 0 && in.ok(); --left) {
+    if (page.is_full()) return std::nullopt;
     const Milestone& before = page.milestones.back();
     page.milestones.push_back(before.next(network, read_heights(in, before.batches)));
   }

@@ -10,7 +10,7 @@ namespace tallyrun::order {
 struct Milestone {
   std::uint64_t number = 0;
   Counts batches;
-  ledger::Digest digest{};  // of those, and of the digest before
+  ledger::Digest digest{};  // of those, and of the counts and the digest before
 
   Milestone next(const ledger::NetworkId& network, const Counts& later) const;
   bool operator==(const Milestone&) const = default;

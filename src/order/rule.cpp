@@ -7,6 +7,9 @@
 namespace tallyrun::order {
 namespace {
 
+// Of one stream's entries, in memory and on the disk: a megabyte, or 4,096 small blocks.
+constexpr std::size_t kWeightMax = 1 << 20, kWeightOfBlock = 256;
+
 // One of them is honest, so no batch can be kept out for a whole turn.
 bool is_sound_rota(const std::vector<MemberId>& rota, const quorum::Configuration& configuration) {
   const std::set<MemberId> proposers{rota.begin(), rota.end()};
@@ -20,7 +23,8 @@ MemberId opener_of(const Term& term, const quorum::Configuration& configuration)
   return configuration.voters[term.number % configuration.voters.size()];
 }
 
-Rule::Rule(const Cut& start) : committed_{start.heights}, decided_{start.slot}, number_{start.number} {
+Rule::Rule(const Cut& start)
+    : committed_{start.heights}, decided_{start.slot}, number_{start.number}, numbered_{start.heights} {
   for (std::size_t index = 0; index < start.heights.size(); ++index) {
     const auto stance = start.stances.find(member_at(index));
     testimonies_.emplace_back(start.heights.of(member_at(index)), start.batches.of(member_at(index)),
@@ -37,8 +41,16 @@ void Rule::on_configuration(const quorum::Configuration& configuration) {
 void Rule::on_block(MemberId origin, std::uint64_t batches, const Entry& entry) {
   testimonies_.resize(std::max(testimonies_.size(), index_of(origin) + 1), Testimony{});
   Testimony& testimony = testimonies_[index_of(origin)];
-  testimony.append(batches, entry);
+  const auto end = ends_.find(origin);
+  const bool has_ended = end != ends_.end() && end->second <= testimony.end();
+  has_ended ? testimony.append(batches, {}) : testimony.append(batches, entry);
+  weights_[origin] += kWeightOfBlock + (entry.proposal ? sizeof(Height) * entry.proposal->heights.size() : 0);
   committed_.raise(origin, testimony.end());
+}
+
+void Rule::on_stream_end(MemberId origin, Height last) {
+  Height& end = ends_.try_emplace(origin, last).first->second;
+  end = std::min(end, last);
 }
 
 std::vector<Cut> Rule::poll() {
@@ -88,14 +100,18 @@ std::optional<MemberId> Rule::proposer_of(const Slot& slot) const {
   return rota[(slot.index - 1) % rota.size()];
 }
 
-bool Rule::adds_a_batch(const Heights& before, const Heights& after) const {
+bool Rule::is_worth_a_cut(const Heights& before, const Heights& after) const {
   for (std::size_t index = 0; index < after.size(); ++index) {
-    const Testimony& testimony = testimonies_[index];
-    if (testimony.batches_through(after.of(member_at(index))) >
-        testimony.batches_through(before.of(member_at(index))))
+    if (testimonies_[index].asks_for_cut(before.of(member_at(index)), after.of(member_at(index))))
       return true;
   }
   return false;
+}
+
+bool Rule::is_cut_due() const {
+  return std::ranges::any_of(weights_, [&](const auto& it) { return it.second > kWeightMax; }) ||
+         std::ranges::any_of(
+             ends_, [&](const auto& it) { return committed_.of(it.first) > numbered_.of(it.first); });
 }
 
 bool Rule::allows(const Proposal& opening) const {
@@ -170,9 +186,11 @@ void Rule::decide(const Slot& slot, std::vector<Cut>& cuts) {
 
 void Rule::number(const Slot& slot, std::vector<Cut>& cuts) {
   const Heights& heights = cut_of(slot);
-  const bool is_numbered = adds_a_batch(cut_of(decided_), heights);
+  const bool is_numbered = is_worth_a_cut(cut_of(decided_), heights);
   decided_ = slot;
   if (!is_numbered) return;
+  numbered_ = heights;
+  weights_.clear();
   Cut& cut = cuts.emplace_back(Cut{++number_, heights, {}, slot, terms_.at(slot.term).rota});
   for (std::size_t index = 0; index < heights.size(); ++index) {
     const Stance& stance = testimonies_[index].stance_at(heights.of(member_at(index)));

@@ -45,10 +45,11 @@ class Rule {
   void on_configuration(const quorum::Configuration& configuration);
   // The block after `committed().of(origin)`.
   void on_block(MemberId origin, std::uint64_t batches, const Entry& entry);
-  // A former member's stream ends there, and so has left every term.
-  void on_stream_end(MemberId origin, Height last) { ends_.emplace(origin, last); }
+  // A former member's stream has ended there, and so has left every term. Should the governors move that end,
+  // the entries beyond it do not count.
+  void on_stream_end(MemberId origin, Height last);
 
-  // The cuts that are newly decided. Each adds a batch.
+  // The cuts that are newly decided. Each adds a batch, or a request for a cut.
   [[nodiscard]] std::vector<Cut> poll();
 
   // For a voter. Slots are as the last poll has found them.
@@ -72,7 +73,10 @@ class Rule {
   // Nothing for an opening, or in a term that is not open.
   std::optional<MemberId> proposer_of(const Slot& slot) const;
   // Both must cover the last decided cut, and be committed.
-  bool adds_a_batch(const Heights& before, const Heights& after) const;
+  bool is_worth_a_cut(const Heights& before, const Heights& after) const;
+  // A node forgets and trims only what a cut covers. So one is due without batches too, once a liar has
+  // written much, or a stream has ended.
+  bool is_cut_due() const;
   // Whether that opening would be valid, as its opener's next block.
   bool allows(const Proposal& opening) const;
 
@@ -100,6 +104,8 @@ class Rule {
   std::map<Term, Opened> terms_;  // from that of the last decided slot on
   Slot decided_;
   std::uint64_t number_;
+  Heights numbered_;                         // by the last cut
+  std::map<MemberId, std::size_t> weights_;  // about the bytes that have come since
 };
 
 }  // namespace tallyrun::order

@@ -6,7 +6,8 @@ namespace tallyrun::order {
 
 void Testimony::append(std::uint64_t batches, const Entry& entry) {
   ++end_;
-  batches_.push_back(batches_.back() + batches);
+  totals_.push_back(
+      {totals_.back().batches + batches, totals_.back().requests + (entry.asks_for_cut ? 1 : 0)});
   Stance next = stance();
   if (entry.word && *entry.word > next.word()) {
     next.entered = entry.word->term;
@@ -22,7 +23,7 @@ void Testimony::append(std::uint64_t batches, const Entry& entry) {
 void Testimony::forget_below(Height height) {
   while (stances_.size() > 1 && stances_[1].height <= height) stances_.pop_front();
   while (!proposals_.empty() && proposals_.front().height <= height) proposals_.pop_front();
-  while (batches_.size() > end_ - height + 1) batches_.pop_front();
+  while (totals_.size() > end_ - height + 1) totals_.pop_front();
 }
 
 const Stance& Testimony::stance_at(Height height) const {

@@ -26,7 +26,7 @@ class Testimony {
   };
 
   explicit Testimony(Height base = 0, std::uint64_t batches = 0, const Stance& stance = {})
-      : end_{base}, stances_{{base, stance}}, batches_{batches} {}
+      : end_{base}, stances_{{base, stance}}, totals_{{batches}} {}
 
   // The stream's next block.
   void append(std::uint64_t batches, const Entry& entry);
@@ -42,8 +42,10 @@ class Testimony {
   const std::deque<Made>& proposals() const { return proposals_; }
   // Null if it has none for that slot or a later one, but for the forgotten.
   const Made* first_proposal_from(const Slot& slot) const;
-  std::uint64_t batches_through(Height height) const {
-    return batches_.at(batches_.size() - 1 - (end_ - height));
+  std::uint64_t batches_through(Height height) const { return totals_through(height).batches; }
+  // Whether the blocks after the first height, up to the second, have a batch or a request for a cut.
+  bool asks_for_cut(Height after, Height through) const {
+    return through > after && totals_through(through) != totals_through(after);
   }
 
  private:
@@ -52,10 +54,20 @@ class Testimony {
     Stance stance;  // from that block on
   };
 
+  struct Totals {
+    std::uint64_t batches = 0, requests = 0;
+
+    bool operator==(const Totals&) const = default;
+  };
+
+  const Totals& totals_through(Height height) const {
+    return totals_.at(totals_.size() - 1 - (end_ - height));
+  }
+
   Height end_;
   std::deque<Change> stances_;  // never empty
   std::deque<Made> proposals_;
-  std::deque<std::uint64_t> batches_;  // through each height up to the end
+  std::deque<Totals> totals_;  // through each height up to the end
 };
 
 }  // namespace tallyrun::order

@@ -10,6 +10,8 @@ constexpr Duration kRoundTripMin = 250ms;
 constexpr int kFailuresMax = 8;
 // So long a term must go well to halve the timeouts again.
 constexpr Duration kProbation = 10s;
+// A request for a cut commits sooner than that, and is then part of the backlog.
+constexpr Duration kBetweenRequests = 2s;
 // Proposals do not pile up while nothing commits.
 constexpr std::uint32_t kSlotsAheadMax = 64;
 
@@ -34,6 +36,7 @@ Voter::Ready Voter::poll(const Sight& sight, Instant now) {
   ready.entry.proposal = valid_.term < word_.term ? open(sight) : std::nullopt;
   if (!ready.entry.proposal) ready.entry.proposal = propose(now);
   if (ready.entry.proposal) proposed_ = ready.entry.proposal->slot;
+  ready.entry.asks_for_cut = asks_for_cut(now);
   ready.is_urgent = ready.entry.proposal || word_.term != said.term;
   return ready;
 }
@@ -67,9 +70,9 @@ void Voter::observe(Instant now) {
   const Heights& ordered = rule_.cut_of(rule_.last_decided());
   if (backlog_) {
     backlog_->heights.raise(ordered);
-    if (!rule_.adds_a_batch(ordered, backlog_->heights)) backlog_.reset();
+    if (!rule_.is_worth_a_cut(ordered, backlog_->heights)) backlog_.reset();
   }
-  if (!backlog_ && rule_.adds_a_batch(ordered, rule_.committed())) backlog_ = {rule_.committed(), now};
+  if (!backlog_ && rule_.is_worth_a_cut(ordered, rule_.committed())) backlog_ = {rule_.committed(), now};
   if (backlog_) busy_at_ = now;
 
   if (rule_.last_decided().term == word_.term && now - std::max(begun_at_, forgiven_at_) > kProbation) {
@@ -85,6 +88,13 @@ bool Voter::has_failed(const Sight& sight, Instant now) const {
   const Instant since = std::max(backlog_->since, begun_at_);
   const Instant heard_at = valid_.term == word_.term ? std::max(since, valid_at_) : since;
   return now - heard_at > kSilenceMax * round_trip || now - since > kBacklogAgeMax * round_trip;
+}
+
+// Members that die together are still heard when their term times out, so the next may be one of theirs.
+bool Voter::has_lost_opener(const Sight& sight) const {
+  const quorum::Configuration& configuration = rule_.configurations().back();
+  return backlog_ && begun_ == word_.term && valid_.term < word_.term && sight.heard.size() >= configuration.quorum &&
+         !has(sight.heard, opener_of(word_.term, configuration));
 }
 
 Term Voter::next_term(const Sight& sight) const {
@@ -111,7 +121,7 @@ void Voter::follow_terms(const Sight& sight, Instant now) {
   const bool is_spent = is_open && !rule_.proposer_of({valid_.term, valid_.index + 1}) &&
                         (rule_.last_decided() == valid_ || !backlog_);
   const bool is_idle = is_open && now - std::max(busy_at_, opened_at_) > kIdleSpan;
-  if (word_.term.generation < generation() || is_spent || is_idle) {
+  if (word_.term.generation < generation() || is_spent || is_idle || has_lost_opener(sight)) {
     word_ = {next_term(sight)};
   } else if (has_failed(sight, now)) {
     if (const auto staller = is_open ? rule_.proposer_of({valid_.term, valid_.index + 1}) : std::nullopt)
@@ -136,8 +146,15 @@ void Voter::accept() {
   const Slot said = word_.slots > 0 ? Slot{term, word_.slots - 1} : Slot{};
   const Slot known = std::max(said, rule_.last_decided());
   const bool is_last = slots == kSlotsMax;
-  if (is_last || rule_.adds_a_batch(rule_.cut_of(known), rule_.cut_of({term, slots - 1})))
+  if (is_last || rule_.is_worth_a_cut(rule_.cut_of(known), rule_.cut_of({term, slots - 1})))
     word_.slots = slots;
+}
+
+bool Voter::asks_for_cut(Instant now) {
+  if (backlog_ || now - asked_at_ < kBetweenRequests || !votes_in(generation()) || !rule_.is_cut_due())
+    return false;
+  asked_at_ = now;
+  return true;
 }
 
 // It takes the lowest parent that will do, since a liar may have accepted what only this node finds valid.
@@ -162,7 +179,7 @@ std::vector<MemberId> Voter::choose_rota(const Sight& sight) const {
   std::vector<MemberId> rota = configuration.voters;
   std::ranges::stable_sort(rota, {}, [&](MemberId voter) {
     const auto place = std::ranges::find(sight.heard, voter);
-    return std::tuple{place == sight.heard.end(), has(stallers_, voter), place};
+    return std::tuple{place == sight.heard.end(), has(stallers_, voter), rule_.stance_of(voter).entered < word_.term, place};
   });
   rota.resize(configuration.weak_quorum());
   return rota;

@@ -39,7 +39,7 @@ class Voter {
   bool is_busy() const { return backlog_.has_value() || is_in_session(); }
 
  private:
-  // Batches that are committed, and not ordered.
+  // Batches and requests that are committed, and not ordered.
   struct Backlog {
     Heights heights;
     Instant since;
@@ -52,9 +52,11 @@ class Voter {
 
   void observe(Instant now);
   bool has_failed(const Sight& sight, Instant now) const;
+  bool has_lost_opener(const Sight& sight) const;
   Term next_term(const Sight& sight) const;
   void follow_terms(const Sight& sight, Instant now);
   void accept();
+  bool asks_for_cut(Instant now);
   std::optional<Proposal> open(const Sight& sight) const;
   std::vector<MemberId> choose_rota(const Sight& sight) const;
   std::optional<Proposal> propose(Instant now) const;
@@ -71,7 +73,7 @@ class Voter {
   Instant opened_at_ = kNever;  // of the last valid slot's term
   std::optional<Backlog> backlog_;
   int failures_ = 0;  // each doubles the timeouts
-  Instant forgiven_at_ = kLongAgo;
+  Instant forgiven_at_ = kLongAgo, asked_at_ = kLongAgo;
   std::deque<MemberId> stallers_;  // the latest last
 };
 

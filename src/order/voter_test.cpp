@@ -40,6 +40,10 @@ class Network {
     return index_of(rule.proposer_of({rule.last_valid().term, rule.last_valid().index + 1}).value());
   }
   Term term() const { return cuts_.rbegin()->second.slot.term; }
+  const Cut& last_cut() const { return cuts_.rbegin()->second; }
+  void babble(std::size_t liar, int blocks) {
+    for (; blocks > 0; --blocks) append(liar, false);
+  }
   std::size_t blocks() const {
     std::size_t count = 0;
     for (const auto& stream : streams_) count += stream.size();
@@ -63,7 +67,7 @@ class Network {
     return longest;
   }
 
-  Duration commit_min = 300ms, commit_max = 480ms;
+  Duration commit_min = 300ms, commit_max = 480ms, missed_after = 1s;
   std::function<void(std::size_t origin, Entry&)> tamper = [](std::size_t, Entry&) {};
   std::function<bool(std::size_t voter)> is_mute = [](std::size_t) { return false; };
 
@@ -117,7 +121,7 @@ class Network {
     now_ += kStep;
     Voter::Sight sight{.round_trip_max = kRoundTrip};
     for (std::size_t index = 0; index < streams_.size(); ++index) {
-      if (nodes_.contains(index) || now_ - died_at_[index] < 1s) sight.heard.push_back(member_at(index));
+      if (nodes_.contains(index) || now_ - died_at_[index] < missed_after) sight.heard.push_back(member_at(index));
     }
     for (; !echoes_.empty() && std::get<Instant>(echoes_.front()) <= now_; echoes_.pop_front()) {
       for (const auto& [index, node] : nodes_) {
@@ -133,6 +137,7 @@ class Network {
         echoes_.emplace_back(now_ + kRoundTrip / 3, member_at(index), node->echo);
       if (ready.entry.word) node->pending.word = ready.entry.word;
       node->pending.proposal = ready.entry.proposal;
+      node->pending.asks_for_cut |= ready.entry.asks_for_cut;
       if (ready.entry != Entry{})
         node->due = std::min(node->due, now_ + (ready.is_urgent ? 0s : Voter::kSlotSpan));
       if (node->due <= now_) append(index, false);
@@ -193,6 +198,29 @@ TEST(Voters, GoOnWithoutAThirdThatWouldOpenTheNextTerms) {
   for (std::size_t index = 2; index < 6; ++index) network.kill(index);
   EXPECT_LT(network.run(10s, 50), kUsual + kPauseMax);
   EXPECT_LT(network.run(5s, 50), kUsual);
+}
+
+TEST(Voters, WaitForNoOpenerThatTheyHaveCeasedToHear) {
+  Network network{13};
+  network.missed_after = 1800ms;
+  network.run(3s, 20);
+  for (std::size_t index = 2; index < 6; ++index) network.kill(index);
+  EXPECT_LT(network.run(10s, 50), kUsual + kPauseMax);
+}
+
+TEST(Voters, CutTheEntriesOfALiarInAnIdleNetwork) {
+  Network network{4};
+  network.run(3s, 20);
+  const std::uint64_t cuts = network.last_cut().number;
+  network.run(1min, 0);
+  ASSERT_EQ(network.last_cut().number, cuts);
+  network.babble(3, 5000);
+  network.run(1min, 0);
+  EXPECT_GT(network.last_cut().number, cuts);
+  EXPECT_GE(network.last_cut().heights.of(member_at(3)), 4096);
+  const std::size_t blocks = network.blocks();
+  network.run(1min, 0);
+  EXPECT_EQ(network.blocks(), blocks);
 }
 
 TEST(Voters, OrderWhatAProposerLeavesOutInTheNextTurn) {

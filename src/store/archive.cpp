@@ -66,6 +66,8 @@ struct Archive::Parts {
   Records origin_records;
   Records replica_records;
   Opening opening;
+  mutable std::mutex last_read_mutex;
+  std::map<MemberId, std::array<ledger::Digest, 2>> last_read;  // the newer first
 };
 
 absl::StatusOr<std::unique_ptr<Archive>> Archive::open(FileSystem& files, const Settings& settings) {
@@ -161,6 +163,20 @@ void Archive::untrim(MemberId origin, const ledger::Tip& tip) {
 
 void Archive::omit(MemberId origin, const Omission& omission) {
   parts_->log(origin).catalog.omit(origin, omission);
+}
+
+ledger::Position Archive::position_at(MemberId origin, const ledger::Tip& begin) const {
+  const std::lock_guard lock{parts_->last_read_mutex};
+  for (const ledger::Digest& hash : parts_->last_read[origin]) {
+    if (ledger::mark_of(hash) == begin.mark) return {begin.next_sequence, hash};
+  }
+  return ledger::Position::at(begin);
+}
+
+void Archive::note_last_read(MemberId origin, const ledger::Digest& hash) {
+  const std::lock_guard lock{parts_->last_read_mutex};
+  auto& [newer, older] = parts_->last_read[origin];
+  if (newer != hash) older = std::exchange(newer, hash);
 }
 
 void Archive::set_pinned(std::set<MemberId> origins) { parts_->compactor.set_pinned(std::move(origins)); }

@@ -15,6 +15,7 @@
 #include <optional>
 #include <set>
 
+#include "ledger/cursor.h"
 #include "store/file_system.h"
 #include "store/migration.h"
 #include "store/stream.h"
@@ -62,6 +63,11 @@ class Archive {
   // All tips are Tip{} for a stream that was never written. These two never touch the disk.
   Extent extent(MemberId origin) const;
   std::vector<MemberId> origins() const;
+
+  // Where a reader stands at a beginning of the copy. After a block without batches a tip lacks that hash, so
+  // it has none unless it is one of the last two that the archive was told of. These two touch no disk.
+  ledger::Position position_at(MemberId origin, const ledger::Tip& begin) const;
+  void note_last_read(MemberId origin, const ledger::Digest& hash);
 
   // Writing.
 

@@ -1,7 +1,7 @@
 """Reads all streams in the network's one order. See order.proto."""
 
 import time
-from typing import Iterator, NamedTuple
+from typing import Callable, Iterator, NamedTuple
 
 import grpc
 
@@ -18,19 +18,25 @@ class CutPart(NamedTuple):
     digest: bytes  # empty unless the cut ends with these batches
 
 
-def read_order(node: Node, after: int = 0, digest: bytes = b"") -> Iterator[CutPart]:
+def read_order(node: Node, after: int = 0, digest: bytes = b"",
+               on_wait: Callable[[str], None] = lambda reason: None) -> Iterator[CutPart]:
     """Iterates for ever over the cuts after that one, across restarts of the node. A large cut has several parts.
 
     Store a cut's number and digest with its effects, and go on from those. Raises CursorError if the network has no
     order, the digest is of another history, or the next cut is trimmed.
+
+    Now and then a cut has no batches. `on_wait` is told why the node keeps the reader waiting, and "" once that is over.
     """
     runs_yielded = 0  # of the next cut, which a new call sends again
     cursor: Cursor = {}
+    waiting = ""
     while True:
         runs_received = 0
         call = own(node.order.Read(ReadOrderRequest(after=after, digest=digest)))
         try:
             for response in call:
+                if response.waiting.reason != waiting:
+                    on_wait(waiting := response.waiting.reason)
                 runs = response.runs[runs_yielded - runs_received:]
                 runs_received += len(response.runs)
                 runs_yielded = max(runs_yielded, runs_received)

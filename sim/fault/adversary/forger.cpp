@@ -62,18 +62,21 @@ void Forger::substitute(MemberId origin, MemberId victim, Offset offset, Mutable
 const Forger::Version& Forger::version_of(const Entry& entry, std::size_t side) {
   if (const auto known = versions_.find({&entry, side}); known != versions_.end()) return known->second;
   Version version{entry.block, entry.tip, entry.parent ? &version_of(*entry.parent, side) : nullptr};
-  if (version.parent) version.numbers = version.parent->numbers;
+  if (version.parent)
+    version.numbers = version.parent->numbers, version.last_read = version.parent->last_read;
   const auto split = splits_.find(entry.origin());
   if (split != splits_.end() && entry.height() >= split->second.height &&
       entry.height() < split->second.end && side != split->second.true_side) {
     const ledger::Tip before = version.parent ? version.parent->tip : ledger::Tip{};
-    version.block = split->second.differs_only_in_signatures ? sign_anew(entry.block, true)
-                                                             : forge_block(entry, before, version.numbers);
+    version.block = split->second.differs_only_in_signatures
+                        ? sign_anew(entry.block, true)
+                        : forge_block(entry, before, version.numbers, version.last_read);
     if (dice_.chance(split->second.unsigned_share)) version.block = sign_anew(version.block, false);
     version.tip = version.block.tip_after(before);
     enter(version.block, entry);
   }
   for (const ledger::Batch& batch : version.block.batches) version.numbers.add(ledger::number_of(batch));
+  if (!version.block.batches.empty()) version.last_read = version.block.hash;
   return versions_[{&entry, side}] = std::move(version);
 }
 
@@ -101,8 +104,8 @@ ledger::HashedBlock Forger::sign_anew(const ledger::HashedBlock& block, bool val
 }
 
 // It has the true block's size where that can be, since it travels in that block's chunks.
-ledger::HashedBlock Forger::forge_block(const Entry& entry, ledger::Tip before,
-                                        ledger::SavedNumbers numbers) {
+ledger::HashedBlock Forger::forge_block(const Entry& entry, ledger::Tip before, ledger::SavedNumbers numbers,
+                                        const ledger::Digest& last_read) {
   const MemberId origin = entry.origin();
   const double breadth = splits_.at(origin).breadth;
   ledger::Author author{world_.registry.network(), origin, entry.block.header.incarnation};
@@ -120,6 +123,8 @@ ledger::HashedBlock Forger::forge_block(const Entry& entry, ledger::Tip before,
     numbers.add(ledger::number_of(batch));
   }
   ledger::Terms terms{frozen_roster.value_or(entry.block.header.terms.roster_version), numbers.digest()};
+  if (batches.empty() && entry.block.header.has_entry)
+    terms.numbers = ledger::with_last_read(terms.numbers, last_read);
   mutator_.mutate(terms, draw_slant(breadth / 4));
   terms.roster_version %= kOffsetMax;
   before.height %= kOffsetMax;
@@ -135,12 +140,16 @@ ledger::HashedBlock Forger::forge_block(const Entry& entry, ledger::Tip before,
     hashed.push_back(hash(origin, batch, signs));
   }
   const ledger::SigningKey& key = is_rewritten(origin) ? *splits_.at(origin).retired_key : key_of(origin);
-  ledger::HashedBlock block = ledger::seal_block(author, before, hashed, key, terms);
+  Bytes said{entry.block.entry.view().begin(), entry.block.entry.view().end()};
+  for (std::uint8_t& byte : said) {
+    if (dice_.chance(breadth / 2)) byte ^= dice_.size(1, 7);
+  }
+  ledger::HashedBlock block = ledger::seal_block(author, before, hashed, key, terms, {}, said);
   if (batches.empty() || block.bytes.size() == entry.block.bytes.size()) return block;
   const std::size_t room = entry.block.bytes.size() + batches.back().payload.size();
   batches.back().payload = Slice::adopt(dice_.bytes(room - std::min(room, block.bytes.size())));
   hashed.back() = hash(origin, batches.back(), signs);
-  return ledger::seal_block(author, before, hashed, key, terms);
+  return ledger::seal_block(author, before, hashed, key, terms, {}, said);
 }
 
 ledger::HashedBatch Forger::hash(MemberId origin, const ledger::Batch& batch, bool sign) {
@@ -216,6 +225,7 @@ std::optional<ledger::Checkpoint> Forger::forge_checkpoint(MemberId origin, Memb
       version_of(entry, side_of(origin, dice_.chance(0.5) ? victim : dice_.pick(world_.machines).id()));
   ledger::Checkpoint checkpoint{
       .origin = origin, .tip = last.tip, .producers = last.numbers.encode(), .seal = last.block.seal()};
+  if (last.block.batches.empty() && last.block.header.has_entry) checkpoint.last_read = last.last_read;
   mutator_.mutate(checkpoint, draw_slant(dice_.sometimes(0.4, 0.05, 0.3)));
   return checkpoint;
 }

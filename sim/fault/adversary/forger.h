@@ -53,6 +53,7 @@ class Forger {
     ledger::Tip tip;  // after it
     const Version* parent = nullptr;
     ledger::SavedNumbers numbers;  // up to and with its own
+    ledger::Digest last_read{};
   };
   struct Split {
     std::uint64_t height = 0;  // of the first block that differs
@@ -73,7 +74,8 @@ class Forger {
 
   std::size_t side_of(MemberId origin, MemberId victim) const;
   const Version& version_of(const Entry& entry, std::size_t side);
-  ledger::HashedBlock forge_block(const Entry& entry, ledger::Tip before, ledger::SavedNumbers numbers);
+  ledger::HashedBlock forge_block(const Entry& entry, ledger::Tip before, ledger::SavedNumbers numbers,
+                                  const ledger::Digest& last_read);
   ledger::HashedBlock sign_anew(const ledger::HashedBlock& block, bool validly);
   void enter(const ledger::HashedBlock& forged, const Entry& model);
   ledger::Roster forge_successor(MemberId forger);

@@ -66,7 +66,7 @@ Entry* Oracle::on_sealed(MemberId origin, ledger::Block block) {
   entry->sealed_at = world_.timeline.now();
   entry->sealed_in_run = machine.run();
   entry->roster = machine.roster();
-  if (!record(origin).hostile && !header.opens_epoch) check_uptake(*entry);
+  if (!record(origin).hostile && header.batch_count > 0) check_uptake(*entry);
   return entry;
 }
 
@@ -79,7 +79,8 @@ void Oracle::check_uptake(const Entry& entry) {
   if (origin.state != custody::State::kServing || std::max(origin.state_since, origin.settled_at) > since)
     return;
   const Entry* old = entry.parent;
-  while (old != nullptr && old->sent_at > since) old = old->parent;
+  const auto is_only_entry = [](const Entry& it) { return it.block.header.has_entry && it.block.batches.empty(); };
+  while (old != nullptr && (old->sent_at > since || is_only_entry(*old))) old = old->parent;
   if (old == nullptr || old->trimmed) return;
   const auto stores = [&](const ledger::Member& member) {
     const auto& synced_at = record(member.id).synced_at;

@@ -51,7 +51,7 @@ std::optional<ledger::Checkpoint> guess_past_damage(store::Archive& archive, con
   for (const ledger::ProducerId producer : producers.first(std::min(producers.size(), affordable))) {
     ledger::StreamState state = *before;
     count_up(state.numbers, producer, left);
-    if (state.advance(*next)) continue;
+    if (state.advance(*next, next->hash)) continue;
     const ledger::Tip tip{next->range().end, next->header.height, next->header.next_sequence(), next->hash,
                           ledger::mark_of(next->hash)};
     return ledger::Checkpoint{from.origin, tip, state.numbers.encode(),

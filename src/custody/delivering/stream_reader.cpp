@@ -44,7 +44,7 @@ absl::StatusOr<ledger::Position> position_before(store::Archive& archive, Member
     return absl::OutOfRangeError(fmt::format("batch {} of member {} is trimmed; the oldest retained is {}",
                                              next, index_of(origin), begin.next_sequence));
   }
-  if (next == begin.next_sequence) return ledger::Position::at(begin);
+  if (next == begin.next_sequence) return archive.position_at(origin, begin);
   const auto blocks = archive.read_batches(origin, next - 1, 1);
   if (absl::IsOutOfRange(blocks.status()) && archive.extent(origin).begin != extent.begin)
     return position_before(archive, origin, next);
@@ -55,7 +55,7 @@ absl::StatusOr<ledger::Position> position_before(store::Archive& archive, Member
 
 absl::StatusOr<std::size_t> StreamReader::read(store::Archive& archive, ledger::Sequence until,
                                                std::size_t bytes, std::vector<Run>& runs) {
-  if (floating_) position_ = ledger::Position::at(archive.extent(origin_).begin);
+  if (floating_) position_ = archive.position_at(origin_, archive.extent(origin_).begin);
   if (position_.next > until) return 0;
   if (!checked_) TALLYRUN_TRY(check_position(archive));
   checked_ = true;
@@ -87,6 +87,11 @@ absl::Status StreamReader::check_position(store::Archive& archive) {
   const bool is_after_hole = absl::IsDataLoss(held.status()) || absl::IsUnavailable(held.status());
   if (is_after_hole && is_named_by_next_block(archive, origin_, position_)) return absl::OkStatus();
   if (!held.ok() || *held == position_) return held.status();
+  // Only while a trim lags behind several floors.
+  const ledger::Tip begin = archive.extent(origin_).whole_from();
+  if (!held->has_hash() &&
+      ledger::Reach::at(begin) == ledger::Reach{position_.next, ledger::mark_of(position_.hash)})
+    return absl::OkStatus();
   return absl::FailedPreconditionError(
       fmt::format("the position before batch {} of member {} comes from another history", position_.next,
                   index_of(origin_)));

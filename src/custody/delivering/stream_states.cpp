@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "custody/delivering/guess.h"
+#include "custody/delivering/stream_reader.h"
 #include "custody/delivering/walk.h"
 #include "custody/keeping/records.h"
 #include "ledger/gap_budget.h"
@@ -39,8 +40,15 @@ StreamStates::StreamStates(const Context& context, FloorOf floor_of, OnRebuilt o
       on_block_{std::move(on_block)} {
   const auto record =
       parse_record<StatesRecord>(context.recall(StatesRecord::kName, store::Store::kReplicas));
-  for (const ledger::Checkpoint& snapshot : record.value_or(StatesRecord{}).checkpoints)
-    streams_[snapshot.origin].snapshots.push_back(snapshot);
+  for (ledger::Checkpoint& snapshot : record.value_or(StatesRecord{}).checkpoints) {
+    // Release 0.5.0 leaves this out after an epoch block.
+    if (snapshot.tip.mark != ledger::mark_of(snapshot.hash_read())) {
+      snapshot.last_read = position_before(context.archive, snapshot.origin, snapshot.tip.next_sequence)
+                               .value_or(ledger::Position{})
+                               .hash;
+    }
+    streams_[snapshot.origin].snapshots.push_back(std::move(snapshot));
+  }
 }
 
 bool StreamStates::prepare(MemberId origin, const ledger::Tip& end) {
@@ -55,7 +63,8 @@ bool StreamStates::prepare(MemberId origin, const ledger::Tip& end) {
 
 ledger::BlockFlaw StreamStates::advance(const ledger::HashedBlock& block, const ledger::Tip& tip) {
   Stream& stream = streams_.at(block.header.origin);
-  ledger::BlockFlaw flaw = stream.state.value().advance(block);
+  ledger::BlockFlaw flaw = stream.state.value().advance(block, block.hash);
+  if (!flaw) flaw = check_entry(block.header, *context_.roster);
   if (!flaw) flaw = check_gap_budget(block.header, stream.state.value().numbers, *context_.roster);
   if (block.header.incarnation < stream.seal.incarnation)
     flaw = fmt::format("block {} goes back to an earlier epoch", block.header.height);
@@ -75,7 +84,7 @@ std::optional<ledger::Checkpoint> StreamStates::checkpoint_at(MemberId origin, c
   const Stream* const stream = streams_.find(origin);
   if (stream == nullptr) return std::nullopt;
   if (const ledger::StreamState* state = state_at(origin, end))
-    return ledger::Checkpoint{origin, end, state->numbers.encode(), stream->seal};
+    return checkpoint_of(origin, end, *state, stream->seal);
   // A stream that takes no more blocks is not prepared.
   const auto found = std::ranges::find(stream->snapshots, end, &ledger::Checkpoint::tip);
   return found == stream->snapshots.end() ? std::nullopt : std::optional{*found};

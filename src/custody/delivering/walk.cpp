@@ -28,22 +28,21 @@ absl::StatusOr<ledger::Checkpoint> walk(store::Archive& archive, const ledger::N
     const ledger::BlockHeader& header = block.header;
     if (!header.follows(tip)) return astray;
     if (block.range().end > goal.offset || header.next_sequence() > goal.next_sequence ||
-        header.height > goal.height || (block.batches.empty() && !is_needed(block)))
+        header.height > goal.height || (block.batches.empty() && !header.has_entry && !is_needed(block)))
       break;
-    if (state->advance(block)) return astray;
+    if (state->advance(block, block.hash)) return astray;
     tip = {block.range().end, header.height, header.next_sequence(), block.hash,
            block.batches.empty() ? tip.mark : ledger::mark_of(block.hash)};
     last = &block;
   }
   if (last == nullptr) return from;
-  return ledger::Checkpoint{from.origin, tip, state->numbers.encode(),
-                            ledger::hash_block(network, *last).seal()};
+  return checkpoint_of(from.origin, tip, *state, ledger::hash_block(network, *last).seal());
 }
 
 absl::StatusOr<ledger::Checkpoint> before_epoch_blocks(store::Archive& archive,
                                                        const ledger::NetworkId& network,
                                                        ledger::Checkpoint checkpoint) {
-  if (checkpoint.tip.mark == ledger::mark_of(checkpoint.tip.hash)) return checkpoint;
+  if (checkpoint.is_sound(network)) return checkpoint;
   auto blocks = archive.read_batches(checkpoint.origin, checkpoint.tip.next_sequence - 1, 1);
   if (!blocks.ok() || blocks->empty())
     return absl::UnavailableError("the last batch of that stream cannot be read here; ask another member");
@@ -51,6 +50,7 @@ absl::StatusOr<ledger::Checkpoint> before_epoch_blocks(store::Archive& archive,
   checkpoint.tip = {last.range().end, last.header.height, last.header.next_sequence(), last.hash,
                     ledger::mark_of(last.hash)};
   checkpoint.seal = ledger::hash_block(network, std::move(last)).seal();
+  checkpoint.last_read.reset();
   return checkpoint;
 }
 

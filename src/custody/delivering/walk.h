@@ -22,7 +22,7 @@ struct Goal {
 // NOT_FOUND if the stored stream does not go on from there; otherwise it fails as reading does.
 absl::StatusOr<ledger::Checkpoint> walk(store::Archive& archive, const ledger::NetworkId& network,
                                         const ledger::Checkpoint& from, Goal goal);
-// The same checkpoint at the last block that has batches, where alone a floor may stand.
+// The same checkpoint, if a floor may stand there; or else at the last block that has batches.
 absl::StatusOr<ledger::Checkpoint> before_epoch_blocks(store::Archive& archive,
                                                        const ledger::NetworkId& network,
                                                        ledger::Checkpoint checkpoint);

@@ -13,13 +13,14 @@ struct OrderPosition {
   bool operator==(const OrderPosition&) const = default;
 };
 
-// A part of one cut.
+// A part of one cut. A whole cut may have no runs.
 struct OrderedReading {
   std::uint64_t cut = 0;
   std::vector<Run> runs;
   std::optional<ledger::Digest> digest;  // if the cut ends with these
+  std::optional<std::string> waiting;    // why the reader waits, if that has changed. Empty: it waits no more
 
-  bool empty() const { return runs.empty() && !digest; }
+  bool empty() const { return runs.empty() && !digest && !waiting; }
 };
 
 // For one thread at a time, and better not the engine's. Must not outlive the engine.

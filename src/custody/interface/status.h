@@ -83,6 +83,13 @@ struct Counters {
   std::array<std::uint64_t, kReasonCount> refusals{};      // by Reason
 };
 
+struct OrderStatus {
+  std::uint64_t cut = 0;                // the last
+  std::uint64_t unordered_batches = 0;  // committed here, and in no cut
+  Duration behind{};                    // so long some of those have waited
+  std::string waiting;                  // why, once that is too long
+};
+
 struct Status {
   State state = State::kStarting;
   std::string detail;                    // a sentence on why, and on what would help
@@ -106,6 +113,7 @@ struct Status {
 
   std::vector<StreamStatus> streams;  // by rising id: of this node, its peers, and former members
   Counters counters;
+  std::optional<OrderStatus> order;  // if the roster has one
 };
 
 // The topic of notices that say what a roster changed. The log keeps every one.

@@ -11,6 +11,7 @@ namespace tallyrun::custody {
 namespace {
 
 constexpr std::string_view kRecord = "order";
+constexpr std::size_t kRecordBytesUsual = 16 << 10;
 // Those of some seconds, so that voters can name the same one to a node that asks.
 constexpr std::size_t kLatestMax = 64;
 
@@ -50,6 +51,7 @@ void CutLog::append(const order::Cut& cut) {
     if (unfiled_.back().is_full()) unfiled_.push_back(unfiled_.back().next());
     unfiled_.back().append(network_, cut);
     latest_.push_back(cut);
+    reason_.clear();
     if (latest_.size() > kLatestMax) latest_.pop_front();
   }
   wake_all();
@@ -68,6 +70,11 @@ std::uint64_t CutLog::last() const {
   return latest_.empty() ? 0 : latest_.back().number;
 }
 
+order::Counts CutLog::batches() const {
+  const std::lock_guard lock{mutex_};
+  return latest_.back().batches;
+}
+
 std::optional<order::Page> CutLog::page_at(std::uint64_t number) const {
   const std::lock_guard lock{mutex_};
   const auto cut = std::ranges::find(latest_, number, &order::Cut::number);
@@ -79,7 +86,7 @@ std::optional<order::Page> CutLog::page_at(std::uint64_t number) const {
 
 order::Height CutLog::stored(MemberId origin) const {
   const std::lock_guard lock{mutex_};
-  return unfiled_.empty() ? UINT64_MAX : stored_.heights.of(origin);
+  return stored_.heights.of(origin);
 }
 
 absl::StatusOr<std::optional<order::Milestone>> CutLog::write() {
@@ -87,17 +94,17 @@ absl::StatusOr<std::optional<order::Milestone>> CutLog::write() {
   while (unfiled_.size() > 1) {
     const order::Page closed = unfiled_.front();
     lock.unlock();
-    TALLYRUN_TRY(file(closed));
+    if (const absl::Status filed = file(closed); !filed.ok()) {
+      TALLYRUN_TRY(put(closed));  // room may come only once its cuts are trimmed
+      return filed;
+    }
     lock.lock();
     unfiled_.pop_front();
   }
-  const order::Cut last = unfiled_.back().last;
-  const Bytes open = last != stored_ ? encode(unfiled_.back()) : Bytes{};
+  const std::optional<order::Page> open =
+      unfiled_.back().last != stored_ ? std::optional{unfiled_.back()} : std::nullopt;
   lock.unlock();
-  if (!open.empty()) TALLYRUN_TRY(archive_.put(kRecord, open, store::Store::kReplicas));
-  lock.lock();
-  stored_ = last;
-  lock.unlock();
+  if (open) TALLYRUN_TRY(put(*open));
 
   TALLYRUN_TRY(remove_trimmed());
   const std::optional<std::uint64_t> gap = last_gap();
@@ -153,6 +160,16 @@ void CutLog::wake_all() {
   for (const Wake* wake : std::exchange(waiting_, {})) (*wake)();
 }
 
+void CutLog::say_why_it_waits(std::string reason) {
+  const std::lock_guard lock{mutex_};
+  reason_ = std::move(reason);
+}
+
+std::string CutLog::why_it_waits() const {
+  const std::lock_guard lock{mutex_};
+  return reason_;
+}
+
 std::string CutLog::path_of(const Span& span) const {
   return fmt::format("{}/{:020}-{:020}.cuts", directory_, span.first, span.second);
 }
@@ -181,6 +198,17 @@ absl::Status CutLog::file(const order::Page& page) {
   oldest_end_.reset();
   return replaced.second == 0 || replaced == span ? absl::OkStatus()
                                                   : store::remove_if_there(files_, path_of(replaced));
+}
+
+// Room for it is set aside while there is some, since nothing is trimmed without it.
+absl::Status CutLog::put(const order::Page& page) {
+  const Bytes record = encode(page);
+  TALLYRUN_TRY(archive_.put(kRecord, record, store::Store::kReplicas));
+  archive_.reserve(kRecord, std::max(2 * record.size(), kRecordBytesUsual), store::Store::kReplicas)
+      .IgnoreError();
+  const std::lock_guard lock{mutex_};
+  stored_ = page.last;
+  return absl::OkStatus();
 }
 
 absl::Status CutLog::remove_trimmed() {

@@ -28,6 +28,7 @@ class CutLog {
   // It goes on with the voters' open page, which ends at a later cut.
   void skip_to(order::Page page);
   std::uint64_t last() const;
+  order::Counts batches() const;  // of that cut
   // The page as it was when one of the latest cuts was its last.
   std::optional<order::Page> page_at(std::uint64_t number) const;
   // Of the last cut that would outlast a loss of power. Nothing above it may be trimmed.
@@ -47,6 +48,9 @@ class CutLog {
   void wait(const Wake& wake, std::uint64_t after);
   void cancel(const Wake& wake);
   void wake_all();
+  // For readers that have had the last cut. Empty if no cut is overdue.
+  void say_why_it_waits(std::string reason);
+  std::string why_it_waits() const;
 
  private:
   // A page's first cut, and its last.
@@ -55,6 +59,7 @@ class CutLog {
   std::string path_of(const Span& span) const;
   absl::StatusOr<order::Page> read_page(const Span& span);
   absl::Status file(const order::Page& page);
+  absl::Status put(const order::Page& page);
   absl::Status remove_trimmed();
   absl::StatusOr<order::Milestone> first_after(std::uint64_t number);
   std::optional<std::uint64_t> last_gap() const;
@@ -72,6 +77,7 @@ class CutLog {
   std::deque<order::Cut> latest_;
   order::Cut stored_;
   std::set<const Wake*> waiting_;
+  std::string reason_;
 };
 
 }  // namespace tallyrun::custody

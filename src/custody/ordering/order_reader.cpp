@@ -9,19 +9,43 @@ namespace tallyrun::custody {
 absl::StatusOr<OrderedReading> OrderReader::read(std::size_t bytes) {
   OrderedReading reading{.cut = after_.cut + 1};
   absl::Status status = turns_.empty() ? begin_cut() : absl::OkStatus();
-  if (status.ok() && ahead_.empty()) {
-    log_.wait(wake_, after_.cut);
-    return reading;
-  }
+  if (status.ok() && ahead_.empty()) return wait(std::move(reading), log_.why_it_waits(), after_.cut);
   if (status.ok()) status = read_turns(bytes, reading.runs);
   if (status.ok() && turns_.empty()) {
     after_ = {reading.cut, reading.digest.emplace(ahead_.front().digest)};
     ahead_.pop_front();
   }
-  if (!reading.empty()) return reading;
+  if (!reading.empty()) {
+    if (!std::exchange(waiting_, {}).empty()) reading.waiting.emplace();
+    return reading;
+  }
   if (absl::IsOutOfRange(status) || absl::IsFailedPrecondition(status)) return status;
-  log_.wait(wake_, UINT64_MAX);  // no batch may be skipped
+  return wait(std::move(reading), std::string{status.message()}, UINT64_MAX);  // no batch may be skipped
+}
+
+OrderedReading OrderReader::wait(OrderedReading reading, const std::string& reason, std::uint64_t after) {
+  if (std::exchange(waiting_, reason) != reason) reading.waiting = reason;
+  if (reading.empty()) log_.wait(wake_, after);
   return reading;
+}
+
+// The cut may be the voters', or from before a start. So the copy may have another block there, which is an
+// orphan or one side of a fork.
+absl::StatusOr<store::StoredBlock> OrderReader::read_block(MemberId origin, ledger::Sequence next) {
+  const auto has_it = [&](std::string_view but) {
+    return fmt::format("cut {} has batch {} of member {}, {}", after_.cut + 1, next, index_of(origin), but);
+  };
+  const Feed::Stream stream = feed_.stream(origin), committed = stream.as_committed();
+  absl::StatusOr<std::vector<store::StoredBlock>> blocks = archive_.read_batches(origin, next, 1);
+  if (absl::IsOutOfRange(blocks.status())) return absl::OutOfRangeError(has_it("which is trimmed"));
+  if (stream.halted) return absl::UnavailableError(has_it("but " + *stream.halted));
+  if (next >= committed.offered()) {
+    const Feed::Stream::Stop* stop = stream.stop();
+    return absl::UnavailableError(
+        has_it(stop != nullptr ? "but " + stop->why : "which has yet to commit here"));
+  }
+  if (!blocks.ok() || blocks->empty()) return absl::UnavailableError(has_it("which is damaged here"));
+  return std::move(blocks->front());
 }
 
 absl::Status OrderReader::begin_cut() {
@@ -50,12 +74,10 @@ absl::Status OrderReader::read_turns(std::size_t bytes, std::vector<Run>& runs) 
   for (std::size_t total = 0; !turns_.empty() && (runs.empty() || total < bytes);) {
     const MemberId origin = turns_.front();
     const ledger::Sequence next = ledger::kFirstSequence + read_.of(origin);
-    absl::StatusOr<std::vector<store::StoredBlock>> blocks = archive_.read_batches(origin, next, 1);
-    TALLYRUN_TRY(blocks);
-    if (blocks->empty()) return absl::UnavailableError("the copy does not reach that far");
+    absl::StatusOr<store::StoredBlock> block = read_block(origin, next);
+    TALLYRUN_TRY(block);
     const std::uint64_t through = ahead_.front().batches.of(origin);
-    const Run& run =
-        runs.emplace_back(run_of(std::move(blocks->front()), next, ledger::kFirstSequence + through));
+    const Run& run = runs.emplace_back(run_of(*std::move(block), next, ledger::kFirstSequence + through));
     read_.raise(origin, read_.of(origin) + run.batches.size());
     total += run.block->bytes.size();
     turns_.pop_front();

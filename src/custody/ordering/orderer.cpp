@@ -8,6 +8,16 @@ constexpr Duration kBetweenPollsMin = 4ms, kBetweenPollsMax = order::Voter::kSlo
 
 }  // namespace
 
+order::Height start_in(const ledger::Roster& roster, MemberId origin) {
+  if (!roster.order_from) return UINT64_MAX;
+  return index_of(origin) < roster.order_from->size() ? (*roster.order_from)[index_of(origin)].height : 0;
+}
+
+order::Height Orderer::needs_above(MemberId origin) const {
+  if (running_) return log_.stored(origin);
+  return start_in(rosters_.proposal() != nullptr ? *rosters_.proposal() : *context_.roster, origin);
+}
+
 void Orderer::follow_roster() {
   if (!context_.roster->order_from) return;
   std::vector<quorum::Configuration> generations;
@@ -20,14 +30,18 @@ void Orderer::follow_roster() {
       start.heights.raise(member_at(index), height);
       start.batches.raise(member_at(index++), next_sequence - ledger::kFirstSequence);
     }
+    begun_in_ = step->version;
     running_.emplace(context_, log_.open(start), [this] { wake(); });
   }
   order::Rule& rule = running_->rule;
   while (rule.configurations().size() < generations.size())
     rule.on_configuration(generations[rule.configurations().size()]);
-  for (const ledger::Member& former : context_.roster->former_members) {
-    if (const ledger::StreamEnd* end = context_.end_of(former.id))
-      rule.on_stream_end(former.id, end->tip.height);
+  for (const ledger::Roster* step : context_.roster->chain()) {
+    for (const ledger::Member& former : step->former_members) {
+      const std::optional<ledger::StreamEnd> end =
+          step->decisions.empty() ? former.end : ledger::Withdrawals::of(*step, former.id).end;
+      if (end) rule.on_stream_end(former.id, end->tip.height);
+    }
   }
   wake();
 }
@@ -41,11 +55,55 @@ void Orderer::on_skipped(const order::Cut& cut) {
   follow_roster();
 }
 
-// Its copy has gone on from a floor.
-bool Orderer::lacks_blocks() const {
-  return std::ranges::any_of(context_.archive.origins(), [&](MemberId origin) {
-    return context_.archive.extent(origin).whole_from().height > running_->rule.committed().of(origin);
+// Their copies have gone on from a floor.
+std::vector<MemberId> Orderer::lacked_streams() const {
+  std::vector<MemberId> origins = context_.archive.origins();
+  std::erase_if(origins, [&](MemberId origin) {
+    return context_.archive.extent(origin).whole_from().height <= running_->rule.committed().of(origin);
   });
+  return origins;
+}
+
+order::Counts Orderer::committed_batches() const {
+  order::Counts batches;
+  for (std::size_t index = context_.id_limit; index-- > 0;)
+    batches.raise(member_at(index), commits_.point(member_at(index)).next_sequence - ledger::kFirstSequence);
+  return batches;
+}
+
+std::string Orderer::explain_wait(Instant now) const {
+  if (const std::vector<MemberId> lacked = lacked_streams(); !lacked.empty()) {
+    return "this node lacks blocks that it has not ordered, and asks the voters for a later cut; they are "
+           "of " +
+           context_.names_of(lacked);
+  }
+  if (const std::set<MemberId>& unreadable = running_->transcript.unreadable(); !unreadable.empty()) {
+    return "this node cannot read the next blocks of " +
+           context_.names_of(std::vector<MemberId>{unreadable.begin(), unreadable.end()});
+  }
+  const order::Rule& rule = running_->rule;
+  const order::Generation generation = static_cast<order::Generation>(rule.configurations().size() - 1);
+  const auto entered = [&](MemberId voter) { return rule.stance_of(voter).entered; };
+  const order::Term term = rule.reached_by(rule.blocking_in(generation), generation, entered);
+  std::vector<MemberId> silent = rule.configurations().back().voters;
+  std::erase_if(silent, [&](MemberId voter) {
+    return entered(voter) >= term && (voter == context_.self || context_.carrier.is_live(voter, now));
+  });
+  return silent.empty() ? "the voters have not agreed on the next cut"
+                        : "the voters have not agreed on the next cut, and these take no part: " +
+                              context_.names_of(silent);
+}
+
+std::optional<OrderStatus> Orderer::status(Instant now) const {
+  if (!running_) return std::nullopt;
+  OrderStatus status{.cut = log_.last(), .waiting = log_.why_it_waits()};
+  const order::Counts committed = committed_batches(), ordered = log_.batches();
+  for (std::size_t index = 0; index < committed.size(); ++index) {
+    const std::uint64_t count = committed.of(member_at(index));
+    status.unordered_batches += count - std::min(count, ordered.of(member_at(index)));
+  }
+  if (!ordered.covers(awaited_)) status.behind = now - awaited_since_;
+  return status;
 }
 
 void Orderer::on_stored(const Stored& stored) {
@@ -68,7 +126,7 @@ Bytes Orderer::take_entry() {
 }
 
 void Orderer::poll(bool may_save, Instant now) {
-  if (!running_) return;
+  if (!is_on()) return;
   may_save_ = may_save;
   if (now < next_deadline()) return;
   has_news_ = false;
@@ -81,7 +139,7 @@ void Orderer::poll(bool may_save, Instant now) {
 }
 
 Instant Orderer::next_deadline() const {
-  if (!running_) return kNever;
+  if (!is_on()) return kNever;
   const Instant poll_at = has_news_                    ? polled_at_ + kBetweenPollsMin
                           : running_->voter->is_busy() ? polled_at_ + kBetweenPollsMax
                                                        : kNever;
@@ -104,6 +162,7 @@ void Orderer::vote(Instant now) {
   if (ready.entry == order::Entry{}) return;
   if (ready.entry.word) unsaved_.word = ready.entry.word;
   if (ready.entry.proposal) unsaved_.proposal = std::move(ready.entry.proposal);
+  unsaved_.asks_for_cut |= ready.entry.asks_for_cut;
   save_at_ = std::min(save_at_, ready.is_urgent ? now : now + order::Voter::kSlotSpan);
 }
 
@@ -113,7 +172,13 @@ void Orderer::send_echo() {
 }
 
 void Orderer::tick(Instant now) {
-  if (!running_) return;
+  if (!is_on()) return;
+  if (log_.batches().covers(awaited_) || !committed_batches().covers(awaited_)) {
+    awaited_ = committed_batches();
+    awaited_since_ = now;
+  }
+  const bool is_overdue = now - awaited_since_ > context_.periods.lease() || !lacked_streams().empty();
+  log_.say_why_it_waits(is_overdue ? explain_wait(now) : "");
   running_->transcript.tick();
   log_.wake_all();
   wake();
@@ -125,7 +190,7 @@ void Orderer::tick(Instant now) {
     unsaved_.word = running_->voter->word();
     save_at_ = std::min(save_at_, now);
   }
-  if (lacks_blocks()) fetcher_.seek_recent_cut(now);
+  if (is_overdue) fetcher_.seek_recent_cut(now);
   store_cuts(now);
 }
 

@@ -1,23 +1,28 @@
 // Runs the rule of `order` over this node's committed streams, logs its cuts, and saves what a voter has to
-// say. It does nothing until a roster turns the order on.
+// say. It does nothing until a roster turns the order on, and says nothing until that is stored.
 #pragma once
 
 #include "custody/committing/commits.h"
 #include "custody/ordering/cut_fetcher.h"
 #include "custody/ordering/transcript.h"
 #include "custody/saving/saver.h"
+#include "custody/talking/rosters.h"
 #include "order/voter.h"
 
 namespace tallyrun::custody {
 
+// The height after which that roster begins the order.
+order::Height start_in(const ledger::Roster& roster, MemberId origin);
+
 class Orderer {
  public:
   Orderer(const Context& context, Outbox& outbox, Random& random, Downloads& downloads, Saver& saver,
-          const Commits& commits, CutLog& log)
+          const Commits& commits, const Rosters& rosters, CutLog& log)
       : context_{context},
         outbox_{outbox},
         saver_{saver},
         commits_{commits},
+        rosters_{rosters},
         log_{log},
         fetcher_{
             context, outbox, random, downloads, log, std::bind_front(&Orderer::on_skipped, this), [this] {
@@ -38,6 +43,9 @@ class Orderer {
   void poll(bool may_save, Instant now);
   void tick(Instant now);
   Instant next_deadline() const;
+  // No block above this height may be trimmed.
+  order::Height needs_above(MemberId origin) const;
+  std::optional<OrderStatus> status(Instant now) const;
 
  private:
   struct Running {
@@ -52,7 +60,10 @@ class Orderer {
   };
 
   void on_skipped(const order::Cut& cut);
-  bool lacks_blocks() const;
+  bool is_on() const { return running_ && rosters_.stored_position().version >= begun_in_; }
+  std::vector<MemberId> lacked_streams() const;
+  order::Counts committed_batches() const;
+  std::string explain_wait(Instant now) const;
   void decide();
   void vote(Instant now);
   void send_echo();
@@ -62,9 +73,13 @@ class Orderer {
   Outbox& outbox_;
   Saver& saver_;
   const Commits& commits_;
+  const Rosters& rosters_;
   CutLog& log_;
   CutFetcher fetcher_;
   std::optional<Running> running_;
+  std::uint64_t begun_in_ = 0;  // the roster's version
+  order::Counts awaited_;       // they were committed at that time, and no cut has them all
+  Instant awaited_since_ = kNever;
   bool has_news_ = false;
   Instant polled_at_ = kLongAgo;
   order::Entry unsaved_;

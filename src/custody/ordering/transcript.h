@@ -17,6 +17,8 @@ class Transcript {
   void on_growth(MemberId origin, const ledger::Tip& end);
   void follow(MemberId origin, const ledger::Tip& committed);
   void tick() { unreadable_.clear(); }
+  // Whose next committed block could not be read since the last tick.
+  const std::set<MemberId>& unreadable() const { return unreadable_; }
 
  private:
   struct Note {

@@ -20,12 +20,13 @@ ledger::Stamp stamp_before(const ledger::Tip& tip, store::Archive& archive, Memb
 
 }  // namespace
 
-void Saver::begin(ledger::Incarnation incarnation, const SealedTip& end, const SealedTip& last_with_batches) {
+void Saver::begin(ledger::Incarnation incarnation, const SealedTip& end,
+                  const ledger::Checkpoint& last_sound) {
   TALLYRUN_CHECK(idle());
   incarnation_ = incarnation;
   saved_ = end.tip;
   seal_ = end.seal;
-  last_with_batches_ = last_with_batches;
+  last_sound_ = last_sound;
   stamp_.reset();
   ends_ = {ledger::Reach::at(saved_)};
   published_ = saved_.next_sequence;
@@ -52,8 +53,9 @@ std::size_t Saver::close_block() {
   std::size_t bytes = kBlockOverheadUsual + entry.size();
   for (const ledger::HashedBatch& hashed : open_block_) bytes += ledger::encoded_size(hashed.batch);
   const ledger::Roster& roster = *context_.roster;
-  drafted_.roster_version = std::max(
-      {drafted_.roster_version, version_to_name(roster, context_.self), version_of_gap_budget(roster)});
+  drafted_.roster_version =
+      std::max({drafted_.roster_version, version_to_name(roster, context_.self),
+                version_of_gap_budget(roster), entry.empty() ? 0 : version_of_order(roster)});
   const std::uint8_t runs_kept = open_block_.empty() ? 0 : drafted_.numbers.runs_to_keep(gap_budget(roster));
   drafted_.numbers.keep_runs(runs_kept);
   next_commit_.drafts.push_back(
@@ -112,19 +114,21 @@ void Saver::write() {
   context_.run(
       Executor::kOriginLog,
       [&archive = context_.archive, author = ledger::Author{context_.network, context_.self, incarnation_},
-       key = key != nullptr ? *key : context_.keys.front(), tip = saved_, stamp = stamp_,
-       remembered = ledger::wall_time(latest_time_ms_.latest()),
+       key = key != nullptr ? *key : context_.keys.front(), tip = saved_, last_read = last_sound_.hash_read(),
+       stamp = stamp_, remembered = ledger::wall_time(latest_time_ms_.latest()),
        time = std::chrono::floor<std::chrono::milliseconds>(context_.settings.wall_clock()),
        commit = std::move(commit)]() mutable {
         author.stamp = stamp ? *stamp : stamp_before(tip, archive, author.origin, remembered);
         Written written{.bytes = commit.bytes};
-        for (const auto& [batches, terms, proof, entry, runs_kept] : commit.drafts) {
+        for (auto& [batches, terms, proof, entry, runs_kept] : commit.drafts) {
           // A start takes no time from a clock that may not be set yet.
           if (!batches.empty()) author.stamp = author.stamp.next(remembered).next(time);
+          if (batches.empty() && !entry.empty()) terms.numbers = ledger::with_last_read(terms.numbers, last_read);
           tip =
               written.blocks
                   .emplace_back(ledger::seal_block(author, tip, batches, key, terms, proof, entry, runs_kept))
                   .tip_after(tip);
+          if (!batches.empty()) last_read = tip.hash;
         }
         written.appended = archive.append(written.blocks);
         if (written.appended.ok()) written.synced = archive.sync(store::Store::kOrigin, store::Haste::kQuick);
@@ -172,8 +176,8 @@ void Saver::acknowledge(const std::vector<ledger::HashedBlock>& blocks, std::siz
     stamp_ = block.header.stamp;
     recall_time(ledger::milliseconds_of(stamp_->latest));
     commit.blocks.push_back(block.bytes);
+    last_sound_.pass(block, saved_.offset);
     if (block.batches.empty()) continue;
-    last_with_batches_ = {saved_, seal_};
     ends_.push_back(ledger::Reach::at(saved_));
     if (ends_.size() > kEndsMax) ends_.pop_front();
     outbox_.counters.blocks_saved += 1;

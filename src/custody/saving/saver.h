@@ -31,7 +31,7 @@ class Saver {
         take_entry_{std::move(take_entry)} {}
 
   // The log ends there, and the retry state has caught up with it.
-  void begin(ledger::Incarnation incarnation, const SealedTip& end, const SealedTip& last_with_batches);
+  void begin(ledger::Incarnation incarnation, const SealedTip& end, const ledger::Checkpoint& last_sound);
   // Writes the epoch block. If the disk is full, the call must be repeated.
   void open_epoch(Bytes proof);
   // Whether the other members would take a batch of this number next.
@@ -66,8 +66,10 @@ class Saver {
   std::optional<ledger::Mark> mark_before(ledger::Sequence next) const;
   // Of all batches that are saved. None stands after an epoch block, since no cursor names that.
   ledger::Checkpoint checkpoint() const {
-    return {context_.self, last_with_batches_.tip, retries_.numbers().encode(), last_with_batches_.seal};
+    return {context_.self, last_sound_.tip, retries_.numbers().encode(), last_sound_.seal,
+            last_sound_.last_read};
   }
+  bool has_checkpoint() const { return last_sound_.tip.height > 0; }
   const ledger::Seal& seal() const { return seal_; }
   ledger::Sequence published() const { return published_; }
   // Since it began.
@@ -119,7 +121,7 @@ class Saver {
   ledger::Incarnation incarnation_ = 0;
   ledger::Tip saved_;
   ledger::Seal seal_;
-  SealedTip last_with_batches_;
+  ledger::Checkpoint last_sound_;       // without its producers
   std::optional<ledger::Stamp> stamp_;  // of the last block, once this run has saved one
   std::deque<ledger::Reach> ends_;      // of the latest blocks
   ledger::StreamState drafted_;         // after all that was added

@@ -1,7 +1,5 @@
 #include "custody/starting/replay.h"
 
-#include "custody/committing/link_finder.h"
-
 namespace tallyrun::custody {
 
 bool Replay::advance(const ledger::Checkpoint& checkpoint, Offset end, Instant now) {
@@ -12,15 +10,15 @@ bool Replay::advance(const ledger::Checkpoint& checkpoint, Offset end, Instant n
     retries_ = RetryState{context_.settings.retry_bytes() / RetryState::kBytesPerReceipt, *std::move(before)};
     reached_ = checkpoint.tip.offset;
     seal_ = checkpoint.seal;
-    last_with_batches_ = {checkpoint.tip, checkpoint.seal};
+    last_sound_ = {context_.self, checkpoint.tip, {}, checkpoint.seal, checkpoint.last_read};
   }
   if (*reached_ >= end) return *reached_ == end;
 
   reading_ = true;
   context_.run(
       Executor::kOriginLog,
-      [&context = context_, from = *reached_, bytes = context_.settings.saving_bytes()] {
-        return read(context, from, bytes);
+      [&context = context_, from = *reached_, last = last_sound_, bytes = context_.settings.saving_bytes()] {
+        return read(context, from, last, bytes);
       },
       [this](const Stretch& stretch, Instant then) {
         reading_ = false;
@@ -32,21 +30,21 @@ bool Replay::advance(const ledger::Checkpoint& checkpoint, Offset end, Instant n
         for (const RetryState::Entry& entry : stretch.entries) retries_.add(entry);
         reached_ = stretch.end;
         seal_ = stretch.seal;
-        last_with_batches_ = stretch.last_with_batches.value_or(last_with_batches_);
+        last_sound_ = stretch.last_sound;
       });
   return false;
 }
 
-Replay::Stretch Replay::read(const Context& context, Offset from, std::size_t bytes) {
-  Stretch stretch{from};
+Replay::Stretch Replay::read(const Context& context, Offset from, ledger::Checkpoint last_sound,
+                             std::size_t bytes) {
+  Stretch stretch{.end = from, .last_sound = std::move(last_sound)};
   auto blocks = context.archive.read_blocks(context.self, from, bytes);
   if (!blocks.ok()) return stretch;
   for (store::StoredBlock& block : *blocks) {
     stretch.end = block.range().end;
-    const ledger::Tip tip = tip_after(block);
     const ledger::HashedBlock hashed = ledger::hash_block(context.network, std::move(block));
     stretch.seal = hashed.seal();
-    if (!hashed.batches.empty()) stretch.last_with_batches = {tip, stretch.seal};
+    stretch.last_sound.pass(hashed, stretch.end);
     const auto entries = RetryState::entries_of(hashed);
     stretch.entries.insert(stretch.entries.end(), entries.begin(), entries.end());
   }

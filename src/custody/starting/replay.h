@@ -2,7 +2,6 @@
 
 #include "custody/saving/retry_state.h"
 #include "custody/state/context.h"
-#include "custody/state/sealed_tip.h"
 #include "ledger/checkpoint.h"
 
 namespace tallyrun::custody {
@@ -20,22 +19,23 @@ class Replay {
   void forget() { reached_.reset(); }
   // Of the last block before the point that it has reached.
   const ledger::Seal& seal() const { return seal_; }
-  const SealedTip& last_with_batches() const { return last_with_batches_; }
+  // Without `producers`: the last at which a floor can stand.
+  const ledger::Checkpoint& last_sound() const { return last_sound_; }
 
  private:
   struct Stretch {
     Offset end = 0;
     std::vector<RetryState::Entry> entries;
     ledger::Seal seal;
-    std::optional<SealedTip> last_with_batches;
+    ledger::Checkpoint last_sound;
   };
-  static Stretch read(const Context& context, Offset from, std::size_t bytes);
+  static Stretch read(const Context& context, Offset from, ledger::Checkpoint last_sound, std::size_t bytes);
 
   const Context& context_;
   RetryState& retries_;
   std::optional<Offset> reached_;
   ledger::Seal seal_;
-  SealedTip last_with_batches_;
+  ledger::Checkpoint last_sound_;
   bool reading_ = false;
   Instant retry_at_ = kLongAgo;
 };

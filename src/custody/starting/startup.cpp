@@ -61,8 +61,7 @@ absl::Status Startup::declare_current() {
 
 bool Startup::rest() {
   if (!saver_.idle() || !replay_.has_reached(end().offset)) return false;
-  saver_.begin(std::max(epoch_, replay_.seal().incarnation), {end(), replay_.seal()},
-               replay_.last_with_batches());
+  saver_.begin(std::max(epoch_, replay_.seal().incarnation), {end(), replay_.seal()}, replay_.last_sound());
   return true;
 }
 
@@ -179,7 +178,7 @@ const ledger::Checkpoint& Startup::replay_from() const {
 void Startup::settle(const quorum::EpochProof& proof, Instant now) {
   replicator_.set_open(context_.self, false, now);
   standings_.catch_up().on_epoch_opened();
-  saver_.begin(epoch_, {end(), replay_.seal()}, replay_.last_with_batches());
+  saver_.begin(epoch_, {end(), replay_.seal()}, replay_.last_sound());
   opens_at_ = epoch_ == quorum::kFirstEpoch ? 0 : end().height + 1;
   proof_ = encode_struct(proof);
   is_settled_ = true;

@@ -12,9 +12,9 @@ bool is_within(const ledger::Tip& tip, const Goal& goal) {
   return tip.offset <= goal.offset && tip.next_sequence <= goal.next_sequence && tip.height <= goal.height;
 }
 
-// Only there can a stream begin.
-bool follows_batches(const ledger::Tip& tip) {
-  return tip.height > 0 && tip.mark == ledger::mark_of(tip.hash);
+// Only there can a stream begin. The node has made it, so only one after an epoch block is not sound.
+bool can_be_floor(const ledger::Checkpoint& checkpoint, const ledger::NetworkId& network) {
+  return checkpoint.last_read ? checkpoint.is_sound(network) : checkpoint.tip.height > 0;
 }
 
 int roundness(std::uint64_t height) { return std::countr_zero(height); }
@@ -39,10 +39,11 @@ void Checkpoints::forget_from(MemberId origin, std::uint64_t height) {
 bool Checkpoints::on_block(MemberId origin, const ledger::Tip& tip) {
   Stream& stream = streams_[origin];
   if (std::exchange(stream.top, tip.height) >= tip.height) forget_from(origin, tip.height);
-  return follows_batches(tip) && tip.height % stream.step() == 0;
+  return tip.height % stream.step() == 0;
 }
 
 void Checkpoints::note(ledger::Checkpoint checkpoint) {
+  if (!can_be_floor(checkpoint, context_.network)) return;
   Stream& stream = streams_[checkpoint.origin];
   const std::size_t bytes_max = std::min(kStreamBytesMax, kBytesMax / context_.id_limit);
   stream.room = std::min(kNotedMax, bytes_max / (checkpoint.producers.size() + 1));
@@ -86,7 +87,7 @@ void Checkpoints::note_end(MemberId origin, Stream& stream) {
   std::optional<ledger::Checkpoint> checkpoint = at_end_(origin);
   if (!checkpoint) return;
   wish.goal.height = origin == context_.self && !stands_still ? 0 : end;
-  if (!follows_batches(checkpoint->tip)) return;
+  if (!can_be_floor(*checkpoint, context_.network)) return;
   wish.given = checkpoint;
   if (checkpoint->tip.height >= last + stream.step()) note(*std::move(checkpoint));
 }
@@ -152,6 +153,9 @@ const ledger::Checkpoint* Checkpoints::reach(MemberId origin, Use use, const Goa
   // So that it stands still while the nearer of its two limits does.
   Goal near{.next_sequence = std::min(goal.next_sequence, next.next_sequence),
             .height = std::min(goal.height, next.height)};
+  // With the order, a stream may go on for ever without a batch.
+  if (context_.roster->order_from && goal.next_sequence >= next.next_sequence)
+    near.next_sequence = UINT64_MAX;
   Stream& stream = streams_[origin];
   Wish& wish = stream.wish(use);
   if (std::exchange(wish.goal, near) != near) wish.since = now, wish.is_walked = false;
@@ -185,22 +189,25 @@ const ledger::Checkpoint* Checkpoints::reach_round(MemberId origin, Use use, std
 void Checkpoints::walk(MemberId origin, Use use, const ledger::Checkpoint& from, const Goal& goal) {
   Stream& stream = streams_.at(origin);
   stream.walk_at = kNever;
-  walk_to(
-      context_, origin, from, goal,
-      [=, this, &stream, cuts = stream.cuts, wanted = stream.wish(use).goal](
-          absl::StatusOr<ledger::Checkpoint> reached, Instant now) {
-        stream.is_stuck = !reached.ok();
-        stream.walk_at = reached.ok() ? now : now + context_.periods.exchange();
-        if (!reached.ok() || cuts != stream.cuts) return;
-        const ledger::Tip tip = reached->tip;
-        if (tip.height > from.tip.height && !follows_batches(tip) && tip.next_sequence < goal.next_sequence)
-          return walk(origin, use, from, {.next_sequence = tip.next_sequence});
-        Wish& wish = stream.wish(use);
-        wish.is_walked = wish.goal == wanted && has_waited(wish, now) && goal.height >= wanted.height;
-        if (tip.height <= from.tip.height || !follows_batches(tip)) return;
-        wish.given = *reached;
-        note(*std::move(reached));
-      });
+  walk_to(context_, origin, from, goal,
+          [=, this, &stream, cuts = stream.cuts, wanted = stream.wish(use).goal](
+              absl::StatusOr<ledger::Checkpoint> reached, Instant now) {
+            stream.is_stuck = !reached.ok();
+            stream.walk_at = reached.ok() ? now : now + context_.periods.exchange();
+            if (!reached.ok() || cuts != stream.cuts) return;
+            const ledger::Tip tip = reached->tip;
+            const bool is_of_use = can_be_floor(*reached, context_.network);
+            if (tip.height > from.tip.height && !is_of_use && tip.next_sequence < goal.next_sequence) {
+              return walk(origin, use, from,
+                          context_.roster->order_from ? Goal{.offset = tip.offset - 1}
+                                                      : Goal{.next_sequence = tip.next_sequence});
+            }
+            Wish& wish = stream.wish(use);
+            wish.is_walked = wish.goal == wanted && has_waited(wish, now) && goal.height >= wanted.height;
+            if (tip.height <= from.tip.height || !is_of_use) return;
+            wish.given = *reached;
+            note(*std::move(reached));
+          });
 }
 
 Checkpoints::Place Checkpoints::place_of(MemberId origin, std::uint64_t height, ledger::Mark mark) {
@@ -213,7 +220,7 @@ Checkpoints::Place Checkpoints::place_of(MemberId origin, std::uint64_t height, 
   }
   Stream& stream = streams_[origin];
   if (const auto noted = stream.noted.find(height); noted != stream.noted.end())
-    return judge(noted->second.tip.mark);
+    return judge(ledger::mark_of(noted->second.tip.hash));
   if (const auto read = stream.marks.find(height); read != stream.marks.end())
     return read->second ? judge(*read->second) : Place::kUnknown;
   constexpr std::size_t kReadsMax = 16;

@@ -17,7 +17,9 @@ std::vector<FloorSigner::Awaited> FloorSigner::awaited() const {
 // The roster names the last batches of a closed stream by their mark, so those take no copy.
 std::optional<std::uint64_t> FloorSigner::count(MemberId origin, const ledger::Watermark& watermark) {
   const ledger::StreamEnd* end = context_.end_of(origin);
-  if (end != nullptr && watermark.mark == end->tip.mark) return end->tip.height;
+  const bool has_ordered =
+      !context_.roster->order_from || (end != nullptr && watermark.height >= end->tip.height);
+  if (end != nullptr && watermark.mark == end->tip.mark && has_ordered) return end->tip.height;
   const Checkpoints::Place place = checkpoints_.place_of(origin, watermark.height, watermark.mark);
   if (place == Checkpoints::Place::kBeingRead) return std::nullopt;
   return place == Checkpoints::Place::kOnCopy ? watermark.height : 0;
@@ -33,7 +35,7 @@ std::uint64_t FloorSigner::unneeded(MemberId origin, std::span<const Awaited> me
 }
 
 std::uint64_t FloorSigner::ripe(MemberId origin) {
-  return std::min(checkpoints_.settled(origin), ages_.height_ripe(origin));
+  return std::min({checkpoints_.settled(origin), ages_.height_ripe(origin), consumers_.ordered(origin)});
 }
 
 // What it keeps past the retention for want of a floor, or a little less.

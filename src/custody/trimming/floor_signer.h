@@ -2,6 +2,7 @@
 
 #include "custody/trimming/ages.h"
 #include "custody/trimming/announcements.h"
+#include "custody/trimming/consumers.h"
 
 namespace tallyrun::custody {
 
@@ -15,7 +16,7 @@ class FloorSigner {
  public:
   FloorSigner(const Context& context, Outbox& outbox, const RosterAgreement& agreement, const Ages& ages,
               const Floors& floors, const FloorTally& tally, const Announcements& announcements,
-              Checkpoints& checkpoints, Lists& lists)
+              const Consumers& consumers, Checkpoints& checkpoints, Lists& lists)
       : context_{context},
         outbox_{outbox},
         agreement_{agreement},
@@ -23,6 +24,7 @@ class FloorSigner {
         floors_{floors},
         tally_{tally},
         announcements_{announcements},
+        consumers_{consumers},
         checkpoints_{checkpoints},
         lists_{lists} {}
 
@@ -54,6 +56,7 @@ class FloorSigner {
   const Floors& floors_;
   const FloorTally& tally_;
   const Announcements& announcements_;
+  const Consumers& consumers_;
   Checkpoints& checkpoints_;
   Lists& lists_;
   Instant signed_at_ = kLongAgo, named_at_ = kLongAgo;  // a higher floor; those who hold it back

@@ -40,7 +40,7 @@ Floors::Floors(const Context& context, Outbox& outbox) : context_{context}, outb
     for (auto& [origin, floor] : found.floors) {
       const std::uint64_t height = floor.checkpoint.tip.height;
       if (origin == context.self) own_heights_[store] = height;
-      if (height > stored(origin).tip.height) stored_[origin] = std::move(floor.checkpoint);
+      if (height > stored(origin).tip.height) note_stored(std::move(floor.checkpoint), origin);
     }
   }
 }
@@ -132,6 +132,10 @@ void Floors::take_orders() {
         ordered_[member->id] = *decreed;
     }
   }
+  for (const auto& [origin, floor] : ordered_) {
+    if (floor.last_read && &stored(origin) == &floor)
+      context_.archive.note_last_read(origin, *floor.last_read);
+  }
 }
 
 void Floors::poll(Instant now) {
@@ -183,10 +187,15 @@ void Floors::write(Store store) {
         if (!written->ok()) return;
         own_heights_[store] = fresh.contains(context_.self) ? fresh.at(context_.self).tip.height : own_height;
         for (const auto& [origin, floor] : fresh) {
-          stored_[origin] = floor;
+          note_stored(floor, origin);
           if (unstored_.at(origin) == floor) unstored_.erase(origin);
         }
       });
+}
+
+void Floors::note_stored(ledger::Checkpoint floor, MemberId origin) {
+  if (floor.last_read) context_.archive.note_last_read(origin, *floor.last_read);
+  stored_[origin] = std::move(floor);
 }
 
 void Floors::note_outcome(Store store, const absl::Status& written) {

@@ -52,6 +52,7 @@ class Floors {
   void hurry_for(MemberId origin, const ledger::Tip& tip, Instant now);
   Record record_for(store::Store store) const;
   void write(store::Store store);
+  void note_stored(ledger::Checkpoint floor, MemberId origin);
   void note_outcome(store::Store store, const absl::Status& written);
 
   const Context& context_;

@@ -28,10 +28,11 @@ ledger::Watermark WatermarkSigner::watermark_of(MemberId origin) {
   const Checkpoints::Place place = checkpoints_.place_of(origin, watermark.height, watermark.mark);
   const bool is_astray = tip.height > floors_.height(origin) &&
                          (place == Checkpoints::Place::kElsewhere || place == Checkpoints::Place::kUnknown);
-  const bool is_end = context_.end_of(origin) != nullptr && tip.mark == context_.last_tip_of(origin).mark;
+  const bool is_end = context_.end_of(origin) != nullptr && tip.mark == context_.last_tip_of(origin).mark &&
+                      (!context_.roster->order_from || tip == context_.last_tip_of(origin));
   if (tip.next_sequence <= announcements_.confirmed(origin) &&
       (tip.height > watermark.height || is_astray || is_end))
-    watermark = {tip.height, tip.mark};
+    watermark = {tip.height, is_end ? tip.mark : ledger::mark_of(tip.hash)};
   watermark.announced = announcements_.announced(origin);
   return watermark;
 }
