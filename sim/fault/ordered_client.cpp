@@ -14,10 +14,20 @@ ledger::Sequence OrderedClient::next(MemberId origin) const {
   return nexts_ && nexts_->contains(origin) ? nexts_->at(origin) : ledger::kFirstSequence;
 }
 
+void OrderedClient::forget_after(std::uint64_t cut) {
+  if (position_.cut <= cut) return;
+  subscription_.reset();
+  position_ = {cut};
+  nexts_.emplace();
+  is_void_ = true;
+}
+
 void OrderedClient::act() {
   world_.timeline.after(dice_.spread(100ms, 3s), [this] { act(); });
   machine_.enter(0s, [this](Instant) {
-    if (machine_.engine().roster()->order_from && (!subscription_ || dice_.chance(0.02))) subscribe();
+    if (is_void_ && !machine_.engine().roster()->order_resumed.empty()) take_snapshot();
+    if (!is_void_ && machine_.engine().roster()->order_from && (!subscription_ || dice_.chance(0.02)))
+      subscribe();
   });
 }
 
@@ -79,6 +89,7 @@ void OrderedClient::take_snapshot() {
   if (last <= position_.cut || !cursor.ok()) return;
   world_.trace.count("order: a ledger takes a snapshot");
   position_ = {last};
+  is_void_ = false;
   nexts_.emplace();
   for (const auto& [origin, position] : cursor->positions) {
     if (position.next > ledger::kFirstSequence) (*nexts_)[origin] = position.next;

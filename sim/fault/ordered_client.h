@@ -15,6 +15,8 @@ class OrderedClient {
   std::uint64_t cut() const { return position_.cut; }
   ledger::Sequence next(MemberId origin) const;
   const std::string& waiting() const { return waiting_; }
+  // If it has read further, it awaits a snapshot.
+  void forget_after(std::uint64_t cut);
 
  private:
   void act();
@@ -31,6 +33,7 @@ class OrderedClient {
   OrderOracle::Cut partial_;
   OrderOracle::Nexts partial_nexts_;
   std::string waiting_;
+  bool is_void_ = false;
   std::unique_ptr<custody::OrderedSubscription> subscription_;
 };
 

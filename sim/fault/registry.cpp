@@ -148,6 +148,12 @@ void Registry::begin_order(const quorum::Tips& from) {
   issue(std::move(roster));
 }
 
+void Registry::resume_order(const Bytes& page) {
+  ledger::Roster roster = ledger::child_of(roster_);
+  roster.order_resumed = page;
+  issue(std::move(roster));
+}
+
 void Registry::set_retention(Duration retention) {
   ledger::Roster roster = ledger::child_of(roster_);
   roster.retention = retention;

@@ -59,6 +59,7 @@ class Registry {
   void revoke(MemberId member);
   void decree(const ledger::Checkpoint& floor);
   void begin_order(const quorum::Tips& from);
+  void resume_order(const Bytes& page);
   void set_retention(Duration retention);
   void set_longest_lag(Duration time, std::uint64_t bytes);
 

@@ -98,6 +98,7 @@ void fill(v1::NodeStatus& message, const custody::Status& status) {
     message.mutable_order()->set_unordered_batches(order->unordered_batches);
     message.mutable_order()->set_behind_seconds(to_seconds(order->behind));
     message.mutable_order()->set_waiting(order->waiting);
+    message.mutable_order()->set_resumption(std::string{as_text(order->resumption)});
   }
   for (const MemberId member : status.waiting_for) message.add_waiting_for(index_of(member));
   for (const MemberId member : status.pinned_by) message.add_pinned_by(index_of(member));

@@ -152,6 +152,19 @@ absl::Status begin_order(Roster& roster, const Options& options) {
   return absl::OkStatus();
 }
 
+absl::Status resume_order(Roster& roster, const Options& options) {
+  const absl::StatusOr<client::Node> node = options.target.connect();
+  TALLYRUN_TRY(node);
+  const absl::StatusOr<v1::NodeStatus> status = node->status();
+  if (!status.ok()) return options.target.explain(status.status());
+  const ByteView page = as_bytes(status->order().resumption());
+  if (page.empty()) return absl::FailedPreconditionError("no order stands still at that node");
+  if (status->roster_version() + 1 != roster.version)
+    return absl::FailedPreconditionError("that node follows another roster; fetch it first");
+  roster.order_resumed.assign(page.begin(), page.end());
+  return absl::OkStatus();
+}
+
 absl::Status add_producer(Roster& roster, const Options& options) {
   return node::add_producer(roster, options.member, options.producer, *key_in(options));
 }
@@ -352,6 +365,12 @@ void add_roster(Commands& commands) {
     auto [command, options] = offer(
         "begin-order", "Put all batches into one order, from those that a node has yet to see committed",
         edit<begin_order>);
+    options.target.add_flags(command);
+  }
+  {
+    auto [command, options] =
+        offer("resume-order", "Have an order that stands still for good go on after a node's last cut",
+              edit<resume_order>);
     options.target.add_flags(command);
   }
   {

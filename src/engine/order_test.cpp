@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "base/known_issue.h"
 #include "engine/test_network.h"
 
 namespace tallyrun::engine {
@@ -219,6 +220,63 @@ TEST_F(OneOrder, TrimsTheStreamsOfVotersThatSaveNoBatches) {
   expect_one_order({0, 1, 3});
 }
 
+class OrderAfterLostDisks : public OneOrder {
+ protected:
+  void SetUp() override {
+    network_.set_retention(5s);
+    network_.start_all();
+    const auto has_trimmed = [&](std::size_t node) {
+      return network_.status(node).streams.at(0).first_sequence > 1;
+    };
+    while (!std::ranges::all_of(Members{0, 1, 2, 3}, has_trimmed)) {
+      pay({0}, 10);
+      expect_one_order({0, 1, 2, 3});
+    }
+    for (const std::size_t node : {1, 2, 3}) network_.wipe(node);
+    for (const std::size_t node : {1, 2, 3}) network_.start(node);
+    for (const std::size_t node : {1, 2, 3}) ASSERT_TRUE(network_.run_until_serving(node));
+    pay({0, 1}, 3);
+    network_.run(20s);
+  }
+};
+using KnownIssueOfLostCuts = OrderAfterLostDisks;
+
+TEST_F(KnownIssueOfLostCuts, TheOrderGoesOnWhileOneMemberHasThem) {
+  EXPECTED_TO_FAIL(EXPECT_EQ(network_.status(0).order.value().unordered_batches, 0));
+}
+
+TEST_F(OrderAfterLostDisks, IsResumedByTheGovernors) {
+  ASSERT_THAT(network_.status(1).order.value().waiting, testing::HasSubstr("roster resume-order"));
+
+  ledger::Roster next = *network_.roster;
+  next.order_resumed = network_.status(0).order.value().resumption;
+  network_.roster = network_.enact(next);
+  ASSERT_TRUE(network_[0].set_roster(network_.roster, network_.now).ok());
+  expect_one_order({0, 1, 2, 3});
+  network_.lose_power(1);
+  network_.start(1);
+  pay({0, 2}, 3);
+  expect_one_order({0, 1, 2, 3});
+}
+
+TEST_F(OneOrder, ReplacesNoCutThatTheGovernorsHaveGoneOnWithout) {
+  network_.start_all();
+  network_.passes = [](auto, auto, ByteView datagram) { return !carries<custody::Echo>(datagram); };
+  pay({0}, 3);
+  network_.run(20s);
+  ledger::Roster next = *network_.roster;
+  next.order_resumed = network_.status(0).order.value().resumption;
+  network_.passes = [](auto...) { return true; };
+  expect_one_order({0, 1});
+
+  ASSERT_TRUE(network_[0].set_roster(network_.enact(next), network_.now).ok());
+  network_.run(5s);
+  EXPECT_THAT(network_.status(1).order.value().waiting, testing::HasSubstr("without this node's cut"));
+  Book again;
+  ASSERT_TRUE(read(1, again).ok());
+  EXPECT_TRUE(again == books_[1]);
+}
+
 TEST_F(OneOrder, SaysWhyItStands) {
   network_.start_all();
   network_.passes = [](auto, auto, ByteView datagram) { return !carries<custody::Echo>(datagram); };
@@ -279,7 +337,8 @@ TEST(OrderOfANetworkThatRuns, DoesNotBeginAtBatchesThatAreTrimmed) {
   late.order_from.emplace();
   network.enact(late);
   late.commit.reset();
-  EXPECT_TRUE(absl::IsFailedPrecondition(network[1].set_roster(std::make_shared<ledger::Roster>(late), network.now)));
+  EXPECT_TRUE(
+      absl::IsFailedPrecondition(network[1].set_roster(std::make_shared<ledger::Roster>(late), network.now)));
 }
 
 }  // namespace

@@ -168,6 +168,9 @@ struct Roster {
   std::uint32_t gaps_max = 0;
   // By origin, where the one order of all streams begins. Nothing if the network has none.
   std::optional<std::vector<OrderStart>> order_from;
+  // The governors' last resort for an order that stands still: the page of cuts from which it goes on. It has
+  // the last cut that was decided, and one more. See order/page.h.
+  Bytes order_resumed;
   bool is_in_format3 = false;  // only its digest differs for that, and its successors are not
   Signatures signatures;       // each of the digest
   // The voters' part, which the digest does not cover either. See roster_log.h.

@@ -75,6 +75,10 @@ absl::Status check_link(const Roster& roster) {
         fmt::format("the feature level cannot fall below {}", parent->feature_level));
   if (parent && parent->order_from && roster.order_from != parent->order_from)
     return absl::InvalidArgumentError("the order has begun, and cannot end or begin again");
+  if (roster.order_resumed.empty() ? parent && !parent->order_resumed.empty()
+                                   : !(parent && parent->order_from))
+    return absl::InvalidArgumentError(
+        "only an order that has begun can be resumed, and that cannot be undone");
   if (parent && roster.is_in_format3 && !parent->is_in_format3)
     return absl::InvalidArgumentError("the roster must name its \"format\", as its parent does");
   if (!roster.replaces.empty() && !roster.skips_versions())

@@ -173,7 +173,8 @@ void compare_members(Lines& lines, const Roster& before, const Roster& after) {
 std::vector<std::string> describe_changes(const Roster& before, const Roster& after) {
   const auto& [network, version, parent, governance, receiver_floor, retention, members, former_members,
                lost_keys, replaces, feature_level, quorum_share, keepers, longest_lag, longest_lag_bytes,
-               gaps_max, order_from, is_in_format3, signatures, commit, decisions, predates_votes] = after;
+               gaps_max, order_from, order_resumed, is_in_format3, signatures, commit, decisions,
+               predates_votes] = after;
   Lines lines;
   compare(lines, before.governance, governance);
   if (!before.members.empty() && feature_level > before.feature_level) {
@@ -204,6 +205,10 @@ std::vector<std::string> describe_changes(const Roster& before, const Roster& af
   if (gaps_max > before.gaps_max)
     say(lines, "WARNING: each member's gaps can then take about {} kB at every node", gaps_max / 4 + 1);
   if (order_from && !before.order_from) say(lines, "all streams are put into one order, for good");
+  if (order_resumed != before.order_resumed) {
+    say(lines, "WARNING: the order goes on after cut {}, and any later cut that a ledger has read is void",
+        Reader{order_resumed}.varint());
+  }
   compare(lines, "the receiver floor", text_of(before.receiver_floor), text_of(receiver_floor));
   compare(lines, "the retention", before.members.empty() ? "" : text_of(before.retention),
           text_of(retention));

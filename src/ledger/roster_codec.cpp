@@ -13,7 +13,8 @@
 // A step leaves out the governance and the members that are as in its parent. Only format 5 has the parts in
 // brackets. Its extensions (base/extensions.h) are left out while they have their defaults:
 //   of the contents, 1: the quorum share's numerator and denominator; 2: the number of keepers;
-//     3: longest_lag_ms longest_lag_bytes; 4: (height batches)* at which the order begins; 5: gaps_max
+//     3: longest_lag_ms longest_lag_bytes; 4: (height batches)* at which the order begins; 5: gaps_max;
+//     6: the page from which the order is resumed
 //   of a member, 1: count other_address*; 2, which is empty: it is suspended
 // A new extension needs a new feature level, since nobody may follow a roster that it understands in part.
 #include "ledger/roster_codec.h"
@@ -36,6 +37,7 @@ using Shared = std::shared_ptr<const Roster>;
 constexpr std::uint64_t kRatified = 1, kHasRivals = 2;
 constexpr std::uint64_t kTrimmed = 1, kHasLastRead = 2;
 constexpr std::uint64_t kQuorumShareTag = 1, kKeepersTag = 2, kLongestLagTag = 3, kOrderTag = 4, kGapsTag = 5;
+constexpr std::uint64_t kResumedTag = 6;
 constexpr std::uint64_t kOtherAddressesTag = 1, kSuspendedTag = 2;
 constexpr std::string_view kMagicStem = kRosterMagic.substr(0, kRosterMagic.size() - 1);
 constexpr std::string_view kVotesMagic = "TRV1";
@@ -183,6 +185,8 @@ void write_extensions_of(Writer& writer, const Roster& roster) {
   }
   if (roster.gaps_max > 0)
     write_extension(writer, kGapsTag, [&](Writer& value) { value.varint(roster.gaps_max); });
+  if (!roster.order_resumed.empty())
+    write_extension(writer, kResumedTag, [&](Writer& value) { value.bytes(roster.order_resumed); });
   end_extensions(writer);
 }
 
@@ -192,6 +196,7 @@ void read_extensions_of(Reader& reader, Roster& roster) {
   roster.longest_lag = {};
   roster.longest_lag_bytes = 0;
   roster.order_from.reset();
+  roster.order_resumed.clear();
   roster.gaps_max = 0;
   read_extensions(reader, [&](std::uint64_t tag, Reader& value) {
     if (tag == kOrderTag) {
@@ -200,6 +205,7 @@ void read_extensions_of(Reader& reader, Roster& roster) {
       return;
     }
     if (tag == kGapsTag) return void(roster.gaps_max = value.varint(UINT32_MAX));
+    if (tag == kResumedTag) return Writer{roster.order_resumed}.bytes(value.bytes(value.left()));
     if (tag == kKeepersTag) return void(roster.keepers = value.varint(kKeepersMax));
     if (tag == kLongestLagTag) {
       roster.longest_lag = std::chrono::milliseconds{value.varint(kRetentionMax / 1ms)};

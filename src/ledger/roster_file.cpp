@@ -80,6 +80,8 @@ std::string settings_to_toml(const Roster& roster) {
       starts.push_back(fmt::format("{{ height = {}, next_sequence = {} }}", height, next));
     text += fmt::format("order_from = [{}]\n", fmt::join(starts, ", "));
   }
+  if (!roster.order_resumed.empty())
+    text += fmt::format("order_resumed = \"{}\"\n", to_hex(roster.order_resumed));
   if (roster.receiver_floor > Rate{}) {
     const Rate floor{std::round(roster.receiver_floor.bytes_per_second)};
     text += fmt::format("receiver_floor_mbit_s = {}\n", floor / Rate::megabits(1));
@@ -319,7 +321,7 @@ absl::StatusOr<Roster> parse_roster_toml(std::string_view text, std::string_view
                      "recovery_quorum", "quorum_share",   "keepers",           "receiver_floor_mbit_s",
                      "retention_ms",    "longest_lag_ms", "longest_lag_bytes", "governor",
                      "member",          "former_member",  "signature",         "history",
-                     "order_from",      "gaps_max"},
+                     "order_from",      "order_resumed",  "gaps_max"},
                     status};
   Roster roster{.network = fields.hex<NetworkId>("network"),
                 .version = fields.integer("version", INT64_MAX),
@@ -329,6 +331,7 @@ absl::StatusOr<Roster> parse_roster_toml(std::string_view text, std::string_view
                 .quorum_share = read_quorum_share(file->get("quorum_share"), status),
                 .keepers = fields.has("keepers") ? fields.integer("keepers", kKeepersMax) : kKeepersMin,
                 .is_in_format3 = format->number == kRosterFormatMin};
+  if (fields.has("order_resumed")) roster.order_resumed = fields.bytes("order_resumed");
   if (fields.has("order_from")) roster.order_from.emplace();
   for (const toml::table* table : fields.tables("order_from")) {
     TomlFields start{*table, {"height", "next_sequence"}, status};

@@ -45,7 +45,7 @@ bool OrderOracle::has_lost_blocks() {
   return std::ranges::any_of(world_.machines, [&](const Machine& origin) {
     const Stream& stream = world_.chronicle.stream(origin.id());
     return world_.oracle.first_hole(origin.id(), world_.running()) != nullptr ||
-           std::ranges::any_of(stream.entries, &Entry::is_decreed);
+           (!is_resumed_ && std::ranges::any_of(stream.entries, &Entry::is_decreed));
   });
 }
 
@@ -84,11 +84,30 @@ bool OrderOracle::is_seen_by_few(MemberId origin, ledger::Sequence sequence) {
 bool OrderOracle::may_wait(const OrderedClient& client, MemberId origin) {
   Trace& trace = world_.trace;
   if (trace.limit(has_lost_commits(), "the order stood still, beyond the bound")) return true;
-  return !client.waiting().empty() && (trace.limit(!has_quorum(), "the order had no quorum") ||
-                                       trace.limit(has_lost_cuts(), "too few voters had kept their cuts") ||
-                                       trace.limit(has_lost_blocks(), "the order lacked a block") ||
-                                       trace.limit(is_seen_by_few(origin, client.next(origin)),
-                                                   "the order left out what only a few saw committed"));
+  return !client.waiting().empty() &&
+         (trace.limit(!has_quorum(), "the order had no quorum") ||
+          trace.limit(!is_resumed_ && has_lost_cuts(), "too few voters had kept their cuts") ||
+          trace.limit(has_lost_blocks(), "the order lacked a block") ||
+          trace.limit(is_seen_by_few(origin, client.next(origin)),
+                      "the order left out what only a few saw committed"));
+}
+
+bool OrderOracle::resume() {
+  if (!lack_of_order().empty() || !stands_still_ || has_lost_commits() || !has_quorum()) return false;
+  custody::OrderStatus most;
+  for (const MemberId member : world_.running()) {
+    const custody::OrderStatus its =
+        world_.machine(member).status().custody.order.value_or(custody::OrderStatus{});
+    if (std::pair{its.cut, !its.resumption.empty()} > std::pair{most.cut, !most.resumption.empty()})
+      most = its;
+  }
+  if (!world_.trace.limit(!most.resumption.empty(), "the governors resumed the order")) return false;
+  world_.trace.say(Detail::kFaults, "*** the governors resume the order after cut {}", most.cut);
+  world_.registry.resume_order(most.resumption);
+  cuts_.erase(cuts_.upper_bound(most.cut), cuts_.end());
+  positions_.erase(positions_.upper_bound(most.cut), positions_.end());
+  for (OrderedClient& client : world_.ordered_clients) client.forget_after(most.cut);
+  return is_resumed_ = true;
 }
 
 std::string OrderOracle::lack_of_order() {

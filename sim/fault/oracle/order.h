@@ -32,6 +32,8 @@ class OrderOracle {
   std::string lack_of_order();
   // At a limit of the design, when it was last asked. Nothing more is then trimmed.
   bool stands_still() const { return stands_still_; }
+  // The governors' last resort, at the node with the most cuts. False if that would not help.
+  bool resume();
 
  private:
   bool may_differ(MemberId member);
@@ -45,7 +47,7 @@ class OrderOracle {
   World& world_;
   std::map<std::uint64_t, Cut> cuts_;
   std::map<std::uint64_t, Nexts> positions_;
-  bool stands_still_ = false;
+  bool stands_still_ = false, is_resumed_ = false;
 };
 
 }  // namespace tallyrun::sim::fault

@@ -88,6 +88,7 @@ struct OrderStatus {
   std::uint64_t unordered_batches = 0;  // committed here, and in no cut
   Duration behind{};                    // so long some of those have waited
   std::string waiting;                  // why, once that is too long
+  Bytes resumption;                     // then: what the governors could sign, as Roster::order_resumed
 };
 
 struct Status {

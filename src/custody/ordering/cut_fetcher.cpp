@@ -45,7 +45,8 @@ void CutFetcher::on_fetched(ByteView document) {
   if (page && ledger::sha256(document) == vouched_ && page->last.number > log_.last()) {
     log_.skip_to(*page);
     on_skipped_(page->last);
-  } else if (page && page->is_full() && page->milestones.back() == gap_end_) {
+  } else if (page && page->milestones.back() == gap_end_ &&
+             (page->is_full() || (page->milestones.size() > 1 && short_ends_.contains(page->last.number)))) {
     gap_end_.reset();
     context_.run(
         Executor::kReplicaUpkeep, [&log = log_, page = *std::move(page)] { return log.fill_gap(page); },

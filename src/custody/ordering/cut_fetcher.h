@@ -25,6 +25,8 @@ class CutFetcher {
 
   void seek_recent_cut(Instant now);
   void seek_page(const order::Milestone& end, Instant now);
+  // The governors have ended a page there, though it was not full.
+  void allow_short_page(std::uint64_t last) { short_ends_.insert(last); }
   void on_reply(MemberId voter, const CutReply& reply, Instant now);
   void on_fetched(ByteView document);
 
@@ -46,6 +48,7 @@ class CutFetcher {
   Instant ask_at_ = kLongAgo, choose_at_ = kLongAgo;
   std::optional<ledger::Digest> vouched_;
   std::optional<order::Milestone> gap_end_;
+  std::set<std::uint64_t> short_ends_;
   std::set<MemberId> serving_;
 };
 

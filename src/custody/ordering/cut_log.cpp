@@ -75,6 +75,11 @@ order::Counts CutLog::batches() const {
   return latest_.back().batches;
 }
 
+order::Page CutLog::last_as_page() const {
+  const std::lock_guard lock{mutex_};
+  return unfiled_.back().next();
+}
+
 std::optional<order::Page> CutLog::page_at(std::uint64_t number) const {
   const std::lock_guard lock{mutex_};
   const auto cut = std::ranges::find(latest_, number, &order::Cut::number);

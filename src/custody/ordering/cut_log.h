@@ -29,6 +29,8 @@ class CutLog {
   void skip_to(order::Page page);
   std::uint64_t last() const;
   order::Counts batches() const;  // of that cut
+  // With nothing but that cut.
+  order::Page last_as_page() const;
   // The page as it was when one of the latest cuts was its last.
   std::optional<order::Page> page_at(std::uint64_t number) const;
   // Of the last cut that would outlast a loss of power. Nothing above it may be trimmed.

@@ -21,9 +21,18 @@ order::Height Orderer::needs_above(MemberId origin) const {
 void Orderer::follow_roster() {
   if (!context_.roster->order_from) return;
   std::vector<quorum::Configuration> generations;
+  std::optional<order::Page> resumed;
   for (const ledger::Roster* step : context_.roster->chain()) {
-    if (const auto its = quorum::Configuration::of(*step); generations.empty() || its != generations.back())
+    // What the voters have said before a resumption is of an earlier generation, and so counts for nothing.
+    const bool resumes = step->parent.roster && step->order_resumed != step->parent.roster->order_resumed;
+    if (const auto its = quorum::Configuration::of(*step);
+        generations.empty() || its != generations.back() || resumes)
       generations.push_back(its);
+    if (auto page = resumes ? order::parse_page(context_.network, step->order_resumed) : std::nullopt) {
+      page->last.slot = {{static_cast<order::Generation>(generations.size() - 1)}};
+      fetcher_.allow_short_page(page->milestones.front().number);
+      resumed = std::move(page);
+    }
     if (running_ || !step->order_from) continue;
     order::Cut start = order::Cut::first(static_cast<order::Generation>(generations.size() - 1));
     for (std::size_t index = 0; const auto& [height, next_sequence] : *step->order_from) {
@@ -33,6 +42,7 @@ void Orderer::follow_roster() {
     begun_in_ = step->version;
     running_.emplace(context_, log_.open(start), [this] { wake(); });
   }
+  if (resumed) resume(*std::move(resumed));
   order::Rule& rule = running_->rule;
   while (rule.configurations().size() < generations.size())
     rule.on_configuration(generations[rule.configurations().size()]);
@@ -49,10 +59,48 @@ void Orderer::follow_roster() {
 void Orderer::on_skipped(const order::Cut& cut) {
   if (!running_) return;
   outbox_.inform("order", fmt::format("the order goes on from the voters' cut {}", cut.number));
+  restart_at(cut);
+  follow_roster();
+}
+
+void Orderer::restart_at(const order::Cut& cut) {
   running_->rule = order::Rule{cut};
   running_->voter.emplace(context_.self, running_->rule);
   is_store_due_ = true;
-  follow_roster();
+}
+
+// A node never replaces a cut, since its ledgers may have read it.
+void Orderer::resume(order::Page page) {
+  const order::Page own = log_.last_as_page();
+  if (own.last.slot >= page.last.slot) return;
+  const order::Milestone& named = page.milestones.front();
+  is_astray_ = own.last.number >= named.number && own.milestones.back() != named;
+  if (is_astray_) {
+    return log_.say_why_it_waits(
+        fmt::format("the governors have resumed the order after cut {}, without this node's cut {}; have "
+                    "them resume it from this "
+                    "node, or give it an empty replica store, and its ledgers another member's snapshot",
+                    named.number, own.last.number));
+  }
+  outbox_.warn("order",
+               fmt::format("the order goes on after cut {}, as the governors have signed", named.number));
+  restart_at(page.last);
+  log_.skip_to(std::move(page));
+}
+
+// The last cut, and one with all that this node has committed or gone on without.
+Bytes Orderer::resumption() const {
+  order::Page page = log_.last_as_page();
+  order::Cut next{page.last.number + 1, page.last.heights, page.last.batches};
+  for (const ledger::Member* member : context_.roster->everybody()) {
+    for (const ledger::Tip& tip :
+         {commits_.point(member->id), context_.archive.extent(member->id).whole_from()}) {
+      next.heights.raise(member->id, tip.height);
+      next.batches.raise(member->id, tip.next_sequence - ledger::kFirstSequence);
+    }
+  }
+  page.append(context_.network, next);
+  return encode(page);
 }
 
 // Their copies have gone on from a floor.
@@ -78,8 +126,9 @@ std::string Orderer::explain_wait(Instant now) const {
            context_.names_of(lacked);
   }
   if (const std::set<MemberId>& unreadable = running_->transcript.unreadable(); !unreadable.empty()) {
-    return "this node cannot read the next blocks of " +
-           context_.names_of(std::vector<MemberId>{unreadable.begin(), unreadable.end()});
+    return fmt::format(
+        "this node cannot read the next blocks of {}; if no member can, see `tallyrun roster resume-order`",
+        context_.names_of(std::vector<MemberId>{unreadable.begin(), unreadable.end()}));
   }
   const order::Rule& rule = running_->rule;
   const order::Generation generation = static_cast<order::Generation>(rule.configurations().size() - 1);
@@ -102,6 +151,7 @@ std::optional<OrderStatus> Orderer::status(Instant now) const {
     const std::uint64_t count = committed.of(member_at(index));
     status.unordered_batches += count - std::min(count, ordered.of(member_at(index)));
   }
+  if (!status.waiting.empty()) status.resumption = resumption();
   if (!ordered.covers(awaited_)) status.behind = now - awaited_since_;
   return status;
 }
@@ -179,6 +229,9 @@ void Orderer::tick(Instant now) {
   }
   const bool is_overdue = now - awaited_since_ > context_.periods.lease() || !lacked_streams().empty();
   log_.say_why_it_waits(is_overdue ? explain_wait(now) : "");
+  if (now - awaited_since_ > context_.periods.lease() &&
+      std::exchange(warned_of_, awaited_since_) != awaited_since_)
+    outbox_.warn("order", "the order waits: " + log_.why_it_waits());
   running_->transcript.tick();
   log_.wake_all();
   wake();

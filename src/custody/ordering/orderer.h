@@ -59,8 +59,11 @@ class Orderer {
     Transcript transcript;
   };
 
+  void resume(order::Page page);
+  Bytes resumption() const;
+  void restart_at(const order::Cut& cut);
   void on_skipped(const order::Cut& cut);
-  bool is_on() const { return running_ && rosters_.stored_position().version >= begun_in_; }
+  bool is_on() const { return running_ && !is_astray_ && rosters_.stored_position().version >= begun_in_; }
   std::vector<MemberId> lacked_streams() const;
   order::Counts committed_batches() const;
   std::string explain_wait(Instant now) const;
@@ -79,7 +82,8 @@ class Orderer {
   std::optional<Running> running_;
   std::uint64_t begun_in_ = 0;  // the roster's version
   order::Counts awaited_;       // they were committed at that time, and no cut has them all
-  Instant awaited_since_ = kNever;
+  Instant awaited_since_ = kNever, warned_of_ = kNever;
+  bool is_astray_ = false;  // it has a cut that the governors have gone on without
   bool has_news_ = false;
   Instant polled_at_ = kLongAgo;
   order::Entry unsaved_;
