@@ -17,6 +17,24 @@ constexpr std::uint32_t kSlotsAheadMax = 64;
 
 bool has(const auto& members, MemberId member) { return std::ranges::find(members, member) != members.end(); }
 
+// All that is committed, but for the empty blocks of voters that take no part in this term. The last blocks
+// of a forked stream may be committed only at a few members, and a slot that names them would stall.
+Heights heights_to_name(const Rule& rule, const Term& term) {
+  const Heights &committed = rule.committed(), &ordered = rule.cut_of(rule.last_decided());
+  if (rule.is_cut_due()) return committed;
+  Heights named = ordered;
+  for (std::size_t index = committed.size(); index-- > 0;) {
+    const MemberId origin = member_at(index);
+    if (rule.stance_of(origin).entered < term && has(rule.configurations().back().voters, origin)) {
+      Heights with_it = ordered;
+      with_it.raise(origin, committed.of(origin));
+      if (!rule.is_worth_a_cut(ordered, with_it)) continue;
+    }
+    named.raise(origin, committed.of(origin));
+  }
+  return named;
+}
+
 }  // namespace
 
 Voter::Ready Voter::poll(const Sight& sight, Instant now) {
@@ -93,7 +111,8 @@ bool Voter::has_failed(const Sight& sight, Instant now) const {
 // Members that die together are still heard when their term times out, so the next may be one of theirs.
 bool Voter::has_lost_opener(const Sight& sight) const {
   const quorum::Configuration& configuration = rule_.configurations().back();
-  return backlog_ && begun_ == word_.term && valid_.term < word_.term && sight.heard.size() >= configuration.quorum &&
+  return backlog_ && begun_ == word_.term && valid_.term < word_.term &&
+         sight.heard.size() >= configuration.quorum &&
          !has(sight.heard, opener_of(word_.term, configuration));
 }
 
@@ -102,7 +121,9 @@ Term Voter::next_term(const Sight& sight) const {
   const Term first{generation(), word_.term.generation == generation() ? word_.term.number + 1 : 1};
   for (Term term = first; term.number < first.number + configuration.voters.size(); ++term.number) {
     const MemberId opener = opener_of(term, configuration);
-    if (has(sight.heard, opener) && !has(stallers_, opener)) return term;
+    const bool takes_part = word_.term.generation < generation() || opener == self_ ||
+                            rule_.stance_of(opener).entered >= std::min(word_.term, begun_);
+    if (has(sight.heard, opener) && !has(stallers_, opener) && takes_part) return term;
   }
   return first;
 }
@@ -166,9 +187,12 @@ std::optional<Proposal> Voter::open(const Sight& sight) const {
   std::set<Slot> parents{rule_.last_decided()};
   for (std::size_t index = 0; index < rule_.committed().size(); ++index)
     parents.insert(rule_.stance_of(member_at(index)).accepted);
-  Proposal opening{.slot = {term}, .heights = rule_.committed(), .rota = choose_rota(sight)};
+  Proposal opening{.slot = {term}, .rota = choose_rota(sight)};
   for (const Slot& parent : parents) {
+    if (!rule_.is_valid(parent)) continue;
     opening.parent = parent;
+    opening.heights = heights_to_name(rule_, term);
+    opening.heights.raise(rule_.cut_of(parent));
     if (rule_.allows(opening)) return opening;
   }
   return std::nullopt;
@@ -179,7 +203,8 @@ std::vector<MemberId> Voter::choose_rota(const Sight& sight) const {
   std::vector<MemberId> rota = configuration.voters;
   std::ranges::stable_sort(rota, {}, [&](MemberId voter) {
     const auto place = std::ranges::find(sight.heard, voter);
-    return std::tuple{place == sight.heard.end(), has(stallers_, voter), rule_.stance_of(voter).entered < word_.term, place};
+    return std::tuple{place == sight.heard.end(), has(stallers_, voter),
+                      rule_.stance_of(voter).entered < word_.term, place};
   });
   rota.resize(configuration.weak_quorum());
   return rota;
@@ -193,7 +218,8 @@ std::optional<Proposal> Voter::propose(Instant now) const {
       std::min<std::int64_t>({(now - opened_at_) / kSlotSpan, valid_.index + kSlotsAheadMax, kSlotsMax - 1});
   for (Slot slot{valid_.term, static_cast<std::uint32_t>(due)}; slot > std::max(valid_, proposed_);
        --slot.index) {
-    if (rule_.proposer_of(slot) == self_) return Proposal{.slot = slot, .heights = rule_.committed()};
+    if (rule_.proposer_of(slot) == self_)
+      return Proposal{.slot = slot, .heights = heights_to_name(rule_, slot.term)};
   }
   return std::nullopt;
 }

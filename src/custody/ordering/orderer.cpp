@@ -121,9 +121,10 @@ order::Counts Orderer::committed_batches() const {
 
 std::string Orderer::explain_wait(Instant now) const {
   if (const std::vector<MemberId> lacked = lacked_streams(); !lacked.empty()) {
-    return "this node lacks blocks that it has not ordered, and asks the voters for a later cut; they are "
-           "of " +
-           context_.names_of(lacked);
+    return fmt::format(
+        "this node lacks blocks of {} that it has not ordered, and asks the voters for a later cut; if too "
+        "few of them have kept one, the governors can end the wait with `tallyrun roster resume-order`",
+        context_.names_of(lacked));
   }
   if (const std::set<MemberId>& unreadable = running_->transcript.unreadable(); !unreadable.empty()) {
     return fmt::format(
