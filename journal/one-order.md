@@ -1,6 +1,6 @@
 # One order of all streams
 
-**The rule and the voter are built, in `src/order`, but no node runs them.** The rule's safety is *modelled* among up to five members. Latencies and bytes are *estimated*. Everything else is only *argued*.
+**Nodes run it from feature level 4 on.** The rule's safety is *modelled* among up to five members, and the fault simulator plays it. The figures under "The options" are *estimates*; those under "In a node" are measured.
 
 ## The problem
 
@@ -69,7 +69,7 @@ The function reads only committed blocks and committed rosters:
 3. **Another slot is valid** once the one before is, and its proposer has proposed for it or a later one. The first such proposal gives the slot its heights. It gives none if it is for a later slot, or lies within the cut before.
 4. **A slot's cut** has, for each stream, the greater of its height and that of the cut before. A node judges a slot only once it knows those heights to be committed. Until then it waits.
 5. **A valid slot is decided** once v − q + 1 of its voters have accepted it, or a later slot of its term. So is all that leads to it.
-6. The decided cuts that add a batch are **numbered** from 1. Each has a digest, of the one before and of its tips.
+6. The decided cuts that add a batch, or a voter's request for a cut, are **numbered** from 1. Each has a digest, of the one before and of both cuts' counts of batches.
 
 A decision and a later opening share a voter. Its acceptance comes before its leaving in its stream, or else does not count. So the parent is no lower than the decided slot, and by induction leads to it.
 That voter need not be honest. **Agreement holds whenever commits do, whatever the voters write.**
@@ -85,7 +85,7 @@ Only progress depends on this, and the numbers are first guesses, for a largest 
 | accept | Once a quorum has echoed a slot that adds a batch, or an opening. The word waits up to 100 ms for a block with batches. |
 | leave | When a batch is unordered, and no slot has come for three round trips, or the batch has waited for ten. These double with each term that fails. Also when v − q + 1 have left, the voters change, the slots run out, or nothing has come for ten seconds. |
 | choose a term | The next whose opener it has heard lately. It waits for that opener only once a quorum has entered, and a batch is unordered. So an idle network writes nothing. |
-| open | With a parent that rule 2 allows and a quorum has echoed, since another may be valid only in its own sight. It asks for echoes that it lacks. Its rota is the third of the voters whose blocks commit soonest, without those that have lately stalled a term. |
+| open | With a parent that rule 2 allows and a quorum has echoed, since another may be valid only in its own sight. It asks for echoes that it lacks. Its rota is the first third of the voters by id, without those that are silent, have lately stalled a term, or have not entered this one. |
 
 ## What the model found
 
@@ -114,7 +114,7 @@ If those few accept a slot that names the block, nobody else can judge that slot
 After a quorum's echoes, a weak quorum of honest voters knows the slot's heights, and their word commits those anywhere. A weak quorum's echoes are too few. The echo costs 100 ms.
 Letting a whole quorum decide might do in its place. But an opening would then need each voter's acceptances term by term, which a liar can multiply without bound. We did not model that.
 
-Such a victim would also stall each slot that it proposes. So for a stream that has forked or has stalled a term, a node names and awaits only heights that a quorum says are committed.
+Such a victim also stalls each slot that it proposes. That is mended only for blocks without batches: see [what is open](#what-is-open).
 
 ## What building it changed
 
@@ -131,16 +131,10 @@ The voters are tested over commits that take 300 to 480 ms at random. That is a 
 | Timeouts double with each term that fails. | They also halve after each ten seconds that go well. | If one decision reset them, a network with slow disks would fail every other term. This is argued. |
 
 A reader that begins at a cut may decide later than one that has read everything, since a cut keeps only a stream's last acceptance. It never decides otherwise.
-A liar's entries stay in memory until a cut covers them, and an idle network makes no cuts. That needs a bound before a node runs this.
 
-## In a node: commit aaf86bc2
+## In a node
 
-That commit is in the history, but not in the tree, since it lacks what is listed below. It builds on 5d614737.
-It has entries in blocks, the log of cuts, the service `Order`, both libraries, `tail --ordered`, `roster begin-order`, the lab's `--ordered`, and the settlement example on PostgreSQL.
-
-Before its last merge, eleven engine tests passed: power losses, wiped disks, a change of voters, a damaged page, and a wiped member whose beginning is trimmed. So did the example, with each of its twelve processes killed once.
-
-Applied to 8150deb5, it ran `five-continents` on sixty real nodes: seed 2, 8 s of warm-up and 10 s scored, twice each in turn, on a quiet machine. All sites read equal orders, and there was no violation. No pause was measured.
+The first version ran `five-continents` on sixty real nodes: seed 2, 8 s of warm-up and 10 s scored, twice each in turn, on a quiet machine. That was commit aaf86bc2, applied to 8150deb5. All sites read equal orders.
 
 | | share | from saved to read at the last member: p50; p99, ms | target |
 | --- | --- | --- | --- |
@@ -148,85 +142,55 @@ Applied to 8150deb5, it ran `five-continents` on sixty real nodes: seed 2, 8 s o
 | saturated | 0.915 · 0.926 | 1,359 · 1,372; 1,564 · 1,569 | 1,800, for two points of share |
 | half load | | 970 · 950; 1,096 · 1,085 | 1,200 |
 
-The estimates above were 60 and 300 ms too low.
+The estimates above were 60 and 300 ms too low. **No pause has been measured on real nodes.**
 
-| the design said | there | why |
+| the design said | now | why |
 | --- | --- | --- |
 | A cut is heights. | Readers get counts of batches. | Blocks without batches may then be trimmed under a ledger's position, and a cut is a cursor for `Commit`. |
-| A block without batches names the last that has some. | It does not. | Nothing needs that until a floor may stand there. |
 | A weak quorum signs checkpoints. | It gives one digest for a recent page of cuts. Earlier pages are proven by the next. | No signature is needed between members. |
 | The first decided cut is number 0. | The roster names where each stream's order begins. | The rule would otherwise read streams that are trimmed. |
 | Echoes ride with the votes. | They are one-off messages. | It was quicker to build. Their cost is not measured. |
+| The rota goes by distance. | It goes by id. | No node knows others' distances. The estimate gives it 55 ms. The shipped scenarios list their central sites first. |
 
-**What it lacks:**
+Ledgers that read streams see nothing, since an entry is no batch. A reserved producer would leave gaps in every ledger's sequences, and return as an orphan. A second stream for each voter would double the votes and the starts.
 
-- **A voter that saves no batches is never trimmed,** since no floor stands after a block without batches. That touches `Checkpoint::is_sound`, `follows_batches`, `walk`, the marks of watermarks, a reader's check at a copy's beginning, the replay point, and a removal's `last_read`.
-- A feature level. Its blocks and its roster are new to 0.5.0, so it is the real change that a rolling upgrade can be tested with.
-- The fault simulator does not play it. Nothing is done about full disks, forked streams, a liar's entries in an idle network, or governors who move a stream's end.
-- The rota goes by id, and not by distance. Status says nothing of the order, and a waiting reader is not told why.
-- A client for a member's several nodes, and a command that sets a consumer's position.
+### A floor at a block without batches
 
-## The other hard parts
+A voter that saves nothing writes up to ten blocks a second, and no floor could stand at any. A floor must say which block holds the last batch, since a reader's position names that by its hash.
 
-| | |
+| option | why not |
 | --- | --- |
-| lost disks, orphans | A voter reads its last word from its own stream. Words are no batches, so no orphan brings one back, and it would do no harm. |
-| liars | One proposer in each turn of the rota is honest, and names all that it sees. Liars alone decide nothing, and the honest leave a term that omits a batch. **A liar can keep the delay just under the timeouts,** and costs a pause whenever a hostile opener lists it. |
-| a smaller quorum | More must accept: 30 of 60 under a majority. Nothing else changes. |
-| changes of voters | They are a change of term, of under a second. The old voters need only leave, and those whose streams have ended need do nothing. So the order goes on after a last resort, once the absent members' streams are closed. |
-| bulk data | Words and proposals skip the waiting room and the gate, but not their stream's earlier bytes. The measured commits include those queues. The fastest 21 decide, so only a proposer's large block matters. It passes its next slots in a block before that one, and proposes nothing until then. |
-| fairness in a cut | [The present turns](../docs/certificates.md#the-order), with the cut's number as the seed. They can be foreseen, and a proposer can put a block off to the next honest slot. Nothing stops a member from reacting to a batch that it has seen. |
-| newcomers | Every 128th cut has a **checkpoint**: its number, digest, slot, rota, tips, and each stream's three values there. That is all that the rule needs: a parent below it is invalid by the argument above, and rule 3 needs no proposal within it. A weak quorum signs it on request. |
-| trimming | The order is a consumer inside the node. A node releases, or erases a closed stream, only within a checkpoint that it has stored. |
-| forked streams | The order must read a forked stream's committed blocks, which subscriptions refuse. A node that has lost a committed block of its own history stops its whole order, with an alarm. |
+| Let such a voter save an empty batch now and then. | Ledgers would see it. |
+| Check a reader at the floor by the tip's mark alone. | A hostile origin finds two blocks with one mark in 2^32 tries. A removal's boundary needs the whole hash too. |
+| Put the hash into each such block, as the design said. | It costs 32 bytes, and a checkpoint has only the block's seal, which would not prove it. |
+| **Fold the hash into the digest of the numbers, which the seal has (chosen).** | It costs no byte in a block, and 32 in a checkpoint. |
+
+The mark alone is still used for as long as a copy's trim lags more than one floor behind.
+
+### What reading and the fault simulator found
+
+Three seeds in ten play the order, by dice of their own. No two ledgers read different cuts within the bound. What went wrong was progress, and what we found by reading:
+
+| | found by | now |
+| --- | --- | --- |
+| A reader took a cut's batches from the node's copy, committed or not. After the voters' cut, that could be an orphan. | reading | It reads only what has committed there. |
+| No digest covered the counts with which a fetched page begins, so a liar could make a node repeat batches. | reading | A cut's digest covers the counts before it. |
+| A page of 66 kB could take 500 MB to parse. | reading | One that goes on once it is full is refused. |
+| A liar could write entries before the order began, which the release before cannot parse. | reading | Such a block must name a roster that has the order. |
+| The order never began if its first blocks were trimmed while the governors signed. | reading | A node refuses that proposal, and holds its watermarks once it has taken one. |
+| When the governors moved a stream's end, nodes could count different entries. | reading | Only entries up to the least end that the stream has had count. |
+| A liar's entries were kept for ever in an idle network, and so were a closed stream's last blocks. | the design | Voters write a request for a cut, which counts like a batch. When they ask is their own affair, so it needs no agreement. |
+| Beside a forked voter, term after term stalled, with ever longer timeouts. | seed 369 | A voter that has not entered a term opens no next one, and its empty blocks are not named. We did not tell apart which of the two helped. |
+| Too few voters kept their cuts, and the order and all trimming stopped for good. | 3 of the first 80 seeds, and the audit | `roster resume-order` |
+
+**Resuming.** The roster carries a page with the last cut and one more, and begins a new generation, so that no earlier word counts. Numbers and digests go on, and so do the ledgers.
+Beginning again with new numbers would have needed no page, but every ledger would then need a snapshot. A node that has a later cut stops, and replaces nothing.
 
 ### What is open
 
-- **A full disk.** Room waits for trimming, trimming for the order, and the order for words that lie behind more data. Words must be allowed the reserve. Origins should refuse batches while their unordered bytes pass half their share of it, and a node that lags should take signed checkpoints and cuts from the voters. Model this before it is built.
-- **Batches that the governors give up,** by `floor` or `close --shorten`, may hold words, or lie within an accepted slot. The order must then wait. It needs a roster that names a checkpoint from which to begin again.
-- **A suspended member** that has missed batches needs a checkpoint and a snapshot, like a newcomer.
-
-## What changes in the formats
-
-Custody's rules for votes do not change. The formats do:
-
-| where | change |
-| --- | --- |
-| block | With 262,144 added to `origin`, a length and [extensions](../docs/wire-format.md#extensions) follow `epoch`, within the content's digest. Tag 2 is a word, and 4 a proposal. One that does not parse is ignored, and leaves its block valid. Bound them by 64 bytes and 8 for each member id. |
-| a block without batches | Tag 1 is the hash of the last block that has some, and every node checks it. |
-| trimming's checkpoints | One may follow such a block, whose tag 1 proves the mark. Today it may not, so a voter that saves no batches could never trim. |
-| outlines | `certificate.proto`, `clients/python/tallyrun/certificates.py` and `tests/vectors` learn the flag. An older verifier refuses such a proof, so clients upgrade before the order is turned on. |
-| votes | Entry 227, with a length, a term and a slot, is the echo, and 228 asks for one. An echo is repeated with heartbeats. Today an unknown entry spoils its whole frame. |
-| roster | `order`, off by default. It names its first generation. Where streams already have batches, the first decided cut is number 0, and ledgers begin after it. |
-| one-off messages | A request for a checkpoint, and one for its signature, with their answers. The digests' tags are `tallyrun cut v1` and `tallyrun order checkpoint v1`. |
-| disk | `order/` beside the replicas holds each cut's heights and the checkpoints. It can be fetched or computed again. A consumer's record gains a cut's number. |
-
-None of this needs a joint restart. No block has an entry until a roster turns the order on, and that takes [a feature level](the-last-joint-restart.md).
-
-**Ledgers see nothing,** since a word is no batch: it has no producer and takes no sequence. A reserved producer would leave gaps in every ledger's sequences, and return as an orphan. A second stream for each voter would double the votes and the starts.
-But today only an epoch block lacks batches, and code counts on such blocks being rare. `delivering/feed.cpp` and `stream_reader.cpp` walk back over them one by one, and must use tag 1. `walk.cpp`, `guess.cpp`, `starting/replay.cpp` and the stamps in `saving/saver.cpp` need a look. Proofs get up to ten more links a second.
-
-## The API
-
-```proto
-service Order {
-  rpc Read(ReadOrderRequest) returns (stream ReadOrderResponse);
-  rpc GetCheckpoint(GetCheckpointRequest) returns (CertifiedCheckpoint);  // the last at or below a number
-}
-message ReadOrderRequest { uint64 after = 1; bytes digest = 2; string consumer = 3; }
-message ReadOrderResponse { uint64 cut = 1; repeated Run runs = 2; bytes digest = 3; Waiting waiting = 4; }
-```
-
-A large cut takes several responses, and only its last has the digest. A ledger stores the number with the cut's effects, and resumes `after` it. If it also gives the digest, another history is `FAILED_PRECONDITION`.
-A trimmed cut is `OUT_OF_RANGE`. A damaged stream makes the call wait, since no batch may be skipped. `Commit` takes a cut's number in place of a cursor. The command is `tallyrun tail --ordered --after N`.
-
-## The work
-
-First agree on `src/ledger/order_entry.h`, which belongs to 1, and on `order.proto`, which belongs to 4.
-
-| | owns | done when |
-| --- | --- | --- |
-| 1. formats | `src/ledger`, `src/schema`, `src/store`, `src/quorum`, `src/custody`; `certificate.proto`, `certificates.py`, `tests/vectors` | Blocks with words are saved, committed, proven, mended and trimmed, and no reader sees them. Custody offers: add an entry, the committed entries, echoes, and a bound on releases. This lands first. |
-| 2. the rule | a new `src/order`, without I/O: `words`, `slots`, `rule`, `checkpoint`, `voter`; `model` | Random and hostile streams, fed in any order and from any checkpoint, give the cuts of a slow, obvious version. The model's bugs fail its tests. |
-| 3. in the node | `src/engine`, `src/node`, `sim`, `lab`, `scenarios` | The flow simulator confirms the estimates. The fault simulator and the lab's judge compare all digests, also beside a forking voter. |
-| 4. for ledgers | the rest of `proto` and `clients`; `src/api`, `src/cli`, `examples/settlement` | The example runs on PostgreSQL without etcd, and balances stay equal while nodes, ledgers and databases are killed. |
+- **Lost cuts need the governors,** though streams heal from one copy. Voters could write the digests of their pages into their streams, where one holder keeps a weak quorum's word. Trimming would then have to wait for those entries.
+- **A forked stream's last batches may be committed at only a few nodes.** They are then in no cut, and those nodes stall the terms in which they propose.
+- **Full disks.** Words wait behind data, and have no share of the reserve. A node trims up to its last stored cut, so the circle closes only if the order has stood still for a whole diskful. The record of the open page has its room set aside. No test closes that circle.
+- **A stream that the governors shorten** below a decided cut keeps that cut's readers waiting at the nodes that lack those batches. If it loses words that some node has counted, two orders are possible, as after any lost commit.
+- A liar can keep the delay just under the timeouts, and costs a pause whenever a hostile opener lists it.
+- A lightly loaded network stores up to 15 GB a day more at each node, by arithmetic.

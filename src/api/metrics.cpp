@@ -62,14 +62,11 @@ void add_node(Metrics& metrics, const v1::NodeStatus& status) {
               status.catching_up_on_size());
   metrics.add("stalled_streams", "Those of them that stand still.", status.stalled_on_size());
   metrics.add("not_committing_streams", "Streams whose commits stand still.", status.not_committing_size());
-  if (status.has_order()) {
-    const v1::OrderStatus& order = status.order();
-    metrics.add("order_cut", "The last cut of the one order.", order.cut());
-    metrics.add("order_unordered_batches", "Committed batches that are in no cut.",
-                order.unordered_batches());
-    metrics.add("order_behind_seconds", "So long some of those have waited.", order.behind_seconds());
-    metrics.add("order_waiting", "Whether the next cut is overdue.", !order.waiting().empty());
-  }
+  const v1::OrderStatus& order = status.order();
+  metrics.add("order_cut", "The last cut of the one order.", order.cut());
+  metrics.add("order_unordered_batches", "Committed batches that are in no cut.", order.unordered_batches());
+  metrics.add("order_behind_seconds", "So long some of those have waited.", order.behind_seconds());
+  metrics.add("order_waiting", "Whether the next cut is overdue.", !order.waiting().empty());
   metrics.add("uptime_seconds", "Time since the node started.", status.uptime_seconds());
   metrics.add("roster_version", "The roster in force.", status.roster_version());
   metrics.add("roster_conflict", "Whether a signed roster contradicts it.", status.roster_conflict());

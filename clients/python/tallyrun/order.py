@@ -25,7 +25,7 @@ def read_order(node: Node, after: int = 0, digest: bytes = b"",
     Store a cut's number and digest with its effects, and go on from those. Raises CursorError if the network has no
     order, the digest is of another history, or the next cut is trimmed.
 
-    Now and then a cut has no batches. `on_wait` is told why the node keeps the reader waiting, and "" once that is over.
+    Now and then a cut has no batches. `on_wait` is told why the node waits, and "" once that is over.
     """
     runs_yielded = 0  # of the next cut, which a new call sends again
     cursor: Cursor = {}
