@@ -181,6 +181,8 @@ Three seeds in ten play the order, by dice of their own. No two ledgers read dif
 | When the governors moved a stream's end, nodes could count different entries. | reading | Only entries up to the least end that the stream has had count. |
 | A liar's entries were kept for ever in an idle network, and so were a closed stream's last blocks. | the design | Voters write a request for a cut, which counts like a batch. When they ask is their own affair, so it needs no agreement. |
 | Beside a forked voter, term after term stalled, with ever longer timeouts. | seed 369 | A voter that has not entered a term opens no next one, and its empty blocks are not named. We did not tell apart which of the two helped. |
+| Two of three voters each took the other for a staller, and passed each other's terms. | seed 1462 | After two failures nobody is shunned as an opener. |
+| A copy waited for the order before it went on from the governors' floor, and the order for that copy. | seeds 717 and 1775 | The order holds back nothing that they have given up. |
 | Too few voters kept their cuts, and the order and all trimming stopped for good. | 3 of the first 80 seeds, and the audit | `roster resume-order` |
 
 **Resuming.** The roster carries a page with the last cut and one more, and begins a new generation, so that no earlier word counts. Numbers and digests go on, and so do the ledgers.

@@ -41,6 +41,7 @@ class Story {
     expect_rescues();
     audit();
     take_the_last_resort();
+    if (world_.order.stands_still()) world_.run_for(30s);  // governors take their time
     if (!world_.trace.failed() && world_.order.resume()) settle("progress after the order is resumed");
     if (dice_.chance(0.5) && can_all_trim()) expect_trimming("logs are trimmed");
     if (dice_.chance(0.3) && can_all_trim()) dice_.chance(0.7) ? endure_turns() : endure_lag();

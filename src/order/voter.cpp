@@ -121,9 +121,11 @@ Term Voter::next_term(const Sight& sight) const {
   const Term first{generation(), word_.term.generation == generation() ? word_.term.number + 1 : 1};
   for (Term term = first; term.number < first.number + configuration.voters.size(); ++term.number) {
     const MemberId opener = opener_of(term, configuration);
+    // Voters that blame each other would pass each other's terms for ever.
+    const bool is_shunned = failures_ < 2 && has(stallers_, opener);
     const bool takes_part = word_.term.generation < generation() || opener == self_ ||
                             rule_.stance_of(opener).entered >= std::min(word_.term, begun_);
-    if (has(sight.heard, opener) && !has(stallers_, opener) && takes_part) return term;
+    if (has(sight.heard, opener) && !is_shunned && takes_part) return term;
   }
   return first;
 }

@@ -117,6 +117,12 @@ std::string OrderOracle::lack_of_order() {
   for (const OrderedClient& client : world_.ordered_clients) {
     if (std::ranges::count(members, client.home()) == 0) continue;
     const custody::Status status = world_.machine(client.home()).status().custody;
+    if (world_.trace.limit(
+            is_resumed_ && status.order && status.order->waiting.starts_with("the governors have resumed"),
+            "the governors resumed an order that had gone on")) {
+      stands_still_ = true;
+      continue;
+    }
     for (const custody::StreamStatus& told : status.streams) {
       const std::optional<ledger::StreamEnd> end = end_under(*world_.registry.file(), told.origin);
       if (client.next(told.origin) >=

@@ -113,10 +113,13 @@ bool Trimmer::have_consumers_passed(MemberId origin, ledger::Sequence next) cons
   return consumers_.passed(origin) >= next || (must_jump && consumers_.are_beyond(origin, next));
 }
 
+// The order may never get past what the governors have given up, so it does not hold that back.
 bool Trimmer::may_erase(MemberId origin, const ledger::Tip& last) const {
+  const bool is_given_up = floors_.is_ordered(origin) && !floors_.is_to_be_erased(origin);
+  const std::uint64_t ordered = is_given_up ? UINT64_MAX : consumers_.ordered(origin);
   return last.offset <= context_.archive.extent(origin).begin.offset ||
          (have_consumers_passed(origin, last.next_sequence) &&
-          last.height <= std::min(ages_.height_past_retention(origin), consumers_.ordered(origin)));
+          last.height <= std::min(ages_.height_past_retention(origin), ordered));
 }
 
 // All between `intact` and `until` must be damage.
