@@ -169,7 +169,7 @@ The mark alone is still used for as long as a copy's trim lags more than one flo
 
 ### What reading and the fault simulator found
 
-Three seeds in ten play the order, by dice of their own. No two ledgers read different cuts within the bound. What went wrong was progress, and what we found by reading:
+Three in ten of the seeds 1 to 2,000 played the order, by dice of their own. Five of those 600 stalled, so more stalls are likely. Until sweeps find none, a seed plays it only with `--ordered`. No two ledgers read different cuts within the bound. What went wrong was progress, and what we found by reading:
 
 | | found by | now |
 | --- | --- | --- |

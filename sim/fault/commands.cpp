@@ -69,8 +69,7 @@ void add_options(CLI::App& app, int& exit_code) {
   app.add_option("--profile", options->profile,
                  "Draw every seed from this profile, instead of from all by lot")
       ->check(CLI::IsMember(profiles));
-  app.add_flag("--ordered", options->is_ordered,
-               "Play the one order in every seed, instead of in three of ten");
+  app.add_flag("--ordered", options->is_ordered, "Play the one order in every seed");
   app.add_option("-j,--jobs", options->campaign.processes, "Seeds to run at a time")
       ->check(CLI::PositiveNumber);
   app.add_option("--stop-after", options->campaign.failures_max, "Begin no more seeds after so many failures")

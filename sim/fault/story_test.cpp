@@ -66,5 +66,15 @@ TEST(World, FailsARunWhoseEventsNeverEnd) {
   EXPECT_TRUE(world.trace.verdict().failure.starts_with("a run ends"));
 }
 
+TEST(Story, PlaysTheOneOrder) {
+  std::size_t with_cuts = 0;
+  for (std::uint64_t seed = 1; seed <= 8; ++seed) {
+    const Verdict verdict = simulate(seed, Detail::kSilent, nullptr, /*is_ordered=*/true);
+    EXPECT_EQ(verdict.failure, "") << "seed " << seed;
+    with_cuts += verdict.tally.count("order: a cut");
+  }
+  EXPECT_GT(with_cuts, 4);  // in some, the governors never begin it
+}
+
 }  // namespace
 }  // namespace tallyrun::sim::fault
