@@ -151,7 +151,7 @@ Tests named `KnownIssue…`, and those said to fail, are expected to fail. Not e
 | B141 | fixed | [b141-hellos-keep-a-client-out](bug-b141-hellos-keep-a-client-out.md) | `Lobby.LetsASlowVisitorOutlastTheManyWhoFollowFromItsMachine` |
 | B142 | fixed | [b142-foreign-host](bug-b142-foreign-host.md) | `test_on_loopback_it_answers_to_no_name_that_a_stranger_could_point_there` |
 | B143 | fixed | [b143-cut-readers-exceed-memory](bug-b143-cut-readers-exceed-memory.md) | `Flood.OfCutReadersWithHugeCursorsIsRefusedInTheEnd`, `Cuts.AreResumedWithoutKeepingABlock` |
-| B144 | partly: "many producers" | [b144-rosters-outgrow-memory](bug-b144-rosters-outgrow-memory.md), [large-checkpoints](bug-large-checkpoints.md) | `LongChain.TakesMemoryOnlyForWhatHasChanged`, `KnownIssueOfManyProducers.…` |
+| B144 | partly: "many producers" | [b144-rosters-outgrow-memory](bug-b144-rosters-outgrow-memory.md), [large-checkpoints](bug-large-checkpoints.md) | `LongChain.TakesMemoryOnlyForWhatHasChanged`, `GapBudget.…` |
 | B145 | fixed | [b145-verify-took-a-gigabyte](bug-b145-verify-took-a-gigabyte.md) | `test_a_file_of_brackets_costs_no_more_than_one_of_spaces` |
 
 ## Steps that are gone
