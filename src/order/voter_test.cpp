@@ -121,7 +121,8 @@ class Network {
     now_ += kStep;
     Voter::Sight sight{.round_trip_max = kRoundTrip};
     for (std::size_t index = 0; index < streams_.size(); ++index) {
-      if (nodes_.contains(index) || now_ - died_at_[index] < missed_after) sight.heard.push_back(member_at(index));
+      if (nodes_.contains(index) || now_ - died_at_[index] < missed_after)
+        sight.heard.push_back(member_at(index));
     }
     for (; !echoes_.empty() && std::get<Instant>(echoes_.front()) <= now_; echoes_.pop_front()) {
       for (const auto& [index, node] : nodes_) {

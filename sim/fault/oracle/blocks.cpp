@@ -79,7 +79,9 @@ void Oracle::check_uptake(const Entry& entry) {
   if (origin.state != custody::State::kServing || std::max(origin.state_since, origin.settled_at) > since)
     return;
   const Entry* old = entry.parent;
-  const auto is_only_entry = [](const Entry& it) { return it.block.header.has_entry && it.block.batches.empty(); };
+  const auto is_only_entry = [](const Entry& it) {
+    return it.block.header.has_entry && it.block.batches.empty();
+  };
   while (old != nullptr && (old->sent_at > since || is_only_entry(*old))) old = old->parent;
   if (old == nullptr || old->trimmed) return;
   const auto stores = [&](const ledger::Member& member) {

@@ -123,7 +123,8 @@ void Saver::write() {
         for (auto& [batches, terms, proof, entry, runs_kept] : commit.drafts) {
           // A start takes no time from a clock that may not be set yet.
           if (!batches.empty()) author.stamp = author.stamp.next(remembered).next(time);
-          if (batches.empty() && !entry.empty()) terms.numbers = ledger::with_last_read(terms.numbers, last_read);
+          if (batches.empty() && !entry.empty())
+            terms.numbers = ledger::with_last_read(terms.numbers, last_read);
           tip =
               written.blocks
                   .emplace_back(ledger::seal_block(author, tip, batches, key, terms, proof, entry, runs_kept))
