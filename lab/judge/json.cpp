@@ -27,7 +27,8 @@ Json scores_of(const Report& report) {
                       {"all_nodes_cores", report.all_nodes_cores},
                       {"core_s_per_gb", report.core_s_per_gb},
                       {"disk_peak_mb", report.disk_peak_mb},
-                      {"site_disk_peak_mb", report.site_disk_peak_mb}});
+                      {"site_disk_peak_mb", report.site_disk_peak_mb},
+                      {"site_disk_last_mb", report.site_disk_last_mb}});
   json.update(keys_of(report.yardstick));
   json["lab_valid"] = report.lab_valid;
   json["storage"] = report.setup.storage;

@@ -49,7 +49,7 @@ struct Report : scoring::Scores {
   Violations violations;
   // NaN if nobody measured them.
   double wire_expansion = 0, peak_rss_mb = 0, node_cores = 0, all_nodes_cores = 0, core_s_per_gb = 0;
-  double disk_peak_mb = NAN, site_disk_peak_mb = NAN;
+  double disk_peak_mb = NAN, site_disk_peak_mb = NAN, site_disk_last_mb = NAN;
   Yardstick yardstick;
   bool lab_valid = true;
 

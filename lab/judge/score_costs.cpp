@@ -26,6 +26,9 @@ void score_disks(const History& history, Report& report) {
       report.site_disk_peak_mb = std::fmax(report.site_disk_peak_mb, own_mb);
       report.disk_peak_mb = std::fmax(report.disk_peak_mb, sums_mb[second] += own_mb);
     }
+    if (site.disk_bytes.empty()) continue;
+    report.site_disk_last_mb =
+        std::fmax(report.site_disk_last_mb, static_cast<double>(site.disk_bytes.back()) / 1e6);
   }
 }
 

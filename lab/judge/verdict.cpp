@@ -37,8 +37,10 @@ std::string verdict(const Report& report) {
       fmt::format("  costs     wire {:.3f}, plan churn {:.3f}, {:.0f} MB and {:.2f} cores a node at most\n",
                   report.wire_expansion, report.plan_churn, report.peak_rss_mb, report.node_cores);
   if (const Yardstick& machine = report.yardstick; !std::isnan(machine.idle_cores)) {
-    text += fmt::format("            {:.1f} core-seconds a GB; all disks held {:.0f} MB at most\n",
-                        report.core_s_per_gb, report.disk_peak_mb);
+    text += fmt::format(
+        "            {:.1f} core-seconds a GB; all disks held {:.0f} MB at most, and one {:.0f}, in the end "
+        "{:.0f}\n",
+        report.core_s_per_gb, report.disk_peak_mb, report.site_disk_peak_mb, report.site_disk_last_mb);
     text += fmt::format(
         "  cores     {:.1f} for the nodes, {:.1f} the lab, {:.1f} others, {:.1f} stolen, {:.1f} idle\n",
         report.all_nodes_cores, machine.lab_cores, machine.others_cores, machine.stolen_cores,
