@@ -94,6 +94,7 @@ before any code. To begin, read the first three.
 | [Failover to a second node](failover.md) | Who chooses between two nodes of one member? |
 | [Giving way to a standby](giving-way.md) | When should a live node lose its place, and when should a stopped one keep it? |
 | [Breaking failover, committed rosters and freezes](breaking-failover-and-freezes.md) | How did second sites lose committed batches? |
+| [Saving before the log is back](a-long-log.md) | Where may a wiped node begin? |
 | [Why a wiped node took a minute to start](slow-starts.md) | What does a start wait for? |
 | [The figures of 0.5.0](figures-of-0.5.0.md) | Why were the gains together a loss? |
 | [One order of all streams](one-order.md) | How can sixty ledgers agree on cuts within 1.2 s? |

@@ -45,6 +45,6 @@ We ran that seed again where no CPU was stolen, but only its first 39 scored sec
 
 ## What is left
 
-- A wiped node fetches its whole log before it saves. While a member is away the floor stands still, so that is all it has saved since. Beginning at a certified checkpoint would bound that, and is not built.
+- A wiped node fetched its whole log before it saved. [It now begins near the end](a-long-log.md).
 - On a host that is short of CPU, a node's own log is requested first, but not verified first.
 - Orphans return at one window of about 70 kB in a round trip. No start waits for them.

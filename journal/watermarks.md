@@ -162,7 +162,7 @@ Two excuses grew. Beside a liar, a reinstated member may refuse a hold too early
 **Catching up on spare capacity.** A returning member can fetch from any neighbour that has room, and not from four. Nobody copies a backlog to a stand-in, or compacts around a kept stream.
 It may also take its time, since its watermark frees the others' disks step by step. The sharing of links is a separate change.
 
-**A recovery that does not grow with history.** This is not built. `CHECKPOINT` serves any height. A checkpoint is certified if a weak quorum's floors name its tip, the node's own do, or an ordinary certificate does; its seal proves the rest.
+**A recovery that does not grow with history.** [Something simpler was built](a-long-log.md), for the node's own stream only. The design was this. `CHECKPOINT` serves any height. A checkpoint is certified if a weak quorum's floors name its tip, the node's own do, or an ordinary certificate does; its seal proves the rest.
 So a wiped node takes two. It verifies, votes and saves from one near the end. It serves its ledger from one at or below its cursor, and fills the stretch between forwards, and then what is left down to the floor.
 Beginning near the end skips nothing, since the node's watermark passes only what it has without a gap, and its old one still holds the rest at every other member.
 That needs a copy of two stretches whose first one grows, which would also end *a long log*, *short copy* and *short majority*. It needs no further change of the wire.

@@ -44,6 +44,8 @@ engine::Settings draw_settings(Dice& dice, const Load& load, Duration& retention
   settings.store.check_at_open_bytes = dice.size(1, 1 << 30);
   // Not drawn, so that a seed keeps the rest of its setup.
   settings.store.roots_max = std::size_t{1} << settings.store.segment_bytes % 6;
+  settings.custody.foothold_blocks = 1 + settings.store.cache_bytes % 4;
+  settings.custody.shortcut_bytes_min = settings.store.cache_bytes % 5 == 0 ? UINT64_MAX : 1;
   return settings;
 }
 

@@ -190,6 +190,7 @@ class Story {
     world_.run_for(dice_.spread(100ms, 8s));
     world_.machine(first).release();
     expect_trimming("logs are trimmed though somebody is always away", missed_before);
+    settle("progress while the second is still away");
     world_.machine(second).release();
     settle("progress after absences in turn");
   }

@@ -81,6 +81,14 @@ TEST(Message, OfARecallSurvivesEncodingAndFitsAtItsLargest) {
   EXPECT_LE(encode(reply).size(), streams::kMessageBytesMax);
 }
 
+TEST(Message, OfFootholdsSurvivesEncodingUpToItsLimit) {
+  FootholdReply reply{.begin = 1, .tips = {FootholdReply::kTipsMax, ledger::Tip{2, 3, 4, {5}, 6}}};
+  expect_round_trip_and_no_prefix(FootholdQuery{.origin = kOrigin});
+  expect_round_trip_and_no_prefix(reply);
+  reply.tips.emplace_back();
+  EXPECT_FALSE(parse_message(encode(reply)).ok());
+}
+
 TEST(Message, OfCatchingUpSurvivesEncoding) {
   const quorum::Prepare prepare{.member = kOrigin, .epoch = 2, .nonce = 3, .signature = {4}};
   const quorum::Question question{.prepare = prepare,

@@ -93,6 +93,7 @@ void Coordinator::follow_end(const ledger::Member& member, Instant now) {
 void Coordinator::advance(Instant now) {
   if (now >= tick_at_) tick(now);
   parts_.succession.poll(now);
+  parts_.standings.catch_up().set_log_incomplete(parts_.shortcut.is_underway());
   parts_.standings.poll(now);
   parts_.startup.poll(now);
   service_.poll(now);
@@ -145,7 +146,8 @@ void Coordinator::tick(Instant now) {
                             parts_.multicast.heartbeat_period_vouched(now),
                             parts_.multicast.round_trip_vouched(now)};
   tick_at_ = now + context_.periods.heartbeat;
-  parts_.archive->set_log_missing(log_missing());
+  parts_.shortcut.tick();
+  parts_.archive->set_log_missing(log_missing() + parts_.shortcut.bytes_missing());
   parts_.replicator.tick(now);
   parts_.states.tick(now);
   parts_.commits.tick(now);

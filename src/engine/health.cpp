@@ -11,7 +11,9 @@ void Health::tick(Instant now) {
   std::map<MemberId, std::uint64_t> damaged_before = std::exchange(damaged_, {});
   for (const auto& [origin, range] : parts_.archive->unreadable()) {
     // It has taken back a trim, and fetches that only for the sake of others.
-    if (range.end <= parts_.archive->extent(origin).untrimmed && !parts_.states.lacks_base(origin)) continue;
+    if (range.end <= parts_.archive->extent(origin).untrimmed && !parts_.states.lacks_base(origin) &&
+        origin != context_.self)
+      continue;
     const ledger::StreamEnd* closed = context_.end_of(origin);
     // What no other voter has had is not committed, so no ledger waits for it.
     const std::optional<ledger::Tip> end =
@@ -87,6 +89,7 @@ std::string Health::why_readers_wait(Instant now) const {
 std::vector<MemberId> Health::streams_behind() const {
   std::vector<MemberId> origins = context_.origins;
   std::erase_if(origins, [&](MemberId origin) { return !is_behind(origin); });
+  if (parts_.shortcut.is_underway()) origins.push_back(context_.self);
   return origins;
 }
 

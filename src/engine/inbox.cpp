@@ -111,6 +111,8 @@ void Inbox::route(MemberId peer, const Message& message, Instant now) {
       [&](const Echo& echo) { parts_.orderer.on_echo(peer, echo); },
       [&](const CutQuery& query) { parts_.orderer.fetcher().on_query(peer, query); },
       [&](const CutReply& reply) { parts_.orderer.fetcher().on_reply(peer, reply, now); },
+      [&](const FootholdQuery&) { parts_.footholds.on_query(peer); },
+      [&](const FootholdReply& reply) { parts_.shortcut.on_reply(peer, reply); },
       [&](const OrphanOffer& offer) { parts_.rescuer.on_offer(peer, offer, now); },
       [&](const OrphanVerdict& verdict) { parts_.orphan_holder.on_verdict(peer, verdict); }};
   std::visit(handlers, message);
@@ -148,6 +150,7 @@ void Inbox::serve(MemberId peer, const FragmentRequest& request, Instant now) {
     case Kind::kMotion:
       return parts_.succession.on_fragment_request(peer, request);
     case Kind::kCheckpoint:
+      if (parts_.footholds.serve(peer, request)) return;
       return parts_.floor_taker.on_request(peer, request, now);
     case Kind::kOrphans:
       return parts_.orphan_holder.on_request(peer, request);
@@ -166,6 +169,7 @@ void Inbox::on_fetched(MemberId peer, Subject subject, ByteView document, Instan
     case Kind::kMotion:
       return parts_.succession.on_fetched(peer, document);
     case Kind::kCheckpoint:
+      if (subject.origin == parts_.context.self) parts_.shortcut.on_fetched(document);
       return parts_.floor_taker.on_fetched(subject.origin, document, now);
     case Kind::kOrphans:
       return parts_.rescuer.on_fetched(peer, Slice::copy_of(document), now);

@@ -54,7 +54,14 @@ void Parts::on_stored(const custody::Stored& stored) {
   commits.on_stored(stored.blocks);
 }
 
+ledger::Checkpoint Parts::base_of(MemberId origin) const {
+  const ledger::Checkpoint &floor = floors.stored(origin), *foothold = shortcut.taken();
+  return origin == context.self && foothold != nullptr && foothold->tip.height > floor.tip.height ? *foothold
+                                                                                                  : floor;
+}
+
 void Parts::on_block(MemberId origin, const ledger::Tip& tip) {
+  footholds.on_block(origin, tip);
   if (checkpoints.on_block(origin, tip)) checkpoints.note(states.checkpoint_at(origin, tip).value());
 }
 

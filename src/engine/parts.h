@@ -19,6 +19,7 @@
 #include "custody/orphans/holder.h"
 #include "custody/saving/drafter.h"
 #include "custody/saving/replay_point.h"
+#include "custody/starting/footholds.h"
 #include "custody/starting/standings.h"
 #include "custody/starting/startup.h"
 #include "custody/talking/rosters.h"
@@ -83,7 +84,7 @@ struct Parts {
 
   custody::Feed feed{*archive};
   custody::Syncer syncer{context, feed, events.on_offered};
-  custody::StreamStates states{context, [this](MemberId origin) { return floors.stored(origin); },
+  custody::StreamStates states{context, std::bind_front(&Parts::base_of, this),
                                std::bind_front(&custody::Replicator::wake, &replicator),
                                std::bind_front(&Parts::on_block, this)};
   custody::Lineages lineages{context, std::bind_front(&custody::Replicator::take_checked, &replicator)};
@@ -184,19 +185,15 @@ struct Parts {
                            sweeper,    commits};
   custody::RemoteDamage remote_damage{context, outbox, random, replicator, floors, feed};
   custody::Census census{context, outbox, last_notes};
-  custody::Startup startup{context,
-                           outbox,
-                           keeper,
-                           last_notes,
-                           standings,
-                           commits,
-                           saver,
-                           replicator,
-                           floors,
-                           fork_detector,
-                           sweeper,
-                           retries,
-                           std::bind_front(&Parts::on_settling, this)};
+  custody::Footholds footholds{context, outbox, downloads, states, commits};
+  custody::Shortcut shortcut{context, outbox, random, keeper, agreement, downloads, floors, feed, replicator};
+  custody::Startup startup{context,   outbox,
+                           keeper,    last_notes,
+                           standings, commits,
+                           saver,     replicator,
+                           floors,    fork_detector,
+                           sweeper,   retries,
+                           shortcut,  std::bind_front(&Parts::on_settling, this)};
   custody::Handover handover{context, outbox, keeper, last_notes, spread, commits, orphan_holder};
   custody::Shortfalls shortfalls{context, outbox, replicator, copies, feed};
   custody::Orderer orderer{context, outbox, random, downloads, saver, commits, rosters, cuts};
@@ -209,6 +206,8 @@ struct Parts {
   void on_saved(const custody::Stored& stored);
   void on_stored(const custody::Stored& stored);
   void examine(const ledger::Seal& seal) { fork_detector.examine(seal); }
+  // The latest checkpoint that is stored apart from the copy, and known to lie on it.
+  ledger::Checkpoint base_of(MemberId origin) const;
   void on_block(MemberId origin, const ledger::Tip& tip);
   void on_settling(custody::Startup::Disk disk, Instant now);
 };

@@ -42,7 +42,7 @@ custody::StreamStatus stream_status(const Parts& parts, const Service& service, 
       .own_floor = parts.lists.last_floors_of(parts.context.self).of(origin).tip.height,
       .synced = extent.durable.offset,
       .lagging = parts.floor_tally.reached(origin).height > std::max(watermark, parts.floors.height(origin)),
-      .current = parts.standings.catch_up().standing(origin) == quorum::Standing::kCurrent,
+      .current = parts.standings.catch_up().has_caught_up(origin),
       .floor_unproven = parts.floor_taker.awaits_proof(origin),
       .forked = parts.keeper.has_forked(origin) || parts.commits.is_halted(origin),
       .frozen = parts.context.withdrawals.of(origin).frozen_by.has_value(),
@@ -130,8 +130,7 @@ std::string explain(const Parts& parts, const Service& service, const Notes& not
     case State::kServing:
       return explain_health(parts, status, now);
     case State::kStarting:
-      if (std::ranges::count(parts.archive->damage(), parts.context.self, &store::Damage::origin) > 0)
-        return parts.startup.hindrance(now).text;
+      if (parts.startup.is_log_damaged()) return parts.startup.hindrance(now).text;
       return service.lacks_own_roster()
                  ? fmt::format("waiting for roster {}, which this member's stream names",
                                parts.saver.roster_version())
@@ -141,7 +140,7 @@ std::string explain(const Parts& parts, const Service& service, const Notes& not
              "not answer: " +
              parts.context.names_of(parts.standings.catch_up().silent_voters(now));
     case State::kNotReplicated:
-      if (std::ranges::count(parts.archive->damage(), parts.context.self, &store::Damage::origin) > 0) {
+      if (parts.startup.is_log_damaged()) {
         return "its log is damaged, and too few members still store its stream; if none has the damaged "
                "part, move "
                "the origin log aside, restart, and give the old log to `tallyrun resubmit`";
@@ -227,8 +226,9 @@ custody::Status status_of(const Parts& parts, const Service& service, const Note
                                  return parts.replicator.cannot_store(origin);
                                });
   std::map<MemberId, std::uint64_t> damaged_bytes;
-  for (const store::Damage& damage : parts.archive->unreadable())
-    damaged_bytes[damage.origin] += damage.range.size();
+  for (const store::Damage& damage : parts.archive->unreadable()) {
+    if (!parts.shortcut.is_filling(damage)) damaged_bytes[damage.origin] += damage.range.size();
+  }
   for (const MemberId origin : origins) {
     status.streams.push_back(stream_status(parts, service, notes, origin, now));
     status.streams.back().may_jump = health.may_jump(origin, now);

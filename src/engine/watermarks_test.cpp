@@ -432,20 +432,6 @@ TEST_F(Watermarks, LeaveABatchCertifiableForAsLongAsAConsumerNeedsIt) {
   EXPECT_EQ(answer, absl::OkStatus());
 }
 
-using KnownIssueOfALongLog = Watermarks;
-
-TEST_F(KnownIssueOfALongLog, KeepsAWipedNodeFromSavingUntilItHasFetchedAllOfIt) {
-  network.kill(kLast);
-  save(10, 100'000);
-  ASSERT_EQ(holders_of(10), but_the_last);
-  network.wipe(0);
-  network.trickle(25'000);
-  network.start(0);
-  network.run(30s);
-  EXPECTED_TO_FAIL(EXPECT_EQ(network.state(0), custody::State::kServing));
-  EXPECT_TRUE(network.run_until_serving(0));
-}
-
 TEST_F(Watermarks, KeepABacklogAtTheOnlyNeighbourOfAMemberThatIsThreeHopsAway) {
   network.isolate({kLast});
   save(3);

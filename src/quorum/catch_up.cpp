@@ -247,9 +247,17 @@ void CatchUp::set_standing(MemberId origin, Standing standing) {
 // One that has forgotten nothing need not hold all of the stream first: the room for that may depend on its
 // votes.
 bool CatchUp::may_vote(MemberId origin) const {
+  if (lacks_blocks(origin)) return false;
   return standing(origin) == Standing::kCurrent ||
          (standing(origin) == Standing::kIntact && trusts_disk_ && has_heard_enough_ &&
           !handover_.is_underway() && !has_other_address(self_));
+}
+
+void CatchUp::set_log_incomplete(bool is_incomplete) {
+  if (std::exchange(is_log_incomplete_, is_incomplete) == is_incomplete) return;
+  voting_.set_current_until(self_, 0);
+  voting_.set_current(self_, may_vote(self_));
+  to_judge_.insert(self_);
 }
 
 void CatchUp::set_heard_enough(bool has_heard_enough) {
@@ -553,7 +561,8 @@ void CatchUp::judge(MemberId origin) {
   if (verdict == Tally::Verdict::kQuorum || (verdict == Tally::Verdict::kEveryVoter && !may_be_unknown()))
     set_standing(origin, Standing::kCurrent);
   if (stream.standing == Standing::kUnproven && own_seat() && !handover_.is_underway() &&
-      voting_.committed(origin).height < stream.judged_at && !host_.is_abandoned(origin))
+      !lacks_blocks(origin) && voting_.committed(origin).height < stream.judged_at &&
+      !host_.is_abandoned(origin))
     judge_beginning(origin, tally->second);
   if (stream.standing == Standing::kCurrent && (stream.is_handed_over || !takes_over())) {
     tallies_.erase(tally);
@@ -575,7 +584,7 @@ void CatchUp::judge_beginning(MemberId origin, Tally tally) {
 
 // No forked stream may hold a handover up. The node ceases to vote on it instead.
 void CatchUp::get_ready() {
-  if (is_ready_ || !takes_over()) return;
+  if (is_ready_ || !takes_over() || is_log_incomplete_) return;
   std::vector<MemberId> left_out;
   for (const auto& [origin, tally] : tallies_) {
     if (streams_[index_of(origin)].is_handed_over) continue;

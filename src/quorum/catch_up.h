@@ -104,16 +104,21 @@ class CatchUp {
   std::vector<MemberId> unheard() const;
   // For an epoch block after that one. Nothing until it is current there, and a quorum's promises allow it.
   std::optional<EpochProof> prove_epoch(const Rank& parent) const;
+  // Its log has a hole of committed blocks. It may lead its stream, but does not stand for those blocks: it
+  // neither votes there nor takes over from other voters.
+  void set_log_incomplete(bool is_incomplete);
   // It needs no more promises.
   void on_epoch_opened() { opened_ = epoch(); }
   // Its own, as a voter.
   Promise promise(const Prepare& prepare) const;
 
   Standing standing(MemberId origin) const { return streams_.at(index_of(origin)).standing; }
-  // It is current and, if it is taking over from other voters, has all that they have committed.
-  bool has_taken_over(MemberId origin) const {
-    return standing(origin) == Standing::kCurrent && !tallies_.contains(origin);
+  // It is current, and has all the blocks.
+  bool has_caught_up(MemberId origin) const {
+    return standing(origin) == Standing::kCurrent && !lacks_blocks(origin);
   }
+  // It is current and, if it is taking over from other voters, has all that they have committed.
+  bool has_taken_over(MemberId origin) const { return has_caught_up(origin) && !tallies_.contains(origin); }
   // Enough voters have answered for it to be current on a stream, if it held all that they name. Those
   // `voters` count as if they had, and had vouched for nothing.
   bool has_heard_enough_with(const std::set<MemberId>& voters) const;
@@ -149,6 +154,7 @@ class CatchUp {
 
   std::optional<Seat> own_seat() const { return voting_.configuration().seat_of(self_); }
   bool takes_over() const;
+  bool lacks_blocks(MemberId origin) const { return origin == self_ && is_log_incomplete_; }
   bool has_other_address(MemberId member) const { return with_other_addresses_.contains(member); }
   Standing best_standing() const;
   Tally::Doubt doubt_about(MemberId voter, Standing standing) const;
@@ -205,7 +211,7 @@ class CatchUp {
   Ready ready_;
   std::uint64_t changes_ = 0, needed_ = 0, stored_ = 0, starts_seen_ = 0;
   Height synced_seen_ = 0;
-  bool resumes_recovery_ = false;
+  bool resumes_recovery_ = false, is_log_incomplete_ = false;
   bool is_announced_ = false, is_ready_ = false, trusts_disk_ = false, has_forgotten_start_ = false;
 };
 

@@ -161,6 +161,11 @@ void Archive::untrim(MemberId origin, const ledger::Tip& tip) {
   parts_->log(origin).catalog.untrim(origin, tip);
 }
 
+absl::Status Archive::skip(const ledger::Tip& tip) {
+  parts_->origin.catalog.skip(parts_->origin.options().owner.member, tip);
+  return sync(Store::kOrigin);
+}
+
 void Archive::omit(MemberId origin, const Omission& omission) {
   parts_->log(origin).catalog.omit(origin, omission);
 }

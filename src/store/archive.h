@@ -96,6 +96,9 @@ class Archive {
   // Takes a trim back: the stream begins at that earlier tip again, and what it lacks from there on is
   // damage. The next sync makes it durable.
   void untrim(MemberId origin, const ledger::Tip& tip);
+  // The node's own stream goes on from `tip`, if it has no block. All between its beginning and there is then
+  // damage. Syncs its store.
+  absl::Status skip(const ledger::Tip& tip);
   // The stream does without these blocks, of which it has none, and goes on from their end if it was shorter.
   // It can have one such place. The next sync makes the end durable, but opening takes the place for damage.
   void omit(MemberId origin, const Omission& omission);

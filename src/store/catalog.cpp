@@ -398,6 +398,16 @@ void Catalog::untrim(MemberId origin, const ledger::Tip& tip) {
   changed_ = may_have_gaps_ = true;
 }
 
+void Catalog::skip(MemberId origin, const ledger::Tip& tip) {
+  const std::lock_guard guard{mutex_};
+  Extent& extent = streams_[origin].extent;
+  if (extent.begin != extent.end || !tip.may_follow(extent.end)) return;
+  extent.end = tip;
+  extent.untrimmed = tip.offset;
+  moved_.insert(origin);
+  changed_ = needs_all_copies_ = may_have_gaps_ = true;
+}
+
 void Catalog::omit(MemberId origin, const Omission& omission) {
   const std::lock_guard guard{mutex_};
   Extent& extent = streams_[origin].extent;

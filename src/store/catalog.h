@@ -131,6 +131,7 @@ class Catalog {
 
   void trim(MemberId origin, const ledger::Tip& tip);
   void untrim(MemberId origin, const ledger::Tip& tip);
+  void skip(MemberId origin, const ledger::Tip& tip);
   void omit(MemberId origin, const Omission& omission);
   // A durable segment of copies, which take their blocks' places. False if a cut has come since `history`.
   bool adopt(SizedSegment copies, const Table& table, std::uint64_t history);

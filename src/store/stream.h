@@ -36,7 +36,7 @@ struct Extent {
   ledger::Tip begin;     // all before is trimmed
   ledger::Tip durable;   // all before survives a power loss
   ledger::Tip end;       // where the next block goes
-  Offset untrimmed = 0;  // since it was opened, the store has taken back trims up to here
+  Offset untrimmed = 0;  // since it was opened, the store has taken back trims, or skipped, up to here
   std::optional<Omission> omitted;
 
   // Nothing after this is trimmed or omitted.

@@ -47,6 +47,7 @@ void Oracle::on_notice(MemberId member, const custody::Notice& notice) {
         {origin.id(), number_after("batches ", text), number_after(" to ", text), world_.timeline.now()});
   }
   record(member).is_recovering |= notice.text.starts_with("the disk is empty, old or damaged");
+  if (notice.text.starts_with("the log goes on from")) world_.trace.count("repair: a shortcut to a foothold");
   if (notice.topic == "start") on_settled(member);
   record(member).has_complained |= notice.severity == custody::Notice::Severity::kError;
 }

@@ -325,6 +325,11 @@ void Replicator::set_log_aside(const ledger::Tip& tip, Instant now) {
   interrupt(context_.self, Verdict::kSeek, now);
 }
 
+void Replicator::skip(const ledger::Tip& tip, Instant now) {
+  at(context_.self).jump = Jump{.to = tip, .leaves_hole = true};
+  interrupt(context_.self, Verdict::kSeek, now);
+}
+
 void Replicator::truncate(MemberId origin, const ledger::Tip& tip, Instant now) {
   at(origin).jump = Jump{.to = tip, .orphans_above = tip.height};
   at(origin).failures = at(origin).pauses = 0;
@@ -374,6 +379,7 @@ void Replicator::write_jump(MemberId origin, const Jump& jump) {
       jump.is_cut ? Executor::kReplicaUpkeep : executor_of(origin),  // where damage is mended
       [&archive = context_.archive, &orphans = orphans_, origin, own = origin == context_.self, jump] {
         if (jump.keeps_files) return archive.set_aside(jump.to);
+        if (jump.leaves_hole) return archive.skip(jump.to);
         if (jump.orphans_above) {
           if (absl::Status kept = orphans.keep(origin, *jump.orphans_above); !kept.ok()) return kept;
           if (jump.orphans_above == jump.to.height) return archive.cut(origin, jump.to);

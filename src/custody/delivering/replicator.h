@@ -54,6 +54,8 @@ class Replicator {
                     Instant now);
   // Like `jump` for the node's own stream, whose segments are kept for `resubmit`, with an alarm.
   void set_log_aside(const ledger::Tip& tip, Instant now);
+  // The node's own log goes on from `tip`, if it is still empty. What lies before that is then a hole.
+  void skip(const ledger::Tip& tip, Instant now);
   // Drops the blocks after `tip`, which are orphans. Only Commits may ask for that.
   void truncate(MemberId origin, const ledger::Tip& tip, Instant now);
   // Gives up what a replica has past `tip`, if all of that is still damaged when its turn comes.
@@ -88,7 +90,7 @@ class Replicator {
   enum class Verdict { kNone, kReject, kSeek, kPause };
   struct Jump {
     ledger::Tip to;
-    bool is_cut = false, keeps_files = false;
+    bool is_cut = false, keeps_files = false, leaves_hole = false;
     std::optional<std::uint64_t> orphans_above;
     std::optional<ledger::Tip> keeps_until;
   };

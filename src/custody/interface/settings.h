@@ -16,6 +16,11 @@ struct Settings {
   std::size_t payload_bytes_max = 16 << 20;
   // A start reads at least this much of the log, if it is retained, to answer retries with their receipts.
   std::uint64_t replay_bytes = 256 << 20;
+  // But on an empty disk it needs only the last one to two times so many blocks, which are a few seconds or
+  // more. It must be the same at all members.
+  std::uint64_t foothold_blocks = 128;
+  // A shorter history is fetched whole, in about the time that skipping it would take.
+  std::uint64_t shortcut_bytes_min = 2 << 20;
   // Of each origin's orphans, on the disk: the uncommitted second of a stream of 2 Gbit/s.
   std::uint64_t orphan_bytes = 256 << 20;
   // No named consumer of this node holds a batch for longer beyond the retention, but for the exempt ones.

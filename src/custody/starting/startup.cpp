@@ -94,7 +94,10 @@ void Startup::catch_up(Instant now) {
   if (in_touch_since_ == kNever && count_heard(context_.other_voters) >= context_.quorum_peers)
     in_touch_since_ = now;
   const bool is_halted = memory_.keeper().has_forked(context_.self) || commits_.is_halted(context_.self);
-  if (!is_halted && does_anybody_hold_more()) replicator_.set_open(context_.self, true, now);
+  if (!is_halted && does_anybody_hold_more()) {
+    if (!shortcut_.lets_fetch(now)) return;
+    replicator_.set_open(context_.self, true, now);
+  }
   if (!replicator_.idle(context_.self)) return;
   if (!stands_on_floor()) {
     // After a fork it may never, and a log that is whole can answer retries without one.
@@ -155,6 +158,11 @@ bool Startup::has_no_past() const {
 // Its floor must be stored, and lie on its log.
 bool Startup::stands_on_floor() {
   const ledger::Tip& tip = floor().tip;
+  // It lies in the hole, or at its beginning. Both are committed, so they are of one history.
+  if (const ledger::Checkpoint* foothold = shortcut_.taken();
+      foothold != nullptr && foothold->tip.may_follow(tip) && !floors_.is_ordered(context_.self))
+    return floors_.stored(context_.self).tip == tip &&
+           tip.height >= context_.archive.extent(context_.self).begin.height;
   if (confirmed_floor_ != Landmark::at(tip) && !std::exchange(is_confirming_, true)) {
     context_.run(
         Executor::kOriginLog,
@@ -172,7 +180,16 @@ bool Startup::stands_on_floor() {
 // A disk that is trusted may know of a later point than the floor.
 const ledger::Checkpoint& Startup::replay_from() const {
   const ledger::Checkpoint& waypoint = memory_.keeper().latest().waypoints.replay_from;
-  return !recovering() && waypoint.tip.offset > floor().tip.offset ? waypoint : floor();
+  const ledger::Checkpoint* foothold = shortcut_.taken();
+  const ledger::Checkpoint& base =
+      foothold != nullptr && foothold->tip.may_follow(floor().tip) ? *foothold : floor();
+  return !recovering() && waypoint.tip.offset > base.tip.offset ? waypoint : base;
+}
+
+bool Startup::is_log_among(const std::vector<store::Damage>& holes) const {
+  return std::ranges::any_of(holes, [&](const store::Damage& it) {
+    return it.origin == context_.self && !shortcut_.is_filling(it);
+  });
 }
 
 void Startup::settle(const quorum::EpochProof& proof, Instant now) {
@@ -190,12 +207,12 @@ void Startup::settle(const quorum::EpochProof& proof, Instant now) {
 }
 
 Hindrance Startup::hindrance(Instant now) const {
-  if (std::ranges::count(context_.archive.damage(), context_.self, &store::Damage::origin) > 0) {
+  if (is_log_damaged()) {
     return {
         "fetching damaged parts of its log; if no member has them, move the origin log aside, restart, and "
         "give the old log to `tallyrun resubmit`, which saves all but the damaged batches again"};
   }
-  if (std::ranges::count(context_.archive.unreadable(), context_.self, &store::Damage::origin) > 0)
+  if (is_log_among(context_.archive.unreadable()))
     return {
         "its disk refuses to read parts of its log, which may be intact; it keeps trying, and asks its "
         "peers"};

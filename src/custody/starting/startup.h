@@ -12,6 +12,7 @@
 #include "custody/checking/sweeper.h"
 #include "custody/saving/saver.h"
 #include "custody/starting/replay.h"
+#include "custody/starting/shortcut.h"
 #include "custody/starting/standings.h"
 
 namespace tallyrun::custody {
@@ -31,7 +32,7 @@ class Startup {
   Startup(const Context& context, Outbox& outbox, Kept<&Memory::own> memory, const LastNotes& notes,
           Standings& standings, const Commits& commits, Saver& saver, Replicator& replicator,
           const Floors& floors, ForkDetector& fork_detector, const Sweeper& sweeper, RetryState& retries,
-          OnSettled on_settled)
+          Shortcut& shortcut, OnSettled on_settled)
       : context_{context},
         outbox_{outbox},
         memory_{memory},
@@ -43,6 +44,7 @@ class Startup {
         floors_{floors},
         fork_detector_{fork_detector},
         sweeper_{sweeper},
+        shortcut_{shortcut},
         on_settled_{std::move(on_settled)},
         replay_{context, retries} {}
 
@@ -66,6 +68,7 @@ class Startup {
   quorum::Epoch epoch() const { return epoch_; }
   bool settled() const { return is_settled_; }
   bool is_open() const { return is_settled_ && commits_.point(context_.self).height >= opens_at_; }
+  bool is_log_damaged() const { return is_log_among(context_.archive.damage()); }
   Hindrance hindrance(Instant now) const;
 
  private:
@@ -84,6 +87,7 @@ class Startup {
   }
   bool has_no_past() const;
   bool stands_on_floor();
+  bool is_log_among(const std::vector<store::Damage>& holes) const;
   const ledger::Checkpoint& replay_from() const;
   void settle(const quorum::EpochProof& proof, Instant now);
 
@@ -98,6 +102,7 @@ class Startup {
   const Floors& floors_;
   ForkDetector& fork_detector_;
   const Sweeper& sweeper_;
+  Shortcut& shortcut_;
   const OnSettled on_settled_;
   Replay replay_;
 

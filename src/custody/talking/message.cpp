@@ -18,6 +18,8 @@ absl::StatusOr<Message> parse_message(ByteView bytes) {
   if (query && query->origins.size() > KeepingQuery::kStreamsMax) return malformed();
   const auto* keeping = std::get_if<Keeping>(&message);
   if (keeping && keeping->words.size() > KeepingQuery::kStreamsMax) return malformed();
+  const auto* footholds = std::get_if<FootholdReply>(&message);
+  if (footholds && footholds->tips.size() > FootholdReply::kTipsMax) return malformed();
   return message;
 }
 

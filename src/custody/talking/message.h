@@ -196,15 +196,32 @@ struct CutReply {
   bool operator==(const CutReply&) const = default;
 };
 
+// From an origin with an empty log: "At which recent checkpoints of my stream could I go on?"
+struct FootholdQuery {
+  MemberId origin{};
+
+  bool operator==(const FootholdQuery&) const = default;
+};
+
+struct FootholdReply {
+  static constexpr std::size_t kTipsMax = 4;
+
+  std::uint64_t begin = 0;        // the height at which the sender's copy does
+  std::vector<ledger::Tip> tips;  // all are committed
+
+  bool operator==(const FootholdReply&) const = default;
+};
+
 using quorum::SignatureReply;
 using quorum::SignatureRequest;
 
-using Message = std::variant<ChainQuery, ChainReply, Fork, FragmentRequest, Fragment, KeepingQuery, Keeping,
-                             RosterDigest, BranchQuery, BranchReply, HoldingsQuery, Holdings, OrphanOffer,
-                             OrphanVerdict, SignatureRequest, SignatureReply, quorum::Question,
-                             quorum::Answer, quorum::PreparesQuery, quorum::Prepares, quorum::Attest,
-                             quorum::Attested, quorum::AttestationQuery, quorum::AttestationReply,
-                             quorum::BallotWord, RecallQuery, RecallReply, Echo, CutQuery, CutReply>;
+using Message =
+    std::variant<ChainQuery, ChainReply, Fork, FragmentRequest, Fragment, KeepingQuery, Keeping, RosterDigest,
+                 BranchQuery, BranchReply, HoldingsQuery, Holdings, OrphanOffer, OrphanVerdict,
+                 SignatureRequest, SignatureReply, quorum::Question, quorum::Answer, quorum::PreparesQuery,
+                 quorum::Prepares, quorum::Attest, quorum::Attested, quorum::AttestationQuery,
+                 quorum::AttestationReply, quorum::BallotWord, RecallQuery, RecallReply, Echo, CutQuery,
+                 CutReply, FootholdQuery, FootholdReply>;
 
 Bytes encode(const Message& message);
 // UNIMPLEMENTED for a kind that only a later release knows, which is no fault of the sender.
