@@ -95,10 +95,39 @@ Sixteen more, which we drew after the last change, went from 0.93 to 0.97 and fr
 - Staying patient whatever else happens stopped the commits in the fourth case, with a p99 of 6.7 s. So with others out and no voter to spare, a laggard takes half. With kills in place of power losses, 30% gave a p99 of 2.2 to 2.6 s, and 45% 1.5 s. Counting a voter as out after 2.5 heartbeats, and asking for gaps at once while muted, made that 0.7 to 1.1 s.
 - Holders that give the muted members' live copies on top of their 40% brought `region-lost` back to 29 s, but its p99 from 606 to 751 ms (branch `catchup-repair-share`).
 
+### The first seconds of a return
+
+When a region came back, its requests took 40% of every neighbour's uplink at once, ahead of the relays' queues. The origins make way within a second or two, and meanwhile those queues reached 470 ms.
+Now the muted get only their sixteenth of an uplink while its relay's queue is above the target. Simulated, with seed 1 unless there are three; each cell as above.
+
+| | before | now |
+| --- | --- | --- |
+| `region-lost`, with 36 s scored | 0.971; 678; 21 | 0.993; 592; 21 |
+| the same with half as many members, away for 9 s | 0.999; 678; 12.1 | 0.998; 500; 12.5 |
+| likewise, yielding only from 1.5 times the target | | 0.999; 522; 12.1 |
+| eight at 84%, cut off for 4 s in every 8, at 1.5 times: p99 | 603 · 565 · 570 | 504 · 527 · 545 |
+| its share | 0.957 · 0.935 · 0.971 | 0.903 · 0.959 · 0.963 |
+
+Of eight drawn networks, one p99 fell from 836 to 688 ms, and the others moved by under 15 ms. Three caught up 2 to 4 s later. Two of those were saturated, and in one the share fell from 0.70 to 0.67.
+
+### Restarts every five seconds
+
+Among eight at 84%, a member that is down for 2 s misses 2.9 s with its handshakes, or 14 MB, and has 1.05 MB/s to spare. That takes 13.5 s, and a third member goes down after 7.1, which ends the quorum.
+So commits go on only if the streams slow to 0.86. If those who are behind saved nothing, the others could keep nearly all, so we tried that too.
+
+| part of a laggard's link when the quorum is at risk | its own stream | share | p99, ms | saved by all |
+| --- | --- | --- | --- | --- |
+| **a half** | goes on | 0.64 | 871 | 0.86 |
+| a third | goes on | 0.68 | 2,194 | 0.90 |
+| 0.4 | a twentieth | 0.79 | 1,346 | 0.83 |
+| a third | a twentieth | 0.78 | 2,054 | 0.84 |
+| a quarter | a twentieth | 0.24 | 6,588 | 0.87 |
+
+None keeps both bounds, and we changed nothing. Among sixty at 70%, with one killed for a second in every three, the others have 0.998 and 460 ms.
+
 ### What is left
 
-- Restarts every 5 s at 84% are at the roofline: each member must be level in 7 s, and has the spare capacity for 9. We chose commits over the rate, and keep neither bound.
-- After a lost region the holders' 40% is the limit, while a sixth of the uplinks is idle. The p99 is set by the first four seconds of the return.
+- After a lost region the holders' 40% is the limit, while a sixth of the uplinks is idle. The p99 is set by the first two seconds of the return.
 - `two-hundred-full` with a tenth without power for 5 s is as it was: 0.71 and 1,462 ms, against 0.70 and 1,451. That is simulated, after a warm-up of only 12 s.
 - Among four to seven voters, any second absence makes a laggard hurry.
 
