@@ -20,12 +20,35 @@ std::vector<std::size_t> in_saving_order(std::span<const Batch> batches) {
   return order;
 }
 
-// The first time, from `time` on, at which the site has everything that was saved `allowed` earlier.
-Duration caught_up(const Run& run, std::span<const std::size_t> order, std::size_t site, Duration allowed,
-                   Duration time) {
+// For each batch, when the first site besides its origin had it.
+std::vector<Duration> first_arrivals(const Run& run) {
+  std::vector<Duration> first(run.batches.size(), kForever);
+  for (std::size_t site = 0; site < run.sites(); ++site) {
+    const std::vector<Duration> arrivals = run.arrivals(site);
+    for (std::size_t index = 0; index < first.size(); ++index) {
+      if (run.batches[index].origin != site) first[index] = std::min(first[index], arrivals[index]);
+    }
+  }
+  return first;
+}
+
+bool is_in_a_fault(const Run& run, std::size_t site, Duration time) {
+  for (std::size_t index = 0; index < run.events.size(); ++index) {
+    const scenario::Event& event = run.scenario.events[index];
+    if (event.is_fault() && run.events[index].contains(time) && std::ranges::count(event.sites, site) > 0)
+      return true;
+  }
+  return false;
+}
+
+// The first time, from `time` on, at which the site has everything that was saved `allowed` earlier. That is
+// without what only an absent origin has, or where absences overlap, nobody would ever be a bystander again.
+Duration caught_up(const Run& run, std::span<const std::size_t> order, std::span<const Duration> first,
+                   std::size_t site, Duration allowed, Duration time) {
   const std::vector<Duration> arrivals = run.arrivals(site);
   for (const std::size_t index : order) {
     if (run.batches[index].saved + allowed > time) break;
+    if (first[index] > time && is_in_a_fault(run, run.batches[index].origin, time)) continue;
     time = std::max(time, arrivals[index]);
   }
   return time;
@@ -51,11 +74,12 @@ std::vector<std::optional<Duration>> last_arrivals(const Run& run, Counts counts
 Bystanders::Bystanders(const Run& run) : run_{run}, absences_(run.sites()), catch_up_s_(run.events.size()) {
   const Duration allowed = 2 * run.scenario.round_trip_max();
   const std::vector<std::size_t> order = in_saving_order(run.batches);
+  const std::vector<Duration> first = run.events.empty() ? std::vector<Duration>{} : first_arrivals(run);
   for (std::size_t index = 0; index < run.events.size(); ++index) {
     if (!run.scenario.events[index].is_fault()) continue;
     const Period fault = run.events[index];
     for (const std::size_t site : run.scenario.events[index].sites) {
-      const Duration back = caught_up(run, order, site, allowed, fault.end);
+      const Duration back = caught_up(run, order, first, site, allowed, fault.end);
       absences_[site].push_back({fault.begin - allowed, back});
       catch_up_s_[index] = std::max(catch_up_s_[index], milliseconds_between(fault.end, back) / 1e3);
     }

@@ -99,6 +99,17 @@ TEST_F(Scoring, ShowsInTheWorstWindowWhatTheWholeRunHides) {
   EXPECT_NEAR(scores().worst_window_p99_ms.value(), 50, kExact);
 }
 
+TEST_F(Scoring, CountsASiteAsABystanderAgainThoughAnAbsentOriginHasBatchesThatNobodyHas) {
+  add_event(Action::kKill, {2s, 4s}, 1);
+  stall(1, {2s, 4500ms});
+  add_event(Action::kKill, {3s, 15s}, 0);
+  refuse([](const Batch& batch) { return batch.origin == 0 && Period{3s, 15s}.contains(batch.due); });
+  for (std::vector<Duration>& times : arrivals) times[29] = 15100ms;  // the last that site 0 saved
+  EXPECT_NEAR(scores().event_settled_s[0], 0.5, kExact);
+  arrivals[2][29] = 3s;
+  EXPECT_NEAR(scores().event_settled_s[0], 11.1, kExact) << "it could have fetched that";
+}
+
 TEST_F(Scoring, TakesTheWorstShareOnlyFromWindowsBetweenTwoMoments) {
   refuse([](const Batch& batch) { return Period{9s, 11s}.contains(batch.due); });
   EXPECT_EQ(scores().worst_window_share, 0);
