@@ -28,7 +28,15 @@ The old blocks are committed, so a quorum has had them. The node's disk counts a
 
 ## Figures
 
-FIGURES
+Real nodes in the lab, on a machine whose cores were all busy with other work, one run each. Each figure runs from the restart to the first receipt.
+
+| | before, on a quiet machine | now |
+| --- | --- | --- |
+| eight members, 28 s of history | 3.5 s | 2.8 s |
+| 206 s of history | 15.6 s | 2.9 s |
+| sixty at 70% load, 39 s of history, with others down; a quiet machine | | at most 2.9 s |
+
+We ended the second run before the node had the other streams back. In both small runs a second went on keys and offers, and one or one and a half on the last blocks.
 
 In the fault simulator footholds are one to four blocks apart, and 64 of 400 seeds took the shortcut. No rule or excuse of the oracle changed.
 

@@ -131,6 +131,12 @@ None keeps both bounds, and we changed nothing. Among sixty at 70%, with one kil
 - `two-hundred-full` with a tenth without power for 5 s is as it was: 0.71 and 1,462 ms, against 0.70 and 1,451. That is simulated, after a warm-up of only 12 s.
 - Among four to seven voters, any second absence makes a laggard hurry.
 
+### Somebody is always down
+
+`scenarios/long/somebody-is-down.toml` plays half an hour of it. A short version ran on sixty real nodes: 56 s at 70% load, three away in turns of 16 s, thirteen without power for 12 s, and one wiped.
+It had no violation, and the bystanders had 0.996 and 597 ms. It was too short to show trimming.
+It also showed that no returning site counted as caught up while any origin was down, since nobody can have that one's last batches. So those two figures leave out more sites than they should. The scoring now allows for that.
+
 ## A small uplink that its own stream fills
 
 In `one-narrow-of-eight` the slow batches were not those *to* the narrow member, as we had assumed, but its own. The optimum gives it all that it
