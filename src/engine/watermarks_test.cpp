@@ -432,6 +432,26 @@ TEST_F(Watermarks, LeaveABatchCertifiableForAsLongAsAConsumerNeedsIt) {
   EXPECT_EQ(answer, absl::OkStatus());
 }
 
+TEST_F(Watermarks, ThatNobodyReturnsCostNoHoldOnWhatIsSavedAfterTheCatchingUp) {
+  save(3);
+  network.run(20s);
+  network.wipe(kLast);
+  network.passes = [](std::size_t, std::size_t to, ByteView datagram) {
+    return to != kLast || std::ranges::none_of(messages_in(datagram), [](const custody::Message& message) {
+             const auto* fragment = std::get_if<custody::Fragment>(&message);
+             return fragment != nullptr && fragment->subject.origin == member_at(kLast) &&
+                    fragment->subject.kind == custody::Subject::Kind::kWatermarks;
+           });
+  };
+  network.start(kLast);
+  ASSERT_TRUE(network.run_until_serving(kLast));
+  network.run(4s);
+  ASSERT_TRUE(absl::IsUnavailable(hold(kLast, 4)));
+  save(1);
+  network.run(20s);
+  EXPECT_EQ(hold(kLast, 4), absl::OkStatus());
+}
+
 TEST_F(Watermarks, KeepABacklogAtTheOnlyNeighbourOfAMemberThatIsThreeHopsAway) {
   network.isolate({kLast});
   save(3);

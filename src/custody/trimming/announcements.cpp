@@ -65,6 +65,7 @@ void Announcements::on_gone_back(const ledger::ListVersion& attested, Instant no
   memory_.change(now).attested = std::max(to_attest(), attested);
   memory_.change(now).admissions_seen = 0;
   pending_.reset();
+  caught_up_to_.clear();
   waits_since_ = kNever;
   awaits_floors_ = true;
 }
@@ -99,15 +100,18 @@ void Announcements::note_admissions() {
   memory.admissions_seen = roster.version;
 }
 
-// If nobody has the list, it cannot have announced more than the streams have now.
+// If nobody has the list, it cannot have announced more than the streams had when this node caught up.
 void Announcements::recover(bool has_caught_up, Instant now) {
   const ledger::Watermarks& list = lists_.watermarks_of(context_.self);
   const bool is_found = list.version >= to_attest();
+  for (const ledger::Member* member : context_.roster->everybody()) {
+    if (has_caught_up)
+      caught_up_to_.try_emplace(member->id, context_.archive.extent(member->id).end.next_sequence);
+  }
   if (!is_found && (!has_caught_up || now - waits_since_ < 2 * context_.periods.lease()))
     return lists_.fetch_copy({Subject::Kind::kWatermarks, context_.self}, now);
   for (const ledger::Member* member : context_.roster->everybody()) {
-    announce(member->id, is_found ? list.of(member->id).announced
-                                  : context_.archive.extent(member->id).end.next_sequence);
+    announce(member->id, is_found ? list.of(member->id).announced : caught_up_to_.at(member->id));
   }
   AnnouncementMemory& memory = memory_.change(now);
   memory.version = memory.attested;

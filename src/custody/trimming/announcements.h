@@ -65,6 +65,7 @@ class Announcements {
   const FloorTally& tally_;
   std::optional<ledger::ListVersion> pending_;
   AnnouncementMemory::Sequences published_, confirmed_;
+  AnnouncementMemory::Sequences caught_up_to_;  // when it first had, with its list still lost
   Instant waits_since_ = kNever;
   // A floor may have passed this node without its word.
   bool awaits_floors_ = memory_.keeper().latest().own.recovering;
