@@ -35,7 +35,7 @@ std::optional<Duration> span_lost_by(const scenario::Event& event, const scenari
 }
 
 multicast::Group group_of(const World& world, std::size_t self) {
-  multicast::Group group;
+  multicast::Group group{.quorum = world.configuration.quorum};
   for (const scenario::Site& site : world.scenario.sites) {
     group.members.push_back({member_at(group.members.size()), site.weight, /*votes=*/false});
   }

@@ -6,7 +6,8 @@ namespace tallyrun::engine {
 namespace {
 
 multicast::Group group_of(const ledger::Roster& roster, MemberId self, const custody::Context* context) {
-  multicast::Group group{.receiver_floor = roster.receiver_floor,
+  multicast::Group group{.quorum = roster.commit_quorum(),
+                         .receiver_floor = roster.receiver_floor,
                          .lot = Reader{roster.network}.fixed<std::uint64_t>()};
   for (const ledger::Member& member : roster.members)
     group.members.push_back({member.id, member.weight, member.voter});

@@ -51,6 +51,7 @@ void Controller::renew_report(Instant now) {
       .overdue = overdue_,
       .awaits_votes = awaits_votes_,
       .meeting = relaying.meeting,
+      .is_ahead = parts_.atlas.is_ahead(),
       .sees_loss = links.sees_loss,
       .downlink_congested = links.downlink_congested,
       .output_untried = is_untried(parts_.links.uplink()) && uplink_affordable() == 1,
@@ -74,6 +75,9 @@ void Controller::replan(Instant now) {
   renew_report(now);
   parts_.planner.solve(now);
   if (whole) {
+    parts_.atlas.on_plan(parts_.planner.plan().contended, now);
+    parts_.context.pivots = parts_.atlas.pivots();
+    parts_.context.to_commit = parts_.atlas.times_to_commit();
     parts_.relay_planner.solve(retiring_since_.has_value(), now);
     renew_report(now);
     parts_.reassembler.forget_hopeless(now);

@@ -170,6 +170,7 @@ void Demultiplexer::on_heartbeat(MemberId author, const Heartbeat& heartbeat, bo
   controller_.on_report(peer, heartbeat.report, now);
   peer.on_heartbeat(heartbeat, echoes_us, now);
   parts_.mtu_discovery.on_heartbeat(author, heartbeat, now);
+  parts_.atlas.on_heartbeat(author, heartbeat, news == Heartbeats::News::kRestarted);
 
   if (is_recent && !heartbeat.note.empty())
     parts_.outbox.actions.notes.push_back({author, Bytes(heartbeat.note.begin(), heartbeat.note.end())});

@@ -15,6 +15,7 @@ Parts::Parts(const Settings& settings, std::uint64_t seed, Instant now)
                    mtu_discovery.report_to(addressee.id, heartbeat);
                    heartbeat.follows = lazy_push.follows(addressee.id);
                    heartbeat.uplink_recalled = links.uplink_recalled(addressee, at);
+                   atlas.tell(addressee.id, heartbeat);
                    replay_guard.on_sending(addressee.id, heartbeat, at);
                    vote_sender.on_heartbeat_sent(addressee.id);
                  },
@@ -36,6 +37,7 @@ void Parts::set_group(Group group, Instant now) {
   replay_guard.on_group();
   vote_sender.on_group();
   heartbeats.on_group();
+  atlas.on_group();
   reassembler.on_group(now);
   requester.on_group();
 }

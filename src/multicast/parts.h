@@ -14,6 +14,7 @@
 #include "multicast/members/vote_sender.h"
 #include "multicast/origin/gate.h"
 #include "multicast/origin/respread.h"
+#include "multicast/planning/atlas.h"
 #include "multicast/planning/host_controller.h"
 #include "multicast/planning/links.h"
 #include "multicast/repair/downlink_budget.h"
@@ -46,6 +47,7 @@ struct Parts {
   ReplayGuard replay_guard{context};
   VoteSender vote_sender{context, router};
   Heartbeats heartbeats;
+  Atlas atlas{context};
   Planner planner{context, started};
   RelayPlanner relay_planner{context, planner.plan(), outbox.retries, random};
   Relay relay{context, outbox, random};

@@ -55,6 +55,7 @@ struct Group {
     bool votes = true;
   };
   std::vector<Member> members;   // including this node
+  std::size_t quorum = 0;        // of the voters, for a commit
   std::vector<MemberId> former;  // those who left: what any member holds of their streams, all still get
   // No receiver slows the network below this. Zero is the default of planning/receiver_floor.h.
   Rate receiver_floor;

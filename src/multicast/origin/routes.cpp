@@ -111,8 +111,11 @@ void Routes::hear(MemberId relay, Instant now) {
   const Duration round_trip = is_own ? 0s : peer.path.round_trip();
   // A relay that has run dry sends no round to say so.
   if (!is_own && now - peer.relay_heard > round) route.state.queue -= std::min(route.state.queue, round);
-  route.way = (round_trip + (is_own ? own : peer.report).round_trip_farthest) / 2 + route.step;
-  route.detour = std::max<Duration>(route.way - timing.way_usual(), 0s);
+  const bool counts_votes = index_of(relay) < context_.to_commit.size();
+  const Duration onward = std::max((is_own ? own : peer.report).round_trip_farthest / 2,
+                                   counts_votes ? context_.to_commit[index_of(relay)] : 0s);
+  route.way = round_trip / 2 + onward + route.step;
+  route.detour = std::max<Duration>(route.way - timing.way_usual(counts_votes), 0s);
   route.blind = round_trip + (round + timing.receipt_interval()) / 2;
   if (!is_own) route.blind += timing.grace(peer.report.lateness);
 }
@@ -149,10 +152,10 @@ void Routes::give_credit(Route& route, double block_bytes, Duration passed, Inst
   const Rate ours = route.used + Rate::of(block_bytes, route.blind) * (route.capacity / capacity_);
   const double load = std::max(route.state.load, std::clamp(plan_.total / capacity_, kLoadMin, 1.0));
   route.credit = std::min(route.capacity, ours / load);
-  // One train fills half of the relay's round. On a small uplink of ours it is shorter, or our probes would
-  // take it for a standing queue.
+  // One train fills a fifth of the relay's round: larger ones meet by chance, and make the queues unequal.
+  // On a small uplink of ours it is shorter, or our probes would take it for a standing queue.
   route.train_bytes = std::max(context_.datagram_payload(),
-                               std::min(route.capacity.bytes_in(timing.fan_out_round() / 2),
+                               std::min(route.capacity.bytes_in(timing.fan_out_round() / 5),
                                         context_.report.uplink.bytes_in(timing.link_queue_tolerated() / 2)));
   if (now - route.phase_drawn > route.blind) {
     route.phase = kChance * random_.fraction();

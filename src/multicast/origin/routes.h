@@ -1,7 +1,7 @@
 // Through which relay each chunk goes, and how fast this origin may send.
 //
 // Every round of a relay tells everybody its queue and its load, and the queues are the only prices. A chunk
-// goes to the relay through which it should reach the last peer soonest. All origins hear the same news, so
+// goes to the relay through which the last peer should commit soonest. All origins hear the same news, so
 // each counts only on its credit: the part of the relay's capacity that it has of the relay's traffic.
 // Together they then fill a short queue once, and not once each.
 //
@@ -60,7 +60,7 @@ class Routes {
     RelayState state;
     Duration penalty{};
     Duration step{};    // to fan out one datagram
-    Duration way{};     // to the last peer, if its queue is empty
+    Duration way{};     // to the commit at the last peer, if its queue is empty
     Duration detour{};  // as much of that as is unusually long
     Duration blind{};   // for which what we send is missing from its news
 

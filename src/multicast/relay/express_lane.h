@@ -1,7 +1,7 @@
-// Where only a few members vote, a relay sends them each chunk as it arrives, ahead of its queue. Their votes
-// then travel while the chunk waits for its round, and reach the others about when it does. The lane has no
-// limit of its own: it holds only what the relay has admitted, and empties first. See
-// journal/separate-machines.md.
+// Where a commit waits for only a few voters, a relay sends them each chunk as it arrives, ahead of its
+// queue. They are a committee, or else those of planning/pivots.h. Their votes then travel while the chunk
+// waits for its round, and reach the others about when it does. The lane has no limit of its own: it holds
+// only what the relay has admitted, and empties first. See journal/separate-machines.md.
 #pragma once
 
 #include "multicast/relay/fan_out.h"
@@ -13,11 +13,11 @@ class ExpressLane {
   ExpressLane(const Context& context, Random& random)
       : context_{context}, fan_out_{context, random, FanOut::Audience::kServedFirst} {}
 
-  void choose_receivers(bool meets_everyone, bool losing, Instant now) {
-    fan_out_.choose_receivers(meets_everyone, losing, now);
+  void choose_receivers(bool meets_everyone, bool losing, const ServedFirst& served_first, Instant now) {
+    fan_out_.choose_receivers(meets_everyone, losing, served_first, now);
   }
   void add(const QueuedChunk& chunk) {
-    if (fan_out_.has_receivers()) queue_.add(chunk);
+    if (chunk.served_first) queue_.add(chunk);
   }
   std::size_t size() const { return queue_.size(); }
 

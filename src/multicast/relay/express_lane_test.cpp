@@ -48,6 +48,26 @@ TEST_F(ARelayWithVoters, ServesTheFarthestFirstIfTheyAreMany) {
   EXPECT_EQ(drain(), (Receivers{kCarol, kBob}));
 }
 
+TEST_F(ARelayWithVoters, SendsEachChunkToEachOnceHoweverItsPivotsChange) {
+  seat({kAnn, kBob, kDave});
+  std::map<MemberId, std::multiset<Offset>> sent;
+  const auto send = [&](int trains) {
+    for (std::optional<Train> train; trains-- > 0 && (train = relay.next_train(kStart));) {
+      for (const Chunk& chunk : frames_in<Chunk>(*train)) sent[train->to].insert(chunk.offset);
+    }
+  };
+  for (const Receivers& pivots : {Receivers{}, {kBob}, {kCarol}, {kBob, kCarol}, {}}) {
+    context.pivots = pivots;
+    plan();
+    send(2);
+    add_chunk();
+  }
+  send(100);
+  const std::multiset<Offset> all{0, 100, 200, 300, 400};
+  EXPECT_EQ(sent[kBob], all);
+  EXPECT_EQ(sent[kCarol], all);
+}
+
 TEST_F(ARelayWithVoters, AnnouncesItsLastChunkToOneThatSeesLoss) {
   seat({kBob});
   context.peer(kBob).report.sees_loss = true;

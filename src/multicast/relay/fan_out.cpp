@@ -10,12 +10,15 @@ constexpr std::size_t kFewDivisor = 4;     // up to a quarter of the receivers a
 
 }  // namespace
 
-void FanOut::choose_receivers(bool meets_everyone, bool losing, Instant now) {
+void FanOut::choose_receivers(bool meets_everyone, bool losing, const ServedFirst& served_first,
+                              Instant now) {
+  const ServedFirst before = std::exchange(served_first_, served_first);
   receivers_.clear();
   std::size_t seeing_loss = 0, flooded = 0;
   const auto add = [&](const Peer& peer) {
     if (!context_.is_live(peer, now) || peer.report.muted) return;
-    if (peer.is_served_first != (audience_ == Audience::kServedFirst)) return;
+    if (audience_ == Audience::kServedFirst && !is_for(peer.id, served_first) && !is_for(peer.id, before))
+      return;
     receivers_.push_back(peer.id);
     seeing_loss += peer.report.sees_loss ? 1 : 0;
     flooded += peer.report.flooded ? 1 : 0;
@@ -49,6 +52,10 @@ void FanOut::begin_round(RelayQueue& queue, double bytes, RelayState state) {
   }
   round_.packings = {train.finish_for(context_.self())};
   round_.receivers = receivers_;
+  std::erase_if(round_.receivers, [&](MemberId id) {
+    return !is_for(id, served_first_) &&
+           std::ranges::none_of(round_.chunks, [&](const QueuedChunk& it) { return is_for(id, it); });
+  });
   turn_ = 0;
 }
 
@@ -93,7 +100,8 @@ bool FanOut::pack(RelayQueue& queue, std::size_t share, TrainBuilder& train, std
     queue.pop_front();
     return true;
   }
-  round_.chunks.push_back({head.origin, head.offset, head.bytes.part(0, added), head.at});
+  round_.chunks.push_back(
+      {head.origin, head.offset, head.bytes.part(0, added), head.at, {}, false, head.served_first});
   head.offset += added;
   head.bytes = head.bytes.after(added);
   return false;
@@ -133,9 +141,9 @@ bool FanOut::is_told_only(const Peer& receiver) {
 Train FanOut::next_train() {
   const Peer& receiver = context_.peer(round_.receivers[turn_++]);
   const bool told_only = is_told_only(receiver);
-  const auto is_its_own = [&](const QueuedChunk& entry) { return entry.origin == receiver.id; };
+  const auto is_spared = [&](const QueuedChunk& entry) { return !is_for(receiver.id, entry); };
   const std::size_t size = context_.datagram_bytes_to(receiver.id);
-  if (told_only || std::ranges::any_of(round_.chunks, is_its_own))
+  if (told_only || std::ranges::any_of(round_.chunks, is_spared))
     return pack_again(size, receiver.id, told_only);
 
   const Train& smallest = round_.packings.front();
@@ -154,7 +162,7 @@ Train FanOut::pack_again(std::size_t datagram_bytes, std::optional<MemberId> spa
   for (const Sent& sent : round_.announced) train.add(sent);
   for (const QueuedChunk& entry : round_.chunks) {
     const ChunkRun run{Leg::kFanOut, entry.origin, entry.offset, entry.bytes};
-    if (entry.origin == spared) continue;
+    if (spared && !is_for(*spared, entry)) continue;
     has_news = true;
     told_only ? train.add(Sent{run.origin, run.range()}) : train.add_all(run);
   }

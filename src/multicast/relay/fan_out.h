@@ -23,8 +23,7 @@ class FanOut {
 
   // Unless `meets_everyone`, it keeps to the neighbours, and the others fetch from them: a key exchange with
   // each would cost far more. `losing`: our own uplink has lately dropped datagrams.
-  void choose_receivers(bool meets_everyone, bool losing, Instant now);
-  bool has_receivers() const { return !receivers_.empty(); }
+  void choose_receivers(bool meets_everyone, bool losing, const ServedFirst& served_first, Instant now);
 
   // Takes about `bytes` from the queue.
   void begin_round(RelayQueue& queue, double bytes, RelayState state);
@@ -62,11 +61,18 @@ class FanOut {
                    bool told_only = false) const;
   void announce(const Sent& sent);
   bool is_told_only(const Peer& receiver);
+  bool is_for(MemberId receiver, const ServedFirst& served_first) const {
+    return contains(served_first, receiver) == (audience_ == Audience::kServedFirst);
+  }
+  bool is_for(MemberId receiver, const QueuedChunk& chunk) const {
+    return chunk.origin != receiver && is_for(receiver, chunk.served_first);
+  }
 
   const Context& context_;
   Random& random_;
   const Audience audience_;
   std::vector<MemberId> receivers_;
+  ServedFirst served_first_;
   bool announcing_ = false, sparing_flooded_ = false;
   Round round_;
   std::size_t turn_ = 0;

@@ -14,9 +14,21 @@ void Relay::on_plan(Rate capacity, bool meets_everyone, bool for_others, Instant
   taken_.set_memory(context_.timing.relay_load_memory(step()), now);
   for_others_ = for_others;
   const bool losing = now - collapsed_ < context_.timing.collapse_losses();
-  fan_out_.choose_receivers(meets_everyone, losing, now);
-  express_.choose_receivers(meets_everyone, losing, now);
+  find_served_first();
+  fan_out_.choose_receivers(meets_everyone, losing, served_first_, now);
+  express_.choose_receivers(meets_everyone, losing, served_first_, now);
   forget_gone(now - context_.timing.round_trip_max);
+}
+
+void Relay::find_served_first() {
+  std::vector<bool> members(context_.peers.size());
+  for (const Peer& peer : context_.peers) members[index_of(peer.id)] = peer.is_served_first;
+  for (const MemberId pivot : context_.pivots) members[index_of(pivot)] = true;
+  if (std::ranges::count(members, true) == 0) {
+    served_first_.reset();
+  } else if (!served_first_ || *served_first_ != members) {
+    served_first_ = std::make_shared<const std::vector<bool>>(std::move(members));
+  }
 }
 
 RelayState Relay::state(Instant now) const { return {queue(), taken_.rate(now) / capacity_}; }
@@ -97,6 +109,7 @@ void Relay::enqueue(Entry entry, Instant now) {
   entry.at = std::max(entry.at, now - context_.timing.head_start());
   if (entry.origin != context_.self())
     entry.at -= std::min(context_.peer(entry.origin).path.round_trip() / 2, context_.timing.one_way());
+  entry.served_first = served_first_;
   express_.add(entry);
   queue_.add(std::move(entry));
 }

@@ -60,6 +60,7 @@ class Relay {
   static constexpr std::size_t kNodeBytes = 48;    // and its place in the queue
   using Entry = QueuedChunk;
 
+  void find_served_first();
   void enqueue(Entry entry, Instant now);
   Duration queue() const {
     return capacity_.time_for(static_cast<double>(queued_bytes_) - fan_out_.bytes_done());
@@ -84,6 +85,7 @@ class Relay {
   Outbox& outbox_;
   FanOut fan_out_;
   ExpressLane express_;
+  ServedFirst served_first_;
   Rate capacity_ = kUnlimited;
   bool for_others_ = false;
 

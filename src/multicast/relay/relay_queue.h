@@ -10,6 +10,13 @@
 
 namespace tallyrun::multicast {
 
+// By member: whom the express lane serves. Null if nobody.
+using ServedFirst = std::shared_ptr<const std::vector<bool>>;
+
+inline bool contains(const ServedFirst& members, MemberId member) {
+  return members && index_of(member) < members->size() && (*members)[index_of(member)];
+}
+
 struct QueuedChunk {
   MemberId origin{};
   Offset offset = 0;
@@ -17,6 +24,7 @@ struct QueuedChunk {
   Instant at;       // when it left its origin, and later when it left us
   Range sequences;  // to be reported once these bytes are out
   bool late = false;
+  ServedFirst served_first;  // as it was when the chunk came, so that a change leaves nobody out
 };
 
 class RelayQueue {

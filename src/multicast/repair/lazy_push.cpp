@@ -13,6 +13,7 @@ constexpr int kFarther = 2;
 void LazyPush::on_plan(Instant now) {
   const auto keeps_up = [](const Report& report) { return !report.catching_up && !report.muted; };
   followed_.clear();
+  std::size_t spared = 0;
   for (const MemberId id : context_.neighbours) {
     if (followed_.size() > kNear || !keeps_up(context_.report)) break;
     const Peer& peer = context_.peer(id);
@@ -20,8 +21,9 @@ void LazyPush::on_plan(Instant now) {
         followed_.size() < kNear ||
         peer.path.round_trip() >
             kFarther * context_.peer(followed_.front()).path.round_trip() + context_.timing.equally_near();
-    // What it has may still be waiting in a relay's queue.
-    const bool is_ahead = peer.is_served_first && !context_.peer(context_.self()).is_served_first;
+    // What it has may still be waiting in a relay's queue. One false relay can make all say that.
+    const bool is_ahead = (peer.is_served_first && !context_.peer(context_.self()).is_served_first) ||
+                          (peer.report.is_ahead && 2 * ++spared <= context_.neighbours.size());
     if (is_placed && !is_ahead && keeps_up(peer.report) && !peer.core.congested()) followed_.push_back(id);
   }
   followers_.clear();

@@ -41,6 +41,16 @@ TEST(LazyPush, FollowsOneThatRelaysServeFirstOnlyIfItIsServedSoItself) {
   }
 }
 
+TEST(LazyPush, PassesOverPivotsButOverNoMoreThanHalfOfAll) {
+  Follower ann;
+  for (std::size_t i = 1; i < 7; ++i) {
+    ann.context.meet(member_at(i), kStart);
+    ann.context.peer(member_at(i)).report.is_ahead = true;
+  }
+  ann.push.on_plan(kStart);
+  for (std::size_t i = 1; i < 7; ++i) EXPECT_EQ(ann.push.follows(member_at(i)), i == 4 || i == 5) << i;
+}
+
 TEST(LazyPush, TellsOnlyFollowersAndOnlyOfWhatIsNew) {
   TestNode ann{4};
   ann.followers = {kCarol};

@@ -25,6 +25,10 @@ struct Context {
   std::vector<MemberId> neighbours;
   // Some, but under half, of the live members with which this node should have a direct path.
   bool reaches_few = false;
+  // From planning/atlas.h, as of the last plan: the voters that our relay serves first, and by member, how
+  // long a commit takes from its relay. Either may be empty.
+  std::vector<MemberId> pivots;
+  std::vector<Duration> to_commit;
   // Plaintext in a datagram: what every path carries, and what most neighbours' do, as of the last plan.
   const std::size_t datagram_bytes_safe = datagram_bytes_within(measure::PathMtu::kBase);
   std::size_t datagram_bytes = datagram_bytes_safe;

@@ -78,7 +78,8 @@ struct Timing {
   Duration relay_burst() const { return trips(1, 6); }
   Duration downlink_burst() const { return trips(1, 30); }
   Duration receipt_interval() const { return trips(1, 15); }
-  Duration way_usual() const { return trips(3, 5); }      // through a near relay to the last peer
+  // Through a near relay to the last peer.
+  Duration way_usual(bool counts_votes) const { return trips(counts_votes ? 4 : 3, 5); }
   Duration rate_response() const { return trips(3, 2); }  // the excess queue that cuts the rate to 1/e
   // Of a relay's load. `step`: its time to send one datagram to everybody.
   Duration relay_load_memory(Duration step = {}) const { return std::max(trips(6), 16 * step); }
@@ -106,6 +107,9 @@ struct Timing {
   // Enough that the uplink seldom idles, also on a host that is a few time slices late.
   Duration relay_queue_target() const { return std::max<Duration>({trips(1, 5), 30ms, fan_out_round()}); }
   Duration relay_queue_least() const { return relay_queue_target() * 3 / 4; }  // before steps are allowed for
+  Duration relay_wait_usual() const {
+    return relay_queue_target() * 6 / 5;
+  }                                                      // of a block, at its worst relay
   Duration relay_queue_max() const { return trips(8); }  // beyond it, chunks are refused
   Duration queue_spread() const { return trips(2); }     // how much longer one honest queue may be than most
   // Longer rounds cost fewer system calls.

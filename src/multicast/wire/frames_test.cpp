@@ -128,9 +128,15 @@ TEST(Heartbeat, KeepsItsFieldsApart) {
 }
 
 TEST(Heartbeat, KeepsItsFlagsApart) {
-  constexpr std::array kFlags{
-      &Report::catching_up,        &Report::muted,   &Report::gathering,      &Report::sees_loss,
-      &Report::downlink_congested, &Report::meeting, &Report::output_untried, &Report::intake_untried};
+  constexpr std::array kFlags{&Report::catching_up,
+                              &Report::muted,
+                              &Report::gathering,
+                              &Report::sees_loss,
+                              &Report::downlink_congested,
+                              &Report::meeting,
+                              &Report::output_untried,
+                              &Report::intake_untried,
+                              &Report::is_ahead};
   for (const auto raised : kFlags) {
     Heartbeat sent;
     sent.report.*raised = true;
@@ -138,6 +144,18 @@ TEST(Heartbeat, KeepsItsFlagsApart) {
     EXPECT_FALSE(heard.terms);
     for (const auto flag : kFlags) EXPECT_EQ(heard.*flag, flag == raised);
   }
+}
+
+TEST(Heartbeat, CarriesTheRoundTripsOfASmallNetworkOnly) {
+  Heartbeat sent{.note = kText, .serves_first = true, .distances = Distances{200ms, {0, 5, 70}}};
+  const Bytes bytes = encode(sent);
+  const Heartbeat heard = decode_heartbeat(bytes).value();
+  EXPECT_TRUE(heard.serves_first);
+  EXPECT_EQ(heard.distances.value().round_trips, sent.distances->round_trips);
+  EXPECT_NEAR(ratio(heard.distances->to_commit, 200ms), 1, 1e-3);
+  EXPECT_EQ(copy_of(heard.note), kText);
+  sent.distances->round_trips.resize(Distances::kMembersMax + 1);
+  EXPECT_FALSE(decode_heartbeat(encode(sent)).value().distances);
 }
 
 TEST(Heartbeat, IsRefusedWhenCutShort) {

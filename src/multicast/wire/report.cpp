@@ -27,7 +27,8 @@ constexpr std::uint64_t kWantsVersion = 1 << 19;
 constexpr std::uint64_t kHasExtensions = 1 << 20;
 constexpr std::uint64_t kAwaitsVotes = 1 << 21;
 constexpr std::uint64_t kInLull = 1 << 22;
-constexpr std::uint64_t kVersionTag = 1;
+constexpr std::uint64_t kIsAhead = 1 << 23, kServesFirst = 1 << 24;
+constexpr std::uint64_t kVersionTag = 1, kDistancesTag = 2;
 constexpr std::uint64_t kFollows = 1 << 10;
 constexpr std::uint64_t kIntakeLimitShift = 11, kIntakeLimitMask = 3;
 constexpr std::uint64_t kAwaitsSerial = 1 << 13;
@@ -54,11 +55,19 @@ Place read_place(Reader& in) {
   return {static_cast<std::uint32_t>(in.varint(UINT32_MAX)), in.varint(UINT32_MAX), in.varint(1) == 1};
 }
 
-void write_extensions(Writer& out, const Version& version) {
-  write_extension(out, kVersionTag, [&](Writer& value) {
-    const Release& release = version.release;
-    value.varints({release.major, release.minor, release.patch, version.wire, version.feature_level});
-  });
+void write_extensions(Writer& out, const Heartbeat& heartbeat) {
+  if (const std::optional<Version>& version = heartbeat.version) {
+    write_extension(out, kVersionTag, [&](Writer& value) {
+      const Release& release = version->release;
+      value.varints({release.major, release.minor, release.patch, version->wire, version->feature_level});
+    });
+  }
+  if (heartbeat.distances) {
+    write_extension(out, kDistancesTag, [&](Writer& value) {
+      multicast::write(value, heartbeat.distances->to_commit);
+      value.sized_bytes(heartbeat.distances->round_trips);
+    });
+  }
   end_extensions(out);
 }
 
@@ -66,6 +75,11 @@ void read_extensions_of(Reader& in, Heartbeat& heartbeat) {
   read_extensions(in, [&](std::uint64_t tag, Reader& value) {
     const auto number = [&] { return static_cast<std::uint16_t>(value.varint(UINT16_MAX)); };
     if (tag == kVersionTag) heartbeat.version = Version{{number(), number(), number()}, number(), number()};
+    if (tag != kDistancesTag) return;
+    const Duration to_commit = read_duration(value);
+    const ByteView round_trips = value.sized_bytes();
+    if (round_trips.size() <= Distances::kMembersMax)
+      heartbeat.distances = Distances{to_commit, {round_trips.begin(), round_trips.end()}};
   });
 }
 
@@ -85,7 +99,9 @@ Bytes encode(const Heartbeat& heartbeat) {
   if (heartbeat.follows) flags |= kFollows;
   if (heartbeat.in_lull) flags |= kInLull;
   if (heartbeat.wants_version) flags |= kWantsVersion;
-  if (heartbeat.version) flags |= kHasExtensions;
+  if (heartbeat.version || heartbeat.distances) flags |= kHasExtensions;
+  if (heartbeat.serves_first) flags |= kServesFirst;
+  if (report.is_ahead) flags |= kIsAhead;
   if (report.overdue) flags |= kOverdue;
   if (report.awaits_votes) flags |= kAwaitsVotes;
   if (report.place) flags |= kHasPlace;
@@ -104,7 +120,7 @@ Bytes encode(const Heartbeat& heartbeat) {
   out.varint(heartbeat.held_end);
   out.varint(heartbeat.datagram_largest);
   if (heartbeat.datagrams_missed > 0) out.varint(heartbeat.datagrams_missed);
-  if (heartbeat.version) write_extensions(out, *heartbeat.version);
+  if ((flags & kHasExtensions) != 0) write_extensions(out, heartbeat);
   out.bytes(heartbeat.note);
   return bytes;
 }
@@ -117,6 +133,8 @@ std::optional<Heartbeat> decode_heartbeat(ByteView bytes) {
   const std::uint64_t flags = in.varint();
   heartbeat.follows = (flags & kFollows) != 0;
   heartbeat.in_lull = flags & kInLull;
+  heartbeat.serves_first = flags & kServesFirst;
+  report.is_ahead = flags & kIsAhead;
   report.overdue = flags & kOverdue;
   report.awaits_votes = flags & kAwaitsVotes;
   report.output_untried = flags & kOutputUntried;

@@ -29,6 +29,15 @@ struct Place {
   bool operator==(const Place&) const = default;
 };
 
+// See planning/atlas.h.
+struct Distances {
+  static constexpr Duration kUnit = 4ms;
+  static constexpr std::size_t kMembersMax = 160;  // with the former ones
+
+  Duration to_commit{};  // from its relay; zero if it cannot tell
+  Bytes round_trips;     // by member, in those units
+};
+
 struct Report {
   // Whole IP packets, for people to read.
   Rate uplink, uplink_used, downlink, downlink_used;
@@ -54,6 +63,7 @@ struct Report {
   bool overdue = false;       // it waits for answers without which it cannot save
   bool awaits_votes = false;  // somebody there waits for commits; said only in a large network
   bool meeting = false;       // a new hub, which has no keys yet for some members
+  bool is_ahead = false;      // some relays serve it before its neighbours
   bool sees_loss = false;
   bool downlink_congested = false;
   // The link is undeclared and has never been full, so the figure only follows its use.
@@ -79,6 +89,8 @@ struct Heartbeat {
   std::optional<Version> version;    // the author's, until the addressee has it
   bool wants_version = false;        // it lacks that of the addressee's present run
   bool in_lull = false;              // the next may take that much longer
+  bool serves_first = false;         // the addressee, at the author's relay
+  std::optional<Distances> distances;
 };
 
 Bytes encode(const Heartbeat& heartbeat);
