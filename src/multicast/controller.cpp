@@ -83,11 +83,6 @@ void Controller::replan(Instant now) {
     parts_.reassembler.forget_hopeless(now);
     parts_.reassembler.judge_accused(now);
     parts_.respread.on_plan(parts_.own_end(), now);
-    if (getenv("K_TELL") && index_of(context_.self()) == 20) {
-      FILE* file = fopen(getenv("K_TELL"), "a");
-      const Timing& t = context_.timing;
-      if (file) fprintf(file, "%.1f %.1f %.1f %.2f %.0f %.0f %.0f\n", to_seconds(t.host.lateness) * 1e3, to_seconds(t.lateness_of_hubs) * 1e3, to_seconds(t.host.turn) * 1e3, t.host.stretch, to_seconds(t.round_trip_max) * 1e3, to_seconds(parts_.dispatcher.routes().queue_common()) * 1e3, to_seconds(parts_.links.downlink_queue()) * 1e3), fclose(file);
-    }
     parts_.gossip.ask();
     parts_.lazy_push.on_plan(now);
     replan_due_ = now + context_.timing.heartbeat;

@@ -2,8 +2,6 @@
 
 #include "multicast/members/hubs.h"
 
-#include "multicast/state/knob.h"
-
 namespace tallyrun::multicast {
 namespace {
 
@@ -92,15 +90,10 @@ void VoteSender::on_sent(MemberId to, std::size_t bytes, Instant now) {
   Addressee& addressee = addressees_[index_of(to)];
   // A bundle waits for all its blocks, and the votes of one who is served first come long before them.
   addressee.is_thrifty = !context_.peer(context_.self()).is_served_first;
-  if (KNOB(BUNDLE, 0) < 2) addressee.is_thrifty &= !context_.report.is_ahead && (KNOB(BUNDLE, 0) == 1 || affordable > unhurried || (KNOB(NARROW, 0) > 0 && cost.own_uplink > scaled(cost.mean_uplink, KNOB(NARROW, 0))));
   // There must be time left to find a train.
   addressee.rides_from =
       now + std::clamp(affordable, unhurried / kRidesPerInterval, interval - unhurried / 2);
   addressee.due = now + std::max(interval, is_awaited ? 0s : timing.heartbeat / kUnawaitedPerHeartbeat);
-  if (KNOB(VOTE, 0) > 0 && cost.own_uplink < 2 * cost.mean_uplink) {
-    addressee.rides_from = now + std::min<Duration>(addressee.rides_from - now, scaled(1ms, KNOB(RIDE, 5)));
-    addressee.due = now + scaled(1ms, KNOB(VOTE, 0));
-  }
 }
 
 // They fill the last datagram, and the rest get one more.

@@ -2,8 +2,6 @@
 
 #include <cmath>
 
-#include "multicast/state/knob.h"
-
 namespace tallyrun::multicast {
 namespace {
 
@@ -113,7 +111,7 @@ void Routes::hear(MemberId relay, Instant now) {
   const Duration round_trip = is_own ? 0s : peer.path.round_trip();
   // A relay that has run dry sends no round to say so.
   if (!is_own && now - peer.relay_heard > round) route.state.queue -= std::min(route.state.queue, round);
-  const bool counts_votes = KNOB(WAY, 1) > 0 && index_of(relay) < context_.to_commit.size();
+  const bool counts_votes = index_of(relay) < context_.to_commit.size();
   const Duration onward = std::max((is_own ? own : peer.report).round_trip_farthest / 2,
                                    counts_votes ? context_.to_commit[index_of(relay)] : 0s);
   route.way = round_trip / 2 + onward + route.step;
@@ -157,7 +155,7 @@ void Routes::give_credit(Route& route, double block_bytes, Duration passed, Inst
   // One train fills a fifth of the relay's round: larger ones meet by chance, and make the queues unequal.
   // On a small uplink of ours it is shorter, or our probes would take it for a standing queue.
   route.train_bytes = std::max(context_.datagram_payload(),
-                               std::min(route.capacity.bytes_in(scaled(timing.fan_out_round(), KNOB(TRAIN, 0.2))),
+                               std::min(route.capacity.bytes_in(timing.fan_out_round() / 5),
                                         context_.report.uplink.bytes_in(timing.link_queue_tolerated() / 2)));
   if (now - route.phase_drawn > route.blind) {
     route.phase = kChance * random_.fraction();
@@ -207,7 +205,7 @@ void Routes::set_rate(const SendWindows& windows, Instant now) {
   const Duration steps =
       capacity_.time_for(context_.datagram_payload() * static_cast<double>(usable_.size()));
   const Duration target =
-      scaled(timing.relay_queue_least(), KNOB(TARGET, 1)) + std::min(scaled(steps, kStepsInTarget), timing.round_trip_max);
+      timing.relay_queue_least() + std::min(scaled(steps, kStepsInTarget), timing.round_trip_max);
   queue_common_ = std::max(queue, target);
   has_room_ = queue < target / 2;
 

@@ -2,8 +2,6 @@
 
 #include "multicast/members/hubs.h"
 
-#include "multicast/state/knob.h"
-
 namespace tallyrun::multicast {
 namespace {
 
@@ -109,7 +107,7 @@ std::optional<Geography> Atlas::geography_of(const std::vector<MemberId>& member
 void Atlas::solve(const Question& question) {
   const Timing& timing = context_.timing;
   const bool has_committee = std::ranges::any_of(context_.peers, &Peer::is_served_first);
-  const Duration queue = question.has_queues && !has_committee ? scaled(timing.relay_wait_usual(), KNOB(Q, 1)) : 0s;
+  const Duration queue = question.has_queues && !has_committee ? timing.relay_wait_usual() : 0s;
   const std::optional<Geography> geography = geography_of(question.members);
   const Pivots found = geography ? find_pivots(*geography, queue) : Pivots{};
   pivots_.clear();

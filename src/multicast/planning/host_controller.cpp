@@ -2,8 +2,6 @@
 
 #include <utility>
 
-#include "multicast/state/knob.h"
-
 namespace tallyrun::multicast {
 namespace {
 
@@ -35,8 +33,6 @@ bool HostController::poll(bool shallow, Instant now) {
   constexpr Rate kRetriesMin{2};               // so that a host that is late for good still gets everything
   if (!lateness_.poll(now)) return false;
   leeway_ = leeway_for(shallow);
-  if (KNOB(STRETCH, 0) > 0) leeway_.stretch = KNOB(STRETCH, 0);
-  if (KNOB(TURN, 0) > 0) leeway_.turn = leeway_.gather = scaled(1ms, KNOB(TURN, 0));
   const Timing& timing = context_.timing;
   const double load =
       ratio(std::max(lateness_.worst(), timing.lateness_of_hubs), Timing::lateness_tolerated());
@@ -104,7 +100,6 @@ void HostController::end_turn(bool has_sent, Instant now) {
   // Where datagrams get lost, their repair needs all the time that the promise can spare.
   const Duration affordable = context_.report.sees_loss ? few_turns : context_.timing.trips(1, 14);
   pace_.store_interval = std::min({gathering_worthwhile(context_.group.members.size()), affordable, filled});
-  pace_.store_interval = std::min(pace_.store_interval, scaled(1ms, KNOB(STORE, 99)));
 }
 
 void HostController::judge(std::uint64_t received_bytes, std::uint64_t sent_bytes, Instant now) {

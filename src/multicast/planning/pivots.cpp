@@ -4,8 +4,6 @@
 #include <array>
 #include <optional>
 
-#include "multicast/state/knob.h"
-
 namespace tallyrun::multicast {
 namespace {
 
@@ -65,7 +63,7 @@ Pivots find_pivots(const Geography& geography, Duration queue) {
   const Duration plain = time_to_commit(geography);
   const auto members = static_cast<double>(geography.from_relay.size());
   const Duration step = queue / kSteps;
-  for (Duration gain = queue; gain > KNOB(LEAST, 3) * step; gain -= step) {
+  for (Duration gain = queue; gain > kStepsLeast * step; gain -= step) {
     for (const double part : kPartsServedFirst) {
       const Duration wait = scaled(queue, 1 / (1 - part));
       const auto within = [&](Duration gained) {

@@ -1,7 +1,5 @@
 #include "multicast/relay/relay.h"
 
-#include "multicast/state/knob.h"
-
 namespace tallyrun::multicast {
 namespace {
 
@@ -122,7 +120,7 @@ void Relay::dequeue(const Entry& entry) {
 }
 
 void Relay::begin_round(Instant now) {
-  fan_out_.begin_round(queue_, capacity_.bytes_in(context_.timing.fan_out_round()) * KNOB(ROUND, 1), state(now));
+  fan_out_.begin_round(queue_, capacity_.bytes_in(context_.timing.fan_out_round()), state(now));
   stated_ = now;
   if (!fan_out_.is_in_round()) end_round(now);
 }
