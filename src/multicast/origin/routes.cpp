@@ -29,7 +29,7 @@ constexpr double kChance = 0.6;
 constexpr double kLoadMin = 0.1;
 // The queues' target grows by this many times the fan-out of one datagram at the mean relay.
 // Queues that move in such steps would otherwise often run dry.
-constexpr double kStepsInTarget = 1.5;
+constexpr double kStepsInTarget = 1.75;
 // However long the queues, e^-6 of the rate is left, so that the stream keeps moving.
 constexpr double kCorrectionMax = 6;
 // Until the others have planned with it, a stream may outgrow its announcement by a part of itself, and by

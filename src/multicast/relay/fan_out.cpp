@@ -14,12 +14,14 @@ void FanOut::choose_receivers(bool meets_everyone, bool losing, const ServedFirs
                               Instant now) {
   const ServedFirst before = std::exchange(served_first_, served_first);
   receivers_.clear();
-  std::size_t seeing_loss = 0, flooded = 0;
+  std::size_t audience = 0, seeing_loss = 0, flooded = 0;
   const auto add = [&](const Peer& peer) {
     if (!context_.is_live(peer, now) || peer.report.muted) return;
     if (audience_ == Audience::kServedFirst && !is_for(peer.id, served_first) && !is_for(peer.id, before))
       return;
     receivers_.push_back(peer.id);
+    if (!is_for(peer.id, served_first)) return;  // it may only be owed what came before a change
+    ++audience;
     seeing_loss += peer.report.sees_loss ? 1 : 0;
     flooded += peer.report.flooded ? 1 : 0;
   };
@@ -32,7 +34,7 @@ void FanOut::choose_receivers(bool meets_everyone, bool losing, const ServedFirs
                 [&](MemberId id) { add(context_.peer(id)); });
   announcing_ = seeing_loss > 0 || losing;
   // Only while there are enough others for them to fetch it from.
-  sparing_flooded_ = kFewDivisor * flooded <= receivers_.size();
+  sparing_flooded_ = kFewDivisor * flooded <= audience;
 }
 
 void FanOut::begin_round(RelayQueue& queue, double bytes, RelayState state) {
