@@ -54,6 +54,24 @@ TEST_F(Promises, IncludeThatEverySiteSavesAmongEveryKindOfEvent) {
   }
 }
 
+// A quorum at home needs one vote from overseas. If its chunks waited in the queues, the median were 402 ms.
+TEST_F(Promises, IncludeThatTheDecidingVoteWaitsInNoQueue) {
+  network = scenario::parse(R"(
+      name = "two-shores"
+      seed = 1
+      warmup_s = 6
+      measure_s = 4
+      network = { regions = ["home", "overseas"], rtt_ms = [[10, 300], [300, 10]] }
+      load = { batch_bytes = [4096, 16384] }
+      sites = [{ count = 10, region = "home", uplink_mbit = 20, downlink_mbit = 40, offered_mb_s = 0.5 },
+               { count = 6, region = "overseas", uplink_mbit = 20, downlink_mbit = 40, offered_mb_s = 0.5 }])")
+                .value();
+  const Figures figures = play_it();
+  EXPECT_LT(figures["p50_ms"], 385);
+  EXPECT_GT(figures["share_of_optimum"], 0.9);
+  EXPECT_LT(figures["uplink_percent"]["duplicates"], 0.1);
+}
+
 TEST_F(Promises, HoldBehindPolicers) {
   network.network.policed = true;
   network = scale(network, 3);
