@@ -38,6 +38,7 @@ before any code. To begin, read the first three.
 | [A slow replica disk becomes backpressure](slow-replica-disk.md) | How is a disk noticed that hides behind the page cache? |
 | [What is sent must be acknowledged](validating-paths.md) | How does a pair find an address that works? |
 | [Carrying votes](carrying-votes.md) | How do votes reach everybody cheaply? |
+| [Pivotal voters](pivotal-voters.md) | Which receivers does a commit wait for, and can they skip the queue? |
 | [Quick votes](quick-votes.md) | How can votes leave sooner, and yet take fewer bytes? |
 | [Planning a committee](planning-a-committee.md) | Who should vote, if not all do? |
 | [Queues in place of prices, shares and grants](queues-as-prices.md) | How are two hundred uplinks filled? |
