@@ -99,8 +99,8 @@ std::optional<Geography> Atlas::geography_of(const std::vector<MemberId>& member
   if (geography.quorum == 0 || geography.voters.size() < geography.quorum) return std::nullopt;
   // A narrow uplink can afford its votes less often.
   const Rate narrow = uplinks / static_cast<double>(2 * members.size());
-  std::ranges::stable_partition(geography.voters,
-                                [&](std::size_t voter) { return uplink_of(members[voter]) > narrow; });
+  std::stable_partition(geography.voters.begin(), geography.voters.end(),
+                        [&](std::size_t voter) { return uplink_of(members[voter]) > narrow; });
   return geography;
 }
 
