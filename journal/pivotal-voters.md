@@ -44,6 +44,7 @@ With bundles, and the better use of slow relays that came meanwhile:
 | `lossy` | 0.923 → 0.922 | 369; 456 → 350; 431 |
 | `small-payments`, which has no queues and so no pivots | 1.00 | 228; 275 → 199; 275 |
 
+The smaller first hops are only for a full network. Elsewhere they cost datagrams, which `tests/costs` caught after the runs in this entry.
 The target keeps its floor of 22 ms. Without it, one of the networks below fell from 0.913 to 0.895.
 
 **Random networks gain far less.** On fourteen of 9103 to 9133, with 6 to 61 members, the mean p50 went from 1.31 to 1.28 round trips. The p99 fell by 0.1 or more in five, and rose by at most 0.02.

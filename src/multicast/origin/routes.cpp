@@ -152,10 +152,12 @@ void Routes::give_credit(Route& route, double block_bytes, Duration passed, Inst
   const Rate ours = route.used + Rate::of(block_bytes, route.blind) * (route.capacity / capacity_);
   const double load = std::max(route.state.load, std::clamp(plan_.total / capacity_, kLoadMin, 1.0));
   route.credit = std::min(route.capacity, ours / load);
-  // One train fills a fifth of the relay's round: larger ones meet by chance, and make the queues unequal.
-  // On a small uplink of ours it is shorter, or our probes would take it for a standing queue.
+  // One train fills half of the relay's round. In a full network it is a fifth, since larger ones meet by
+  // chance and make the queues unequal. On a small uplink of ours it is shorter, or our probes would take it
+  // for a standing queue.
+  const int trains_in_round = plan_.contended ? 5 : 2;
   route.train_bytes = std::max(context_.datagram_payload(),
-                               std::min(route.capacity.bytes_in(timing.fan_out_round() / 5),
+                               std::min(route.capacity.bytes_in(timing.fan_out_round() / trains_in_round),
                                         context_.report.uplink.bytes_in(timing.link_queue_tolerated() / 2)));
   if (now - route.phase_drawn > route.blind) {
     route.phase = kChance * random_.fraction();
