@@ -68,6 +68,11 @@ So some 65 ms come from the longer run or from the other machine. We have not fo
 
 The median block from Europe, after the second change, takes 327 ms. Distance is 170. Its worst relay of eleven makes it wait for 89, and its median one for about 60. From that relay's pacer to the voter's store it loses 20, most of it in the `Coalescer`. Syncs and the votes' timers take 27.
 
+## Seen on the way, and not mended
+
+`ACrowdedMachine.LetsAMemberThatIsFarBehindCatchUpWithAFlood` failed on one build of this change, and passes on the present one only because the timing differs. On that build one seed in eleven had it, and none of eleven without the change.
+The returning member's intake steps down some 15 s after its return and does not rise again, so the origins carry 0.23 of the optimum, and not 0.36. We have not found why.
+
 ## Wrong guesses
 
 - **Single votes would gain 25 ms,** as [one machine had shown](figures-of-0.5.0.md). In the short lab runs they gained nothing and cost a point: 0.925, 378 and 466 ms against 0.936, 371 and 457. The simulator agrees. So only a committee, whose votes come long before the blocks, never bundles.
