@@ -50,6 +50,9 @@ The target keeps its floor of 22 ms. Without it, one of the networks below fell 
 **Random networks gain far less.** On fourteen of 9103 to 9133, with 6 to 61 members, the mean p50 went from 1.31 to 1.28 round trips. The p99 fell by 0.1 or more in five, and rose by at most 0.02.
 The share fell by 0.003 on average, and by 0.023 in one with bursts. The same ten kept a share of 0.90 and a p99 of two round trips.
 
+**All of it is on only among 11 to 96 members.** The three networks of up to ten gained next to nothing, and with it on there, three tests on such networks failed on one build or another:
+`Promises.HoldWhenNoCapacityIsDeclared`, `HostsThatWaitForACore.ShareByWeight` and the one [below](#seen-on-the-way-and-not-mended). We did not find out whether the change or only its timing did that. Larger networks were not measured.
+
 ## In the lab
 
 `five-continents` at full length with seed 2, on a virtual machine with 32 cores, in turn with its parent. No run had a violation.
@@ -70,7 +73,7 @@ The median block from Europe, after the second change, takes 327 ms. Distance is
 
 ## Seen on the way, and not mended
 
-`ACrowdedMachine.LetsAMemberThatIsFarBehindCatchUpWithAFlood` failed on one build of this change, and passes on the present one only because the timing differs. On that build one seed in eleven had it, and none of eleven without the change.
+`ACrowdedMachine.LetsAMemberThatIsFarBehindCatchUpWithAFlood` failed on one build of this change, before it was confined to larger networks. On that build one seed in eleven had it, and none of eleven without the change.
 The returning member's intake steps down some 15 s after its return and does not rise again, so the origins carry 0.23 of the optimum, and not 0.36. We have not found why.
 
 ## Wrong guesses

@@ -29,7 +29,7 @@ constexpr double kChance = 0.6;
 constexpr double kLoadMin = 0.1;
 // The queues' target grows by this many times the fan-out of one datagram at the mean relay.
 // Queues that move in such steps would otherwise often run dry.
-constexpr double kStepsInTarget = 1.75;
+constexpr double kStepsInTarget = 1.5, kStepsInShortTarget = 1.75;
 // However long the queues, e^-6 of the rate is left, so that the stream keeps moving.
 constexpr double kCorrectionMax = 6;
 // Until the others have planned with it, a stream may outgrow its announcement by a part of itself, and by
@@ -40,6 +40,9 @@ constexpr double kSurge = 1.25, kEqualShares = 0.7, kEqualShareMin = 0.02;
 constexpr double kOfFreeIntake = 1.0 / 3, kOfIntake = 0.03;
 // Slow start: each byte that is confirmed while the queues are empty earns this many more.
 constexpr double kGrowth = 4;
+
+// Only networks of that size have been found to gain by smaller trains and a shorter target.
+bool has_atlas(const Context& context) { return !context.to_commit.empty(); }
 
 double kept_after(Duration passed, Duration memory) { return std::exp(-ratio(passed, memory)); }
 
@@ -155,7 +158,7 @@ void Routes::give_credit(Route& route, double block_bytes, Duration passed, Inst
   // One train fills half of the relay's round. In a full network it is a fifth, since larger ones meet by
   // chance and make the queues unequal. On a small uplink of ours it is shorter, or our probes would take it
   // for a standing queue.
-  const int trains_in_round = plan_.contended ? 5 : 2;
+  const int trains_in_round = plan_.contended && has_atlas(context_) ? 5 : 2;
   route.train_bytes = std::max(context_.datagram_payload(),
                                std::min(route.capacity.bytes_in(timing.fan_out_round() / trains_in_round),
                                         context_.report.uplink.bytes_in(timing.link_queue_tolerated() / 2)));
@@ -206,8 +209,9 @@ void Routes::set_rate(const SendWindows& windows, Instant now) {
   }
   const Duration steps =
       capacity_.time_for(context_.datagram_payload() * static_cast<double>(usable_.size()));
-  const Duration target =
-      timing.relay_queue_least() + std::min(scaled(steps, kStepsInTarget), timing.round_trip_max);
+  const Duration target = (has_atlas(context_) ? timing.relay_queue_short() : timing.relay_queue_least()) +
+                          std::min(scaled(steps, has_atlas(context_) ? kStepsInShortTarget : kStepsInTarget),
+                                   timing.round_trip_max);
   queue_common_ = std::max(queue, target);
   has_room_ = queue < target / 2;
 

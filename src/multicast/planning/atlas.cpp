@@ -5,6 +5,8 @@
 namespace tallyrun::multicast {
 namespace {
 
+// Among fewer, every block needs nearly all relays, and no network gained. See journal/pivotal-voters.md.
+constexpr std::size_t kMembersLeast = 11;
 // A page is told when it changes, and in every so many heartbeats in case that one was lost.
 constexpr std::uint64_t kHeartbeatsPerPage = 32;
 // Solving takes about a millisecond, and a member may keep changing its word.
@@ -16,7 +18,10 @@ constexpr std::size_t kNoteBytesBesidePage = 700;
 
 void Atlas::on_group() {
   const std::size_t ids = context_.peers.size();
-  pages_.resize(is_small(context_) && ids <= Distances::kMembersMax ? ids : 0);
+  pages_.resize(context_.group.members.size() >= kMembersLeast && is_small(context_) &&
+                        ids <= Distances::kMembersMax
+                    ? ids
+                    : 0);
   pivots_.clear();
   is_ahead_ = false;
   solved_.reset();

@@ -106,8 +106,9 @@ struct Timing {
   // Relaying.
   // Enough that the uplink seldom idles, also on a host that is a few time slices late.
   Duration relay_queue_target() const { return std::max<Duration>({trips(1, 5), 30ms, fan_out_round()}); }
-  // What the origins aim at, before steps are allowed for.
-  Duration relay_queue_least() const {
+  Duration relay_queue_least() const { return relay_queue_target() * 3 / 4; }  // before steps are allowed for
+  // The same where small trains keep the queues more equal.
+  Duration relay_queue_short() const {
     return std::max<Duration>({trips(1, 11), 22ms, fan_out_round() * 3 / 4});
   }
   Duration relay_wait_usual() const {
