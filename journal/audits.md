@@ -194,3 +194,17 @@ Reading custody's changes found that a restarted origin never renewed an idle fl
 
 The [tables for known keys](known-keys.md) agreed with libsodium 1.0.18 on 3,040,000 signatures, among them keys and `R` with parts of small order, `R` that is not canonical, and `s` at and beyond the order.
 So did 1,368,000 multiplications by zero, even, sparse and maximal factors, and a million field operations with limbs up to 2^54 agreed with Python's integers. Eight threads that overfilled the cache drew nothing from ThreadSanitizer.
+
+## The order, standbys and two releases
+
+The audit now has promises 76 to 80, `--ordered` and `--previous`. It ran in sixteen parts, four at a time, at a load of 100 to 200. That was on 90363f82 and 1f9660f5 before their last rebase, so **not on the final code of 0.6.0**, and on the order as of 92be697e.
+
+| parts, of seed 912 with five members | how | outcome |
+| --- | --- | --- |
+| 1, 6, 7, and 4 of seed 913 | plain | No promise was broken. In part 6 the crowd's client hung after its last call, and was killed. |
+| 2, 3 | beside 0.5.0, and then upgraded | None was broken. |
+| 8, 9, 11, 12 | with the order | None was broken. |
+| 5 | beside 0.5.0 | Not judged: our copy of the audit lacked a document that it reads. |
+
+No two orders ever differed. But after seven of eight disks were wiped (`--seed 911 --ordered --only wipe_all_but_one`), commits went on and the order did not: no weak quorum had a cut to vouch for.
+Members that lie on the wire are still not played.
