@@ -201,6 +201,13 @@ void Storm::outrun(MemberId member) {
   world_.trace.count("roster: a longest lag");
   world_.registry.set_longest_lag(time, bytes);
   faults_.spread_roster();
+  if (dice_.chance(0.6)) return;
+  faults_.later(dice_.spread(500ms, 15s), [this] {
+    world_.trace.say(Detail::kFaults, "*** there is no longest lag");
+    world_.trace.count("roster: a longest lag is withdrawn");
+    world_.registry.set_longest_lag(0s, 0);
+    faults_.spread_roster();
+  });
 }
 
 void Storm::revoke(MemberId member) {

@@ -1,6 +1,7 @@
 #include "sim/fault/adversary/forger.h"
 
 #include "ledger/boundary.h"
+#include "ledger/gap_budget.h"
 #include "ledger/governance.h"
 #include "ledger/roster_chain.h"
 #include "ledger/roster_codec.h"
@@ -77,6 +78,7 @@ const Forger::Version& Forger::version_of(const Entry& entry, std::size_t side) 
   }
   for (const ledger::Batch& batch : version.block.batches) version.numbers.add(ledger::number_of(batch));
   if (!version.block.batches.empty()) version.last_read = version.block.hash;
+  version.numbers.keep_runs(version.block.header.runs_kept);
   return versions_[{&entry, side}] = std::move(version);
 }
 
@@ -122,6 +124,8 @@ ledger::HashedBlock Forger::forge_block(const Entry& entry, ledger::Tip before, 
     }
     numbers.add(ledger::number_of(batch));
   }
+  const std::uint8_t runs_kept = batches.empty() ? 0 : numbers.runs_to_keep(gap_budget(*entry.roster));
+  numbers.keep_runs(runs_kept);
   ledger::Terms terms{frozen_roster.value_or(entry.block.header.terms.roster_version), numbers.digest()};
   if (batches.empty() && entry.block.header.has_entry)
     terms.numbers = ledger::with_last_read(terms.numbers, last_read);
@@ -144,12 +148,12 @@ ledger::HashedBlock Forger::forge_block(const Entry& entry, ledger::Tip before, 
   for (std::uint8_t& byte : said) {
     if (dice_.chance(breadth / 2)) byte ^= dice_.size(1, 7);
   }
-  ledger::HashedBlock block = ledger::seal_block(author, before, hashed, key, terms, {}, said);
+  ledger::HashedBlock block = ledger::seal_block(author, before, hashed, key, terms, {}, said, runs_kept);
   if (batches.empty() || block.bytes.size() == entry.block.bytes.size()) return block;
   const std::size_t room = entry.block.bytes.size() + batches.back().payload.size();
   batches.back().payload = Slice::adopt(dice_.bytes(room - std::min(room, block.bytes.size())));
   hashed.back() = hash(origin, batches.back(), signs);
-  return ledger::seal_block(author, before, hashed, key, terms, {}, said);
+  return ledger::seal_block(author, before, hashed, key, terms, {}, said, runs_kept);
 }
 
 ledger::HashedBatch Forger::hash(MemberId origin, const ledger::Batch& batch, bool sign) {

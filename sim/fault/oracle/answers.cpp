@@ -38,13 +38,12 @@ void Oracle::on_refusal(MemberId origin, Submission& submission, Reason reason) 
       break;
     case absl::StatusCode::kOutOfRange:
       // Only the highest runs of a producer's numbers are remembered for ever.
-      true_answer = stream.block_of(ledger::Sequence{ledger::SavedNumbers::kRunsMax}) != nullptr;
+      true_answer = stream.may_have_forgotten_numbers();
       true_answer |= stream.may_fork() && record(origin).harmed_at >= 0s &&
                      world_.machine(origin).status().custody.state == custody::State::kHalted;
       break;
     case absl::StatusCode::kAborted:
-      true_answer =
-          entry == nullptr && stream.block_of(ledger::Sequence{ledger::SavedNumbers::kRunsMax}) != nullptr;
+      true_answer = entry == nullptr && stream.may_have_forgotten_numbers();
       break;
     case absl::StatusCode::kInvalidArgument:
       true_answer = !saved && (entry || submission.has_rival);

@@ -1,5 +1,6 @@
 #include "sim/fault/oracle/chronicle.h"
 
+#include "ledger/saved_numbers.h"
 #include "multicast/wire/parity.h"
 
 namespace tallyrun::sim::fault {
@@ -77,6 +78,11 @@ Entry* Stream::synced_with_parity(Offset offset, ByteView bytes) {
 
 bool Stream::has_branches() const {
   return std::any_of(entries.begin(), entries.end(), [&](const Entry& entry) { return !has(entry); });
+}
+
+bool Stream::may_have_forgotten_numbers() const {
+  return block_of(ledger::Sequence{ledger::SavedNumbers::kRunsMax}) != nullptr ||
+         std::ranges::any_of(chain, [](const Entry* entry) { return entry->block.header.runs_kept > 0; });
 }
 
 bool Stream::may_fork() const {

@@ -85,6 +85,7 @@ struct Stream {
   // The one of those whose parity has these bytes there; null if there is none.
   Entry* synced_with_parity(Offset offset, ByteView bytes);
   bool has_branches() const;
+  bool may_have_forgotten_numbers() const;
   // Whether a member may rightly come upon two seals that contradict each other.
   bool may_fork() const;
 };

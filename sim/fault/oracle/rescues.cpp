@@ -73,7 +73,7 @@ bool RescueOracle::has_cause(const Entry& orphan, const ledger::Batch& batch) {
          std::ranges::any_of(world_.registry.issued(), is_too_old) ||
          world_.oracle.record(origin).was_leaving ||
          (batch.producer == Registry::kSecondProducer && world_.registry.revocation_of(origin)) ||
-         stream.block_of(ledger::Sequence{ledger::SavedNumbers::kRunsMax}) != nullptr;
+         stream.may_have_forgotten_numbers();
 }
 
 }  // namespace tallyrun::sim::fault
