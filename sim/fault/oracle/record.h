@@ -73,6 +73,7 @@ struct Record {
     ledger::Digest end{};
     bool is_damaged = false;
     const Entry* floor = nullptr;  // the block before the floor that it has stored
+    ledger::Sequence next_committed = 0;
   };
   std::map<MemberId, Extent> extents;  // by origin, since the disk that holds it last came to harm
 

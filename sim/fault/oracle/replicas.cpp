@@ -71,8 +71,8 @@ void Oracle::check_extent(MemberId member, const custody::StreamStatus& told) {
   // A run whose files were damaged under it still knows what the next will not.
   const bool is_unsure = (member == told.origin ? own.damaged_in_run : own.replicas_touched_in_run) ==
                          world_.machine(member).run();
-  known = {told.retained.begin, told.synced, told.tip.hash, told.damaged_bytes > 0,
-           is_unsure ? nullptr : floor};
+  known = {told.retained.begin,         told.synced,        told.tip.hash, told.damaged_bytes > 0,
+           is_unsure ? nullptr : floor, told.next_committed};
 }
 
 // A floor must be true as soon as anybody has stored it, since it lets everybody jump.
@@ -189,9 +189,16 @@ void Oracle::check_spared(MemberId member, const custody::StreamStatus& told, co
         entry.tip.offset <= before.begin || entry.tip.offset > before.synced || !floor.descends_from(entry))
       continue;
     const auto holds_it = [&](const Subscriber& it) { return it.home() == member && it.pins(entry); };
-    world_.trace.expect(std::ranges::none_of(world_.subscribers, holds_it), "no early trim",
-                        "{} erases block {} of {}, which its named consumer has not passed", member,
-                        entry.height(), told.origin);
+    // No voter can say any more that it is committed, so no consumer could ever pass it.
+    const bool came_after_its_trim = last_trimmed_at_.contains(&entry) &&
+                                     entry.stored_at.at(member) > last_trimmed_at_.at(&entry) &&
+                                     entry.tip.next_sequence > before.next_committed;
+    world_.trace.expect(
+        std::ranges::none_of(world_.subscribers, holds_it) ||
+            world_.trace.limit(came_after_its_trim,
+                               "a member that was passed got a block too late to see it commit"),
+        "no early trim", "{} erases block {} of {}, which its named consumer has not passed", member,
+        entry.height(), told.origin);
     check_retention(member, entry);
   }
 }
