@@ -46,7 +46,7 @@ The episode then wipes the last disk too. All voters now had the same empty copy
 
 The fault simulator's seed 1555 then showed an early trim, beyond the bound. Every copy of a stream was lost, and its origin was declared to begin again.
 The old floors had counted while the copies were empty, and what they had reached never fell. So the new blocks of those heights went before an absent member had them.
-A node now counts afresh once its copy contradicts the floors of a weak quorum. Only that seed tests it.
+A node now counts afresh once its copy contradicts the floors of a weak quorum. Seed 9101390 then showed a copy that outgrew those floors between two ticks, so the block at their height is compared too: `FloorsOfALostHistory.…`.
 
 ## What is left
 

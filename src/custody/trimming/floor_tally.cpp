@@ -35,12 +35,18 @@ void FloorTally::tick(Instant now) {
 // Such floors may have counted while the copy was empty. That is taken back, though not at a liar's word.
 std::vector<const ledger::FloorList*> FloorTally::without_lost_history(
     MemberId origin, std::vector<const ledger::FloorList*> lists) {
-  const ledger::Checkpoint* last = checkpoints_.last_within(origin, {.height = checkpoints_.settled(origin)});
+  const std::uint64_t settled = checkpoints_.settled(origin);
+  // The copy may outgrow them between two ticks. The second is the block that this node would go by.
+  const std::array blocks{
+      checkpoints_.last_within(origin, {.height = settled}),
+      checkpoints_.last_within(origin, {.height = std::min(settled, reached(origin).height)})};
   std::set<MemberId> astray;
   std::erase_if(lists, [&](const ledger::FloorList* list) {
     const ledger::VoterFloor& floor = list->of(origin);
-    const bool is_lost = last != nullptr && floor.tip.height > last->tip.height && floor.epoch > 0 &&
-                         floor.epoch < last->seal.incarnation;
+    const bool is_lost = std::ranges::any_of(blocks, [&](const ledger::Checkpoint* it) {
+      return it != nullptr && floor.tip.height >= it->tip.height && floor.epoch > 0 &&
+             floor.epoch < it->seal.incarnation;
+    });
     if (is_lost) astray.insert(list->signer);
     return is_lost;
   });
