@@ -495,6 +495,7 @@ An L lost data or gave a wrong answer, an S was a crash or a security hole, and 
 | [Seeing "durable" from outside](lab-durability.md) | How is a missing sync caught? |
 | [Intervals, not instants](lab-sightings.md) | How can late clients prove an order? |
 | [Checking the fixes for ten losses and wrong answers](checking-the-ten-fixes.md) | Could a second reader break them? |
+| [Trying to break watermarks, the single sync and standbys](breaking-watermarks-and-one-sync.md) | What did a second reader break in 0.5.0? |
 | [What the lab costs](lab-cost.md) | Where does the lab's CPU go? |
 | [The figures with votes](figures-with-votes.md) | What do `thousand`, `true-rates` and one member reach on real nodes? |
 | [Where the lab flattered the node](lab-flattery.md) | Where was the lab kinder than a real host? |
