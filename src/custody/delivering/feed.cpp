@@ -239,7 +239,11 @@ class Feed::Subscriber final : public Subscription {
           fmt::format("the position before batch {} of member {} comes from another, longer history",
                       position.next, index_of(origin)));
     }
-    return reader.read(feed_.archive_, stream.offered(), bytes, runs);
+    // A copy may have jumped to a floor that the node has not seen commit. Nobody must wait before that.
+    const ledger::Sequence begin = feed_.archive_.extent(origin).begin.next_sequence;
+    const bool is_passed = position.next < std::min(begin, stream.end ? stream.end->next : begin);
+    return reader.read(feed_.archive_, is_passed ? std::max(begin, stream.offered()) : stream.offered(),
+                       bytes, runs);
   }
 
   // A position that is not checked yet may be of another history than the committed one.
@@ -413,11 +417,14 @@ absl::StatusOr<Blocks> Feed::fetch_blocks(MemberId origin, Offset offset, Start 
 }
 
 void Feed::offer(MemberId origin, ledger::Sequence next) {
+  const ledger::Sequence begin = archive_.extent(origin).begin.next_sequence;
   const std::lock_guard lock{mutex_};
   Stream& stream = streams_[origin];
   const ledger::Sequence before = std::exchange(stream.next, next);
   if (before == next) return;
-  tell_subscribers(origin, std::min(before, next) < stream.committed ? Audience::kAll : Audience::kTentative);
+  const bool is_news_to_all =
+      std::min(before, next) < stream.committed || std::max(before, ledger::kFirstSequence) < begin;
+  tell_subscribers(origin, is_news_to_all ? Audience::kAll : Audience::kTentative);
 }
 
 void Feed::commit(MemberId origin, const ledger::Tip& tip) {
