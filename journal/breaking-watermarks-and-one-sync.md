@@ -51,4 +51,7 @@ No seed failed by these. No bug was planted to show that they catch more.
 | 9101141, 9101364 | The simulator's forger did not keep to the budget. |
 | 9101390 | [Floors of a lost history](bug-unproven-floor.md#floors-of-a-lost-history-went-on-counting) passed to new blocks. |
 
+Seed 164 then met a withdrawn lag. A node jumped to the floor at the end of a closed stream, and never saw that block commit. A reader of commits, which stood before the gap, waited for good and was told nothing.
+It is now told `TRIMMED` whatever the commit point is: `AJump.…`.
+
 Seed 7000582, which froze on 8150deb5, passes on later builds. That proves nothing, and it was not traced.
