@@ -203,7 +203,8 @@ The audit now has promises 76 to 80, `--ordered` and `--previous`. It ran in six
 | --- | --- | --- |
 | 1, 6, 7, and 4 of seed 913 | plain | No promise was broken. In part 6 the crowd's client hung after its last call, and was killed. |
 | 2, 3 | beside 0.5.0, and then upgraded | None was broken. |
-| 8, 9, 11, 12 | with the order | None was broken. |
+| 8 to 13, 15, 16 | with the order | None was broken. |
+| 14 | | Not run. |
 | 5 | beside 0.5.0 | Not judged: our copy of the audit lacked a document that it reads. |
 
 No two orders ever differed. But after seven of eight disks were wiped (`--seed 911 --ordered --only wipe_all_but_one`), commits went on and the order did not: no weak quorum had a cut to vouch for.
