@@ -45,7 +45,8 @@ With bundles, and the better use of slow relays that came meanwhile:
 | `small-payments`, which has no queues and so no pivots | 1.00 | 228; 275 → 199; 275 |
 
 The smaller first hops are only for a full network. Elsewhere they cost datagrams, which `tests/costs` caught after the runs in this entry.
-The target keeps its floor of 22 ms. Without it, one of the networks below fell from 0.913 to 0.895.
+At `--scale 50` (3 + 1 s) the short target idled 2.6% of the uplinks, for 1.3. So it is never under nine tenths of the old least one, which was not run there.
+It also keeps its floor of 22 ms. Without it, one of the networks below fell from 0.913 to 0.895.
 
 **Random networks gain far less.** On fourteen of 9103 to 9133, with 6 to 61 members, the mean p50 went from 1.31 to 1.28 round trips. The p99 fell by 0.1 or more in five, and rose by at most 0.02.
 The share fell by 0.003 on average, and by 0.023 in one with bursts. The same ten kept a share of 0.90 and a p99 of two round trips.

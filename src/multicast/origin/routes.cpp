@@ -209,9 +209,12 @@ void Routes::set_rate(const SendWindows& windows, Instant now) {
   }
   const Duration steps =
       capacity_.time_for(context_.datagram_payload() * static_cast<double>(usable_.size()));
-  const Duration target = (has_atlas(context_) ? timing.relay_queue_short() : timing.relay_queue_least()) +
-                          std::min(scaled(steps, has_atlas(context_) ? kStepsInShortTarget : kStepsInTarget),
-                                   timing.round_trip_max);
+  const auto for_steps = [&](double times) { return std::min(scaled(steps, times), timing.round_trip_max); };
+  // On fast links the steps add nothing, and the short target alone would idle them.
+  const Duration target = has_atlas(context_)
+                              ? std::max(timing.relay_queue_short() + for_steps(kStepsInShortTarget),
+                                         timing.relay_queue_least() * 9 / 10)
+                              : timing.relay_queue_least() + for_steps(kStepsInTarget);
   queue_common_ = std::max(queue, target);
   has_room_ = queue < target / 2;
 
