@@ -26,7 +26,6 @@ void Demultiplexer::flush(Instant now) {
 void Demultiplexer::on_burst(const Burst& burst, Instant now) {
   if (!is_peer(burst.from)) return;
   count(burst, now);
-  if (burst.relay_state) parts_.context.peer(burst.from).on_relay_state(*burst.relay_state, now);
   for (const ChunkRun& run : burst.runs) on_chunks(burst.from, run, burst.first_at, now);
   for (const Sent& sent : burst.announced) parts_.reassembler.on_sent(sent, now);
   for (const Bytes& frames : burst.unread) read_frames(burst.from, frames, burst.last_at, now);

@@ -1,7 +1,6 @@
 #include "multicast/uplink.h"
 
 #include "multicast/repair/holders.h"
-#include "multicast/repair/laggards.h"
 
 namespace tallyrun::multicast {
 namespace {
@@ -17,7 +16,6 @@ void Uplink::poll(Rate rate, Instant now) {
     outbox_.counters.uplink_time_lost += std::max<Duration>(now - credit - pacer_.clear_at(), 0s);
   pacer_.set_rate(rate, credit, now);
   repair_share_.set_rate(rate * kRepairShare, credit, now);
-  laggard_share_.set_rate(rate * kLaggardsPart, credit, now);
   control_share_.set_rate(rate / 2, context_.timing.heartbeat, now);
   send_control(now);
   while (pacer_.debt(now) <= 0 && send_data(now)) continue;
@@ -44,22 +42,10 @@ void Uplink::send_control(Instant now) {
   }
 }
 
-// Members that come back ask for their whole share at once, and the origins take a second to make way. So
-// while the live streams queue here, the muted get only their least part. See journal/catching-up.md.
-RepairServer::For Uplink::repairs_ahead(Instant now) const {
-  const Timing& timing = context_.timing;
-  const bool is_crowded = laggard_share_.debt(now) > 0 &&
-                          relay_.state(now).queue > timing.relay_queue_target() + timing.step_of_hubs;
-  return is_crowded ? RepairServer::For::kUnmuted : RepairServer::For::kAnyone;
-}
-
 bool Uplink::send_data(Instant now) {
-  using enum RepairServer::For;
   Counters& counters = outbox_.counters;
   const bool repairs_waiting = repairs_.has_train();
-  const RepairServer::For ahead = repairs_waiting ? repairs_ahead(now) : kAnyone;
-  const bool are_any_ahead = repairs_.has_train(ahead);
-  if (!are_any_ahead || repair_share_.debt(now) > 0) {
+  if (!repairs_waiting || repair_share_.debt(now) > 0) {
     // First hops get only a little ahead of a round that waits. If it stopped halfway, those who have had it
     // would tell the rest, who would take it for lost.
     if (!relay_.has_train()) lead_over_round_ = 0;
@@ -75,9 +61,7 @@ bool Uplink::send_data(Instant now) {
     }
   }
   if (!repairs_waiting) return false;
-  const double bytes =
-      send_with_votes(repairs_.next_train(are_any_ahead ? ahead : kAnyone), counters.repair_bytes_sent, now);
-  if (laggard_share_.debt(now) <= 0) laggard_share_.charge(bytes, now);
+  const double bytes = send_with_votes(repairs_.next_train(), counters.repair_bytes_sent, now);
   if (repair_share_.debt(now) <= 0) repair_share_.charge(bytes, now);
   return true;
 }

@@ -26,8 +26,6 @@ class Uplink {
 
  private:
   void send_control(Instant now);
-  // Whose repairs may go before the live streams.
-  RepairServer::For repairs_ahead(Instant now) const;
   bool send_data(Instant now);
   // Returns what the train costs on the link, without the votes that ride on it.
   double send_with_votes(Train train, std::uint64_t& counter, Instant now);
@@ -43,7 +41,6 @@ class Uplink {
   VoteSender& votes_;
   Pacer pacer_;
   Pacer repair_share_;
-  Pacer laggard_share_;
   Pacer control_share_;
   bool has_backlog_ = false;    // the last poll left data waiting for the pacer
   double lead_over_round_ = 0;  // since it was due: the bytes of first hops, less its own

@@ -8,24 +8,16 @@ namespace {
 constexpr Rate kRate{100'000};
 constexpr Duration kSpan = 10s;
 
-enum class Asker { kNobody, kLevel, kMuted };
-
-// Ann has an endless queue to fan out, beside control messages of `control` in all. Carol may ask for all the
-// repairs that she can give.
-Counters counters_after(Rate control, Duration step, Duration slack = {}, Asker asker = Asker::kNobody) {
-  TestContext context{3, kAnn};
+// Ann has an endless queue to fan out, beside control messages of `control` in all.
+Counters counters_after(Rate control, Duration step, Duration slack = {}) {
+  TestContext context{2, kAnn};
   context.timing.host.uplink_slack = slack;
   context.meet(kBob, kStart);
   const Plan plan;
   Relay relay{context, context.outbox, context.random};
   RelayPlan relays;
   Dispatcher dispatcher{context, plan, relays, relay, context.outbox, context.conduct, context.random};
-  Reassembler reassembler{context, context.outbox, context.conduct};
-  reassembler.on_group(kStart);
-  reassembler.seek(kBob, 10'000, true, kStart);
-  context.report.uplink = kRate;
-  if (asker != Asker::kNobody) context.meet(kCarol, kStart);
-  context.peers[index_of(kCarol)].report.muted = asker == Asker::kMuted;
+  const Reassembler reassembler{context, context.outbox, context.conduct};
   RepairServer repairs{context, reassembler, context.outbox, context.conduct};
   MtuDiscovery mtus{context, context.peers, context.outbox};
   ControlRouter router{context, context.outbox, context.conduct, context.random};
@@ -38,9 +30,6 @@ Counters counters_after(Rate control, Duration step, Duration slack = {}, Asker 
   const Bytes body(static_cast<std::size_t>(control.bytes_in(step)));
   for (Instant now = kStart; now < kStart + kSpan; now += step) {
     if (!body.empty()) context.outbox.send(kBob, ControlMessage{.body = body});
-    if (asker != Asker::kNobody && !repairs.has_train()) repairs.on_request(kCarol, {kBob, {0, 1000}}, now);
-    for (const Read& read : std::exchange(context.outbox.actions.reads, {}))
-      repairs.on_read(read.id, Slice::adopt(Bytes(read.range.size())), now);
     uplink.poll(kRate, now);
   }
   return context.outbox.counters;
@@ -59,14 +48,6 @@ TEST(Uplink, GivesDataWhatControlLeaves) {
 // A hub that carries everybody's heartbeats, and underrates its uplink, would otherwise never learn better.
 TEST(Uplink, KeepsAboutHalfForDataHoweverMuchControlThereIs) {
   EXPECT_NEAR(share_of_data(kRate * 2), 0.5, 0.05);
-}
-
-TEST(Uplink, GivesAMutedMemberOnlyASixteenthWhileTheLiveStreamsQueue) {
-  const auto share_of_repairs = [](Asker asker) {
-    return static_cast<double>(counters_after({}, 5ms, {}, asker).repair_bytes_sent) / kRate.bytes_in(kSpan);
-  };
-  EXPECT_GT(share_of_repairs(Asker::kLevel), 1.0 / 3);
-  EXPECT_NEAR(share_of_repairs(Asker::kMuted), 1.0 / 16, 0.01);
 }
 
 TEST(Uplink, MakesUpForLatePollsAsFarAsItsSlackGoes) {

@@ -33,7 +33,7 @@ void Opener::open(const Message& message) {
 // So a train that came whole is copied only once.
 void Opener::leave_message() {
   Lane* const lane = std::exchange(lane_in_message_, nullptr);
-  if (lane != nullptr && is_shard_) lane->splicer.is_full() ? end_burst(*lane) : lane->splicer.keep_copy();
+  if (lane != nullptr) lane->splicer.is_full() ? end_burst(*lane) : lane->splicer.keep_copy();
 }
 
 bool Opener::open(SealHeader header, ByteView sealed, const Message& message) {
@@ -70,7 +70,7 @@ void Opener::keep(Lane& lane, SealHeader header, const Arrival& arrival) {
   Opened::Run& run = opened_.runs[lane.run];
   const bool is_data = header.key_number != kProbeKeyNumber && (header.counter & kPathMessage) == 0;
   if (is_data) run.data_flags |= header.counter;
-  const bool is_spliced = is_data && multicast::Splicer::takes(arrival.datagram);
+  const bool is_spliced = is_data && is_shard_ && multicast::Splicer::takes(arrival.datagram);
   if (!is_spliced || !lane.splicer.has_room_for(arrival)) end_burst(lane);
   opened_.bytes += arrival.datagram.size();
   if (is_spliced) {

@@ -43,8 +43,7 @@ class Opener {
     std::size_t idle_bytes_max = 0;  // of buffers
   };
 
-  // For all peers, on the thread that runs the protocol. The messages must last until `take`, and
-  // plaintexts last only as long as they do.
+  // For all peers, on the thread that runs the protocol. Plaintexts last only as long as their messages.
   explicit Opener(const Surroundings& surroundings);
   Opener(const Surroundings& surroundings, const Shard& shard);
 

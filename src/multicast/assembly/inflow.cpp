@@ -193,6 +193,7 @@ void Inflow::cut(std::size_t size, std::size_t lazy_bytes_max, std::vector<Extra
     auto piece = pieces_.extract(pieces_.begin());
     Held& held = piece.mapped();
     const Range used{piece.key(), std::min(end, piece.key() + held.bytes.size())};
+    parts.push_back(held.bytes.part(0, used.size()));
     std::vector<Source>& sources = candidate.sources;
     if (!sources.empty() && sources.back().from == held.from && sources.back().assurance == held.assurance &&
         sources.back().range.end == used.begin) {
@@ -202,10 +203,8 @@ void Inflow::cut(std::size_t size, std::size_t lazy_bytes_max, std::vector<Extra
       sources.push_back({used, held.from, held.assurance, held.since});
     }
     if (used.size() == held.bytes.size()) {
-      parts.push_back(std::move(held.bytes));
       memory_ -= kPieceBytes;
     } else {
-      parts.push_back(held.bytes.part(0, used.size()));
       held.bytes = held.bytes.after(used.size());
       piece.key() = end;
       pieces_.insert(std::move(piece));

@@ -222,8 +222,7 @@ std::optional<Frame> read_frame(Reader& in) {
 }
 
 bool begins_with_data(ByteView datagram) {
-  const std::uint8_t type = datagram.empty() ? std::uint8_t{kPadding} : datagram.front();
-  return (type > kPadding && type <= kSent) || type == kRelayState;
+  return !datagram.empty() && datagram.front() > kPadding && datagram.front() <= kSent;
 }
 
 std::size_t chunk_header_size(const Chunk& chunk) {
