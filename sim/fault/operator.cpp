@@ -24,7 +24,8 @@ void Operator::attend(bool is_overdue) {
   for (const MemberId member : world_.running()) {
     if (!world_.machine(member).is_up()) continue;
     const custody::Status status = world_.machine(member).status().custody;
-    if (status.state != custody::State::kServing) restore_quorum(member, is_overdue);
+    if (status.state != custody::State::kServing || (is_overdue && !status.not_committing.empty()))
+      restore_quorum(member, is_overdue);
     if (world_.trace.limit(
             status.detail.starts_with("its disk is empty, and no member") && !is_remembered(member),
             "no member remembered an origin"))
