@@ -112,6 +112,7 @@ before any code. To begin, read the first three.
 | [A busy host is not a stalled one](short-of-cpu.md) | Why did a thousand nodes on one machine collapse? |
 | [Why a late host left its uplink idle](a-late-host.md) | What does a node do when it is short of CPU? |
 | [Hosts that stall](stalling-hosts.md) | How is a link kept busy while no thread runs? |
+| [An engine that does not wait](late-threads.md) | What had sending ahead cost, and why did the widest uplink idle? |
 | [Which threads serve the API](api-threads.md) | Callbacks or completion queues? |
 | [Turning a shortage of CPU into backpressure](host-backpressure.md) | Why did a full machine queue, instead of admitting less? |
 | [One host controller, and a budget for retries](one-host-controller.md) | Why did a thousand nodes collapse a second time, and what does a node cost? |

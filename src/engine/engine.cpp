@@ -74,6 +74,8 @@ std::vector<custody::Notice> Engine::take_notices() { return parts_.outbox.take_
 
 void Engine::on_sent(Instant now) { parts_.multicast.on_sent(now); }
 
+void Engine::set_unsent(std::optional<std::size_t> bytes) { parts_.multicast.set_unsent(bytes); }
+
 Instant Engine::next_deadline() const { return coordinator_->next_deadline(); }
 
 const multicast::Pace& Engine::pace() const { return parts_.multicast.pace(); }

@@ -82,6 +82,8 @@ class Engine {
   std::vector<custody::Notice> take_notices();
   // The last poll's trains have left. For a caller that may be kept waiting for a core.
   void on_sent(Instant now);
+  // For a caller that leaves trains to other threads: the bytes that those have yet to send.
+  void set_unsent(std::optional<std::size_t> bytes);
   Instant next_deadline() const;
   const multicast::Pace& pace() const;
 

@@ -6,7 +6,7 @@
 namespace tallyrun::measure {
 namespace {
 
-constexpr Duration kSpan = 100ms;
+constexpr Duration kSpan = 100ms, kPart = kSpan / 4;
 constexpr int kSpansToFollow = 2, kSpansToFade = 64;
 // A wait beyond this is a shortage and no habit of the scheduler, so it is soon forgotten once it is over.
 constexpr Duration kLong = 50ms;
@@ -17,8 +17,12 @@ constexpr Duration kStoringMemory = 2s;  // a slow disk stores nothing in most s
 
 }  // namespace
 
-void Lateness::on_read(Duration waited) {
-  span_.longest = std::max(span_.longest, waited);
+void Lateness::on_read(Duration waited, Instant now) {
+  if (span_.parts.empty() || now >= part_ends_) {
+    span_.parts.emplace_back();
+    part_ends_ = now + kPart;
+  }
+  span_.parts.back() = std::max(span_.parts.back(), waited);
   reading_least_ = std::clamp<Duration>(waited, 0s, reading_least_.value_or(Duration::max()));
 }
 
@@ -27,17 +31,37 @@ void Lateness::on_stored(Duration waited, Instant now) {
   stored_at_ = now;
 }
 
+// The wait that this span and the one before have both had. A stall stands out in one part. On a full machine
+// the median part waits about half as long as the worst, but often far less by chance. So the last seconds
+// decide which of the two counts.
+Duration Lateness::recurring(const Span& span) {
+  constexpr double kMedianOfStalls = 0.3, kMedianOfShortage = 0.4;
+  constexpr int kSpansToTell = 16;
+  const Duration longest = std::min(span.longest, before_.longest),
+                 median = std::min(span.median, before_.median);
+  longest_mean_ += (longest - longest_mean_) / kSpansToTell;
+  median_mean_ += (median - median_mean_) / kSpansToTell;
+  const double shortage =
+      (ratio(median_mean_, longest_mean_ + 1ns) - kMedianOfStalls) / (kMedianOfShortage - kMedianOfStalls);
+  return median + scaled(longest - median, std::clamp(shortage, 0.0, 1.0));
+}
+
 bool Lateness::poll(Instant now) {
   if (now < span_ends_) return false;
   // What piled up during a pause is read in several turns, and all of that belongs to one span.
   const bool was_paused = now - std::exchange(span_ends_, now + kSpan) > kSpan;
   if (was_paused && !std::exchange(span_.is_prolonged, true)) return false;
   Span span = std::exchange(span_, {});
+  if (!span.parts.empty()) {
+    std::ranges::sort(span.parts);
+    span.median = span.parts[span.parts.size() / 2];
+    span.longest = span.parts.back();
+  }
 
   if (span.storing) storing_ = std::min(*span.storing, before_.storing.value_or(0s));
   if (!span.storing && now - stored_at_ < kStoringMemory) span.storing = before_.storing;
   if (!span.storing) storing_ = 0s;
-  usual_ += (std::min(span.longest, before_.longest) + storing_ - usual_) / kSpansToFollow;
+  usual_ += (recurring(span) + storing_ - usual_) / kSpansToFollow;
   standing_ = std::min(standing_.value_or(usual_), usual_);
   storing_least_ = std::min(storing_least_.value_or(storing_), storing_);
 

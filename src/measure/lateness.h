@@ -5,13 +5,14 @@
 #include <algorithm>
 #include <optional>
 
+#include "absl/container/inlined_vector.h"
 #include "base/time.h"
 
 namespace tallyrun::measure {
 
 class Lateness {
  public:
-  void on_read(Duration waited);
+  void on_read(Duration waited, Instant now);
   // No datagram was left to read.
   void on_caught_up() { reading_least_ = 0s; }
   void on_stored(Duration waited, Instant now);
@@ -23,6 +24,7 @@ class Lateness {
 
   struct Standing {
     // What has recurred in every span, as in CoDel. A pause shows in only one span, and does not count.
+    // Nor does a short stall in each: a host that is short of CPU is late in most parts of a span.
     Duration wait;
     // The part of it that is spent behind our own work. A host that only waits for a core then catches up
     // with everything.
@@ -33,16 +35,21 @@ class Lateness {
 
  private:
   struct Span {
-    Duration longest{};  // not the mean, since a block is as late as its last chunk
+    // The longest wait in each part: not the mean, since a block is as late as its last chunk.
+    absl::InlinedVector<Duration, 8> parts;
+    Duration longest{}, median{};  // of those, once the span has ended
     // The least, since a large block takes long even on an idle host.
     std::optional<Duration> storing;
     bool is_prolonged = false;
   };
 
+  Duration recurring(const Span& span);
+
   Span span_, before_;
-  Instant span_ends_ = kLongAgo, stored_at_ = kLongAgo;
+  Instant span_ends_ = kLongAgo, part_ends_ = kLongAgo, stored_at_ = kLongAgo;
   Duration storing_{};
   Duration usual_{}, worst_{};
+  Duration longest_mean_{}, median_mean_{};  // of what has recurred in the last spans
   std::optional<Duration> standing_, reading_least_, storing_least_;
 };
 

@@ -12,7 +12,7 @@ class AHost : public testing::Test {
     for (int i = 0; i < span / 10ms; ++i) read(i % 5 == 0 ? wait : 0s, 10ms);
   }
   void read(Duration wait, Duration step) {
-    lateness_.on_read(wait);
+    lateness_.on_read(wait, now_);
     lateness_.poll(now_ += step);
   }
 
@@ -45,6 +45,22 @@ TEST_F(AHost, HasAStandingQueueOnlyIfItWasLateThroughout) {
   run(1s, 0s);
   run(1s, 40ms);
   EXPECT_LT(lateness_.take_standing().wait, 1ms);
+}
+
+TEST_F(AHost, HasNoStandingQueueForOneShortStallInEverySpan) {
+  const auto standing_with = [&](Duration stall, Duration period) {
+    for (const Instant end = now_ + 3s; now_ < end;) {
+      lateness_.take_standing();
+      for (Duration time = stall; time < period; time += 1ms) read(0s, 1ms);
+      now_ += stall;
+      for (Duration wait = stall; wait > 0s; wait -= 1ms) read(wait, 0s);
+    }
+    return lateness_.take_standing().wait;
+  };
+  EXPECT_LT(standing_with(20ms, 100ms), 1ms);
+  EXPECT_GT(lateness_.worst(), 19ms);
+  EXPECT_GT(standing_with(20ms, 40ms), 19ms);
+  EXPECT_GT(standing_with(70ms, 100ms), 60ms);
 }
 
 TEST_F(AHost, HasABacklogOnlyIfItNeverCatchesUp) {

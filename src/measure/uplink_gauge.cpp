@@ -19,8 +19,9 @@ double UplinkGauge::Round::shared_loss() const {
   return answered == 1 ? lost : of_the_others + std::min(lost_most, kLossLeadMax * of_the_others);
 }
 
-void UplinkGauge::on_probed(std::vector<MemberId> probe_peers, std::uint64_t bytes_sent, Instant now) {
-  open_.push_back({now, bytes_sent, std::move(probe_peers)});
+void UplinkGauge::on_probed(std::vector<MemberId> probe_peers, std::uint64_t bytes_sent, Instant now,
+                            Duration ahead) {
+  open_.push_back({now, bytes_sent, std::move(probe_peers), ahead});
 }
 
 void UplinkGauge::on_sent(Instant now) {

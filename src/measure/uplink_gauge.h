@@ -13,8 +13,9 @@ namespace tallyrun::measure {
 
 class UplinkGauge {
  public:
-  // `bytes_sent`: on the uplink in all, up to these probes.
-  void on_probed(std::vector<MemberId> probe_peers, std::uint64_t bytes_sent, Instant now);
+  // `bytes_sent`: on the uplink in all, up to these probes. `ahead`: see sampled_ahead.
+  void on_probed(std::vector<MemberId> probe_peers, std::uint64_t bytes_sent, Instant now,
+                 Duration ahead = {});
   // A probe bears the time at which it was written, but a thread that loses its core sends it later.
   void on_sent(Instant now);
   // Each peer that was asked counts once.
@@ -25,6 +26,8 @@ class UplinkGauge {
   void give_up_on_dropped(Duration round_trip, Instant now);
   // When the probes of the last sample left.
   Instant sampled_until() const { return last_ ? last_->sent : kLongAgo; }
+  // So much of a queue we had made on purpose by then.
+  Duration sampled_ahead() const { return last_ ? last_->ahead : 0s; }
   // The mean gap between a round's two least delays. Our own queue adds nothing to it.
   Duration spread() const { return spread_; }
 
@@ -33,6 +36,7 @@ class UplinkGauge {
     Instant sent;
     std::uint64_t bytes_sent = 0;
     std::vector<MemberId> awaited;
+    Duration ahead{};
     std::size_t answered = 0;
     std::size_t lossy = 0;
     Duration queue = Duration::max(), queue_next = Duration::max();

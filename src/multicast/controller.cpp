@@ -9,7 +9,7 @@ void Controller::poll(Instant now) {
   follow_host(now);
   if (now >= next_deadline()) replan(now);
   follow_lineup(now);
-  parts_.links.poll(now);
+  parts_.links.poll(parts_.uplink.ahead(now), now);
   follow_uplink(now);
   follow_downlink(now);
   renew_report(now);
@@ -163,6 +163,7 @@ void Controller::notice_stall(Instant now) {
 }
 
 void Controller::follow_host(Instant now) {
+  parts_.host.on_uplink_time_lost(parts_.outbox.counters.uplink_time_lost);
   if (!parts_.host.poll(parts_.links.may_be_shallow(now), now)) return;
   parts_.context.timing.host = parts_.host.leeway();
   RetryBudget& retries = parts_.outbox.retries;

@@ -50,6 +50,8 @@ void Multicast::set_memory(std::size_t bytes) { parts_->context.settings.memory_
 
 void Multicast::on_sent(Instant now) { parts_->links.on_sent(now); }
 
+void Multicast::set_unsent(std::optional<std::size_t> bytes) { parts_->uplink.set_unsent(bytes); }
+
 Instant Multicast::next_deadline() const {
   const Parts& parts = *parts_;
   // Chores can wait for the turn that the gathered datagrams will bring anyway.

@@ -8,20 +8,42 @@ namespace {
 
 // How late a turn may be without leaving the link idle. Making up for it queues as much in the link.
 constexpr Duration kCredit = 3ms;
+// Beyond a turn, in the caller's threads. It is less than the queue that the link's estimate tolerates.
+constexpr Duration kUnsentMax = 5ms;
 
 }  // namespace
 
+Duration Uplink::credit() const {
+  return context_.timing.host.turn + kCredit + context_.timing.host.uplink_slack;
+}
+
 void Uplink::poll(Rate rate, Instant now) {
-  const Duration credit = context_.timing.host.turn + kCredit + context_.timing.host.uplink_slack;
-  if (has_backlog_)
-    outbox_.counters.uplink_time_lost += std::max<Duration>(now - credit - pacer_.clear_at(), 0s);
+  const Duration credit = this->credit();
+  if (has_backlog_) outbox_.counters.uplink_time_lost += std::max<Duration>(now - credit - sent_until_, 0s);
   pacer_.set_rate(rate, credit, now);
   repair_share_.set_rate(rate * kRepairShare, credit, now);
   laggard_share_.set_rate(rate * kLaggardsPart, credit, now);
   control_share_.set_rate(rate / 2, context_.timing.heartbeat, now);
   send_control(now);
-  while (pacer_.debt(now) <= 0 && send_data(now)) continue;
+  const double allowed = debt_allowed(now);
+  while (pacer_.debt(now) <= allowed && send_data(now)) continue;
+  const double debt = pacer_.debt(now);
+  sent_until_ = now + rate.time_for(debt) - rate.time_for(-debt);
+  held_until_ = allowed < 0 && pacer_.debt(now) > allowed ? now + Timing::kTurnMin : kLongAgo;
   has_backlog_ = relay_.has_train() || repairs_.has_train() || dispatcher_.train_due() <= now;
+}
+
+// Threads that are late keep only a little waiting, or it would leave in one burst, and probes would wait
+// behind it. The rest stays in our queues, and its credit with the pacer.
+double Uplink::debt_allowed(Instant now) const {
+  if (!unsent_bytes_) return 0;
+  const double room =
+      pacer_.rate().bytes_in(context_.timing.host.turn + kUnsentMax) - static_cast<double>(*unsent_bytes_);
+  return std::min(pacer_.debt(now) + room, 0.0);
+}
+
+Duration Uplink::ahead(Instant now) const {
+  return std::clamp<Duration>(sent_until_ + credit() - now, 0s, context_.timing.host.uplink_slack);
 }
 
 void Uplink::send_control(Instant now) {
@@ -107,7 +129,7 @@ Instant Uplink::next_deadline() const {
   if (!outbox_.control.empty() || !outbox_.mtu_probes.empty()) return kLongAgo;
   const Instant work = relay_.has_train() || repairs_.has_train() ? kLongAgo : dispatcher_.train_due();
   // A little later, since rounding could leave a trace of debt at the very moment.
-  return work == kNever ? kNever : std::max(work, pacer_.clear_at() + 1us);
+  return work == kNever ? kNever : std::max({work, pacer_.clear_at() + 1us, held_until_});
 }
 
 }  // namespace tallyrun::multicast

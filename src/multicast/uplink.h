@@ -21,10 +21,16 @@ class Uplink {
         mtus_{mtus},
         votes_{votes} {}
 
+  void set_unsent(std::optional<std::size_t> bytes) { unsent_bytes_ = bytes; }
   void poll(Rate rate, Instant now);
+  // The queue that the slack may have left on the link by now.
+  Duration ahead(Instant now) const;
   Instant next_deadline() const;
 
  private:
+  Duration credit() const;
+  // The pacer's debt at which this poll ends.
+  double debt_allowed(Instant now) const;
   void send_control(Instant now);
   // Whose repairs may go before the live streams.
   RepairServer::For repairs_ahead(Instant now) const;
@@ -45,8 +51,11 @@ class Uplink {
   Pacer repair_share_;
   Pacer laggard_share_;
   Pacer control_share_;
-  bool has_backlog_ = false;    // the last poll left data waiting for the pacer
-  double lead_over_round_ = 0;  // since it was due: the bytes of first hops, less its own
+  std::optional<std::size_t> unsent_bytes_;  // of earlier polls, in the caller's threads
+  Instant sent_until_ = kLongAgo;            // the pacer's time that has been used
+  Instant held_until_ = kLongAgo;            // for those
+  bool has_backlog_ = false;                 // the last poll left data waiting for the pacer
+  double lead_over_round_ = 0;               // since it was due: the bytes of first hops, less its own
 };
 
 }  // namespace tallyrun::multicast

@@ -12,7 +12,8 @@ enum class Asker { kNobody, kLevel, kMuted };
 
 // Ann has an endless queue to fan out, beside control messages of `control` in all. Carol may ask for all the
 // repairs that she can give.
-Counters counters_after(Rate control, Duration step, Duration slack = {}, Asker asker = Asker::kNobody) {
+Counters counters_after(Rate control, Duration step, Duration slack = {}, Asker asker = Asker::kNobody,
+                        const std::function<void(Uplink&, const Counters&, Instant)>& before_poll = {}) {
   TestContext context{3, kAnn};
   context.timing.host.uplink_slack = slack;
   context.meet(kBob, kStart);
@@ -41,6 +42,7 @@ Counters counters_after(Rate control, Duration step, Duration slack = {}, Asker 
     if (asker != Asker::kNobody && !repairs.has_train()) repairs.on_request(kCarol, {kBob, {0, 1000}}, now);
     for (const Read& read : std::exchange(context.outbox.actions.reads, {}))
       repairs.on_read(read.id, Slice::adopt(Bytes(read.range.size())), now);
+    if (before_poll) before_poll(uplink, context.outbox.counters, now);
     uplink.poll(kRate, now);
   }
   return context.outbox.counters;
@@ -72,6 +74,21 @@ TEST(Uplink, GivesAMutedMemberOnlyASixteenthWhileTheLiveStreamsQueue) {
 TEST(Uplink, MakesUpForLatePollsAsFarAsItsSlackGoes) {
   EXPECT_LT(share_of_data(Rate{}, 12ms), 0.9);
   EXPECT_NEAR(share_of_data(Rate{}, 12ms, 8ms), 1, 0.02);
+}
+
+TEST(Uplink, LeavesLateThreadsOnlyALittleAndMakesUpForThatLater) {
+  constexpr Duration kPeriod = 1s, kLate = 200ms;
+  std::uint64_t left = 0, unsent_most = 0;
+  const auto send = [&](Uplink& uplink, const Counters& counters, Instant now) {
+    const bool is_late =
+        (now - kStart) % kPeriod > kPeriod / 2 && (now - kStart) % kPeriod < kPeriod / 2 + kLate;
+    if (!is_late) left = counters.bytes_sent();
+    uplink.set_unsent(counters.bytes_sent() - left);
+    unsent_most = std::max(unsent_most, counters.bytes_sent() - left);
+  };
+  const Counters counters = counters_after(Rate{}, 1ms, kLate, Asker::kNobody, send);
+  EXPECT_LT(unsent_most, kRate.bytes_in(kLate) / 4);
+  EXPECT_NEAR(static_cast<double>(counters.fan_out_bytes_sent) / kRate.bytes_in(kSpan), 1, 0.03);
 }
 
 TEST(Uplink, CountsAsLostOnlyTheTimeThatItCouldNotMakeUpFor) {

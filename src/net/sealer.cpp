@@ -9,9 +9,6 @@ namespace {
 constexpr std::size_t kJobBytes = 384 << 10;
 // So much is sent at once, so that the next train is sealed into the same cache lines.
 constexpr std::size_t kSendBytes = 32 << 10;
-// Of the caller's sending, in the queue. It was paced, but a thread that is late sends all of it in one
-// burst, which the link's buffer must hold.
-constexpr Duration kQueueSpanMax = 5ms;
 
 }  // namespace
 
@@ -45,12 +42,8 @@ void Sealer::flush() {
     filling_.sealed_bytes = 0;
     return;
   }
-  filling_.queued_at = Instant::clock::now();
   std::unique_lock lock{mutex_};
-  job_taken_.wait(lock, [&] {
-    return queue_.empty() || (queued_bytes_ <= settings_.queue_bytes &&
-                              filling_.queued_at - queue_.front().queued_at <= kQueueSpanMax);
-  });
+  job_taken_.wait(lock, [&] { return queued_bytes_ <= settings_.queue_bytes; });
   queued_bytes_ += filling_.sealed_bytes;
   queue_.push_back(std::exchange(filling_, {}));
   lock.unlock();
@@ -59,7 +52,8 @@ void Sealer::flush() {
 
 bool Sealer::send_some() {
   std::size_t sent = 0;
-  while (sent < kJobBytes && has_queued()) {
+  const std::unique_lock sealing{sealing_, std::try_to_lock};
+  while (sealing && sent < kJobBytes && queued_bytes_ > 0) {
     const Job job = take_job();
     send(job);
     sent += job.sealed_bytes;

@@ -1,4 +1,4 @@
-// Seals datagrams and sends them in the order given: on the caller's thread, or on another.
+// Seals datagrams and sends them in the order given: on the caller's thread, or on others.
 #pragma once
 
 #include <condition_variable>
@@ -17,7 +17,7 @@ class Sealer {
   struct Settings {
     MemberId self{};
     std::function<void()> on_queued;  // if set, another thread is to call send_some
-    std::size_t queue_bytes = 0;      // beyond this, or a few milliseconds, flush waits for that thread
+    std::size_t queue_bytes = 0;      // beyond this, flush waits for that thread
   };
 
   Sealer(const Settings& settings, UdpSocket& socket, Counters& counters, Complain complain);
@@ -26,9 +26,9 @@ class Sealer {
   void add(const Way& way, const LazyBytes& datagrams, std::size_t size);
   void flush();
 
-  // False if nothing was queued.
+  // Any thread may call these. False if nothing was queued, or another thread is sending it.
   bool send_some();
-  bool has_queued() const { return queued_bytes_ > 0; }
+  std::size_t queued_bytes() const { return queued_bytes_; }
 
  private:
   // What becomes one Message.
@@ -42,7 +42,6 @@ class Sealer {
   struct Job {
     std::vector<Piece> pieces;
     std::size_t sealed_bytes = 0;
-    Instant queued_at;
   };
 
   Job take_job();
@@ -58,6 +57,7 @@ class Sealer {
   Job filling_;
 
   // Of whichever thread seals.
+  std::mutex sealing_;
   Cipher cipher_;
   const LazyBytes* written_ = nullptr;  // in `plaintext_`, since a relay sends one train to many peers
   Bytes plaintext_, sealed_;

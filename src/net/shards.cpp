@@ -11,6 +11,8 @@ namespace {
 // until the next multiple of this, and nobody has to wake it. All threads then hand over at about the same
 // moment, and one wake-up of the caller serves several.
 constexpr Duration kTick = 1ms;
+// Until then a shard is left to its own thread, whose cache holds its keys and buffers.
+constexpr Duration kOverdue = 2 * kTick;
 // Large enough to repay a hand-over, and small enough that a backlog keeps the caller busy from its
 // beginning.
 constexpr std::size_t kHandOverBytes = 1 << 20;
@@ -43,29 +45,20 @@ class Shards::AnyReadable {
 
 class Shards::Worker {
  public:
-  // It takes every `count`th socket, from the `index`th on.
-  Worker(Shards& all, std::size_t index, std::size_t count)
-      : all_{all},
-        index_{index},
-        count_{count},
-        sealer_{{all.surroundings_.self, [this] { wake(); }, all.resources_.queue_bytes / count},
-                all.sockets_[index],
-                all.surroundings_.counters,
-                all.complain_} {
-    TALLYRUN_CHECK(bell_ >= 0);
-  }
+  Worker(Shards& all, std::size_t index) : all_{all}, index_{index} { TALLYRUN_CHECK(bell_ >= 0); }
   // Sends what was flushed first.
   ~Worker() {
-    request_stop();
+    thread_.request_stop();
+    ring();
     thread_.join();
     close(bell_);
   }
-  void request_stop() {
-    thread_.request_stop();
-    eventfd_write(bell_, 1);
+
+  void ring() const { eventfd_write(bell_, 1); }
+  void wake() {
+    if (is_waiting_.exchange(false)) ring();
   }
 
-  Sealer& sealer() { return sealer_; }
   Duration time_on_core() { return net::time_on_core(thread_.native_handle()); }
   // Since the last call.
   bool has_caught_up() { return caught_up_.exchange(false) || is_waiting_; }
@@ -73,43 +66,59 @@ class Shards::Worker {
  private:
   void work(const std::stop_token& stop) {
     pthread_setname_np(pthread_self(), "datagrams");
-    while (!stop.stop_requested() || sealer_.has_queued()) {
-      const bool has_sent = sealer_.send_some();
-      const Left left = all_.read_sockets(index_, count_, inbox_);
-      if (left != Left::kNothingCame && all_.queued_bytes_ > 0) all_.wake_();
-      if (left == Left::kMore || sealer_.has_queued()) continue;
-      caught_up_ = true;
-      if (has_sent || left == Left::kNothing) {
-        std::this_thread::sleep_for(kTick - std::chrono::steady_clock::now().time_since_epoch() % kTick);
-      } else {
-        wait_for_work(stop);
+    while (!stop.stop_requested()) {
+      if (const std::size_t count = all_.threads_at_work_; index_ < count) {
+        take_turn(count);
+      } else if (all_.send_for_shards(0, 1) != Left::kMore) {
+        wait_for_work({});
       }
     }
+    while (all_.send_for_shards(0, 1) == Left::kMore) continue;
   }
 
-  void wait_for_work(const std::stop_token& stop) {
+  void take_turn(std::size_t threads) {
+    const Left unsent = all_.send_for_shards(index_, threads);
+    const Left unread = all_.read_shards(index_, threads, inbox_);
+    if (unread != Left::kNothingCame && all_.queued_bytes_ > 0) all_.wake_();
+    const Left left = std::max(unsent, unread);
+    if (left == Left::kMore) return;
+    caught_up_ = true;
+    if (left == Left::kNothing)
+      return std::this_thread::sleep_for(kTick - Instant::clock::now().time_since_epoch() % kTick);
+    std::vector<const Shard*> own;
+    for (std::size_t shard = index_; shard < all_.shards_.size(); shard += threads)
+      own.push_back(&all_.shards_[shard]);
+    wait_for_work(own);
+  }
+
+  void wait_for_work(const std::vector<const Shard*>& shards) {
     std::vector<pollfd> watched{{bell_, POLLIN}};
-    for (std::size_t shard = index_; shard < all_.sockets_.size(); shard += count_)
-      watched.push_back({all_.sockets_[shard].descriptor(), POLLIN});
+    for (const Shard* shard : shards) watched.push_back({shard->socket.descriptor(), POLLIN});
     is_waiting_ = true;
-    if (!stop.stop_requested() && !sealer_.has_queued()) poll(watched.data(), watched.size(), -1);
+    if (std::ranges::none_of(shards, [](const Shard* shard) { return shard->sealer.queued_bytes() > 0; }))
+      poll(watched.data(), watched.size(), -1);
     caught_up_ = true;
     is_waiting_ = false;
     if (eventfd_t rings; watched[0].revents != 0) eventfd_read(bell_, &rings);
   }
 
-  void wake() {
-    if (is_waiting_.exchange(false)) eventfd_write(bell_, 1);
-  }
-
   Shards& all_;
-  const std::size_t index_, count_;
+  const std::size_t index_;
   Inbox inbox_;
-  Sealer sealer_;
   const int bell_ = eventfd(0, EFD_CLOEXEC);
   std::atomic<bool> is_waiting_ = false, caught_up_ = true;
   std::jthread thread_{std::bind_front(&Worker::work, this)};
 };
+
+Shards::Shard::Shard(Shards& all, std::size_t index)
+    : socket{all.sockets_[index]},
+      sealer{{all.surroundings_.self, [&all, index] { all.on_queued(index); },
+              all.resources_.queue_bytes / all.sockets_.size()},
+             socket,
+             all.surroundings_.counters,
+             all.complain_},
+      opener{all.surroundings_,
+             {index, all.sockets_.size(), kIdleQueues * all.resources_.queue_bytes / all.sockets_.size()}} {}
 
 Shards::Shards(std::function<void()> wake, SocketGroup& sockets, Opener::Surroundings surroundings,
                Complain complain)
@@ -122,60 +131,57 @@ Shards::~Shards() = default;
 
 absl::Status Shards::set_resources(const Resources& resources, std::size_t socket_buffer_bytes) {
   if (resources.threads == 0) return absl::OkStatus();
-  stop_threads();
+  end_threads();
   drain();
   absl::Status grown = sockets_.grow_to(resources.threads, socket_buffer_bytes);
   drain();
   resources_ = resources;
-  openers_.clear();
-  while (openers_.size() < sockets_.size()) {
-    openers_.emplace_back(surroundings_,
-                          Opener::Shard{openers_.size(), sockets_.size(),
-                                        kIdleQueues * resources.queue_bytes / sockets_.size()});
-  }
-  start_threads(resources.threads_follow_load ? 0 : sockets_.size());
+  shards_.clear();
+  while (shards_.size() < sockets_.size()) shards_.emplace_back(*this, shards_.size());
+  set_threads_at_work(resources.threads_follow_load ? 0 : shards_.size());
   return grown;
 }
 
-void Shards::stop_threads() {
+void Shards::end_threads() {
   flush();
-  for (const std::unique_ptr<Worker>& worker : workers_) worker->request_stop();
   workers_.clear();
+  workers_time_ = {};
+  threads_at_work_ = 0;
   any_readable_ = nullptr;
 }
 
-void Shards::start_threads(std::size_t count) {
-  if (count == 0) any_readable_ = std::make_unique<AnyReadable>(sockets_);
-  while (workers_.size() < count) workers_.push_back(std::make_unique<Worker>(*this, workers_.size(), count));
-  workers_time_ = {};
+void Shards::set_threads_at_work(std::size_t count) {
+  any_readable_ = count == 0 ? std::make_unique<AnyReadable>(sockets_) : nullptr;
+  threads_at_work_ = count;
+  for (const std::unique_ptr<Worker>& worker : workers_) worker->ring();
+  while (workers_.size() < count) workers_.push_back(std::make_unique<Worker>(*this, workers_.size()));
   if (queued_bytes_ > 0) wake_();
 }
 
 void Shards::follow_load(Instant now) {
   if (!resources_.threads_follow_load || now - span_began_ < ThreadDemand::kSpan) return;
   const Duration span = now - std::exchange(span_began_, now);
-  const auto cores = [&](Duration& before, Duration time) {
-    return ratio(time - std::exchange(before, time), span);
-  };
-  bool caught_up = std::exchange(caller_caught_up_, false) || !workers_.empty();
+  const std::size_t threads = threads_at_work_;
+  bool caught_up = std::exchange(caller_caught_up_, false) || threads > 0;
   Duration workers_time{};
   for (const std::unique_ptr<Worker>& worker : workers_) {
     workers_time += worker->time_on_core();
     caught_up &= worker->has_caught_up();
   }
+  const auto cores = [&](Duration& before, Duration time) {
+    return ratio(time - std::exchange(before, time), span);
+  };
   const std::size_t wanted =
-      demand_.follow({.threads = workers_.size(),
+      demand_.follow({.threads = threads,
                       .threads_cores = cores(workers_time_, workers_time),
                       .callers_cores = cores(callers_time_, time_on_core(pthread_self())),
                       .stayed_behind = !caught_up});
-  const std::size_t count = std::min(wanted, sockets_.size());
-  if (count == workers_.size()) return;
-  stop_threads();
-  start_threads(count);
+  const std::size_t count = std::min(wanted, shards_.size());
+  if (count != threads) set_threads_at_work(count);
 }
 
 int Shards::descriptor() const {
-  if (openers_.empty()) return sockets_[0].descriptor();
+  if (shards_.empty()) return sockets_[0].descriptor();
   return any_readable_ ? any_readable_->descriptor : -1;
 }
 
@@ -207,38 +213,77 @@ Shards::Left Shards::read(UdpSocket& socket, Inbox& inbox, Opener& opener) {
   return Left::kMore;
 }
 
-Shards::Left Shards::read_sockets(std::size_t first, std::size_t step, Inbox& inbox) {
+Shards::Left Shards::read_shards(std::size_t first, std::size_t step, Inbox& inbox) {
   if (queued_bytes_ > resources_.queue_bytes) return Left::kNothing;
   Left left = Left::kNothingCame;
-  for (std::size_t shard = first; shard < sockets_.size(); shard += step) {
-    left = std::max(left, read(sockets_[shard], inbox, openers_[shard]));
-    hand_over(openers_[shard].take());
+  for (std::size_t turn = 0; turn < shards_.size(); ++turn) {
+    const std::size_t index = (first + turn) % shards_.size();
+    Shard& shard = shards_[index];
+    const Instant now = Instant::clock::now();
+    const bool is_own = index % step == first;
+    if (is_own) shard.attended_at = now;
+    if (!is_own && now - kOverdue < shard.attended_at.load()) continue;
+    const std::unique_lock reading{shard.reading, std::try_to_lock};
+    if (!reading) {
+      if (is_own) left = std::max(left, Left::kNothing);
+      continue;
+    }
+    left = std::max(left, read(shard.socket, inbox, shard.opener));
+    hand_over(shard.opener.take());
+  }
+  return left;
+}
+
+// Whoever has sent looks again, so nothing is left behind by one who found the sealer taken.
+Shards::Left Shards::send_for_shards(std::size_t first, std::size_t step) {
+  Left left = Left::kNothingCame;
+  for (std::size_t turn = 0; turn < shards_.size(); ++turn) {
+    const std::size_t index = (first + turn) % shards_.size();
+    Sealer& sealer = shards_[index].sealer;
+    if (sealer.queued_bytes() == 0) continue;
+    if (index % step != first && sealer.queued_bytes() < kHandOverBytes &&
+        Instant::clock::now() - kOverdue < shards_[index].attended_at.load())
+      continue;
+    left = std::max(left, sealer.send_some() && sealer.queued_bytes() > 0 ? Left::kMore : Left::kNothing);
   }
   return left;
 }
 
 // Sealing is shared out from the other end, so that few peers have a thread for each direction.
 void Shards::add(const Way& way, const LazyBytes& datagrams, std::size_t size) {
-  if (workers_.empty()) return own_sealer_.add(way, datagrams, size);
-  const std::size_t opening = shard_of(way.session->peer, surroundings_.self, workers_.size());
-  workers_[workers_.size() - 1 - opening]->sealer().add(way, datagrams, size);
+  if (shards_.empty()) return own_sealer_.add(way, datagrams, size);
+  const std::size_t opening = shard_of(way.session->peer, surroundings_.self, shards_.size());
+  shards_[shards_.size() - 1 - opening].sealer.add(way, datagrams, size);
 }
 
 void Shards::flush() {
   own_sealer_.flush();
-  for (const std::unique_ptr<Worker>& worker : workers_) worker->sealer().flush();
+  for (Shard& shard : shards_) shard.sealer.flush();
+}
+
+void Shards::on_queued(std::size_t shard) {
+  if (threads_at_work_ > 0) return workers_[shard % threads_at_work_]->wake();
+  while (shards_[shard].sealer.send_some()) continue;
+}
+
+std::optional<std::size_t> Shards::unsent_bytes() const {
+  if (threads_at_work_ == 0) return std::nullopt;
+  std::size_t bytes = 0;
+  for (const Shard& shard : shards_) bytes += shard.sealer.queued_bytes();
+  return bytes;
 }
 
 Shards::Taken Shards::take() {
-  if (openers_.empty()) {
+  if (shards_.empty()) {
     receive(sockets_[0], own_inbox_, own_opener_);
     return {own_opener_.take(), own_inbox_.full()};
   }
-  if (workers_.empty() && queued_bytes_ == 0) {
-    left_by_caller_ = read_sockets(0, 1, own_inbox_);
+  const bool is_alone = threads_at_work_ == 0;
+  if (is_alone && queued_bytes_ == 0) {
+    left_by_caller_ = read_shards(0, 1, own_inbox_);
     caller_caught_up_ |= left_by_caller_ != Left::kMore;
   }
-  const bool has_unread = workers_.empty() && left_by_caller_ == Left::kMore;
+  const bool has_unread = is_alone && left_by_caller_ == Left::kMore;
   const std::lock_guard lock{mutex_};
   if (queue_.empty()) return {.more_waiting = has_unread};
   Taken taken{std::move(queue_.front()), has_unread || queue_.size() > 1};

@@ -187,6 +187,8 @@ Transport::Received Transport::receive(absl::FunctionRef<void(const Arrival&)> o
   return {more_waiting};
 }
 
+std::optional<std::size_t> Transport::unsent_bytes() const { return parts_->shards.unsent_bytes(); }
+
 int Transport::descriptor() const { return parts_->shards.descriptor(); }
 
 const Counters& Transport::counters() const { return parts_->counters; }

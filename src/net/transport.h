@@ -66,6 +66,9 @@ class Transport {
   // A train to a peer without keys or a route is dropped, and those are sought. It also sends the challenges
   // that are due, so call it a few times a second at least.
   void send(std::span<const Train> trains, Instant now);
+  // Of those trains, what the threads have yet to send. Nothing while there are no threads, since `send` then
+  // does it all.
+  std::optional<std::size_t> unsent_bytes() const;
   // Hands over what has arrived, each datagram once. Never waits.
   // A transport that may have threads splices the datagrams that hold chunks into bursts.
   Received receive(absl::FunctionRef<void(const Arrival&)> on_datagram,

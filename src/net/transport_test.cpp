@@ -58,7 +58,7 @@ class TransportTest : public testing::TestWithParam<std::size_t> {
     return Transport::open({.self = member_at(member),
                             .listen = listen_[member],
                             .resources = {.threads = GetParam()},
-                            .wake = [] {},
+                            .wake = member == 0 ? wake_first_ : [] {},
                             .complain = complain,
                             .on_verdict =
                                 [complain](MemberId, const Verdict& verdict) {
@@ -130,6 +130,7 @@ class TransportTest : public testing::TestWithParam<std::size_t> {
   std::vector<ledger::SigningKey> keys_;
   ledger::Roster roster_{.network = ledger::new_network_id()};
   Names::Resolve resolver_ = resolve;
+  std::function<void()> wake_first_ = [] {};
   std::array<std::string, 3> listen_, unread_;
   int words_ = 0;
   std::mutex mutex_;
@@ -160,7 +161,7 @@ TEST_P(TransportTest, KeepsEachPeersOrderWhileThreadsAreAdded) {
   }
 }
 
-// A caller that does not read counts as behind, and gets threads. They have little to do, and end.
+// A caller that does not read counts as behind, and gets threads. They have little to do, and rest.
 TEST_P(TransportTest, KeepsEachPeersOrderWhileThreadsComeAndGo) {
   start(0), start(1), start(2);
   nodes_[0]->set_resources({.threads = 4, .threads_follow_load = true});
@@ -180,6 +181,35 @@ TEST_P(TransportTest, KeepsEachPeersOrderWhileThreadsComeAndGo) {
     std::string heard;
     EXPECT_TRUE(eventually([&] { return receive(member, heard), heard.ends_with(sent); })) << heard;
   }
+}
+
+TEST_P(TransportTest, GoesOnInBothDirectionsWhileOneThreadIsStuck) {
+  enum Stage { kFree, kArmed, kStuck };
+  const auto stage = std::make_shared<std::atomic<Stage>>(kFree);
+  wake_first_ = [stage, caller = std::this_thread::get_id()] {
+    if (Stage armed = kArmed;
+        std::this_thread::get_id() != caller && stage->compare_exchange_strong(armed, kStuck))
+      stage->wait(kStuck);
+  };
+  start(0), start(1), start(2);
+  nodes_[0]->set_resources({.threads = 2});
+  ASSERT_TRUE(reaches(0, 1) && reaches(0, 2));
+  const auto all_hear = [&](const std::string& word) {
+    std::array<std::string, 3> heard;
+    return eventually([&] {
+      for (const std::size_t peer : {1, 2})
+        send(0, peer, word), send(peer, 0, fmt::format("{}{}", word, peer));
+      for (const std::size_t member : {0, 1, 2}) receive(member, heard[member]);
+      const auto has = [&](std::size_t member, const std::string& text) {
+        return heard[member].find(text) != text.npos;
+      };
+      return *stage == kStuck && has(1, word) && has(2, word) && has(0, word + "1") && has(0, word + "2");
+    });
+  };
+  *stage = kArmed;
+  EXPECT_TRUE(all_hear("<before>") && all_hear("<meanwhile>"));
+  *stage = kFree;
+  stage->notify_all();
 }
 
 TEST_P(TransportTest, CarriesTheChunksOfTrainsThatAreOnlyLaidOut) {

@@ -43,6 +43,7 @@ void Loop::run(const std::stop_token& stop) {
 
 void Loop::poll() {
   const Instant now = clock_now();
+  engine_.set_unsent(transport_.unsent_bytes());
   const engine::Output output = engine_.poll(now);
   transport_.set_dial_share(engine_.pace().dial_share);
   transport_.send(output.trains, now);

@@ -17,7 +17,7 @@ Duration gathering_worthwhile(std::size_t members) {
 
 void HostController::on_datagram(Instant arrived, Instant now) {
   // A backlog is older than the last turn, and no rest excuses that.
-  lateness_.on_read(now - std::clamp(pace_.gather_until, arrived, arrived + leeway_.gather));
+  lateness_.on_read(now - std::clamp(pace_.gather_until, arrived, arrived + leeway_.gather), now);
   if (arrived >= std::exchange(read_at_, now)) lateness_.on_caught_up();
   has_received_ = true;
 }
@@ -32,7 +32,7 @@ bool HostController::poll(bool shallow, Instant now) {
   constexpr double kRetriesPerDatagram = 0.1;  // when the lateness is just tolerated
   constexpr Rate kRetriesMin{2};               // so that a host that is late for good still gets everything
   if (!lateness_.poll(now)) return false;
-  leeway_ = leeway_for(shallow);
+  leeway_ = leeway_for(shallow, slack_wanted(now));
   const Timing& timing = context_.timing;
   const double load =
       ratio(std::max(lateness_.worst(), timing.lateness_of_hubs), Timing::lateness_tolerated());
@@ -47,11 +47,23 @@ double HostController::stretch_for(Duration lateness, double most) {
   return std::clamp(excess * excess, 1.0, std::max(most, 1.0));
 }
 
-Leeway HostController::leeway_for(bool shallow) const {
+// What is sent ahead waits in the link's buffer, and keeps the link busy while the host is late. But it
+// delays everything by as much. So it grows with the time that the link loses, and shrinks while that is very
+// little. See journal/stalling-hosts.md.
+Duration HostController::slack_wanted(Instant now) {
+  constexpr double kLossAccepted = 0.01;
+  constexpr int kSpansToFollow = 8;
+  const Duration lost = std::min(time_lost_ - std::exchange(time_lost_heeded_, time_lost_),
+                                 context_.timing.sending_ahead_max(/*shallow=*/false));
+  const Duration accepted = scaled(now - std::exchange(heeded_at_, now), kLossAccepted);
+  return leeway_.uplink_slack + (lost - accepted) / kSpansToFollow;
+}
+
+Leeway HostController::leeway_for(bool shallow, Duration slack) const {
   constexpr double kTurnStretchMax = 4, kGatherStretchAtHub = 2, kPunctualDivisor = 3;
   constexpr int kGatherStretchElsewhere = 4;
-  constexpr double kMembersPerStretch = 15;    // among few members, a long round is a few long bursts
-  constexpr double kTurnBytesMax = 256 << 10;  // so that a turn's datagrams fit the socket and the cache
+  constexpr double kMembersPerStretch = 15;  // among few members, a long round is a few long bursts
+  constexpr double kTurnBytesMax = 1 << 20;  // a quarter of the smallest socket
   // The trickle of a large network grows with its members. Others wait for a hub, but the rest are last
   // stops.
   constexpr Duration kGatherEachAtHub = 10us, kGatherEachElsewhere = 80us;
@@ -73,13 +85,13 @@ Leeway HostController::leeway_for(bool shallow) const {
       trickle, scaled(timing.gather_max(false), stretch_for(late, kPunctualDivisor) / kPunctualDivisor));
   const Duration gather = own.is_hub() ? scaled(trickle, stretch_for(worst, kGatherStretchAtHub))
                                        : std::clamp(2 * late, least, kGatherStretchElsewhere * trickle);
+  // Waiting for losses alone would give away the accepted part on every host.
+  slack = std::clamp(slack, std::min(worst / 2, timing.trips(1, 30)), worst);
   return {
       .lateness = worst,
       .turn = turn,
       .gather = std::max(turn, std::min(gather, filled)),
-      // Slack can fill the link's buffer twice, as a standing queue and as a burst. So the short turns of a
-      // fast link earn no more of it.
-      .uplink_slack = std::max<Duration>(std::min(ahead - (shallow ? turn : wanted), worst / 2), 0s),
+      .uplink_slack = std::clamp<Duration>(slack, 0s, ahead - turn),
       .stretch = stretch_for(timing.lateness_of_hubs, std::min(members / kMembersPerStretch, kStretchMax))};
 }
 
@@ -125,7 +137,7 @@ void HostController::judge(std::uint64_t received_bytes, std::uint64_t sent_byte
   // risen.
   const Rate sent = std::max(rate(sent_bytes - std::exchange(sent_bytes_, sent_bytes)), own.uplink_used);
   output_.follow({span, standing, sent, std::min(output_.rate(), sent * kAboveUse)},
-                 {tolerated, timing.news_delay(), own.uplink * kOutputMin, own.uplink});
+                 {tolerated, timing.news_delay(), own.uplink * kOutputMin, own.uplink, /*is_bold=*/true});
   // Taking in less shortens only a queue of what we took in, and nobody can make up for it. So a wait
   // for a core counts only when most hubs of a large network are late, and there is no more work to save.
   const Duration curable = leeway_.stretch < kStretchMax ? backlog : standing;

@@ -1,7 +1,7 @@
 // Fits a node's work to its host. There is one signal, the lateness. As it grows the node takes these steps,
 // the cheapest first:
 //
-//   1. Its timers allow for the lateness, and it sends ahead, so that the uplink is kept fed.
+//   1. Its timers allow for the lateness, and it sends as far ahead as keeps the uplink fed.
 //   2. It saves work: turns, rounds and blocks grow, so that there are fewer.
 //   3. Its retries draw on a budget (state/retry_budget.h).
 //   4. It relays less, which others can make up for.
@@ -30,6 +30,8 @@ class HostController {
   void on_stored(std::size_t bytes, Duration waited, Instant now);
   void on_sync_begun(Instant now) { syncs_.on_begun(now); }
   void on_sync_ended(Instant now) { syncs_.on_ended(now); }
+  // A running total of the time for which data has waited beside an idle uplink.
+  void on_uplink_time_lost(Duration total) { time_lost_ = total; }
   // `shallow`: the uplink's buffer may hold little. True if the leeway and the retry rate are new.
   bool poll(bool shallow, Instant now);
   void end_turn(bool has_sent, Instant now);
@@ -46,7 +48,8 @@ class HostController {
 
  private:
   static double stretch_for(Duration lateness, double most);
-  Leeway leeway_for(bool shallow) const;
+  Duration slack_wanted(Instant now);
+  Leeway leeway_for(bool shallow, Duration slack) const;
 
   const Context& context_;
   measure::Lateness lateness_;
@@ -55,6 +58,8 @@ class HostController {
   Pace pace_;
   bool has_received_ = false;  // in this turn
   Instant last_traffic_ = kLongAgo, read_at_ = kLongAgo;
+  Duration time_lost_{}, time_lost_heeded_{};
+  Instant heeded_at_ = kLongAgo;
 
   Rate retry_rate_ = kUnlimited;
   HostLimit output_, intake_, disk_intake_;

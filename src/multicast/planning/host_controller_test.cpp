@@ -22,6 +22,8 @@ class AHost : public testing::Test {
       carry(meant + late - now);
       host.on_datagram(std::exchange(now, meant + late) + 1ms, meant + late);
       context.timing.lateness_of_hubs = is_alone_late ? 0s : host.leeway().lateness;
+      if (has_backlog) time_lost += std::max<Duration>(late - host.leeway().uplink_slack, 0s);
+      host.on_uplink_time_lost(time_lost);
       host.poll(shallow, now);
       host.end_turn(/*has_sent=*/false, now);
       if (now < heartbeat_due) continue;
@@ -47,7 +49,8 @@ class AHost : public testing::Test {
   HostController host{context};
   Rate load = kLink / 2, disk = kUnlimited, use_reported_max = kUnlimited;
   Rate output_least = kUnlimited, intake_least = kUnlimited;
-  bool shallow = false, is_alone_late = false;
+  bool shallow = false, is_alone_late = false, has_backlog = true;
+  Duration time_lost{};
   Instant now = kStart, heartbeat_due = kStart;
   std::uint64_t received = 0, sent = 0;
   double unstored = 0;
@@ -178,6 +181,21 @@ TEST_F(AHost, DoesNotKeepThrottlingItselfForAnotherProgramsWork) {
   EXPECT_GE(std::min(host.output(), host.intake()), load);
 }
 
+TEST_F(AHost, ThatStaysMildlyLateWhateverItSendsFindsThatOutBeforeItHasHalvedItsOutput) {
+  context.set_group(group_of(12, kAnn));
+  run(20s, timing.lateness_tolerated());
+  EXPECT_GT(output_least, load / 2);
+  EXPECT_EQ(host.output(), kUnlimited);
+}
+
+TEST_F(AHost, ThatIsKeptJustShortOfLateRecoversInSeconds) {
+  context.set_group(group_of(12, kAnn));
+  run(1500ms, timing.lateness_harmful());
+  ASSERT_LT(host.output(), load * 0.75);
+  run(10s, 13ms);
+  EXPECT_GT(host.output(), load);
+}
+
 TEST_F(AHost, BesideAProgramThatComesInFitsCarriesNearlyEverything) {
   for (const Duration usual : {10ms, 40ms, 100ms, 400ms}) {
     Random random{1};
@@ -248,7 +266,7 @@ TEST_F(AHost, TakesEverythingAgainSoonAfterItsDiskHasStalled) {
 TEST_F(AHost, SendsAheadOnlyALittleAndNotAtAllIntoAShallowBuffer) {
   run(2s, 50ms);
   EXPECT_EQ(host.leeway().turn, 12ms);
-  EXPECT_EQ(host.leeway().uplink_slack, Duration(300ms) / 14 - 12ms);
+  EXPECT_EQ(host.leeway().uplink_slack, 27ms - 12ms);
   shallow = true;
   run(1s, 50ms);
   EXPECT_EQ(host.leeway().turn, 3ms);
@@ -272,11 +290,20 @@ TEST_F(AHost, OnAFastLinkKeepsItsTurnsShortHoweverLateItIs) {
 }
 
 TEST_F(AHost, OnAFastLinkSendsNoFurtherAheadThanOnASlowOne) {
+  const auto ahead = [&] { return host.leeway().turn + host.leeway().uplink_slack; };
   run(2s, 50ms);
-  const Duration on_slow_link = host.leeway().uplink_slack;
+  const Duration on_slow_link = ahead();
   context.report.uplink = context.report.downlink = load = Rate::megabits(10'000);
   run(1s, 50ms);
-  EXPECT_EQ(host.leeway().uplink_slack, on_slow_link);
+  EXPECT_EQ(ahead(), on_slow_link);
+}
+
+TEST_F(AHost, SendsAheadAboutAsFarAsItIsLateWhileDataWaitsAndElseHalfAsFar) {
+  run(5s, 8ms);
+  EXPECT_NEAR(to_seconds(host.leeway().uplink_slack), 0.008, 0.001);
+  has_backlog = false;
+  run(5s, 8ms);
+  EXPECT_EQ(host.leeway().uplink_slack, 4ms);
 }
 
 TEST_F(AHost, AmongFewMembersKeepsItsRoundsShort) {

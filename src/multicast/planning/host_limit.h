@@ -19,8 +19,9 @@ class HostLimit {
   };
   struct Tuning {
     Duration tolerated;
-    Duration reaction;  // until the others have followed a limit
-    Rate least, link;   // between which a limit lies
+    Duration reaction;     // until the others have followed a limit
+    Rate least, link;      // between which a limit lies
+    bool is_bold = false;  // too high a limit shows at once, and costs little
   };
   void follow(const Reading& reading, const Tuning& tuning);
 
@@ -28,15 +29,16 @@ class HostLimit {
 
  private:
   void fall(const Reading& reading, const Tuning& tuning, double load);
-  void climb(Duration span, double load, Rate link);
+  void climb(Duration span, double load, const Tuning& tuning);
   void check_guess(const Reading& reading, const Tuning& tuning, double load);
   void lift();
 
   Rate rate_ = kUnlimited;
-  Duration standing_{}, late_for_{};
-  Rate passed_most_;     // while the host was late, since the limit came into force
-  Duration deep_for_{};  // far below that
-  Duration ambient_{};   // the lateness that this limit has failed to cure
+  Duration standing_{}, late_for_{}, punctual_for_{};
+  Rate passed_most_;          // while the host was late, since the limit came into force
+  Duration standing_most_{};  // likewise
+  Duration deep_for_{};       // far below that rate
+  Duration ambient_{};        // the lateness that this limit has failed to cure
 };
 
 }  // namespace tallyrun::multicast

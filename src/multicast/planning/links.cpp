@@ -21,6 +21,11 @@ constexpr double kOutputDivisorMax = 4;  // control and repairs never take all o
 constexpr double kLossNoticeable = 2e-5;
 constexpr double kOvertakenNoticeable = 0.005;  // below it, fetching them again costs little
 
+// What a host has without losing time. Its probes may wait as long in the host itself.
+Duration slack_usual(const Leeway& host) {
+  return std::min({host.uplink_slack, host.lateness / 2, Timing::lateness_usual()});
+}
+
 }  // namespace
 
 Links::Links(const Context& context, Outbox& outbox, Conduct& conduct, Instant now)
@@ -36,9 +41,14 @@ Links::Links(const Context& context, Outbox& outbox, Conduct& conduct, Instant n
 
 // We pace the uplink ourselves, and our probe peers soon tell the effect.
 measure::Capacity::Tuning Links::uplink_tuning() const {
+  // A link on which our slack stands is about full, though that queue is excused. Only a rate that it really
+  // carries is then a reason to try more, or the estimate would run away, and its bursts overflow the buffer.
+  constexpr double kUseOfFull = 0.95;
+  const bool is_full = !uplink_.is_starting() && uplink_.rate() >= uplink_.steady() &&
+                       queue_excused_ > context_.timing.link_queue_tolerated();
   return {.queue_tolerated = context_.timing.link_queue_tolerated(),
           .reaction = probe_peer_round_trip_ + 2 * probe_interval_,
-          .use_to_climb = kUplinkUseToClimb,
+          .use_to_climb = is_full ? kUseOfFull : kUplinkUseToClimb,
           .startup_gain = kUplinkStartupGain,
           .bytes_include_lost = true,
           .may_be_shallow = figures_.sees_loss,
@@ -46,7 +56,7 @@ measure::Capacity::Tuning Links::uplink_tuning() const {
               probe_peers_.chosen().size() > 1 ? kJitterPerSpread * uplink_gauge_.spread() : Duration::max(),
           .paths_to_convince = std::min(context_.neighbours.size(), kUplinkPathsToConvince),
           .loss_other_way = downlink_.loss(),
-          .pace_kept = pace_kept()};
+          .pace_kept = is_full ? 1 : pace_kept()};
 }
 
 // The pacer makes up for only a part of a late turn. While chunks wait, what it leaves unused is no idleness.
@@ -54,7 +64,12 @@ measure::Capacity::Tuning Links::uplink_tuning() const {
 double Links::pace_kept() const {
   constexpr double kLeast = 0.3;
   constexpr double kUnusedPerLost = 2;  // the pacer cannot count what waited in the socket
-  return std::max({kLeast, 1 - kUnusedPerLost * part_of_time_lost_,
+  // Slack keeps the link busy, but not the gate and the relays, whose traffic a start must go by.
+  const double hidden = uplink_.is_starting()
+                            ? ratio(context_.timing.host.uplink_slack - slack_usual(context_.timing.host),
+                                    Timing::lateness_tolerated())
+                            : 0;
+  return std::max({kLeast, 1 - kUnusedPerLost * part_of_time_lost_ - hidden,
                    1 / (1 + ratio(context_.timing.host.lateness, Timing::lateness_tolerated()))});
 }
 
@@ -155,28 +170,36 @@ void Links::judge_buffer(const measure::LinkSample& sample, Instant now) {
 
 void Links::on_woken(Instant now) { blind_until_ = now + context_.timing.aftermath(); }
 
-void Links::poll(Instant now) {
+// We send ahead on purpose, so that much of a queue is no reason to yield.
+void Links::excuse_slack(measure::LinkSample& sample) {
+  constexpr int kSamplesRemembered = 64;
+  const Duration excused =
+      std::min(sample.queue, std::max(uplink_gauge_.sampled_ahead(), slack_usual(context_.timing.host)));
+  sample.queue -= excused;
+  queue_excused_ = std::max(excused, queue_excused_ - queue_excused_ / kSamplesRemembered);
+}
+
+void Links::poll(Duration ahead, Instant now) {
   uplink_gauge_.give_up_on_dropped(probe_peer_round_trip_ + context_.timing.reordering(), now);
   while (auto sample = uplink_gauge_.poll(probe_peer_round_trip_ + context_.timing.probe_timeout(), now)) {
     sample->all_paths = std::exchange(uplink_losses_, {});
     judge_buffer(*sample, now);
-    // We send this far ahead on purpose, so that much of a queue says nothing of the link.
-    sample->queue -= std::min(sample->queue, context_.timing.host.uplink_slack);
+    excuse_slack(*sample);
     if (sample->queue <= context_.timing.link_queue_tolerated() + uplink_.jitter())
       uplink_clear_until_ = uplink_gauge_.sampled_until();
     if (now >= blind_until_) uplink_.on_sample(*sample, uplink_tuning(), now);
   }
-  if (now >= probe_due_) send_probes(now);
+  if (now >= probe_due_) send_probes(ahead, now);
 }
 
-void Links::send_probes(Instant now) {
+void Links::send_probes(Duration ahead, Instant now) {
   probe_peer_round_trip_ = {};
   for (const MemberId id : probe_peers_.chosen()) {
     const Peer& probe_peer = context_.peer(id);
     outbox_.send(id, probe_peer.path.probe(true, now));
     probe_peer_round_trip_ = std::max(probe_peer_round_trip_, probe_peer.path.round_trip());
   }
-  uplink_gauge_.on_probed(probe_peers_.chosen(), outbox_.counters.bytes_sent(), now);
+  uplink_gauge_.on_probed(probe_peers_.chosen(), outbox_.counters.bytes_sent(), now, ahead);
 
   const Report& own = context_.report;
   const Rate watched = std::min(own.uplink, std::max(own.uplink_used, own.downlink_used));

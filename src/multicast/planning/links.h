@@ -39,7 +39,8 @@ class Links {
   // While this process did not run, queues and losses piled up that were no link's fault.
   void on_woken(Instant now);
 
-  void poll(Instant now);
+  // `ahead`: the queue that the pacer may have made on purpose.
+  void poll(Duration ahead, Instant now);
   Instant next_deadline() const { return probe_due_; }
 
   const measure::Capacity& uplink() const { return uplink_; }
@@ -64,10 +65,11 @@ class Links {
   measure::Capacity::Tuning downlink_tuning() const;
   double pace_kept() const;
   void count_uplink_losses(MemberId to, const measure::EchoedProbe& result, Instant since);
+  void excuse_slack(measure::LinkSample& sample);
   void judge_buffer(const measure::LinkSample& sample, Instant now);
   void meter_traffic(Instant now);
   void meter_loss(Instant now);
-  void send_probes(Instant now);
+  void send_probes(Duration ahead, Instant now);
 
   const Context& context_;
   Outbox& outbox_;
@@ -83,6 +85,7 @@ class Links {
   Duration probe_interval_{};
   Duration probe_peer_round_trip_{};
   Instant uplink_clear_until_ = kLongAgo, uplink_lost_at_ = kLongAgo, uplink_deep_at_ = kLongAgo;
+  Duration queue_excused_{};  // the longest of the last seconds
   Instant blind_until_ = kLongAgo;
 
   LinkReport figures_;

@@ -17,7 +17,7 @@ class ProbedPeers : public testing::Test {
   }
   std::vector<std::size_t> probed() {
     links.take_figures(kStart);
-    links.poll(kStart);
+    links.poll(0s, kStart);
     std::vector<std::size_t> members;
     for (const auto& [id, train] : context.outbox.control) members.push_back(index_of(id));
     return members;

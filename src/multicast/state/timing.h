@@ -60,7 +60,10 @@ struct Timing {
   static Duration lateness_harmful() { return 8 * lateness_usual(); }  // all that the promise can spare
   static Duration storing_usual() { return 5 * lateness_usual(); }     // of a large block, on any host
   Duration turn_usual() const { return std::max(trips(1, 100), kTurnMin); }
-  Duration sending_ahead_max(bool shallow) const { return shallow ? turn_usual() : trips(1, 14); }
+  // Two time slices and a turn, which with the tolerated queue fit a buffer of 40 ms.
+  Duration sending_ahead_max(bool shallow) const {
+    return shallow ? turn_usual() : std::max<Duration>(trips(1, 14), 27ms);
+  }
   Duration gather_max(bool is_hub) const { return trips(1, is_hub ? 30 : 4); }  // only a hub is waited for
 
   // Admission. A block is as late as its last byte, so it holds only a moment of the stream. A slow stream's
@@ -151,9 +154,11 @@ struct Timing {
   Duration remote() const { return trips(1, 3); }       // from its nearest neighbour: no time to ask twice
   Duration detour() const { return trips(1, 2); }       // of a chunk, compared with its origin's heartbeat
   Duration patience_usual() const { return trips(3); }  // beyond it, relays' queues are in trouble
-  // Of the downlink, which its buffer does not notice. A late host makes up for its turns, as on its uplink.
+  // Of the downlink, which its buffer does not notice. A late host makes up for its turns.
   Duration request_burst() const { return trips(1, 60); }
-  Duration request_credit() const { return std::max(request_burst(), host.turn + host.uplink_slack); }
+  Duration request_credit() const {
+    return std::clamp(host.turn + host.lateness / 2, request_burst(), sending_ahead_max(/*shallow=*/false));
+  }
   Duration answer_burst() const { return trips(1, 10); }          // of a holder's share of its uplink
   Duration small_request_credit() const { return trips(1, 10); }  // lost datagrams overtake a catch-up so far
   Duration answer_slack(bool is_small) const { return is_small ? trips(1, 6) : trips(2, 3); }
