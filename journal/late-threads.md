@@ -74,7 +74,7 @@ So a late host now carries more, and **pays for it with 30 to 100 ms at the medi
 
 ## What failed
 
-The switches and the trace are patches in TRIALS.
+The switches and the trace are patches in the commit "Keep the trials of late threads in the history".
 
 - **Every thread serves every shard that is free, and their number follows the time that their work takes, waits included.** That was the build on the second fresh machine. Nodes then kept 2.4 threads on average in place of 1.4.
   With stalls they took 17.5 cores for 0.79, where the engine that still waited had taken 15.1 for 0.87 on the first. So the number follows the time on a core again.
