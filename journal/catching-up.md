@@ -98,9 +98,10 @@ Sixteen more, which we drew after the last change, went from 0.93 to 0.97 and fr
 ### The first seconds of a return
 
 When a region came back, its requests took 40% of every neighbour's uplink at once, ahead of the relays' queues. The origins make way within a second or two, and meanwhile those queues reached 470 ms.
-Now the muted get only their sixteenth of an uplink while its relay's queue is above the target. Simulated, with seed 1 unless there are three; each cell as above.
+In c2c2018a the muted get only their sixteenth of an uplink while its relay's queue is above the target.
+**That is taken back.** A crowded host's queue is always above the target, we think, and `ACrowdedMachine.LetsAMemberThatIsFarBehindCatchUpWithAFlood` failed with it and passed without it. Simulated, with seed 1 unless there are three; each cell as above.
 
-| | before | now |
+| | without | with it |
 | --- | --- | --- |
 | `region-lost`, with 36 s scored | 0.971; 678; 21 | 0.993; 592; 21 |
 | the same with half as many members, away for 9 s | 0.999; 678; 12.1 | 0.998; 500; 12.5 |

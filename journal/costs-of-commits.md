@@ -38,6 +38,8 @@ Variants ran side by side in one run, each on every fifth node. Each row include
 | the whole heap in huge pages | | 200 |
 | larger caches in the allocator | | 196 |
 
+The splicing and the single copy (440cf5b9) are taken back, and were not timed alone. That commit moved `HostsThatWaitForACore.ShareByWeight` to 2.491, under its bound of 2.5. The test [passes by its seed](time-to-commit.md), so the real fault is that crowded hosts share by 2.5 and not 3.
+
 The rows that are not in bold are within the noise, and were only flags and environment variables. Keeping each peer's expanded key was not built: expanding is 0.7% of a node, and loading it from memory would cost about as much.
 
 With 400 members and the load of `thousand`, the first bold row took the mean node from 53 to 39 thousandths. Those groups may have had unequal numbers of hubs.
