@@ -98,6 +98,7 @@ before any code. To begin, read the first three.
 | [Saving before the log is back](a-long-log.md) | Where may a wiped node begin? |
 | [Why a wiped node took a minute to start](slow-starts.md) | What does a start wait for? |
 | [The figures of 0.5.0](figures-of-0.5.0.md) | Why were the gains together a loss? |
+| [The figures of 0.6.0](figures-of-0.6.0.md) | What did the main job gain, and how do an upgrade and the order fare among sixty? |
 | [One order of all streams](one-order.md) | How can sixty ledgers agree on cuts within 1.2 s? |
 | [Trimming by lasting watermarks](watermarks.md) | How can trimming go on while somebody is always away? |
 | [An unproven floor](bug-unproven-floor.md) | Why could wiped nodes not begin a stream from the last disk? |

@@ -142,7 +142,7 @@ The first version ran `five-continents` on sixty real nodes: seed 2, 8 s of warm
 | saturated | 0.915 · 0.926 | 1,359 · 1,372; 1,564 · 1,569 | 1,800, for two points of share |
 | half load | | 970 · 950; 1,096 · 1,085 | 1,200 |
 
-The estimates above were 60 and 300 ms too low. **No pause has been measured on real nodes.**
+The estimates above were 60 and 300 ms too low. [Later runs](figures-of-0.6.0.md#an-upgrade-and-the-order-among-sixty) were quicker, but **lost a region and paused for 27 s.**
 
 | the design said | now | why |
 | --- | --- | --- |
