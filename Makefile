@@ -35,14 +35,15 @@ only.simulated = -LE real-clock
 only.real-clock = -L real-clock
 suite = status=0; $(foreach kind,$(KINDS),$(CTEST) $(only.$(kind)) --test-dir $(1) || status=1;) exit $$status
 
-# The release that this one must run beside, built from its commit. See tests/upgrade/README.md.
-EARLIER = 09618f2c
-export TALLYRUN_EARLIER ?= $(abspath $(BUILD))/commits/$(EARLIER)/build/bin/tallyrun
+# The releases that this one must run beside, built from their commits. See tests/upgrade/README.md.
+program_of = $(abspath $(BUILD))/commits/$(1)/build/bin/tallyrun
+export TALLYRUN_EARLIER ?= $(call program_of,2265124f)
+export TALLYRUN_LOWER_LEVEL ?= $(call program_of,09618f2c)
 
-earlier: $(TALLYRUN_EARLIER)
+earlier: $(TALLYRUN_EARLIER) $(TALLYRUN_LOWER_LEVEL)
 
-$(TALLYRUN_EARLIER): | packages
-	@tools/build-commit $(EARLIER) $(BUILD)/commits/$(EARLIER) tallyrun $(JOBS)
+$(call program_of,%): | packages
+	@tools/build-commit $* $(BUILD)/commits/$* tallyrun $(JOBS)
 
 test: test-packages everything earlier
 	@$(call suite,$(BUILD))

@@ -16,7 +16,8 @@ std::vector<Bytes> examples() {
   Bytes without_checksum = encode(page);
   without_checksum.resize(without_checksum.size() - sizeof(ledger::Digest));
   return {encode(Entry{Word{{0, 1}, 2}, Proposal{{{0, 1}, 3}, heights}}),
-          encode(Entry{{}, Proposal{{{1, 2}}, heights, {{0, 1}, 3}, rota}, true}), without_checksum};
+          encode(Entry{{}, Proposal{{{1, 2}}, heights, {{0, 1}, 3}, rota}, true, Checkpoint{5}}),
+          without_checksum, /*witnesses=*/{2, 0, 7, 2, 9}};
 }
 
 void check(ByteView input) {
@@ -24,6 +25,9 @@ void check(ByteView input) {
   Bytes page{input.begin(), input.end()};
   Writer{page}.bytes(ledger::sha256(input));
   check_round_trip(page, [](ByteView bytes) { return order::parse_page(kNetwork, bytes); });
+  Bytes stable{input.begin(), input.end()};
+  Writer{stable}.bytes(encode(order::Page::first(kNetwork, order::Cut::first(0))));
+  check_round_trip(stable, [](ByteView bytes) { return order::parse_stable_page(kNetwork, bytes); });
 }
 
 }  // namespace tallyrun::fuzz

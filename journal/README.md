@@ -43,6 +43,7 @@ before any code. To begin, read the first three.
 | [Planning a committee](planning-a-committee.md) | Who should vote, if not all do? |
 | [Queues in place of prices, shares and grants](queues-as-prices.md) | How are two hundred uplinks filled? |
 | [A lost region, and the last tenth of load](a-lost-region.md) | Why did the survivors halve, and where do batches wait near saturation? |
+| [When a region falls, and when it returns](a-region-returns.md) | What made the bystanders late, if not the links? |
 | [Rare heartbeats, and what a thousand members still cost](rare-heartbeats.md) | Must every member talk to every other? |
 | [Remembering a link's limit](remembering-a-limit.md) | How is a policer found, and why do random networks miss the promise? |
 | [Parity across a block's relays](parity.md) | Does it beat hedges and second requests on a lossy network? |
@@ -51,6 +52,10 @@ before any code. To begin, read the first three.
 | [Why half of all full networks missed the promise](riders-and-surges.md) | What do narrow links, full downlinks and shallow buffers cost, and what mends it? |
 | [Slow relays, and loss that is not what it seems](slow-relays.md) | What keeps small relays busy among two hundred members, and when is a loss the link's own? |
 | [What would shorten a commit](shortening-a-commit.md) | Which waits lie between a commit and its floor, and what would each lever gain? |
+| [Where the time goes](where-the-time-goes.md) | Phase by phase, what do two hundred and a thousand real members wait for? |
+| [Half an hour in which somebody is always down](somebody-is-down.md) | Do sixty real nodes catch up and free their disks with no operator? |
+| [Where sixty members wait](where-sixty-wait.md) | Why were real commits 65 ms later than simulated ones? |
+| [Narrowed paths](narrowed-paths.md) | Why does repair collapse behind one, and what else breaks the promise? |
 
 ## Keeping batches
 
@@ -99,9 +104,16 @@ before any code. To begin, read the first three.
 | [Why a wiped node took a minute to start](slow-starts.md) | What does a start wait for? |
 | [The figures of 0.5.0](figures-of-0.5.0.md) | Why were the gains together a loss? |
 | [The figures of 0.6.0](figures-of-0.6.0.md) | What did the main job gain, and how do an upgrade and the order fare among sixty? |
+| [The figures of 0.7.0](figures-of-0.7.0.md) | What did the main job gain, and at what cost in CPU? |
 | [One order of all streams](one-order.md) | How can sixty ledgers agree on cuts within 1.2 s? |
+| [The order without a region](order-without-a-region.md) | Why did bystanders seem to wait for 27 s, and what really delayed them? |
 | [Trimming by lasting watermarks](watermarks.md) | How can trimming go on while somebody is always away? |
 | [An unproven floor](bug-unproven-floor.md) | Why could wiped nodes not begin a stream from the last disk? |
+| [Orphans in a cut](bug-orphans-in-a-cut.md) | How did a member that was passed come to decide other cuts? |
+| [A crawling backlog](bug-crawling-backlog.md) | Why did a node catch up at 0.1 MB/s beside idle links? |
+| [A void commit that nobody noticed](bug-void-commit-unnoticed.md) | Why did a node not halt, though it had the proof? |
+| [A stale resumption](bug-stale-resumption.md) | How did a last resort that came too late make two orders? |
+| [A rewind to a cut](bug-rewind-to-a-cut.md) | Why were some streams trimmed under a restored ledger? |
 | [A former member's stream was trimmed](bug-former-stream-trimmed.md) | Why did it go without the governors' word, and not end for some readers? |
 
 ## The process
@@ -114,6 +126,7 @@ before any code. To begin, read the first three.
 | [Why a late host left its uplink idle](a-late-host.md) | What does a node do when it is short of CPU? |
 | [Hosts that stall](stalling-hosts.md) | How is a link kept busy while no thread runs? |
 | [An engine that does not wait](late-threads.md) | What had sending ahead cost, and why did the widest uplink idle? |
+| [Narrow origins](narrow-origins.md) | Why did a member with a small uplink save less than it was allowed? |
 | [Which threads serve the API](api-threads.md) | Callbacks or completion queues? |
 | [Turning a shortage of CPU into backpressure](host-backpressure.md) | Why did a full machine queue, instead of admitting less? |
 | [One host controller, and a budget for retries](one-host-controller.md) | Why did a thousand nodes collapse a second time, and what does a node cost? |
@@ -151,6 +164,7 @@ An L lost data or gave a wrong answer, an S was a crash or a security hole, and 
 
 | entry | what happened |
 | --- | --- |
+| [lost entries](bug-lost-entries.md) | A damaged log waited for entries of the order that nobody else had. |
 | [L1](bug-l1-old-disk.md) | An old disk passed for the current one. |
 | [lost disk forgotten](bug-lost-disk-forgotten.md) | A restart forgot that the disk had been lost. |
 | [B31](bug-b31-damaged-voter-votes-twice.md) | A voter whose last block had rotted voted again. |
@@ -490,6 +504,7 @@ An L lost data or gave a wrong answer, an S was a crash or a security hole, and 
 | [An adversary that finds its own lies](the-adversary.md) | How does a simulator find attacks that nobody thought of? |
 | [What the audits found](audits.md) | What did real nodes get wrong, seen from outside? |
 | [Checking the promises](promise-checks.md) | Which of the frozen promises did each run keep? |
+| [The record from outside](outside-record.md) | Do the promises hold beside members that lie, and across two releases? |
 | [A security read](security-read.md) | What can a liar do? |
 | [What the operator's drills found](what-the-drills-found.md) | What broke when the guide was followed? |
 | [An emulator that nodes cannot tell from a network](emulator.md) | How does one machine span the world? |
@@ -497,6 +512,7 @@ An L lost data or gave a wrong answer, an S was a crash or a security hole, and 
 | [Seeing "durable" from outside](lab-durability.md) | How is a missing sync caught? |
 | [Intervals, not instants](lab-sightings.md) | How can late clients prove an order? |
 | [Checking the fixes for ten losses and wrong answers](checking-the-ten-fixes.md) | Could a second reader break them? |
+| [Trying to break the order, and the rest of 0.6.0](breaking-the-order.md) | Could a second reader make two orders differ? |
 | [Trying to break watermarks, the single sync and standbys](breaking-watermarks-and-one-sync.md) | What did a second reader break in 0.5.0? |
 | [What the lab costs](lab-cost.md) | Where does the lab's CPU go? |
 | [The figures with votes](figures-with-votes.md) | What do `thousand`, `true-rates` and one member reach on real nodes? |
@@ -514,6 +530,7 @@ An L lost data or gave a wrong answer, an S was a crash or a security hole, and 
 | [The outside scripts, run on the fixes](outside-scripts.md) | Which bugs of 0.2.0 still show on real processes? |
 | [A pause is no cut](bug-a-pause-is-no-cut.md) | Why did a node that was cut off have the newest batch? |
 | [A glued line](bug-tail-glues-a-line.md) | What does `tail` do with half a line that a kill has left? |
+| [Busy streams were not trimmed](bug-busy-streams-untrimmed.md) | Why did sixty members hold ten times their retention? |
 | [A filling disk](bug-trims-hid-a-filling-disk.md) | Why did its alert never fire? |
 | [Suppressed races](bug-suppressed-races-stall-the-demo.md) | Why did the demo stall under ThreadSanitizer? |
 | [Ports of tests](bug-tests-lose-their-ports.md) | Why could a restarted node not listen? |

@@ -3,7 +3,7 @@
 **The problem.** Each sync of the replicas copied every stream's extent, visited every segment, opened three files and wrote the manifest twice. Among a thousand members that is 200 kB for a block of one kilobyte.
 A profile of 250 nodes gave it 16% of their CPU. [Syncing less often](bug-thousand-syncs.md) had only traded that for latency.
 
-**The decision.** A sync appends an *amendment* to the manifest: the open segment's size, and the streams that have moved. [The format](../docs/disk-format.md#the-manifest-and-named-records) is in the manual.
+**The decision.** A sync appends an *amendment* to the manifest: the open segment's size, and the streams that have moved. [The format](../src/store/README.md#the-manifest-and-named-records) is in the manual.
 
 ## Options
 

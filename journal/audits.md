@@ -208,4 +208,4 @@ The audit now has promises 76 to 80, `--ordered` and `--previous`. It ran in six
 | 5 | beside 0.5.0 | Not judged: our copy of the audit lacked a document that it reads. |
 
 No two orders ever differed. But after seven of eight disks were wiped (`--seed 911 --ordered --only wipe_all_but_one`), commits went on and the order did not: no weak quorum had a cut to vouch for.
-Members that lie on the wire are still not played.
+Members that lie on the wire were [played later](outside-record.md).

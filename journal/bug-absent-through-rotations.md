@@ -7,7 +7,7 @@ while status advised waiving both peers. That breaks P40 and P20. Peers that hav
 
 **Cause.** Rosters travelled only inside sessions, and a session needs a key that the other side's roster lists. [H1](bug-h1-rotation-lock-out.md) had mended only the case in which the old key still exists.
 
-**Fix.** Rosters prove themselves, so they need no known sender. A node whose key is refused [briefs](../docs/wire-format.md#briefings) that peer on a second connection, and the peer checks the steps as it would any member's.
+**Fix.** Rosters prove themselves, so they need no known sender. A node whose key is refused [briefs](../src/net/README.md#briefings) that peer on a second connection, and the peer checks the steps as it would any member's.
 The side with the newer roster calls, since only it knows where the other is. Keeping old keys until everyone has the new one would have let one absent member stop a rotation.
 
 **Tests.** `AbsentMember.…`, and `Briefing.…` and `Listener.…`.

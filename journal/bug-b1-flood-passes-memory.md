@@ -69,3 +69,20 @@ Besides, each thread that reads may hold a largest block before that is charged,
 
 **What is left.** Each row is a bound, but their worst cases add up to more than 256 MB. So that the sum holds at the least limit is measured, and not proven.
 To charge a read beforehand would take the readers' whole bound there, so that one slow replay held up every ledger.
+
+## Why the sum is still not a bound
+
+At the least limit, by the table and an estimate of the engine's copies, and not by a measurement:
+
+| | MB |
+| --- | --- |
+| the program, and the engine's queues | 34 + 46 |
+| largest batches: one that arrives, one that is sealed, one over the multicast's bound, two being checked, one being sent, and three being read | 9 × 17 |
+| connections, and the windows of open calls | 33 + 26 |
+| cursors, tables, certificates, proofs, and a roster that is parsed | 8 + 17 + 8 + 21 + 39 |
+
+The first two rows take 233 MB before any client has misbehaved. So neither a common account for the other two, nor a refusal of new calls near the limit, would prove 256. We built neither.
+A bound needs one account for the largest batches, from the socket to the disk and back, so that only three or four exist at a time. That is left to try.
+
+We tried instead to break the limit, in the commit "Keep in the history a flood of every bound at once". It held 2,100 unfinished calls on 340 connections, 120 large cursors and stalled readers, and had rosters parsed, while four members saved batches of 16 MiB.
+The node peaked at 178, 183 and 168 MB.

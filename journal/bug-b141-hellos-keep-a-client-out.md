@@ -8,3 +8,7 @@ Each attempt of a slow client now has a chance, and the libraries try again. Tho
 It costs a client that needs between a half and a whole turn-over of the lobby some attempts. A faster flood makes the wait longer.
 
 Test: `Lobby.LetsASlowVisitorOutlastTheManyWhoFollowFromItsMachine`.
+
+## What is left
+
+A chance is not enough. On 0.6.0, on a busy machine, the outside script kept a client with a round trip of a second out for all of its 25 s, in two runs of two, with 630 and 740 hellos a second. From another address they did not.

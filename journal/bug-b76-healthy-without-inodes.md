@@ -9,6 +9,6 @@ Test: `test_a_disk_without_inodes_is_full`.
 ## A user's quota
 
 `statvfs` does not see that either, so the state was `disk_full` only just after a refusal. That was read from the code.
-After any `EDQUOT`, a store now has no free bytes until it can allocate a nameless file of 1 MiB. `quotactl` would need the device, and knows nothing of a network's file system. Where there are no nameless files, as on NFS, it is as before.
+After any `EDQUOT`, a store now has no free bytes until it can allocate a trial file of 1 MiB. `quotactl` would need the device, and knows nothing of a network's file system. The file was nameless at first, which NFS cannot do. It now has a name for an instant.
 
-Test: `ADisk.HasNoRoomWhileItsUsersQuotaIsUsedUp`, in which a filter has the kernel give that error. No real quota was tried.
+Test: `ADisk.HasNoRoomWhileItsUsersQuotaIsUsedUp`, in which a filter has the kernel give that error, and refuse nameless files. No real quota or NFS was tried.

@@ -23,4 +23,4 @@ It cannot fill a disk for good. Such a stream no longer grows, is as large as it
 
 We did not put the rule into the node's own retention, which would have taken one line. A node must still give up damage below a floor of that stream, and that waits for the retention.
 
-`Watermarks.KeepAFormerMembersStreamForTheGovernorsAndThenForAConsumer` fails without it.
+`Watermarks.KeepAFormerMembersStreamForTheGovernorsAndThenForAConsumer` fails without it. The fault simulator checks it too: `sim/planted/former-stream-trimmed.patch`.

@@ -96,7 +96,30 @@ With 5,000 producers among sixty members, one checkpoint could have 25.7 MB, and
 
 **Cost.** Among sixty, where more than sixteen producers of one member each leave 256 gaps, their late batches are `overtaken` sooner, and their orphans set aside sooner. The governors can raise the budget.
 
+## Producers count against the limit
+
+Each producer still has its highest run, and its entry in the roster. We had counted 0.8 kB. A lone real node with 35,000 producers, each of which saved three batches, took more:
+
+| resident, in MB | one producer | 35,000 | for each |
+| --- | --- | --- | --- |
+| at the start | 34 | 70 | 1.0 kB |
+| after the batches | 34 | 88 | 1.5 kB |
+| while it read its roster file again | 35 | 130 | 2.7 kB |
+
+| option | why not |
+| --- | --- |
+| A most for the producers of a roster | Revoked ones stay, so a network would reach it for good. And it would have to fit the least limit. |
+| A voter does not vote for a roster that it cannot hold | A lock binds it all the same, and members that do not vote have no say. |
+| Go on beyond the limit, with an alarm | The kernel then ends the node, and says nothing of why. |
+
+**Fix.** A producer is charged 3 kB, and an entry of the roster log by its signatures (`node/roster_memory.h`). The default limit grows by that. A limit that is set gives it from the queues, down to 32 MB.
+Beyond that a node refuses to start, to reload or to apply the roster, and names the limit that it needs. If the others commit it, the node stops in good order with the same words.
+
+**Tests.** `ManyProducers.…` and `Budget.TakesARostersMemory…`.
+
+**Cost.** The least limit holds 12,000 producers, busy or not. Members that set a low limit stop together if the governors pass it, and apply the roster at a node that has more.
+
 ## What is left
 
-Each producer still has its highest run, and its entry in the roster: by the same count up to 0.8 kB. The first design also limited the producers. Revoked ones stay in the roster, so a network would reach that limit for good.
+Below feature level 4, the gaps have no budget, and are not charged.
 A member that is hostile when the level rises can go on naming an older roster, and keep the old bound for the producers that it had then.

@@ -73,3 +73,32 @@ Of the seeds 2000000 to 2003999 of 431882eb, three failed. Sweeps of 621a69ff an
 | 2000965, 3005683 | They fail with the words of an unfinished start. In the second, the origin's log is damaged for good. | Open. The first was not traced. |
 | 2001408 | Four of six voters' replicas were rewound, and the origin's log is damaged. Its stream stays frozen after a revocation. | Open, like 60471. |
 | 3005200 | Among sixteen voters, an epoch block is larger than that seed's largest block. | Like 110248: no real node can be set so. |
+
+## Seeds of 0.6.0
+
+They are from 11000000 on, of that release and of builds just after it. Of about 10,000, by the processor time that they took, 13 failed, and four are open. Of the last 3,500, one failed.
+
+| seed | what happens | outcome |
+| --- | --- | --- |
+| 11005838, 11006340 | An origin dies in a start, beside voters that have lost disks. | Open: [an unfinished start](bug-tail-waits-for-a-start.md#what-is-left). |
+| 11001341, 11002814, 11006476 | Newcomers or wiped nodes find no floor that two voters name. | [Mended](bug-unproven-floor.md#three-more-ways-to-lack-a-proof). |
+| 11010623 | Of two members, one sends garbage, and the other doubts its disk. | Open, like 102274. A signed counter would mend it, and change the wire. |
+| 11021139 | A voter's log is damaged in a batch that nobody else has. Nobody becomes current on its stream, so a handover does not end, and another member cannot start. | Open, like 1102164. Its status names the remedy. It might answer as if it had lost those blocks, as it does for others' streams. |
+| 11001514 | A member loses its replicas, starts, and only then hears of its removal. It doubts its consumers' positions. | Mended: `AMemberThatIsRemovedWhileStarting.KeepsThemAlso…`. |
+| 11000189, 11000550 | An origin forks, and another voter loses its disk, among two or four. A commit is forgotten. | A false charge: those are two faulty voters. The oracle now counts a forker as a liar, on its own stream only. |
+| 11000024 | A reinstated member calls a hold too late. | A false charge: the oracle missed a suspension of a member whose removal was signed, but not yet in force. |
+| 508, with the order | A node sends a block whose sync had failed. | A false charge: its next start had synced it, on a disk that the oracle did not watch. |
+| 11000657, and 493 with the order | Two liars forge a floor. | The simulated governors had removed a dead member first, and left two liars among six. They now keep to the bound. |
+| 11002458 | The story finds no running member. | It had taken nodes that an operator had just stopped for nodes that lack nothing. |
+
+## New seeds on 0.7.0
+
+Of 15,000 seeds from 12000001 on, twelve failed, and 61% met a stated limit. None lost a batch, or had two ledgers read different ones.
+
+| seeds | what broke |
+| --- | --- |
+| 12004860, 12005696, 12007462 | A member doubts a sound disk. In the first two, one of three members sends garbage, and 0.6.0 fails them too. |
+| 12003267, 12005423, 12007546 | A start, or a cut, does not end after the storm. Not traced. |
+| 12010135, 12013541 | A reader stays a batch or two behind the others. Not traced. |
+| 12007429, 12008565, 12012366 | A log is not trimmed. Not traced. |
+| 12008592 | A consumer is told that it comes too late, and the simulator finds no cause. The member was on a rewound disk, and had been suspended and reinstated. Not traced. |

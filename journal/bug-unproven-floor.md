@@ -48,6 +48,18 @@ The fault simulator's seed 1555 then showed an early trim, beyond the bound. Eve
 The old floors had counted while the copies were empty, and what they had reached never fell. So the new blocks of those heights went before an absent member had them.
 A node now counts afresh once its copy contradicts the floors of a weak quorum. Seed 9101390 then showed a copy that outgrew those floors between two ticks, so the block at their height is compared too: `FloorsOfALostHistory.…`.
 
+## Three more ways to lack a proof
+
+**Found by** the fault simulator's seeds 9000987 and 11001341 of 0.6.0. Each left a node without a stream until `roster floor`. None changes a format.
+
+| cause | fix | test |
+| --- | --- | --- |
+| A voter that has restarted may sign more of one stream while it is still lower in another. That list counted for a trim, but was kept only until the next, and never stored. | A holder keeps and stores it beside the highest, and serves the two in turn. | `AListThatIsHigherInOnlyOneStream.…` |
+| Of two or three voters, the last disk may be the only one whose floor lies on its copy. | None of three may lie, so one voter's tip is believed, up to the height that a weak quorum has reached. | `TwoFloorsThatDiffer.LetTheVoter…` |
+| Two founders' floors stood at different tips, and waited for two newcomers, who waited for two that agree. | Where floors stand still without a proof, the voters that are ahead name the lower tip in place of their copy's beginning. | `TwoFloorsThatDiffer.LetNewcomersBegin` |
+
+We had guessed that 9000987 was the second, and so found that one by reading. Counting only the highest lists for a trim would have been simpler than keeping two. But a voter that was once ahead alone might then never count again.
+
 ## What is left
 
-Voters repeat once in a round, which is 45 minutes by default. A node whose own floor is of no use can wait for a few. A last disk that 0.5.0 has trimmed is as before.
+Voters repeat once in a round, which is 45 minutes by default. A node whose own floor is of no use can wait for a few. A third list that is higher than neither of the two is still not stored. A last disk that 0.5.0 has trimmed is as before.

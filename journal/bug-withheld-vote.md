@@ -45,6 +45,19 @@ So one of the premises must go, and each is paid for by every healthy batch:
 | votes that cannot be passed on | A signature for each frame: 64 bytes where a frame has about 55 of text, and at each of sixty nodes some 900 more checks a second (*arithmetic*). A liar's bad signature must be found before the commit, so they cannot wait for a dispute |
 | the bound | With a sixth of the voters faulty, and not a third, the honest votes for a committed block are a majority of all. No default may bear fewer faults |
 
+## Passing the votes on
+
+We built that all the same, in the commit "Keep in the history an attempt to pass on the votes of a forked stream". A voter that has committed tells the others so, once they know of the fork.
+The votes that convinced it are MACs under keys that it holds, so they add nothing to its word. A node took that word only if it had itself heard v − q + 1 voters besides the origin for that block, which is all that the honest ones can be made to show.
+
+| among seven, with two liars | as it is | with the attempt |
+| --- | --- | --- |
+| The liars complete a quorum for one node, and fall silent. | One ledger reads A, and four read nothing. | All five read A. |
+| The same, but the second liar then says that it has committed B. | One commits A, and none B. | **One commits A, and two B.** |
+
+A stricter count cannot part the two: each history shows the same three votes. So it would trade a ledger that waits for two that differ, and was taken back. `WithheldVotes.AndALiarsWordOfACommit…` keeps the second row.
+What is left to try is in the table above, and slows every healthy batch.
+
 ## What is left
 
 An origin and a second liar can still do it: `KnownIssueOfWithheldVotes.…`. We had expected that removing the origin mends that too, or closing its stream after the batch. With both liars silent, neither did: no quorum holds either history, so the voters find no boundary.

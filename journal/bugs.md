@@ -148,10 +148,10 @@ Tests named `KnownIssue…`, and those said to fail, are expected to fail. Not e
 | B138 | fixed | [b138-silent-directory](bug-b138-silent-directory.md) | `test_a_silent_one_keeps_only_its_own_users_waiting` |
 | B139 | fixed | [b139-denied-for-good](bug-b139-denied-for-good.md) | `test_a_user_is_not_denied_while_a_local_groups_remote_members_are_unknown`, `LocalUser.PassesOnlyAsRootOrTheNodesOwnUserOrGroup` |
 | B140 | fixed | [b140-supplementary-groups](bug-b140-supplementary-groups.md) | `test_on_a_unix_socket_the_groups_of_the_process_count` |
-| B141 | fixed | [b141-hellos-keep-a-client-out](bug-b141-hellos-keep-a-client-out.md) | `Lobby.LetsASlowVisitorOutlastTheManyWhoFollowFromItsMachine` |
+| B141 | partly: "hellos" | [b141-hellos-keep-a-client-out](bug-b141-hellos-keep-a-client-out.md) | `Lobby.LetsASlowVisitorOutlastTheManyWhoFollowFromItsMachine` |
 | B142 | fixed | [b142-foreign-host](bug-b142-foreign-host.md) | `test_on_loopback_it_answers_to_no_name_that_a_stranger_could_point_there` |
 | B143 | fixed | [b143-cut-readers-exceed-memory](bug-b143-cut-readers-exceed-memory.md) | `Flood.OfCutReadersWithHugeCursorsIsRefusedInTheEnd`, `Cuts.AreResumedWithoutKeepingABlock` |
-| B144 | partly: "many producers" | [b144-rosters-outgrow-memory](bug-b144-rosters-outgrow-memory.md), [large-checkpoints](bug-large-checkpoints.md) | `LongChain.TakesMemoryOnlyForWhatHasChanged`, `GapBudget.…` |
+| B144 | fixed, from feature level 4 on | [b144-rosters-outgrow-memory](bug-b144-rosters-outgrow-memory.md), [large-checkpoints](bug-large-checkpoints.md) | `LongChain.TakesMemoryOnlyForWhatHasChanged`, `GapBudget.…`, `ManyProducers.…` |
 | B145 | fixed | [b145-verify-took-a-gigabyte](bug-b145-verify-took-a-gigabyte.md) | `test_a_file_of_brackets_costs_no_more_than_one_of_spaces` |
 
 ## Steps that are gone

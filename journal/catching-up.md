@@ -99,7 +99,7 @@ Sixteen more, which we drew after the last change, went from 0.93 to 0.97 and fr
 
 When a region came back, its requests took 40% of every neighbour's uplink at once, ahead of the relays' queues. The origins make way within a second or two, and meanwhile those queues reached 470 ms.
 In c2c2018a the muted get only their sixteenth of an uplink while its relay's queue is above the target.
-**That is taken back.** A crowded host's queue is always above the target, we think, and `ACrowdedMachine.LetsAMemberThatIsFarBehindCatchUpWithAFlood` failed with it and passed without it. Simulated, with seed 1 unless there are three; each cell as above.
+[A second version is in](a-region-returns.md). **The first was taken back.** A crowded host's queue is always above the target, we think, and `ACrowdedMachine.LetsAMemberThatIsFarBehindCatchUpWithAFlood` failed with it and passed without it. Simulated, with seed 1 unless there are three; each cell as above.
 
 | | without | with it |
 | --- | --- | --- |

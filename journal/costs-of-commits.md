@@ -65,3 +65,34 @@ So the last three show **no gain that we can measure** among sixty, though other
 ## What is left
 
 **The target is missed.** Bytes and signatures alone are a fifth, and trains a quarter. Fewer trains need longer rounds, which cost latency. `thousand` and `--scale 5` were not run.
+
+## A second profile, for 0.7.0
+
+The same method, on fifteen of sixty nodes and 11,636 samples. The machine was very busy, so the nodes were late and took longer turns. A node took about 0.2 cores.
+
+| what | % of the node |
+| --- | --- |
+| the kernel: sending 5.6, receiving 4.7, the API's sockets 3.9, writing replicas 3.4 | 18 |
+| signatures 6.1, SHA-256 4.3, AES-GCM 3.2 | 14 |
+| from the opened datagram to the block: frames, splicing, pieces and gaps 15.6, joining 2.9, sessions 4.0 | 22 |
+| the multicast's turn: choosing trains, riding votes, heartbeats, timers | 11 |
+| trimming's tick 3.7, others' votes, notes and messages 5.7, commits and their records 3.2 | 13 |
+| the rest of the API and the stores | 9 |
+| all else | 13 |
+
+**The first two rows are a third, which is the roofline of 6 or 7 core-seconds a GB.** To reach 10, the other two thirds would have to shrink to a quarter. No function of ours has over 1.5% of a node.
+The largest part is paid for each piece, and in a full network a piece is about one datagram, since [small trains keep the relays' queues equal](pivotal-voters.md).
+
+We guessed that this cost is the wait for memory: a piece lies for a fifth of a second, among sixty processes that share the caches. So we tried to touch fewer cold lines. The variants ran side by side, once, each on every third node.
+
+| | thousandths of a core for each node |
+| --- | --- |
+| d77fc36a | 171.4 |
+| a small node copies a train once, and a block's pieces are fetched ahead | 167.7 |
+| and the pieces lie side by side in short arrays, not in a tree (5dcc7b0b) | 167.2 |
+
+The first gain is barely above the noise, and only the fetching stays: the stand-ins of `member` take no spliced trains. The second is none, and was taken out. The part of 440cf5b9 that changed the simulated timing stays out too.
+
+At real rates the bytes dominate. In `member --in 350 --out 4000`, the kernel's sockets and files took 34% of the node, SHA-256 14%, the cipher 10%, our two copies 8%, and the engine 13%.
+
+**So the target of 10 stands behind a trade, and not behind one cause:** fewer pieces and trains need larger ones, which cost delay.

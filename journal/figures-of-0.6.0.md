@@ -24,5 +24,5 @@ These are single runs of 6d16ba3b on a machine of the same kind. All were valid,
 | the same at half load | 931 and 1,074 ms |
 | `region-lost --ordered`, 8 s and 40 s scored | **Bystanders waited for up to 27.7 s,** though the region was away for 20. The target is 3. The wire carried 2.7 times the payload, and 5,153 batches were refused, the region's own included. |
 
-Two things are not traced. With 42 of 60 voters left, the order seems to stand still, and to load the links while it does. Its echoes are one-off messages to every voter, which is our first suspect.
-And the upgrade's disks ended with 1,809 MB each, which is all that was saved in 195 s. So nothing was erased while a member restarted every three seconds, though the retention was 10 s.
+Two things are not traced. With 42 of 60 voters left, the order seems to stand still, and to load the links while it does. Its echoes are one-off messages to every voter, which is our first suspect. [That guess was wrong](order-without-a-region.md).
+And the upgrade's disks ended with 1,809 MB each, which is all that was saved in 195 s. So nothing was erased while a member restarted every three seconds, though the retention was 10 s. [That is traced now](bug-busy-streams-untrimmed.md).

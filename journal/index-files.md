@@ -23,7 +23,7 @@ Only the first and the last were built.
 | One level of index files | Memory grows as the root of the segments: by calculation 290 MB for a thousand streams in a million. |
 | **Index files over index files** | Chosen. |
 
-The catalog now knows only *roots*: 256 files and 65,536 runs. Beyond either, the upkeep folds the longest row of like neighbours into [an index file](../docs/disk-format.md#index-files).
+The catalog now knows only *roots*: 256 files and 65,536 runs. Beyond either, the upkeep folds the longest row of like neighbours into [an index file](../src/store/README.md#index-files).
 A page of runs is a run itself, so one rule makes every level. That bounded every walk without a change to it, and the rules for damage, refusals and compaction still see only plain segments:
 whatever concerns a folded one unfolds its index file first. Index files are derived from the tables, so no format changed, and a lost one costs no block.
 

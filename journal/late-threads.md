@@ -1,6 +1,6 @@
 # An engine that does not wait for its threads
 
-**This is not in the product.** It is commit 5f4970cd, in the history. Beside the later changes to control it fails `Promises.HoldThroughRunsOfLosses` (0.792 for 0.8), untraced, and its last form has had no full-length run.
+**This is not in the product.** Its first form, commit 5f4970cd, was held back from 0.6.0 by a test that [passed only by its seed](narrow-origins.md). [The last section](#a-second-form) has a second form, which is the commit "Keep the uplink busy while threads are late, in a second form". That one has not run on real nodes as a whole.
 
 ## The problem
 
@@ -103,3 +103,50 @@ On the quiet development machine, with IFMA; `member --warmup 3 --measure 4`. No
 
 **The cores are the bytes'.** In a profile of the first row, copies take 23% (four of them the kernel's), SHA-256 15%, the cipher 13%, and the kernel's clearing of pages 10%. No other function has 1.5%.
 1.7 cores would take all the rest away, so we left it.
+
+## A second form
+
+The first form on top of 0.6.0, in turn with 0.6.0 on a fresh machine, with seeds 1 to 3 and 12 s scored. Every run was valid, and none had a violation.
+
+| | 0.6.0 | with 5f4970cd |
+| --- | --- | --- |
+| `five-continents`: share | 0.930 · 0.927 · 0.927 | 0.929 · 0.927 · 0.929 |
+| its p99, ms | 464 · 486 · 471 | 470 · 479 · 462 |
+| `true-rates`: share | 0.887 · 0.875 · 0.847 | 0.895 · 0.905 · 0.914 |
+| its p50; p99, ms | 409; 518 · 406; 546 · 415; 522 | 488; **681** · 473; **667** · 475; **719** |
+
+Three points for 160 ms is a bad trade, so we tried its parts. This was a slower machine, with 8 s scored, on which nodes waited 25 to 60 ms for a core, and up to two cores were withheld.
+All rows have the engine that does not wait. We did not run 0.6.0 there. The switches are a patch in the commit "Keep the switches for the parts of the work on late threads in the history".
+
+| `true-rates` | share | p50, ms | p99, ms | relays' queues, ms |
+| --- | --- | --- | --- | --- |
+| all of 5f4970cd; the slack was 21 to 26 ms | 0.791 | 510 | 663 | 66 |
+| 0.6.0's control; the slack was 9 ms | 0.831 · 0.780 | 473 · 477 | 675 · 598 | 73 to 80 |
+| and the median lateness (A) | 0.810 · 0.816 · 0.807 | 461 · 460 · 460 | 611 · 619 · 845 | 71 to 79 |
+| A, with no slack | 0.826 · 0.767 | 415 · 500 | 1,055 · 726 | 73 to 99 |
+| A, with verifiers that are not niced | 0.820 · 0.745 | 482 · 484 | 659 · 638 | 72 to 82 |
+| A, with turns of 1 MiB; the first was not valid | 0.820 · 0.833 | 499 · 461 | 824 · 621 | 60 to 77 |
+| **A, and a plan on the time that the pacer keeps** (B) | 0.829 · 0.801 · 0.755 | 400 · 426 · 426 | 564 · 1,139 · 609 | 31 to 54 |
+| with `--stalls 20`: 0.6.0's control; A; B | 0.381; 0.638; 0.680 | 429; 454; 402 | 717; 578; 520 | |
+
+**The pacers lost 4 to 14% of their time, and the plan did not know.** Origins make up for a wrong plan only by slowing down as the relays' queues grow, so each relay kept 35 ms more than its target. A node now reports that much less, up to 15%.
+More slack gained nothing here, so over round trips of 300 ms it is 9 ms at most, as before. Turns are as before too.
+
+We then meant to drop the growing slack altogether. But over short round trips the old bound was 3 ms, though time slices are no shorter there.
+These are simulated, on the network of `HostsThatWaitForACore.ShareByWeight`, with a mean wait of 20 ms and twelve seeds. The weights are 3 and 1.
+
+| | the two origins, MB/s | p99, ms | seeds with a ratio over 2.5 |
+| --- | --- | --- | --- |
+| 0.6.0's control | 0.90; 0.58 | 1,017 | 5 |
+| a slack of up to 17 ms, with 0.6.0's estimate | 1.59; 0.80 | 734 | 2 |
+| **the second form** | 1.98; 0.77 | 511 | 9 |
+| and a gate that lets one turn's bytes wait | 2.29; 0.82 | 536 | 12 |
+
+`true-rates` at 1/100, simulated with three seeds, goes from 0.79 to 0.91 with `--stalls 20`, and from 0.62 to 0.77 with `--crowded 6`.
+
+### What is left
+
+- **The last row is the cure for that test, which still passes by its seed.** It is one line of `Gate::admission`: the backlog is at least the host's turn and slack. We took it back.
+  Crowded origins then send so much that a member which is far behind fails `ACrowdedMachine.LetsAMemberThatIsFarBehindCatchUpWithAFlood`. A muted member now makes up for more of a late turn's requests, which closed only a part of that gap.
+- On the slower machine, the narrow member that we traced cut its output to 0.6 to 0.75 in five runs of eighteen, though its sending costs little. In two more its estimate fell by over a quarter. We have not traced either.
+- The lab takes 9 of the 32 cores at real-time priority, and the nodes 18. The targets of 0.93 and 450 ms are **missed**.

@@ -142,7 +142,7 @@ The first version ran `five-continents` on sixty real nodes: seed 2, 8 s of warm
 | saturated | 0.915 · 0.926 | 1,359 · 1,372; 1,564 · 1,569 | 1,800, for two points of share |
 | half load | | 970 · 950; 1,096 · 1,085 | 1,200 |
 
-The estimates above were 60 and 300 ms too low. [Later runs](figures-of-0.6.0.md#an-upgrade-and-the-order-among-sixty) were quicker, but **lost a region and paused for 27 s.**
+The estimates above were 60 and 300 ms too low. [Later runs](figures-of-0.6.0.md#an-upgrade-and-the-order-among-sixty) were quicker, but [were too slow without a region](order-without-a-region.md).
 
 | the design said | now | why |
 | --- | --- | --- |
@@ -169,7 +169,7 @@ The mark alone is still used for as long as a copy's trim lags more than one flo
 
 ### What reading and the fault simulator found
 
-Three in ten of the seeds 1 to 2,000 played the order, by dice of their own. Five of those 600 stalled, so more stalls are likely. Until sweeps find none, a seed plays it only with `--ordered`. No two ledgers read different cuts within the bound. What went wrong was progress, and what we found by reading:
+Three in ten of the seeds 1 to 2,000 played the order, by dice of their own. Five of those 600 stalled, so more stalls are likely. No two ledgers read different cuts within the bound. What went wrong was progress, and what we found by reading:
 
 | | found by | now |
 | --- | --- | --- |
@@ -185,14 +185,35 @@ Three in ten of the seeds 1 to 2,000 played the order, by dice of their own. Fiv
 | A copy waited for the order before it went on from the governors' floor, and the order for that copy. | seeds 717 and 1775 | The order holds back nothing that they have given up. |
 | Too few voters kept their cuts, and the order and all trimming stopped for good. | 3 of the first 80 seeds, and the audit | `roster resume-order` |
 
+A seed still plays it only with `--ordered`. Of 0.6.0's first 500 or so seeds with `--ordered`, five failed. Two of those broke rules of trimming and syncing, and are not traced.
+
+| | found by | now |
+| --- | --- | --- |
+| A node that held nothing of a forked stream kept that nothing as evidence. It never went on from the floor, and its ledger waited for ever. | seeds 96, 262 and 439 | An empty copy is no evidence. |
+| Two liars and three lost disks among seven forgot commits that a slot had named, and the stream had forked. | seed 931 | That is beyond the bound. The oracle demands that the governors' resumption ends it. |
+| A node that saw more of a forked stream committed than the others stalled the terms that it opened. | the known issues | It names nothing of that stream until a quorum says that it has committed as much. |
+| The simulated governors resumed an order of which only a forked stream waited, and did not resume one that had lost only empty blocks. | seeds 1455 and 717, of 600 | A node offers no resumption in the first case. The governors act in the second. |
+| A node never fetched the last block of a voter whose disk was full, though a slot named it. | seed 1180 | Not traced. |
+
+A later build passed the seeds 1 to 2,000 with three in ten ordered. But each change of timing draws them anew, and about one in 300 has failed so far.
+
+**Lost cuts.** Streams heal from one copy, but a node took a cut only from a weak quorum.
+
+| option | |
+| --- | --- |
+| Trust the one holder, if all other members say that they have lost theirs. | A liar could then invent the order, if the governors replace the honest voters before a newcomer has fetched a cut. |
+| Put the cut into the floors. | It changes what is signed, and so needs a feature level. |
+| **Voters write their page's digest into their streams (chosen).** | It takes 36 bytes every 32 cuts, and a block when the order rests. 0.6.0 skips the tag. The holder also says where the entries are, so nobody searches a stream. |
+
 **Resuming.** The roster carries a page with the last cut and one more, and begins a new generation, so that no earlier word counts. Numbers and digests go on, and so do the ledgers.
 Beginning again with new numbers would have needed no page, but every ledger would then need a snapshot. A node that has a later cut stops, and replaces nothing.
 
 ### What is open
 
-- **Lost cuts need the governors,** though streams heal from one copy. Voters could write the digests of their pages into their streams, where one holder keeps a weak quorum's word. Trimming would then have to wait for those entries.
-- **A forked stream's last batches may be committed at only a few nodes.** They are then in no cut, and those nodes stall the terms in which they propose.
-- **Full disks.** Words wait behind data, and have no share of the reserve. A node trims up to its last stored cut, so the circle closes only if the order has stood still for a whole diskful. The record of the open page has its room set aside. No test closes that circle.
+- **Full disks.** Words wait behind data, and have no share of the reserve. A node trims up to its last stored cut, so the circle closes only if the order has stood still for a whole diskful. A test shows that, and that more room ends it.
+  A reserve for words would not do, since they commit only after the batches before them. Origins would have to refuse batches while the unordered ones take more than a quorum's room.
+- **A stable cut holds back no trimming,** since voters of 0.6.0 write no checkpoints. So it helps only if the retention outlasts its lag of some seconds, and a weak quorum of the voters runs 0.7.0.
+- **A forked stream's last batches may be committed at only a few nodes.** They are then in no cut until the governors close the stream.
 - **A stream that the governors shorten** below a decided cut keeps that cut's readers waiting at the nodes that lack those batches. If it loses words that some node has counted, two orders are possible, as after any lost commit.
 - A liar can keep the delay just under the timeouts, and costs a pause whenever a hostile opener lists it.
 - A lightly loaded network stores up to 15 GB a day more at each node, by arithmetic.

@@ -8,7 +8,7 @@ stayed under half of their optimum for that reason.
 
 ## The design
 
-RFC 8899, with the details in [the wire format](../docs/wire-format.md#the-size-of-a-datagram). These alternatives were reasoned
+RFC 8899, with the details in [the wire format](../src/net/README.md#the-size-of-a-datagram). These alternatives were reasoned
 through and not built.
 
 - **How to see a black hole.** A threshold on reported loss fails on a sparse path, where 30 small probes a second hide the one

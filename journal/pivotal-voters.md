@@ -66,7 +66,7 @@ The share fell by 0.003 on average, and by 0.023 in one with bursts. The same te
 The second run after the change was not valid, since the host took cores away. **The aim of 330 and 420 ms is missed.**
 
 Runs of 8 + 6 s on another machine, whose nodes were 3 ms late, matched the simulator: 371 and 457 ms before, and 362 and 418 with the first three changes.
-So some 65 ms come from the longer run or from the other machine. We have not found which, and that is now the largest part that is unexplained.
+So some 65 ms come from the longer run or from the other machine. It was [the machine's rare stalls](where-sixty-wait.md#the-65-ms).
 
 ## Where the rest goes
 

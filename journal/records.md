@@ -5,7 +5,7 @@
 A first user's trial sent each 300-byte payment as a batch. That gave 16,000 a second from C++, and 1,500 from Python. Each batch costs a signature,
 a gRPC message, and a check of that signature at every member. The aim was 500,000 and 50,000.
 
-[The manual](../docs/records.md) has the result, and [its figures](../docs/records.md#speed). All of it is in the clients: the node, the wire and the disk are unchanged.
+[The manual](../docs/records.md) has the result, and [its figures](../docs/benchmarks.md#records). All of it is in the clients: the node, the wire and the disk are unchanged.
 
 ## Choices that were argued, not measured
 

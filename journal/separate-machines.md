@@ -106,3 +106,43 @@ Relays on machines that lost cores to other tenants also overflowed their own up
 - **The voters' load.** See above.
 - **Late votes are cured by more votes.** Twice as many left the p99 where it was.
 - **Fewer hubs would make a restart quick.** The first reading came after 7.7 s in place of 8.8, at the median. Twenty nodes start together on six cores, and fill them for most of that time.
+
+## The tables that the manual had up to 0.6.0
+
+### Healthy
+
+Figures are for seeds 1, 2 and 3. `thousand` ran once.
+
+| scenario | figure | target | measured | |
+| --- | --- | --- | --- | --- |
+| `two-hundred-full` | share of the optimum | 0.85 | 0.901 · 0.900 · 0.900 | met |
+| | the worst origin's | 0.75 | 0.721 · 0.726 · 0.715 | **missed** |
+| | p99, ms | 750 | 692 · 697 · 684 | met |
+| `thousand-busy` | refused | 0 | 0 · 0 · 0 | met |
+| | p99, ms | 600 | 672 · 595 · 569 | **missed** with seed 1; seed 2's margin is within the clock error |
+| `thousand` | refused; p99, ms | 0; 600 | 0; 427 | met here, but the target is for [one machine](../docs/benchmarks.md) |
+
+These runs are of an earlier release. In the flow simulator (`tallyrun-sim scenario`, seed 1), this one carries 0.911 in `two-hundred-full`, with a worst origin of 0.75 and a p99 of 534 ms.
+`thousand-busy`, cut to 30 s of warm-up and 15 s scored, has a p99 of 483 ms there.
+
+No node took more than 0.45 cores or 90 MB. Among a thousand, the median took under 0.07 cores.
+
+### When a tenth of the machines lose power
+
+Five machines lose their processes and every write that was not synced, and their nodes start again 11 s later. One run each, with seed 2 and 60 s scored.
+
+| scenario | members down | bystanders' p99; slowest, ms | their share | the last member caught up in |
+| --- | --- | --- | --- | --- |
+| `two-hundred-full` | 20 | 872; 1,290 | 0.72 | 13 s |
+| `thousand-busy` | 100 | 727; 1,094 | 0.99, and none of theirs refused | 31 s |
+
+So during such a fault the bystanders do not keep the healthy targets. Among a thousand, the median member that came back read its first batch after 9 s.
+
+### Method
+
+Commit `1b4bd552`, with default settings, committed readers and the scenarios' full lengths. The commands are those of [Several machines](../docs/lab.md#several-machines).
+
+- **Machines.** Fifty virtual machines with 6 cores (AMD EPYC) and 24 GiB. Each runs four or twenty nodes, with their clients and with both stores on its disk. The clients of a machine that loses power run on another.
+- **Links** are the lab's, emulated for each member at an MTU of 1500. The emulators exchanged packets at an MTU of 60,000, through tunnels that use the machines' cores, and lost none.
+- **Noise.** Other tenants took up to 1.3 cores of some machines, and processors may differ by a factor of two. A batch counts as delivered when the last member has read it, so the slowest machine sets the p99.
+- **Clocks** agreed to within 7 to 14 ms.

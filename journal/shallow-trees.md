@@ -52,3 +52,18 @@ nothing. The tenth is a judgement; it was a quarter at first, which could cost a
 The core is assumed never to be congested, headers are not counted, and streams are treated as fluid. Real blocks are
 not: B bytes take a relay (n - 2) B / u to fan out, so a small uplink adds to the optimum long after it has stopped
 being useful within two round trips.
+
+## Where two levels stop working
+
+This is arithmetic, not measurement. For throughput alone, [two levels are always enough](shallow-trees.md). They stop at latency.
+
+- **Fan-out takes time.** A relay with uplink u needs (n - 2) × 1,500 bytes / u to pass on one full packet. Distance can take one of the two
+  round trips, so this must fit in the other, 300 ms. That holds up to 250 nodes at 10 Mbit/s, 5,000 at 200 Mbit/s and 25,000 at 1 Gbit/s.
+  Beyond, a relay must use smaller packets, which are mostly header, or be left out. In `thousand` the small uplinks are half of the optimum,
+  and each takes 1.2 s for a packet. So no two-level tree gives 90% and two round trips there at once.
+- **All pairs exchange heartbeats.** At a fixed cost for each node, the period grows with n: 5 s at 1,000, 50 s at 10,000. "Delivered to
+  all", noticing a death, and fair rates all wait for it.
+- **Everybody receives everything.** The total never passes the narrowest downlink or the mean uplink, so each origin's part falls as 1/n.
+  No deeper tree changes this.
+
+A third level would cut the fan-out from n to about √n, and cost another crossing of the world.

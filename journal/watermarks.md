@@ -103,7 +103,7 @@ A suspended or lagging node whose copy ends below the floor cannot tell whether 
 
 ## What changed in building it
 
-[The wire](../docs/wire-format.md#watermarks-and-floors) and [the disk](../docs/disk-format.md#migration) have the formats.
+[The wire](../src/multicast/wire/README.md#watermarks-and-floors) and [the disk](../docs/disk-format.md#migration) have the formats.
 
 | the design | what was built, and why |
 | --- | --- |

@@ -39,7 +39,6 @@ struct Arguments {
   double nats_link_use = kNatsLinkUse;
   std::optional<ledger::FeatureLevel> feature_level;
   std::optional<fs::path> upgrade;
-  bool ordered = false;
   int port = 7400;
   bool emulated = false, open_apis = false;
   std::string name;
@@ -80,7 +79,7 @@ std::unique_ptr<System> system_for(const Arguments& arguments) {
   if (arguments.setup.system == "nats") return make_nats(arguments.nats_link_use);
   return std::make_unique<TallyrunSystem>(
       TallyrunSystem::Options{node_program(arguments), arguments.setup.system != "direct",
-                              arguments.feature_level, arguments.ordered, arguments.upgrade});
+                              arguments.feature_level, arguments.setup.ordered, arguments.upgrade});
 }
 
 template <member::Options Arguments::*Chosen>
@@ -212,7 +211,7 @@ void add_run_options(CLI::App& command, Arguments& arguments) {
       ->check(CLI::Range(ledger::kFeatureLevel));
   command.add_option("--upgrade-to", arguments.upgrade, "The program of a node that has been restarted")
       ->check(CLI::ExistingFile);
-  command.add_flag("--ordered", arguments.ordered,
+  command.add_flag("--ordered", arguments.setup.ordered,
                    "Turns the one order on, and has the subscribers read that");
   command.add_option("--directory", options.directory, "A real disk for the origin logs")
       ->check(CLI::ExistingDirectory);

@@ -6,7 +6,7 @@ namespace tallyrun::lab {
 namespace {
 
 using Magic = std::array<char, 20>;
-constexpr Magic kMagic{"tallyrun history 5\n"};
+constexpr Magic kMagic{"tallyrun history 6\n"};
 
 template <typename Value, typename Type>
 concept Is = std::same_as<std::remove_const_t<Value>, Type>;
@@ -22,7 +22,8 @@ void transfer(File& file, Value& value) {
            value.yardstick, value.start_unix_s, value.clock_error, value.notes);
   } else if constexpr (Is<Value, Setup>) {
     fields(value.scenario_text, value.seed, value.scale, value.load_factor, value.warmup_s, value.measure_s,
-           value.coalesced_max, value.tentative, value.certificates, value.system, value.storage);
+           value.coalesced_max, value.tentative, value.certificates, value.ordered, value.system,
+           value.storage);
   } else if constexpr (Is<Value, SiteHistory>) {
     fields(value.recorded, value.offers, value.deliveries, value.tentative, value.retractions,
            value.certifications, value.disk_watched, value.durable, value.failures, value.plan_moves,

@@ -18,6 +18,7 @@ struct Setup {
   std::optional<std::size_t> coalesced_max;
   bool tentative = false;  // each site has a second subscriber, which does not wait for commits
   bool certificates = false;
+  bool ordered = false;  // the subscribers read the one order
   std::string system = "tallyrun";
   std::string storage;
 

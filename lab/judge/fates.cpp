@@ -48,7 +48,9 @@ std::optional<std::size_t> Fates::identify(const Delivery& delivery) const {
 
 scoring::Run Fates::run() const {
   const auto time_of = [](Moment moment) { return moment == kNotYet ? scoring::kForever : Duration{moment}; };
-  scoring::Run run{.scenario = scenario_, .arrivals = std::bind_front(&Fates::arrivals, this)};
+  scoring::Run run{.scenario = scenario_,
+                   .arrivals = std::bind_front(&Fates::arrivals, this),
+                   .is_ordered = history_.setup.ordered};
   for (const Fate& fate : fates_) {
     run.batches.push_back({.due = fate.offer->due,
                            .saved = time_of(fate.saved_at()),

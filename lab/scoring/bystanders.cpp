@@ -72,7 +72,7 @@ std::vector<std::optional<Duration>> last_arrivals(const Run& run, Counts counts
 }  // namespace
 
 Bystanders::Bystanders(const Run& run) : run_{run}, absences_(run.sites()), catch_up_s_(run.events.size()) {
-  const Duration allowed = 2 * run.scenario.round_trip_max();
+  const Duration allowed = run.latency_promised();
   const std::vector<std::size_t> order = in_saving_order(run.batches);
   const std::vector<Duration> first = run.events.empty() ? std::vector<Duration>{} : first_arrivals(run);
   for (std::size_t index = 0; index < run.events.size(); ++index) {

@@ -48,7 +48,10 @@ struct Run {
   std::vector<Period> events;  // when each of the scenario's really took effect, and was undone
   // When a site had each of `batches`. It is asked for one site at a time, since all would not fit in memory.
   std::function<std::vector<Duration>(std::size_t site)> arrivals;
+  bool is_ordered = false;  // its subscribers read the one order
 
+  // From saved to read, while all goes well. The order takes three commits.
+  Duration latency_promised() const { return (is_ordered ? 6 : 2) * scenario.round_trip_max(); }
   std::size_t sites() const { return scenario.sites.size(); }
   Period scored() const { return {scenario.warmup, scenario.load_end()}; }
   std::span<const Batch> of(std::size_t origin) const {

@@ -48,7 +48,7 @@ std::optional<double> Windows::ramp_s() const {
 
 std::optional<double> Windows::recovery_s(Duration change) const {
   const Duration next = moment_after(change);
-  const Duration allowed = 2 * run_.scenario.round_trip_max();
+  const Duration allowed = run_.latency_promised();
   // What the next event catches in flight says nothing about the recovery from this one.
   const Period undisturbed{change, next == run_.scored().end ? next : next - allowed};
   return time_to_settle({change, next}, [&](Period window) {

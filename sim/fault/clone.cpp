@@ -5,13 +5,10 @@
 namespace tallyrun::sim::fault {
 namespace {
 
-Disk::Watchers unwatched() {
-  return {[](ByteView) -> Entry* { return nullptr; }, [](Entry&) {}};
-}
-
 // A start writes again, and syncs, what a failed sync had left behind. The member may later deliver that.
 Disk::Watchers noting_syncs_of(MemberId member) {
-  return {unwatched().on_write, [member](Entry& entry) { entry.synced_by.insert(member); }};
+  return {[](ByteView) -> Entry* { return nullptr; },
+          [member](Entry& entry) { entry.synced_by.insert(member); }};
 }
 
 }  // namespace
@@ -27,7 +24,7 @@ Clone::Clone(World& world, Machine& original, Dice dice)
     : world_{world},
       original_{original},
       dice_{dice},
-      origin_log_{dice_.next(), unwatched()},
+      origin_log_{dice_.next(), noting_syncs_of(original.id())},
       replicas_{dice_.next(), noting_syncs_of(original.id())},
       slate_{original.slate()} {
   origin_log_.restore(original.origin_log().backup());

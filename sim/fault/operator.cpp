@@ -16,8 +16,12 @@ bool asks_to_move_log_aside(const custody::Status& status) {
 void Operator::attend(bool is_overdue) {
   if (is_overdue) enact_without_voters();
   faults_.spread_roster();
-  for (const MemberId member : world_.running()) {
-    if (world_.oracle.record(member).halted_at_commits.empty()) continue;
+  // One that has stopped lying heeds this alarm too.
+  for (const MemberId member : world_.members()) {
+    const Record& record = world_.oracle.record(member);
+    if (record.halted_at_commits.empty() || !world_.machine(member).is_up() ||
+        (record.has_lied && world_.saboteur.controls(member)))
+      continue;
     faults_.wipe(member, Disks::kReplicas, 0s);
     world_.oracle.record(member).halted_at_commits.clear();
   }
@@ -52,10 +56,23 @@ void Operator::restore_quorum(MemberId origin, bool is_overdue) {
   for (const MemberId member : world_.members()) {
     const Record& record = world_.oracle.record(member);
     if (record.dead || (record.has_lied && world_.saboteur.controls(member))) {
-      if (is_overdue) faults_.dismiss(member);
+      if (is_overdue) dismiss_within_bound(member);
     } else if (!record.was_ever_harmed()) {
       faults_.declare_current(member);
     }
+  }
+}
+
+// Fewer voters bear fewer liars. So those go first, if they would be a third of the rest.
+void Operator::dismiss_within_bound(MemberId member) {
+  while (world_.registry.is_member(member)) {
+    std::vector<MemberId> rest = world_.registry.roster()->voters();
+    std::erase(rest, member);
+    const auto has_lied = [&](MemberId it) { return world_.oracle.record(it).has_lied; };
+    const auto liar = std::ranges::find_if(rest, has_lied);
+    const bool are_too_many =
+        liar != rest.end() && 3 * std::ranges::count_if(rest, has_lied) >= std::ssize(rest);
+    faults_.dismiss(are_too_many ? *liar : member);
   }
 }
 

@@ -20,6 +20,7 @@ class Operator {
  private:
   void enact_without_voters();
   void restore_quorum(MemberId origin, bool is_overdue);
+  void dismiss_within_bound(MemberId member);
   void wipe_holders_of_ruins(MemberId origin, const custody::Status& status);
   void move_stray_ruin_aside(MemberId origin, const custody::Status& status);
   void press_withholder(MemberId origin, const custody::Status& status);

@@ -75,7 +75,9 @@ class Story {
     for (Producer& producer : world_.producers) producer.produce(1, 300ms);
     world_.expect_soon(promise, [=, this, deadline = world_.timeline.now() + kPatience] {
       const bool is_overdue = world_.timeline.now() > deadline - kPatience / 2;
+      const std::size_t running = world_.running().size();
       operator_.attend(is_overdue);
+      if (world_.running().size() < running) return std::string{"an operator has stopped a node"};
       if (is_overdue) stop_starving_flooders();
       if (!babbler || world_.timeline.now() < deadline) return lack_of_progress(world_);
       world_.trace.limit(true, "a babbler held up its own stream");

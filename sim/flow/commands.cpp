@@ -26,7 +26,7 @@ struct Request {
   double crowded_ms = 0, stalls_ms = 0;
   std::size_t threads = std::max(1U, std::thread::hardware_concurrency() / 2);
   bool direct = false, tentative = false, json = false, trace = false, sites = false, print = false;
-  bool wide = false, policed = false;
+  bool wide = false, policed = false, ordered = false;
   std::vector<std::size_t> traced_sites;
 };
 
@@ -46,7 +46,8 @@ Options options_of(const Request& request, std::size_t threads) {
           .halved_until = from_seconds(request.halved_s.second),
           .crowded = from_seconds(request.crowded_ms / 1000),
           .stalls = {from_seconds(request.stalls_ms / 1000)},
-          .reads_committed = !request.tentative};
+          .reads_committed = !request.tentative,
+          .is_ordered = request.ordered};
 }
 
 int play_one(const scenario::Scenario& scenario, const Request& request) {
@@ -142,6 +143,7 @@ void add_common_options(CLI::App& command, Request& request) {
   // the link estimate: journal/remembering-a-limit.md.
   command.add_flag("--policed", request.policed, "Make each link a token bucket as deep as its buffer");
   command.add_flag("--tentative", request.tentative, "Score subscribers that do not wait for commits");
+  command.add_flag("--ordered", request.ordered, "Turn the one order on, and score its readers");
   command.add_flag("--json", request.json, "Print JSON");
   command.add_flag("--trace", request.trace, "For a single run: a line for each second");
   command.add_flag("--sites", request.sites, "For a single run: a line for each site");

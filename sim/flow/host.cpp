@@ -64,6 +64,7 @@ Host::Host(World& world, std::size_t site, std::uint64_t seed)
       votes_{world.configuration, site, world.streams.size()},
       replica_{world.streams, site, votes_},
       observer_{site, world.streams.size()} {
+  if (world.is_ordered) ordering_.emplace(world.configuration, world.streams, site, votes_, origin_);
   start(0s);
 }
 
@@ -90,7 +91,8 @@ Duration Host::next_wake() const {
   if (!node_ || paused_) return Duration::max();
   return std::max(wake_earliest_,
                   std::min({std::max(gather_until_, port_.next_arrival()), node_deadline_,
-                            origin_.next_deadline(), replica_.next_deadline(), votes_.next_deadline()}));
+                            origin_.next_deadline(), replica_.next_deadline(), votes_.next_deadline(),
+                            ordering_ ? ordering_->next_deadline() : Duration::max()}));
 }
 
 void Host::wake(Duration now) {
@@ -126,6 +128,10 @@ void Host::wake(Duration now) {
   for (const multicast::Read& read : actions.reads) replica_.read(read, now);
   votes_.on_votes(node, actions.votes, now);
   votes_.run(node, now);
+  if (ordering_) {
+    ordering_->on_echoes(actions.messages, node.at(now));
+    ordering_->run(node, now);
+  }
 
   observer_.glance(node, now);
   node_deadline_ = node.time_of(node.multicast.next_deadline());
@@ -197,6 +203,7 @@ void Host::start(Duration now) {
   replica_.start(*node_, now);
   node_->multicast.set_awaits_votes(world_.awaits_commits || group.members[site_].votes);
   votes_.start(*node_, group.pair_key, replica_.held());
+  if (ordering_) ordering_->start(now);
   node_deadline_ = now;
   wake_earliest_ = now + random_.up_to(kTurnTime);
 }
@@ -229,6 +236,7 @@ SiteRecord Host::record() const {
   for (std::size_t origin = 0; origin < world_.streams.size(); ++origin) {
     record.accepted_at.push_back(replica_.accepted_at(origin));
     record.committed_at.push_back(votes_.committed_at(origin));
+    if (ordering_) record.ordered_at.push_back(ordering_->ordered_at(origin));
   }
   return record;
 }

@@ -4,6 +4,7 @@
 #include "engine/link_size.h"
 #include "sim/flow/machine.h"
 #include "sim/flow/observer.h"
+#include "sim/flow/ordering.h"
 #include "sim/flow/origin.h"
 #include "sim/flow/port.h"
 #include "sim/flow/replica.h"
@@ -18,7 +19,7 @@ struct World {
   std::vector<Duration> turning_points, sample_times;
   Core core;
   Machine machine;
-  bool awaits_commits;
+  bool awaits_commits, is_ordered;
   std::deque<Stream> streams;
   quorum::Configuration configuration = configuration_of(scenario);
 };
@@ -33,6 +34,8 @@ class Host {
   bool finished_saving() const { return origin_.finished(); }
   std::size_t blocks_accepted() const { return replica_.blocks_accepted(); }
   std::size_t blocks_committed() const { return votes_.blocks_committed(); }
+  std::size_t batches_saved() const { return origin_.saved_batches(); }
+  std::size_t batches_ordered() const { return ordering_ ? ordering_->batches_ordered() : 0; }
   SiteRecord record() const;
 
  private:
@@ -54,6 +57,7 @@ class Host {
   Origin origin_;
   Votes votes_;
   Replica replica_;
+  std::optional<Ordering> ordering_;
   Observer observer_;
   std::unique_ptr<Node> node_;                         // null while it is down
   std::optional<engine::LinkSize> uplink_, downlink_;  // of that node

@@ -27,6 +27,19 @@ TEST_F(KnownIssue, AHealthyNetworkMissesItsOptimum) {
   EXPECTED_TO_FAIL(EXPECT_GT(figures["share_of_optimum"], 0.9));
 }
 
+// Small and saturated. The first two read late, and the last carries too little.
+TEST_F(KnownIssue, FullNetworksMissThePromise) {
+  const auto keeps_it = [](std::uint64_t seed) {
+    const scenario::Scenario network = scenario::parse(draw_scenario(seed)).value();
+    const Figures figures = play_it(network);
+    EXPECT_EQ(figures["violations"], 0);
+    return figures["share_of_optimum"] > 0.9 &&
+           figures["p99_ms"] < to_milliseconds(2 * network.round_trip_max());
+  };
+  const bool do_all_keep_it = std::ranges::all_of(std::array{3037, 3039, 3025}, keeps_it);
+  EXPECTED_TO_FAIL(EXPECT_TRUE(do_all_keep_it));
+}
+
 // What is left of H4. They carry all of a tenth of this load.
 TEST_F(KnownIssue, HostsThatWaitLongForACoreLeaveTheirUplinksIdle) {
   const Figures figures =

@@ -13,16 +13,25 @@ void Origin::run(Node& node, Duration now) {
     Block& block = syncing_.front();
     block.saved_at = now;
     stream_.append(block);
+    saved_batches_ += block.batches;
     saved_bytes_ += block.batch_bytes;
     node.multicast.publish(stream_.read(block.range), node.at(now));
   }
   take_offers(node, now);
   seal_while_allowed(node, now);
+  if (now >= entry_due_) seal(node, std::nullopt, now);
+}
+
+void Origin::add_entry(order::Entry entry, Duration due) {
+  if (entry.word) entry_.word = entry.word;
+  if (entry.proposal) entry_.proposal = std::move(entry.proposal);
+  entry_.asks_for_cut |= entry.asks_for_cut;
+  entry_due_ = std::min(entry_due_, due);
 }
 
 Duration Origin::next_deadline() const {
   const std::span<const scenario::Offer> offers = stream_.offers();
-  Duration next = seal_at_;
+  Duration next = std::min(seal_at_, entry_due_);
   if (!syncing_.empty()) next = std::min(next, syncing_.front().saved_at);
   if (first_not_due_ < offers.size()) next = std::min(next, offers[first_not_due_].due);
   if (first_waiting_ < first_not_due_) next = std::min(next, offers[first_waiting_].due + deadline_);
@@ -35,6 +44,8 @@ void Origin::crash() {
   waiting_bytes_ = 0;
   syncing_.clear();
   syncs_ = {};
+  entry_ = {};
+  entry_due_ = Duration::max();
 }
 
 void Origin::take_offers(Node& node, Duration now) {
@@ -58,24 +69,30 @@ void Origin::seal_while_allowed(Node& node, Duration now) {
       seal_at_ = std::max(seal_at_, stream_.offers()[first_waiting_].due + admission.linger);
     }
     if (seal_at_ > now) return;
-    syncing_.push_back(seal(admission.block_bytes, now));
-    node.multicast.on_admitted(syncing_.back().range.size(), syncing_.back().batches, node.at(now));
+    seal(node, admission.block_bytes, now);
   }
   seal_at_ = Duration::max();
 }
 
-Block Origin::seal(std::size_t block_bytes, Duration now) {
+// Without a size, it takes no batches.
+void Origin::seal(Node& node, std::optional<std::size_t> block_bytes, Duration now) {
   const Offset begin = syncing_.empty() ? stream_.end_of(stream_.blocks().size()) : syncing_.back().range.end;
   Block block{.range = {begin, begin + kBlockOverhead}, .first_offer = first_waiting_};
-  do {
+  if (std::exchange(entry_due_, Duration::max()) != Duration::max()) {
+    block.range.end += encode(entry_).size();
+    block.entry = std::make_shared<order::Entry>(std::exchange(entry_, {}));
+  }
+  while (block_bytes && first_waiting_ < first_not_due_ &&
+         (block.batches == 0 || block.range.size() < *block_bytes)) {
     const std::size_t bytes = stream_.offers()[first_waiting_++].bytes();
     block.range.end += bytes + kBatchOverhead;
     block.batch_bytes += bytes;
     ++block.batches;
-  } while (first_waiting_ < first_not_due_ && block.range.size() < block_bytes);
+  }
   waiting_bytes_ -= block.batch_bytes;
   block.saved_at = syncs_.join(now, time_to_sync(block.range.size(), sync_time_) + sync_delay_);
-  return block;
+  syncing_.push_back(block);
+  node.multicast.on_admitted(block.range.size(), block.batches, node.at(now));
 }
 
 }  // namespace tallyrun::sim::flow

@@ -83,6 +83,31 @@ TEST_F(Bystanders, KeepTheirRateBesideSyncsOfASecond) {
   EXPECT_LT(figures["bystander_p99_ms"], 600);
 }
 
+// Its quorum needs all but one of those who are left.
+TEST(ALostRegion, DelaysTheOthersLittleWhenItFallsAndWhenItReturns) {
+#ifdef __SANITIZE_ADDRESS__
+  GTEST_SKIP() << "this takes many seconds even without a sanitizer";
+#endif
+  const auto network = scenario::parse(R"(
+      name = "region"
+      seed = 1
+      warmup_s = 5
+      measure_s = 12
+      load = { batch_bytes = [4096, 32768] }
+      sites = [{ count = 5, region = "eu", uplink_mbit = 40, downlink_mbit = 60, offered_mb_s = 0.2 },
+               { count = 5, region = "na", uplink_mbit = 40, downlink_mbit = 60, offered_mb_s = 0.15 },
+               { count = 4, region = "as", uplink_mbit = 25, downlink_mbit = 60, offered_mb_s = 0.15 },
+               { count = 4, region = "sa", uplink_mbit = 10, downlink_mbit = 60, offered_mb_s = 0.1 }]
+      events = [{ at_s = 1, do = "power_loss", sites = [0, 1, 2, 3, 4], for_s = 6 }]
+      [network]
+      regions = ["eu", "na", "as", "sa"]
+      rtt_ms = [[20, 90, 170, 200], [90, 40, 160, 130], [170, 160, 50, 300], [200, 130, 300, 30]])");
+  const Figures figures = score(play(network.value(), {}));
+  EXPECT_EQ(figures["violations"], 0);
+  EXPECT_GT(figures["bystander_share"], 0.95);
+  EXPECT_LT(figures["bystander_p99_ms"], 600);
+}
+
 using KnownIssueOfRollingRestarts = Bystanders;
 
 TEST_F(KnownIssueOfRollingRestarts, TheOthersKeepTheirRateThoughOneRestartsEveryFiveSeconds) {

@@ -12,6 +12,8 @@ namespace {
 constexpr Duration kWindowMin = 250us;
 // A downlink changes its rate between windows.
 constexpr Duration kWindowMax = 10ms;
+// On average.
+constexpr Duration kBetweenEntriesMin = 20ms;
 
 std::vector<Duration> sample_times_of(const scenario::Scenario& scenario) {
   std::vector<Duration> times{0s};
@@ -24,6 +26,11 @@ std::vector<Duration> sample_times_of(const scenario::Scenario& scenario) {
 
 bool drained(const World& world, const std::deque<Host>& hosts) {
   std::size_t saved = 0;
+  if (world.is_ordered) {
+    for (const Host& host : hosts) saved += host.batches_saved();
+    return std::ranges::all_of(
+        hosts, [&](const Host& host) { return host.finished_saving() && host.batches_ordered() == saved; });
+  }
   std::size_t accepted = 0;
   for (const Stream& stream : world.streams) saved += stream.blocks().size();
   for (const Host& host : hosts) accepted += host.blocks_accepted();
@@ -43,8 +50,11 @@ Record play(const scenario::Scenario& scenario, const Options& options) {
               sample_times_of(scenario),
               Core{sites, workers, std::clamp(scenario.round_trip_min() / 2, kWindowMin, kWindowMax)},
               Machine{options.crowded, options.stalls, scenario.seed},
-              options.reads_committed};
-  for (std::size_t site = 0; site < sites; ++site) world.streams.emplace_back(scenario, site);
+              options.reads_committed,
+              options.is_ordered};
+  const std::size_t entries_max =
+      options.is_ordered ? (scenario.load_end() + options.drain_max) / kBetweenEntriesMin : 0;
+  for (std::size_t site = 0; site < sites; ++site) world.streams.emplace_back(scenario, site, entries_max);
   Random seeds{~scenario.seed};
   std::deque<Host> hosts;
   for (std::size_t site = 0; site < sites; ++site) hosts.emplace_back(world, site, seeds.next());
@@ -61,7 +71,7 @@ Record play(const scenario::Scenario& scenario, const Options& options) {
     if (draining_for > options.drain_max || (draining_for > 0s && drained(world, hosts))) break;
   }
 
-  Record record{scenario, world.sample_times, {}, options.reads_committed};
+  Record record{scenario, world.sample_times, {}, options.reads_committed, options.is_ordered};
   for (const Host& host : hosts) record.sites.push_back(host.record());
   return record;
 }

@@ -17,6 +17,7 @@ struct Options {
   scenario::Stalls stalls;
   Duration drain_max = 30s;
   bool reads_committed = false;  // otherwise a block counts once it is stored, and only voters await votes
+  bool is_ordered = false;       // the voters agree on one order, and subscribers read that
 };
 
 Record play(const scenario::Scenario& scenario, const Options& options);

@@ -161,6 +161,14 @@ TEST_F(Promises, HoldThroughRunsOfLosses) {
   expect_kept();
 }
 
+// Two streams take three quarters of their uplinks, and those members relay with the rest.
+TEST_F(Promises, IncludeThatRelayingTakesNothingFromANarrowOriginsOwnStream) {
+  network.network.loss = 0.005;
+  network.network.loss_burst = 3.3;
+  for (network.seed = 2; network.seed <= 4; ++network.seed)
+    EXPECT_GT(play_it()["worst_origin_share"], 0.85) << network.seed;
+}
+
 TEST_F(Promises, HoldWhenSomeMembersSitBehindTunnels) {
   network.sites[0].mtu = 1400;
   network.sites[3].mtu = 1280;

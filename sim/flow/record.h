@@ -33,6 +33,7 @@ struct SiteRecord {
   std::vector<Block> blocks;
   std::vector<std::vector<Duration>> accepted_at;   // here, by origin and block; short if some never came
   std::vector<std::vector<Duration>> committed_at;  // likewise
+  std::vector<std::vector<Duration>> ordered_at;    // likewise, if the order is on
   std::vector<Sample> samples;                      // at Record::sample_times
   Tally at_end;
 };
@@ -42,10 +43,11 @@ struct Record {
   // The start, the end of the load, and whole seconds before and after the end of the warm-up.
   std::vector<Duration> sample_times;
   std::vector<SiteRecord> sites;
-  bool reads_committed = false;
+  bool reads_committed = false, reads_order = false;
 
   // When that site's subscriber could read each of the origin's blocks.
   const std::vector<Duration>& read_at(std::size_t site, std::size_t origin) const {
+    if (reads_order) return sites[site].ordered_at[origin];
     return (reads_committed ? sites[site].committed_at : sites[site].accepted_at)[origin];
   }
   // The first sample at or after `time`, or else the last.

@@ -21,8 +21,8 @@ std::vector<Duration> arrivals_at(const Record& record, std::size_t site) {
     arrivals.resize(first + record.sites[origin].offers.size(), kForever);
     for (std::size_t index = 0; index < (origin == site ? blocks.size() : read_at.size()); ++index) {
       const Block& block = blocks[index];
-      std::fill_n(&arrivals[first + block.first_offer], block.batches,
-                  origin == site ? block.saved_at : read_at[index]);
+      std::ranges::fill(std::span{arrivals}.subspan(first + block.first_offer, block.batches),
+                        origin == site ? block.saved_at : read_at[index]);
     }
   }
   return arrivals;
@@ -98,6 +98,17 @@ void add_costs(const Record& record, std::size_t first, std::size_t last, Figure
   figures["mean_packet_bytes"] = total[kUplinkBytes] / total[kUplinkPackets];
 }
 
+// What a subscriber of the streams would have had beside the order.
+Figures streams_beside_order(Record record) {
+  record.reads_order = false;
+  const Figures all = keys_of(scoring::score(run_of(record)));
+  Figures figures;
+  for (const char* key : {"p50_ms", "p99_ms", "bystander_p99_ms", "bystander_max_ms", "bystander_share"}) {
+    if (all.contains(key)) figures[key] = all[key];
+  }
+  return figures;
+}
+
 // Adds up to 100. Headers are what remains: those of IP, UDP, the seal and the chunks.
 Figures uplink_account(const Tally& total) {
   const double dropped = total[kDroppedInCore] + total[kDroppedAtDownlink] + total[kDroppedAtSocket];
@@ -141,6 +152,7 @@ Figures score(const Record& record) {
       {"scenario", record.scenario.name}, {"seed", record.scenario.seed}, {"sites", record.sites.size()}};
   figures["round_trip_ms"] = to_milliseconds(record.scenario.round_trip_max());
   figures.update(keys_of(scores));
+  if (record.reads_order) figures["streams"] = streams_beside_order(record);
   figures["tentative_p99_ms"] = tentative_p99_ms(record);
   figures["instant_votes_p99_ms"] = instant_votes_p99_ms(record);
   figures["distance_p99_ms"] = distance_p99_ms(record);
@@ -156,7 +168,9 @@ Figures score(const Record& record) {
 }
 
 scoring::Run run_of(const Record& record) {
-  scoring::Run run{.scenario = record.scenario, .arrivals = std::bind_front(arrivals_at, std::cref(record))};
+  scoring::Run run{.scenario = record.scenario,
+                   .arrivals = std::bind_front(arrivals_at, std::cref(record)),
+                   .is_ordered = record.reads_order};
   for (std::size_t origin = 0; origin < record.sites.size(); ++origin)
     add_batches(record, static_cast<std::uint16_t>(origin), run.batches);
   for (const scenario::Event& event : record.scenario.events) run.events.push_back({event.begin, event.end});

@@ -32,10 +32,11 @@ std::uint8_t length_byte(const Block& block, std::size_t index) {
 
 }  // namespace
 
-Stream::Stream(const scenario::Scenario& scenario, std::size_t origin) : phase_{origin * 7919} {
+Stream::Stream(const scenario::Scenario& scenario, std::size_t origin, std::size_t entries_max)
+    : phase_{origin * 7919} {
   scenario::Load load{scenario, origin};
   while (const std::optional<scenario::Offer> offer = load.next()) offers_.push_back(*offer);
-  blocks_.resize(offers_.size());
+  blocks_.resize(offers_.size() + entries_max);
 }
 
 void Stream::append(const Block& block) {

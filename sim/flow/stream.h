@@ -3,11 +3,13 @@
 #pragma once
 
 #include <atomic>
+#include <memory>
 #include <span>
 #include <vector>
 
 #include "base/bytes.h"
 #include "base/ids.h"
+#include "order/entry.h"
 #include "scenario/load.h"
 
 namespace tallyrun::sim::flow {
@@ -18,12 +20,13 @@ struct Block {
   std::size_t batches = 0;
   std::size_t batch_bytes = 0;  // payloads and signatures
   Duration saved_at{};
+  std::shared_ptr<const order::Entry> entry;
 };
 
 // Only its origin appends, while any site may read.
 class Stream {
  public:
-  Stream(const scenario::Scenario& scenario, std::size_t origin);
+  Stream(const scenario::Scenario& scenario, std::size_t origin, std::size_t entries_max = 0);
 
   std::span<const scenario::Offer> offers() const { return offers_; }
   std::span<const Block> blocks() const { return {blocks_.data(), count_.load(std::memory_order_acquire)}; }
@@ -37,7 +40,7 @@ class Stream {
  private:
   Offset phase_;
   std::vector<scenario::Offer> offers_;
-  std::vector<Block> blocks_;  // with room for one an offer, so that it never moves
+  std::vector<Block> blocks_;  // with room for one an offer or entry, so that it never moves
   std::atomic<std::size_t> count_{0};
 };
 

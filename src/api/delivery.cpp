@@ -155,7 +155,13 @@ void commit(Backend& backend, const Budget& cursors, const std::shared_ptr<Rewin
   custody::Caller caller = call.caller();
   caller.mark = request.mark();
   backend.ask([consumer = request.consumer(), cursor = *std::move(cursor), scope, rewind, rewinds, unpacked,
-               fence, caller, reply = Reply{call}](engine::Engine& engine, Instant now) {
+               fence, caller, is_cut = request.has_cut(),
+               reply = Reply{call}](engine::Engine& engine, Instant now) mutable {
+    // A cut is also a position in the streams that had no batch then, or did not exist.
+    if (is_cut) {
+      for (const ledger::Member* member : engine.roster()->everybody())
+        cursor.positions.try_emplace(member->id);
+    }
     if (fence && fence != rewinds->fence(consumer)) return reply(ask_for(rewinds->fence(consumer)));
     if (!fence && rewinds->may_precede_one(consumer, caller)) return reply.post(refuse_as_stale);
     if (caller.mark != 0) {

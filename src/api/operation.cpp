@@ -18,6 +18,7 @@ void offer_roster(Backend& backend, Call& call, std::string_view text,
       ledger::parse_roster_toml(text, "roster", ledger::SignatureCheck::kRequire, present);
   if (!parsed.ok()) return call.finish(parsed.status());
   const auto roster = ledger::share(*std::move(parsed));
+  if (const absl::Status fits = backend.options().check_room(*roster); !fits.ok()) return call.finish(fits);
   backend.ask([roster, arrival, reply = Reply{call}](engine::Engine& engine, Instant now) {
     v1::ApplyRosterResponse response;
     response.set_version(roster->version);

@@ -38,6 +38,8 @@ struct Options {
 
   // For the status, which reads them on the engine's thread.
   const net::Transport* transport = nullptr;
+  // Whether the node has the memory for that roster. From any thread.
+  std::function<absl::Status(const ledger::Roster&)> check_room = [](auto&) { return absl::OkStatus(); };
   // For the log, from any thread.
   std::function<void(std::string_view event, const std::string& text)> complain = [](auto&&...) {};
 };

@@ -115,7 +115,21 @@ absl::Status set_position(const client::Node& node, const Options& options) {
 
 absl::Status run_set(const Options& options) {
   const absl::StatusOr<client::Node> node = options.target.connect();
-  return node.ok() ? options.target.explain(set_position(*node, options)) : node.status();
+  TALLYRUN_TRY(node);
+  const auto exists = [&] {
+    const auto consumers = node->consumers();
+    return consumers.ok() ? std::optional{consumers->contains(options.consumer)} : std::nullopt;
+  };
+  const std::optional<bool> existed = exists();
+  const absl::Status outcome = set_position(*node, options);
+  // The node creates a consumer even if it refuses the position.
+  if (!outcome.ok() && existed == false && exists() == true) {
+    put(stderr,
+        "tallyrun: '{0}' exists now, and holds back trimming at every member; to undo that, run `tallyrun "
+        "consumer remove {0}`\n",
+        options.consumer);
+  }
+  return options.target.explain(outcome);
 }
 
 }  // namespace

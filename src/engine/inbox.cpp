@@ -108,7 +108,7 @@ void Inbox::route(MemberId peer, const Message& message, Instant now) {
       [&](const Holdings& holdings) { parts_.handover.on_holdings(peer, holdings); },
       [&](const RecallQuery& query) { hindsight_.on_query(peer, query, now); },
       [&](const RecallReply& reply) { hindsight_.on_reply(peer, reply, now); },
-      [&](const Echo& echo) { parts_.orderer.on_echo(peer, echo); },
+      [&](const Echo& echo) { parts_.orderer.on_echo(peer, echo, now); },
       [&](const CutQuery& query) { parts_.orderer.fetcher().on_query(peer, query); },
       [&](const CutReply& reply) { parts_.orderer.fetcher().on_reply(peer, reply, now); },
       [&](const FootholdQuery&) { parts_.footholds.on_query(peer); },

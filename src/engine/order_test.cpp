@@ -1,86 +1,10 @@
 #include <gmock/gmock.h>
 
-#include "base/known_issue.h"
-#include "engine/test_network.h"
+#include "custody/ordering/stable_cut.h"
+#include "engine/test_order.h"
 
 namespace tallyrun::engine {
 namespace {
-
-using custody::OrderPosition;
-using testing::UnorderedElementsAreArray;
-
-// What a ledger makes of the order.
-struct Book {
-  std::vector<Payloads> cuts;
-  OrderPosition position;
-
-  Payloads all() const {
-    Payloads payloads;
-    for (const Payloads& cut : cuts) payloads.insert(payloads.end(), cut.begin(), cut.end());
-    return payloads;
-  }
-  bool operator==(const Book&) const = default;
-};
-
-class OneOrder : public testing::Test {
- protected:
-  explicit OneOrder(std::size_t size = 4) : network_{size}, numbers_(size + 1) {
-    ledger::Roster first = *network_.roster;
-    first.order_from.emplace();
-    network_.found(first);
-  }
-
-  // Goes on with all whole cuts that the node has, a block at a time.
-  absl::Status read(std::size_t node, Book& book) {
-    const auto subscription = network_[node].subscribe_in_order(book.position, [] {});
-    for (Payloads cut;;) {
-      const absl::StatusOr<custody::OrderedReading> reading = subscription->read(1);
-      if (!reading.ok() || reading->empty()) return reading.status();
-      EXPECT_EQ(reading->cut, book.position.cut + 1);
-      for (const custody::Run& run : reading->runs) {
-        for (const ledger::Batch& batch : run.batches) cut.emplace_back(as_text(batch.payload.view()));
-      }
-      if (!reading->digest) continue;
-      EXPECT_FALSE(cut.empty());
-      book.cuts.push_back(std::exchange(cut, {}));
-      book.position = {reading->cut, *reading->digest};
-    }
-  }
-  void pay(const Members& origins, int rounds) {
-    for (; rounds > 0; --rounds) {
-      for (const std::size_t origin : origins) {
-        saved_.push_back(fmt::format("{}:{}", origin, ++numbers_[origin]));
-        network_.save(origin, numbers_[origin], saved_.back());
-      }
-      network_.run(30ms);
-    }
-  }
-  // Their ledgers go on from where they were, and each has every batch once.
-  void expect_one_order(const Members& nodes) {
-    for (const std::size_t node : nodes) {
-      Book& book = books_[node];
-      absl::Status status;
-      ASSERT_TRUE(network_.run_until([&] {
-        status = read(node, book);
-        return !status.ok() || book.all().size() >= saved_.size();
-      })) << "m"
-          << node << " has " << book.all().size() << " of " << saved_.size();
-      ASSERT_TRUE(status.ok()) << status;
-      EXPECT_THAT(book.all(), UnorderedElementsAreArray(saved_));
-      EXPECT_TRUE(book == books_[nodes.front()]) << "m" << node;
-    }
-  }
-  std::uint64_t blocks_of_all() {
-    std::uint64_t blocks = 0;
-    for (const auto& stream : network_.status(0).streams) blocks += stream.tip.height;
-    return blocks;
-  }
-
-  TestNetwork network_;
-  std::vector<std::uint64_t> numbers_;
-  Payloads saved_;
-  std::map<std::size_t, Book> books_;
-};
 
 TEST_F(OneOrder, IsTheSameAtEveryMemberAndHiddenFromTheStreams) {
   network_.polls_only_when_due = true;
@@ -220,6 +144,7 @@ TEST_F(OneOrder, TrimsTheStreamsOfVotersThatSaveNoBatches) {
   expect_one_order({0, 1, 3});
 }
 
+// The one member that has kept its cuts gives nobody a stable one, like the release before.
 class OrderAfterLostDisks : public OneOrder {
  protected:
   void SetUp() override {
@@ -232,6 +157,12 @@ class OrderAfterLostDisks : public OneOrder {
       pay({0}, 10);
       expect_one_order({0, 1, 2, 3});
     }
+    network_.passes = [](auto, auto, ByteView datagram) {
+      return std::ranges::none_of(messages_in(datagram), [](const custody::Message& message) {
+        const auto* request = std::get_if<custody::FragmentRequest>(&message);
+        return request != nullptr && request->since == custody::StableCut::kRequest;
+      });
+    };
     for (const std::size_t node : {1, 2, 3}) network_.wipe(node);
     for (const std::size_t node : {1, 2, 3}) network_.start(node);
     for (const std::size_t node : {1, 2, 3}) ASSERT_TRUE(network_.run_until_serving(node));
@@ -239,11 +170,6 @@ class OrderAfterLostDisks : public OneOrder {
     network_.run(20s);
   }
 };
-using KnownIssueOfLostCuts = OrderAfterLostDisks;
-
-TEST_F(KnownIssueOfLostCuts, TheOrderGoesOnWhileOneMemberHasThem) {
-  EXPECTED_TO_FAIL(EXPECT_EQ(network_.status(0).order.value().unordered_batches, 0));
-}
 
 TEST_F(OrderAfterLostDisks, IsResumedByTheGovernors) {
   ASSERT_THAT(network_.status(1).order.value().waiting, testing::HasSubstr("roster resume-order"));
@@ -256,6 +182,15 @@ TEST_F(OrderAfterLostDisks, IsResumedByTheGovernors) {
   network_.lose_power(1);
   network_.start(1);
   pay({0, 2}, 3);
+  expect_one_order({0, 1, 2, 3});
+}
+
+TEST_F(OrderAfterLostDisks, IsResumedByARosterThatTheVotersCommit) {
+  ledger::Roster next = *network_.roster;
+  next.order_resumed = network_.status(0).order.value().resumption;
+  network_.enact(next);
+  next.commit.reset();
+  ASSERT_TRUE(network_[0].set_roster(std::make_shared<ledger::Roster>(next), network_.now).ok());
   expect_one_order({0, 1, 2, 3});
 }
 
@@ -275,6 +210,86 @@ TEST_F(OneOrder, ReplacesNoCutThatTheGovernorsHaveGoneOnWithout) {
   Book again;
   ASSERT_TRUE(read(1, again).ok());
   EXPECT_TRUE(again == books_[1]);
+}
+
+// The governors sign a resumption while the order merely waits.
+class StaleResumption : public OneOrder {
+ protected:
+  void SetUp() override {
+    network_.start_all();
+    pay({0}, 1);
+    expect_one_order({0, 1, 2, 3});
+    network_.passes = [](auto, auto, ByteView datagram) { return !carries<custody::Echo>(datagram); };
+    pay({0}, 3);
+    network_.run(8s);
+    ledger::Roster next = *network_.roster;
+    next.order_resumed = network_.status(3).order.value().resumption;
+    ASSERT_FALSE(next.order_resumed.empty());
+    committed_ = network_.enact(next);
+    next.commit.reset();
+    proposal_ = std::make_shared<ledger::Roster>(next);
+  }
+
+  std::shared_ptr<const ledger::Roster> proposal_, committed_;
+};
+
+TEST_F(StaleResumption, IsRefusedOnceTheOrderHasGoneOn) {
+  network_.passes = [](auto...) { return true; };
+  expect_one_order({0});
+  EXPECT_TRUE(absl::IsFailedPrecondition(network_[0].set_roster(proposal_, network_.now)));
+}
+
+TEST_F(StaleResumption, GetsNoVotesAndKeepsNoOtherRosterOut) {
+  network_.passes = [](auto from, auto to, ByteView) { return from != 3 && to != 3; };
+  ASSERT_TRUE(network_[3].set_roster(proposal_, network_.now).ok());
+  pay({1}, 3);
+  expect_one_order({0, 1, 2});
+  network_.run(20s);
+  network_.passes = [](auto...) { return true; };
+  network_.run(20s);
+  pay({2}, 3);
+  expect_one_order({0, 1, 2, 3});
+
+  ledger::Roster other = *proposal_;
+  other.order_resumed.clear();
+  other.retention *= 2;
+  other.signatures.clear();
+  other.sign(test_key(0, kGovernorKey));
+  ASSERT_TRUE(network_[3].set_roster(std::make_shared<ledger::Roster>(other), network_.now).ok());
+  EXPECT_TRUE(network_.run_until([&] { return network_[0].roster()->digest() == other.digest(); }));
+}
+
+TEST_F(StaleResumption, LetsTheOrderGoFirstWhenTheVotersReturn) {
+  network_.passes = [](auto...) { return false; };
+  network_.run(20s);
+  for (std::size_t node = 0; node < 4; ++node)
+    ASSERT_TRUE(network_[node].set_roster(proposal_, network_.now).ok());
+  network_.run(20s);
+  network_.passes = [](auto...) { return true; };
+  network_.run(20s);
+  pay({2}, 3);
+  expect_one_order({0, 1, 2, 3});
+  EXPECT_TRUE(network_[0].roster()->order_resumed.empty());
+}
+
+TEST_F(StaleResumption, LeavesNoPageBehindAtANodeThatTookIt) {
+  network_.lose_power(3);
+  network_.passes = [](auto...) { return true; };
+  pay({0, 1}, 100);
+  expect_one_order({0});
+  books_[3] = books_[0];
+  while (network_.status(0).order.value().cut < 1100) pay({0, 1}, 10);
+  network_.roster = committed_;
+  network_.start(3);
+  network_.run(15s);
+  pay({0}, 1);
+  network_.run(1s);
+
+  ledger::Roster again = *committed_;
+  again.order_resumed = network_.status(0).order.value().resumption;
+  ASSERT_TRUE(network_[0].set_roster(network_.enact(again), network_.now).ok());
+  network_.run(10s);
+  expect_one_order({0, 3});
 }
 
 TEST_F(OneOrder, SaysWhyItStands) {
@@ -325,6 +340,59 @@ TEST_F(OneOrder, WakesAReaderThatWaits) {
     ASSERT_TRUE(network_.run_until([&] { return is_awake; }));
     is_awake = false;
   } while (subscription->read(1000).value().empty());
+}
+
+// Member 3 is suspended, and only it gets the last blocks of member 5, which does not vote. They are replaced
+// and trimmed while it is cut off. A consumer keeps the voters' streams.
+class OrphansBelowAFloor : public OneOrder {
+ protected:
+  OrphansBelowAFloor() : OneOrder{6} {
+    ledger::Roster first = *network_.roster;
+    first.retention = 5s;
+    first.members[3].suspended = true;
+    first.members[5].voter = false;
+    network_.found(first);
+  }
+};
+
+TEST_F(OrphansBelowAFloor, CountInNoCut) {
+  network_.start_all();
+  pay({0, 1, 2, 3, 4, 5}, 1);
+  expect_one_order({0, 3});
+  ledger::Cursor voters;
+  for (std::size_t origin = 0; origin < 5; ++origin) voters.positions[member_at(origin)] = {};
+  network_[0].commit(
+      "audit", voters, [](absl::Status) {}, network_.now, custody::Scope::kNamedStreams);
+  network_.run(3s);
+
+  network_.isolate({3, 5});
+  for (int number = 100; number < 106; number += 2) {
+    network_.offer(5, network_.batch(5, number, "orphan"));
+    network_.save(5, number + 1, "in the same block");
+  }
+  network_.run(500ms);
+  network_.wipe(5);
+  network_.isolate({3});
+  network_.start(5);
+  ASSERT_TRUE(network_.run_until_serving(5));
+  for (int round = 0; round < 8; ++round) {
+    pay({5}, 1);
+    expect_one_order({0});
+  }
+  ASSERT_TRUE(network_.run_until([&] {
+    return std::ranges::all_of(Members{0, 1, 2, 4, 5}, [&](std::size_t node) {
+      return network_.status(node).streams.at(5).first_sequence == 10;
+    });
+  }));
+
+  network_.kill(5);  // so its stream ends at the floor
+  // It works the cuts out before it hears of the voters'.
+  network_.passes = [](auto, auto, ByteView datagram) { return !carries<custody::CutReply>(datagram); };
+  network_.heal();
+  network_.run(30s);
+  ASSERT_EQ(network_.status(3).streams.at(5).first_sequence, 10);
+  for (std::uint64_t cut = 1; cut <= network_.status(3).order.value().cut; ++cut)
+    EXPECT_EQ(network_[3].cursor_after_cut(cut), network_[0].cursor_after_cut(cut)) << "cut " << cut;
 }
 
 TEST(OrderOfANetworkThatRuns, DoesNotBeginAtBatchesThatAreTrimmed) {

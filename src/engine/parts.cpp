@@ -75,6 +75,8 @@ std::optional<ledger::Checkpoint> Parts::checkpoint_at_end(MemberId origin) cons
 
 // Once this node has the proposal, its watermarks wait there. Until then they may have gone on by a round.
 absl::Status Parts::check_start_of_order(const ledger::Roster& offered) const {
+  if (!offered.commit && offered.parent.digest == context.roster->digest())
+    TALLYRUN_TRY(standstill.check(offered));
   if (!offered.order_from || context.roster->order_from) return absl::OkStatus();
   const auto is_settled = [](const ledger::Roster* step) { return step->order_from && step->commit; };
   if (std::ranges::any_of(offered.chain(), is_settled)) return absl::OkStatus();

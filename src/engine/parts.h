@@ -14,6 +14,7 @@
 #include "custody/leaving/handover.h"
 #include "custody/leaving/shortfalls.h"
 #include "custody/ordering/orderer.h"
+#include "custody/ordering/standstill.h"
 #include "custody/orphans/follower.h"
 #include "custody/orphans/fresh_numbers.h"
 #include "custody/orphans/holder.h"
@@ -196,10 +197,12 @@ struct Parts {
                            shortcut,  std::bind_front(&Parts::on_settling, this)};
   custody::Handover handover{context, outbox, keeper, last_notes, spread, commits, orphan_holder};
   custody::Shortfalls shortfalls{context, outbox, replicator, copies, feed};
-  custody::Orderer orderer{context, outbox, random, downloads, saver, commits, rosters, cuts};
+  custody::Orderer orderer{context, outbox, random, downloads, saver, commits, branches, rosters, cuts};
+  custody::Standstill standstill{context, cuts};
 
   std::optional<ledger::Checkpoint> checkpoint_at_end(MemberId origin) const;
-  // Of a roster that an operator offers: no block at which it would begin the order may be trimmed.
+  // Of a roster that an operator offers: no block at which it would begin the order may be trimmed, and it
+  // may not resume the order without a cut of this node.
   absl::Status check_start_of_order(const ledger::Roster& offered) const;
 
  private:

@@ -85,5 +85,24 @@ TEST(AMemberThatIsRemovedWhileStarting, KeepsItsConsumersPositions) {
   EXPECT_EQ(network.resume(3, "books", {.origins = {member_at(0)}}).status(), absl::OkStatus());
 }
 
+TEST(AMemberThatIsRemovedWhileStarting, KeepsThemAlsoIfItHasLostItsReplicas) {
+  TestNetwork network{4};
+  network.start_all();
+  ASSERT_EQ(network.commit(3, "books", {{{member_at(0), {1}}}}), absl::OkStatus());
+  network.run(3s);
+  network.wipe_replicas(3);
+  network.isolate({3});
+  network.start(3);
+  ledger::Roster next = *network.roster;
+  next.former_members = {next.members.back()};
+  next.members.pop_back();
+  ASSERT_EQ(network[0].set_roster(network.enact(next), network.now), absl::OkStatus());
+  network.run(3s);
+  network.heal();
+  ASSERT_TRUE(network.run_until([&] { return network.state(3) == custody::State::kRemoved; }));
+  network.run(1s);
+  EXPECT_EQ(network.resume(3, "books", {.origins = {member_at(0)}}).status(), absl::OkStatus());
+}
+
 }  // namespace
 }  // namespace tallyrun::engine

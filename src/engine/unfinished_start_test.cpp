@@ -101,6 +101,31 @@ TEST(AVoterThatRestartsWhileRecovering, StillCountsIfItHadCaughtUp) {
   EXPECT_TRUE(absl::IsFailedPrecondition(network.resume(0, "books").status()));
 }
 
+TEST(KnownIssueOfARestartWhileCatchingUp, AVoterThatDiesBeforeItHasStoredThatCountsAsLost) {
+  TestNetwork network{4};
+  network.start_all();
+  network.kill(3);
+  network.wipe(0);
+  network.passes = [](std::size_t, std::size_t to, ByteView it) {
+    return to != 0 || !carries<quorum::Answer>(it);
+  };
+  network.start(0);
+  network.run(3s);
+  network.node(0).busy_executor = custody::Executor::kSync;
+  network.passes = [](auto...) { return true; };
+  ASSERT_TRUE(network.run_until(
+      [&] { return std::ranges::all_of(network.status(0).streams, &custody::StreamStatus::current); }));
+  network.node(0).waiting.clear();
+  network.node(0).busy_executor.reset();
+  network.kill(0);
+  network.wipe(2);
+  for (const std::size_t index : {0, 2}) network.start(index);
+  const bool serves = network.run_until_serving(0);
+  EXPECTED_TO_FAIL(EXPECT_TRUE(serves));
+  network.start(3);
+  EXPECT_TRUE(network.run_until_serving(0));
+}
+
 TEST(KnownIssueOfAnUnfinishedStart, WithholdsACommitThatOnlyOneVoterRemembers) {
   TestNetwork network{4};
   network.start_all();

@@ -7,7 +7,7 @@ namespace tallyrun::measure {
 namespace {
 
 constexpr Duration kSpan = 100ms;
-constexpr int kSpansToFollow = 2, kSpansToFade = 64;
+constexpr int kSpansToFollow = 2, kSpansInMean = 8, kSpansToFade = 64;
 // A wait beyond this is a shortage and no habit of the scheduler, so it is soon forgotten once it is over.
 constexpr Duration kLong = 50ms;
 constexpr int kSpansToFadeIfLong = 8;
@@ -19,6 +19,8 @@ constexpr Duration kStoringMemory = 2s;  // a slow disk stores nothing in most s
 
 void Lateness::on_read(Duration waited) {
   span_.longest = std::max(span_.longest, waited);
+  span_.total += std::clamp<Duration>(waited, 0s, worst_);
+  ++span_.reads;
   reading_least_ = std::clamp<Duration>(waited, 0s, reading_least_.value_or(Duration::max()));
 }
 
@@ -44,6 +46,7 @@ bool Lateness::poll(Instant now) {
   const Duration credible = std::max(before_.longest, worst_ + worst_ / 2 + kFirstStep);
   const Duration faded = worst_ - std::max(worst_ / kSpansToFade, (worst_ - kLong) / kSpansToFadeIfLong);
   worst_ = std::max(faded, std::min(span.longest, credible));
+  if (span.reads > 0) mean_ += (span.total / span.reads - mean_) / kSpansInMean;
   before_ = span;
   return true;
 }

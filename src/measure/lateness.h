@@ -20,6 +20,8 @@ class Lateness {
 
   // The longest wait of a datagram, on all but the worst occasions. It fades over seconds.
   Duration worst() const { return worst_; }
+  // Of about the last second. No wait counts for more than the worst.
+  Duration mean() const { return mean_; }
 
   struct Standing {
     // What has recurred in every span, as in CoDel. A pause shows in only one span, and does not count.
@@ -37,12 +39,14 @@ class Lateness {
     // The least, since a large block takes long even on an idle host.
     std::optional<Duration> storing;
     bool is_prolonged = false;
+    Duration total{};
+    int reads = 0;
   };
 
   Span span_, before_;
   Instant span_ends_ = kLongAgo, stored_at_ = kLongAgo;
   Duration storing_{};
-  Duration usual_{}, worst_{};
+  Duration usual_{}, worst_{}, mean_{};
   std::optional<Duration> standing_, reading_least_, storing_least_;
 };
 

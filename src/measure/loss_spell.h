@@ -1,6 +1,7 @@
 // Heavy loss without a queue looks like a policer, and is read as one. But it may be a passing trouble of the
 // paths, which says nothing of the capacity. So once it is over, the fall is taken back.
 //
+// Not if most readings had a queue: then the link was full. On a very narrow one, some never show it.
 // If the link then falls again at once, it is narrow after all. Unless the readings keep falling: a policer
 // lets the same through however far we yield, and a lossy path does not.
 #pragma once
@@ -19,6 +20,7 @@ class LossSpell {
     if (!spell_)
       spell_ = Spell{.capacity_before = from, .first_reading = to, .is_retry = now - taken_back_at_ < kTrial};
     spell_->lossy_at = now;
+    spell_->queues_over_none += has_queue ? 1 : -1;
     spell_->may_be_false |= !has_queue && (!spell_->is_retry || to < spell_->first_reading / kRefutingFall);
   }
 
@@ -26,7 +28,7 @@ class LossSpell {
   std::optional<Rate> on_sample(const Losses& losses, Instant now) {
     if (!spell_ || !is_over(losses, now)) return std::nullopt;
     const Spell spell = *std::exchange(spell_, std::nullopt);
-    if (!spell.may_be_false) return std::nullopt;
+    if (!spell.may_be_false || spell.queues_over_none > 0) return std::nullopt;
     taken_back_at_ = now;
     return spell.capacity_before;
   }
@@ -38,6 +40,7 @@ class LossSpell {
   struct Spell {
     Rate capacity_before, first_reading;
     bool is_retry = false, may_be_false = false;
+    int queues_over_none = 0;  // how many more of its readings had a queue than had none
     Instant lossy_at;
     Losses unjudged;
   };

@@ -16,6 +16,9 @@ void Uplink::poll(Rate rate, Instant now) {
     outbox_.counters.uplink_time_lost += std::max<Duration>(now - credit - pacer_.clear_at(), 0s);
   pacer_.set_rate(rate, credit, now);
   repair_share_.set_rate(rate * kRepairShare, credit, now);
+  const Duration queue_target = context_.timing.relay_queue_target() + context_.timing.step_of_hubs;
+  laggards_share_.poll(repairs_.muted_clients() > 1 && relay_.state(now).queue > queue_target, rate, credit,
+                       context_.timing, now);
   control_share_.set_rate(rate / 2, context_.timing.heartbeat, now);
   send_control(now);
   while (pacer_.debt(now) <= 0 && send_data(now)) continue;
@@ -43,15 +46,18 @@ void Uplink::send_control(Instant now) {
 }
 
 bool Uplink::send_data(Instant now) {
+  using enum RepairServer::For;
   Counters& counters = outbox_.counters;
-  const bool repairs_waiting = repairs_.has_train();
-  if (!repairs_waiting || repair_share_.debt(now) > 0) {
+  const RepairServer::For ahead = laggards_share_.must_wait(now) ? kUnmuted : kAnyone;
+  const bool are_any_ahead = repairs_.has_train(ahead);
+  if (!are_any_ahead || repair_share_.debt(now) > 0) {
     // First hops get only a little ahead of a round that waits. If it stopped halfway, those who have had it
     // would tell the rest, who would take it for lost.
     if (!relay_.has_train()) lead_over_round_ = 0;
     const bool yield = lead_over_round_ > pacer_.rate().bytes_in(context_.timing.reordering());
     if (std::optional<Train> train = yield ? std::nullopt : dispatcher_.next_train(now)) {
-      lead_over_round_ += send_with_votes(std::move(*train), counters.first_hop_bytes_sent, now);
+      lead_over_round_ +=
+          first_hop_weight() * send_with_votes(std::move(*train), counters.first_hop_bytes_sent, now);
       return true;
     }
     if (std::optional<Train> train = relay_.next_train(now)) {
@@ -60,10 +66,21 @@ bool Uplink::send_data(Instant now) {
       return true;
     }
   }
-  if (!repairs_waiting) return false;
-  const double bytes = send_with_votes(repairs_.next_train(), counters.repair_bytes_sent, now);
+  if (!repairs_.has_train()) return false;
+  const double bytes =
+      send_with_votes(repairs_.next_train(are_any_ahead ? ahead : kAnyone), counters.repair_bytes_sent, now);
+  laggards_share_.on_sent(bytes, now);
   if (repair_share_.debt(now) <= 0) repair_share_.charge(bytes, now);
   return true;
+}
+
+// Beside a waiting round, first hops get half of the link, or as much more as our stream needs. Others can
+// relay in our place, but nobody else can send that. See journal/narrow-origins.md.
+double Uplink::first_hop_weight() const {
+  constexpr double kOwnPartMin = 0.5, kOwnPartMax = 0.9;
+  const double own = std::clamp(dispatcher_.rate_planned() / context_.efficiency() / pacer_.rate(),
+                                kOwnPartMin, kOwnPartMax);
+  return (1 - own) / own;
 }
 
 // Votes count as control, which the plan leaves room for.

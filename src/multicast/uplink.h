@@ -5,6 +5,7 @@
 #include "multicast/members/mtu_discovery.h"
 #include "multicast/members/vote_sender.h"
 #include "multicast/origin/dispatcher.h"
+#include "multicast/repair/laggards_share.h"
 #include "multicast/repair/repair_server.h"
 
 namespace tallyrun::multicast {
@@ -27,6 +28,7 @@ class Uplink {
  private:
   void send_control(Instant now);
   bool send_data(Instant now);
+  double first_hop_weight() const;
   // Returns what the train costs on the link, without the votes that ride on it.
   double send_with_votes(Train train, std::uint64_t& counter, Instant now);
   void send(Train train, Instant now);
@@ -41,9 +43,10 @@ class Uplink {
   VoteSender& votes_;
   Pacer pacer_;
   Pacer repair_share_;
+  LaggardsShare laggards_share_;
   Pacer control_share_;
   bool has_backlog_ = false;    // the last poll left data waiting for the pacer
-  double lead_over_round_ = 0;  // since it was due: the bytes of first hops, less its own
+  double lead_over_round_ = 0;  // since it was due: the weighted bytes of first hops, less its own
 };
 
 }  // namespace tallyrun::multicast

@@ -8,16 +8,29 @@ namespace {
 constexpr Rate kRate{100'000};
 constexpr Duration kSpan = 10s;
 
-// Ann has an endless queue to fan out, beside control messages of `control` in all.
-Counters counters_after(Rate control, Duration step, Duration slack = {}) {
-  TestContext context{2, kAnn};
+enum class Asker { kNobody, kLevel, kOneMuted, kMuted };
+
+// Ann has an endless queue to fan out, beside control messages of `control` in all. Carol and Dave may ask
+// for all the repairs that she can give.
+Counters counters_after(Rate control, Duration step, Duration slack = {}, Asker asker = Asker::kNobody,
+                        Duration span = kSpan) {
+  TestContext context{4, kAnn};
   context.timing.host.uplink_slack = slack;
   context.meet(kBob, kStart);
   const Plan plan;
   Relay relay{context, context.outbox, context.random};
   RelayPlan relays;
   Dispatcher dispatcher{context, plan, relays, relay, context.outbox, context.conduct, context.random};
-  const Reassembler reassembler{context, context.outbox, context.conduct};
+  Reassembler reassembler{context, context.outbox, context.conduct};
+  reassembler.on_group(kStart);
+  reassembler.seek(kBob, 10'000, true, kStart);
+  context.report.uplink = kRate;
+  std::vector askers{kCarol, kDave};
+  askers.resize(asker == Asker::kNobody ? 0 : asker == Asker::kOneMuted ? 1 : 2);
+  for (const MemberId member : askers) {
+    context.meet(member, kStart);
+    context.peer(member).report.muted = asker != Asker::kLevel;
+  }
   RepairServer repairs{context, reassembler, context.outbox, context.conduct};
   MtuDiscovery mtus{context, context.peers, context.outbox};
   ControlRouter router{context, context.outbox, context.conduct, context.random};
@@ -28,8 +41,12 @@ Counters counters_after(Rate control, Duration step, Duration slack = {}) {
   relay.add_own(0, Slice::adopt(Bytes(2'000'000)), kStart);
 
   const Bytes body(static_cast<std::size_t>(control.bytes_in(step)));
-  for (Instant now = kStart; now < kStart + kSpan; now += step) {
+  for (Instant now = kStart; now < kStart + span; now += step) {
     if (!body.empty()) context.outbox.send(kBob, ControlMessage{.body = body});
+    for (const MemberId member : askers) repairs.on_request(member, {kBob, {0, 1000}}, now);
+    for (const MemberId member : askers) context.outbox.control.erase(member);
+    for (const Read& read : std::exchange(context.outbox.actions.reads, {}))
+      repairs.on_read(read.id, Slice::adopt(Bytes(read.range.size())), now);
     uplink.poll(kRate, now);
   }
   return context.outbox.counters;
@@ -49,6 +66,20 @@ TEST(Uplink, GivesDataWhatControlLeaves) {
 TEST(Uplink, KeepsAboutHalfForDataHoweverMuchControlThereIs) {
   EXPECT_NEAR(share_of_data(kRate * 2), 0.5, 0.05);
 }
+
+double share_of_repairs(Asker asker, Duration span) {
+  return static_cast<double>(counters_after({}, 5ms, {}, asker, span).repair_bytes_sent) /
+         kRate.bytes_in(span);
+}
+
+TEST(Uplink, GivesMutedMembersLittleAtFirstIfTheLiveStreamsQueue) {
+  EXPECT_GT(share_of_repairs(Asker::kLevel, 1s), 1.0 / 3);
+  EXPECT_GT(share_of_repairs(Asker::kOneMuted, 1s), 1.0 / 3);
+  EXPECT_LT(share_of_repairs(Asker::kMuted, 1s), 1.0 / 8);
+}
+
+// Their repairs include the live streams, so with less they might never catch up.
+TEST(Uplink, GivesThemTheWholeShareIfThatQueueLasts) { EXPECT_GT(share_of_repairs(Asker::kMuted, 30s), 0.3); }
 
 TEST(Uplink, MakesUpForLatePollsAsFarAsItsSlackGoes) {
   EXPECT_LT(share_of_data(Rate{}, 12ms), 0.9);

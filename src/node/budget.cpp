@@ -17,12 +17,12 @@ constexpr Rate kRateOfAThread = Rate::megabits(2500);
 constexpr double kThreadsMax = 32;
 // A block is charged only once it has been read, and a thread may be reading two of the largest.
 constexpr std::size_t kBytesOfAThread = 32'000'000;
-static_assert(kUnsharedBytes < kMemoryBytesMin);
+static_assert(kUnsharedBytes + kSharedBytesMin < kMemoryBytesMin);
 
 // A quarter is left for the kernel's socket buffers and file cache, which count against a container.
-std::size_t default_memory(Rate link, const Machine& machine) {
-  return std::min(kUnsharedBytes + engine::default_queue_memory(link),
-                  std::max(machine.memory_bytes / 4 * 3, kMemoryBytesMin));
+std::size_t default_memory(Rate link, const Machine& machine, std::size_t roster_bytes) {
+  return std::min(kUnsharedBytes + engine::default_queue_memory(link) + roster_bytes,
+                  std::max(machine.memory_bytes / 4 * 3, kMemoryBytesMin + roster_bytes));
 }
 
 std::size_t default_threads(Rate link, const Machine& machine) {
@@ -37,10 +37,12 @@ Budget budget_for(const Config& config, const Machine& machine) {
   return budget_for(config, config.uplink, config.downlink, machine);
 }
 
-Budget budget_for(const Config& config, Rate uplink, Rate downlink, const Machine& machine) {
+Budget budget_for(const Config& config, Rate uplink, Rate downlink, const Machine& machine,
+                  std::size_t roster_bytes) {
   const Rate link = std::max(uplink, downlink);
-  const std::size_t total = config.memory_bytes.value_or(default_memory(link, machine));
-  const std::size_t shared = total - kUnsharedBytes;
+  const std::size_t total = config.memory_bytes.value_or(default_memory(link, machine, roster_bytes));
+  const std::size_t shared =
+      std::max(total - std::min(total, kUnsharedBytes + roster_bytes), kSharedBytesMin);
   const auto percent = [&](std::size_t share) { return shared / 100 * share; };
   const std::size_t threads_wanted = config.threads.value_or(default_threads(link, machine));
   const std::size_t threads = std::min(threads_wanted, shared / kBytesOfAThread);

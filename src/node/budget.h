@@ -10,6 +10,9 @@ namespace tallyrun::node {
 // For the program itself, and for the largest batches: one fits into any queue or read, however small its
 // share.
 inline constexpr std::size_t kUnsharedBytes = 192'000'000;
+// A large roster takes its memory from the queues, but leaves them this much: half of what the least limit
+// does.
+inline constexpr std::size_t kSharedBytesMin = 32'000'000;
 
 // The one memory limit and the threads, shared out among the parts.
 struct Budget {
@@ -25,8 +28,9 @@ struct Budget {
 
 // For the declared links.
 Budget budget_for(const Config& config, const Machine& machine = this_machine());
-// For links that have turned out faster.
-Budget budget_for(const Config& config, Rate uplink, Rate downlink, const Machine& machine = this_machine());
+// For links that have turned out faster, and beside a roster that takes so much: see roster_memory.h.
+Budget budget_for(const Config& config, Rate uplink, Rate downlink, const Machine& machine = this_machine(),
+                  std::size_t roster_bytes = 0);
 // The fastest link that a node provides for without being told: it must not take this machine's memory by
 // surprise.
 Rate undeclared_link_max();

@@ -76,6 +76,16 @@ TEST(Budget, LetsAFastNodeKeepFreedMemoryOnlyIfItsLimitHasRoomForThat) {
   EXPECT_FALSE(least.keeps_freed_memory);
 }
 
+TEST(Budget, TakesARostersMemoryFromTheQueuesOrAddsItToTheDefault) {
+  const auto beside = [](const Config& config, std::size_t roster_bytes) {
+    return budget_for(config, {}, {}, Machine{}, roster_bytes);
+  };
+  EXPECT_EQ(beside({.memory_bytes = 300'000'000}, 20'000'000).engine,
+            beside({.memory_bytes = 280'000'000}, 0).engine);
+  EXPECT_EQ(beside({}, 500'000'000).engine, beside({}, 0).engine);
+  EXPECT_EQ(beside({}, 500'000'000).total_bytes, beside({}, 0).total_bytes + 500'000'000);
+}
+
 TEST(Budget, AsksForNoLargerSocketBuffersThanThePackageAllows) {
   const std::string most =
       std::to_string(budget_for({.uplink = Rate::megabits(1e6)}).transport.socket_buffer_bytes);

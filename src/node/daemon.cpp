@@ -4,11 +4,14 @@
 
 #include <fmt/format.h>
 #include <sys/resource.h>
+#include <unistd.h>
 
+#include <csignal>
 #include <random>
 
 #include "base/try.h"
 #include "node/allocator.h"
+#include "node/roster_memory.h"
 #include "node/slate_file.h"
 
 namespace tallyrun::node {
@@ -39,6 +42,7 @@ std::uint64_t draw_seed() {
 absl::StatusOr<std::unique_ptr<Daemon>> Daemon::start(const Config& config, Log& log) {
   absl::StatusOr<Identity> identity = load_identity(config);
   TALLYRUN_TRY(identity);
+  TALLYRUN_TRY(check_room_for(*identity->roster, config));
   for (const std::filesystem::path& file : exposed_secrets(config)) {
     log.write(LogLevel::kWarning, "key_exposed",
               fmt::format("anybody can get at it; run chmod 600 {}", file.string()));
@@ -60,7 +64,8 @@ absl::StatusOr<std::unique_ptr<Daemon>> Daemon::start(const Config& config, Log&
 
 Daemon::Daemon(const Config& config, Identity identity, Log& log)
     : config_{config},
-      budget_{budget_for(config)},
+      roster_bytes_{memory_for(*identity.roster)},
+      budget_{budget_for(config, config.uplink, config.downlink, this_machine(), roster_bytes_)},
       log_{log},
       identity_{std::move(identity)},
       datagram_overhead_{net::datagram_overhead(*identity_.roster)},
@@ -155,6 +160,7 @@ absl::Status Daemon::open_api() {
        .descriptors_max = descriptors_for_clients(),
        .delivery_threads = budget_.delivery_threads,
        .transport = transport_.get(),
+       .check_room = [this](const ledger::Roster& roster) { return check_room_for(roster, config_); },
        .complain = [this](std::string_view event,
                           const std::string& text) { log_.write(LogLevel::kWarning, event, text); }},
       *engine_, executors_);
@@ -164,13 +170,18 @@ absl::Status Daemon::open_api() {
 }
 
 Config Daemon::last_loaded() const {
-  const std::lock_guard lock{last_loaded_mutex_};
+  const std::lock_guard lock{mutex_};
   return last_loaded_;
+}
+
+absl::Status Daemon::failure() const {
+  const std::lock_guard lock{mutex_};
+  return failure_;
 }
 
 void Daemon::reconfigure(const Config& config) {
   {
-    const std::lock_guard lock{last_loaded_mutex_};
+    const std::lock_guard lock{mutex_};
     last_loaded_ = config;
   }
   if (const std::vector<std::string> keys = changes_for_a_restart(config_, config); !keys.empty()) {
@@ -192,7 +203,9 @@ void Daemon::reload(Identity identity) {
     }
     add_keys(identity.keys, now);
     follow_roster(now);
-    const absl::Status taken = engine_->set_roster(identity.roster_in_file, now);
+    absl::Status taken = check_room_for(*identity.roster_in_file, config_);
+    if (!taken.ok()) return log_.write(LogLevel::kError, "reload_failed", std::string{taken.message()});
+    taken = engine_->set_roster(identity.roster_in_file, now);
     if (!taken.ok() && !absl::IsFailedPrecondition(taken))  // a file may lag behind
       return log_.write(LogLevel::kError, "reload_failed", std::string{taken.message()});
     log_.write(LogLevel::kInfo, "reloaded",
@@ -239,23 +252,42 @@ void Daemon::after_poll(const engine::Output& output, Instant now) {
 void Daemon::follow_traffic(Instant now) {
   const net::Transport::Traffic traffic = transport_->traffic();
   const bool uplink_grew = uplink_.on_carried(traffic.bytes_sent, now);
-  if (!downlink_.on_carried(traffic.bytes_received, now) && !uplink_grew) return;
-  const Budget grown = budget_for(config_, uplink_.rate(), downlink_.rate());
-  if (grown.engine == budget_.engine && grown.transport == budget_.transport) return;
-  const Budget before = std::exchange(budget_, grown);
+  if (downlink_.on_carried(traffic.bytes_received, now) || uplink_grew)
+    resize("the links carry more than is declared", now);
+}
+
+void Daemon::resize(std::string_view cause, Instant now) {
+  Budget next = budget_for(config_, uplink_.rate(), downlink_.rate(), this_machine(), roster_bytes_);
+  // No thread ends before the node does.
+  next.transport.threads = next.threads = std::max(next.threads, budget_.threads);
+  if (next.engine == budget_.engine && next.transport == budget_.transport &&
+      next.total_bytes == budget_.total_bytes)
+    return;
+  const Budget before = std::exchange(budget_, next);
   engine_->set_memory(budget_.engine);
   transport_->set_resources(budget_.transport);
   executors_.set_threads(budget_.threads);
   keep_freed_memory(budget_);
   if (budget_.total_bytes == before.total_bytes && budget_.threads == before.threads) return;
   log_.write(LogLevel::kInfo, "grown",
-             fmt::format("the links carry more than is declared; now {} MB of memory and {} threads",
-                         budget_.total_bytes / 1'000'000, budget_.threads),
+             fmt::format("{}; now {} MB of memory and {} threads", cause, budget_.total_bytes / 1'000'000,
+                         budget_.threads),
              now);
+}
+
+// The voters have committed it, so it cannot be refused. The node stops as it would for a restart.
+void Daemon::make_room_for(const ledger::Roster& roster, Instant now) {
+  if (const std::size_t bytes = memory_for(roster); std::exchange(roster_bytes_, bytes) != bytes)
+    resize("the roster has grown", now);
+  const absl::Status fits = check_room_for(roster, config_);
+  if (fits.ok()) return;
+  const std::lock_guard lock{mutex_};
+  if (std::exchange(failure_, fits).ok()) kill(getpid(), SIGTERM);
 }
 
 void Daemon::follow_roster(Instant now) {
   const std::shared_ptr<const ledger::Roster> roster = engine_->roster();
+  make_room_for(*roster, now);
   if (key_in_force(identity_.keys, *roster, identity_.self) == nullptr) {
     if (const auto keys = read_keys(last_loaded()); keys.ok()) add_keys(*keys, now);
   }

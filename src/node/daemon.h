@@ -25,6 +25,8 @@ class Daemon {
   void reload(Identity identity);
   // Admits no more batches and hands relay duty over. Returns when that is done, or takes too long.
   void retire(engine::Farewell farewell);
+  // After `retire`. Why it has sent its process SIGTERM, if it has.
+  absl::Status failure() const;
 
  private:
   struct Awaited {
@@ -44,11 +46,15 @@ class Daemon {
   void after_poll(const engine::Output& output, Instant now);
   void add_keys(const std::vector<ledger::SigningKey>& keys, Instant now);
   void follow_traffic(Instant now);
+  void resize(std::string_view cause, Instant now);
   void follow_roster(Instant now);
+  void make_room_for(const ledger::Roster& roster, Instant now);
 
   const Config config_;
-  mutable std::mutex last_loaded_mutex_;
+  mutable std::mutex mutex_;  // of the next two
   Config last_loaded_ = config_;
+  absl::Status failure_;
+  std::size_t roster_bytes_;
   Budget budget_;
   Purger purger_;
   engine::LinkSize uplink_{config_.uplink, undeclared_link_max()},

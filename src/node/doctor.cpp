@@ -18,6 +18,7 @@
 #include "node/budget.h"
 #include "node/identity.h"
 #include "node/in_parallel.h"
+#include "node/roster_memory.h"
 #include "store/opener.h"
 #include "store/room.h"
 
@@ -257,7 +258,8 @@ std::vector<Finding> examine(const Path& config_file, const AskNode& ask_node) {
   const absl::StatusOr<Identity> identity = load_identity(*config);
   if (!identity.ok()) return {failure("key and roster", identity.status())};
 
-  const Budget budget = budget_for(*config);
+  const Budget budget =
+      budget_for(*config, config->uplink, config->downlink, this_machine(), memory_for(*identity->roster));
   const auto& members = identity->roster->members;
   const Rate own_stream =
       std::min(config->stream_rate_max, config->uplink / static_cast<double>(members.size()));
@@ -270,6 +272,8 @@ std::vector<Finding> examine(const Path& config_file, const AskNode& ask_node) {
       examine_store(store::Store::kOrigin, config->origin_log, own_stream, *identity),
       examine_store(store::Store::kReplicas, config->replicas, config->downlink, *identity),
       examine_socket_buffers(budget.transport.socket_buffer_bytes)};
+  if (const absl::Status fits = check_room_for(*identity->roster, *config); !fits.ok())
+    findings.push_back(failure("memory", fits));
   if (const absl::Status fits = this_machine().check_holds(budget.total_bytes); !fits.ok())
     findings.push_back({Verdict::kWarning, "memory", std::string{fits.message()}});
   for (const api::TlsFiles& files :

@@ -1,5 +1,6 @@
 #include "node/proposal.h"
 
+#include "base/known_issue.h"
 #include "engine/test_network.h"
 #include "ledger/roster_chain.h"
 #include "node/roster_edits.h"
@@ -52,6 +53,15 @@ TEST(NewKey, IsNotOneWhoseSecretAnyRosterHasShown) {
     ASSERT_EQ(add_producer(draft, "m1", "second", exposed.public_key()), absl::OkStatus());
     EXPECT_TRUE(absl::IsInvalidArgument(check_current(draft, {})));
   }
+}
+
+TEST(KnownIssueOfASecretForAPublicKey, OneThatLooksPublicAndThatNoRosterListsIsTaken) {
+  const engine::TestNetwork network{3};
+  const ledger::SigningKey older{std::bit_cast<ledger::Seed>(engine::test_key(7).public_key())};
+  ledger::Roster draft = ledger::child_of(network.roster);
+  ASSERT_EQ(add_producer(draft, "m1", "second", std::bit_cast<ledger::PublicKey>(older.seed())),
+            absl::OkStatus());
+  EXPECTED_TO_FAIL(EXPECT_FALSE(check_current(draft, {}).ok()));
 }
 
 TEST(NewAddress, IsOneThatPeersCanCall) {

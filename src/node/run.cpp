@@ -55,7 +55,7 @@ absl::Status run(const std::filesystem::path& config_file) {
     if (!reloaded.ok()) log.write(LogLevel::kError, "reload_failed", std::string{reloaded.message()});
   }
   (*daemon)->retire(received == SIGUSR1 ? engine::Farewell::kHandingOver : engine::Farewell::kRestarting);
-  return absl::OkStatus();
+  return (*daemon)->failure();
 }
 
 }  // namespace tallyrun::node

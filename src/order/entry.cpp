@@ -3,6 +3,7 @@
 //     tag 2, word     = term slots
 //     tag 4, proposal = slot count height* opening?
 //     tag 6, request for a cut, which has no value
+//     tag 8, checkpoint = number digest:32
 //     opening         = parent:slot count member*
 //     slot            = term index
 //     term            = generation number
@@ -13,7 +14,7 @@
 namespace tallyrun::order {
 namespace {
 
-constexpr std::uint64_t kWordTag = 2, kProposalTag = 4, kRequestTag = 6;
+constexpr std::uint64_t kWordTag = 2, kProposalTag = 4, kRequestTag = 6, kCheckpointTag = 8;
 // So that no sum of a few overflows.
 constexpr std::uint64_t kNumberMax = std::uint64_t{1} << 60;
 
@@ -97,6 +98,12 @@ Bytes encode(const Entry& entry) {
   if (entry.proposal)
     write_extension(out, kProposalTag, [&](Writer& value) { write_proposal(value, *entry.proposal); });
   if (entry.asks_for_cut) write_extension(out, kRequestTag, [](Writer&) {});
+  if (const std::optional<Checkpoint>& checkpoint = entry.checkpoint) {
+    write_extension(out, kCheckpointTag, [&](Writer& value) {
+      value.varint(checkpoint->number);
+      value.bytes(checkpoint->page);
+    });
+  }
   end_extensions(out);
   return bytes;
 }
@@ -108,6 +115,8 @@ std::optional<Entry> parse_entry(ByteView bytes) {
     if (tag == kWordTag) entry.word = read_word(value);
     if (tag == kProposalTag) entry.proposal = read_proposal(value);
     if (tag == kRequestTag) entry.asks_for_cut = true;
+    if (tag == kCheckpointTag)
+      entry.checkpoint = {value.varint(INT64_MAX), value.array<sizeof(ledger::Digest)>()};
   });
   if (!in.done()) return std::nullopt;
   return entry;

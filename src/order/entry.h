@@ -68,10 +68,19 @@ struct Proposal {
   bool operator==(const Proposal&) const = default;
 };
 
+// "My page had this digest when that cut was its last." It is nothing to the rule.
+struct Checkpoint {
+  std::uint64_t number = 0;
+  ledger::Digest page{};
+
+  auto operator<=>(const Checkpoint&) const = default;
+};
+
 struct Entry {
   std::optional<Word> word;
   std::optional<Proposal> proposal;
   bool asks_for_cut = false;  // as a batch does
+  std::optional<Checkpoint> checkpoint;
 
   bool operator==(const Entry&) const = default;
 };

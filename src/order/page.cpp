@@ -1,5 +1,6 @@
 //     page   = number batches digest:32 count batches* heights slot rota count stance* checksum:32
 //     stance = member entered:slot accepted:slot proposed:slot
+//     stable = count (member height)* page
 //
 // Later counts of batches are what they add to those before. The checksum is the SHA-256 of the rest.
 #include "order/page.h"
@@ -36,6 +37,8 @@ bool Page::is_full() const {
   return milestones.size() > kMilestonesMax ||
          (milestones.size() - 1) * milestones.back().batches.size() >= kCountsMax;
 }
+
+Checkpoint checkpoint_of(const Page& page) { return {page.last.number, ledger::sha256(encode(page))}; }
 
 Bytes encode(const Page& page) {
   Bytes bytes;
@@ -77,6 +80,26 @@ std::optional<Page> parse_page(const ledger::NetworkId& network, ByteView bytes)
   }
   if (!in.done()) return std::nullopt;
   return page;
+}
+
+Bytes encode(const StablePage& stable) {
+  Bytes bytes;
+  Writer out{bytes};
+  out.varint(stable.witnesses.size());
+  for (const auto& [voter, height] : stable.witnesses) out.varints({index_of(voter), height});
+  out.bytes(encode(stable.page));
+  return bytes;
+}
+
+std::optional<StablePage> parse_stable_page(const ledger::NetworkId& network, ByteView bytes) {
+  Reader in{bytes};
+  std::map<MemberId, Height> witnesses;
+  for (auto left = in.varint(ledger::kVotersMax); left > 0 && in.ok(); --left) {
+    const MemberId voter = member_at(in.varint(UINT16_MAX));
+    witnesses[voter] = in.varint(INT64_MAX);
+  }
+  std::optional<Page> page = in.ok() ? parse_page(network, in.bytes(in.left())) : std::nullopt;
+  return page ? std::optional{StablePage{std::move(witnesses), *std::move(page)}} : std::nullopt;
 }
 
 }  // namespace tallyrun::order

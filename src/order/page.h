@@ -27,8 +27,20 @@ struct Page {
   bool operator==(const Page&) const = default;
 };
 
+// With the heights at which voters have written its checkpoint into their streams.
+struct StablePage {
+  std::map<MemberId, Height> witnesses;
+  Page page;
+
+  bool operator==(const StablePage&) const = default;
+};
+
+Checkpoint checkpoint_of(const Page& page);
+
 Bytes encode(const Page& page);
+Bytes encode(const StablePage& stable);
 // Nothing if it is damaged.
 std::optional<Page> parse_page(const ledger::NetworkId& network, ByteView bytes);
+std::optional<StablePage> parse_stable_page(const ledger::NetworkId& network, ByteView bytes);
 
 }  // namespace tallyrun::order

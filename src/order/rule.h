@@ -70,6 +70,7 @@ class Rule {
   Slot last_valid() const { return {terms_.rbegin()->first, terms_.rbegin()->second.slots - 1}; }
   bool is_valid(const Slot& slot) const;
   const Heights& cut_of(const Slot& valid) const;
+  const std::vector<MemberId>& rota_of(const Term& open) const { return terms_.at(open).rota; }
   // Nothing for an opening, or in a term that is not open.
   std::optional<MemberId> proposer_of(const Slot& slot) const;
   // Both must cover the last decided cut, and be committed.

@@ -13,7 +13,7 @@ namespace {
 // continents.
 class Network {
  public:
-  static constexpr Duration kStep = 10ms, kRoundTrip = 300ms;
+  static constexpr Duration kStep = 10ms, kRoundTrip = 300ms, kHeartbeat = 250ms;
 
   // The last member does not vote at first.
   explicit Network(std::size_t voters) : streams_(voters + 1) {
@@ -58,6 +58,7 @@ class Network {
       const std::size_t origin = random_.below(streams_.size());
       if (!random_.chance(rate * to_seconds(kStep)) || !nodes_.contains(origin)) continue;
       append(origin, true);
+      if (lags.contains(origin)) continue;
       saved_.push_back({member_at(origin), streams_[origin].size(), now_});
     }
     for (const Instant end = now_ + 5min; rate > 0 && now_ < end && ordered_ < saved_.size();) step();
@@ -68,7 +69,10 @@ class Network {
   }
 
   Duration commit_min = 300ms, commit_max = 480ms, missed_after = 1s;
+  Duration straggling{};  // of a lagging node's blocks, on their way to the first
   std::function<void(std::size_t origin, Entry&)> tamper = [](std::size_t, Entry&) {};
+  std::map<std::size_t, Duration>
+      lags;  // by which a node gets every other stream; no wait at it or for its batches counts
   std::function<bool(std::size_t voter)> is_mute = [](std::size_t) { return false; };
 
  private:
@@ -99,6 +103,8 @@ class Network {
     tamper(origin, block.entry);
     while (block.committed_at.size() < streams_.size())
       block.committed_at.push_back(now_ + commit_min + random_.up_to(commit_max - commit_min));
+    for (const auto& [reader, lag] : lags) block.committed_at[reader] += origin % 2 == 0 ? lag : 0s;
+    if (lags.contains(origin)) block.committed_at[0] += straggling;
   }
 
   void read(std::size_t self, Rule& rule) {
@@ -119,7 +125,7 @@ class Network {
 
   void step() {
     now_ += kStep;
-    Voter::Sight sight{.round_trip_max = kRoundTrip};
+    Voter::Sight sight{.round_trip_max = kRoundTrip, .heartbeat = kHeartbeat};
     for (std::size_t index = 0; index < streams_.size(); ++index) {
       if (nodes_.contains(index) || now_ - died_at_[index] < missed_after)
         sight.heard.push_back(member_at(index));
@@ -127,14 +133,14 @@ class Network {
     for (; !echoes_.empty() && std::get<Instant>(echoes_.front()) <= now_; echoes_.pop_front()) {
       for (const auto& [index, node] : nodes_) {
         if (member_at(index) != std::get<MemberId>(echoes_.front()))
-          node->voter.on_echo(std::get<MemberId>(echoes_.front()), std::get<Slot>(echoes_.front()));
+          node->voter.on_echo(std::get<MemberId>(echoes_.front()), std::get<Slot>(echoes_.front()), now_);
       }
     }
     for (const auto& [index, node] : nodes_) {
       read(index, node->rule);
       const Voter::Ready ready = node->voter.poll(sight, now_);
       node->echo = ready.echo.value_or(node->echo);
-      if ((ready.echo || now_.time_since_epoch() % 1s == 0s) && !is_mute(index))
+      if ((ready.echo || now_.time_since_epoch() % kHeartbeat == 0s) && !is_mute(index))
         echoes_.emplace_back(now_ + kRoundTrip / 3, member_at(index), node->echo);
       if (ready.entry.word) node->pending.word = ready.entry.word;
       node->pending.proposal = ready.entry.proposal;
@@ -145,7 +151,8 @@ class Network {
     }
     for (; ordered_ < saved_.size(); saved_[ordered_++].ordered_at = now_) {
       const auto has_it = [&](const auto& node) {
-        return last_cuts_[node.first].heights.of(saved_[ordered_].origin) >= saved_[ordered_].height;
+        return lags.contains(node.first) ||
+               last_cuts_[node.first].heights.of(saved_[ordered_].origin) >= saved_[ordered_].height;
       };
       if (!std::ranges::all_of(nodes_, has_it)) break;
     }
@@ -207,6 +214,61 @@ TEST(Voters, WaitForNoOpenerThatTheyHaveCeasedToHear) {
   network.run(3s, 20);
   for (std::size_t index = 2; index < 6; ++index) network.kill(index);
   EXPECT_LT(network.run(10s, 50), kUsual + kPauseMax);
+}
+
+TEST(Voters, MissADeadProposerBeforeItsTurn) {
+  Network network{13};
+  network.missed_after = 1min;
+  network.run(3s, 20);
+  const Term term = network.term();
+  network.kill(network.next_proposer());
+  EXPECT_LT(network.run(10s, 50), kUsual + 600ms);
+  EXPECT_GT(network.term(), term);
+}
+
+TEST(Voters, ThatAreBehindLeaveNoTermThatGoesOn) {
+  Network network{13};
+  network.run(3s, 20);
+  const Term term = network.term();
+  for (std::size_t index = 9; index < 13; ++index) network.lags[index] = 5s;
+  EXPECT_LT(network.run(20s, 50), kUsual);
+  EXPECT_EQ(network.last_cut().stances.at(member_at(12)).entered, term);
+}
+
+TEST(Voters, KeepNoReaderWaitingForTheLatestBlocksOfOneThatIsFarBehind) {
+  Network network{13};
+  network.run(3s, 20);
+  network.lags[12] = 10s;
+  network.run(5s, 50);
+  network.straggling = 1500ms;
+  const Height before = network.last_cut().batches.of(member_at(12));
+  EXPECT_LT(network.run(10s, 50), kUsual);
+  EXPECT_GT(network.last_cut().batches.of(member_at(12)), before);
+}
+
+TEST(Voters, ChooseNoProposerThatIsBehind) {
+  Network network{13};
+  for (std::size_t index = 0; index < 3; ++index) network.lags[index] = 5s;
+  network.tamper = [](std::size_t origin, Entry& entry) {
+    if (origin < 3) entry.word = Word{{0, 1000}};  // so that they seem to take part
+  };
+  network.run(20s, 50);
+  network.kill(index_of(network.last_cut().rota.back()));
+  network.run(5s, 50);
+  EXPECT_GT(std::ranges::min(network.last_cut().rota), member_at(2));
+}
+
+TEST(Voters, WaitNoLongerForHavingLostOneProposerAfterAnother) {
+  Network network{13};
+  network.missed_after = 1min;
+  network.run(3s, 20);
+  for (int restarts = 0; restarts < 6; ++restarts) {
+    const std::size_t proposer = network.next_proposer();
+    network.kill(proposer);
+    EXPECT_LT(network.run(2s, 50), kPauseMax);
+    network.start(proposer);
+    network.run(1s, 50);
+  }
 }
 
 TEST(Voters, CutTheEntriesOfALiarInAnIdleNetwork) {

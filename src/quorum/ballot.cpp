@@ -117,6 +117,8 @@ bool Ballot::catch_up(const BallotProgress& progress) {
 std::optional<ledger::Endorsement> Ballot::poll(const Conditions& conditions, Instant now) {
   std::erase_if(heard_,
                 [&](const auto& it) { return it.first != self_ && now - it.second.at > conditions.lease; });
+  // It would keep every other motion out. A prevote for it still binds this round.
+  if (state_.motion && state_.motion->is_roster && !may_prevote_for(*state_.motion)) state_.motion.reset();
   if (!configuration_.seat_of(self_)) return std::nullopt;
   word(conditions);
   if (state_.motion) {

@@ -87,13 +87,15 @@ void hurry_room(const std::string& directory) {
   ::close(descriptor);
 }
 
+// NFS has no nameless files, and may refuse a write only when its file is closed.
 bool exceeds_quota(const std::string& directory) {
   constexpr off_t kTrialBytes = 1 << 20;  // with less, a store counts as full anyway
-  const int descriptor = ::open(directory.c_str(), O_RDWR | O_TMPFILE | O_CLOEXEC, 0600);
+  const std::string path = directory + "/quota-trial";
+  const int descriptor = ::open(path.c_str(), O_RDWR | O_CREAT | O_TRUNC | O_NOFOLLOW | O_CLOEXEC, 0600);
   if (descriptor < 0) return errno == EDQUOT;
-  const int error = ::posix_fallocate(descriptor, 0, kTrialBytes);
-  ::close(descriptor);
-  return error == EDQUOT;
+  ::unlink(path.c_str());
+  const bool is_refused = ::posix_fallocate(descriptor, 0, kTrialBytes) == EDQUOT;
+  return (::close(descriptor) != 0 && errno == EDQUOT) || is_refused;
 }
 
 // Follows the quicker syncs, since a slow one may only have waited for other writes.

@@ -13,13 +13,18 @@
 namespace tallyrun::store {
 namespace {
 
-// From now on, the kernel answers this thread as if its user's quota were used up.
+// From now on, the kernel answers this thread as if its user's quota were used up, and as NFS would to a
+// request for a nameless file.
 bool use_up_quota() {
-  std::array<sock_filter, 5> rules{{BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
-                                    BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_pwritev, 1, 0),
-                                    BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_fallocate, 0, 1),
-                                    BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | EDQUOT),
-                                    BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW)}};
+  std::array<sock_filter, 10> rules{
+      {BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
+       BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_openat, 0, 4),
+       BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, args[2])),
+       BPF_JUMP(BPF_JMP | BPF_JSET | BPF_K, O_TMPFILE & ~O_DIRECTORY, 0, 1),
+       BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | EOPNOTSUPP),
+       BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW), BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_pwritev, 1, 0),
+       BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_fallocate, 0, 1),
+       BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | EDQUOT), BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW)}};
   const sock_fprog filter{rules.size(), rules.data()};
   return ::prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) == 0 &&
          ::prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &filter) == 0;
@@ -30,16 +35,15 @@ TEST(ADisk, HasNoRoomWhileItsUsersQuotaIsUsedUp) {
   ASSERT_NE(::mkdtemp(directory.data()), nullptr);
   const std::shared_ptr<FileSystem> files = posix_file_system().hold(directory).value();
   const std::unique_ptr<File> file = files->open(directory + "/file", Access::kWrite).value();
-  const int nameless = ::open(directory.c_str(), O_RDWR | O_TMPFILE | O_CLOEXEC, 0600);
   std::optional<std::uint64_t> room;
   std::jthread{[&] {
-    if (::close(nameless) != 0 || !use_up_quota()) return;
+    if (!use_up_quota()) return;
     EXPECT_TRUE(absl::IsResourceExhausted(file->write(0, as_bytes("a"))));
     room = files->free_bytes(directory).value();
   }}.join();
   EXPECT_GT(files->free_bytes(directory).value(), 0) << "this thread has no quota";
   std::filesystem::remove_all(directory);
-  if (!room) GTEST_SKIP() << "this system has no nameless files, or no seccomp";
+  if (!room) GTEST_SKIP() << "this system has no seccomp";
   EXPECT_EQ(room, 0);
 }
 

@@ -1,4 +1,4 @@
-# The independent audit. It shares no code with the product: it needs only the program and the .proto files.
+# The independent audit. Its recorders and its checker share no code with the product: they need only the .proto files.
 set(tools ${PROJECT_BINARY_DIR}/audit)
 find_program(GRPC_PYTHON_PLUGIN grpc_python_plugin REQUIRED)
 file(GLOB protos CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/proto/tallyrun/v1/*.proto)
@@ -30,6 +30,8 @@ foreach(source faults/pay_lines.cpp recording/follow.cpp)
   set_target_properties(audit_${name} PROPERTIES OUTPUT_NAME ${name} RUNTIME_OUTPUT_DIRECTORY ${tools})
   add_dependencies(audit audit_${name})
 endforeach()
+
+add_subdirectory(liar)
 
 tallyrun_test(audit_checker COMMAND /usr/bin/python3 -m unittest discover -p *_test.py
   REAL_CLOCK 1 WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR}

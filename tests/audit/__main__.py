@@ -10,14 +10,15 @@ import tempfile
 
 import local_run
 from checking.verdict import check_folder
-from faults import changes, disks, episodes, floors, holders, offices, orders, outsiders, standbys, starts, surroundings, users, wires
+from faults import changes, disks, episodes, floors, footholds, holders, liars, offices, orders, outsiders, standbys, starts
+from faults import surroundings, users, wires
 from founding import found, invite, sign
 from journal import Journal
 
 SKIPPED = 77
 IN_ORDER = (
     *(episodes.LAST + starts.ALL + changes.ALL + floors.ALL + holders.ALL + disks.ALL + users.ALL),
-    *(offices.ALL + surroundings.ALL + outsiders.ALL + standbys.ALL + floors.LAST),
+    *(offices.ALL + surroundings.ALL + outsiders.ALL + standbys.ALL + footholds.ALL + liars.ALL + floors.LAST),
 )
 
 
@@ -30,11 +31,12 @@ def run(options):
         print(f"Skipped: the audit needs user and network namespaces, tc and nft. ({reason})")
         return SKIPPED
     shuffled, last = (episodes.SHORT, ()) if options.short else (episodes.LONG, IN_ORDER)
-    shuffled += orders.ALL * (options.ordered and not options.short)
+    if options.ordered and not options.short:
+        shuffled, last = shuffled + orders.ALL, last + liars.ORDERED
     part, parts = options.part
     shuffled, last = shuffled[part - 1 :: parts], last[part - 1 :: parts]
     if options.only:
-        by_name = {episode.__name__: episode for episode in episodes.LONG + IN_ORDER + orders.ALL}
+        by_name = {episode.__name__: episode for episode in episodes.LONG + IN_ORDER + orders.ALL + liars.ORDERED}
         shuffled, last = [by_name[name] for name in options.only], ()
     scratch = path(tempfile.mkdtemp(prefix="tallyrun-audit-"))
     folder = options.keep or scratch / "run"
@@ -64,7 +66,7 @@ def client(options):
     elif options.command == "reread":
         asyncio.run(errands.reread(*target, options.origin))
     elif options.command == "follow":
-        asyncio.run(errands.follow(*target, options.build / "audit/follow"))
+        asyncio.run(errands.follow(*target, options.build / "audit/follow", options.nodes or options.address))
     elif options.command == "crowd":
         asyncio.run(crowd.crowd(*target))
     else:
@@ -139,6 +141,8 @@ def parse():
             add("--origin", type=int, help="name only this stream")
         elif name == "resume":
             add("--consumer", required=True)
+        elif name == "follow":
+            add("--nodes", help="the member's nodes, with commas between them, in place of that address")
         elif name == "reread":
             add("--origin", type=int, required=True)
 

@@ -1,5 +1,6 @@
 """A whole audit on one machine: nodes, recorders, faults, and then the checker."""
 
+import gc
 import json
 import random
 import signal
@@ -11,6 +12,7 @@ from checking.changes import has_spread, is_recalled
 from checking.floors import has_trimmed
 from checking.forks import was_told_of_fork
 from checking.governance import has_late_receipt
+from checking.liars import was_told_of_forgery
 from checking.order import has_ordered
 from checking.record import Events
 from checking.removal import knows_its_end
@@ -20,9 +22,10 @@ from checking.shipped import has_followed
 from checking.spreading import progress
 from checking.verdict import check_folder
 from clients import Clients
+from faults import liars
 from faults.host import Host
 from faults.operator import Operator
-from faults.releases import begin_the_order, finish_the_upgrade, switch_a_release
+from faults.releases import begin_the_order, finish_the_upgrade, switch_a_release, upgrade_all_and_go_back
 from faults.stage import Stage
 from faults.wires import Wires
 from founding import GUESTS, found
@@ -33,6 +36,7 @@ BUSY_LOOPS = 12
 
 def watcher(folder):
     """Says whether the record so far meets a demand."""
+    gc.disable()  # As for the verdict.
     events = Events(**json.loads((folder / "network.json").read_text()))
     judges = {
         "demand": lambda events, demand: all(holds for _, holds, _ in progress(events, demand)),
@@ -40,6 +44,7 @@ def watcher(folder):
         "roster": has_spread,
         "departure": is_recalled,
         "fork": was_told_of_fork,
+        "invalid": was_told_of_forgery,
         "told": knows_its_end,
         "signal": is_signalled,
         "in_band": was_told_in_band,
@@ -72,24 +77,25 @@ def crowd_onto(core):
 
 
 def among_releases(episodes):
-    """A member changes its release before each of the first two thirds. Then all upgrade."""
+    """A member changes its release before each of the first two thirds. Then all go up, back, and up for good."""
     count = len(episodes) - len(episodes) // 3
     mixed = [each for episode in episodes[:count] for each in (switch_a_release, episode)]
-    return [*mixed, finish_the_upgrade], episodes[count:]
+    return [*mixed, upgrade_all_and_go_back, finish_the_upgrade, *episodes[count:]]
 
 
 def run(build, folder, members, shuffled, last, seed, starved_core, previous=None, ordered=False):
     confined = [] if starved_core is None else crowd_onto(starved_core)
     releases = [*[previous] * bool(previous), build / "bin/tallyrun"]
-    program, wires = releases[0], Wires(members + GUESTS)
+    guests = GUESTS + sum(episode in liars.ALL + liars.ORDERED for episode in (*shuffled, *last))
+    program, wires = releases[0], Wires(members + guests)
     found(program, folder, wires.hosts[:members])
     journal, clients = Journal(folder / "faults.jsonl"), Clients(build, folder, wires.hosts, seed)
 
     def release_of(member):
         return releases[member % len(releases)] if member < members else stage.hosts[0].program
 
-    def start_host(member):
-        host = Host(member, folder, build, release_of(member), journal, confined)
+    def start_host(member, is_liar=False):
+        host = Host(member, folder, build, release_of(member), journal, confined, is_liar=is_liar)
         host.start()
         return host
 
@@ -101,8 +107,7 @@ def run(build, folder, members, shuffled, last, seed, starved_core, previous=Non
     stage = Stage(hosts, recorders, wires, random.Random(seed), journal, watcher(folder))
     stage.operator = Operator(stage, program, folder, start_host, clients)
     stage.releases, episodes = releases, [*stage.random.sample(shuffled, len(shuffled)), *last]
-    first, rest = among_releases(episodes) if previous else ([], episodes)
-    play(stage, [*first, *[begin_the_order] * ordered, *rest], seed)
+    play(stage, [*[begin_the_order] * ordered, *(among_releases(episodes) if previous else episodes)], seed)
     for recorder in recorders:
         recorder.terminate()
     for recorder in recorders:

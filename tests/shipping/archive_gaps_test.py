@@ -134,6 +134,19 @@ class Gaps(ArchiveCase):
         self.assertIn("another reader", self.archive(expect=1))
         self.assertEqual(self.auditor.node.consumers()[0].cursor.positions[0].next_sequence, 3)
 
+    @unittest.expectedFailure
+    def test_a_backup_that_ends_before_the_upgrade_goes_on(self):
+        self.begin("1 h")
+        self.save("a")
+        self.archive()
+        self.leave_as_an_earlier_release_would()
+        backup = self.index()
+        self.at(self.auditor, "consumer", "remove", "archive")
+        self.save("b")
+        self.at(self.auditor, "tail", "--consumer", "archive", "--from", "oldest", "-n", 2)
+        self.replace_index(backup)
+        self.archive()
+
     def test_a_backup_from_before_the_upgrade_goes_on(self):
         self.begin("1 h")
         self.save("a")

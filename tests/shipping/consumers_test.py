@@ -49,6 +49,10 @@ class Consumers(unittest.TestCase):
         move("--since", "2020-01-01", "--rewind")
         self.assertEqual(run(*tail), "1\n")
 
+    def test_the_command_says_that_a_refused_position_has_created_its_consumer(self):
+        command = PROGRAM, "consumer", "set", "--config", self.member.config, "typo", "--next", "node0=9"
+        self.assertIn("consumer remove typo", run(*command, expect=1))
+
     def test_nor_a_removal(self):
         run(PROGRAM, "consumer", "remove", "--config", self.member.config, "books")
         self.node.commit("books", {0: tallyrun.Position(2)})

@@ -1,10 +1,13 @@
 """The one order, through the command and the Python client."""
 
 import json
+import subprocess
+import threading
 import unittest
 
 import tallyrun
-from network import PROGRAM, eventually, lay_out, run, start
+from network import PATIENCE, PROGRAM, eventually, lay_out, run, start
+from tallyrun.v1.order_pb2 import ReadOrderRequest
 
 
 def save(member, payload):
@@ -37,6 +40,34 @@ class Order(unittest.TestCase):
         members[3].node.commit_cut("books", last)
         (consumer,) = members[3].node.consumers()
         self.assertEqual([each.next_sequence for each in consumer.cursor.positions], [2] * 4)
+
+    def test_a_rewind_to_a_cut_takes_back_the_streams_that_had_no_batch_then(self):
+        members = start(lay_out(self, 4, "--ordered"))
+        save(members[0], "early")
+        read(members[1], 1)
+        save(members[3], "late")
+        members[1].node.commit_cut("books", max(read(members[1], 2)[0]))
+        run(PROGRAM, "consumer", "set", "books", "--cut", 1, "--rewind", "--config", members[1].config)
+        (consumer,) = members[1].node.consumers()
+        self.assertEqual([each.next_sequence for each in consumer.cursor.positions], [2, 1, 1, 1])
+
+    def test_a_reader_for_whom_the_node_has_no_room_is_told_so(self):
+        (member,) = start(lay_out(self, 1, "--ordered"))
+        save(member, "pay")
+        calls = [member.node.order.Read(ReadOrderRequest()) for _ in range(16)]
+        for call in calls:
+            next(call)
+        command = PROGRAM, "tail", "--config", member.config, "--ordered", "--raw", "-n", "1"
+        tail = self.enterContext(subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE))
+        self.addCleanup(tail.kill)
+        self.addCleanup((timer := threading.Timer(PATIENCE, lambda: [each.cancel() for each in calls])).cancel)
+        timer.start()
+        self.assertTrue(any(b"too many calls" in line for line in tail.stderr))
+
+        reasons = []
+        parts = tallyrun.read_order(member.node, on_wait=lambda why: (reasons.append(why), calls[0].cancel()))
+        self.assertEqual([batch.payload for batch in next(parts).batches], [b"pay"])
+        self.assertIn("too many calls", reasons[0])
 
     def test_the_governors_begin_it_in_a_network_that_has_batches(self):
         members = start(lay_out(self, 4))

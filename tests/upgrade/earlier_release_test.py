@@ -1,4 +1,4 @@
-"""A network that the release before has founded comes to this one, a member at a time and under load."""
+"""A network that an earlier release has founded comes to this one, a member at a time and under load."""
 
 import contextlib
 import os
@@ -12,13 +12,14 @@ import tallyrun
 from loaded_network import END, LoadedNetwork
 from network import PROGRAM, eventually, lay_out, run, start
 
-# `make earlier` builds it.
+# `make earlier` builds them: the release before this one, and the last that had a lower feature level.
 EARLIER = Path(os.environ["TALLYRUN_EARLIER"])
+LOWER_LEVEL = Path(os.environ["TALLYRUN_LOWER_LEVEL"])
 
 
 class Upgrade(LoadedNetwork):
-    def found(self, size, *options):
-        members = start(lay_out(self, size, *options, program=EARLIER))
+    def found(self, size, *options, program=LOWER_LEVEL):
+        members = start(lay_out(self, size, *options, program=program))
         self.home = members[0].home.parent
         self.first_roster = (self.home / "roster.toml").read_text()
         self.level = members[0].node.status().roster_feature_level + 1
@@ -44,8 +45,6 @@ class Upgrade(LoadedNetwork):
     def wait_for_level(self, members):
         eventually(lambda: {it.roster_feature_level for it in self.statuses(members)} == {self.level}, "the level")
 
-
-class ThereAndBack(Upgrade):
     def keep_committing(self, member, subscriber):
         while not self.is_over.wait(0.2):
             with contextlib.suppress(tallyrun.Error):  # its node may be fetching its replicas
@@ -56,6 +55,38 @@ class ThereAndBack(Upgrade):
         before = [seen.first_sequence for seen in self.views()]
         eventually(lambda: all(seen.first_sequence > it for seen, it in zip(self.views(), before)), "all to trim")
 
+    def check_the_order(self, saved, after=0):
+        first, *others = [ordered(member, after) for member in self.members]
+        self.assertTrue(all(it == first for it in others))
+        for origin, stream in enumerate(saved):
+            read = [(batch.sequence, batch.payload) for _, batch in first if batch.origin == origin]
+            self.assertTrue(len(read) > 200 and read == stream[-len(read):])
+
+
+class WithTheOrder(Upgrade):
+    def test_members_come_and_go_back_while_it_runs(self):
+        a, b, c, d = members = self.found(4, "--retention", "1 s", "--ordered", program=EARLIER)
+        self.load(members)
+        self.clients.map(self.keep_committing, members, self.subscribers)
+        self.replace(a, PROGRAM)
+        self.replace(b, PROGRAM, signal.SIGKILL, meanwhile=lambda: shutil.rmtree(b.home / "data/replicas"))
+        self.wait_for_trimming()
+        self.replace(c, PROGRAM)
+        self.wait_for_trimming()
+        self.replace(b, EARLIER, signal.SIGKILL)
+        self.wait_for_trimming()
+
+        self.enact(a, "set-retention", "1 h")
+        version = a.node.status().roster_version
+        eventually(lambda: {it.roster_version for it in self.statuses(members)} == {version}, "the retention")
+        self.wait_for_commits(members, members)
+        cut = max(it.order.cut for it in self.statuses(members))
+        self.replace(a, EARLIER, signal.SIGKILL)
+        self.replace(d, PROGRAM)
+        self.check_the_order(self.check_the_record(), after=cut)
+
+
+class ThereAndBack(Upgrade):
     def test_members_go_back_until_the_level_rises_and_the_order_then_begins(self):
         a, b, c, d = members = self.found(4, "--retention", "1 s")
         self.load(members)
@@ -67,8 +98,8 @@ class ThereAndBack(Upgrade):
         self.enact(c, "set", "node3", "--weight", 2)
 
         # The earlier program opens what this one has trimmed, formatted, and left torn.
-        self.replace(b, EARLIER, signal.SIGKILL)
-        self.replace(a, EARLIER)
+        self.replace(b, LOWER_LEVEL, signal.SIGKILL)
+        self.replace(a, LOWER_LEVEL)
         self.wait_for_trimming()
         self.enact(a, "set-retention", "1 h")
 
@@ -90,19 +121,13 @@ class ThereAndBack(Upgrade):
         eventually(lambda: {it.roster_version for it in self.statuses(members)} == {version}, "the order")
         self.wait_for_commits(members, members)
         self.replace(d, PROGRAM, signal.SIGKILL, meanwhile=lambda: self.check_that_the_earlier_program_refuses(d))
-        saved = self.check_the_record()
-
-        first, *others = [ordered(member) for member in members]
-        self.assertTrue(all(it == first for it in others))
-        for origin, stream in enumerate(saved):
-            read = [(batch.sequence, batch.payload) for _, batch in first if batch.origin == origin]
-            self.assertTrue(len(read) > 200 and read == stream[-len(read):])
+        self.check_the_order(self.check_the_record())
 
     def check_that_the_earlier_program_refuses(self, member):
         file = self.home / "roster.toml"
         newest = file.read_text()
         file.write_text(self.first_roster)
-        refusal = run(EARLIER, "node", "--config", member.config, expect=1)
+        refusal = run(LOWER_LEVEL, "node", "--config", member.config, expect=1)
         file.write_text(newest)
         self.assertRegex(refusal, "data/origin: the roster needs feature level")
 
@@ -132,7 +157,7 @@ class LeftBehind(Upgrade):
 class WithAStandby(Upgrade):
     def test_either_release_takes_over_from_the_other(self):
         first, *others = self.found(4)
-        (second,) = lay_out(self, 1, program=EARLIER)
+        (second,) = lay_out(self, 1, program=LOWER_LEVEL)
         self.enact(first, "set", "node0", "--address", peer_address(first), "--address", peer_address(second))
         shutil.copy(self.home / "roster.toml", second.home.parent)
         shutil.copy(first.home / "member.key", second.home)
@@ -157,7 +182,7 @@ class WithAStandby(Upgrade):
         save_at(first)
         stand_by(second, PROGRAM)
         switch(first, second)
-        stand_by(first, EARLIER)
+        stand_by(first, LOWER_LEVEL)
         switch(second, first)
         stand_by(second, PROGRAM)
         switch(first, second)
@@ -186,10 +211,10 @@ def peer_address(member):
     return tomllib.loads((member.home.parent / "roster.toml").read_text())["member"][0]["address"]
 
 
-def ordered(member):
+def ordered(member, after=0):
     """Each batch with the number of its cut, up to the end of the load."""
     batches, ends = [], 0
-    for part in tallyrun.read_order(member.node):
+    for part in tallyrun.read_order(member.node, after):
         batches += [(part.cut, batch) for batch in part.batches]
         ends += sum(batch.payload == END for batch in part.batches)
         if ends == 4:

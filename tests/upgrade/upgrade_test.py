@@ -180,6 +180,10 @@ class Format9(Format6):
     test_outlives_a_loss_of_power_at_each_step = None  # of a migration, and this format has none
 
 
+class Format9AtLevel4(Format9):
+    fixture, feature_level = "2265124f", 4
+
+
 class Format5(OpensWhole, Unpacked):
     fixture = "a2d779ac"
 

@@ -11,6 +11,9 @@ from .process import check_own, is_inherited, own
 from .subscriber import Batch, take_runs
 from .v1.order_pb2 import ReadOrderRequest
 
+# Refusals that may pass, or may need an operator: the node does not know this user, or has enough readers.
+_LASTING = "without TLS", "too many calls"
+
 
 class CutPart(NamedTuple):
     cut: int
@@ -50,6 +53,8 @@ def read_order(node: Node, after: int = 0, digest: bytes = b"",
         except grpc.RpcError as failure:
             if (reason := reason_of(failure)) not in PASSING:
                 raise CursorError(reason, failure.details()) from None
+            if failure.details().startswith(_LASTING) and failure.details() != waiting:
+                on_wait(waiting := failure.details())
         finally:
             if not is_inherited(call):
                 call.cancel()

@@ -48,6 +48,7 @@ void Saboteur::corrupt(MemberId member, Vice vice, double zeal) {
   if (members_.size() > 1) world_.trace.count("hostile: several members together");
 
   if (vice == Vice::kLies) liar_.change_story();
+  if (vice == Vice::kSignsTwoHistories) forkers_.insert(member);
   if (vice == Vice::kSignsTwoHistories) forger_.split(member, Forger::Manner::kPayloads);
   if (vice == Vice::kForgesBlocks) forger_.split(member, Forger::Manner::kAnyField);
   if (vice == Vice::kForgesSignatures) forger_.split(member, Forger::Manner::kSignatures);

@@ -56,6 +56,7 @@ class Saboteur {
   // All that were ever hostile.
   const std::set<MemberId>& members() const { return members_; }
   bool is_hostile(MemberId member) const { return members_.contains(member); }
+  bool has_signed_two_histories(MemberId member) const { return forkers_.contains(member); }
   bool controls(MemberId member) const { return vices_.contains(member); }
   // Zero if the member does not have that vice.
   double zeal(MemberId member, Vice vice) const;
@@ -109,7 +110,7 @@ class Saboteur {
   Forger forger_;
   Liar liar_;
   FalseVoter false_voter_{world_, Dice{~Dice{dice_}.next()}};
-  std::set<MemberId> members_;
+  std::set<MemberId> members_, forkers_;
   std::map<MemberId, std::map<Vice, double>> vices_;  // with their zeal
   std::uint64_t spell_ = 0;                           // counts the reforms
 

@@ -28,10 +28,10 @@ bool CommitOracle::has_quorum(const Entry& entry, const std::vector<const ledger
 // Without liars, fewer than a quorum of disks may go back before all have caught up again. With any, two
 // quorums must share a voter that is honest and has kept its disk. An old disk that is declared current is
 // a liar. A damaged one has only gone back.
-bool CommitOracle::is_beyond_bound() {
+bool CommitOracle::exceeds_bound(std::optional<MemberId> forker) {
   const auto misleads = [&](MemberId voter) {
     const Record& record = world_.oracle.record(voter);
-    return record.has_lied || record.vouched_for_at >= 0s;
+    return record.has_lied || record.vouched_for_at >= 0s || voter == forker;
   };
   const auto is_unreliable = [&](MemberId voter) {
     const Record& record = world_.oracle.record(voter);
@@ -40,13 +40,22 @@ bool CommitOracle::is_beyond_bound() {
   const auto is_lost = [&](MemberId voter) {
     return is_unreliable(voter) || !world_.registry.is_member(voter);
   };
-  was_beyond_bound_ |= std::ranges::any_of(world_.registry.issued(), [&](const ledger::Roster* roster) {
+  return std::ranges::any_of(world_.registry.issued(), [&](const ledger::Roster* roster) {
     const std::vector<MemberId> voters = roster->voters();
     const std::ptrdiff_t quorum = quorum_of(*roster), overlap = 2 * quorum - std::ssize(voters);
     return roster->version >= all_current_under_ && std::ranges::count_if(voters, is_unreliable) >= overlap &&
            (std::ranges::any_of(voters, misleads) || std::ranges::count_if(voters, is_lost) >= quorum);
   });
-  return was_beyond_bound_;
+}
+
+bool CommitOracle::is_beyond_bound() { return was_beyond_bound_ |= exceeds_bound(std::nullopt); }
+
+// An origin that has signed two histories is a liar on that stream, though its own votes are honest.
+bool CommitOracle::is_beyond_bound(MemberId origin) {
+  if (world_.saboteur.has_signed_two_histories(origin) && world_.chronicle.stream(origin).may_fork() &&
+      exceeds_bound(origin))
+    forked_beyond_bound_.insert(origin);
+  return is_beyond_bound() || forked_beyond_bound_.contains(origin);
 }
 
 bool CommitOracle::is_excused(const Entry& committed) {
@@ -56,7 +65,8 @@ bool CommitOracle::is_excused(const Entry& committed) {
     const Entry* last = world_.chronicle.find_block(origin->end->tip);
     return last == nullptr || !last->descends_from(committed);
   };
-  return world_.trace.limit(is_beyond_bound(), "a commit was forgotten, beyond the bound") ||
+  return world_.trace.limit(is_beyond_bound(committed.origin()),
+                            "a commit was forgotten, beyond the bound") ||
          world_.trace.limit(std::ranges::any_of(world_.registry.enacted()->chain(), ends_before),
                             "a stream was closed before a commit");
 }
@@ -109,6 +119,7 @@ void CommitOracle::on_status(MemberId member, const custody::Status& status) {
            current_on_all_[it].run_began > world_.oracle.record(it).last_harm();
   };
   if (!std::ranges::all_of(world_.members(), has_caught_up) || is_beyond_bound()) return;
+  for (const MemberId origin : world_.saboteur.members()) is_beyond_bound(origin);  // while that can be told
   all_current_at_ = world_.timeline.now();
   all_current_under_ = status.roster_version;
   for (const MemberId it : world_.members())
@@ -124,6 +135,8 @@ void CommitOracle::on_committed(MemberId member, const ledger::Digest& hash) {
     return;
   checked_.insert(entry);
   trace.count("answer: committed");
+  trace.say(Detail::kBatches, "{} has committed block {} of {}{}", member, entry->height(), entry->origin(),
+            world_.chronicle.stream(entry->origin()).has(*entry) ? "" : ", off its chain");
   trace.expect(has_quorum(*entry, world_.registry.issued()), "a commit is true",
                "{} has committed block {} of {}, which only {} had synced", member, entry->height(),
                entry->origin(), entry->synced_by.size());
@@ -131,10 +144,10 @@ void CommitOracle::on_committed(MemberId member, const ledger::Digest& hash) {
   if (highest == nullptr || entry->descends_from(*highest))
     history_[entry->origin()][world_.timeline.now()] = highest = entry;
   check_boundary(entry->origin());
-  trace.expect(
-      highest->descends_from(*entry) || trace.limit(is_beyond_bound(), "commits differ, beyond the bound"),
-      "committed readers agree", "{} has committed a block {} of {} that is of another history", member,
-      entry->height(), entry->origin());
+  trace.expect(highest->descends_from(*entry) ||
+                   trace.limit(is_beyond_bound(entry->origin()), "commits differ, beyond the bound"),
+               "committed readers agree", "{} has committed a block {} of {} that is of another history",
+               member, entry->height(), entry->origin());
 }
 
 void CommitOracle::on_other_history(MemberId member, MemberId origin, const ledger::Position& read) {
@@ -145,7 +158,7 @@ void CommitOracle::on_other_history(MemberId member, MemberId origin, const ledg
 }
 
 void CommitOracle::on_halt(MemberId member, MemberId origin) {
-  world_.trace.expect(world_.trace.limit(is_beyond_bound(), "a commit was void, beyond the bound"),
+  world_.trace.expect(world_.trace.limit(is_beyond_bound(origin), "a commit was void, beyond the bound"),
                       "nothing committed is taken back", "{} says that a commit of {} is void", member,
                       origin);
   world_.oracle.record(member).halted_at_commits.insert(origin);

@@ -30,6 +30,7 @@ class CommitOracle {
 
   bool may_be_committed(const Entry& entry);
   bool is_beyond_bound();
+  bool is_beyond_bound(MemberId origin);  // for that stream
   // Whether enough honest voters run, and can become current on that stream, without an operator.
   bool has_working_quorum(MemberId origin);
 
@@ -45,6 +46,7 @@ class CommitOracle {
 
   bool has_quorum(const Entry& entry,
                   const std::vector<const ledger::Roster*>& rosters);  // under any of them
+  bool exceeds_bound(std::optional<MemberId> forker);
   bool is_excused(const Entry& committed);
   void check_handover(MemberId member);
   bool is_intact(MemberId voter, MemberId origin);
@@ -62,6 +64,7 @@ class CommitOracle {
   Moment all_current_at_{};
   std::uint64_t all_current_under_ = 0;  // the voters of earlier rosters count no more
   bool was_beyond_bound_ = false;
+  std::set<MemberId> forked_beyond_bound_;  // origins
 };
 
 }  // namespace tallyrun::sim::fault

@@ -91,6 +91,7 @@ class Oracle {
   void check_trim(MemberId trimmer, const Entry& entry);
   bool was_past_lag_of(const ledger::Roster& roster, const Entry& entry, Moment then);
   bool was_known_to_all(MemberId member, Moment moment);
+  void check_governors_word(MemberId trimmer, const Entry& entry);
   void check_retention(MemberId trimmer, const Entry& entry);
   void check_spared(MemberId member, const custody::StreamStatus& told, const Entry& floor);
   void note_erased(MemberId member, const custody::StreamStatus& told);

@@ -40,11 +40,17 @@ bool OrderOracle::has_quorum() {
   return 3 * serving >= 2 * voters.size();
 }
 
-// The order can skip nothing, so it waits for ever for a committed block of which no copy is left.
+// The order can skip nothing, so it waits for ever for a committed block of which no copy is left. A forked
+// stream's commits cannot be made again, once too many disks have been lost with them.
 bool OrderOracle::has_lost_blocks() {
   return std::ranges::any_of(world_.machines, [&](const Machine& origin) {
     const Stream& stream = world_.chronicle.stream(origin.id());
+    const auto has_seen_fork = [&](MemberId member) {
+      return stream_in(world_.machine(member).status().custody, origin.id()).forked;
+    };
     return world_.oracle.first_hole(origin.id(), world_.running()) != nullptr ||
+           (!is_resumed_ && world_.commits.is_beyond_bound() &&
+            std::ranges::any_of(world_.running(), has_seen_fork)) ||
            (!is_resumed_ && std::ranges::any_of(stream.entries, &Entry::is_decreed));
   });
 }
@@ -123,6 +129,9 @@ std::string OrderOracle::lack_of_order() {
       stands_still_ = true;
       continue;
     }
+    // What the governors have given up may hold no batch, and the order still cannot pass it.
+    stands_still_ |= !is_resumed_ && status.order && status.order->waiting.starts_with("this node lacks") &&
+                     has_lost_blocks();
     for (const custody::StreamStatus& told : status.streams) {
       const std::optional<ledger::StreamEnd> end = end_under(*world_.registry.file(), told.origin);
       if (client.next(told.origin) >=

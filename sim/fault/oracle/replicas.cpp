@@ -102,6 +102,25 @@ void Oracle::check_retention(MemberId trimmer, const Entry& entry) {
                       entry.height(), entry.origin());
 }
 
+// A former member's stream is kept until the governors order it erased. Floors from before its removal count.
+void Oracle::check_governors_word(MemberId trimmer, const Entry& entry) {
+  const MemberId origin = entry.origin();
+  const Moment ripe = entry.sealed_at + scaled(world_.setup.retention, 0.99);
+  const auto has_judged_it = [&](const auto& it) {
+    const auto& rosters = it.second.rosters;
+    auto held = rosters.upper_bound(ripe);
+    if (held != rosters.begin()) --held;
+    if (it.second.has_lied || (it.first == origin && trimmer != origin)) return false;
+    return std::any_of(held, rosters.end(), [&](const auto& then) {
+      const std::optional<ledger::StreamEnd> end = end_under(*then.second, origin);
+      return then.second->find(origin) != nullptr || (end && end->trimmed);
+    });
+  };
+  world_.trace.expect(std::ranges::any_of(records_, has_judged_it), "a former member's stream is kept",
+                      "{} trims block {} of {} without the governors' order", trimmer, entry.height(),
+                      origin);
+}
+
 // A floor lasts, so it is enough that a voter has had that roster at some time when the block was past its
 // lag.
 bool Oracle::is_past_longest_lag(const Entry& entry) {
@@ -144,6 +163,7 @@ void Oracle::check_trim(MemberId trimmer, const Entry& entry) {
   trace.count("repair: a block trimmed");
   trace.say(Detail::kBatches, "{} has trimmed block {} of {}", trimmer, entry.height(), origin);
   check_retention(trimmer, entry);
+  check_governors_word(trimmer, entry);
   last_trimmed_at_[&entry] = world_.timeline.now();
   // No voter can wait for a member of which it has not heard.
   std::vector<MemberId> audience = audience_of(entry);

@@ -19,7 +19,9 @@ void Oracle::on_roster(MemberId member, std::shared_ptr<const ledger::Roster> ro
                       "{} follows a roster {} that has lost, or was never issued", member, roster->version);
   for (const ledger::Member* origin : roster->everybody()) world_.commits.check_boundary(origin->id);
   held[now] = std::move(roster);
-  for (const MemberId other : world_.members()) {
+  // Not only the members: a removal that the governors have signed may not be in force yet.
+  for (const Machine& machine : world_.machines) {
+    const MemberId other = machine.id();
     const auto leaves_it_out = [&](const auto& entry) {
       const auto& rosters = entry.second.rosters;
       if (rosters.empty()) return false;

@@ -65,7 +65,10 @@ void Branches::tick(Instant now) {
     }
     Inquiry& inquiry = inquiries_.try_emplace(origin, Inquiry{committed, now}).first->second;
     if (keeper_.has_forked(origin)) follow_commits(origin, inquiry, now);
-    if (std::exchange(inquiry.committed, committed) != committed) inquiry.since = now;
+    if (std::exchange(inquiry.committed, committed) != committed) {
+      inquiry.since = now;
+      inquiry.gone_on.clear();
+    }
     const bool is_overdue = now - inquiry.since >= exchange;
     const bool is_superseded =
         voting.promises().of(origin).epoch > tip.epoch && context_.roster->find(origin);
@@ -76,7 +79,28 @@ void Branches::tick(Instant now) {
     if (!is_overdue || now < inquiry.probe_at) continue;
     inquiry.probe_at = now + exchange;
     probe(origin);
+    if (context_.roster->order_from && has_unshared_commits(origin, inquiry))
+      ask_voters({origin, Landmark::at(tip.tip)});
   }
+}
+
+bool Branches::has_unshared_commits(MemberId origin, const Inquiry& inquiry) const {
+  const auto has_as_much = [&](MemberId voter) {
+    const auto point = inquiry.commit_points.find(voter);
+    return voter == context_.self ||
+           (point != inquiry.commit_points.end() ? point->second : 0) >= commits_.decided(origin).offset;
+  };
+  const quorum::Configuration& configuration = commits_.configuration();
+  return keeper_.has_forked(origin) &&
+         std::cmp_less(std::ranges::count_if(configuration.voters, has_as_much), configuration.quorum);
+}
+
+std::vector<MemberId> Branches::forked_with_unshared_commits() const {
+  std::vector<MemberId> origins;
+  for (const auto& [origin, inquiry] : inquiries_) {
+    if (has_unshared_commits(origin, inquiry)) origins.push_back(origin);
+  }
+  return origins;
 }
 
 void Branches::ask_about_tip(MemberId origin, Inquiry& inquiry, Instant now) {
@@ -225,19 +249,36 @@ void Branches::on_proof(MemberId peer, const BranchReply& reply, Inquiry& inquir
     return;
   }
   inquiry.proofs.erase(gathered);
-  truncate(origin,
-           [&archive = context_.archive, roster = context_.roster, handover = handover_,
-            proof = std::move(part)]() -> absl::StatusOr<quorum::Link> {
-             const auto verify = [&](MemberId member, const ledger::Digest& digest,
-                                     const ledger::Signature& signature) {
-               return ledger::verify(roster->keys_of(member), digest, signature);
-             };
-             if (!proof.is_valid(roster->network, handover, verify))
-               return absl::InvalidArgumentError("a false proof");
-             const absl::StatusOr<Height> last = last_up_to(archive, proof.origin, proof.parent);
-             TALLYRUN_TRY(last);
-             return read_link(archive, proof.origin, *last);
-           });
+  truncate(
+      origin,
+      [&archive = context_.archive, roster = context_.roster, handover = handover_,
+       proof = std::move(part)]() -> absl::StatusOr<quorum::Link> {
+        const auto verify = [&](MemberId member, const ledger::Digest& digest,
+                                const ledger::Signature& signature) {
+          return ledger::verify(roster->keys_of(member), digest, signature);
+        };
+        if (!proof.is_valid(roster->network, handover, verify))
+          return absl::InvalidArgumentError("a false proof");
+        const absl::StatusOr<Height> last = last_up_to(archive, proof.origin, proof.parent);
+        TALLYRUN_TRY(last);
+        return read_link(archive, proof.origin, *last);
+      },
+      peer);
+}
+
+// One proof is not enough: a later epoch may have taken those blocks up again, and committed them. But then
+// every quorum has an honest voter that holds them, once its earlier replies are no longer on their way.
+void Branches::on_gone_on(MemberId origin, MemberId peer, Instant now) {
+  const auto found = inquiries_.find(origin);
+  if (found == inquiries_.end()) return;
+  Inquiry& inquiry = found->second;
+  if (inquiry.committed != commits_.voting().committed(origin).height ||
+      now - inquiry.since < context_.periods.lease())
+    return;
+  inquiry.gone_on.insert(peer);
+  const auto votes = [&](MemberId member) { return context_.is_voter(member); };
+  if (std::cmp_greater_equal(std::ranges::count_if(inquiry.gone_on, votes), commits_.configuration().quorum))
+    commits_.halt(origin, now);
 }
 
 // Between two voters, the other's word is all that there is.
@@ -290,12 +331,12 @@ void Branches::drop_after(MemberId origin, const ledger::Tip& last, Instant now)
 }
 
 // What was found holds only for the copy as it was.
-void Branches::truncate(MemberId origin, FindEnd find_end) {
+void Branches::truncate(MemberId origin, FindEnd find_end, std::optional<MemberId> prover) {
   const ledger::Tip examined = context_.archive.extent(origin).end;
   if (examined.hash != commits_.voting().synced(origin).tip.hash || !truncating_.insert(origin).second)
     return;
   context_.run(context_.reads_of(origin), std::move(find_end),
-               [this, origin, examined](const absl::StatusOr<quorum::Link>& end, Instant now) {
+               [this, origin, examined, prover](const absl::StatusOr<quorum::Link>& end, Instant now) {
                  truncating_.erase(origin);
                  if (!end.ok() || end->height() >= examined.height || !is_in_doubt(origin) ||
                      !replicator_.idle(origin) || context_.archive.extent(origin).end != examined)
@@ -303,7 +344,9 @@ void Branches::truncate(MemberId origin, FindEnd find_end) {
                  if (origin == context_.self && (end->height() < commits_.decided(origin).height ||
                                                  !may_cut_log_(/*is_disk_old=*/true, now)))
                    return;
-                 if (commits_.truncate(origin, *end, now)) inquiries_.erase(origin);
+                 if (commits_.truncate(origin, *end, now)) return void(inquiries_.erase(origin));
+                 if (prover && end->height() < commits_.voting().committed(origin).height)
+                   on_gone_on(origin, *prover, now);
                });
 }
 

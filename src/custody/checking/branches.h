@@ -40,6 +40,8 @@ class Branches {
   // The next block lies beyond a boundary. Nothing happens if the copy is being written to.
   void drop_after(MemberId origin, const ledger::Tip& last, Instant now);
   void tick(Instant now);
+  // Until a quorum of the voters says that it has committed as much of one, some may never be able to.
+  std::vector<MemberId> forked_with_unshared_commits() const;
 
  private:
   // About one stream, for as long as its commit point stands still.
@@ -51,6 +53,7 @@ class Branches {
     Landmark probe;                            // a block of the copy
     std::set<MemberId> refuters;               // of that
     std::map<MemberId, Offset> commit_points;  // of the voters, if the stream has forked
+    std::set<MemberId> gone_on;  // whose copies have an epoch that leaves out a block committed here
   };
   // A block that is committed here, and in whose place a voter holds another.
   struct Contest {
@@ -61,6 +64,7 @@ class Branches {
   using FindEnd = std::function<absl::StatusOr<quorum::Link>()>;
 
   bool is_in_doubt(MemberId origin) const;
+  bool has_unshared_commits(MemberId origin, const Inquiry& inquiry) const;
   void ask_about_tip(MemberId origin, Inquiry& inquiry, Instant now);
   void probe(MemberId origin);
   void ask_voters(const BranchQuery& query);
@@ -72,7 +76,9 @@ class Branches {
   void follow_commits(MemberId origin, const Inquiry& inquiry, Instant now);
   std::size_t weak_quorum() const;
   bool is_weak_quorum(const std::set<MemberId>& members) const;
-  void truncate(MemberId origin, FindEnd find_end);
+  // `prover` has shown the proof of an epoch that begins there.
+  void truncate(MemberId origin, FindEnd find_end, std::optional<MemberId> prover = std::nullopt);
+  void on_gone_on(MemberId origin, MemberId peer, Instant now);
 
   const Context& context_;
   Outbox& outbox_;

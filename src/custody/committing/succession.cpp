@@ -32,15 +32,19 @@ bool Succession::covers(MemberId voter, const quorum::Answer& answer, Instant no
 }
 
 quorum::Ballot::Host Succession::host() const {
-  return {
-      .sign = catch_up_.host().sign,
-      .verify = catch_up_.host().verify,
-      .stands =
-          [this](MemberId voter, const quorum::BallotWord& word) {
-            return voting_.stands(voter, word.epoch, word.last_start);
-          },
-      .approves = [this](const Motion& it,
-                         bool is_backed) { return it.is_roster || decider_.is_valid(it.text, is_backed); }};
+  return {.sign = catch_up_.host().sign,
+          .verify = catch_up_.host().verify,
+          .stands =
+              [this](MemberId voter, const quorum::BallotWord& word) {
+                return voting_.stands(voter, word.epoch, word.last_start);
+              },
+          .approves = std::bind_front(&Succession::approves, this)};
+}
+
+bool Succession::approves(const Motion& motion, bool is_backed) const {
+  if (!motion.is_roster) return decider_.is_valid(motion.text, is_backed);
+  const absl::StatusOr<Rosters::Shared> next = ledger::parse_roster(motion.text, roster_);
+  return !next.ok() || decider_.allows(**next);
 }
 
 bool Succession::is_upgrading() const {
@@ -108,7 +112,8 @@ void Succession::poll(Instant now) {
 void Succession::propose(bool is_current) {
   const std::optional<Motion>& held = ballot_->state().motion;
   if (held && (held->is_roster || held->lock)) return;
-  if (const ledger::Roster* next = rosters_.proposal(); next && rosters_.check_readiness(*next).ok()) {
+  if (const ledger::Roster* next = rosters_.proposal();
+      next && rosters_.check_readiness(*next).ok() && decider_.allows(*next)) {
     ballot_->take(context_.self, {next->digest(), true, encode_step(*next)}, is_current);
   } else if (!held && is_current && context_.is_voter(context_.self)) {
     if (const std::optional<Bytes> text = decider_.propose())

@@ -16,6 +16,8 @@ class Succession {
     std::function<std::optional<Bytes>()> propose = [] { return std::nullopt; };
     // Whether this voter would prevote for it now. A quorum has said so of each that is committed.
     std::function<bool(ByteView, bool is_backed)> is_valid = [](ByteView, bool) { return false; };
+    // The same of a successor that the governors have signed.
+    std::function<bool(const ledger::Roster&)> allows = [](const ledger::Roster&) { return true; };
   };
 
   Succession(const Context& context, Outbox& outbox, Kept<&Memory::ballot> memory, Downloads& downloads,
@@ -47,6 +49,7 @@ class Succession {
   bool may_vote() const;
   quorum::Standing standing() const;  // the best of any stream
   quorum::Ballot::Host host() const;
+  bool approves(const quorum::Motion& motion, bool is_backed) const;
   bool is_upgrading() const;
   void open();
   ledger::Roster enact(const quorum::Motion& motion, const ledger::Endorsement& commit) const;

@@ -376,7 +376,8 @@ void Replicator::write_jump(MemberId origin, const Jump& jump) {
   ++at(origin).writes;
   ++outbox_.counters.jumps;
   context_.run(
-      jump.is_cut ? Executor::kReplicaUpkeep : executor_of(origin),  // where damage is mended
+      jump.is_cut ? upkeep_of(context_.archive.store_of(origin))
+                  : executor_of(origin),  // where damage is mended
       [&archive = context_.archive, &orphans = orphans_, origin, own = origin == context_.self, jump] {
         if (jump.keeps_files) return archive.set_aside(jump.to);
         if (jump.leaves_hole) return archive.skip(jump.to);
@@ -385,7 +386,7 @@ void Replicator::write_jump(MemberId origin, const Jump& jump) {
           if (jump.orphans_above == jump.to.height) return archive.cut(origin, jump.to);
         }
         if (jump.keeps_until) return omit(archive, origin, {*jump.keeps_until, jump.to});
-        if (own || jump.to.offset < archive.extent(origin).begin.offset)
+        if ((own && !jump.is_cut) || jump.to.offset < archive.extent(origin).begin.offset)
           return archive.reset(origin, jump.to);
         if (jump.is_cut && before_damaged_end(archive, origin) != jump.to) return absl::OkStatus();
         if (jump.to.offset < archive.extent(origin).end.offset) return archive.cut(origin, jump.to);

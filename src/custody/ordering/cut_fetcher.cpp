@@ -24,6 +24,23 @@ void CutFetcher::seek_recent_cut(Instant now) {
   for (const MemberId voter : context_.other_voters) outbox_.send(voter, query_);
 }
 
+void CutFetcher::seek_stable_cut(Instant now) {
+  const std::optional<MemberId> peer =
+      now >= stable_at_ ? context_.random_live_peer(random_, now) : std::nullopt;
+  if (peer && downloads_.fetch(kCuts, *peer, kPageBytesMax, now, StableCut::kRequest))
+    stable_at_ = now + context_.periods.exchange() / 2;
+}
+
+// One from before the governors resumed the order may have a higher number, but has an earlier slot.
+bool CutFetcher::is_ahead(const order::Page& page) const {
+  return page.last.number > log_.last() && page.last.slot > log_.last_as_page().last.slot;
+}
+
+void CutFetcher::skip_to(const order::Page& page) {
+  log_.skip_to(page);
+  on_skipped_(page.last);
+}
+
 void CutFetcher::seek_page(const order::Milestone& end, Instant now) {
   gap_end_ = end;
   if (const std::optional<MemberId> peer = context_.random_live_peer(random_, now))
@@ -43,8 +60,7 @@ void CutFetcher::on_reply(MemberId voter, const CutReply& reply, Instant now) {
 void CutFetcher::on_fetched(ByteView document) {
   std::optional<order::Page> page = order::parse_page(context_.network, document);
   if (page && ledger::sha256(document) == vouched_ && page->last.number > log_.last()) {
-    log_.skip_to(*page);
-    on_skipped_(page->last);
+    skip_to(*page);
   } else if (page && page->milestones.back() == gap_end_ &&
              (page->is_full() || (page->milestones.size() > 1 && short_ends_.contains(page->last.number)))) {
     gap_end_.reset();
@@ -53,18 +69,26 @@ void CutFetcher::on_fetched(ByteView document) {
         [this](const absl::Status& filed, Instant) {
           if (filed.ok()) on_filled_();
         });
+  } else if (auto stable = order::parse_stable_page(context_.network, document);
+             stable && is_ahead(stable->page)) {
+    stable_.verify(*std::move(stable), [this](const order::Page& proven) {
+      if (is_ahead(proven)) skip_to(proven);
+    });
   }
 }
 
 void CutFetcher::on_query(MemberId peer, const CutQuery& query) {
   const std::optional<order::Page> page = log_.page_at(query.number);
-  outbox_.send(peer, CutReply{query, log_.last(), page ? ledger::sha256(encode(*page)) : ledger::Digest{}});
+  outbox_.send(peer, CutReply{query, log_.last(), page ? checkpoint_of(*page).page : ledger::Digest{}});
 }
 
 void CutFetcher::on_request(MemberId peer, const FragmentRequest& request) {
   if (!serving_.insert(peer).second) return;
   context_.run(
-      Executor::kReads, [&log = log_, last = request.since] { return log.encoded_page(last); },
+      Executor::kReads,
+      [&log = log_, &stable = stable_, last = request.since] {
+        return last == StableCut::kRequest ? Slice::adopt(stable.encoded()) : log.encoded_page(last);
+      },
       [this, peer, request](const Slice& page, Instant) {
         serving_.erase(peer);
         downloads_.serve(peer, request, request.since, page.view());

@@ -1,10 +1,11 @@
 // Gets from peers the cuts that this node cannot work out, since it lacks their blocks.
 //
-// It goes on from a recent cut, for whose page a weak quorum of the voters gives one digest. Each earlier
-// page is proven by the one after it, so any member may supply that.
+// It goes on from a recent cut, for whose page a weak quorum of the voters gives one digest. If too few have
+// kept one, it takes any member's stable page. Each earlier page is proven by the one after it, so any member
+// may supply that.
 #pragma once
 
-#include "custody/ordering/cut_log.h"
+#include "custody/ordering/stable_cut.h"
 #include "custody/talking/downloads.h"
 
 namespace tallyrun::custody {
@@ -14,16 +15,18 @@ class CutFetcher {
   using OnSkipped = std::function<void(const order::Cut& cut)>;
 
   CutFetcher(const Context& context, Outbox& outbox, Random& random, Downloads& downloads, CutLog& log,
-             OnSkipped on_skipped, std::function<void()> on_filled)
+             StableCut& stable, OnSkipped on_skipped, std::function<void()> on_filled)
       : context_{context},
         outbox_{outbox},
         random_{random},
         downloads_{downloads},
         log_{log},
+        stable_{stable},
         on_skipped_{std::move(on_skipped)},
         on_filled_{std::move(on_filled)} {}
 
   void seek_recent_cut(Instant now);
+  void seek_stable_cut(Instant now);
   void seek_page(const order::Milestone& end, Instant now);
   // The governors have ended a page there, though it was not full.
   void allow_short_page(std::uint64_t last) { short_ends_.insert(last); }
@@ -35,17 +38,20 @@ class CutFetcher {
 
  private:
   std::size_t enough() const;
+  bool is_ahead(const order::Page& page) const;
+  void skip_to(const order::Page& page);
 
   const Context& context_;
   Outbox& outbox_;
   Random& random_;
   Downloads& downloads_;
   CutLog& log_;
+  StableCut& stable_;
   const OnSkipped on_skipped_;
   const std::function<void()> on_filled_;
   std::map<MemberId, CutReply> replies_;
   CutQuery query_;
-  Instant ask_at_ = kLongAgo, choose_at_ = kLongAgo;
+  Instant ask_at_ = kLongAgo, choose_at_ = kLongAgo, stable_at_ = kLongAgo;
   std::optional<ledger::Digest> vouched_;
   std::optional<order::Milestone> gap_end_;
   std::set<std::uint64_t> short_ends_;

@@ -59,7 +59,7 @@ void CutLog::append(const order::Cut& cut) {
 
 void CutLog::skip_to(order::Page page) {
   const std::lock_guard lock{mutex_};
-  if (first_of(page) == first_of(unfiled_.back()) || unfiled_.back().milestones.size() == 1)
+  if (first_of(page) <= first_of(unfiled_.back()) || unfiled_.back().milestones.size() == 1)
     unfiled_.pop_back();
   latest_ = {page.last};
   unfiled_.push_back(std::move(page));
@@ -191,18 +191,24 @@ absl::StatusOr<order::Page> CutLog::read_page(const Span& span) {
   return absl::UnavailableError(path_of(span) + " is damaged");
 }
 
-// It takes the place of a shorter one, which was open when the log skipped.
+// It takes the place of those that begin within it: one that was open when the log skipped, or a resumption
+// that the voters have gone on without.
 absl::Status CutLog::file(const order::Page& page) {
   const Span span{first_of(page), page.last.number};
   TALLYRUN_TRY(files_.make_directory(directory_));
   TALLYRUN_TRY(write_synced(files_, path_of(span), encode(page)));
   TALLYRUN_TRY(files_.sync_directory(directory_));
   std::unique_lock lock{mutex_};
-  const Span replaced{span.first, std::exchange(filed_[span.first], span.second)};
+  const auto begin = filed_.lower_bound(span.first), end = filed_.lower_bound(span.second);
+  const std::map replaced(begin, end);
+  filed_.erase(begin, end);
+  filed_.insert(span);
   lock.unlock();
   oldest_end_.reset();
-  return replaced.second == 0 || replaced == span ? absl::OkStatus()
-                                                  : store::remove_if_there(files_, path_of(replaced));
+  for (const Span& other : replaced) {
+    if (other != span) TALLYRUN_TRY(store::remove_if_there(files_, path_of(other)));
+  }
+  return absl::OkStatus();
 }
 
 // Room for it is set aside while there is some, since nothing is trimmed without it.

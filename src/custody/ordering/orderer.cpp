@@ -42,6 +42,7 @@ void Orderer::follow_roster() {
     begun_in_ = step->version;
     running_.emplace(context_, log_.open(start), [this] { wake(); });
   }
+  stable_.on_roster();
   if (resumed) resume(*std::move(resumed));
   order::Rule& rule = running_->rule;
   while (rule.configurations().size() < generations.size())
@@ -112,10 +113,20 @@ std::vector<MemberId> Orderer::lacked_streams() const {
   return origins;
 }
 
-order::Counts Orderer::committed_batches() const {
+// Where the roster ends one, every node comes to see as much committed.
+std::vector<MemberId> Orderer::unshared_streams() const {
+  std::vector<MemberId> origins = branches_.forked_with_unshared_commits();
+  std::erase_if(origins, [&](MemberId origin) { return context_.end_of(origin) != nullptr; });
+  return origins;
+}
+
+order::Counts Orderer::committed_batches(const std::vector<MemberId>& but_for) const {
   order::Counts batches;
-  for (std::size_t index = context_.id_limit; index-- > 0;)
-    batches.raise(member_at(index), commits_.point(member_at(index)).next_sequence - ledger::kFirstSequence);
+  for (std::size_t index = context_.id_limit; index-- > 0;) {
+    const MemberId origin = member_at(index);
+    if (std::ranges::count(but_for, origin) == 0)
+      batches.raise(origin, commits_.point(origin).next_sequence - ledger::kFirstSequence);
+  }
   return batches;
 }
 
@@ -133,6 +144,9 @@ std::string Orderer::explain_wait(Instant now) const {
   }
   const order::Rule& rule = running_->rule;
   const order::Generation generation = static_cast<order::Generation>(rule.configurations().size() - 1);
+  const auto accepted = [&](MemberId voter) { return rule.stance_of(voter).accepted; };
+  if (rule.reached_by(rule.blocking_in(generation), generation, accepted) > rule.last_valid())
+    return "the voters have agreed on later cuts, and this node has yet to catch up with the streams";
   const auto entered = [&](MemberId voter) { return rule.stance_of(voter).entered; };
   const order::Term term = rule.reached_by(rule.blocking_in(generation), generation, entered);
   std::vector<MemberId> silent = rule.configurations().back().voters;
@@ -144,6 +158,19 @@ std::string Orderer::explain_wait(Instant now) const {
                               context_.names_of(silent);
 }
 
+std::string Orderer::explain_forks() const {
+  std::vector<MemberId> forked = unshared_streams();
+  std::erase_if(forked, [&](MemberId it) { return log_.batches().of(it) >= committed_batches().of(it); });
+  if (!forked.empty()) {
+    return fmt::format(
+        "the stream of {} has forked, and too few voters have seen its last batches committed; the other "
+        "streams "
+        "are ordered, and those batches once the governors have closed it after them",
+        context_.names_of(forked));
+  }
+  return "";
+}
+
 std::optional<OrderStatus> Orderer::status(Instant now) const {
   if (!running_) return std::nullopt;
   OrderStatus status{.cut = log_.last(), .waiting = log_.why_it_waits()};
@@ -152,7 +179,7 @@ std::optional<OrderStatus> Orderer::status(Instant now) const {
     const std::uint64_t count = committed.of(member_at(index));
     status.unordered_batches += count - std::min(count, ordered.of(member_at(index)));
   }
-  if (!status.waiting.empty()) status.resumption = resumption();
+  if (!status.waiting.empty() && status.waiting != explain_forks()) status.resumption = resumption();
   if (!ordered.covers(awaited_)) status.behind = now - awaited_since_;
   return status;
 }
@@ -165,9 +192,9 @@ void Orderer::on_growth(MemberId origin, const ledger::Tip& end) {
   if (running_) running_->transcript.on_growth(origin, end);
 }
 
-void Orderer::on_echo(MemberId voter, const Echo& echo) {
+void Orderer::on_echo(MemberId voter, const Echo& echo, Instant now) {
   if (!running_) return;
-  running_->voter->on_echo(voter, echo.slot);
+  running_->voter->on_echo(voter, echo.slot, now);
   wake();
 }
 
@@ -204,13 +231,17 @@ void Orderer::decide() {
 }
 
 void Orderer::vote(Instant now) {
-  order::Voter::Sight sight{.round_trip_max = context_.periods.round_trip};
+  order::Voter::Sight sight{.round_trip_max = context_.periods.round_trip,
+                            .heartbeat = context_.periods.heartbeat,
+                            .unshared = unshared_streams()};
   for (const MemberId voter : commits_.configuration().voters) {
     if (voter == context_.self || context_.carrier.is_live(voter, now)) sight.heard.push_back(voter);
   }
   order::Voter::Ready ready = running_->voter->poll(sight, now);
   if (ready.echo) send_echo();
+  ready.entry.checkpoint = stable_.poll(now);
   if (ready.entry == order::Entry{}) return;
+  if (ready.entry.checkpoint) unsaved_.checkpoint = ready.entry.checkpoint;
   if (ready.entry.word) unsaved_.word = ready.entry.word;
   if (ready.entry.proposal) unsaved_.proposal = std::move(ready.entry.proposal);
   unsaved_.asks_for_cut |= ready.entry.asks_for_cut;
@@ -224,12 +255,13 @@ void Orderer::send_echo() {
 
 void Orderer::tick(Instant now) {
   if (!is_on()) return;
-  if (log_.batches().covers(awaited_) || !committed_batches().covers(awaited_)) {
-    awaited_ = committed_batches();
+  if (const order::Counts due = committed_batches(unshared_streams());
+      log_.batches().covers(awaited_) || !due.covers(awaited_)) {
+    awaited_ = due;
     awaited_since_ = now;
   }
   const bool is_overdue = now - awaited_since_ > context_.periods.lease() || !lacked_streams().empty();
-  log_.say_why_it_waits(is_overdue ? explain_wait(now) : "");
+  log_.say_why_it_waits(is_overdue ? explain_wait(now) : explain_forks());
   if (now - awaited_since_ > context_.periods.lease() &&
       std::exchange(warned_of_, awaited_since_) != awaited_since_)
     outbox_.warn("order", "the order waits: " + log_.why_it_waits());
@@ -245,6 +277,9 @@ void Orderer::tick(Instant now) {
     save_at_ = std::min(save_at_, now);
   }
   if (is_overdue) fetcher_.seek_recent_cut(now);
+  if (lacked_streams().empty() || had_blocks_at_ == kNever) had_blocks_at_ = now;
+  if (now - had_blocks_at_ > context_.periods.lease()) fetcher_.seek_stable_cut(now);
+  stable_.keep(running_->transcript.checkpoints());
   store_cuts(now);
 }
 

@@ -2,6 +2,7 @@
 // say. It does nothing until a roster turns the order on, and says nothing until that is stored.
 #pragma once
 
+#include "custody/checking/branches.h"
 #include "custody/committing/commits.h"
 #include "custody/ordering/cut_fetcher.h"
 #include "custody/ordering/transcript.h"
@@ -17,24 +18,30 @@ order::Height start_in(const ledger::Roster& roster, MemberId origin);
 class Orderer {
  public:
   Orderer(const Context& context, Outbox& outbox, Random& random, Downloads& downloads, Saver& saver,
-          const Commits& commits, const Rosters& rosters, CutLog& log)
+          const Commits& commits, const Branches& branches, const Rosters& rosters, CutLog& log)
       : context_{context},
         outbox_{outbox},
         saver_{saver},
         commits_{commits},
+        branches_{branches},
         rosters_{rosters},
         log_{log},
-        fetcher_{
-            context, outbox, random, downloads, log, std::bind_front(&Orderer::on_skipped, this), [this] {
-              is_store_due_ = true;
-            }} {}
+        stable_{context, commits, log},
+        fetcher_{context,
+                 outbox,
+                 random,
+                 downloads,
+                 log,
+                 stable_,
+                 std::bind_front(&Orderer::on_skipped, this),
+                 [this] { is_store_due_ = true; }} {}
 
   CutFetcher& fetcher() { return fetcher_; }
 
   void follow_roster();
   void on_stored(const Stored& stored);
   void on_growth(MemberId origin, const ledger::Tip& end);
-  void on_echo(MemberId voter, const Echo& echo);
+  void on_echo(MemberId voter, const Echo& echo, Instant now);
   // A commit point has moved.
   void wake() { has_news_ = true; }
   // For the block that is being closed.
@@ -65,8 +72,10 @@ class Orderer {
   void on_skipped(const order::Cut& cut);
   bool is_on() const { return running_ && !is_astray_ && rosters_.stored_position().version >= begun_in_; }
   std::vector<MemberId> lacked_streams() const;
-  order::Counts committed_batches() const;
+  std::vector<MemberId> unshared_streams() const;
+  order::Counts committed_batches(const std::vector<MemberId>& but_for = {}) const;
   std::string explain_wait(Instant now) const;
+  std::string explain_forks() const;
   void decide();
   void vote(Instant now);
   void send_echo();
@@ -76,13 +85,16 @@ class Orderer {
   Outbox& outbox_;
   Saver& saver_;
   const Commits& commits_;
+  const Branches& branches_;
   const Rosters& rosters_;
   CutLog& log_;
+  StableCut stable_;
   CutFetcher fetcher_;
   std::optional<Running> running_;
   std::uint64_t begun_in_ = 0;  // the roster's version
   order::Counts awaited_;       // they were committed at that time, and no cut has them all
   Instant awaited_since_ = kNever, warned_of_ = kNever;
+  Instant had_blocks_at_ = kNever;
   bool is_astray_ = false;  // it has a cut that the governors have gone on without
   bool has_news_ = false;
   Instant polled_at_ = kLongAgo;

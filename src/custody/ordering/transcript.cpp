@@ -10,6 +10,10 @@ constexpr std::size_t kEntryBytesMax = 48 << 10;
 
 }  // namespace
 
+order::Entry Transcript::parse(ByteView entry) {
+  return entry.size() <= kEntryBytesMax ? order::parse_entry(entry).value_or(order::Entry{}) : order::Entry{};
+}
+
 void Transcript::on_stored(const Stored& stored) {
   const MemberId origin = stored.blocks.front().seal.origin;
   std::deque<Note>& notes = notes_[origin];
@@ -22,8 +26,11 @@ void Transcript::on_stored(const Stored& stored) {
   while (notes.size() > std::max(kNotesOfEachMin, kNotesMax / context_.id_limit)) notes.pop_front();
 }
 
+// No hash leads from a floor to the blocks that the copy had before it jumped there. They may be orphans.
 void Transcript::on_growth(MemberId origin, const ledger::Tip& end) {
-  std::erase_if(notes_[origin], [&](const Note& note) { return note.height > end.height; });
+  const order::Height begin = context_.archive.extent(origin).whole_from().height;
+  std::erase_if(notes_[origin],
+                [&](const Note& note) { return note.height <= begin || note.height > end.height; });
 }
 
 void Transcript::follow(MemberId origin, const ledger::Tip& committed) {
@@ -38,9 +45,9 @@ void Transcript::follow(MemberId origin, const ledger::Tip& committed) {
 
 void Transcript::give(MemberId origin, const Note& note) {
   if (note.height != rule_.committed().of(origin) + 1) return;
-  const std::optional<order::Entry> entry =
-      note.entry.size() <= kEntryBytesMax ? order::parse_entry(note.entry) : std::nullopt;
-  rule_.on_block(origin, note.batches, entry.value_or(order::Entry{}));
+  const order::Entry entry = parse(note.entry);
+  rule_.on_block(origin, note.batches, entry);
+  if (entry.checkpoint) checkpoints_[origin] = {note.height, *entry.checkpoint};
 }
 
 void Transcript::read(MemberId origin, order::Height through) {

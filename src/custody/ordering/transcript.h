@@ -10,6 +10,15 @@ namespace tallyrun::custody {
 
 class Transcript {
  public:
+  struct Made {
+    order::Height height = 0;
+    order::Checkpoint checkpoint;
+  };
+  using Checkpoints = std::map<MemberId, Made>;
+
+  // One that is malformed, or too large, says nothing.
+  static order::Entry parse(ByteView entry);
+
   Transcript(const Context& context, order::Rule& rule, std::function<void()> on_read)
       : context_{context}, rule_{rule}, on_read_{std::move(on_read)} {}
 
@@ -19,6 +28,8 @@ class Transcript {
   void tick() { unreadable_.clear(); }
   // Whose next committed block could not be read since the last tick.
   const std::set<MemberId>& unreadable() const { return unreadable_; }
+  // The last of each stream.
+  const Checkpoints& checkpoints() const { return checkpoints_; }
 
  private:
   struct Note {
@@ -35,6 +46,7 @@ class Transcript {
   const std::function<void()> on_read_;
   MemberMap<std::deque<Note>> notes_;  // of blocks in a row, up to the copy's end
   std::set<MemberId> reading_, unreadable_;
+  Checkpoints checkpoints_;
 };
 
 }  // namespace tallyrun::custody

@@ -72,6 +72,15 @@ quorum::CatchUp::Host Standings::host() const {
 void Standings::follow_roster() {
   catch_up_.follow(*context_.roster);
   is_alone_and_unproven_ &= context_.other_voters.empty();
+  if (context_.roster->find(context_.self) == nullptr && std::exchange(has_lost_only_replicas_, false))
+    spare_log();
+}
+
+// As `begin` would have, had it known of the removal.
+void Standings::spare_log() {
+  if (was_recovering_ || is_disk_old() || catch_up_.standing(context_.self) != Standing::kBehind) return;
+  catch_up_.declare_intact();
+  for (const MemberId origin : context_.origins) catch_up_.forget_votes(origin);
 }
 
 // The replicas may have gone back by themselves, so they must hold what the mark says, or else the memory.
@@ -104,6 +113,7 @@ void Standings::begin(Instant now) {
   const Standing proven = mark ? std::min(mark->most, Standing::kIntact) : Standing::kUnproven;
   // A removed member never catches up, so its own stream and its consumers must not fall with its replicas.
   const bool spares_log = is_old && !was_recovering_ && context_.roster->find(context_.self) == nullptr;
+  has_lost_only_replicas_ = is_old && !was_recovering_ && proven == Standing::kIntact && is_intact(state);
   catch_up_.start(state, is_old && !spares_log ? Standing::kBehind : proven, disk.own.epoch);
   if (resumes_recovery) catch_up_.resume_recovery();
   for (const MemberId origin : context_.origins) {

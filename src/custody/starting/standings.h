@@ -71,6 +71,7 @@ class Standings {
   bool is_any_stream(const std::function<bool(MemberId)>& is_so) const;
   quorum::Height replicated_in_all() const;
   absl::Status declare_intact();
+  void spare_log();
   void note_catching_up();
   void follow_cuts();
   void store(Instant now);
@@ -94,6 +95,7 @@ class Standings {
   std::uint64_t hurried_ = 0;  // the last version of the hard state that anybody has waited for
   bool was_recovering_ = false, is_behind_mark_ = false, has_gone_back_ = false, was_handing_over_ = false;
   bool is_alone_and_unproven_ = false;
+  bool has_lost_only_replicas_ = false;  // by the mark, at this start
 };
 
 }  // namespace tallyrun::custody

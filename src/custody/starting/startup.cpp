@@ -99,6 +99,7 @@ void Startup::catch_up(Instant now) {
     replicator_.set_open(context_.self, true, now);
   }
   if (!replicator_.idle(context_.self)) return;
+  if (!is_halted && ends_in_lost_entries()) give_up_damaged_end();
   if (!stands_on_floor()) {
     // After a fork it may never, and a log that is whole can answer retries without one.
     if (is_halted && context_.archive.extent(context_.self).begin.offset == 0)
@@ -116,6 +117,31 @@ void Startup::catch_up(Instant now) {
   if (!sweeper_.is_swept(context_.self)) return;
   if (const std::optional<quorum::EpochProof> proof = standings_.catch_up().prove_epoch(last))
     settle(*proof, now);
+}
+
+// Mending begins at the end. With the order, that is mostly a block without batches, and perhaps no voter has
+// it. If one of them that is honest has all the batches, nothing is left for an operator to save.
+bool Startup::ends_in_lost_entries() const {
+  const quorum::CatchUp& catch_up = standings_.catch_up();
+  if (!catch_up.has_heard_enough_with({}) || catch_up.end_named() >= end().offset || !is_log_damaged())
+    return false;
+  const auto has_all = [&](MemberId voter) { return notes_.of(voter).held == ledger::Reach::at(end()); };
+  return std::cmp_greater_equal(std::ranges::count_if(context_.other_voters, has_all),
+                                context_.roster->weak_quorum());
+}
+
+// It goes on as from a backup, and gives up no intact byte.
+void Startup::give_up_damaged_end() {
+  if (std::exchange(is_giving_up_, true)) return;
+  context_.run(
+      Executor::kOriginLog,
+      [&context = context_] { return before_damaged_end(context.archive, context.self); },
+      [this](const std::optional<ledger::Tip>& intact, Instant now) {
+        is_giving_up_ = false;
+        if (!intact || is_settled_ || !ends_in_lost_entries() || !replicator_.idle(context_.self)) return;
+        doubt("the damaged end of its log has no batch that its peers lack: fetching theirs instead", now);
+        if (yields(/*is_disk_old=*/true, now)) commits_.give_up_damage(context_.self, *intact, now);
+      });
 }
 
 bool Startup::does_anybody_hold_more() const {

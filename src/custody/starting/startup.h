@@ -30,9 +30,9 @@ class Startup {
   using OnSettled = std::function<void(Disk disk, Instant now)>;
 
   Startup(const Context& context, Outbox& outbox, Kept<&Memory::own> memory, const LastNotes& notes,
-          Standings& standings, const Commits& commits, Saver& saver, Replicator& replicator,
-          const Floors& floors, ForkDetector& fork_detector, const Sweeper& sweeper, RetryState& retries,
-          Shortcut& shortcut, OnSettled on_settled)
+          Standings& standings, Commits& commits, Saver& saver, Replicator& replicator, const Floors& floors,
+          ForkDetector& fork_detector, const Sweeper& sweeper, RetryState& retries, Shortcut& shortcut,
+          OnSettled on_settled)
       : context_{context},
         outbox_{outbox},
         memory_{memory},
@@ -78,6 +78,8 @@ class Startup {
   void unsettle(Instant now);
   void look_for_doubt(Instant now);
   void catch_up(Instant now);
+  bool ends_in_lost_entries() const;
+  void give_up_damaged_end();
   bool does_anybody_hold_more() const;
   std::size_t count_heard(std::span<const MemberId> peers) const;
   bool awaits_tails(Instant now);
@@ -96,7 +98,7 @@ class Startup {
   Kept<&Memory::own> memory_;
   const LastNotes& notes_;
   Standings& standings_;
-  const Commits& commits_;
+  Commits& commits_;
   Saver& saver_;
   Replicator& replicator_;
   const Floors& floors_;
@@ -114,7 +116,7 @@ class Startup {
   Instant alone_from_ = kLongAgo;
   std::optional<Landmark> confirmed_floor_;
   std::uint64_t floor_seen_ = 0;
-  bool is_settled_ = false, is_stopped_ = false, is_confirming_ = false;
+  bool is_settled_ = false, is_stopped_ = false, is_confirming_ = false, is_giving_up_ = false;
   bool was_disk_old_ = false, is_only_cut_ = false, begins_anew_ = false, began_alone_ = false;
 };
 

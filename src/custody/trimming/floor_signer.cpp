@@ -1,6 +1,13 @@
 #include "custody/trimming/floor_signer.h"
 
 namespace tallyrun::custody {
+namespace {
+
+ledger::VoterFloor floor_at(const ledger::Checkpoint& checkpoint) {
+  return {.tip = checkpoint.tip, .epoch = checkpoint.seal.incarnation};
+}
+
+}  // namespace
 
 std::vector<FloorSigner::Awaited> FloorSigner::awaited() const {
   static const ledger::Watermarks kNone;
@@ -25,13 +32,52 @@ std::optional<std::uint64_t> FloorSigner::count(MemberId origin, const ledger::W
   return place == Checkpoints::Place::kOnCopy ? watermark.height : 0;
 }
 
-// It reads nothing while somebody is known to hold the floor where it is.
-std::uint64_t FloorSigner::unneeded(MemberId origin, std::span<const Awaited> members, std::uint64_t floor) {
-  const auto holds_floor = [&](const Awaited& it) { return it.list->of(origin).height <= floor; };
-  if (context_.end_of(origin) == nullptr && std::ranges::any_of(members, holds_floor)) return 0;
+std::optional<std::uint64_t> FloorSigner::count(MemberId origin, const Sample& sample) {
   std::uint64_t least = UINT64_MAX;
-  for (const Awaited& it : members) least = std::min(least, count(origin, it.list->of(origin)).value_or(0));
-  return least;
+  bool is_whole = true;
+  for (const ledger::Watermark& watermark : sample) {
+    const std::optional<std::uint64_t> height = count(origin, watermark);
+    is_whole &= height.has_value();
+    least = std::min(least, height.value_or(0));
+  }
+  return is_whole ? std::optional{least} : std::nullopt;
+}
+
+// It reads nothing while somebody is known to hold the floor where it is.
+void FloorSigner::take_samples(std::span<const Awaited> members, Instant now) {
+  sampled_at_ = now;
+  for (const ledger::Member* member : context_.roster->everybody()) {
+    const MemberId origin = member->id;
+    const std::uint64_t floor = last_floor(origin).tip.height;
+    const auto holds_floor = [&](const Awaited& it) { return it.list->of(origin).height <= floor; };
+    if (samples_.contains(origin) ||
+        (context_.end_of(origin) == nullptr && std::ranges::any_of(members, holds_floor)))
+      continue;
+    Sample& sample = samples_[origin];
+    for (const Awaited& it : members) {
+      const ledger::Watermark block{it.list->of(origin).height, it.list->of(origin).mark};
+      if (std::ranges::find(sample, block) == sample.end()) sample.push_back(block);
+    }
+  }
+}
+
+// A stream that misses a list waits a whole round for the next. But no slow disk may hold up all the others.
+bool FloorSigner::awaits_reads(Instant now) {
+  const auto is_being_read = [&](const auto& it) { return !count(it.first, it.second); };
+  return std::ranges::count_if(samples_, is_being_read) > 0 &&
+         now - *sampled_at_ < context_.periods.lease() / 2;
+}
+
+void FloorSigner::drop_samples() {
+  sampled_at_.reset();
+  std::erase_if(samples_, [&](const auto& it) { return count(it.first, it.second).has_value(); });
+}
+
+ledger::VoterFloor FloorSigner::last_floor(MemberId origin) const {
+  const ledger::VoterFloor& before = lists_.last_floors_of(context_.self).of(origin);
+  const ledger::Checkpoint& taken = floors_.voted(origin);
+  return before.tip.height > taken.tip.height ? ledger::VoterFloor{.tip = before.tip, .epoch = before.epoch}
+                                              : floor_at(taken);
 }
 
 std::uint64_t FloorSigner::ripe(MemberId origin) {
@@ -61,14 +107,10 @@ std::uint64_t FloorSigner::overdue(MemberId origin, double share_of_backlog) {
 
 ledger::VoterFloor FloorSigner::floor_of(MemberId origin, std::span<const Awaited> members,
                                          double share_of_backlog, Instant now) {
-  const auto at = [](const ledger::Checkpoint& it) {
-    return ledger::VoterFloor{.tip = it.tip, .epoch = it.seal.incarnation};
-  };
-  const ledger::VoterFloor &before = lists_.last_floors_of(context_.self).of(origin),
-                           taken = at(floors_.voted(origin));
-  const ledger::VoterFloor& floor = before.tip.height > taken.tip.height ? before : taken;
+  const ledger::VoterFloor floor = last_floor(origin);
   if (!agreement_.is_current(now) && !context_.peers.empty()) return floor;
-  const std::uint64_t by_members = unneeded(origin, members, floor.tip.height);
+  const auto sample = samples_.find(origin);
+  const std::uint64_t by_members = sample != samples_.end() ? count(origin, sample->second).value_or(0) : 0;
   const FloorTally::Reached& reached = tally_.reached(origin);
   // Voters that have halted a stream, or have erased it, must still help the others to its end.
   if (const ledger::Tip end = context_.last_tip_of(origin);
@@ -89,7 +131,7 @@ ledger::VoterFloor FloorSigner::floor_of(MemberId origin, std::span<const Awaite
   const ledger::Checkpoint* next = may_pass_somebody
                                        ? checkpoints_.reach_round(origin, kUse, floor.tip.height, goal, now)
                                        : checkpoints_.reach(origin, kUse, goal, now);
-  return next != nullptr && next->tip.height > floor.tip.height ? at(*next) : floor;
+  return next != nullptr && next->tip.height > floor.tip.height ? floor_at(*next) : floor;
 }
 
 // Of the members whose watermarks are behind the retention: those who are away, and those who are last. If
@@ -127,6 +169,11 @@ void FloorSigner::tick(ledger::Incarnation epoch, bool knows_consumers, Instant 
   const bool is_outdated = last.roster_version != context_.roster->version || last.version.epoch != epoch ||
                            vouches != (last.of(context_.self).announced > 0);
   if (!is_outdated && now - signed_at_ < checkpoints_.round()) return;
+  const std::vector<Awaited> members = awaited();
+  // Another roster may await other members.
+  if (is_outdated) samples_.clear();
+  if (is_outdated || !sampled_at_) take_samples(members, now);
+  if (!is_outdated && awaits_reads(now)) return;
 
   // Over the longest lag in bytes, every stream gives up the same share, and so about the oldest blocks.
   double share_of_backlog = 0;
@@ -135,7 +182,6 @@ void FloorSigner::tick(ledger::Incarnation epoch, bool knows_consumers, Instant 
     for (const ledger::Member* member : context_.roster->everybody()) total += backlog(member->id);
     if (total > allowed) share_of_backlog = static_cast<double>(total - allowed) / static_cast<double>(total);
   }
-  const std::vector<Awaited> members = awaited();
   std::vector<ledger::VoterFloor> streams(context_.id_limit);
   // That takes a look at every watermark of every stream.
   const bool names_anew = is_outdated || now - named_at_ >= checkpoints_.round();
@@ -148,10 +194,11 @@ void FloorSigner::tick(ledger::Incarnation epoch, bool knows_consumers, Instant 
     floor.ripe = ages_.height_ripe(origin);
     floor.announced = vouches ? announcements_.announced_at_admission(origin) : 0;
     floor.held_by = names_anew ? holders(origin, members, now) : before.held_by;
-    floor.taken = floors_.voted(origin).tip;
+    floor.taken = tally_.second_naming(origin);
     has_risen |= floor.tip != before.tip;
     has_news |= floor.ripe != before.ripe || floor.held_by != before.held_by || floor.taken != before.taken;
   }
+  drop_samples();
   // What is less than a floor must not make one wait for a whole round.
   if (!has_risen && !(has_news && names_anew)) return;
   if (has_risen) signed_at_ = now, ++outbox_.counters.checkpoints_signed;

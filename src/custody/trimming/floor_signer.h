@@ -37,10 +37,20 @@ class FloorSigner {
     const ledger::Watermarks* list = nullptr;  // blank unless it counts
   };
 
+  // The different watermarks of one stream, as they were at one instant. To place them on the copy may take
+  // reads, and meanwhile newer ones come. So it keeps to these, which stay true.
+  using Sample = std::vector<ledger::Watermark>;
+
   std::vector<Awaited> awaited() const;
   // The height that a member's watermark counts for. Nothing while its block is being read.
   std::optional<std::uint64_t> count(MemberId origin, const ledger::Watermark& watermark);
-  std::uint64_t unneeded(MemberId origin, std::span<const Awaited> members, std::uint64_t floor);
+  // The least of a sample. Nothing while any of its blocks is being read.
+  std::optional<std::uint64_t> count(MemberId origin, const Sample& sample);
+  void take_samples(std::span<const Awaited> members, Instant now);
+  bool awaits_reads(Instant now);
+  // It keeps those that are still being read, for the next list.
+  void drop_samples();
+  ledger::VoterFloor last_floor(MemberId origin) const;
   std::uint64_t ripe(MemberId origin);
   Offset backlog(MemberId origin);
   std::uint64_t overdue(MemberId origin, double share_of_backlog);
@@ -59,6 +69,8 @@ class FloorSigner {
   const Consumers& consumers_;
   Checkpoints& checkpoints_;
   Lists& lists_;
+  std::map<MemberId, Sample> samples_;                  // by origin
+  std::optional<Instant> sampled_at_;                   // for the list that is due
   Instant signed_at_ = kLongAgo, named_at_ = kLongAgo;  // a higher floor; those who hold it back
 };
 

@@ -1,5 +1,7 @@
 #include "custody/trimming/floor_taker.h"
 
+#include "quorum/counting.h"
+
 namespace tallyrun::custody {
 
 void FloorTaker::tick(Instant now) {
@@ -89,11 +91,14 @@ void FloorTaker::seek_anothers(MemberId origin, Instant now) {
                      tip.height);
 }
 
-// A voter may believe what it has signed itself, on whichever disk.
+// A voter may believe what it has signed itself, on whichever disk. Of three voters none may lie, and the
+// last disk may be the only one to name a tip on its copy.
 bool FloorTaker::is_proven(MemberId origin, const ledger::Tip& tip, std::span<const MemberId> voters,
                            Instant now) const {
+  const bool is_believed = std::ranges::count(voters, context_.self) > 0 ||
+                           quorum::hostile_max(context_.roster->voters().size()) == 0;
   return voters.size() >= context_.roster->weak_quorum() ||
-         (std::ranges::count(voters, context_.self) > 0 && tip.height <= tally_.reached(origin).height) ||
+         (is_believed && tip.height <= tally_.reached(origin).height) ||
          is_vouched_by_elders(origin, tip, voters, now);
 }
 

@@ -23,9 +23,12 @@ void FloorTally::tick(Instant now) {
   weak_quorum_ = context_.roster->weak_quorum();
   const std::vector<const ledger::FloorList*> lists = lists_.floors();
   const std::vector<store::Damage> damage = context_.archive.proven_damage();
-  for (const ledger::Member* member : context_.roster->everybody())
+  for (const ledger::Member* member : context_.roster->everybody()) {
+    const std::uint64_t before = reached(member->id).height;
     count(member->id, without_lost_history(member->id, lists),
           std::ranges::count(damage, member->id, &store::Damage::origin) > 0);
+    agree(member->id, reached(member->id).height != before, now);
+  }
   const auto is_heard = [&](MemberId voter) { return lists_.last_floors_of(voter).version.counter > 0; };
   has_counted_ |=
       std::cmp_greater_equal(std::ranges::count_if(context_.other_voters, is_heard), context_.quorum_peers);
@@ -100,6 +103,26 @@ void FloorTally::count(MemberId origin, std::span<const ledger::FloorList* const
       if (named.size() > kNamingsMax) named.pop_front();
     }
   }
+}
+
+// The checkpoint may take a walk, so it waits until the floors have missed a round.
+void FloorTally::agree(MemberId origin, bool has_risen, Instant now) {
+  Stream& stream = streams_[origin];
+  const std::uint64_t height = stream.reached.height;
+  if (has_risen) stream.risen_at = now;
+  stream.agreed = {};
+  if (stream.reached.provable >= height || height > stream.sound || height <= floors_.height(origin) ||
+      height >= lists_.last_floors_of(context_.self).of(origin).tip.height ||
+      now - stream.risen_at < 2 * checkpoints_.round())
+    return;
+  const ledger::Checkpoint* there =
+      checkpoints_.reach(origin, Checkpoints::Use::kAsked, {.height = height}, now);
+  if (there != nullptr && there->tip.height == height) stream.agreed = there->tip;
+}
+
+const ledger::Tip& FloorTally::second_naming(MemberId origin) const {
+  const ledger::Tip &agreed = streams_.of(origin).agreed, &taken = floors_.voted(origin).tip;
+  return agreed.height > taken.height ? agreed : taken;
 }
 
 bool FloorTally::is_foreign(MemberId origin, const ledger::Tip& tip) const {

@@ -39,6 +39,9 @@ class FloorTally {
   bool is_foreign(MemberId origin, const ledger::Tip& tip) const;
   // The voters that have lately named each such tip. A weak quorum's word proves all of it.
   std::vector<std::pair<ledger::Tip, std::vector<MemberId>>> namings(MemberId origin) const;
+  // What this voter names besides its own floor. That is where its copy is to begin, unless it is one of a
+  // few whose floors stand still at different tips. All that are ahead then name the lowest, which proves it.
+  const ledger::Tip& second_naming(MemberId origin) const;
   // Of a quorum, in this run.
   bool has_counted() const { return has_counted_; }
 
@@ -47,12 +50,15 @@ class FloorTally {
     Reached reached;
     std::uint64_t sound = 0;  // the height up to which the node can make its own checkpoints
     ledger::Tip foreign;
+    ledger::Tip agreed;  // at `reached.height`, if this voter must name that
+    Instant risen_at;
     std::map<MemberId, std::deque<ledger::Tip>> named;  // by voter; only while there is a foreign one
   };
 
   std::vector<const ledger::FloorList*> without_lost_history(MemberId origin,
                                                              std::vector<const ledger::FloorList*> lists);
   void count(MemberId origin, std::span<const ledger::FloorList* const> lists, bool is_damaged);
+  void agree(MemberId origin, bool has_risen, Instant now);
 
   const Context& context_;
   const RosterAgreement& agreement_;

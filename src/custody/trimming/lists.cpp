@@ -34,10 +34,8 @@ void Lists::recall(std::size_t shelf, store::Store store) {
     if (auto list = ledger::parse_list<ledger::Watermarks>(bytes)) watermarks_[list->signer] = *list;
   }
   for (const Bytes& bytes : record.floors) {
-    const auto list = ledger::parse_list<ledger::FloorList>(bytes);
-    if (!list) continue;
-    SharedFloors& highest = floors_[list->signer].highest;
-    if (!highest || is_nowhere_lower(*list, *highest)) highest = std::make_shared<ledger::FloorList>(*list);
+    if (const auto list = ledger::parse_list<ledger::FloorList>(bytes))
+      floors_[list->signer].keep(std::make_shared<ledger::FloorList>(*list));
   }
 }
 
@@ -57,7 +55,7 @@ void Lists::follow_roster() {
     if (!stands(list)) list = {};
   }
   for (auto& [voter, floors] : floors_) {
-    for (SharedFloors* list : {&floors.last, &floors.highest}) {
+    for (SharedFloors* list : {&floors.last, &floors.highest, &floors.rival}) {
       if (*list && !((*list)->counts(roster) && stands(**list))) list->reset();
     }
   }
@@ -110,8 +108,9 @@ void Lists::on_request(MemberId peer, const FragmentRequest& request) {
   const MemberId signer = request.subject.origin;
   if (request.subject.kind == Kind::kWatermarks) return serve(watermarks_of(signer));
   if (signer == context_.self) return serve(*own_floors_);
-  const SharedFloors& highest = floors_.of(signer).highest;
-  highest ? serve(*highest) : serve(ledger::FloorList{});
+  const Floors& held = floors_.of(signer);
+  const SharedFloors& list = serves_rivals_ && held.rival ? held.rival : held.highest;
+  list ? serve(*list) : serve(ledger::FloorList{});
 }
 
 template <typename List>
@@ -143,14 +142,26 @@ void Lists::take(ledger::Watermarks list) {
   watermarks_[list.signer] = std::move(list);
 }
 
+bool Lists::Floors::keep(const SharedFloors& list) {
+  const auto outdoes = [&](const SharedFloors& it) { return !it || is_nowhere_lower(*list, *it); };
+  const auto is_outdone_by = [&](const SharedFloors& it) { return it && is_nowhere_lower(*it, *list); };
+  const bool has_risen = !is_outdone_by(highest) && !is_outdone_by(rival);
+  if (outdoes(highest)) {
+    highest = list;
+    if (outdoes(rival)) rival.reset();
+  } else if (outdoes(rival) && !is_outdone_by(highest)) {
+    rival = list;
+  } else {
+    return false;
+  }
+  return has_risen;
+}
+
 void Lists::take(const SharedFloors& list) {
   Floors& held = floors_[list->signer];
   held.last = list;
-  if (held.highest && !is_nowhere_lower(*list, *held.highest)) return;
-  if (!held.highest || !is_nowhere_lower(*held.highest, *list)) {
-    for (const store::Store store : kStores) note_change(index_of(list->signer) / kShelfMembers, store);
-  }
-  held.highest = list;
+  if (!held.keep(list)) return;
+  for (const store::Store store : kStores) note_change(index_of(list->signer) / kShelfMembers, store);
 }
 
 template <typename Entry>
@@ -188,12 +199,18 @@ std::vector<const ledger::FloorList*> Lists::floors() const {
   for (const auto& [voter, floors] : floors_) {
     if (!context_.is_voter(voter)) continue;
     if (floors.last) lists.push_back(floors.last.get());
-    if (floors.highest && floors.highest != floors.last) lists.push_back(floors.highest.get());
+    for (const SharedFloors* kept : {&floors.highest, &floors.rival}) {
+      if (*kept && *kept != floors.last) lists.push_back(kept->get());
+    }
   }
   return lists;
 }
 
 void Lists::tick(Instant now) {
+  if (now >= turn_at_) {
+    turn_at_ = now + context_.periods.lease();
+    serves_rivals_ = !serves_rivals_;
+  }
   if (now >= gossip_at_ && context_.is_voter(context_.self)) {
     gossip_at_ = now + context_.periods.lease() / 2;
     for (const MemberId peer : context_.peers) {
@@ -225,8 +242,10 @@ void Lists::write(std::size_t shelf, store::Store store) {
     const ledger::Watermarks& watermarks = watermarks_of(member_at(index));
     if (watermarks.version.counter > 0 && store == store::Store::kReplicas)
       record.watermarks.push_back(encode(watermarks));
-    if (const SharedFloors& list = floors_.of(member_at(index)).highest)
-      record.floors.push_back(encode(*list));
+    const Floors& floors = floors_.of(member_at(index));
+    for (const SharedFloors& list : {floors.highest, floors.rival}) {
+      if (list) record.floors.push_back(encode(*list));
+    }
   }
   context_.run(
       upkeep_of(store),

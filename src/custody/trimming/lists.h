@@ -49,6 +49,12 @@ class Lists {
   using SharedFloors = std::shared_ptr<const ledger::FloorList>;
   struct Floors {
     SharedFloors last, highest;
+    // After a start, a voter may rise in one stream before it is back in another. A trim may rest on that
+    // list.
+    SharedFloors rival;
+
+    // True if what is to be stored has risen.
+    bool keep(const SharedFloors& list);
   };
   struct Shelves {
     std::map<std::size_t, Serial> unstored;  // each with its first change that was not written
@@ -85,7 +91,8 @@ class Lists {
   std::shared_ptr<const ledger::Roster> checked_under_;
   std::map<store::Store, Shelves> shelves_;
   Serial last_change_ = 0;
-  Instant store_at_ = kLongAgo, gossip_at_ = kLongAgo;
+  Instant store_at_ = kLongAgo, gossip_at_ = kLongAgo, turn_at_ = kLongAgo;
+  bool serves_rivals_ = false;  // in turn with the highest
 };
 
 }  // namespace tallyrun::custody

@@ -44,9 +44,12 @@ void Trimmer::tick(Instant now) {
     trim_past_omission(origin, now);
     const ledger::Checkpoint& floor = floors_.stored(origin);
     const store::Extent extent = context_.archive.extent(origin);
-    const bool is_kept =
-        (memory_.keeper().has_forked(origin) || feed_.stream(origin).halted) && !is_closed_at(floor);
     const bool is_empty = extent.begin == extent.end;
+    // An empty copy is no evidence of a fork, and the order's readers need what is committed beyond the
+    // floor.
+    const bool is_needed = is_empty && origin != context_.self && context_.roster->order_from;
+    const bool is_evidence = memory_.keeper().has_forked(origin) && !is_needed;
+    const bool is_kept = (is_evidence || feed_.stream(origin).halted) && !is_closed_at(floor);
     // Peers keep what lies below the governors' floor, so a node that holds nothing must first ask them.
     const bool asks_first = is_empty && !may_leave_copy(origin) &&
                             !(is_closed_at(floor) && have_consumers_passed(origin, floor.tip.next_sequence));

@@ -15,8 +15,15 @@ constexpr std::size_t kLazyBytesMax = 4 << 20, kLazyPartOfMemory = 64;
 // Below the first size, overhead is over a quarter. Up to the second, copying a piece again is cheap.
 constexpr std::size_t kTinyBytes = 4 * Inflow::kPieceBytes, kJoinedBytesMax = 4 * kTinyBytes;
 
+// A piece has waited long enough to leave the cache, and is too short for the processor to read ahead.
 void join(std::span<const Slice> pieces, std::uint8_t* to) {
-  for (const Slice& piece : pieces) to = std::copy_n(piece.data(), piece.size(), to);
+  constexpr std::size_t kLineBytes = 64, kAheadBytes = 1536;
+  for (std::size_t i = 0; i < pieces.size(); ++i) {
+    const ByteView next = i + 1 < pieces.size() ? pieces[i + 1].view() : ByteView{};
+    for (std::size_t at = 0; at < std::min(next.size(), kAheadBytes); at += kLineBytes)
+      __builtin_prefetch(&next[at]);
+    to = std::copy_n(pieces[i].data(), pieces[i].size(), to);
+  }
 }
 
 Slice joined(std::span<const Slice> pieces, std::size_t size) {
@@ -193,7 +200,6 @@ void Inflow::cut(std::size_t size, std::size_t lazy_bytes_max, std::vector<Extra
     auto piece = pieces_.extract(pieces_.begin());
     Held& held = piece.mapped();
     const Range used{piece.key(), std::min(end, piece.key() + held.bytes.size())};
-    parts.push_back(held.bytes.part(0, used.size()));
     std::vector<Source>& sources = candidate.sources;
     if (!sources.empty() && sources.back().from == held.from && sources.back().assurance == held.assurance &&
         sources.back().range.end == used.begin) {
@@ -203,8 +209,10 @@ void Inflow::cut(std::size_t size, std::size_t lazy_bytes_max, std::vector<Extra
       sources.push_back({used, held.from, held.assurance, held.since});
     }
     if (used.size() == held.bytes.size()) {
+      parts.push_back(std::move(held.bytes));
       memory_ -= kPieceBytes;
     } else {
+      parts.push_back(held.bytes.part(0, used.size()));
       held.bytes = held.bytes.after(used.size());
       piece.key() = end;
       pieces_.insert(std::move(piece));

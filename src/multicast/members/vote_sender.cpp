@@ -71,6 +71,13 @@ VoteSender::Cost VoteSender::cost_of(const Peer& peer, std::size_t bytes) const 
           time_on(peer.report.downlink, context_.voters)};
 }
 
+// The first blocks of a member that comes back reach the others at very different times, and each would hold
+// up the votes that are bundled with its own. See journal/a-region-returns.md.
+bool VoteSender::has_newcomers(Instant now) {
+  if (std::exchange(neighbours_, context_.neighbours.size()) < context_.neighbours.size()) met_at_ = now;
+  return now - met_at_ < context_.timing.settling();
+}
+
 void VoteSender::on_sent(MemberId to, std::size_t bytes, Instant now) {
   average_uplinks(now);
   const Timing& timing = context_.timing;
@@ -89,7 +96,7 @@ void VoteSender::on_sent(MemberId to, std::size_t bytes, Instant now) {
   const bool is_awaited = is_small(context_) || peer.report.awaits_votes;
   Addressee& addressee = addressees_[index_of(to)];
   // A bundle waits for all its blocks, and the votes of one who is served first come long before them.
-  addressee.is_thrifty = !context_.peer(context_.self()).is_served_first;
+  addressee.is_thrifty = !has_newcomers(now) && !context_.peer(context_.self()).is_served_first;
   // There must be time left to find a train.
   addressee.rides_from =
       now + std::clamp(affordable, unhurried / kRidesPerInterval, interval - unhurried / 2);

@@ -44,6 +44,7 @@ class VoteSender {
     Duration own_uplink, mean_uplink, downlink;
   };
   Cost cost_of(const Peer& peer, std::size_t bytes) const;
+  bool has_newcomers(Instant now);
   void on_sent(MemberId to, std::size_t bytes, Instant now);
 
   const Context& context_;
@@ -53,6 +54,8 @@ class VoteSender {
   std::uint64_t news_ = 0;  // counts the calls of hurry_all
   std::size_t turn_ = 0;
   Rate uplink_mean_;
+  std::size_t neighbours_ = 0;
+  Instant met_at_ = kLongAgo;  // when they last became more
   Instant due_ = kNever, next_step_ = kLongAgo, averaged_at_ = kLongAgo;
 };
 

@@ -56,11 +56,27 @@ class VoteSending : public testing::Test {
 TEST_F(VoteSending, ThoseOfACommitteeAreNeverBundled) {
   context.peer(kBob).report.downlink = Rate::megabits(2);
   Instant now = kStart;
+  vote(1), poll(now);
+  now += context.timing.settling();
   for (const bool is_served_first : {false, true}) {
     context.peer(kAnn).is_served_first = is_served_first;
     for (int frame = 0; frame < 2; ++frame) vote(1), poll(now += 1s);
     EXPECT_NE(is_thrifty, is_served_first);
   }
+}
+
+TEST_F(VoteSending, NorAnyForAWhileAfterAMemberHasComeBack) {
+  Instant now = kStart;
+  const auto is_bundled_after = [&](Duration span) {
+    now += span;
+    for (int frame = 0; frame < 2; ++frame) vote(1), poll(now += 200ms);
+    return is_thrifty;
+  };
+  EXPECT_FALSE(is_bundled_after(0s));
+  EXPECT_TRUE(is_bundled_after(context.timing.settling()));
+  context.meet(kCarol, now);
+  EXPECT_FALSE(is_bundled_after(0s));
+  EXPECT_TRUE(is_bundled_after(context.timing.settling()));
 }
 
 TEST_F(VoteSending, TheFirstGoAtOnceAndLaterOnesTogetherWithinTheInterval) {

@@ -43,6 +43,7 @@ class Dispatcher {
 
   const Routes& routes() const { return routes_; }
   Rate rate() const { return rate_; }
+  Rate rate_planned() const { return plan_.rate; }
   std::size_t bytes_waiting() const { return bytes_fresh_ + bytes_again_; }
   std::size_t bytes_to_send_again() const { return bytes_again_; }
   bool may_send_again() const { return plan_.turn.for_tail; }

@@ -101,6 +101,10 @@ void Routes::hear(MemberId relay, Instant now) {
   route.capacity = std::max(claimed, ReceiverFloor::kTrickle);
   route.state = is_own ? own_relay_.state(now) : RelayState{peer.relay_queue, peer.relay_load};
   route.penalty = is_own ? own_relay_.penalty(now) : peer.relay_penalty;
+  // A dead relay looks idle, and would draw chunks until it counts as absent.
+  const Duration silence = now - std::max(peer.heard, peer.reported);
+  if (!is_own && silence > timing.heartbeat * 5 / 4 + timing.grace(peer.report.lateness))
+    route.penalty += timing.round_trip_max;
 
   route.step = route.capacity.time_for(context_.datagram_payload());
   const Duration round = std::max(route.step, timing.fan_out_round());

@@ -62,6 +62,18 @@ TEST_F(TwoRelays, TheFairRateIsAdmittedWhileTheMeanQueueIsAtItsTarget) {
   EXPECT_NEAR(admitted(), 1, 0.01);
 }
 
+TEST_F(TwoRelays, OneThatHasMissedAHeartbeatIsAvoidedUntilItIsHeard) {
+  constexpr double kBlockBytes = 1e6;
+  const Instant now = kStart + 2 * context.timing.heartbeat;
+  carol.heard = now;
+  routes.update(windows, kBlockBytes, now);
+  EXPECT_EQ(routes.quickest(), kCarol);
+  EXPECT_EQ(routes.surest(), kCarol);
+  bob.heard = now;
+  routes.update(windows, kBlockBytes, now);
+  EXPECT_EQ(routes.surest(), kBob);
+}
+
 TEST_F(TwoRelays, ShortQueuesRaiseTheRateAndLongOnesLowerItButNotToNothing) {
   const double step = ratio(target, context.timing.rate_response());
   set_queues(0s);

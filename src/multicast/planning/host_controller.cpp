@@ -47,6 +47,14 @@ double HostController::stretch_for(Duration lateness, double most) {
   return std::clamp(excess * excess, 1.0, std::max(most, 1.0));
 }
 
+// Where cores are short, the worst wait is under ten times the mean. Beside idle ones it is a rare stall,
+// which saving work would not cure. But a hub is only one sample of all, and other members are none. See
+// journal/where-sixty-wait.md.
+Duration HostController::from_shortage(Duration worst) const {
+  constexpr int kWorstPerMean = 10;
+  return context_.report.is_hub() ? std::clamp(kWorstPerMean * lateness_.mean(), worst / 2, worst) : worst;
+}
+
 Leeway HostController::leeway_for(bool shallow) const {
   constexpr double kTurnStretchMax = 4, kGatherStretchAtHub = 2, kPunctualDivisor = 3;
   constexpr int kGatherStretchElsewhere = 4;
@@ -62,7 +70,7 @@ Leeway HostController::leeway_for(bool shallow) const {
 
   const Duration filled = std::max(own.uplink_used, own.downlink_used).time_for(kTurnBytesMax);
   const Duration ahead = timing.sending_ahead_max(shallow);
-  const Duration wanted = scaled(timing.turn_usual(), stretch_for(worst, kTurnStretchMax));
+  const Duration wanted = scaled(timing.turn_usual(), stretch_for(from_shortage(worst), kTurnStretchMax));
   const Duration turn = std::max(Timing::kTurnMin, std::min({wanted, filled, ahead}));
   const Duration trickle = std::min(scaled(own.is_hub() ? kGatherEachAtHub : kGatherEachElsewhere, members),
                                     timing.gather_max(own.is_hub()));
@@ -73,14 +81,14 @@ Leeway HostController::leeway_for(bool shallow) const {
       trickle, scaled(timing.gather_max(false), stretch_for(late, kPunctualDivisor) / kPunctualDivisor));
   const Duration gather = own.is_hub() ? scaled(trickle, stretch_for(worst, kGatherStretchAtHub))
                                        : std::clamp(2 * late, least, kGatherStretchElsewhere * trickle);
-  return {
-      .lateness = worst,
-      .turn = turn,
-      .gather = std::max(turn, std::min(gather, filled)),
-      // Slack can fill the link's buffer twice, as a standing queue and as a burst. So the short turns of a
-      // fast link earn no more of it.
-      .uplink_slack = std::max<Duration>(std::min(ahead - (shallow ? turn : wanted), worst / 2), 0s),
-      .stretch = stretch_for(timing.lateness_of_hubs, std::min(members / kMembersPerStretch, kStretchMax))};
+  return {.lateness = worst,
+          .turn = turn,
+          .gather = std::max(turn, std::min(gather, filled)),
+          // Slack can fill the link's buffer twice, as a standing queue and as a burst. So the short turns of
+          // a fast link earn no more of it.
+          .uplink_slack = std::max<Duration>(std::min(ahead - (shallow ? turn : wanted), worst / 2), 0s),
+          .stretch = stretch_for(from_shortage(timing.lateness_of_hubs),
+                                 std::min(members / kMembersPerStretch, kStretchMax))};
 }
 
 // Waking costs more than handling a datagram, so while they keep coming they are left to gather. The kernel

@@ -2,7 +2,7 @@
 // the cheapest first:
 //
 //   1. Its timers allow for the lateness, and it sends ahead, so that the uplink is kept fed.
-//   2. It saves work: turns, rounds and blocks grow, so that there are fewer.
+//   2. Unless its waits are rare, it saves work: turns, rounds and blocks grow, so that there are fewer.
 //   3. Its retries draw on a budget (state/retry_budget.h).
 //   4. It relays less, which others can make up for.
 //   5. If it no longer keeps up, it takes in less, which slows every origin.
@@ -46,6 +46,7 @@ class HostController {
 
  private:
   static double stretch_for(Duration lateness, double most);
+  Duration from_shortage(Duration worst) const;
   Leeway leeway_for(bool shallow) const;
 
   const Context& context_;

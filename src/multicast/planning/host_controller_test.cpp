@@ -94,6 +94,27 @@ TEST_F(AHost, ThatIsLateSavesWorkAndRelaysLessBeforeItSlowsTheOrigins) {
   EXPECT_LT(intake_least, load / 2);
 }
 
+TEST_F(AHost, ThatStallsNowAndThenSendsAheadButSavesNoWork) {
+  for (int stalls = 0; stalls < 20; ++stalls) {
+    run(1ms, 15ms);
+    run(500ms, 0s);
+  }
+  EXPECT_GT(host.leeway().lateness, 13ms);
+  EXPECT_GT(host.leeway().uplink_slack, 6ms);
+  EXPECT_EQ(host.leeway().turn, timing.turn_usual());
+  EXPECT_EQ(host.leeway().stretch, 1);
+  run(2s, 15ms);
+  EXPECT_GT(host.leeway().turn, 2 * timing.turn_usual());
+  EXPECT_GT(host.leeway().stretch, 2);
+}
+
+TEST_F(AHost, ThatIsPunctualStillSavesWorkForHubsThatAreVeryLate) {
+  run(1s, 0s);
+  context.timing.lateness_of_hubs = 2 * timing.lateness_tolerated();
+  host.poll(shallow, now + 100ms);
+  EXPECT_EQ(host.leeway().stretch, 4);
+}
+
 TEST_F(AHost, ThatIsBrieflyLateAsItsLoadBeginsSendsOnlyALittleLess) {
   context.set_group(group_of(12, kAnn));
   use_reported_max = load / 4;  // the average has only begun to rise

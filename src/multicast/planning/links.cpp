@@ -1,4 +1,7 @@
 #include "multicast/planning/links.h"
+
+#include "multicast/members/hubs.h"
+
 namespace tallyrun::multicast {
 namespace {
 
@@ -20,6 +23,14 @@ constexpr double kOutputDivisorMax = 4;  // control and repairs never take all o
 // From this loss on, relays announce what they have sent, so that receivers ask at once for what they lack.
 constexpr double kLossNoticeable = 2e-5;
 constexpr double kOvertakenNoticeable = 0.005;  // below it, fetching them again costs little
+
+// A virtual machine that waits for a core holds datagrams up before its kernel stamps them, which looks like
+// a queue. Among many members the origins may go on without it (dips.h), and it would then fetch no faster
+// than its false estimate.
+Duration delay_of_host(const Context& context) {
+  if (is_small(context)) return 0s;
+  return std::max<Duration>(context.timing.host.lateness - Timing::lateness_tolerated(), 0s);
+}
 
 }  // namespace
 
@@ -117,12 +128,15 @@ void Links::on_probe(Measured& sender, MemberId from, const Probe& probe, Instan
   if (probe.wants_echo && conduct_.allows_control(from, kProbePacketBytes, now))
     outbox_.send(from, sender.path.probe(false, now));
 
-  const auto sample = downlink_gauge_.on_probe(from, news.queue_inbound, arrived, timing.probe_interval(),
-                                               context_.neighbours.size());
+  auto sample = downlink_gauge_.on_probe(from, news.queue_inbound, arrived, timing.probe_interval(),
+                                         context_.neighbours.size());
   if (sample) downlink_queue_ = sample->queue;
   if (now < blind_until_) return;
   reordering_.on_probe(from, std::min(news.queue_inbound - downlink_queue_, timing.trips(1, 4)), now);
-  if (sample) downlink_.on_sample(*sample, downlink_tuning(), now);
+  if (sample) {
+    sample->queue -= std::min(sample->queue, delay_of_host(context_));
+    downlink_.on_sample(*sample, downlink_tuning(), now);
+  }
 
   if (!news.outbound) return;
   const measure::EchoedProbe& result = *news.outbound;
@@ -232,8 +246,10 @@ void Links::meter_loss(Instant now) {
 void Links::take_figures(Instant now) {
   meter_traffic(now);
   meter_loss(now);
-  lossy_senders_.judge(context_.group.hostile_max());
-  lossy_receivers_.judge(context_.group.hostile_max());
+  // Among many members most talk only to the hubs, and all of those would pass for a few.
+  const std::size_t few = is_small(context_) ? context_.group.hostile_max() : context_.neighbours.size() / 3;
+  lossy_senders_.judge(few);
+  lossy_receivers_.judge(few);
   probe_peers_.choose(uplink_, now);
 
   const Rate uplink = uplink_.steady();

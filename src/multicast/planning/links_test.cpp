@@ -60,5 +60,36 @@ TEST(UndeclaredLinks, AreLearnedFromThePeersButNotFromThoseThatMayBeLying) {
   }
 }
 
+// Fifty hubs send 11 Mbit/s to a downlink of 100. The trouble begins after five seconds.
+Rate downlink_among_a_thousand(int missed, Duration delay = 0s, Duration lateness = 0s) {
+  constexpr std::size_t kHubs = 50;
+  TestContext context{1000, Settings{.self = kAnn, .downlink_hint = Rate::megabits(100)}};
+  context.timing.host.lateness = lateness;
+  Links links{context, context.outbox, context.conduct, kStart};
+  for (std::size_t hub = 1; hub <= kHubs; ++hub) context.meet(member_at(hub), kStart);
+  links.take_figures(kStart);
+  std::vector<measure::Path> far_ends(kHubs + 1);
+  for (Instant sent = kStart + 100ms; sent < kStart + 10s; sent += 100ms) {
+    const bool is_troubled = sent > kStart + 5s;
+    const Instant now = sent + 10ms + (is_troubled ? delay : 0s);
+    for (std::size_t hub = 1; hub <= kHubs; ++hub) {
+      Peer& peer = context.peers[hub];
+      links.on_datagrams(peer, {peer.id, now, now, is_troubled ? missed : 0, 2, 2800});
+      links.on_probe(peer, peer.id, far_ends[hub].probe(false, sent), now, now);
+    }
+    links.take_figures(now);
+  }
+  return links.downlink().rate();
+}
+
+TEST(AMemberThatHearsOnlyHubs, SeesThatItsDownlinkDropsHalfOfWhatTheySend) {
+  EXPECT_LT(downlink_among_a_thousand(/*missed=*/2), Rate::megabits(20));
+}
+
+TEST(AMemberThatHearsOnlyHubs, TakesNoDelayOfItsOwnHostForAQueue) {
+  EXPECT_LT(downlink_among_a_thousand(0, /*delay=*/200ms), Rate::megabits(20));
+  EXPECT_GT(downlink_among_a_thousand(0, /*delay=*/200ms, /*lateness=*/250ms), Rate::megabits(90));
+}
+
 }  // namespace
 }  // namespace tallyrun::multicast

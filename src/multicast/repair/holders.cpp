@@ -17,6 +17,11 @@ constexpr double kUseWithRoom = 0.7;  // of our downlink
 
 }  // namespace
 
+void Holders::count_laggards(Instant now) {
+  const auto lags = [&](const Peer& peer) { return peer.report.muted && context_.is_live(peer, now); };
+  laggards_ = 1 + (context_.report.muted ? std::ranges::count_if(context_.peers, lags) : 0);
+}
+
 std::optional<MemberId> Holders::choose(const Need& need, const Gap& gap, Instant now) {
   if (need.verified_only) return sole_supplier(need, now);
   std::optional<MemberId> holder = propose(need, gap, now);
@@ -172,13 +177,14 @@ std::optional<MemberId> Holders::anyone() {
 }
 
 // Half of what it gives to repairs. With few holders, each is asked for more, and says so if it is busy.
+// Laggards share it. Or those of a region would all spend their requests on the nearest few, and be refused.
 Rate Holders::rate_of(MemberId holder) const {
   constexpr double kOfAll = 1.2, kOfOneMax = 0.9;  // parts of an uplink
   constexpr Rate kLeast{10'000};  // so that a holder whose report says nothing is still asked
   const auto holders = static_cast<double>(std::max<std::size_t>(1, context_.neighbours.size()));
-  return std::max(
-      context_.peer(holder).report.uplink * std::clamp(kOfAll / holders, kRepairShare / 2, kOfOneMax),
-      kLeast);
+  const double alone = std::clamp(kOfAll / holders, kRepairShare / 2, kOfOneMax);
+  const double shared = kOfOneMax / static_cast<double>(laggards_);
+  return std::max(context_.peer(holder).report.uplink * std::min(alone, shared), kLeast);
 }
 
 void Holders::burden(MemberId holder, Duration span, Instant now) {

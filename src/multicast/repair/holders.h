@@ -35,6 +35,9 @@ class Holders {
     answered_until_.resize(context_.peers.size(), kLongAgo);
   }
 
+  // Before a round of requests.
+  void count_laggards(Instant now);
+
   std::optional<MemberId> choose(const Need& need, const Gap& gap, Instant now);
   // Whom to ask through a forwarder instead, since all who are in reach may have trimmed the bytes.
   std::optional<MemberId> out_of_reach(const Need& need, const Gap& gap, Instant now);
@@ -72,6 +75,7 @@ class Holders {
 
   const Context& context_;
   Random& random_;
+  std::size_t laggards_ = 1;       // who fetch everything, if this node is one of them
   Instant forward_at_ = kLongAgo;  // the next request through a forwarder, at the earliest
   MemberMap<std::optional<MemberId>> backlog_holders_;  // by origin: who was last asked
   std::vector<Instant> busy_until_;

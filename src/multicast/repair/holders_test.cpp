@@ -48,6 +48,32 @@ TEST(Holders, ShareABacklogInLongStretches) {
   EXPECT_LT(std::unique(asked.begin(), asked.end()) - asked.begin(), 10);
 }
 
+// Four holders are near, twenty are far, and thirty members are as far behind as Ann, who asks for 2% of each
+// holder's uplink.
+TEST(Holders, AreSharedAmongLaggardsSoThatTheNearestDoNotGetAllRequests) {
+  constexpr std::size_t kNear = 4, kHolders = 24, kLaggards = 30;
+  TestContext context{1 + kHolders + kLaggards, kAnn};
+  context.report.muted = true;
+  for (std::size_t index = 1; index < context.peers.size(); ++index) {
+    context.meet(member_at(index), kStart, index <= kNear ? 120ms : 170ms);
+    Report& report = context.peers[index].report;
+    report.uplink = TestNode::kLink;
+    report.muted = report.catching_up = index > kHolders;
+  }
+  Holders holders{context, context.random};
+  holders.on_group();
+  holders.count_laggards(kStart);
+  Suppliers suppliers;
+  const double request_bytes = (TestNode::kLink * 0.02 * kHolders).bytes_in(1ms);
+  int of_near = 0;
+  for (Instant now = kStart; now < kStart + 1s; now += 1ms) {
+    const MemberId holder = holders.choose({kBob, &suppliers}, {.range = {0, 1 << 20}}, now).value();
+    holders.burden(holder, holders.rate_of(holder).time_for(request_bytes), now);
+    of_near += index_of(holder) <= kNear ? 1 : 0;
+  }
+  EXPECT_LT(of_near, 300);
+}
+
 TEST(Holders, IncludeAnOriginThatIsNoNeighbourOnceTheNeighboursKeepSupplyingFalseBlocks) {
   TestContext context{4, kAnn};
   for (const MemberId hub : {kBob, kCarol}) context.meet(hub, kStart);

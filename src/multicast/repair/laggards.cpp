@@ -6,8 +6,7 @@ namespace tallyrun::multicast {
 
 namespace {
 
-// Even where nothing is spare, laggards get a part of each link, or they would never be back.
-constexpr double kPart = 1.0 / 16, kPartAtRisk = 0.5;
+constexpr double kPartAtRisk = 0.5;  // in place of kLaggardsPart
 // Beyond this part of the uplinks, the live streams' bursts queue at the relays.
 constexpr double kUseWithoutQueues = 0.93;
 
@@ -74,7 +73,7 @@ std::uint64_t progress_of(const Context& context, const Reassembler& reassembler
 Lag lag_of(const Context& context, Instant now) {
   const std::uint64_t bytes = lag_behind_quorum(context, now);
   if (bytes == 0) return {};
-  const double part = is_quorum_at_risk(context, now) ? kPartAtRisk : kPart;
+  const double part = is_quorum_at_risk(context, now) ? kPartAtRisk : kLaggardsPart;
   return {bytes, part, supply_for(part, context, now)};
 }
 

@@ -6,6 +6,9 @@
 
 namespace tallyrun::multicast {
 
+// Even where nothing is spare, laggards get a part of each link, or they would never be back.
+inline constexpr double kLaggardsPart = 1.0 / 16;
+
 // For Report::progress.
 std::uint64_t progress_of(const Context& context, const Reassembler& reassembler, Offset own_end);
 

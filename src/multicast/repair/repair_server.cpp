@@ -174,9 +174,20 @@ void RepairServer::answer_by_forwarder(MemberId to, Chunk rest) {
   }
 }
 
-Train RepairServer::next_train() {
-  const MemberId to = turns_.front();
-  turns_.pop_front();
+std::deque<MemberId>::const_iterator RepairServer::next_turn(For whom) const {
+  return std::ranges::find_if(
+      turns_, [&](MemberId client) { return whom == For::kAnyone || !context_.peer(client).report.muted; });
+}
+
+std::size_t RepairServer::muted_clients() const {
+  return static_cast<std::size_t>(
+      std::ranges::count_if(turns_, [&](MemberId client) { return context_.peer(client).report.muted; }));
+}
+
+Train RepairServer::next_train(For whom) {
+  const auto turn = next_turn(whom);
+  const MemberId to = *turn;
+  turns_.erase(turn);
   std::deque<Answer>& answers = clients_[to].answers;
   const std::size_t size = context_.datagram_bytes_to(to);
   const std::size_t datagrams =

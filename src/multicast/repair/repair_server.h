@@ -23,8 +23,12 @@ class RepairServer {
   void put_off(MemberId from, const Request& request);
   void on_read(std::uint64_t id, Slice bytes, Instant now);
 
-  bool has_train() const { return !turns_.empty(); }
-  Train next_train();
+  // Muted members fetch whole streams, and can wait. The others are missing a datagram now.
+  enum class For { kAnyone, kUnmuted };
+  bool has_train(For whom = For::kAnyone) const { return next_turn(whom) != turns_.end(); }
+  // Of those whose answers wait.
+  std::size_t muted_clients() const;
+  Train next_train(For whom = For::kAnyone);
   std::size_t memory() const { return bytes_; }
 
  private:
@@ -51,6 +55,7 @@ class RepairServer {
     bool is_forwarded = false;
   };
 
+  std::deque<MemberId>::const_iterator next_turn(For whom) const;
   std::size_t room_for(MemberId client);
   void serve(MemberId client, const Request& request, std::size_t bytes_max, Instant now);
   // Returns how far it has answered.

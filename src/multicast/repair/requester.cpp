@@ -150,6 +150,7 @@ void Requester::poll(Instant now) {
   const Rate datagrams = context_.report.downlink_used / static_cast<double>(context_.datagram_bytes);
   const Rate in_vain = datagrams * kVainPerDatagram + kVainOfAll / static_cast<double>(context_.peers.size());
   budget_.set_rate(std::min(in_vain, affordable_), now);
+  holders_.count_laggards(now);
   std::vector<Want> large = wants(now);
   const std::size_t streams_beyond = large.size() - std::min(large.size(), kStreamsFew);
   const std::size_t visits_each =
@@ -227,7 +228,8 @@ bool Requester::survey(Want& want, std::size_t visits_max, Instant now) {
       want.in_vain = true;
       want.room_end = std::min(want.room_end, gap.range.end + kDatagramsBeyondVain * context_.datagram_bytes);
     }
-    next = want.gaps->after(gap.range.end);
+    // A request may have taken only the front of this gap.
+    next = want.gaps->after(want.gaps->after(gap.range.begin)->range.end);
   }
   return large_due;
 }

@@ -151,9 +151,13 @@ struct Timing {
   Duration remote() const { return trips(1, 3); }       // from its nearest neighbour: no time to ask twice
   Duration detour() const { return trips(1, 2); }       // of a chunk, compared with its origin's heartbeat
   Duration patience_usual() const { return trips(3); }  // beyond it, relays' queues are in trouble
-  // Of the downlink, which its buffer does not notice. A late host makes up for its turns, as on its uplink.
+  // Of the downlink, which its buffer does not notice. A late host makes up for its turns, as on its uplink,
+  // and for its usual wait. Or it would fetch a part of what it could, and the origins would slow to that.
   Duration request_burst() const { return trips(1, 60); }
-  Duration request_credit() const { return std::max(request_burst(), host.turn + host.uplink_slack); }
+  Duration request_credit() const {
+    return std::max(
+        {request_burst(), host.turn + host.uplink_slack, std::min(host.lateness, lateness_harmful()) / 3});
+  }
   Duration answer_burst() const { return trips(1, 10); }          // of a holder's share of its uplink
   Duration small_request_credit() const { return trips(1, 10); }  // lost datagrams overtake a catch-up so far
   Duration answer_slack(bool is_small) const { return is_small ? trips(1, 6) : trips(2, 3); }

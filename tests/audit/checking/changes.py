@@ -64,7 +64,8 @@ def closed_streams_end(record, expect):
             expect(record.ordered_at(CLOSES, origin) <= call["ended"] and (whole or gone), "too soon", call)
     for status in record.ok("former"):
         for origin, end in status["ends"]:
-            expect(end == record.end_of(origin) + 1, f"its last is {record.end_of(origin)}", status)
+            if origin not in record.liars:  # Promise 23 asks the same.
+                expect(end == record.end_of(origin) + 1, f"its last is {record.end_of(origin)}", status)
 
 
 def is_consumed(record, member, origin, sequence, time):

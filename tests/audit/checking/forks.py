@@ -40,7 +40,7 @@ def forks_are_loud(record, expect):
     expect_ledgers_told(record, expect, "blocks")
     forked_at = {forking["origin"]: forking["ended"] - record.skew_s for forking in record.all("forking")}
     for fault in record.all("doomed stream_fault"):
-        if fault["reader"] == "ledger":
+        if fault["reader"] == "ledger" and fault["origin"] not in record.liars:
             forked = forked_at.get(fault["origin"], math.inf)
             # A node that loses its side of the fork may fetch the other, where its ledger's cursor does not fit.
             changed_sides = fault["kind"] == "KIND_OTHER_HISTORY" and record.faults(LOSES_DATA, fault["member"], forked, fault["ended"])

@@ -37,21 +37,23 @@ class Events:
         self.members, self.retention_s, self.skew_s = range(members), retention_s, skew_s
         self._events = collections.defaultdict(list)
         self._read_bytes = collections.Counter()
-        self._doomed = set()
+        self._doomed, self.liars = set(), set()
 
     def add(self, event):
         for field in ("cursor", "start", "first", "next"):
             if isinstance(event.get(field), dict):
                 event[field] = {int(origin): value for origin, value in event[field].items()}
-        if event["event"] == "doomed":
+        if event["event"] in ("doomed", "liar"):
             self._doomed.add(event["origin"])
+        if event["event"] == "liar":
+            self.liars.add(event["origin"])
         kind = self._set_aside(event) if self._doomed and "member" in event else event["event"]
         self._events[kind, None].append(event)
         if "member" in event:
             self._events[kind, event["member"]].append(event)
 
     def _set_aside(self, event):
-        """A guest that is forked on purpose has no one history, so only promise 24 judges its stream."""
+        """A guest that is forked on purpose has no one history, so only promise 24 judges its stream. A liar's is for 23."""
         if event["event"] == "status" and event["code"] == "OK":
             event["forked_on_purpose"] = [origin for origin in event["forked"] if origin in self._doomed]
             event["forked"] = [origin for origin in event["forked"] if origin not in self._doomed]
@@ -65,9 +67,10 @@ class Events:
         for path in sorted(folder.glob("*.jsonl")):
             with open(path, "rb") as file:
                 file.seek(self._read_bytes[path])
-                for line in itertools.takewhile(lambda line: line.endswith(b"\n"), file):
-                    self.add(json.loads(line))
-                    self._read_bytes[path] += len(line)
+                lines, end, _ = file.read().rpartition(b"\n")
+            self._read_bytes[path] += len(lines) + len(end)
+            for event in json.loads(b"[" + lines.replace(b"\n", b",") + b"]"):  # As one list, they share their keys.
+                self.add(event)
         return self
 
     def all(self, kind, member=None):

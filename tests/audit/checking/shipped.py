@@ -40,3 +40,10 @@ def the_subscriber_goes_on(record, expect):
     """That it skips, repeats and alters nothing is promises 2, 12 and 13."""
     for demand in record.all("following"):
         expect(has_followed(record, demand), "it reads no more", (demand, record.all("follower_failed")))
+
+
+@promise(83, "A commit can be proven offline, and no other payload passes for it")
+def commits_can_be_proven(record, expect):
+    """That the payment is then read is promise 65."""
+    for proof in record.all("proof"):
+        expect(proof["true"] and not proof["false"], "not so", proof)

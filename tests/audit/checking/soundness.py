@@ -117,4 +117,4 @@ def roles_are_kept(record, expect):
 @promise(38, "No honest member is called suspect")
 def suspicion_needs_proof(record, expect):
     for status in record.ok("status"):
-        expect(not status["suspect"], "every member is honest", status)
+        expect(record.liars.issuperset(status["suspect"]), "that member is honest", status)

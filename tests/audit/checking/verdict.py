@@ -5,7 +5,7 @@ import gc
 import json
 
 # They register their checks.
-from . import changes, delivery, floors, forks, governance, numbers, order, orphans, removal, reports  # noqa: F401
+from . import changes, delivery, floors, footholds, forks, governance, liars, numbers, order, orphans, removal, reports  # noqa: F401
 from . import retention, saving, secrecy, sharing, shipped, soundness, spreading, standbys, storing  # noqa: F401
 from .promise import CHECKS, Outcome
 from .record import Record
@@ -30,6 +30,8 @@ def summarise(record):
     print("of the power losses,", sum(f.get("reusing", 0) for f in record.all("fault")), "hit a reused segment of an origin log")
     print("rosters:", count(roster["change"] for roster in record.all("roster")) or "unchanged")
     print("answers:", count(a.get("reason") or a["code"] for a in record.all("submit")))
+    waits = (demand["ended"] - demand["began"] for kind in ("demand", "ordering") for demand in record.all(kind))
+    print(f"the longest wait for progress took {max(waits, default=0):.0f} s")
     print(
         f"{sum(map(len, record.history.values()))} batches delivered;",
         f"{sum(not record.lasted(receipt) for receipt in receipts)} with a receipt did not last;",

@@ -211,7 +211,30 @@ def read_order(time, code, reader="ledger", after=2):
 
 
 ORDER = (roster("order", 2), *(cut(10 * number + 2, 0, number) for number in (1, 2, 3)))
+LIAR = (
+    *({"event": "liar", "ended": 39, "origin": 3}, *(run(45, member, 3, 1, [batch(3, 1)]) for member in MEMBERS)),
+    LIES := {**demand(40, 60, []), "event": "lies", "origin": 3, "vices": ["relay"], "told": {"relay": 9}, "has_crashed": False},
+)
+INVALID = {**demand(60, 70, [1]), "event": "invalid", "origin": 3}, {**stalled(65, origin=3), "kind": "KIND_INVALID"}
+FOOTHOLD = {**demand(60, 70, []), "event": "foothold", "member": 0, "kept_from": 1, "taken": [2]}
 PLANTED = {
+    "a liar's number is spent twice": (23, *LIAR, run(46, 1, 3, 1, ["0:1:other:signature"], "browser")),
+    "its batch is read at two places": (23, *LIAR, *(run(46, member, 3, 2, [batch(3, 1)]) for member in MEMBERS)),
+    "one ledger reads more of it": (23, *LIAR, run(46, 1, 3, 2, [batch(3, 2)])),
+    "all ledgers skip a part of it": (23, *LIAR, *(run(46, member, 3, 3, [batch(3, 3)]) for member in MEMBERS)),
+    "it is closed before what was read": (23, *LIAR, event("former", 65, 0, ends=[[3, 1]])),
+    "the order lacks it": (23, *LIAR, *ORDER, {**demand(5, 15, [0]), "event": "ordering"}),
+    "it has told no lie": (23, *LIAR[:-1], {**LIES, "told": {}}),
+    "its forgery is read": (52, *LIAR, *INVALID),
+    "its forgery stops the stream in silence": (52, *LIAR, saved(40, 3, 1), INVALID[0]),
+    "it frames another": (38, *LIAR, status(50, 0, suspect=[1, 3])),
+    "it forks another's stream": (2, *LIAR, status(50, 0, forked=[1, 3])),
+    "it stalls another's": (15, *LIAR, stalled(65)),
+    "a client stays at the dead node": (81, event("payments", 50, 0, texts=[], code=1, said="no", other_nodes=["second"])),
+    "a commit has no proof": (83, event("proof", 50, 0, true=False, false=False)),
+    "a proof fits another payload": (83, event("proof", 50, 0, true=True, false=True)),
+    "no foothold is taken": (82, {**FOOTHOLD, "taken": []}),
+    "the hole stays": (82, FOOTHOLD, run(65, 0, 0, 2, [batch(0, 2)], "rereader")),
     "no standby takes over": (76, event("site", 50, 0, met=False)),
     "two members' cuts have different digests": (77, *ORDER, cut(13, 1, 1, digest="other")),
     "the streams take other turns": (77, *ORDER, cut(13, 1, 1, [[2, 1, 1], [1, 1, 1], [0, 1, 1]])),
@@ -449,6 +472,15 @@ class VerdictTest(unittest.TestCase):
     def test_a_true_order_passes(self):
         went_on = {**demand(5, 15, [0]), "event": "ordering"}
         self.assertFalse(broken(*ORDER, cut(13, 1, 1), went_on, read_order(80, "OUT_OF_RANGE", "replay")))
+
+    def test_a_liar_may_be_suspect_and_stall_itself(self):
+        self.assertEqual(broken(*LIAR, status(50, 0, suspect=[3], forked=[3]), stalled(65, origin=3)), set())
+
+    def test_a_forgery_may_stop_its_stream(self):
+        self.assertEqual(broken(*LIAR, saved(40, 3, 1), *INVALID), set())
+
+    def test_a_hole_may_be_filled(self):
+        self.assertNotIn(82, broken(FOOTHOLD, run(65, 0, 0, 1, [batch(0, 1), batch(0, 2)], "rereader")))
 
     def test_an_unforwarded_tail_may_go_with_its_disk(self):
         self.assertEqual(broken(LOST, fault("wipe", 0, 41, 42)), set())

@@ -192,6 +192,27 @@ def damage_stores(stage, host, kinds):
             host.sync()
             for store, kind in kinds.items():
                 kind(host.data / store, stage.random)
+        replace_a_log_with_lost_entries(stage, host)
+
+
+def replace_a_log_with_lost_entries(stage, host):
+    """A voter writes entries of the order without any client, so it may die with a block that nobody else has.
+
+    If that block is then damaged, release 0.6.0 needs its operator, who does as the node's log says.
+    """
+    if not stage.is_ordered or host.program == stage.releases[-1]:
+        return
+    member, others = host.member, [stage.hosts[other] for other in stage.others(host.member)]
+
+    def has_lost_entries():
+        is_told = "move the origin log aside" in host.log().rpartition("event=started")[2]
+        is_ahead = is_told and host.height(member) > max(other.height(member) for other in others)
+        return is_ahead and host.next_sequence(member) == max(other.next_sequence(member) for other in others)
+
+    if stage.wait_until(lambda: host.status().get("ready") or has_lost_entries()) and has_lost_entries():
+        print("The origin log is moved aside.", flush=True)
+        with stage.down("wipe", member):
+            host.wipe("origin")
 
 
 def damage_both_stores(stage):

@@ -7,6 +7,7 @@ from founding import GOVERNORS, RETENTION_S
 
 from .changes import expect_a_fork, expect_stream, wipe
 from .episodes import disks_to_spare, is_held_by_all, wipe_both
+from .orders import resume_the_order
 
 THREE_LEASES_S = 22
 
@@ -23,6 +24,8 @@ def wipe_at_once(stage, lost):
         with stage.down("wipe", *lost):
             for member in lost:
                 stage.hosts[member].wipe()
+    if stage.is_ordered and len(lost) == len(stage.members) - 1:
+        resume_the_order(stage, *stage.others(*lost))
     stage.expect_progress()
     return True
 
@@ -63,6 +66,22 @@ def pin_by_absence(stage):
         stage.expect_signal(f"{member} alone pins", stage.others(member))
     expect_trimming(stage)
     stage.expect_signal(f"{member} pins", stage.members, shown=False)
+
+
+def suspend_an_absent_guest(stage):
+    """Nothing is kept for it then. Once it is back and reinstated, it must go on from the floors."""
+    operator = stage.operator
+    guest = operator.admit()
+    expect_trimming(stage)
+    with stage.fault("kill", [guest], operator.guests[guest].stop, operator.guests[guest].start):
+        stage.expect_signal(f"{guest} alone pins", stage.members)
+        operator.suspend(guest, "suspend")
+        stage.expect("trimming", present=stage.members)
+    operator.suspend(guest, "reinstate")
+    expect_trimming(stage)
+    operator.destroy(guest)
+    operator.remove(guest)
+    expect_stream(stage, guest, "open")
 
 
 def lose_a_consumer(stage):
@@ -171,6 +190,6 @@ def set_late_batches_aside(stage):
 
 ALL = (
     *(pin_by_absence, lose_a_consumer, join_and_go_after_trimming, wipe_all_that_can_be_spared, wipe_all_but_one),
-    *(sign_a_floor, wipe_after_a_revocation, set_late_batches_aside),
+    *(sign_a_floor, wipe_after_a_revocation, set_late_batches_aside, suspend_an_absent_guest),
 )
 LAST = (sign_a_floor_of_a_lost_history,)

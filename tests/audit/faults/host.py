@@ -22,10 +22,10 @@ DISK_BYTES = 3 << 30
 
 
 class Host:
-    def __init__(self, member, folder, build, program, journal, confined, shift=0):
+    def __init__(self, member, folder, build, program, journal, confined, shift=0, is_liar=False):
         self.member, self.build, self.program, self._journal = member, build, program, journal
         self._network, self.home = folder, folder / (f"member{member}" + "-second" * bool(shift))
-        self._api_port = API_PORT + shift
+        self._api_port, self._is_liar = API_PORT + shift, is_liar
         self._disk, self._undo_log = self.home / "disk", self.home / "undo.log"
         self.data, self._confined = self._disk / "data", confined
         self._until_reboot = pathlib.Path("/run", self.home.name)
@@ -70,9 +70,10 @@ class Host:
         if self._process:
             return
         self._started_at = time.time()
+        node = [self.build / "audit/liar"] if self._is_liar else [self.program, "node", "--config", "node.toml"]
         with open(self.home / "node.log", "a") as log:
             self._process = subprocess.Popen(
-                [*self._confined, *Wires.inside(self.member), self.program, "node", "--config", "node.toml"],
+                [*self._confined, *Wires.inside(self.member), *node],
                 cwd=self.home,
                 env={**os.environ, **self._environment},
                 stdout=log,
@@ -124,7 +125,8 @@ class Host:
         self._process = None
         clean = not crashed and code in (0, -number)
         peak_mb = int(peak[1]) // 1000 if peak else 0
-        self._journal.note("exit", member=self.member, began=self._started_at, code=code, clean=clean, peak_mb=peak_mb)
+        if not self._is_liar:
+            self._journal.note("exit", member=self.member, began=self._started_at, code=code, clean=clean, peak_mb=peak_mb)
 
     def has_crashed(self):
         return self._process and self._process.poll() is not None

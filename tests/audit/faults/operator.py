@@ -50,11 +50,13 @@ class Operator:
         self._insist(self._stage.hosts[self._stage.random.choice(present)], "apply")
         self._stage.expect("roster", began=began, change=change, origin=origin, version=version, present=present, **details)
 
-    def admit(self):
+    def admit(self, as_liar=False):
         guest, self._next_guest = self._next_guest, self._next_guest + 1
         invite(self._program, self._folder, guest, self._stage.wires.hosts[guest])
+        if as_liar:
+            self._stage.note("liar", origin=guest)
         self.apply("add", guest)
-        host = self.guests[guest] = self._start_host(guest)
+        host = self.guests[guest] = self._start_host(guest, as_liar)
         self._recorders[guest] = self._clients.record(guest)
         self._stage.wait_until(lambda: host.status().get("ready"))
         return guest
@@ -103,11 +105,24 @@ class Operator:
         self._insist(self._stage.random.choice(self._stage.hosts), "begin-order")
         self.apply("order", None)
 
+    def resume_order(self, member):
+        self._insist(self._stage.hosts[member], "resume-order")
+        self.apply("resume", None, signers=GOVERNORS)
+
+    def suspend(self, guest, verb):
+        """Or `reinstate`."""
+        self._run("roster", verb, f"member{guest}")
+        self.apply(verb, guest)
+
     def raise_feature_level(self, program):
         """To that program's, which the governors use from now on."""
-        self._program = program
-        self._run("roster", "set-feature-level", re.search(r"feature level (\d+)", self._run("--version"))[1])
-        self.apply("level", None)
+        def level():
+            return re.search(r"feature level (\d+)", self._run("--version"))[1]
+
+        before, self._program = level(), program
+        if level() != before:
+            self._run("roster", "set-feature-level", level())
+            self.apply("level", None)
 
     def id_of(self, member, producer):
         entry = tomllib.loads((self._folder / "roster.toml").read_text())["member"][member]
@@ -123,10 +138,13 @@ class Operator:
     def pick_unrevoked(self):
         return self._stage.random.choice(self._stage.others(*self._revoked))
 
+    def read_again(self, member, origin):
+        self._clients.start(member, "reread", "--origin", str(origin)).wait()
+
     def reread(self, member, origin):
         """The stream has a revoked producer."""
         began = time.time()
-        self._clients.start(member, "reread", "--origin", str(origin)).wait()
+        self.read_again(member, origin)
         self._stage.note("reread", member=member, origin=origin, producer=self._revoked[origin], began=began)
 
     def propose_floor(self, origin, member, *options):
@@ -186,9 +204,9 @@ class Operator:
         self._clients.start(member, "crowd").wait()
 
     @contextlib.contextmanager
-    def following(self, member):
-        """The C++ client reads at that node meanwhile."""
-        follower = self._clients.start(member, "follow")
+    def following(self, member, nodes=None):
+        """The C++ client reads at that node meanwhile, or at those on its machine."""
+        follower = self._clients.start(member, "follow", *["--nodes", ",".join(nodes)] if nodes else [], is_local=bool(nodes))
         yield
         follower.terminate()
         follower.wait()

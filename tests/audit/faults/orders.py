@@ -2,7 +2,8 @@
 
 import time
 
-from .episodes import storm
+from .damage import segments
+from .episodes import is_held_by_all, replace_a_log_with_lost_entries, storm
 from .stage import Stage
 
 
@@ -42,4 +43,30 @@ def change_the_voters_in_a_storm(stage: Stage) -> None:
         stage.expect_progress()
 
 
-ALL = (pause_the_proposers, forget_an_acceptance, change_the_voters_in_a_storm)
+def lose_entries_that_nobody_has(stage: Stage) -> None:
+    """A voter without clients is cut off and killed, and the last file of its log is gone."""
+    (voter,) = stage.pick(1)
+    host = stage.hosts[voter]
+    with stage.cut("cut", [voter], lambda: stage.wires.shut_out_clients(voter)):
+        if not stage.wait_until(lambda: is_held_by_all(host) and is_held_by_all(host)):
+            return
+        with stage.isolated(voter):
+            stage.linger(1, 2)
+            with stage.down("damage", voter):
+                host.sync()
+                segments(host.data / "origin")[-1].unlink()
+        replace_a_log_with_lost_entries(stage, host)
+
+
+def resume_the_order(stage: Stage, survivor: int) -> None:
+    """Only one has kept its cuts. Beside release 0.6.0 the order may then need the governors."""
+    if all(host.program == stage.releases[-1] for host in stage.hosts):
+        return
+    stage.expect("demand", present=stage.members)
+    demand = {"began": time.time(), "present": stage.members}
+    stage.linger(20, 22)
+    if not stage.shows("ordering", {**demand, "ended": time.time()}):
+        stage.operator.resume_order(survivor)
+
+
+ALL = (pause_the_proposers, forget_an_acceptance, change_the_voters_in_a_storm, lose_entries_that_nobody_has)

@@ -2,6 +2,7 @@
 #include <iostream>
 
 #include "clients/cpp/producer.h"
+#include "tests/audit/endpoint.h"
 
 namespace tallyrun {
 namespace {
@@ -30,11 +31,11 @@ absl::Status pay(const client::Endpoint& endpoint, const std::filesystem::path& 
 }  // namespace
 }  // namespace tallyrun
 
-// pay_lines ADDRESS KEY CERTIFICATE CERTIFICATES_KEY
+// pay_lines ADDRESS[,ADDRESS] KEY CERTIFICATE CERTIFICATES_KEY
 int main(int count, char** words) {
   if (count != 5) return 64;
   std::cin.tie(nullptr);  // The producer's thread is the only one that writes.
-  const absl::Status status = tallyrun::pay({words[1], words[3], words[3], words[4]}, words[2]);
+  const absl::Status status = tallyrun::pay(tallyrun::endpoint_of(words[1], words[3], words[4]), words[2]);
   if (!status.ok()) std::cerr << status << '\n';
   return status.ok() ? 0 : 1;
 }

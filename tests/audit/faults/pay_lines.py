@@ -4,8 +4,8 @@ import sys
 
 from tallyrun import Node, Producer, read_key
 
-address, key, certificate, certificates_key = sys.argv[1:]
-with Node(address, tls_ca=certificate, tls_certificate=certificate, tls_key=certificates_key, timeout=120) as node:
+nodes, key, certificate, certificates_key = sys.argv[1:]
+with Node(nodes.split(",") if "," in nodes else nodes, tls_ca=certificate, tls_certificate=certificate, tls_key=certificates_key, timeout=120) as node:
     with Producer(node, read_key(key), patience=120) as producer:
         receipts = []
         for line in sys.stdin.buffer:

@@ -1,5 +1,6 @@
 """Stories in which members run different releases, and the governors turn on what the newer one allows."""
 
+import pathlib
 import signal
 
 from .stage import Stage
@@ -29,9 +30,20 @@ def switch_a_release(stage: Stage) -> None:
     switch(stage, stage.random.choice([member for member in stage.members if programs.count(programs[member]) > 1]))
 
 
-def finish_the_upgrade(stage: Stage) -> None:
+def switch_all(stage: Stage, program: pathlib.Path) -> None:
     for host in stage.hosts:
-        if host.program != stage.releases[-1]:
+        if host.program != program:
             switch(stage, host.member)
             stage.expect_progress()
+
+
+def upgrade_all_and_go_back(stage: Stage) -> None:
+    """What a release does only once all run it must not keep anybody from going back."""
+    switch_all(stage, stage.releases[-1])
+    stage.linger(5, 8)
+    switch_all(stage, stage.releases[0])
+
+
+def finish_the_upgrade(stage: Stage) -> None:
+    switch_all(stage, stage.releases[-1])
     stage.operator.raise_feature_level(stage.releases[-1])

@@ -108,6 +108,16 @@ def read_with_the_cpp_library(stage):
     stage.operator.abandon(keeper, "keeper")
 
 
+def prove_payments(stage):
+    """While as many are dead as may be, and at a node that has lost its disk."""
+    member, *dead = stage.pick(1 + stage.spare())
+    with stage.down("kill", *dead):
+        Command(stage, member).certify()
+    stage.expect_progress()
+    wipe(stage, member)
+    Command(stage, member).certify()
+
+
 def take_every_slot(stage):
     stage.operator.crowd(*stage.pick(1))
 
@@ -115,4 +125,5 @@ def take_every_slot(stage):
 ALL = (
     *(commit_one_stream_after_a_wipe, flood_with_connections, take_every_slot),
     *(pay_with_the_command, pay_with_the_python_library, pay_with_the_cpp_library, read_with_the_cpp_library),
+    prove_payments,
 )

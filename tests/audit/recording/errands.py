@@ -76,10 +76,10 @@ async def reread(folder, member, address, journal, origin):
         await Rereader(Node(folder, member, address, journal), random.Random()).run(origin)
 
 
-async def follow(folder, member, address, journal, program):
+async def follow(folder, member, address, journal, program, nodes):
     """Notes what the C++ subscriber reads, until SIGTERM. All of it counts as one call, which begins at its first batches."""
     node, credentials, pipe = Node(folder, member, address, journal), (folder / "api.crt", folder / "api.key"), asyncio.subprocess.PIPE
-    follower = await asyncio.create_subprocess_exec(program, address, *credentials, stdout=pipe, stderr=pipe)
+    follower = await asyncio.create_subprocess_exec(program, nodes, *credentials, stdout=pipe, stderr=pipe)
     asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, follower.terminate)
     fields, begun = {"reader": "follower", "call": os.getpid()}, {}
     with contextlib.suppress(asyncio.IncompleteReadError):

@@ -2,6 +2,7 @@
 #include <iostream>
 
 #include "clients/cpp/subscriber.h"
+#include "tests/audit/endpoint.h"
 
 namespace tallyrun {
 namespace {
@@ -22,9 +23,9 @@ absl::Status follow(const client::Endpoint& endpoint) {
 }  // namespace
 }  // namespace tallyrun
 
-// follow ADDRESS CERTIFICATE CERTIFICATES_KEY
+// follow ADDRESS[,ADDRESS] CERTIFICATE CERTIFICATES_KEY
 int main(int count, char** words) {
   if (count != 4) return 64;
-  std::cerr << tallyrun::follow({words[1], words[2], words[2], words[3]}) << '\n';
+  std::cerr << tallyrun::follow(tallyrun::endpoint_of(words[1], words[2], words[3])) << '\n';
   return 1;
 }

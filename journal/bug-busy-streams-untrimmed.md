@@ -1,0 +1,35 @@
+# Busy streams were not trimmed
+
+**Found** in the lab: with a retention of 10 s, sixty healthy nodes held about 100 s of data. In `rolling-upgrade` they erased nothing in 195 s.
+
+**Wrong guesses.** We suspected the rounds of 7.5 to 10 s, and the sizes of segments. A first simulation, in which all streams had one rate, trimmed in time.
+The status of one real node then showed that the 100 s were a mean. Its quiet streams held 25 to 35 s, and eleven busy ones had never been trimmed.
+
+**Cause.** A watermark counts only if its block is on the voter's copy. For a height that it has not noted, the voter must read that block. An origin's own watermark is such a height, unless the stream is so quiet that every block is noted. After a restart all are.
+The voter began those reads only when its list was due. If any other stream had risen, it signed at once, without them. A round later the watermarks were new, and the same happened.
+So it takes a round that is longer than a member needs for a new watermark. The engine's tests and the fault simulator have rounds of one or two seconds, and few of their streams are busy.
+
+**Fix.** When its list is due, the voter takes a sample of each stream's watermarks, and keeps to it until it is read. Watermarks last, so an older one is as good.
+It waits up to half a lease for all samples, and one that takes longer counts in the next list. Nothing changes on the wire, and no more lists are sent.
+
+| we did not choose | why |
+| --- | --- |
+| Reading each watermark as it comes | Among sixty, some list is new in nearly every tick. A voter that has restarted would never have them all. |
+| Signing again when a read ends | It doubles the lists of floors, which are most of trimming's traffic. |
+| Origins that note their own checkpoints at round heights | It does not help after a restart. |
+| Rounds in step, at all members | It would save two thirds of a round, but among sixty each node would get about 400 kB at once. |
+
+The age of the oldest batch, with a retention of 10 s. Each is one run.
+
+| | before | now |
+| --- | --- | --- |
+| sixty real nodes, `five-continents --load-factor 0.04`, on a busy machine: any stream at one node | 120 s, the whole run | 46 s; mostly 20 to 38 |
+| the largest disk in those runs | 384 MB after 120 s | 161 MB in 100 s |
+| 28 simulated members, for 45 s | 27 s | 21 s |
+| the same, with a restart every three seconds | 34 s | 27 s |
+| 200 simulated members with 16 voters, for 210 s; a round is 80 s | not run to its end | between 20 and 103 s |
+
+**What is left of the lag** is two rounds and about a lease. The least of many watermarks is a round old, a quorum's floors take most of another, and the rest is the announcement's confirmation and two writes.
+`plan` counts six rounds and a lease, which also covers a stream that stands still and needs walks.
+
+**Tests.** `TrimmingLag.AQuietStreamDoesNotTakeTheTurnsOfBusyOnes`, `TrimmingLag.StaysBoundedWhileMembersRestartInTurn`.

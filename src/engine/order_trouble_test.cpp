@@ -1,0 +1,225 @@
+// The one order beside lost disks, full disks and forks.
+#include <numeric>
+
+#include "base/known_issue.h"
+#include "engine/test_order.h"
+#include "order/page.h"
+#include "order/voter.h"
+
+namespace tallyrun::engine {
+namespace {
+
+using testing::HasSubstr;
+
+class OrderThatIsTrimmed : public OneOrder {
+ protected:
+  explicit OrderThatIsTrimmed(std::size_t size = 4) : OneOrder{size}, all_(size) {
+    std::iota(all_.begin(), all_.end(), 0);
+  }
+  void SetUp() override {
+    network_.set_retention(5s);
+    network_.start_all();
+    while (!std::ranges::all_of(all_, [&](std::size_t node) { return has_trimmed(node, 0); })) {
+      pay({0}, 10);
+      ASSERT_NO_FATAL_FAILURE(expect_one_order(all_));
+    }
+  }
+  bool has_trimmed(std::size_t node, std::size_t origin) {
+    return network_.status(node).streams.at(origin).first_sequence > 1;
+  }
+  void replace_disks(const Members& nodes) {
+    for (const std::size_t node : nodes) network_.wipe(node);
+    for (const std::size_t node : nodes) network_.start(node);
+    const auto serves = [&](std::size_t node) { return network_.state(node) == custody::State::kServing; };
+    ASSERT_TRUE(network_.run_until([&] { return std::ranges::all_of(all_, serves); }));
+  }
+
+  Members all_;
+};
+
+TEST_F(OrderThatIsTrimmed, GoesOnWhileOneMemberHasItsCuts) {
+  network_.lose_power(0);
+  network_.start(0);
+  ASSERT_NO_FATAL_FAILURE(replace_disks({1, 2, 3}));
+  pay({0, 1}, 3);
+  expect_one_order(all_);
+}
+
+TEST_F(OrderThatIsTrimmed, GoesOnFromOneMemberAfterALongRest) {
+  network_.run(2min);
+  ASSERT_NO_FATAL_FAILURE(replace_disks({0, 1, 2}));
+  pay({0, 3}, 3);
+  expect_one_order(all_);
+}
+
+TEST_F(OrderThatIsTrimmed, TakesNoPageThatTheVotersHaveNotWrittenIntoTheirStreams) {
+  network_.run(5s);
+  network_.kill(0);
+  store::MemoryFileSystem& disk = network_.node(0).disk;
+  {
+    const store::Settings stores{.owner = {network_.roster->network, member_at(0)}};
+    const std::unique_ptr<store::Archive> archive = store::Archive::open(disk, stores).value();
+    const Bytes record = archive->get("order-stable", store::Store::kReplicas).value();
+    order::StablePage forged = order::parse_stable_page(network_.roster->network, record).value();
+    order::Cut invented = forged.page.last;
+    ++invented.number;
+    forged.page.append(network_.roster->network, invented);
+    ASSERT_EQ(archive->put("order-stable", encode(forged), store::Store::kReplicas), absl::OkStatus());
+  }
+  network_.start(0);
+  disk.set_trouble([](auto, const std::string& path) {
+    return path.find("order-stable") != std::string::npos ? absl::UnavailableError("it stays")
+                                                          : absl::OkStatus();
+  });
+  ASSERT_NO_FATAL_FAILURE(replace_disks({1, 2, 3}));
+  network_.run(30s);
+  for (const std::size_t node : {1, 2, 3}) EXPECT_EQ(network_.status(node).order.value().cut, 0);
+}
+
+class OrderOfFive : public OrderThatIsTrimmed {
+ protected:
+  OrderOfFive() : OrderThatIsTrimmed{5} {}
+};
+
+TEST_F(OrderOfFive, IsReadByAMemberThatGetsAForkedStreamOnlyFromItsFloor) {
+  ledger::Roster next = *network_.roster;
+  next.retention = 1h;
+  ASSERT_EQ(network_[0].set_roster(network_.roster = network_.enact(next), network_.now), absl::OkStatus());
+  network_.run(15s);
+  network_.isolate({4});
+  network_.save_at_clone(0, {4}, ++numbers_[0], "never committed");
+  pay({0}, 3);
+  network_.heal();
+  ASSERT_TRUE(network_.run_until([&] { return network_.status(3).streams.at(0).forked; }));
+  expect_one_order({1, 2});
+
+  // It learns of the fork before it gets the floor.
+  network_.wipe_replicas(3);
+  network_.start(3);
+  expect_one_order({1, 3});
+}
+
+// Two liars among seven let only m2 see the last batch of a forked stream committed.
+class OrderBesideAFork : public OneOrder {
+ protected:
+  OrderBesideAFork() : OneOrder{7} {}
+
+  void SetUp() override {
+    network_.start_all();
+    network_.run(2s);
+    network_.isolate({5, 6});
+    for (const std::uint64_t number : {1, 2}) network_.save_at_clone(0, {5, 6}, number, "b");
+    network_.passes = [](std::size_t from, std::size_t to, ByteView) { return from >= 2 || to <= 2; };
+    network_.save(0, 1, "a");
+    ASSERT_TRUE(network_.run_until([&] { return network_.status(2).streams[0].next_committed == 2; }));
+    for (const std::size_t liar : {0, 1}) network_.kill(liar);
+    network_.heal();
+    for (const std::size_t node : honest_)
+      ASSERT_TRUE(network_.run_until([&] { return network_.status(node).streams[0].forked; }));
+    network_.run(15s);
+  }
+
+  const Members honest_{2, 3, 4, 5, 6};
+};
+
+TEST_F(OrderBesideAFork, PausesInNoTerm) {
+  for (int term = 0; term < 6; ++term) {
+    for (int round = 0; round < 3; ++round) {
+      const Instant began = network_.now;
+      pay({3}, 1);
+      expect_one_order(honest_);
+      EXPECT_LT(network_.now - began, 700ms) << term;
+    }
+    network_.run(order::Voter::kIdleSpan + 2s);
+  }
+  EXPECT_THAT(network_.status(2).order.value().waiting, HasSubstr("the stream of m0 has forked"));
+}
+
+class OrderOnSmallDisks : public OneOrder {
+ protected:
+  void SetUp() override {
+    network_.set_retention(5s);
+    network_.start_all();
+    network_.run(2s);
+    give_room(3'000'000);
+  }
+  void give_room(std::uint64_t bytes) {
+    for (const std::size_t node : kAll)
+      network_.node(node).disk.set_capacity(network_.node(node).disk.used_bytes() + bytes);
+  }
+  // Whether it was saved.
+  bool offer(std::size_t origin) {
+    const std::string payload = fmt::format("{}:{:<10000}", origin, numbers_[origin] + 1);
+    if (network_.refusal(origin, network_.batch(origin, numbers_[origin] + 1, payload))) return false;
+    ++numbers_[origin];
+    saved_.push_back(payload);
+    return true;
+  }
+  void fill_them() {
+    for (int refusals = 0; refusals < 100; network_.run(100ms)) {
+      for (const std::size_t origin : kAll) refusals = offer(origin) ? 0 : refusals + 1;
+      for (const std::size_t node : kAll) ASSERT_EQ(read(node, books_[node]), absl::OkStatus());
+    }
+  }
+  void expect_all_to_go_on() {
+    ASSERT_NO_FATAL_FAILURE(expect_one_order(kAll));
+    for (const std::size_t origin : kAll) {
+      ASSERT_TRUE(network_.run_until_serving(origin));
+      for (int tries = 0; !offer(origin); network_.run(100ms)) ASSERT_LT(++tries, 600);
+      expect_one_order(kAll);
+    }
+  }
+
+  inline static const Members kAll{0, 1, 2, 3};
+};
+
+TEST_F(OrderOnSmallDisks, GoesOnOnceTheConsumerThatFilledThemHasMovedOn) {
+  ASSERT_EQ(network_.commit(3, "slow", {}), absl::OkStatus());
+  ASSERT_NO_FATAL_FAILURE(fill_them());
+  network_.run(20s);
+  ledger::Cursor all;
+  for (const std::size_t origin : kAll)
+    all.positions[member_at(origin)] = {network_.status(3).streams.at(origin).next_committed};
+  ASSERT_EQ(network_.commit(3, "slow", all), absl::OkStatus());
+  expect_all_to_go_on();
+}
+
+class OrderThatStoodUntilTheDisksWereFull : public OrderOnSmallDisks {
+ protected:
+  void SetUp() override {
+    OrderOnSmallDisks::SetUp();
+    network_.passes = [](auto, auto, ByteView datagram) { return !carries<custody::Echo>(datagram); };
+    ASSERT_NO_FATAL_FAILURE(fill_them());
+    network_.passes = [](auto...) { return true; };
+  }
+};
+
+TEST_F(OrderThatStoodUntilTheDisksWereFull, GoesOnWithMoreRoom) {
+  give_room(1'000'000);
+  expect_all_to_go_on();
+}
+
+using KnownIssueOfAnOrderWithoutRoom = OrderThatStoodUntilTheDisksWereFull;
+
+TEST_F(KnownIssueOfAnOrderWithoutRoom, ItGoesOnByItself) {
+  const bool goes_on = network_.run_until([&] { return network_.status(0).order.value().cut > 0; });
+  EXPECTED_TO_FAIL(EXPECT_TRUE(goes_on));
+}
+
+TEST_F(OneOrder, SaysThatItIsThisNodeWhichLacksAStream) {
+  network_.start_all();
+  network_.passes = [](std::size_t, std::size_t to, ByteView datagram) {
+    for (Reader in{datagram}; to == 3 && in.left() > 0;) {
+      const multicast::Frame frame = multicast::read_frame(in).value();
+      const auto* chunk = std::get_if<multicast::Chunk>(&frame);
+      if (chunk != nullptr && chunk->origin == member_at(0)) return false;
+    }
+    return true;
+  };
+  pay({0, 1}, 3);
+  ASSERT_TRUE(network_.run_until([&] { return !network_.status(3).order.value().waiting.empty(); }));
+  EXPECT_THAT(network_.status(3).order.value().waiting, HasSubstr("this node has yet to catch up"));
+}
+
+}  // namespace
+}  // namespace tallyrun::engine

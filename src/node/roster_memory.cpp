@@ -1,0 +1,48 @@
+#include "node/roster_memory.h"
+
+#include <fmt/core.h>
+
+#include "node/budget.h"
+
+namespace tallyrun::node {
+namespace {
+
+// Measured: 1.5 kB for its entry and its numbers, and 1.2 more while the roster's file is read again.
+constexpr std::size_t kBytesOfAProducer = 3'000;
+// Of the log, without the producers that it adds.
+constexpr std::size_t kBytesOfAnEntry = 2'000, kBytesOfASignature = 128;
+constexpr std::size_t kBytesFree = 4'000'000;
+
+std::size_t producers_in(const ledger::Roster& roster) {
+  std::size_t count = 0;
+  for (const ledger::Member* member : roster.everybody()) count += member->producers.size();
+  return count;
+}
+
+}  // namespace
+
+std::size_t memory_for(const ledger::Roster& roster) {
+  std::size_t entries = 0, signatures = 0;
+  for (const ledger::Roster* version : roster.chain()) {
+    entries += 1 + version->decisions.size();
+    signatures += version->signatures.size() + (version->commit ? version->commit->signatures.size() : 0);
+    for (const ledger::Decision& decision : version->decisions)
+      signatures += decision.commit.signatures.size();
+  }
+  const std::size_t bytes =
+      producers_in(roster) * kBytesOfAProducer + entries * kBytesOfAnEntry + signatures * kBytesOfASignature;
+  return bytes - std::min(bytes, kBytesFree);
+}
+
+absl::Status check_room_for(const ledger::Roster& roster, const Config& config) {
+  const std::size_t needed = kUnsharedBytes + kSharedBytesMin + memory_for(roster);
+  if (config.memory_bytes.value_or(needed) >= needed) return absl::OkStatus();
+  return absl::FailedPreconditionError(
+      fmt::format("roster {} needs a memory limit of {} MB, for its {} producers and its history, and this "
+                  "node has {} MB; "
+                  "raise resources.memory at every member that sets less, and restart its node",
+                  roster.version, (needed + 999'999) / 1'000'000, producers_in(roster),
+                  *config.memory_bytes / 1'000'000));
+}
+
+}  // namespace tallyrun::node
