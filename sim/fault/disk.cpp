@@ -19,7 +19,7 @@ class Disk::WatchedFile final : public store::File {
     }
     return status;
   }
-  absl::Status sync() override {
+  absl::Status sync_once() override {
     absl::Status status = file_->sync();
     if (!disk_.files_.dead()) disk_.synced(path_, *file_, status.ok());
     return status;

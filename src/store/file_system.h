@@ -10,6 +10,7 @@
 #include <algorithm>
 #include <functional>
 #include <memory>
+#include <mutex>
 #include <string>
 #include <vector>
 
@@ -43,13 +44,25 @@ class File {
   virtual absl::Status truncate(std::uint64_t size) = 0;
   // Makes the contents durable, but not the name. Fails if the path by which it was opened no longer leads to
   // this file, since nobody would find them.
-  virtual absl::Status sync() = 0;
+  // Linux reports a failed write to only one sync of an open file, and never writes those bytes again. So
+  // syncs take turns, and all that follow a failure fail too.
+  absl::Status sync() {
+    const std::lock_guard turn{syncing_};
+    if (synced_.ok()) synced_ = sync_once();
+    return synced_;
+  }
   virtual absl::StatusOr<std::uint64_t> size() = 0;
   // From now on, overwriting needs no room, also where the file system would write a copy. There it may fill
   // the file up with zeros, and says FAILED_PRECONDITION if it has been written without this call.
   virtual absl::Status keep_in_place() = 0;
   // Until this File is destroyed. FAILED_PRECONDITION if another has the lock.
   virtual absl::Status lock() = 0;
+
+ private:
+  virtual absl::Status sync_once() = 0;
+
+  std::mutex syncing_;
+  absl::Status synced_;
 };
 
 enum class Access {

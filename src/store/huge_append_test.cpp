@@ -30,7 +30,7 @@ class Bottomless final : public FileSystem {
     absl::Status read(std::uint64_t, MutableByteView) override { return absl::OutOfRangeError("nothing"); }
     absl::Status write(std::uint64_t, std::span<const ByteView>) override { return absl::OkStatus(); }
     absl::Status truncate(std::uint64_t) override { return absl::OkStatus(); }
-    absl::Status sync() override { return absl::OkStatus(); }
+    absl::Status sync_once() override { return absl::OkStatus(); }
     absl::StatusOr<std::uint64_t> size() override { return 0; }
     absl::Status keep_in_place() override { return absl::OkStatus(); }
     absl::Status lock() override { return absl::OkStatus(); }

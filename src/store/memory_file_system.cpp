@@ -52,6 +52,7 @@ struct MemoryFileSystem::Disk {
   std::optional<std::uint64_t> changes_left;
   bool dead = false;
   Trouble trouble;
+  std::function<void(const std::string& path)> before_sync;
 
   absl::Status allow(Attempt attempt, const std::string& path) const {
     return trouble ? trouble(attempt, path) : absl::OkStatus();
@@ -123,7 +124,8 @@ class MemoryFileSystem::OpenFile final : public File {
     return absl::OkStatus();
   }
 
-  absl::Status sync() override {
+  absl::Status sync_once() override {
+    if (disk_->before_sync) disk_->before_sync(path_);
     const std::lock_guard guard{disk_->mutex};
     TALLYRUN_TRY(disk_->allow_change());
     if (disk_->syncs_fail) {
@@ -280,6 +282,10 @@ void MemoryFileSystem::copy_on_write() {
 void MemoryFileSystem::fail_syncs(bool failing) {
   const std::lock_guard guard{disk_->mutex};
   disk_->syncs_fail = failing;
+}
+
+void MemoryFileSystem::before_each_sync(std::function<void(const std::string& path)> act) {
+  disk_->before_sync = std::move(act);
 }
 
 void MemoryFileSystem::set_trouble(Trouble trouble) {

@@ -52,6 +52,8 @@ class MemoryFileSystem final : public FileSystem {
   void copy_on_write();
   // As on Linux, what a failed sync should have written stays readable, and no later sync writes it.
   void fail_syncs(bool failing);
+  // For what other threads do meanwhile. Set it only while nobody syncs.
+  void before_each_sync(std::function<void(const std::string& path)> act);
   // Is asked before each read, and before each call that needs a descriptor. Its error is that call's.
   // A read may hang in it, and others go on meanwhile. So set it only while nobody reads.
   enum class Attempt { kRead, kOpen };

@@ -157,7 +157,7 @@ class PosixFile : public File {
     return outcome(::ftruncate(descriptor_, static_cast<off_t>(size)), "truncate", path_);
   }
 
-  absl::Status sync() override {
+  absl::Status sync_once() override {
     constexpr std::uint64_t kSmallBytes = 64 << 10;
     const std::uint64_t bytes = unsynced_bytes_.exchange(0);
     const Instant begun = std::chrono::steady_clock::now();
