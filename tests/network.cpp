@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <condition_variable>
 #include <thread>
 
 #include "absl/strings/match.h"
@@ -61,13 +62,26 @@ Network::Network(std::size_t size, const std::function<void(node::Config&)>& adj
   for (node::MemberPlan& plan : plans) adjust(plan.config);
   layout_ = node::lay_out_network(directory(), plans).value();
   std::filesystem::copy_file(layout_.roster, edited_roster());
+  watchdog_ = std::jthread{[this](const std::stop_token& ended) {
+    std::mutex mutex;
+    std::unique_lock lock{mutex};
+    if (std::condition_variable_any{}.wait_for(lock, ended, 10min, [&] { return ended.stop_requested(); }))
+      return;
+    show_nodes();
+    invariant_broken("the test ends within ten minutes", __FILE__, __LINE__);
+  }};
 }
 
 Network::~Network() {
   for (auto& [index, process] : processes_)
     EXPECT_EQ(process.exit_code(), std::nullopt) << "node" << index << " died";
-  if (!testing::Test::HasFailure()) return;
-  for (std::size_t i = 0; i < size(); ++i) std::cerr << "--- node" << i << '\n' << log(i);
+  if (testing::Test::HasFailure()) show_nodes();
+}
+
+void Network::show_nodes() const {
+  for (std::size_t i = 0; i < size(); ++i)
+    std::cerr << "--- node" << i << '\n'
+              << log(i) << tallyrun({"status", "--config", member(i).config_file}).output;
 }
 
 client::Node Network::api(std::size_t index) const {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <thread>
 
 #include "clients/cpp/node.h"
 #include "node/layout.h"
@@ -29,7 +30,7 @@ class Network {
   // Lays the members out as node0, node1, ..., and starts none.
   explicit Network(
       std::size_t size, const std::function<void(node::Config&)>& adjust = [](node::Config&) {});
-  // Shows the nodes' logs if the test has failed.
+  // Shows each node's status and log if the test has failed.
   ~Network();
 
   std::size_t size() const { return layout_.members.size(); }
@@ -70,10 +71,12 @@ class Network {
 
  private:
   void start_under(std::vector<std::string> command, std::size_t index);
+  void show_nodes() const;
 
   node::TemporaryDirectory directory_;
   node::Layout layout_;
   std::map<std::size_t, node::Process> processes_;
+  std::jthread watchdog_;  // ends a test that hangs, well before CTest would
 };
 
 }  // namespace tallyrun::tests

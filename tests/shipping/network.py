@@ -14,6 +14,7 @@ import unittest
 from pathlib import Path
 
 import tallyrun
+from deadlines import give_up, watch
 
 REPOSITORY = Path(__file__).resolve().parents[2]
 BUILD = Path(os.environ.get("TALLYRUN_BUILD", REPOSITORY / "build"))
@@ -30,16 +31,19 @@ def eventually(holds, what="a condition"):
     deadline = time.monotonic() + PATIENCE
     while not holds():
         if time.monotonic() > deadline:
-            raise AssertionError(f"gave up waiting for {what}")
+            give_up(what)
         time.sleep(0.02)
 
 
 def run(*command, expect=0, **options) -> str:
     """Returns both streams, without the notices of waiting that a slow host brings about."""
     command = [str(word) for word in command]
-    ran = subprocess.run(
-        command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, timeout=5 * PATIENCE, **options
-    )
+    try:
+        ran = subprocess.run(
+            command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, timeout=5 * PATIENCE, **options
+        )
+    except subprocess.TimeoutExpired as late:
+        give_up(f"{' '.join(command)[:200]}, which has said {late.stdout!r}")
     if ran.returncode != expect:
         raise AssertionError(f"{' '.join(command)[:200]} exited with {ran.returncode}:\n{ran.stdout}")
     return NOTICE.sub("", ran.stdout)
@@ -71,7 +75,12 @@ class Process:
     def __init__(self, test: unittest.TestCase, log: Path, *command):
         self.log, self._command, self._process = log, command, None
         self.clock: SlowClock | None = None
+        watch(test, self.describe)
         test.addCleanup(self.stop)
+
+    def describe(self) -> str:
+        lines = self.log.read_text(errors="replace").splitlines() if self.log.exists() else []
+        return "\n".join([f"== {self.log}", *(line[:400] for line in lines[-25:])])
 
     def start(self):
         with self.log.open("a") as log:
@@ -113,6 +122,11 @@ class Member(Process):
         self.key = tallyrun.read_key(self.key_file)
         super().__init__(test, self.home / "node.log", program, "node", "--config", self.config)
         self.node = test.enterContext(tallyrun.Node(self.address, timeout=PATIENCE))
+
+    def describe(self) -> str:
+        command = "timeout", "5", self.program, "status", "--config", self.config
+        status = subprocess.run(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True).stdout
+        return f"{super().describe()}\n{status}"
 
     def configure(self, section: str, lines: str):
         self.config.write_text(self.config.read_text().replace(f"[{section}]\n", f"[{section}]\n{lines}\n"))

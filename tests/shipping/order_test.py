@@ -6,6 +6,7 @@ import threading
 import unittest
 
 import tallyrun
+from deadlines import deadline
 from network import PATIENCE, PROGRAM, eventually, lay_out, run, start
 from tallyrun.v1.order_pb2 import ReadOrderRequest
 
@@ -14,6 +15,7 @@ def save(member, payload):
     run(PROGRAM, "submit", "--config", member.config, "--wait", "committed", payload)
 
 
+@deadline(PATIENCE, "the order to be read")
 def read(member, count, **position):
     cuts = {}
     for part in tallyrun.read_order(member.node, **position):

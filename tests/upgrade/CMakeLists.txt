@@ -8,7 +8,8 @@ foreach(case Format9AtLevel4 Format9 Format8 Format7 Format6 Format5 Format5With
              ABacklogOfFormat8)
   tallyrun_test(upgrade.${case} COMMAND ${DEBIAN_PYTHON} -B ${CMAKE_CURRENT_SOURCE_DIR}/upgrade_test.py --verbose ${case}
     REAL_CLOCK 1 PROCESSES COST 100
-    ENVIRONMENT TALLYRUN_BUILD=${PROJECT_BINARY_DIR} PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/audit)
+    ENVIRONMENT TALLYRUN_BUILD=${PROJECT_BINARY_DIR}
+    PYTHONPATH=${PROJECT_BINARY_DIR}/python:${PROJECT_SOURCE_DIR}/tests/shipping:${PROJECT_SOURCE_DIR}/tests/audit)
 endforeach()
 
 add_subdirectory(next_release)

@@ -33,6 +33,14 @@ class Network:
     def __exit__(self, *_: object) -> None:
         self.stop(*self.nodes, number=signal.SIGKILL)
 
+    def describe(self) -> str:
+        """Each running node's status, and the end of its log."""
+        return "\n".join(
+            f"== {node}\n{(self.folder / f'{node}.log').read_text()[-4000:]}\n"
+            + self.attempt("status", "--config", f"{node}/node.toml").stdout
+            for node in self.nodes
+        )
+
     def attempt(self, *words: object) -> "subprocess.CompletedProcess[str]":
         command = [str(word) for word in (self.program, *words)]
         return subprocess.run(

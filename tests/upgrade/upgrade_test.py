@@ -13,9 +13,11 @@ import unittest
 from base64 import b64decode
 from pathlib import Path
 
+from deadlines import watch
 from faults import power
 from make_backlog_fixture import ABSENT, PRESENT
-from old_network import RECORDS, STAYERS, Network, eventually
+from network import eventually
+from old_network import RECORDS, STAYERS, Network
 
 BUILD = Path(os.environ["TALLYRUN_BUILD"])
 DISK_FORMAT = 9
@@ -46,6 +48,7 @@ class Unpacked(unittest.TestCase):
         os.environ["RUNTIME_DIRECTORY"] = self.enterContext(tempfile.TemporaryDirectory(dir="/dev/shm"))
         self.expected = json.loads((folder / "expected.json").read_text())
         self.network = self.enterContext(Network(BUILD / "bin/tallyrun", folder))
+        watch(self, self.network.describe)
 
 
 class OpensWhole:
