@@ -4,7 +4,7 @@
 //   dialler                                        listener
 //      | -- TLS 1.3; only the listener is known ----- |
 //      | <--- salt, and its roster's salted digest -- |
-//      | ------ length:u32 and the next steps ------> |
+//      | -- length:u32, decisions, the next steps --> |
 #pragma once
 
 #include "ledger/roster.h"
@@ -19,11 +19,12 @@ inline constexpr std::size_t kShortBriefingBytes = 32 << 10;
 
 // Says which roster this is only to those who have it.
 Bytes encode_standing(const ledger::Roster& roster);
-// The answer to that, with its length. It is empty if `roster` is the same.
+// The answer to that, with its length. It is empty if the listener can lack nothing of `roster`.
 Bytes briefing_for(ByteView standing, const ledger::Roster& roster);
 // Zero also if it is more than any briefing has.
 std::size_t decode_length(ByteView length);
-// Null unless the steps are sound, and lead to a newer roster. A conflict is for members to report.
+// Null unless the steps are sound, and lead to a newer roster or more decisions. A conflict is for members to
+// report.
 std::shared_ptr<const ledger::Roster> newer_roster_in(ByteView steps,
                                                       const std::shared_ptr<const ledger::Roster>& present);
 

@@ -63,6 +63,25 @@ TEST(Briefing, CarriesALongChainInParts) {
   EXPECT_GT(briefings, 1);
 }
 
+Shared with_a_decision(const Shared& roster) {
+  Roster next = *roster;
+  const Bytes text{static_cast<std::uint8_t>(roster->decisions.size())};
+  next.decisions.push_back({text, endorse(*roster, ledger::digest_of_decision(roster->network, text),
+                                          [](const auto& it) { return key_of(it.name); })});
+  return std::make_shared<const Roster>(std::move(next));
+}
+
+TEST(Briefing, BringsTheDecisionsThatTheListenersRosterHasGainedSince) {
+  const Shared early = with_a_decision(child(founded())), late = with_a_decision(early);
+  for (const Shared& dialler : {late, child(late), with_a_decision(child(child(late)))}) {
+    const Shared newer = briefed(early, dialler);
+    ASSERT_NE(newer, nullptr);
+    EXPECT_EQ(position_of(*newer), position_of(*dialler));
+    EXPECT_EQ(briefed(newer, dialler), nullptr);
+  }
+  EXPECT_EQ(briefed(late, early), nullptr);
+}
+
 TEST(Briefing, BringsNothingThatIsUnsignedOlderOrInConflict) {
   const Shared first = founded(), second = child(first);
   EXPECT_NE(briefed(first, second), nullptr);
