@@ -5,6 +5,7 @@
 #include "custody/keeping/migration.h"
 #include "custody/ordering/order_reader.h"
 #include "engine/coordinator.h"
+#include "ledger/roster_chain.h"
 
 namespace tallyrun::engine {
 
@@ -37,8 +38,11 @@ absl::StatusOr<std::unique_ptr<Engine>> Engine::open(const Settings& settings, H
       coordinator->service().state(now) != custody::State::kRemoved) {
     return absl::FailedPreconditionError("the roster lists none of this node's keys");
   }
-  parts.rosters.begin(configured, now);
-  return std::unique_ptr<Engine>{new Engine{std::move(coordinator), configured}};
+  parts.rosters.begin(configured);
+  std::unique_ptr<Engine> engine{new Engine{std::move(coordinator), configured}};
+  if (const absl::Status taken = engine->take_roster_file(configured, now); !taken.ok())
+    parts.outbox.warn("roster", "in the roster file: " + std::string{taken.message()});
+  return engine;
 }
 
 Engine::Engine(std::unique_ptr<Coordinator> coordinator, std::shared_ptr<const ledger::Roster> configured)
@@ -275,6 +279,12 @@ absl::Status Engine::set_roster(const std::shared_ptr<const ledger::Roster>& ros
   TALLYRUN_TRY(parts_.check_start_of_order(*roster));
   parts_.succession.wake();
   return parts_.rosters.adopt(roster, ledger::Source::kOperator, now);
+}
+
+absl::Status Engine::take_roster_file(const std::shared_ptr<const ledger::Roster>& roster, Instant now) {
+  if (roster == parts_.context.roster) return absl::OkStatus();
+  const absl::Status taken = set_roster(roster, now);
+  return standing_of(*roster, *parts_.context.roster) == ledger::Standing::kKnown ? absl::OkStatus() : taken;
 }
 
 void Engine::apply_roster(std::shared_ptr<const ledger::Roster> roster, custody::OnDone on_done,

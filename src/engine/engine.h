@@ -175,6 +175,8 @@ class Engine {
   // Checks every step up to a newer roster. It takes what the voters have committed, and a last resort, and
   // puts the rest to the vote. FAILED_PRECONDITION: it is outdated. ABORTED: another has taken its place.
   absl::Status set_roster(const std::shared_ptr<const ledger::Roster>& roster, Instant now);
+  // The same, at a start and at a reload. A file may lag behind, so that is no error.
+  absl::Status take_roster_file(const std::shared_ptr<const ledger::Roster>& roster, Instant now);
   // The same, but done only once it is in force and a disk has it. UNAVAILABLE: not yet.
   void apply_roster(std::shared_ptr<const ledger::Roster> roster, custody::OnDone on_done, Instant now);
   std::shared_ptr<const ledger::Roster> roster() const;

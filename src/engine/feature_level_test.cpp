@@ -92,5 +92,21 @@ TEST_F(RaisingTheLevel, ByARosterFileWaitsForTheLastMember) {
   EXPECT_EQ(level(), kFeatureLevel);
 }
 
+TEST_F(RaisingTheLevel, ThatHasNotCommittedGivesWayToItsReplacement) {
+  const Members others{1, 2, 3, 4, 5, 6};
+  start({0, 1, 2, 3, 4, 5, 6}, kFeatureLevel);
+  for (const std::size_t member : others) network.kill(member);
+  ASSERT_EQ(network[0].set_roster(proposal(), network.now), absl::OkStatus());
+  network.run(1s);
+
+  ledger::Roster replacement = ledger::child_of(network.roster);
+  ++replacement.version;
+  replacement.replaces = {proposal()->digest()};
+  replacement.sign(test_key(0, kGovernorKey));
+  ASSERT_EQ(network[0].set_roster(ledger::share(replacement), network.now), absl::OkStatus());
+  start(others, kFeatureLevel);
+  EXPECT_EQ(network[1].roster()->digest(), replacement.digest());
+}
+
 }  // namespace
 }  // namespace tallyrun::engine

@@ -204,10 +204,8 @@ void Daemon::reload(Identity identity) {
     add_keys(identity.keys, now);
     follow_roster(now);
     absl::Status taken = check_room_for(*identity.roster_in_file, config_);
+    if (taken.ok()) taken = engine_->take_roster_file(identity.roster_in_file, now);
     if (!taken.ok()) return log_.write(LogLevel::kError, "reload_failed", std::string{taken.message()});
-    taken = engine_->set_roster(identity.roster_in_file, now);
-    if (!taken.ok() && !absl::IsFailedPrecondition(taken))  // a file may lag behind
-      return log_.write(LogLevel::kError, "reload_failed", std::string{taken.message()});
     log_.write(LogLevel::kInfo, "reloaded",
                fmt::format("{} keys; the file has roster {}", identity_.keys.size(),
                            identity.roster_in_file->version));

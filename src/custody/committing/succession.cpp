@@ -43,6 +43,9 @@ quorum::Ballot::Host Succession::host() const {
 
 bool Succession::approves(const Motion& motion, bool is_backed) const {
   if (!motion.is_roster) return decider_.is_valid(motion.text, is_backed);
+  if (const ledger::Roster* own = rosters_.proposal();
+      own != nullptr && own->replaces.contains(motion.digest))
+    return false;
   const absl::StatusOr<Rosters::Shared> next = ledger::parse_roster(motion.text, roster_);
   return !next.ok() || decider_.allows(**next);
 }

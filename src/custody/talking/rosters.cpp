@@ -69,7 +69,7 @@ Rosters::Shared Rosters::in_force(const Shared& configured, const store::Archive
   return in_force(configured, records_in(archive));
 }
 
-void Rosters::begin(const Shared& configured, Instant now) {
+void Rosters::begin(const Shared& configured) {
   const std::vector<Bytes> records = records_in(context_.archive);
   if (const Shared stored = newest_stored(configured, records)) log_changes(stored->version);
   encode_chain();
@@ -78,9 +78,6 @@ void Rosters::begin(const Shared& configured, Instant now) {
     if (records[i] == chain_) stored_position_ = position_;
   }
   store_chain();
-  if (configured == context_.roster) return;
-  if (const absl::Status status = adopt(configured, Source::kOperator, now); absl::IsAborted(status))
-    outbox_.warn("roster", "in the roster file: " + std::string{status.message()});
 }
 
 absl::Status Rosters::adopt(const Shared& roster, Source source, Instant now) {

@@ -35,8 +35,8 @@ class Rosters {
         downloads_{downloads},
         on_change_{std::move(on_change)} {}
 
-  // At the start: logs what the file has changed, and proposes the rest of it.
-  void begin(const Shared& configured, Instant now);
+  // At the start: logs what the file has changed, and stores that.
+  void begin(const Shared& configured);
   // Puts in force what that chain proves, and proposes the rest. Offering the present roster again is no
   // error. FAILED_PRECONDITION: it is outdated. ABORTED: another has taken its place.
   absl::Status adopt(const Shared& roster, ledger::Source source, Instant now);
