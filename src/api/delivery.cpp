@@ -162,6 +162,7 @@ void commit(Backend& backend, const Budget& cursors, const std::shared_ptr<Rewin
       for (const ledger::Member* member : engine.roster()->everybody())
         cursor.positions.try_emplace(member->id);
     }
+    rewinds->add_all(engine.consumers_taken_over_at());
     if (fence && fence != rewinds->fence(consumer)) return reply(ask_for(rewinds->fence(consumer)));
     if (!fence && rewinds->may_precede_one(consumer, caller)) return reply.post(refuse_as_stale);
     if (caller.mark != 0) {

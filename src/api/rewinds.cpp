@@ -4,11 +4,14 @@ namespace tallyrun::api {
 
 void Rewinds::add(const std::string& consumer, const custody::Caller& caller, Instant now) {
   constexpr std::size_t kNamesMax = 1024;
-  if (last_.size() >= kNamesMax) {
-    last_.clear();
-    forgotten_until_ = now;
-  }
+  if (last_.size() >= kNamesMax) add_all(now);
   last_[consumer] = {now, caller.connected_at};
+}
+
+void Rewinds::add_all(Instant at) {
+  if (at <= forgotten_until_) return;
+  forgotten_until_ = at;
+  std::erase_if(last_, [&](const auto& entry) { return entry.second.at <= at; });
 }
 
 bool Rewinds::may_precede_one(const std::string& consumer, const custody::Caller& caller) const {

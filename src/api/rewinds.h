@@ -17,6 +17,8 @@ class Rewinds {
   explicit Rewinds(Instant now) : started_at_{now} {}
 
   void add(const std::string& consumer, const custody::Caller& caller, Instant now);
+  // Any consumer may have been rewound until then, at the member's other node.
+  void add_all(Instant at);
   bool may_precede_one(const std::string& consumer, const custody::Caller& caller) const;
   std::uint64_t fence(const std::string& consumer) const;
 

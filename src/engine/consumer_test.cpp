@@ -705,6 +705,72 @@ TEST_F(OwnedConsumer, StaysItsOwnersAmongTheMostThatANodeKeeps) {
   EXPECT_EQ(commit_as({long_name(0)}, long_name(9)), absl::StatusCode::kOk);
 }
 
+// Each pair has one tag.
+const std::string kBooks = "books", kLikeBooks = "report-1192134206";
+const std::string kLongName = "general-ledger-of-the-bank-10430",
+                  kLikeLongName = "general-ledger-of-the-bank-48501";
+
+class ConsumerBesideALookalike : public OwnedConsumer, public testing::WithParamInterface<std::size_t> {
+ protected:
+  void SetUp() override {
+    OwnedConsumer::SetUp();
+    ASSERT_EQ(custody::alias_of(kBooks), custody::alias_of(kLikeBooks));
+    ASSERT_EQ(custody::alias_of(kLongName), custody::alias_of(kLikeLongName));
+  }
+  // They leave the attestation no room for long names.
+  void add_others(const std::string& client) {
+    for (std::size_t index = 0; index < GetParam(); ++index)
+      ASSERT_EQ(commit_as({client}, long_name(index)), absl::StatusCode::kOk);
+  }
+  void expect_owner(const std::string& name, const std::string& owner, const std::string& other) {
+    EXPECT_TRUE(IsFailedPrecondition(network->resume(2, name).status())) << name;
+    EXPECT_EQ(commit_as({other}, name), absl::StatusCode::kPermissionDenied) << name;
+    EXPECT_EQ(commit_as({owner}, name), absl::StatusCode::kOk) << name;
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Among, ConsumerBesideALookalike, testing::Values(0, 50));
+
+TEST_P(ConsumerBesideALookalike, OfItsNameStaysItsOwners) {
+  for (const std::string& name : {kBooks, kLongName})
+    ASSERT_EQ(commit_as({"ledger"}, name), absl::StatusCode::kOk);
+  for (const std::string& name : {kLikeBooks, kLikeLongName})
+    ASSERT_EQ(commit_as({"reports"}, name), absl::StatusCode::kOk);
+  add_others("reports");
+  wipe(2);
+  for (const std::string& name : {kBooks, kLongName}) expect_owner(name, "ledger", "reports");
+  for (const std::string& name : {kLikeBooks, kLikeLongName}) expect_owner(name, "reports", "ledger");
+}
+
+TEST_P(ConsumerBesideALookalike, OnAnOldDiskStaysItsOwners) {
+  ASSERT_EQ(commit_as({"reports"}, kLikeLongName), absl::StatusCode::kOk);
+  const auto backup = network->node(2).disk.snapshot();
+  remove_consumer(2, kLikeLongName);
+  ASSERT_EQ(commit_as({"ledger"}, kLongName), absl::StatusCode::kOk);
+  add_others("reports");
+  network->rewind(2, *backup);
+  restart(2);
+  expect_owner(kLongName, "ledger", "reports");
+}
+
+TEST_P(ConsumerBesideALookalike, OfItsOwnerStaysItsOwners) {
+  ASSERT_EQ(commit_as({kLongName}, "books"), absl::StatusCode::kOk);
+  ASSERT_EQ(commit_as({kLikeLongName}, "audit"), absl::StatusCode::kOk);
+  add_others(kLikeLongName);
+  wipe(2);
+  EXPECT_EQ(commit_as({custody::alias_of(kLongName)}, "books"), absl::StatusCode::kPermissionDenied);
+  expect_owner("books", kLongName, kLikeLongName);
+  expect_owner("audit", kLikeLongName, kLongName);
+}
+
+TEST(ConsumersThatAnEarlierReleaseAttestedByOneTag, AreLeftToAnOperator) {
+  const std::string tag = custody::alias_of(kLongName);
+  const auto consumers =
+      custody::unpack({{.name = tag, .owner = "ledger"}, {.name = tag, .owner = "reports"}});
+  ASSERT_EQ(consumers.size(), 1U);
+  EXPECT_EQ(consumers.front().name, quorum::kUnknownConsumers);
+  EXPECT_EQ(consumers.front().owner, custody::kUnknownOwner);
+}
+
 TEST_F(OwnedConsumer, WaitsForAnOperatorIfTheVotersHadNoRoomForItsOwner) {
   for (std::size_t index = 0; index < custody::Consumers::kCountMax; ++index)
     ASSERT_EQ(commit_as({long_name(index)}, long_name(index)), absl::StatusCode::kOk);

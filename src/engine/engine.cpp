@@ -203,22 +203,31 @@ std::shared_ptr<const custody::Inventory> Engine::inventory() const {
       parts_.feed.trusts_ends(), std::move(unmended), std::move(released));
 }
 
+absl::Status Engine::check_keeps_consumers(Instant now) const {
+  if (!stands_by(state(now))) return absl::OkStatus();
+  return absl::UnavailableError(coordinator_->service().failover().explain());
+}
+
 void Engine::commit(const std::string& consumer, const ledger::Cursor& cursor, custody::OnDone on_done,
                     Instant now, custody::Scope scope, custody::Rewind rewind) {
+  if (const absl::Status status = check_keeps_consumers(now); !status.ok()) return on_done(status);
   parts_.consumers.commit(consumer, cursor, scope, rewind, std::move(on_done), now);
 }
 
 absl::Status Engine::enrol(const std::string& consumer, const ledger::Cursor& cursor, custody::Scope scope,
                            Instant now) {
+  TALLYRUN_TRY(check_keeps_consumers(now));
   return parts_.consumers.enrol(consumer, cursor, scope, now);
 }
 
 absl::Status Engine::act_as(const custody::Caller& caller, const std::string& consumer,
                             const std::function<void()>& act, Instant now) {
+  if (!consumer.empty()) TALLYRUN_TRY(check_keeps_consumers(now));
   return parts_.consumers.act_as(caller, consumer, act, now);
 }
 
 void Engine::remove_consumer(const std::string& consumer, custody::OnDone on_done, Instant now) {
+  if (const absl::Status status = check_keeps_consumers(now); !status.ok()) return on_done(status);
   if (!coordinator_->service().has_begun() && !parts_.consumers.are_known())
     return on_done(absl::UnavailableError("the node does not know yet which consumers it has had"));
   parts_.consumers.remove(consumer, std::move(on_done), now);
@@ -226,6 +235,7 @@ void Engine::remove_consumer(const std::string& consumer, custody::OnDone on_don
 
 void Engine::resume(const std::string& consumer, const custody::Interest& interest,
                     custody::OnResumed on_resumed, Instant now) {
+  if (const absl::Status status = check_keeps_consumers(now); !status.ok()) return on_resumed(status);
   if (!coordinator_->service().has_begun() && state(now) != custody::State::kRemoved)
     return on_resumed(absl::UnavailableError("the node does not know yet whether its disk is current"));
   const auto is_brought = [&](MemberId origin) { return interest.cursor.positions.contains(origin); };
@@ -238,6 +248,8 @@ void Engine::resume(const std::string& consumer, const custody::Interest& intere
 }
 
 std::vector<custody::Consumer> Engine::consumers() const { return parts_.consumers.list(); }
+
+Instant Engine::consumers_taken_over_at() const { return parts_.consumers.taken_over_at(); }
 
 absl::Status Engine::declare_current(Instant) {
   if (const Failover& failover = coordinator_->service().failover(); failover.has_rival())

@@ -161,6 +161,8 @@ class Engine {
                       const std::function<void()>& act, Instant now);
   // As the disk has them.
   std::vector<custody::Consumer> consumers() const;
+  // Until then, the member's other node may have rewound or removed any of them.
+  Instant consumers_taken_over_at() const;
 
   // Operating.
 
@@ -209,6 +211,9 @@ class Engine {
   Status status(Instant now, bool brief = false) const;
 
  private:
+  // A node that stands by changes no consumer.
+  absl::Status check_keeps_consumers(Instant now) const;
+
   explicit Engine(std::unique_ptr<Coordinator> coordinator, std::shared_ptr<const ledger::Roster> configured);
 
   std::unique_ptr<Coordinator> coordinator_;

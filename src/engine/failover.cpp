@@ -92,6 +92,7 @@ void Failover::on_out_of_touch(Instant now) {
 
 void Failover::enter(std::optional<State> state, std::string rival) {
   const bool is_news = state != state_ || (rival_.empty() && !rival.empty());
+  if (state && !state_) parts_.consumers.disown_recent();
   state_ = state;
   rival_ = std::move(rival);
   if (!is_news) return;

@@ -281,6 +281,85 @@ TEST_F(SecondNode, KnowsTheConsumersOfTheFirst) {
   EXPECT_TRUE(network[kSecond].consumers().front().rewound);
 }
 
+// The first node has run with `books`. The second takes over, and gives the place back.
+class ConsumerAtTwoSites : public SecondNode {
+ protected:
+  static ledger::Cursor at(ledger::Sequence next) { return {{{member_at(0), {next}}}}; }
+
+  void SetUp() override {
+    SecondNode::SetUp();
+    ASSERT_EQ(network.commit(kFirst, "books", at(1)), absl::OkStatus());
+    network.kill(kFirst);
+    fail_over();
+  }
+  void fail_back() {
+    network.stop(kSecond);
+    cuts.clear();
+    ASSERT_TRUE(network.run_until_serving(kFirst));
+  }
+  void rewind_at_second() {
+    ASSERT_EQ(network.commit(kSecond, "books", at(1), custody::Rewind::kAllowed), absl::OkStatus());
+  }
+  absl::Status resume_at_first() { return network.resume(kFirst, "books", {{member_at(0)}}).status(); }
+};
+
+TEST_F(ConsumerAtTwoSites, IsNeitherMovedNorMadeAtAStandby) {
+  network.start(kFirst);
+  ASSERT_TRUE(becomes(kFirst, State::kStandby));
+  EXPECT_TRUE(absl::IsUnavailable(network.commit(kFirst, "books", at(2))));
+  EXPECT_TRUE(
+      absl::IsUnavailable(network[kFirst].enrol("new", {}, custody::Scope::kAllStreams, network.now)));
+  network.run(3s);
+  ASSERT_EQ(network[kFirst].consumers().size(), 1U);
+  EXPECT_EQ(network[kFirst].consumers().front().cursor, at(1));
+  rewind_at_second();
+  fail_back();
+  EXPECT_TRUE(absl::IsFailedPrecondition(resume_at_first())) << resume_at_first();
+}
+
+TEST_F(ConsumerAtTwoSites, IsInDoubtThoughACommitCameBeforeTheNodeKnewThatItStandsBy) {
+  network.start(kFirst);
+  EXPECT_TRUE(absl::IsUnavailable(network.commit(kFirst, "books", at(1))));
+  ASSERT_EQ(network.commit(kSecond, "books", at(2)), absl::OkStatus());
+  fail_back();
+  EXPECT_TRUE(absl::IsFailedPrecondition(resume_at_first())) << resume_at_first();
+}
+
+TEST_F(ConsumerAtTwoSites, IsInDoubtThoughACommitCameWhileTheNodeWasCutOff) {
+  cut_off(kFirst);
+  network.start(kFirst);
+  network.run(1s);
+  EXPECT_TRUE(absl::IsUnavailable(network.commit(kFirst, "books", at(2))));
+  rewind_at_second();
+  const Instant rewound_at = network.now;
+  network.kill(kSecond);
+  network.run(20s);
+  cuts.clear();
+  ASSERT_TRUE(network.run_until_serving(kFirst));
+  EXPECT_TRUE(absl::IsFailedPrecondition(resume_at_first())) << resume_at_first();
+  EXPECT_GT(network[kFirst].consumers_taken_over_at(), rewound_at) << "commits on their way are fenced off";
+}
+
+TEST_F(ConsumerAtTwoSites, ThatWasRemovedAtTheSecondStaysAway) {
+  network[kSecond].remove_consumer(
+      "books", [](const absl::Status&) {}, network.now);
+  network.start(kFirst);
+  network.run(3s);
+  fail_back();
+  EXPECT_TRUE(absl::IsNotFound(resume_at_first())) << resume_at_first();
+}
+
+TEST_F(ConsumerAtTwoSites, ThatWasMadeAgainWithFewerStreamsHoldsOnlyThose) {
+  const auto ignore = [](const absl::Status&) {};
+  network[kSecond].remove_consumer("books", ignore, network.now);
+  network[kSecond].commit("books", at(1), ignore, network.now, custody::Scope::kNamedStreams);
+  network.start(kFirst);
+  network.run(3s);
+  fail_back();
+  network.run(1s);
+  EXPECT_TRUE(network[kFirst].consumers().at(0).only_these_streams);
+}
+
 // Neither has a quorum, and neither is turned away by most voters.
 TEST_F(SecondNode, AndTheFirstDoNotShareThePeersBetweenThemForGood) {
   network.kill(3);

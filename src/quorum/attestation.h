@@ -14,7 +14,7 @@ namespace tallyrun::quorum {
 // Stands for consumers whose names nobody can tell.
 inline constexpr std::string_view kUnknownConsumers = "(lost)";
 
-// The short form of a name, by its tag, which is 28 bits of its hash. No client can choose it.
+// The short form of a name, by its tag, which is 28 bits of its hash. No client may use it as a name.
 inline std::string alias_of(std::uint32_t tag) {
   return tag == 0 ? std::string{kUnknownConsumers} : fmt::format("~{:07x}", tag);
 }

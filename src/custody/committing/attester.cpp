@@ -32,6 +32,7 @@ void Attester::attest(Instant now) {
   const ledger::SigningKey* key = context_.signing_key();
   if (!consumers_.are_known() || key == nullptr) return round_.reset();
   if (const std::optional<quorum::Attestation> lost = attestations_.take_lost()) {
+    if (lost->version.counter > 0) consumers_.on_superseded(lost->consumers, now);  // or it is inherited
     consumers_.on_gone_back(lost->consumers, now);
     announcements_.on_gone_back(lost->watermarks, now);
     round_.reset();

@@ -10,55 +10,17 @@ constexpr std::size_t kCallsWaitingMax = 4096;
 
 using quorum::kUnknownConsumers;
 
-// Of a lost consumer, if the voters had no room for its owner.
-constexpr std::string_view kUnknownOwner = "(lost)";
-
 bool is_owner(const Caller& caller, const std::string& owner) {
-  return owner != kUnknownOwner && (owner == caller.name || owner == alias_of(caller.name));
-}
-
-using Attested = quorum::AttestedConsumer;
-
-// False if even the longest is short.
-bool abbreviate(std::vector<Attested>& consumers, std::string Attested::*field) {
-  const auto size = [&](const Attested& it) { return (it.*field).size(); };
-  std::string& name = (*std::ranges::max_element(consumers, {}, size)).*field;
-  std::string alias = alias_of(name);
-  if (alias.size() >= name.size()) return false;
-  name = std::move(alias);
-  return true;
-}
-
-// After a loss such a consumer holds all streams.
-bool drop_streams(std::vector<Attested>& consumers) {
-  const auto size = [](const Attested& it) { return it.streams.size(); };
-  return !std::exchange(std::ranges::max_element(consumers, {}, size)->streams, {}).empty();
-}
-
-bool drop_a_mark(std::vector<Attested>& consumers) {
-  return std::exchange(std::ranges::max_element(consumers, {}, &Attested::mark)->mark, 0) != 0;
-}
-
-bool drop_owners(std::vector<Attested>& consumers) {
-  int dropped = 0;
-  for (Attested& consumer : consumers) {
-    if (!consumer.owner.empty()) consumer.owner = dropped++ == 0 ? kUnknownOwner : "";
-  }
-  return dropped > 1;
-}
-
-void shorten(std::vector<Attested>& consumers) {
-  while (bytes_of(consumers) > quorum::Attestation::kConsumerBytesMax) {
-    if (abbreviate(consumers, &Attested::owner) || abbreviate(consumers, &Attested::name) ||
-        drop_a_mark(consumers) || drop_streams(consumers) || drop_owners(consumers))
-      continue;
-    // An old disk has brought back dozens that were removed.
-    consumers = {{.name = std::string{kUnknownConsumers}, .owner = std::string{kUnknownOwner}}};
-  }
+  return is_same_owner(owner_named(caller.name), owner);
 }
 
 bool is_in_scope(const NamedCursor& consumer, MemberId origin) {
   return consumer.scope != Scope::kNamedStreams || consumer.cursor.positions.contains(origin);
+}
+
+bool holds_only(const NamedCursor& consumer, const std::vector<MemberId>& origins) {
+  const auto is_among = [&](const auto& it) { return std::ranges::count(origins, it.first) > 0; };
+  return consumer.scope == Scope::kNamedStreams && std::ranges::all_of(consumer.cursor.positions, is_among);
 }
 
 bool is_rewound(const NamedCursor& consumer) { return !consumer.in_doubt.empty() && !consumer.began_ahead; }
@@ -81,12 +43,6 @@ absl::Status denial(const std::string& name, const std::string& owner) {
 }
 
 }  // namespace
-
-std::string alias_of(const std::string& name) {
-  if (name.starts_with('~')) return name;
-  const ledger::Digest hash = ledger::sha256(as_bytes(name));
-  return quorum::alias_of(std::max(Reader{hash}.fixed<std::uint32_t>() >> 4, 1U));
-}
 
 Consumers::Consumers(const Context& context, Outbox& outbox, Kept<&Memory::consumers> memory,
                      const Feed& feed, const Replicator& replicator, const Floors& floors,
@@ -308,6 +264,14 @@ void Consumers::commit(const std::string& name, const ledger::Cursor& cursor, Sc
         absl::IsUnavailable(objection) ? cursor : ledger::Cursor{});
 }
 
+// For all its consumers at once, since an owner in two forms would be attested twice.
+void Consumers::spell_out(const std::string& short_form, const std::string& owner, Instant now) {
+  if (short_form.empty() || short_form == owner) return;
+  for (auto& [name, consumer] : memory_.change(now + context_.periods.background()).named) {
+    if (consumer.owner == short_form) consumer.owner = owner;
+  }
+}
+
 absl::Status Consumers::act_as(const Caller& caller, const std::string& name,
                                const std::function<void()>& act, Instant now) {
   const auto& named = memory_.latest().named;
@@ -325,7 +289,10 @@ absl::Status Consumers::act_as(const Caller& caller, const std::string& name,
   if (is_anothers) return denial(name, owner);
   if (brings_new_mark && mark != 0)
     return absl::AlreadyExistsError(fmt::format("the consumer {} belongs to another reader", name));
-  if (takes_it || is_owner(caller, owner)) owner = caller.name;
+  if (takes_it || is_owner(caller, owner)) {
+    spell_out(owner, owner_named(caller.name), now);
+    owner = owner_named(caller.name);
+  }
   if (owner == kUnknownOwner) owner.clear();
   act();
   if (named.contains(name) && named.at(name).owner != owner)
@@ -398,7 +365,7 @@ void Consumers::resume(const std::string& name, const Interest& interest, OnResu
   }
 
   // What is not confirmed yet, a crash could take back.
-  const Serial serial = recent_.contains(name) ? recent_.at(name).last_change : 1;
+  const Serial serial = recent_.contains(name) ? recent_.at(name).last_change : before_recent_;
   if (serial <= confirmed_) return on_resumed(std::move(cursor));
   hurry_ = true;
   auto on_confirmed = [=, this, loss = last_loss_](const absl::Status& status) {
@@ -442,8 +409,13 @@ std::vector<Consumer> Consumers::list() const {
 void Consumers::set_known(bool are_known, bool is_disk_intact) {
   is_disk_intact_ = is_disk_intact;
   if (!std::exchange(are_known_, are_known) || are_known) return;
-  recent_.clear();
   confirmed_ = last_removal_ = 0;
+  disown_recent();
+}
+
+void Consumers::disown_recent() {
+  recent_.clear();
+  before_recent_ = last_change_;
   for (Change& change : std::exchange(unconfirmed_, {}))
     change.on_done(absl::UnavailableError("the node no longer knows whether its disk is current"));
 }
@@ -453,24 +425,48 @@ void Consumers::confirm_once_stored(Instant now) {
   memory_.change(now);
 }
 
+// A tag may also be that of a consumer on the old disk, which another client has made.
+std::string Consumers::key_of(const quorum::AttestedConsumer& lost) const {
+  const auto& named = memory_.latest().named;
+  const auto same = std::ranges::find_if(named, [&](const auto& it) {
+    return alias_of(it.first) == lost.name &&
+           (it.second.owner.empty() || is_same_owner(it.second.owner, lost.owner));
+  });
+  return named.contains(lost.name) || same == named.end() ? lost.name : same->first;
+}
+
+// Until the node had heard the voters, the member's other node may have served, and confirmed later calls.
+void Consumers::on_superseded(const std::vector<quorum::AttestedConsumer>& attested, Instant now) {
+  if (confirmed_ == 0 && !context_.roster->find(context_.self)->other_addresses.empty()) {
+    disown_recent();
+    taken_over_at_ = now;
+  }
+  std::map<std::string, std::vector<MemberId>> streams_of;
+  for (const quorum::AttestedConsumer& lost : unpack(attested)) streams_of[key_of(lost)] = lost.streams;
+  if (streams_of.contains(std::string{kUnknownConsumers})) return;
+  auto& named = memory_.change(now).named;
+  std::erase_if(named, [&](const auto& entry) {
+    if (recent_.contains(entry.first)) return false;
+    const auto found = streams_of.find(entry.first);
+    // One of named streams is made anew, lest it keep the streams of an earlier namesake.
+    return found == streams_of.end() || (!found->second.empty() && !holds_only(entry.second, found->second));
+  });
+}
+
 void Consumers::on_gone_back(const std::vector<quorum::AttestedConsumer>& attested, Instant now) {
   auto& named = memory_.change(now).named;
   last_loss_ = ++last_change_;
   hurry_ = true;
-  std::string owner;
-  for (const quorum::AttestedConsumer& lost : attested) {
-    if (!lost.owner.empty()) owner = lost.owner;
-    const auto same =
-        std::ranges::find(named, alias_of(lost.name), [](const auto& it) { return alias_of(it.first); });
-    const std::string name = same != named.end() ? same->first : lost.name;
+  for (const quorum::AttestedConsumer& lost : unpack(attested)) {
+    const std::string name = key_of(lost);
     // A client that came before the node knew better has not created it.
     const bool was_absent =
-        same == named.end() || (recent_.contains(name) && std::exchange(recent_.at(name).is_new, false));
+        !named.contains(name) || (recent_.contains(name) && std::exchange(recent_.at(name).is_new, false));
     NamedCursor& consumer = named[name];
     // On the old disk it may have been another's, whose commits do not count.
-    if (!consumer.owner.empty() && alias_of(consumer.owner) != alias_of(owner)) recent_.erase(name);
+    if (!consumer.owner.empty() && !is_same_owner(consumer.owner, lost.owner)) recent_.erase(name);
     if (consumer.mark != 0 && consumer.mark != lost.mark) recent_.erase(name);
-    consumer.owner = owner;
+    consumer.owner = lost.owner;
     consumer.mark = lost.mark;
     if (was_absent || lost.streams.empty())
       consumer.scope = lost.streams.empty() ? Scope::kAllStreams : Scope::kNamedStreams;
@@ -502,13 +498,7 @@ std::vector<quorum::AttestedConsumer> Consumers::to_attest() const {
     for (const auto& [origin, position] : consumer.cursor.positions)
       consumers.back().streams.push_back(origin);
   }
-  std::ranges::stable_sort(
-      consumers, {}, [](const Attested& it) { return it.owner.empty() ? it.owner : alias_of(it.owner); });
-  for (std::string last; Attested & consumer : consumers) {
-    if (std::exchange(last, alias_of(consumer.owner)) == alias_of(consumer.owner)) consumer.owner.clear();
-  }
-  shorten(consumers);
-  return consumers;
+  return pack(std::move(consumers));
 }
 
 ledger::Mark Consumers::mark() const {

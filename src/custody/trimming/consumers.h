@@ -7,13 +7,11 @@
 #include "custody/interface/caller.h"
 #include "custody/keeping/keeper.h"
 #include "custody/trimming/announcements.h"
+#include "custody/trimming/consumer_names.h"
 #include "custody/trimming/peer_copies.h"
 #include "quorum/chain.h"
 
 namespace tallyrun::custody {
-
-// What a lost consumer is called if the voters had no room for its name.
-std::string alias_of(const std::string& name);
 
 // Cursors that the node keeps by name. The voters remember which there are, and whose, so that losing the
 // disk does not let anybody trim what a consumer has yet to read. A change is confirmed once a quorum has
@@ -55,12 +53,20 @@ class Consumers {
   void poll(bool has_started, Instant now);
   void tick(Instant now);
 
+  // The member's other node may serve from now on, so nothing that this one has been told so far counts.
+  void disown_recent();
+  // When the node last found that its member's other node may have changed the consumers.
+  Instant taken_over_at() const { return taken_over_at_; }
+
   // For the attester.
 
   // Whether a quorum has told the node which consumers it has. Until then all streams are held, unless the
   // disk is proven not to have gone back.
   void set_known(bool are_known, bool is_disk_intact);
   bool are_known() const { return are_known_; }
+  // The member has attested exactly these on another disk. What this one has beyond them was removed there,
+  // or never confirmed.
+  void on_superseded(const std::vector<quorum::AttestedConsumer>& attested, Instant now);
   // The disk is old or empty: the node has attested these since.
   void on_gone_back(const std::vector<quorum::AttestedConsumer>& attested, Instant now);
   // So the list shows it.
@@ -125,6 +131,8 @@ class Consumers {
   absl::Status check_hold(const std::string& name, const ledger::Cursor& committed) const;
   // Its name, or the short form of that under which it was recovered.
   std::string key_of(const std::string& name) const;
+  std::string key_of(const quorum::AttestedConsumer& lost) const;
+  void spell_out(const std::string& short_form, const std::string& owner, Instant now);
   bool may_be_forgotten(const std::string& name) const;
   std::set<MemberId> all_streams() const;
   void await(Serial serial, bool holds, OnDone on_done, Instant now, ledger::Cursor refused = {});
@@ -142,7 +150,8 @@ class Consumers {
   std::map<std::string, Recent> recent_;
   std::deque<Change> unconfirmed_;
   MemberMap<ledger::Sequence> overdue_;  // by origin
-  Serial last_change_ = 1, last_removal_ = 0, last_loss_ = 0, confirmed_ = 0;
+  Serial last_change_ = 1, before_recent_ = 1, last_removal_ = 0, last_loss_ = 0, confirmed_ = 0;
+  Instant taken_over_at_ = kLongAgo;
   bool hurry_ = false, are_known_ = false, has_started_ = false;
   // Until the first poll, so that a start trims again at once what a crash has brought back.
   bool is_disk_intact_ = !memory_.keeper().latest().own.recovering;
