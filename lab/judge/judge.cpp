@@ -19,6 +19,7 @@ absl::StatusOr<Report> judge(const History& history) {
   check(fates, report);
   if (history.setup.tentative) judge_tentative(fates, report);
   if (history.setup.certificates) TALLYRUN_TRY(judge_certificates(fates, report));
+  judge_trimming(fates, report);
   score_churn(history, report);
   score_costs(history, run, report);
   add_curves(run, report);

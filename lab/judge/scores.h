@@ -9,6 +9,7 @@ namespace tallyrun::lab {
 // Each adds its violations too.
 void judge_tentative(const Fates& fates, Report& report);
 absl::Status judge_certificates(const Fates& fates, Report& report);
+void judge_trimming(const Fates& fates, Report& report);
 // Whether the plans came to rest. Needs the throughput.
 void score_churn(const History& history, Report& report);
 // Links, disks, memory and processors. Needs the throughput.
