@@ -65,7 +65,7 @@ std::string read_and_close(int pipe) {
   return text;
 }
 
-void conclude(const Child& child, int status, Summary& summary) {
+void conclude(const Child& child, int status, std::span<const KnownFailure> known, Summary& summary) {
   const std::vector<std::string> parts = absl::StrSplit(read_and_close(child.report), '\0');
   std::string failure = parts.front();
   if (WIFSIGNALED(status)) {
@@ -76,6 +76,12 @@ void conclude(const Child& child, int status, Summary& summary) {
     failure = fmt::format("no crash: exit code {}", WEXITSTATUS(status));
   }
   for (std::size_t part = 1; part + 1 < parts.size(); ++part) ++summary.seeds_reaching[parts[part]];
+  if (const auto expected = std::ranges::find(known, child.seed, &KnownFailure::seed);
+      expected != known.end()) {
+    if (failure.starts_with(expected->failure)) return void(++summary.failed_as_known);
+    failure = fmt::format("known_failures.cpp: it is listed for {}, but {}", expected->bug,
+                          failure.empty() ? "passes" : "breaks " + failure);
+  }
   if (failure.empty()) {
     ++summary.passed;
   } else {
@@ -102,7 +108,7 @@ Summary conduct(const Campaign& campaign, const std::function<Verdict(std::uint6
     const auto ended = children.extract(::wait4(-1, &status, 0, &usage));
     if (!ended) continue;
     summary.processor_time += to_duration(usage.ru_utime) + to_duration(usage.ru_stime);
-    conclude(ended.mapped(), status, summary);
+    conclude(ended.mapped(), status, campaign.known, summary);
   }
 }
 

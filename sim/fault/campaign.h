@@ -3,6 +3,7 @@
 
 #include <functional>
 
+#include "sim/fault/known_failures.h"
 #include "sim/fault/trace.h"
 
 namespace tallyrun::sim::fault {
@@ -13,10 +14,11 @@ struct Campaign {
   std::size_t failures_max = SIZE_MAX;  // no seed is begun after this many
   // Processor time for one event, which takes milliseconds at most. A whole run is bounded by its events.
   Duration event_time_max = 60s;
+  std::span<const KnownFailure> known;
 };
 
 struct Summary {
-  std::uint64_t passed = 0;
+  std::uint64_t passed = 0, failed_as_known = 0;
   std::map<std::uint64_t, std::string> failures;        // by seed
   std::map<std::string, std::uint64_t> seeds_reaching;  // by what they tallied
   Duration processor_time{};

@@ -34,6 +34,7 @@ int run(Options options) {
   if (detail != Detail::kSilent) options.campaign.processes = 1;
   const auto* named = std::ranges::find(kProfiles, options.profile, &Profile::name);
   const Profile* forced = named == kProfiles.end() ? nullptr : named;
+  if (forced == nullptr && !options.is_ordered) options.campaign.known = known_failures();
   const Summary summary = conduct(options.campaign, [=](std::uint64_t seed) {
     return simulate(seed, detail, forced, options.is_ordered);
   });
@@ -46,13 +47,15 @@ int run(Options options) {
                summary.failures.begin()->first, forced != nullptr ? " --profile " : "", options.profile,
                options.is_ordered ? " --ordered" : "");
   }
-  const auto seeds = static_cast<double>(summary.passed + summary.failures.size());
+  const auto seeds = static_cast<double>(summary.passed + summary.failed_as_known + summary.failures.size());
   const auto percent = [&](std::string_view what) {
     const auto found = summary.seeds_reaching.find(std::string{what});
     return found == summary.seeds_reaching.end() ? 0 : 100 * static_cast<double>(found->second) / seeds;
   };
   fmt::print("{:.1f}% of the seeds met a stated limit, and {:.1f}% were partly unjudged\n", percent(kLimit),
              percent(kUnjudged));
+  if (summary.failed_as_known > 0)
+    fmt::print("{} failed for open bugs, as listed\n", summary.failed_as_known);
   fmt::print("{:.3f} s of processor time a seed\n{} passed, {} failed\n",
              to_seconds(summary.processor_time) / seeds, summary.passed, summary.failures.size());
   return summary.failures.empty() ? 0 : 1;

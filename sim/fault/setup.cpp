@@ -9,9 +9,8 @@ namespace {
 constexpr std::size_t kBytesInRun = 3 << 20;
 constexpr std::size_t kMemoryBytesLeast = 64 << 10;
 
-// Of the seeds that play the order unasked. 0.3 finds its stalls, of which the first 600 such seeds had five,
-// at about half as much time again. Raise it once sweeps with --ordered find no more: journal/one-order.md.
-constexpr double kOrderedShare = 0;
+// Of the seeds that play the order unasked.
+constexpr double kOrderedShare = 0.3;
 
 std::size_t draw_founders(const Profile& profile, Dice& dice) {
   if (profile.founders_most > 0) return dice.between(profile.founders_least, profile.founders_most);

@@ -41,6 +41,20 @@ TEST(Campaign, NamesTheSeedsThatFailOrCrashAndGoesOn) {
   EXPECT_EQ(summary.seeds_reaching.at("rain"), 8);
 }
 
+TEST(Campaign, WantsAListedSeedToFailForItsOwnReason) {
+  const std::vector<KnownFailure> known{
+      {1, "B1", "a promise: m1"}, {2, "B2", "another"}, {3, "B3", "a promise"}};
+  const Summary summary = conduct({.first_seed = 1, .last_seed = 4, .known = known}, [](std::uint64_t seed) {
+    return Verdict{.failure = seed == 3 ? "" : "a promise: m1 waits"};
+  });
+  EXPECT_EQ(summary.failed_as_known, 1);
+  EXPECT_EQ(summary.failures,
+            (std::map<std::uint64_t, std::string>{
+                {2, "known_failures.cpp: it is listed for B2, but breaks a promise: m1 waits"},
+                {3, "known_failures.cpp: it is listed for B3, but passes"},
+                {4, "a promise: m1 waits"}}));
+}
+
 // The first seed takes ten times as long as one event may.
 TEST(Campaign, EndsALoopWithinAnEventButNoRunThatIsMerelySlow) {
   const Campaign campaign{.first_seed = 1, .last_seed = 2, .event_time_max = 100ms};

@@ -1,0 +1,23 @@
+# Stricter checkers
+
+All of CI passed on 0.6.0 with 67 bugs that outside tests found in an hour. This is what has been tightened since, and what was tried.
+
+## The order in three seeds of ten
+
+No seed of CI's 2,000 drew the order. Three in ten now do, and a seed takes 1.0 s of processor time where it took about 0.8.
+A seed that fails for an open bug is listed in `sim/fault/known_failures.cpp`, and must fail in the listed words. So the list cannot hide another failure, nor outlive its bug.
+
+## The lab judges trimming
+
+Sixty members erased nothing for minutes, and the lab said "No violations". It now compares each disk at the end with what its site has read within the retention and the promised lag.
+The allowances are generous, so that only a store that has stopped trimming breaks the rule. A run of 50 s, as `five-continents` is by default, is too short for it: give it `--measure 150`.
+
+## Tried, and taken back: a first node that never heard of the second
+
+The oracle counts such a node as a liar, which excuses the whole seed. Without that excuse, seeds 806 and 966 break "a node catches up before it votes".
+In both, the first node comes back with its mark while seven or eight other disks are wiped, and is taken for intact. That is no bug of the product: it doubts a mark only if the roster lists a second address, and the simulated rosters list none.
+The excuse can go once the simulator draws such addresses, and its model of who can catch up knows them.
+
+## Not done
+
+Clients that know two nodes, members without a vote, small disks beside the order, seeds of sixty members, the latch of "beyond the bound", and the lab's rule for pauses.
