@@ -70,6 +70,10 @@ absl::StatusOr<bool> Inventory::holds(MemberId origin, const ledger::Tip& tip) c
              "consumers have passed what it holds"));
   }
   if (extent.durable.height < tip.height) return false;
+  // Only blocks without batches are trimmed beyond it, which no consumer holds back.
+  if (tip.height < extent.begin.height && tip.next_sequence == extent.begin.next_sequence &&
+      tip.mark == extent.begin.mark)
+    return true;
   const absl::StatusOr<ledger::Tip> held = tip == extent.durable ? tip : archive_.tip_at(origin, tip.offset);
   if (absl::IsOutOfRange(held.status())) return absl::OutOfRangeError(text("is trimmed"));
   if (absl::IsDataLoss(held.status()) || absl::IsUnavailable(held.status())) {

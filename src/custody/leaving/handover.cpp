@@ -70,10 +70,14 @@ std::vector<MemberId> Handover::lacking(ledger::Sequence next) const {
 
 bool Handover::may_hold_orphans_of(MemberId origin) const {
   if (is_stopped(origin)) return false;
+  if (orphans_.may_hold_any_of(origin)) return true;
   const store::Extent extent = context_.archive.extent(origin);
-  const Offset last = origin == context_.self ? extent.end.offset : estate_.at(index_of(origin));
-  return last > std::max(commits_.point(origin).offset, extent.whole_from().offset) ||
-         orphans_.may_hold_any_of(origin);
+  const ledger::Tip settled =
+      std::ranges::max(commits_.point(origin), extent.whole_from(), {}, &ledger::Tip::offset);
+  if (origin != context_.self) return estate_.at(index_of(origin)) > settled.offset;
+  // A voter writes blocks for the order until it is released, so some are always under way.
+  return context_.roster->order_from ? extent.end.next_sequence > settled.next_sequence
+                                     : extent.end.offset > settled.offset;
 }
 
 // A member could say so for ever, and is then suspended.

@@ -164,9 +164,12 @@ void Saver::on_written(Written written, Instant now) {
 }
 
 void Saver::acknowledge(const std::vector<ledger::HashedBlock>& blocks, std::size_t bytes) {
-  Acknowledged& commit = acknowledged_.emplace_back(Acknowledged{
-      .bytes = bytes, .next_sequence = blocks.back().header.next_sequence(), .publish_at = kNever});
-  const ForwardingHold hold = hold_until_dropped(commit.next_sequence);
+  Acknowledged& commit =
+      acknowledged_.emplace_back(Acknowledged{.bytes = bytes,
+                                              .next_sequence = blocks.back().header.next_sequence(),
+                                              .last = blocks.back().hash,
+                                              .publish_at = kNever});
+  const ForwardingHold hold = hold_until_dropped(commit.last);
   for (const ledger::HashedBlock& block : blocks) {
     for (const RetryState::Entry& entry : RetryState::entries_of(block)) {
       retries_.add(entry);
@@ -207,10 +210,10 @@ void Saver::give_up(const Written& written, Instant now) {
   forget_drafts();
 }
 
-ForwardingHold Saver::hold_until_dropped(ledger::Sequence next_sequence) {
-  const auto release = [this, next_sequence](Instant now) {
+ForwardingHold Saver::hold_until_dropped(const ledger::Digest& last) {
+  const auto release = [this, last](Instant now) {
     for (Acknowledged& commit : acknowledged_) {
-      if (commit.next_sequence == next_sequence) commit.publish_at = now;
+      if (commit.last == last) commit.publish_at = now;
     }
   };
   return {this, [&workers = context_.workers, release](const void*) { workers.post(release); }};

@@ -101,6 +101,7 @@ class Saver {
     std::deque<Slice> blocks;
     std::size_t bytes = 0;
     ledger::Sequence next_sequence = 0;
+    ledger::Digest last{};  // tells it from a later one without batches, which nobody holds
     Instant publish_at;
   };
 
@@ -110,7 +111,7 @@ class Saver {
   void on_written(Written written, Instant now);
   void acknowledge(const std::vector<ledger::HashedBlock>& blocks, std::size_t bytes);
   void give_up(const Written& written, Instant now);
-  ForwardingHold hold_until_dropped(ledger::Sequence next_sequence);
+  ForwardingHold hold_until_dropped(const ledger::Digest& last);
 
   const Context& context_;
   Outbox& outbox_;
