@@ -22,5 +22,5 @@ A voter drops a roster that it no longer approves, unless that is locked. Otherw
 
 ## What is left
 
-An order that has stood for a lease beside a quorum may still go on in the very second in which the roster commits. So may one whose later cut only a few voters have. Voters of 0.6.0 prevote for any resumption.
-Nodes with the later cut then stop, and say so.
+[A later fix](bug-b157-replaced-cuts.md) has closed these gaps, and no longer lets a second resumption replace the first's cut. An order that had stood for a lease beside a quorum could still go on in the very second in which the roster committed. So could one whose later cut only a few voters had.
+Nodes with the later cut then stopped, and said so.

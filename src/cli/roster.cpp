@@ -155,10 +155,15 @@ absl::Status begin_order(Roster& roster, const Options& options) {
 absl::Status resume_order(Roster& roster, const Options& options) {
   const absl::StatusOr<client::Node> node = options.target.connect();
   TALLYRUN_TRY(node);
+  const absl::StatusOr<v1::Identity> identity = node->describe();
+  if (!identity.ok()) return options.target.explain(identity.status());
+  if (!std::ranges::equal(as_bytes(identity->network()), roster.network))
+    return absl::InvalidArgumentError("that node is of another network");
   const absl::StatusOr<v1::NodeStatus> status = node->status();
   if (!status.ok()) return options.target.explain(status.status());
   const ByteView page = as_bytes(status->order().resumption());
-  if (page.empty()) return absl::FailedPreconditionError("no order stands still at that node");
+  if (page.empty())
+    return absl::FailedPreconditionError("no order stands still at that node, or it has yet to catch up");
   if (status->roster_version() + 1 != roster.version)
     return absl::FailedPreconditionError("that node follows another roster; fetch it first");
   roster.order_resumed.assign(page.begin(), page.end());

@@ -19,7 +19,8 @@ Coordinator::Coordinator(const Settings& settings, Host host, std::unique_ptr<st
   });
   parts_.succession.decide_with({std::bind_front(&custody::Freezes::propose, &parts_.freezes),
                                  std::bind_front(&custody::Freezes::agrees_to, &parts_.freezes),
-                                 std::bind_front(&custody::Standstill::allows_vote_for, &parts_.standstill)});
+                                 std::bind_front(&custody::Standstill::allows_vote_for, &parts_.standstill),
+                                 std::bind_front(&custody::Standstill::on_moved, &parts_.standstill)});
   follow_roster(now);
   parts_.trimmer.recall_omissions();
   for (const MemberId origin : parts_.floors.take_overtrimmed()) parts_.trimmer.take_back_trim(origin);
@@ -170,7 +171,7 @@ void Coordinator::tick(Instant now) {
   parts_.rescuer.tick(now);
   parts_.orphan_holder.tick(now);
   parts_.follower.tick(now);
-  parts_.orderer.tick(now);
+  parts_.orderer.tick([this] { return health_.streams_behind(); }, now);
   parts_.standstill.tick(now);
   disputes_.tick(now);
   parts_.standings.tick(now);

@@ -110,7 +110,10 @@ void Inbox::route(MemberId peer, const Message& message, Instant now) {
       [&](const RecallReply& reply) { hindsight_.on_reply(peer, reply, now); },
       [&](const Echo& echo) { parts_.orderer.on_echo(peer, echo, now); },
       [&](const CutQuery& query) { parts_.orderer.fetcher().on_query(peer, query); },
-      [&](const CutReply& reply) { parts_.orderer.fetcher().on_reply(peer, reply, now); },
+      [&](const CutReply& reply) {
+        parts_.orderer.fetcher().on_reply(peer, reply, now);
+        parts_.standstill.on_reply(peer, reply, now);
+      },
       [&](const FootholdQuery&) { parts_.footholds.on_query(peer); },
       [&](const FootholdReply& reply) { parts_.shortcut.on_reply(peer, reply); },
       [&](const OrphanOffer& offer) { parts_.rescuer.on_offer(peer, offer, now); },
@@ -167,7 +170,7 @@ void Inbox::on_fetched(MemberId peer, Subject subject, ByteView document, Instan
     case Kind::kRoster:
       return parts_.rosters.on_fetched(peer, document, now);
     case Kind::kMotion:
-      return parts_.succession.on_fetched(peer, document);
+      return parts_.succession.on_fetched(peer, document, now);
     case Kind::kCheckpoint:
       if (subject.origin == parts_.context.self) parts_.shortcut.on_fetched(document);
       return parts_.floor_taker.on_fetched(subject.origin, document, now);

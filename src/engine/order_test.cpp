@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "custody/delivering/inventory.h"
 #include "custody/ordering/stable_cut.h"
 #include "engine/test_order.h"
 
@@ -54,6 +55,7 @@ TEST_F(OneOrder, GoesOnAfterAllHaveLostPower) {
 }
 
 TEST_F(OneOrder, GoesOnWithOtherVoters) {
+  may_have_empty_cuts_ = true;
   network_.start_all();
   pay({0, 1, 2, 3}, 5);
   ledger::Roster next = *network_.roster;
@@ -169,6 +171,12 @@ class OrderAfterLostDisks : public OneOrder {
     pay({0, 1}, 3);
     network_.run(20s);
   }
+  ledger::Roster resumed_from(std::size_t node) {
+    ledger::Roster next = *network_.roster;
+    next.order_resumed = order_at(node).resumption;
+    EXPECT_FALSE(next.order_resumed.empty());
+    return next;
+  }
 };
 
 TEST_F(OrderAfterLostDisks, IsResumedByTheGovernors) {
@@ -186,12 +194,36 @@ TEST_F(OrderAfterLostDisks, IsResumedByTheGovernors) {
 }
 
 TEST_F(OrderAfterLostDisks, IsResumedByARosterThatTheVotersCommit) {
-  ledger::Roster next = *network_.roster;
-  next.order_resumed = network_.status(0).order.value().resumption;
-  network_.enact(next);
-  next.commit.reset();
-  ASSERT_TRUE(network_[0].set_roster(std::make_shared<ledger::Roster>(next), network_.now).ok());
+  ASSERT_TRUE(network_[0].set_roster(propose(resumed_from(0)), network_.now).ok());
   expect_one_order({0, 1, 2, 3});
+}
+
+TEST_F(OrderAfterLostDisks, IsNotResumedWithoutTheCutsOfAVoterInTouch) {
+  ASSERT_TRUE(network_[1].set_roster(propose(resumed_from(1)), network_.now).ok());
+  network_.run(60s);
+  ASSERT_TRUE(network_[1].roster()->order_resumed.empty());
+  EXPECT_THAT(network_.node(1).log, testing::HasSubstr("since m0 has cut"));
+  network_.passes = [](auto...) { return true; };
+  expect_one_order({0, 1, 2, 3});
+}
+
+TEST_F(OrderAfterLostDisks, IsResumedAgainstAVoterWhoseVoteTheSameRosterTakes) {
+  ledger::Roster next = resumed_from(1);
+  next.members.push_back(test_member(4));
+  next.members[0].voter = false;
+  ASSERT_EQ(network_[1].set_roster(propose(next), network_.now), absl::OkStatus());
+  EXPECT_TRUE(network_.run_until([&] { return order_at(1).cut > 0; }));
+}
+
+TEST_F(OrderAfterLostDisks, GivesAnErrorAtANodeThatWasAwayWithLaterCuts) {
+  network_.kill(0);
+  ASSERT_TRUE(network_[1].set_roster(propose(resumed_from(1)), network_.now).ok());
+  ASSERT_TRUE(network_.run_until([&] { return order_at(1).cut > 0; }));
+  network_.start(0);
+  EXPECT_TRUE(network_.run_until([&] { return absl::IsFailedPrecondition(read(0, books_[0])); }));
+
+  const auto elsewhere = network_[1].subscribe_in_order(books_[0].position, [] {});
+  EXPECT_THAT(elsewhere->read(1).value().waiting.value_or(""), testing::HasSubstr("yet to reach cut"));
 }
 
 TEST_F(OneOrder, ReplacesNoCutThatTheGovernorsHaveGoneOnWithout) {
@@ -206,10 +238,24 @@ TEST_F(OneOrder, ReplacesNoCutThatTheGovernorsHaveGoneOnWithout) {
 
   ASSERT_TRUE(network_[0].set_roster(network_.enact(next), network_.now).ok());
   network_.run(5s);
-  EXPECT_THAT(network_.status(1).order.value().waiting, testing::HasSubstr("without this node's cut"));
+  EXPECT_THAT(network_.status(1).order.value().waiting, testing::HasSubstr("without this node's cuts"));
+  EXPECT_TRUE(absl::IsFailedPrecondition(read(1, books_[1])));
+
+  for (std::size_t node = 0; node < 4; ++node) network_.lose_power(node);
+  network_.start_all();
   Book again;
   ASSERT_TRUE(read(1, again).ok());
-  EXPECT_TRUE(again == books_[1]);
+  EXPECT_TRUE(again.cuts.empty());
+
+  // No voter has taken the roster's cut, so the governors can still go on from the others.
+  ASSERT_TRUE(network_.run_until([&] { return !order_at(0).resumption.empty(); }));
+  may_have_empty_cuts_ = true;
+  next = *network_[0].roster();
+  next.order_resumed = order_at(0).resumption;
+  ASSERT_TRUE(network_[0].set_roster(propose(next), network_.now).ok());
+  ASSERT_TRUE(network_.run_until([&] { return order_at(1).waiting.empty(); }));
+  pay({0}, 1);
+  expect_one_order({0, 1, 2, 3});
 }
 
 // The governors sign a resumption while the order merely waits.
@@ -272,24 +318,131 @@ TEST_F(StaleResumption, LetsTheOrderGoFirstWhenTheVotersReturn) {
   EXPECT_TRUE(network_[0].roster()->order_resumed.empty());
 }
 
-TEST_F(StaleResumption, LeavesNoPageBehindAtANodeThatTookIt) {
+TEST_F(StaleResumption, KeepsTheOrderStillOnceTheVotersHaveVotedForIt) {
+  bool is_locked = false;
+  network_.passes = [&](auto, auto, ByteView datagram) {
+    for (const custody::Message& message : messages_in(datagram)) {
+      const auto* word = std::get_if<quorum::BallotWord>(&message);
+      if (word != nullptr && word->precommit) return !(is_locked = true);
+    }
+    return is_locked || !carries<custody::Echo>(datagram);
+  };
+  ASSERT_TRUE(network_[0].set_roster(proposal_, network_.now).ok());
+  ASSERT_TRUE(network_.run_until([&] { return is_locked; }));
+  network_.run(20s);
+  network_.lose_power(1);
+  network_.start(1);
+  network_.run(20s);
+  for (std::size_t node = 0; node < 4; ++node) ASSERT_TRUE(read(node, books_[node]).ok());
+
+  network_.passes = [](auto...) { return true; };
+  ASSERT_TRUE(network_.run_until([&] { return !network_[1].roster()->order_resumed.empty(); }));
+  pay({2}, 3);
+  expect_one_order({0, 1, 2, 3});
+}
+
+// The voters of release 0.6.0 commit such rosters.
+TEST_F(StaleResumption, GivesNoVoidCutAtANodeThatTookIt) {
   network_.lose_power(3);
   network_.passes = [](auto...) { return true; };
   pay({0, 1}, 100);
   expect_one_order({0});
-  books_[3] = books_[0];
-  while (network_.status(0).order.value().cut < 1100) pay({0, 1}, 10);
+  Book late = books_[3];
+  while (order_at(0).cut < 1100) pay({0, 1}, 10);
   network_.roster = committed_;
   network_.start(3);
   network_.run(15s);
-  pay({0}, 1);
-  network_.run(1s);
+  ASSERT_TRUE(read(3, books_[3]).ok());
+  ASSERT_EQ(books_[3].position.cut, late.position.cut + 1);
 
   ledger::Roster again = *committed_;
-  again.order_resumed = network_.status(0).order.value().resumption;
-  ASSERT_TRUE(network_[0].set_roster(network_.enact(again), network_.now).ok());
-  network_.run(10s);
+  again.order_resumed = order_at(0).resumption;
+  may_have_empty_cuts_ = true;
+  put_in_force(again);
+  ASSERT_TRUE(network_.run_until([&] { return network_[3].roster()->version == network_.roster->version; }));
+  for (const Instant end = network_.now + 10s; network_.now < end; network_.run(10ms)) {
+    ASSERT_TRUE(read(3, late).ok());
+    ASSERT_LT(late.position.cut, books_[3].position.cut);
+  }
+  EXPECT_TRUE(absl::IsFailedPrecondition(read(3, books_[3])));
+
+  network_.wipe_replicas(3);
+  network_.start(3);
+  books_[3] = late;
   expect_one_order({0, 3});
+}
+
+TEST_F(OneOrder, KeepsEachCutThatWasReadThroughALossOfPower) {
+  network_.start_all();
+  for (std::size_t node = 0; node < 4; ++node) {
+    pay({0}, 1);
+    ASSERT_TRUE(
+        network_.run_until([&] { return read(node, books_[node]).ok() && books_[node].all() == saved_; }));
+    network_.lose_power(node);
+    network_.start(node);
+    EXPECT_EQ(order_at(node).cut, books_[node].position.cut);
+    ASSERT_TRUE(network_.run_until_serving(node));
+  }
+}
+
+TEST_F(OneOrder, NeedsNoFormerVoterAfterAChangeInAQuietSpell) {
+  may_have_empty_cuts_ = true;
+  network_.start_all();
+  ledger::Roster next = *network_.roster;
+  next.members.push_back(test_member(4));
+  next.members[0].voter = false;
+  put_in_force(next);
+  network_.add_node();
+  network_.start(4);
+  ASSERT_TRUE(network_.run_until_serving(4));
+  network_.run(30s);
+  for (const std::size_t node : {0, 2}) network_.kill(node);  // m2 would open the term that m0 has entered
+  pay({1}, 1);
+  expect_one_order({1, 3, 4});
+}
+
+TEST_F(OneOrder, ForwardsNoBatchWhileItsReceiptIsUnwritten) {
+  network_.start_all();
+  pay({1}, 3);
+  network_.node(0).keeps_holds = true;
+  custody::Outcome held = network_.submit(0, network_.batch(0, 1, "a"));
+  pay({1}, 50);
+  EXPECT_EQ(*network_.read(1, 0), Payloads{});
+  held = custody::Refusal{};
+  EXPECT_TRUE(network_.run_until_read({0, 1, 2}, 0, {"a"}));
+}
+
+TEST_F(OneOrder, LetsAFarVoterLeaveWhileOthersSave) {
+  network_.start_all();
+  network_.make_late(3);
+  pay({0}, 200);
+  ledger::Roster next = *network_.roster;
+  next.members[3].leaving = true;
+  put_in_force(next);
+  for (int rounds = 0; rounds < 1000 && !network_.status(0).streams[3].handed_over; ++rounds) pay({0}, 1);
+  EXPECT_TRUE(network_.status(0).streams[3].handed_over);
+}
+
+TEST_F(OneOrder, LeavesACertifiedTipHeldThoughLaterBlocksWithoutBatchesAreTrimmed) {
+  network_.set_retention(5s);
+  network_.start_all();
+  pay({1}, 1);
+  const ledger::Tip certified = network_.status(1).streams.at(1).tip;
+  while (network_.status(2).streams.at(1).retained.begin <= certified.offset) pay({0}, 10);
+  const auto missing = network_[2].inventory()->missing({{member_at(1), certified}});
+  ASSERT_EQ(missing.status(), absl::OkStatus());
+  EXPECT_TRUE(missing->empty());
+}
+
+TEST_F(OneOrder, TellsAReaderAtANodeThatIsCutOff) {
+  network_.start_all();
+  const auto subscription = network_[1].subscribe_in_order({}, [] {});
+  network_.isolate({1});
+  network_.run(20s);
+  EXPECT_THAT(subscription->read(1000).value().waiting.value_or(""), testing::HasSubstr("no quorum"));
+  network_.heal();
+  network_.run(20s);
+  EXPECT_EQ(subscription->read(1000).value().waiting, "");
 }
 
 TEST_F(OneOrder, SaysWhyItStands) {

@@ -2,6 +2,7 @@
 #include <numeric>
 
 #include "base/known_issue.h"
+#include "engine/test_damage.h"
 #include "engine/test_order.h"
 #include "order/page.h"
 #include "order/voter.h"
@@ -74,6 +75,130 @@ TEST_F(OrderThatIsTrimmed, TakesNoPageThatTheVotersHaveNotWrittenIntoTheirStream
   ASSERT_NO_FATAL_FAILURE(replace_disks({1, 2, 3}));
   network_.run(30s);
   for (const std::size_t node : {1, 2, 3}) EXPECT_EQ(network_.status(node).order.value().cut, 0);
+}
+
+// The node that the governors ask is ready to save long before it knows where each stream begins.
+TEST_F(OrderThatIsTrimmed, OffersNoResumptionThatLeavesAStreamOut) {
+  while (!std::ranges::all_of(
+      all_, [&](std::size_t node) { return network_.status(node).streams.at(1).retained.begin > 0; }))
+    pay({0}, 10);
+  network_.run(20s);
+  for (const std::size_t node : all_) network_.wipe_replicas(node);
+  for (const std::size_t node : all_) network_.start(node);
+  ASSERT_TRUE(network_.run_until([&] { return !order_at(0).resumption.empty(); }));
+  ledger::Roster next = *network_.roster;
+  next.order_resumed = order_at(0).resumption;
+  ASSERT_EQ(network_[0].set_roster(propose(next), network_.now), absl::OkStatus());
+  ASSERT_TRUE(network_.run_until([&] { return order_at(2).cut > 0; }));
+
+  saved_.clear();
+  books_ = {{2, {.position = {1}}}};
+  pay(all_, 1);
+  expect_one_order({2});
+}
+
+TEST_F(OrderThatIsTrimmed, RefusesAResumptionAtBlocksThatAreTrimmed) {
+  const ledger::NetworkId& network = network_.roster->network;
+  network_.wipe_replicas(3);
+  network_.start(3);
+  ASSERT_TRUE(network_.run_until([&] { return has_trimmed(3, 0); }));
+  ASSERT_EQ(order_at(3).cut, 0);
+  order::Page page = order::Page::first(network, order::Cut::first(0));
+  page.append(network, {.number = 1});
+  ledger::Roster next = *network_.roster;
+  next.order_resumed = encode(page);
+  EXPECT_THAT(network_[3].set_roster(propose(next), network_.now).ToString(), HasSubstr("that are trimmed"));
+}
+
+class OrderBelowAFloor : public OneOrder {
+ protected:
+  void SetUp() override {
+    may_have_empty_cuts_ = true;
+    network_.set_retention(5s);
+    network_.start_all();
+  }
+  void give_up_the_stream_of_m0() {
+    ledger::Roster next = *network_.roster;
+    next.members[0].floor = encode(network_[1].checkpoint(member_at(0), /*at_end=*/true).value());
+    put_in_force(next);
+  }
+  void restart_all(const std::string& spoiled = "nothing") {
+    for (std::size_t node = 0; node < 4; ++node) {
+      network_.stop(node);
+      spoil_text(network_.node(node).disk, spoiled);
+    }
+    for (std::size_t node = 0; node < 4; ++node) network_.start(node);
+  }
+};
+
+TEST_F(OrderBelowAFloor, LeavesNoStreamOutIfNoBlockIsLost) {
+  pay({0}, 1);
+  expect_one_order({0, 1, 2, 3});
+  network_.run(15s);
+  const Offset floor = network_.status(1).streams[0].tip.offset;
+  give_up_the_stream_of_m0();
+  EXPECT_TRUE(network_.run_until([&] { return network_.status(2).streams[0].retained.begin >= floor; }));
+  network_.run(15s);
+  restart_all();
+  for (const std::size_t node : {0, 3}) ASSERT_TRUE(network_.run_until_serving(node));
+  pay({0, 3}, 1);
+  expect_one_order({0, 1, 2, 3});
+}
+
+TEST_F(OrderBelowAFloor, TellsALedgerOfABatchThatIsGivenUpWithinItsNextCut) {
+  ASSERT_EQ(network_.commit(2, "books", {}), absl::OkStatus());
+  network_.passes = [](auto, auto, ByteView datagram) { return !carries<custody::Echo>(datagram); };
+  network_.isolate({0});
+  pay({0}, 1);
+  network_.save(0, 2, "to be lost");
+  network_.heal();
+  network_.passes = [](auto...) { return true; };
+  network_.run(15s);
+  ASSERT_EQ(network_[2].cursor_after_cut(1).value().of(member_at(0)).next, 3);
+  for (std::size_t node = 0; node < 4; ++node) spoil_text(network_.node(node).disk, "to be lost");
+  give_up_the_stream_of_m0();
+  EXPECT_TRUE(network_.run_until([&] { return absl::IsOutOfRange(read(2, books_[2])); }));
+}
+
+TEST_F(OrderBelowAFloor, StandsAsAWholeAtALostBlockSoThatItCanBeResumed) {
+  network_.passes = [](auto, auto, ByteView datagram) { return !carries<custody::Echo>(datagram); };
+  network_.save(0, 1, "to be lost");
+  network_.run(5s);
+  give_up_the_stream_of_m0();
+  network_.run(1s);
+  restart_all("to be lost");
+  network_.passes = [](auto...) { return true; };
+  ASSERT_TRUE(network_.run_until_serving(3));
+  const auto pay_until = [&](auto condition) {
+    for (int rounds = 0; rounds < 2000 && !condition(); ++rounds) pay({3}, 1);
+    return condition();
+  };
+  ASSERT_TRUE(pay_until([&] { return !order_at(1).resumption.empty(); }));
+  ledger::Roster next = *network_.roster;
+  next.order_resumed = order_at(1).resumption;
+  pay({3}, 500);
+  ASSERT_EQ(network_[1].set_roster(propose(next), network_.now), absl::OkStatus());
+  ASSERT_TRUE(pay_until([&] { return !network_[1].roster()->order_resumed.empty(); }));
+  ASSERT_TRUE(network_.run_until_serving(0));
+  network_.save(0, 2, "later");
+  network_.run(5s);
+  EXPECT_EQ(order_at(1).unordered_batches, 0);
+}
+
+TEST_F(OneOrder, TellsTheLedgerOfASuspendedMemberThatItsNextCutIsTrimmed) {
+  network_.set_retention(5s);
+  network_.start_all();
+  ASSERT_EQ(network_.commit(3, "books", {}), absl::OkStatus());
+  pay({0}, 10);
+  expect_one_order({3});
+  network_.run(2s);
+  network_.kill(3);
+  ledger::Roster next = *network_.roster;
+  next.members[3].suspended = true;
+  put_in_force(next);
+  while (order_at(0).cut < 2300) pay({0}, 100);
+  network_.start(3);
+  EXPECT_TRUE(network_.run_until([&] { return absl::IsOutOfRange(read(3, books_[3])); }));
 }
 
 class OrderOfFive : public OrderThatIsTrimmed {

@@ -14,7 +14,6 @@
 #include "custody/leaving/handover.h"
 #include "custody/leaving/shortfalls.h"
 #include "custody/ordering/orderer.h"
-#include "custody/ordering/standstill.h"
 #include "custody/orphans/follower.h"
 #include "custody/orphans/fresh_numbers.h"
 #include "custody/orphans/holder.h"
@@ -197,8 +196,9 @@ struct Parts {
                            shortcut,  std::bind_front(&Parts::on_settling, this)};
   custody::Handover handover{context, outbox, keeper, last_notes, spread, commits, orphan_holder};
   custody::Shortfalls shortfalls{context, outbox, replicator, copies, feed};
-  custody::Orderer orderer{context, outbox, random, downloads, saver, commits, branches, rosters, cuts};
-  custody::Standstill standstill{context, cuts};
+  custody::Standstill standstill{context, outbox, rosters, cuts};
+  custody::Orderer orderer{context,  outbox,  random, downloads,  saver, commits,
+                           branches, rosters, floors, standstill, cuts};
 
   std::optional<ledger::Checkpoint> checkpoint_at_end(MemberId origin) const;
   // Of a roster that an operator offers: no block at which it would begin the order may be trimmed, and it

@@ -39,7 +39,7 @@ class OneOrder : public testing::Test {
         for (const ledger::Batch& batch : run.batches) cut.emplace_back(as_text(batch.payload.view()));
       }
       if (!reading->digest) continue;
-      EXPECT_FALSE(cut.empty());
+      EXPECT_TRUE(may_have_empty_cuts_ || !cut.empty());
       book.cuts.push_back(std::exchange(cut, {}));
       book.position = {reading->cut, *reading->digest};
     }
@@ -68,6 +68,16 @@ class OneOrder : public testing::Test {
       EXPECT_TRUE(book == books_[nodes.front()]) << "m" << node;
     }
   }
+  // As the governors sign it. The voters have yet to commit it.
+  std::shared_ptr<const ledger::Roster> propose(ledger::Roster next) {
+    network_.enact(next);
+    next.commit.reset();
+    return std::make_shared<ledger::Roster>(std::move(next));
+  }
+  void put_in_force(ledger::Roster next) {
+    ASSERT_EQ(network_[0].set_roster(network_.roster = network_.enact(next), network_.now), absl::OkStatus());
+  }
+  custody::OrderStatus order_at(std::size_t node) { return network_.status(node).order.value(); }
   std::uint64_t blocks_of_all() {
     std::uint64_t blocks = 0;
     for (const auto& stream : network_.status(0).streams) blocks += stream.tip.height;
@@ -78,6 +88,7 @@ class OneOrder : public testing::Test {
   std::vector<std::uint64_t> numbers_;
   Payloads saved_;
   std::map<std::size_t, Book> books_;
+  bool may_have_empty_cuts_ = false;  // as after some rosters
 };
 
 }  // namespace tallyrun::engine

@@ -38,6 +38,11 @@ bool Page::is_full() const {
          (milestones.size() - 1) * milestones.back().batches.size() >= kCountsMax;
 }
 
+bool Page::contradicts(const Milestone& cut) const {
+  const auto own = std::ranges::find(milestones, cut.number, &Milestone::number);
+  return own != milestones.end() && *own != cut;
+}
+
 Checkpoint checkpoint_of(const Page& page) { return {page.last.number, ledger::sha256(encode(page))}; }
 
 Bytes encode(const Page& page) {

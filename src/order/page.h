@@ -24,6 +24,8 @@ struct Page {
   Page next() const { return {{milestones.back()}, last}; }
   void append(const ledger::NetworkId& network, const Cut& cut);
   bool is_full() const;
+  // Whether it has another cut of that number.
+  bool contradicts(const Milestone& cut) const;
   bool operator==(const Page&) const = default;
 };
 

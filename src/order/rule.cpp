@@ -109,7 +109,9 @@ bool Rule::is_worth_a_cut(const Heights& before, const Heights& after) const {
 }
 
 bool Rule::is_cut_due() const {
-  return std::ranges::any_of(weights_, [&](const auto& it) { return it.second > kWeightMax; }) ||
+  return decided_.term.generation + 1 < configurations_.size() ||
+         (committed_.covers(wanted_) && !numbered_.covers(wanted_)) ||
+         std::ranges::any_of(weights_, [&](const auto& it) { return it.second > kWeightMax; }) ||
          std::ranges::any_of(
              ends_, [&](const auto& it) { return committed_.of(it.first) > numbered_.of(it.first); });
 }

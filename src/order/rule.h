@@ -49,6 +49,9 @@ class Rule {
   // the entries beyond it do not count.
   void on_stream_end(MemberId origin, Height last);
 
+  // Somebody waits to trim a stream up to there. This changes no decision.
+  void want_cut_through(MemberId origin, Height height) { wanted_.raise(origin, height); }
+
   // The cuts that are newly decided. Each adds a batch, or a request for a cut.
   [[nodiscard]] std::vector<Cut> poll();
 
@@ -76,7 +79,8 @@ class Rule {
   // Both must cover the last decided cut, and be committed.
   bool is_worth_a_cut(const Heights& before, const Heights& after) const;
   // A node forgets and trims only what a cut covers. So one is due without batches too, once a liar has
-  // written much, or a stream has ended.
+  // written much, or a stream has ended or is to be trimmed. So is one when the voters have changed: the
+  // order needs a quorum of the former ones too, until it has decided something.
   bool is_cut_due() const;
   // Whether that opening would be valid, as its opener's next block.
   bool allows(const Proposal& opening) const;
@@ -105,6 +109,7 @@ class Rule {
   std::map<Term, Opened> terms_;  // from that of the last decided slot on
   Slot decided_;
   std::uint64_t number_;
+  Heights wanted_;
   Heights numbered_;                         // by the last cut
   std::map<MemberId, std::size_t> weights_;  // about the bytes that have come since
 };

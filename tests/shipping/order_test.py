@@ -71,6 +71,12 @@ class Order(unittest.TestCase):
         self.assertEqual([batch.payload for batch in next(parts).batches], [b"pay"])
         self.assertIn("too many calls", reasons[0])
 
+    def test_it_is_not_resumed_from_a_node_of_another_network(self):
+        (own,), (other,) = lay_out(self, 1, "--ordered"), start(lay_out(self, 1, "--ordered"))
+        command = PROGRAM, "roster", "resume-order", "--config", other.config
+        refusal = subprocess.run(command, cwd=own.home.parent, capture_output=True, text=True, timeout=PATIENCE)
+        self.assertIn("another network", refusal.stderr)
+
     def test_the_governors_begin_it_in_a_network_that_has_batches(self):
         members = start(lay_out(self, 4))
         home = members[0].home.parent

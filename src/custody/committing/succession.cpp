@@ -50,6 +50,12 @@ bool Succession::approves(const Motion& motion, bool is_backed) const {
   return !next.ok() || decider_.allows(**next);
 }
 
+void Succession::tell_decider(const Motion& motion, Instant now) const {
+  if (!motion.is_roster) return;
+  if (const absl::StatusOr<Rosters::Shared> next = ledger::parse_roster(motion.text, roster_); next.ok())
+    decider_.on_moved(**next, motion.lock.has_value(), now);
+}
+
 bool Succession::is_upgrading() const {
   const auto has_committed = [&](const ledger::Member* it) { return voting_.committed(it->id).height > 0; };
   return memory_.keeper().latest().upgrade.roster_version > 0 &&
@@ -99,6 +105,7 @@ void Succession::poll(Instant now) {
   const Periods& periods = context_.periods;
   const bool is_current = may_vote();
   propose(is_current);
+  if (const std::optional<Motion>& held = ballot_->state().motion) tell_decider(*held, now);
   const quorum::Ballot::Conditions conditions{is_current, memory_.stored() == ballot_->state(),
                                               periods.exchange(), periods.lease()};
   // A word without its votes would take back those of the last. But a node whose disk fails must still
@@ -173,9 +180,11 @@ bool Succession::is_sound(const Motion& motion) const {
 }
 
 // One that is not sound may be for another entry.
-void Succession::on_fetched(MemberId peer, ByteView document) {
+void Succession::on_fetched(MemberId peer, ByteView document, Instant now) {
   std::optional<Motion> motion = parse_struct<Motion>(document);
-  if (is_open() && motion && is_sound(*motion) && ballot_->take(peer, *std::move(motion), may_vote())) wake();
+  if (!is_open() || !motion || !is_sound(*motion)) return;
+  tell_decider(*motion, now);
+  if (ballot_->take(peer, *std::move(motion), may_vote())) wake();
 }
 
 }  // namespace tallyrun::custody

@@ -18,6 +18,8 @@ class Succession {
     std::function<bool(ByteView, bool is_backed)> is_valid = [](ByteView, bool) { return false; };
     // The same of a successor that the governors have signed.
     std::function<bool(const ledger::Roster&)> allows = [](const ledger::Roster&) { return true; };
+    // It is told of each successor that a voter has moved, again and again, before it is asked.
+    std::function<void(const ledger::Roster&, bool is_locked, Instant)> on_moved = [](auto&&...) {};
   };
 
   Succession(const Context& context, Outbox& outbox, Kept<&Memory::ballot> memory, Downloads& downloads,
@@ -36,7 +38,7 @@ class Succession {
   [[nodiscard]] bool covers(MemberId voter, const quorum::Answer& answer, Instant now);
   void on_word(MemberId peer, const quorum::BallotWord& word, Instant now);
   void on_fragment_request(MemberId peer, const FragmentRequest& request);
-  void on_fetched(MemberId peer, ByteView document);
+  void on_fetched(MemberId peer, ByteView document, Instant now);
   // The memory or the roster is stored, or there may be something to propose.
   void wake() { due_ = kLongAgo; }
 
@@ -50,6 +52,7 @@ class Succession {
   quorum::Standing standing() const;  // the best of any stream
   quorum::Ballot::Host host() const;
   bool approves(const quorum::Motion& motion, bool is_backed) const;
+  void tell_decider(const quorum::Motion& motion, Instant now) const;
   bool is_upgrading() const;
   void open();
   ledger::Roster enact(const quorum::Motion& motion, const ledger::Endorsement& commit) const;

@@ -455,6 +455,11 @@ void Feed::set_waiting(std::string reason) {
   waiting_ = std::move(reason);
 }
 
+std::string Feed::waiting() const {
+  const std::lock_guard lock{mutex_};
+  return waiting_;
+}
+
 void Feed::trust_ends(bool trusts) {
   if (trusts_ends_.exchange(trusts) || !trusts) return;
   const std::lock_guard lock{mutex_};

@@ -43,11 +43,12 @@ class Feed final : public Delivery {
     std::uint64_t take_backs = 0;
     ledger::Sequence taken_back_from = 0;
     bool forked = false;
-    std::optional<std::string> halted;   // why going on would give up committed batches
-    bool unmended = false;               // an attempt to mend some hole has failed
-    std::optional<Offset> untried_from;  // where the first hole begins of which that is not so
-    std::optional<Stop> refused;         // the next block has come, and is not valid
-    std::optional<Stop> short_of_end;    // or of a floor
+    std::optional<std::string> halted;         // why going on would give up committed batches
+    bool unmended = false;                     // an attempt to mend some hole has failed
+    std::optional<Offset> untried_from;        // where the first hole begins of which that is not so
+    std::optional<Stop> refused;               // the next block has come, and is not valid
+    std::optional<Stop> short_of_end;          // or of a floor
+    std::optional<ledger::Sequence> given_up;  // nobody has supplied that batch, and it lies below a floor
     std::optional<ledger::Position> end;
     ledger::Sequence committed_elsewhere = 0;  // by the others' word, if that is beyond the end
     bool is_end_in_doubt = false;              // they have yet to say that
@@ -92,6 +93,7 @@ class Feed final : public Delivery {
   }
   // Why batches do not commit. Empty if they do.
   void set_waiting(std::string reason);
+  std::string waiting() const;
   void set_recovered(bool recovered) { recovered_ = recovered; }
   // Otherwise nobody is told that a stream has ended: the node may lack a roster that moves the end.
   void trust_ends(bool trusts);

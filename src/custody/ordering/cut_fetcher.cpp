@@ -33,12 +33,17 @@ void CutFetcher::seek_stable_cut(Instant now) {
 
 // One from before the governors resumed the order may have a higher number, but has an earlier slot.
 bool CutFetcher::is_ahead(const order::Page& page) const {
-  return page.last.number > log_.last() && page.last.slot > log_.last_as_page().last.slot;
+  return page.last.number > log_.last() && page.last.slot > log_.last_slot();
 }
 
-void CutFetcher::skip_to(const order::Page& page) {
-  log_.skip_to(page);
-  on_skipped_(page.last);
+void CutFetcher::fill_gap(const order::Page& page) {
+  gap_end_.reset();
+  context_.run(
+      Executor::kReplicaUpkeep, [&log = log_, page] { return log.fill_gap(page); },
+      [this, page](const absl::Status& filed, Instant) {
+        if (filed.ok()) events_.on_filled();
+        if (absl::IsFailedPrecondition(filed)) events_.on_contradicted(page);
+      });
 }
 
 void CutFetcher::seek_page(const order::Milestone& end, Instant now) {
@@ -59,31 +64,28 @@ void CutFetcher::on_reply(MemberId voter, const CutReply& reply, Instant now) {
 
 void CutFetcher::on_fetched(ByteView document) {
   std::optional<order::Page> page = order::parse_page(context_.network, document);
-  if (page && ledger::sha256(document) == vouched_ && page->last.number > log_.last()) {
-    skip_to(*page);
+  if (page && ledger::sha256(document) == vouched_ && is_ahead(*page)) {
+    events_.on_ahead(*page);
   } else if (page && page->milestones.back() == gap_end_ &&
              (page->is_full() || (page->milestones.size() > 1 && short_ends_.contains(page->last.number)))) {
-    gap_end_.reset();
-    context_.run(
-        Executor::kReplicaUpkeep, [&log = log_, page = *std::move(page)] { return log.fill_gap(page); },
-        [this](const absl::Status& filed, Instant) {
-          if (filed.ok()) on_filled_();
-        });
+    fill_gap(*page);
   } else if (auto stable = order::parse_stable_page(context_.network, document);
              stable && is_ahead(stable->page)) {
     stable_.verify(*std::move(stable), [this](const order::Page& proven) {
-      if (is_ahead(proven)) skip_to(proven);
+      if (is_ahead(proven)) events_.on_ahead(proven);
     });
   }
 }
 
 void CutFetcher::on_query(MemberId peer, const CutQuery& query) {
+  if (log_.is_astray()) return;
   const std::optional<order::Page> page = log_.page_at(query.number);
-  outbox_.send(peer, CutReply{query, log_.last(), page ? checkpoint_of(*page).page : ledger::Digest{}});
+  outbox_.send(peer, CutReply{query, log_.last(), page ? checkpoint_of(*page).page : ledger::Digest{},
+                              log_.last_slot()});
 }
 
 void CutFetcher::on_request(MemberId peer, const FragmentRequest& request) {
-  if (!serving_.insert(peer).second) return;
+  if (log_.is_astray() || !serving_.insert(peer).second) return;
   context_.run(
       Executor::kReads,
       [&log = log_, &stable = stable_, last = request.since] {

@@ -12,18 +12,22 @@ namespace tallyrun::custody {
 
 class CutFetcher {
  public:
-  using OnSkipped = std::function<void(const order::Cut& cut)>;
+  // Each page is proven.
+  struct Events {
+    std::function<void(const order::Page& page)> on_ahead;
+    std::function<void()> on_filled;
+    std::function<void(const order::Page& page)> on_contradicted;  // by one that would fill a gap
+  };
 
   CutFetcher(const Context& context, Outbox& outbox, Random& random, Downloads& downloads, CutLog& log,
-             StableCut& stable, OnSkipped on_skipped, std::function<void()> on_filled)
+             StableCut& stable, Events events)
       : context_{context},
         outbox_{outbox},
         random_{random},
         downloads_{downloads},
         log_{log},
         stable_{stable},
-        on_skipped_{std::move(on_skipped)},
-        on_filled_{std::move(on_filled)} {}
+        events_{std::move(events)} {}
 
   void seek_recent_cut(Instant now);
   void seek_stable_cut(Instant now);
@@ -39,7 +43,7 @@ class CutFetcher {
  private:
   std::size_t enough() const;
   bool is_ahead(const order::Page& page) const;
-  void skip_to(const order::Page& page);
+  void fill_gap(const order::Page& page);
 
   const Context& context_;
   Outbox& outbox_;
@@ -47,8 +51,7 @@ class CutFetcher {
   Downloads& downloads_;
   CutLog& log_;
   StableCut& stable_;
-  const OnSkipped on_skipped_;
-  const std::function<void()> on_filled_;
+  const Events events_;
   std::map<MemberId, CutReply> replies_;
   CutQuery query_;
   Instant ask_at_ = kLongAgo, choose_at_ = kLongAgo, stable_at_ = kLongAgo;

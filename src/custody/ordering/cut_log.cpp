@@ -46,15 +46,12 @@ order::Cut CutLog::open(const order::Cut& start) {
 }
 
 void CutLog::append(const order::Cut& cut) {
-  {
-    const std::lock_guard lock{mutex_};
-    if (unfiled_.back().is_full()) unfiled_.push_back(unfiled_.back().next());
-    unfiled_.back().append(network_, cut);
-    latest_.push_back(cut);
-    reason_.clear();
-    if (latest_.size() > kLatestMax) latest_.pop_front();
-  }
-  wake_all();
+  const std::lock_guard lock{mutex_};
+  if (unfiled_.back().is_full()) unfiled_.push_back(unfiled_.back().next());
+  unfiled_.back().append(network_, cut);
+  latest_.push_back(cut);
+  reason_.clear();
+  if (latest_.size() > kLatestMax) latest_.pop_front();
 }
 
 void CutLog::skip_to(order::Page page) {
@@ -62,12 +59,34 @@ void CutLog::skip_to(order::Page page) {
   if (first_of(page) <= first_of(unfiled_.back()) || unfiled_.back().milestones.size() == 1)
     unfiled_.pop_back();
   latest_ = {page.last};
+  reason_.clear();
   unfiled_.push_back(std::move(page));
+}
+
+void CutLog::disown_after(std::uint64_t number, std::string why) {
+  const std::lock_guard lock{mutex_};
+  disowned_ = {number, std::move(why)};
+}
+
+void CutLog::own_again() {
+  const std::lock_guard lock{mutex_};
+  disowned_.reset();
+}
+
+absl::Status CutLog::check(std::uint64_t number) const {
+  const std::lock_guard lock{mutex_};
+  return disowned_ && number > disowned_->after ? absl::FailedPreconditionError(disowned_->why)
+                                                : absl::OkStatus();
 }
 
 std::uint64_t CutLog::last() const {
   const std::lock_guard lock{mutex_};
   return latest_.empty() ? 0 : latest_.back().number;
+}
+
+order::Slot CutLog::last_slot() const {
+  const std::lock_guard lock{mutex_};
+  return latest_.empty() ? order::Slot{} : latest_.back().slot;
 }
 
 order::Counts CutLog::batches() const {
@@ -94,7 +113,17 @@ order::Height CutLog::stored(MemberId origin) const {
   return stored_.heights.of(origin);
 }
 
-absl::StatusOr<std::optional<order::Milestone>> CutLog::write() {
+std::uint64_t CutLog::last_stored() const {
+  const std::lock_guard lock{mutex_};
+  return stored_.number;
+}
+
+bool CutLog::has_unstored() const {
+  const std::lock_guard lock{mutex_};
+  return unfiled_.size() > 1 || unfiled_.back().last != stored_;
+}
+
+absl::Status CutLog::store() {
   std::unique_lock lock{mutex_};
   while (unfiled_.size() > 1) {
     const order::Page closed = unfiled_.front();
@@ -109,17 +138,45 @@ absl::StatusOr<std::optional<order::Milestone>> CutLog::write() {
   const std::optional<order::Page> open =
       unfiled_.back().last != stored_ ? std::optional{unfiled_.back()} : std::nullopt;
   lock.unlock();
-  if (open) TALLYRUN_TRY(put(*open));
+  return open ? put(*open) : absl::OkStatus();
+}
 
+absl::StatusOr<std::optional<order::Milestone>> CutLog::tidy() {
   TALLYRUN_TRY(remove_trimmed());
   const std::optional<std::uint64_t> gap = last_gap();
   const absl::StatusOr<order::Milestone> end = gap ? first_after(*gap) : absl::NotFoundError("no gap");
-  return end.ok() && !is_trimmed(end->batches) ? std::optional{*end} : std::nullopt;
+  return end.ok() && !is_out_of_reach(end->batches) ? std::optional{*end} : std::nullopt;
+}
+
+// Each digest covers those before, so it is enough to compare where this node's own pages end.
+absl::Status CutLog::fill_gap(const order::Page& page) {
+  std::unique_lock lock{mutex_};
+  std::map<std::uint64_t, std::uint64_t> within;
+  std::ranges::copy_if(filed_, std::inserter(within, within.end()), [&](const Span& span) {
+    return first_of(page) <= span.second && span.second <= page.last.number;
+  });
+  lock.unlock();
+  for (const Span& span : within) {
+    const absl::StatusOr<order::Page> own = read_page(span);
+    if (own.ok() && page.contradicts(own->milestones.back()))
+      return absl::FailedPreconditionError("the page is of another history");
+  }
+  return file(page);
 }
 
 absl::StatusOr<std::vector<order::Milestone>> CutLog::read(std::uint64_t number) {
+  TALLYRUN_TRY(check(number));
   std::unique_lock lock{mutex_};
-  if (unfiled_.empty() || number > unfiled_.back().last.number) return std::vector<order::Milestone>{};
+  const std::uint64_t last = std::min(stored_.number, disowned_ ? disowned_->after : UINT64_MAX);
+  if (unfiled_.empty() || number > last) return std::vector<order::Milestone>{};
+  lock.unlock();
+  absl::StatusOr<std::vector<order::Milestone>> cuts = look_up(number);
+  if (cuts.ok()) std::erase_if(*cuts, [&](const order::Milestone& cut) { return cut.number > last; });
+  return cuts;
+}
+
+absl::StatusOr<std::vector<order::Milestone>> CutLog::look_up(std::uint64_t number) {
+  std::unique_lock lock{mutex_};
   for (const order::Page& page : unfiled_) {
     if (first_of(page) <= number && (number < page.last.number || &page == &unfiled_.back()))
       return from(page, number);
@@ -135,7 +192,7 @@ absl::StatusOr<std::vector<order::Milestone>> CutLog::read(std::uint64_t number)
   lock.unlock();
   const absl::StatusOr<order::Milestone> next = first_after(number);
   TALLYRUN_TRY(next);
-  if (is_trimmed(next->batches))
+  if (is_out_of_reach(next->batches))
     return absl::OutOfRangeError(fmt::format("the cuts before {} are trimmed", next->number));
   return absl::UnavailableError(fmt::format("this node is fetching cut {}", number));
 }
@@ -152,7 +209,7 @@ Slice CutLog::encoded_page(std::uint64_t last) const {
 
 void CutLog::wait(const Wake& wake, std::uint64_t after) {
   const std::lock_guard lock{mutex_};
-  !latest_.empty() && latest_.back().number > after ? wake() : void(waiting_.insert(&wake));
+  !disowned_&& stored_.number > after ? wake() : void(waiting_.insert(&wake));
 }
 
 void CutLog::cancel(const Wake& wake) {
@@ -172,7 +229,7 @@ void CutLog::say_why_it_waits(std::string reason) {
 
 std::string CutLog::why_it_waits() const {
   const std::lock_guard lock{mutex_};
-  return reason_;
+  return disowned_ ? disowned_->why : reason_;
 }
 
 std::string CutLog::path_of(const Span& span) const {
@@ -191,8 +248,7 @@ absl::StatusOr<order::Page> CutLog::read_page(const Span& span) {
   return absl::UnavailableError(path_of(span) + " is damaged");
 }
 
-// It takes the place of those that begin within it: one that was open when the log skipped, or a resumption
-// that the voters have gone on without.
+// It takes the place of those that begin within it, as one that was open when the log skipped.
 absl::Status CutLog::file(const order::Page& page) {
   const Span span{first_of(page), page.last.number};
   TALLYRUN_TRY(files_.make_directory(directory_));
@@ -214,7 +270,7 @@ absl::Status CutLog::file(const order::Page& page) {
 // Room for it is set aside while there is some, since nothing is trimmed without it.
 absl::Status CutLog::put(const order::Page& page) {
   const Bytes record = encode(page);
-  TALLYRUN_TRY(archive_.put(kRecord, record, store::Store::kReplicas));
+  TALLYRUN_TRY(archive_.put(kRecord, record, store::Store::kReplicas, store::Haste::kQuick));
   archive_.reserve(kRecord, std::max(2 * record.size(), kRecordBytesUsual), store::Store::kReplicas)
       .IgnoreError();
   const std::lock_guard lock{mutex_};
@@ -266,6 +322,13 @@ std::optional<std::uint64_t> CutLog::last_gap() const {
 bool CutLog::is_trimmed(const order::Counts& batches) const {
   return std::ranges::any_of(archive_.origins(), [&](MemberId origin) {
     return archive_.extent(origin).begin.next_sequence > ledger::kFirstSequence + batches.of(origin);
+  });
+}
+
+// A consumer may keep a copy's beginning, though what leads from there to such a cut is gone everywhere.
+bool CutLog::is_out_of_reach(const order::Counts& batches) const {
+  return std::ranges::any_of(archive_.origins(), [&](MemberId origin) {
+    return archive_.extent(origin).whole_from().next_sequence > ledger::kFirstSequence + batches.of(origin);
   });
 }
 

@@ -1,5 +1,5 @@
 // The cuts that this node has found decided. Full pages are files in the replicas' folder `order`, and the
-// open one is the record of that name. The streams give the same cuts again, so no reader waits for a sync.
+// open one is the record of that name. A cut is stored before anybody reads it, and is never replaced.
 //
 // A page that is missing or damaged is a gap, which a peer's page can fill: the page after it has the digest.
 // Every call may come from any thread.
@@ -27,7 +27,15 @@ class CutLog {
   void append(const order::Cut& cut);
   // It goes on with the voters' open page, which ends at a later cut.
   void skip_to(order::Page page);
+  // The network has gone on without this node's cuts after that one. Nobody may read those any more.
+  void disown_after(std::uint64_t number, std::string why);
+  // The governors have gone on from this node's cuts after all.
+  void own_again();
+  bool is_astray() const { return !check(UINT64_MAX).ok(); }
+  // FAILED_PRECONDITION if that cut is disowned.
+  absl::Status check(std::uint64_t number) const;
   std::uint64_t last() const;
+  order::Slot last_slot() const;
   order::Counts batches() const;  // of that cut
   // With nothing but that cut.
   order::Page last_as_page() const;
@@ -35,18 +43,24 @@ class CutLog {
   std::optional<order::Page> page_at(std::uint64_t number) const;
   // Of the last cut that would outlast a loss of power. Nothing above it may be trimmed.
   order::Height stored(MemberId origin) const;
+  std::uint64_t last_stored() const;
+  bool has_unstored() const;
 
-  // These touch the disk. The first two take turns.
+  // These touch the disk. The first three take turns.
 
-  // Stores what is new, and removes the pages of trimmed cuts. It returns where the last gap ends.
-  absl::StatusOr<std::optional<order::Milestone>> write();
-  absl::Status fill_gap(const order::Page& page) { return file(page); }
-  // That cut and some after it, or none if it has yet to be decided or fetched. OUT_OF_RANGE: it is trimmed.
+  absl::Status store();
+  // Removes the pages of trimmed cuts. It returns where the last gap ends.
+  absl::StatusOr<std::optional<order::Milestone>> tidy();
+  // FAILED_PRECONDITION: it contradicts a cut of this node, and is not taken.
+  absl::Status fill_gap(const order::Page& page);
+  // That cut and some after it, or none if it has yet to be stored.
+  //   OUT_OF_RANGE          it is trimmed
+  //   FAILED_PRECONDITION   it is disowned
   absl::StatusOr<std::vector<order::Milestone>> read(std::uint64_t number);
   // The page that ends at that cut, for a peer. Empty if there is none.
   Slice encoded_page(std::uint64_t last) const;
 
-  // It is called once, under a lock: with the next cut after that one, or else when readers are to try again.
+  // It is called once, under a lock: if a later cut is stored, or else when readers are to try again.
   void wait(const Wake& wake, std::uint64_t after);
   void cancel(const Wake& wake);
   void wake_all();
@@ -58,6 +72,12 @@ class CutLog {
   // A page's first cut, and its last.
   using Span = std::pair<const std::uint64_t, std::uint64_t>;
 
+  struct Disowned {
+    std::uint64_t after = 0;
+    std::string why;
+  };
+
+  absl::StatusOr<std::vector<order::Milestone>> look_up(std::uint64_t number);
   std::string path_of(const Span& span) const;
   absl::StatusOr<order::Page> read_page(const Span& span);
   absl::Status file(const order::Page& page);
@@ -66,6 +86,7 @@ class CutLog {
   absl::StatusOr<order::Milestone> first_after(std::uint64_t number);
   std::optional<std::uint64_t> last_gap() const;
   bool is_trimmed(const order::Counts& batches) const;
+  bool is_out_of_reach(const order::Counts& batches) const;
 
   store::FileSystem& files_;
   store::Archive& archive_;
@@ -78,6 +99,7 @@ class CutLog {
   std::deque<order::Page> unfiled_;               // the last is open
   std::deque<order::Cut> latest_;
   order::Cut stored_;
+  std::optional<Disowned> disowned_;
   std::set<const Wake*> waiting_;
   std::string reason_;
 };

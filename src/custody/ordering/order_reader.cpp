@@ -7,20 +7,33 @@
 namespace tallyrun::custody {
 
 absl::StatusOr<OrderedReading> OrderReader::read(std::size_t bytes) {
+  if (const absl::Status next = log_.check(after_.cut + 1); !next.ok()) {
+    if (!turns_.empty()) return next;
+    ahead_.clear();
+  }
   OrderedReading reading{.cut = after_.cut + 1};
   absl::Status status = turns_.empty() ? begin_cut() : absl::OkStatus();
-  if (status.ok() && ahead_.empty()) return wait(std::move(reading), log_.why_it_waits(), after_.cut);
+  if (status.ok() && ahead_.empty()) return wait(std::move(reading), why_no_cut_comes(), after_.cut);
   if (status.ok()) status = read_turns(bytes, reading.runs);
   if (status.ok() && turns_.empty()) {
     after_ = {reading.cut, reading.digest.emplace(ahead_.front().digest)};
     ahead_.pop_front();
   }
   if (!reading.empty()) {
-    if (!std::exchange(waiting_, {}).empty()) reading.waiting.emplace();
+    // Some streams may wait while others go on. Clients take a response without a reason for the wait's end.
+    const std::string reason = feed_.waiting();
+    if (!std::exchange(waiting_, reason).empty() || !reason.empty()) reading.waiting = reason;
     return reading;
   }
   if (absl::IsOutOfRange(status) || absl::IsFailedPrecondition(status)) return status;
   return wait(std::move(reading), std::string{status.message()}, UINT64_MAX);  // no batch may be skipped
+}
+
+// Nothing is ordered before it commits, so whatever a subscriber waits for, this reader does too.
+std::string OrderReader::why_no_cut_comes() const {
+  if (std::string reason = log_.why_it_waits(); !reason.empty()) return reason;
+  if (std::string reason = feed_.waiting(); !reason.empty()) return reason;
+  return after_.cut > log_.last() ? fmt::format("this node has yet to reach cut {}", after_.cut) : "";
 }
 
 OrderedReading OrderReader::wait(OrderedReading reading, const std::string& reason, std::uint64_t after) {
@@ -38,13 +51,16 @@ absl::StatusOr<store::StoredBlock> OrderReader::read_block(MemberId origin, ledg
   const Feed::Stream stream = feed_.stream(origin), committed = stream.as_committed();
   absl::StatusOr<std::vector<store::StoredBlock>> blocks = archive_.read_batches(origin, next, 1);
   if (absl::IsOutOfRange(blocks.status())) return absl::OutOfRangeError(has_it("which is trimmed"));
+  const bool is_here = blocks.ok() && !blocks->empty();
+  // The node waits for its consumers to come this far, and that of a ledger cannot stop within a cut.
+  if (stream.given_up == next && !is_here) return absl::OutOfRangeError(has_it("which is given up"));
   if (stream.halted) return absl::UnavailableError(has_it("but " + *stream.halted));
   if (next >= committed.offered()) {
     const Feed::Stream::Stop* stop = stream.stop();
     return absl::UnavailableError(
         has_it(stop != nullptr ? "but " + stop->why : "which has yet to commit here"));
   }
-  if (!blocks.ok() || blocks->empty()) return absl::UnavailableError(has_it("which is damaged here"));
+  if (!is_here) return absl::UnavailableError(has_it("which is damaged here"));
   return std::move(blocks->front());
 }
 

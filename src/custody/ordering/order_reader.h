@@ -20,6 +20,7 @@ class OrderReader final : public OrderedSubscription {
  private:
   absl::Status begin_cut();
   absl::StatusOr<store::StoredBlock> read_block(MemberId origin, ledger::Sequence next);
+  std::string why_no_cut_comes() const;
   OrderedReading wait(OrderedReading reading, const std::string& reason, std::uint64_t after);
   absl::Status read_turns(std::size_t bytes, std::vector<Run>& runs);
 

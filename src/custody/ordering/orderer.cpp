@@ -21,17 +21,16 @@ order::Height Orderer::needs_above(MemberId origin) const {
 void Orderer::follow_roster() {
   if (!context_.roster->order_from) return;
   std::vector<quorum::Configuration> generations;
-  std::optional<order::Page> resumed;
+  Resumptions resumptions;
   for (const ledger::Roster* step : context_.roster->chain()) {
     // What the voters have said before a resumption is of an earlier generation, and so counts for nothing.
     const bool resumes = step->parent.roster && step->order_resumed != step->parent.roster->order_resumed;
     if (const auto its = quorum::Configuration::of(*step);
         generations.empty() || its != generations.back() || resumes)
       generations.push_back(its);
-    if (auto page = resumes ? order::parse_page(context_.network, step->order_resumed) : std::nullopt) {
-      page->last.slot = {{static_cast<order::Generation>(generations.size() - 1)}};
-      fetcher_.allow_short_page(page->milestones.front().number);
-      resumed = std::move(page);
+    if (auto resumption = resumes ? Resumption::between(*step->parent.roster, *step) : std::nullopt) {
+      fetcher_.allow_short_page(resumption->named().number);
+      resumptions.add(*std::move(resumption), static_cast<order::Generation>(generations.size() - 1));
     }
     if (running_ || !step->order_from) continue;
     order::Cut start = order::Cut::first(static_cast<order::Generation>(generations.size() - 1));
@@ -43,7 +42,7 @@ void Orderer::follow_roster() {
     running_.emplace(context_, log_.open(start), [this] { wake(); });
   }
   stable_.on_roster();
-  if (resumed) resume(*std::move(resumed));
+  resume(resumptions);
   order::Rule& rule = running_->rule;
   while (rule.configurations().size() < generations.size())
     rule.on_configuration(generations[rule.configurations().size()]);
@@ -57,51 +56,62 @@ void Orderer::follow_roster() {
   wake();
 }
 
-void Orderer::on_skipped(const order::Cut& cut) {
-  if (!running_) return;
-  outbox_.inform("order", fmt::format("the order goes on from the voters' cut {}", cut.number));
-  restart_at(cut);
+// One of a generation that this node does not know may follow a resumption, which it must judge first.
+void Orderer::skip_to(const order::Page& page) {
+  if (!may_go_on() || page.last.slot.term.generation >= running_->rule.configurations().size()) return;
+  if (page.contradicts(log_.last_as_page().milestones.back())) return on_contradicted(page);
+  outbox_.inform("order", fmt::format("the order goes on from the voters' cut {}", page.last.number));
+  log_.skip_to(page);
+  restart_at(page.last);
   follow_roster();
+}
+
+void Orderer::on_contradicted(const order::Page& page) {
+  go_astray(page.milestones.front().number, "the voters have gone on");
+}
+
+// A node never replaces a cut, since its ledgers may have read it.
+void Orderer::go_astray(std::uint64_t agreed, std::string_view cause) {
+  const std::string why = fmt::format(
+      "{} without this node's cuts after {}; give it an empty replica store, and any ledger that has read "
+      "one "
+      "another member's snapshot. If every voter says this, resume the order from the highest cut instead",
+      cause, agreed);
+  if (!log_.is_astray()) outbox_.alarm("order", why);
+  log_.disown_after(agreed, why);
 }
 
 void Orderer::restart_at(const order::Cut& cut) {
   running_->rule = order::Rule{cut};
   running_->voter.emplace(context_.self, running_->rule);
-  is_store_due_ = true;
+  tidy_at_ = kLongAgo;
 }
 
-// A node never replaces a cut, since its ledgers may have read it.
-void Orderer::resume(order::Page page) {
+void Orderer::resume(const Resumptions& resumptions) {
   const order::Page own = log_.last_as_page();
-  if (own.last.slot >= page.last.slot) return;
-  const order::Milestone& named = page.milestones.front();
-  is_astray_ = own.last.number >= named.number && own.milestones.back() != named;
-  if (is_astray_) {
-    return log_.say_why_it_waits(
-        fmt::format("the governors have resumed the order after cut {}, without this node's cut {}; have "
-                    "them resume it from this "
-                    "node, or give it an empty replica store, and its ledgers another member's snapshot",
-                    named.number, own.last.number));
+  const std::span<const Resumption> ahead = resumptions.after(own.last);
+  if (ahead.empty()) return;
+  for (const Resumption& resumption : ahead) {
+    if (resumption.omits_last_of(own))
+      return go_astray(resumption.agreed, "the governors have resumed the order");
   }
-  outbox_.warn("order",
-               fmt::format("the order goes on after cut {}, as the governors have signed", named.number));
-  restart_at(page.last);
-  log_.skip_to(std::move(page));
+  outbox_.warn("order", fmt::format("the order goes on after cut {}, as the governors have signed",
+                                    ahead.back().named().number));
+  log_.own_again();
+  log_.skip_to(ahead.back().page);
+  restart_at(ahead.back().page.last);
 }
 
-// The last cut, and one with all that this node has committed or gone on without.
+// One more cut, with all that this node has committed or is to go on without.
 Bytes Orderer::resumption() const {
-  order::Page page = log_.last_as_page();
-  order::Cut next{page.last.number + 1, page.last.heights, page.last.batches};
+  std::map<MemberId, ledger::Tip> tips;
   for (const ledger::Member* member : context_.roster->everybody()) {
-    for (const ledger::Tip& tip :
-         {commits_.point(member->id), context_.archive.extent(member->id).whole_from()}) {
-      next.heights.raise(member->id, tip.height);
-      next.batches.raise(member->id, tip.next_sequence - ledger::kFirstSequence);
-    }
+    const MemberId origin = member->id;
+    tips[origin] = std::max(
+        {commits_.point(origin), context_.archive.extent(origin).whole_from(), floors_.known(origin).tip},
+        [](const ledger::Tip& one, const ledger::Tip& other) { return one.height < other.height; });
   }
-  page.append(context_.network, next);
-  return encode(page);
+  return Resumption::propose(context_.network, log_.last_as_page(), tips);
 }
 
 // Their copies have gone on from a floor.
@@ -109,6 +119,16 @@ std::vector<MemberId> Orderer::lacked_streams() const {
   std::vector<MemberId> origins = context_.archive.origins();
   std::erase_if(origins, [&](MemberId origin) {
     return context_.archive.extent(origin).whole_from().height <= running_->rule.committed().of(origin);
+  });
+  return origins;
+}
+
+// The governors' floor lies beyond what the rule has had of them.
+std::vector<MemberId> Orderer::given_up_streams() const {
+  std::vector<MemberId> origins = context_.archive.origins();
+  std::erase_if(origins, [&](MemberId origin) {
+    return !floors_.is_ordered(origin) || floors_.is_to_be_erased(origin) ||
+           floors_.height(origin) <= running_->rule.committed().of(origin);
   });
   return origins;
 }
@@ -131,11 +151,14 @@ order::Counts Orderer::committed_batches(const std::vector<MemberId>& but_for) c
 }
 
 std::string Orderer::explain_wait(Instant now) const {
+  if (standstill_.holds()) return "the governors are resuming the order";
   if (const std::vector<MemberId> lacked = lacked_streams(); !lacked.empty()) {
     return fmt::format(
-        "this node lacks blocks of {} that it has not ordered, and asks the voters for a later cut; if too "
-        "few of them have kept one, the governors can end the wait with `tallyrun roster resume-order`",
-        context_.names_of(lacked));
+        "this node lacks blocks of {} that it has not ordered, and asks the voters for a later cut{}",
+        context_.names_of(lacked),
+        may_offer_resumption_ ? "; if too few of them have kept one, the governors can end the wait with "
+                                "`tallyrun roster resume-order`"
+                              : "");
   }
   if (const std::set<MemberId>& unreadable = running_->transcript.unreadable(); !unreadable.empty()) {
     return fmt::format(
@@ -149,7 +172,12 @@ std::string Orderer::explain_wait(Instant now) const {
     return "the voters have agreed on later cuts, and this node has yet to catch up with the streams";
   const auto entered = [&](MemberId voter) { return rule.stance_of(voter).entered; };
   const order::Term term = rule.reached_by(rule.blocking_in(generation), generation, entered);
-  std::vector<MemberId> silent = rule.configurations().back().voters;
+  // A term opens only once the voters of each generation since the last decision have left for it.
+  std::set<MemberId> needed;
+  for (const quorum::Configuration& it :
+       std::span{rule.configurations()}.subspan(std::min(rule.last_decided().term.generation, generation)))
+    needed.insert(it.voters.begin(), it.voters.end());
+  std::vector<MemberId> silent{needed.begin(), needed.end()};
   std::erase_if(silent, [&](MemberId voter) {
     return entered(voter) >= term && (voter == context_.self || context_.carrier.is_live(voter, now));
   });
@@ -173,13 +201,13 @@ std::string Orderer::explain_forks() const {
 
 std::optional<OrderStatus> Orderer::status(Instant now) const {
   if (!running_) return std::nullopt;
-  OrderStatus status{.cut = log_.last(), .waiting = log_.why_it_waits()};
+  OrderStatus status{.cut = log_.last_stored(), .waiting = log_.why_it_waits()};
   const order::Counts committed = committed_batches(), ordered = log_.batches();
   for (std::size_t index = 0; index < committed.size(); ++index) {
     const std::uint64_t count = committed.of(member_at(index));
     status.unordered_batches += count - std::min(count, ordered.of(member_at(index)));
   }
-  if (!status.waiting.empty() && status.waiting != explain_forks()) status.resumption = resumption();
+  if (!status.waiting.empty() && may_offer_resumption_) status.resumption = resumption();
   if (!ordered.covers(awaited_)) status.behind = now - awaited_since_;
   return status;
 }
@@ -204,20 +232,20 @@ Bytes Orderer::take_entry() {
 }
 
 void Orderer::poll(bool may_save, Instant now) {
-  if (!is_on()) return;
+  if (!may_go_on()) return;
   may_save_ = may_save;
   if (now < next_deadline()) return;
   has_news_ = false;
   polled_at_ = now;
   decide();
-  vote(now);
+  if (!abstains_) vote(now);
   if (!may_save || now < save_at_) return;
   context_.carrier.on_admitted(saver_.close_block(), 0, now);
   saver_.poll(now);
 }
 
 Instant Orderer::next_deadline() const {
-  if (!is_on()) return kNever;
+  if (!may_go_on()) return kNever;
   const Instant poll_at = has_news_                    ? polled_at_ + kBetweenPollsMin
                           : running_->voter->is_busy() ? polled_at_ + kBetweenPollsMax
                                                        : kNever;
@@ -228,6 +256,7 @@ void Orderer::decide() {
   for (std::size_t index = 0; index < context_.id_limit; ++index)
     running_->transcript.follow(member_at(index), commits_.point(member_at(index)));
   for (const order::Cut& cut : running_->rule.poll()) log_.append(cut);
+  if (stored_.ok()) store_cuts();
 }
 
 void Orderer::vote(Instant now) {
@@ -253,47 +282,89 @@ void Orderer::send_echo() {
   for (const MemberId voter : context_.other_voters) outbox_.send(voter, Echo{running_->voter->echo()});
 }
 
-void Orderer::tick(Instant now) {
+void Orderer::tick(absl::FunctionRef<std::vector<MemberId>()> streams_behind, Instant now) {
   if (!is_on()) return;
+  // A node that is still fetching a stream may know neither its floor nor how far it has committed. A
+  // resumption from there would leave that stream out for good.
+  if (current_at_ == kNever &&
+      std::ranges::all_of(streams_behind(), std::bind_front(&Floors::is_ordered, &floors_)))
+    current_at_ = now;
+  may_offer_resumption_ = current_at_ < now - context_.periods.lease();
+  store_cuts();
+  log_.wake_all();
+  if (log_.is_astray()) return;
+  // If the order cannot pass what the governors have given up, it must stand as a whole. A resumption could
+  // name no last cut while the other streams went on.
+  abstains_ = !given_up_streams().empty();
+  for (const MemberId origin : context_.archive.origins()) {
+    if (floors_.is_ordered(origin)) running_->rule.want_cut_through(origin, floors_.height(origin));
+  }
+  watch(now);
+  running_->transcript.tick();
+  wake();
+  if (running_->voter->is_busy() && !abstains_) send_echo();
+  repeat_word(now);
+  stable_.keep(running_->transcript.checkpoints());
+  tidy_cuts(now);
+}
+
+// Says why the order waits, and seeks the cuts that this node may have missed.
+void Orderer::watch(Instant now) {
   if (const order::Counts due = committed_batches(unshared_streams());
       log_.batches().covers(awaited_) || !due.covers(awaited_)) {
     awaited_ = due;
     awaited_since_ = now;
   }
-  const bool is_overdue = now - awaited_since_ > context_.periods.lease() || !lacked_streams().empty();
-  log_.say_why_it_waits(is_overdue ? explain_wait(now) : explain_forks());
-  if (now - awaited_since_ > context_.periods.lease() &&
-      std::exchange(warned_of_, awaited_since_) != awaited_since_)
+  const bool is_late = now - awaited_since_ > context_.periods.lease();
+  const bool lacks_blocks = !lacked_streams().empty();
+  const bool is_overdue =
+      is_late || lacks_blocks || (abstains_ && !running_->transcript.unreadable().empty());
+  may_offer_resumption_ &= is_overdue;
+  log_.say_why_it_waits(!stored_.ok() ? fmt::format("this node cannot store its cuts: {}", stored_.ToString())
+                        : is_overdue  ? explain_wait(now)
+                                      : explain_forks());
+  if (is_late && std::exchange(warned_of_, awaited_since_) != awaited_since_)
     outbox_.warn("order", "the order waits: " + log_.why_it_waits());
-  running_->transcript.tick();
-  log_.wake_all();
-  wake();
-  if (running_->voter->is_busy()) send_echo();
-  // A full disk or a lost tail may have taken its last word.
+  if (is_overdue) fetcher_.seek_recent_cut(now);
+  if (!lacks_blocks || had_blocks_at_ == kNever) had_blocks_at_ = now;
+  if (now - had_blocks_at_ > context_.periods.lease()) fetcher_.seek_stable_cut(now);
+}
+
+// A full disk or a lost tail may have taken the last.
+void Orderer::repeat_word(Instant now) {
   const order::Rule& rule = running_->rule;
   if (saver_.idle() && rule.committed().of(context_.self) == saver_.saved().height &&
       rule.stance_of(context_.self).word() < running_->voter->word()) {
     unsaved_.word = running_->voter->word();
     save_at_ = std::min(save_at_, now);
   }
-  if (is_overdue) fetcher_.seek_recent_cut(now);
-  if (lacked_streams().empty() || had_blocks_at_ == kNever) had_blocks_at_ = now;
-  if (now - had_blocks_at_ > context_.periods.lease()) fetcher_.seek_stable_cut(now);
-  stable_.keep(running_->transcript.checkpoints());
-  store_cuts(now);
 }
 
-void Orderer::store_cuts(Instant now) {
-  if (store_at_ == kNever || (now < store_at_ && !is_store_due_)) return;
-  store_at_ = kNever;
-  is_store_due_ = false;
+// Readers wait for this. After a failure only ticks try again.
+void Orderer::store_cuts() {
+  if (!log_.has_unstored() || std::exchange(is_storing_, true)) return;
   context_.run(
-      Executor::kReplicaUpkeep, [&log = log_] { return log.write(); },
+      Executor::kReplicaUpkeep, [&log = log_] { return log.store(); },
+      [this](const absl::Status& stored, Instant) {
+        is_storing_ = false;
+        stored_ = stored;
+        log_.wake_all();
+        if (stored.ok()) return store_cuts();
+        outbox_.warn("disk", fmt::format("cannot store the order's cuts: {}", stored.ToString()));
+      });
+}
+
+void Orderer::tidy_cuts(Instant now) {
+  if (now < tidy_at_ || std::exchange(is_tidying_, true)) return;
+  tidy_at_ = now + context_.periods.background();
+  context_.run(
+      Executor::kReplicaUpkeep, [&log = log_] { return log.tidy(); },
       [this](const absl::StatusOr<std::optional<order::Milestone>>& gap_end, Instant then) {
-        store_at_ = then + context_.periods.background();
+        is_tidying_ = false;
         if (gap_end.ok() && *gap_end) fetcher_.seek_page(**gap_end, then);
         if (!gap_end.ok())
-          outbox_.warn("disk", fmt::format("cannot store the order's cuts: {}", gap_end.status().ToString()));
+          outbox_.warn("disk",
+                       fmt::format("cannot remove the order's old cuts: {}", gap_end.status().ToString()));
       });
 }
 

@@ -5,9 +5,11 @@
 #include "custody/checking/branches.h"
 #include "custody/committing/commits.h"
 #include "custody/ordering/cut_fetcher.h"
+#include "custody/ordering/standstill.h"
 #include "custody/ordering/transcript.h"
 #include "custody/saving/saver.h"
 #include "custody/talking/rosters.h"
+#include "custody/trimming/floors.h"
 #include "order/voter.h"
 
 namespace tallyrun::custody {
@@ -18,13 +20,16 @@ order::Height start_in(const ledger::Roster& roster, MemberId origin);
 class Orderer {
  public:
   Orderer(const Context& context, Outbox& outbox, Random& random, Downloads& downloads, Saver& saver,
-          const Commits& commits, const Branches& branches, const Rosters& rosters, CutLog& log)
+          const Commits& commits, const Branches& branches, const Rosters& rosters, const Floors& floors,
+          const Standstill& standstill, CutLog& log)
       : context_{context},
         outbox_{outbox},
         saver_{saver},
         commits_{commits},
         branches_{branches},
         rosters_{rosters},
+        floors_{floors},
+        standstill_{standstill},
         log_{log},
         stable_{context, commits, log},
         fetcher_{context,
@@ -33,8 +38,9 @@ class Orderer {
                  downloads,
                  log,
                  stable_,
-                 std::bind_front(&Orderer::on_skipped, this),
-                 [this] { is_store_due_ = true; }} {}
+                 {.on_ahead = std::bind_front(&Orderer::skip_to, this),
+                  .on_filled = [this] { tidy_at_ = kLongAgo; },
+                  .on_contradicted = std::bind_front(&Orderer::on_contradicted, this)}} {}
 
   CutFetcher& fetcher() { return fetcher_; }
 
@@ -48,7 +54,7 @@ class Orderer {
   Bytes take_entry();
 
   void poll(bool may_save, Instant now);
-  void tick(Instant now);
+  void tick(absl::FunctionRef<std::vector<MemberId>()> streams_behind, Instant now);
   Instant next_deadline() const;
   // No block above this height may be trimmed.
   order::Height needs_above(MemberId origin) const;
@@ -66,12 +72,16 @@ class Orderer {
     Transcript transcript;
   };
 
-  void resume(order::Page page);
+  void resume(const Resumptions& resumptions);
   Bytes resumption() const;
   void restart_at(const order::Cut& cut);
-  void on_skipped(const order::Cut& cut);
-  bool is_on() const { return running_ && !is_astray_ && rosters_.stored_position().version >= begun_in_; }
+  void skip_to(const order::Page& page);
+  void on_contradicted(const order::Page& page);
+  void go_astray(std::uint64_t agreed, std::string_view cause);
+  bool is_on() const { return running_ && rosters_.stored_position().version >= begun_in_; }
+  bool may_go_on() const { return is_on() && !log_.is_astray() && !standstill_.holds(); }
   std::vector<MemberId> lacked_streams() const;
+  std::vector<MemberId> given_up_streams() const;
   std::vector<MemberId> unshared_streams() const;
   order::Counts committed_batches(const std::vector<MemberId>& but_for = {}) const;
   std::string explain_wait(Instant now) const;
@@ -79,7 +89,10 @@ class Orderer {
   void decide();
   void vote(Instant now);
   void send_echo();
-  void store_cuts(Instant now);
+  void watch(Instant now);
+  void repeat_word(Instant now);
+  void store_cuts();
+  void tidy_cuts(Instant now);
 
   const Context& context_;
   Outbox& outbox_;
@@ -87,6 +100,8 @@ class Orderer {
   const Commits& commits_;
   const Branches& branches_;
   const Rosters& rosters_;
+  const Floors& floors_;
+  const Standstill& standstill_;
   CutLog& log_;
   StableCut stable_;
   CutFetcher fetcher_;
@@ -95,13 +110,17 @@ class Orderer {
   order::Counts awaited_;       // they were committed at that time, and no cut has them all
   Instant awaited_since_ = kNever, warned_of_ = kNever;
   Instant had_blocks_at_ = kNever;
-  bool is_astray_ = false;  // it has a cut that the governors have gone on without
+  Instant current_at_ = kNever;  // for the first time
+  bool may_offer_resumption_ = false;
+  bool abstains_ = false;
   bool has_news_ = false;
   Instant polled_at_ = kLongAgo;
   order::Entry unsaved_;
   Instant save_at_ = kNever;
-  bool may_save_ = false, is_store_due_ = false;
-  Instant store_at_ = kLongAgo;  // kNever while a write is under way
+  bool may_save_ = false;
+  bool is_storing_ = false, is_tidying_ = false;
+  absl::Status stored_;  // by the last attempt
+  Instant tidy_at_ = kLongAgo;
 };
 
 }  // namespace tallyrun::custody

@@ -192,6 +192,7 @@ struct CutReply {
   CutQuery query;
   std::uint64_t last = 0;
   ledger::Digest page{};  // its SHA-256, or zeros
+  order::Slot slot;       // of the last cut. Release 0.6.0 does not say
 
   bool operator==(const CutReply&) const = default;
 };

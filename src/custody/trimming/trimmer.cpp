@@ -70,7 +70,8 @@ void Trimmer::tick(Instant now) {
       }
     } else if (floor.tip.height > extent.end.height) {
       on_other_history(floor, now);
-    } else if (may_erase(origin, floor.tip) || (has_waited && floor.tip.offset > extent.end.offset)) {
+    } else if ((may_erase(origin, floor.tip) && floor.tip.height <= consumers_.ordered(origin)) ||
+               (has_waited && floor.tip.offset > extent.end.offset)) {
       trim(floor, floor.tip.offset, floor.tip);
     } else if (has_waited) {
       give_up_first_hole(floor);
@@ -116,7 +117,7 @@ bool Trimmer::have_consumers_passed(MemberId origin, ledger::Sequence next) cons
   return consumers_.passed(origin) >= next || (must_jump && consumers_.are_beyond(origin, next));
 }
 
-// The order may never get past what the governors have given up, so it does not hold that back.
+// The order never gets past a hole that the governors have given up, so it cannot hold back what lies before.
 bool Trimmer::may_erase(MemberId origin, const ledger::Tip& last) const {
   const bool is_given_up = floors_.is_ordered(origin) && !floors_.is_to_be_erased(origin);
   const std::uint64_t ordered = is_given_up ? UINT64_MAX : consumers_.ordered(origin);
@@ -212,7 +213,9 @@ void Trimmer::on_growth(MemberId origin) {
 }
 
 void Trimmer::forget_gap(MemberId origin) {
-  if (stalls_.forget(origin)) tell_readers(origin, std::nullopt);
+  if (!stalls_.forget(origin)) return;
+  feed_.set(origin, &Feed::Stream::given_up, std::nullopt);
+  tell_readers(origin, std::nullopt);
 }
 
 // Of a closed stream, Shortfalls tells them.
@@ -244,6 +247,7 @@ void Trimmer::give_up_first_hole(const ledger::Checkpoint& floor) {
               "named consumers have passed the batches before it, and their retention is over",
               intact->next_sequence, context_.name_of(origin));
           outbox_.warn("floor", origin, text);
+          feed_.set(origin, &Feed::Stream::given_up, intact->next_sequence);
           if (is_jump) tell_readers(origin, text);
           if (is_jump && hole.empty() && floors_.is_voted(origin)) jump(floor, *intact);
         } else if (is_jump) {
