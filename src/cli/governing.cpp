@@ -30,6 +30,7 @@ struct Options {
   std::vector<std::string> keys;
   std::vector<Path> copies;
   std::optional<std::string> digest;
+  bool names_proposal = false;
   bool yes = false;
   bool offline = false;
   Target target;
@@ -169,19 +170,37 @@ absl::StatusOr<Roster> enact_at(const Target& target, const Roster& roster) {
   return enacted;
 }
 
+// It tells a repeated command, as for each voter after a last resort, from a mistaken name.
+Path applied_copy_of(const Path& proposal_file) { return proposal_file.string() + ".applied"; }
+
+void put_away_proposal(const Options& options) {
+  const auto& [roster_file, proposal_file] = options.files;
+  std::error_code ignored;
+  if (std::filesystem::equivalent(proposal_file, roster_file, ignored)) return;
+  if (options.names_proposal) {
+    std::filesystem::rename(proposal_file, applied_copy_of(proposal_file), ignored);
+  } else {
+    std::filesystem::remove(proposal_file, ignored);
+  }
+}
+
 absl::Status apply(const Options& options) {
   const auto& [roster_file, proposal_file] = options.files;
   std::error_code ignored;
   const bool is_proposed = std::filesystem::exists(proposal_file, ignored);
+  if (!is_proposed && options.names_proposal &&
+      !std::filesystem::exists(applied_copy_of(proposal_file), ignored)) {
+    return absl::NotFoundError(fmt::format("there is no {}, so nothing is applied", proposal_file.string()));
+  }
   absl::StatusOr<Roster> roster = ledger::read_roster_file(is_proposed ? proposal_file : roster_file);
   TALLYRUN_TRY(roster);
+  if (!is_proposed) put("There is no {}, so {} is given.\n", proposal_file.string(), roster_file.string());
   const bool is_founding = roster->parent.roster == nullptr;
   if (!options.offline && !is_founding) roster = enact_at(options.target, *roster);
   TALLYRUN_TRY(roster);
   TALLYRUN_TRY(node::update_roster_file(roster_file, *roster));
   if (!is_proposed) return absl::OkStatus();
-  if (!std::filesystem::equivalent(proposal_file, roster_file, ignored))
-    std::filesystem::remove(proposal_file, ignored);
+  put_away_proposal(options);
   put("{} has version {}, with {} members.\n", roster_file.string(), roster->version, roster->members.size());
   if (options.offline && !is_founding && !roster->is_last_resort())
     put("It takes effect once a node has put it to the voters, and they have committed it.\n");
@@ -256,7 +275,12 @@ void add_governing(Commands& commands, CLI::App& group) {
     // Needs no running node; nothing was measured. Off, since the roster then waits until a node reads that
     // file. For nodes that are down. See journal/governing-the-roster.md.
     command.add_flag("--offline", options.offline, "Only make it the roster file");
-    command.footer("The proposal then becomes the roster file. Without a proposal, that file is given.");
+    command.get_option("--proposal")->each([&is_named = options.names_proposal](const std::string&) {
+      is_named = true;
+    });
+    command.footer(
+        "The proposal then becomes the roster file. Without a proposal, that file is given.\n"
+        "A file that --proposal names must exist, or have been applied: it is then kept as NAME.applied.");
     options.target.add_flags(command);
   }
   {

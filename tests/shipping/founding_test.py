@@ -68,6 +68,15 @@ class Founding(unittest.TestCase):
         for secret in (*ledger.home.glob("*.key"), *self.members[0].home.glob("*.key")):
             self.assertEqual(secret.stat().st_mode & 0o777, 0o600)
 
+    def test_a_proposal_that_is_named_must_exist_or_have_been_applied(self):
+        self.found(1)
+        (member,), file = self.members, ("--proposal", "change.toml")
+        member("roster", "set", "m0", "--weight", 2, *file)
+        member("roster", "sign", "--yes", "--key", self.governor.home / "ada.key", *file)
+        self.assertIn("no chnage.toml", member("roster", "apply", "--offline", "--proposal", "chnage.toml", expect=1))
+        self.assertIn("has version 2", member("roster", "apply", "--offline", *file))
+        self.assertIn("roster.toml is given", member("roster", "apply", "--offline", *file))
+
     def test_certificates_are_added_and_renewed_later(self):
         self.found(1)
         (member,), auditor, config = self.members, Party(self), ("--config", "node.toml")
