@@ -1,6 +1,7 @@
 // m3 is removed while it is alive and saving.
 #include <gmock/gmock.h>
 
+#include "custody/saving/retry_state.h"
 #include "custody/state/periods.h"
 #include "engine/test_network.h"
 #include "ledger/boundary.h"
@@ -121,6 +122,19 @@ TEST_F(AwaitAtARemovedMember, IsAnsweredAfterARestart) {
   EXPECT_EQ(await(beyond), absl::StatusCode::kFailedPrecondition);
 }
 
+using RetryAtARemovedMember = AwaitAtARemovedMember;
+
+TEST_F(RetryAtARemovedMember, GetsNoReceiptBeyondTheEnd) {
+  ASSERT_TRUE(network.run_until([&] { return network.state(3) == State::kRemoved; }));
+  for (int turn = 0; turn < 2; ++turn) {
+    EXPECT_EQ(network.save(3, 1, "a"), inside);
+    EXPECT_EQ(network.refusal(3, network.batch(3, 2, "b")), Reason::kLeft);
+    network.run(1s);
+    network.kill(3);
+    start_again();
+  }
+}
+
 TEST_F(AwaitAtARemovedMember, DisownsNoCommittedBatchOnAnEmptyDisk) {
   network.wipe(3);
   start_again();
@@ -201,6 +215,45 @@ TEST_F(Removal, AMemberOnAnOldDiskDoesNotRefuseASavedBatchForItsContent) {
   network.run(10s);
   ASSERT_EQ(network.state(3), State::kRemoved);
   EXPECT_EQ(network.refusal(3, network.batch(3, 2, "b")), Reason::kRecovering);
+}
+
+TEST_F(Removal, AMemberThatHasForgottenAReceiptBeyondTheEndDoesNotCallItsBatchSaved) {
+  const ledger::Tip early = network.status(3).streams.at(3).tip;
+  for (std::uint64_t number = 2; number < 14; ++number) network.save(3, number, "stranded");
+  network.run(1s);
+  network.kill(3);
+  remove();
+  next.former_members[0].end = {early};
+  apply_at(0);
+  network.settings.custody.memory_bytes = 16 * custody::RetryState::kBytesPerReceipt;
+  network.start(3);
+  network.run(10s);
+  EXPECT_EQ(network.refusal(3, network.batch(3, 2, "stranded")), Reason::kTooOld);
+}
+
+// The old disk has "b" beyond the end, and the stream has it in the place of "lost".
+TEST_F(Removal, AMemberOnAnOldDiskNeitherConfirmsNorRefusesWhatItSavedInALostHistory) {
+  network.isolate({3});
+  network.save(3, 2, "lost");
+  network.save(3, 3, "b");
+  network.kill(3);
+  const auto image = network.node(3).disk.snapshot();
+  network.wipe(3);
+  network.run(1s);
+  network.heal();
+  network.start(3);
+  ASSERT_TRUE(network.run_until_serving(3));
+  network.save(3, 3, "b");
+  ASSERT_TRUE(network.run_until_committed({0}, 3, {"a", "b"}));
+  network.rewind(3, *image);
+  remove();
+  apply_at(0);
+  ASSERT_TRUE(network.run_until_read_to_end({0, 1, 2}, 3, {"a", "b"}));
+  network.start(3);
+  network.run(10s);
+  ASSERT_EQ(network.state(3), State::kRemoved);
+  EXPECT_EQ(network.refusal(3, network.batch(3, 2, "lost")), Reason::kRecovering);
+  EXPECT_EQ(network.refusal(3, network.batch(3, 3, "b")), Reason::kRecovering);
 }
 
 TEST_F(Removal, AMemberThatHasNotReadItsLogYetDoesNotRefuseASavedBatch) {

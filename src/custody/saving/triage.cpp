@@ -127,6 +127,8 @@ void Triage::answer_retry(Submission submission) {
   const ledger::Number number = submission.number();
   const ledger::Receipt* receipt = retries_.receipt_of(number);
   if (receipt != nullptr && receipt->digest == submission.digest) {
+    if (const std::optional<Reason> reason = objection_to(*receipt))
+      return refuse(std::move(submission), *reason);
     ++outbox_.counters.retries_answered;
     return submission.answer(Saved{.receipt = *receipt, .repeat = true});
   }
@@ -142,7 +144,8 @@ void Triage::answer_retry(Submission submission) {
     // Of producers that have shared an id, nobody can tell which has used the number.
     const ledger::Producer* producer = producer_of(submission.batch);
     const bool is_its_own = producer == nullptr || !may_share_id(*producer, context_);
-    return refuse(std::move(submission), is_its_own ? Reason::kAlreadySaved : Reason::kTooOld);
+    return refuse(std::move(submission),
+                  is_its_own && !may_have_forgotten_beyond_end() ? Reason::kAlreadySaved : Reason::kTooOld);
   }
   // What this side of a fork has not saved, the other may have.
   if (door_.forked) return refuse(std::move(submission), door_.closed.value_or(Reason::kHalted));
@@ -154,6 +157,24 @@ void Triage::answer_retry(Submission submission) {
       retries_.numbers().find(number) == ledger::Known::kForgotten)
     return refuse_for_good(std::move(submission), Reason::kOvertaken, saved());
   refuse(std::move(submission), known == ledger::Known::kForgotten ? Reason::kTooOld : Reason::kUnchecked);
+}
+
+// A removed member's log may go beyond the end of its stream. Or it is old, and the stream has gone another
+// way, which may have the batch in another place. The read is cheap for a node that has nothing else to do.
+std::optional<Reason> Triage::objection_to(const ledger::Receipt& receipt) const {
+  const ledger::StreamEnd* end = context_.end_of(context_.self);
+  if (end == nullptr) return std::nullopt;
+  const bool is_inside = receipt.sequence < end->tip.next_sequence;
+  if (is_inside && receipt.sequence < committed_) return std::nullopt;
+  const absl::StatusOr<ledger::Tip> held = context_.archive.tip_at(context_.self, end->tip.offset);
+  if (!held.ok() || *held != end->tip) return Reason::kRecovering;
+  return is_inside ? std::nullopt : std::optional{Reason::kLeft};
+}
+
+bool Triage::may_have_forgotten_beyond_end() const {
+  const ledger::StreamEnd* end = context_.end_of(context_.self);
+  return end != nullptr && saved() > end->tip.next_sequence &&
+         retries_.receipt_at(end->tip.next_sequence) == nullptr;
 }
 
 // The batch may be an orphan somewhere. If what excludes it were lost with the disk, it would come back, and

@@ -65,6 +65,8 @@ class Triage {
   };
 
   void sort(Submission submission);
+  std::optional<Reason> objection_to(const ledger::Receipt& receipt) const;
+  bool may_have_forgotten_beyond_end() const;
   void refuse_for_good(Submission submission, Reason reason, ledger::Sequence rests_on);
   const ledger::Producer* producer_of(const ledger::Batch& batch) const;
   bool has_room() const;
