@@ -278,6 +278,58 @@ TEST_P(TwoLastResorts, ThatRemoveEachOtherAreReportedEverywhereAlsoAfterARestart
 
 INSTANTIATE_TEST_SUITE_P(WithOpenClosedAndErasedStreams, TwoLastResorts, testing::Range(0, 3));
 
+// m0 and m1 have taken a needless last resort.
+class ASplit : public Succession {
+ protected:
+  ASplit() : Succession{6} {}
+
+  void split(const Shared& winner) {
+    network.start_all();
+    network.isolate({0, 1});
+    for (const std::size_t member : {0, 1}) apply(member, successor(first, removing(winners, {}, true)));
+    ASSERT_EQ(await(apply(2, winner)), absl::OkStatus());
+    network.run(20s);
+    network.heal();
+    ASSERT_TRUE(network.run_until([&] { return reporters() == winners.size(); }));
+    network.roster = network[2].roster();
+  }
+  void give_up(std::size_t member) {
+    network.wipe(member);
+    network.start(member);
+  }
+  std::size_t reporters() {
+    return std::ranges::count_if(winners, [&](std::size_t it) { return network.status(it).roster_conflict; });
+  }
+  bool reports_lapse() {
+    const Instant until = network.now + 60s;
+    while (network.now < until && reporters() == winners.size()) network.run(100ms);
+    return reporters() < winners.size();
+  }
+
+  const Members winners{2, 3, 4, 5};
+};
+
+TEST_F(ASplit, IsReportedUntilTheLastMemberOfOneSideHasJoinedTheOther) {
+  split(one);
+  give_up(0);
+  EXPECT_FALSE(reports_lapse());
+  network.isolate({1});
+  EXPECT_FALSE(reports_lapse()) << "out of reach, it may go on";
+  give_up(1);
+  network.heal();
+  EXPECT_TRUE(network.run_until([&] { return reporters() == 0; }));
+}
+
+TEST_F(ASplit, IsReportedWhileARemovedMemberGoesOnWithTheOtherSide) {
+  split(successor(first, removing({1})));
+  give_up(0);
+  EXPECT_FALSE(reports_lapse());
+  network.kill(1);
+  EXPECT_TRUE(network.run_until([&] { return reporters() == 0; }));
+  network.start(1);
+  EXPECT_TRUE(network.run_until([&] { return reporters() > 0; }));
+}
+
 class SuccessionOfThree : public Succession {
  protected:
   SuccessionOfThree() : Succession{3} {}

@@ -86,7 +86,7 @@ absl::Status Rosters::adopt(const Shared& roster, Source source, Instant now) {
     return absl::InvalidArgumentError("the roster does not descend from this network's first");
   const absl::StatusOr<Shared> joined = join(context_.roster, enacted_part(roster, source));
   if (joined.ok() && *joined != context_.roster) put_in_force(*joined, now);
-  if (!joined.ok()) report_conflict(enacted_part(roster, Source::kPeer));
+  if (!joined.ok()) report_conflict(enacted_part(roster, Source::kPeer), now);
   TALLYRUN_TRY(check_has_not_lost(*roster));
   if (roster->version < position_.version) {
     return absl::FailedPreconditionError(
@@ -113,11 +113,8 @@ absl::Status Rosters::check_has_not_lost(const ledger::Roster& roster) const {
                   roster.version, ledger::to_hex(roster.digest()), shared, describe_step(winner)));
 }
 
-void Rosters::report_conflict(const Shared& other) {
-  if (standing_of(*other, *context_.roster) != Standing::kConflict ||
-      (conflict_ && conflict_->version >= other->version))
-    return;
-  conflict_ = other;
+void Rosters::report_conflict(const Shared& other, Instant now) {
+  if (standing_of(*other, *context_.roster) != Standing::kConflict || !rivalry_.on_rival(other, now)) return;
   outbox_.alarm(
       "roster_conflict",
       fmt::format("the network has split after version {}: this node follows version {} ({:.16}), and "
@@ -230,6 +227,7 @@ void Rosters::on_heard_of(const ledger::LogPosition& position, MemberId holder, 
 }
 
 void Rosters::on_digest(MemberId holder, const RosterDigest& held, Instant now) {
+  if (held.digest == digest_) rivalry_.on_ally(holder);
   if (ledger::LogPosition{held.version, held.decisions} > position_) return fetch(holder, now);
   if (held.digest == digest_) {
     if (held.is_proven != is_proven()) return held.is_proven ? fetch(holder, now) : tell(holder, now);
@@ -239,7 +237,7 @@ void Rosters::on_digest(MemberId holder, const RosterDigest& held, Instant now) 
   // One that takes this node for removed reads none of its notes.
   if (held.version < position_.version && !context_.carrier.is_live(holder, now)) tell(holder, now);
   if (context_.roster->descends_from(held.digest)) return confirm_earlier(holder, held, now);
-  if (conflict_ && (conflict_->descends_from(held.digest) || conflict_->digest() == held.digest)) return;
+  if (rivalry_.covers(held.digest)) return rivalry_.on_follower(holder, now);
   holders_[holder].diverges = true;
   fetch(holder, now);
 }
@@ -326,13 +324,14 @@ void Rosters::tick(Instant now) {
   store_chain();
   answer_applicants(now);
   call_the_expelled(now);
+  if (rivalry_.settle(now)) outbox_.inform("roster", "the conflict is over: all members follow this roster");
   if (now < tell_at_) return;
-  tell_at_ = now + (conflict_ ? context_.periods.lease() : context_.periods.background());
+  tell_at_ = now + (has_conflict() ? context_.periods.lease() : context_.periods.background());
   if (const ledger::SigningKey* key = context_.signing_key(); key != nullptr && !is_proven())
     on_confirmation(context_.self, key->sign(confirmation_of(context_.network, digest_)), now);
   const std::optional<MemberId> drawn = context_.random_live_peer(random_, now);
   for (const MemberId peer : context_.peers) {
-    if (conflict_ || peer == drawn || (word().confirmation && context_.is_voter(peer)))
+    if (has_conflict() || peer == drawn || (word().confirmation && context_.is_voter(peer)))
       outbox_.send(peer, word());
   }
 }

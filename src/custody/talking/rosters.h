@@ -6,6 +6,7 @@
 
 #include "custody/interface/outcome.h"
 #include "custody/talking/downloads.h"
+#include "custody/talking/rivalry.h"
 #include "ledger/roster_log.h"
 
 namespace tallyrun::custody {
@@ -61,7 +62,7 @@ class Rosters {
   // The peers that follow a successor which needed no vote, since an earlier release put it in force.
   const std::set<MemberId>& ahead_unvoted() const { return ahead_unvoted_; }
   // Some node follows a roster that contradicts this one's. That takes a last resort, or too many liars.
-  bool has_conflict() const { return conflict_ != nullptr; }
+  bool has_conflict() const { return rivalry_.lasts(); }
 
   void on_heard_of(const ledger::LogPosition& position, MemberId holder, Instant now);
   void on_digest(MemberId holder, const RosterDigest& held, Instant now);
@@ -89,7 +90,7 @@ class Rosters {
   void fetch(MemberId holder, Instant now);
   void log_changes(std::uint64_t since);
   absl::Status check_has_not_lost(const ledger::Roster& roster) const;
-  void report_conflict(const Shared& other);
+  void report_conflict(const Shared& other, Instant now);
   void confirm_earlier(MemberId holder, RosterDigest held, Instant now);
   void on_confirmation(MemberId voter, const ledger::Signature& signature, Instant now);
   void call_the_expelled(Instant now);
@@ -103,7 +104,8 @@ class Rosters {
   Random& random_;
   Downloads& downloads_;
   OnChange on_change_;
-  Shared proposed_, conflict_;
+  Shared proposed_;
+  Rivalry rivalry_{context_};
   std::map<MemberId, Holder> holders_;
   std::set<MemberId> ahead_unvoted_;
   Instant tell_at_ = kLongAgo, call_at_ = kLongAgo;
