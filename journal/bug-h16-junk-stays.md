@@ -11,7 +11,7 @@ that had been asked for the end erased it. The others kept all of it, and logged
 So does a node that lacks the end: it used to jump there, and erase what its consumers had yet to read.
 A later end of the same height replaces an earlier one.
 
-**Tests.** `ClosedJunk.IsErasedWhicheverLastBlockANodeHoldsOnceItsConsumersHavePassed`, `ClosedJunk.WaitsForTheConsumersAlsoOfANodeThatLacksItsEnd`.
+**Tests.** `ClosedJunk.IsErasedWhicheverLastBlockANodeHoldsOnceAllConsumersHavePassed`, `ClosedJunk.WaitsForTheConsumersAlsoOfANodeThatLacksItsEnd`.
 
 **Cost.** None. The record of the fork stays.
 

@@ -73,6 +73,8 @@ Those who hold it commit, and their word takes it to the rest. Tests: `WithheldV
 Two ledgers can now read different batches at one place only if the recovery quorum chooses against a ledger's commit, and a liar that is still a voter backs it.
 If the only node that has committed does not vote, nobody takes its word, and the ledgers stay apart.
 
+That rule [was undone](bug-b170-a-fork-ends-only-commits.md) for both reasons.
+
 An origin that does not fork, but begins a start that it never ends, leaves [an unfinished start](bug-tail-waits-for-a-start.md#what-is-left). We did not presume its vote there: it may be honest, and have agreed to a boundary before that block.
 
 So the one order still needs its echo.

@@ -76,6 +76,7 @@ Answer who_is_current(const v1::NodeStatus& status, const Groups& groups) {
   name_group(answer, groups, Condition::kAbsent, "Absent, for being too slow to wait for");
   name_group(answer, groups, Condition::kCatchingUp, "Catching up");
   name_group(answer, groups, Condition::kBehind, "This node is behind on");
+  if (status.order().lacks_cuts()) add(answer, Concern::kWarning, "This node lacks cuts of the order.");
   const bool all = answer.text.empty();
   answer.text = all ? fmt::format("Yes, all {} members.", status.members_size()) : "No. " + answer.text;
   std::vector<std::string> suspended;
@@ -156,7 +157,7 @@ Answer why_refused(const v1::NodeStatus& status) {
 }  // namespace
 
 bool is_healthy(const v1::NodeStatus& status) {
-  return status.ready() && status.catching_up_on().empty() &&
+  return status.ready() && status.catching_up_on().empty() && !status.order().lacks_cuts() &&
          std::ranges::count(status.not_committing(), status.member()) == 0;
 }
 

@@ -75,8 +75,10 @@ void fill(v1::NodeStatus& message, const multicast::Status& status) {
 void fill(v1::NodeStatus& message, const custody::Status& status) {
   message.set_ready(status.state == custody::State::kServing);
   message.set_state(std::string{custody::name_of(status.state)});
-  if (message.ready() && !status.catching_up_on.empty())
-    message.set_state(status.stalled_on.empty() ? "catching_up" : "stalled");
+  if (message.ready() && (!status.stalled_on.empty() || (status.order && status.order->is_stalled)))
+    message.set_state("stalled");
+  else if (message.ready() && (!status.catching_up_on.empty() || (status.order && status.order->lacks_cuts)))
+    message.set_state("catching_up");
   else if (message.ready() && std::ranges::count(status.not_committing, member_at(message.member())) > 0)
     message.set_state("not_committing");
   message.set_detail(status.detail);
@@ -97,6 +99,7 @@ void fill(v1::NodeStatus& message, const custody::Status& status) {
     message.mutable_order()->set_cut(order->cut);
     message.mutable_order()->set_unordered_batches(order->unordered_batches);
     message.mutable_order()->set_behind_seconds(to_seconds(order->behind));
+    message.mutable_order()->set_lacks_cuts(order->lacks_cuts);
     message.mutable_order()->set_waiting(order->waiting);
     message.mutable_order()->set_resumption(std::string{as_text(order->resumption)});
   }

@@ -12,6 +12,7 @@
 #include "custody/delivering/omissions.h"
 #include "custody/keeping/keeper.h"
 #include "custody/keeping/orphan_files.h"
+#include "custody/ordering/cut_audit.h"
 #include "ledger/roster_file.h"
 #include "node/config.h"
 #include "node/identity.h"
@@ -167,6 +168,8 @@ absl::Status verify_stores(const VerifyOptions& options) {
         outcome.value_or(store::Audit{.problems = {std::string{outcome.status().message()}}});
     if (outcome.ok()) check_own_record(directory, audit);
     check_orphans(directory, audit);
+    for (std::string& problem : custody::audit_cuts(store::posix_file_system(), directory, *roster))
+      audit.problems.push_back(std::move(problem));
     failed += !audit.problems.empty();
     options.json ? reports.push_back(to_json(directory, audit)) : print(directory, audit);
   }

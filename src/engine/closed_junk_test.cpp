@@ -17,10 +17,12 @@ class ClosedJunk : public HostileOrigin {
   }
 };
 
-TEST_F(ClosedJunk, IsErasedWhicheverLastBlockANodeHoldsOnceItsConsumersHavePassed) {
+TEST_F(ClosedJunk, IsErasedWhicheverLastBlockANodeHoldsOnceAllConsumersHavePassed) {
   begin(1h);
   commit(3, 1);
   const History common = extend({}, {"junk"}), named = extend(common, {"to m0"});
+  hand(kHonest, common);
+  ASSERT_TRUE(network.run_until_committed(kHonest, 4, {"junk"}));
   hand({0}, named);
   hand({1}, extend(common, {"to m1"}));
   hand({2}, extend(common, {std::string(1000, 'x')}));
@@ -28,11 +30,10 @@ TEST_F(ClosedJunk, IsErasedWhicheverLastBlockANodeHoldsOnceItsConsumersHavePasse
   expect_fork_reported();
 
   close_at(named, /*trimmed=*/true);
-  for (const std::size_t member : {0, 1, 2}) EXPECT_TRUE(network.run_until_trimmed(member, 4, 3)) << member;
-  network.run(30s);
-  EXPECT_EQ(stream_at(3).first_sequence, 1);
+  network.run(90s);
+  for (const std::size_t member : kHonest) EXPECT_EQ(stream_at(member).first_sequence, 1) << member;
   commit(3, 3);
-  EXPECT_TRUE(network.run_until_trimmed(3, 4, 3));
+  for (const std::size_t member : kHonest) EXPECT_TRUE(network.run_until_trimmed(member, 4, 3)) << member;
 }
 
 TEST_F(ClosedJunk, WaitsForTheConsumersAlsoOfANodeThatLacksItsEnd) {

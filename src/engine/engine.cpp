@@ -353,7 +353,7 @@ bool Engine::has_gone_back() const { return parts_.standings.has_gone_back(); }
 
 bool Engine::may_lag(MemberId origin) const { return parts_.standings.may_lag(origin); }
 
-bool Engine::is_catching_up(Instant) const { return !coordinator_->health().streams_behind().empty(); }
+bool Engine::is_catching_up(Instant) const { return coordinator_->health().owes_anything(); }
 
 bool Engine::is_not_committing(Instant now) const {
   return std::ranges::count(coordinator_->health().streams_not_committing(now), parts_.context.self) > 0;

@@ -198,7 +198,7 @@ TEST_F(Floor, IsNotTrimmedPastAConsumerThatComesWhileTheTrimWaitsForTheDisk) {
   EXPECT_TRUE(network->run_until_trimmed(2, 0, 3));
 }
 
-// The newcomer hears of the fork before it has the floor, so its empty copy never gets there.
+// The newcomer hears of the fork, but gets no checkpoint, so its empty copy never gets to the floor.
 TEST_F(Floor, OfAForkedStreamFailsNoCommitOfAnother) {
   begin(4);
   const auto seal_of = [&](std::uint8_t content) {
@@ -212,10 +212,10 @@ TEST_F(Floor, OfAForkedStreamFailsNoCommitOfAnother) {
   network->passes = [&](std::size_t from, std::size_t, ByteView datagram) {
     const auto asks_for_floor = [](const custody::Message& message) {
       const auto* request = std::get_if<custody::FragmentRequest>(&message);
-      return request != nullptr && request->subject.kind == custody::Subject::Kind::kFloors;
+      return request != nullptr && request->subject.kind == custody::Subject::Kind::kCheckpoint &&
+             request->subject.origin == member_at(0);
     };
-    return from != 4 || std::ranges::none_of(messages_in(datagram), asks_for_floor) ||
-           network->status(4).streams[0].forked;
+    return from != 4 || std::ranges::none_of(messages_in(datagram), asks_for_floor);
   };
   enact(1, [](ledger::Roster& roster) { roster.members.push_back(test_member(4)); });
   network->add_node();

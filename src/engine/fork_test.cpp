@@ -159,10 +159,11 @@ INSTANTIATE_TEST_SUITE_P(OfSoManyMembers, WithheldVotes, testing::Values(4, 7));
 
 class WithheldVotesOfTwo : public WithheldVotes {
  protected:
-  void remove_liars_and_close_at(std::size_t chosen) {
+  void remove_liars_and_close_at(std::size_t chosen, bool votes = true) {
     ledger::Roster next = *network.roster;
     next.former_members = {next.members[0], next.members[1]};
     next.members.erase(next.members.begin(), next.members.begin() + 2);
+    next.members[chosen - 2].voter = votes;
     ASSERT_EQ(network[2].set_roster(network.enact(next), network.now), absl::OkStatus());
     network.run(30s);
     next = *network[2].roster();
@@ -177,12 +178,20 @@ TEST_P(WithheldVotesOfTwo, AreMadeUpForOnceTheGovernorsHaveClosedTheStreamWhereA
   EXPECT_TRUE(network.run_until_committed(honest, 0, {"a"}));
 }
 
+TEST_P(WithheldVotesOfTwo, AreMadeUpForAlsoIfTheOneNodeThatHasCommittedNoLongerVotes) {
+  ASSERT_NO_FATAL_FAILURE(let_lie(2));
+  ASSERT_NO_FATAL_FAILURE(remove_liars_and_close_at(2, /*votes=*/false));
+  EXPECT_TRUE(network.run_until_committed(honest, 0, {"a"}));
+}
+
 TEST_P(WithheldVotesOfTwo, LetNoLedgerReadAHistoryThatOnlyTheGovernorsHaveChosen) {
   ASSERT_NO_FATAL_FAILURE(let_lie(2));
   ASSERT_NO_FATAL_FAILURE(remove_liars_and_close_at(size - 1));
   network.run(30s);
   for (std::size_t index = 3; index < size; ++index)
     EXPECT_EQ(network.status(index).streams[0].next_committed, 1) << index;
+  for (const std::size_t index : {3, 4})
+    EXPECT_EQ(network.status(index).streams[0].tip, network.status(2).streams[0].tip) << index;
 }
 
 INSTANTIATE_TEST_SUITE_P(OfSoManyMembers, WithheldVotesOfTwo, testing::Values(7));

@@ -167,7 +167,7 @@ bool Gate::stands_still(MemberId origin, Instant now) const {
 // fault.
 bool Gate::is_stuck(MemberId origin, Instant now) const {
   const custody::Feed::Stream stream = parts_.feed.stream(origin);
-  if (stream.is_halted()) return true;
+  if (stream.has_stopped()) return true;
   if (parts_.commits.point(origin).height < parts_.commits.decided(origin).height) return false;
   return stands_still(origin, now) &&
          (stream.stop() != nullptr || stream.unmended ||

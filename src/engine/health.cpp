@@ -14,11 +14,8 @@ void Health::tick(Instant now) {
     if (range.end <= parts_.archive->extent(origin).untrimmed && !parts_.states.lacks_base(origin) &&
         origin != context_.self)
       continue;
-    const ledger::StreamEnd* closed = context_.end_of(origin);
-    // What no other voter has had is not committed, so no ledger waits for it.
-    const std::optional<ledger::Tip> end =
-        closed != nullptr ? closed->tip : parts_.standings.catch_up().before_lone_damage(origin);
-    if (!end || range.begin < end->offset) damaged_[origin] += range.size();
+    if (const std::optional<ledger::Tip> end = end_owed(origin); !end || range.begin < end->offset)
+      damaged_[origin] += range.size();
   }
   std::map<MemberId, Instant> before = std::exchange(behind_, {});
   for (const MemberId origin : streams_behind()) {
@@ -30,6 +27,13 @@ void Health::tick(Instant now) {
       moved_at = now;
   }
   note_uncommitted(now);
+}
+
+// No ledger waits for damage beyond it.
+std::optional<ledger::Tip> Health::end_owed(MemberId origin) const {
+  if (const ledger::StreamEnd* closed = context_.end_of(origin)) return closed->tip;
+  if (parts_.keeper.has_forked(origin)) return parts_.commits.decided(origin);
+  return parts_.standings.catch_up().before_lone_damage(origin);  // no other voter has had the rest
 }
 
 // A stream that has ended or forked keeps no reader waiting.
@@ -89,21 +93,25 @@ std::string Health::why_readers_wait(Instant now) const {
 std::vector<MemberId> Health::streams_behind() const {
   std::vector<MemberId> origins = context_.origins;
   std::erase_if(origins, [&](MemberId origin) { return !is_behind(origin); });
-  if (parts_.shortcut.is_underway()) origins.push_back(context_.self);
+  if (parts_.shortcut.is_underway() || damaged_.contains(context_.self)) origins.push_back(context_.self);
   return origins;
 }
 
 bool Health::is_behind(MemberId origin) const {
   const Stream stream = parts_.feed.stream(origin);
-  const ledger::StreamEnd* closed = context_.end_of(origin);
-  // What the others hold is then no measure. Its readers are told.
-  if (stream.is_halted() || (closed != nullptr && closed->trimmed)) return false;
-  if (damaged_.contains(origin)) return true;
+  // The one has gone on without this node's commits, and its readers are told. The other nobody needs any
+  // more.
+  if (stream.halted || parts_.floors.has_taken_order(origin)) return false;
+  if (damaged_.contains(origin) || !parts_.archive->failure(store::Store::kReplicas).ok()) return true;
   // If every copy is lost, no voter is ahead. Only the floors still show that there was more.
   if (parts_.floor_tally.reached(origin).height > parts_.archive->extent(origin).end.height) return true;
-  if (stream.end) return std::max(stream.next, ledger::kFirstSequence) < stream.end->next;
-  return parts_.standings.catch_up().is_behind(origin) ||
-         (awaits_origins_ && stream.announced && stream.is_behind());
+  if (stream.end && std::max(stream.next, ledger::kFirstSequence) < stream.end->next) return true;
+  const bool may_lack_blocks = parts_.standings.catch_up().is_behind(origin);
+  // The voters' tips may be of any history, so only their commits are a measure.
+  if (stream.forked)
+    return parts_.forked_streams.lacks_commits(origin) ||
+           (may_lack_blocks && parts_.forked_streams.may_lack_commits(origin));
+  return !stream.end && (may_lack_blocks || (awaits_origins_ && stream.announced && stream.is_behind()));
 }
 
 bool Health::is_stalled(MemberId origin, Instant now) const {

@@ -1,5 +1,6 @@
-// What a node tells its operator and its readers of the streams on which it may lack committed batches. It is
-// healthy only if there is none.
+// All that a node owes: its own log, every stream that is not yet erased as far as it is committed, and the
+// order's cuts. It is healthy only if it lacks none of that, since its operator may then give up another
+// member's disk. Saving and reading do not wait for it.
 #pragma once
 
 #include "engine/parts.h"
@@ -12,6 +13,7 @@ class Health {
 
   void tick(Instant now);
 
+  bool owes_anything() const { return parts_.orderer.lacks_cuts() || !streams_behind().empty(); }
   std::vector<MemberId> streams_behind() const;
   // Of one of those: it stands still.
   bool is_stalled(MemberId origin, Instant now) const;
@@ -30,6 +32,7 @@ class Health {
     Instant since;
   };
 
+  std::optional<ledger::Tip> end_owed(MemberId origin) const;
   bool is_behind(MemberId origin) const;
   void note_uncommitted(Instant now);
   std::string lack_of_quorum(Instant now) const;

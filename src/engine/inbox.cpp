@@ -112,6 +112,7 @@ void Inbox::route(MemberId peer, const Message& message, Instant now) {
       [&](const CutQuery& query) { parts_.orderer.fetcher().on_query(peer, query); },
       [&](const CutReply& reply) {
         parts_.orderer.fetcher().on_reply(peer, reply, now);
+        parts_.orderer.debt().on_reply(peer, reply);
         parts_.standstill.on_reply(peer, reply, now);
       },
       [&](const FootholdQuery&) { parts_.footholds.on_query(peer); },

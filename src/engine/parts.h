@@ -169,12 +169,14 @@ struct Parts {
   custody::Certifier certifier{context, outbox, random, commits, signer, floors, erasures};
 
   custody::Mender mender{context, outbox, random, feed, holes};
+  custody::ForkedStreams forked_streams{context, outbox, keeper, replicator, commits, feed};
   custody::Branches branches{context,
                              outbox,
                              random,
                              keeper,
                              replicator,
                              commits,
+                             forked_streams,
                              standings.catch_up().handover(),
                              std::bind_front(&custody::Startup::yields, &startup)};
   custody::ForkDetector fork_detector{context, outbox,   random, keeper, replicator,

@@ -85,6 +85,8 @@ std::string explain_health(const Parts& parts, const custody::Status& status, In
   if (!status.catching_up_on.empty())
     return "it saves, but has not yet caught up with " + parts.context.names_of(status.catching_up_on) +
            cause;
+  if (status.order && status.order->lacks_cuts)
+    return "it saves, but other members may have cuts of the order that it has yet to store" + cause;
   return catch_up.handover().is_underway()
              ? "commits need the old voters too, until the new ones have caught up" + cause
              : "";

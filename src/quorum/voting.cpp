@@ -59,6 +59,16 @@ void Voting::on_forked(MemberId origin) {
   advance(origin);
 }
 
+// The voters of a forked stream may now change sides, so no vote that was withheld may complete another
+// history.
+void Voting::set_end(MemberId origin, const ledger::Digest& block) {
+  Stream& stream = at(origin);
+  if (std::exchange(stream.end, block) == block || !stream.tracker.is_forked()) return;
+  for (Seat seat = 0; seat < configuration_.voters.size(); ++seat) stream.tracker.forget(seat);
+  writer_.retract(origin);
+  vote(origin);
+}
+
 void Voting::set_frozen(MemberId origin, bool is_frozen) {
   if (std::exchange(at(origin).is_frozen, is_frozen) != is_frozen) vote(origin);
 }
@@ -190,7 +200,8 @@ bool Voting::may_vote(MemberId origin, const Link& link) const {
   const bool is_current = stream.is_current || (link.height() > 0 && link.height() <= stream.current_until);
   const bool is_unpromised =
       link.epoch == stream.synced.epoch && (stream.is_removed || link.epoch >= promises_.of(origin).epoch);
-  return own_seat() && is_current && !stream.is_frozen && !abstains &&
+  const bool is_given_up = stream.tracker.is_forked() && stream.end && stream.end != link.tip.hash;
+  return own_seat() && is_current && !stream.is_frozen && !abstains && !is_given_up &&
          (is_unpromised || leeway_.allows(origin, link.rank()));
 }
 
@@ -329,15 +340,12 @@ bool Voting::check(Seat seat, const Entry& entry, const Link& link) {
   if (!fits) return false;
   Tracker& tracker = at(entry.origin).tracker;
   tracker.count(seat, entry.kind, link);
-  if (entry.kind == Kind::kCommitted && takes_one_word(at(entry.origin))) tracker.commit(link.height());
+  if (entry.kind == Kind::kCommitted && takes_one_word()) tracker.commit(link.height());
   return true;
 }
 
 // With a quorum of two among three, a voter may hear only one other, and none may be faulty.
-// Of a forked stream, liars may have let a single node commit. No other node can tell that word from a lie,
-// so it counts only for the history that the governors have chosen. See journal/bug-withheld-vote.md.
-bool Voting::takes_one_word(const Stream& stream) const {
-  if (stream.tracker.is_forked() && stream.end == stream.synced.tip.hash) return true;
+bool Voting::takes_one_word() const {
   return own_seat() && configuration_.sets.size() == 1 && configuration_.voters.size() == 3 &&
          configuration_.sets.back().quorum == 2;
 }

@@ -69,7 +69,7 @@ class Voting {
   // That member has signed two histories.
   void on_forked(MemberId origin);
   // The governors have ended that member's stream at this block.
-  void set_end(MemberId origin, const ledger::Digest& block) { at(origin).end = block; }
+  void set_end(MemberId origin, const ledger::Digest& block);
   // It casts no vote there meanwhile: see ledger/boundary.h.
   void set_frozen(MemberId origin, bool is_frozen);
   // Drops the promises that these members' keys no longer stand for.
@@ -170,7 +170,7 @@ class Voting {
   void hear_bundle(MemberId voter, std::span<Entry> bundle, Instant now);
   Bundles::Outcome count_bundle(MemberId voter, std::span<const Entry> bundle);
   bool check(Seat seat, const Entry& entry, const Link& link);
-  bool takes_one_word(const Stream& stream) const;
+  bool takes_one_word() const;
   void advance(MemberId origin);
 
   void examine();

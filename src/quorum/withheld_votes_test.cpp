@@ -53,6 +53,11 @@ TEST(WithheldVotes, AndALiarsWordOfACommitLetNoNodeCommitTheOtherHistory) {
   for (Voting& node : nodes) node.on_forked(kOrigin);
   run([](std::size_t from, std::size_t) { return from > 0; });
   for (const std::size_t index : {5, 6}) EXPECT_EQ(nodes[index].committed(kOrigin).height, 0) << index;
+
+  // Not even if the governors close the stream on that side.
+  for (Voting& node : nodes) node.set_end(kOrigin, block(2).tip.hash);
+  run([](std::size_t from, std::size_t) { return from > 0; });
+  for (const std::size_t index : {5, 6}) EXPECT_EQ(nodes[index].committed(kOrigin).height, 0) << index;
 }
 
 }  // namespace

@@ -3,7 +3,6 @@
 #include "base/struct_codec.h"
 #include "base/try.h"
 #include "custody/talking/compare.h"
-#include "quorum/counting.h"
 
 namespace tallyrun::custody {
 namespace {
@@ -50,6 +49,7 @@ bool Branches::is_in_doubt(MemberId origin) const {
 }
 
 void Branches::tick(Instant now) {
+  forked_.tick(now);
   const quorum::Voting& voting = commits_.voting();
   const Duration exchange = context_.periods.exchange();
   int questions = 0;
@@ -64,7 +64,6 @@ void Branches::tick(Instant now) {
       continue;
     }
     Inquiry& inquiry = inquiries_.try_emplace(origin, Inquiry{committed, now}).first->second;
-    if (keeper_.has_forked(origin)) follow_commits(origin, inquiry, now);
     if (std::exchange(inquiry.committed, committed) != committed) {
       inquiry.since = now;
       inquiry.gone_on.clear();
@@ -79,28 +78,7 @@ void Branches::tick(Instant now) {
     if (!is_overdue || now < inquiry.probe_at) continue;
     inquiry.probe_at = now + exchange;
     probe(origin);
-    if (context_.roster->order_from && has_unshared_commits(origin, inquiry))
-      ask_voters({origin, Landmark::at(tip.tip)});
   }
-}
-
-bool Branches::has_unshared_commits(MemberId origin, const Inquiry& inquiry) const {
-  const auto has_as_much = [&](MemberId voter) {
-    const auto point = inquiry.commit_points.find(voter);
-    return voter == context_.self ||
-           (point != inquiry.commit_points.end() ? point->second : 0) >= commits_.decided(origin).offset;
-  };
-  const quorum::Configuration& configuration = commits_.configuration();
-  return keeper_.has_forked(origin) &&
-         std::cmp_less(std::ranges::count_if(configuration.voters, has_as_much), configuration.quorum);
-}
-
-std::vector<MemberId> Branches::forked_with_unshared_commits() const {
-  std::vector<MemberId> origins;
-  for (const auto& [origin, inquiry] : inquiries_) {
-    if (has_unshared_commits(origin, inquiry)) origins.push_back(origin);
-  }
-  return origins;
 }
 
 void Branches::ask_about_tip(MemberId origin, Inquiry& inquiry, Instant now) {
@@ -219,18 +197,18 @@ void Branches::on_contested(MemberId voter, const BranchQuery& query, Instant no
 }
 
 void Branches::on_reply(MemberId peer, const BranchReply& reply, Instant now) {
+  forked_.on_reply(peer, reply, now);
   if (reply.is_refuted) on_contested(peer, reply.query, now);
   const auto found = inquiries_.find(reply.query.origin);
   if (found == inquiries_.end() || !is_in_doubt(found->first)) return;
   Inquiry& inquiry = found->second;
   if (reply.proof) on_proof(peer, reply, inquiry);
   if (!context_.is_voter(peer)) return;
-  if (keeper_.has_forked(reply.query.origin)) inquiry.commit_points[peer] = reply.committed;
   // A refutation holds only for the epoch that it names.
   const bool is_as_asked =
       reply.query.landmark == inquiry.probe &&
       (reply.query.epoch == 0 || reply.query.epoch == commits_.voting().synced(found->first).epoch);
-  if (reply.is_refuted && is_as_asked && inquiry.probe.height > 0)
+  if (reply.is_refuted && is_as_asked && inquiry.probe.height > 0 && counts(reply))
     on_refuted(peer, reply.query, inquiry, now);
 }
 
@@ -281,17 +259,21 @@ void Branches::on_gone_on(MemberId origin, MemberId peer, Instant now) {
     commits_.halt(origin, now);
 }
 
-// Between two voters, the other's word is all that there is.
-std::size_t Branches::weak_quorum() const {
-  const quorum::Configuration& configuration = commits_.configuration();
-  return std::min(configuration.weak_quorum(),
-                  configuration.voters.size() - (context_.is_voter(context_.self) ? 1 : 0));
-}
-
 // Only those who still vote count: a liar's removal may lower the number that is needed.
 bool Branches::is_weak_quorum(const std::set<MemberId>& members) const {
   const auto votes = [&](MemberId member) { return context_.is_voter(member); };
-  return std::cmp_greater_equal(std::ranges::count_if(members, votes), weak_quorum());
+  return std::cmp_greater_equal(std::ranges::count_if(members, votes), commits_.weak_quorum_of_others());
+}
+
+// That of a closed stream may rest on the governors' word alone. If it has forked, both sides are of one
+// epoch, and a voter that changed sides would vote twice.
+bool Branches::counts(const BranchReply& refutation) {
+  const auto& [origin, block, epoch] = refutation.query;
+  if (!keeper_.has_forked(origin) || context_.end_of(origin) == nullptr) return true;
+  const ledger::Tip& decided = commits_.decided(origin);
+  return block.height <= decided.height ||
+         (block.height == decided.height + 1 && refutation.committed > decided.offset) ||
+         forked_.may_change_sides(origin);
 }
 
 void Branches::on_refuted(MemberId voter, const BranchQuery& query, Inquiry& inquiry, Instant now) {
@@ -307,16 +289,6 @@ void Branches::on_refuted(MemberId voter, const BranchQuery& query, Inquiry& inq
     if (compare(archive, origin, first) != Comparison::kAgrees) return absl::NotFoundError("it is gone");
     return read_link(archive, origin, first.height - 1);
   });
-}
-
-// A stream that has forked is fetched as far as it is committed, so that every member can read every cut.
-void Branches::follow_commits(MemberId origin, const Inquiry& inquiry, Instant now) {
-  std::vector<Offset> points;
-  for (const auto& [voter, point] : inquiry.commit_points) {
-    if (context_.is_voter(voter)) points.push_back(point);
-  }
-  replicator_.set_open(origin, replicator_.taken(origin).offset < quorum::reached_by(weak_quorum(), points),
-                       now);
 }
 
 void Branches::drop_uncommitted(MemberId origin) {

@@ -9,8 +9,7 @@
 #pragma once
 
 #include "base/random.h"
-#include "custody/committing/commits.h"
-#include "custody/keeping/keeper.h"
+#include "custody/checking/forked_streams.h"
 #include "quorum/handover.h"
 
 namespace tallyrun::custody {
@@ -21,13 +20,15 @@ class Branches {
   using MayCutLog = std::function<bool(bool is_disk_old, Instant now)>;
 
   Branches(const Context& context, Outbox& outbox, Random& random, const Keeper& keeper,
-           Replicator& replicator, Commits& commits, const quorum::Handover& handover, MayCutLog may_cut_log)
+           Replicator& replicator, Commits& commits, ForkedStreams& forked, const quorum::Handover& handover,
+           MayCutLog may_cut_log)
       : context_{context},
         outbox_{outbox},
         random_{random},
         keeper_{keeper},
         replicator_{replicator},
         commits_{commits},
+        forked_{forked},
         handover_{handover},
         may_cut_log_{std::move(may_cut_log)} {}
 
@@ -40,8 +41,7 @@ class Branches {
   // The next block lies beyond a boundary. Nothing happens if the copy is being written to.
   void drop_after(MemberId origin, const ledger::Tip& last, Instant now);
   void tick(Instant now);
-  // Until a quorum of the voters says that it has committed as much of one, some may never be able to.
-  std::vector<MemberId> forked_with_unshared_commits() const;
+  std::vector<MemberId> forked_with_unshared_commits() const { return forked_.with_unshared_commits(); }
 
  private:
   // About one stream, for as long as its commit point stands still.
@@ -49,11 +49,10 @@ class Branches {
     quorum::Height committed = 0;
     Instant since, ask_at = kLongAgo, probe_at = kLongAgo;
     std::map<MemberId, quorum::EpochProof>
-        proofs;                                // of the few that were asked last, as far as they have come
-    Landmark probe;                            // a block of the copy
-    std::set<MemberId> refuters;               // of that
-    std::map<MemberId, Offset> commit_points;  // of the voters, if the stream has forked
-    std::set<MemberId> gone_on;  // whose copies have an epoch that leaves out a block committed here
+        proofs;                   // of the few that were asked last, as far as they have come
+    Landmark probe;               // a block of the copy
+    std::set<MemberId> refuters;  // of that
+    std::set<MemberId> gone_on;   // whose copies have an epoch that leaves out a block committed here
   };
   // A block that is committed here, and in whose place a voter holds another.
   struct Contest {
@@ -64,17 +63,15 @@ class Branches {
   using FindEnd = std::function<absl::StatusOr<quorum::Link>()>;
 
   bool is_in_doubt(MemberId origin) const;
-  bool has_unshared_commits(MemberId origin, const Inquiry& inquiry) const;
   void ask_about_tip(MemberId origin, Inquiry& inquiry, Instant now);
   void probe(MemberId origin);
   void ask_voters(const BranchQuery& query);
   void on_proof(MemberId peer, const BranchReply& reply, Inquiry& inquiry);
+  bool counts(const BranchReply& refutation);
   void on_refuted(MemberId voter, const BranchQuery& query, Inquiry& inquiry, Instant now);
   bool is_overtaken(const BranchQuery& block) const;
   void contest(MemberId voter, const BranchQuery& query);
   void on_contested(MemberId voter, const BranchQuery& query, Instant now);
-  void follow_commits(MemberId origin, const Inquiry& inquiry, Instant now);
-  std::size_t weak_quorum() const;
   bool is_weak_quorum(const std::set<MemberId>& members) const;
   // `prover` has shown the proof of an epoch that begins there.
   void truncate(MemberId origin, FindEnd find_end, std::optional<MemberId> prover = std::nullopt);
@@ -86,6 +83,7 @@ class Branches {
   const Keeper& keeper_;
   Replicator& replicator_;
   Commits& commits_;
+  ForkedStreams& forked_;
   const quorum::Handover& handover_;
   const MayCutLog may_cut_log_;
   std::map<MemberId, Inquiry> inquiries_;  // by origin

@@ -179,6 +179,10 @@ void ForkDetector::record(const Fork& fork, Instant now) {
   if (memory_.latest().contains(origin)) return;
   commits_.halt(memory_.change(now)[origin] = origin == context_.self ? confess(fork) : fork, now);
   outbox_.send(origin, fork);
+  // They go on committing until they know.
+  for (const MemberId voter : context_.other_voters) {
+    if (voter != origin) outbox_.send(voter, memory_.latest().at(origin));
+  }
 }
 
 // What convinces an origin may convince nobody else: a retired key, or two blocks of different heights. It

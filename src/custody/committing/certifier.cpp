@@ -110,7 +110,8 @@ bool Certifier::belongs_in_cut(MemberId origin, const ledger::Tip& tip) const {
   const bool can_be_read =
       context_.archive.extent(origin).begin.height < tip.height &&
       std::ranges::count(context_.archive.unreadable(), origin, &store::Damage::origin) == 0;
-  return tip == end->tip && (can_be_read || erasures_.seal_of_end(origin) != nullptr);
+  if (tip != end->tip) return can_be_read && !floors_.has_taken_order(origin);
+  return can_be_read || erasures_.seal_of_end(origin) != nullptr;
 }
 
 // With the seals that are at hand.
@@ -129,7 +130,7 @@ SealedTips Certifier::present_cut() const {
       sealed.seal = *seal;
     } else if (last_cut_ && last_cut_->streams.contains(origin) && last_cut_->streams.at(origin).tip == tip) {
       sealed = last_cut_->streams.at(origin);
-    } else if (const ledger::Seal* last = erasures_.seal_of_end(origin)) {
+    } else if (const ledger::Seal* last = erasures_.seal_of_end(origin); last && last->height == tip.height) {
       sealed.seal = *last;
     } else if (const ledger::Checkpoint& base = floors_.stored(origin); base.tip == tip) {
       sealed.seal = base.seal;

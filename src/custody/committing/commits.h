@@ -58,6 +58,10 @@ class Commits {
 
   // The roster's, whose voters sign certificates.
   const quorum::Configuration& configuration() const { return configuration_; }
+  // Between two voters, the other's word is all that there is.
+  std::size_t weak_quorum_of_others() const {
+    return std::min(configuration_.weak_quorum(), context_.other_voters.size());
+  }
   const quorum::Voting& voting() const { return voting_; }
   // For the standings, which say under which configuration it votes, and on which streams.
   quorum::Voting& voting() { return voting_; }

@@ -161,7 +161,7 @@ class Feed::Subscriber final : public Subscription {
   void shorten_backlog(MemberId origin, const Stream& stream) {
     const auto found = backlog_.find(origin);
     if (found != backlog_.end() &&
-        (stream.is_halted() || stream.committed >= std::min(found->second, stream.offered())))
+        (stream.has_stopped() || stream.committed >= std::min(found->second, stream.offered())))
       backlog_.erase(found);
   }
 
@@ -185,11 +185,12 @@ class Feed::Subscriber final : public Subscription {
     // Whoever has read a closed stream to the roster's end has nothing to fear from another history, whatever
     // is left of the node's copy.
     const bool is_through = stream.end && is_at(reader.position(), *stream.end);
-    const bool forked = stream.is_halted() && !is_through;
+    // A ledger hears of a fork only after the last batch that has committed, so that all stop at the same.
+    const bool stops_here = (is_committed_ ? stream.halted.has_value() : stream.is_halted()) && !is_through;
     const auto fork_text = [&] {
       return stream.halted.value_or(fmt::format("member {} has signed two histories", index_of(origin)));
     };
-    if (forked) report({origin, Kind::kForked, fork_text()}, reading);
+    if (stops_here) report({origin, Kind::kForked, fork_text()}, reading);
 
     const absl::StatusOr<std::size_t> bytes_read =
         is_through ? 0 : read_runs(origin, stream, bytes, reading.runs);
@@ -202,15 +203,21 @@ class Feed::Subscriber final : public Subscription {
         reported_.erase({origin, passed});
     }
     const Stream::Stop* held_up = stream.stop();
-    if (held_up != nullptr && puts_off_fault(origin, reading)) return *bytes_read;
+    const bool is_at_end = stream.end && reader.position().next >= stream.end->next;
+    const bool is_at_fork =
+        stream.has_stopped() && !stops_here && !is_at_end && reader.position().next >= stream.offered();
+    if ((held_up != nullptr || is_at_fork) && puts_off_fault(origin, reading)) return *bytes_read;
     if (*bytes_read > 0 && reader.position().next < stream.offered()) {
       const std::lock_guard lock{feed_.mutex_};
       enqueue(origin);
-    } else if (stream.end && reader.position().next >= stream.end->next) {
+    } else if (is_at_end) {
       if (feed_.trusts_ends_ && !(is_committed_ && stream.is_end_in_doubt))
         reach_end(origin, reader, *stream.end, reading);
-    } else if (forked) {
+    } else if (stops_here) {
       stop(origin, absl::DataLossError(fork_text()));
+    } else if (is_at_fork) {
+      report({origin, Kind::kForked, fork_text()}, reading);
+      end_for_now(origin, absl::DataLossError(fork_text()));  // the governors may close it further on
     } else if (held_up != nullptr && reader.position().next >= held_up->before) {
       report({origin, held_up->kind, held_up->why}, reading);
     } else if (is_beyond_history(origin, stream, reader.position())) {
@@ -324,6 +331,10 @@ class Feed::Subscriber final : public Subscription {
 
   void stop(MemberId origin, const absl::Status& cause) {
     stopped_.insert(origin);
+    end_for_now(origin, cause);
+  }
+
+  void end_for_now(MemberId origin, const absl::Status& cause) {
     first_fault_.Update(cause);
     unended_.erase(origin);
   }

@@ -43,6 +43,8 @@ class Feed final : public Delivery {
     std::uint64_t take_backs = 0;
     ledger::Sequence taken_back_from = 0;
     bool forked = false;
+    // Of a forked stream, as far as the voters know of them and anybody supplies them.
+    bool has_all_commits = false;
     std::optional<std::string> halted;         // why going on would give up committed batches
     bool unmended = false;                     // an attempt to mend some hole has failed
     std::optional<Offset> untried_from;        // where the first hole begins of which that is not so
@@ -60,6 +62,8 @@ class Feed final : public Delivery {
     // The one that readers are told of, or null.
     const Stop* stop() const;
     bool is_halted() const { return forked || halted.has_value(); }
+    // No more of it is to be expected.
+    bool has_stopped() const { return halted || (forked && has_all_commits); }
     bool has_open_question() const { return answer.questions < questions; }
     bool is_invalid() const { return refused.has_value(); }
     // As it is to those who read only what is committed.

@@ -130,7 +130,7 @@ Replicator::Verdict Replicator::take(MemberId origin, Checks::Check& check, Bloc
       if (verdict == Revocations::Verdict::kBeyond) return refuse_beyond_boundary(blocks[count]);
     }
     const quorum::Epoch epoch = blocks[count].header.incarnation;
-    if (tip.offset > stream.end || epoch < quorum::kFirstEpoch ||
+    if (tip.offset > std::min(stream.end, stream.limit) || epoch < quorum::kFirstEpoch ||
         epoch > quorum::last_epoch_of(context_.roster->version)) {
       ++outbox_.counters.blocks_fenced;
       return Verdict::kPause;

@@ -38,6 +38,11 @@ class Replicator {
   void tick(Instant now);
 
   void set_open(MemberId origin, bool open, Instant now);
+  // It is open only up to there.
+  void set_limit(MemberId origin, Offset limit, Instant now) {
+    at(origin).limit = limit;
+    set_open(origin, taken(origin).offset < limit, now);
+  }
   // Forgets the bytes that were gathered but not taken.
   void restart(MemberId origin, Instant now);
   // What the stream waited for has come. A closed one stays as it is: the node's own may be in service by
@@ -100,7 +105,7 @@ class Replicator {
     int pauses = 0;          // since a block was last stored
     Instant resume_at, grew_at = kLongAgo;
     Offset grew_to = 0;
-    Offset end = UINT64_MAX;
+    Offset end = UINT64_MAX, limit = UINT64_MAX;
     std::size_t retired_keys = 0;  // under which the candidates are checked
     bool has_warned = false;       // of a block beyond a boundary, since one was last taken
     ledger::Tip taken;

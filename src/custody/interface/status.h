@@ -89,6 +89,8 @@ struct OrderStatus {
   Duration behind{};                    // so long some of those have waited
   std::string waiting;                  // why, once that is too long
   Bytes resumption;                     // then: what the governors could sign, as Roster::order_resumed
+  bool lacks_cuts = false;              // that other members may have
+  bool is_stalled = false;              // and gets none of those
 };
 
 struct Status {

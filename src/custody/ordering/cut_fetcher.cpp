@@ -81,7 +81,7 @@ void CutFetcher::on_query(MemberId peer, const CutQuery& query) {
   if (log_.is_astray()) return;
   const std::optional<order::Page> page = log_.page_at(query.number);
   outbox_.send(peer, CutReply{query, log_.last(), page ? checkpoint_of(*page).page : ledger::Digest{},
-                              log_.last_slot()});
+                              log_.last_slot(), !log_.has_page(query.number)});
 }
 
 void CutFetcher::on_request(MemberId peer, const FragmentRequest& request) {

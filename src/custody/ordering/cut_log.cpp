@@ -108,6 +108,13 @@ std::optional<order::Page> CutLog::page_at(std::uint64_t number) const {
   return page;
 }
 
+bool CutLog::has_page(std::uint64_t last) const {
+  const std::lock_guard lock{mutex_};
+  const auto later = filed_.lower_bound(last);
+  return (later != filed_.begin() && std::prev(later)->second == last) ||
+         std::ranges::any_of(unfiled_, [&](const order::Page& page) { return page.last.number == last; });
+}
+
 order::Height CutLog::stored(MemberId origin) const {
   const std::lock_guard lock{mutex_};
   return stored_.heights.of(origin);

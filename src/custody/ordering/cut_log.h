@@ -41,6 +41,8 @@ class CutLog {
   order::Page last_as_page() const;
   // The page as it was when one of the latest cuts was its last.
   std::optional<order::Page> page_at(std::uint64_t number) const;
+  // Whether one of its pages ends at that cut.
+  bool has_page(std::uint64_t last) const;
   // Of the last cut that would outlast a loss of power. Nothing above it may be trimmed.
   order::Height stored(MemberId origin) const;
   std::uint64_t last_stored() const;

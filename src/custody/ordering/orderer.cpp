@@ -84,6 +84,7 @@ void Orderer::go_astray(std::uint64_t agreed, std::string_view cause) {
 void Orderer::restart_at(const order::Cut& cut) {
   running_->rule = order::Rule{cut};
   running_->voter.emplace(context_.self, running_->rule);
+  debt_.on_skipped();
   tidy_at_ = kLongAgo;
 }
 
@@ -201,7 +202,8 @@ std::string Orderer::explain_forks() const {
 
 std::optional<OrderStatus> Orderer::status(Instant now) const {
   if (!running_) return std::nullopt;
-  OrderStatus status{.cut = log_.last_stored(), .waiting = log_.why_it_waits()};
+  OrderStatus status{.cut = log_.last_stored(), .waiting = log_.why_it_waits(), .lacks_cuts = lacks_cuts()};
+  status.is_stalled = status.lacks_cuts && debt_.moved_at() < now - 2 * context_.periods.lease();
   const order::Counts committed = committed_batches(), ordered = log_.batches();
   for (std::size_t index = 0; index < committed.size(); ++index) {
     const std::uint64_t count = committed.of(member_at(index));
@@ -232,6 +234,7 @@ Bytes Orderer::take_entry() {
 }
 
 void Orderer::poll(bool may_save, Instant now) {
+  if (!running_ && may_save) debt_.forgive();
   if (!may_go_on()) return;
   may_save_ = may_save;
   if (now < next_deadline()) return;
@@ -305,6 +308,7 @@ void Orderer::tick(absl::FunctionRef<std::vector<MemberId>()> streams_behind, In
   if (running_->voter->is_busy() && !abstains_) send_echo();
   repeat_word(now);
   stable_.keep(running_->transcript.checkpoints());
+  debt_.tick(!lacked_streams().empty(), now);
   tidy_cuts(now);
 }
 
@@ -361,6 +365,9 @@ void Orderer::tidy_cuts(Instant now) {
       Executor::kReplicaUpkeep, [&log = log_] { return log.tidy(); },
       [this](const absl::StatusOr<std::optional<order::Milestone>>& gap_end, Instant then) {
         is_tidying_ = false;
+        const bool is_outdated = tidy_at_ == kLongAgo;
+        if (gap_end.ok() && !is_outdated)
+          debt_.on_tidied(*gap_end ? std::optional{(*gap_end)->number} : std::nullopt);
         if (gap_end.ok() && *gap_end) fetcher_.seek_page(**gap_end, then);
         if (!gap_end.ok())
           outbox_.warn("disk",

@@ -4,6 +4,7 @@
 
 #include "custody/checking/branches.h"
 #include "custody/committing/commits.h"
+#include "custody/ordering/cut_debt.h"
 #include "custody/ordering/cut_fetcher.h"
 #include "custody/ordering/standstill.h"
 #include "custody/ordering/transcript.h"
@@ -43,6 +44,7 @@ class Orderer {
                   .on_contradicted = std::bind_front(&Orderer::on_contradicted, this)}} {}
 
   CutFetcher& fetcher() { return fetcher_; }
+  CutDebt& debt() { return debt_; }
 
   void follow_roster();
   void on_stored(const Stored& stored);
@@ -58,6 +60,8 @@ class Orderer {
   Instant next_deadline() const;
   // No block above this height may be trimmed.
   order::Height needs_above(MemberId origin) const;
+  // Other members may have cuts that this node has yet to store.
+  bool lacks_cuts() const { return running_ && !log_.is_astray() && debt_.is_open(); }
   std::optional<OrderStatus> status(Instant now) const;
 
  private:
@@ -105,6 +109,7 @@ class Orderer {
   CutLog& log_;
   StableCut stable_;
   CutFetcher fetcher_;
+  CutDebt debt_{context_, outbox_, log_};
   std::optional<Running> running_;
   std::uint64_t begun_in_ = 0;  // the roster's version
   order::Counts awaited_;       // they were committed at that time, and no cut has them all

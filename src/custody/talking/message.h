@@ -191,8 +191,9 @@ struct CutQuery {
 struct CutReply {
   CutQuery query;
   std::uint64_t last = 0;
-  ledger::Digest page{};  // its SHA-256, or zeros
-  order::Slot slot;       // of the last cut. Release 0.6.0 does not say
+  ledger::Digest page{};    // its SHA-256, or zeros
+  order::Slot slot;         // of the last cut. Release 0.6.0 does not say
+  bool lacks_page = false;  // none of its pages ends at that cut. Nor does 0.6.0 say this
 
   bool operator==(const CutReply&) const = default;
 };

@@ -41,7 +41,10 @@ class Checkpoints {
 
   // Between a node's lists.
   Duration round() const { return round_; }
-  bool is_halted(MemberId origin) const { return keeper_.has_forked(origin) || feed_.stream(origin).halted; }
+  // The stream has gone on without a commit of this copy, or it is the node's own log, and has forked.
+  bool is_halted(MemberId origin) const {
+    return (origin == context_.self && keeper_.has_forked(origin)) || feed_.stream(origin).halted;
+  }
   // The height up to which the copy is synced, and will stand. A halted one is evidence, and has none.
   std::uint64_t settled(MemberId origin);
   // The last one that is at hand, from the floor on; or null.

@@ -50,27 +50,43 @@ void Erasures::keep(const ledger::Seal& seal, Instant now) {
   if (is_of_end(seal) && seal_of_end(seal.origin) == nullptr) memory_.change(now)[seal.origin] = seal;
 }
 
-// Nobody fetches from a removed member, nor anything of a stream that is halted.
+// Nobody fetches from a removed member, nor from a copy that has committed another history.
 bool Erasures::may_take_order(MemberId origin, const ledger::Tip& end, Instant now) {
   if (context_.roster->find(context_.self) == nullptr || checkpoints_.is_halted(origin) ||
       std::max(tally_.reached(origin).next_sequence, floors_.known(origin).tip.next_sequence) >=
           end.next_sequence)
     return true;
   const store::Extent copy = context_.archive.extent(origin);
-  if (const std::uint64_t missing = bytes_missing({origin, end}, copy.end, context_.archive.damage()))
-    return has_waited_in_vain(origin, end, missing, now);
-  lacks_.erase(origin);
-  return copy.end.next_sequence < end.next_sequence || copy.end.height < end.height ||
-         checkpoints_.place_of(origin, end.height, ledger::mark_of(end.hash)) ==
-             Checkpoints::Place::kElsewhere;
+  const std::uint64_t missing = bytes_missing({origin, end}, copy.end, context_.archive.damage());
+  const bool is_astray =
+      copy.end.next_sequence < end.next_sequence || copy.end.height < end.height ||
+      checkpoints_.place_of(origin, end.height, ledger::mark_of(end.hash)) == Checkpoints::Place::kElsewhere;
+  if (missing == 0 && !is_astray) {
+    lacks_.erase(origin);
+    return false;
+  }
+  const bool is_needed = may_be_needed(origin, end);
+  return has_waited_in_vain(origin, end, missing, now) && !is_needed;
 }
 
-// A member that is away may have the rest.
+// A copy that will never reach the end still begins with committed batches, which the floors reach as usual.
+// No watermark gets past damage.
+bool Erasures::may_be_needed(MemberId origin, const ledger::Tip& end) {
+  const ledger::Sequence held =
+      std::min(context_.archive.extent(origin).end.next_sequence, end.next_sequence);
+  return std::ranges::count(context_.archive.damage(), origin, &store::Damage::origin) == 0 &&
+         copies_.committed_elsewhere(origin, held) >
+             std::max(tally_.reached(origin).next_sequence,
+                      context_.archive.extent(origin).begin.next_sequence);
+}
+
+// A member that is away may have the rest. A copy of another history is usually about to leave its branch.
 bool Erasures::has_waited_in_vain(MemberId origin, const ledger::Tip& end, std::uint64_t missing_bytes,
                                   Instant now) {
-  Lack& lack = lacks_[origin];
+  Lack& lack = lacks_.try_emplace(origin, Lack{missing_bytes, now}).first->second;
   if (lack.bytes != missing_bytes || copies_.is_anybody_away()) lack = {missing_bytes, now};
   const bool is_overdue = now - lack.since >= 2 * context_.periods.lease();
+  if (missing_bytes == 0) return is_overdue;
   const store::Extent copy = context_.archive.extent(origin);
   const ledger::Sequence needed =
       std::max((copy.end.offset < end.offset ? copy.end : copy.begin).next_sequence,

@@ -8,8 +8,9 @@ namespace tallyrun::custody {
 // Decides when this node takes the governors' order to erase a closed stream, which makes its end the floor.
 // Until then the stream is kept, fetched and trimmed like any other.
 //
-// It takes the order once the voters' floors have reached that end. A copy that is halted or of another
-// history need not wait for that, nor one whose rest no member that is not suspended may have.
+// It takes the order once the voters' floors have reached that end. A copy that stays on another history, or
+// whose rest no member that is not suspended may have, waits only until they have passed what it holds of the
+// commits. A halted one does not wait.
 //
 // The seal of its last block outlasts it, so that cuts go on naming its end, as of any stream that is
 // trimmed.
@@ -42,6 +43,7 @@ class Erasures {
   bool is_of_end(const ledger::Seal& seal) const;
   void keep(const ledger::Seal& seal, Instant now);
   bool may_take_order(MemberId origin, const ledger::Tip& end, Instant now);
+  bool may_be_needed(MemberId origin, const ledger::Tip& end);
   bool has_waited_in_vain(MemberId origin, const ledger::Tip& end, std::uint64_t missing_bytes, Instant now);
 
   const Context& context_;

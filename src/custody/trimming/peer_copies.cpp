@@ -12,7 +12,7 @@ Keeping::Word PeerCopies::own_word(MemberId origin, std::span<const store::Damag
   for (const auto& [damaged, range] : damage) {
     if (damaged == origin) offered = offered.within({0, range.begin});
   }
-  if (!floors_.is_ordered(origin) || copy.whole_from().height >= floors_.height(origin) || stream.is_halted())
+  if (!floors_.is_ordered(origin) || copy.whole_from().height >= floors_.height(origin) || stream.halted)
     offered = {};
   return {.kept = is_sound ? std::clamp(stream.committed, ledger::kFirstSequence, copy.durable.next_sequence)
                            : ledger::kFirstSequence,

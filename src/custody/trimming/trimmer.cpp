@@ -45,10 +45,8 @@ void Trimmer::tick(Instant now) {
     const ledger::Checkpoint& floor = floors_.stored(origin);
     const store::Extent extent = context_.archive.extent(origin);
     const bool is_empty = extent.begin == extent.end;
-    // An empty copy is no evidence of a fork, and the order's readers need what is committed beyond the
-    // floor.
-    const bool is_needed = is_empty && origin != context_.self && context_.roster->order_from;
-    const bool is_evidence = memory_.keeper().has_forked(origin) && !is_needed;
+    // The log of an origin that has forked may be the only copy of its history.
+    const bool is_evidence = origin == context_.self && memory_.keeper().has_forked(origin);
     const bool is_kept = (is_evidence || feed_.stream(origin).halted) && !is_closed_at(floor);
     // Peers keep what lies below the governors' floor, so a node that holds nothing must first ask them.
     const bool asks_first = is_empty && !may_leave_copy(origin) &&
@@ -312,7 +310,7 @@ void Trimmer::recall_omissions() {
 void Trimmer::trim_past_omission(MemberId origin, Instant now) {
   const std::optional<store::Omission> omitted = context_.archive.extent(origin).omitted;
   const bool may_go =
-      omitted && !feed_.stream(origin).is_halted() &&
+      omitted && !feed_.stream(origin).halted &&
       consumers_.are_beyond(origin, omitted->begin.next_sequence) &&
       (floors_.is_voted(origin) || omitted->begin.height <= ages_.height_past_retention(origin));
   if (!may_go) return void(let_go_at_.erase(origin));

@@ -1,0 +1,119 @@
+// A fork only ends what can still commit. Up to there, the stream is read, held and fetched like any other.
+#include "engine/test_fork.h"
+
+namespace tallyrun::engine {
+namespace {
+
+using AForkedStream = BesideAFork;
+
+// As the clients do by default, it stops at the first fault.
+class Ledger {
+ public:
+  explicit Ledger(Engine& node) : subscription_{node.delivery().subscribe({.committed = true}, [] {})} {}
+
+  bool has_stopped() {
+    while (faults.empty()) {
+      const custody::Reading reading = subscription_->read(SIZE_MAX).value();
+      if (reading.empty()) return false;
+      faults = reading.faults;
+      if (faults.empty()) take(reading);
+    }
+    return true;
+  }
+  void go_on() { take(subscription_->read(SIZE_MAX).value()); }
+
+  Payloads read;
+  std::vector<custody::StreamFault> faults;
+
+ private:
+  void take(const custody::Reading& reading) {
+    for (const custody::Run& run : reading.runs) {
+      for (const ledger::Batch& batch : run.batches) read.emplace_back(as_text(batch.payload.view()));
+    }
+  }
+
+  std::unique_ptr<custody::Subscription> subscription_;
+};
+
+TEST_F(AForkedStream, StopsEveryLedgerAfterTheSameBatch) {
+  network.start_all();
+  std::vector<Ledger> ledgers;
+  for (const std::size_t node : honest) ledgers.emplace_back(network[node]);
+  save(2);
+  ASSERT_NO_FATAL_FAILURE(split());
+  save(5);
+  network.heal();
+  ASSERT_TRUE(network.run_until([&] { return std::ranges::count_if(ledgers, &Ledger::has_stopped) == 4; }));
+  ASSERT_TRUE(ledgers.emplace_back(network[0]).has_stopped());
+  for (const Ledger& ledger : ledgers) {
+    EXPECT_EQ(ledger.read, saved);
+    EXPECT_EQ(ledger.faults.at(0).kind, custody::StreamFault::Kind::kForked);
+  }
+}
+
+TEST_F(AForkedStream, IsErasedOnlyOnceEveryMembersConsumersHavePassedIt) {
+  network.set_retention(1s);
+  network.start_all();
+  ASSERT_EQ(network.commit(0, "books", {{{member_at(kOrigin), {1}}}}), absl::OkStatus());
+  save(3);
+  ASSERT_NO_FATAL_FAILURE(fork());
+  expel_and_close(/*trimmed=*/true);
+  network.run(40s);
+  for (const std::size_t node : honest) EXPECT_EQ(copy_at(node).first_sequence, 1) << node;
+  EXPECT_THAT(copy_at(1).pinned_by, testing::ElementsAre(member_at(0)));
+
+  network.wipe(0);
+  network.start(0);
+  EXPECT_TRUE(network.run_until_committed({0}, kOrigin, saved));
+  ASSERT_TRUE(network.run_until_serving(0));
+  ASSERT_EQ(network.commit(0, "books", {{{member_at(kOrigin), {saved.size() + 1}}}}), absl::OkStatus());
+  for (const std::size_t node : honest)
+    EXPECT_TRUE(network.run_until_trimmed(node, kOrigin, saved.size() + 1));
+}
+
+TEST_F(AForkedStream, ComesBackToAWipedNodeFromItsFloor) {
+  network.set_retention(1s);
+  network.start_all();
+  save(3);
+  ASSERT_TRUE(network.run_until_committed(honest, kOrigin, saved));
+  ASSERT_EQ(network.commit(0, "books", {{{member_at(kOrigin), {4}}}}), absl::OkStatus());
+  for (const std::size_t node : honest) ASSERT_TRUE(network.run_until_trimmed(node, kOrigin, 4));
+  network.isolate({3});
+  network.save_at_clone(kOrigin, {3}, 4, "a rival");
+  save(2);
+  network.heal();
+  ASSERT_NO_FATAL_FAILURE(await_reports());
+
+  // It learns of the fork before it gets the floor.
+  network.wipe_replicas(1);
+  network.start(1);
+  EXPECT_TRUE(network.run_until([&] { return copy_at(1).next_committed == 6; }));
+  EXPECT_EQ(copy_at(1).first_sequence, 4);
+}
+
+// Only m0 has the last batch, so no quorum agrees to a boundary.
+TEST_F(AForkedStream, IsReadAsFarAsTheGovernorsCloseIt) {
+  network.start_all();
+  std::vector<Ledger> ledgers;
+  for (const std::size_t node : honest) ledgers.emplace_back(network[node]);
+  ASSERT_NO_FATAL_FAILURE(split());
+  ASSERT_TRUE(network.run_until_committed({0, 1, 2}, kOrigin, saved));
+  network.isolate({0, kOrigin});
+  save(1);
+  ASSERT_TRUE(network.run_until_held(0, kOrigin, 3));
+  network.kill(kOrigin);
+  for (const std::size_t node : {1, 2, 3})
+    ASSERT_TRUE(network.run_until([&] { return copy_at(node).forked; }));
+  network.heal();
+  ASSERT_TRUE(network.run_until([&] { return std::ranges::count_if(ledgers, &Ledger::has_stopped) == 4; }));
+
+  expel_and_close(/*trimmed=*/false);
+  EXPECT_TRUE(network.run_until_committed(honest, kOrigin, saved));
+  for (Ledger& ledger : ledgers) {
+    ledger.go_on();
+    EXPECT_EQ(ledger.read, saved);
+  }
+}
+
+}  // namespace
+}  // namespace tallyrun::engine
