@@ -355,6 +355,18 @@ TEST_F(ANewReader, GetsNothingOldAndMissesNothingAtARestartedNodeThatHasHeardNob
   EXPECT_EQ(place_once_all_is_well(), kOld + 1);
 }
 
+TEST_F(ANewReader, GetsNothingOldAndMissesNothingAtANodeThatIsCutOff) {
+  network.start_all();
+  network.run(3s);
+  network.isolate({0});
+  save_the_old();
+  network.run(30s);
+  wait(1s);
+  network.save(1, kOld + 1, "new");
+  wait(10s);
+  EXPECT_EQ(place_once_all_is_well(), kOld + 1);
+}
+
 // It calls at a node that has just started, and hears the others only after they have committed more.
 class AnEarlyReader : public ANewReader {
  protected:
