@@ -14,6 +14,11 @@ void declare_current(Backend& backend, Call& call) {
 
 void offer_roster(Backend& backend, Call& call, std::string_view text,
                   const std::shared_ptr<const ledger::Roster>& present, const Budget::Charge& arrival) {
+  // The memory limit has room to read the present roster again.
+  if (const std::size_t parts = count_toml_parts(text);
+      parts > kTomlPartsFree && parts > kTomlPartsFree + count_toml_parts(ledger::to_toml(*present)))
+    return call.finish(
+        absl::InvalidArgumentError("the roster has too many new parts; give the node its file instead"));
   absl::StatusOr<ledger::Roster> parsed =
       ledger::parse_roster_toml(text, "roster", ledger::SignatureCheck::kRequire, present);
   if (!parsed.ok()) return call.finish(parsed.status());
@@ -35,9 +40,6 @@ void apply_roster(Backend& backend, Call& call, const Request& request) {
   std::optional<v1::ApplyRosterRequest> message = call.parse<v1::ApplyRosterRequest>(request);
   if (!message) return;
   const auto text = std::make_shared<const std::string>(std::move(*message->mutable_roster_toml()));
-  if (count_toml_parts(*text) > kTomlPartsFree)
-    return call.finish(
-        absl::InvalidArgumentError("the roster has too many parts; give the node its file instead"));
   backend.ask(
       [&backend, text, arrival = request.charge, reply = Reply{call}](engine::Engine& engine, Instant) {
         reply.post([&backend, text, arrival, present = engine.roster()](Call& call) {

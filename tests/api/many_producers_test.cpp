@@ -88,6 +88,14 @@ TEST_F(ManyProducers, TakeNoMoreThanTheyAreCharged) {
 #endif
 }
 
+TEST_F(ManyProducers, KeepNoChangeFromBeingApplied) {
+  found(1, 14'000);
+  network_->configure(0, [](node::Config& config) { config.memory_bytes.reset(); });
+  ASSERT_TRUE(network_->start_all());
+  propose(14'001);
+  EXPECT_EQ(client(0).apply_roster(ledger::to_toml(roster_)).status(), absl::OkStatus());
+}
+
 TEST_F(ManyProducers, ThatTheLimitCannotHoldKeepTheNodeFromStarting) {
   found(1, kTooMany);
   for (const std::string verb : {"node", "doctor"}) {

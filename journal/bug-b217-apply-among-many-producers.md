@@ -1,0 +1,13 @@
+# B217: `roster apply` refused every change among many producers
+
+**Found by** outside tests of 0.6.0: from some 13,000 producers on, even a revocation had "too many parts".
+
+**Cause.** The call allowed 80,000 values and tables, to bound the parser's memory, and a producer has six.
+
+**Fix.** It allows so many more as the roster in force has. A node already sets memory aside for reading that roster again.
+
+**Test.** `ManyProducers.KeepNoChangeFromBeingApplied`, and the outside script.
+
+## What is left
+
+The file still may have 4 MiB. By arithmetic, a chain among sixty voters passes that after some 900 versions, and so does a fetch of the whole chain by a member. That was not tried.
