@@ -140,8 +140,13 @@ void compare(Lines& lines, const Member& before, const Member& after, std::uint6
   for (const Producer& producer : before.producers) {
     if (!after.find(producer.id)) say(lines, "{} is forgotten", name_of(name, producer));
   }
-  for (const Producer& producer : producers)
+  const std::map<PublicKey, const Producer*> revoked = revoked_keys_of(after);
+  for (const Producer& producer : producers) {
     compare(lines, name, before.find(producer.id), producer, version);
+    if (!before.find(producer.id) && !producer.revoked_in && revoked.contains(producer.key))
+      say(lines, "WARNING: that key was revoked as {}, and may sign again",
+          name_of(name, *revoked.at(producer.key)));
+  }
   if (before.leaving != leaving)
     say(lines, "{} {}", name, leaving ? "is leaving, and saves no more" : "is no longer leaving");
   if (before.suspended != suspended) say(lines, "{} is {}suspended", name, suspended ? "" : "no longer ");
@@ -238,6 +243,14 @@ std::vector<std::string> describe_changes(const Roster& roster) {
   }
   for (const Digest& digest : roster.replaces) say(lines, "it voids proposal {:.16}", to_hex(digest));
   return lines;
+}
+
+std::map<PublicKey, const Producer*> revoked_keys_of(const Member& member) {
+  std::map<PublicKey, const Producer*> keys;
+  for (const Producer& producer : member.producers) {
+    if (producer.revoked_in) keys.emplace(producer.key, &producer);
+  }
+  return keys;
 }
 
 std::string describe_step(const Roster& roster) {

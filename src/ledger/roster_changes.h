@@ -11,6 +11,8 @@ std::vector<std::string> describe_changes(const Roster& before, const Roster& af
 std::vector<std::string> describe_changes(const Roster& roster);
 // If the retention is shortened.
 std::optional<std::string> warning_of_retention(Duration before, Duration after);
+// No change should bring one back.
+std::map<PublicKey, const Producer*> revoked_keys_of(const Member& member);
 
 // On one line: the version, who signed it, and how it differs from its parent.
 std::string describe_step(const Roster& roster);

@@ -1,8 +1,11 @@
 #include "node/proposal.h"
 
+#include <gmock/gmock.h>
+
 #include "base/known_issue.h"
 #include "engine/test_network.h"
 #include "ledger/roster_chain.h"
+#include "ledger/roster_changes.h"
 #include "node/roster_edits.h"
 
 namespace tallyrun::node {
@@ -18,6 +21,18 @@ TEST(NewProducer, HasTheIdOfItsKeyAlsoAsANewcomersAndIsRefusedAnyOther) {
   EXPECT_EQ(check_current(draft, {}), absl::OkStatus());
   draft.members[3].producers[0].id = {};
   EXPECT_TRUE(absl::IsFailedPrecondition(check_current(draft, {})));
+}
+
+TEST(NewProducer, WithARevokedKeyIsRefusedAndTheGovernorsAreWarnedOfOneAddedByHand) {
+  const engine::TestNetwork network{3};
+  ledger::Roster draft = ledger::child_of(network.roster);
+  ledger::Producer& first = draft.members[1].producers.front();
+  first.revoked_in = draft.version;
+  const ledger::PublicKey key = first.key;
+  EXPECT_TRUE(absl::IsFailedPrecondition(add_producer(draft, "m1", "again", key)));
+
+  draft.members[1].producers.push_back({ledger::producer_id_of(key), "again", key, draft.version});
+  EXPECT_THAT(ledger::describe_step(draft), testing::HasSubstr("WARNING: that key was revoked"));
 }
 
 TEST(NewKey, IsNeverASecretOneNorOneThatCannotSign) {

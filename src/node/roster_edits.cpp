@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "base/try.h"
+#include "ledger/roster_changes.h"
 #include "net/address.h"
 
 namespace tallyrun::node {
@@ -148,6 +149,10 @@ absl::Status add_producer(ledger::Roster& roster, std::string_view member, std::
   if (find_named(producers, "producer", name).ok()) {
     return absl::AlreadyExistsError(
         fmt::format(R"({} has a producer "{}" already; choose another name)", member, name));
+  }
+  if (const auto revoked = ledger::revoked_keys_of(**found); revoked.contains(key)) {
+    return absl::FailedPreconditionError(
+        fmt::format(R"(that key was revoked as producer "{}"; make another key)", revoked.at(key)->name));
   }
   const ledger::ProducerId id = id_for_producer(roster, **found, key);
   if (const ledger::Producer* const other = (*found)->find(id)) {
