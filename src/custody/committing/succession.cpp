@@ -46,14 +46,20 @@ bool Succession::approves(const Motion& motion, bool is_backed) const {
   if (const ledger::Roster* own = rosters_.proposal();
       own != nullptr && own->replaces.contains(motion.digest))
     return false;
-  const absl::StatusOr<Rosters::Shared> next = ledger::parse_roster(motion.text, roster_);
-  return !next.ok() || decider_.allows(**next);
+  const ledger::Roster* const next = roster_in(motion);
+  return next == nullptr || decider_.allows(*next);
 }
 
 void Succession::tell_decider(const Motion& motion, Instant now) const {
   if (!motion.is_roster) return;
-  if (const absl::StatusOr<Rosters::Shared> next = ledger::parse_roster(motion.text, roster_); next.ok())
-    decider_.on_moved(**next, motion.lock.has_value(), now);
+  if (const ledger::Roster* next = roster_in(motion)) decider_.on_moved(*next, motion.lock.has_value(), now);
+}
+
+// Each poll asks, and parsing checks a roster whole, with all its producers.
+const ledger::Roster* Succession::roster_in(const Motion& motion) const {
+  if (!parsed_ || parsed_->first != motion.digest)
+    parsed_ = {motion.digest, ledger::parse_roster(motion.text, roster_).value_or(nullptr)};
+  return parsed_->second.get();
 }
 
 bool Succession::is_upgrading() const {
@@ -79,6 +85,7 @@ ledger::Roster Succession::enact(const Motion& motion, const ledger::Endorsement
 
 void Succession::open() {
   roster_ = context_.roster;
+  parsed_.reset();
   wake();
   const ledger::LogPosition position = rosters_.position();
   if (ballot_ && ballot_->state().position == position) return;

@@ -53,6 +53,7 @@ class Succession {
   quorum::Ballot::Host host() const;
   bool approves(const quorum::Motion& motion, bool is_backed) const;
   void tell_decider(const quorum::Motion& motion, Instant now) const;
+  const ledger::Roster* roster_in(const quorum::Motion& motion) const;  // null if it does not parse
   bool is_upgrading() const;
   void open();
   ledger::Roster enact(const quorum::Motion& motion, const ledger::Endorsement& commit) const;
@@ -72,6 +73,7 @@ class Succession {
   Decider decider_;
   Rosters::Shared roster_;  // after which the ballot's entry comes
   std::optional<quorum::Ballot> ballot_;
+  mutable std::optional<std::pair<ledger::Digest, Rosters::Shared>> parsed_;  // the last motion's
   std::map<MemberId, std::pair<Instant, quorum::BallotProgress>> asked_;  // when, and how far this node was
   quorum::BallotWord said_;
   Instant due_ = kLongAgo, said_at_ = kLongAgo;
