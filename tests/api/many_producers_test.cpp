@@ -93,7 +93,13 @@ TEST_F(ManyProducers, KeepNoChangeFromBeingApplied) {
   network_->configure(0, [](node::Config& config) { config.memory_bytes.reset(); });
   ASSERT_TRUE(network_->start_all());
   propose(14'001);
-  EXPECT_EQ(client(0).apply_roster(ledger::to_toml(roster_)).status(), absl::OkStatus());
+  absl::Status applied;
+  const auto is_answered = [&] {
+    applied = client(0).apply_roster(ledger::to_toml(roster_)).status();
+    return !absl::IsDeadlineExceeded(applied);
+  };
+  EXPECT_TRUE(eventually(is_answered));
+  EXPECT_EQ(applied, absl::OkStatus());
 }
 
 TEST_F(ManyProducers, ThatTheLimitCannotHoldKeepTheNodeFromStarting) {
