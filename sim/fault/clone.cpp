@@ -89,7 +89,7 @@ void Clone::check_silence(Instant now) {
   process_->polls_refused = is_refused ? process_->polls_refused + 1 : 0;
   if (process_->polls_refused < 2) return;
   was_told_ = true;
-  world_.trace.expect(process_->engine->posture() == Posture::kStandingBy, "a second node stands by",
+  world_.trace.expect(is_standing_by(process_->engine->posture()), "a second node stands by",
                       "the clone of {} speaks, though most voters turn it away", original_.id());
 }
 

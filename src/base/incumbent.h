@@ -18,10 +18,15 @@ enum class HostId : std::uint64_t {};
 // What a node says of itself in a key exchange.
 enum class Posture : std::uint8_t {
   kStarting,
-  kStandingBy,  // it takes no keys, and only asks whether it would get them
-  kIntact,      // its disk has not gone back, so others can catch up from it
-  kIntactHere,  // likewise, but its member may have run at another address since
+  kStandingBy,             // it takes no keys, and only asks whether it would get them
+  kIntact,                 // its disk has not gone back, so others can catch up from it
+  kIntactHere,             // likewise, but its member may have run at another address since
+  kStandingByWithBatches,  // which it has saved, and the stream may lack
 };
+
+inline bool is_standing_by(Posture posture) {
+  return posture == Posture::kStandingBy || posture == Posture::kStandingByWithBatches;
+}
 
 // A peer's answer to a node that has dialled it.
 struct Verdict {

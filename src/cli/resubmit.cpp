@@ -1,5 +1,8 @@
 // Offers a node the intact batches of an origin log that was moved aside, or of orphans that were set aside.
 // They are sent as their producers signed them, so no key is needed, and none is saved twice.
+//
+// Success lets the operator delete the last copy. So it takes every place in which a saved batch can lie, and
+// that all of them are committed. A refusal lets a payload be signed again, so it takes the node's verdict.
 #include <fmt/core.h>
 
 #include <fstream>
@@ -11,6 +14,7 @@
 #include "cli/put.h"
 #include "cli/target.h"
 #include "custody/keeping/orphan_files.h"
+#include "ledger/boundary.h"
 #include "ledger/checkpoint.h"
 #include "ledger/roster_file.h"
 #include "rpc/convert.h"
@@ -33,17 +37,24 @@ absl::StatusOr<ledger::Roster> roster_at(const client::Node& node) {
   return ledger::parse_roster_toml(answer->roster_toml(), "the node's roster");
 }
 
-// The first sequence of that stream which no governors' floor has given up.
-absl::StatusOr<ledger::Sequence> given_up_until(const client::Node& node, MemberId origin) {
+// What a stream can still deliver: no governors' floor has given it up, and it lies before the end.
+struct Bounds {
+  ledger::Sequence given_up_until = ledger::kFirstSequence;
+  std::optional<ledger::Sequence> end;
+};
+
+absl::StatusOr<Bounds> bounds_of(const client::Node& node, MemberId origin) {
   const absl::StatusOr<ledger::Roster> roster = roster_at(node);
   TALLYRUN_TRY(roster);
-  ledger::Sequence until = ledger::kFirstSequence;
+  Bounds bounds;
   for (const ledger::Roster* step : roster->chain()) {
-    if (const ledger::Member* member = step->find_present_or_former(origin))
-      until = std::max(
-          until, ledger::parse_checkpoint(member->floor).value_or(ledger::Checkpoint{}).tip.next_sequence);
+    const ledger::Member* member = step->find_present_or_former(origin);
+    if (member == nullptr) continue;
+    const ledger::Checkpoint floor = ledger::parse_checkpoint(member->floor).value_or(ledger::Checkpoint{});
+    bounds.given_up_until = std::max(bounds.given_up_until, floor.tip.next_sequence);
   }
-  return until;
+  if (const auto end = ledger::Withdrawals::of(*roster, origin).end) bounds.end = end->tip.next_sequence;
+  return bounds;
 }
 
 // Any other would refuse even the batches that are committed.
@@ -80,6 +91,19 @@ class Resubmitter {
     }
   }
 
+  // A receipt is one disk, and that node may be cut off or replaced. A closed stream commits no more.
+  absl::Status await_commit() const {
+    if (bounds_ && bounds_->end) return absl::OkStatus();
+    for (const auto& [incarnation, receipt] : last_receipts_) {
+      const absl::Status status = node_.await(receipt, v1::LEVEL_COMMITTED);
+      if (status.ok() || absl::IsOutOfRange(status)) continue;  // or trimmed
+      return absl::UnavailableError(
+          fmt::format("batch {} is not committed yet ({}); keep {}, and run this again", receipt.sequence,
+                      std::string{status.message()}, options_.directory));
+    }
+    return absl::OkStatus();
+  }
+
   std::uint64_t saved() const { return saved_; }
   std::uint64_t refused() const { return refused_; }
   std::uint64_t unknown() const { return unknown_; }
@@ -100,7 +124,8 @@ class Resubmitter {
            status.error_code() == grpc::DEADLINE_EXCEEDED;
   }
 
-  grpc::Status submit(const ledger::Batch& batch, v1::Receipt& receipt) {
+  // With a receipt, or the node's last word on the batch. Any other failure says nothing about it.
+  absl::StatusOr<grpc::Status> submit(const ledger::Batch& batch, v1::Receipt& receipt) {
     v1::SubmitRequest request;
     *request.mutable_batch() = rpc::to_message(batch);
     const auto deadline = std::chrono::system_clock::now() + from_seconds(options_.timeout_seconds);
@@ -109,33 +134,49 @@ class Resubmitter {
       context.set_deadline(deadline);
       client::finish_reconnecting(*node_.channel());
       grpc::Status status = v1::Submission::Stub{node_.channel()}.Submit(&context, request, &receipt);
-      if (!may_pass(status) || std::chrono::system_clock::now() + 200ms >= deadline) return status;
+      if (status.ok() || (!may_pass(status) && context.GetServerTrailingMetadata().contains("reason")))
+        return status;
+      if (!may_pass(status) || std::chrono::system_clock::now() + 200ms >= deadline)
+        return absl::UnavailableError(status.error_message());
     }
+  }
+
+  absl::Status accept(const v1::Receipt& message, ledger::Sequence old_sequence) {
+    const absl::StatusOr<ledger::Receipt> receipt = rpc::from_message(message);
+    TALLYRUN_TRY(receipt);
+    ++saved_;
+    ledger::Receipt& last = last_receipts_.try_emplace(receipt->incarnation, *receipt).first->second;
+    if (receipt->sequence > last.sequence) last = *receipt;
+    if (receipt->sequence != old_sequence) put("batch {} is now batch {}\n", old_sequence, receipt->sequence);
+    return absl::OkStatus();
   }
 
   absl::Status offer(const ledger::Batch& batch, ledger::Sequence old_sequence) {
     v1::Receipt receipt;
-    const grpc::Status status = submit(batch, receipt);
-    if (may_pass(status)) {
+    const absl::StatusOr<grpc::Status> answer = submit(batch, receipt);
+    if (!answer.ok()) {
       return absl::UnavailableError(
           fmt::format("batch {} has no answer yet ({}); keep the directory, and run this again", old_sequence,
-                      status.error_message()));
+                      std::string{answer.status().message()}));
     }
+    const grpc::Status& status = *answer;
     const bool is_old =
         status.error_code() == grpc::ALREADY_EXISTS || status.error_code() == grpc::OUT_OF_RANGE;
     // Only now, since a node that is starting may lack the roster.
-    if (!given_up_until_) {
+    if (!bounds_) {
       TALLYRUN_TRY(check_is_origin(node_, origin_));
-      const absl::StatusOr<ledger::Sequence> until = given_up_until(node_, origin_);
-      TALLYRUN_TRY(until);
-      given_up_until_ = *until;
+      const absl::StatusOr<Bounds> bounds = bounds_of(node_, origin_);
+      TALLYRUN_TRY(bounds);
+      bounds_ = *bounds;
     }
-    if (status.ok() ? receipt.sequence() < given_up_until_ : is_old && old_sequence < given_up_until_) {
+    const Bounds& bounds = *bounds_;
+    if (status.ok() ? receipt.sequence() < bounds.given_up_until
+                    : is_old && old_sequence < bounds.given_up_until) {
       miss(old_sequence, "it lies below the governors' floor");
+    } else if (status.ok() && bounds.end && receipt.sequence() >= *bounds.end) {
+      refuse(old_sequence, "this member was removed, and its stream is closed before that batch");
     } else if (status.ok()) {
-      ++saved_;
-      if (receipt.sequence() != old_sequence)
-        put("batch {} is now batch {}\n", old_sequence, receipt.sequence());
+      return accept(receipt, old_sequence);
     } else if (is_old) {
       doubts_.add(batch, old_sequence);
     } else {
@@ -148,7 +189,8 @@ class Resubmitter {
   const client::Node& node_;
   Doubts doubts_;
   MemberId origin_{};
-  std::optional<ledger::Sequence> given_up_until_;
+  std::optional<Bounds> bounds_;
+  std::map<ledger::Incarnation, ledger::Receipt> last_receipts_;
   std::uint64_t saved_ = 0, refused_ = 0, unknown_ = 0;
 };
 
@@ -161,10 +203,14 @@ bool is_signed(const ledger::Block& block, const ledger::Roster& roster) {
   return hash_block(roster.network, block).signed_by(keys);
 }
 
-absl::StatusOr<std::vector<ledger::Block>> intact_blocks_of(const Slice& parcel, const Options& options) {
+absl::StatusOr<std::vector<ledger::Block>> intact_blocks_of(const std::string& path, const Slice& parcel,
+                                                            const Options& options) {
   std::vector<ledger::Block> blocks = custody::blocks_of(parcel);
-  if (blocks.empty()) return absl::InvalidArgumentError(options.directory + " is no file of orphans");
-  if (custody::matches_its_name(options.directory, parcel.view())) return blocks;
+  if (custody::matches_its_name(path, parcel.view())) return blocks;
+  if (blocks.empty()) {
+    if (path == options.directory) return absl::InvalidArgumentError(path + " is no file of orphans");
+    return blocks;
+  }
   put(stderr, "tallyrun: the file is damaged or renamed; checking its blocks with the node's roster\n");
   const absl::StatusOr<client::Node> node = options.target.connect(from_seconds(options.timeout_seconds));
   TALLYRUN_TRY(node);
@@ -174,29 +220,51 @@ absl::StatusOr<std::vector<ledger::Block>> intact_blocks_of(const Slice& parcel,
   return blocks;
 }
 
-absl::StatusOr<store::Salvage> salvage(const Options& options, const ledger::NetworkId& network,
-                                       const store::Salvager& salvager) {
-  const std::string& path = options.directory;
-  if (std::filesystem::is_directory(path)) return store::salvage(store::posix_file_system(), path, salvager);
+struct Found : store::Salvage {
+  // A log is moved aside because of its damage, but damage in a file of orphans is news.
+  absl::Status orphans_are_whole;
+};
+
+absl::Status salvage_orphans(const std::string& path, const Options& options,
+                             const ledger::NetworkId& network, const store::Salvager& salvager,
+                             Found& found) {
   const absl::StatusOr<Slice> parcel = custody::read_parcel(store::posix_file_system(), path);
   TALLYRUN_TRY(parcel);
-  const absl::StatusOr<std::vector<ledger::Block>> blocks = intact_blocks_of(*parcel, options);
+  const absl::StatusOr<std::vector<ledger::Block>> blocks = intact_blocks_of(path, *parcel, options);
   TALLYRUN_TRY(blocks);
-  store::Salvage found{.damaged_bytes = parcel->size()};
+  salvager.on_break();
+  std::size_t damaged_bytes = parcel->size();
   for (const ledger::Block& block : *blocks) {
-    found.damaged_bytes -= block.bytes.size();
+    damaged_bytes -= block.bytes.size();
     TALLYRUN_TRY(salvager.on_block({block, 0, hash_block(network, block).hash}));
   }
-  return found;
+  if (damaged_bytes == 0) return absl::OkStatus();
+  found.damaged_bytes += damaged_bytes;
+  found.orphans_are_whole.Update(
+      absl::DataLossError(fmt::format("{} bytes of {} are damaged, and their batches were left out; if a "
+                                      "member handed them back, it has a copy",
+                                      damaged_bytes, path)));
+  return absl::OkStatus();
 }
 
-// A log is moved aside because of its damage, but damage in a file of orphans is news.
-absl::Status check_file_is_whole(const std::string& path, const store::Salvage& found) {
-  if (found.damaged_bytes == 0 || std::filesystem::is_directory(path)) return absl::OkStatus();
-  return absl::DataLossError(fmt::format(
-      "{} bytes of {} are damaged, and their batches were left out; the member that handed them back "
-      "has a copy",
-      found.damaged_bytes, path));
+// A start moves what its stream has gone on without from the log to `orphans/`, long before it saves that.
+absl::StatusOr<Found> salvage(const Options& options, const ledger::NetworkId& network,
+                              const store::Salvager& salvager) {
+  Found found;
+  if (!std::filesystem::is_directory(options.directory)) {
+    TALLYRUN_TRY(salvage_orphans(options.directory, options, network, salvager, found));
+    return found;
+  }
+  store::FileSystem& files = store::posix_file_system();
+  const absl::StatusOr<store::Salvage> of_log = store::salvage(files, options.directory, salvager);
+  TALLYRUN_TRY(of_log);
+  found = {*of_log};
+  if (found.is_in_use) return found;
+  const auto orphans = custody::OrphanFiles::list(files, options.directory);
+  TALLYRUN_TRY(orphans);
+  for (const custody::OrphanFiles::File& file : *orphans)
+    TALLYRUN_TRY(salvage_orphans(file.path, options, network, salvager, found));
+  return found;
 }
 
 absl::Status extract(const Options& options) {
@@ -213,9 +281,11 @@ absl::Status extract(const Options& options) {
     }
     return absl::OkStatus();
   };
-  const absl::StatusOr<store::Salvage> found = salvage(options, {}, {write_payloads});
+  const absl::StatusOr<Found> found = salvage(options, {}, {write_payloads});
   TALLYRUN_TRY(found);
-  return check_file_is_whole(options.directory, *found);
+  if (found->unread_bytes == 0) return found->orphans_are_whole;
+  return absl::DataLossError(
+      fmt::format("{} bytes could not be read; keep {}", found->unread_bytes, options.directory));
 }
 
 absl::Status run_resubmit(const Options& options) {
@@ -228,12 +298,13 @@ absl::Status run_resubmit(const Options& options) {
   if (absl::IsPermissionDenied(identity.status())) return identity.status();  // no verdict on any batch
   std::ignore = rpc::copy_exactly(identity.value_or(v1::Identity{}).network(), network);
   Resubmitter resubmitter{options, *node};
-  const absl::StatusOr<store::Salvage> found =
+  const absl::StatusOr<Found> found =
       salvage(options, network,
               {.on_block = [&](const store::StoredBlock& block) { return resubmitter.offer(block); },
                .on_break = [&] { resubmitter.settle_doubts(); }});
   TALLYRUN_TRY(found);
   resubmitter.settle_doubts();
+  TALLYRUN_TRY(resubmitter.await_commit());
   put("{} intact batches are in the stream, and {} bytes are damaged\n", resubmitter.saved(),
       found->damaged_bytes);
   if (found->stray_bytes > 0) {
@@ -241,7 +312,7 @@ absl::Status run_resubmit(const Options& options) {
         found->stray_bytes);
   }
   if (resubmitter.refused() + resubmitter.unknown() + found->unread_bytes == 0)
-    return check_file_is_whole(options.directory, *found);
+    return found->orphans_are_whole;
   return absl::DataLossError(
       fmt::format("{} batches were refused, {} may be missing, and {} bytes could not be read; keep {}",
                   resubmitter.refused(), resubmitter.unknown(), found->unread_bytes, options.directory));

@@ -86,8 +86,8 @@ void Engine::on_verdict(MemberId peer, const Verdict& verdict, Instant now) {
   coordinator_->service().failover().on_verdict(peer, verdict, now);
 }
 
-void Engine::on_turned_away(MemberId peer, Instant now) {
-  coordinator_->service().failover().on_turned_away(peer, now);
+void Engine::on_turned_away(MemberId peer, Posture posture, Instant now) {
+  coordinator_->service().failover().on_turned_away(peer, posture, now);
 }
 
 Posture Engine::posture() const { return coordinator_->service().failover().posture(); }

@@ -89,7 +89,7 @@ class Engine {
 
   void on_verdict(MemberId peer, const Verdict& verdict, Instant now);
   // The transport has made a second node of that peer wait.
-  void on_turned_away(MemberId peer, Instant now);
+  void on_turned_away(MemberId peer, Posture posture, Instant now);
   Posture posture() const;
   // UNAVAILABLE while this member's other node may have done more than this one knows.
   absl::Status check_not_replaced(Instant now) const;

@@ -23,9 +23,28 @@ void Failover::on_note(MemberId peer, const custody::Note& note, Instant now) {
   if (note.restarts) restarting_.push_back(peer);
 }
 
+// A node learns only from this answer that it stands by, and says what it has a lease later.
+void Failover::on_turned_away(MemberId peer, Posture posture, Instant now) {
+  turned_away_at_[peer] = now;
+  if (posture == Posture::kStandingBy) {
+    stranded_in_.erase(peer);
+  } else {
+    stranded_in_[peer] = parts_.last_notes.of(peer).pulse.epoch;
+  }
+}
+
 // A node that is turned away asks again within a lease.
 bool Failover::has_standby(MemberId peer, Instant now) const {
   return turned_away_at_.of(peer) > now - 2 * context_.periods.lease();
+}
+
+// Its silence changes nothing, unless it may have taken over, or the governors have given up its site.
+bool Failover::has_stranded_batches(MemberId peer, Instant now) const {
+  const auto found = stranded_in_.find(peer);
+  const ledger::Member* member = context_.roster->find(peer);
+  return found != stranded_in_.end() && member != nullptr &&
+         (has_standby(peer, now) ||
+          (found->second == parts_.last_notes.of(peer).pulse.epoch && !member->other_addresses.empty()));
 }
 
 // A standby must hold the same log. So where that has filled the disk, it would only be stuck, and not even
@@ -104,7 +123,10 @@ void Failover::enter(std::optional<State> state, std::string rival) {
 }
 
 Posture Failover::posture() const {
-  if (state_) return Posture::kStandingBy;
+  if (state_) {
+    const bool has_none = describe_stranded().empty() && !parts_.orphan_holder.may_hold_any_of(context_.self);
+    return has_none ? Posture::kStandingBy : Posture::kStandingByWithBatches;
+  }
   if (standing() == Standing::kIntact && has_other_address()) return Posture::kIntactHere;
   return standing() >= Standing::kIntact ? Posture::kIntact : Posture::kStarting;
 }
@@ -153,6 +175,21 @@ bool Failover::could_catch_up(const custody::Verdicts::Tally& tally) const {
          tally.sure.size() >= context_.roster->commit_quorum();
 }
 
+// A start that was cut short has moved them from the log to files of orphans. Empty if there are none.
+std::string Failover::describe_stranded() const {
+  const store::Extent log = parts_.archive->extent(context_.self);
+  const ledger::Sequence first =
+      std::max(parts_.commits.point(context_.self).next_sequence, log.begin.next_sequence);
+  const std::size_t files = parts_.orphan_holder.files_waiting_for(context_.self);
+  std::vector<std::string> parts;
+  if (first < log.durable.next_sequence)
+    parts.push_back(
+        fmt::format("has not seen its batches {} to {} committed", first, log.durable.next_sequence - 1));
+  if (files > 0)
+    parts.push_back(fmt::format("has yet to save again the batches of {} files in orphans/", files));
+  return parts.empty() ? "" : fmt::format("It {}", fmt::join(parts, ", and "));
+}
+
 std::string Failover::explain() const {
   if (rival_.empty() && gave_way_)
     return "the origin log's disk has failed, hangs or is full, so this node keeps silent for its standby to "
@@ -175,14 +212,12 @@ std::string Failover::explain() const {
                 "the voters hear another node of this member, at {}; this one takes over once that has been "
                 "silent for a lease",
                 rival_);
-  const store::Extent log = parts_.archive->extent(context_.self);
-  const ledger::Sequence first =
-      std::max(parts_.commits.point(context_.self).next_sequence, log.begin.next_sequence);
-  if (first < log.durable.next_sequence) {
+  if (const std::string stranded = describe_stranded(); !stranded.empty()) {
     text += fmt::format(
-        ". It has not seen its batches {} to {} committed: unless their clients have sent them again, "
-        "give its origin log to `tallyrun resubmit` at the other node",
-        first, log.durable.next_sequence - 1);
+        ". {}: unless their clients have sent them again, give its origin log to `tallyrun resubmit` at the "
+        "other "
+        "node",
+        stranded);
   }
   return text;
 }

@@ -29,8 +29,10 @@ class Failover {
   bool restarts() const { return restarts_; }
 
   // Of the peers' second nodes.
-  void on_turned_away(MemberId peer, Instant now) { turned_away_at_[peer] = now; }
+  void on_turned_away(MemberId peer, Posture posture, Instant now);
   bool has_standby(MemberId peer, Instant now) const;
+  // Its standby has said that it has saved batches which the stream may lack.
+  bool has_stranded_batches(MemberId peer, Instant now) const;
   std::vector<MemberId> take_restarting() { return std::exchange(restarting_, {}); }
 
   // Nothing while the node may speak.
@@ -47,6 +49,7 @@ class Failover {
 
  private:
   quorum::Standing standing() const { return parts_.standings.catch_up().standing(context_.self); }
+  std::string describe_stranded() const;
   bool is_disk_unfit(Instant now) const;
   bool is_standby_within_reach(Instant now) const;
   void consider_giving_way(Instant now);
@@ -64,6 +67,7 @@ class Failover {
   Instant count_at_ = kLongAgo, recheck_at_ = kLongAgo;
   MemberMap<std::optional<Instant>> turned_away_at_;
   MemberMap<std::optional<Instant>> told_of_standby_at_;  // by each peer
+  std::map<MemberId, ledger::Incarnation> stranded_in_;   // the epoch of the peer's node in service then
   std::vector<MemberId> restarting_;
   Instant had_room_at_ = kLongAgo;
   Instant aside_until_ = kLongAgo, give_way_at_ = kLongAgo;  // the second: again, at the earliest

@@ -82,7 +82,7 @@ class SecondNode : public testing::Test {
     network[node].on_verdict(member_at(peer),
                              {must_wait ? std::optional{rival} : std::nullopt, network[peer].posture()},
                              network.now);
-    if (must_wait) network[peer].on_turned_away(member_at(0), network.now);
+    if (must_wait) network[peer].on_turned_away(member_at(0), network[node].posture(), network.now);
     if (must_wait || stands_by(network.state(node))) return false;
     incumbent.appoint(HostId{node});
     incumbent.on_heard(HostId{node}, network.now);
@@ -270,6 +270,86 @@ TEST_F(SecondNode, LeavesTheFirstToNameWhatOnlyItHoldsAndToSaveThatAfterFailingB
   network.stop(kFirst);
   network.start(kFirst);
   EXPECT_TRUE(all_read({"one", "two", "stranded"}));
+}
+
+// Only the first node has the batch "stranded", and it stands by.
+class StrandedBatch : public SecondNode {
+ protected:
+  void SetUp() override {
+    SecondNode::SetUp();
+    cut_off(kFirst);
+    save(kFirst, "stranded");
+    network.kill(kFirst);
+    cuts.clear();
+    fail_over();
+    save(kSecond, "two");
+    stand_by();
+  }
+  void stand_by() {
+    network.start(kFirst);
+    ASSERT_TRUE(becomes(kFirst, State::kStandby));
+    network.run(1s);
+  }
+  void change_member(const std::function<void(ledger::Member&)>& change) {
+    ledger::Roster next = *network.roster;
+    change(next.members[0]);
+    network.roster = network.enact(next);
+    ASSERT_TRUE(network[1].set_roster(network.roster, network.now).ok());
+  }
+  void leave() {
+    change_member([](ledger::Member& member) { member.leaving = true; });
+  }
+  [[nodiscard]] bool is_handed_over() {
+    return network.run_until([&] { return network.status(1).streams.at(0).handed_over; });
+  }
+};
+
+TEST_F(StrandedBatch, IsStillNamedAfterAFailbackThatWasCutShort) {
+  network.stop(kSecond);
+  const auto is_moved = [&] {
+    return std::ranges::any_of(network.node(kFirst).disk.files(),
+                               [](const auto& file) { return file.path.ends_with(".blocks"); });
+  };
+  ASSERT_TRUE(network.run_until(is_moved));
+  network.kill(kFirst);
+  fail_over();
+  stand_by();
+  EXPECT_THAT(network.status(kFirst).detail, HasSubstr("1 files in orphans/"));
+  EXPECT_EQ(network[kFirst].posture(), Posture::kStandingByWithBatches);
+}
+
+TEST_F(StrandedBatch, HoldsUpAPlannedRemovalUntilTheFailback) {
+  leave();
+  ASSERT_FALSE(is_handed_over());
+  EXPECT_THAT(network.status(kSecond).detail, HasSubstr("fail back"));
+  network.stop(kSecond);
+  ASSERT_TRUE(is_handed_over());
+  EXPECT_TRUE(all_read({"one", "two", "stranded"}));
+}
+
+TEST_F(StrandedBatch, HoldsItUpThoughItsNodeIsDownUntilTheGovernorsGiveUpThatSite) {
+  network.kill(kFirst);
+  leave();
+  ASSERT_FALSE(is_handed_over());
+  change_member([](ledger::Member& member) { member.other_addresses.clear(); });
+  EXPECT_TRUE(is_handed_over());
+}
+
+TEST_F(StrandedBatch, HoldsItUpThoughItsNodeHasYetToSayWhatItHas) {
+  network.kill(kFirst);
+  for (const std::size_t peer : {1, 2, 3}) {
+    network[peer].on_turned_away(member_at(0), Posture::kStandingBy, network.now);
+    network[peer].on_turned_away(member_at(0), Posture::kStarting, network.now);
+  }
+  leave();
+  EXPECT_FALSE(is_handed_over());
+}
+
+TEST_F(StrandedBatch, HoldsUpNothingOnceItsDiskIsEmpty) {
+  network.wipe(kFirst);
+  stand_by();
+  leave();
+  EXPECT_TRUE(is_handed_over());
 }
 
 TEST_F(SecondNode, KnowsTheConsumersOfTheFirst) {

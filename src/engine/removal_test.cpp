@@ -327,6 +327,25 @@ TEST(AnExpulsion, WaitsAlsoForAnAbsentHolderThatDoesNotVote) {
   EXPECT_TRUE(network.run_until_committed({0, 4}, 5, {"a"}));
 }
 
+TEST(AnExpulsion, WaitsForAnAbsentHolderThoughTheMemberWasToLeaveInOrder) {
+  TestNetwork network{6};
+  network.start_all();
+  network.isolate({4, 5});
+  network.save(5, 1, "a");
+  ASSERT_TRUE(network.run_until_held(4, 5, 2));
+  network.kill(5);
+  ledger::Roster next = *network.roster;
+  next.members.back().leaving = true;
+  ASSERT_EQ(network[0].set_roster(network.enact(next), network.now), absl::OkStatus());
+  network.run(2s);
+  next.former_members = {next.members.back()};
+  next.members.pop_back();
+  ASSERT_EQ(network[0].set_roster(network.enact(next), network.now), absl::OkStatus());
+  network.run(20s);
+  network.heal();
+  EXPECT_TRUE(network.run_until_committed({0, 4}, 5, {"a"}));
+}
+
 // The parameter says whether the batch is a forgery, signed long after the expulsion. Nobody else can tell.
 class AHolderThatStaysAway : public Removal, public testing::WithParamInterface<bool> {};
 

@@ -105,6 +105,9 @@ std::string explain_leaving(const Parts& parts, const Notes& notes, Instant now)
     text +=
         "; batches that it holds of these members, or they of it, have yet to be committed or saved again: " +
         parts.context.names_of(unsettled);
+    if (!parts.context.roster->find(parts.context.self)->other_addresses.empty())
+      text +=
+          "; they also wait while the status of this member's other node names batches, so fail back to it";
   }
   return text;
 }

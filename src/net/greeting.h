@@ -13,7 +13,7 @@ struct Introduction {
   std::uint16_t port = 0;  // on which it listens
   Posture posture{};
 
-  bool stands_by() const { return posture == Posture::kStandingBy; }
+  bool stands_by() const { return is_standing_by(posture); }
   bool operator==(const Introduction&) const = default;
 };
 

@@ -113,7 +113,8 @@ void Handshake::accept_keys() {
   } else if (greeting.roster_version < context_->roster().version) {
     observer_.on_outdated(session->peer, session->endpoint);
   }
-  if (reply.rival && greeting.key_number != kProbeKeyNumber) observer_.on_turned_away(session->peer);
+  if (reply.rival && greeting.key_number != kProbeKeyNumber)
+    observer_.on_turned_away(session->peer, greeting.node.posture);
   say(encode(reply), [this] { end(absl::OkStatus()); });
 }
 

@@ -394,8 +394,8 @@ Handshake::Observer KeyExchange::observer(std::shared_ptr<const TlsContext> cont
       .find_rival = std::bind_front(&KeyExchange::rival_of, this),
       .on_verdict = std::bind_front(&KeyExchange::on_verdict, this),
       .on_turned_away =
-          [this](MemberId peer) {
-            if (on_turned_away_) on_turned_away_(peer);
+          [this](MemberId peer, Posture posture) {
+            if (on_turned_away_) on_turned_away_(peer, posture);
           },
       .on_key_refused =
           [this](MemberId peer) {

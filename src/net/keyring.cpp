@@ -69,7 +69,7 @@ bool Keyring::is_place_reserved(MemberId peer, Instant now) {
 
 void Keyring::set_posture(Posture posture) {
   const std::lock_guard lock{mutex_};
-  if ((std::exchange(posture_, posture) == Posture::kStandingBy) == (posture == Posture::kStandingBy)) return;
+  if (is_standing_by(std::exchange(posture_, posture)) == is_standing_by(posture)) return;
   for (Peer& peer : peers_) {
     peer.sessions.clear();
     peer.dial_not_before = kLongAgo;
@@ -141,7 +141,7 @@ std::uint8_t Keyring::unused_key_number(MemberId peer) {
 void Keyring::add(std::shared_ptr<Session> session, Instant now) {
   const std::lock_guard lock{mutex_};
   Peer* const peer = find(session->peer);
-  if (peer == nullptr || (posture_ == Posture::kStandingBy && session->key_number != kProbeKeyNumber)) return;
+  if (peer == nullptr || (is_standing_by(posture_) && session->key_number != kProbeKeyNumber)) return;
   std::vector<Held>& sessions = peer->sessions;
   std::erase_if(sessions, [&](const Held& held) { return held.session->key_number == session->key_number; });
   if (sessions.size() == kSessionsMax) {

@@ -33,7 +33,7 @@ class Transport {
     // And this after each dial that a peer has answered.
     std::function<void(MemberId peer, Verdict)> on_verdict;
     // And this when it has made a peer's second node wait.
-    std::function<void(MemberId peer)> on_turned_away;
+    std::function<void(MemberId peer, Posture)> on_turned_away;
     Names::Resolve resolver = resolve;  // of the peers' names
   };
 

@@ -55,20 +55,20 @@ class TransportTest : public testing::TestWithParam<std::size_t> {
       const std::lock_guard lock{mutex_};
       complaints_ += detail + "\n";
     };
-    return Transport::open({.self = member_at(member),
-                            .listen = listen_[member],
-                            .resources = {.threads = GetParam()},
-                            .wake = [] {},
-                            .complain = complain,
-                            .on_verdict =
-                                [complain](MemberId, const Verdict& verdict) {
-                                  if (verdict.refuses_key) return complain("", "key refused");
-                                  complain("",
-                                           verdict.rival ? "turned away for " + *verdict.rival : "welcome");
-                                },
-                            .on_turned_away = [complain](MemberId) { complain("", "a standby waits"); },
-                            .resolver = resolver_},
-                           roster(), keys_[member]);
+    return Transport::open(
+        {.self = member_at(member),
+         .listen = listen_[member],
+         .resources = {.threads = GetParam()},
+         .wake = [] {},
+         .complain = complain,
+         .on_verdict =
+             [complain](MemberId, const Verdict& verdict) {
+               if (verdict.refuses_key) return complain("", "key refused");
+               complain("", verdict.rival ? "turned away for " + *verdict.rival : "welcome");
+             },
+         .on_turned_away = [complain](MemberId, Posture) { complain("", "a standby waits"); },
+         .resolver = resolver_},
+        roster(), keys_[member]);
   }
   void start(std::size_t member) {
     nodes_[member] = nullptr;

@@ -141,8 +141,9 @@ absl::Status Daemon::open_transport() {
              });
            },
        .on_turned_away =
-           [this](MemberId peer) {
-             mailbox_.post([this, peer](Instant now) { engine_->on_turned_away(peer, now); });
+           [this](MemberId peer, Posture posture) {
+             mailbox_.post(
+                 [this, peer, posture](Instant now) { engine_->on_turned_away(peer, posture, now); });
            }},
       roster, *key);
   TALLYRUN_TRY(transport);

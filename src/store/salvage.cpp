@@ -67,7 +67,8 @@ absl::StatusOr<Salvage> salvage(FileSystem& files, const std::string& directory,
     if (!suffix.empty()) TALLYRUN_TRY(salvage_orphans(files, orphans, salvager, found));
   }
   const bool has_orphans = segments->size() > segments->count("");
-  if (has_orphans && is_in_use(files, directory)) return found;
+  found.is_in_use = has_orphans && is_in_use(files, directory);
+  if (found.is_in_use) return found;
 
   Log log{files, {.directory = directory, .access = Access::kRead}};
   const absl::Status opened = open_log(log).status();

@@ -13,7 +13,8 @@ struct Salvage {
   // they are damaged blocks, or were never confirmed, or are what a spare held.
   std::uint64_t stray_bytes = 0;
   std::uint64_t unread_bytes =
-      0;  // the disk has refused, or nothing shows how to read them: they may be intact
+      0;                   // the disk has refused, or nothing shows how to read them: they may be intact
+  bool is_in_use = false;  // so the log itself was left to its node
 };
 
 struct Salvager {

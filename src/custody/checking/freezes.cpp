@@ -12,13 +12,6 @@ constexpr int kLeasesUntilAlarm = kLeasesToDrain + 3;
 // Enough for a restart or a short cut. A member that is gone for good must not keep a stream frozen.
 constexpr int kLeasesForVoters = 8;
 
-// One that has left in order has handed over all that it had saved.
-bool is_expelled(const ledger::Roster& roster, MemberId member) {
-  const ledger::Roster* step = &roster;
-  while (step != nullptr && step->find(member) == nullptr) step = step->parent.roster.get();
-  return step != &roster && step != nullptr && !step->find(member)->leaving;
-}
-
 }  // namespace
 
 void Freezes::follow_roster(Instant now) {
@@ -38,7 +31,21 @@ void Freezes::follow_roster(Instant now) {
   }
 }
 
+// A roster does not tell a release from the expulsion of a member that could not finish leaving.
+void Freezes::note_handovers() {
+  for (const MemberId peer : context_.peers) {
+    const Note& note = notes_.of(peer);
+    if (note.roster_version > context_.roster->version) continue;  // it may have heard of its removal first
+    if (note.final && context_.is_leaving(peer)) {
+      handed_over_.insert(peer);
+    } else {
+      handed_over_.erase(peer);
+    }
+  }
+}
+
 void Freezes::tick(Instant now) {
+  note_handovers();
   for (auto& [origin, freeze] : freezes_) {
     follow_upgrade(origin, freeze, now);
     const quorum::Height height = commits_.voting().synced(origin).height();
@@ -153,7 +160,8 @@ bool Freezes::misses_a_member(MemberId origin, const Freeze& freeze) const {
   const auto is_missed = [&](MemberId peer) {
     return notes_.of(peer).roster_version < freeze.version && !context_.roster->find(peer)->suspended;
   };
-  return is_expelled(*context_.roster, origin) && std::ranges::any_of(context_.peers, is_missed);
+  return context_.roster->find(origin) == nullptr && !handed_over_.contains(origin) &&
+         std::ranges::any_of(context_.peers, is_missed);
 }
 
 // One that returns gets time to supply what it has.

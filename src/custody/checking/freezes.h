@@ -59,6 +59,7 @@ class Freezes {
     bool gives_in = false;
   };
 
+  void note_handovers();
   Duration patience() const;
   Instant last_call(const Freeze& freeze) const;
   bool may_voter_hold_more(MemberId origin, const Freeze& freeze) const;
@@ -91,6 +92,7 @@ class Freezes {
   Sweeper& sweeper_;
   Commits& commits_;
   std::map<MemberId, Freeze> freezes_;  // by origin
+  std::set<MemberId> handed_over_;      // by their last word as members
 };
 
 }  // namespace tallyrun::custody

@@ -54,8 +54,8 @@ OrphanFiles::OrphanFiles(store::FileSystem& files, store::Archive& archive, cons
                          std::uint64_t bytes_max)
     : files_{files},
       archive_{archive},
-      origin_directory_{settings.origin_directory + std::string{kFolder}},
-      replica_directory_{settings.replica_directory + std::string{kFolder}},
+      origin_directory_{settings.origin_directory},
+      replica_directory_{settings.replica_directory},
       bytes_max_{bytes_max} {}
 
 const std::string& OrphanFiles::directory_of(store::Store store) const {
@@ -122,7 +122,7 @@ absl::StatusOr<std::uint64_t> OrphanFiles::room_for(MemberId origin) {
 // Nothing, if it is beyond `room`.
 absl::StatusOr<std::optional<OrphanFiles::File>> OrphanFiles::write(MemberId origin, ByteView parcel,
                                                                     bool is_set_aside, std::uint64_t& room) {
-  const std::string& directory = directory_of(archive_.store_of(origin));
+  const std::string directory = directory_of(archive_.store_of(origin)) + std::string{kFolder};
   const ledger::BlockHeader first = ledger::parse_block_header(parcel).value_or(ledger::BlockHeader{});
   const std::string path =
       fmt::format("{}/{}-{:020}-{:020}-{}{}", directory, index_of(origin), first.incarnation, first.height,
@@ -142,7 +142,13 @@ absl::StatusOr<std::optional<OrphanFiles::File>> OrphanFiles::write(MemberId ori
 }
 
 absl::StatusOr<std::vector<OrphanFiles::File>> OrphanFiles::list(store::Store store) {
-  const absl::StatusOr<std::vector<std::string>> names = files_.list(directory_of(store));
+  return list(files_, directory_of(store));
+}
+
+absl::StatusOr<std::vector<OrphanFiles::File>> OrphanFiles::list(store::FileSystem& files,
+                                                                 const std::string& store_directory) {
+  const std::string folder = store_directory + std::string{kFolder};
+  const absl::StatusOr<std::vector<std::string>> names = files.list(folder);
   std::vector<File> found;
   if (absl::IsNotFound(names.status())) return found;
   TALLYRUN_TRY(names);
@@ -150,7 +156,7 @@ absl::StatusOr<std::vector<OrphanFiles::File>> OrphanFiles::list(store::Store st
     std::uint16_t origin = 0;
     if (std::from_chars(name.data(), name.data() + name.size(), origin).ec == std::errc{} &&
         (name.ends_with(kWaiting) || name.ends_with(kSetAside)))
-      found.push_back({member_at(origin), directory_of(store) + '/' + name, name.ends_with(kSetAside)});
+      found.push_back({member_at(origin), fmt::format("{}/{}", folder, name), name.ends_with(kSetAside)});
   }
   return found;
 }

@@ -43,6 +43,8 @@ class OrphanFiles {
 
   // Each origin's are in the order in which it saved them.
   absl::StatusOr<std::vector<File>> list(store::Store store);
+  // Those of the store in that directory, which no node need have open.
+  static absl::StatusOr<std::vector<File>> list(store::FileSystem& files, const std::string& store_directory);
   absl::StatusOr<Slice> read(const File& file) { return read_parcel(files_, file.path); }
   // After a loss of power these two may be undone, and then are only done again.
   absl::Status remove(const File& file);

@@ -29,16 +29,13 @@ void OrphanHolder::tick(Instant now) {
   }
 }
 
-std::size_t OrphanHolder::parcels() const {
-  std::size_t count = 0;
-  for (const auto& [origin, queue] : queues_) count += queue.files.size();
-  return count;
+std::size_t OrphanHolder::files_waiting_for(MemberId origin) const {
+  const auto found = queues_.find(origin);
+  return found != queues_.end() ? found->second.files.size() : 0;
 }
 
 bool OrphanHolder::may_hold_any_of(MemberId origin) const {
-  const auto found = queues_.find(origin);
-  return files_.has_news() || !unlisted_.empty() || listings_ > 0 ||
-         (found != queues_.end() && !found->second.files.empty());
+  return files_.has_news() || !unlisted_.empty() || listings_ > 0 || files_waiting_for(origin) > 0;
 }
 
 void OrphanHolder::list(store::Store store) {

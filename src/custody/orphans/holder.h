@@ -18,8 +18,8 @@ class OrphanHolder {
   void on_verdict(MemberId origin, const OrphanVerdict& verdict);
   void tick(Instant now);
 
-  // How many files wait for their origins.
-  std::size_t parcels() const;
+  // How many files wait for that origin.
+  std::size_t files_waiting_for(MemberId origin) const;
   std::size_t files_set_aside() const { return files_set_aside_; }
   // Also true while it has yet to look.
   bool may_hold_any_of(MemberId origin) const;
