@@ -5,12 +5,13 @@
 #include <openssl/pem.h>
 
 #include "base/read.h"
+#include "clients/cpp/signals.h"
 
 namespace tallyrun::client {
 namespace {
 
-// A connection that takes longer is still made, and counts the next time.
-constexpr Duration kAnswerTime = 1s, kBetweenChoices = 1s;
+// A question that hangs is asked anew, perhaps with renewed files. That is no sign of the node's health.
+constexpr Duration kQuestionTime = 10s;
 
 grpc::ChannelArguments channel_arguments() {
   grpc::ChannelArguments arguments;
@@ -57,54 +58,64 @@ bool fit_together(const grpc::SslCredentialsOptions& tls) {
   return fit;
 }
 
-enum class Fitness { kSilent, kStandingBy, kInService, kReady };
-
-Fitness fitness_of(const std::shared_ptr<grpc::Channel>& channel) {
-  finish_reconnecting(*channel);
-  grpc::ClientContext context;
-  context.set_deadline(gpr_time_from_nanos(kAnswerTime.count(), GPR_TIMESPAN));
-  v1::GetStatusRequest request;
-  request.set_brief(true);
-  v1::NodeStatus status;
-  if (!v1::Monitoring::Stub{channel}.GetStatus(&context, request, &status).ok()) return Fitness::kSilent;
-  if (status.ready()) return Fitness::kReady;
-  return status.state() == "standby" || status.state() == "replaced" ? Fitness::kStandingBy
-                                                                     : Fitness::kInService;
+std::vector<std::string> addresses_of(const Endpoint& endpoint) {
+  std::vector<std::string> addresses = endpoint.other_addresses;
+  addresses.insert(addresses.begin(), endpoint.address);
+  return addresses;
 }
 
 }  // namespace
 
 Connection::Connection(const Endpoint& endpoint, std::optional<grpc::SslCredentialsOptions> tls)
-    : tls_{std::move(tls)}, addresses_{endpoint.other_addresses} {
+    : tls_{std::move(tls)},
+      addresses_{addresses_of(endpoint)},
+      sites_(addresses_.size()),
+      choice_{addresses_} {
   using std::filesystem::absolute;
-  addresses_.insert(addresses_.begin(), endpoint.address);
   if (tls_)
     endpoint_ = {endpoint.address, absolute(endpoint.tls_ca), absolute(endpoint.tls_certificate),
                  absolute(endpoint.tls_key)};
   open_all();
 }
 
+Connection::~Connection() {
+  if (!asking_since_) return;
+  std::unique_lock lock{mutex_};
+  is_closing_ = true;
+  for (Site& site : sites_) site.question->TryCancel();
+  lock.unlock();
+  has_news_.notify_all();
+  for (Site& site : sites_) site.asker.join();
+}
+
 std::shared_ptr<grpc::Channel> Connection::channel() {
-  const std::lock_guard lock{mutex_};
+  std::unique_lock lock{mutex_};
   renew();
-  choose();
-  return channels_[chosen_];
+  return sites_[await_choice(lock)].channel;
 }
 
 std::shared_ptr<grpc::Channel> Connection::another_channel() {
-  channel();
-  const std::lock_guard lock{mutex_};
-  return open(addresses_[chosen_]);
+  std::unique_lock lock{mutex_};
+  renew();
+  return open(await_choice(lock), sites_.size() > 1);
 }
 
-std::shared_ptr<grpc::Channel> Connection::open(const std::string& address) const {
+std::shared_ptr<grpc::Channel> Connection::channel_to_first() {
+  const std::lock_guard lock{mutex_};
+  renew();
+  return sites_.size() > 1 ? open(0, /*is_tethered=*/false) : sites_[0].channel;
+}
+
+std::shared_ptr<grpc::Channel> Connection::open(std::size_t index, bool is_tethered) const {
   const auto credentials = tls_ ? grpc::SslCredentials(*tls_) : grpc::InsecureChannelCredentials();
-  return grpc::CreateCustomChannel(address, credentials, channel_arguments());
+  return grpc::experimental::CreateCustomChannelWithInterceptors(
+      addresses_[index], credentials, channel_arguments(),
+      is_tethered ? tether_->interceptors(index, &*sites_[index].question) : Tether::Interceptors{});
 }
 
 void Connection::open_all() {
-  channels_.clear();
-  for (const std::string& address : addresses_) channels_.push_back(open(address));
+  for (std::size_t index = 0; index < sites_.size(); ++index)
+    sites_[index].channel = open(index, sites_.size() > 1);
 }
 
 void Connection::renew() {
@@ -118,16 +129,51 @@ void Connection::renew() {
   open_all();
 }
 
-// The chosen node is asked first, and stays unless another is fitter.
-void Connection::choose() {
-  if (channels_.size() == 1 || Instant::clock::now() - chosen_at_ < kBetweenChoices) return;
-  Fitness best = Fitness::kSilent;
-  for (std::size_t first = chosen_, turn = 0; turn < channels_.size() && best != Fitness::kReady; ++turn) {
-    const std::size_t index = (first + turn) % channels_.size();
-    if (const Fitness fitness = fitness_of(channels_[index]); fitness > best)
-      std::tie(best, chosen_) = std::pair{fitness, index};
+// Only the first calls wait. If the choice has failed, the tether tells each call why.
+std::size_t Connection::await_choice(std::unique_lock<std::mutex>& lock) {
+  if (sites_.size() == 1) return 0;
+  if (!asking_since_) {
+    asking_since_ = Instant::clock::now();
+    for (std::size_t index = 0; index < sites_.size(); ++index)
+      sites_[index].asker = std::thread{&Connection::keep_asking, this, index};
   }
-  chosen_at_ = Instant::clock::now();
+  while (!choice_.is_in_use() && Instant::clock::now() < *asking_since_ + choice_.first_wait())
+    has_news_.wait_until(lock, *asking_since_ + choice_.first_wait());
+  choice_.on_first_call();
+  return choice_.chosen().value_or(0);
+}
+
+void Connection::keep_asking(std::size_t index) {
+  block_signals();
+  std::unique_lock lock{mutex_};
+  for (bool is_away = false; !is_closing_;) {
+    // Only a call that waits makes gRPC reconnect at once.
+    if (choice_.is_worth_asking(index, Instant::clock::now())) is_away = !ask(index, is_away, lock);
+    has_news_.wait_for(lock, Choice::kBetweenQuestions, [this] { return is_closing_; });
+  }
+}
+
+bool Connection::ask(std::size_t index, bool waits_for_it, std::unique_lock<std::mutex>& lock) {
+  renew();
+  v1::Monitoring::Stub stub{sites_[index].channel};
+  grpc::ClientContext& question = sites_[index].question.emplace();
+  question.set_deadline(gpr_time_from_nanos(kQuestionTime.count(), GPR_TIMESPAN));
+  question.set_wait_for_ready(waits_for_it);
+  v1::GetStatusRequest request;
+  request.set_brief(true);
+  v1::NodeStatus status;
+  lock.unlock();
+  const absl::Status outcome = ending_of(stub.GetStatus(&question, request, &status));
+  lock.lock();
+
+  if (outcome.ok()) choice_.on_answer(index, status, Instant::clock::now());
+  if (absl::IsUnavailable(outcome)) choice_.on_unreachable(index, Instant::clock::now());
+  tether_->move_to(choice_.chosen());
+  has_news_.notify_all();
+  lock.unlock();
+  tether_->end_strays();
+  lock.lock();
+  return !absl::IsUnavailable(outcome);
 }
 
 }  // namespace tallyrun::client

@@ -13,10 +13,10 @@ namespace {
 constexpr Duration kRetryPause = 50ms;
 
 template <typename Stub, typename Request, typename Response>
-absl::StatusOr<Response> call(Connection& connection, Duration timeout,
-                              grpc::Status (Stub::*method)(grpc::ClientContext*, const Request&, Response*),
-                              const Request& request) {
-  const std::shared_ptr<grpc::Channel> channel = connection.channel();
+absl::StatusOr<Response> call_at(const std::shared_ptr<grpc::Channel>& channel, Duration timeout,
+                                 grpc::Status (Stub::*method)(grpc::ClientContext*, const Request&,
+                                                              Response*),
+                                 const Request& request) {
   finish_reconnecting(*channel);
   grpc::ClientContext context;
   context.set_deadline(gpr_time_from_nanos(timeout.count(), GPR_TIMESPAN));
@@ -24,6 +24,20 @@ absl::StatusOr<Response> call(Connection& connection, Duration timeout,
   const grpc::Status status = (Stub{channel}.*method)(&context, request, &response);
   if (!status.ok()) return ending_of(status);
   return response;
+}
+
+// A call that ends because the client has left its node is made again at the other.
+template <typename Stub, typename Request, typename Response>
+absl::StatusOr<Response> call(Connection& connection, Duration timeout,
+                              grpc::Status (Stub::*method)(grpc::ClientContext*, const Request&, Response*),
+                              const Request& request) {
+  std::shared_ptr<grpc::Channel> channel = connection.channel();
+  for (const Instant began = Instant::clock::now();;) {
+    const Duration left = timeout - (Instant::clock::now() - began);
+    absl::StatusOr<Response> response = call_at(channel, std::max<Duration>(left, 1ms), method, request);
+    if (!absl::IsUnavailable(response.status())) return response;
+    if (const auto used = std::exchange(channel, connection.channel()); used == channel) return response;
+  }
 }
 
 // Calls again while the trouble is one that passes.
@@ -215,7 +229,8 @@ absl::Status Node::remove_consumer(const std::string& consumer) const {
 }
 
 absl::Status Node::declare_current() const {
-  return call(*connection_, timeout_, &v1::Operation::Stub::DeclareCurrent, v1::DeclareCurrentRequest{})
+  return call_at(connection_->channel_to_first(), timeout_, &v1::Operation::Stub::DeclareCurrent,
+                 v1::DeclareCurrentRequest{})
       .status();
 }
 

@@ -24,7 +24,9 @@ struct Endpoint {
   std::string address = "127.0.0.1:7401";  // or "unix:PATH"
   // PEM files: all three, or none for a node on loopback. Renewed ones are used for the next connection.
   std::filesystem::path tls_ca, tls_certificate, tls_key;
-  // The member's other nodes. Each new call goes to the one that is in service.
+  // The member's other nodes. Calls go to the one that is in service, and end with UNAVAILABLE when the
+  // client leaves it. If an address is another member's or network's, they may all fail with
+  // INVALID_ARGUMENT.
   std::vector<std::string> other_addresses;
 };
 
@@ -77,6 +79,7 @@ class Node {
   absl::StatusOr<std::map<std::string, ConsumerCursor>> consumers() const;
   absl::Status remove_consumer(const std::string& consumer) const;
 
+  // It is about one disk, so it goes to the endpoint's `address`, and never to another.
   absl::Status declare_current() const;
   // Returns the roster's version.
   absl::StatusOr<std::uint64_t> apply_roster(const std::string& roster_toml) const;
@@ -87,7 +90,7 @@ class Node {
 
   Duration timeout() const { return timeout_; }
   // For the generated stubs. It takes the largest batches, and reconnects within a quarter of a second.
-  // Ask for it anew to use renewed TLS files.
+  // Ask for it anew for each call, to use renewed TLS files and the node that is in service.
   std::shared_ptr<grpc::Channel> channel() const;
   // A new one, with a connection of its own.
   std::shared_ptr<grpc::Channel> another_channel() const;

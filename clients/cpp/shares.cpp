@@ -1,18 +1,11 @@
 #include "clients/cpp/shares.h"
 
-#include <csignal>
+#include "clients/cpp/signals.h"
 
 namespace tallyrun::client {
 namespace {
 
 constexpr std::size_t kUnreadMax = 2;  // responses of one call
-
-// The program's handlers must not run here.
-void block_signals() {
-  sigset_t signals;
-  sigfillset(&signals);
-  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
-}
 
 }  // namespace
 

@@ -208,6 +208,7 @@ v1::NodeStatus to_message(const engine::Status& status, const ledger::Roster& ro
   v1::NodeStatus message;
   message.set_member(index_of(self));
   message.set_member_name(roster.name_of(self));
+  message.set_network(roster.network.data(), roster.network.size());
   message.set_roster_feature_level(roster.feature_level);
   fill(message, status.multicast);
   fill(message, status.custody);

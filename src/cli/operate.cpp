@@ -138,7 +138,7 @@ void add_declare_current(Commands& commands) {
   auto [command, options] = commands.add(
       "declare-current", "Tell a node that it last ran on this very disk, which is no restored copy",
       run_declare_current);
-  options.target.add_flags(command);
+  options.target.add_flags_for_one_node(command);
 }
 
 void add_consumer(Commands& commands) {

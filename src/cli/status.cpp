@@ -181,7 +181,8 @@ void add_status(Commands& commands) {
       ->check(CLI::Range(0.0, 86400.0));
   command.add_flag("--watch", options.watch, "Again every second");
   command.add_flag("--json", options.json, "All that the node knows, as one JSON object");
-  options.target.add_flags(command);
+  options.target.add_flags_for_one_node(command);
+  options.target.add_flag_for_other_nodes(command);
 }
 
 }  // namespace tallyrun::cli

@@ -29,13 +29,22 @@ constexpr std::pair<const char*, const char*> kAdvice[] = {
 }  // namespace
 
 void Target::add_flags(CLI::App& command) {
+  add_flags_for_one_node(command);
+  add_flag_for_other_nodes(command);
+  heeds_other_nodes = true;
+}
+
+void Target::add_flag_for_other_nodes(CLI::App& command) {
+  command
+      .add_option("--other-node", endpoint.other_addresses, "The member's other node, to follow a failover")
+      ->allow_extra_args(false);
+}
+
+void Target::add_flags_for_one_node(CLI::App& command) {
   CLI::Option* address =
       command.add_option("--node", endpoint.address, "The node's API")->capture_default_str();
   command.add_option("--config", config, "Or a configuration file: the node's, or a client's")
       ->excludes(address);
-  command
-      .add_option("--other-node", endpoint.other_addresses, "The member's other node, to follow a failover")
-      ->allow_extra_args(false);
   command.add_option("--tls-ca", endpoint.tls_ca, "The authority that signed the node's certificate");
   command.add_option("--tls-certificate", endpoint.tls_certificate, "This client's certificate");
   command.add_option("--tls-key", endpoint.tls_key, "This client's key");
@@ -47,7 +56,8 @@ absl::StatusOr<client::Node> Target::connect(Duration timeout) const {
     const absl::StatusOr<node::Config> loaded = node::load_client_config(config);
     TALLYRUN_TRY(loaded);
     chosen.address = loaded->client_node.empty() ? loaded->api_listen : loaded->client_node;
-    if (chosen.other_addresses.empty()) chosen.other_addresses = loaded->client_other_nodes;
+    if (heeds_other_nodes && chosen.other_addresses.empty())
+      chosen.other_addresses = loaded->client_other_nodes;
     if (chosen.tls_ca.empty()) chosen.tls_ca = loaded->client_tls_ca;
     if (chosen.tls_certificate.empty()) chosen.tls_certificate = loaded->client_tls_certificate;
     if (chosen.tls_key.empty()) chosen.tls_key = loaded->client_tls_key;

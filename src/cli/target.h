@@ -9,8 +9,13 @@ namespace tallyrun::cli {
 struct Target {
   std::filesystem::path config;
   client::Endpoint endpoint;
+  bool heeds_other_nodes = false;  // those of `config`
 
+  // For a command that is about the member, and goes to whichever of its nodes is in service.
   void add_flags(CLI::App& command);
+  // For one that is about one disk or one process. It does not heed a file's `other_nodes`.
+  void add_flags_for_one_node(CLI::App& command);
+  void add_flag_for_other_nodes(CLI::App& command);
   absl::StatusOr<client::Node> connect(Duration timeout = 10s) const;
   // Where gRPC says only that it failed to connect, says to what, and what to do.
   absl::Status explain(const absl::Status& status) const;

@@ -5,6 +5,7 @@ if(TALLYRUN_SANITIZE)
 endif()
 
 set(kind.references "")  # It reads only the documents.
+set(kind.choice "")
 set(kind.node_example REAL_CLOCK 1 PROCESSES SHARED_NETWORK COST 100)  # It installs packages with npm.
 foreach(test ${tests})
   cmake_path(GET test STEM name)

@@ -1,16 +1,15 @@
 """Clients whose address comes to lead to their member's other node."""
 
 import contextlib
-import shutil
 import signal
 import socket
 import subprocess
 import threading
-import tomllib
 import unittest
 
 import tallyrun
-from network import PATIENCE, PROGRAM, eventually, lay_out, run, scratch, start
+from network import PATIENCE, PROGRAM, eventually, run, scratch, start
+from two_sites import lay_out_two_sites
 
 
 class Relay:
@@ -41,10 +40,6 @@ class Relay:
             sink.shutdown(socket.SHUT_RDWR)
 
 
-def peer_address(member):
-    return tomllib.loads((member.home.parent / "roster.toml").read_text())["member"][0]["address"]
-
-
 def end_of_cut(node):
     with contextlib.suppress(tallyrun.Error):
         return tallyrun.cursor_after(node.cut())[0].next_sequence
@@ -56,23 +51,8 @@ def has_archived(member, end):
 
 
 class AfterAFailover(unittest.TestCase):
-    def lay_out_two_sites(self):
-        """The second is not started."""
-        first, *_ = members = start(lay_out(self, 4))
-        (second,) = lay_out(self, 1)
-        network, version = first.home.parent, first.node.status().roster_version
-        sites = "--address", peer_address(first), "--address", peer_address(second)
-        run(PROGRAM, "roster", "set", "node0", *sites, cwd=network)
-        run(PROGRAM, "roster", "sign", "--yes", "--key", *network.glob("governors/*.key"), cwd=network)
-        run(PROGRAM, "roster", "apply", "--config", first.config, cwd=network)
-        eventually(lambda: all(member.node.status().roster_version > version for member in members), "the roster")
-        shutil.copy(network / "roster.toml", second.home.parent)
-        shutil.copy(first.home / "member.key", second.home)
-        shutil.rmtree(second.home / "data")
-        return first, second
-
     def test_clients_that_know_both_nodes_follow_it_there_and_back(self):
-        first, second = self.lay_out_two_sites()
+        first, second, *_ = lay_out_two_sites(self)
         second.start()
         eventually(lambda: second.node.status().state == "standby", "a standby")
         node = self.enterContext(tallyrun.Node([second.address, first.address], timeout=PATIENCE))
@@ -102,7 +82,7 @@ class AfterAFailover(unittest.TestCase):
         self.assertEqual(tail.stdout.readline(), b"back again\n")
 
     def test_running_clients_leave_the_replaced_node(self):
-        first, second = self.lay_out_two_sites()
+        first, second, *_ = lay_out_two_sites(self)
         relay = Relay(self, first.address)
         node = self.enterContext(tallyrun.Node(relay.address, timeout=PATIENCE))
         self.addCleanup((producer := tallyrun.Producer(node, first.key, patience=PATIENCE)).close)

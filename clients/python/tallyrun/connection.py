@@ -1,28 +1,22 @@
-"""gRPC's channels to a member's nodes. Each keeps the credentials that it was made with, so renewed files need more."""
+"""gRPC's channels to one node. Each keeps the credentials that it was made with, so renewed files need more."""
 
 import os
 import ssl
-import threading
-import time
 import weakref
 from contextlib import suppress
 from pathlib import Path
-from typing import Any, Callable
+from typing import Any, Callable, Optional
 
 import grpc
 
 from .process import check_own, is_inherited, own
+from .tether import Tether, TetheredMethod
 from .v1.audit_pb2_grpc import AuditStub
 from .v1.cuts_pb2_grpc import CutsStub
 from .v1.delivery_pb2_grpc import DeliveryStub
-from .v1.monitoring_pb2 import GetStatusRequest
 from .v1.monitoring_pb2_grpc import MonitoringStub
 from .v1.order_pb2_grpc import OrderStub
 from .v1.submission_pb2_grpc import SubmissionStub
-
-# A connection that takes longer is still made, and counts the next time.
-_ANSWER_SECONDS = _SECONDS_BETWEEN_CHOICES = 1.0
-_SILENT, _STANDING_BY, _IN_SERVICE, _READY = range(4)
 
 _CHANNEL_OPTIONS = [
     ("grpc.max_receive_message_length", 64 << 20),
@@ -49,15 +43,16 @@ def _open(address: str, tls_files: list[Any]) -> grpc.Channel:
 class _Use:
     """Makes a channel's methods, and lives for as long as any of those or of their calls, which keep their parser."""
 
-    def __init__(self, channel: grpc.Channel) -> None:
-        self._channel = channel
+    def __init__(self, channel: grpc.Channel, tether: Optional[Tether]) -> None:
+        self._channel, self._tether = channel, tether
 
     def __getattr__(self, kind: str) -> Callable[..., Any]:
         def make_method(name: str, response_deserializer: Callable[[bytes], Any], **options: Any) -> Any:
             def parse(response: bytes, _kept: _Use = self) -> Any:
                 return response_deserializer(response)
 
-            return getattr(self._channel, kind)(name, response_deserializer=parse, **options)
+            method = getattr(self._channel, kind)(name, response_deserializer=parse, **options)
+            return TetheredMethod(method, self._tether) if self._tether else method
 
         return make_method
 
@@ -70,8 +65,9 @@ class Channel:
 
 
 class Connection:
-    def __init__(self, address: str, tls_files: list[Any]) -> None:
+    def __init__(self, address: str, tls_files: list[Any], tether: Optional[Tether] = None) -> None:
         """The files are the authority, the key and the certificate, or none."""
+        self._tether = tether
         self._address, self._tls_files = address, [os.path.abspath(file) for file in tls_files]
         self._versions = self._versions_of_files()
         self._uses: dict[grpc.Channel, weakref.ref[_Use]] = {}
@@ -100,50 +96,8 @@ class Connection:
 
     def _connect(self, tls_files: list[Any]) -> None:
         channel = _open(self._address, tls_files)
-        self._uses[channel] = weakref.ref(use := _Use(channel))
+        self._uses[channel] = weakref.ref(use := _Use(channel, self._tether))
         self._channel = Channel(use)
 
     def _versions_of_files(self) -> list[int]:
         return [os.stat(file).st_ctime_ns for file in self._tls_files if os.path.isfile(file)]
-
-
-def _fitness_of(connection: Connection) -> int:
-    try:
-        ask = connection.channel().monitoring.GetStatus
-        status = ask(GetStatusRequest(brief=True), timeout=_ANSWER_SECONDS, wait_for_ready=True)
-    except grpc.RpcError:
-        return _SILENT
-    return _READY if status.ready else _STANDING_BY if status.state in ("standby", "replaced") else _IN_SERVICE
-
-
-class Connections:
-    """One for each of a member's nodes."""
-
-    def __init__(self, addresses: list[str], tls_files: list[Any]) -> None:
-        self._all = [Connection(address, tls_files) for address in addresses]  # the chosen one first
-        self._lock = threading.RLock()
-        self._choose_at = 0.0
-        self.has_choice = len(self._all) > 1
-
-    def channel(self) -> Channel:
-        """To the fittest node."""
-        if self.has_choice:
-            check_own(self._all[0])
-            with self._lock:
-                self._choose()
-        return self._all[0].channel()
-
-    def close(self) -> None:
-        for connection in self._all:
-            connection.close()
-
-    def _choose(self) -> None:
-        """The chosen node is asked first, and stays unless another is fitter."""
-        if time.monotonic() < self._choose_at:
-            return
-        best, chosen = _SILENT, 0
-        for index, connection in enumerate(self._all):
-            if best < _READY and (fitness := _fitness_of(connection)) > best:
-                best, chosen = fitness, index
-        self._all = self._all[chosen:] + self._all[:chosen]
-        self._choose_at = time.monotonic() + _SECONDS_BETWEEN_CHOICES

@@ -1,4 +1,3 @@
-import itertools
 import time
 from contextlib import suppress
 from datetime import datetime, timezone
@@ -7,8 +6,9 @@ from typing import Any, Iterable, NamedTuple, Optional, Union
 
 import grpc
 
-from .connection import Connections
 from .errors import Error, reason_of
+from .process import own
+from .sites import Sites
 from .v1 import audit_pb2, certificate_pb2, cuts_pb2, delivery_pb2, monitoring_pb2, submission_pb2, types_pb2
 
 RECONNECT_SECONDS = 0.05
@@ -49,7 +49,8 @@ def cursor_from_message(cursor: types_pb2.Cursor) -> Cursor:
 class Node:
     """A connection to a node, for any number of threads. It connects when needed, and again after a break.
 
-    Given a list of a member's several nodes, each new call goes to the one that is in service.
+    Given a list of a member's several nodes, it follows the one that is in service. If an address is another member's
+    or network's, all calls may fail with the Error "invalid_argument".
     `tls_*` are PEM files: all three, or none for a node on loopback. Each call waits for `timeout` seconds
     at most, also for a node that is not listening yet, and then raises Error. Renewed files count from the next call.
     """
@@ -60,34 +61,34 @@ class Node:
             raise ValueError("give tls_ca, tls_certificate and tls_key together")
         if not address:
             raise ValueError("give at least one address")
-        self._connection = Connections([address] if isinstance(address, str) else list(address), tls)
+        self._sites = Sites([address] if isinstance(address, str) else list(address), tls)
         self.timeout = timeout
         # Where this node's Producers have seen batches committed that had lost their place, by their first digests.
         self.moved: dict[bytes, types_pb2.Receipt] = {}
 
     @property
     def submission(self) -> Any:
-        return self._connection.channel().submission
+        return self._sites.channel().submission
 
     @property
     def delivery(self) -> Any:
-        return self._connection.channel().delivery
+        return self._sites.channel().delivery
 
     @property
     def cuts(self) -> Any:
-        return self._connection.channel().cuts
+        return self._sites.channel().cuts
 
     @property
     def order(self) -> Any:
-        return self._connection.channel().order
+        return self._sites.channel().order
 
     @property
     def audit(self) -> Any:
-        return self._connection.channel().audit
+        return self._sites.channel().audit
 
     @property
     def monitoring(self) -> Any:
-        return self._connection.channel().monitoring
+        return self._sites.channel().monitoring
 
     def reconnect(self) -> None:
         """Waits briefly for a node that is away. Only a call that waits makes gRPC reconnect at once."""
@@ -174,7 +175,7 @@ class Node:
 
     def close(self):
         """After its producers and subscribers are closed."""
-        self._connection.close()
+        self._sites.close()
 
     def __enter__(self):
         return self
@@ -203,14 +204,23 @@ class Node:
     def _call(self, method: str, request, timeout: Optional[float] = None):
         """An idle channel learns only from a call that its connection is gone. All these calls may be repeated."""
         deadline = time.monotonic() + (timeout or self.timeout)
-        waits = not self._connection.has_choice  # or else the node that it waited for might never return
-        for attempt in itertools.count():
+        if self._sites.has_choice:
+            return self._call_the_chosen(method, request, deadline)
+        for is_last in False, True:
             try:
-                return attrgetter(method)(self)(request, timeout=deadline - time.monotonic(), wait_for_ready=waits)
+                return attrgetter(method)(self)(request, timeout=deadline - time.monotonic(), wait_for_ready=True)
             except grpc.RpcError as failure:
-                is_last = attempt > 0 if waits else time.monotonic() + RECONNECT_SECONDS >= deadline
                 if is_last or failure.code() != grpc.StatusCode.UNAVAILABLE:
                     raise Error(reason_of(failure), failure.details()) from None
-            if not waits:
-                self.reconnect()
-                time.sleep(RECONNECT_SECONDS)
+
+    def _call_the_chosen(self, method: str, request: Any, deadline: float) -> Any:
+        """It does not wait for one node, which might never return. Nor does it stay at one that the client leaves."""
+        while True:
+            call = own(attrgetter(method)(self).future(request, timeout=deadline - time.monotonic()))
+            with suppress(grpc.RpcError, grpc.FutureCancelledError):
+                return call.result()
+            is_away = call.cancelled() or call.code() == grpc.StatusCode.UNAVAILABLE
+            if not is_away or time.monotonic() + RECONNECT_SECONDS >= deadline:
+                raise Error("unavailable" if is_away else reason_of(call), call.details())
+            self.reconnect()
+            time.sleep(RECONNECT_SECONDS)

@@ -181,7 +181,7 @@ class Producer:
         """If that is lost, the key's next user only leaves a gap."""
         farewell, self._farewell = self._farewell, None
         if farewell:
-            with suppress(grpc.RpcError, ValueError):  # the second, if the node is closed
+            with suppress(grpc.RpcError, Error, ValueError):  # the last, if the node is closed
                 self._node.submission.Describe(farewell, timeout=_QUESTION_SECONDS_MIN)
 
     def _await(self, is_done: Callable[[], bool], timeout: Optional[float] = None) -> bool:
