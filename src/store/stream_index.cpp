@@ -57,9 +57,11 @@ std::size_t StreamIndex::first_ending_after(Scale scale, std::uint64_t value) co
   return std::partition_point(runs_.begin(), runs_.end(), before) - runs_.begin();
 }
 
+// Blocks that fill a gap share runs as those at the end do, or each would move all the runs behind it.
 void StreamIndex::insert(const Entry& entry, const std::shared_ptr<Segment>& segment) {
-  if (!runs_.empty()) {
-    Run& last = runs_.back();
+  const std::size_t next = first_ending_after(&Place::offset, entry.begin.offset);
+  if (next > 0 && (next == runs_.size() || runs_[next].begin.offset >= entry.end().offset)) {
+    Run& last = runs_[next - 1];
     const bool has_room = !last.entries.empty() && last.entries.size() < Run::kEntriesMax;
     if (last.segment == segment && has_room && last.end == entry.begin &&
         last.entries.back().end() == last.end) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "store/index_file.h"
 #include "store/refusals.h"
 
@@ -82,12 +84,13 @@ class StreamIndex {
   std::vector<Range> gaps() const;
   // On the disk, without what is trimmed.
   std::uint64_t live_bytes(const Run& run) const;
-  const std::vector<Run>& runs() const { return runs_; }
+  const std::deque<Run>& runs() const { return runs_; }
 
  private:
   std::size_t first_ending_after(Scale scale, std::uint64_t value) const;
 
-  std::vector<Run> runs_;  // in order, and disjoint
+  // In order, and disjoint. A lost log comes back from its end, and so is inserted near the front.
+  std::deque<Run> runs_;
 };
 
 }  // namespace tallyrun::store
