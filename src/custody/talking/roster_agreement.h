@@ -1,6 +1,7 @@
 // Whether this node's roster is the newest that its peers have. A roster says whose signatures count, so an
 // old one may trust keys that have been stolen since. One member's word of a newer one proves nothing, so the
-// test is a majority's word that they have none.
+// test is the word that they have none: of a majority, or of a quorum of the voters, one of whom would have
+// helped to commit it.
 #pragma once
 
 #include "base/member_map.h"
@@ -22,11 +23,14 @@ class RosterAgreement {
     std::vector<Instant> times{now};
     for (const MemberId peer : context_.peers) times.push_back(agreed_at_.try_emplace(peer, kLongAgo));
     if (!is_current(now)) current_since_ = now;
-    majority_at_ = quorum::reached_by(context_.majority_peers() + 1, times);
+    std::vector<Instant> of_voters{now};
+    for (const MemberId voter : context_.other_voters) of_voters.push_back(agreed_at_.at(voter));
+    enough_at_ = std::max(quorum::reached_by(context_.majority_peers() + 1, times),
+                          quorum::reached_by(context_.quorum_peers + 1, std::move(of_voters)));
     everybody_at_ = are_the_rest_down(now) ? now : std::ranges::min(times);
   }
 
-  bool is_current(Instant now) const { return now - majority_at_ < context_.periods.lease(); }
+  bool is_current(Instant now) const { return now - enough_at_ < context_.periods.lease(); }
   // Stolen keys and this node may be a majority of an old roster. So unless all who are up agree, those who
   // have a newer one get the time to hand it over, even past a liar that offers its own.
   bool is_beyond_doubt(Instant now) const {
@@ -48,7 +52,7 @@ class RosterAgreement {
 
   const Context& context_;
   MemberMap<Instant> agreed_at_;
-  Instant majority_at_ = kLongAgo, everybody_at_ = kLongAgo, current_since_ = kLongAgo;
+  Instant enough_at_ = kLongAgo, everybody_at_ = kLongAgo, current_since_ = kLongAgo;
 };
 
 }  // namespace tallyrun::custody

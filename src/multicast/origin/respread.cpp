@@ -13,7 +13,7 @@ constexpr std::size_t kPeersMin = 3;         // among fewer, relays save nothing
 
 void Respread::on_plan(Offset own_end, Instant now) {
   const Offset end = std::min(context_.vouched(&Peer::held_end, now), own_end);
-  if (!context_.hears_majority(now)) cut_off_at_ = now;
+  if (!context_.hears_enough(now)) cut_off_at_ = now;
   if (end > held_end_) {
     held_end_ = end;
     // The first news after a cut is of what they got before it.

@@ -113,7 +113,7 @@ void Links::learn_from_peers(Instant now) {
   if (!downlink_.is_starting()) return;
   const auto carried = [](const Peer& peer) { return peer.report.downlink_used; };
   downlink_.suppose(context_.vouched(carried, now) * kDownlinkStartupGain);
-  has_learned_ |= !context_.neighbours.empty() && context_.hears_majority(now);
+  has_learned_ |= !context_.neighbours.empty() && context_.hears_enough(now);
 }
 
 // A silent member may have restarted without our knowing it yet.

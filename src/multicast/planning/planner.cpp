@@ -179,7 +179,7 @@ void Planner::hold_back_if_isolated(Instant now) {
   // The far members' keys come last, and in a small network each of them is much of the plan.
   const bool starting = now - started_ < context_.timing.first_meetings() &&
                         context_.neighbours.size() < std::min(others, kNeighboursEnough);
-  if (context_.hears_majority(now) && !starting) return;
+  if (context_.hears_enough(now) && !starting) return;
 
   plan_.isolated_at = now;
   const Rate affordable =

@@ -74,9 +74,15 @@ struct Context {
     return peer.in_group &&
            waking_time_since(peer.path.confirmed(), now) < timing.liveness() + timing.heartbeat;
   }
-  bool hears_majority(Instant now) const {
-    const auto others = std::ranges::count_if(peers, [&](const Peer& peer) { return is_live(peer, now); });
-    return 2 * (others + 1) > std::ssize(group.members);
+  // A majority, or the voters that a commit takes. Otherwise it is this node that is cut off.
+  bool hears_enough(Instant now) const {
+    std::size_t members = 0, voters = 0;
+    for (const Group::Member& member : group.members) {
+      if (member.id != self() && !is_live(peer(member.id), now)) continue;
+      ++members;
+      voters += member.votes ? 1 : 0;
+    }
+    return 2 * members > group.members.size() || (group.quorum > 0 && voters >= group.quorum);
   }
 
   // For what only neighbours can tell. In a large network they are the hubs.
