@@ -32,4 +32,13 @@ The age of the oldest batch, with a retention of 10 s. Each is one run.
 **What is left of the lag** is two rounds and about a lease. The least of many watermarks is a round old, a quorum's floors take most of another, and the rest is the announcement's confirmation and two writes.
 `plan` counts six rounds and a lease, which also covers a stream that stands still and needs walks.
 
+**Checked again (B188).** Outside tests of 0.6.0 had found four members hours late at the default retention. With this fix that case trims in time.
+A cure that remembered heights would have had to drop them in three cases. A sample remembers blocks instead, and places them on the copy anew each time.
+
+| case | why a sample is safe |
+| --- | --- |
+| The copy loses those blocks. | Their marks are forgotten with them, so the sample counts as 0. |
+| A key is retired. | That takes a roster, and every roster clears the samples. |
+| A watermark falls. | A sample lasts only while it is read, so it is like a list that comes late. The member's announcement does not fall. |
+
 **Tests.** `TrimmingLag.AQuietStreamDoesNotTakeTheTurnsOfBusyOnes`, `TrimmingLag.StaysBoundedWhileMembersRestartInTurn`.

@@ -210,8 +210,7 @@ Beginning again with new numbers would have needed no page, but every ledger wou
 
 ### What is open
 
-- **Full disks.** Words wait behind data, and have no share of the reserve. A node trims up to its last stored cut, so the circle closes only if the order has stood still for a whole diskful. A test shows that, and that more room ends it.
-  A reserve for words would not do, since they commit only after the batches before them. Origins would have to refuse batches while the unordered ones take more than a quorum's room.
+- **Full disks** were open here, and are [mended](bug-b187-order-without-room.md).
 - **A stable cut holds back no trimming,** since voters of 0.6.0 write no checkpoints. So it helps only if the retention outlasts its lag of some seconds, and a weak quorum of the voters runs 0.7.0.
 - **A forked stream's last batches may be committed at only a few nodes.** They are then in no cut until the governors close the stream.
 - **A stream that the governors shorten** below a decided cut keeps that cut's readers waiting at the nodes that lack those batches. If it loses words that some node has counted, two orders are possible, as after any lost commit.

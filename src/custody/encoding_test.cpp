@@ -25,6 +25,11 @@ void expect_round_trip_and_no_prefix(const Message& message) {
 
 ledger::Mark fingerprint(ByteView bytes) { return ledger::mark_of(ledger::sha256(bytes)); }
 
+TEST(Note, TellsAnAllowanceOfNothingFromNone) {
+  for (const Note& note : {Note{.allowance = 0}, Note{.allowance = 7, .awaits_floor = true}, Note{}})
+    EXPECT_EQ(parse_note(encode(note)), note);
+}
+
 TEST(Note, SurvivesEncoding) {
   const Note note{1,    {5, 6}, 2,        3,  7,    4,    true, true, true,
                   true, {8, 9}, {11, 12}, 10, true, true, true, 14,   15};

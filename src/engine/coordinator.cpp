@@ -108,7 +108,7 @@ void Coordinator::advance(Instant now) {
   parts_.saver.poll(now);
   offer_own_stream(now);  // before anybody is told that all hold a batch
   follow_commits(now);
-  parts_.orderer.poll(!parts_.triage.door().closed, now);
+  parts_.orderer.poll(service_.may_save_entries(now), now);
   gate_.poll(now);
   parts_.keeper.poll(now);
   parts_.floors.poll(now);
@@ -149,7 +149,8 @@ void Coordinator::tick(Instant now) {
                             parts_.multicast.round_trip_vouched(now)};
   tick_at_ = now + context_.periods.heartbeat;
   parts_.shortcut.tick();
-  parts_.archive->set_log_missing(log_missing() + parts_.shortcut.bytes_missing());
+  parts_.archive->set_log_missing(log_missing() + parts_.shortcut.bytes_missing(),
+                                  parts_.keeper.latest().own.recovering);
   parts_.replicator.tick(now);
   parts_.states.tick(now);
   parts_.commits.tick(now);
@@ -173,6 +174,7 @@ void Coordinator::tick(Instant now) {
   parts_.follower.tick(now);
   parts_.orderer.tick([this] { return health_.streams_behind(); }, now);
   parts_.standstill.tick(now);
+  parts_.allowances.tick(now);
   disputes_.tick(now);
   parts_.standings.tick(now);
   health_.tick(now);
@@ -192,9 +194,11 @@ void Coordinator::tick(Instant now) {
 void Coordinator::trim(Instant now) {
   const bool knows_consumers = parts_.consumers.are_known();
   parts_.ages.tick(now);
-  parts_.checkpoints.tick(parts_.replicator.is_full() || parts_.disks.is_nearly_full(), now);
+  parts_.checkpoints.tick(haste_to_trim(now), now);
   bound_consumers(parts_.context, parts_.ages, parts_.checkpoints, parts_.consumers, now);
   parts_.floor_tally.tick(now);
+  for (const ledger::Member* member : context_.roster->everybody())
+    parts_.ages.on_voters_word(member->id, parts_.floor_tally.reached(member->id).ripe);
   if (knows_consumers) {
     parts_.announcements.tick(service_.has_begun() && health_.streams_behind().empty(), now);
     parts_.watermark_signer.tick(parts_.startup.epoch(), now);
@@ -203,9 +207,19 @@ void Coordinator::trim(Instant now) {
   parts_.floor_taker.tick(now);
   parts_.erasures.tick(now);
   parts_.trimmer.tick(now);
-  parts_.pins.tick(now);
+  parts_.pins.tick(service_.failover().state().has_value(), now);
   parts_.lists.tick(now);
   parts_.copies.tick(now);
+}
+
+custody::Checkpoints::Haste Coordinator::haste_to_trim(Instant now) const {
+  const auto awaits_floor = [&](MemberId peer) {
+    return parts_.last_notes.of(peer).awaits_floor && parts_.multicast.is_live(peer, now);
+  };
+  return {.is_disk_full =
+              parts_.replicator.is_full() || parts_.disks.is_nearly_full() || parts_.allowances.is_short(),
+          .is_floor_awaited =
+              parts_.floor_taker.awaits_proof() || std::ranges::any_of(context_.peers, awaits_floor)};
 }
 
 // At the least, a recovery has its epoch block to write.

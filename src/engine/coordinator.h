@@ -32,6 +32,7 @@ class Coordinator {
   void offer_own_stream(Instant now);
   void tick(Instant now);
   void trim(Instant now);
+  custody::Checkpoints::Haste haste_to_trim(Instant now) const;
   std::uint64_t log_missing() const;
   void tell_of_absent(Instant now);
   void serve(multicast::Read read);

@@ -107,6 +107,20 @@ TEST_F(SecondNode, TakesOverOnAnEmptyDiskOnceTheFirstHasBeenSilentForALease) {
   EXPECT_TRUE(all_read({"one", "two"}));
 }
 
+TEST_F(SecondNode, LeavesAStandbyThatBlamesNobodyForWhatItKeeps) {
+  ledger::Roster next = *network.roster;
+  next.retention = 20s;
+  ASSERT_EQ(network[1].set_roster(network.roster = network.enact(next), network.now), absl::OkStatus());
+  network.save(1, 1, "a payment");
+  network.run(2s);
+  network.kill(kFirst);
+  fail_over();
+  network.start(kFirst);
+  ASSERT_TRUE(becomes(kFirst, State::kStandby));
+  network.run(45s);
+  EXPECT_THAT(network.status(kFirst).pinned_by, testing::IsEmpty());
+}
+
 TEST_F(SecondNode, OnACopiedDiskDisturbsNoLiveFirstAndSaysWhyItWaits) {
   network.rewind(kSecond, *network.node(kFirst).disk.snapshot());
   start_second();

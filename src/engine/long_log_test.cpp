@@ -93,6 +93,17 @@ TEST_F(ALongLog, ThatNobodySuppliesIsReportedAsDamage) {
   EXPECT_TRUE(absl::IsDataLoss(network.read(0, 0).status()) || !network.read_all(0).faults.empty());
 }
 
+TEST_F(ALongLog, GetsItsRoomBeforeNewBatchesDo) {
+  come_back_empty();
+  network.node(0).disk.set_capacity(1'700'000);
+  ASSERT_TRUE(network.run_until_serving(0));
+  std::uint64_t number = saved.size();
+  while (!network.refusal(0, network.batch(0, ++number, saved.back()))) continue;
+  EXPECT_GT(number, saved.size() + 5);
+  supply_history();
+  EXPECT_TRUE(run_until_whole());
+}
+
 TEST_F(ALongLog, StillTellsRetriesFromNewBatches) {
   come_back_empty();
   ASSERT_TRUE(network.run_until_serving(0));

@@ -106,6 +106,8 @@ Bytes Notes::write(MemberId peer) {
   note.underway = !parts_.syncer.is_waiting(peer) && parts_.replicator.is_underway(peer, polled_at_);
   note.has_orphans = parts_.orphan_holder.may_hold_any_of(peer) ||
                      service_.failover().has_stranded_batches(peer, polled_at_);
+  note.allowance = parts_.allowances.given_to(peer);
+  note.awaits_floor = parts_.floor_taker.awaits_proof();
   note.restarts = service_.failover().restarts();
   note.has_standby = service_.failover().has_standby(peer, polled_at_);
   return encode(note);

@@ -1,7 +1,6 @@
 // The one order beside lost disks, full disks and forks.
 #include <numeric>
 
-#include "base/known_issue.h"
 #include "engine/test_damage.h"
 #include "engine/test_order.h"
 #include "order/page.h"
@@ -51,6 +50,11 @@ TEST_F(OrderThatIsTrimmed, GoesOnFromOneMemberAfterALongRest) {
   ASSERT_NO_FATAL_FAILURE(replace_disks({0, 1, 2}));
   pay({0, 3}, 3);
   expect_one_order(all_);
+}
+
+TEST_F(OrderThatIsTrimmed, BlamesNobodyForItsLastEntriesWhileItRests) {
+  network_.run(1min);
+  for (const std::size_t node : all_) EXPECT_THAT(network_.status(node).pinned_by, testing::IsEmpty());
 }
 
 TEST_F(OrderThatIsTrimmed, TakesNoPageThatTheVotersHaveNotWrittenIntoTheirStreams) {
@@ -309,6 +313,39 @@ TEST_F(OrderOnSmallDisks, GoesOnOnceTheConsumerThatFilledThemHasMovedOn) {
   expect_all_to_go_on();
 }
 
+TEST_F(OrderOnSmallDisks, HasEveryBatchWhileAConsumerKeepsThemFull) {
+  ASSERT_EQ(network_.commit(3, "forgotten", {}), absl::OkStatus());
+  ASSERT_NO_FATAL_FAILURE(fill_them());
+  expect_one_order(kAll);
+  for (const std::size_t node : kAll) EXPECT_EQ(network_.state(node), custody::State::kDiskFull);
+}
+
+// Which members have the small disks.
+class OrderUnderOverload : public OrderOnSmallDisks, public testing::WithParamInterface<Members> {};
+INSTANTIATE_TEST_SUITE_P(Disks, OrderUnderOverload, testing::Values(Members{0, 1, 2, 3}, Members{0, 1}));
+
+TEST_P(OrderUnderOverload, GoesBeforeNewBatches) {
+  give_room(1'000'000'000);
+  for (const std::size_t node : GetParam())
+    network_.node(node).disk.set_capacity(network_.node(node).disk.used_bytes() + 3'000'000);
+  // A 64th of a disk holds one batch of each origin.
+  Duration behind_max{};
+  for (const Instant end = network_.now + 20s; network_.now < end; network_.run(40ms)) {
+    for (const std::size_t origin : kAll) {
+      network_.offer(origin, network_.batch(origin, ++numbers_[origin], std::string(8000, 'a')));
+      behind_max = std::max(behind_max, network_.status(origin).order.value().behind);
+    }
+  }
+  EXPECT_LT(behind_max, 3s);
+  for (const std::size_t origin : kAll) {
+    const ledger::Sequence next = network_.status(origin).streams.at(origin).next_sequence;
+    EXPECT_GT(next, 30);
+    for (const std::size_t node : kAll)
+      EXPECT_TRUE(network_.run_until(
+          [&] { return network_.status(node).streams.at(origin).first_sequence >= next; }));
+  }
+}
+
 class OrderThatStoodUntilTheDisksWereFull : public OrderOnSmallDisks {
  protected:
   void SetUp() override {
@@ -324,11 +361,9 @@ TEST_F(OrderThatStoodUntilTheDisksWereFull, GoesOnWithMoreRoom) {
   expect_all_to_go_on();
 }
 
-using KnownIssueOfAnOrderWithoutRoom = OrderThatStoodUntilTheDisksWereFull;
-
-TEST_F(KnownIssueOfAnOrderWithoutRoom, ItGoesOnByItself) {
-  const bool goes_on = network_.run_until([&] { return network_.status(0).order.value().cut > 0; });
-  EXPECTED_TO_FAIL(EXPECT_TRUE(goes_on));
+TEST_F(OrderThatStoodUntilTheDisksWereFull, GoesOnByItself) {
+  EXPECT_THAT(network_.status(0).detail, HasSubstr("keep the rest of their disks for the order"));
+  expect_all_to_go_on();
 }
 
 TEST_F(OneOrder, SaysThatItIsThisNodeWhichLacksAStream) {

@@ -13,6 +13,7 @@
 #include "custody/keeping/disks.h"
 #include "custody/leaving/handover.h"
 #include "custody/leaving/shortfalls.h"
+#include "custody/ordering/allowances.h"
 #include "custody/ordering/orderer.h"
 #include "custody/orphans/follower.h"
 #include "custody/orphans/fresh_numbers.h"
@@ -201,6 +202,7 @@ struct Parts {
   custody::Standstill standstill{context, outbox, rosters, cuts};
   custody::Orderer orderer{context,  outbox,  random, downloads,  saver, commits,
                            branches, rosters, floors, standstill, cuts};
+  custody::Allowances allowances{context, disks, last_notes, cuts};
 
   std::optional<ledger::Checkpoint> checkpoint_at_end(MemberId origin) const;
   // Of a roster that an operator offers: no block at which it would begin the order may be trimmed, and it

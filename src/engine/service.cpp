@@ -85,6 +85,12 @@ State Service::state(Instant now) const {
 State Service::state_in_term(Instant now) const {
   if (lacks_own_roster()) return State::kStarting;
   if (parts_.saver.disk_full(now) || parts_.disks.is_nearly_full()) return State::kDiskFull;
+  const State state = state_given_room(now);
+  if (state != State::kServing || parts_.allowances.beyond(admitted_end()) > 0) return state;
+  return parts_.disks.is_at_margin() ? State::kDiskFull : State::kNetworkBusy;
+}
+
+State Service::state_given_room(Instant now) const {
   if (now - renewal().at <= context_.periods.own_lease()) {
     const custody::Uptake& uptake = parts_.spread.uptake();
     if (parts_.startup.is_open() && uptake.quorum_gets_on(now))
@@ -131,7 +137,14 @@ custody::Triage::Door Service::door(Instant now) const {
           .closed = may_be_old() ? unknown : kClosedFor.at(is_leaving ? state_in_term(now) : present),
           .forked = is_halted(),
           .may_be_old = may_be_old(),
-          .is_leaving = is_leaving};
+          .is_leaving = is_leaving,
+          .allowed_bytes = parts_.allowances.beyond(admitted_end())};
+}
+
+bool Service::may_save_entries(Instant now) const {
+  const std::optional<Reason> closed = parts_.triage.door().closed;
+  const bool lacks_room = closed == Reason::kDiskFull || closed == Reason::kNetworkBusy;
+  return !closed || (lacks_room && state_given_room(now) == State::kServing);
 }
 
 }  // namespace tallyrun::engine

@@ -39,6 +39,10 @@ class Service {
   bool is_removed() const { return context_.roster->find(context_.self) == nullptr; }
   custody::State state(Instant now) const;
   custody::Triage::Door door(Instant now) const;
+  // Those of the order free room, so they do not wait for it.
+  bool may_save_entries(Instant now) const;
+  // Where its stream will end, with all that is admitted.
+  Offset admitted_end() const { return parts_.saver.saved().offset + parts_.saver.backlog_bytes(); }
 
  private:
   struct Term {
@@ -49,6 +53,7 @@ class Service {
   };
 
   custody::State state_in_term(Instant now) const;
+  custody::State state_given_room(Instant now) const;
   bool is_halted() const {
     return parts_.keeper.has_forked(context_.self) || parts_.commits.is_halted(context_.self);
   }

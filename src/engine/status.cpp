@@ -153,6 +153,12 @@ std::string explain(const Parts& parts, const Service& service, const Notes& not
       return "too few members still store this node's stream; see the status of " +
              parts.context.names_of(parts.spread.uptake().not_storing(now));
     case State::kNetworkBusy:
+      if (parts.allowances.beyond(service.admitted_end()) == 0) {
+        return "new batches wait, since these voters keep the rest of their disks for the order, without "
+               "which "
+               "nothing is trimmed: " +
+               parts.context.names_of(parts.allowances.withholding(service.admitted_end(), now));
+      }
       return "new batches wait until a quorum has stored the part of this node's stream that it is "
              "fetching";
     case State::kDiskSlow:

@@ -174,18 +174,19 @@ TEST_F(Trimming, ARewoundMemberJumpsWithoutWaitingForWhatAllHaveTrimmed) {
   EXPECT_EQ(oldest(2), 3);
 }
 
-TEST(WipedMember, KeepsWhatItHasFetchedForARetentionOfItsOwn) {
+TEST(WipedMember, KeepsWhatItHasFetchedForTheRestOfItsRetention) {
   TestNetwork network{3};
   network.set_retention(60s);
   network.start_all();
   network.save(0, 1, "a");
+  const Instant ripe_at = network.now + 60s;
   network.run(50s);
   network.wipe(2);
   network.start(2);
   ASSERT_TRUE(network.run_until_read({2}, 0, {"a"}));
-  network.run(55s);
+  network.run(ripe_at - network.now);
   EXPECT_EQ(network.status(2).streams[0].first_sequence, 1);
-  network.run(15s);
+  network.run(12s);
   EXPECT_EQ(network.status(2).streams[0].first_sequence, 2);
 }
 

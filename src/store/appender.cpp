@@ -83,7 +83,10 @@ std::span<Appender::Step> Appender::carry_out_some(std::span<Step> steps) {
     const MemberId origin = step.blocks.front().block->header.origin;
     Extent& extent = extents.try_emplace(origin, catalog_.extent(origin)).first->second;
     step.outcome.Update(chain_to(extent.end, step.blocks));
-    step.outcome.Update(check_fit(bytes_with_it, room.for_stream(extent.bytes())));
+    const bool has_batches =
+        std::ranges::any_of(step.blocks, [](const Outgoing& it) { return !it.block->batches.empty(); });
+    step.outcome.Update(check_fit(
+        bytes_with_it, has_batches ? room.for_stream(extent.bytes()) : room.for_entries(extent.bytes())));
     if (!step.outcome.ok()) continue;
     extent.end = *step.blocks.back().end;
     blocks.insert(blocks.end(), step.blocks.begin(), step.blocks.end());
@@ -157,7 +160,8 @@ Room Appender::measure_room(std::uint64_t free_bytes) const {
   Room room{.has_replicas = directory_.options.store == Store::kReplicas || neighbour_ != nullptr,
             .segment_bytes = directory_.options.segment_bytes,
             .free_bytes = free_bytes,
-            .owed_bytes = neighbour_ != nullptr ? owed_bytes_.load() : 0};
+            .owed_bytes =
+                directory_.options.store == Store::kOrigin || neighbour_ != nullptr ? owed_bytes_.load() : 0};
   for (const Catalog* catalog : {&std::as_const(catalog_), neighbour_}) {
     if (catalog == nullptr) continue;
     room.used_bytes += catalog->usage().used_bytes;

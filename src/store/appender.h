@@ -39,7 +39,7 @@ class Appender {
 
   // The other store lies on the same disk. Only while opening.
   void share_disk_with(const Catalog& neighbour) { neighbour_ = &neighbour; }
-  // The other store needs so much more. That counts only if they share the disk.
+  // The origin log needs so much more, which counts only on its disk.
   void owe(std::uint64_t bytes) { owed_bytes_ = bytes; }
   Room measure_room(std::uint64_t free_bytes) const;
 

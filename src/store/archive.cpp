@@ -62,7 +62,8 @@ struct Archive::Parts {
   std::shared_ptr<FileSystem> replica_files;
   Log origin;
   Log replicas;
-  Compactor compactor{replicas};
+  Compactor origin_compactor{origin};  // a log that was fetched again has old and new blocks side by side
+  Compactor replica_compactor{replicas};
   Records origin_records;
   Records replica_records;
   Opening opening;
@@ -184,10 +185,23 @@ void Archive::note_last_read(MemberId origin, const ledger::Digest& hash) {
   if (newer != hash) older = std::exchange(newer, hash);
 }
 
-void Archive::set_pinned(std::set<MemberId> origins) { parts_->compactor.set_pinned(std::move(origins)); }
-absl::StatusOr<bool> Archive::compact(std::size_t bytes) { return parts_->compactor.compact(bytes); }
+void Archive::set_pinned(std::set<MemberId> origins) {
+  parts_->replica_compactor.set_pinned(std::move(origins));
+}
 
-void Archive::set_log_missing(std::uint64_t bytes) { parts_->replicas.appender.owe(bytes); }
+absl::StatusOr<bool> Archive::compact(std::size_t bytes, Store store) {
+  return (store == Store::kOrigin ? parts_->origin_compactor : parts_->replica_compactor).compact(bytes);
+}
+
+// Small blocks take half as much again on the disk. The log's others tell how small they are.
+void Archive::set_log_missing(std::uint64_t bytes, bool comes_by_appends) {
+  const Extent log = extent(parts_->origin.options().owner.member);
+  const std::uint64_t block_bytes =
+      log.bytes() / std::max<std::uint64_t>(log.end.height - log.begin.height, 1);
+  if (block_bytes > 0) bytes += bytes / block_bytes * (kRecordHeaderBytes + sizeof(Entry));
+  parts_->replicas.appender.owe(bytes);
+  parts_->origin.appender.owe(comes_by_appends ? 0 : bytes);
+}
 
 void Archive::set_cache_bytes(std::size_t bytes) {
   for (Log* log : {&parts_->origin, &parts_->replicas}) log->cache.set_bytes_max(bytes / 2);

@@ -104,17 +104,18 @@ class Archive {
   void omit(MemberId origin, const Omission& omission);
   // The streams that are kept past their retention, in place of those named before. Touches no disk.
   void set_pinned(std::set<MemberId> origins);
-  // Copies about this much out of the replicas' segments that are mostly trimmed, and gives up those that it
+  // Copies about this much out of a store's segments that are mostly trimmed, and gives up those that it
   // has emptied. Unless the disk is getting full, it copies only pinned streams. False if it found no work.
-  absl::StatusOr<bool> compact(std::size_t bytes);
+  absl::StatusOr<bool> compact(std::size_t bytes, Store store = Store::kReplicas);
   // To be called about once a second. The pace since the last call decides, until the next, how many files of
   // trimmed segments are kept for reuse, and whether blocks may be written past the page cache.
   void plan(Store store);
   // One short step of what no sync should wait for: removing the segments that were given up, and keeping the
   // index small. To be called about once a second, and again for as long as it says that it found work.
   absl::StatusOr<bool> tidy(Store store);
-  // The origin log has yet to get so much back, and the replicas leave room for that. Touches no disk.
-  void set_log_missing(std::uint64_t bytes);
+  // The origin log has yet to get so many bytes of blocks back, and the replicas leave room for that. So do
+  // its own new blocks, unless they are the missing ones. Touches no disk.
+  void set_log_missing(std::uint64_t bytes, bool comes_by_appends);
   // In place of Settings::cache_bytes.
   void set_cache_bytes(std::size_t bytes);
 

@@ -183,5 +183,27 @@ TEST_P(PinnedStream, LosesNothingAndBringsNothingBackThroughCutsAndPowerLosses) 
   expect_little_waste();
 }
 
+using RefilledLog = ArchiveFixture;
+
+TEST_F(RefilledLog, FreesItsOldBlocksThoughNewOnesLieBetweenThem) {
+  constexpr std::uint64_t kLost = 200, kStep = 8;
+  while (own.blocks.size() < kLost) own.grow();
+  ASSERT_OK(archive->skip(own.tips.back()));
+  for (std::uint64_t end = kLost; end > 0; end -= kStep) {
+    save(own, 1);
+    const Range step = own.range(end - kStep + 1, end);
+    ASSERT_OK(archive->mend(kSelf, step.begin, own.slice(step)));
+  }
+  const std::uint64_t whole = archive->usage(Store::kOrigin).used_bytes;
+  archive->trim(kSelf, own.tips[kLost]);
+  disk.set_capacity(disk.used_bytes() + 5000);
+  while (sync_and_tidy(*archive, Store::kOrigin).ok() &&
+         archive->compact(1000, Store::kOrigin).value_or(false))
+    continue;
+  EXPECT_LT(archive->usage(Store::kOrigin).used_bytes, whole * 7 / 8);
+  lose_power();
+  expect_whole(own);
+}
+
 }  // namespace
 }  // namespace tallyrun::store

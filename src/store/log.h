@@ -14,7 +14,7 @@ struct Log {
   Usage usage() const {
     Usage usage = catalog.usage();
     usage.free_bytes = directory.free_bytes();
-    const Room room = appender.measure_room(usage.free_bytes);
+    const Room& room = usage.room = appender.measure_room(usage.free_bytes);
     const std::uint64_t largest = catalog.largest_stream_bytes();
     usage.room_bytes = room.until_full(largest);
     usage.is_full = room.for_stream(largest) < options().segment_bytes / 8;

@@ -182,7 +182,9 @@ class Trial {
     archive_->set_pinned({member_at(room % streams_.size())});
     if (room % 2 == 0) archive_->compact(room).IgnoreError();
     disk_.set_capacity(disk_.used_bytes() + room);
-    archive_->compact(random_.below(3000)).IgnoreError();
+    const std::size_t bytes = random_.below(3000);
+    for (const Store store : {Store::kReplicas, Store::kOrigin})
+      archive_->compact(bytes, store).IgnoreError();
     disk_.set_capacity(1 << 30);
   }
 

@@ -35,14 +35,20 @@ std::uint64_t Room::for_recovery() const { return owed_bytes > 0 ? owed_bytes + 
 // Those that grow into the reserve stop at a quarter of an equal share. With their waste, they take half of
 // it.
 std::uint64_t Room::for_stream(std::uint64_t held_bytes) const {
-  if (!has_replicas) return beyond(set_aside());
+  if (!has_replicas) return beyond(set_aside() + owed_bytes);
   const std::uint64_t share = 4 * streams * held_bytes;
   return beyond(set_aside() + (share < reserve() ? share : reserve() + for_recovery()) +
                 held_bytes / kOwnPart);
 }
 
+// The small streams still get their half of the reserve.
+std::uint64_t Room::for_entries(std::uint64_t held_bytes) const {
+  if (!has_replicas) return beyond(set_aside() * 3 / 4 + owed_bytes);
+  return std::max(for_stream(held_bytes), beyond(set_aside() + reserve() * 3 / 4 + for_recovery()));
+}
+
 std::uint64_t Room::until_full(std::uint64_t held_bytes) const {
-  if (!has_replicas) return beyond(set_aside());
+  if (!has_replicas) return beyond(set_aside() + owed_bytes);
   return beyond(set_aside() + reserve() + held_bytes / kOwnPart) / (kOwnPart + 1) * kOwnPart;
 }
 

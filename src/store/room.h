@@ -9,7 +9,8 @@
 //      of what is trimmed in the reserve comes free again.
 //   3. No new block takes the room that compaction needs to empty a segment.
 //
-// A node that recovers trims nothing. So the replicas leave it room for the rest of its log.
+// A node that recovers trims nothing. So the replicas, and its own new batches, leave it room for the rest of
+// its log.
 #pragma once
 
 #include <algorithm>
@@ -34,6 +35,10 @@ struct Room {
   std::uint64_t for_copies() const;
   // For the next blocks of a stream that has this much.
   std::uint64_t for_stream(std::uint64_t held_bytes) const;
+  // For those that have no batches. They carry the order and begin epochs, so trimming may wait for them.
+  std::uint64_t for_entries(std::uint64_t held_bytes) const;
+  // With the order on, origins stop so far before the limit, so that the blocks which are underway still fit.
+  std::uint64_t margin() const { return reserve() / 4; }
   // All that a stream of this size can still grow by, though it must leave more as it does.
   std::uint64_t until_full(std::uint64_t held_bytes) const;
 

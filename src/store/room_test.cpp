@@ -72,6 +72,15 @@ TEST(Room, IsLeftForTheReplicasByAnOriginLogOnTheSameDisk) {
   EXPECT_TRUE(replica.take(others[1]));
 }
 
+TEST(Room, IsLeftForBlocksWithoutBatches) {
+  for (const bool has_replicas : {false, true}) {
+    Room room{.has_replicas = has_replicas, .segment_bytes = 4096, .free_bytes = kDiskBytes, .streams = 1};
+    while (room.for_stream(room.used_bytes) > 0) room.used_bytes += 100, room.free_bytes -= 100;
+    EXPECT_GT(room.for_entries(room.used_bytes), 1000);
+    EXPECT_LT(room.for_entries(room.used_bytes), room.for_copies());
+  }
+}
+
 TEST(Room, ThatIsReportedIsWhatAStreamCanStillTake) {
   const TestStream stream = make_streams(1, kDiskBytes).front();
   Replica replica{4096};

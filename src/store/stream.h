@@ -2,6 +2,7 @@
 #pragma once
 
 #include "ledger/block.h"
+#include "store/room.h"
 
 namespace tallyrun::store {
 
@@ -73,6 +74,7 @@ struct Usage {
   std::uint64_t room_bytes = 0;  // how much of that its largest stream may take
   std::size_t segments = 0;
   bool is_full = false;  // too little is left for blocks of an ordinary size
+  Room room;             // by which those two were worked out
 };
 
 // What opening one store found. Lost blocks are told by Archive::damage.

@@ -218,7 +218,7 @@ class Feed::Subscriber final : public Subscription {
     } else if (is_at_fork) {
       report({origin, Kind::kForked, fork_text()}, reading);
       end_for_now(origin, absl::DataLossError(fork_text()));  // the governors may close it further on
-    } else if (held_up != nullptr && reader.position().next >= held_up->before) {
+    } else if (held_up != nullptr && held_up->concerns(reader.position().next)) {
       report({origin, held_up->kind, held_up->why}, reading);
     } else if (is_beyond_history(origin, stream, reader.position())) {
       report(disowned(origin, reader.position()), reading);

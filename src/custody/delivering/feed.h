@@ -20,7 +20,9 @@ class Feed final : public Delivery {
       StreamFault::Kind kind{};
       ledger::Sequence before = 0;
       std::string why;
+      ledger::Sequence until = UINT64_MAX;  // whoever has come so far needs nothing of what is missing
 
+      bool concerns(ledger::Sequence next) const { return before <= next && next < until; }
       bool operator==(const Stop&) const = default;
     };
     // The origin has said, after so many questions, that it has saved only the batches before `end`.

@@ -11,7 +11,7 @@ namespace {
 std::optional<int> tidy(store::Archive& archive, Store store) {
   constexpr std::size_t kCompactBytes = 16 << 20;
   constexpr int kRestsAfterCopying = 1, kRestsAfterFreeing = 7;
-  const bool has_copied = store == Store::kReplicas && archive.compact(kCompactBytes).value_or(false);
+  const bool has_copied = archive.compact(kCompactBytes, store).value_or(false);
   const bool has_freed = archive.tidy(store).value_or(false);
   if (!has_copied && !has_freed) return std::nullopt;
   return has_copied ? kRestsAfterCopying : kRestsAfterFreeing;
@@ -53,12 +53,14 @@ void Disks::make_round(Store store, Instant now) {
         archive.scrub(store, scrub_bytes);
         return std::pair{archive.usage(store), is_untidy};
       },
-      [this, store, span, now, scrub_bytes](const std::pair<store::Usage, bool>& outcome, Instant then) {
+      [this, store, span, now, scrub_bytes, stored = bytes_stored()](
+          const std::pair<store::Usage, bool>& outcome, Instant then) {
         const auto& [usage, is_untidy] = outcome;
         gauge_of(store).working = false;
         // Syncs are late while the scrub reads, so a round should take an eighth of the time at most.
         const double spare = ratio(context_.periods.background() / 8, std::max<Duration>(then - now, 1ms));
         gauge_of(store).scrub_bytes_max = static_cast<std::size_t>(spare * static_cast<double>(scrub_bytes));
+        gauge_of(store).measured_after = stored;
         read_gauge(store, usage, span);
         if (is_untidy && !std::exchange(gauge_of(store).tidying, true)) go_on_tidying(store, then);
       });
@@ -102,6 +104,15 @@ void Disks::read_gauge(Store store, const store::Usage& usage, Duration span) {
 bool Disks::is_nearly_full() const {
   const store::Usage& usage = origin_.usage;
   return usage.is_full || usage.free_bytes < std::min<std::uint64_t>(usage.used_bytes / 16, 64 << 20);
+}
+
+std::optional<store::Room> Disks::room_of_replicas() const {
+  if (!replicas_.measured_after) return std::nullopt;
+  store::Room room = replicas_.usage.room;
+  const std::uint64_t taken = std::min(bytes_stored() - *replicas_.measured_after, room.free_bytes);
+  room.free_bytes -= taken;
+  room.used_bytes += taken;
+  return room;
 }
 
 // It stays the same while the stores grow, also if they share a disk.

@@ -19,8 +19,12 @@ class Disks {
 
   // The last of the origin log's disk is kept for records and mending, without which nothing is trimmed.
   bool is_nearly_full() const;
+  // The origin log has about as little room as the replicas, when those allow nothing more.
+  bool is_at_margin() const { return origin_.usage.room_bytes < 2 * origin_.usage.room.margin(); }
   // Since the start, other programs have taken much of the origin log's disk.
   bool is_crowded_out() const;
+  // As last measured, less all that has been stored since. Nothing before the first round.
+  std::optional<store::Room> room_of_replicas() const;
   bool origin_failed() const { return origin_.failed; }
   bool are_replicas_stalled(Instant now) const;
   void report(Status& status) const;
@@ -29,6 +33,7 @@ class Disks {
   struct Gauge {
     store::Usage usage;
     Forecast forecast;
+    std::optional<std::uint64_t> measured_after;  // so many bytes were stored
     bool failed = false;
     Instant rounded_at = kLongAgo;
     Instant tidy_at = kNever;
@@ -43,6 +48,9 @@ class Disks {
   void make_round(store::Store store, Instant now);
   void go_on_tidying(store::Store store, Instant now);
   std::uint64_t space() const;
+  std::uint64_t bytes_stored() const {
+    return outbox_.counters.bytes_saved + outbox_.counters.bytes_received;
+  }
   void read_gauge(store::Store store, const store::Usage& usage, Duration span);
 
   const Context& context_;

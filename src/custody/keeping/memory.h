@@ -78,6 +78,7 @@ struct AgeMemory {
   Duration uptime{};
   Duration recovered_at{};          // the uptime at the end of the last recovery; zero if there was none
   std::vector<Snapshot> snapshots;  // the oldest first
+  Duration emptied_at{};  // the uptime at the last start without the replicas; zero if there was none
 
   bool operator==(const AgeMemory&) const = default;
 };

@@ -18,13 +18,13 @@ void Drafter::poll(Instant now) {
                       triage_.door().closed.value_or(Reason::kNetworkBusy));
   }
   draft_at_ = kNever;
-  while (!triage_.door().closed) {
+  for (std::uint64_t left = triage_.door().allowed_bytes; !triage_.door().closed && left > 0;) {
     const streams::Admission admission = context_.carrier.admission(room_.bytes(), now);
     triage_.set_rate(admission.rate);
     call_up(admission, now);
     draft_at_ = draft_at(admission);
     if (draft_at_ > now) break;
-    draft(admission.block_bytes, now);
+    left -= std::min(left, draft(std::min(admission.block_bytes, left), now));
   }
 }
 
@@ -95,7 +95,7 @@ Instant Drafter::draft_at(const streams::Admission& admission) {
                   saver_.syncing() ? last_call : std::min(first.arrived + admission.linger, last_call));
 }
 
-void Drafter::draft(std::size_t block_bytes, Instant now) {
+std::size_t Drafter::draft(std::size_t block_bytes, Instant now) {
   std::size_t bytes = 0, batches = 0;
   while (!room_.empty() && (bytes == 0 || bytes < block_bytes) && batches < ledger::kBlockBatchesMax) {
     const Submission& first = *room_.find(room_.first());
@@ -113,6 +113,7 @@ void Drafter::draft(std::size_t block_bytes, Instant now) {
     }
   }
   if (bytes > 0) context_.carrier.on_admitted(saver_.close_block(), batches, now);
+  return bytes;
 }
 
 }  // namespace tallyrun::custody

@@ -20,7 +20,8 @@ class Drafter {
   void call_up(const streams::Admission& admission, Instant now);
   void check(std::vector<Id> ids);
   Instant draft_at(const streams::Admission& admission);
-  void draft(std::size_t block_bytes, Instant now);
+  // It returns how much it has taken.
+  std::size_t draft(std::size_t block_bytes, Instant now);
 
   const Context& context_;
   Triage& triage_;

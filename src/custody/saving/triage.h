@@ -25,6 +25,8 @@ class Triage {
     bool may_be_old = false;
     // Nothing but orphans may be saved any more.
     bool is_leaving = false;
+    // It closes once so much more is admitted.
+    std::uint64_t allowed_bytes = UINT64_MAX;
   };
 
   Triage(const Context& context, Outbox& outbox, Random& random, const RetryState& retries, Saver& saver)

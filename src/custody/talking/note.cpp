@@ -21,12 +21,15 @@ enum Flag : std::uint16_t {
   kOrphans = 128,
   kExtensions = 512,
   kRestarts = 4096,
-  kStandby = 8192
+  kStandby = 8192,
+  kAwaitsFloor = 16384
 };
 
-enum Extension : std::uint8_t { kTime = 1, kEchoedTime = 2 };
+enum Extension : std::uint8_t { kTime = 1, kEchoedTime = 2, kAllowance = 3 };
 
-bool has_extensions(const Note& note) { return note.time_ms > 0 || note.echoed_time_ms > 0; }
+bool has_extensions(const Note& note) {
+  return note.time_ms > 0 || note.echoed_time_ms > 0 || note.allowance;
+}
 
 std::uint64_t flags_of(const Note& note) {
   const auto flag = [](bool set, Flag value) { return set ? std::uint64_t{value} : 0; };
@@ -34,7 +37,7 @@ std::uint64_t flags_of(const Note& note) {
          flag(note.saved.has_value(), kSaved) | flag(note.wants_saved, kWantsSaved) |
          flag(note.is_witness, kWitness) | flag(note.underway, kUnderway) | flag(note.has_orphans, kOrphans) |
          flag(has_extensions(note), kExtensions) | flag(note.restarts, kRestarts) |
-         flag(note.has_standby, kStandby);
+         flag(note.has_standby, kStandby) | flag(note.awaits_floor, kAwaitsFloor);
 }
 
 }  // namespace
@@ -55,6 +58,7 @@ Bytes encode(const Note& note) {
   };
   extend(kTime, note.time_ms);
   extend(kEchoedTime, note.echoed_time_ms);
+  if (note.allowance) write_extension(writer, kAllowance, [&](Writer& out) { out.varint(*note.allowance); });
   if (has_extensions(note)) end_extensions(writer);
   return bytes;
 }
@@ -77,6 +81,7 @@ std::optional<Note> parse_note(ByteView bytes) {
   note.has_orphans = has(kOrphans);
   note.restarts = has(kRestarts);
   note.has_standby = has(kStandby);
+  note.awaits_floor = has(kAwaitsFloor);
   note.floor_held = reader.varint();
   note.watermarks_held = reader.varint();
   note.is_witness = has(kWitness);
@@ -86,6 +91,7 @@ std::optional<Note> parse_note(ByteView bytes) {
     read_extensions(reader, [&](std::uint64_t tag, Reader& value) {
       if (tag == kTime) note.time_ms = value.varint(INT64_MAX);
       if (tag == kEchoedTime) note.echoed_time_ms = value.varint(INT64_MAX);
+      if (tag == kAllowance) note.allowance = value.varint();
     });
   }
   if (!reader.done()) return std::nullopt;

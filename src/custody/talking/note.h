@@ -51,10 +51,12 @@ struct Note {
   std::uint64_t watermarks_held = 0;  // the counter of its list that the sender holds, in the echoed epoch
   bool has_standby = false;           // another of its nodes has lately asked for its place
   bool has_orphans = false;           // it may have blocks to hand back
+  std::optional<Offset> allowance;    // with the order on: how far a voter lets the stream grow by batches
 
   // The latest time of the sender's blocks, if all are trimmed or about to be.
   std::uint64_t time_ms = 0;
   std::uint64_t echoed_time_ms = 0;  // the highest that the recipient has told, until it has settled
+  bool awaits_floor = false;  // a copy of the sender can go on only from a floor that it has yet to get
 
   bool operator==(const Note&) const = default;
 };

@@ -4,6 +4,8 @@ namespace tallyrun::custody {
 
 void Ages::tick(Instant now) {
   AgeMemory& memory = memory_.change(kNever);
+  if (!ticked_at_ && context_.archive.opening().replicas.empty)
+    memory.emptied_at = memory.uptime = std::max(memory.uptime, Duration{1});
   memory.uptime += now - std::exchange(ticked_at_, now).value_or(now);
   take_snapshot(memory);
   // Of the snapshots that are past the longest lag, the newest says all. Those within it are thinned.
@@ -54,6 +56,11 @@ std::uint64_t Ages::height_held_for(MemberId origin, Duration age) const {
   return young == memory.snapshots.begin() ? 0 : std::prev(young)->height_of(origin);
 }
 
+std::uint64_t Ages::height_past_retention(MemberId origin) const {
+  const std::uint64_t held = height_held_for(origin, context_.roster->retention);
+  return by_voters_.of(origin) > held && has_new_disk() ? by_voters_.of(origin) : held;
+}
+
 bool Ages::awaits_governors(MemberId origin) const {
   const ledger::StreamEnd* end = context_.end_of(origin);
   return context_.roster->find(origin) == nullptr && (end == nullptr || !end->trimmed);
@@ -65,6 +72,14 @@ bool Ages::has_first_disk() const {
 
 bool Ages::has_short_memory() const {
   return memory_.latest().uptime - memory_.latest().recovered_at < context_.roster->retention;
+}
+
+// A node that was merely away keeps what it fetches for the retention, for readers that have yet to see it.
+bool Ages::has_new_disk() const {
+  const AgeMemory& memory = memory_.latest();
+  const Duration filled_at = std::max(memory.recovered_at, memory.emptied_at);
+  return memory.uptime - filled_at < context_.roster->retention &&
+         (filled_at > Duration{} || context_.roster_before_admission().find(context_.self) == nullptr);
 }
 
 }  // namespace tallyrun::custody

@@ -16,12 +16,13 @@ class Ages {
   // The stream ends at this height now. Whatever comes after it is new, even at a height that it once had.
   void on_end(MemberId origin, std::uint64_t height);
   void on_recovered(Instant now);
+  // A weak quorum of the voters has held the stream up to this height for the retention.
+  void on_voters_word(MemberId origin, std::uint64_t height) { by_voters_[origin] = height; }
 
-  // The blocks up to this height were synced here at least the roster's retention ago.
-  std::uint64_t height_past_retention(MemberId origin) const {
-    return height_held_for(origin, context_.roster->retention);
-  }
-  // Likewise, for up to the retention and the governors' or the operator's longest lag.
+  // The blocks up to this height were synced at least the roster's retention ago: here, or on a new disk at
+  // an honest voter. Otherwise such a disk would hold two retentions at once.
+  std::uint64_t height_past_retention(MemberId origin) const;
+  // By this node's clock alone, for up to the retention and the governors' or the operator's longest lag.
   std::uint64_t height_held_for(MemberId origin, Duration age) const;
   // Likewise, but what a node may let others erase. Of a former member's stream that is nothing, until the
   // governors order it erased.
@@ -35,11 +36,14 @@ class Ages {
   bool has_short_memory() const;
 
  private:
+  // It was filled from the peers within the retention.
+  bool has_new_disk() const;
   void take_snapshot(AgeMemory& memory) const;
 
   const Context& context_;
   Kept<&Memory::ages> memory_;
   std::optional<Instant> ticked_at_;
+  MemberMap<std::uint64_t> by_voters_;  // heights, by origin
 };
 
 }  // namespace tallyrun::custody

@@ -21,8 +21,8 @@ int roundness(std::uint64_t height) { return std::countr_zero(height); }
 
 }  // namespace
 
-std::uint64_t Checkpoints::Stream::step() const {
-  return std::bit_floor(2 * (top - std::min(floor, top)) / std::max<std::size_t>(room, 1) | 1);
+std::uint64_t Checkpoints::Stream::step_for(std::size_t count) const {
+  return std::bit_floor(2 * (top - std::min(floor, top)) / std::max<std::size_t>(count, 1) | 1);
 }
 
 void Checkpoints::forget_from(MemberId origin, std::uint64_t height) {
@@ -54,7 +54,7 @@ void Checkpoints::note(ledger::Checkpoint checkpoint) {
         std::ranges::min_element(stream.noted, {}, [](auto& it) { return roundness(it.first); }));
 }
 
-void Checkpoints::tick(bool is_disk_full, Instant now) {
+void Checkpoints::tick(Haste haste, Instant now) {
   const bool rereads = now >= reread_at_;
   if (rereads) reread_at_ = now + context_.periods.lease();
   std::uint64_t bytes = 0;
@@ -70,8 +70,10 @@ void Checkpoints::tick(bool is_disk_full, Instant now) {
     bytes += context_.archive.extent(member->id).bytes();
   }
   const Periods& periods = context_.periods;
-  const Duration retention = is_disk_full ? Duration{} : context_.roster->retention;
-  round_ = is_disk_full ? periods.exchange() : periods.round(retention, context_.id_limit, bytes);
+  const Duration retention = haste.is_disk_full ? Duration{} : context_.roster->retention;
+  round_ = haste.is_disk_full
+               ? periods.exchange()
+               : periods.round(haste.is_floor_awaited ? Duration{} : retention, context_.id_limit, bytes);
   patience_ = 2 * std::max(round_, retention / Periods::kStepsInRetention);
 }
 
@@ -141,7 +143,9 @@ ledger::Tip Checkpoints::last_to_trim(MemberId origin, std::uint64_t height) con
   return last != nullptr ? last->tip : ledger::Tip{};
 }
 
-bool Checkpoints::has_waited(const Wish& wish, Instant now) const { return now - wish.since >= patience_; }
+bool Checkpoints::has_waited(Use use, const Wish& wish, Instant now) const {
+  return now - wish.since >= (use == Use::kAsked ? 2 * round_ : patience_);
+}
 
 const ledger::Checkpoint* Checkpoints::reach(MemberId origin, Use use, const Goal& goal, Instant now) {
   const ledger::Checkpoint* last = last_within(origin, goal);
@@ -162,11 +166,12 @@ const ledger::Checkpoint* Checkpoints::reach(MemberId origin, Use use, const Goa
   if (!wish.given || wish.given->tip != last->tip) wish.given = *last;
   if (near.is_reached_at(last->tip) || wish.is_walked || now < stream.walk_at) return &*wish.given;
 
-  // None is noted of the blocks that came before this start.
-  const std::uint64_t step = stream.step();
-  const bool is_unnoted = near.height >= last->tip.height + 4 * step;
-  if (!has_waited(wish, now) && is_unnoted) near.height -= near.height % step;
-  if (has_waited(wish, now) || is_unnoted) walk(origin, use, *wish.given, near);
+  // None is noted of the blocks that came before this start, and few or none where each is large. The goal of
+  // a busy stream never stands still, so it walks to those that it would have noted.
+  const std::uint64_t step = stream.step_for(kNotedMax);
+  const bool is_unnoted = near.height >= last->tip.height + (stream.room < kNotedMax / 2 ? 1 : 4) * step;
+  if (!has_waited(use, wish, now) && is_unnoted) near.height -= near.height % step;
+  if (has_waited(use, wish, now) || is_unnoted) walk(origin, use, *wish.given, near);
   return &*wish.given;
 }
 
@@ -175,7 +180,7 @@ const ledger::Checkpoint* Checkpoints::reach(MemberId origin, Use use, const Goa
 const ledger::Checkpoint* Checkpoints::reach_round(MemberId origin, Use use, std::uint64_t above,
                                                    const Goal& goal, Instant now) {
   const ledger::Checkpoint* chosen = reach(origin, use, goal, now);
-  if (chosen == nullptr || has_waited(streams_.at(origin).wish(use), now) ||
+  if (chosen == nullptr || has_waited(use, streams_.at(origin).wish(use), now) ||
       chosen->tip.next_sequence == context_.archive.extent(origin).end.next_sequence)
     return chosen;
   visit(origin, [&](const ledger::Checkpoint& it) {
@@ -203,7 +208,8 @@ void Checkpoints::walk(MemberId origin, Use use, const ledger::Checkpoint& from,
                                                       : Goal{.next_sequence = tip.next_sequence});
             }
             Wish& wish = stream.wish(use);
-            wish.is_walked = wish.goal == wanted && has_waited(wish, now) && goal.height >= wanted.height;
+            wish.is_walked =
+                wish.goal == wanted && has_waited(use, wish, now) && goal.height >= wanted.height;
             if (tip.height <= from.tip.height || !is_of_use) return;
             wish.given = *reached;
             note(*std::move(reached));

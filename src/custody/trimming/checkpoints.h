@@ -21,6 +21,11 @@ class Checkpoints {
   using AtEnd = std::function<std::optional<ledger::Checkpoint>(MemberId origin)>;
   // The last checkpoint that each has been given is kept for it.
   enum class Use { kWatermark, kVotersFloor, kOwnFloor, kOverdue, kAsked, kEnd };
+  // Why trimming may not take its time, which is otherwise a part of the retention.
+  struct Haste {
+    bool is_disk_full = false;
+    bool is_floor_awaited = false;  // by a member that cannot go on without
+  };
   enum class Place { kOnCopy, kElsewhere, kBeingRead, kUnknown };
 
   Checkpoints(const Context& context, const Keeper& keeper, const Feed& feed, const Floors& floors,
@@ -37,7 +42,7 @@ class Checkpoints {
   void note(ledger::Checkpoint checkpoint);
   // The copy no longer has the blocks that it had from there on.
   void forget_from(MemberId origin, std::uint64_t height);
-  void tick(bool is_disk_full, Instant now);
+  void tick(Haste haste, Instant now);
 
   // Between a node's lists.
   Duration round() const { return round_; }
@@ -82,14 +87,15 @@ class Checkpoints {
 
     Wish& wish(Use use) { return wishes.at(static_cast<std::size_t>(use)); }
     // Between the heights that are noted.
-    std::uint64_t step() const;
+    std::uint64_t step() const { return step_for(room); }
+    std::uint64_t step_for(std::size_t count) const;
   };
   static constexpr std::size_t kNotedMax = 64;
 
   template <typename Visit>
   void visit(MemberId origin, Visit visitor) const;
   void note_end(MemberId origin, Stream& stream);
-  bool has_waited(const Wish& wish, Instant now) const;
+  bool has_waited(Use use, const Wish& wish, Instant now) const;
   void walk(MemberId origin, Use use, const ledger::Checkpoint& from, const Goal& goal);
   void read_marks(MemberId origin, Stream& stream);
 

@@ -39,6 +39,7 @@ class FloorTaker {
 
   // A voter names a floor beyond this node's copy, and too few agree.
   bool awaits_proof(MemberId origin) const { return unproven_.contains(origin); }
+  bool awaits_proof() const { return !unproven_.empty(); }
 
  private:
   // The floors had reached `height` with that change of the lists.

@@ -2,9 +2,10 @@
 
 namespace tallyrun::custody {
 
-void Pins::tick(Instant now) {
+void Pins::tick(bool stands_by, Instant now) {
   const Duration patience = context_.periods.trimming_lag(context_.roster->retention, checkpoints_.round());
   pinned_by_.clear();
+  if (stands_by) return void(due_ = {});
   std::set<MemberId> pinned;
   for (const ledger::Member* member : context_.roster->everybody()) {
     const MemberId origin = member->id;
@@ -13,10 +14,12 @@ void Pins::tick(Instant now) {
     const std::uint64_t trimmed =
         std::min(floors_.height(origin), context_.archive.extent(origin).begin.height);
     const ledger::Tip last = checkpoints_.last_to_trim(origin, ripe);
-    if (trimmed >= due.tip.height || last.height < due.tip.height) due = {last, now};
+    if (trimmed >= due.tip.height || last.height < due.tip.height) due = {last, now, now};
+    if (last.next_sequence <= context_.archive.extent(origin).begin.next_sequence) due.batches_since = now;
     if (now - due.since < patience && !checkpoints_.is_halted(origin)) continue;
     pinned.insert(origin);
-    if (!checkpoints_.is_halted(origin)) pinned_by_[origin] = holders(origin, due.tip);
+    if (!checkpoints_.is_halted(origin) && now - due.batches_since >= patience)
+      pinned_by_[origin] = holders(origin, due.tip);
   }
   context_.archive.set_pinned(std::move(pinned));
 }

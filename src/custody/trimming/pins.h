@@ -18,7 +18,8 @@ class Pins {
         lists_{lists},
         checkpoints_{checkpoints} {}
 
-  void tick(Instant now);
+  // A node that stands by gets no lists, so it cannot tell.
+  void tick(bool stands_by, Instant now);
 
   // By origin.
   const std::map<MemberId, std::vector<MemberId>>& pinned_by() const { return pinned_by_; }
@@ -28,6 +29,7 @@ class Pins {
   struct Due {
     ledger::Tip tip;
     Instant since;
+    Instant batches_since;  // the order's last entries are in no cut, and stay without anybody's fault
   };
 
   std::vector<MemberId> holders(MemberId origin, const ledger::Tip& due) const;

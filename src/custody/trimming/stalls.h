@@ -31,14 +31,18 @@ class Stalls {
   explicit Stalls(const Context& context) : context_{context} {}
 
   // True once for each lease in which too little has come.
-  [[nodiscard]] bool has_stalled(const ledger::Checkpoint& floor, std::uint64_t missing_bytes, Instant now) {
-    if (missing_bytes == 0) return false;
-    const Gap present{static_cast<double>(floor.tip.offset - missing_bytes), now};
+  [[nodiscard]] bool has_stalled(const ledger::Checkpoint& floor, std::span<const store::Damage> damage,
+                                 Instant now) {
+    const ledger::Tip end = context_.archive.extent(floor.origin).end;
+    const Gap present{floor.tip, bytes_missing(floor, end, damage), now};
     Gap& gap = gaps_.try_emplace(floor.origin, present).first->second;
     if (now - gap.since < context_.periods.lease()) return false;
     const double due =
         context_.carrier.receiver_floor().bytes_in(now - gap.since) / static_cast<double>(gaps_.size());
-    return present.bytes_had - std::exchange(gap, present).bytes_had < due;
+    // Below the floor as it was then, since one that rises takes in sound blocks that have long been here.
+    const Gap before = std::exchange(gap, present);
+    const std::uint64_t left = bytes_missing({floor.origin, before.floor}, end, damage);
+    return left > 0 && static_cast<double>(left) + due > static_cast<double>(before.missing_bytes);
   }
   bool watches(MemberId origin) const { return gaps_.contains(origin); }
   // False if it did not watch that stream.
@@ -46,7 +50,8 @@ class Stalls {
 
  private:
   struct Gap {
-    double bytes_had = 0;
+    ledger::Tip floor;
+    std::uint64_t missing_bytes = 0;
     Instant since;
   };
 

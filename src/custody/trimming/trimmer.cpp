@@ -58,7 +58,7 @@ void Trimmer::tick(Instant now) {
     }
     const std::uint64_t missing = bytes_missing(floor, extent.end, damage_);
     if (missing == 0) forget_gap(origin);
-    const bool has_waited = missing > 0 && has_waited_in_vain(floor, missing, now);
+    const bool has_waited = missing > 0 && has_waited_in_vain(floor, now);
     if (floor.tip.may_follow(extent.end)) {
       if ((is_empty && (has_waited || !asks_first)) ||
           (may_leave_copy(origin) && (has_waited || ages_.has_short_memory()))) {
@@ -135,9 +135,9 @@ bool Trimmer::may_erase_until(const ledger::Checkpoint& floor, const ledger::Tip
 // A time-out cannot tell a slow link from a block that is gone. The voters' floor proves that this node no
 // longer needs what it lacks, or is not awaited. The governors' does not, so there it goes by what the peers
 // say.
-bool Trimmer::has_waited_in_vain(const ledger::Checkpoint& floor, std::uint64_t missing_bytes, Instant now) {
+bool Trimmer::has_waited_in_vain(const ledger::Checkpoint& floor, Instant now) {
   const MemberId origin = floor.origin;
-  const bool has_stalled = stalls_.has_stalled(floor, missing_bytes, now);
+  const bool has_stalled = stalls_.has_stalled(floor, damage_, now);
   if (floors_.is_voted(origin) || is_closed_at(floor) || origin == context_.self) return has_stalled;
   if (is_cut_off(now)) return false;
   const Offset needed = first_hole(context_.archive, floor).begin;
@@ -221,6 +221,7 @@ void Trimmer::tell_readers(MemberId origin, std::optional<std::string> text, Str
   if (context_.end_of(origin) != nullptr) return;
   std::optional<Feed::Stream::Stop> stop;
   if (text) stop = {.kind = kind, .why = *std::move(text)};
+  if (text && kind == StreamFault::Kind::kIncomplete) stop->until = floors_.stored(origin).tip.next_sequence;
   feed_.set(origin, &Feed::Stream::short_of_end, std::move(stop));
 }
 
@@ -370,17 +371,29 @@ void Trimmer::go_on_from(const ledger::Checkpoint& floor, const ledger::Tip& int
                     "cannot be verified against that history any more",
                     context_.name_of(origin), floor.tip.next_sequence, end.next_sequence));
   }
-  // Unless one run wrote both, nothing shows any more that the stream went on from the end of an old log. And
-  // only the voters' floor says that others have had it.
   const bool is_old_log = origin == context_.self && context_.archive.extent(origin).bytes() > 0 &&
                           replicator_.grew_to(origin) != end.offset;
-  if (is_old_log && !(floors_.is_voted(origin) && last.ok() && last->incarnation == floor.seal.incarnation))
-    return replicator_.set_log_aside(floor.tip, now);
+  if (is_old_log) return leave_old_log(floor, last, now);
   // A suspended member has missed the epoch block that would have told it of its orphans.
   if (origin != context_.self && may_have_been_passed() && last.ok() &&
       last->incarnation < floor.seal.incarnation)
     return replicator_.jump_from(origin, commit_point_(origin).height, floor.tip, now);
   replicator_.jump(origin, floor.tip, now);
+}
+
+// Only the voters' floor says that others have had its blocks, and only of those from which the stream went
+// on: all, if one run wrote both, and otherwise those that are committed. The rest is set aside.
+void Trimmer::leave_old_log(const ledger::Checkpoint& floor, const absl::StatusOr<ledger::Seal>& last,
+                            Instant now) {
+  const MemberId self = context_.self;
+  if (!floors_.is_voted(self)) return replicator_.set_log_aside(floor.tip, now);
+  const ledger::Tip committed = commit_point_(self), end = context_.archive.extent(self).end;
+  const bool is_on_log = committed.height > 0 && committed.offset <= end.offset;
+  if ((last.ok() && last->incarnation == floor.seal.incarnation) ||
+      (is_on_log && committed.next_sequence == end.next_sequence))
+    return replicator_.jump(self, floor.tip, now);
+  if (is_on_log) context_.archive.trim(self, committed);
+  replicator_.set_log_aside(floor.tip, now);
 }
 
 }  // namespace tallyrun::custody

@@ -58,7 +58,7 @@ class Trimmer {
   bool may_leave_copy(MemberId origin) const;
   bool may_have_been_passed() const;
   bool awaits_own_log(const ledger::Checkpoint& floor);
-  bool has_waited_in_vain(const ledger::Checkpoint& floor, std::uint64_t missing_bytes, Instant now);
+  bool has_waited_in_vain(const ledger::Checkpoint& floor, Instant now);
   void on_other_history(const ledger::Checkpoint& floor, Instant now);
   void go_back_to(MemberId origin, const ledger::Tip& floor);
   void forget_gap(MemberId origin);
@@ -73,6 +73,7 @@ class Trimmer {
   void jump(const ledger::Checkpoint& floor, const ledger::Tip& intact);
   void go_on_from(const ledger::Checkpoint& floor, const ledger::Tip& intact,
                   const absl::StatusOr<ledger::Seal>& last, Instant now);
+  void leave_old_log(const ledger::Checkpoint& floor, const absl::StatusOr<ledger::Seal>& last, Instant now);
 
   const Context& context_;
   Outbox& outbox_;
