@@ -1,12 +1,14 @@
 // With the order, a voter's log mostly ends in blocks without batches, which perhaps nobody else has yet.
 #include <gmock/gmock.h>
 
+#include <numeric>
+
 #include "engine/test_network.h"
 
 namespace tallyrun::engine {
 namespace {
 
-class ADamagedEndOfALog : public testing::Test {
+class ADamagedEndOfALog : public testing::TestWithParam<std::size_t> {
  protected:
   void SetUp() override {
     ledger::Roster first = *network.roster;
@@ -15,7 +17,7 @@ class ADamagedEndOfALog : public testing::Test {
     network.settings.store.segment_bytes = 1 << 20;
     network.start_all();
     network.save(0, 1, "a");
-    ASSERT_TRUE(network.run_until_committed({0, 1, 2, 3}, 0, {"a"}));
+    ASSERT_TRUE(network.run_until_committed(all(), 0, {"a"}));
     network.passes = [](std::size_t from, std::size_t, ByteView it) {
       return from != 0 || !carries_chunk(it);
     };
@@ -33,17 +35,25 @@ class ADamagedEndOfALog : public testing::Test {
     network.start(0);
   }
 
-  TestNetwork network{4};
+  Members all() const {
+    Members members(GetParam());
+    std::iota(members.begin(), members.end(), 0);
+    return members;
+  }
+
+  TestNetwork network{GetParam()};
 };
 
-TEST_F(ADamagedEndOfALog, IsGivenUpIfThePeersHaveAllItsBatches) {
+INSTANTIATE_TEST_SUITE_P(AmongSoManyVoters, ADamagedEndOfALog, testing::Values(2, 4));
+
+TEST_P(ADamagedEndOfALog, IsGivenUpIfThePeersHaveAllItsBatches) {
   lose_the_segments();
   ASSERT_TRUE(network.run_until_serving(0));
   EXPECT_EQ(network.save(0, 2, "c").sequence, 2);
-  EXPECT_TRUE(network.run_until_committed({0, 1, 2, 3}, 0, {"a", "c"}));
+  EXPECT_TRUE(network.run_until_committed(all(), 0, {"a", "c"}));
 }
 
-TEST_F(ADamagedEndOfALog, WaitsForTheOperatorIfItHasABatchThatNobodyElseHas) {
+TEST_P(ADamagedEndOfALog, WaitsForTheOperatorIfItHasABatchThatNobodyElseHas) {
   network.save(0, 2, "lone");
   lose_the_segments();
   EXPECT_FALSE(network.run_until_serving(0));

@@ -126,8 +126,8 @@ bool Startup::ends_in_lost_entries() const {
   if (!catch_up.has_heard_enough_with({}) || catch_up.end_named() >= end().offset || !is_log_damaged())
     return false;
   const auto has_all = [&](MemberId voter) { return notes_.of(voter).held == ledger::Reach::at(end()); };
-  return std::cmp_greater_equal(std::ranges::count_if(context_.other_voters, has_all),
-                                context_.roster->weak_quorum());
+  const std::size_t enough = std::min(context_.roster->weak_quorum(), context_.other_voters.size());
+  return enough > 0 && std::cmp_greater_equal(std::ranges::count_if(context_.other_voters, has_all), enough);
 }
 
 // It goes on as from a backup, and gives up no intact byte.
