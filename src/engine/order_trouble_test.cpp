@@ -81,6 +81,31 @@ TEST_F(OrderThatIsTrimmed, TakesNoPageThatTheVotersHaveNotWrittenIntoTheirStream
   for (const std::size_t node : {1, 2, 3}) EXPECT_EQ(network_.status(node).order.value().cut, 0);
 }
 
+class OrderOfAFounder : public OrderThatIsTrimmed {
+ protected:
+  OrderOfAFounder() : OrderThatIsTrimmed{1} {}
+};
+
+TEST_F(OrderOfAFounder, GoesOnThoughTwoVotersAreAdmittedBeforeEitherHasACut) {
+  may_have_empty_cuts_ = true;
+  for (const std::size_t newcomer : {1, 2}) {
+    ledger::Roster next = *network_.roster;
+    next.members.push_back(test_member(newcomer));
+    next.fit_voters();
+    ASSERT_NO_FATAL_FAILURE(put_in_force(next));
+    network_.add_node();
+    books_[newcomer] = books_[0];
+  }
+  for (const std::size_t newcomer : {1, 2}) network_.start(newcomer);
+  for (const std::size_t node : {0, 1, 2}) {
+    ASSERT_TRUE(network_.run_until_serving(node));
+    ASSERT_TRUE(network_.run_until([&] { return order_at(node).cut > 0; }));
+  }
+  pay({0, 1}, 3);
+  network_.run(1s);
+  expect_one_order({0, 1, 2});
+}
+
 // The node that the governors ask is ready to save long before it knows where each stream begins.
 TEST_F(OrderThatIsTrimmed, OffersNoResumptionThatLeavesAStreamOut) {
   while (!std::ranges::all_of(

@@ -200,8 +200,8 @@ struct Parts {
   custody::Handover handover{context, outbox, keeper, last_notes, spread, commits, orphan_holder};
   custody::Shortfalls shortfalls{context, outbox, replicator, copies, feed};
   custody::Standstill standstill{context, outbox, rosters, cuts};
-  custody::Orderer orderer{context,  outbox,  random, downloads,  saver, commits,
-                           branches, rosters, floors, standstill, cuts};
+  custody::Orderer orderer{context,  outbox,  random, downloads, saver,      commits,
+                           branches, rosters, floors, ages,      standstill, cuts};
   custody::Allowances allowances{context, disks, last_notes, cuts};
 
   std::optional<ledger::Checkpoint> checkpoint_at_end(MemberId origin) const;

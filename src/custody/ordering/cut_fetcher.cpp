@@ -9,16 +9,33 @@ constexpr std::size_t kPageBytesMax = 1 << 20;
 }  // namespace
 
 std::size_t CutFetcher::enough() const {
-  return std::min(context_.roster->weak_quorum(), context_.other_voters.size());
+  return std::min(
+      {context_.roster->weak_quorum(), context_.other_voters.size(), enough_elders().value_or(SIZE_MAX)});
 }
 
-void CutFetcher::seek_recent_cut(Instant now) {
+// A network that has grown may have fewer voters with a cut than its weak quorum. A newcomer then goes by
+// that of the roster before its admission. Those may be hostile by now, so a quorum must have answered, in
+// which nobody else has a cut.
+std::optional<std::size_t> CutFetcher::enough_elders() const {
+  if (!is_newcomer_ || log_.last() > 0 || replies_.size() < context_.quorum_peers) return std::nullopt;
+  const ledger::Roster& before = context_.roster_before_admission();
+  const auto is_elder_or_blank = [&](const auto& reply) {
+    const ledger::Member* then = before.find(reply.first);
+    return reply.second.last == 0 || (then != nullptr && then->voter);
+  };
+  if (!std::ranges::all_of(replies_, is_elder_or_blank)) return std::nullopt;
+  return before.weak_quorum();
+}
+
+void CutFetcher::seek_recent_cut(bool is_newcomer, Instant now) {
+  is_newcomer_ = is_newcomer;
   if (now < ask_at_) return;
   ask_at_ = now + context_.periods.exchange() / 2;
   if (now >= choose_at_ || query_.number <= log_.last()) {
     std::vector<std::uint64_t> lasts;
-    for (const auto& [voter, reply] : std::exchange(replies_, {})) lasts.push_back(reply.last);
+    for (const auto& [voter, reply] : replies_) lasts.push_back(reply.last);
     query_ = {quorum::reached_by(enough(), std::move(lasts))};
+    replies_.clear();
     choose_at_ = now + 2 * context_.periods.exchange();
   }
   for (const MemberId voter : context_.other_voters) outbox_.send(voter, query_);

@@ -29,7 +29,8 @@ class CutFetcher {
         stable_{stable},
         events_{std::move(events)} {}
 
-  void seek_recent_cut(Instant now);
+  // A newcomer has its first disk, and came when the blocks of the first cut were trimmed.
+  void seek_recent_cut(bool is_newcomer, Instant now);
   void seek_stable_cut(Instant now);
   void seek_page(const order::Milestone& end, Instant now);
   // The governors have ended a page there, though it was not full.
@@ -42,6 +43,7 @@ class CutFetcher {
 
  private:
   std::size_t enough() const;
+  std::optional<std::size_t> enough_elders() const;
   bool is_ahead(const order::Page& page) const;
   void fill_gap(const order::Page& page);
 
@@ -54,6 +56,7 @@ class CutFetcher {
   const Events events_;
   std::map<MemberId, CutReply> replies_;
   CutQuery query_;
+  bool is_newcomer_ = false;
   Instant ask_at_ = kLongAgo, choose_at_ = kLongAgo, stable_at_ = kLongAgo;
   std::optional<ledger::Digest> vouched_;
   std::optional<order::Milestone> gap_end_;

@@ -329,7 +329,7 @@ void Orderer::watch(Instant now) {
                                       : explain_forks());
   if (is_late && std::exchange(warned_of_, awaited_since_) != awaited_since_)
     outbox_.warn("order", "the order waits: " + log_.why_it_waits());
-  if (is_overdue) fetcher_.seek_recent_cut(now);
+  if (is_overdue) fetcher_.seek_recent_cut(lacks_blocks && ages_.has_first_disk(), now);
   if (!lacks_blocks || had_blocks_at_ == kNever) had_blocks_at_ = now;
   if (now - had_blocks_at_ > context_.periods.lease()) fetcher_.seek_stable_cut(now);
 }

@@ -10,6 +10,7 @@
 #include "custody/ordering/transcript.h"
 #include "custody/saving/saver.h"
 #include "custody/talking/rosters.h"
+#include "custody/trimming/ages.h"
 #include "custody/trimming/floors.h"
 #include "order/voter.h"
 
@@ -22,7 +23,7 @@ class Orderer {
  public:
   Orderer(const Context& context, Outbox& outbox, Random& random, Downloads& downloads, Saver& saver,
           const Commits& commits, const Branches& branches, const Rosters& rosters, const Floors& floors,
-          const Standstill& standstill, CutLog& log)
+          const Ages& ages, const Standstill& standstill, CutLog& log)
       : context_{context},
         outbox_{outbox},
         saver_{saver},
@@ -30,6 +31,7 @@ class Orderer {
         branches_{branches},
         rosters_{rosters},
         floors_{floors},
+        ages_{ages},
         standstill_{standstill},
         log_{log},
         stable_{context, commits, log},
@@ -105,6 +107,7 @@ class Orderer {
   const Branches& branches_;
   const Rosters& rosters_;
   const Floors& floors_;
+  const Ages& ages_;
   const Standstill& standstill_;
   CutLog& log_;
   StableCut stable_;
