@@ -106,6 +106,12 @@ absl::Status Daemon::open_engine() {
   }
   engine::Host host{store::posix_file_system(), executors_,  identity_.keys,
                     identity_.roster_in_file,   draw_seed(), slate.value_or(custody::Slate{})};
+  if (const absl::Status fits = check_room_to_enact(*host.roster, config_);
+      !fits.ok() && host.roster->version > identity_.roster->version) {
+    log_.write(LogLevel::kError, "roster",
+               fmt::format("the file's proposal is not put to the voters: {}", std::string{fits.message()}));
+    host.roster = identity_.roster;
+  }
   host.slate.is_disk_aged = is_aged(config_.origin_log);
   auto engine = engine::Engine::open(settings, host, std::chrono::steady_clock::now());
   TALLYRUN_TRY(engine);
@@ -161,7 +167,7 @@ absl::Status Daemon::open_api() {
        .descriptors_max = descriptors_for_clients(),
        .delivery_threads = budget_.delivery_threads,
        .transport = transport_.get(),
-       .check_room = [this](const ledger::Roster& roster) { return check_room_for(roster, config_); },
+       .check_room = [this](const ledger::Roster& roster) { return check_room_to_enact(roster, config_); },
        .complain = [this](std::string_view event,
                           const std::string& text) { log_.write(LogLevel::kWarning, event, text); }},
       *engine_, executors_);
@@ -204,7 +210,7 @@ void Daemon::reload(Identity identity) {
     }
     add_keys(identity.keys, now);
     follow_roster(now);
-    absl::Status taken = check_room_for(*identity.roster_in_file, config_);
+    absl::Status taken = check_room_to_enact(*identity.roster_in_file, config_);
     if (taken.ok()) taken = engine_->take_roster_file(identity.roster_in_file, now);
     if (!taken.ok()) return log_.write(LogLevel::kError, "reload_failed", std::string{taken.message()});
     log_.write(LogLevel::kInfo, "reloaded",

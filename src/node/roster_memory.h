@@ -11,5 +11,7 @@ namespace tallyrun::node {
 std::size_t memory_for(const ledger::Roster& roster);
 // Fails only if a limit is set. The default grows with the roster.
 absl::Status check_room_for(const ledger::Roster& roster, const Config& config);
+// For a roster that can still be refused. It counts what the voters will add, which cannot.
+absl::Status check_room_to_enact(const ledger::Roster& roster, const Config& config);
 
 }  // namespace tallyrun::node

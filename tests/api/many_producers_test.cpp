@@ -112,6 +112,15 @@ TEST_F(ManyProducers, ThatTheLimitCannotHoldKeepTheNodeFromStarting) {
   }
 }
 
+TEST_F(ManyProducers, ThatTheLimitCannotHoldAreNotProposedFromTheFileAtAStart) {
+  found(1, kFitting);
+  propose(kTooMany);
+  ASSERT_EQ(node::write_text_file(directory() / "roster.toml", ledger::to_toml(roster_)), absl::OkStatus());
+  ASSERT_TRUE(network_->start_all());
+  EXPECT_THAT(network_->log(0), HasSubstr("not put to the voters: roster 2 needs a memory limit"));
+  EXPECT_EQ(must(client(0).status()).roster_version(), 1U);
+}
+
 TEST_F(ManyProducers, ThatTheOthersAdmitStopANodeThatHasNoRoomForThem) {
   found(2, kFitting);
   const std::filesystem::path log = directory() / "limited.log";
