@@ -51,7 +51,8 @@ bool Failover::has_stranded_batches(MemberId peer, Instant now) const {
 // vote.
 bool Failover::is_disk_unfit(Instant now) const {
   const Duration patience = context_.periods.own_lease() * 2 / 3;
-  return parts_.saver.failed() || parts_.disks.origin_failed() || parts_.keeper.write_time(now) > patience ||
+  return parts_.saver.failed() || parts_.disks.origin_failed() || parts_.disks.replicas_failed() ||
+         parts_.keeper.write_time(now) > patience ||
          (now - had_room_at_ > patience && parts_.disks.is_crowded_out());
 }
 
@@ -192,8 +193,8 @@ std::string Failover::describe_stranded() const {
 
 std::string Failover::explain() const {
   if (rival_.empty() && gave_way_)
-    return "the origin log's disk has failed, hangs or is full, so this node keeps silent for its standby to "
-           "take over";
+    return "a disk has failed, or the origin log's hangs or is full, so this node keeps silent for its "
+           "standby to take over";
   if (rival_.empty()) {
     return fmt::format(
         "this member may have a newer disk at another address, so the node waits until {} voters can vouch "

@@ -62,6 +62,11 @@ class SecondNode : public testing::Test {
     while (network.now < end && network.state(node) == State::kServing) network.run(2ms);
     return network.now >= end && network.status(node).incarnation == epoch;
   }
+  void fail_replicas() {
+    store::MemoryFileSystem& disk = network.node(kFirst).disk;
+    disk.before_each_sync(
+        [&disk](const std::string& path) { disk.fail_syncs(path.starts_with("replicas")); });
+  }
   void cut_off(std::size_t node) { cuts = {{node, 1}, {node, 2}, {node, 3}}; }
 
   bool carry(std::size_t from, std::size_t to, ByteView datagram) {
@@ -168,6 +173,9 @@ class BesideADisk : public SecondNode, public testing::WithParamInterface<std::s
     if (GetParam() == "failed") first.disk.fail_syncs(true);
     if (GetParam() == "hung") first.busy_executor = custody::Executor::kSync;
     if (GetParam() == "filled") first.disk.set_capacity(0);
+    if (GetParam() != "failed_under_the_replicas") return;
+    fail_replicas();
+    network.save(1, 1, "for the replicas");
   }
   bool stays_in_place(Duration span) {
     for (const Instant end = network.now + span; network.now < end; network.run(10ms)) {
@@ -176,7 +184,8 @@ class BesideADisk : public SecondNode, public testing::WithParamInterface<std::s
     return true;
   }
 };
-INSTANTIATE_TEST_SUITE_P(That, BesideADisk, testing::Values("failed", "hung", "filled"),
+INSTANTIATE_TEST_SUITE_P(That, BesideADisk,
+                         testing::Values("failed", "hung", "filled", "failed_under_the_replicas"),
                          [](const auto& test) { return std::string{test.param}; });
 
 TEST_P(BesideADisk, TheStandbyTakesOverWithinFifteenSecondsAndAfterTheFirstHasStopped) {
@@ -206,6 +215,15 @@ TEST_P(BesideADisk, TheFirstKeepsItsPlaceFromAStandbyThatReachesTooFewVoters) {
   start_second();
   spoil_disk();
   EXPECT_TRUE(stays_in_place(30s));
+}
+
+TEST_F(SecondNode, IsNotNeededForTheFirstToTellOfFailedReplicasAndGoOnSaving) {
+  network.run(3s);
+  fail_replicas();
+  save(kFirst, "two");
+  EXPECT_TRUE(network.run_until([&] { return network.status(kFirst).replicas_unwritable; }));
+  save(kFirst, "three");
+  EXPECT_TRUE(all_read({"one", "two", "three"}));
 }
 
 TEST_F(SecondNode, ThatDiesWhileTheFirstGivesWayLeavesItThePlace) {

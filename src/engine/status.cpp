@@ -232,7 +232,7 @@ custody::Status status_of(const Parts& parts, const Service& service, const Note
   for (const auto& [origin, members] : parts.pins.pinned_by())
     pinned_by.insert(members.begin(), members.end());
   status.pinned_by.assign(pinned_by.begin(), pinned_by.end());
-  status.replicas_unwritable = parts.disks.are_replicas_stalled(now) ||
+  status.replicas_unwritable = parts.disks.replicas_failed() || parts.disks.are_replicas_stalled(now) ||
                                std::ranges::any_of(parts.context.origins, [&](MemberId origin) {
                                  return parts.replicator.cannot_store(origin);
                                });

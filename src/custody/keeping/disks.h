@@ -26,6 +26,7 @@ class Disks {
   // As last measured, less all that has been stored since. Nothing before the first round.
   std::optional<store::Room> room_of_replicas() const;
   bool origin_failed() const { return origin_.failed; }
+  bool replicas_failed() const { return replicas_.failed; }
   bool are_replicas_stalled(Instant now) const;
   void report(Status& status) const;
 
