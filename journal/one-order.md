@@ -213,6 +213,6 @@ Beginning again with new numbers would have needed no page, but every ledger wou
 - **Full disks** were open here, and are [mended](bug-b187-order-without-room.md).
 - **A stable cut holds back no trimming,** since voters of 0.6.0 write no checkpoints. So it helps only if the retention outlasts its lag of some seconds, and a weak quorum of the voters runs 0.7.0.
 - **A forked stream's last batches may be committed at only a few nodes.** They are then in no cut until the governors close the stream.
-- **A stream that the governors shorten** below a decided cut keeps that cut's readers waiting at the nodes that lack those batches. If it loses words that some node has counted, two orders are possible, as after any lost commit.
+- **A stream that the governors shorten** below a decided cut keeps that cut's readers waiting at the nodes that lack those batches. If it loses words by which some node has decided a cut, that node [may have to stop](bug-b161-shortened-voter.md#what-is-left).
 - A liar can keep the delay just under the timeouts, and costs a pause whenever a hostile opener lists it.
 - A lightly loaded network stores up to 15 GB a day more at each node, by arithmetic.

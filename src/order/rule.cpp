@@ -48,9 +48,17 @@ void Rule::on_block(MemberId origin, std::uint64_t batches, const Entry& entry) 
   committed_.raise(origin, testimony.end());
 }
 
+// The governors may end a stream below blocks that the rule has had. It must then go on as one that begins at
+// its last cut, and never counts them.
 void Rule::on_stream_end(MemberId origin, Height last) {
   Height& end = ends_.try_emplace(origin, last).first->second;
   end = std::min(end, last);
+  const Height kept = std::max(end, cut_of(decided_).of(origin));
+  if (kept >= committed_.of(origin) || !testimonies_[index_of(origin)].retract_above(kept)) return;
+  terms_.erase(std::next(terms_.begin()), terms_.end());
+  Opened& opened = terms_.begin()->second;
+  opened.slots = decided_.index + 1;
+  opened.cuts.erase(opened.cuts.upper_bound(decided_.index), opened.cuts.end());
 }
 
 std::vector<Cut> Rule::poll() {

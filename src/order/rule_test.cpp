@@ -180,6 +180,29 @@ TEST_F(Scene, AStreamThatHasEndedHasLeftButKeepsItsWord) {
   EXPECT_TRUE(has_opened({0, 3}));
 }
 
+TEST_F(Scene, AnAcceptanceBeyondAnEndThatComesLaterDoesNotCount) {
+  begin();
+  const Height end = rule_.committed().of(MemberId{0});
+  say({0}, {0, 1}, 1);
+  EXPECT_THAT(decided(), IsEmpty());
+  rule_.on_stream_end(MemberId{0}, end);
+  say({3}, {0, 1}, 1);
+  EXPECT_THAT(decided(), IsEmpty());
+  say({2}, {0, 1}, 1);
+  EXPECT_THAT(decided(), ElementsAre(1));
+}
+
+TEST_F(Scene, AProposalBeyondAnEndThatComesLaterMakesNoSlot) {
+  begin();
+  const Height end = rule_.committed().of(MemberId{2});
+  save();
+  propose(2, {{0, 1}, 1});
+  EXPECT_THAT(decided(), IsEmpty());
+  rule_.on_stream_end(MemberId{2}, end);
+  say({0, 1}, {0, 1}, 2);
+  EXPECT_THAT(decided(), ElementsAre(1));
+}
+
 // Streams in which every voter writes whatever it likes, though often something that could count.
 struct Story {
   static constexpr std::uint32_t kSlotsTold = 40;  // it names no later slot of any term

@@ -20,6 +20,15 @@ void Testimony::append(std::uint64_t batches, const Entry& entry) {
   if (next != stance()) stances_.push_back({end_, next});
 }
 
+bool Testimony::retract_above(Height height) {
+  const auto is_above = [&](const auto& it) { return it.height > height; };
+  std::erase_if(proposals_, is_above);
+  const std::size_t changes = std::erase_if(stances_, is_above);
+  const std::uint64_t requests = totals_through(height).requests;
+  for (Totals& totals : totals_) totals.requests = std::min(totals.requests, requests);
+  return changes > 0;
+}
+
 void Testimony::forget_below(Height height) {
   while (stances_.size() > 1 && stances_[1].height <= height) stances_.pop_front();
   while (!proposals_.empty() && proposals_.front().height <= height) proposals_.pop_front();

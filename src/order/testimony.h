@@ -30,6 +30,8 @@ class Testimony {
 
   // The stream's next block.
   void append(std::uint64_t batches, const Entry& entry);
+  // The entries beyond that height no longer count, though the blocks do. It returns whether there were any.
+  bool retract_above(Height height);
   // Nobody will ask about less than this height.
   void forget_below(Height height);
 
