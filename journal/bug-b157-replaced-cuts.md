@@ -27,7 +27,7 @@ A voter also went on ordering after it had voted.
 | Store cuts on the thread of the replicas' syncs. | Votes would wait behind them. |
 
 **Tests.** `OrderAfterLostDisks.IsNotResumedWithoutTheCutsOfAVoterInTouch`, `OrderAfterLostDisks.GivesAnErrorAtANodeThatWasAwayWithLaterCuts`, `StaleResumption.KeepsTheOrderStillOnceTheVotersHaveVotedForIt`,
-`StaleResumption.GivesNoVoidCutAtANodeThatTookIt`, `OneOrder.KeepsEachCutThatWasReadThroughALossOfPower`, `OneOrder.ReplacesNoCutThatTheGovernorsHaveGoneOnWithout` and `test_it_is_not_resumed_from_a_node_of_another_network`.
+`VoidResumption.GivesNoMoreOfItsCutAfterASecondOne`, `VoidResumption.IsNotReplacedInSilenceByAPageThatIsFetched`, `OneOrder.KeepsEachCutThatWasReadThroughALossOfPower`, `OneOrder.ReplacesNoCutThatTheGovernorsHaveGoneOnWithout` and `test_it_is_not_resumed_from_a_node_of_another_network`.
 Two of them replace tests that demanded the old behaviour: that a stopped node serves its void cuts, and that a second resumption replaces the first one's cut.
 
 **Cost.** Each cut takes a write and a sync of the open page before it is read: up to ten a second, where there was one. A resumption takes three exchanges longer.

@@ -202,7 +202,7 @@ TEST_F(OrderAfterLostDisks, IsNotResumedWithoutTheCutsOfAVoterInTouch) {
   ASSERT_TRUE(network_[1].set_roster(propose(resumed_from(1)), network_.now).ok());
   network_.run(60s);
   ASSERT_TRUE(network_[1].roster()->order_resumed.empty());
-  EXPECT_THAT(network_.node(1).log, testing::HasSubstr("since m0 has cut"));
+  EXPECT_THAT(network_.node(1).log, testing::HasSubstr("since m0 has a later one"));
   network_.passes = [](auto...) { return true; };
   expect_one_order({0, 1, 2, 3});
 }
@@ -341,35 +341,59 @@ TEST_F(StaleResumption, KeepsTheOrderStillOnceTheVotersHaveVotedForIt) {
   expect_one_order({0, 1, 2, 3});
 }
 
-// The voters of release 0.6.0 commit such rosters.
-TEST_F(StaleResumption, GivesNoVoidCutAtANodeThatTookIt) {
-  network_.lose_power(3);
-  network_.passes = [](auto...) { return true; };
-  pay({0, 1}, 100);
-  expect_one_order({0});
-  Book late = books_[3];
-  while (order_at(0).cut < 1100) pay({0, 1}, 10);
-  network_.roster = committed_;
-  network_.start(3);
-  network_.run(15s);
-  ASSERT_TRUE(read(3, books_[3]).ok());
-  ASSERT_EQ(books_[3].position.cut, late.position.cut + 1);
+// The voters of release 0.6.0 commit such a roster. Only m3 takes its cut, and the others stop.
+class VoidResumption : public StaleResumption {
+ protected:
+  void SetUp() override {
+    StaleResumption::SetUp();
+    may_have_empty_cuts_ = true;
+    network_.lose_power(3);
+    pay({1}, 1);
+    network_.run(20s);  // so the next cut has that batch, which the roster's lacks
+    network_.passes = [](auto...) { return true; };
+    pay({0, 1}, 100);
+    expect_one_order({0});
+    late_ = books_[3];
+    while (order_at(0).cut < 1100) pay({0, 1}, 10);
+    network_.roster = committed_;
+    network_.start(3);
+    network_.run(15s);
+    ASSERT_TRUE(read(3, books_[3]).ok());
+    ASSERT_EQ(books_[3].position.cut, late_.position.cut + 1);
+    ASSERT_NE(books_[3].cuts.back(), books_[0].cuts.at(late_.position.cut));
+  }
+  void resume_again(Bytes page) {
+    ledger::Roster again = *committed_;
+    again.order_resumed = std::move(page);
+    put_in_force(again);
+    ASSERT_TRUE(
+        network_.run_until([&] { return network_[3].roster()->version == network_.roster->version; }));
+  }
 
-  ledger::Roster again = *committed_;
-  again.order_resumed = order_at(0).resumption;
-  may_have_empty_cuts_ = true;
-  put_in_force(again);
-  ASSERT_TRUE(network_.run_until([&] { return network_[3].roster()->version == network_.roster->version; }));
+  Book late_;  // it has not read that cut
+};
+
+TEST_F(VoidResumption, GivesNoMoreOfItsCutAfterASecondOne) {
+  resume_again(order_at(0).resumption);
   for (const Instant end = network_.now + 10s; network_.now < end; network_.run(10ms)) {
-    ASSERT_TRUE(read(3, late).ok());
-    ASSERT_LT(late.position.cut, books_[3].position.cut);
+    ASSERT_TRUE(read(3, late_).ok());
+    ASSERT_LT(late_.position.cut, books_[3].position.cut);
   }
   EXPECT_TRUE(absl::IsFailedPrecondition(read(3, books_[3])));
 
   network_.wipe_replicas(3);
   network_.start(3);
-  books_[3] = late;
+  books_[3] = late_;
   expect_one_order({0, 3});
+}
+
+// One that release 0.6.0 has drafted does not tell which history it follows.
+TEST_F(VoidResumption, IsNotReplacedInSilenceByAPageThatIsFetched) {
+  order::Page page = order::parse_page(network_.roster->network, order_at(0).resumption).value();
+  page.last.slot = {};
+  resume_again(encode(page));
+  books_[3].position.digest = {};
+  EXPECT_TRUE(network_.run_until([&] { return absl::IsFailedPrecondition(read(3, books_[3])); }));
 }
 
 TEST_F(OneOrder, KeepsEachCutThatWasReadThroughALossOfPower) {

@@ -57,8 +57,8 @@ void CutFetcher::fill_gap(const order::Page& page) {
   gap_end_.reset();
   context_.run(
       Executor::kReplicaUpkeep, [&log = log_, page] { return log.fill_gap(page); },
-      [this, page](const absl::Status& filed, Instant) {
-        if (filed.ok()) events_.on_filled();
+      [this, page](const absl::Status& filed, Instant now) {
+        if (filed.ok()) events_.on_filled(now);
         if (absl::IsFailedPrecondition(filed)) events_.on_contradicted(page);
       });
 }
@@ -95,9 +95,10 @@ void CutFetcher::on_fetched(ByteView document) {
 }
 
 void CutFetcher::on_query(MemberId peer, const CutQuery& query) {
-  if (log_.is_astray()) return;
-  const std::optional<order::Page> page = log_.page_at(query.number);
-  outbox_.send(peer, CutReply{query, log_.last(), page ? checkpoint_of(*page).page : ledger::Digest{},
+  // A node that is astray has nothing to give, but its cuts may still stand against another resumption.
+  if (log_.is_astray())
+    return outbox_.send(peer, CutReply{.query = query, .slot = log_.last_slot(), .lacks_page = true});
+  outbox_.send(peer, CutReply{query, log_.last(), log_.digest_at(query.number).value_or(ledger::Digest{}),
                               log_.last_slot(), !log_.has_page(query.number)});
 }
 

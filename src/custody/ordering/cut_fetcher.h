@@ -15,7 +15,7 @@ class CutFetcher {
   // Each page is proven.
   struct Events {
     std::function<void(const order::Page& page)> on_ahead;
-    std::function<void()> on_filled;
+    std::function<void(Instant now)> on_filled;
     std::function<void(const order::Page& page)> on_contradicted;  // by one that would fill a gap
   };
 

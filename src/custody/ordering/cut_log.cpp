@@ -110,9 +110,17 @@ std::optional<order::Page> CutLog::page_at(std::uint64_t number) const {
 
 bool CutLog::has_page(std::uint64_t last) const {
   const std::lock_guard lock{mutex_};
-  const auto later = filed_.lower_bound(last);
-  return (later != filed_.begin() && std::prev(later)->second == last) ||
+  const std::optional<Span> span = file_with(last);
+  return (span && span->second == last) ||
          std::ranges::any_of(unfiled_, [&](const order::Page& page) { return page.last.number == last; });
+}
+
+// Among many members, a page is full before the voters have all been asked about one of its cuts.
+std::optional<ledger::Digest> CutLog::digest_at(std::uint64_t number) const {
+  if (const std::optional<order::Page> page = page_at(number)) return checkpoint_of(*page).page;
+  const std::lock_guard lock{mutex_};
+  const std::optional<Span> span = file_with(number);
+  return span && digests_.contains(span->first) ? std::optional{digests_.at(span->first)} : std::nullopt;
 }
 
 order::Height CutLog::stored(MemberId origin) const {
@@ -204,14 +212,12 @@ absl::StatusOr<std::vector<order::Milestone>> CutLog::look_up(std::uint64_t numb
   return absl::UnavailableError(fmt::format("this node is fetching cut {}", number));
 }
 
-Slice CutLog::encoded_page(std::uint64_t last) const {
-  if (const std::optional<order::Page> page = page_at(last)) return Slice::adopt(encode(*page));
+Slice CutLog::encoded_page(std::uint64_t number) const {
+  if (const std::optional<order::Page> page = page_at(number)) return Slice::adopt(encode(*page));
   std::unique_lock lock{mutex_};
-  const auto later = filed_.lower_bound(last);
-  if (later == filed_.begin() || std::prev(later)->second != last) return {};
-  const std::string path = path_of(*std::prev(later));
+  const std::optional<Span> span = file_with(number);
   lock.unlock();
-  return read_parcel(files_, path).value_or(Slice{});
+  return span ? read_parcel(files_, path_of(*span)).value_or(Slice{}) : Slice{};
 }
 
 void CutLog::wait(const Wake& wake, std::uint64_t after) {
@@ -239,6 +245,12 @@ std::string CutLog::why_it_waits() const {
   return disowned_ ? disowned_->why : reason_;
 }
 
+std::optional<CutLog::Span> CutLog::file_with(std::uint64_t number) const {
+  const auto later = filed_.lower_bound(number);
+  if (later == filed_.begin() || std::prev(later)->second < number) return std::nullopt;
+  return *std::prev(later);
+}
+
 std::string CutLog::path_of(const Span& span) const {
   return fmt::format("{}/{:020}-{:020}.cuts", directory_, span.first, span.second);
 }
@@ -259,9 +271,13 @@ absl::StatusOr<order::Page> CutLog::read_page(const Span& span) {
 absl::Status CutLog::file(const order::Page& page) {
   const Span span{first_of(page), page.last.number};
   TALLYRUN_TRY(files_.make_directory(directory_));
-  TALLYRUN_TRY(write_synced(files_, path_of(span), encode(page)));
+  const Bytes bytes = encode(page);
+  TALLYRUN_TRY(write_synced(files_, path_of(span), bytes));
   TALLYRUN_TRY(files_.sync_directory(directory_));
+  const ledger::Digest digest = ledger::sha256(bytes);
   std::unique_lock lock{mutex_};
+  digests_[span.first] = digest;
+  if (digests_.size() > kLatestMax) digests_.erase(digests_.begin());
   const auto begin = filed_.lower_bound(span.first), end = filed_.lower_bound(span.second);
   const std::map replaced(begin, end);
   filed_.erase(begin, end);

@@ -43,6 +43,8 @@ class CutLog {
   std::optional<order::Page> page_at(std::uint64_t number) const;
   // Whether one of its pages ends at that cut.
   bool has_page(std::uint64_t last) const;
+  // Of that page. For an earlier cut, it is of the file that has it, if that is among the latest.
+  std::optional<ledger::Digest> digest_at(std::uint64_t number) const;
   // Of the last cut that would outlast a loss of power. Nothing above it may be trimmed.
   order::Height stored(MemberId origin) const;
   std::uint64_t last_stored() const;
@@ -59,8 +61,8 @@ class CutLog {
   //   OUT_OF_RANGE          it is trimmed
   //   FAILED_PRECONDITION   it is disowned
   absl::StatusOr<std::vector<order::Milestone>> read(std::uint64_t number);
-  // The page that ends at that cut, for a peer. Empty if there is none.
-  Slice encoded_page(std::uint64_t last) const;
+  // For a peer: the page at that cut, or else the file that has it. Empty if there is none.
+  Slice encoded_page(std::uint64_t number) const;
 
   // It is called once, under a lock: if a later cut is stored, or else when readers are to try again.
   void wait(const Wake& wake, std::uint64_t after);
@@ -80,6 +82,7 @@ class CutLog {
   };
 
   absl::StatusOr<std::vector<order::Milestone>> look_up(std::uint64_t number);
+  std::optional<Span> file_with(std::uint64_t number) const;  // needs the lock
   std::string path_of(const Span& span) const;
   absl::StatusOr<order::Page> read_page(const Span& span);
   absl::Status file(const order::Page& page);
@@ -97,8 +100,9 @@ class CutLog {
   std::optional<order::Counts> oldest_end_;  // of the first file, for the writer alone
 
   mutable std::mutex mutex_;
-  std::map<std::uint64_t, std::uint64_t> filed_;  // their spans
-  std::deque<order::Page> unfiled_;               // the last is open
+  std::map<std::uint64_t, std::uint64_t> filed_;     // their spans
+  std::map<std::uint64_t, ledger::Digest> digests_;  // of the latest files, by their first cuts
+  std::deque<order::Page> unfiled_;                  // the last is open
   std::deque<order::Cut> latest_;
   order::Cut stored_;
   std::optional<Disowned> disowned_;

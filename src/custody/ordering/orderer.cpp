@@ -66,6 +66,12 @@ void Orderer::skip_to(const order::Page& page) {
   follow_roster();
 }
 
+// At one page a tick, a large network would make them as fast as they are fetched.
+void Orderer::on_filled(Instant now) {
+  tidy_at_ = now;
+  tidy_cuts(now);
+}
+
 void Orderer::on_contradicted(const order::Page& page) {
   go_astray(page.milestones.front().number, "the voters have gone on");
 }

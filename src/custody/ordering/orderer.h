@@ -42,7 +42,7 @@ class Orderer {
                  log,
                  stable_,
                  {.on_ahead = std::bind_front(&Orderer::skip_to, this),
-                  .on_filled = [this] { tidy_at_ = kLongAgo; },
+                  .on_filled = std::bind_front(&Orderer::on_filled, this),
                   .on_contradicted = std::bind_front(&Orderer::on_contradicted, this)}} {}
 
   CutFetcher& fetcher() { return fetcher_; }
@@ -82,6 +82,7 @@ class Orderer {
   Bytes resumption() const;
   void restart_at(const order::Cut& cut);
   void skip_to(const order::Page& page);
+  void on_filled(Instant now);
   void on_contradicted(const order::Page& page);
   void go_astray(std::uint64_t agreed, std::string_view cause);
   bool is_on() const { return running_ && rosters_.stored_position().version >= begun_in_; }

@@ -26,9 +26,10 @@ void Standstill::on_reply(MemberId voter, const CutReply& reply, Instant now) {
     return;
   pending_->objections[voter] = now;
   pending_->held_since = kNever;
-  outbox_.warn("order", voter,
-               fmt::format("this node does not vote to resume the order after cut {}, since {} has cut {}",
-                           pending_->resumption.named().number, context_.name_of(voter), reply.last));
+  outbox_.warn(
+      "order", voter,
+      fmt::format("this node does not vote to resume the order after cut {}, since {} has a later one",
+                  pending_->resumption.named().number, context_.name_of(voter)));
 }
 
 void Standstill::tick(Instant now) {
