@@ -199,9 +199,7 @@ std::optional<ledger::Position> Gate::begin_search(MemberId origin, NewSearch& s
   // The votes for what it has missed come after the blocks.
   const Height known = was_away ? parts_.commits.point(origin).height : voting_.synced(origin).height();
   search.was_behind = may_lack_the_past(origin) || report > known;
-  const bool would_know =
-      is_in_touch(now) || (origin == context_.self && !service_.failover().has_other_address());
-  const bool is_sure = !search.was_behind && (report || (!was_away && would_know));
+  const bool is_sure = !search.was_behind && (report || !was_away);
   if (is_sure || knows_present_end(origin, now)) return present_end(origin, now);
   search.last_old_block = report;
   search.first_end = present_end(origin, now);

@@ -1,6 +1,7 @@
 // A roster that comes in a node's file is judged like one that an operator applies.
 #include <gmock/gmock.h>
 
+#include "base/known_issue.h"
 #include "engine/test_network.h"
 #include "ledger/roster_chain.h"
 
@@ -46,6 +47,18 @@ TEST_F(ARosterFile, ThatIsRefusedIsAnErrorUnlikeOneThatLagsBehind) {
   network.set_retention(6s);
   ASSERT_EQ(network[1].take_roster_file(network.roster, network.now), absl::OkStatus());
   EXPECT_EQ(network[1].take_roster_file(first, network.now), absl::OkStatus());
+}
+
+using KnownIssueOfALateBeginning = ARosterFile;
+
+TEST_F(KnownIssueOfALateBeginning, IsRefusedOnAnEmptyDiskToo) {
+  network.wipe(1);
+  const auto first = std::exchange(network.roster, too_late());
+  network.start(1);
+  network.roster = first;
+  network.run(30s);
+  ASSERT_EQ(network.state(1), custody::State::kServing);
+  EXPECTED_TO_FAIL(EXPECT_FALSE(network[0].roster()->order_from));
 }
 
 }  // namespace
