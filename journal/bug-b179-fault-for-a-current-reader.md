@@ -9,6 +9,7 @@
 **Cause.** The old disk's copy ended below the floor, and waited for the consumer's old position. That stop had no extent, so it was reported to every reader.
 
 **Fix.** It ends at the floor. A reader that is there or beyond needs nothing of what is missing, and only waits until the copy goes on.
+A past suspension had the same effect, and `HoldsCut` called the newest cut trimmed meanwhile. So a copy that is about to go on with an omission now sets no stop at all.
 
 **Test.** `ABusyStream.GivesACurrentReaderNoFaultAtANodeWithAnOldDisk`.
 

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "base/known_issue.h"
+#include "custody/delivering/inventory.h"
 #include "engine/test_damage.h"
 #include "engine/test_network.h"
 
@@ -176,8 +177,10 @@ TEST_F(ABusyStream, GivesACurrentReaderNoFaultAtANodeWithAnOldDisk) {
   network.start(3);
 
   const auto reader = network[3].delivery().subscribe({{member_at(0)}, before(next)}, [] {});
-  for (int step = 0; step < 300; ++step, network.run(100ms))
+  for (int step = 0; step < 300; ++step, network.run(100ms)) {
     ASSERT_THAT(reader->read(SIZE_MAX).value().faults, IsEmpty());
+    ASSERT_EQ(network[3].inventory()->missing({{member_at(0), at(1).tip}}).status(), absl::OkStatus());
+  }
   save_for(1s);
   network.run(1s);
   EXPECT_FALSE(reader->read(SIZE_MAX).value().runs.empty());

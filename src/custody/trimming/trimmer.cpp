@@ -221,7 +221,7 @@ void Trimmer::tell_readers(MemberId origin, std::optional<std::string> text, Str
   if (context_.end_of(origin) != nullptr) return;
   std::optional<Feed::Stream::Stop> stop;
   if (text) stop = {.kind = kind, .why = *std::move(text)};
-  if (text && kind == StreamFault::Kind::kIncomplete) stop->until = floors_.stored(origin).tip.next_sequence;
+  if (stop && kind == StreamFault::Kind::kIncomplete) stop->until = floors_.stored(origin).tip.next_sequence;
   feed_.set(origin, &Feed::Stream::short_of_end, std::move(stop));
 }
 
@@ -247,8 +247,10 @@ void Trimmer::give_up_first_hole(const ledger::Checkpoint& floor) {
               intact->next_sequence, context_.name_of(origin));
           outbox_.warn("floor", origin, text);
           feed_.set(origin, &Feed::Stream::given_up, intact->next_sequence);
-          if (is_jump) tell_readers(origin, text);
-          if (is_jump && hole.empty() && floors_.is_voted(origin)) jump(floor, *intact);
+          const bool may_omit = is_jump && hole.empty() && floors_.is_voted(origin);
+          // A copy that is about to go on strands nobody, and its omission tells whoever comes to it.
+          if (is_jump && !(may_omit && end_to_keep(origin))) tell_readers(origin, text);
+          if (may_omit) jump(floor, *intact);
         } else if (is_jump) {
           jump(floor, *intact);
         } else if (!hole.empty()) {
