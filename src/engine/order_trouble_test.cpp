@@ -1,6 +1,7 @@
 // The one order beside lost disks, full disks and forks.
 #include <numeric>
 
+#include "base/known_issue.h"
 #include "engine/test_damage.h"
 #include "engine/test_order.h"
 #include "order/page.h"
