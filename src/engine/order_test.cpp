@@ -221,6 +221,9 @@ TEST_F(OrderAfterLostDisks, GivesAnErrorAtANodeThatWasAwayWithLaterCuts) {
   ASSERT_TRUE(network_.run_until([&] { return order_at(1).cut > 0; }));
   network_.start(0);
   EXPECT_TRUE(network_.run_until([&] { return absl::IsFailedPrecondition(read(0, books_[0])); }));
+  network_.run(20s);
+  EXPECT_TRUE(order_at(0).lacks_cuts && order_at(0).is_stalled);
+  EXPECT_THAT(network_.status(0).detail, testing::HasSubstr("empty replica store"));
 
   const auto elsewhere = network_[1].subscribe_in_order(books_[0].position, [] {});
   EXPECT_THAT(elsewhere->read(1).value().waiting.value_or(""), testing::HasSubstr("yet to reach cut"));

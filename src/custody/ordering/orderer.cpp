@@ -209,7 +209,8 @@ std::string Orderer::explain_forks() const {
 std::optional<OrderStatus> Orderer::status(Instant now) const {
   if (!running_) return std::nullopt;
   OrderStatus status{.cut = log_.last_stored(), .waiting = log_.why_it_waits(), .lacks_cuts = lacks_cuts()};
-  status.is_stalled = status.lacks_cuts && debt_.moved_at() < now - 2 * context_.periods.lease();
+  status.is_stalled =
+      log_.is_astray() || (status.lacks_cuts && debt_.moved_at() < now - 2 * context_.periods.lease());
   const order::Counts committed = committed_batches(), ordered = log_.batches();
   for (std::size_t index = 0; index < committed.size(); ++index) {
     const std::uint64_t count = committed.of(member_at(index));

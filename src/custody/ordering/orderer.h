@@ -63,7 +63,7 @@ class Orderer {
   // No block above this height may be trimmed.
   order::Height needs_above(MemberId origin) const;
   // Other members may have cuts that this node has yet to store.
-  bool lacks_cuts() const { return running_ && !log_.is_astray() && debt_.is_open(); }
+  bool lacks_cuts() const { return running_ && (log_.is_astray() || debt_.is_open()); }
   std::optional<OrderStatus> status(Instant now) const;
 
  private:
