@@ -85,10 +85,11 @@ void OrderedClient::take(const custody::OrderedReading& reading) {
 void OrderedClient::take_snapshot() {
   const std::uint64_t last = machine_.status().custody.order.value_or(custody::OrderStatus{}).cut;
   const absl::StatusOr<ledger::Cursor> cursor = machine_.engine().cursor_after_cut(last);
+  const absl::StatusOr<custody::OrderPosition> position = machine_.engine().position_after_cut(last);
   waiting_ = "its next cut is trimmed";
-  if (last <= position_.cut || !cursor.ok()) return;
+  if (last <= position_.cut || !cursor.ok() || !position.ok()) return;
   world_.trace.count("order: a ledger takes a snapshot");
-  position_ = {last};
+  position_ = *position;
   is_void_ = false;
   nexts_.emplace();
   for (const auto& [origin, position] : cursor->positions) {

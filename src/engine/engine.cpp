@@ -183,6 +183,13 @@ absl::StatusOr<ledger::Cursor> Engine::cursor_after_cut(std::uint64_t number) co
   return cursor;
 }
 
+absl::StatusOr<custody::OrderPosition> Engine::position_after_cut(std::uint64_t number) const {
+  const absl::StatusOr<std::vector<order::Milestone>> cuts = parts_.cuts.read(number);
+  TALLYRUN_TRY(cuts);
+  if (cuts->empty()) return absl::UnavailableError(fmt::format("this node has yet to reach cut {}", number));
+  return custody::OrderPosition{number, cuts->front().digest};
+}
+
 std::shared_ptr<const custody::Inventory> Engine::inventory() const {
   MemberMap<ledger::Tip> committed;
   MemberMap<ledger::Sequence> released;

@@ -133,6 +133,8 @@ class Engine {
   // Where a reader of the order stands after that cut. From any thread, and it may read the disk.
   // UNAVAILABLE: the node has yet to get there. OUT_OF_RANGE: trimmed.
   absl::StatusOr<ledger::Cursor> cursor_after_cut(std::uint64_t number) const;
+  // With its digest, as a ledger that has read it stores it.
+  absl::StatusOr<custody::OrderPosition> position_after_cut(std::uint64_t number) const;
   // For checking certificates and reading up to them, by the roster and the commit points of this moment.
   std::shared_ptr<const custody::Inventory> inventory() const;
 
