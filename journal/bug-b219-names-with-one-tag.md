@@ -8,10 +8,12 @@
 
 **Fix.** The attestation's format and size stay, so voters on 0.6.0 keep it as before.
 
-- Names that are attested whole are matched whole. A name gives way to its tag only if no other consumer has that tag.
+- Names that are attested whole are matched whole. A tag that two consumers share is the last thing tried, and one client's own lookalikes go first.
 - A tag matches a consumer on an old disk only if the owner agrees too.
 - Owners are shortened after the names, and to 96 bits. A client whose own name looks like a short form is stored by its hash.
-- If 0.6.0 has attested two consumers by one tag, both are left to an operator.
+- Two consumers that were attested by one tag are left to an operator.
+
+**What failed.** The first fix never shortened a name whose tag was shared. A tester then made six pairs of long lookalikes, which fit no attestation, so that every name and owner was lost: `OwnedConsumer.StaysItsOwnersHoweverManyOfAnothersNamesLookAlike`.
 
 **Rejected.** Refusing a name whose tag is taken would not help the pairs that exist already. A keyed tag needs a secret that outlives both the disk and a rotation. Voters on 0.6.0 refuse a larger attestation.
 
@@ -19,4 +21,4 @@
 
 **Cost.** A long owner takes nine bytes more, so with many owners and about fifty consumers an operator is needed sooner after a lost disk. If a node goes back to 0.6.0 and then loses its disk, it does not know an owner by the longer hash: it denies that client, until an operator removes the consumer.
 
-**What is left.** A node that itself runs 0.6.0 has the bug. An owner's tag is still honoured if 0.6.0 has attested it, and is still written in one case: 64 consumers of one owner leave room for nothing longer. Another client cannot bring that case about.
+**What is left.** A client that fills nearly all 64 places leaves no room for the owners, as before. A consumer that an operator has then committed goes to the first reader that uses it. A node that itself runs 0.6.0 has the bug. An owner's tag is still honoured if 0.6.0 has attested it, and is still written in one case: 64 consumers of one owner leave room for nothing longer. Another client cannot bring that case about.

@@ -762,6 +762,21 @@ TEST_P(ConsumerBesideALookalike, OfItsOwnerStaysItsOwners) {
   expect_owner("audit", kLikeLongName, kLongName);
 }
 
+TEST_F(OwnedConsumer, StaysItsOwnersHoweverManyOfAnothersNamesLookAlike) {
+  ASSERT_EQ(commit_as({"ledger"}, "general-ledger"), absl::StatusCode::kOk);
+  std::map<std::string, std::string> by_tag;
+  for (std::size_t index = 0, pairs = 0; pairs < 8; ++index) {
+    const auto [first, is_new] = by_tag.emplace(custody::alias_of(long_name(index)), long_name(index));
+    if (is_new) continue;
+    for (const std::string& name : {first->second, long_name(index)})
+      ASSERT_EQ(commit_as({"reports"}, name), absl::StatusCode::kOk);
+    ++pairs;
+  }
+  wipe(2);
+  EXPECT_EQ(commit_as({"reports"}, "general-ledger"), absl::StatusCode::kPermissionDenied);
+  EXPECT_EQ(commit_as({"ledger"}, "general-ledger"), absl::StatusCode::kOk);
+}
+
 TEST(ConsumersThatAnEarlierReleaseAttestedByOneTag, AreLeftToAnOperator) {
   const std::string tag = custody::alias_of(kLongName);
   const auto consumers =

@@ -85,25 +85,31 @@ std::vector<Attested> pack(std::vector<Attested> consumers) {
   if (consumers.empty()) return consumers;
   std::ranges::stable_sort(consumers, {}, &Attested::owner);
   const std::string last_owners_tag = alias_of(consumers.back().owner);
-  std::multiset<std::string> tags;
+  std::map<std::string, std::vector<std::string>> owners_of;  // by tag, in order
   for (std::string last; Attested & consumer : consumers) {
-    tags.insert(alias_of(consumer.name));
+    owners_of[alias_of(consumer.name)].push_back(consumer.owner);
     if (std::exchange(last, consumer.owner) == consumer.owner) consumer.owner.clear();
   }
-  const auto short_name = [&](const std::string& name) {
-    return tags.count(alias_of(name)) == 1 ? alias_of(name) : name;
+  const auto abbreviate_name_if = [&](const auto& may_share_tag) {
+    return abbreviate(consumers, &Attested::name, [&](const std::string& name) {
+      return may_share_tag(owners_of.at(alias_of(name))) ? alias_of(name) : name;
+    });
   };
+  const auto is_alone = [](const auto& owners) { return owners.size() == 1; };
+  // A client whose own names look alike pays for that itself, before any other does.
+  const auto have_one_owner = [](const auto& owners) { return owners.front() == owners.back(); };
   while (bytes_of(consumers) > quorum::Attestation::kConsumerBytesMax) {
-    if (abbreviate(consumers, &Attested::name, short_name) ||
-        abbreviate(consumers, &Attested::owner, short_owner) || drop_a_mark(consumers) ||
-        drop_streams(consumers) || tag_sole_owner(consumers, last_owners_tag) || drop_owners(consumers))
+    if (abbreviate_name_if(is_alone) || abbreviate(consumers, &Attested::owner, short_owner) ||
+        abbreviate_name_if(have_one_owner) || drop_a_mark(consumers) || drop_streams(consumers) ||
+        abbreviate(consumers, &Attested::name, alias_of) || tag_sole_owner(consumers, last_owners_tag) ||
+        drop_owners(consumers))
       continue;
     consumers = {unknown_consumers()};
   }
   return consumers;
 }
 
-// Until 0.6.0 two names could be attested by one tag. Nobody can tell which is whose.
+// Of two names that were attested by one tag, nobody can tell which is which.
 std::vector<Attested> unpack(std::vector<Attested> packed) {
   std::multiset<std::string> names;
   for (std::string owner; Attested & consumer : packed) {

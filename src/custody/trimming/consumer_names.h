@@ -1,7 +1,7 @@
 // How the names of consumers and their owners are fitted into an attestation, and recognised afterwards.
 //
-// Clients choose both, and a tag of 28 bits can be matched in a minute. So a consumer's name gives way to its
-// tag only if no other consumer of the node has that tag, and an owner's to a hash that nobody can match.
+// Clients choose both, and a tag of 28 bits can be matched in a minute. So a tag that two consumers share
+// stands for neither, and is the last thing tried. An owner's name gives way to a hash that nobody can match.
 #pragma once
 
 #include "quorum/attestation.h"
