@@ -10,8 +10,8 @@
 | The origin was expelled, and the batch lay beyond the end. | 0, and "in the stream". | The node answers a retry with the old receipt, and any receipt was enough. |
 | The caller lacked the submitter's role, and came before the node listened. | Every committed batch "is refused". | Any status that was not known to pass was taken for a verdict. |
 
-**Fix.** Exit status 0 means that every intact batch of the directory, `orphans/` included, is committed. So the command also awaits the commit, since a receipt from a node that is cut off is no better than the copy that it replaces. A batch is refused only by the node's own `reason`, or by the stream's end. `--extract` takes the same places, and fails if it could not read some bytes. A standby names its waiting files.
+**Fix.** Exit status 0 means that every intact batch of the directory, `orphans/` included, is committed. So the command also awaits the commit, since a receipt from a node that is cut off is no better than the copy that it replaces. A batch is refused only by the node's own `reason`, or by the stream's end. A leaver's `left` is no such reason, since a failback may still deliver the batch; a tester of the fix found that. `--extract` takes the same places, and fails if it could not read some bytes. A standby names its waiting files.
 
-**Test.** `StrandedBatch.IsStillNamedAfterAFailbackThatWasCutShort`.
+**Tests.** `test_resubmit_finds_those_that_a_start_has_moved_out_of_the_log`, `test_resubmit_lets_no_log_go_whose_last_batch_is_not_committed`, `test_a_failure_that_is_not_the_nodes_refusal_judges_no_batch` and `StrandedBatch.IsStillNamedAfterAFailbackThatWasCutShort`.
 
 **Cost.** The command fails while nothing commits. A log whose `orphans/` has a refused batch fails until that file is dealt with.

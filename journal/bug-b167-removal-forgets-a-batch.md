@@ -19,4 +19,8 @@
 
 **Cost.** A standby cannot tell whether its last batches did commit. So one that crashed under load, or runs on a copy, holds up the removal until a failback or an empty disk. A voter that restarts during a planned removal waits up to eight leases for an absent member.
 
-**What is left.** A disk that nobody has heard from cannot hold up a removal: a site that has been down ever since the failover, a standby on 0.6.0, or a holder that is away throughout. Its node names the batches when it returns.
+## What is left
+
+A failback after the retention sets the batch aside, and the handover does not wait for such files. It could, but then any old `*.lost-*` file would stop a removal until a person acts, and the simulated operators would have to learn that. It was not tried.
+
+A disk that nobody has heard from cannot hold up a removal: a site that has been down ever since the failover, a standby on 0.6.0, or a holder that is away throughout. Its node names the batches when it returns.

@@ -124,7 +124,8 @@ class Resubmitter {
            status.error_code() == grpc::DEADLINE_EXCEEDED;
   }
 
-  // With a receipt, or the node's last word on the batch. Any other failure says nothing about it.
+  // With a receipt, or the node's refusal, whose details are its reason. Any other failure says nothing of
+  // the batch.
   absl::StatusOr<grpc::Status> submit(const ledger::Batch& batch, v1::Receipt& receipt) {
     v1::SubmitRequest request;
     *request.mutable_batch() = rpc::to_message(batch);
@@ -134,8 +135,11 @@ class Resubmitter {
       context.set_deadline(deadline);
       client::finish_reconnecting(*node_.channel());
       grpc::Status status = v1::Submission::Stub{node_.channel()}.Submit(&context, request, &receipt);
-      if (status.ok() || (!may_pass(status) && context.GetServerTrailingMetadata().contains("reason")))
-        return status;
+      if (status.ok()) return status;
+      const auto& trailers = context.GetServerTrailingMetadata();
+      if (const auto reason = trailers.find("reason"); !may_pass(status) && reason != trailers.end())
+        return grpc::Status{
+            status.error_code(), status.error_message(), {reason->second.begin(), reason->second.end()}};
       if (!may_pass(status) || std::chrono::system_clock::now() + 200ms >= deadline)
         return absl::UnavailableError(status.error_message());
     }
@@ -179,6 +183,10 @@ class Resubmitter {
       return accept(receipt, old_sequence);
     } else if (is_old) {
       doubts_.add(batch, old_sequence);
+    } else if (status.error_details() == "left" && !bounds.end) {
+      miss(old_sequence,
+           "this member is leaving, and saves it only if a node hands it back; fail back, or cancel the "
+           "leave");
     } else {
       refuse(old_sequence, status.error_message());
     }

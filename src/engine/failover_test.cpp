@@ -377,6 +377,22 @@ TEST_F(StrandedBatch, HoldsItUpThoughItsNodeHasYetToSayWhatItHas) {
   EXPECT_FALSE(is_handed_over());
 }
 
+using KnownIssueOfALateFailback = StrandedBatch;
+
+TEST_F(KnownIssueOfALateFailback, ThatSetsTheBatchAsideStillHoldsUpTheRemoval) {
+  ledger::Roster next = *network.roster;
+  next.retention = 2s;
+  network.roster = network.enact(next);
+  ASSERT_TRUE(network[1].set_roster(network.roster, network.now).ok());
+  for (const char* payload : {"three", "four"}) save(kSecond, payload);
+  for (const std::size_t peer : {1, 2, 3}) ASSERT_TRUE(network.run_until_trimmed(peer, 0, 5));
+  leave();
+  network.stop(kSecond);
+  ASSERT_TRUE(becomes(kFirst, State::kLeaving));
+  ASSERT_EQ(network.status(kFirst).streams.at(0).tip.next_sequence, 5);
+  EXPECTED_TO_FAIL(EXPECT_FALSE(is_handed_over()));
+}
+
 TEST_F(StrandedBatch, HoldsUpNothingOnceItsDiskIsEmpty) {
   network.wipe(kFirst);
   stand_by();

@@ -1,6 +1,7 @@
 // m0 saves batches that only m1 gets, and then goes on without them on another disk.
 #include <gmock/gmock.h>
 
+#include "base/known_issue.h"
 #include "engine/test_network.h"
 
 namespace tallyrun::engine {
@@ -275,6 +276,18 @@ TEST_F(Orphans, BeyondTheBoundAreDroppedWithAnAlarm) {
   EXPECT_TRUE(run_until_handed_back(1));
   EXPECT_TRUE(run_until_committed({"first", std::string(700'000, 'a')}));
   EXPECT_THAT(network.node(1).log, HasSubstr("too many to keep"));
+}
+
+using KnownIssueOfManyOrphans = Orphans;
+
+TEST_F(KnownIssueOfManyOrphans, ThatOneLostDiskHasLeftAllComeBack) {
+  network.settings.custody.orphan_bytes = 1'000'000;
+  start();
+  const Payloads payloads{"first", std::string(700'000, 'a'), std::string(700'000, 'b')};
+  orphan({payloads[1], payloads[2]});
+  network.start(1);
+  ASSERT_TRUE(run_until_handed_back(1));
+  EXPECTED_TO_FAIL(EXPECT_TRUE(run_until_committed(payloads)));
 }
 
 TEST_F(Orphans, AreFollowedToTheirNewPlaceAndNeverCalledLost) {

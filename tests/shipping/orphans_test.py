@@ -143,6 +143,41 @@ class OrphansTest(unittest.TestCase):
         file.unlink()
         eventually(lambda: self.origin.node.status().files_set_aside == 0, "the alert's end")
 
+    def test_resubmit_finds_those_that_a_start_has_moved_out_of_the_log(self):
+        self.orphan(b"orphan", b"its sibling")
+        self.submit("rival", "--repeat", 2)
+        self.holder.start()
+        eventually(lambda: "are set aside" in self.origin.log.read_text())
+        self.origin.stop()
+        copy = shutil.copytree(self.origin.home / "data/origin", scratch(self) / "copy")
+        (file,) = copy.glob("orphans/*.set-aside")
+        file.rename(file.with_suffix(".blocks"))
+        start([self.origin])
+        resubmit = PROGRAM, "resubmit", copy, "--config", self.origin.config
+        self.assertIn("batch 2 is refused", run(*resubmit, "--timeout", PATIENCE, expect=1))
+        run(*resubmit, "--extract", folder := scratch(self))
+        self.assertIn(b"orphan", [it.read_bytes() for it in folder.iterdir()])
+
+    def test_resubmit_lets_no_log_go_whose_last_batch_is_not_committed(self):
+        with self.saving_without(self.holder, *self.others):
+            producer = tallyrun.Producer(self.origin.node, self.origin.key)
+            producer.submit(b"stranded").result()
+        producer.close()
+        copy = shutil.copytree(self.origin.home / "data/origin", scratch(self) / "copy")
+        resubmit = PROGRAM, "resubmit", copy, "--config", self.origin.config
+        self.assertIn("run this again", run(*resubmit, "--timeout", 2, expect=1))
+
+        self.origin.stop()
+        start([self.holder, *self.others])
+        network = self.origin.home.parent
+        run(PROGRAM, "roster", "remove", "node0", cwd=network)
+        run(PROGRAM, "roster", "sign", "--yes", "--key", *network.glob("governors/*.key"), cwd=network)
+        run(PROGRAM, "roster", "apply", "--config", self.holder.config, cwd=network)
+        eventually(lambda: self.holder.node.status().former_members[0].end_sequence == 2, "the stream's end")
+        self.origin.start()
+        eventually(lambda: "beyond the end" in self.origin.node.status().detail, "the origin to hear of it")
+        self.assertIn("batch 2 is refused", run(*resubmit, "--timeout", PATIENCE, expect=1))
+
     def test_a_damaged_one_is_neither_called_refused_nor_handed_out(self):
         self.orphan(b"pay 100", b"its sibling")
         self.submit("rival", "--repeat", 2)

@@ -3,12 +3,52 @@
 import shutil
 import signal
 import unittest
+from concurrent.futures import ThreadPoolExecutor
 
-from network import PATIENCE, PROGRAM, eventually, lay_out, run, start
+import grpc
+from network import PATIENCE, PROGRAM, eventually, lay_out, run, scratch, start
 from tallyrun import Producer
 
 
+class ProxyThatDeniesSubmit(grpc.GenericRpcHandler):
+    def __init__(self, test, target, trailers=()):
+        self.trailers = trailers
+        self.channel = test.enterContext(grpc.insecure_channel(target))
+        server = grpc.server(ThreadPoolExecutor(2), [self])
+        self.address = f"127.0.0.1:{server.add_insecure_port('127.0.0.1:0')}"
+        server.start()
+        test.addCleanup(server.stop, 0)
+
+    def service(self, call):
+        def answer(request, context):
+            if call.method.endswith("/Submit"):
+                context.set_trailing_metadata(self.trailers)
+                context.abort(grpc.StatusCode.PERMISSION_DENIED, "not a submitter")
+            return self.channel.unary_unary(call.method)(request, timeout=PATIENCE)
+
+        return grpc.unary_unary_rpc_method_handler(answer)
+
+
 class Resubmit(unittest.TestCase):
+    def test_a_failure_that_is_not_the_nodes_refusal_judges_no_batch(self):
+        origin, _ = start(lay_out(self, 2))
+        run(PROGRAM, "submit", "--config", origin.config, "paid")
+        origin.stop()
+        copy = shutil.copytree(origin.home / "data/origin", scratch(self) / "copy")
+        start([origin])
+        said = run(PROGRAM, "resubmit", copy, "--node", ProxyThatDeniesSubmit(self, origin.address).address, expect=1)
+        self.assertIn("not a submitter", said)
+        self.assertNotIn("refused", said)
+
+    def test_a_leaver_refuses_no_batch_that_may_yet_be_handed_back(self):
+        origin, _ = start(lay_out(self, 2))
+        run(PROGRAM, "submit", "--config", origin.config, "paid")
+        origin.stop()
+        copy = shutil.copytree(origin.home / "data/origin", scratch(self) / "copy")
+        start([origin])
+        leaver = ProxyThatDeniesSubmit(self, origin.address, [("reason", "left")])
+        self.assertIn("batch 1 may be missing", run(PROGRAM, "resubmit", copy, "--node", leaver.address, expect=1))
+
     def test_only_the_damaged_batch_is_given_up(self):
         origin, *peers = members = start(lay_out(self, 3))
         with Producer(origin.node, origin.key) as producer:
