@@ -104,11 +104,34 @@ absl::StatusOr<ledger::Cursor> cursor_at(const client::Node& node, const std::st
   return cursor;
 }
 
-absl::Status set_position(const client::Node& node, const Options& options) {
+// The node creates a consumer even if it refuses its position, so that a ledger which is ahead of it loses
+// nothing. But a mistyped number would then hold back every member's trimming.
+absl::Status check_is_reached(const client::Node& node, const ledger::Cursor& cursor) {
+  const absl::StatusOr<v1::NodeStatus> status = node.status();
+  TALLYRUN_TRY(status);
+  for (const auto* members : {&status->members(), &status->former_members()}) {
+    for (const v1::MemberStatus& member : *members) {
+      const ledger::Sequence end =
+          std::max({member.next_sequence(), member.end_sequence(), ledger::kFirstSequence});
+      if (cursor.of(member_at(member.id())).next <= end) continue;
+      return absl::FailedPreconditionError(fmt::format(
+          "this node does not have batch {} of {} yet, so no consumer was created", end, member.name()));
+    }
+  }
+  return absl::OkStatus();
+}
+
+// `existing` is null for a new one.
+absl::Status set_position(const client::Node& node, const Options& options,
+                          const client::ConsumerCursor* existing) {
   if (options.cut) return node.commit_cut(options.consumer, *options.cut, options.rewind);
-  const absl::StatusOr<ledger::Cursor> cursor =
+  absl::StatusOr<ledger::Cursor> cursor =
       options.since ? cursor_at(node, *options.since) : cursor_before(node, options.next);
   TALLYRUN_TRY(cursor);
+  if (existing == nullptr) TALLYRUN_TRY(check_is_reached(node, *cursor));
+  // A time names no stream, and a consumer would hold each that it is given a position in.
+  if (existing != nullptr && options.since)
+    std::erase_if(cursor->positions, [&](const auto& it) { return !existing->holds(it.first); });
   const auto send = options.rewind ? &client::Node::rewind : &client::Node::commit;
   return (node.*send)(options.consumer, *cursor, options.only_these_streams);
 }
@@ -116,14 +139,15 @@ absl::Status set_position(const client::Node& node, const Options& options) {
 absl::Status run_set(const Options& options) {
   const absl::StatusOr<client::Node> node = options.target.connect();
   TALLYRUN_TRY(node);
-  const auto exists = [&] {
-    const auto consumers = node->consumers();
-    return consumers.ok() ? std::optional{consumers->contains(options.consumer)} : std::nullopt;
-  };
-  const std::optional<bool> existed = exists();
-  const absl::Status outcome = set_position(*node, options);
-  // The node creates a consumer even if it refuses the position.
-  if (!outcome.ok() && existed == false && exists() == true) {
+  const auto before = node->consumers();
+  // A node that is starting takes commits before it lists consumers.
+  const bool can_do_without = client::is_passing(before.status()) && !options.since;
+  if (!before.ok() && !can_do_without) return options.target.explain(before.status());
+  const client::ConsumerCursor unknown, *existing = &unknown;
+  if (before.ok()) existing = before->contains(options.consumer) ? &before->at(options.consumer) : nullptr;
+  const absl::Status outcome = set_position(*node, options, existing);
+  if (outcome.ok() || existing != nullptr) return options.target.explain(outcome);
+  if (const auto after = node->consumers(); after.ok() && after->contains(options.consumer)) {
     put(stderr,
         "tallyrun: '{0}' exists now, and holds back trimming at every member; to undo that, run `tallyrun "
         "consumer remove {0}`\n",

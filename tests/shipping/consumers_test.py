@@ -49,9 +49,17 @@ class Consumers(unittest.TestCase):
         move("--since", "2020-01-01", "--rewind")
         self.assertEqual(run(*tail), "1\n")
 
-    def test_the_command_says_that_a_refused_position_has_created_its_consumer(self):
+    def test_the_command_creates_no_consumer_at_a_position_that_is_refused(self):
         command = PROGRAM, "consumer", "set", "--config", self.member.config, "typo", "--next", "node0=9"
-        self.assertIn("consumer remove typo", run(*command, expect=1))
+        self.assertIn("does not have batch", run(*command, expect=1))
+        self.assertNotIn("typo", [it.name for it in self.node.consumers()])
+
+    def test_a_rewind_by_time_gives_a_consumer_no_more_streams(self):
+        command = PROGRAM, "consumer", "set", "--config", self.member.config, "audit"
+        run(*command, "--next", "node0=3", "--only-these-streams")
+        run(*command, "--since", "2020-01-01", "--rewind")
+        (audit,) = [it for it in self.node.consumers() if it.name == "audit"]
+        self.assertEqual([(it.origin, it.next_sequence) for it in audit.cursor.positions], [(0, 1)])
 
     def test_nor_a_removal(self):
         run(PROGRAM, "consumer", "remove", "--config", self.member.config, "books")
