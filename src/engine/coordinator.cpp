@@ -195,7 +195,7 @@ void Coordinator::trim(Instant now) {
   const bool knows_consumers = parts_.consumers.are_known();
   parts_.ages.tick(now);
   parts_.checkpoints.tick(haste_to_trim(now), now);
-  bound_consumers(parts_.context, parts_.ages, parts_.checkpoints, parts_.consumers, now);
+  bound_consumers(parts_.context, parts_.ages, parts_.floor_tally, parts_.checkpoints, parts_.consumers, now);
   parts_.floor_tally.tick(now);
   for (const ledger::Member* member : context_.roster->everybody())
     parts_.ages.on_voters_word(member->id, parts_.floor_tally.reached(member->id).ripe);

@@ -41,7 +41,10 @@ custody::StreamStatus stream_status(const Parts& parts, const Service& service, 
       .watermark = watermark,
       .own_floor = parts.lists.last_floors_of(parts.context.self).of(origin).tip.height,
       .synced = extent.durable.offset,
-      .lagging = parts.floor_tally.reached(origin).height > std::max(watermark, parts.floors.height(origin)),
+      .lagging =
+          parts.floor_tally.reached(origin).height > std::max(watermark, parts.floors.height(origin)) ||
+          (parts.context.roster->has_longest_lag() &&
+           parts.consumers.is_any_before(origin, parts.floor_tally.reached(origin).next_sequence)),
       .current = parts.standings.catch_up().has_caught_up(origin),
       .floor_unproven = parts.floor_taker.awaits_proof(origin),
       .forked = parts.keeper.has_forked(origin) || parts.commits.is_halted(origin),

@@ -489,13 +489,81 @@ TEST_F(LongestLag, InBytesDropsOnlyTheOldest) {
   EXPECT_EQ(holders_of(6), but_the_last);
 }
 
-TEST_F(LongestLag, TakesNothingFromTheConsumerAtItsOwnNode) {
+TEST_F(LongestLag, FreesTheNodeOfAStoppedConsumerTooButNoSooner) {
+  enact([](ledger::Roster& roster) { roster.longest_lag = 50s; });
+  ASSERT_EQ(hold(kLast, 1), absl::OkStatus());
+  save(3);
+  EXPECT_EQ(holders_of(1), everybody);
+  network.run(10s);
+  EXPECT_THAT(holders_of(3), IsEmpty());
+  EXPECT_TRUE(absl::IsOutOfRange(network.read(kLast, 0).status()));
+  EXPECT_TRUE(copy(kLast).lagging);
+  EXPECT_FALSE(copy(1).lagging);
+}
+
+TEST_F(LongestLag, InBytesFreesThatNodeOfOnlyTheOldest) {
+  enact([](ledger::Roster& roster) { roster.longest_lag_bytes = 500'000; });
+  ASSERT_EQ(hold(kLast, 1), absl::OkStatus());
+  save(4, 100'000);
+  EXPECT_EQ(holders_of(1), everybody);
+  save(6, 100'000);
+  EXPECT_THAT(holders_of(4), IsEmpty());
+  EXPECT_EQ(holders_of(6), everybody);
+}
+
+TEST_F(LongestLag, TakesNothingFromASuspendedMembersConsumerThatIsWithinIt) {
+  ASSERT_EQ(hold(kLast, 1), absl::OkStatus());
+  enact([](ledger::Roster& roster) {
+    roster.longest_lag = 1h;
+    roster.longest_lag_bytes = 500'000;
+    roster.members[kLast].suspended = true;
+  });
+  save(3);
+  EXPECT_THAT(holders_of(1), ElementsAre(kLast));
+}
+
+TEST_F(LongestLag, EndsTheWaitForAllOnceTheAbsentMemberIsPastIt) {
+  enact([](ledger::Roster& roster) { roster.longest_lag = 20s; });
+  network.kill(kLast);
+  std::uint64_t number = 0;
+  const auto await_all = [&] {
+    std::optional<absl::Status> answer;
+    network[0].await(
+        network.save(0, ++number, "a"), custody::Level::kDeliveredToAll, network.now + 3s,
+        [&](absl::Status status) { answer = std::move(status); }, network.now);
+    EXPECT_TRUE(network.run_until([&] { return answer.has_value(); }));
+    return answer.value().code();
+  };
+  EXPECT_EQ(await_all(), absl::StatusCode::kDeadlineExceeded);
+  network.run(10s);
+  EXPECT_EQ(await_all(), absl::StatusCode::kDeadlineExceeded);
+  network.run(30s);
+  EXPECT_EQ(await_all(), absl::StatusCode::kOk);
+
+  network.start(kLast);
+  ASSERT_TRUE(network.run_until_serving(kLast));
+  network.run(2s);
+  network.kill(kLast);
+  EXPECT_EQ(await_all(), absl::StatusCode::kDeadlineExceeded) << "it is awaited again";
+}
+
+class AnExemption : public Watermarks, public testing::WithParamInterface<const char*> {
+ protected:
+  void SetUp() override {
+    network.settings.custody.exempt_consumers = {GetParam(), "archive"};
+    Watermarks::SetUp();
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Written, AnExemption, testing::Values("ledger", "Ledger", "*"));
+
+TEST_P(AnExemption, KeepsTheGovernorsLagFromTheConsumerAtItsOwnNode) {
   enact([](ledger::Roster& roster) { roster.longest_lag = 5s; });
   ASSERT_EQ(hold(kLast, 1), absl::OkStatus());
   save(3);
   EXPECT_THAT(holders_of(1), ElementsAre(kLast));
   EXPECT_TRUE(copy(kLast).lagging);
   EXPECT_FALSE(copy(1).lagging);
+  EXPECT_THAT(network.node(kLast).log, testing::HasSubstr("consumers.exempt names archive, but"));
 }
 
 using Suspension = Watermarks;

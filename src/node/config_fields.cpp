@@ -4,6 +4,7 @@
 
 #include <sstream>
 
+#include "api/opening.h"
 #include "ledger/key_file.h"
 #include "net/address.h"
 #include "node/units.h"
@@ -83,6 +84,16 @@ struct NamesKind {
     return names.contains("") ? std::nullopt : std::optional{names};
   }
   static std::string format(const Names& names) { return list_of(names); }
+};
+
+struct ConsumersKind : NamesKind {
+  static std::optional<Names> parse(const toml::node& value, const Path& directory) {
+    const auto is_fit = [](const std::string& name) {
+      return name == "*" || api::check_consumer_name(name).ok();
+    };
+    std::optional<Names> names = NamesKind::parse(value, directory);
+    return names && std::ranges::all_of(*names, is_fit) ? names : std::nullopt;
+  }
 };
 
 struct FlagKind {
@@ -169,8 +180,8 @@ std::span<const ConfigField> config_fields() {
       field<PathKind>("storage", "replicas", &Config::replicas, kDirectory),
       field<TimeKind>("consumers", "longest_lag", &Config::consumer_lag,
                       R"(a time above zero with its unit, such as "24 h")"),
-      field<NamesKind>("consumers", "exempt", &Config::exempt_consumers,
-                       R"(a list of consumers' names, such as ["ledger"])"),
+      field<ConsumersKind>("consumers", "exempt", &Config::exempt_consumers,
+                           R"(a list of consumers' names, such as ["ledger", "audit"], or ["*"] for all)"),
       field<MemoryKind>("resources", "memory", &Config::memory_bytes,
                         R"(a size with its unit, from "256 MB" up)"),
       field<CountKind<0, 256>>("resources", "threads", &Config::threads, "a whole number from 0 to 256"),

@@ -40,6 +40,7 @@ TEST(Config, TheDocumentedExampleReadsAsWrittenAndSurvivesRewriting) {
 TEST(Config, AnErrorNamesTheFileTheLineAndTheRemedy) {
   const std::pair<std::string, std::string> mistakes[] = {
       {"[network]\nuplnk = \"1 Gbit/s\"", "the keys of [network] are listen, uplink"},
+      {"[consumers]\nexempt = [\"ledger, audit\"]", R"(such as ["ledger", "audit"], or ["*"])"},
       {"[network]\nuplink = 1000", R"(such as "10 Gbit/s")"},
       {"[network]\nuplink = \"10 Gbps\"", R"(such as "10 Gbit/s")"},
       {"[network]\nuplink = \"nan Gbit/s\"", R"(such as "10 Gbit/s")"},

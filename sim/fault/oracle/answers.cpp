@@ -94,8 +94,12 @@ void Oracle::on_spread(const ledger::Receipt& receipt, custody::Level level) {
   world_.chronicle.find_block(entry->tip)->held_by_majority_at = world_.timeline.now();
   const bool all = level == custody::Level::kDeliveredToAll;
   world_.trace.count(all ? "answer: delivered to all" : "answer: held by a majority");
-  world_.trace.expect(all ? std::ranges::all_of(audience, held) || is_past_longest_lag(*entry)
-                          : 2 * holders > audience.size(),
+  const auto holds_or_lags = [&](MemberId member) {
+    return held(member) || std::ranges::any_of(stream.chain, [&](const Entry* it) {
+             return it->height() <= entry->height() && !has_held(member, *it) && is_past_longest_lag(*it);
+           });
+  };
+  world_.trace.expect(all ? std::ranges::all_of(audience, holds_or_lags) : 2 * holders > audience.size(),
                       "a receipt is true", "{} says that {} synced batch {}, but {} of {} did",
                       receipt.origin, all ? "all" : "most", receipt.sequence, holders, audience.size());
 }

@@ -201,7 +201,7 @@ bool Oracle::was_known_to_all(MemberId member, Moment moment) {
 }
 
 // No floor, not even the governors', takes a sound block within its retention, or from the node's own
-// consumer.
+// consumer while that is within the longest lag.
 void Oracle::check_spared(MemberId member, const custody::StreamStatus& told, const Entry& floor) {
   const Record::Extent& before = record(member).extents[told.origin];
   for (const Entry& entry : world_.chronicle.stream(told.origin).entries) {
@@ -215,6 +215,7 @@ void Oracle::check_spared(MemberId member, const custody::StreamStatus& told, co
                                      entry.tip.next_sequence > before.next_committed;
     world_.trace.expect(
         std::ranges::none_of(world_.subscribers, holds_it) ||
+            world_.trace.limit(is_past_longest_lag(entry), "a consumer was passed after the longest lag") ||
             world_.trace.limit(came_after_its_trim,
                                "a member that was passed got a block too late to see it commit"),
         "no early trim", "{} erases block {} of {}, which its named consumer has not passed", member,

@@ -3,20 +3,15 @@
 #include "custody/trimming/ages.h"
 #include "custody/trimming/checkpoints.h"
 #include "custody/trimming/consumers.h"
+#include "custody/trimming/floor_tally.h"
 
 namespace tallyrun::custody {
 
-// Takes from this node's consumers their hold on what is past the operator's longest lag.
-inline void bound_consumers(const Context& context, const Ages& ages, Checkpoints& checkpoints,
-                            Consumers& consumers, Instant now) {
-  if (context.settings.consumer_lag == Duration{}) return;
-  const Duration age = context.roster->retention + context.settings.consumer_lag;
-  for (const ledger::Member* member : context.roster->everybody()) {
-    const MemberId origin = member->id;
-    const Goal overdue{.height = std::min(checkpoints.settled(origin), ages.height_held_for(origin, age))};
-    const ledger::Checkpoint* last = checkpoints.reach(origin, Checkpoints::Use::kOverdue, overdue, now);
-    consumers.pass_over(origin, last != nullptr ? last->tip.next_sequence : 0);
-  }
-}
+// Takes from this node's consumers their hold on what is past the operator's longest lag, or the governors'.
+//
+// The voters' floors also pass a member that is suspended, so they do not show that a consumer lags. The node
+// measures that itself, and gives up under the governors' lag only what the others have given up already.
+void bound_consumers(const Context& context, const Ages& ages, const FloorTally& tally,
+                     Checkpoints& checkpoints, Consumers& consumers, Instant now);
 
 }  // namespace tallyrun::custody

@@ -1,5 +1,6 @@
 #include "custody/trimming/consumers.h"
 
+#include "absl/strings/match.h"
 #include "base/try.h"
 
 namespace tallyrun::custody {
@@ -29,6 +30,13 @@ std::optional<ledger::Sequence> hold_of(const NamedCursor& consumer, MemberId or
   if (consumer.in_doubt.contains(origin)) return ledger::kFirstSequence;
   if (!is_in_scope(consumer, origin)) return std::nullopt;
   return consumer.cursor.of(origin).next;
+}
+
+// To wait for a consumer in vain costs less than to erase what it needs. So case does not matter, and one
+// whose name was lost with a disk may be meant.
+bool may_be_exempt_by(const std::string& name, const std::string& entry) {
+  return entry == "*" || absl::EqualsIgnoreCase(name, entry) || name == kUnknownConsumers ||
+         (name.starts_with('~') && name == alias_of(entry));
 }
 
 absl::Status not_found(const std::string& name) {
@@ -226,8 +234,21 @@ absl::Status Consumers::enrol(const std::string& name, const ledger::Cursor& cur
   return absl::OkStatus();
 }
 
+void Consumers::check_exemptions() {
+  if (!are_known_ || is_empty()) return;
+  std::vector<std::string> in_vain;
+  for (const std::string& entry : context_.settings.exempt_consumers) {
+    const auto is_meant = [&](const auto& it) { return may_be_exempt_by(it.first, entry); };
+    if (std::ranges::none_of(memory_.latest().named, is_meant)) in_vain.push_back(entry);
+  }
+  if (std::exchange(exempt_in_vain_, in_vain) == in_vain || in_vain.empty()) return;
+  outbox_.warn("consumers", fmt::format("consumers.exempt names {}, but this node has no such consumer",
+                                        fmt::join(in_vain, ", ")));
+}
+
 // A reader that waits gets nothing, so it has no reason to commit again.
 void Consumers::tick(Instant now) {
+  check_exemptions();
   for (const auto& [name, recent] : recent_) {
     ledger::Cursor due;
     for (const auto& [origin, awaited] : recent.awaited) {
@@ -508,11 +529,8 @@ ledger::Mark Consumers::mark() const {
   return ledger::mark_of(hasher.finish());
 }
 
-// A consumer whose name was lost with a disk may be an exempt one.
 ledger::Sequence Consumers::overdue_for(const std::string& name, MemberId origin) const {
-  const auto may_be = [&](const std::string& exempt) {
-    return name == exempt || name == kUnknownConsumers || (name.starts_with('~') && name == alias_of(exempt));
-  };
+  const auto may_be = std::bind_front(may_be_exempt_by, std::cref(name));
   return std::ranges::any_of(context_.settings.exempt_consumers, may_be) ? 0 : overdue_.of(origin);
 }
 
@@ -522,6 +540,12 @@ ledger::Sequence Consumers::passed_in(const ConsumerMemory& memory, MemberId ori
     passed =
         std::min(passed, std::max(hold_of(consumer, origin).value_or(passed), overdue_for(name, origin)));
   return passed;
+}
+
+bool Consumers::is_any_before(MemberId origin, ledger::Sequence next) const {
+  return std::ranges::any_of(memory_.latest().named, [&](const auto& entry) {
+    return !entry.second.in_doubt.contains(origin) && hold_of(entry.second, origin).value_or(next) < next;
+  });
 }
 
 bool Consumers::are_beyond(MemberId origin, ledger::Sequence next) const {

@@ -84,6 +84,9 @@ class Consumers {
 
   // The operator's bound: from now on only exempt consumers hold the batches before that one.
   void pass_over(MemberId origin, ledger::Sequence next) { overdue_[origin] = next; }
+  void pass_over_nothing() { overdue_ = {}; }
+  // Whether some consumer is known to stand before that batch, whether or not it still holds it.
+  bool is_any_before(MemberId origin, ledger::Sequence next) const;
   // The first sequence that some consumer has not passed, or would not have after a crash.
   ledger::Sequence passed(MemberId origin) const;
   // The one order reads every block, like a consumer inside the node. It needs those above this height.
@@ -135,6 +138,7 @@ class Consumers {
   void spell_out(const std::string& short_form, const std::string& owner, Instant now);
   bool may_be_forgotten(const std::string& name) const;
   std::set<MemberId> all_streams() const;
+  void check_exemptions();
   void await(Serial serial, bool holds, OnDone on_done, Instant now, ledger::Cursor refused = {});
 
   const Context& context_;
@@ -152,6 +156,7 @@ class Consumers {
   MemberMap<ledger::Sequence> overdue_;  // by origin
   Serial last_change_ = 1, before_recent_ = 1, last_removal_ = 0, last_loss_ = 0, confirmed_ = 0;
   Instant taken_over_at_ = kLongAgo;
+  std::vector<std::string> exempt_in_vain_;  // as last reported
   bool hurry_ = false, are_known_ = false, has_started_ = false;
   // Until the first poll, so that a start trims again at once what a crash has brought back.
   bool is_disk_intact_ = !memory_.keeper().latest().own.recovering;

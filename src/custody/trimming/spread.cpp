@@ -49,10 +49,14 @@ void Spread::follow_roster() {
   const ledger::Sequence confirmed = is_confirmed ? floors_.known(context_.self).tip.next_sequence : 0;
   given_up_.follow_roster({std::max(confirmed, held_by_majority()), std::max(confirmed, held_by_all())});
   uptake_.follow_roster();
+  for (const MemberId peer : context_.peers) {
+    if (context_.roster->find(peer)->suspended) peers_[peer].silent_from.reset();
+  }
   changed_ = true;
 }
 
 void Spread::on_note(MemberId peer, const Note& note, bool settled, Instant now) {
+  peers_[peer].silent_from = saver_.saved().next_sequence;
   const ledger::Sequence next = note.held.next;
   if (!settled || next < ledger::kFirstSequence || next > saver_.saved().next_sequence)
     return credit(peer, note, false, now);
@@ -134,13 +138,26 @@ void Spread::await(const ledger::Receipt& receipt, Level level, Waiter waiter, I
 }
 
 void Spread::dismiss() {
+  for (const MemberId peer : context_.peers) peers_[peer].silent_from.reset();
   for (Queue* queue : {&for_majority_, &for_all_, &for_commit_}) {
     for (auto& [sequence, call] : std::exchange(queue->calls, {}))
       call.waiter.on_done(absl::UnavailableError("the node is starting again"));
   }
 }
 
+void Spread::follow_floor() {
+  const bool counts = context_.roster->has_longest_lag() && saver_.incarnation() != 0;
+  const ledger::Sequence next = counts ? floors_.voted(context_.self).tip.next_sequence : 0;
+  if (std::exchange(past_lag_, next) == next) return;
+  changed_ = true;
+  if (!counts) return;
+  for (const MemberId peer : context_.awaited) {
+    if (!peers_.of(peer).silent_from) peers_[peer].silent_from = saver_.saved().next_sequence;
+  }
+}
+
 void Spread::poll(Instant now) {
+  follow_floor();
   given_up_.poll(now);
   for (Queue* queue : {&for_majority_, &for_all_, &for_commit_}) refuse_beyond_end(*queue);
   release(for_commit_, committed_);
@@ -170,7 +187,14 @@ ledger::Sequence Spread::held_by_majority() const {
                   held_by(context_.majority_stayers(), context_.stayers));
 }
 
-ledger::Sequence Spread::held_by_all() const { return held_by(context_.awaited.size(), context_.awaited); }
+// A floor above a member's last word may be that of its lost disk, or older than the member. But only the
+// longest lag lets one pass batches that were saved during its silence.
+ledger::Sequence Spread::held_by_all() const {
+  std::vector<MemberId> awaited = context_.awaited;
+  std::erase_if(awaited,
+                [&](MemberId peer) { return peers_.of(peer).silent_from.value_or(UINT64_MAX) < past_lag_; });
+  return std::max(past_lag_, held_by(awaited.size(), awaited));
+}
 
 void Spread::release(Queue& queue, ledger::Sequence held) {
   const auto answer_for = [&](ledger::Sequence sequence, ledger::Incarnation incarnation) {

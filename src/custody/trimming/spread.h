@@ -61,6 +61,8 @@ class Spread {
     bool looking_up = false, overtaken = false;  // by later news
     bool may_have_skipped = false;               // up to a floor that this node does not go by
     bool is_astray = false;
+    std::optional<ledger::Sequence>
+        silent_from;  // where the log ended when it was last heard, or first awaited
   };
   // Those who await one level.
   struct Queue {
@@ -78,6 +80,7 @@ class Spread {
   ledger::Sequence held_by(std::size_t count, std::span<const MemberId> among) const;
   ledger::Sequence held_by_majority() const;
   ledger::Sequence held_by_all() const;
+  void follow_floor();
   void release(Queue& queue, ledger::Sequence held);
   void refuse_beyond_end(Queue& queue);
   void expire(Queue& queue, Instant now);
@@ -90,6 +93,7 @@ class Spread {
   Uptake uptake_{context_};
   GivenUp given_up_{context_};
   ledger::Sequence committed_ = 0;
+  ledger::Sequence past_lag_ = 0;  // the voters have given up the batches before it, under a longest lag
   Queue for_majority_{Level::kHeldByMajority}, for_all_{Level::kDeliveredToAll},
       for_commit_{Level::kCommitted};
   std::size_t lookups_ = 0;
