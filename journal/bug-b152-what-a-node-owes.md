@@ -29,5 +29,5 @@ So `CutReply` has a new field, `lacks_page`, and cuts are no longer owed once ev
 
 **Cost.** With the order, each start asks every voter one more question. An earlier `tallyrun status --wait` does not wait for cuts, though `/readyz` does.
 
-**What is left.** A running node finds a damaged page only when somebody reads it there, and is healthy until then. A copy that has committed another history than the stream's, beyond the fault bound, raises an alarm and is not owed.
+**What is left.** A running node checks one page a second, after its start and then hourly, and fetches a damaged one again. As with blocks, it is healthy until it has found the damage. A copy that has committed another history than the stream's, beyond the fault bound, raises an alarm and is not owed.
 B230 also had a `Seek` that answered too early. The stream now counts as moving while it is fetched, but we did not reproduce that answer.

@@ -70,6 +70,16 @@ TEST_F(DisksInTurn, LeaveNoGapInACutOfANodeThatHasPartOfAStreamThatIsYetToBeEras
   EXPECT_EQ(named, 1);
 }
 
+// Each block takes longer than a stream may stand still.
+TEST_F(DisksInTurn, LetNoNodeNameTheEndOfAStreamThatIsYetToBeErasedWhileItComes) {
+  expel_and_close(/*trimmed=*/true);
+  replace_disk(0);
+  network.trickle(1000);
+  const std::array origins{member_at(kOrigin)};
+  EXPECT_FALSE(
+      network.run_until([&] { return network[0].may_claim(Claim::kLevel, network.now, origins).ok(); }));
+}
+
 using Health = BesideAFork;
 
 TEST_F(Health, OfNodesThatLackNothingOutlastsAFork) {
@@ -186,6 +196,16 @@ TEST_F(CutsInTurn, ThatAreDamagedOrGoneFailTheAudit) {
   EXPECT_THAT(audit(), ElementsAre(testing::HasSubstr("is damaged")));
   disk.lose_file(pages_at(0).at(0));
   EXPECT_THAT(audit(), ElementsAre("the cuts 1 to 1024 are missing"));
+}
+
+TEST_F(CutsInTurn, ThatAreDamagedAreFetchedAgainThoughNobodyReadsThem) {
+  fill_a_page();
+  network_.stop(0);
+  network_.node(0).disk.flip_bit(pages_at(0).at(0), 80);
+  network_.start(0);
+  ASSERT_TRUE(becomes_healthy(network_, 0));
+  network_.stop(0);
+  EXPECT_THAT(custody::audit_cuts(network_.node(0).disk, "replicas", *network_.roster), testing::IsEmpty());
 }
 
 TEST_F(Health, OutlastsTheBeginningOfTheOrder) {

@@ -158,6 +158,7 @@ absl::Status CutLog::store() {
 
 absl::StatusOr<std::optional<order::Milestone>> CutLog::tidy() {
   TALLYRUN_TRY(remove_trimmed());
+  scrub();
   const std::optional<std::uint64_t> gap = last_gap();
   const absl::StatusOr<order::Milestone> end = gap ? first_after(*gap) : absl::NotFoundError("no gap");
   return end.ok() && !is_out_of_reach(end->batches) ? std::optional{*end} : std::nullopt;
@@ -315,6 +316,19 @@ absl::Status CutLog::remove_trimmed() {
     TALLYRUN_TRY(store::remove_if_there(files_, path_of(oldest)));
   }
   return absl::OkStatus();
+}
+
+// A damaged page becomes a gap, while peers still have it. The first pass comes right after a start.
+void CutLog::scrub() {
+  constexpr int kCallsBetweenPasses = 3600;
+  if (scrub_pause_ > 0 && --scrub_pause_ > 0) return;
+  std::unique_lock lock{mutex_};
+  const auto next = filed_.lower_bound(std::exchange(scrub_from_, 0));
+  if (next == filed_.end()) return void(scrub_pause_ = kCallsBetweenPasses);
+  const Span span = *next;
+  lock.unlock();
+  scrub_from_ = span.second;
+  read_page(span).IgnoreError();
 }
 
 // Where the first page after that cut begins.

@@ -53,7 +53,7 @@ class CutLog {
   // These touch the disk. The first three take turns.
 
   absl::Status store();
-  // Removes the pages of trimmed cuts. It returns where the last gap ends.
+  // Removes the pages of trimmed cuts, and checks one of the others. It returns where the last gap ends.
   absl::StatusOr<std::optional<order::Milestone>> tidy();
   // FAILED_PRECONDITION: it contradicts a cut of this node, and is not taken.
   absl::Status fill_gap(const order::Page& page);
@@ -88,6 +88,7 @@ class CutLog {
   absl::Status file(const order::Page& page);
   absl::Status put(const order::Page& page);
   absl::Status remove_trimmed();
+  void scrub();
   absl::StatusOr<order::Milestone> first_after(std::uint64_t number);
   std::optional<std::uint64_t> last_gap() const;
   bool is_trimmed(const order::Counts& batches) const;
@@ -97,6 +98,8 @@ class CutLog {
   store::Archive& archive_;
   const std::string directory_;
   const ledger::NetworkId network_;
+  std::uint64_t scrub_from_ = 0;             // a cut
+  int scrub_pause_ = 0;                      // in calls
   std::optional<order::Counts> oldest_end_;  // of the first file, for the writer alone
 
   mutable std::mutex mutex_;
