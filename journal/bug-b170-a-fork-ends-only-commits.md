@@ -21,7 +21,11 @@
 That alone would have been worse than the bug. Those who held the other side dropped it on the governors' word, and would now have voted a second time, so a close at the wrong node would have needed no liar at all.
 So a node changes sides only once every member that is not suspended says that it holds the closed history, or has committed no more than this node. Votes for anything but the end are forgotten at the close, lest a liar complete them later.
 
-**Tests.** `AForkedStream.…`, `WithheldVotesOfTwo.…`, `WithheldVotes.AndALiarsWordOfACommit…`. `ClosedJunk.IsErasedWhichever…` had asserted B170, that the others erase before one member's consumer has passed. It now asserts the opposite.
+**What a tester of the fix found.** A ledger at a full disk got `FORKED` early, since a time-out gave up on commits that its node lacked. It now waits.
+And a wiped voter that heard of the fork late fetched one holder's uncommitted blocks and voted for them, so more committed after all ledgers had stopped. A node now supplies no more than it would take.
+The origin's own node still supplies its whole log, so stop it.
+
+**Tests.** `AForkedStream.…`, `AForkedStreamWithATail.…`, `WithheldVotesOfTwo.…`, `WithheldVotes.AndALiarsWordOfACommit…`. `ClosedJunk.IsErasedWhichever…` had asserted B170, that the others erase before one member's consumer has passed. It now asserts the opposite.
 
 **Cost.** Ledgers hear of a fork a second or two later, and not while their node hears no quorum. Status and the log tell at once. Changing sides waits for a member that is away, until it is suspended.
 

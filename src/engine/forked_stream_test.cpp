@@ -91,22 +91,60 @@ TEST_F(AForkedStream, ComesBackToAWipedNodeFromItsFloor) {
   EXPECT_EQ(copy_at(1).first_sequence, 4);
 }
 
-// Only m0 has the last batch, so no quorum agrees to a boundary.
-TEST_F(AForkedStream, IsReadAsFarAsTheGovernorsCloseIt) {
+TEST_F(AForkedStream, StopsNoLedgerAtANodeThatHasNoRoomForItsLastBatches) {
   network.start_all();
-  std::vector<Ledger> ledgers;
-  for (const std::size_t node : honest) ledgers.emplace_back(network[node]);
-  ASSERT_NO_FATAL_FAILURE(split());
-  ASSERT_TRUE(network.run_until_committed({0, 1, 2}, kOrigin, saved));
-  network.isolate({0, kOrigin});
+  Ledger books{network[2]};
   save(1);
-  ASSERT_TRUE(network.run_until_held(0, kOrigin, 3));
-  network.kill(kOrigin);
-  for (const std::size_t node : {1, 2, 3})
-    ASSERT_TRUE(network.run_until([&] { return copy_at(node).forked; }));
-  network.heal();
-  ASSERT_TRUE(network.run_until([&] { return std::ranges::count_if(ledgers, &Ledger::has_stopped) == 4; }));
+  ASSERT_TRUE(network.run_until_committed(honest, kOrigin, saved));
+  network.node(2).disk.set_capacity(network.node(2).disk.used_bytes() + 500'000);
+  save(1, 1'000'000);
+  ASSERT_TRUE(network.run_until_committed({0, 1, 3}, kOrigin, saved));
+  const auto seal_of = [&, epoch = network.status(kOrigin).incarnation](std::uint8_t content) {
+    ledger::Seal seal{member_at(kOrigin), epoch, 9, {content}};
+    seal.signature = test_key(kOrigin).sign(seal.digest(network.roster->network));
+    return seal;
+  };
+  const custody::Message fork{custody::Fork{seal_of(1), seal_of(2)}};
+  network.turn_liar(kOrigin).send_message(member_at(0), encode(fork));
+  ASSERT_NO_FATAL_FAILURE(await_reports());
+  EXPECT_FALSE(network.run_until([&] { return books.has_stopped(); }));
 
+  network.node(2).disk.set_capacity(1 << 30);
+  ASSERT_TRUE(network.run_until([&] { return books.has_stopped(); }));
+  EXPECT_EQ(books.read.size(), saved.size());
+}
+
+// Only m0 and m1 have the last batch, so it is one vote short.
+class AForkedStreamWithATail : public BesideAFork {
+ protected:
+  void SetUp() override {
+    network.start_all();
+    for (const std::size_t node : honest) ledgers.emplace_back(network[node]);
+    ASSERT_NO_FATAL_FAILURE(split());
+    ASSERT_TRUE(network.run_until_committed({0, 1, 2}, kOrigin, saved));
+    network.isolate({0, 1, kOrigin});
+    save(1);
+    for (const std::size_t node : {0, 1}) ASSERT_TRUE(network.run_until_held(node, kOrigin, 3));
+    network.kill(kOrigin);
+    for (const std::size_t node : {2, 3})
+      ASSERT_TRUE(network.run_until([&] { return copy_at(node).forked; }));
+    network.heal();
+    ASSERT_TRUE(network.run_until([&] { return std::ranges::count_if(ledgers, &Ledger::has_stopped) == 4; }));
+  }
+
+  std::vector<Ledger> ledgers;
+};
+
+TEST_F(AForkedStreamWithATail, CommitsNoMoreWhenAWipedVoterHearsOfTheForkLate) {
+  ledgers.clear();
+  network.wipe(2);
+  network.passes = [](auto, auto, ByteView datagram) { return !carries<custody::Fork>(datagram); };
+  network.start(2);
+  network.run(30s);
+  for (const std::size_t node : honest) EXPECT_EQ(copy_at(node).next_committed, 2) << node;
+}
+
+TEST_F(AForkedStreamWithATail, IsReadAsFarAsTheGovernorsCloseIt) {
   expel_and_close(/*trimmed=*/false);
   EXPECT_TRUE(network.run_until_committed(honest, kOrigin, saved));
   for (Ledger& ledger : ledgers) {

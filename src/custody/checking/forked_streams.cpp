@@ -38,7 +38,7 @@ void ForkedStreams::follow(MemberId origin, Survey& survey, Instant now) {
   });
   const ledger::StreamEnd* closed = context_.end_of(origin);
   const Offset due = closed != nullptr ? closed->tip.offset : committed_elsewhere(origin, survey);
-  replicator_.set_limit(origin, due, now);
+  replicator_.set_limit(origin, std::max(due, committed_here(origin)), now);
   if (survey.own != committed_here(origin) || survey.due < due || replicator_.is_underway(origin, now))
     survey.moved_at = now;
   survey.own = committed_here(origin);
@@ -78,10 +78,10 @@ bool ForkedStreams::has_all_commits(MemberId origin, const Survey& survey, Insta
   const auto is_final = [&](const auto& it) {
     return it.second.at >= survey.moved_at + context_.periods.exchange();
   };
-  const bool awaits_blocks = committed_here(origin) < committed_elsewhere(origin, survey) ||
-                             committed_here(origin) < context_.last_tip_of(origin).offset;
+  const bool may_commit_end = committed_here(origin) < context_.last_tip_of(origin).offset &&
+                              now - survey.moved_at < 2 * context_.periods.lease();
   return std::cmp_greater_equal(std::ranges::count_if(survey.answers, is_final), context_.quorum_peers) &&
-         (!awaits_blocks || now - survey.moved_at >= 2 * context_.periods.lease());
+         !lacks_commits(origin) && !may_commit_end;
 }
 
 bool ForkedStreams::lacks_commits(MemberId origin) const {

@@ -5,7 +5,7 @@ namespace tallyrun::custody {
 // And for no cause that is reported otherwise.
 bool RemoteDamage::stands_still(MemberId origin, Instant now) const {
   const Feed::Stream stream = feed_.stream(origin);
-  return !stream.end && !stream.is_halted() && !stream.refused && !replicator_.is_underway(origin, now) &&
+  return !stream.end && !stream.has_stopped() && !stream.refused && !replicator_.is_underway(origin, now) &&
          floors_.height(origin) <= replicator_.taken(origin).height;
 }
 

@@ -45,7 +45,7 @@ class Feed final : public Delivery {
     std::uint64_t take_backs = 0;
     ledger::Sequence taken_back_from = 0;
     bool forked = false;
-    // Of a forked stream, as far as the voters know of them and anybody supplies them.
+    // Of a forked stream, as far as the voters know of them.
     bool has_all_commits = false;
     std::optional<std::string> halted;         // why going on would give up committed batches
     bool unmended = false;                     // an attempt to mend some hole has failed

@@ -295,6 +295,12 @@ void Replicator::set_open(MemberId origin, bool open, Instant now) {
   if (std::exchange(at(origin).open, open) != open) interrupt(origin, Verdict::kSeek, now);
 }
 
+void Replicator::set_limit(MemberId origin, Offset limit, Instant now) {
+  const bool has_moved = std::exchange(at(origin).limit, limit) != limit;
+  set_open(origin, taken(origin).offset < limit, now);
+  if (has_moved && !at(origin).open) restart(origin, now);
+}
+
 void Replicator::restart(MemberId origin, Instant now) { interrupt(origin, Verdict::kSeek, now); }
 
 void Replicator::jump(MemberId origin, const ledger::Tip& tip, Instant now) {
@@ -367,7 +373,8 @@ void Replicator::conclude(MemberId origin, Instant now) {
   // Each try costs the network all that is gathered before the verdict.
   if (stream.paused)
     stream.resume_at = now + context_.periods.heartbeat * ((1 << std::min(stream.pauses++, 4)) - 1);
-  context_.carrier.seek(origin, stream.taken.offset, now);
+  context_.carrier.seek(origin,
+                        stream.open ? stream.taken.offset : std::min(stream.taken.offset, stream.limit), now);
   if (stream.paused || !stream.can_judge) context_.carrier.suspend(origin);
   on_growth_(origin, stream.taken);
 }

@@ -38,11 +38,8 @@ class Replicator {
   void tick(Instant now);
 
   void set_open(MemberId origin, bool open, Instant now);
-  // It is open only up to there.
-  void set_limit(MemberId origin, Offset limit, Instant now) {
-    at(origin).limit = limit;
-    set_open(origin, taken(origin).offset < limit, now);
-  }
+  // It is neither taken nor supplied beyond that.
+  void set_limit(MemberId origin, Offset limit, Instant now);
   // Forgets the bytes that were gathered but not taken.
   void restart(MemberId origin, Instant now);
   // What the stream waited for has come. A closed one stays as it is: the node's own may be in service by
