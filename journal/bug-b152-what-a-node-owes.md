@@ -20,7 +20,7 @@
 - A forked stream is owed as far as a weak quorum has committed it: see [B170](bug-b170-a-fork-ends-only-commits.md). Until the voters have answered, the node counts as behind only if their tips say so too. So a fork takes no healthy node out of service.
 - `CutDebt` says whether cuts are owed: up to the voters' last at the node's start, and every page before that which a reader could use.
 - A cut names the node's commit point of such a stream until it has taken the order.
-- `verify` checks each page against the one after it, and that none is missing above the floors.
+- `verify` checks each page against the one after it, and that none is missing above what is trimmed. Its first version took an order to erase for a trim, as a tester of the fix found.
 
 **What nobody has.** Pages are lost for good after `resume-order`, and a node must not then be unhealthy for a retention. A time-out cannot tell that from a slow link, and a peer without a page did not answer at all.
 So `CutReply` has a new field, `lacks_page`, and cuts are no longer owed once every member that is not suspended has denied having them. A member that is away, or runs 0.6.0, denies nothing.

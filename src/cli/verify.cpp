@@ -168,7 +168,7 @@ absl::Status verify_stores(const VerifyOptions& options) {
         outcome.value_or(store::Audit{.problems = {std::string{outcome.status().message()}}});
     if (outcome.ok()) check_own_record(directory, audit);
     check_orphans(directory, audit);
-    for (std::string& problem : custody::audit_cuts(store::posix_file_system(), directory, *roster))
+    for (std::string& problem : custody::audit_cuts(store::posix_file_system(), directory, *roster, audit))
       audit.problems.push_back(std::move(problem));
     failed += !audit.problems.empty();
     options.json ? reports.push_back(to_json(directory, audit)) : print(directory, audit);

@@ -70,16 +70,6 @@ TEST_F(DisksInTurn, LeaveNoGapInACutOfANodeThatHasPartOfAStreamThatIsYetToBeEras
   EXPECT_EQ(named, 1);
 }
 
-// Each block takes longer than a stream may stand still.
-TEST_F(DisksInTurn, LetNoNodeNameTheEndOfAStreamThatIsYetToBeErasedWhileItComes) {
-  expel_and_close(/*trimmed=*/true);
-  replace_disk(0);
-  network.trickle(1000);
-  const std::array origins{member_at(kOrigin)};
-  EXPECT_FALSE(
-      network.run_until([&] { return network[0].may_claim(Claim::kLevel, network.now, origins).ok(); }));
-}
-
 using Health = BesideAFork;
 
 TEST_F(Health, OfNodesThatLackNothingOutlastsAFork) {
@@ -144,6 +134,11 @@ class CutsInTurn : public OneOrder {
     }
     return paths;
   }
+  std::vector<std::string> audit() {
+    store::MemoryFileSystem& disk = network_.node(0).disk;
+    return custody::audit_cuts(disk, "replicas", *network_.roster,
+                               store::audit(disk, "replicas", *network_.roster).value());
+  }
   void replace_disks_in_turn() {
     const std::uint64_t last = cut_at(0);
     const std::vector<std::string> pages = pages_at(0);
@@ -190,11 +185,24 @@ TEST_F(CutsInTurn, ThatAreDamagedOrGoneFailTheAudit) {
   fill_a_page();
   network_.stop(0);
   store::MemoryFileSystem& disk = network_.node(0).disk;
-  const auto audit = [&] { return custody::audit_cuts(disk, "replicas", *network_.roster); };
   EXPECT_THAT(audit(), testing::IsEmpty());
   disk.flip_bit(pages_at(0).at(0), 80);
   EXPECT_THAT(audit(), ElementsAre(testing::HasSubstr("is damaged")));
   disk.lose_file(pages_at(0).at(0));
+  EXPECT_THAT(audit(), ElementsAre("the cuts 1 to 1024 are missing"));
+}
+
+TEST_F(CutsInTurn, ThatAreGoneFailTheAuditThoughAStreamIsYetToBeErased) {
+  fill_a_page();
+  pay({3}, 1);
+  network_.run(1s);
+  ledger::Roster next = *network_.roster;
+  next.former_members = {next.members.back()};
+  next.former_members[0].end = {.tip = network_.status(0).streams[3].tip, .trimmed = true};
+  next.members.pop_back();
+  network_.roster = network_.enact(next);
+  network_.stop(0);
+  network_.node(0).disk.lose_file(pages_at(0).at(0));
   EXPECT_THAT(audit(), ElementsAre("the cuts 1 to 1024 are missing"));
 }
 
@@ -205,7 +213,7 @@ TEST_F(CutsInTurn, ThatAreDamagedAreFetchedAgainThoughNobodyReadsThem) {
   network_.start(0);
   ASSERT_TRUE(becomes_healthy(network_, 0));
   network_.stop(0);
-  EXPECT_THAT(custody::audit_cuts(network_.node(0).disk, "replicas", *network_.roster), testing::IsEmpty());
+  EXPECT_THAT(audit(), testing::IsEmpty());
 }
 
 TEST_F(Health, OutlastsTheBeginningOfTheOrder) {

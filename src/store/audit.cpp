@@ -27,7 +27,7 @@ class StreamAuditor {
   absl::Status run(const Omission& omitted) {
     const Extent extent = log_.catalog.extent(origin_);
     if (!member_) complain("its origin is not in the roster");
-    tip_ = extent.begin;
+    tip_ = audit_.beginnings[origin_] = extent.begin;
     for (Offset offset = extent.begin.offset; offset < extent.end.offset;) {
       const absl::StatusOr<std::vector<StoredBlock>> blocks =
           read_blocks(log_, origin_, &Place::offset, offset, 1 << 20);

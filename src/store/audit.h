@@ -16,7 +16,8 @@ struct Audit {
   std::uint64_t blocks = 0;
   std::uint64_t batches = 0;
   std::uint64_t bytes = 0;
-  std::vector<std::string> records;  // their names
+  std::vector<std::string> records;            // their names
+  std::map<MemberId, ledger::Tip> beginnings;  // of the streams
   // Data that is lost or false.
   std::vector<std::string> problems;
   // What a node puts right by itself when it starts, and what could not be checked.

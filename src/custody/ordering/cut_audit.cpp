@@ -24,17 +24,16 @@ std::map<std::uint64_t, std::string> names_up_to(store::FileSystem& files, const
   return names;
 }
 
-// A node need keep no cut after which some batches may be trimmed.
-bool is_needed(const order::Milestone& cut, const FloorsRecord& record, const ledger::Roster& roster) {
-  const auto is_passed = [&](MemberId origin, const ledger::Tip& floor) {
-    return floor.next_sequence > ledger::kFirstSequence + cut.batches.of(origin);
-  };
-  return std::ranges::none_of(roster.everybody(), [&](const ledger::Member* member) {
-    const auto voted = record.floors.find(member->id);
-    const absl::StatusOr<ledger::Checkpoint> ordered = ledger::parse_checkpoint(member->floor);
-    return (voted != record.floors.end() && is_passed(member->id, voted->second.checkpoint.tip)) ||
-           (ordered.ok() && is_passed(member->id, ordered->tip)) ||
-           (member->end && member->end->trimmed && is_passed(member->id, member->end->tip));
+// A node need keep no cut after which some batches are trimmed. Its own stream is in the other store, so of
+// that only the floors tell.
+bool is_needed(const order::Milestone& cut, const FloorsRecord& record, const ledger::Roster& roster,
+               const store::Audit& streams) {
+  std::vector<std::pair<MemberId, ledger::Tip>> passed{streams.beginnings.begin(), streams.beginnings.end()};
+  for (const auto& [origin, floor] : record.floors) passed.emplace_back(origin, floor.checkpoint.tip);
+  if (const ledger::Member* self = roster.find_present_or_former(streams.owner.member))
+    passed.emplace_back(self->id, ledger::parse_checkpoint(self->floor).value_or(ledger::Checkpoint{}).tip);
+  return std::ranges::none_of(passed, [&](const auto& it) {
+    return it.second.next_sequence > ledger::kFirstSequence + cut.batches.of(it.first);
   });
 }
 
@@ -42,7 +41,7 @@ bool is_needed(const order::Milestone& cut, const FloorsRecord& record, const le
 
 // It goes backwards from the open page, since each page proves the one before.
 std::vector<std::string> audit_cuts(store::FileSystem& files, const std::string& directory,
-                                    const ledger::Roster& roster) {
+                                    const ledger::Roster& roster, const store::Audit& streams) {
   store::Records records{files, directory};
   std::vector<std::string> warnings, problems;
   if (!records.load(store::Access::kRead, warnings).ok()) return {};  // the store's audit says so
@@ -53,7 +52,7 @@ std::vector<std::string> audit_cuts(store::FileSystem& files, const std::string&
       parse_record<FloorsRecord>(records.get(FloorsRecord::kName).value_or(Bytes{})).value_or(FloorsRecord{});
   std::optional<order::Milestone> proven = open->milestones.front();
   const auto check_gap_after = [&](std::uint64_t cut) {
-    if (proven && cut < proven->number && is_needed(*proven, floors, roster))
+    if (proven && cut < proven->number && is_needed(*proven, floors, roster, streams))
       problems.push_back(fmt::format("the cuts {} to {} are missing", cut + 1, proven->number));
   };
   const std::string folder = directory + "/order/";
