@@ -23,6 +23,7 @@ So a node changes sides only once every member that is not suspended says that i
 
 **What a tester of the fix found.** A ledger at a full disk got `FORKED` early, since a time-out gave up on commits that its node lacked. It now waits.
 And a wiped voter that heard of the fork late fetched one holder's uncommitted blocks and voted for them, so more committed after all ledgers had stopped. A node now supplies no more than it would take.
+Where only one voter had the last commits, two nodes that were behind vouched for each other, and said `serving`. One voter's word now keeps a node `stalled`, and its ledgers waiting, unless voters with intact disks refute it. Closing the stream at that voter ends the wait.
 The origin's own node still supplies its whole log, so stop it.
 
 **Tests.** `AForkedStream.…`, `AForkedStreamWithATail.…`, `WithheldVotesOfTwo.…`, `WithheldVotes.AndALiarsWordOfACommit…`. `ClosedJunk.IsErasedWhichever…` had asserted B170, that the others erase before one member's consumer has passed. It now asserts the opposite.

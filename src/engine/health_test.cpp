@@ -70,6 +70,25 @@ TEST_F(DisksInTurn, LeaveNoGapInACutOfANodeThatHasPartOfAStreamThatIsYetToBeEras
   EXPECT_EQ(named, 1);
 }
 
+// m3 has missed the last commits, and two of the three that have them lose their disks.
+TEST_F(DisksInTurn, WaitForWhatOneVoterHasCommittedOfAForkedStream) {
+  ASSERT_NO_FATAL_FAILURE(split());
+  save(3);
+  ASSERT_TRUE(network.run_until_committed({0, 1, 2}, kOrigin, saved));
+  network.kill(kOrigin);
+  for (const std::size_t node : {1, 2}) network.wipe(node);
+  network.heal();
+  for (const std::size_t node : {0, 3}) ASSERT_TRUE(network.run_until([&] { return copy_at(node).forked; }));
+  const auto all =
+      std::exchange(network.passes, [](auto, auto, ByteView datagram) { return !carries_chunk(datagram); });
+  for (const std::size_t node : {1, 2}) network.start(node);
+  ASSERT_NO_FATAL_FAILURE(await_reports());
+  network.passes = all;
+  network.run(30s);
+  for (const std::size_t node : {1, 2, 3})
+    EXPECT_THAT(network.status(node).stalled_on, testing::Contains(member_at(kOrigin))) << node;
+}
+
 using Health = BesideAFork;
 
 TEST_F(Health, OfNodesThatLackNothingOutlastsAFork) {

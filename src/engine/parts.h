@@ -170,7 +170,8 @@ struct Parts {
   custody::Certifier certifier{context, outbox, random, commits, signer, floors, erasures};
 
   custody::Mender mender{context, outbox, random, feed, holes};
-  custody::ForkedStreams forked_streams{context, outbox, keeper, replicator, commits, feed};
+  custody::ForkedStreams forked_streams{context, outbox, keeper, replicator, commits, standings.catch_up(),
+                                        feed};
   custody::Branches branches{context,
                              outbox,
                              random,

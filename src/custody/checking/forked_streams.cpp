@@ -76,17 +76,37 @@ bool ForkedStreams::may_change_sides(MemberId origin) {
 bool ForkedStreams::has_all_commits(MemberId origin, const Survey& survey, Instant now) const {
   if (context_.roster->find(context_.self) == nullptr) return true;
   const auto is_final = [&](const auto& it) {
-    return it.second.at >= survey.moved_at + context_.periods.exchange();
+    return it.first != origin && it.second.at >= survey.moved_at + context_.periods.exchange();
   };
+  const std::size_t others = context_.other_voters.size() - (context_.is_voter(origin) ? 1 : 0);
   const bool may_commit_end = committed_here(origin) < context_.last_tip_of(origin).offset &&
                               now - survey.moved_at < 2 * context_.periods.lease();
-  return std::cmp_greater_equal(std::ranges::count_if(survey.answers, is_final), context_.quorum_peers) &&
+  return std::cmp_greater_equal(std::ranges::count_if(survey.answers, is_final),
+                                std::min(context_.quorum_peers, others)) &&
          !lacks_commits(origin) && !may_commit_end;
 }
 
+// A weak quorum cannot be lying. Fewer are refuted only by voters that would remember their votes, and the
+// origin may have voted for anything.
 bool ForkedStreams::lacks_commits(MemberId origin) const {
   const auto survey = surveys_.find(origin);
-  return survey != surveys_.end() && committed_here(origin) < committed_elsewhere(origin, survey->second);
+  if (survey == surveys_.end()) return false;
+  const Offset own = committed_here(origin);
+  if (own < committed_elsewhere(origin, survey->second)) return true;
+  const std::map<MemberId, Answer>& answers = survey->second.answers;
+  const auto is_ahead = [&](MemberId voter) {
+    return voter != origin && answers.contains(voter) &&
+           within_end(origin, answers.at(voter).committed) > own;
+  };
+  const auto may_have_voted = [&](MemberId voter) {
+    if (voter == context_.self) return catch_up_.standing(origin) < quorum::Standing::kIntact;
+    return voter == origin || is_ahead(voter) || !answers.contains(voter) ||
+           !catch_up_.lag().is_intact(voter, origin);
+  };
+  const quorum::Configuration& configuration = commits_.configuration();
+  return std::ranges::any_of(configuration.voters, is_ahead) &&
+         std::cmp_greater_equal(std::ranges::count_if(configuration.voters, may_have_voted),
+                                configuration.quorum);
 }
 
 // A voter that is away counts against it only as far as a commit may have passed all the others by.

@@ -5,26 +5,28 @@
 
 #include "custody/committing/commits.h"
 #include "custody/keeping/keeper.h"
+#include "quorum/catch_up.h"
 
 namespace tallyrun::custody {
 
 class ForkedStreams {
  public:
   ForkedStreams(const Context& context, Outbox& outbox, const Keeper& keeper, Replicator& replicator,
-                const Commits& commits, Feed& feed)
+                const Commits& commits, const quorum::CatchUp& catch_up, Feed& feed)
       : context_{context},
         outbox_{outbox},
         keeper_{keeper},
         replicator_{replicator},
         commits_{commits},
+        catch_up_{catch_up},
         feed_{feed} {}
 
   void on_reply(MemberId peer, const BranchReply& reply, Instant now);
   void tick(Instant now);
 
-  // So many voters have committed more than this node that one of them is honest.
+  // Some voter has committed more than this node, and the others cannot refute that.
   bool lacks_commits(MemberId origin) const;
-  // Too few have answered to rule that out.
+  // Too few have answered to tell.
   bool may_lack_commits(MemberId origin) const;
   // Whether this node may leave its branch for the one that the governors have closed, though that is not
   // committed. Liars may have let a single node commit the first, so every member is asked.
@@ -60,6 +62,7 @@ class ForkedStreams {
   const Keeper& keeper_;
   Replicator& replicator_;
   const Commits& commits_;
+  const quorum::CatchUp& catch_up_;
   Feed& feed_;
   std::map<MemberId, Survey> surveys_;  // by origin
 };
