@@ -231,6 +231,26 @@ TEST_F(OneOrder, TellsTheLedgerOfASuspendedMemberThatItsNextCutIsTrimmed) {
   EXPECT_TRUE(network_.run_until([&] { return absl::IsOutOfRange(read(3, books_[3])); }));
 }
 
+class OrderOfTwo : public OrderThatIsTrimmed {
+ protected:
+  OrderOfTwo() : OrderThatIsTrimmed{2} {}
+};
+
+TEST_F(OrderOfTwo, TakesARecentCutThoughItAsksInVainForAStableOne) {
+  network_.kill(0);
+  store::MemoryFileSystem& disk = network_.node(0).disk;
+  for (const auto& [path, size] : disk.files()) {
+    if (path.find("order-stable") != std::string::npos) disk.lose_file(path);
+  }
+  network_.wipe_replicas(1);
+  network_.passes = [](auto, auto, ByteView datagram) { return !carries<custody::CutReply>(datagram); };
+  for (const std::size_t node : all_) network_.start(node);
+  network_.run(20s);
+  ASSERT_EQ(order_at(1).cut, 0);
+  network_.passes = [](auto...) { return true; };
+  EXPECT_TRUE(network_.run_until([&] { return order_at(1).cut == order_at(0).cut; }));
+}
+
 class OrderOfFive : public OrderThatIsTrimmed {
  protected:
   OrderOfFive() : OrderThatIsTrimmed{5} {}

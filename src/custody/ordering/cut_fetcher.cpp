@@ -76,6 +76,8 @@ void CutFetcher::on_reply(MemberId voter, const CutReply& reply, Instant now) {
   const auto agrees = [&](const auto& other) { return other.second.page == reply.page; };
   if (std::cmp_less(std::ranges::count_if(replies_, agrees), enough())) return;
   vouched_ = reply.page;
+  // One page is fetched at a time, and a request for a stable one that the peer lacks would always be first.
+  stable_at_ = now + context_.periods.lease();
   downloads_.fetch(kCuts, voter, kPageBytesMax, now, query_.number);
 }
 
