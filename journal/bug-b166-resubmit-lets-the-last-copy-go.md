@@ -12,6 +12,8 @@
 
 **Fix.** Exit status 0 means that every intact batch of the directory, `orphans/` included, is committed. So the command also awaits the commit, since a receipt from a node that is cut off is no better than the copy that it replaces. A batch is refused only by the node's own `reason`, or by the stream's end. A leaver's `left` is no such reason, since a failback may still deliver the batch; a tester of the fix found that. `--extract` takes the same places, and fails if it could not read some bytes. A standby names its waiting files.
 
+A tester of the fix found one more way: a directory that is in use and has `*.lost-*` files was left to its node, even if that stood by. The command cannot tell whose the directory is, so for a member with two addresses it now fails, and asks for a copy: `test_a_log_in_use_may_be_a_standbys`.
+
 **Tests.** `test_resubmit_finds_those_that_a_start_has_moved_out_of_the_log`, `test_resubmit_lets_no_log_go_whose_last_batch_is_not_committed`, `test_a_failure_that_is_not_the_nodes_refusal_judges_no_batch` and `StrandedBatch.IsStillNamedAfterAFailbackThatWasCutShort`.
 
 **Cost.** The command fails while nothing commits. A log whose `orphans/` has a refused batch fails until that file is dealt with.

@@ -296,6 +296,20 @@ absl::Status extract(const Options& options) {
       fmt::format("{} bytes could not be read; keep {}", found->unread_bytes, options.directory));
 }
 
+// A log that is in use was left to its node. That may be a standby, which saves nothing.
+absl::Status check_has_one_site(const client::Node& node, const Options& options) {
+  const absl::StatusOr<v1::NodeStatus> status = node.status();
+  TALLYRUN_TRY(status);
+  const absl::StatusOr<ledger::Roster> roster = roster_at(node);
+  TALLYRUN_TRY(roster);
+  const ledger::Member* member = roster->find_present_or_former(member_at(status->member()));
+  if (member != nullptr && member->other_addresses.empty()) return absl::OkStatus();
+  return absl::FailedPreconditionError(fmt::format(
+      "only the *.lost-* files were read, since a node uses {}, and it may be this member's standby; "
+      "stop that node, or give this command a copy",
+      options.directory));
+}
+
 absl::Status run_resubmit(const Options& options) {
   if (!options.extract_to.empty()) return extract(options);
   const absl::StatusOr<client::Node> node = options.target.connect(from_seconds(options.timeout_seconds));
@@ -319,6 +333,7 @@ absl::Status run_resubmit(const Options& options) {
     put("{} more bytes at its ends hold no intact block: if any batch was saved there, it is damaged\n",
         found->stray_bytes);
   }
+  if (found->is_in_use) TALLYRUN_TRY(check_has_one_site(*node, options));
   if (resubmitter.refused() + resubmitter.unknown() + found->unread_bytes == 0)
     return found->orphans_are_whole;
   return absl::DataLossError(

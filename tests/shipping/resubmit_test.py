@@ -2,6 +2,7 @@
 
 import shutil
 import signal
+import tomllib
 import unittest
 from concurrent.futures import ThreadPoolExecutor
 
@@ -48,6 +49,19 @@ class Resubmit(unittest.TestCase):
         start([origin])
         leaver = ProxyThatDeniesSubmit(self, origin.address, [("reason", "left")])
         self.assertIn("batch 1 may be missing", run(PROGRAM, "resubmit", copy, "--node", leaver.address, expect=1))
+
+    def test_a_log_in_use_may_be_a_standbys(self):
+        origin, _ = start(lay_out(self, 2))
+        network = origin.home.parent
+        address = tomllib.loads((network / "roster.toml").read_text())["member"][0]["address"]
+        run(PROGRAM, "submit", "--config", origin.config, "--wait", "all", "paid")
+        run(PROGRAM, "roster", "set", "node0", "--address", address, "--address", "127.0.0.1:9", cwd=network)
+        run(PROGRAM, "roster", "sign", "--yes", "--key", *network.glob("governors/*.key"), cwd=network)
+        run(PROGRAM, "roster", "apply", "--config", origin.config, cwd=network)
+        log = origin.home / "data/origin"
+        for segment in list(log.glob("*.segment")):
+            shutil.copy(segment, f"{segment}.lost-00000001")
+        self.assertIn("a copy", run(PROGRAM, "resubmit", log, "--config", origin.config, expect=1))
 
     def test_only_the_damaged_batch_is_given_up(self):
         origin, *peers = members = start(lay_out(self, 3))
