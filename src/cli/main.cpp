@@ -9,6 +9,7 @@
 #include "cli/commands.h"
 #include "cli/exit_status.h"
 #include "cli/keys.h"
+#include "cli/stop.h"
 #include "ledger/roster_codec.h"
 #include "store/mirror.h"
 
@@ -76,6 +77,7 @@ void fill_closed_streams(int, char**, char**) {
 int main(int argc, char** argv) {
   // gRPC's threads may still use OpenSSL while the process exits.
   OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);
+  tallyrun::cli::end_at_stop();
   CLI::App program{"Tallyrun: every member's signed batches, delivered to every other member.", "tallyrun"};
   program.set_version_flag("--version", tallyrun::cli::version_text());
   tallyrun::cli::Commands commands{program};

@@ -24,6 +24,19 @@ void on_signal(int number) {
   ::eventfd_write(waker, 1);
 }
 
+// As the signal would by default.
+[[noreturn]] void end_by(int number) {
+  std::signal(number, SIG_DFL);
+  std::raise(number);
+  ::_exit(128 + number);
+}
+
+void handle_stop(void (*handler)(int)) {
+  for (const int number : {SIGTERM, SIGINT, SIGHUP}) {
+    if (std::signal(number, handler) == SIG_IGN) std::signal(number, SIG_IGN);
+  }
+}
+
 // False if only a signal has come.
 bool await_or_stop(pollfd wanted) {
   std::array<pollfd, 2> either{{wanted, {.fd = waker, .events = POLLIN}}};
@@ -33,11 +46,13 @@ bool await_or_stop(pollfd wanted) {
 
 }  // namespace
 
+void end_at_stop() {
+  if (::getpid() == 1) handle_stop(end_by);
+}
+
 void defer_stop() {
   waker = ::eventfd(0, EFD_CLOEXEC);
-  for (const int number : {SIGTERM, SIGINT, SIGHUP}) {
-    if (std::signal(number, on_signal) == SIG_IGN) std::signal(number, SIG_IGN);
-  }
+  handle_stop(on_signal);
 }
 
 absl::Status check_not_stopped() {
@@ -65,8 +80,7 @@ void stop_between_writes(std::FILE* output) {
   std::thread{[output] {
     await_or_stop({.fd = -1});
     ::flockfile(output);
-    std::signal(stopped_by, SIG_DFL);
-    std::raise(stopped_by);
+    end_by(stopped_by);
   }}.detach();
 }
 

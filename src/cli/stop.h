@@ -7,6 +7,9 @@
 
 namespace tallyrun::cli {
 
+// The kernel drops those signals for a container's first process, unless that has a handler. This gives it
+// one.
+void end_at_stop();
 // From now on those signals do not end the process. One that it was told to ignore stays ignored.
 void defer_stop();
 // CANCELLED once one has come.
