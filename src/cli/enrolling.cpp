@@ -122,20 +122,24 @@ node::Names with_local_hosts(node::Names hosts, const node::Config& config) {
   return hosts;
 }
 
+// The roster may have gained a second site. A member that has yet to join has no roster.
+node::Names hosts_to_certify(const Options& options, const node::Config& config) {
+  node::Names hosts{options.api_names.begin(), options.api_names.end()};
+  if (const absl::StatusOr<node::Identity> identity = node::load_identity(config); identity.ok())
+    hosts.merge(node::hosts_of(*identity->roster->find_present_or_former(identity->self)));
+  return with_local_hosts(std::move(hosts), config);
+}
+
 // Makes the missing files again as `member create` did, from what the roster says of the member.
 absl::Status restore(const Options& options, const node::Config& config, const std::vector<Path>& missing) {
   const absl::StatusOr<node::Identity> identity = node::load_identity(config);
   TALLYRUN_TRY(identity);
   const ledger::Member& member = *identity->roster->find_present_or_former(identity->self);
-  node::Names hosts{options.api_names.begin(), options.api_names.end()};
-  for (const std::string& text : member.addresses()) {
-    if (const auto address = net::parse_address(text); address.ok()) hosts.insert(address->host);
-  }
   const bool is_lost = node::Authority::is_lost(config);
   const auto authority =
       is_lost ? node::Authority::create(config, member.name) : node::Authority::open(config);
   TALLYRUN_TRY(authority);
-  TALLYRUN_TRY(authority->certify_own(config, with_local_hosts(hosts, config), options.days));
+  TALLYRUN_TRY(authority->certify_own(config, hosts_to_certify(options, config), options.days));
   for (const Path& file : missing) {
     TALLYRUN_TRY(node::give_to_owner_of(config.key, file));
     put("Made {} anew.\n", file.string());
@@ -150,11 +154,9 @@ absl::Status renew(const Options& options) {
   const absl::StatusOr<node::Authority> authority = node::Authority::open(*config);
   if (!node::Authority::is_lost(*config)) TALLYRUN_TRY(authority);
   const std::vector<Path> missing = node::Authority::missing_files(*config);
-  if (!options.api_names.empty() && std::ranges::count(missing, config->tls_certificate) == 0)
-    return absl::InvalidArgumentError("a certificate keeps its names; for others, first remove " +
-                                      config->tls_certificate.string());
-  TALLYRUN_TRY(missing.empty() ? authority->certify_own(*config, {}, options.days)
-                               : restore(options, *config, missing));
+  TALLYRUN_TRY(missing.empty()
+                   ? authority->certify_own(*config, hosts_to_certify(options, *config), options.days)
+                   : restore(options, *config, missing));
   put("Renewed for {} days. Reload the node.\n", options.days);
   return absl::OkStatus();
 }
@@ -209,8 +211,9 @@ void add_enrolling(Commands& commands, CLI::App& member_group) {
       commands.add(member_group, "renew",
                    "Renew the TLS certificates of its node and its operator, or make lost ones again", renew);
   renewing.command
-      .add_option("--api-name", renewing.options.api_names,
-                  "As for `member create`, if the node's certificate is lost")
+      .add_option(
+          "--api-name", renewing.options.api_names,
+          "A name by which clients call the node, besides those that its certificate and the roster have")
       ->allow_extra_args(false);
   for (const auto& [command, options] : {certifying, renewing}) {
     command.add_option("--config", options.config, "Its configuration file")->required();

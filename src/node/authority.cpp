@@ -6,6 +6,7 @@
 #include "api/serving/tls.h"
 #include "base/try.h"
 #include "ledger/key_file.h"
+#include "net/address.h"
 #include "node/text_file.h"
 
 namespace tallyrun::node {
@@ -72,15 +73,25 @@ void extend(X509* certificate, X509* issuer, int kind, const char* value) {
   X509_EXTENSION_free(extension);
 }
 
+bool has_host(X509* certificate, const std::string& host) {
+  return X509_check_ip_asc(certificate, host.c_str(), 0) == 1 ||
+         X509_check_host(certificate, host.data(), host.size(), X509_CHECK_FLAG_NEVER_CHECK_SUBJECT,
+                         nullptr) == 1;
+}
+
+// Besides those that it has.
 void add_hosts(X509* certificate, const Names& hosts) {
-  GENERAL_NAMES* const names = GENERAL_NAMES_new();
+  auto* names =
+      static_cast<GENERAL_NAMES*>(X509_get_ext_d2i(certificate, NID_subject_alt_name, nullptr, nullptr));
+  if (names == nullptr) names = GENERAL_NAMES_new();
   for (const std::string& host : hosts) {
+    if (has_host(certificate, host)) continue;
     GENERAL_NAME* name = a2i_GENERAL_NAME(nullptr, nullptr, nullptr, GEN_IPADD, host.c_str(), 0);
     if (name == nullptr) name = a2i_GENERAL_NAME(nullptr, nullptr, nullptr, GEN_DNS, host.c_str(), 0);
     TALLYRUN_CHECK(name != nullptr && sk_GENERAL_NAME_push(names, name) > 0);
   }
   ERR_clear_error();
-  TALLYRUN_CHECK(X509_add1_ext_i2d(certificate, NID_subject_alt_name, names, 0, X509V3_ADD_DEFAULT) == 1);
+  TALLYRUN_CHECK(X509_add1_ext_i2d(certificate, NID_subject_alt_name, names, 0, X509V3_ADD_REPLACE) == 1);
   GENERAL_NAMES_free(names);
 }
 
@@ -196,6 +207,7 @@ absl::Status Authority::renew(const Leaf& leaf, int days) const {
     return absl::FailedPreconditionError(leaf.key_file.string() + " is missing; to get a new key, remove " +
                                          leaf.file.string() + " too");
   }
+  if (!leaf.hosts.empty()) add_hosts(certificate->get(), leaf.hosts);
   return write_certificate(leaf.file, sign(certificate->get(), days));
 }
 
@@ -222,6 +234,19 @@ std::string Authority::sign(X509* certificate, int days) const {
                  X509_time_adj_ex(X509_getm_notAfter(certificate), days, 0, nullptr) &&
                  X509_sign(certificate, key_.get(), /*the key's usual digest*/ nullptr) > 0);
   return pem_by(PEM_write_bio_X509, certificate);
+}
+
+bool names_host(const Path& file, const std::string& host) {
+  const auto certificate = read_pem_file(file, PEM_read_bio_X509);
+  return certificate.ok() && has_host(certificate->get(), host);
+}
+
+Names hosts_of(const ledger::Member& member) {
+  Names hosts;
+  for (const std::string& text : member.addresses()) {
+    if (const auto address = net::parse_address(text); address.ok()) hosts.insert(address->host);
+  }
+  return hosts;
 }
 
 absl::StatusOr<absl::Time> expiry_of(const Path& file) {

@@ -4,6 +4,7 @@
 #include "absl/time/time.h"
 #include "base/time.h"
 #include "ledger/pem.h"
+#include "ledger/roster.h"
 #include "node/config.h"
 
 namespace tallyrun::node {
@@ -35,8 +36,8 @@ class Authority {
 
   // The client's certificate, followed by the authority's.
   std::string certify(const CertificateRequest& request, int days) const;
-  // Makes the node's and the operator's certificates last for so long from now. One that is missing is made,
-  // the node's for these names and addresses.
+  // Makes the node's and the operator's certificates last for so long from now. One that is missing is made.
+  // The node's gains these names and addresses.
   absl::Status certify_own(const Config& config, const Names& hosts, int days) const;
 
  private:
@@ -59,5 +60,10 @@ class Authority {
 
 // Of the first certificate in the file.
 absl::StatusOr<absl::Time> expiry_of(const std::filesystem::path& file);
+// Likewise.
+bool names_host(const std::filesystem::path& file, const std::string& host);
+
+// Those of its addresses in the roster, by which its clients may call it too.
+Names hosts_of(const ledger::Member& member);
 
 }  // namespace tallyrun::node

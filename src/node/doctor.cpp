@@ -108,6 +108,19 @@ Finding examine_tls(const api::TlsFiles& files) {
           fact + (is_its_own ? "; renew it, as with `tallyrun member renew`" : "; renew it")};
 }
 
+// Clients that call one site by its host in the roster will call the other so, but only at a failover.
+std::optional<Finding> examine_hosts(const Path& certificate, const ledger::Member& self) {
+  Names unnamed = hosts_of(self);
+  const std::size_t named =
+      std::erase_if(unnamed, [&](const std::string& host) { return names_host(certificate, host); });
+  if (named == 0 || unnamed.empty()) return std::nullopt;
+  return Finding{
+      Verdict::kWarning, "TLS",
+      fmt::format("{} does not name {}, so no client can call this member there; renew it, as with "
+                  "`tallyrun member renew`",
+                  certificate.string(), *unnamed.begin())};
+}
+
 // The median of a few small synced writes, to a file without a name.
 absl::StatusOr<Duration> time_sync(const Path& directory) {
   const int file = open(directory.c_str(), O_TMPFILE | O_WRONLY | O_CLOEXEC, 0600);
@@ -281,6 +294,9 @@ std::vector<Finding> examine(const Path& config_file, const AskNode& ask_node) {
         api::TlsFiles{config->client_tls_certificate, config->client_tls_key, config->client_tls_ca}}) {
     if (!files.empty()) findings.push_back(examine_tls(files));
   }
+  if (const auto hosts =
+          examine_hosts(config->tls_certificate, *identity->roster->find_present_or_former(identity->self)))
+    findings.push_back(*hosts);
   if (!config->tls_client_ca.empty() && config->submitters.empty() && config->readers.empty() &&
       config->operators.empty()) {
     findings.push_back({Verdict::kFailure, "roles",

@@ -105,6 +105,21 @@ class Founding(unittest.TestCase):
         run(*strictly, "api.crt", cwd=member.home)
         run(*strictly, "clients/audit.crt", cwd=member.home, expect=2)  # no client can pose as the node
 
+    def test_a_renewal_adds_the_host_of_a_second_site(self):
+        self.found(1)
+        (member,), config = self.members, ("--config", "node.toml")
+        first = re.search(r'address = "(.*)"', (member.home / "entry.toml").read_text())[1]
+        member("status", "--wait", PATIENCE, *config)
+        member("roster", "set", "m0", "--address", first, "--address", "127.0.0.2:7400")
+        member("roster", "sign", "--yes", "--key", self.governor.home / "ada.key")
+        member("roster", "apply", *config)
+        self.assertIn("api.crt does not name 127.0.0.2", member("doctor", *config))
+        member("member", "renew", "--api-name", "standby.example", *config)
+        member("member", "renew", *config)
+        self.assertNotIn("does not name", member("doctor", *config))
+        for host in ("-verify_ip", "127.0.0.1"), ("-verify_ip", "127.0.0.2"), ("-verify_hostname", "standby.example"):
+            run("openssl", "verify", "-x509_strict", "-CAfile", "authority.crt", *host, "api.crt", cwd=member.home)
+
     def test_a_node_whose_certificate_has_expired_is_unready_until_it_is_renewed(self):
         self.found(1)
         (member,), config = self.members, ("--config", "node.toml")
