@@ -119,6 +119,12 @@ absl::Status Node::await(const ledger::Receipt& receipt, v1::Level level, Instan
       .status();
 }
 
+absl::Status Node::await_spread(const ledger::Receipt& committed, v1::Level level, Instant deadline) const {
+  v1::AwaitRequest request = await_request(committed, level);
+  request.set_known_committed(true);
+  return persist(*connection_, deadline, &v1::Submission::Stub::Await, request).status();
+}
+
 absl::StatusOr<ledger::Receipt> Node::follow(const ledger::Receipt& receipt, ledger::ProducerId producer,
                                              std::uint64_t number, v1::Level level) const {
   v1::AwaitRequest request = await_request(receipt, level);

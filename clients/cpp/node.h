@@ -49,6 +49,8 @@ class Node {
   // Outlasts a restart of the node. Covers the earlier receipts of the same incarnation; see Producer::await.
   absl::Status await(const ledger::Receipt& receipt, v1::Level level) const;
   absl::Status await(const ledger::Receipt& receipt, v1::Level level, Instant deadline) const;
+  // The same for a receipt that is known to be committed. It does not matter if the batch is trimmed by now.
+  absl::Status await_spread(const ledger::Receipt& committed, v1::Level level, Instant deadline) const;
   // For one batch, wherever it is or comes to be after the node has lost its disk. Gives its receipt there.
   absl::StatusOr<ledger::Receipt> follow(const ledger::Receipt& receipt, ledger::ProducerId producer,
                                          std::uint64_t number, v1::Level level) const;

@@ -144,9 +144,9 @@ absl::Status Producer::await(v1::Level level) {
   const std::map<ledger::Incarnation, LastReceipt> receipts = last_receipts_;
   lock.unlock();
   for (const auto& [incarnation, asked] : receipts) {
-    // The node could not say so again once the batch is trimmed.
+    // A node before 0.7.0 could not say so again once the batch is trimmed.
     if (asked.confirmed >= level) continue;
-    const absl::Status spread = node_.await(asked.receipt, level, deadline);
+    const absl::Status spread = node_.await_spread(asked.receipt, level, deadline);
     if (!spread.ok())
       return {spread.code(), absl::StrCat("batch ", asked.receipt.sequence, ": ", spread.message())};
     const std::lock_guard guard{mutex_};

@@ -65,8 +65,9 @@ class Producer {
   absl::StatusOr<ledger::Receipt> save(std::string payload);
   // Flushes, and waits within the node's timeout until every batch that got a receipt has spread so far.
   // Any level but LEVEL_SAVED includes the commit. FAILED_PRECONDITION: some batch may have lost its place,
-  // and could not be saved again; see number_in_doubt. OUT_OF_RANGE: some are too old to tell. These stay
-  // true, so asking again gives the same. To await only later batches, open another producer.
+  // and could not be saved again; see number_in_doubt. OUT_OF_RANGE: some are too old to tell, or the
+  // governors have given them up. These stay true, so asking again gives the same. To await only later
+  // batches, open another producer.
   absl::Status await(v1::Level level);
 
   std::size_t payload_bytes_max() const { return payload_bytes_max_; }

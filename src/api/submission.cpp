@@ -75,7 +75,7 @@ struct Awaited {
   ledger::Receipt receipt;
   std::optional<ledger::Number> number;  // by which to follow it
   custody::Level level{};
-  bool certify = false, has_moved = false;
+  bool certify = false, knows_commit = false, has_moved = false;
   Instant deadline;
   Reply reply;
   std::function<bool()> has_left;
@@ -115,7 +115,8 @@ void await_at_place(Backend& backend, const Awaited& awaited) {
     awaited.reply(response);
   };
   backend.ask([awaited, on_done](engine::Engine& engine, Instant now) {
-    engine.await(awaited.receipt, awaited.level, awaited.deadline, on_done, now, awaited.has_left);
+    engine.await(awaited.receipt, awaited.level, awaited.deadline, on_done, now, awaited.has_left,
+                 awaited.knows_commit);
   });
 }
 
@@ -134,6 +135,7 @@ void await(Backend& backend, Call& call, const v1::AwaitRequest& request) {
                            .number = number.second == 0 ? std::nullopt : std::optional{number},
                            .level = kLevels[request.level()],
                            .certify = request.certify(),
+                           .knows_commit = request.known_committed(),
                            .deadline = std::min(call.deadline(), Instant::clock::now() + kAwaitMax),
                            .reply = Reply{call},
                            .has_left = [caller = call.weak_from_this()] { return caller.expired(); }});

@@ -106,7 +106,7 @@ void Engine::submit(ledger::Batch batch, Instant deadline, custody::OnOutcome on
 }
 
 void Engine::await(const ledger::Receipt& receipt, custody::Level level, Instant deadline,
-                   custody::OnDone on_done, Instant now, std::function<bool()> has_left) {
+                   custody::OnDone on_done, Instant now, std::function<bool()> has_left, bool knows_commit) {
   const Service& service = coordinator_->service();
   if (!service.has_begun() && !(service.knows_log() && state(now) == custody::State::kRemoved))
     return on_done(absl::UnavailableError("the node is still starting"));
@@ -122,7 +122,7 @@ void Engine::await(const ledger::Receipt& receipt, custody::Level level, Instant
     on_done(absl::FailedPreconditionError(
         "this member's stream has forked, and the other history may have the batch"));
   };
-  parts_.spread.await(receipt, level, {deadline, std::move(answer), std::move(has_left)}, now);
+  parts_.spread.await(receipt, level, {deadline, std::move(answer), std::move(has_left), knows_commit}, now);
 }
 
 void Engine::follow(const ledger::Receipt& receipt, ledger::Number number, Instant deadline,

@@ -103,8 +103,9 @@ class Engine {
   // NOT_FOUND: this node has given no such receipt. DEADLINE_EXCEEDED. RESOURCE_EXHAUSTED: too many wait.
   // FAILED_PRECONDITION: the batch has lost that place with a disk, or to a fork.
   // CANCELLED: soon after `has_left`, which any thread may ask, has said that the caller waits no more.
+  // OUT_OF_RANGE: the batch is trimmed, unless the caller `knows_commit`; or the governors have given it up.
   void await(const ledger::Receipt& receipt, custody::Level level, Instant deadline, custody::OnDone on_done,
-             Instant now, std::function<bool()> has_left = nullptr);
+             Instant now, std::function<bool()> has_left = nullptr, bool knows_commit = false);
   // Waits until a batch that has lost its place has a new one. ABORTED: it never will, for its number is
   // taken. OUT_OF_RANGE: that is too old to tell.
   void follow(const ledger::Receipt& receipt, ledger::Number number, Instant deadline,

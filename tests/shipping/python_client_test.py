@@ -204,6 +204,25 @@ class Saving(ClientTest):
             member.stop()
             start([member])
 
+    def test_producers_wait_for_all_though_an_earlier_batch_is_trimmed_and_the_node_has_restarted(self):
+        members = start(lay_out(self, 3, "--retention", "1 s"))
+        producer = self.producer(members[0], patience=PATIENCE)
+        command = PROGRAM, "submit", "--lines", "--wait", "all", "--timeout", PATIENCE, "--config", members[1].config
+        pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.DEVNULL, "bufsize": 0}
+        submit = self.enterContext(subprocess.Popen(list(map(str, command)), **pipes))
+        self.addCleanup(submit.kill)
+        submit.stdin.write(b"monday\n")
+        producer.submit(b"monday")
+        producer.wait_for("committed")
+        for index, member in enumerate(members[:2]):
+            eventually(lambda: member.node.status().members[index].first_sequence > 1, "a trim")
+            member.stop(signal.SIGTERM)
+            start([member])
+        producer.submit(b"wednesday")
+        producer.wait_for("all")
+        submit.communicate(b"wednesday\n", PATIENCE)
+        self.assertEqual(submit.returncode, 0)
+
     def test_the_count_does_not_wrap_after_the_last_number(self):
         (member,) = start(lay_out(self, 1))
         self.producer(member).submit(b"last", sequence=2**64 - 1).result(PATIENCE)

@@ -46,7 +46,7 @@ class Commits:
                 self.last[receipt.incarnation] = receipt
 
     def unconfirmed_at(self, level: str) -> list[Any]:
-        """The node could not confirm a receipt again once its batch is trimmed."""
+        """A node before 0.7.0 could not confirm a receipt again once its batch is trimmed."""
         return [
             receipt
             for incarnation, receipt in self.last.items()

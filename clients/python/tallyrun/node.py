@@ -116,6 +116,13 @@ class Node:
         for _, receipt in sorted(last.items()):
             self._await(submission_pb2.AwaitRequest(receipt=receipt, level=_LEVELS[level]), deadline)
 
+    def wait_for_spread(self, committed: Iterable[types_pb2.Receipt], level: str) -> None:
+        """As wait_for, for receipts that are known to be committed. It does not matter if they are trimmed by now."""
+        deadline = time.monotonic() + self.timeout
+        for receipt in committed:
+            request = submission_pb2.AwaitRequest(receipt=receipt, level=_LEVELS[level], known_committed=True)
+            self._await(request, deadline)
+
     def follow(self, receipt: types_pb2.Receipt, producer: int, sequence: int, level: str) -> types_pb2.Receipt:
         """As wait_for, for the one batch of that number, wherever it is or comes to be. Returns its receipt there."""
         request = submission_pb2.AwaitRequest(

@@ -126,7 +126,7 @@ class Producer:
         if not is_done:
             raise Error("deadline_exceeded", "some batches are saved, but not known to be committed")
         if level != "committed":
-            self._node.wait_for(receipts, level)
+            self._node.wait_for_spread(receipts, level)
             self._commits.on_confirmed(receipts, level)
 
     def stay_for_commits(self) -> None:

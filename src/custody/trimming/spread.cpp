@@ -124,7 +124,8 @@ void Spread::await(const ledger::Receipt& receipt, Level level, Waiter waiter, I
   auto on_match = [this, receipt, level, waiter = std::move(waiter)](const absl::Status& status,
                                                                      Instant now) mutable {
     --lookups_;
-    if (!status.ok() || level == Level::kSaved) return waiter.on_done(status);
+    if (!status.ok() && !(absl::IsOutOfRange(status) && waiter.knows_commit)) return waiter.on_done(status);
+    if (level == Level::kSaved) return waiter.on_done(absl::OkStatus());
     expiry_ = std::min(expiry_, waiter.next_look(now));
     changed_ = true;
     Queue& queue = level == Level::kHeldByMajority ? for_majority_

@@ -26,6 +26,7 @@ class Spread {
     Instant deadline;
     OnDone on_done;
     std::function<bool()> has_left;  // for any thread; null if it never leaves
+    bool knows_commit = false;       // so the receipt is true, though its batch may be trimmed
 
     Instant next_look(Instant now) const { return has_left ? std::min(deadline, now + 250ms) : deadline; }
   };
