@@ -36,6 +36,12 @@ struct Options {
   BatchFormat format;
 };
 
+// What --count still allows.
+struct Count {
+  std::uint64_t left = 0;
+  bool has_left_out = false;  // a line, since none was left
+};
+
 std::string name_of(v1::StreamFault::Kind kind) {
   return absl::AsciiStrToLower(absl::StripPrefix(v1::StreamFault::Kind_Name(kind), "KIND_"));
 }
@@ -70,10 +76,10 @@ absl::StatusOr<v1::SubscribeRequest> request_for(const Options& options, const v
   return request;
 }
 
-// A consumer's position lies between batches, so it finishes its batch whatever is `left`. Without a
+// A consumer's position lies between batches, so it finishes its batch whatever is left. Without a
 // consumer, lines gather in `unwritten`, for fewer system calls.
 absl::Status print_batch(const Options& options, const v1::NodeStatus& status, const v1::Run& run, int index,
-                         std::uint64_t& left, std::string& unwritten, absl::Status& outcome) {
+                         Count& count, std::string& unwritten, absl::Status& outcome) {
   constexpr std::size_t kUnwrittenMax = 64 << 10;
   const bool is_consumer = !options.consumer.empty();
   // Unpacking may report a batch, which must come after those before it.
@@ -81,10 +87,11 @@ absl::Status print_batch(const Options& options, const v1::NodeStatus& status, c
   std::size_t part = 0;
   return options.format.for_each_line(
       status, run, index, outcome, [&](const std::string& line, bool is_data) -> absl::Status {
-        if (left == 0 && !is_consumer) return absl::OkStatus();
+        count.has_left_out = count.left == 0 && !is_consumer;
+        if (count.has_left_out) return absl::OkStatus();
         if (!is_consumer) unwritten += line;
         if (unwritten.size() > kUnwrittenMax) TALLYRUN_TRY(write_lines(stdout, std::exchange(unwritten, {})));
-        if (left > 0 && is_data) --left;
+        if (count.left > 0 && is_data) --count.left;
         absl::Status taken = is_consumer ? hand_over(stdout, line) : absl::OkStatus();
         if (!taken.ok() && part > 0)
           put(stderr, "tallyrun: the first {} records of batch {} of {} will come again\n", part,
@@ -94,14 +101,14 @@ absl::Status print_batch(const Options& options, const v1::NodeStatus& status, c
       });
 }
 
-// Prints `left` batches or records, and commits the batches that have reached the reader whole.
+// Prints `count` batches or records, and commits the batches that have reached the reader whole.
 absl::Status print(const Options& options, const v1::NodeStatus& status,
-                   const v1::SubscribeResponse& response, std::uint64_t& left, Committer& committer,
+                   const v1::SubscribeResponse& response, Count& count, Committer& committer,
                    absl::Status& outcome) {
   std::string unwritten;
   for (const v1::Run& run : response.runs()) {
-    for (int index = 0; index < run.batches_size() && left > 0; ++index) {
-      TALLYRUN_TRY(print_batch(options, status, run, index, left, unwritten, outcome));
+    for (int index = 0; index < run.batches_size() && count.left > 0; ++index) {
+      TALLYRUN_TRY(print_batch(options, status, run, index, count, unwritten, outcome));
       if (options.consumer.empty()) continue;
       committer.advance(member_at(run.origin()), rpc::position_after(run, index + 1));
     }
@@ -111,7 +118,7 @@ absl::Status print(const Options& options, const v1::NodeStatus& status,
 
 absl::Status follow(const Options& options, const v1::NodeStatus& status, client::Subscriber& subscriber,
                     Since since, Committer& committer, absl::Status& outcome) {
-  for (std::uint64_t left = options.count; left > 0;) {
+  for (Count count{options.count}; count.left > 0;) {
     absl::StatusOr<v1::SubscribeResponse> response = subscriber.next();
     TALLYRUN_TRY(response);
     for (v1::Run& run : *response->mutable_runs()) {
@@ -119,7 +126,7 @@ absl::Status follow(const Options& options, const v1::NodeStatus& status, client
     }
     // Every stream, since the node may have lost those that have not moved.
     if (!options.consumer.empty()) committer.add_unread_streams(subscriber.start());
-    TALLYRUN_TRY(print(options, status, *response, left, committer, outcome));
+    TALLYRUN_TRY(print(options, status, *response, count, committer, outcome));
   }
   return absl::OkStatus();
 }
@@ -127,18 +134,15 @@ absl::Status follow(const Options& options, const v1::NodeStatus& status, client
 absl::Status follow_order(const Options& options, const v1::NodeStatus& status, const client::Node& node) {
   client::OrderReader reader{node, {options.after}, print_wait};
   absl::Status outcome;
-  for (std::uint64_t left = options.count; left > 0;) {
+  for (Count count{options.count}; count.left > 0;) {
     const absl::StatusOr<v1::ReadOrderResponse> response = reader.next();
     TALLYRUN_TRY(response);
     std::string unwritten;
-    bool is_whole = !response->digest().empty();
     for (const v1::Run& run : response->runs()) {
-      for (int index = 0; index < run.batches_size(); ++index) {
-        is_whole &= left > 0;
-        TALLYRUN_TRY(print_batch(options, status, run, index, left, unwritten, outcome));
-      }
+      for (int index = 0; index < run.batches_size(); ++index)
+        TALLYRUN_TRY(print_batch(options, status, run, index, count, unwritten, outcome));
     }
-    if (is_whole && options.format.json)
+    if (!response->digest().empty() && !count.has_left_out && options.format.json)
       unwritten +=
           nlohmann::json{{"cut", response->cut()}, {"digest", ledger::to_hex(as_bytes(response->digest()))}}
               .dump() +
@@ -234,20 +238,22 @@ absl::Status replay_archive(const Options& options, ledger::WallTime time) {
   const absl::StatusOr<std::vector<MemberId>> wanted = find_members(names, options.origins);
   TALLYRUN_TRY(wanted);
   absl::Status outcome;
-  std::uint64_t left = options.count;
+  Count count{options.count};
   std::string unwritten;
   const auto print_block = [&](const ledger::HashedBlock& block) {
     const v1::Run run = run_of(block);
-    for (int index = 0; index < run.batches_size() && left > 0 && since.admits(run); ++index)
-      TALLYRUN_TRY(print_batch(options, names, run, index, left, unwritten, outcome));
-    return left > 0 ? absl::OkStatus() : absl::CancelledError();
+    for (int index = 0; index < run.batches_size() && count.left > 0 && since.admits(run); ++index)
+      TALLYRUN_TRY(print_batch(options, names, run, index, count, unwritten, outcome));
+    // Only the rest of the stream proves what is printed, so that is checked whatever the count.
+    return count.left > 0 || unwritten.empty() ? absl::OkStatus()
+                                               : write_lines(stdout, std::exchange(unwritten, {}));
   };
   for (const MemberId origin : reader->index().origins()) {
-    if (left == 0 || (!wanted->empty() && std::ranges::count(*wanted, origin) == 0)) continue;
+    if (count.left == 0 || (!wanted->empty() && std::ranges::count(*wanted, origin) == 0)) continue;
     if (options.since) tell_of_late_beginning(*reader, origin, time);
     absl::Status read = reader->read(origin, print_block);
     TALLYRUN_TRY(write_lines(stdout, std::exchange(unwritten, {})));
-    if (read.ok() || absl::IsCancelled(read)) continue;
+    if (read.ok()) continue;
     if (!absl::IsDataLoss(read)) return read;
     put(stderr, "tallyrun: FAULT: {}\n", std::string{read.message()});
     outcome = absl::DataLossError("not every stream could be read; see above");

@@ -53,6 +53,13 @@ class Order(unittest.TestCase):
         (consumer,) = members[1].node.consumers()
         self.assertEqual([each.next_sequence for each in consumer.cursor.positions], [2, 1, 1, 1])
 
+    def test_a_count_that_runs_out_within_a_batch_of_records_does_not_end_the_cut(self):
+        (member,) = start(lay_out(self, 1, "--ordered"))
+        run(PROGRAM, "submit", "--config", member.config, "--records", "--linger", PATIENCE, *"abc")
+        for count, ends in (2, [False, False]), (3, [False, False, False, True]):
+            lines = run(PROGRAM, "tail", "--config", member.config, "--ordered", "--json", "--records", "-n", count)
+            self.assertEqual(["cut" in json.loads(line) for line in lines.splitlines()][-len(ends):], ends)
+
     def test_a_reader_for_whom_the_node_has_no_room_is_told_so(self):
         (member,) = start(lay_out(self, 1, "--ordered"))
         save(member, "pay")
