@@ -87,7 +87,11 @@ def hold_back_trimming(node: tallyrun.Node, path: str):
     database = sqlite3.connect(path)
     while True:
         try:
-            node.commit(CONSUMER, stored_cursor(database), rewind=True)  # the database may come from a backup
+            # The database may come from a backup, which knows nothing of the streams that have begun since.
+            status = node.status()
+            unread = {member.id: tallyrun.Position(1) for member in [*status.members, *status.former_members]
+                      if member.first_sequence <= 1}
+            node.commit(CONSUMER, unread | stored_cursor(database), rewind=True)
         except tallyrun.Error as error:
             print(f"will commit again: {error}", file=sys.stderr)
         time.sleep(2)

@@ -116,7 +116,11 @@ void Opening::begin(engine::Engine& engine, const OnOpen& on_open, Instant now) 
   const auto open_if = [&](const absl::Status& status) {
     status.ok() ? on_open(interest_) : on_open(status);
   };
-  if (consumer_.empty()) return open_if(place_other_streams(engine, now));
+  if (consumer_.empty()) {
+    const absl::Status placed = place_other_streams(engine, now);
+    if (placed.ok()) name_unread_streams(engine, now);
+    return open_if(placed);
+  }
   // A starting node cannot vouch for its consumers yet, but this client needs no word of the node's.
   if (is_starting(engine.state(now)) && brings_every_position())
     return open_if(is_known(engine, consumer_)
@@ -164,6 +168,21 @@ absl::Status Opening::place_other_streams(const engine::Engine& engine, Instant 
   // A consumer of some streams holds back those that its cursor names.
   for (const MemberId origin : interest_.origins) interest_.cursor.positions.try_emplace(origin);
   return absl::OkStatus();
+}
+
+// A ledger may rewind its consumer to the cursor that it has stored, and a commit moves only the streams that
+// it names. One that named the beginning of a trimmed stream would be told that it comes too late.
+void Opening::name_unread_streams(const engine::Engine& engine, Instant now) {
+  auto& positions = interest_.cursor.positions;
+  const auto is_named = [&](const ledger::Member& member) { return positions.contains(member.id); };
+  const auto roster = engine.roster();
+  if (!interest_.origins.empty() || interest_.share_count > 1 ||
+      std::ranges::all_of(roster->members, is_named))
+    return;
+  const custody::Status status = engine.status(now).custody;
+  for (const custody::StreamStatus& stream : status.streams) {
+    if (stream.first_sequence <= ledger::kFirstSequence) positions.try_emplace(stream.origin);
+  }
 }
 
 }  // namespace tallyrun::api

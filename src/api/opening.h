@@ -26,6 +26,7 @@ class Opening {
   void begin(engine::Engine& engine, const OnOpen& on_open, Instant now);
   void create_consumer(engine::Engine& engine, const OnOpen& on_open, Instant now);
   absl::Status place_other_streams(const engine::Engine& engine, Instant now);
+  void name_unread_streams(const engine::Engine& engine, Instant now);
 
   custody::Interest interest_;
   std::string consumer_;

@@ -12,7 +12,7 @@ from tallyrun.v1 import delivery_pb2, delivery_pb2_grpc
 
 class Consumers(unittest.TestCase):
     def setUp(self):
-        self.member, *_ = start(lay_out(self, 3))
+        self.member, _, self.quiet = start(lay_out(self, 3))
         self.node = self.member.node
         run(PROGRAM, "submit", "--config", self.member.config, "--wait", "committed", *"12345")
         channel = grpc.insecure_channel(self.member.address, [("grpc.use_local_subchannel_pool", 1)])
@@ -31,6 +31,18 @@ class Consumers(unittest.TestCase):
         self.assertEqual(self.commit_as_old_ledger(6), grpc.StatusCode.UNAVAILABLE)
         self.assertEqual(self.position(), 2)
         eventually(lambda: self.commit_as_old_ledger(3) == grpc.StatusCode.OK, "a living client to connect again")
+
+    def test_a_rewind_to_a_subscribers_cursor_takes_back_the_streams_that_had_no_batch_then(self):
+        subscriber = self.enterContext(tallyrun.Subscriber(self.node))
+        next(subscriber)
+        backup = dict(subscriber.cursor)
+        run(PROGRAM, "submit", "--config", self.quiet.config, "--wait", "all", "--timeout", PATIENCE, "late")
+        while subscriber.cursor.get(2, (1,))[0] < 2:
+            next(subscriber)
+        self.node.commit("books", subscriber.cursor)
+        self.node.commit("books", backup, rewind=True)
+        positions = {each.origin: each.next_sequence for each in self.node.consumers()[0].cursor.positions}
+        self.assertEqual(positions[2], 1)
 
     def test_the_command_sets_a_position_and_goes_back_only_when_told_to(self):
         def move(*position, expect=0):
