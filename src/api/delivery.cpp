@@ -154,6 +154,10 @@ void commit(Backend& backend, const Budget& cursors, const std::shared_ptr<Rewin
   const auto fence = request.has_fence() ? std::optional{request.fence()} : std::nullopt;
   custody::Caller caller = call.caller();
   caller.mark = request.mark();
+  for (const auto& [origin, position] : cursor->positions) {
+    if (request.heights().contains(index_of(origin)))
+      caller.heights[origin] = request.heights().at(index_of(origin));
+  }
   backend.ask([consumer = request.consumer(), cursor = *std::move(cursor), scope, rewind, rewinds, unpacked,
                fence, caller, is_cut = request.has_cut(),
                reply = Reply{call}](engine::Engine& engine, Instant now) mutable {

@@ -93,7 +93,7 @@ absl::Status Reader::read(MemberId origin, Visitor visit) const {
       flaws.push_back(fmt::format("the archive lacks batches {} to {} of {}", next, first - 1, name));
     TALLYRUN_TRY(read_part(origin, part, visit, flaws));
     next = part.end.tip.next_sequence;
-    if (part.end.tip == ledger::Tip{} && &part != &parts.back()) continue;  // it only marks a gap
+    if (next == ledger::kFirstSequence && &part != &parts.back()) continue;  // it has no batch to prove
     if (std::exchange(last_judged, part.end.tip) == part.end.tip) continue;
     if (const absl::Status proven = check_end(origin, part.end.tip); !proven.ok())
       flaws.push_back(fmt::format("nothing proves that batch {} of {} is committed: {}", next - 1, name,

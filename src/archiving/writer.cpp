@@ -218,6 +218,10 @@ ledger::Cursor Writer::cursor() const {
   return cursor;
 }
 
+std::uint64_t Writer::height(MemberId origin) const {
+  return index_.streams.at(origin).back().end.tip.height;
+}
+
 absl::Status Writer::turn_to(MemberId origin, const Place& end) {
   TALLYRUN_TRY(check_file(folder_, origin, end));
   const std::filesystem::path path = end.file(folder_, origin);

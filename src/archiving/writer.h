@@ -45,6 +45,8 @@ class Writer {
   absl::Status set_home(MemberId member);
   // After all that is durable.
   ledger::Cursor cursor() const;
+  // Likewise, of a stream that the cursor names.
+  std::uint64_t height(MemberId origin) const;
 
  private:
   Writer(std::filesystem::path folder, std::shared_ptr<store::FileSystem> files,

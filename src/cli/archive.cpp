@@ -331,6 +331,8 @@ class Archiver {
     *request.mutable_cursor() = rpc::to_message(cursor);
     request.set_rewind(rewind == custody::Rewind::kAllowed);
     request.set_mark(writer_.mark());
+    for (const auto& [origin, position] : writer_.cursor().positions)
+      (*request.mutable_heights())[index_of(origin)] = writer_.height(origin);
     absl::Status status = node_.send_commit(std::move(request));
     if (client::is_passing(status)) tell_of_wait(status);
     if (!absl::IsFailedPrecondition(status)) return status;

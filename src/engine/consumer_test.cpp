@@ -682,6 +682,24 @@ TEST_F(OwnedConsumer, IsNotDeniedToItsOwnerOnTheWordOfAnOldDisk) {
   EXPECT_EQ(commit_as({"ledger"}, "books"), absl::StatusCode::kOk);
 }
 
+TEST_F(OwnedConsumer, HoldsBlocksWithoutBatchesIfItKeepsWholeBlocks) {
+  const auto watermark_after_a_while = [&] {
+    network->run(40s);
+    return network->status(2).streams[0].watermark;
+  };
+  const auto archive_up_to = [&](std::uint64_t height) {
+    return commit_as({.mark = 2026, .heights = {{member_at(0), height}}}, "archive");
+  };
+  enact([](ledger::Roster& roster) { roster.order_from.emplace(); });
+  ASSERT_EQ(archive_up_to(0), absl::StatusCode::kOk);
+  fill({1});  // so the first member writes the order's entries
+  EXPECT_EQ(watermark_after_a_while(), 0);
+  restart(2);
+  EXPECT_EQ(watermark_after_a_while(), 0);
+  ASSERT_EQ(archive_up_to(1), absl::StatusCode::kOk);
+  EXPECT_EQ(watermark_after_a_while(), 1);
+}
+
 TEST_F(OwnedConsumer, KeepsItsMarkThroughAnOldDiskAndALostOne) {
   ASSERT_EQ(commit_as({.mark = 2026}, "archive"), absl::StatusCode::kOk);
   const auto backup = network->node(2).disk.snapshot();

@@ -62,6 +62,19 @@ class Gaps(ArchiveCase):
         self.archive()
         self.assertIn("last words", self.read("tail", "--raw", "--archive"))
 
+    def test_an_archive_that_rests_stays_in_one_piece_though_the_order_fills_idle_streams(self):
+        self.begin("1 h", "--ordered")
+        for member in self.origin, self.other, self.auditor:
+            self.at(member, "submit", "--wait", "all", "before")
+        self.archive()
+        self.enact("set-retention", "1 s")
+        self.save(*map(str, range(20)))
+        self.wait_for_trim(self.auditor)
+        time.sleep(8)  # in which nothing more may be trimmed
+        self.archive()
+        self.assertEqual([stream.origin for stream in self.index().streams], [0, 1, 2])
+        self.read("verify")
+
     def test_an_archive_goes_on_past_a_gap_and_names_it(self):
         self.begin_archived("before", "1 s")
         self.auditor.stop()
@@ -76,6 +89,7 @@ class Gaps(ArchiveCase):
         self.insist(self.auditor, "archive", "archive", "--once")
         self.assertIn("lacks batches 2 to 2 of node0", self.read("verify", expect=1))
         self.assertIn("before\nafter\n", self.read("tail", "--raw", "--archive", expect=1))
+        self.assertIn("lacks batches 2 to 2", self.read("tail", "--count", 2, "--archive", expect=1))
 
     def test_another_members_node_makes_no_gap_of_what_the_archives_own_keeps(self):
         self.begin_archived("before", "1 s")

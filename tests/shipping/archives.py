@@ -9,8 +9,8 @@ from tallyrun.v1.audit_pb2 import ArchiveIndex
 
 
 class ArchiveCase(unittest.TestCase):
-    def begin(self, retention):
-        self.origin, self.other, self.auditor = start(lay_out(self, 3, "--retention", retention))
+    def begin(self, retention, *options):
+        self.origin, self.other, self.auditor = start(lay_out(self, 3, "--retention", retention, *options))
         self.home = self.origin.home.parent
 
     def at(self, member, *words, **options):

@@ -31,6 +31,14 @@ struct PeerMemory {
   bool operator==(const PeerMemory&) const = default;
 };
 
+// How far a consumer that keeps whole blocks has come. It says nothing once the consumer is past `next`.
+struct ArchivedUpTo {
+  ledger::Sequence next = 0;
+  std::uint64_t height = 0;
+
+  bool operator==(const ArchivedUpTo&) const = default;
+};
+
 struct NamedCursor {
   ledger::Cursor cursor;
   Scope scope = Scope::kAllStreams;
@@ -38,6 +46,7 @@ struct NamedCursor {
   std::string owner;            // the client that it belongs to; empty if none
   bool began_ahead = false;     // that is the cause of its doubt, and no disk
   std::uint64_t mark = 0;       // of the first Caller that had one
+  std::map<MemberId, ArchivedUpTo> archived;
 
   bool operator==(const NamedCursor&) const = default;
 };

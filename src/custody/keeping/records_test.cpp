@@ -68,6 +68,7 @@ TEST(Records, SurviveEncoding) {
   for_each_record([](const auto& record) { expect_to_parse_as(encode_record(record), record); });
   Memory memory = old_memory();
   memory.consumers.named["\xff"].owner = "treasury";
+  memory.consumers.named["archive"].archived = {{kOrigin, {.next = 7, .height = 9}}};
   memory.announcements.version = {1, 2, 3};
   memory.announcements.attested = {4, 5, 6};
   memory.announcements.roster_version = 3;

@@ -47,7 +47,7 @@ void bound_consumers(const Context& context, const Ages& ages, const FloorTally&
     const std::uint64_t by_governors = std::min(std::max(by_time, by_bytes), tally.reached(origin).height);
     const Goal overdue{.height = std::min(checkpoints.settled(origin), std::max(by_operator, by_governors))};
     const ledger::Checkpoint* last = checkpoints.reach(origin, Checkpoints::Use::kOverdue, overdue, now);
-    consumers.pass_over(origin, last != nullptr ? last->tip.next_sequence : 0);
+    consumers.pass_over(origin, last != nullptr ? last->tip : ledger::Tip{});
   }
 }
 

@@ -320,7 +320,19 @@ absl::Status Consumers::act_as(const Caller& caller, const std::string& name,
     find_or_create(name, Scope::kAllStreams, now).owner = owner;
   if (caller.mark != 0 && named.contains(name) && named.at(name).mark == 0)
     find_or_create(name, Scope::kAllStreams, now).mark = caller.mark;
+  if (caller.mark != 0 && named.contains(name)) note_heights(name, caller.heights, now);
   return absl::OkStatus();
+}
+
+void Consumers::note_heights(const std::string& name, const std::map<MemberId, std::uint64_t>& heights,
+                             Instant now) {
+  const NamedCursor& consumer = memory_.latest().named.at(name);
+  std::map<MemberId, ArchivedUpTo> archived;
+  for (const auto& [origin, position] : consumer.cursor.positions) {
+    if (heights.contains(origin)) archived[origin] = {position.next, heights.at(origin)};
+  }
+  if (archived != consumer.archived)
+    find_or_create(name, Scope::kAllStreams, now).archived = std::move(archived);
 }
 
 void Consumers::remove(const std::string& name, OnDone on_done, Instant now) {
@@ -529,16 +541,17 @@ ledger::Mark Consumers::mark() const {
   return ledger::mark_of(hasher.finish());
 }
 
-ledger::Sequence Consumers::overdue_for(const std::string& name, MemberId origin) const {
+ledger::Tip Consumers::overdue_for(const std::string& name, MemberId origin) const {
   const auto may_be = std::bind_front(may_be_exempt_by, std::cref(name));
-  return std::ranges::any_of(context_.settings.exempt_consumers, may_be) ? 0 : overdue_.of(origin);
+  return std::ranges::any_of(context_.settings.exempt_consumers, may_be) ? ledger::Tip{}
+                                                                         : overdue_.of(origin);
 }
 
 ledger::Sequence Consumers::passed_in(const ConsumerMemory& memory, MemberId origin) const {
   ledger::Sequence passed = UINT64_MAX;
   for (const auto& [name, consumer] : memory.named)
-    passed =
-        std::min(passed, std::max(hold_of(consumer, origin).value_or(passed), overdue_for(name, origin)));
+    passed = std::min(passed, std::max(hold_of(consumer, origin).value_or(passed),
+                                       overdue_for(name, origin).next_sequence));
   return passed;
 }
 
@@ -548,10 +561,23 @@ bool Consumers::is_any_before(MemberId origin, ledger::Sequence next) const {
   });
 }
 
+std::uint64_t Consumers::archived(MemberId origin) const {
+  std::uint64_t height = UINT64_MAX;
+  for (const ConsumerMemory* memory : {&memory_.stored(), &memory_.latest()}) {
+    for (const auto& [name, consumer] : memory->named) {
+      const auto found = consumer.archived.find(origin);
+      if (found == consumer.archived.end() || found->second.next < consumer.cursor.of(origin).next) continue;
+      height = std::min(height, std::max(found->second.height, overdue_for(name, origin).height));
+    }
+  }
+  return height;
+}
+
 bool Consumers::are_beyond(MemberId origin, ledger::Sequence next) const {
   const auto is_beyond = [&](const auto& entry) {
     const auto& [name, consumer] = entry;
-    return hold_of(consumer, origin).value_or(next) >= next || overdue_for(name, origin) >= next ||
+    return hold_of(consumer, origin).value_or(next) >= next ||
+           overdue_for(name, origin).next_sequence >= next ||
            (consumer.in_doubt.contains(origin) && recent_.contains(name) &&
             recent_.at(name).named.of(origin).next >= next);
   };

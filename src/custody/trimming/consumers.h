@@ -82,8 +82,8 @@ class Consumers {
   // Whether, since the last call, something has come up that a client is likely to wait for.
   [[nodiscard]] bool take_hurry() { return std::exchange(hurry_, false); }
 
-  // The operator's bound: from now on only exempt consumers hold the batches before that one.
-  void pass_over(MemberId origin, ledger::Sequence next) { overdue_[origin] = next; }
+  // The operator's bound: from now on only exempt consumers hold what lies before that tip.
+  void pass_over(MemberId origin, const ledger::Tip& tip) { overdue_[origin] = tip; }
   void pass_over_nothing() { overdue_ = {}; }
   // Whether some consumer is known to stand before that batch, whether or not it still holds it.
   bool is_any_before(MemberId origin, ledger::Sequence next) const;
@@ -91,6 +91,9 @@ class Consumers {
   ledger::Sequence passed(MemberId origin) const;
   // The one order reads every block, like a consumer inside the node. It needs those above this height.
   std::uint64_t ordered(MemberId origin) const { return ordered_(origin); }
+  // An archive needs those above this one, even without batches: each links the one before to a later
+  // certificate.
+  std::uint64_t archived(MemberId origin) const;
   // Each has passed `next`, or has lost its position and now names one as far, which the node has yet to
   // reach.
   bool are_beyond(MemberId origin, ledger::Sequence next) const;
@@ -129,8 +132,9 @@ class Consumers {
   // Takes the positions that pass the check, and returns the first objection to another.
   absl::Status move(const std::string& name, NamedCursor& consumer, const ledger::Cursor& cursor,
                     Rewind rewind);
+  void note_heights(const std::string& name, const std::map<MemberId, std::uint64_t>& heights, Instant now);
   ledger::Sequence passed_in(const ConsumerMemory& memory, MemberId origin) const;
-  ledger::Sequence overdue_for(const std::string& name, MemberId origin) const;
+  ledger::Tip overdue_for(const std::string& name, MemberId origin) const;
   absl::Status check_hold(const std::string& name, const ledger::Cursor& committed) const;
   // Its name, or the short form of that under which it was recovered.
   std::string key_of(const std::string& name) const;
@@ -153,7 +157,7 @@ class Consumers {
   HeightOf ordered_;
   std::map<std::string, Recent> recent_;
   std::deque<Change> unconfirmed_;
-  MemberMap<ledger::Sequence> overdue_;  // by origin
+  MemberMap<ledger::Tip> overdue_;  // by origin
   Serial last_change_ = 1, before_recent_ = 1, last_removal_ = 0, last_loss_ = 0, confirmed_ = 0;
   Instant taken_over_at_ = kLongAgo;
   std::vector<std::string> exempt_in_vain_;  // as last reported

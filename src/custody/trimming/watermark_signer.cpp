@@ -6,7 +6,8 @@ Goal WatermarkSigner::unneeded(MemberId origin) {
   if (ages_.awaits_governors(origin)) return {.height = 0};
   const std::uint64_t ripe = std::max(ages_.height_past_retention(origin), tally_.reached(origin).ripe);
   return {.next_sequence = consumers_.passed(origin),
-          .height = std::min({checkpoints_.settled(origin), ripe, consumers_.ordered(origin)})};
+          .height = std::min(
+              {checkpoints_.settled(origin), ripe, consumers_.ordered(origin), consumers_.archived(origin)})};
 }
 
 // A node that has erased a closed stream will fetch nothing of it, whichever history it has had.
