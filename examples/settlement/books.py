@@ -6,7 +6,7 @@ refused depends on their order.
 
 import hashlib
 import re
-from typing import Any, Iterable
+from typing import Any, Iterable, NamedTuple, Optional
 
 import psycopg
 from tallyrun import Batch, CutPart
@@ -17,11 +17,39 @@ CLAIM = re.compile(rb"books (\d{1,18}) ([0-9a-f]{64})")
 LINE = re.compile(rb"(\d{1,18}) (.*)", re.DOTALL)
 
 
+class Payment(NamedTuple):
+    id: int
+    payee: int
+    amount: int
+
+
+class Claim(NamedTuple):
+    id: int
+    cut: int
+    hash: str
+
+
+def payload_of(number: int, line: str) -> bytes:
+    return f"{number} {line}".encode()
+
+
+def parse(payload: bytes) -> Optional[Payment | Claim]:
+    if not (numbered := LINE.fullmatch(payload)):
+        return None
+    number, line = int(numbered[1]), b" ".join(numbered[2].split())
+    if payment := PAYMENT.fullmatch(line):
+        return Payment(number, int(payment[1]), int(payment[2]))
+    if claim := CLAIM.fullmatch(line):
+        return Claim(number, int(claim[1]), claim[2].decode())
+    return None
+
+
 class Books:
     """For one thread. Raises psycopg.OperationalError once the database is gone."""
 
     def __init__(self, database: str):
-        self.connection = psycopg.connect(database, autocommit=True)
+        # Otherwise a database that was made without a locale gives its text as bytes.
+        self.connection = psycopg.connect(database, autocommit=True, client_encoding="utf8")
 
     def query(self, statement: str, *values: Any) -> list[Any]:
         cursor = self.connection.execute(statement, values or None)
@@ -31,6 +59,19 @@ class Books:
         """The number and the digest of the last cut that is settled."""
         ((cut, digest),) = self.query("SELECT cut, digest FROM settled")
         return cut, digest
+
+    def own_outbox(self, member: int) -> None:
+        """Another member pays its lines itself. To send them would pay them again, from this member's account."""
+        is_free = "member IS NULL OR member <> %s AND NOT EXISTS (SELECT FROM outbox)"
+        self.query(f"UPDATE outbox_owner SET member = %s WHERE {is_free}", member, member)
+        ((owner,),) = self.query("SELECT member FROM outbox_owner")
+        if owner != member:
+            raise RuntimeError(f"the outbox has lines of member {owner}, and this is member {member}; empty it")
+
+    def outbox(self, member: int) -> list[tuple[int, str, bool]]:
+        """Each line with its id, and whether a settled payment has that id."""
+        is_used = "EXISTS (SELECT FROM payments WHERE payer = %s AND payments.id = outbox.id)"
+        return self.query(f"SELECT id, line, {is_used} FROM outbox ORDER BY id", member)
 
     def hash(self) -> str:
         """Another member's snapshot is true if this is what most members have claimed for its cut."""
@@ -54,22 +95,25 @@ class Books:
             self.query("INSERT INTO outbox (line) VALUES (%s)", f"books {cut} {state}")
 
     def _apply(self, member: int, batch: Batch) -> None:
-        """Every member ignores a malformed batch alike."""
-        if not (numbered := LINE.fullmatch(batch.payload)):
+        """Every member ignores a malformed batch alike, and a payment whose id is used."""
+        entry = parse(batch.payload)
+        if isinstance(entry, Claim):
+            self.query("INSERT INTO claims VALUES (%s, %s, %s) ON CONFLICT DO NOTHING", batch.origin, *entry[1:])
+        elif not entry or not self._pay(batch.origin, *entry):
             return
-        number, line = int(numbered[1]), b" ".join(numbered[2].split())
-        if payment := PAYMENT.fullmatch(line):
-            self._pay(batch.origin, number, int(payment[1]), int(payment[2]))
-        elif claim := CLAIM.fullmatch(line):
-            values = batch.origin, int(claim[1]), claim[2].decode()
-            self.query("INSERT INTO claims VALUES (%s, %s, %s) ON CONFLICT DO NOTHING", *values)
         if batch.origin == member:
-            self.query("DELETE FROM outbox WHERE id = %s", number)
+            # The id alone might be that of another line, which is still to be paid.
+            for (line,) in self.query("SELECT line FROM outbox WHERE id = %s", entry.id):
+                if payload_of(entry.id, line) == batch.payload:
+                    self.query("DELETE FROM outbox WHERE id = %s", entry.id)
 
-    def _pay(self, payer: int, number: int, payee: int, amount: int) -> None:
+    def _pay(self, payer: int, number: int, payee: int, amount: int) -> bool:
+        """Returns whether the payment is new."""
         balances = dict(self.query("SELECT * FROM balances WHERE member IN (%s, %s)", payer, payee))
         is_refused = payee not in balances or balances.get(payer, -1) < amount
         note = "INSERT INTO payments VALUES (%s, %s, %s, %s, %s) ON CONFLICT DO NOTHING RETURNING 1"
-        if self.query(note, payer, number, payee, amount, is_refused) and not is_refused:
+        is_new = bool(self.query(note, payer, number, payee, amount, is_refused))
+        if is_new and not is_refused:
             for account, change in (payer, -amount), (payee, amount):
                 self.query("UPDATE balances SET amount = amount + %s WHERE member = %s", change, account)
+        return is_new

@@ -31,7 +31,7 @@ class Process:
 class Database(Process):
     """A PostgreSQL from Debian's package, which listens only on a socket in its own folder."""
 
-    def __init__(self, folder: Path):
+    def __init__(self, folder: Path, *initdb_options: str):
         programs = sorted(Path("/usr/lib/postgresql").glob("*/bin/initdb"))
         if not programs:
             sys.exit("PostgreSQL is missing; install the package postgresql")
@@ -40,7 +40,8 @@ class Database(Process):
         if os.geteuid() == 0:  # which it refuses to run as
             shutil.chown(folder, "postgres")
             options["user"] = "postgres"
-        subprocess.run([programs[-1], "-D", folder, "-U", "bank"], check=True, capture_output=True, **options)
+        initdb: list[Any] = [programs[-1], "-D", folder, "-U", "bank"]
+        subprocess.run([*initdb, *initdb_options], check=True, capture_output=True, **options)
         self.address = f"host={folder} user=bank dbname=postgres"
         server = programs[-1].with_name("postgres")
         super().__init__(folder.with_suffix(".log"), server, "-D", folder, "-k", folder, "-h", "", **options)

@@ -1,4 +1,4 @@
--- One member's books. All but the outbox are the same at every member that has settled the same cut.
+-- One member's books. All but the outbox and its owner are the same at every member that has settled the same cut.
 
 CREATE TABLE balances (member integer PRIMARY KEY, amount bigint NOT NULL CHECK (amount >= 0));
 -- Every payment of every member. One that is sent again finds its row here, and does nothing.
@@ -15,5 +15,15 @@ CREATE TABLE claims (member integer, cut bigint, hash text NOT NULL, PRIMARY KEY
 CREATE VIEW disputes AS SELECT member, cut FROM claims JOIN hashes USING (cut) WHERE claims.hash <> hashes.hash;
 
 -- The bank adds a line here, in the transaction that calls for the payment: 'pay PAYEE AMOUNT'.
--- It leaves in the transaction that settles it.
-CREATE TABLE outbox (id bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY, line text NOT NULL);
+-- It leaves in the transaction that settles it, and in no other way.
+-- An id is the time in microseconds, and two digits of a count. A count alone would go back with a backup, or with a
+-- replica that is promoted, and every member would take new payments for repeats.
+CREATE SEQUENCE lines_added;
+CREATE TABLE outbox (
+    id bigint PRIMARY KEY
+        DEFAULT (extract(epoch FROM clock_timestamp()) * 1000000)::bigint * 100 + nextval('lines_added') % 100,
+    line text NOT NULL
+);
+-- The member that pays those lines. A snapshot of another member's books comes with that member's.
+CREATE TABLE outbox_owner (member integer);
+INSERT INTO outbox_owner VALUES (NULL);

@@ -9,37 +9,51 @@ import time
 from concurrent.futures import Future
 from contextlib import closing
 from functools import partial
+from itertools import chain
 from typing import Any, Callable
 
 import psycopg
 import tallyrun
-from books import Books
+from books import Books, parse, payload_of
 
 PAUSE_SECONDS = 0.05
 
 
-def settle(node: tallyrun.Node, books: Books) -> None:
-    member, parts = node.describe().member, tallyrun.read_order(node, *books.position())
-    while True:
-        books.settle(member, parts)
+def settle(node: tallyrun.Node, member: int, can_read: threading.Event, books: Books) -> None:
+    parts = tallyrun.read_order(node, *books.position())
+    for first in parts:
+        can_read.set()
+        books.settle(member, chain([first], parts))
 
 
-def send(producer: tallyrun.Producer, books: Books) -> None:
+def send(producer: tallyrun.Producer, member: int, books: Books) -> None:
     """A line is sent until it is settled, perhaps more than once. Its id lets every ledger apply it only once."""
-    sent: dict[int, Future[Any]] = {}
+    sent: dict[bytes, Future[Any]] = {}
+    reported: set[bytes] = set()
     while True:
-        outbox = dict(books.query("SELECT id, line FROM outbox ORDER BY id"))
-        sent = {number: it for number, it in sent.items() if number in outbox and not (it.done() and it.exception())}
-        for number, line in outbox.items():
-            if number not in sent:
-                sent[number] = producer.submit(f"{number} {line}".encode())
+        outbox = {payload_of(number, line): is_used for number, line, is_used in books.outbox(member)}
+        sent = {line: it for line, it in sent.items() if line in outbox and not (it.done() and it.exception())}
+        for line, is_used in outbox.items():
+            flaw = "its id is used" if is_used else "" if parse(line) else "it is not 'pay PAYEE AMOUNT'"
+            if not flaw and line not in sent:
+                sent[line] = producer.submit(line)
+            if flaw and line not in reported:
+                print(f"THE LINE {line!r} STAYS IN THE OUTBOX, since {flaw}", file=sys.stderr, flush=True)
+                reported.add(line)
         time.sleep(PAUSE_SECONDS)
 
 
-def hold_back_trimming(node: tallyrun.Node, books: Books) -> None:
+def hold_back_trimming(node: tallyrun.Node, can_read: threading.Event, books: Books) -> None:
+    """A ledger that cannot start must not name itself to the node, for the whole network would then wait for it."""
+    while not can_read.is_set() and not has_nothing_to_read(node.status(), books.position()[0]):
+        can_read.wait(1)
     while True:
         node.commit_cut("settlement", books.position()[0], rewind=True)  # the books may come from a backup
         time.sleep(2)
+
+
+def has_nothing_to_read(status: Any, cut: int) -> bool:
+    return bool(status.state == "serving" and status.HasField("order") and status.order.cut == cut)
 
 
 def report_disputes(books: Books) -> None:
@@ -51,12 +65,13 @@ def report_disputes(books: Books) -> None:
         time.sleep(1)
 
 
-def keep_at(work: Callable[[Books], None], database: str) -> None:
+def keep_at(work: Callable[[Books], None], database: str, member: int) -> None:
     """Outlasts the node and the database. A cut that cannot be read is never skipped, for the others may read it."""
     try:
         while True:
             try:
                 with closing((books := Books(database)).connection):
+                    books.own_outbox(member)
                     work(books)
             except tallyrun.CursorError:
                 raise
@@ -76,9 +91,10 @@ def main() -> None:
     arguments = parser.parse_args()
     node = tallyrun.Node(arguments.node, timeout=3600)
     producer = tallyrun.Producer(node, tallyrun.read_key(arguments.key))
-    for chore in partial(send, producer), partial(hold_back_trimming, node), report_disputes:
-        threading.Thread(target=keep_at, args=(chore, arguments.database), daemon=True).start()
-    keep_at(partial(settle, node), arguments.database)
+    member, can_read = node.describe().member, threading.Event()
+    for chore in partial(send, producer, member), partial(hold_back_trimming, node, can_read), report_disputes:
+        threading.Thread(target=keep_at, args=(chore, arguments.database, member), daemon=True).start()
+    keep_at(partial(settle, node, member, can_read), arguments.database, member)
 
 
 if __name__ == "__main__":
