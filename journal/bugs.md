@@ -4,6 +4,93 @@ Outside tests and readings of release 0.2.0 (141f985d) listed 145 bugs and some 
 Each entry says who found the bug, how it showed, its cause, and the fix. Names in quotation marks are rows of [the known issues](../docs/known-issues.md).
 Tests named `KnownIssue…`, and those said to fail, are expected to fail. Not every other test was seen to fail without its fix: some came after the change that had removed the cause.
 
+## The bugs of 0.6.0, and of the work on 0.7.0
+
+Outside tests and readings of 2265124f listed B146 to B230. Later ones found B231 to B241, and thirteen gaps or regressions in the fixes, which the entries tell. Each entry names its tests.
+
+| | state | entry |
+| --- | --- | --- |
+| B146 | fixed; a lead on NFS is left | [b146-failed-sync](bug-b146-failed-sync.md) |
+| B147 | fixed | [rewind-to-a-cut](bug-rewind-to-a-cut.md) |
+| B148 | fixed | [b148-commit-at-a-standby](bug-b148-commit-at-a-standby.md) |
+| B149 | fixed | [b149-consumers-unasked](bug-b149-consumers-unasked.md) |
+| B150 | partly: "a passed member's last blocks" | [b191-longest-lag-and-consumers](bug-b191-longest-lag-and-consumers.md) |
+| B151 | fixed; a misspelt name only gets a warning | [b151-exempt-star](bug-b151-exempt-star.md) |
+| B152 to B155 | fixed | [b152-what-a-node-owes](bug-b152-what-a-node-owes.md) |
+| B156 | open, not traced | |
+| B157 to B159 | fixed; "a late resumption" is left beside 0.6.0 | [b157-replaced-cuts](bug-b157-replaced-cuts.md) |
+| B160 | open: "equal counts" | [b160-equal-counts](bug-b160-equal-counts.md) |
+| B161 | partly: it ends in an error, and not in silence | [b161-shortened-voter](bug-b161-shortened-voter.md) |
+| B162 | fixed | [b162-stream-left-out](bug-b162-stream-left-out.md) |
+| B163, B164 | fixed | [b164-clients-at-the-wrong-node](bug-b164-clients-at-the-wrong-node.md) |
+| B165 | partly: "a wrong address alone" | [b164-clients-at-the-wrong-node](bug-b164-clients-at-the-wrong-node.md) |
+| B166 | fixed | [b166-resubmit-lets-the-last-copy-go](bug-b166-resubmit-lets-the-last-copy-go.md) |
+| B167 | partly: "a late failback" | [b167-removal-forgets-a-batch](bug-b167-removal-forgets-a-batch.md) |
+| B168 | open, not tried: "many orphans" | |
+| B169 | open, only read | |
+| B170, B171, B174 | fixed | [b170-a-fork-ends-only-commits](bug-b170-a-fork-ends-only-commits.md) |
+| B172 | partly: "withheld votes" | [b170-a-fork-ends-only-commits](bug-b170-a-fork-ends-only-commits.md) |
+| B173 | open: "a fork beside the order" | [b170-a-fork-ends-only-commits](bug-b170-a-fork-ends-only-commits.md) |
+| B175 | fixed | [b175-settlement-drops-payments](bug-b175-settlement-drops-payments.md) |
+| B176 | open: "older clients' numbers", "a late commit" | |
+| B177 | fixed, but an archive that is in pieces stays so | [b177-archive-in-pieces](bug-b177-archive-in-pieces.md) |
+| B178 | fixed | [b178-cut-line-after-half-a-batch](bug-b178-cut-line-after-half-a-batch.md) |
+| B179 | fixed | [b179-fault-for-a-current-reader](bug-b179-fault-for-a-current-reader.md) |
+| B180 | fixed | [b180-b204-roster-files](bug-b180-b204-roster-files.md) |
+| B181, B184, B201 | fixed | [b181-blocks-without-batches](bug-b181-blocks-without-batches.md) |
+| B182 | open; a fix was undone | [b182-new-at-a-cut-off-node](bug-b182-new-at-a-cut-off-node.md) |
+| B183, B186 | open, not tried | |
+| B185 | partly: the false pins are fixed, and the advice is not | [b179-fault-for-a-current-reader](bug-b179-fault-for-a-current-reader.md) |
+| B187 | fixed | [b187-order-without-room](bug-b187-order-without-room.md) |
+| B188 | fixed | [busy-streams-untrimmed](bug-busy-streams-untrimmed.md) |
+| B189 | fixed | [b189-absent-non-voters](bug-b189-absent-non-voters.md) |
+| B190 | fixed | [b190-large-checkpoints-stop-trimming](bug-b190-large-checkpoints-stop-trimming.md) |
+| B191 | fixed | [b191-longest-lag-and-consumers](bug-b191-longest-lag-and-consumers.md) |
+| B192 | fixed | [b192-moving-floor](bug-b192-moving-floor.md) |
+| B193 | fixed | [b193-room-of-a-lost-log](bug-b193-room-of-a-lost-log.md) |
+| B194 | partly: "many new disks" | [b194-twice-the-room](bug-b194-twice-the-room.md) |
+| B195 | fixed | [b195-old-log-set-aside](bug-b195-old-log-set-aside.md) |
+| B196 | fixed for one fault | [b196-rounds-of-floors](bug-b196-rounds-of-floors.md) |
+| B197 | fixed | [b197-refilling-freezes](bug-b197-refilling-freezes.md) |
+| B198 | fixed | [crawling-backlog](bug-crawling-backlog.md) |
+| B199 | open: "a long history" | |
+| B200 | fixed | [b200-former-voters](bug-b200-former-voters.md) |
+| B202, B203 | fixed | [b202-order-reader-waits](bug-b202-order-reader-waits.md) |
+| B204 | partly: "a late beginning", "an earlier archive" | [b180-b204-roster-files](bug-b180-b204-roster-files.md) |
+| B205 | not looked at again | |
+| B206 | fixed | [b206-briefing-without-decisions](bug-b206-briefing-without-decisions.md) |
+| B207 | open, not tried: "one standby" | |
+| B208 | open, not tried: "an old standby" | |
+| B209 | fixed | [b209-second-site-with-tls](bug-b209-second-site-with-tls.md) |
+| B210 | fixed | [b210-replacement-blocked](bug-b210-replacement-blocked.md) |
+| B211 | partly: "hung replicas" | [b211-failed-replicas](bug-b211-failed-replicas.md) |
+| B212, B213 | fixed | [b164-clients-at-the-wrong-node](bug-b164-clients-at-the-wrong-node.md) |
+| B214 | fixed | [b214-first-process](bug-b214-first-process.md) |
+| B215 | fixed; not run again at that size | [b215-wide-order](bug-b215-wide-order.md) |
+| B216 | open, not tried: "the largest batch" | |
+| B217 | partly: a chain of over 4 MiB is left | [b217-apply-among-many-producers](bug-b217-apply-among-many-producers.md) |
+| B218 | open, only read | |
+| B219 | fixed, but for the corners in its entry | [b219-names-with-one-tag](bug-b219-names-with-one-tag.md) |
+| B220 to B222, B224 | open, not tried | |
+| B223 | fixed | [b223-revoked-key-returns](bug-b223-revoked-key-returns.md) |
+| B225 to B227 | open: the hangs after several faults | |
+| B228, B229 | leads, of which the one about `pg_dump` is fixed | [b175-settlement-drops-payments](bug-b175-settlement-drops-payments.md) |
+| B230 | partly: the early `Seek` was not reproduced | [b152-what-a-node-owes](bug-b152-what-a-node-owes.md) |
+| B231 | partly: not for later members, nor a cursor from `Seek` | [rewind-to-a-stored-cursor](bug-rewind-to-a-stored-cursor.md) |
+| B232 | fixed | [b167-removal-forgets-a-batch](bug-b167-removal-forgets-a-batch.md) |
+| B233 | fixed | [b233-receipt-beyond-the-end](bug-b233-receipt-beyond-the-end.md) |
+| B234 | fixed | [b166-resubmit-lets-the-last-copy-go](bug-b166-resubmit-lets-the-last-copy-go.md) |
+| B235 | fixed | [b235-missing-proposal](bug-b235-missing-proposal.md) |
+| B236 | fixed | [archive-count-hides-a-gap](bug-archive-count-hides-a-gap.md) |
+| B237 | fixed | [waiting-for-all-after-a-trim](bug-waiting-for-all-after-a-trim.md) |
+| B238 | fixed | [b238-conflict-never-ends](bug-b238-conflict-never-ends.md) |
+| B239 | fixed | [b239-two-quick-admissions](bug-b239-two-quick-admissions.md) |
+| B240 | fixed | [b240-damaged-end-of-two](bug-b240-damaged-end-of-two.md) |
+| B241 | fixed | [b179-fault-for-a-current-reader](bug-b179-fault-for-a-current-reader.md) |
+| the hang in CI | fixed | [resumption-below-a-floor](bug-resumption-below-a-floor.md) |
+| seed 1479 | fixed | [stable-cut-asked-first](bug-stable-cut-asked-first.md) |
+| a roster at the memory bound | fixed | [roster-at-the-memory-bound](bug-roster-at-the-memory-bound.md) |
+
 ## The bugs of 0.2.0
 
 | | state | entry | test |
