@@ -75,7 +75,15 @@ TEST_F(AStrandedTail, EndsTheWaitOfALedgerThatReadsCuts) {
   ASSERT_EQ(network[1].enrol("cuts", {{{member_at(0), {1}}}}, custody::Scope::kNamedStreams, network.now),
             absl::OkStatus());
   quorum::Tips agreed{{member_at(0), tip()}};
-  EXPECT_TRUE(network.run_until([&] { return absl::IsOutOfRange(network[1].inventory()->await(agreed)); }));
+  const custody::CutRange range{.network = network.roster->network, .tips = agreed};
+  // As ReadCut does it.
+  absl::Status answer;
+  EXPECT_TRUE(network.run_until([&] {
+    answer = network[1].inventory()->await(agreed);
+    if (answer.ok()) answer = network[1].inventory()->read(range).status();
+    return !absl::IsUnavailable(answer);
+  }));
+  EXPECT_TRUE(absl::IsOutOfRange(answer)) << answer;
   EXPECT_EQ(network.status(1).streams.at(0).first_sequence, 1);
 
   ASSERT_EQ(network.commit(1, "cuts", {{{member_at(0), ledger::Position::at(tip())}}}), absl::OkStatus());

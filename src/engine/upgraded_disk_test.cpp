@@ -105,8 +105,9 @@ TEST_F(UpgradedDisks, AreSparesIfAVoterRemembersAStartSince) {
   network.run(1s);
   for (const std::size_t member : kAll) network.start(member);
   EXPECT_FALSE(network.run_until([&] {
-    return std::ranges::any_of(kAll,
-                               [&](std::size_t it) { return network[it].posture() >= Posture::kIntact; });
+    return std::ranges::any_of(kAll, [&](std::size_t it) {
+      return network[it].posture() != Posture::kStarting && !is_standing_by(network[it].posture());
+    });
   }));
   EXPECT_EQ(network.state(0), custody::State::kStandby);
 
