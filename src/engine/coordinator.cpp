@@ -153,7 +153,7 @@ void Coordinator::tick(Instant now) {
                                   parts_.keeper.latest().own.recovering);
   parts_.replicator.tick(now);
   parts_.states.tick(now);
-  parts_.commits.tick(now);
+  parts_.commits.tick();
   parts_.signer.tick(now);
   parts_.mender.tick(now);
   parts_.downloads.tick(now);

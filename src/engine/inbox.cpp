@@ -127,7 +127,7 @@ void Inbox::on_fork(const Fork& fork, Instant now) {
     parts_.fork_detector.record(fork, now);
 }
 
-void Inbox::on_chain_query(MemberId peer, const ChainQuery& query, Instant now) {
+void Inbox::on_chain_query(MemberId peer, const ChainQuery& query, Instant) {
   const bool in_service = service_.has_begun();
   if (!parts_.context.roster->find_present_or_former(query.origin)) return;
   if (!in_service && query.origin == parts_.context.self) return;

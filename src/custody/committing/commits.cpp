@@ -203,7 +203,7 @@ void Commits::commit_own_end() {
   if (link->tip == removal->tip) voting_.commit(context_.self, {removal->tip, link->epoch});
 }
 
-void Commits::tick(Instant now) {
+void Commits::tick() {
   commit_own_end();
   record_.tick();
   for (std::size_t index = 0; index < voting_.id_limit(); ++index) find_epoch(member_at(index));

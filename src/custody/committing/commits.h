@@ -51,7 +51,7 @@ class Commits {
   bool write_votes(MemberId peer, std::size_t room, bool follows_heartbeat, bool may_bundle, Bytes& text);
 
   void poll(Instant now);
-  void tick(Instant now);
+  void tick();
   Instant next_deadline() const {
     return std::min({voting_.next_deadline(), finder_.next_deadline(), record_.next_deadline()});
   }

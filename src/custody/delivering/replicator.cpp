@@ -109,7 +109,7 @@ void Replicator::take_checked(MemberId origin, Instant now) {
   while (verdict == Verdict::kNone && !checks_.of(origin).empty() && checks_.of(origin).front().verified &&
          !awaits_voters(origin, now)) {
     Checks::Check check = checks_.take(origin);
-    verdict = take(origin, check, blocks, now);
+    verdict = take(origin, check, blocks);
     charge += check.charge;
   }
   blocks.empty() ? checks_.release(origin, charge) : append(origin, before, std::move(blocks), charge);
@@ -117,7 +117,7 @@ void Replicator::take_checked(MemberId origin, Instant now) {
     interrupt(origin, ++stream.failures % kRejectsInARow == 0 ? Verdict::kPause : verdict, now);
 }
 
-Replicator::Verdict Replicator::take(MemberId origin, Checks::Check& check, Blocks& taken, Instant now) {
+Replicator::Verdict Replicator::take(MemberId origin, Checks::Check& check, Blocks& taken) {
   Stream& stream = at(origin);
   auto& [blocks, sound, flaw] = *check.verified;
   std::size_t count = 0;

@@ -128,7 +128,7 @@ class Replicator {
   Verdict refuse_beyond_boundary(const SignedBlock& block);
   // Of the next block. The readers are told, until one is taken.
   void set_flaw(MemberId origin, ledger::BlockFlaw flaw);
-  Verdict take(MemberId origin, Checks::Check& check, Blocks& taken, Instant now);
+  Verdict take(MemberId origin, Checks::Check& check, Blocks& taken);
   void await_roster(MemberId origin, std::uint64_t version);
   void append(MemberId origin, const ledger::Tip& before, Blocks blocks, std::size_t charge);
   void on_log_synced(const absl::Status& status, Instant now);
