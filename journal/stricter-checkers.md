@@ -18,6 +18,19 @@ The oracle counts such a node as a liar, which excuses the whole seed. Without t
 In both, the first node comes back with its mark while seven or eight other disks are wiped, and is taken for intact. That is no bug of the product: it doubts a mark only if the roster lists a second address, and the simulated rosters list none.
 The excuse can go once the simulator draws such addresses, and its model of who can catch up knows them.
 
+## Checks that changed with B191
+
+The longest lag now passes a node's own consumers, and ends the wait for "all". Two checks had demanded the old behaviour. A second reader found both replacements too loose.
+
+- "All" may leave out a member only for blocks after the last that it has held. As first written, a member that was passed once was excused for good.
+- A lag in bytes still excuses erasing any block past the retention, once the network's backlog is over the limit. It should count only what that member kept. That is left.
+
+The same reading found that `ClosedJunk.IsErasedWhichever…` may no longer cover a node that keeps a rival block to the end. That is left too.
+
+## A clause that no node can keep
+
+`orphans.cpp` forbids leaving a fork's branch that a quorum *might* have committed. Seed 422 broke it on one build, though every member had said that it committed nothing there. The clause is unchanged, and the seed passes only because its run has shifted.
+
 ## Not done
 
 Clients that know two nodes, members without a vote, small disks beside the order, seeds of sixty members, the latch of "beyond the bound", and the lab's rule for pauses.

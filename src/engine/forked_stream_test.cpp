@@ -114,28 +114,39 @@ TEST_F(AForkedStream, StopsNoLedgerAtANodeThatHasNoRoomForItsLastBatches) {
   EXPECT_EQ(books.read.size(), saved.size());
 }
 
-// Only m0 and m1 have the last batch, so it is one vote short.
+// Only the holders have the last batch, so it lacks votes.
 class AForkedStreamWithATail : public BesideAFork {
  protected:
-  void SetUp() override {
+  void fork_beside(Members holders) {
     network.start_all();
     for (const std::size_t node : honest) ledgers.emplace_back(network[node]);
     ASSERT_NO_FATAL_FAILURE(split());
     ASSERT_TRUE(network.run_until_committed({0, 1, 2}, kOrigin, saved));
-    network.isolate({0, 1, kOrigin});
+    holders.push_back(kOrigin);
+    network.isolate(holders);
+    holders.pop_back();
     save(1);
-    for (const std::size_t node : {0, 1}) ASSERT_TRUE(network.run_until_held(node, kOrigin, 3));
+    for (const std::size_t node : holders) ASSERT_TRUE(network.run_until_held(node, kOrigin, 3));
     network.kill(kOrigin);
     for (const std::size_t node : {2, 3})
       ASSERT_TRUE(network.run_until([&] { return copy_at(node).forked; }));
     network.heal();
     ASSERT_TRUE(network.run_until([&] { return std::ranges::count_if(ledgers, &Ledger::has_stopped) == 4; }));
   }
+  void expect_all_to_read_up_to_the_close() {
+    expel_and_close(/*trimmed=*/false);
+    EXPECT_TRUE(network.run_until_committed(honest, kOrigin, saved));
+    for (Ledger& ledger : ledgers) {
+      ledger.go_on();
+      EXPECT_EQ(ledger.read, saved);
+    }
+  }
 
   std::vector<Ledger> ledgers;
 };
 
 TEST_F(AForkedStreamWithATail, CommitsNoMoreWhenAWipedVoterHearsOfTheForkLate) {
+  ASSERT_NO_FATAL_FAILURE(fork_beside({0, 1}));
   ledgers.clear();
   network.wipe(2);
   network.passes = [](auto, auto, ByteView datagram) { return !carries<custody::Fork>(datagram); };
@@ -145,12 +156,13 @@ TEST_F(AForkedStreamWithATail, CommitsNoMoreWhenAWipedVoterHearsOfTheForkLate) {
 }
 
 TEST_F(AForkedStreamWithATail, IsReadAsFarAsTheGovernorsCloseIt) {
-  expel_and_close(/*trimmed=*/false);
-  EXPECT_TRUE(network.run_until_committed(honest, kOrigin, saved));
-  for (Ledger& ledger : ledgers) {
-    ledger.go_on();
-    EXPECT_EQ(ledger.read, saved);
-  }
+  ASSERT_NO_FATAL_FAILURE(fork_beside({0, 1}));
+  expect_all_to_read_up_to_the_close();
+}
+
+TEST_F(AForkedStreamWithATail, IsSoReadThoughOnlyOneNodeHoldsIt) {
+  ASSERT_NO_FATAL_FAILURE(fork_beside({0}));
+  expect_all_to_read_up_to_the_close();
 }
 
 }  // namespace

@@ -71,6 +71,7 @@ TEST_F(OneOrder, GoesOnWithOtherVoters) {
   network_.kill(0);
   pay({1, 4}, 5);
   expect_one_order({1, 2, 3, 4});
+  EXPECT_LE(std::ranges::count(books_[1].cuts, Payloads{}), 1);
 }
 
 TEST_F(OneOrder, IsReadFromItsBeginningAfterManyPagesAndARestart) {

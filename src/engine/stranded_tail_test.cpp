@@ -81,7 +81,7 @@ TEST_F(AStrandedTail, EndsTheWaitOfALedgerThatReadsCuts) {
   EXPECT_TRUE(network.run_until([&] {
     answer = network[1].inventory()->await(agreed);
     if (answer.ok()) answer = network[1].inventory()->read(range).status();
-    return !absl::IsUnavailable(answer);
+    return agreed.empty() || !absl::IsUnavailable(answer);
   }));
   EXPECT_TRUE(absl::IsOutOfRange(answer)) << answer;
   EXPECT_EQ(network.status(1).streams.at(0).first_sequence, 1);

@@ -94,10 +94,14 @@ void Oracle::on_spread(const ledger::Receipt& receipt, custody::Level level) {
   world_.chronicle.find_block(entry->tip)->held_by_majority_at = world_.timeline.now();
   const bool all = level == custody::Level::kDeliveredToAll;
   world_.trace.count(all ? "answer: delivered to all" : "answer: held by a majority");
+  // A member lags by the blocks after the last that it has held.
   const auto holds_or_lags = [&](MemberId member) {
-    return held(member) || std::ranges::any_of(stream.chain, [&](const Entry* it) {
-             return it->height() <= entry->height() && !has_held(member, *it) && is_past_longest_lag(*it);
-           });
+    bool lags = false;
+    for (const Entry* it : stream.chain) {
+      if (it->height() <= entry->height())
+        lags = !has_held(member, *it) && (lags || is_past_longest_lag(*it));
+    }
+    return held(member) || lags;
   };
   world_.trace.expect(all ? std::ranges::all_of(audience, holds_or_lags) : 2 * holders > audience.size(),
                       "a receipt is true", "{} says that {} synced batch {}, but {} of {} did",
