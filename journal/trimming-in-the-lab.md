@@ -1,0 +1,23 @@
+# Sixty members trim again
+
+0.6.0 hardly trimmed its busy streams (B188). This compares it with 2e3f2a24, which has that fix and most of the others of 0.7.0. The two ran in turn, three times each, on a virtual AMD EPYC with 32 cores and nothing else to do. The replicas were in memory, and the retention is 10 s.
+
+    build/bin/tallyrun-lab run scenarios/five-continents.toml --warmup 20 --measure 120 --seed 2
+
+| | share | p50, ms | p99, ms | core-seconds a GB | all disks at most, GB | violations |
+| --- | --- | --- | --- | --- | --- | --- |
+| 2265124f | 0.926, 0.928, 0.929 | 409, 404, 405 | 590, 486, 487 | 22.0, 20.2, 19.9 | 81, 82, 92 | none, but its lab does not judge trimming |
+| 2e3f2a24 | 0.924, 0.923, 0.922 | 384, 378, 383 | 470, 462, 481 | 22.2, 23.3, 23.7 | 34, 27, 31 | none |
+
+All replica stores, in GB, by seconds since the lab was started:
+
+| | 20 | 40 | 60 | 80 | 100 | 120 | 140 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 2265124f, second run | 10 | 25 | 40 | 56 | 70 | 72 | 80 |
+| 2e3f2a24 | 10 | 21 | 21 | 24 | 33 | 23 | 22 |
+| | 10 | 21 | 21 | 23 | 23 | 26 | 22 |
+| | 10 | 24 | 24 | 26 | 27 | 28 | 28 |
+
+The fast growth ends by 40 s. The third run crept up and never fell, so these runs do not prove a flat level.
+
+The share is 0.004 lower, and the processor time about 15% higher. Neither was traced to a commit. Some of it may be the erasing that 0.6.0 left undone.
