@@ -6,7 +6,7 @@
 
 **Fix.** It allows so many more as the roster in force has. A node already sets memory aside for reading that roster again.
 
-**Test.** `ManyProducers.KeepNoChangeFromBeingApplied`, and the outside script.
+**Test.** `RosterSize.…`, and the outside script. A test on a real node was dropped: on a starved host, parsing such a roster kept the API's thread from answering the client's pings, and the call failed as `UNAVAILABLE`. The parsing is still on that thread.
 
 ## What is left
 

@@ -1,5 +1,6 @@
 #include <fmt/core.h>
 
+#include "api/consumer_name.h"
 #include "api/cuts.h"
 #include "api/dismissal.h"
 #include "api/feed.h"

@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "absl/strings/ascii.h"
+#include "api/consumer_name.h"
 #include "base/try.h"
 #include "ledger/boundary.h"
 #include "rpc/convert.h"
@@ -19,14 +19,6 @@ bool has_old_disk(custody::State state) { return state == custody::State::kRecov
 bool is_starting(custody::State state) { return state == custody::State::kStarting || has_old_disk(state); }
 
 }  // namespace
-
-absl::Status check_consumer_name(std::string_view name) {
-  const auto allowed = [](char letter) {
-    return absl::ascii_isalnum(letter) || letter == '.' || letter == '_' || letter == '-';
-  };
-  if (!name.empty() && name.size() <= 64 && std::all_of(name.begin(), name.end(), allowed)) return {};
-  return absl::InvalidArgumentError("a consumer's name is 1 to 64 letters, digits, '.', '_' or '-'");
-}
 
 absl::StatusOr<Opening> Opening::of(const v1::SubscribeRequest& request, custody::Caller caller) {
   TALLYRUN_TRY(request.consumer().empty() ? absl::OkStatus() : check_consumer_name(request.consumer()));

@@ -7,8 +7,6 @@
 
 namespace tallyrun::api {
 
-absl::Status check_consumer_name(std::string_view name);
-
 // A subscription on its way through the engine's thread, where it learns where to begin. "Oldest", "new" and
 // a consumer's name all become positions, so that the subscriber can come back to exactly this start.
 class Opening {

@@ -1,5 +1,5 @@
+#include "api/roster_size.h"
 #include "api/services.h"
-#include "base/toml_cost.h"
 #include "ledger/roster_file.h"
 #include "rpc/convert.h"
 #include "tallyrun/v1/operation.pb.h"
@@ -14,11 +14,7 @@ void declare_current(Backend& backend, Call& call) {
 
 void offer_roster(Backend& backend, Call& call, std::string_view text,
                   const std::shared_ptr<const ledger::Roster>& present, const Budget::Charge& arrival) {
-  // The memory limit has room to read the present roster again.
-  if (const std::size_t parts = count_toml_parts(text);
-      parts > kTomlPartsFree && parts > kTomlPartsFree + count_toml_parts(ledger::to_toml(*present)))
-    return call.finish(
-        absl::InvalidArgumentError("the roster has too many new parts; give the node its file instead"));
+  if (const absl::Status size = check_roster_size(text, *present); !size.ok()) return call.finish(size);
   absl::StatusOr<ledger::Roster> parsed =
       ledger::parse_roster_toml(text, "roster", ledger::SignatureCheck::kRequire, present);
   if (!parsed.ok()) return call.finish(parsed.status());

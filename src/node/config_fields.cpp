@@ -4,7 +4,7 @@
 
 #include <sstream>
 
-#include "api/opening.h"
+#include "api/consumer_name.h"
 #include "ledger/key_file.h"
 #include "net/address.h"
 #include "node/units.h"

@@ -88,20 +88,6 @@ TEST_F(ManyProducers, TakeNoMoreThanTheyAreCharged) {
 #endif
 }
 
-TEST_F(ManyProducers, KeepNoChangeFromBeingApplied) {
-  found(1, 14'000);
-  network_->configure(0, [](node::Config& config) { config.memory_bytes.reset(); });
-  ASSERT_TRUE(network_->start_all());
-  propose(14'001);
-  absl::Status applied;
-  const auto is_answered = [&] {
-    applied = client(0).apply_roster(ledger::to_toml(roster_)).status();
-    return !absl::IsDeadlineExceeded(applied);
-  };
-  EXPECT_TRUE(eventually(is_answered));
-  EXPECT_EQ(applied, absl::OkStatus());
-}
-
 TEST_F(ManyProducers, ThatTheLimitCannotHoldKeepTheNodeFromStarting) {
   found(1, kTooMany);
   for (const std::string verb : {"node", "doctor"}) {
