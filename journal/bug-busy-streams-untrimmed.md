@@ -44,3 +44,8 @@ A cure that remembered heights would have had to drop them in three cases. A sam
 Sixty simulated members with twelve uneven streams and a retention of 10 s held at most 25 s of a busy stream, in one run of 80 s. The largest store was level from 30 s on.
 
 **Tests.** `TrimmingLag.AQuietStreamDoesNotTakeTheTurnsOfBusyOnes`, `TrimmingLag.StaysBoundedWhileMembersRestartInTurn`.
+
+## What is left
+
+The outside script for B188 still failed in one of four runs at db40535b, on a busy machine. The busiest origin kept its own stream for 29.6 hours, where 28.8 are promised, while it held the others for 24.8.
+Its age had grown for five hours, so that stream missed several rounds. That was not traced.

@@ -42,7 +42,7 @@ Outside tests and readings of 2265124f listed B146 to B230. Later ones found B23
 | B183, B186 | open, not tried | |
 | B185 | partly: the false pins are fixed, and the advice is not | [b179-fault-for-a-current-reader](bug-b179-fault-for-a-current-reader.md) |
 | B187 | fixed | [b187-order-without-room](bug-b187-order-without-room.md) |
-| B188 | fixed | [busy-streams-untrimmed](bug-busy-streams-untrimmed.md) |
+| B188 | partly: "a late stream" | [busy-streams-untrimmed](bug-busy-streams-untrimmed.md) |
 | B189 | fixed | [b189-absent-non-voters](bug-b189-absent-non-voters.md) |
 | B190 | fixed | [b190-large-checkpoints-stop-trimming](bug-b190-large-checkpoints-stop-trimming.md) |
 | B191 | fixed | [b191-longest-lag-and-consumers](bug-b191-longest-lag-and-consumers.md) |

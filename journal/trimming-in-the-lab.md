@@ -21,3 +21,14 @@ All replica stores, in GB, by seconds since the lab was started:
 The fast growth ends by 40 s. The third run crept up and never fell, so these runs do not prove a flat level.
 
 The share is 0.004 lower, and the processor time about 15% higher. Neither was traced to a commit. Some of it may be the erasing that 0.6.0 left undone.
+
+## After the last fixes
+
+a67ce861 against 2265124f, in the same way on another such machine, but with the scenario's own 30 s. That is too short for the rule on trimming. No run had a violation.
+
+| | share | p50, ms | p99, ms | core-seconds a GB | one disk in the end, MB |
+| --- | --- | --- | --- | --- | --- |
+| 2265124f; its first run was not valid | 0.929, 0.929 | 392, 400 | 460, 463 | 19.9, 20.1 | 678, 678 |
+| a67ce861; 0.87 cores were stolen in its second | 0.924, 0.924, 0.924 | 401, 433, 387 | 495, 575, 485 | 23.1, 23.3, 21.7 | 326, 329, 328 |
+
+So the shorter delays above did not repeat, and the costs did.
