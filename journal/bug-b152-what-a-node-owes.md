@@ -31,3 +31,10 @@ So `CutReply` has a new field, `lacks_page`, and cuts are no longer owed once ev
 
 **What is left.** A running node checks one page a second, after its start and then hourly, and fetches a damaged one again. As with blocks, it is healthy until it has found the damage. A copy that has committed another history than the stream's, beyond the fault bound, raises an alarm and is not owed.
 B230 also had a `Seek` that answered too early. The stream now counts as moving while it is fetched, but we did not reproduce that answer.
+
+## A newcomer beside two committed histories
+
+The manual's drill of a fork failed now and then after this fix. It goes beyond the fault bound, so two histories have committed. A newcomer that fetches the minority's drops it, and fetches it again without end (B186). Since a forked stream is now owed, that node never became ready.
+
+An expelled member's forked stream is therefore not owed while it has no end, once the node has had to give up blocks of it. Only the governors can choose a side then. With that the drill passed 40 runs in 40.
+The loop itself is left, and so a node in that state is `serving` without the stream's last commits. It has no test but the drill.
