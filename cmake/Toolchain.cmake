@@ -32,7 +32,7 @@ if(TALLYRUN_SANITIZE)
   add_compile_options(-fsanitize=${TALLYRUN_SANITIZE} -fno-sanitize-recover=all -fno-omit-frame-pointer)
   add_compile_options($<$<CXX_COMPILER_ID:GNU>:-Wno-tsan>)  # about fences in Asio
   add_link_options(-fsanitize=${TALLYRUN_SANITIZE})
-  # Relocations, line tables and the archives' copies of each object would be half of such a build (journal/disk-of-ci.md).
-  add_link_options(-no-pie LINKER:--compress-debug-sections=zlib)
+  # Line tables and the archives' copies of each object would be a quarter of such a build (journal/disk-of-ci.md).
+  add_link_options(LINKER:--compress-debug-sections=zlib)
   set(CMAKE_CXX_ARCHIVE_CREATE "<CMAKE_AR> qcT <TARGET> <OBJECTS>")
 endif()
