@@ -23,9 +23,9 @@ The excuse can go once the simulator draws such addresses, and its model of who 
 The longest lag now passes a node's own consumers, and ends the wait for "all". Two checks had demanded the old behaviour. A second reader found both replacements too loose.
 
 - "All" may leave out a member only for blocks after the last that it has held. As first written, a member that was passed once was excused for good.
-- A lag in bytes still excuses erasing any block past the retention, once the network's backlog is over the limit. It should count only what that member kept. That is left.
+- A lag in bytes excused erasing any block past the retention, once the network's backlog was over the limit. Now that member must itself have kept more than the limit past the retention, without the older blocks of the same stream.
 
-The same reading found that `ClosedJunk.IsErasedWhichever…` may no longer cover a node that keeps a rival block to the end. That is left too.
+The same reading found that `ClosedJunk.IsErasedWhichever…` may no longer cover a node that keeps a rival block to the end. That is left.
 
 ## A clause that no node can keep
 

@@ -47,7 +47,8 @@ class Oracle {
   // The governors have signed a floor after this block.
   void on_decreed(Entry& last);
   // So nobody need wait for a member that lacks it.
-  bool is_past_longest_lag(const Entry& entry);
+  // `bytes_max`: the most that can have counted against a lag in bytes.
+  bool is_past_longest_lag(const Entry& entry, std::uint64_t bytes_max = UINT64_MAX);
 
   // answers.cpp: what clients are told.
 
@@ -89,7 +90,9 @@ class Oracle {
   const Entry* check_floor(MemberId member, const custody::StreamStatus& told);
   void check_trims(MemberId trimmer, Entry& last);
   void check_trim(MemberId trimmer, const Entry& entry);
-  bool was_past_lag_of(const ledger::Roster& roster, const Entry& entry, Moment then);
+  bool was_past_lag_of(const ledger::Roster& roster, const Entry& entry, Moment then,
+                       std::uint64_t bytes_max);
+  void note_backlog(MemberId member, const custody::Status& status);
   bool was_known_to_all(MemberId member, Moment moment);
   void check_governors_word(MemberId trimmer, const Entry& entry);
   void check_retention(MemberId trimmer, const Entry& entry);

@@ -76,6 +76,8 @@ struct Record {
     ledger::Sequence next_committed = 0;
   };
   std::map<MemberId, Extent> extents;  // by origin, since the disk that holds it last came to harm
+  // The most bytes that it has kept past the retention, without those before that block in its stream.
+  std::map<const Entry*, std::uint64_t> backlog_from;
 
   void begin_run() { is_recovering = false; }
   bool was_disturbed(Moment from, Moment until) const {

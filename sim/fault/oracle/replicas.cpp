@@ -123,7 +123,7 @@ void Oracle::check_governors_word(MemberId trimmer, const Entry& entry) {
 
 // A floor lasts, so it is enough that a voter has had that roster at some time when the block was past its
 // lag.
-bool Oracle::is_past_longest_lag(const Entry& entry) {
+bool Oracle::is_past_longest_lag(const Entry& entry, std::uint64_t bytes_max) {
   std::map<std::uint64_t, std::pair<const ledger::Roster*, Moment>> last_held;  // by version
   for (const auto& [member, record] : records_) {
     for (auto held = record.rosters.begin(); held != record.rosters.end(); ++held) {
@@ -135,12 +135,14 @@ bool Oracle::is_past_longest_lag(const Entry& entry) {
       last_held[roster.version] = {&roster, std::max(last_held[roster.version].second, until)};
     }
   }
-  return std::ranges::any_of(
-      last_held, [&](const auto& it) { return was_past_lag_of(*it.second.first, entry, it.second.second); });
+  return std::ranges::any_of(last_held, [&](const auto& it) {
+    return was_past_lag_of(*it.second.first, entry, it.second.second, bytes_max);
+  });
 }
 
 // The bytes are those past the retention that some member still had when this block passed it.
-bool Oracle::was_past_lag_of(const ledger::Roster& roster, const Entry& entry, Moment then) {
+bool Oracle::was_past_lag_of(const ledger::Roster& roster, const Entry& entry, Moment then,
+                             std::uint64_t bytes_max) {
   const Duration retention = scaled(world_.setup.retention, 0.99), lag = scaled(roster.longest_lag, 0.99);
   if (then - entry.sealed_at < retention) return false;
   if (lag > 0s && then - entry.sealed_at >= retention + lag) return true;
@@ -154,7 +156,38 @@ bool Oracle::was_past_lag_of(const ledger::Roster& roster, const Entry& entry, M
     for (const Entry& other : world_.chronicle.stream(origin.id()).entries)
       bytes += was_kept(other) ? other.block.bytes.size() : 0;
   }
-  return roster.longest_lag_bytes > 0 && bytes > roster.longest_lag_bytes;
+  return roster.longest_lag_bytes > 0 && std::min(bytes, bytes_max) > roster.longest_lag_bytes;
+}
+
+// A node decides on all its streams at once, and may then erase in one after the other. So the most counts.
+void Oracle::note_backlog(MemberId member, const custody::Status& status) {
+  Record& own = record(member);
+  const auto has_trimmed = [&](const custody::StreamStatus& told) {
+    return told.retained.begin != own.extents[told.origin].begin;
+  };
+  const auto limits_bytes = [](const auto& held) { return held.second->longest_lag_bytes > 0; };
+  if (std::ranges::none_of(status.streams, has_trimmed) || std::ranges::none_of(own.rosters, limits_bytes))
+    return;
+  const Moment ripe = world_.timeline.now() - scaled(world_.setup.retention, 0.99);
+  std::vector<const Entry*> kept;
+  std::map<MemberId, Offset> ends;
+  for (const custody::StreamStatus& told : status.streams) {
+    const Record::Extent& before = own.extents[told.origin];
+    Offset& end = ends[told.origin] = before.begin;
+    for (const Entry& entry : world_.chronicle.stream(told.origin).entries) {
+      if (entry.sealed_at > ripe || entry.tip.offset <= before.begin || entry.tip.offset > before.synced)
+        continue;
+      kept.push_back(&entry);
+      end = std::max(end, entry.tip.offset);
+    }
+  }
+  std::uint64_t total = 0;
+  for (const auto& [origin, end] : ends) total += end - own.extents[origin].begin;
+  for (const Entry* entry : kept) {
+    const Offset begin = own.extents[entry->origin()].begin;
+    const Offset older = std::max(begin, entry->range().begin) - begin;
+    own.backlog_from[entry] = std::max(own.backlog_from[entry], total - older);
+  }
 }
 
 void Oracle::check_trim(MemberId trimmer, const Entry& entry) {
@@ -215,7 +248,8 @@ void Oracle::check_spared(MemberId member, const custody::StreamStatus& told, co
                                      entry.tip.next_sequence > before.next_committed;
     world_.trace.expect(
         std::ranges::none_of(world_.subscribers, holds_it) ||
-            world_.trace.limit(is_past_longest_lag(entry), "a consumer was passed after the longest lag") ||
+            world_.trace.limit(is_past_longest_lag(entry, record(member).backlog_from[&entry]),
+                               "a consumer was passed after the longest lag") ||
             world_.trace.limit(came_after_its_trim,
                                "a member that was passed got a block too late to see it commit"),
         "no early trim", "{} erases block {} of {}, which its named consumer has not passed", member,

@@ -111,6 +111,7 @@ void Oracle::inspect(Machine& machine) {
       status.custody.waiting_bytes <= settings.custody.memory_bytes + settings.custody.payload_bytes_max,
       "bounded memory", "{} bytes of batches wait at {}", status.custody.waiting_bytes, member);
 
+  note_backlog(member, status.custody);
   for (const custody::StreamStatus& told : status.custody.streams) {
     // A liar's node may be given what was forged in a liar's name.
     if (record(told.origin).has_lied && record(member).has_lied) continue;
