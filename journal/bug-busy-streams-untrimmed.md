@@ -45,7 +45,30 @@ Sixty simulated members with twelve uneven streams and a retention of 10 s held 
 
 **Tests.** `TrimmingLag.AQuietStreamDoesNotTakeTheTurnsOfBusyOnes`, `TrimmingLag.StaysBoundedWhileMembersRestartInTurn`.
 
-## What is left
+## A late stream
 
-The outside script for B188 still failed in one of four runs at db40535b, on a busy machine. The busiest origin kept its own stream for 29.6 hours, where 28.8 are promised, while it held the others for 24.8.
-Its age had grown for five hours, so that stream missed several rounds. That was not traced.
+The outside script for B188 still failed in one of four runs at db40535b. The busiest origin kept its own stream for 29.6 hours, where 28.8 are promised, while it held the others for 24.8.
+
+**Wrong guess.** We had blamed the busy machine. Four simulated members with a retention of 100 s and one uneven stream show the same.
+
+**Cause.** A watermark and a floor can stand only at a checkpoint, and there were two kinds of wide gap between those.
+
+- A node notes 64 of each stream, and drops those of the least round heights. Its own stream it notes wherever a tick finds the end. So those went at random, and left gaps of several steps.
+- After a start none is noted. The node walked to a new one only once it was four steps behind, which can be an eighth of all that it keeps.
+
+**Fix.** A checkpoint now counts for the roundest height since the one before it, which changes nothing for other members' streams. And a walk begins at two steps, unless the retention is so short that rounds decide the lag.
+
+The greatest age of a batch, in hundredths of the retention, over eight rates. The promise is 120.
+
+| | no restart | all restart in turn |
+| --- | --- | --- |
+| before | 117 to 122 | 118 to 129 |
+| even thinning alone | 113 to 116 | 118 to 129 |
+| and walks from two steps on | 113 to 116 | 113 to 116 |
+| and an origin that notes just past the round heights; not kept | 113 to 115 | 112 to 116 |
+
+At first two steps held at any retention, and `TrimmingLag.StaysBoundedWhileMembersRestartInTurn` failed by 0.2 s. Over four phases of the members' starts it gave 16 to 18 s, against 17 before: there the worst node is one that has just started, in the quiet stream too. So the further walks bought nothing.
+
+**Tests.** `AnUnevenStream.…`; both fail without the fix.
+
+**Cost.** After a start, the same blocks are read in twice as many walks.

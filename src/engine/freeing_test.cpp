@@ -1,6 +1,8 @@
 // Room comes free in time, whoever is away and whatever a stream holds.
 #include <gmock/gmock.h>
 
+#include <random>
+
 #include "base/known_issue.h"
 #include "custody/delivering/inventory.h"
 #include "engine/test_damage.h"
@@ -97,6 +99,45 @@ TEST_F(ABusyStream, IsTrimmedThoughItsCheckpointsAreTooLargeToNote) {
   const ledger::Sequence due = at(0).next_sequence;
   save_for(12s);
   for (const std::size_t node : {0, 1, 2, 3}) EXPECT_GE(at(node).first_sequence, due);
+}
+
+// The retention is so long that rounds and steps are parts of it, as by default.
+class AnUnevenStream : public ABusyStream {
+ protected:
+  static constexpr Duration kRetention = 100s;
+
+  void save_unevenly_for(Duration span, unsigned burst_max) {
+    for (const Instant end = network.now + span; network.now < end; network.run(100ms)) {
+      for (auto blocks = random() % (burst_max + 1); blocks > 0; --blocks, network.run(10ms))
+        network.offer(0, network.batch(0, ++number, "a"));
+      saved_at.resize(at(0).next_sequence + 1, network.now);
+      for (const std::size_t node : {0, 1})
+        age_max = std::max(age_max, network.now - saved_at.at(at(node).first_sequence));
+    }
+  }
+
+  std::minstd_rand random;
+  std::vector<Instant> saved_at;  // by sequence
+  Duration age_max{};
+};
+
+TEST_F(AnUnevenStream, IsTrimmedWithinAFifthOfTheRetentionThoughItsOriginNotesNoRoundHeights) {
+  start(kRetention);
+  random.seed(3);
+  save_unevenly_for(260s, 5);
+  EXPECT_LT(ratio(age_max, kRetention), 1.2);
+}
+
+TEST_F(AnUnevenStream, IsTrimmedWithinAFifthOfTheRetentionAfterRestarts) {
+  start(kRetention);
+  save_unevenly_for(90s, 2);
+  for (const std::size_t node : {1, 2, 3, 0}) {
+    network.stop(node);
+    network.start(node);
+    ASSERT_TRUE(network.run_until_serving(node));
+  }
+  save_unevenly_for(130s, 2);
+  EXPECT_LT(ratio(age_max, kRetention), 1.2);
 }
 
 TEST_F(ABusyStream, IsKeptNoLongerOnANewDisk) {

@@ -19,6 +19,18 @@ bool can_be_floor(const ledger::Checkpoint& checkpoint, const ledger::NetworkId&
 
 int roundness(std::uint64_t height) { return std::countr_zero(height); }
 
+// Each stands for the roundest height since the one before it. By its own height, those of a node's own
+// stream would go at random, and leave wide gaps.
+auto least_needed(const std::map<std::uint64_t, ledger::Checkpoint>& noted, std::uint64_t floor) {
+  auto least = noted.begin();
+  std::uint64_t least_step = UINT64_MAX, before = floor;
+  for (auto it = noted.begin(); it != noted.end(); before = it++->first) {
+    if (const std::uint64_t step = std::bit_floor(before ^ it->first); step < least_step)
+      least = it, least_step = step;
+  }
+  return least;
+}
+
 }  // namespace
 
 std::uint64_t Checkpoints::Stream::step_for(std::size_t count) const {
@@ -49,9 +61,7 @@ void Checkpoints::note(ledger::Checkpoint checkpoint) {
   stream.room = std::min(kNotedMax, bytes_max / (checkpoint.producers.size() + 1));
   stream.top = std::max(stream.top, checkpoint.tip.height);
   stream.noted[checkpoint.tip.height] = std::move(checkpoint);
-  while (stream.noted.size() > stream.room)
-    stream.noted.erase(
-        std::ranges::min_element(stream.noted, {}, [](auto& it) { return roundness(it.first); }));
+  while (stream.noted.size() > stream.room) stream.noted.erase(least_needed(stream.noted, stream.floor));
 }
 
 void Checkpoints::tick(Haste haste, Instant now) {
@@ -169,7 +179,11 @@ const ledger::Checkpoint* Checkpoints::reach(MemberId origin, Use use, const Goa
   // None is noted of the blocks that came before this start, and few or none where each is large. The goal of
   // a busy stream never stands still, so it walks to those that it would have noted.
   const std::uint64_t step = stream.step_for(kNotedMax);
-  const bool is_unnoted = near.height >= last->tip.height + (stream.room < kNotedMax / 2 ? 1 : 4) * step;
+  // Four steps can be an eighth of the retention. But if that is short, rounds decide the lag, and one tick
+  // may bring several steps.
+  const bool are_rounds_long = round_ > context_.roster->retention / Periods::kStepsInRetention;
+  const std::uint64_t steps = stream.room < kNotedMax / 2 ? 1 : (are_rounds_long ? 4 : 2);
+  const bool is_unnoted = near.height >= last->tip.height + steps * step;
   if (!has_waited(use, wish, now) && is_unnoted) near.height -= near.height % step;
   if (has_waited(use, wish, now) || is_unnoted) walk(origin, use, *wish.given, near);
   return &*wish.given;
