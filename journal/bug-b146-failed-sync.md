@@ -17,6 +17,13 @@
 
 **Cost.** A lock that only a failed write contends for. It was not timed.
 
-## What is left
+## On NFS
 
-By a reading of how NFS works, a *write* that meets a full disk or a quota may be handed the error of an earlier writeback, and the next sync then passes. That was not tried. A descriptor that only syncs would close it.
+**Cause.** There a *write* that meets a full disk or a quota may be handed the error of an earlier writeback. The store takes that for a full disk, which has changed nothing. The next sync then passes, and promises the earlier bytes.
+
+**Fix.** On NFS, or if the file system cannot be told, a file that is written has a second descriptor that only syncs. Linux tells each open file once, so that one still has the error.
+To take every refused write for a failure would have stopped a node whose disk is merely full. A flag that the write sets has the same window as the latch above.
+
+**Test.** `ADisk.FailsTheSyncOfBytesWhoseErrorALaterWriteHasTaken`, which fails without the fix. A filter has the kernel answer as we read NFS to do. **No real NFS was tried:** the test machine's kernel has none.
+
+**Cost.** One `fstatfs` for each file that is opened for writing. On NFS also a descriptor, and a second sync that has nothing to write.

@@ -98,6 +98,11 @@ bool exceeds_quota(const std::string& directory) {
   return (::close(descriptor) != 0 && errno == EDQUOT) || is_refused;
 }
 
+bool may_be_on_nfs(int descriptor) {
+  struct statfs system {};
+  return ::fstatfs(descriptor, &system) != 0 || system.f_type == NFS_SUPER_MAGIC;
+}
+
 // Follows the quicker syncs, since a slow one may only have waited for other writes.
 class SyncTimer {
  public:
@@ -116,7 +121,17 @@ class PosixFile : public File {
   PosixFile(int descriptor, std::string path, std::shared_ptr<SyncTimer> timer = nullptr)
       : descriptor_{descriptor}, path_{std::move(path)}, timer_{std::move(timer)} {}
   PosixFile(const PosixFile&) = delete;
-  ~PosixFile() override { ::close(descriptor_); }
+  ~PosixFile() override {
+    ::close(descriptor_);
+    if (witness_ >= 0) ::close(witness_);
+  }
+
+  // NFS hands the error of an earlier writeback to a write that meets a full disk or a quota, and the next
+  // sync passes. Each open file is told once, so one that never writes still has it to tell.
+  absl::Status open_witness(int directory, const char* name) {
+    witness_ = ::openat(directory, name, O_RDONLY | O_CLOEXEC);
+    return witness_ >= 0 ? absl::OkStatus() : refusal("open", path_);
+  }
 
   absl::Status read(std::uint64_t position, MutableByteView to) override {
     while (!to.empty()) {
@@ -162,6 +177,7 @@ class PosixFile : public File {
     const std::uint64_t bytes = unsynced_bytes_.exchange(0);
     const Instant begun = std::chrono::steady_clock::now();
     TALLYRUN_TRY(fatal(outcome(::fdatasync(descriptor_), "sync", path_)));
+    if (witness_ >= 0) TALLYRUN_TRY(fatal(outcome(::fdatasync(witness_), "sync", path_)));
     if (timer_ && bytes > 0 && bytes <= kSmallBytes) timer_->note(std::chrono::steady_clock::now() - begun);
     return check_place(descriptor_, path_);
   }
@@ -197,7 +213,7 @@ class PosixFile : public File {
   }
 
  private:
-  int descriptor_;
+  int descriptor_, witness_ = -1;
   std::string path_;
   std::shared_ptr<SyncTimer> timer_;
   std::atomic<std::uint64_t> unsynced_bytes_ = 0;
@@ -238,7 +254,10 @@ class PosixFileSystem final : public FileSystem {
     const int flags = access == Access::kRead ? O_RDONLY : O_RDWR | O_CREAT;
     const int descriptor = ::openat(held_, name_of(path), flags | O_CLOEXEC, 0640);
     if (descriptor < 0) return refusal("open", path);
-    return std::make_unique<PosixFile>(descriptor, path, timer_);
+    auto file = std::make_unique<PosixFile>(descriptor, path, timer_);
+    if (access == Access::kWrite && may_be_on_nfs(descriptor))
+      TALLYRUN_TRY(file->open_witness(held_, name_of(path)));
+    return file;
   }
 
   absl::Status rename(const std::string& from, const std::string& to) override {
