@@ -522,6 +522,35 @@ TEST_F(LongestLag, TakesNothingFromASuspendedMembersConsumerThatIsWithinIt) {
   EXPECT_THAT(holders_of(1), ElementsAre(kLast));
 }
 
+TEST_F(LongestLag, InBytesLeavesOutWhatRestartedVotersKeepOnlyForThemselves) {
+  const Members keepers{4, 5, 6};
+  network.settings.custody.exempt_consumers = {"ledger"};
+  for (const std::size_t member : keepers) {
+    restart(member);
+    ASSERT_TRUE(network.run_until_serving(member));
+    ASSERT_EQ(network.commit(member, "ledger", {{{member_at(1), {1}}}}), absl::OkStatus());
+  }
+  enact([&](ledger::Roster& roster) {
+    roster.longest_lag_bytes = 500'000;
+    for (const std::size_t member : keepers) roster.members[member].suspended = true;
+  });
+  for (std::uint64_t number = 1; number <= 20; ++number) network.save(1, number, std::string(100'000, 'a'));
+  save(1);
+  for (const std::size_t member : keepers) hold(member, 2).IgnoreError();  // it is late for m1's stream
+  ASSERT_THAT(holders_of(1), IsEmpty());
+  ASSERT_TRUE(network.run_until_trimmed(0, 1, 21));
+
+  network.kill(kLast);
+  network.save(1, 21, "b");
+  save(10, 40'000);
+  for (const std::size_t member : keepers) hold(member, 8).IgnoreError();
+  enact([](ledger::Roster& roster) { roster.retention = 128s; });  // so that a round outlasts a start
+  network.run(130s);
+  ASSERT_EQ(holders_of(2), but_the_last);
+  for (const std::size_t member : keepers) restart(member);
+  EXPECT_EQ(holders_of(2), but_the_last);
+}
+
 TEST_F(LongestLag, EndsTheWaitForAllOnceTheAbsentMemberIsPastIt) {
   enact([](ledger::Roster& roster) { roster.longest_lag = 20s; });
   network.kill(kLast);

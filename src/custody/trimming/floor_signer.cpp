@@ -84,12 +84,22 @@ std::uint64_t FloorSigner::ripe(MemberId origin) {
   return std::min({checkpoints_.settled(origin), ages_.height_ripe(origin), consumers_.ordered(origin)});
 }
 
-// What it keeps past the retention for want of a floor, or a little less.
+// What it keeps past the retention for want of a floor, or a little less. Its own floors may be far behind
+// the others': after a start it has signed none, and its consumers hold back the one that it takes.
 Offset FloorSigner::backlog(MemberId origin) {
   const ledger::Checkpoint* last = checkpoints_.last_within(origin, {.height = ripe(origin)});
-  const Offset floor =
-      std::max(lists_.last_floors_of(context_.self).of(origin).tip.offset, floors_.known(origin).tip.offset);
+  const Offset floor = std::max({lists_.last_floors_of(context_.self).of(origin).tip.offset,
+                                 floors_.known(origin).tip.offset, tally_.reached(origin).offset});
   return last != nullptr ? last->tip.offset - std::min(floor, last->tip.offset) : 0;
+}
+
+// Over the longest lag in bytes, every stream gives up the same share, and so about the oldest blocks.
+double FloorSigner::share_over_lag(Instant now) {
+  const std::uint64_t allowed = context_.roster->longest_lag_bytes;
+  if (allowed == 0 || !tally_.has_counted() || !agreement_.is_beyond_doubt(now)) return 0;
+  Offset total = 0;
+  for (const ledger::Member* member : context_.roster->everybody()) total += backlog(member->id);
+  return total > allowed ? static_cast<double>(total - allowed) / static_cast<double>(total) : 0;
 }
 
 std::uint64_t FloorSigner::overdue(MemberId origin, double share_of_backlog) {
@@ -175,13 +185,7 @@ void FloorSigner::tick(ledger::Incarnation epoch, bool knows_consumers, Instant 
   if (is_outdated || !sampled_at_) take_samples(members, now);
   if (!is_outdated && awaits_reads(now)) return;
 
-  // Over the longest lag in bytes, every stream gives up the same share, and so about the oldest blocks.
-  double share_of_backlog = 0;
-  if (const std::uint64_t allowed = context_.roster->longest_lag_bytes; allowed > 0) {
-    Offset total = 0;
-    for (const ledger::Member* member : context_.roster->everybody()) total += backlog(member->id);
-    if (total > allowed) share_of_backlog = static_cast<double>(total - allowed) / static_cast<double>(total);
-  }
+  const double share_of_backlog = share_over_lag(now);
   std::vector<ledger::VoterFloor> streams(context_.id_limit);
   // That takes a look at every watermark of every stream.
   const bool names_anew = is_outdated || now - named_at_ >= checkpoints_.round();

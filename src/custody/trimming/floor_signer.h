@@ -53,6 +53,8 @@ class FloorSigner {
   ledger::VoterFloor last_floor(MemberId origin) const;
   std::uint64_t ripe(MemberId origin);
   Offset backlog(MemberId origin);
+  // None until it has counted the others' floors.
+  double share_over_lag(Instant now);
   std::uint64_t overdue(MemberId origin, double share_of_backlog);
   // With its tip and its epoch.
   ledger::VoterFloor floor_of(MemberId origin, std::span<const Awaited> members, double share_of_backlog,

@@ -64,14 +64,15 @@ void FloorTally::count(MemberId origin, std::span<const ledger::FloorList* const
   Stream& stream = streams_[origin];
   const std::uint64_t floor = floors_.height(origin);
   stream.sound = is_damaged || checkpoints_.is_stuck(origin) ? 0 : checkpoints_.settled(origin);
-  std::vector<std::uint64_t> heights, sequences, ripe, on_copy;
-  for (auto* values : {&heights, &sequences, &ripe, &on_copy}) values->reserve(lists.size());
+  std::vector<std::uint64_t> heights, sequences, ripe, on_copy, offsets;
+  for (auto* values : {&heights, &sequences, &ripe, &on_copy, &offsets}) values->reserve(lists.size());
   stream.foreign = {};
   for (std::optional<MemberId> last; const ledger::FloorList* list : lists) {
     if (std::exchange(last, list->signer) != list->signer) {
-      for (auto* values : {&heights, &sequences, &ripe, &on_copy}) values->push_back(0);
+      for (auto* values : {&heights, &sequences, &ripe, &on_copy, &offsets}) values->push_back(0);
     }
     const ledger::Tip& tip = list->of(origin).tip;
+    offsets.back() = std::max(offsets.back(), tip.offset);
     if (list->roster_version >= context_.roster->version)
       ripe.back() = std::max(ripe.back(), list->of(origin).ripe);
     const Checkpoints::Place place =
@@ -88,8 +89,10 @@ void FloorTally::count(MemberId origin, std::span<const ledger::FloorList* const
   const std::size_t enough = weak_quorum_;
   stream.reached = {std::max(stream.reached.height, quorum::reached_by(enough, heights)),
                     std::max(stream.reached.next_sequence, quorum::reached_by(enough, std::move(sequences))),
-                    quorum::reached_by(enough, std::move(ripe)), stream.reached.provable,
-                    quorum::reached_by(enough, std::move(on_copy))};
+                    quorum::reached_by(enough, std::move(ripe)),
+                    stream.reached.provable,
+                    quorum::reached_by(enough, std::move(on_copy)),
+                    quorum::reached_by(enough, std::move(offsets))};
   if (stream.reached.provable < stream.reached.height)
     stream.reached.provable =
         std::max(stream.reached.provable, provable(*context_.roster, std::move(heights)));

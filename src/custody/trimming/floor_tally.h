@@ -24,6 +24,7 @@ class FloorTally {
     std::uint64_t provable = 0;
     // By floors that lie on this node's copy, which is thereby committed so far, though nobody votes.
     std::uint64_t on_copy = 0;
+    Offset offset = 0;  // by all floors, wherever they lie
   };
 
   FloorTally(const Context& context, const RosterAgreement& agreement, const Lists& lists,
