@@ -17,6 +17,4 @@ One test demanded the old behaviour; `AnExemption.…` now makes its checks of a
 
 **Cost.** A consumer that is past the governors' lag can no longer read on from its own node's copy, unless it is exempt. After an origin's restart, it waits for an absent member anew, for the retention and the lag.
 
-## What is left
-
-A member that the floors have passed erases the blocks that it never saw committed, since no consumer can read them and no voter remembers them. Past the lag that is now the rule. For an exempt consumer, or at a suspended member, it is still a loss that the reader is told of.
+A passed member also erased [the blocks that it never saw committed](bug-b150-last-blocks.md).

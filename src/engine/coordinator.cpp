@@ -206,6 +206,7 @@ void Coordinator::trim(Instant now) {
   parts_.floor_signer.tick(parts_.startup.epoch(), knows_consumers, now);
   parts_.floor_taker.tick(now);
   parts_.erasures.tick(now);
+  parts_.absences.tick(now);
   parts_.trimmer.tick(now);
   parts_.pins.tick(service_.failover().state().has_value(), now);
   parts_.lists.tick(now);

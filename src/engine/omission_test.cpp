@@ -4,6 +4,8 @@
 
 #include "base/known_issue.h"
 #include "custody/delivering/inventory.h"
+#include "custody/keeping/records.h"
+#include "engine/test_damage.h"
 #include "engine/test_network.h"
 
 namespace tallyrun::engine {
@@ -43,12 +45,13 @@ class AShortCopy : public testing::Test {
     set_suspended(true);
     for (const std::size_t member : {0, 2, 3, 4})
       ASSERT_TRUE(network.run_until_trimmed(member, 0, floor.next_sequence));
-    for (const std::size_t member : {0, 2, 3, 4}) restart(member);  // so that they forget those tips
+    for (const std::size_t member : {0, 2, 3, 4}) restart(member, do_voters_forget);
     set_suspended(false);
     network.start(1);
   }
-  void restart(std::size_t member) {
+  void restart(std::size_t member, bool forgets_absences = false) {
     network.stop(member);
+    if (forgets_absences) lose_record(network.node(member).disk, custody::AbsencesRecord::kName);
     network.start(member);
     ASSERT_TRUE(network.run_until_serving(member));
   }
@@ -75,7 +78,47 @@ class AShortCopy : public testing::Test {
   TestNetwork network{5};
   std::chrono::milliseconds clock_ahead{};
   ledger::Tip floor;
+  bool do_voters_forget = true;  // that the tail is committed
 };
+
+class APassedMember : public AShortCopy {
+ protected:
+  APassedMember() { do_voters_forget = false; }
+};
+
+TEST_F(APassedMember, ReadsItsLastBlocksThoughTheVotersHaveTrimmedThem) {
+  return_after_a_suspension();
+  network.save(0, 5, "new");
+  EXPECT_TRUE(network.run_until_read({1}, 0, {"new"}, ledger::Position::at(floor)));
+  network.run(30s);
+  EXPECT_EQ(network.read_committed(1, 0), (Payloads{"unread", "tail"}));
+}
+
+TEST_F(APassedMember, ReadsThemAlsoIfTheVotersRestartedBeforeTheyTrimmed) {
+  network.run(10s);
+  for (const std::size_t member : {0, 2, 3, 4}) restart(member);
+  for (std::uint64_t number = 100; number < 140; ++number) network.save(0, number, "missed");
+  return_after_a_suspension();
+  network.run(30s);
+  EXPECT_EQ(network.read_committed(1, 0), (Payloads{"unread", "tail"}));
+}
+
+TEST_F(APassedMember, IsNotToldThatAnOrphanIsCommitted) {
+  network.wipe(0);
+  network.start(0);
+  ASSERT_TRUE(network.run_until_serving(0));
+  return_after_a_suspension();
+  network.run(30s);
+  EXPECT_EQ(network.read_committed(1, 0), Payloads{"unread"});
+}
+
+using KnownIssueOfAPassedMember = AShortCopy;
+
+TEST_F(KnownIssueOfAPassedMember, NoVoterRemembersItsLastBlocks) {
+  return_after_a_suspension();
+  network.run(30s);
+  EXPECTED_TO_FAIL(EXPECT_EQ(network.read_committed(1, 0), (Payloads{"unread", "tail"})));
+}
 
 TEST_F(AShortCopy, GoesOnFromTheFloorAndKeepsWhatIsUnread) {
   return_after_a_suspension();

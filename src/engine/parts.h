@@ -133,6 +133,7 @@ struct Parts {
       announcements, floor_tally, lists,  checkpoints, floors, std::bind_front(&Parts::examine, this)};
   custody::Erasures erasures{context, outbox, random, keeper, floor_tally, checkpoints, copies, floors};
   custody::Pins pins{context, ages, consumers, floors, lists, checkpoints};
+  custody::Absences absences{context, [this](MemberId origin) { return commits.point(origin); }};
   custody::Trimmer trimmer{context,
                            outbox,
                            keeper,
@@ -141,6 +142,7 @@ struct Parts {
                            floors,
                            states,
                            copies,
+                           absences,
                            replicator,
                            feed,
                            [this](MemberId origin) { return commits.point(origin); },
@@ -152,6 +154,7 @@ struct Parts {
                            states,
                            replicator,
                            floors,
+                           absences,
                            [this](const quorum::Lookup& lookup, const quorum::Link& link) {
                              signer.on_found(lookup, link);
                              standings.catch_up().on_found(lookup.origin);

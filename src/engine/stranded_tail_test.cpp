@@ -2,6 +2,8 @@
 #include <gmock/gmock.h>
 
 #include "custody/delivering/inventory.h"
+#include "custody/keeping/records.h"
+#include "engine/test_damage.h"
 #include "engine/test_network.h"
 
 namespace tallyrun::engine {
@@ -47,6 +49,7 @@ class AStrandedTail : public testing::Test {
     // Or they would still remember the last tips, and vote for them.
     for (const std::size_t member : {0, 2, 3, 4}) {
       network.stop(member);
+      lose_record(network.node(member).disk, custody::AbsencesRecord::kName);
       network.start(member);
       ASSERT_TRUE(network.run_until_serving(member));
     }

@@ -16,4 +16,10 @@ inline void spoil_text(store::MemoryFileSystem& disk, std::string_view text) {
   }
 }
 
+inline void lose_record(store::MemoryFileSystem& disk, std::string_view name) {
+  for (const auto& [path, size] : disk.files()) {
+    if (path.find(name) != path.npos) disk.lose_file(path);
+  }
+}
+
 }  // namespace tallyrun::engine

@@ -168,8 +168,17 @@ void Commits::poll(Instant now) {
   record_.poll(now);
   if (ready.has_news_for_all) context_.carrier.hurry_votes();
   for (const MemberId peer : ready.has_news_for) context_.carrier.hurry_votes(peer);
-  for (const quorum::Lookup& lookup : ready.lookups) finder_.add(lookup);
+  for (const quorum::Lookup& lookup : ready.lookups) find_for_voting(lookup);
   finder_.poll(now);
+}
+
+// To tell a peer that a block is committed takes only its hash.
+void Commits::find_for_voting(const quorum::Lookup& lookup) {
+  const auto& [client, origin, height] = lookup;
+  const std::optional<ledger::Digest> hash = absences_.hash_of(origin, height);
+  if (!hash || client == context_.self || height > voting_.committed(origin).height)
+    return finder_.add(lookup);
+  voting_.on_found(client, origin, {{.height = height, .hash = *hash}});
 }
 
 void Commits::on_commit(MemberId origin) {

@@ -10,6 +10,7 @@
 #include "custody/delivering/replicator.h"
 #include "custody/state/sealed_tip.h"
 #include "custody/talking/outbox.h"
+#include "custody/trimming/absences.h"
 #include "custody/trimming/floors.h"
 
 namespace tallyrun::custody {
@@ -17,13 +18,15 @@ namespace tallyrun::custody {
 class Commits {
  public:
   Commits(const Context& context, Outbox& outbox, Feed& feed, const StreamStates& states,
-          Replicator& replicator, const Floors& floors, LinkFinder::OnFound on_found)
+          Replicator& replicator, const Floors& floors, const Absences& absences,
+          LinkFinder::OnFound on_found)
       : context_{context},
         outbox_{outbox},
         feed_{feed},
         states_{states},
         replicator_{replicator},
         floors_{floors},
+        absences_{absences},
         on_found_{std::move(on_found)} {}
 
   // At a start, it reads up to two blocks of each stream that may be uncommitted.
@@ -85,6 +88,7 @@ class Commits {
   bool knows(MemberId origin) const { return index_of(origin) < voting_.id_limit(); }
   void take_up(MemberId origin);
   void find_epoch(MemberId origin);
+  void find_for_voting(const quorum::Lookup& lookup);
   void on_commit(MemberId origin);
   void on_written(MemberId origin, const ledger::Tip& tip);
   void publish(MemberId origin, const ledger::Tip& tip);
@@ -96,6 +100,7 @@ class Commits {
   const StreamStates& states_;
   Replicator& replicator_;
   const Floors& floors_;
+  const Absences& absences_;
   const LinkFinder::OnFound on_found_;
   quorum::Configuration configuration_;
   quorum::Voting voting_{context_.self};

@@ -60,6 +60,24 @@ struct OmissionsRecord {
   std::map<MemberId, Omission> streams;  // the last of each
 };
 
+// Where the copies of absent members may end.
+struct AbsencesRecord {
+  static constexpr std::string_view kName = "absences";
+
+  struct Span {
+    std::uint64_t first = 0, last = 0;   // heights
+    std::vector<ledger::Digest> hashes;  // from the first on
+
+    std::uint64_t next() const { return first + hashes.size(); }
+  };
+  struct Absence {
+    std::set<MemberId> members;      // that fell silent together
+    std::map<MemberId, Span> spans;  // by origin
+  };
+
+  std::vector<Absence> absences;
+};
+
 // Those of some members, encoded. Its name is followed by a number: see trimming/lists.cpp.
 struct ListsRecord {
   static constexpr std::string_view kName = "lists";
@@ -78,7 +96,7 @@ struct LeapRecord {
 
 using TaggedRecords =
     std::tuple<Memory, CommitsRecord, FloorsRecord, GivenUpRecord, ProducersRecord, StatesRecord, LeapRecord,
-               ListsRecord, HaltsRecord, OmissionsRecord, VolumeLabel>;
+               ListsRecord, HaltsRecord, OmissionsRecord, AbsencesRecord, VolumeLabel>;
 
 // For each of those. An empty record counts as none.
 template <typename Record>

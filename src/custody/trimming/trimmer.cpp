@@ -61,7 +61,7 @@ void Trimmer::tick(Instant now) {
     const bool has_waited = missing > 0 && has_waited_in_vain(floor, now);
     if (floor.tip.may_follow(extent.end)) {
       if ((is_empty && (has_waited || !asks_first)) ||
-          (may_leave_copy(origin) && (has_waited || ages_.has_short_memory()))) {
+          (may_leave_copy(origin) && (has_waited || may_hurry(origin)))) {
         jump(floor, extent.end);
       } else if (has_waited) {
         give_up_first_hole(floor);
@@ -70,7 +70,7 @@ void Trimmer::tick(Instant now) {
       on_other_history(floor, now);
     } else if ((may_erase(origin, floor.tip) && floor.tip.height <= consumers_.ordered(origin)) ||
                (has_waited && floor.tip.offset > extent.end.offset)) {
-      trim(floor, floor.tip.offset, floor.tip);
+      if (absences_.lets_go(origin, floor.tip.height)) trim(floor, floor.tip.offset, floor.tip);
     } else if (has_waited) {
       give_up_first_hole(floor);
     }
@@ -181,6 +181,14 @@ bool Trimmer::may_leave_copy(MemberId origin) const {
   };
   return origin == context_.self ||
          (floors_.is_voted(origin) && (has_read_its_copy() || !may_have_been_passed()));
+}
+
+// The voters may yet tell a member that they have passed that its last blocks are committed.
+bool Trimmer::may_hurry(MemberId origin) const {
+  const store::Extent extent = context_.archive.extent(origin);
+  return ages_.has_short_memory() &&
+         (origin == context_.self || extent.begin == extent.end || !may_have_been_passed() ||
+          consumers_.are_beyond(origin, extent.end.next_sequence));
 }
 
 // By floors that did not wait for its watermark.

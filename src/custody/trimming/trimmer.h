@@ -1,6 +1,7 @@
 #pragma once
 
 #include "custody/delivering/replicator.h"
+#include "custody/trimming/absences.h"
 #include "custody/trimming/ages.h"
 #include "custody/trimming/consumers.h"
 #include "custody/trimming/floors.h"
@@ -26,8 +27,8 @@ class Trimmer {
 
   Trimmer(const Context& context, Outbox& outbox, Kept<&Memory::left_behind> memory,
           const Consumers& consumers, const Ages& ages, const Floors& floors, const StreamStates& states,
-          PeerCopies& copies, Replicator& replicator, Feed& feed, CommitPoint commit_point,
-          OnMismatch on_mismatch)
+          PeerCopies& copies, Absences& absences, Replicator& replicator, Feed& feed,
+          CommitPoint commit_point, OnMismatch on_mismatch)
       : context_{context},
         outbox_{outbox},
         memory_{memory},
@@ -36,6 +37,7 @@ class Trimmer {
         floors_{floors},
         states_{states},
         copies_{copies},
+        absences_{absences},
         replicator_{replicator},
         feed_{feed},
         commit_point_{std::move(commit_point)},
@@ -57,6 +59,7 @@ class Trimmer {
   bool is_cut_off(Instant now) const;
   bool may_leave_copy(MemberId origin) const;
   bool may_have_been_passed() const;
+  bool may_hurry(MemberId origin) const;
   bool awaits_own_log(const ledger::Checkpoint& floor);
   bool has_waited_in_vain(const ledger::Checkpoint& floor, Instant now);
   void on_other_history(const ledger::Checkpoint& floor, Instant now);
@@ -83,6 +86,7 @@ class Trimmer {
   const Floors& floors_;
   const StreamStates& states_;
   PeerCopies& copies_;
+  Absences& absences_;
   Replicator& replicator_;
   Feed& feed_;
   const CommitPoint commit_point_;
